@@ -1,0 +1,3 @@
+module github.com/zuvaro-exchange-union/zuvaro
+
+go 1.26
