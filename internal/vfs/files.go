@@ -1,0 +1,108 @@
+package vfs
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"io/fs"
+	"path/filepath"
+)
+
+// TemporarySuffix ends the name of a file that WriteAtomically has not completed. The owner of a
+// directory may remove such files at start-up.
+const TemporarySuffix = ".tmp"
+
+// ReadFile returns the content of the file at path.
+func ReadFile(fileSystem FS, path string) ([]byte, error) {
+	reader, err := OpenReader(fileSystem, path)
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, reader.Size())
+	_, err = io.ReadFull(reader, data)
+	return data, errors.Join(err, reader.Close())
+}
+
+// Reader reads one file, sequentially or at offsets.
+type Reader struct {
+	*io.SectionReader
+	io.Closer
+}
+
+// OpenReader opens the file at path for reading up to its current length.
+func OpenReader(fileSystem FS, path string) (*Reader, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	size, err := file.GetSize()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &Reader{io.NewSectionReader(file, 0, size), file}, nil
+}
+
+// WriteFileAtomically durably replaces the file at path with data. After a crash the file has either
+// its old or its new content.
+func WriteFileAtomically(fileSystem FS, path string, data []byte) error {
+	return WriteAtomically(fileSystem, path, func(writer io.Writer) error {
+		_, err := writer.Write(data)
+		return err
+	})
+}
+
+// WriteAtomically is WriteFileAtomically for the content that writeContent streams to a buffered writer.
+func WriteAtomically(fileSystem FS, path string, writeContent func(io.Writer) error) error {
+	temporaryPath := path + TemporarySuffix
+	err := writeAndSync(fileSystem, temporaryPath, writeContent)
+	if err == nil {
+		err = fileSystem.Rename(temporaryPath, path)
+	}
+	if err != nil {
+		return errors.Join(err, RemoveIfExists(fileSystem, temporaryPath))
+	}
+	return fileSystem.SyncDirectory(filepath.Dir(path))
+}
+
+// RemoveIfExists removes the file at path; a missing file is not an error.
+func RemoveIfExists(fileSystem FS, path string) error {
+	if err := fileSystem.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func writeAndSync(fileSystem FS, path string, writeContent func(io.Writer) error) error {
+	file, err := fileSystem.Create(path)
+	if err != nil {
+		return err
+	}
+	writer := bufio.NewWriter(&writebackWriter{file: file})
+	if err = writeContent(writer); err == nil {
+		err = writer.Flush()
+	}
+	if err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
+
+// writebackInterval is the number of bytes after which a sequential writer starts writeback. A large
+// file that is flushed all at once delays the syncs of the block log on the same disk.
+const writebackInterval = 1 << 20
+
+type writebackWriter struct {
+	file            File
+	offset          int64
+	writebackOffset int64
+}
+
+func (w *writebackWriter) Write(data []byte) (int, error) {
+	count, err := w.file.WriteAt(data, w.offset)
+	w.offset += int64(count)
+	if length := w.offset - w.writebackOffset; length >= writebackInterval {
+		w.file.StartWriteback(w.writebackOffset, length)
+		w.writebackOffset = w.offset
+	}
+	return count, err
+}
