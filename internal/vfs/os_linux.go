@@ -24,3 +24,8 @@ func (f osFile) Sync() error {
 func (f osFile) StartWriteback(offset, length int64) {
 	_ = unix.SyncFileRange(int(f.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE)
 }
+
+// Preallocate ignores errors: some file systems lack fallocate, and WriteAt reports a full disk.
+func (f osFile) Preallocate(offset, length int64) {
+	_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, offset, length)
+}

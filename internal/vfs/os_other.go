@@ -4,3 +4,6 @@ package vfs
 
 // StartWriteback does nothing: only Linux has sync_file_range.
 func (osFile) StartWriteback(_, _ int64) {}
+
+// Preallocate does nothing: only Linux has fallocate.
+func (osFile) Preallocate(_, _ int64) {}

@@ -51,4 +51,6 @@ type File interface {
 	// StartWriteback is a hint to start writing a range to the disk, so that a later Sync is shorter.
 	// It guarantees nothing; Sync reports any failure.
 	StartWriteback(offset, length int64)
+	// Preallocate is a hint to reserve disk blocks for a range. It does not change the length.
+	Preallocate(offset, length int64)
 }

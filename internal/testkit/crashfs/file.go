@@ -179,6 +179,8 @@ func (h *handle) Sync() error {
 
 func (h *handle) StartWriteback(_, _ int64) {}
 
+func (h *handle) Preallocate(_, _ int64) {}
+
 func (h *handle) Close() error {
 	return h.runOperation("close", false, func() error {
 		h.isClosed = true

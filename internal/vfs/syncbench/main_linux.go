@@ -31,7 +31,7 @@ var (
 	blockSize   = flag.Int("block-bytes", 170*pageSize, "bytes in a block; a multiple of 40960")
 )
 
-// strategy is a set of options: fdatasync, fallocate, zerofill, direct, dsync, stream, writebehind.
+// strategy is a set of options: fdatasync, fallocate, keepsize, zerofill, direct, dsync, stream, writebehind.
 type strategy []string
 
 func (s strategy) hasOption(option string) bool { return slices.Contains(s, option) }
@@ -114,6 +114,9 @@ func createWriter(path string, options strategy, data []byte) *writer {
 	fileSize := int64(*heightCount * (*blockSize + 2*commitSize))
 	if options.hasOption("fallocate") {
 		checkError(unix.Fallocate(int(file.Fd()), 0, 0, fileSize))
+	}
+	if options.hasOption("keepsize") {
+		checkError(unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, fileSize))
 	}
 	for options.hasOption("zerofill") && w.offset < fileSize {
 		w.appendBytes(*blockSize)
