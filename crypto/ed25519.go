@@ -1,0 +1,109 @@
+package crypto
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
+)
+
+// Ed25519PublicKey identifies a firm key, an auditor key or a node.
+type Ed25519PublicKey [ed25519.PublicKeySize]byte
+
+// Ed25519Signature is an Ed25519 signature.
+type Ed25519Signature [ed25519.SignatureSize]byte
+
+// Seed is the 32 secret bytes from which a private key is derived.
+type Seed [32]byte
+
+// Ed25519PrivateKey signs batches, credentials and block parts.
+type Ed25519PrivateKey struct {
+	key ed25519.PrivateKey
+}
+
+// expandedKeyCacheSize bounds the cache of decompressed public keys, about 1.5 kB each.
+const expandedKeyCacheSize = 1024
+
+var (
+	// ZIP-215 makes batch and single verification accept exactly the same signatures.
+	zip215Options = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+	keyCache      = cache.NewVerifier(cache.NewLRUCache(expandedKeyCacheSize))
+)
+
+// GenerateSeed returns a seed from the operating system's random source.
+func GenerateSeed() Seed {
+	var seed Seed
+	_, _ = rand.Read(seed[:]) // Documented never to fail.
+	return seed
+}
+
+// NewEd25519PrivateKey derives a key from seed.
+func NewEd25519PrivateKey(seed Seed) *Ed25519PrivateKey {
+	return &Ed25519PrivateKey{key: ed25519.NewKeyFromSeed(seed[:])}
+}
+
+// GetSeed returns the secret seed of the key.
+func (k *Ed25519PrivateKey) GetSeed() Seed { return Seed(k.key.Seed()) }
+
+// GetPublicKey returns the public key.
+func (k *Ed25519PrivateKey) GetPublicKey() Ed25519PublicKey {
+	return Ed25519PublicKey(k.key[ed25519.SeedSize:])
+}
+
+// Sign signs message.
+func (k *Ed25519PrivateKey) Sign(message []byte) Ed25519Signature {
+	return Ed25519Signature(ed25519.Sign(k.key, message))
+}
+
+// String keeps the secret out of logs.
+func (k *Ed25519PrivateKey) String() string {
+	return "Ed25519PrivateKey(" + k.GetPublicKey().String() + ")"
+}
+
+// Verify checks signature under the ZIP-215 rules.
+func (k Ed25519PublicKey) Verify(message []byte, signature Ed25519Signature) bool {
+	return keyCache.VerifyWithOptions(k[:], message, signature[:], zip215Options)
+}
+
+// String returns the key in lower-case hexadecimal.
+func (k Ed25519PublicKey) String() string { return hex.EncodeToString(k[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (k Ed25519PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *Ed25519PublicKey) UnmarshalText(text []byte) error { return DecodeHex(k[:], text) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Ed25519Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Ed25519Signature) UnmarshalText(text []byte) error { return DecodeHex(s[:], text) }
+
+// Ed25519Check is one signature to verify.
+type Ed25519Check struct {
+	Key       Ed25519PublicKey
+	Message   []byte
+	Signature Ed25519Signature
+}
+
+// VerifyEd25519Batch verifies all checks together, with random weights. It returns nil if all are
+// valid, and otherwise the ascending indexes of the invalid ones.
+func VerifyEd25519Batch(checks []Ed25519Check) (invalidIndexes []int) {
+	if len(checks) == 0 {
+		return nil
+	}
+	verifier := ed25519.NewBatchVerifierWithCapacity(len(checks))
+	for index := range checks {
+		check := &checks[index]
+		keyCache.AddWithOptions(verifier, check.Key[:], check.Message, check.Signature[:], zip215Options)
+	}
+	_, validities := verifier.Verify(rand.Reader)
+	for index, isValid := range validities {
+		if !isValid {
+			invalidIndexes = append(invalidIndexes, index)
+		}
+	}
+	return invalidIndexes
+}

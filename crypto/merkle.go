@@ -1,0 +1,137 @@
+package crypto
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"unsafe"
+
+	hashtree "github.com/pk910/hashtree-bindings"
+)
+
+// ErrMerkleProof is the cause of every Merkle proof that does not fit its range and tree size.
+var ErrMerkleProof = errors.New("malformed Merkle proof")
+
+// MerkleTree is a binary tree in which a parent is SHA-256(left || right) and the last node of a
+// level of odd length moves up unchanged. The root commits to the leaf count, which fixes the shape
+// of every proof, so an inner node cannot be presented as a leaf.
+type MerkleTree struct {
+	levels [][]Hash
+}
+
+// HashPairs sets parents[i] to SHA-256(children[2i] || children[2i+1]). len(children) must be even.
+func HashPairs(parents, children []Hash) {
+	if err := hashtree.Hash(viewAsArrays(parents), viewAsArrays(children)); err != nil {
+		panic(fmt.Sprintf("hash %d children into %d parents: %v", len(children), len(parents), err))
+	}
+}
+
+// viewAsArrays reinterprets hashes as their underlying array type without copying.
+func viewAsArrays(hashes []Hash) [][HashSize]byte {
+	return unsafe.Slice((*[HashSize]byte)(unsafe.SliceData(hashes)), len(hashes)) //nolint:gosec // Identical layouts.
+}
+
+func hashLevel(children []Hash) []Hash {
+	pairCount := len(children) / 2
+	parents := make([]Hash, len(children)-pairCount)
+	HashPairs(parents[:pairCount], children[:2*pairCount])
+	if len(children)%2 == 1 {
+		parents[pairCount] = children[len(children)-1]
+	}
+	return parents
+}
+
+func hashRoot(leafCount int, top []Hash) Hash {
+	data := binary.BigEndian.AppendUint64(make([]byte, 0, 8+HashSize), uint64(leafCount))
+	if len(top) > 0 {
+		data = append(data, top[0][:]...)
+	}
+	return HashTagged("zuvaro/merkle/v1", data)
+}
+
+// NewMerkleTree builds the tree over leaves and keeps the slice.
+func NewMerkleTree(leaves []Hash) *MerkleTree {
+	tree := &MerkleTree{levels: [][]Hash{leaves}}
+	for level := leaves; len(level) > 1; {
+		level = hashLevel(level)
+		tree.levels = append(tree.levels, level)
+	}
+	return tree
+}
+
+// GetLeaves returns the leaves. The caller must not modify them.
+func (t *MerkleTree) GetLeaves() []Hash { return t.levels[0] }
+
+// GetRoot returns the root.
+func (t *MerkleTree) GetRoot() Hash { return hashRoot(len(t.levels[0]), t.levels[len(t.levels)-1]) }
+
+// ProveRange returns the proof for count >= 1 leaves from index first: for each level from the
+// leaves up, the left neighbour of the range if it is needed, then the right one.
+func (t *MerkleTree) ProveRange(first, count int) []Hash {
+	proof := make([]Hash, 0, len(t.levels))
+	end := first + count
+	for _, level := range t.levels[:len(t.levels)-1] {
+		if first%2 == 1 {
+			proof = append(proof, level[first-1])
+		}
+		if end%2 == 1 && end < len(level) {
+			proof = append(proof, level[end])
+		}
+		first, end = first/2, (end+1)/2
+	}
+	return proof
+}
+
+// MerkleRange is the part of a tree that a range proof determines.
+type MerkleRange struct {
+	leafCount int
+	// levels[i] holds the known nodes of level i, from index offsets[i].
+	levels  [][]Hash
+	offsets []int
+	top     []Hash
+}
+
+// NewMerkleRange rebuilds the nodes above leaves, which start at index first of a tree of leafCount
+// leaves. The caller compares GetRoot with a trusted root.
+func NewMerkleRange(leaves []Hash, first, leafCount int, proof []Hash) (*MerkleRange, error) {
+	if len(leaves) == 0 || first < 0 || leafCount < len(leaves) || first > leafCount-len(leaves) {
+		return nil, fmt.Errorf("%w: %d leaves from index %d in a tree of %d", ErrMerkleProof, len(leaves), first, leafCount)
+	}
+	result := &MerkleRange{leafCount: leafCount}
+	nodes := leaves
+	for width := leafCount; width > 1; width -= width / 2 {
+		end := first + len(nodes)
+		leftCount, rightCount := first%2, 0
+		if end < width {
+			rightCount = end % 2
+		}
+		if len(proof) < leftCount+rightCount {
+			return nil, fmt.Errorf("%w: too few hashes", ErrMerkleProof)
+		}
+		nodes = slices.Concat(proof[:leftCount], nodes, proof[leftCount:leftCount+rightCount])
+		proof, first = proof[leftCount+rightCount:], first-leftCount
+		result.levels, result.offsets = append(result.levels, nodes), append(result.offsets, first)
+		nodes, first = hashLevel(nodes), first/2
+	}
+	if len(proof) > 0 {
+		return nil, fmt.Errorf("%w: %d unused hashes", ErrMerkleProof, len(proof))
+	}
+	result.top = nodes
+	return result, nil
+}
+
+// GetRoot returns the root that the range and its proof imply.
+func (r *MerkleRange) GetRoot() Hash { return hashRoot(r.leafCount, r.top) }
+
+// ProveLeaf returns the proof of the single leaf at index, which must lie inside the range.
+func (r *MerkleRange) ProveLeaf(index int) []Hash {
+	proof := make([]Hash, 0, len(r.levels))
+	for depth, level := range r.levels {
+		if sibling := (index ^ 1) - r.offsets[depth]; sibling < len(level) {
+			proof = append(proof, level[sibling])
+		}
+		index /= 2
+	}
+	return proof
+}

@@ -1,0 +1,114 @@
+package eventloop
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// maxQueuedTasks is the queue length from which TryPost drops. It holds four messages from each
+// validator of the largest set.
+const maxQueuedTasks = 4 * types.MaxValidators
+
+var processStart = time.Now()
+
+// Runner is a Loop on a goroutine and the system's clocks.
+type Runner struct {
+	mutex      sync.Mutex
+	tasks      []func()
+	isStopped  atomic.Bool
+	wakeup     chan struct{}
+	goroutines sync.WaitGroup
+}
+
+// NewRunner returns a loop that queues tasks until Start.
+func NewRunner() *Runner { return &Runner{wakeup: make(chan struct{}, 1)} }
+
+// Start starts the loop's goroutine.
+func (r *Runner) Start() { r.goroutines.Go(r.runTasks) }
+
+// Stop discards queued tasks and waits for the running task and all background work.
+func (r *Runner) Stop() {
+	r.mutex.Lock()
+	r.isStopped.Store(true)
+	r.mutex.Unlock()
+	r.wake()
+	r.goroutines.Wait()
+}
+
+func (r *Runner) runTasks() {
+	var running []func()
+	for !r.isStopped.Load() {
+		<-r.wakeup
+		r.mutex.Lock()
+		running, r.tasks = r.tasks, running[:0]
+		r.mutex.Unlock()
+		for index := 0; index < len(running) && !r.isStopped.Load(); index++ {
+			running[index]()
+			running[index] = nil
+		}
+	}
+}
+
+func (r *Runner) wake() {
+	select {
+	case r.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// GetMonotonicTime implements Loop.
+func (r *Runner) GetMonotonicTime() time.Duration { return time.Since(processStart) }
+
+// GetWallTime implements Loop.
+func (r *Runner) GetWallTime() types.Time { return types.NewTime(time.Now()) }
+
+// Post implements Loop.
+func (r *Runner) Post(task func()) { r.enqueue(task, false) }
+
+// TryPost implements Loop.
+func (r *Runner) TryPost(task func()) bool { return r.enqueue(task, true) }
+
+func (r *Runner) enqueue(task func(), isBounded bool) bool {
+	r.mutex.Lock()
+	isAccepted := !r.isStopped.Load() && (!isBounded || len(r.tasks) < maxQueuedTasks)
+	if isAccepted {
+		r.tasks = append(r.tasks, task)
+	}
+	r.mutex.Unlock()
+	r.wake()
+	return isAccepted
+}
+
+// PostAfter implements Loop.
+func (r *Runner) PostAfter(delay time.Duration, task func()) func() {
+	var isCanceled atomic.Bool
+	timer := time.AfterFunc(delay, func() {
+		r.Post(func() {
+			if !isCanceled.Load() {
+				task()
+			}
+		})
+	})
+	return func() {
+		isCanceled.Store(true)
+		timer.Stop()
+	}
+}
+
+// RunInBackground implements Loop.
+func (r *Runner) RunInBackground(work, done func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isStopped.Load() {
+		return
+	}
+	r.goroutines.Go(func() {
+		work()
+		if done != nil {
+			r.Post(done)
+		}
+	})
+}

@@ -1,0 +1,177 @@
+// Package schedule derives each height's proposers, collectors and relays from the committed chain.
+package schedule
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// View is everything that the committed chain fixes for deciding Context.Height. It is immutable
+// once shared, and is passed by pointer.
+type View struct {
+	ChainID    types.Hash
+	Context    types.Context
+	Parameters types.Parameters
+	Validators *types.ValidatorSet
+	// NextValidators is the next epoch's set from the cutoff height on, and nil before.
+	NextValidators *types.ValidatorSet
+	// Absent holds the validators missing from this epoch's latest participation data. It may be nil.
+	Absent types.Bitmap
+	// Excluded holds the convicted validators, which have no role. It may be nil.
+	Excluded types.Bitmap
+	// IsStopped is set when governance stopped the chain before this height, for an upgrade.
+	IsStopped bool
+
+	wheelOnce sync.Once
+	// wheel lists the validators grouped by firm, and wheelEnds their cumulative powers.
+	wheel     []int
+	wheelEnds []types.Power
+}
+
+// A draw is a point on a circle on which each firm owns one arc, as long as its power. These steps
+// are the fractional parts of the golden ratio and the square roots of 2, 3 and 7, times 2^64.
+// Multiples of an irrational step are spread evenly, so draws are proportional to power, and as
+// consecutive heights and rounds are more than a third of the circle apart, they change firm.
+const (
+	heightStep    = 0x9e3779b97f4a7c15
+	roundStep     = 0x6a09e667f3bcc908
+	retryStep     = 0xbb67ae8584caa73b
+	collectorStep = 0xa54ff53a5f1d36f1
+	maxRetries    = 32
+	// firstUnfilteredRound is the round from which nobody is passed over as absent.
+	firstUnfilteredRound = 3
+)
+
+// GetHeight returns the height to decide.
+func (v *View) GetHeight() types.Height { return v.Context.Height }
+
+// GetValidatorsOfNextHeight returns the set of the height after this one.
+func (v *View) GetValidatorsOfNextHeight() *types.ValidatorSet {
+	if length := v.Parameters.EpochLength; v.GetHeight() == length.GetLastHeight(length.GetEpoch(v.GetHeight())) {
+		return v.NextValidators
+	}
+	return v.Validators
+}
+
+// GetProposer returns the index of the proposer of round.
+func (v *View) GetProposer(round types.Round) int { return v.drawProposer(v.GetHeight(), round) }
+
+// PredictNextProposer returns the proposer of round at the next height, provided that this height's
+// block changes neither the set, nor who is absent or excluded.
+func (v *View) PredictNextProposer(round types.Round) int {
+	return v.drawProposer(v.GetHeight()+1, round)
+}
+
+func getPoint(height types.Height, round types.Round) uint64 {
+	return uint64(height)*heightStep + uint64(round)*roundStep
+}
+
+func (v *View) drawProposer(height types.Height, round types.Round) int {
+	point := getPoint(height, round)
+	if round < firstUnfilteredRound {
+		if index, isFound := v.draw(point, v.isAvailable); isFound {
+			return index
+		}
+	}
+	// If everyone is excluded, the draw's first candidate keeps the schedule from being empty.
+	index, _ := v.draw(point, func(index int) bool { return !v.Excluded.Contains(index) })
+	return index
+}
+
+func (v *View) isAvailable(index int) bool {
+	return !v.Absent.Contains(index) && !v.Excluded.Contains(index)
+}
+
+// GetCollectors returns count distinct validators, or all of them if there are fewer, in the order in
+// which voters of round widen. A longer list extends a shorter one. Available validators of distinct
+// firms come first.
+func (v *View) GetCollectors(round types.Round, count int) []int {
+	return v.extendCollectors(nil, getPoint(v.GetHeight(), round), count)
+}
+
+// GetParentConfirmCollectors returns the count collectors of the parent's confirms. The first are this
+// height's first proposers, which need the confirms as participation data.
+func (v *View) GetParentConfirmCollectors(count int) []int {
+	proposers := slices.Compact([]int{v.GetProposer(0), v.GetProposer(1)})
+	return v.extendCollectors(proposers[:min(count, len(proposers))], getPoint(v.GetHeight(), 2), count)
+}
+
+func (v *View) extendCollectors(collectors []int, point uint64, count int) []int {
+	count = min(count, v.Validators.GetCount())
+	chosen, firms := types.NewBitmap(v.Validators.GetCount(), collectors...), map[string]bool{}
+	for _, index := range collectors {
+		firms[v.Validators.GetValidator(index).Firm] = true
+	}
+	for _, isEligible := range []func(int) bool{
+		func(index int) bool { return v.isAvailable(index) && !firms[v.Validators.GetValidator(index).Firm] },
+		func(index int) bool { return v.isAvailable(index) && !chosen.Contains(index) },
+		func(index int) bool { return !chosen.Contains(index) },
+	} {
+		for len(collectors) < count {
+			point += collectorStep
+			index, isFound := v.draw(point, isEligible)
+			if !isFound {
+				break
+			}
+			collectors = append(collectors, index)
+			chosen.Add(index)
+			firms[v.Validators.GetValidator(index).Firm] = true
+		}
+	}
+	return collectors
+}
+
+// GetRelayCandidates returns the validators that are neither absent nor excluded, in ascending order.
+func (v *View) GetRelayCandidates() []int {
+	candidates := make([]int, 0, v.Validators.GetCount())
+	for index := range v.Validators.GetCount() {
+		if v.isAvailable(index) {
+			candidates = append(candidates, index)
+		}
+	}
+	return candidates
+}
+
+// draw returns the eligible validator for point, or the first candidate and false if none is eligible.
+// A rejected candidate does not move any other point's result.
+func (v *View) draw(point uint64, isEligible func(int) bool) (int, bool) {
+	v.wheelOnce.Do(v.buildWheel)
+	for retry := range uint64(maxRetries) {
+		if index := v.wheel[v.findSlot(point+retry*retryStep)]; isEligible(index) {
+			return index, true
+		}
+	}
+	firstSlot := v.findSlot(point)
+	for offset := range v.wheel {
+		if index := v.wheel[(firstSlot+offset)%len(v.wheel)]; isEligible(index) {
+			return index, true
+		}
+	}
+	return v.wheel[firstSlot], false
+}
+
+func (v *View) findSlot(point uint64) int {
+	offset, _ := bits.Mul64(point, uint64(v.Validators.GetTotalPower()))
+	return sort.Search(len(v.wheelEnds), func(slot int) bool { return v.wheelEnds[slot] > types.Power(offset) })
+}
+
+func (v *View) buildWheel() {
+	validators := v.Validators.GetValidators()
+	v.wheel, v.wheelEnds = make([]int, len(validators)), make([]types.Power, len(validators))
+	for index := range v.wheel {
+		v.wheel[index] = index
+	}
+	slices.SortFunc(v.wheel, func(left, right int) int {
+		return cmp.Or(cmp.Compare(validators[left].Firm, validators[right].Firm), cmp.Compare(left, right))
+	})
+	var end types.Power
+	for slot, index := range v.wheel {
+		end += validators[index].Power
+		v.wheelEnds[slot] = end
+	}
+}

@@ -1,0 +1,37 @@
+// Package transport is the network as deterministic components see it.
+package transport
+
+import "github.com/zuvaro-exchange-union/zuvaro/crypto"
+
+// PeerID is the node key by which a link is authenticated.
+type PeerID = crypto.Ed25519PublicKey
+
+// Channel multiplexes a link. A lower channel is sent first.
+type Channel uint8
+
+// The channels, by descending priority.
+const (
+	Consensus Channel = iota
+	Broadcast
+	Mempool
+	Sync
+	Evidence
+	ChannelCount
+)
+
+// String returns the channel's name.
+func (c Channel) String() string {
+	return [ChannelCount]string{"consensus", "broadcast", "mempool", "sync", "evidence"}[c]
+}
+
+// Network sends messages to peers. Its methods are thread-safe and never block.
+type Network interface {
+	// Send queues payload, which nobody may modify afterwards. Delivery is best effort: a message
+	// for an unknown or disconnected peer, or for a full queue, is dropped.
+	Send(peer PeerID, channel Channel, payload []byte)
+	// IsConnected reports whether a link to peer is up.
+	IsConnected(peer PeerID) bool
+}
+
+// Handler receives a message, and owns payload. It is called from any goroutine and does not block.
+type Handler func(peer PeerID, payload []byte)

@@ -1,0 +1,110 @@
+package types
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+)
+
+// Limits of an asset.
+const (
+	MaxAssetCodeLength = 12
+	MaxAssetDecimals   = 18
+)
+
+// Asset is a code with its number of decimal places. A transfer signs both, so no node can change
+// what an amount means. It is comparable, and its text form is "USD/2".
+type Asset struct {
+	code       [MaxAssetCodeLength]byte
+	codeLength uint8
+	decimals   uint8
+}
+
+// NewAsset returns the asset with code, which is 1 to 12 upper-case ASCII letters or digits.
+func NewAsset[T ~string | ~[]byte](code T, decimals uint8) (Asset, error) {
+	isValid := len(code) >= 1 && len(code) <= MaxAssetCodeLength && decimals <= MaxAssetDecimals
+	for index := 0; isValid && index < len(code); index++ {
+		isValid = (code[index] >= 'A' && code[index] <= 'Z') || (code[index] >= '0' && code[index] <= '9')
+	}
+	if !isValid {
+		return Asset{}, fmt.Errorf("asset %q with %d decimals needs a code of 1 to %d upper-case letters or digits and at most %d decimals",
+			string(code), decimals, MaxAssetCodeLength, MaxAssetDecimals)
+	}
+	asset := Asset{codeLength: uint8(len(code)), decimals: decimals}
+	copy(asset.code[:], code)
+	return asset, nil
+}
+
+// GetCode returns the asset's code.
+func (a Asset) GetCode() string { return string(a.code[:a.codeLength]) }
+
+// GetDecimals returns the asset's number of decimal places.
+func (a Asset) GetDecimals() uint8 { return a.decimals }
+
+// Validate refuses the zero Asset, the only invalid value that can be constructed.
+func (a Asset) Validate() error {
+	if a.codeLength > 0 {
+		return nil
+	}
+	_, err := NewAsset("", 0)
+	return err
+}
+
+// FormatAmount writes amount in major units with all decimal places, such as "12.50".
+func (a Asset) FormatAmount(amount Amount) string {
+	digits := fmt.Sprintf("%0*d", int(a.decimals)+1, uint64(amount))
+	if a.decimals == 0 {
+		return digits
+	}
+	point := len(digits) - int(a.decimals)
+	return digits[:point] + "." + digits[point:]
+}
+
+// ParseAmount reads digits with an optional decimal point as an exact amount. It never rounds.
+func (a Asset) ParseAmount(text string) (Amount, error) {
+	whole, fraction, hasPoint := strings.Cut(text, ".")
+	if whole == "" || (hasPoint && fraction == "") || strings.Trim(whole+fraction, "0123456789") != "" {
+		return 0, fmt.Errorf("amount %q is not an unsigned decimal number", text)
+	}
+	if fraction = strings.TrimRight(fraction, "0"); len(fraction) > int(a.decimals) {
+		return 0, fmt.Errorf("amount %q has more than the %d decimal places of %s", text, a.decimals, a.GetCode())
+	}
+	amount, err := strconv.ParseUint(whole+fraction+strings.Repeat("0", int(a.decimals)-len(fraction)), 10, 63)
+	if err != nil {
+		return 0, fmt.Errorf("amount %q exceeds the maximum %s", text, a.FormatAmount(MaxAmount))
+	}
+	return Amount(amount), nil
+}
+
+// String returns the text form.
+func (a Asset) String() string { return a.GetCode() + "/" + strconv.Itoa(int(a.decimals)) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (a Asset) MarshalText() ([]byte, error) { return []byte(a.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (a *Asset) UnmarshalText(text []byte) error {
+	code, decimalsText, _ := strings.Cut(string(text), "/")
+	decimals, err := strconv.ParseUint(decimalsText, 10, 8)
+	if err != nil || strconv.FormatUint(decimals, 10) != decimalsText {
+		return fmt.Errorf("asset %q is not of the form CODE/DECIMALS", text)
+	}
+	*a, err = NewAsset(code, uint8(decimals))
+	return err
+}
+
+// AppendTo appends the canonical encoding.
+func (a Asset) AppendTo(buffer []byte) []byte {
+	return append(append(append(buffer, a.codeLength), a.code[:a.codeLength]...), a.decimals)
+}
+
+// ReadAsset reads a valid asset.
+func ReadAsset(reader *codec.Reader) Asset {
+	asset, err := NewAsset(reader.ReadFixed(int(reader.ReadUint8())), reader.ReadUint8())
+	if err != nil {
+		reader.Fail("%w", err)
+	}
+	return asset
+}

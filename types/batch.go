@@ -1,0 +1,208 @@
+package types
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+)
+
+// BatchKind says how a batch executes.
+type BatchKind uint8
+
+// The batch kinds.
+const (
+	// TransferBatch holds independent rows of one signer.
+	TransferBatch BatchKind = iota + 1
+	// GroupBatch holds rows that settle all or none, each authorized by its entry of RowSigners.
+	GroupBatch
+	// ActionBatch holds one administrative action. Its reference belongs to the first signer.
+	ActionBatch
+)
+
+const (
+	batchVersion  = 1
+	signatureSize = len(crypto.Ed25519Signature{})
+	signerSize    = 2 + len(crypto.Ed25519PublicKey{})
+)
+
+// Signer is a key that claims to act for a firm. Execution checks the claim.
+type Signer struct {
+	Firm FirmID                  `json:"firm"`
+	Key  crypto.Ed25519PublicKey `json:"key"`
+}
+
+// BatchBody is what every signer of a batch signs, through its hash.
+type BatchBody struct {
+	Kind BatchKind
+	// CheckedHeight is a height up to which the signers found their references unused.
+	CheckedHeight Height
+	Signers       []Signer
+	Transfers     []Transfer
+	// RowSigners holds, in a group, the index into Signers for each row.
+	RowSigners []uint8
+	// ActionReference and Action are set in an action batch. Execution decodes Action.
+	ActionReference string
+	Action          []byte
+}
+
+// Batch is an immutable, structurally valid body with one signature for each signer.
+type Batch struct {
+	BatchBody
+	// ID is the SHA-256 of the encoded body.
+	ID Hash
+	// Bytes is the encoded body followed by the signatures.
+	Bytes []byte
+}
+
+// Encode returns the canonical encoding of the body.
+func (b *BatchBody) Encode() []byte {
+	buffer := make([]byte, 0, 16+len(b.Signers)*(signerSize+signatureSize)+len(b.Transfers)*48+len(b.Action))
+	buffer = binary.BigEndian.AppendUint64(append(buffer, batchVersion, byte(b.Kind)), uint64(b.CheckedHeight))
+	buffer = binary.AppendUvarint(buffer, uint64(len(b.Signers)))
+	for _, signer := range b.Signers {
+		buffer = append(binary.BigEndian.AppendUint16(buffer, uint16(signer.Firm)), signer.Key[:]...)
+	}
+	if b.Kind == ActionBatch {
+		return codec.AppendBytes(codec.AppendBytes(buffer, b.ActionReference), b.Action)
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(b.Transfers)))
+	for index := range b.Transfers {
+		buffer = b.Transfers[index].AppendTo(buffer)
+	}
+	return append(buffer, b.RowSigners...)
+}
+
+// GetRowFirm returns the firm that authorizes the row at index.
+func (b *BatchBody) GetRowFirm(index int) FirmID {
+	if b.Kind == GroupBatch {
+		return b.Signers[b.RowSigners[index]].Firm
+	}
+	return b.Signers[0].Firm
+}
+
+// IsInWindow reports whether a block at height may include the batch.
+func (b *BatchBody) IsInWindow(height Height, referenceWindow uint64) bool {
+	return b.CheckedHeight < height && uint64(height-b.CheckedHeight) <= referenceWindow
+}
+
+// GetBatchSigningBytes returns the message that each signer of the batch with id signs.
+func GetBatchSigningBytes(chainID, id Hash) []byte {
+	return append(NewSigningBytes("zuvaro/batch/v1", chainID), id[:]...)
+}
+
+// Sign signs the body with keys, which are in the order of Signers.
+func (b *BatchBody) Sign(chainID Hash, keys ...*crypto.Ed25519PrivateKey) (*Batch, error) {
+	encoded := b.Encode()
+	message := GetBatchSigningBytes(chainID, crypto.HashBytes(encoded))
+	for _, key := range keys {
+		signature := key.Sign(message)
+		encoded = append(encoded, signature[:]...)
+	}
+	return DecodeBatch(encoded)
+}
+
+// DecodeBatch decodes an encoded body followed by its signatures, and keeps data.
+func DecodeBatch(data []byte) (*Batch, error) {
+	if len(data) > MaxBatchBytes {
+		return nil, fmt.Errorf("%w: batch has %d bytes, the limit is %d", ErrMalformed, len(data), MaxBatchBytes)
+	}
+	reader := codec.NewReader(data)
+	batch := &Batch{Bytes: data}
+	batch.read(reader, string(data))
+	bodySize := reader.GetOffset()
+	reader.ReadFixed(len(batch.Signers) * signatureSize)
+	if err := reader.Finish(); err != nil {
+		return nil, err
+	}
+	batch.ID = crypto.HashBytes(data[:bodySize])
+	return batch, nil
+}
+
+// DecodeBatchBody decodes an unsigned body, such as one that another firm asks to co-sign.
+func DecodeBatchBody(data []byte) (*BatchBody, error) {
+	return codec.Decode(data, func(reader *codec.Reader) *BatchBody {
+		body := new(BatchBody)
+		body.read(reader, "")
+		return body
+	})
+}
+
+func (b *BatchBody) read(reader *codec.Reader, text string) {
+	reader.ExpectVersion("batch", batchVersion)
+	b.Kind, b.CheckedHeight = BatchKind(reader.ReadUint8()), ReadHeight(reader)
+	b.Signers = make([]Signer, reader.ReadCount(MaxBatchSigners, signerSize))
+	for index := range b.Signers {
+		b.Signers[index].Firm = FirmID(reader.ReadUint16())
+		reader.ReadInto(b.Signers[index].Key[:])
+		if slices.Contains(b.Signers[:index], b.Signers[index]) {
+			reader.Fail("signer %d is repeated", index)
+		}
+	}
+	if len(b.Signers) == 0 || (b.Kind == TransferBatch && len(b.Signers) > 1) {
+		reader.Fail("batch of kind %d has %d signers", b.Kind, len(b.Signers))
+	}
+	switch b.Kind {
+	case TransferBatch:
+		b.readTransfers(reader, text, MaxBatchTransfers)
+	case GroupBatch:
+		b.readTransfers(reader, text, MaxGroupTransfers)
+		b.readRowSigners(reader)
+	case ActionBatch:
+		b.ActionReference, b.Action = reader.ReadString(MaxReferenceLength), reader.ReadBytes(MaxActionBytes)
+		if err := ValidateReference(b.ActionReference); err != nil {
+			reader.Fail("%w", err)
+		}
+	default:
+		reader.Fail("unknown batch kind %d", b.Kind)
+	}
+}
+
+func (b *BatchBody) readTransfers(reader *codec.Reader, text string, maxCount int) {
+	b.Transfers = make([]Transfer, reader.ReadCount(maxCount, minTransferSize))
+	if len(b.Transfers) == 0 {
+		reader.Fail("batch has no transfer")
+	}
+	for index := 0; index < len(b.Transfers) && reader.GetError() == nil; index++ {
+		b.Transfers[index].read(reader, text)
+	}
+}
+
+func (b *BatchBody) readRowSigners(reader *codec.Reader) {
+	b.RowSigners = reader.ReadFixed(len(b.Transfers))
+	for row, signer := range b.RowSigners {
+		if int(signer) >= len(b.Signers) {
+			reader.Fail("row %d names signer %d of %d", row, signer, len(b.Signers))
+		}
+	}
+	for signer := range b.Signers {
+		if !slices.Contains(b.RowSigners, uint8(signer)) {
+			reader.Fail("signer %d authorizes no row", signer)
+		}
+	}
+}
+
+// GetSignature returns the signature of the signer at index.
+func (b *Batch) GetSignature(index int) crypto.Ed25519Signature {
+	return crypto.Ed25519Signature(b.Bytes[len(b.Bytes)-(len(b.Signers)-index)*signatureSize:])
+}
+
+// VerifyBatches checks all signatures of batches together. It returns nil if all are valid, and
+// otherwise the ascending indexes of the batches with an invalid one.
+func VerifyBatches(chainID Hash, batches []*Batch) (invalidIndexes []int) {
+	checks := make([]crypto.Ed25519Check, 0, len(batches))
+	owners := make([]int, 0, len(batches))
+	for batchIndex, batch := range batches {
+		message := GetBatchSigningBytes(chainID, batch.ID)
+		for index, signer := range batch.Signers {
+			checks = append(checks, crypto.Ed25519Check{Key: signer.Key, Message: message, Signature: batch.GetSignature(index)})
+			owners = append(owners, batchIndex)
+		}
+	}
+	for _, checkIndex := range crypto.VerifyEd25519Batch(checks) {
+		invalidIndexes = append(invalidIndexes, owners[checkIndex])
+	}
+	return slices.Compact(invalidIndexes)
+}

@@ -1,0 +1,131 @@
+package types
+
+import (
+	"encoding/binary"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+)
+
+const blockVersion = 1
+
+// Block is an immutable header with the body that its payload commits to.
+type Block struct {
+	Header   Header
+	Slices   []*Slice
+	Evidence []Evidence
+	// Participation is nil or a quorum's confirm of the parent, with every signer that the proposer
+	// heard. It is nil at the first height of an epoch.
+	Participation *Aggregate
+}
+
+// NewBlock builds a block and computes the roots of its payload.
+func NewBlock(context Context, time Time, proposer uint16, slices []*Slice, evidence []Evidence, participation *Aggregate) *Block {
+	block := &Block{Slices: slices, Evidence: evidence, Participation: participation}
+	block.Header = Header{Context: context, Payload: Payload{
+		Time: time, Proposer: proposer, TransactionRoot: HashSliceList(block.getSliceHashes()),
+		ParticipationHash: HashParticipation(participation),
+	}}
+	if len(evidence) > 0 {
+		block.Header.Payload.EvidenceRoot = crypto.HashBytes(EncodeEvidenceList(evidence))
+	}
+	return block
+}
+
+// HashParticipation returns the hash of participation data, or zero for nil.
+func HashParticipation(participation *Aggregate) Hash {
+	if participation == nil {
+		return Hash{}
+	}
+	return crypto.HashTagged("zuvaro/participation/v1", participation.AppendTo(nil))
+}
+
+// GetHeight returns the block's height.
+func (b *Block) GetHeight() Height { return b.Header.Context.Height }
+
+func (b *Block) getSliceHashes() []Hash {
+	hashes := make([]Hash, len(b.Slices))
+	for index, slice := range b.Slices {
+		hashes[index] = slice.Hash
+	}
+	return hashes
+}
+
+// GetManifest returns the block without its slices and evidence.
+func (b *Block) GetManifest() *Manifest {
+	return &Manifest{Header: b.Header, SliceHashes: b.getSliceHashes(), Participation: b.Participation}
+}
+
+// AppendTo appends the canonical encoding.
+func (b *Block) AppendTo(buffer []byte) []byte {
+	buffer = appendParticipation(b.Header.AppendTo(append(buffer, blockVersion)), b.Participation)
+	buffer = binary.AppendUvarint(append(buffer, EncodeEvidenceList(b.Evidence)...), uint64(len(b.Slices)))
+	for _, slice := range b.Slices {
+		buffer = codec.AppendBytes(buffer, slice.Bytes)
+	}
+	return buffer
+}
+
+// ReadBlock reads a block whose body matches its header. The block aliases the reader's bytes.
+func ReadBlock(reader *codec.Reader) *Block {
+	reader.ExpectVersion("block", blockVersion)
+	header, participation, evidence := ReadHeader(reader), readParticipation(reader), ReadEvidenceList(reader)
+	slices := make([]*Slice, reader.ReadCount(MaxBlockSlices, 1))
+	for index := range slices {
+		var err error
+		if slices[index], err = DecodeSlice(reader.ReadBytes(MaxSliceBytes)); err != nil {
+			reader.Fail("slice %d: %w", index, err)
+			return nil
+		}
+	}
+	block := NewBlock(header.Context, header.Payload.Time, header.Payload.Proposer, slices, evidence, participation)
+	if block.Header != header {
+		reader.Fail("body of block %d does not match its payload", header.Context.Height)
+	}
+	return block
+}
+
+// DecodeBlock decodes a block whose body matches its header, and keeps data.
+func DecodeBlock(data []byte) (*Block, error) { return codec.Decode(data, ReadBlock) }
+
+// Manifest names the parts of a block: its slices by SliceHashes, and its encoded evidence list, if
+// any, by the payload's EvidenceRoot.
+type Manifest struct {
+	Header        Header
+	SliceHashes   []Hash
+	Participation *Aggregate
+}
+
+// AppendTo appends the canonical encoding.
+func (m *Manifest) AppendTo(buffer []byte) []byte {
+	buffer = appendParticipation(m.Header.AppendTo(buffer), m.Participation)
+	return appendHashes(binary.AppendUvarint(buffer, uint64(len(m.SliceHashes))), m.SliceHashes...)
+}
+
+// ReadManifest reads a manifest whose slice hashes and participation data match its header.
+func ReadManifest(reader *codec.Reader) *Manifest {
+	manifest := &Manifest{Header: ReadHeader(reader), Participation: readParticipation(reader)}
+	manifest.SliceHashes = make([]Hash, reader.ReadCount(MaxBlockSlices, crypto.HashSize))
+	for index := range manifest.SliceHashes {
+		manifest.SliceHashes[index] = ReadHash(reader)
+	}
+	payload := &manifest.Header.Payload
+	if payload.TransactionRoot != HashSliceList(manifest.SliceHashes) || payload.ParticipationHash != HashParticipation(manifest.Participation) {
+		reader.Fail("manifest of block %d does not match its payload", manifest.Header.Context.Height)
+	}
+	return manifest
+}
+
+func appendParticipation(buffer []byte, participation *Aggregate) []byte {
+	if buffer = codec.AppendBool(buffer, participation != nil); participation == nil {
+		return buffer
+	}
+	return participation.AppendTo(buffer)
+}
+
+func readParticipation(reader *codec.Reader) *Aggregate {
+	if !reader.ReadBool() {
+		return nil
+	}
+	return new(ReadAggregate(reader))
+}

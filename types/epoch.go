@@ -1,0 +1,48 @@
+package types
+
+import "github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+
+// EpochLength is the number of heights in each epoch. Epoch e holds heights e*length+1 to (e+1)*length.
+type EpochLength uint64
+
+// MinEpochLength puts the cutoff after the epoch's first height.
+const MinEpochLength EpochLength = 4
+
+// GetEpoch returns the epoch of height >= 1.
+func (l EpochLength) GetEpoch(height Height) Epoch { return Epoch((uint64(height) - 1) / uint64(l)) }
+
+// GetFirstHeight returns the first height of epoch.
+func (l EpochLength) GetFirstHeight(epoch Epoch) Height { return Height(uint64(epoch)*uint64(l) + 1) }
+
+// GetLastHeight returns the last height of epoch.
+func (l EpochLength) GetLastHeight(epoch Epoch) Height { return l.GetFirstHeight(epoch+1) - 1 }
+
+// GetCutoffHeight returns the first height of epoch whose context names the next epoch's validators.
+func (l EpochLength) GetCutoffHeight(epoch Epoch) Height { return l.GetLastHeight(epoch) - 2 }
+
+// EpochProof is the light client's step from one epoch to the next: the committed cutoff header and
+// the validator set that it names.
+type EpochProof struct {
+	Header Header      `json:"header"`
+	Commit Certificate `json:"commit"`
+	// NextValidators is nil if the set does not change.
+	NextValidators *ValidatorSet `json:"next_validators,omitempty"`
+}
+
+// AppendTo appends the canonical encoding.
+func (p *EpochProof) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendBool(p.Commit.AppendTo(p.Header.AppendTo(buffer)), p.NextValidators != nil)
+	if p.NextValidators == nil {
+		return buffer
+	}
+	return p.NextValidators.AppendTo(buffer)
+}
+
+// ReadEpochProof reads an epoch proof.
+func ReadEpochProof(reader *codec.Reader) *EpochProof {
+	proof := &EpochProof{Header: ReadHeader(reader), Commit: ReadCertificate(reader)}
+	if reader.ReadBool() {
+		proof.NextValidators = ReadValidatorSet(reader)
+	}
+	return proof
+}

@@ -1,0 +1,156 @@
+package types
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+)
+
+// GenesisVersion is the version of the genesis format.
+const GenesisVersion = 1
+
+// Roles is a set of permissions of a firm key. In JSON it is the number.
+type Roles uint8
+
+// The roles of firm keys.
+const (
+	RoleAdmin Roles = 1 << iota
+	RoleSubmit
+	RoleApprove
+	RoleRead
+	AllRoles = RoleAdmin | RoleSubmit | RoleApprove | RoleRead
+)
+
+// FirmKey is a key with its roles.
+type FirmKey struct {
+	PublicKey crypto.Ed25519PublicKey `json:"public_key"`
+	Roles     Roles                   `json:"roles"`
+}
+
+// GenesisFirm is a founding firm. Its FirmID is its index in Genesis.Firms.
+type GenesisFirm struct {
+	Name string    `json:"name"`
+	Keys []FirmKey `json:"keys"`
+	// Bond is in minor units of Genesis.BondAsset, and is part of that asset's supply.
+	Bond Amount `json:"bond,string"`
+}
+
+// GenesisAsset is an asset with the firm that mints and burns it.
+type GenesisAsset struct {
+	Asset  Asset  `json:"asset"`
+	Issuer string `json:"issuer"`
+}
+
+// Genesis is the public trust anchor of a chain. It holds no account: AccountsHash is the SHA-256 of
+// the accounts file, which only nodes hold.
+type Genesis struct {
+	Version      uint8                     `json:"version"`
+	Name         string                    `json:"name"`
+	Time         Time                      `json:"time"`
+	Parameters   Parameters                `json:"parameters"`
+	Firms        []GenesisFirm             `json:"firms"`
+	Assets       []GenesisAsset            `json:"assets"`
+	BondAsset    Asset                     `json:"bond_asset"`
+	Auditors     []crypto.Ed25519PublicKey `json:"auditors"`
+	Validators   *ValidatorSet             `json:"validators"`
+	AccountsHash Hash                      `json:"accounts_hash"`
+}
+
+// DecodeGenesis decodes and validates a genesis file. It does not check proofs of possession.
+func DecodeGenesis(data []byte) (*Genesis, error) {
+	genesis := new(Genesis)
+	if err := DecodeJSON(data, genesis); err != nil {
+		return nil, fmt.Errorf("decode genesis: %w", err)
+	}
+	if err := genesis.Validate(); err != nil {
+		return nil, fmt.Errorf("invalid genesis: %w", err)
+	}
+	return genesis, nil
+}
+
+// FindFirm returns the id of the founding firm with name.
+func (g *Genesis) FindFirm(name string) (FirmID, bool) {
+	index := slices.IndexFunc(g.Firms, func(firm GenesisFirm) bool { return firm.Name == name })
+	return FirmID(max(index, 0)), index >= 0
+}
+
+// Validate checks the structure: ranges, distinct names and keys, and that every name resolves.
+func (g *Genesis) Validate() error {
+	if g.Version != GenesisVersion {
+		return fmt.Errorf("version is %d, expected %d", g.Version, GenesisVersion)
+	}
+	if g.Time > MaxExactInteger || g.Validators == nil || len(g.Firms) > math.MaxUint16 {
+		return errors.New("time exceeds 2^53-1, validators are missing, or there are more than 65535 firms")
+	}
+	return errors.Join(ValidateName(g.Name), g.Parameters.Validate(), g.validateFirms(), g.validateAssets())
+}
+
+func (g *Genesis) validateFirms() error {
+	names, keys := map[string]bool{}, map[crypto.Ed25519PublicKey]bool{}
+	for _, firm := range g.Firms {
+		if err := ValidateName(firm.Name); err != nil {
+			return err
+		}
+		if names[firm.Name] || firm.Bond > MaxAmount {
+			return fmt.Errorf("firm %q is listed twice or has a bond above 2^63-1", firm.Name)
+		}
+		names[firm.Name] = true
+		for _, key := range firm.Keys {
+			if keys[key.PublicKey] || key.Roles == 0 || key.Roles > AllRoles {
+				return fmt.Errorf("key %s of firm %q is listed twice or has invalid roles %d", key.PublicKey, firm.Name, key.Roles)
+			}
+			keys[key.PublicKey] = true
+		}
+	}
+	for _, validator := range g.Validators.GetValidators() {
+		if !names[validator.Firm] {
+			return fmt.Errorf("validator %q belongs to unknown firm %q", validator.Name, validator.Firm)
+		}
+	}
+	return nil
+}
+
+func (g *Genesis) validateAssets() error {
+	assets := map[string]Asset{}
+	for _, entry := range g.Assets {
+		if err := entry.Asset.Validate(); err != nil {
+			return err
+		}
+		_, isRepeated := assets[entry.Asset.GetCode()]
+		if _, isKnown := g.FindFirm(entry.Issuer); isRepeated || !isKnown {
+			return fmt.Errorf("asset %s is listed twice or has unknown issuer %q", entry.Asset, entry.Issuer)
+		}
+		assets[entry.Asset.GetCode()] = entry.Asset
+	}
+	if asset, isKnown := assets[g.BondAsset.GetCode()]; !isKnown || asset != g.BondAsset {
+		return fmt.Errorf("bond asset %s is not among the assets", g.BondAsset)
+	}
+	return nil
+}
+
+// GetChainID hashes the canonical encoding of a valid genesis. Callers keep the result.
+func (g *Genesis) GetChainID() Hash {
+	buffer := binary.BigEndian.AppendUint64(codec.AppendBytes([]byte{g.Version}, g.Name), uint64(g.Time))
+	buffer = binary.AppendUvarint(g.Parameters.AppendTo(buffer), uint64(len(g.Firms)))
+	for _, firm := range g.Firms {
+		buffer = binary.AppendUvarint(codec.AppendBytes(buffer, firm.Name), uint64(len(firm.Keys)))
+		for _, key := range firm.Keys {
+			buffer = append(append(buffer, key.PublicKey[:]...), byte(key.Roles))
+		}
+		buffer = binary.BigEndian.AppendUint64(buffer, uint64(firm.Bond))
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(g.Assets)))
+	for _, entry := range g.Assets {
+		buffer = codec.AppendBytes(entry.Asset.AppendTo(buffer), entry.Issuer)
+	}
+	buffer = binary.AppendUvarint(g.BondAsset.AppendTo(buffer), uint64(len(g.Auditors)))
+	for _, key := range g.Auditors {
+		buffer = append(buffer, key[:]...)
+	}
+	return crypto.HashTagged("zuvaro/genesis/v1", appendHashes(buffer, g.Validators.GetHash(), g.AccountsHash))
+}

@@ -1,0 +1,128 @@
+package types
+
+import (
+	"encoding/binary"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+)
+
+// Context is the part of a header that the committed prefix determines.
+type Context struct {
+	Height Height `json:"height"`
+	// ParentHash is the parent's block hash; at height 1 it is the chain id.
+	ParentHash Hash `json:"parent_hash"`
+	// ParentTime is the parent's block time; at height 1 it is the genesis time.
+	ParentTime Time `json:"parent_time"`
+	// StateRoot and ResultsRoot describe the state after the parent and the parent's outcomes.
+	StateRoot   Hash `json:"state_root"`
+	ResultsRoot Hash `json:"results_root"`
+	// HistoryRoot accumulates the hashes of all earlier blocks.
+	HistoryRoot    Hash `json:"history_root"`
+	ValidatorsHash Hash `json:"validators_hash"`
+	// NextValidatorsHash is zero below the epoch's cutoff height.
+	NextValidatorsHash Hash `json:"next_validators_hash"`
+	ParametersHash     Hash `json:"parameters_hash"`
+}
+
+// AppendTo appends the canonical encoding.
+func (c *Context) AppendTo(buffer []byte) []byte {
+	buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(c.Height)), c.ParentHash[:]...)
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(c.ParentTime))
+	return appendHashes(buffer, c.StateRoot, c.ResultsRoot, c.HistoryRoot, c.ValidatorsHash, c.NextValidatorsHash, c.ParametersHash)
+}
+
+// ReadContext reads a context.
+func ReadContext(reader *codec.Reader) Context {
+	return Context{
+		Height: ReadHeight(reader), ParentHash: ReadHash(reader), ParentTime: ReadTime(reader),
+		StateRoot: ReadHash(reader), ResultsRoot: ReadHash(reader), HistoryRoot: ReadHash(reader),
+		ValidatorsHash: ReadHash(reader), NextValidatorsHash: ReadHash(reader), ParametersHash: ReadHash(reader),
+	}
+}
+
+// GetHash returns the context hash.
+func (c *Context) GetHash() Hash {
+	return crypto.HashTagged("zuvaro/context/v1", c.AppendTo(make([]byte, 0, 240)))
+}
+
+// Payload is the part of a header that the proposer chooses.
+type Payload struct {
+	Time Time `json:"time"`
+	// Proposer is the index of the validator that built the block.
+	Proposer uint16 `json:"proposer"`
+	// TransactionRoot is HashSliceList of the block's slice hashes.
+	TransactionRoot Hash `json:"transaction_root"`
+	// EvidenceRoot is the SHA-256 of EncodeEvidenceList, or zero for a block without evidence.
+	EvidenceRoot Hash `json:"evidence_root"`
+	// ParticipationHash is HashParticipation of the block's participation data.
+	ParticipationHash Hash `json:"participation_hash"`
+}
+
+// AppendTo appends the canonical encoding.
+func (p *Payload) AppendTo(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(buffer, uint64(p.Time)), p.Proposer)
+	return appendHashes(buffer, p.TransactionRoot, p.EvidenceRoot, p.ParticipationHash)
+}
+
+// ReadPayload reads a payload.
+func ReadPayload(reader *codec.Reader) Payload {
+	return Payload{
+		Time: ReadTime(reader), Proposer: reader.ReadUint16(),
+		TransactionRoot: ReadHash(reader), EvidenceRoot: ReadHash(reader), ParticipationHash: ReadHash(reader),
+	}
+}
+
+// GetHash returns the payload hash.
+func (p *Payload) GetHash() Hash {
+	return crypto.HashTagged("zuvaro/payload/v1", p.AppendTo(make([]byte, 0, 106)))
+}
+
+// Header is a block's context and payload.
+type Header struct {
+	Context Context `json:"context"`
+	Payload Payload `json:"payload"`
+}
+
+// AppendTo appends the canonical encoding.
+func (h *Header) AppendTo(buffer []byte) []byte {
+	return h.Payload.AppendTo(h.Context.AppendTo(buffer))
+}
+
+// ReadHeader reads a header.
+func ReadHeader(reader *codec.Reader) Header {
+	return Header{Context: ReadContext(reader), Payload: ReadPayload(reader)}
+}
+
+// GetHash returns the block hash.
+func (h *Header) GetHash() Hash { return HashBlock(h.Context.GetHash(), h.Payload.GetHash()) }
+
+// HashBlock returns the hash of the block with the given context hash and payload hash.
+func HashBlock(contextHash, payloadHash Hash) Hash {
+	return crypto.HashTagged("zuvaro/block/v1", appendHashes(make([]byte, 0, 64), contextHash, payloadHash))
+}
+
+// GetStatement returns the proposal, prevote or precommit for this header in round.
+func (h *Header) GetStatement(statementType StatementType, round Round) Statement {
+	return Statement{
+		Type: statementType, Height: h.Context.Height, Round: round, ParentTime: h.Context.ParentTime,
+		ContextHash: h.Context.GetHash(), ValueHash: h.Payload.GetHash(),
+	}
+}
+
+// GetCommit returns the signed precommit that certificate claims for this header.
+func (h *Header) GetCommit(certificate Certificate) SignedStatement {
+	return SignedStatement{Statement: h.GetStatement(Precommit, certificate.Round), Aggregate: certificate.Aggregate}
+}
+
+// GetConfirmStatement returns the confirm which attests that next follows this context.
+func (c *Context) GetConfirmStatement(next *Context) Statement {
+	return Statement{Type: Confirm, Height: c.Height, ParentTime: c.ParentTime, ContextHash: c.GetHash(), ValueHash: next.GetHash()}
+}
+
+func appendHashes(buffer []byte, hashes ...Hash) []byte {
+	for index := range hashes {
+		buffer = append(buffer, hashes[index][:]...)
+	}
+	return buffer
+}

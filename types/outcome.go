@@ -1,0 +1,135 @@
+package types
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+)
+
+// Status is the result of executing one row or action.
+type Status uint8
+
+// The statuses. New ones are appended; a number never changes.
+const (
+	StatusSettled Status = iota + 1
+	StatusUnknownAccount
+	StatusAssetMismatch
+	StatusInsufficientFunds
+	StatusGroupFailed
+	StatusNotAccountOwner
+	StatusSuspended
+	// StatusDuplicateReference: an earlier outcome uses this reference.
+	StatusDuplicateReference
+	// StatusRepeatedBatch: this batch was included before.
+	StatusRepeatedBatch
+	// StatusUnauthorized: a signer is not a key of its firm with the needed role.
+	StatusUnauthorized
+	// StatusGroupRefused: another row of the group has a used reference.
+	StatusGroupRefused
+)
+
+var statusNames = []string{
+	"", "settled", "unknown_account", "asset_mismatch", "insufficient_funds", "group_failed", "not_account_owner",
+	"suspended", "duplicate_reference", "repeated_batch", "unauthorized", "group_refused",
+}
+
+// IsValid reports whether s is a defined status.
+func (s Status) IsValid() bool { return s >= StatusSettled && int(s) < len(statusNames) }
+
+// UsesReference reports whether an outcome with this status is the one outcome of its reference.
+// The other statuses change nothing and give the transfer no position.
+func (s Status) UsesReference() bool { return s < StatusDuplicateReference || s > StatusGroupRefused }
+
+// String returns the status's name.
+func (s Status) String() string { return getEnumName(statusNames, s) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Status) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Status) UnmarshalText(text []byte) error {
+	return parseEnumName(statusNames, "status", text, s)
+}
+
+// OutcomeKind says what an outcome describes.
+type OutcomeKind uint8
+
+// The outcome kinds.
+const (
+	// TransferOutcome is a row of a transfer batch, a group or a settled pending group.
+	TransferOutcome OutcomeKind = iota + 1
+	// ActionOutcome is an action batch. It has Action instead of Transfer.
+	ActionOutcome
+	// CreditOutcome adds to Transfer.Credit from outside the accounts (a mint or a returned bond). Debit is 0.
+	CreditOutcome
+	// DebitOutcome takes from Transfer.Debit to outside the accounts (a burn or a posted bond). Credit is 0.
+	DebitOutcome
+)
+
+var outcomeKindNames = []string{"", "transfer", "action", "credit", "debit"}
+
+// String returns the kind's name.
+func (k OutcomeKind) String() string { return getEnumName(outcomeKindNames, k) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (k OutcomeKind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *OutcomeKind) UnmarshalText(text []byte) error {
+	return parseEnumName(outcomeKindNames, "outcome kind", text, k)
+}
+
+// Salt keeps the holder of a Merkle proof from guessing the content of neighbouring leaves.
+type Salt [16]byte
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Salt) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Salt) UnmarshalText(text []byte) error { return crypto.DecodeHex(s[:], text) }
+
+// ActionSummary identifies an action by its reference and the SHA-256 of its payload.
+type ActionSummary struct {
+	Reference string `json:"reference"`
+	Hash      Hash   `json:"hash"`
+}
+
+// Outcome is a leaf of a block's results tree.
+type Outcome struct {
+	Salt   Salt        `json:"salt"`
+	Kind   OutcomeKind `json:"kind"`
+	Status Status      `json:"status"`
+	// Firm owns the reference.
+	Firm FirmID `json:"firm"`
+	// GroupSize is 0 outside a group; GroupIndex is the row's index in its group.
+	GroupSize  uint8          `json:"group_size"`
+	GroupIndex uint8          `json:"group_index"`
+	Transfer   Transfer       `json:"transfer,omitzero"`
+	Action     *ActionSummary `json:"action,omitempty"`
+}
+
+// GetReference returns the reference of the transfer or action.
+func (o *Outcome) GetReference() string {
+	if o.Action != nil {
+		return o.Action.Reference
+	}
+	return o.Transfer.Reference
+}
+
+// AppendTo appends the canonical encoding. Action must be set exactly if Kind is ActionOutcome.
+func (o *Outcome) AppendTo(buffer []byte) []byte {
+	buffer = append(append(buffer, o.Salt[:]...), byte(o.Kind), byte(o.Status))
+	buffer = append(binary.BigEndian.AppendUint16(buffer, uint16(o.Firm)), o.GroupSize, o.GroupIndex)
+	if o.Action != nil {
+		return append(append(buffer, o.Action.Hash[:]...), o.Action.Reference...)
+	}
+	return o.Transfer.AppendTo(buffer)
+}
+
+// GetHash returns the leaf hash: the SHA-256 of the encoding. It has no tag, so that most leaves fit
+// one compression; the tree's root fixes the depth at which a hash is a leaf.
+func (o *Outcome) GetHash() Hash {
+	var buffer [144]byte
+	return crypto.HashBytes(o.AppendTo(buffer[:0]))
+}

@@ -1,0 +1,106 @@
+package types
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+)
+
+// Parameters are the consensus parameters.
+type Parameters struct {
+	// BlockIntervalMs is the target time between block times.
+	BlockIntervalMs uint64 `json:"block_interval_ms"`
+	// MaxClockDriftMs is how far a new block's time may be ahead of a voter's clock.
+	MaxClockDriftMs uint64 `json:"max_clock_drift_ms"`
+	// EpochLength never changes after genesis.
+	EpochLength EpochLength `json:"epoch_length"`
+	// ReferenceWindow is the number of heights after its checked height in which a batch may execute.
+	// It never changes after genesis.
+	ReferenceWindow uint64 `json:"reference_window"`
+	// MaxBlockBytes bounds the total size of a block's slices.
+	MaxBlockBytes uint64 `json:"max_block_bytes"`
+	// MaxBlockSignatures bounds the batch signatures of a block.
+	MaxBlockSignatures uint64 `json:"max_block_signatures"`
+	// An offense expires when both its age in heights and its age in chain time exceed these.
+	EvidenceMaxAgeHeights uint64 `json:"evidence_max_age_heights"`
+	EvidenceMaxAgeMs      uint64 `json:"evidence_max_age_ms"`
+	// BondPerPower is the bond, in minor units of the bond asset, that each unit of power requires.
+	BondPerPower uint64 `json:"bond_per_power"`
+}
+
+// MaxBlockBytesLimit is the largest permitted value of Parameters.MaxBlockBytes.
+const MaxBlockBytesLimit = 128 << 20
+
+// NewDefaultParameters returns one block a second, one epoch a day and two weeks of evidence age.
+func NewDefaultParameters() Parameters {
+	const day = 86_400
+	return Parameters{
+		BlockIntervalMs: 1000, MaxClockDriftMs: 2000, EpochLength: day, ReferenceWindow: 120,
+		MaxBlockBytes: 16 << 20, MaxBlockSignatures: 65_536,
+		EvidenceMaxAgeHeights: 14 * day, EvidenceMaxAgeMs: 14 * day * 1000, BondPerPower: 100,
+	}
+}
+
+// GetBlockInterval returns BlockIntervalMs as a duration.
+func (p *Parameters) GetBlockInterval() time.Duration {
+	return time.Duration(p.BlockIntervalMs) * time.Millisecond
+}
+
+type parameterField struct {
+	name             string
+	value            *uint64
+	minimum, maximum uint64
+}
+
+// getFields lists the parameters in encoding order.
+func (p *Parameters) getFields() []parameterField {
+	return []parameterField{
+		{"block_interval_ms", &p.BlockIntervalMs, 10, 60_000},
+		{"max_clock_drift_ms", &p.MaxClockDriftMs, 10, 600_000},
+		{"epoch_length", (*uint64)(&p.EpochLength), uint64(MinEpochLength), 1 << 32},
+		{"reference_window", &p.ReferenceWindow, 4, 4096},
+		{"max_block_bytes", &p.MaxBlockBytes, MaxSliceBytes, MaxBlockBytesLimit},
+		{"max_block_signatures", &p.MaxBlockSignatures, MaxBatchSigners, 1 << 20},
+		{"evidence_max_age_heights", &p.EvidenceMaxAgeHeights, 1, 1 << 32},
+		{"evidence_max_age_ms", &p.EvidenceMaxAgeMs, 1, 1 << 42},
+		{"bond_per_power", &p.BondPerPower, 0, MaxExactInteger},
+	}
+}
+
+// Validate checks the range of every parameter.
+func (p *Parameters) Validate() error {
+	for _, field := range p.getFields() {
+		if *field.value < field.minimum || *field.value > field.maximum {
+			return fmt.Errorf("parameter %s is %d, expected %d to %d", field.name, *field.value, field.minimum, field.maximum)
+		}
+	}
+	return nil
+}
+
+// AppendTo appends the canonical encoding.
+func (p *Parameters) AppendTo(buffer []byte) []byte {
+	for _, field := range p.getFields() {
+		buffer = binary.BigEndian.AppendUint64(buffer, *field.value)
+	}
+	return buffer
+}
+
+// ReadParameters reads valid parameters.
+func ReadParameters(reader *codec.Reader) Parameters {
+	var parameters Parameters
+	for _, field := range parameters.getFields() {
+		*field.value = reader.ReadUint64()
+	}
+	if err := parameters.Validate(); err != nil {
+		reader.Fail("%w", err)
+	}
+	return parameters
+}
+
+// GetHash returns the hash by which contexts name the parameters.
+func (p *Parameters) GetHash() Hash {
+	return crypto.HashTagged("zuvaro/parameters/v1", p.AppendTo(nil))
+}

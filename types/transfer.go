@@ -1,0 +1,78 @@
+package types
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+)
+
+// Transfer moves Amount from Debit to Credit. Its identity is the signing firm and Reference.
+type Transfer struct {
+	Debit     AccountID `json:"debit_account,string"`
+	Credit    AccountID `json:"credit_account,string"`
+	Amount    Amount    `json:"amount,string"`
+	Asset     Asset     `json:"asset"`
+	Reference string    `json:"reference"`
+}
+
+// minTransferSize is the size of a row with one-byte integers, code and reference.
+const minTransferSize = 8
+
+// ValidateReference accepts 1 to 64 bytes of UTF-8 without control characters.
+func ValidateReference(reference string) error {
+	isPrintableASCII := true
+	for index := range len(reference) {
+		if reference[index]-' ' > '~'-' ' {
+			isPrintableASCII = false
+			break
+		}
+	}
+	if len(reference) < 1 || len(reference) > MaxReferenceLength ||
+		(!isPrintableASCII && (!utf8.ValidString(reference) || strings.ContainsFunc(reference, unicode.IsControl))) {
+		return fmt.Errorf("reference %.80q must be 1 to %d bytes of UTF-8 without control characters", reference, MaxReferenceLength)
+	}
+	return nil
+}
+
+// Validate checks the amount, the asset and the reference. Debit may equal Credit.
+func (t *Transfer) Validate() error {
+	if t.Amount < 1 || t.Amount > MaxAmount {
+		return fmt.Errorf("amount is %d minor units, expected 1 to 2^63-1", t.Amount)
+	}
+	if err := t.Asset.Validate(); err != nil {
+		return err
+	}
+	return ValidateReference(t.Reference)
+}
+
+// AppendTo appends the canonical encoding.
+func (t *Transfer) AppendTo(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(t.Debit)), uint64(t.Credit))
+	buffer = t.Asset.AppendTo(binary.AppendUvarint(buffer, uint64(t.Amount)))
+	return codec.AppendBytes(buffer, t.Reference)
+}
+
+// ReadTransfer reads a valid transfer.
+func ReadTransfer(reader *codec.Reader) (transfer Transfer) {
+	transfer.read(reader, "")
+	return transfer
+}
+
+// read decodes into t. A non-empty text is a copy of the reader's bytes, of which the reference
+// becomes a substring; that saves one allocation a row.
+func (t *Transfer) read(reader *codec.Reader, text string) {
+	t.Debit, t.Credit = AccountID(reader.ReadUvarint()), AccountID(reader.ReadUvarint())
+	t.Amount, t.Asset = Amount(reader.ReadUvarint()), ReadAsset(reader)
+	if reference := reader.ReadBytes(MaxReferenceLength); text == "" {
+		t.Reference = string(reference)
+	} else {
+		t.Reference = text[reader.GetOffset()-len(reference) : reader.GetOffset()]
+	}
+	if err := t.Validate(); err != nil {
+		reader.Fail("%w", err)
+	}
+}
