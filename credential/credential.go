@@ -6,7 +6,6 @@ package credential
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
@@ -16,6 +15,8 @@ import (
 	"net/url"
 	"strings"
 	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 )
 
 const (
@@ -29,7 +30,7 @@ const (
 	// domainTag starts the signed bytes and versions the format.
 	domainTag = "zuvaro/read-credential/v1\x00"
 	// fixedSize covers the domain tag, chain ID, public key and expiry.
-	fixedSize    = len(domainTag) + 32 + ed25519.PublicKeySize + 8
+	fixedSize    = len(domainTag) + crypto.HashSize + len(crypto.Ed25519PublicKey{}) + 8
 	bearerPrefix = "Bearer "
 )
 
@@ -38,7 +39,7 @@ var ErrInvalid = errors.New("invalid read credential")
 
 // Claims is the signed content of a token.
 type Claims struct {
-	ChainID [32]byte
+	ChainID crypto.Hash
 	// Firm is the name of the firm that the key reads for. It is empty for an auditor.
 	Firm string
 	// Audience is the result of GetAudience for the URL of the node.
@@ -64,9 +65,10 @@ func GetAudience(endpointURL string) (string, error) {
 }
 
 // SignToken returns the token for claims.
-func SignToken(key ed25519.PrivateKey, claims Claims) (string, error) {
+func SignToken(key *crypto.Ed25519PrivateKey, claims Claims) (string, error) {
 	token := append([]byte(domainTag), claims.ChainID[:]...)
-	token = append(token, key[ed25519.SeedSize:]...)
+	publicKey := key.GetPublicKey()
+	token = append(token, publicKey[:]...)
 	token = binary.BigEndian.AppendUint64(token, uint64(claims.ExpiresAt.UnixMilli()))
 	for _, text := range []string{claims.Firm, claims.Audience} {
 		if len(text) > math.MaxUint8 {
@@ -74,39 +76,41 @@ func SignToken(key ed25519.PrivateKey, claims Claims) (string, error) {
 		}
 		token = append(append(token, byte(len(text))), text...)
 	}
-	return base64.RawURLEncoding.EncodeToString(append(token, ed25519.Sign(key, token)...)), nil
+	signature := key.Sign(token)
+	return base64.RawURLEncoding.EncodeToString(append(token, signature[:]...)), nil
 }
 
 // VerifyToken checks the signature of token and returns its claims and signing key. The caller must
 // check the chain ID, the audience, the expiry and the authority of the key.
-func VerifyToken(token string) (Claims, ed25519.PublicKey, error) {
+func VerifyToken(token string) (Claims, crypto.Ed25519PublicKey, error) {
+	var key crypto.Ed25519PublicKey
 	data, err := base64.RawURLEncoding.DecodeString(token)
 	if err != nil {
-		return Claims{}, nil, fmt.Errorf("%w: token is not unpadded base64url", ErrInvalid)
+		return Claims{}, key, fmt.Errorf("%w: token is not unpadded base64url", ErrInvalid)
 	}
-	signedSize := len(data) - ed25519.SignatureSize
+	signedSize := len(data) - len(crypto.Ed25519Signature{})
 	if signedSize < fixedSize || !bytes.HasPrefix(data, []byte(domainTag)) {
-		return Claims{}, nil, fmt.Errorf("%w: token is truncated or has an unknown version", ErrInvalid)
+		return Claims{}, key, fmt.Errorf("%w: token is truncated or has an unknown version", ErrInvalid)
 	}
 	fields := data[len(domainTag):fixedSize]
-	key := ed25519.PublicKey(fields[32:64])
+	key = crypto.Ed25519PublicKey(fields[32:64])
 	claims := Claims{
-		ChainID:   [32]byte(fields[:32]),
+		ChainID:   crypto.Hash(fields[:32]),
 		ExpiresAt: time.UnixMilli(int64(binary.BigEndian.Uint64(fields[64:]))),
 	}
 	remaining := data[fixedSize:signedSize]
 	for _, text := range []*string{&claims.Firm, &claims.Audience} {
 		if len(remaining) == 0 || len(remaining) <= int(remaining[0]) {
-			return Claims{}, nil, fmt.Errorf("%w: token is truncated", ErrInvalid)
+			return Claims{}, key, fmt.Errorf("%w: token is truncated", ErrInvalid)
 		}
 		end := 1 + int(remaining[0])
 		*text, remaining = string(remaining[1:end]), remaining[end:]
 	}
 	if len(remaining) != 0 {
-		return Claims{}, nil, fmt.Errorf("%w: token has %d trailing bytes", ErrInvalid, len(remaining))
+		return Claims{}, key, fmt.Errorf("%w: token has %d trailing bytes", ErrInvalid, len(remaining))
 	}
-	if !ed25519.Verify(key, data[:signedSize], data[signedSize:]) {
-		return Claims{}, nil, fmt.Errorf("%w: signature does not verify", ErrInvalid)
+	if !key.Verify(data[:signedSize], crypto.Ed25519Signature(data[signedSize:])) {
+		return Claims{}, key, fmt.Errorf("%w: signature does not verify", ErrInvalid)
 	}
 	return claims, key, nil
 }

@@ -1,18 +1,19 @@
 package credential
 
 import (
-	"crypto/ed25519"
 	"encoding/base64"
 	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 )
 
 var (
-	testKey    = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	testClaims = Claims{ChainID: [32]byte{1}, Firm: "firm00", Audience: "node.example:443", ExpiresAt: time.UnixMilli(1_800_000_000_000)}
+	testKey    = crypto.NewEd25519PrivateKey(crypto.Seed{1})
+	testClaims = Claims{ChainID: crypto.Hash{1}, Firm: "firm00", Audience: "node.example:443", ExpiresAt: time.UnixMilli(1_800_000_000_000)}
 )
 
 func signTestToken(t testing.TB) string {
@@ -26,7 +27,7 @@ func signTestToken(t testing.TB) string {
 
 func TestVerifyTokenReturnsSignedClaims(t *testing.T) {
 	claims, key, err := VerifyToken(signTestToken(t))
-	if err != nil || claims != testClaims || !key.Equal(testKey.Public()) {
+	if err != nil || claims != testClaims || key != testKey.GetPublicKey() {
 		t.Fatalf("VerifyToken = %+v, %x, %v; expected %+v", claims, key, err, testClaims)
 	}
 }
@@ -79,7 +80,7 @@ func FuzzVerifyToken(f *testing.F) {
 	f.Add(signTestToken(f))
 	f.Add("")
 	f.Fuzz(func(t *testing.T, token string) {
-		if claims, key, err := VerifyToken(token); err == nil && key.Equal(testKey.Public()) && claims != testClaims {
+		if claims, key, err := VerifyToken(token); err == nil && key == testKey.GetPublicKey() && claims != testClaims {
 			t.Fatalf("VerifyToken accepted unsigned claims %+v", claims)
 		}
 	})

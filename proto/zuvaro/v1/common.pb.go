@@ -311,9 +311,11 @@ func (x *HeightRange) GetLastHeight() uint64 {
 type ConfirmedBlock struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	// The canonical encoding of the header, the commit certificate, the context of the next height
-	// and the confirm certificate.
-	Confirmation  []byte `protobuf:"bytes,2,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	// The concatenated canonical encodings of the header, the commit certificate, the context of the
+	// next height and the confirm aggregate.
+	Confirmation []byte `protobuf:"bytes,2,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	// The number of leaves of the results tree.
+	OutcomeCount  uint32 `protobuf:"varint,3,opt,name=outcome_count,json=outcomeCount,proto3" json:"outcome_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +362,13 @@ func (x *ConfirmedBlock) GetConfirmation() []byte {
 		return x.Confirmation
 	}
 	return nil
+}
+
+func (x *ConfirmedBlock) GetOutcomeCount() uint32 {
+	if x != nil {
+		return x.OutcomeCount
+	}
+	return 0
 }
 
 // OutcomeProof proves one outcome against the results root of the ConfirmedBlock of its height.
@@ -546,10 +555,11 @@ const file_zuvaro_v1_common_proto_rawDesc = "" +
 	"\vHeightRange\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1f\n" +
 	"\vlast_height\x18\x02 \x01(\x04R\n" +
-	"lastHeight\"L\n" +
+	"lastHeight\"q\n" +
 	"\x0eConfirmedBlock\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\"\n" +
-	"\fconfirmation\x18\x02 \x01(\fR\fconfirmation\"o\n" +
+	"\fconfirmation\x18\x02 \x01(\fR\fconfirmation\x12#\n" +
+	"\routcome_count\x18\x03 \x01(\rR\foutcomeCount\"o\n" +
 	"\fOutcomeProof\x12/\n" +
 	"\bposition\x18\x01 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\fR\aoutcome\x12\x14\n" +

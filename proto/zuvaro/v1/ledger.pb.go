@@ -1005,8 +1005,10 @@ type Account struct {
 	// The balance as a decimal, such as "12.50".
 	Balance           string `protobuf:"bytes,4,opt,name=balance,proto3" json:"balance,omitempty"`
 	BalanceMinorUnits uint64 `protobuf:"varint,5,opt,name=balance_minor_units,json=balanceMinorUnits,proto3" json:"balance_minor_units,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The decimal places of the asset.
+	Decimals      uint32 `protobuf:"varint,6,opt,name=decimals,proto3" json:"decimals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -1070,6 +1072,13 @@ func (x *Account) GetBalance() string {
 func (x *Account) GetBalanceMinorUnits() uint64 {
 	if x != nil {
 		return x.BalanceMinorUnits
+	}
+	return 0
+}
+
+func (x *Account) GetDecimals() uint32 {
+	if x != nil {
+		return x.Decimals
 	}
 	return 0
 }
@@ -1373,13 +1382,11 @@ func (x *ListAssetsResponse) GetAssets() []*Asset {
 }
 
 type Asset struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The number that identifies the asset in signed bytes.
-	Id       uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Code     string `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
-	Decimals uint32 `protobuf:"varint,3,opt,name=decimals,proto3" json:"decimals,omitempty"`
-	// The name of the issuing firm; empty if the asset has no issuer.
-	Issuer        string `protobuf:"bytes,4,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Code     string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	Decimals uint32                 `protobuf:"varint,2,opt,name=decimals,proto3" json:"decimals,omitempty"`
+	// The name of the issuing firm.
+	Issuer        string `protobuf:"bytes,3,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1412,13 +1419,6 @@ func (x *Asset) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Asset.ProtoReflect.Descriptor instead.
 func (*Asset) Descriptor() ([]byte, []int) {
 	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{23}
-}
-
-func (x *Asset) GetId() uint32 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
 }
 
 func (x *Asset) GetCode() string {
@@ -1663,13 +1663,14 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\freceipt_file\x18\x04 \x01(\tR\vreceiptFile\"0\n" +
 	"\x0fReadConsistency\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x01 \x01(\x04R\tminHeight\"\x8d\x01\n" +
+	"min_height\x18\x01 \x01(\x04R\tminHeight\"\xa9\x01\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04firm\x18\x02 \x01(\tR\x04firm\x12\x14\n" +
 	"\x05asset\x18\x03 \x01(\tR\x05asset\x12\x18\n" +
 	"\abalance\x18\x04 \x01(\tR\abalance\x12.\n" +
-	"\x13balance_minor_units\x18\x05 \x01(\x04R\x11balanceMinorUnits\"a\n" +
+	"\x13balance_minor_units\x18\x05 \x01(\x04R\x11balanceMinorUnits\x12\x1a\n" +
+	"\bdecimals\x18\x06 \x01(\rR\bdecimals\"a\n" +
 	"\x11GetAccountRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12<\n" +
 	"\vconsistency\x18\x02 \x01(\v2\x1a.zuvaro.v1.ReadConsistencyR\vconsistency\"Z\n" +
@@ -1685,12 +1686,11 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\x11ListAssetsRequest\"V\n" +
 	"\x12ListAssetsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12(\n" +
-	"\x06assets\x18\x02 \x03(\v2\x10.zuvaro.v1.AssetR\x06assets\"_\n" +
-	"\x05Asset\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
-	"\x04code\x18\x02 \x01(\tR\x04code\x12\x1a\n" +
-	"\bdecimals\x18\x03 \x01(\rR\bdecimals\x12\x16\n" +
-	"\x06issuer\x18\x04 \x01(\tR\x06issuer\"\x12\n" +
+	"\x06assets\x18\x02 \x03(\v2\x10.zuvaro.v1.AssetR\x06assets\"O\n" +
+	"\x05Asset\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1a\n" +
+	"\bdecimals\x18\x02 \x01(\rR\bdecimals\x12\x16\n" +
+	"\x06issuer\x18\x03 \x01(\tR\x06issuer\"\x12\n" +
 	"\x10ListFirmsRequest\"R\n" +
 	"\x11ListFirmsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12%\n" +
