@@ -3,8 +3,10 @@ package types
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
 )
 
 // Status is the result of executing one row or action.
@@ -132,4 +134,35 @@ func (o *Outcome) AppendTo(buffer []byte) []byte {
 func (o *Outcome) GetHash() Hash {
 	var buffer [144]byte
 	return crypto.HashBytes(o.AppendTo(buffer[:0]))
+}
+
+// Validate checks that the outcome has exactly the fields that its encoding covers.
+func (o *Outcome) Validate() error {
+	switch {
+	case o.Kind < TransferOutcome || int(o.Kind) >= len(outcomeKindNames) || !o.Status.IsValid():
+		return fmt.Errorf("outcome kind %d or status %d is unknown", o.Kind, o.Status)
+	case (o.Kind == ActionOutcome) != (o.Action != nil) || (o.Action != nil && o.Transfer != Transfer{}):
+		return fmt.Errorf("outcome of kind %s must have either an action or a transfer, as its kind says", o.Kind)
+	case o.Action != nil:
+		return ValidateReference(o.Action.Reference)
+	}
+	return o.Transfer.Validate()
+}
+
+// DecodeOutcome decodes a valid outcome.
+func DecodeOutcome(data []byte) (Outcome, error) {
+	return codec.Decode(data, func(reader *codec.Reader) (outcome Outcome) {
+		reader.ReadInto(outcome.Salt[:])
+		outcome.Kind, outcome.Status, outcome.Firm = OutcomeKind(reader.ReadUint8()), Status(reader.ReadUint8()), FirmID(reader.ReadUint16())
+		outcome.GroupSize, outcome.GroupIndex = reader.ReadUint8(), reader.ReadUint8()
+		if outcome.Kind == ActionOutcome {
+			outcome.Action = &ActionSummary{Hash: ReadHash(reader), Reference: string(reader.ReadFixed(reader.GetRemainingCount()))}
+		} else {
+			outcome.Transfer = ReadTransfer(reader)
+		}
+		if err := outcome.Validate(); err != nil {
+			reader.Fail("%w", err)
+		}
+		return outcome
+	})
 }

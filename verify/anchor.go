@@ -1,0 +1,116 @@
+package verify
+
+import (
+	"encoding/json"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// Checkpoint pins the validator set of one epoch. Its holder trusts it as it would trust a genesis file.
+type Checkpoint struct {
+	Envelope
+	EpochLength types.EpochLength   `json:"epoch_length"`
+	Epoch       types.Epoch         `json:"epoch"`
+	Validators  *types.ValidatorSet `json:"validators"`
+}
+
+// Encode returns the checkpoint file.
+func (c *Checkpoint) Encode() []byte { return EncodeFile(c) }
+
+// Anchor is an immutable root of trust. The proofs of possession of its validators are verified.
+type Anchor struct {
+	checkpoint Checkpoint
+	scheme     types.Scheme
+	// firms is empty unless the anchor is a genesis.
+	firms []types.GenesisFirm
+}
+
+// NewGenesisAnchor trusts a valid genesis.
+func NewGenesisAnchor(genesis *types.Genesis, scheme types.Scheme) (*Anchor, error) {
+	anchor, err := NewCheckpointAnchor(&Checkpoint{
+		Envelope: NewEnvelope(CheckpointKind, genesis.GetChainID()), EpochLength: genesis.Parameters.EpochLength,
+		Validators: genesis.Validators,
+	}, scheme)
+	if err != nil {
+		return nil, err
+	}
+	anchor.firms = genesis.Firms
+	return anchor, nil
+}
+
+// NewCheckpointAnchor trusts checkpoint. Heights before its epoch are not reachable from it.
+func NewCheckpointAnchor(checkpoint *Checkpoint, scheme types.Scheme) (*Anchor, error) {
+	if checkpoint.EpochLength < types.MinEpochLength || checkpoint.Validators == nil ||
+		uint64(checkpoint.Epoch) >= types.MaxExactInteger/uint64(checkpoint.EpochLength) {
+		return nil, newInvalidError("checkpoint has no validators, or epoch %d or epoch length %d is out of range",
+			checkpoint.Epoch, checkpoint.EpochLength)
+	}
+	if err := scheme.VerifyPossession(checkpoint.Validators.GetValidators()); err != nil {
+		return nil, newInvalidError("trust anchor: %w", err)
+	}
+	return &Anchor{checkpoint: *checkpoint, scheme: scheme}, nil
+}
+
+// DecodeAnchor decodes a genesis file or a checkpoint file.
+func DecodeAnchor(data []byte, scheme types.Scheme) (*Anchor, error) {
+	var envelope Envelope
+	if json.Unmarshal(data, &envelope) != nil || envelope.Format == "" {
+		genesis, err := types.DecodeGenesis(data)
+		if err != nil {
+			return nil, err
+		}
+		return NewGenesisAnchor(genesis, scheme)
+	}
+	checkpoint := new(Checkpoint)
+	if err := DecodeFile(data, checkpoint, CheckpointKind); err != nil {
+		return nil, err
+	}
+	return NewCheckpointAnchor(checkpoint, scheme)
+}
+
+// GetChainID returns the genesis hash.
+func (a *Anchor) GetChainID() types.Hash { return a.checkpoint.ChainID }
+
+// GetEpochLength returns the number of heights in each epoch.
+func (a *Anchor) GetEpochLength() types.EpochLength { return a.checkpoint.EpochLength }
+
+// GetEpoch returns the first epoch that is reachable from the anchor.
+func (a *Anchor) GetEpoch() types.Epoch { return a.checkpoint.Epoch }
+
+// GetScheme returns the signature scheme.
+func (a *Anchor) GetScheme() types.Scheme { return a.scheme }
+
+// GetFirmName returns the name of a founding firm, or "" if the anchor does not know the firm.
+func (a *Anchor) GetFirmName(firm types.FirmID) string {
+	if int(firm) >= len(a.firms) {
+		return ""
+	}
+	return a.firms[firm].Name
+}
+
+// IsFirmAttested reports whether validator's name and firm are tied to its public key by the anchor
+// itself, or by a registration that a genesis key of that firm signed. Otherwise only a quorum claims
+// them, and a faulty quorum could attach any firm's name to a key of its own.
+func (a *Anchor) IsFirmAttested(validator *types.Validator) bool {
+	if index, isFound := a.checkpoint.Validators.FindPublicKey(validator.PublicKey); isFound {
+		if pinned := a.checkpoint.Validators.GetValidator(index); pinned.Name == validator.Name && pinned.Firm == validator.Firm {
+			return true
+		}
+	}
+	isRegistrationKey := func(key types.FirmKey) bool {
+		return key.PublicKey == validator.RegistrationKey && key.Roles&types.RoleAdmin != 0
+	}
+	isFirmKey := slices.ContainsFunc(a.firms, func(firm types.GenesisFirm) bool {
+		return firm.Name == validator.Firm && slices.ContainsFunc(firm.Keys, isRegistrationKey)
+	})
+	return isFirmKey && validator.RegistrationKey.Verify(validator.GetRegistrationBytes(), validator.RegistrationSignature)
+}
+
+// checkChainID returns ErrUntrusted unless chainID is the anchor's.
+func (a *Anchor) checkChainID(chainID types.Hash) error {
+	if chainID != a.GetChainID() {
+		return newUntrustedError("the proof is for chain %s, the trust anchor for chain %s", chainID, a.GetChainID())
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+package verify
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"reflect"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// The identity and the size limit of proof files.
+const (
+	FileFormat   = "zuvaro-proof"
+	FileVersion  = 1
+	MaxFileBytes = 64 << 20
+)
+
+// Kind says what a file holds.
+type Kind string
+
+// The kinds of file.
+const (
+	CommitKind     Kind = "commit"
+	ReceiptKind    Kind = "receipt"
+	EvidenceKind   Kind = "evidence"
+	CheckpointKind Kind = "checkpoint"
+)
+
+// Envelope holds the members that every file has.
+type Envelope struct {
+	Format  string     `json:"format"`
+	Version int        `json:"version"`
+	Kind    Kind       `json:"kind"`
+	ChainID types.Hash `json:"chain_id"`
+}
+
+// NewEnvelope returns the envelope of the current version.
+func NewEnvelope(kind Kind, chainID types.Hash) Envelope {
+	return Envelope{Format: FileFormat, Version: FileVersion, Kind: kind, ChainID: chainID}
+}
+
+// DecodeEnvelope checks a file's size, format and version, and ignores its other members.
+func DecodeEnvelope(data []byte) (Envelope, error) {
+	var envelope Envelope
+	if len(data) > MaxFileBytes {
+		return envelope, newInvalidError("file has %d bytes, the limit is %d", len(data), MaxFileBytes)
+	}
+	if err := json.Unmarshal(trimByteOrderMark(data), &envelope); err != nil {
+		return envelope, newInvalidError("file is not a JSON proof: %w", err)
+	}
+	if envelope.Format != FileFormat || envelope.Version != FileVersion {
+		return envelope, newInvalidError("file has format %.40q and version %d, expected %q and %d",
+			envelope.Format, envelope.Version, FileFormat, FileVersion)
+	}
+	return envelope, nil
+}
+
+// EncodeFile returns the indented JSON of file, a structure of this package without nil slices.
+func EncodeFile(file any) []byte {
+	data, err := json.MarshalIndent(file, "", "  ")
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", file, err))
+	}
+	return append(data, '\n')
+}
+
+// DecodeFile decodes a file of one of kinds into the structure that file points to. Apart from
+// white space, member order and string escapes, it accepts only what EncodeFile writes: no null and no
+// unknown, missing, repeated or differently cased member. So every JSON parser reads the verified values.
+func DecodeFile(data []byte, file any, kinds ...Kind) error {
+	envelope, err := DecodeEnvelope(data)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(kinds, envelope.Kind) {
+		return newInvalidError("file has kind %.40q, expected one of %q", envelope.Kind, kinds)
+	}
+	if err := decodeCanonicalJSON(trimByteOrderMark(data), file); err != nil {
+		return newInvalidError("%s file: %w", envelope.Kind, err)
+	}
+	return nil
+}
+
+func trimByteOrderMark(data []byte) []byte { return bytes.TrimPrefix(data, []byte("\uFEFF")) }
+
+func decodeCanonicalJSON(data []byte, value any) error {
+	if !utf8.Valid(data) {
+		return errors.New("text is not UTF-8")
+	}
+	if err := types.DecodeJSON(data, value); err != nil {
+		return err
+	}
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	actual, actualErr := parseJSONValue(newNumberDecoder(data))
+	expected, expectedErr := parseJSONValue(newNumberDecoder(encoded))
+	if actualErr != nil {
+		return actualErr
+	}
+	if expectedErr != nil || !reflect.DeepEqual(actual, expected) {
+		return errors.New("a member is missing, misspelled or not in canonical form")
+	}
+	return nil
+}
+
+func newNumberDecoder(data []byte) *json.Decoder {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.UseNumber()
+	return decoder
+}
+
+// parseJSONValue reads one well-formed value. An object or array becomes a map from its opening
+// delimiter and its member names or element numbers. It refuses null and repeated members.
+func parseJSONValue(decoder *json.Decoder) (any, error) {
+	token, err := decoder.Token()
+	switch {
+	case err != nil:
+		return nil, err
+	case token == nil:
+		return nil, errors.New("a value is null")
+	case token != json.Delim('[') && token != json.Delim('{'):
+		return token, nil
+	}
+	members := map[any]any{token: nil}
+	for decoder.More() {
+		var key any = len(members)
+		if token == json.Delim('{') {
+			if key, err = decoder.Token(); err != nil {
+				return nil, err
+			}
+		}
+		if _, isRepeated := members[key]; isRepeated {
+			return nil, fmt.Errorf("member %.40q is repeated", key)
+		}
+		if members[key], err = parseJSONValue(decoder); err != nil {
+			return nil, err
+		}
+	}
+	_, err = decoder.Token()
+	return members, err
+}
+
+// ReadFile reads a file of at most MaxFileBytes, and one byte more of a longer one, which decoding refuses.
+func ReadFile(reader io.Reader) ([]byte, error) {
+	return io.ReadAll(io.LimitReader(reader, MaxFileBytes+1))
+}

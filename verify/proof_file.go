@@ -1,0 +1,94 @@
+package verify
+
+import "github.com/zuvaro-exchange-union/zuvaro/types"
+
+// ProofFile is a self-contained commit proof or receipt.
+type ProofFile struct {
+	Envelope
+	// EpochProofs lead from the trust anchor to the epoch of the header.
+	EpochProofs []*types.EpochProof `json:"epoch_proofs"`
+	CommitProof
+	// Receipt is set exactly in a file of ReceiptKind.
+	Receipt *Receipt `json:"receipt,omitempty"`
+}
+
+// NewCommitFile returns the file that proves commit from the light client's anchor.
+func (c *LightClient) NewCommitFile(commit *CommitProof) *ProofFile {
+	return &ProofFile{
+		Envelope: NewEnvelope(CommitKind, c.anchor.GetChainID()), EpochProofs: c.GetEpochProofsTo(commit.GetHeight()),
+		CommitProof: *commit,
+	}
+}
+
+// NewReceiptFile returns the file that proves outcome from the light client's anchor. The range of
+// proof is that one outcome.
+func (c *LightClient) NewReceiptFile(confirmation *Confirmation, outcome *types.Outcome, proof RangeProof) *ProofFile {
+	file := c.NewCommitFile(&confirmation.CommitProof)
+	file.Kind = ReceiptKind
+	file.Receipt = &Receipt{
+		NextContext: confirmation.NextContext, Confirm: confirmation.Confirm, OutcomeCount: proof.OutcomeCount,
+		Index: proof.FirstIndex, Outcome: *outcome, Proof: append([]types.Hash{}, proof.Hashes...),
+	}
+	return file
+}
+
+// Encode returns the JSON text.
+func (f *ProofFile) Encode() []byte { return EncodeFile(f) }
+
+// DecodeProofFile decodes a commit proof or a receipt. It verifies nothing.
+func DecodeProofFile(data []byte) (*ProofFile, error) {
+	file := new(ProofFile)
+	if err := DecodeFile(data, file, CommitKind, ReceiptKind); err != nil {
+		return nil, err
+	}
+	if (file.Kind == ReceiptKind) != (file.Receipt != nil) {
+		return nil, newInvalidError("a file has the member receipt exactly if its kind is receipt; this one has kind %s", file.Kind)
+	}
+	return file, nil
+}
+
+// GetConfirmation returns the block's confirmation, or nil for a commit proof.
+func (f *ProofFile) GetConfirmation() *Confirmation {
+	if f.Receipt == nil {
+		return nil
+	}
+	return &Confirmation{CommitProof: f.CommitProof, NextContext: f.Receipt.NextContext, Confirm: f.Receipt.Confirm}
+}
+
+// GetStatements returns the commit certificate and, for a receipt, the confirm certificate.
+func (f *ProofFile) GetStatements() []types.SignedStatement {
+	if confirmation := f.GetConfirmation(); confirmation != nil {
+		return confirmation.GetStatements()
+	}
+	return []types.SignedStatement{f.Header.GetCommit(f.Commit)}
+}
+
+// Verify checks the whole file, and returns the light client of its branch.
+func (f *ProofFile) Verify(anchor *Anchor) (*LightClient, error) {
+	if err := anchor.checkChainID(f.ChainID); err != nil {
+		return nil, err
+	}
+	client, err := anchor.FollowEpochProofs(f.EpochProofs)
+	if err != nil {
+		return nil, err
+	}
+	if f.Receipt == nil {
+		err = client.VerifyCommit(&f.Header, f.Commit)
+	} else {
+		err = f.verifyReceipt(client)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return client, nil
+}
+
+func (f *ProofFile) verifyReceipt(client *LightClient) error {
+	confirmation, receipt := f.GetConfirmation(), f.Receipt
+	if err := client.VerifyConfirmation(confirmation); err != nil {
+		return err
+	}
+	_, err := confirmation.VerifyOutcomes([]types.Outcome{receipt.Outcome},
+		RangeProof{FirstIndex: receipt.Index, OutcomeCount: receipt.OutcomeCount, Hashes: receipt.Proof})
+	return err
+}

@@ -1,0 +1,77 @@
+package verify
+
+import (
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// Receipt proves one outcome of the block whose commit proof accompanies it.
+type Receipt struct {
+	NextContext types.Context   `json:"next_context"`
+	Confirm     types.Aggregate `json:"confirm"`
+	// OutcomeCount is the number of leaves of the block's results tree, and Index is Outcome's leaf.
+	OutcomeCount uint32        `json:"outcome_count"`
+	Index        uint32        `json:"index"`
+	Outcome      types.Outcome `json:"outcome"`
+	Proof        []types.Hash  `json:"proof"`
+}
+
+// RangeProof locates consecutive outcomes in a results tree of OutcomeCount leaves.
+type RangeProof struct {
+	FirstIndex   uint32
+	OutcomeCount uint32
+	Hashes       []types.Hash
+}
+
+// DecodeHashes splits concatenated hashes, the wire form of RangeProof.Hashes.
+func DecodeHashes(data []byte) ([]types.Hash, error) {
+	if len(data)%crypto.HashSize != 0 {
+		return nil, newInvalidError("Merkle proof has %d bytes, expected a multiple of %d", len(data), crypto.HashSize)
+	}
+	hashes := make([]types.Hash, len(data)/crypto.HashSize)
+	for index := range hashes {
+		hashes[index] = types.Hash(data[index*crypto.HashSize:])
+	}
+	return hashes, nil
+}
+
+// OutcomeRange is an immutable run of outcomes that lie under the results root of Confirmation. The
+// receipt of each one can be derived from it, and reveals none of the others.
+type OutcomeRange struct {
+	Confirmation *Confirmation
+	Outcomes     []types.Outcome
+	proof        RangeProof
+	nodes        *crypto.MerkleRange
+}
+
+// VerifyOutcomes checks that proof places outcomes under the confirmed results root, and keeps the
+// slice. It does not check the certificates; LightClient.VerifyConfirmation does, once for each block.
+func (c *Confirmation) VerifyOutcomes(outcomes []types.Outcome, proof RangeProof) (*OutcomeRange, error) {
+	leaves := make([]types.Hash, len(outcomes))
+	for index := range outcomes {
+		if err := outcomes[index].Validate(); err != nil {
+			return nil, newInvalidError("outcome %d: %w", int(proof.FirstIndex)+index, err)
+		}
+		leaves[index] = outcomes[index].GetHash()
+	}
+	nodes, err := crypto.NewMerkleRange(leaves, int(proof.FirstIndex), int(proof.OutcomeCount), proof.Hashes)
+	if err != nil {
+		return nil, newInvalidError("%w", err)
+	}
+	if nodes.GetRoot() != c.NextContext.ResultsRoot {
+		return nil, newInvalidError("%d outcomes from index %d are not under the results root of height %d",
+			len(outcomes), proof.FirstIndex, c.GetHeight())
+	}
+	return &OutcomeRange{Confirmation: c, Outcomes: outcomes, proof: proof, nodes: nodes}, nil
+}
+
+// GetPosition returns the position of Outcomes[offset].
+func (r *OutcomeRange) GetPosition(offset int) types.Position {
+	return types.Position{Height: r.Confirmation.GetHeight(), Index: r.proof.FirstIndex + uint32(offset)}
+}
+
+// GetProof returns the proof of Outcomes[offset] alone.
+func (r *OutcomeRange) GetProof(offset int) RangeProof {
+	index := r.GetPosition(offset).Index
+	return RangeProof{FirstIndex: index, OutcomeCount: r.proof.OutcomeCount, Hashes: r.nodes.ProveLeaf(int(index))}
+}

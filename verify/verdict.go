@@ -1,0 +1,105 @@
+package verify
+
+import (
+	"errors"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// Result is the conclusion of a check.
+type Result string
+
+// The results. The first three are successes.
+const (
+	// Valid is a verified receipt or commit proof.
+	Valid Result = "valid"
+	// CulpritsNamed is verified evidence against at least one validator.
+	CulpritsNamed Result = "culprits_named"
+	// ForkUnattributed is a verified fork that names nobody: amnesia, or a broken parent link.
+	ForkUnattributed Result = "fork_unattributed"
+	// Invalid is a malformed or falsified proof.
+	Invalid Result = "invalid"
+	// NoConflict is a pair of verified statements or proofs that do not contradict each other.
+	NoConflict Result = "no_conflict"
+	// Untrusted is a proof that is not reachable from the trust anchor.
+	Untrusted Result = "untrusted"
+)
+
+// Culprit is a validator that signed both statements of a contradictory pair.
+type Culprit struct {
+	Validator string `json:"validator"`
+	// Firm is empty unless Anchor.IsFirmAttested holds; ClaimedFirm then has the name in the validator set.
+	Firm        string              `json:"firm"`
+	ClaimedFirm string              `json:"claimed_firm,omitempty"`
+	Power       types.Power         `json:"power"`
+	PublicKey   crypto.BLSPublicKey `json:"public_key"`
+}
+
+// NewCulprit describes validator, and attaches its firm only if the anchor attests it.
+func (a *Anchor) NewCulprit(validator *types.Validator) Culprit {
+	culprit := Culprit{Validator: validator.Name, Firm: validator.Firm, Power: validator.Power, PublicKey: validator.PublicKey}
+	if !a.IsFirmAttested(validator) {
+		culprit.Firm, culprit.ClaimedFirm = "", validator.Firm
+	}
+	return culprit
+}
+
+// VerifiedBlock describes the block of a valid proof.
+type VerifiedBlock struct {
+	Hash        types.Hash  `json:"hash"`
+	Time        types.Time  `json:"time"`
+	CommitPower types.Power `json:"commit_power"`
+	// ConfirmPower is 0 for a commit proof.
+	ConfirmPower types.Power `json:"confirm_power,omitempty"`
+}
+
+// VerifiedOutcome describes the outcome of a valid receipt. A valid receipt can prove a failure;
+// Status says whether the transfer settled.
+type VerifiedOutcome struct {
+	types.Outcome
+	Index uint32 `json:"index"`
+	// FirmName is empty for a firm that the trust anchor does not list.
+	FirmName string `json:"firm_name,omitempty"`
+}
+
+// Verdict is the answer to an auditor.
+type Verdict struct {
+	Result Result `json:"verdict"`
+	// Class is the name of a types.EvidenceClass, or empty if there is no conflict.
+	Class        string       `json:"class"`
+	Height       types.Height `json:"height"`
+	Culprits     []Culprit    `json:"culprits"`
+	CulpritPower types.Power  `json:"culprit_power"`
+	TotalPower   types.Power  `json:"total_power"`
+	// Reason is the rule that the statements break, or the cause of a failed check.
+	Reason string `json:"reason,omitempty"`
+	// Statements are the two statements that contradict each other.
+	Statements []types.SignedStatement `json:"statements,omitempty"`
+	Block      *VerifiedBlock          `json:"block,omitempty"`
+	Outcome    *VerifiedOutcome        `json:"outcome,omitempty"`
+}
+
+// NewErrorVerdict returns Untrusted if err is ErrUntrusted, and otherwise Invalid.
+func NewErrorVerdict(err error) Verdict {
+	if errors.Is(err, ErrUntrusted) {
+		return Verdict{Result: Untrusted, Reason: err.Error()}
+	}
+	return Verdict{Result: Invalid, Reason: err.Error()}
+}
+
+// GetExitCode returns 0 if the input proves something, and otherwise 1.
+func (v Verdict) GetExitCode() int {
+	if v.Result == Valid || v.Result == CulpritsNamed || v.Result == ForkUnattributed {
+		return 0
+	}
+	return 1
+}
+
+// EncodeJSON returns the verdict as indented JSON, in which culprits is always an array.
+func (v Verdict) EncodeJSON() []byte {
+	if v.Culprits == nil {
+		v.Culprits = []Culprit{}
+	}
+	return EncodeFile(v)
+}

@@ -1,0 +1,121 @@
+package verify
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// WriteText writes the verdict for a human reader.
+func (v Verdict) WriteText(writer io.Writer) error {
+	report := textReport{table: tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0), totalPower: v.TotalPower}
+	report.addLine("Verdict:\t%s", v.Result)
+	if v.Class != "" {
+		report.addLine("Class:\t%s", v.Class)
+	}
+	if v.Height != 0 {
+		report.addLine("Height:\t%d", v.Height)
+	}
+	if v.Reason != "" {
+		report.addLine("Reason:\t%s", v.Reason)
+	}
+	if v.Block != nil {
+		report.addBlock(v.Block)
+	}
+	if v.Outcome != nil {
+		report.addOutcome(v.Outcome)
+	}
+	for index, statement := range v.Statements {
+		report.addStatement(index+1, statement)
+	}
+	if len(v.Culprits) > 0 {
+		report.addLine("Culprits:\t%d validators signed both statements, with %s", len(v.Culprits), report.formatShare(v.CulpritPower))
+		report.addCulprits(v.Culprits)
+	}
+	if report.err != nil {
+		return report.err
+	}
+	return report.table.Flush()
+}
+
+// textReport aligns lines at their tabs and keeps the first write error.
+type textReport struct {
+	table      *tabwriter.Writer
+	totalPower types.Power
+	err        error
+}
+
+func (r *textReport) addLine(format string, arguments ...any) {
+	if r.err == nil {
+		_, r.err = fmt.Fprintf(r.table, format+"\n", arguments...)
+	}
+}
+
+func (r *textReport) formatShare(power types.Power) string {
+	return fmt.Sprintf("power %d of %d (%.1f%%)", power, r.totalPower, 100*float64(power)/float64(max(r.totalPower, 1)))
+}
+
+func formatTime(blockTime types.Time) string { return blockTime.ToTime().Format(time.RFC3339Nano) }
+
+func (r *textReport) addBlock(block *VerifiedBlock) {
+	r.addLine("Block:\t%s at %s", block.Hash, formatTime(block.Time))
+	r.addLine("Committed by:\t%s", r.formatShare(block.CommitPower))
+	if block.ConfirmPower > 0 {
+		r.addLine("Confirmed by:\t%s", r.formatShare(block.ConfirmPower))
+	}
+}
+
+func (r *textReport) addOutcome(outcome *VerifiedOutcome) {
+	r.addLine("Index:\t%d", outcome.Index)
+	r.addLine("Status:\t%s", outcome.Status)
+	if outcome.FirmName != "" {
+		r.addLine("Firm:\t%s (number %d)", outcome.FirmName, outcome.Firm)
+	} else {
+		r.addLine("Firm:\tnumber %d", outcome.Firm)
+	}
+	r.addLine("Reference:\t%q", outcome.GetReference())
+	transfer := &outcome.Transfer
+	amount := transfer.Asset.FormatAmount(transfer.Amount) + " " + transfer.Asset.GetCode()
+	switch outcome.Kind {
+	case types.ActionOutcome:
+		r.addLine("Action:\tSHA-256 %s", outcome.Action.Hash)
+	case types.CreditOutcome:
+		r.addLine("Credit:\t%s to account %d", amount, transfer.Credit)
+	case types.DebitOutcome:
+		r.addLine("Debit:\t%s from account %d", amount, transfer.Debit)
+	case types.TransferOutcome:
+		r.addLine("Transfer:\t%s from account %d to account %d", amount, transfer.Debit, transfer.Credit)
+	}
+	if outcome.GroupSize > 0 {
+		r.addLine("Group:\trow %d of %d", int(outcome.GroupIndex)+1, outcome.GroupSize)
+	}
+}
+
+func (r *textReport) addStatement(number int, statement types.SignedStatement) {
+	r.addLine("Statement %d:\t%s of height %d, round %d, parent time %s, with %d signers", number, statement.Type,
+		statement.Height, statement.Round, formatTime(statement.ParentTime), statement.Signers.GetCount())
+	r.addLine("\tcontext %s", statement.ContextHash)
+	r.addLine("\tvalue   %s", statement.ValueHash)
+}
+
+func (r *textReport) addCulprits(culprits []Culprit) {
+	powerByFirm := map[string]types.Power{}
+	r.addLine("\nValidator\tFirm\tShare")
+	for _, culprit := range culprits {
+		firm := culprit.Firm
+		if firm == "" {
+			firm = culprit.ClaimedFirm + " (not attested)"
+		}
+		powerByFirm[firm] += culprit.Power
+		r.addLine("%s\t%s\t%s", culprit.Validator, firm, r.formatShare(culprit.Power))
+	}
+	r.addLine("\nFirm\tShare")
+	for _, firm := range slices.Sorted(maps.Keys(powerByFirm)) {
+		r.addLine("%s\t%s", firm, r.formatShare(powerByFirm[firm]))
+	}
+}
