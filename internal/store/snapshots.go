@@ -1,0 +1,90 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	snapshotDirectoryName = "snapshots"
+	snapshotSuffix        = ".snapshot"
+)
+
+// getHeightPath names a file after a height, padded so that names sort by height.
+func (s *Store) getHeightPath(directoryName string, height types.Height, suffix string) string {
+	return filepath.Join(s.directory, directoryName, fmt.Sprintf("%016d%s", height, suffix))
+}
+
+// listHeights returns the ascending heights of the files that getHeightPath named.
+func (s *Store) listHeights(directoryName, suffix string) ([]types.Height, error) {
+	names, err := s.fileSystem.ListDirectory(filepath.Join(s.directory, directoryName))
+	var heights []types.Height
+	for _, name := range names {
+		stem, hasSuffix := strings.CutSuffix(name, suffix)
+		if height, err := strconv.ParseUint(stem, 10, 64); hasSuffix && err == nil {
+			heights = append(heights, types.Height(height))
+		}
+	}
+	return heights, err
+}
+
+// SaveSnapshot durably stores the state after height and removes all but the newest
+// Options.SnapshotCount snapshots. It syncs the log first, so that the commit which authenticates the
+// snapshot is durable. A failure to write the snapshot is not sticky.
+func (s *Store) SaveSnapshot(height types.Height, snapshot io.WriterTo) error {
+	if err := s.Sync(); err != nil {
+		return err
+	}
+	s.snapshotMutex.Lock()
+	defer s.snapshotMutex.Unlock()
+	err := s.removeSnapshots(snapshotSuffix+vfs.TemporarySuffix, 0)
+	if err == nil {
+		err = vfs.WriteAtomically(s.fileSystem, s.getHeightPath(snapshotDirectoryName, height, snapshotSuffix), func(writer io.Writer) error {
+			_, err := snapshot.WriteTo(writer)
+			return err
+		})
+	}
+	if err == nil {
+		err = s.removeSnapshots(snapshotSuffix, s.options.SnapshotCount)
+	}
+	if err != nil {
+		return fmt.Errorf("save snapshot of height %d: %w", height, err)
+	}
+	return nil
+}
+
+func (s *Store) removeSnapshots(suffix string, keptCount int) error {
+	heights, err := s.listHeights(snapshotDirectoryName, suffix)
+	for _, height := range heights[:max(0, len(heights)-keptCount)] {
+		err = errors.Join(err, vfs.RemoveIfExists(s.fileSystem, s.getHeightPath(snapshotDirectoryName, height, suffix)))
+	}
+	return err
+}
+
+// ListSnapshots returns the ascending heights of the stored snapshots.
+func (s *Store) ListSnapshots() ([]types.Height, error) {
+	return s.listHeights(snapshotDirectoryName, snapshotSuffix)
+}
+
+// OpenSnapshot opens the snapshot of height, or returns ErrNotFound. The reader stays valid when the
+// snapshot is removed. A snapshot has no checksum: the caller compares the state with a commit's context.
+func (s *Store) OpenSnapshot(height types.Height) (*vfs.Reader, error) {
+	reader, err := vfs.OpenReader(s.fileSystem, s.getHeightPath(snapshotDirectoryName, height, snapshotSuffix))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("snapshot of height %d is %w", height, ErrNotFound)
+	}
+	return reader, err
+}
+
+// RemoveSnapshot removes the snapshot of height, for example because it failed verification.
+func (s *Store) RemoveSnapshot(height types.Height) error {
+	return vfs.RemoveIfExists(s.fileSystem, s.getHeightPath(snapshotDirectoryName, height, snapshotSuffix))
+}
