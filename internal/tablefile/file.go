@@ -1,0 +1,99 @@
+package tablefile
+
+import (
+	"bufio"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+)
+
+// ReadFile opens path and passes it to read. Each line of an error starts with the path.
+func ReadFile[T any](path string, options Options, read func(io.Reader, Options) (T, error)) (value T, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return value, err
+	}
+	defer file.Close()
+	value, err = read(file, options)
+	return value, AddPath(path, err)
+}
+
+// AddPath prefixes each of the joined errors in err with the file's path.
+func AddPath(path string, err error) error {
+	if err == nil {
+		return nil
+	}
+	joined, isJoined := err.(interface{ Unwrap() []error })
+	if !isJoined {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	var errs []error
+	for _, cause := range joined.Unwrap() {
+		errs = append(errs, AddPath(path, cause))
+	}
+	return errors.Join(errs...)
+}
+
+// ScanRows reads a file that the tools write themselves. It passes the cells of the named columns to
+// handleRow, in that order; any of them may be empty, and the file may have no data row.
+func ScanRows(input io.Reader, columnNames []string, handleRow func(cells []string) error) error {
+	columns := make([]column, len(columnNames))
+	for index, name := range columnNames {
+		columns[index] = column{name: name, mayBeEmpty: true}
+	}
+	cells := make([]string, len(columns))
+	_, err := readTable(input, columns, Options{}, func(table *tableReader) error {
+		for index := range cells {
+			cells[index] = table.getCell(index)
+		}
+		return handleRow(cells)
+	})
+	if errors.Is(err, errNoDataRow) {
+		return nil
+	}
+	return err
+}
+
+// Writer writes CSV in which no cell can run as a spreadsheet formula.
+type Writer struct {
+	csv   *csv.Writer
+	cells []string
+}
+
+// NewWriter writes the header row to output.
+func NewWriter(output io.Writer, columnNames ...string) *Writer {
+	writer := &Writer{csv: csv.NewWriter(bufio.NewWriterSize(output, 256<<10))}
+	writer.WriteRow(columnNames...)
+	return writer
+}
+
+// WriteRow writes one row; a cell that starts like a formula gets a leading apostrophe. Flush reports errors.
+func (w *Writer) WriteRow(cells ...string) {
+	w.cells = append(w.cells[:0], cells...)
+	for index, cell := range cells {
+		if cell != "" && strings.IndexByte("=+-@\t\r", cell[0]) >= 0 {
+			w.cells[index] = "'" + cell
+		}
+	}
+	_ = w.csv.Write(w.cells)
+}
+
+// Flush writes buffered rows and returns the first write error.
+func (w *Writer) Flush() error {
+	w.csv.Flush()
+	return w.csv.Error()
+}
+
+// WriteFile creates path with the header and the rows that writeRows writes.
+func WriteFile(path string, columnNames []string, writeRows func(*Writer)) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	writer := NewWriter(file, columnNames...)
+	writeRows(writer)
+	return errors.Join(writer.Flush(), file.Close())
+}

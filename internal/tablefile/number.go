@@ -1,0 +1,176 @@
+package tablefile
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+var (
+	exponentPattern = regexp.MustCompile(`^[+-]?\d+([.,]\d*)?[eE][+-]?\d+$`)
+	negativePattern = regexp.MustCompile(`^[-−–]\s*[\d.,]|\d\s*-$|^\(.*\d.*\)$`)
+	// groupedPattern matches thousands grouping and Indian grouping, with "_" as the separator.
+	groupedPattern = regexp.MustCompile(`^[1-9]\d{0,2}(_\d{3})+$|^[1-9]\d?(_\d{2})+_\d{3}$`)
+	groupReplacer  = strings.NewReplacer(
+		",", "_", ".", "_", " ", "_", "\u00a0", "_", "\u202f", "_", "\u2009", "_", "'", "_", "’", "_", "_", "?")
+
+	errExponent = errors.New("an exponent may have lost digits; format the column as text and enter the value again")
+)
+
+// decimal is a non-negative number as its digits before and after the decimal separator.
+type decimal struct {
+	whole, fraction string
+}
+
+// splitDecimal reads text with the given decimal separator, allowing digit grouping before it.
+func splitDecimal(text string, separator byte) (decimal, bool) {
+	whole, fraction, _ := strings.Cut(strings.TrimPrefix(text, "+"), string(rune(separator)))
+	if !isDigits(whole) {
+		whole = groupReplacer.Replace(whole)
+		if !groupedPattern.MatchString(whole) {
+			return decimal{}, false
+		}
+		whole = strings.ReplaceAll(whole, "_", "")
+	}
+	return decimal{whole, fraction}, isDigits(fraction) && len(whole)+len(fraction) > 0
+}
+
+func isDigits(text string) bool {
+	for index := range len(text) {
+		if text[index] < '0' || text[index] > '9' {
+			return false
+		}
+	}
+	return true
+}
+
+// convertToMinorUnits scales the number by 10^decimalPlaces, exactly.
+func (d decimal) convertToMinorUnits(decimalPlaces int) (uint64, error) {
+	fraction := strings.TrimRight(d.fraction, "0")
+	if len(fraction) > decimalPlaces {
+		return 0, fmt.Errorf("has %d decimal places but at most %d are allowed; nothing is rounded", len(fraction), decimalPlaces)
+	}
+	var units uint64
+	for index := range len(d.whole) + decimalPlaces {
+		var digit uint64
+		if index < len(d.whole) {
+			digit = uint64(d.whole[index] - '0')
+		} else if index-len(d.whole) < len(fraction) {
+			digit = uint64(fraction[index-len(d.whole)] - '0')
+		}
+		if units > (math.MaxInt64-digit)/10 {
+			return 0, fmt.Errorf("exceeds the maximum of %d minor units", int64(math.MaxInt64))
+		}
+		units = units*10 + digit
+	}
+	return units, nil
+}
+
+// classifyDecimal returns the only decimal separator under which text is a number, or 0.
+func classifyDecimal(text string) byte {
+	_, isPointValid := splitDecimal(text, '.')
+	_, isCommaValid := splitDecimal(text, ',')
+	switch {
+	case isPointValid == isCommaValid:
+		return 0
+	case isPointValid:
+		return '.'
+	default:
+		return ','
+	}
+}
+
+// parseQuantity returns the current row's quantity in minor units.
+func (t *tableReader) parseQuantity(decimalPlaces int) uint64 {
+	number, err := t.readDecimal(t.getCell(t.quantityColumn), decimalPlaces)
+	var units uint64
+	if err == nil {
+		units, err = number.convertToMinorUnits(decimalPlaces)
+	}
+	t.recordCellError(t.quantityColumn, err)
+	return units
+}
+
+func (t *tableReader) readDecimal(text string, decimalPlaces int) (decimal, error) {
+	if t.layout.DecimalSeparator != 0 {
+		if number, ok := splitDecimal(text, t.layout.DecimalSeparator); ok {
+			return number, nil
+		}
+	}
+	withPoint, isPointValid := splitDecimal(text, '.')
+	withComma, isCommaValid := splitDecimal(text, ',')
+	switch {
+	case !isPointValid && !isCommaValid:
+		return decimal{}, describeInvalidNumber(text)
+	case t.layout.DecimalSeparator != 0 && t.decimalLine == 0:
+		return decimal{}, fmt.Errorf("is not a number with --decimal-separator %c", t.layout.DecimalSeparator)
+	case t.layout.DecimalSeparator != 0:
+		return decimal{}, fmt.Errorf("is not a number with the decimal separator %q that line %d uses; use one number format in the file",
+			t.layout.DecimalSeparator, t.decimalLine)
+	case isPointValid && isCommaValid && withPoint == withComma:
+		return withPoint, nil
+	case t.findDecimalSeparator():
+		return t.readDecimal(text, decimalPlaces)
+	case t.layout.Separator == ',' && withPoint.fraction != "" && decimalPlaces >= len(withPoint.fraction):
+		// The documented format: "1.234" in a comma-separated file, for an asset with three decimal places.
+		return withPoint, nil
+	default:
+		return decimal{}, errors.New("is ambiguous: no other number in the file shows whether the separator marks decimals or thousands; " +
+			"remove the digit grouping, or pass --decimal-separator")
+	}
+}
+
+// findDecimalSeparator searches from the current row on for a quantity that determines the decimal separator.
+func (t *tableReader) findDecimalSeparator() bool {
+	t.current.cells = slices.Clone(t.current.cells)
+	for row, found := t.current, true; found; {
+		if separator := classifyDecimal(row.getCell(t.cellIndexes[t.quantityColumn])); separator != 0 {
+			t.layout.DecimalSeparator, t.decimalLine = separator, row.line
+			return true
+		}
+		if row, found = t.readRecord(); found {
+			row.cells = slices.Clone(row.cells)
+			t.lookahead = append(t.lookahead, row)
+		}
+	}
+	return false
+}
+
+func describeInvalidNumber(text string) error {
+	switch {
+	case exponentPattern.MatchString(text):
+		return errExponent
+	case negativePattern.MatchString(text):
+		return errors.New("is negative; only values from zero up are allowed")
+	default:
+		return errors.New("is not a number; write digits with an optional decimal separator and no symbol, such as 1234.50")
+	}
+}
+
+// parseIdentifier returns an unsigned 64-bit integer cell. Spreadsheets' text markers ('123, ="123") and
+// the ".0" that floating-point export appends are accepted; the latter only where no digit can be lost.
+func (t *tableReader) parseIdentifier(column int) uint64 {
+	text := t.getCell(column)
+	if value, err := strconv.ParseUint(text, 10, 64); err == nil {
+		return value
+	}
+	digits, bitSize := strings.Trim(text, `='"`), 64
+	if whole, isFloat := strings.CutSuffix(digits, ".0"); isFloat {
+		digits, bitSize = whole, 53
+	}
+	value, err := strconv.ParseUint(digits, 10, bitSize)
+	switch {
+	case err == nil:
+	case exponentPattern.MatchString(text):
+		t.recordCellError(column, errExponent)
+	case t.isTotalsRow():
+		t.recordCellError(column, errors.New("this looks like a totals row; delete it"))
+	default:
+		t.recordCellError(column, fmt.Errorf("is not an integer from 0 to %d; write digits only, without grouping", uint64(math.MaxUint64)))
+	}
+	return value
+}

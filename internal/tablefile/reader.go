@@ -1,0 +1,300 @@
+// Package tablefile reads payment, account and validator files as spreadsheets save them, and writes
+// CSV that is safe to open in a spreadsheet. A file is read exactly or refused with its line and cause.
+package tablefile
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// maxHeaderOffset bounds the bytes of title rows and header.
+	maxHeaderOffset = 64 << 10
+	// maxRowSize bounds one row, so that an unclosed quote cannot load the rest of the file.
+	maxRowSize = 1 << 20
+	// maxReportedErrors is the number of invalid rows after which reading stops.
+	maxReportedErrors = 20
+)
+
+var (
+	errRowTooLong = fmt.Errorf("the row is longer than %d bytes; check for an unclosed quote", maxRowSize)
+	errNoDataRow  = errors.New("the header is followed by no data row")
+)
+
+// LineError is a refusal of one line of a file.
+type LineError struct {
+	// Line is the 1-based line number in the file.
+	Line  int
+	Cause error
+}
+
+// Error implements error.
+func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Cause) }
+
+// Unwrap returns the cause.
+func (e *LineError) Unwrap() error { return e.Cause }
+
+// Options controls how a file is read.
+type Options struct {
+	// DecimalSeparator is '.' or ','. Zero derives it from the numbers in the file.
+	DecimalSeparator byte
+	// Assets are the declared assets. Any other has DefaultDecimals decimal places.
+	Assets []types.Asset
+}
+
+// Layout reports how a file was read.
+type Layout struct {
+	Separator  rune
+	HeaderLine int
+	// DecimalSeparator is zero if no number in the file has one.
+	DecimalSeparator byte
+	IgnoredColumns   []string
+}
+
+// column describes one column of a file format.
+type column struct {
+	name       string
+	isOptional bool
+	// mayBeEmpty marks a required column whose cells may be empty.
+	mayBeEmpty bool
+	// isQuantity marks the column whose values determine the file's decimal separator.
+	isQuantity bool
+}
+
+// record is one non-empty row with trimmed cells.
+type record struct {
+	line  int
+	cells []string
+	err   error
+}
+
+// tableReader iterates over the data rows of a file.
+type tableReader struct {
+	layout  Layout
+	columns []column
+	// cellIndexes maps each column to its position in a row, or -1.
+	cellIndexes    []int
+	header         []string
+	quantityColumn int
+	source         *rowLimiter
+	csv            *csv.Reader
+	// decimalLine is the line that determined layout.DecimalSeparator, or 0 if Options did.
+	decimalLine int
+	// lookahead holds rows that were read to determine the decimal separator.
+	lookahead []record
+	isAtEnd   bool
+	current   record
+	// rowError is the first cell error of the current row.
+	rowError error
+}
+
+// readTable calls handleRow for each data row and joins the errors of up to maxReportedErrors rows.
+func readTable(input io.Reader, columns []column, options Options, handleRow func(*tableReader) error) (Layout, error) {
+	table, err := newTableReader(input, columns, options)
+	if err != nil {
+		return Layout{}, err
+	}
+	var errs []error
+	rowCount := 0
+	for table.advance() {
+		rowCount++
+		err := table.checkRow()
+		if err == nil {
+			err = handleRow(table)
+		}
+		if err == nil {
+			continue
+		}
+		errs = append(errs, &LineError{table.current.line, err})
+		if len(errs) == maxReportedErrors {
+			errs = append(errs, fmt.Errorf("stopped after %d invalid rows", maxReportedErrors))
+			break
+		}
+	}
+	if rowCount == 0 {
+		return table.layout, &LineError{table.layout.HeaderLine, errNoDataRow}
+	}
+	return table.layout, errors.Join(errs...)
+}
+
+func newTableReader(input io.Reader, columns []column, options Options) (*tableReader, error) {
+	buffered := bufio.NewReaderSize(input, maxHeaderOffset)
+	start, err := buffered.Peek(maxHeaderOffset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	source := &rowLimiter{input: buffered, hasBareCarriageReturns: !bytes.ContainsRune(start, '\n')}
+	start = bytes.Clone(start)
+	source.normalizeLineEnds(start)
+	header, err := findHeader(start, columns)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := buffered.Discard(header.offset); err != nil {
+		return nil, err
+	}
+	table := &tableReader{
+		layout: Layout{
+			Separator: header.separator, HeaderLine: header.line,
+			DecimalSeparator: options.DecimalSeparator, IgnoredColumns: header.ignoredColumns,
+		},
+		columns:        columns,
+		cellIndexes:    header.cellIndexes,
+		quantityColumn: slices.IndexFunc(columns, func(c column) bool { return c.isQuantity }),
+		source:         source,
+		csv:            newCSVReader(source, header.separator),
+	}
+	table.csv.ReuseRecord = true
+	headerRecord, _ := table.readRecord()
+	table.header = slices.Clone(headerRecord.cells)
+	if headerRecord.err != nil {
+		return nil, &LineError{headerRecord.line, headerRecord.err}
+	}
+	return table, nil
+}
+
+func newCSVReader(input io.Reader, separator rune) *csv.Reader {
+	reader := csv.NewReader(input)
+	reader.Comma = separator
+	reader.FieldsPerRecord = -1
+	reader.TrimLeadingSpace = separator != '\t' // With tabs it would drop empty cells.
+	return reader
+}
+
+// advance moves to the next data row.
+func (t *tableReader) advance() (found bool) {
+	t.rowError = nil
+	if len(t.lookahead) > 0 {
+		t.current, t.lookahead = t.lookahead[0], t.lookahead[1:]
+		return true
+	}
+	t.current, found = t.readRecord()
+	return found
+}
+
+// readRecord returns the next non-empty row. Its cells are valid until the next call.
+func (t *tableReader) readRecord() (record, bool) {
+	for !t.isAtEnd {
+		t.source.rowSize = 0
+		cells, err := t.csv.Read()
+		if err != nil {
+			t.isAtEnd = true
+			return t.describeReadError(err), !errors.Is(err, io.EOF)
+		}
+		line, _ := t.csv.FieldPos(0)
+		row := record{line: line + t.layout.HeaderLine - 1, cells: cells}
+		isEmpty := true
+		for index, cell := range cells {
+			if !utf8.ValidString(cell) {
+				row.err = errNotUTF8
+			}
+			cells[index] = strings.TrimSpace(cell)
+			isEmpty = isEmpty && cells[index] == ""
+		}
+		if !isEmpty {
+			return row, true
+		}
+	}
+	return record{}, false
+}
+
+func (t *tableReader) describeReadError(err error) record {
+	if syntaxError, ok := errors.AsType[*csv.ParseError](err); ok {
+		return record{
+			line: syntaxError.StartLine + t.layout.HeaderLine - 1,
+			err:  fmt.Errorf("%w; enclose the whole cell in quotes and double each quote inside it", syntaxError.Err),
+		}
+	}
+	return record{line: max(t.current.line, t.layout.HeaderLine) + 1, err: err}
+}
+
+// checkRow refuses a row that is not a data row of the header's shape.
+func (t *tableReader) checkRow() error {
+	row := t.current
+	if row.err != nil {
+		return row.err
+	}
+	if len(row.cells) > len(t.header) && (strings.Join(row.cells[len(t.header):], "") != "" || t.mayHaveSplitQuantity()) {
+		return fmt.Errorf("the row has %d cells but the header has %d; enclose a cell that contains %q in quotes",
+			len(row.cells), len(t.header), t.layout.Separator)
+	}
+	if slices.Equal(row.cells, t.header) {
+		return errors.New("the header is repeated; delete this row")
+	}
+	for index, column := range t.columns {
+		if column.isOptional || column.mayBeEmpty || t.getCell(index) != "" {
+			continue
+		}
+		if t.isTotalsRow() {
+			return errors.New("this looks like a totals row; delete it")
+		}
+		return fmt.Errorf("%s is empty; fill it in, or delete the row if it is a note", column.name)
+	}
+	return nil
+}
+
+// mayHaveSplitQuantity reports whether an unquoted comma inside the quantity could explain a surplus cell.
+func (t *tableReader) mayHaveSplitQuantity() bool {
+	if t.quantityColumn < 0 {
+		return false
+	}
+	next := t.current.cells[t.cellIndexes[t.quantityColumn]+1]
+	return t.layout.Separator == ',' && next != "" && strings.Trim(next, "0123456789.") == ""
+}
+
+// isTotalsRow reports whether an incomplete row is labeled as a total or has a quantity but no first column.
+func (t *tableReader) isTotalsRow() bool {
+	text := strings.ToLower(strings.Join(t.current.cells, " "))
+	return strings.Contains(text, "total") || (t.getCell(0) == "" && t.getCell(1) == "" && t.getCell(t.quantityColumn) != "")
+}
+
+func (t *tableReader) getCell(column int) string {
+	return t.current.getCell(t.cellIndexes[column])
+}
+
+func (r record) getCell(index int) string {
+	if index < 0 || index >= len(r.cells) {
+		return ""
+	}
+	return r.cells[index]
+}
+
+// recordCellError keeps the first cell error of the current row.
+func (t *tableReader) recordCellError(column int, err error) {
+	if err != nil && t.rowError == nil {
+		t.rowError = fmt.Errorf("%s %.80q: %w", t.columns[column].name, t.getCell(column), err)
+	}
+}
+
+// rowLimiter fails once more than maxRowSize bytes were read since rowSize was reset.
+type rowLimiter struct {
+	input   io.Reader
+	rowSize int
+	// hasBareCarriageReturns marks a file whose lines end in CR alone.
+	hasBareCarriageReturns bool
+}
+
+func (l *rowLimiter) Read(buffer []byte) (int, error) {
+	if l.rowSize > maxRowSize {
+		return 0, errRowTooLong
+	}
+	count, err := l.input.Read(buffer)
+	l.rowSize += count
+	l.normalizeLineEnds(buffer[:count])
+	return count, err
+}
+
+func (l *rowLimiter) normalizeLineEnds(text []byte) {
+	if l.hasBareCarriageReturns {
+		copy(text, bytes.ReplaceAll(text, []byte{'\r'}, []byte{'\n'}))
+	}
+}

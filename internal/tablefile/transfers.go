@@ -1,0 +1,161 @@
+package tablefile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// MaxPaymentRowCount bounds a payment file, which is held in memory.
+	MaxPaymentRowCount = 10_000_000
+	// DefaultDecimals is the number of decimal places of an asset that is not declared.
+	DefaultDecimals = 2
+	// maxOffset bounds the offset_ms of a workload.
+	maxOffset = 30 * 24 * time.Hour
+)
+
+const (
+	debitColumn = iota
+	creditColumn
+	amountColumn
+	assetColumn
+	referenceColumn
+	groupColumn
+	offsetColumn
+)
+
+var transferColumns = []column{
+	debitColumn:     {name: "debit_account"},
+	creditColumn:    {name: "credit_account"},
+	amountColumn:    {name: "amount", isQuantity: true},
+	assetColumn:     {name: "asset"},
+	referenceColumn: {name: "reference"},
+	groupColumn:     {name: "group", isOptional: true},
+	offsetColumn:    {name: "offset_ms", isOptional: true},
+}
+
+// TransferRow is one data row of a payment file or a workload.
+type TransferRow struct {
+	types.Transfer
+	Line int
+	// Group is the label of the row's atomic group, or "".
+	Group string
+	// ContinuesGroup marks a row that is in one atomic group with the row before it.
+	ContinuesGroup bool
+	// Offset is the row's scheduled time in a workload.
+	Offset time.Duration
+}
+
+// ScanTransfers calls handleRow for each valid row. If it returns an error, the file is refused as a whole.
+func ScanTransfers(input io.Reader, options Options, handleRow func(TransferRow) error) (Layout, error) {
+	assets := newAssetTable(options.Assets)
+	previousGroup, groupSize := "", 0
+	return readTable(input, transferColumns, options, func(table *tableReader) error {
+		row := TransferRow{Line: table.current.line, Group: table.getCell(groupColumn)}
+		if row.ContinuesGroup = row.Group != "" && row.Group == previousGroup; !row.ContinuesGroup {
+			previousGroup, groupSize = row.Group, 0
+		}
+		if groupSize++; groupSize == types.MaxGroupTransfers+1 {
+			return fmt.Errorf("group %.80q has more than %d rows", row.Group, types.MaxGroupTransfers)
+		}
+		row.Debit = types.AccountID(table.parseIdentifier(debitColumn))
+		row.Credit = types.AccountID(table.parseIdentifier(creditColumn))
+		row.Asset = table.parseAsset(assetColumn, assets)
+		if row.Amount = types.Amount(table.parseQuantity(int(row.Asset.GetDecimals()))); row.Amount == 0 {
+			table.recordCellError(amountColumn, errors.New("is zero; delete the row"))
+		}
+		row.Reference = table.getCell(referenceColumn)
+		if strings.Contains(row.Reference, "E+") && exponentPattern.MatchString(row.Reference) {
+			table.recordCellError(referenceColumn, errExponent)
+		}
+		if text := table.getCell(offsetColumn); text != "" {
+			var err error
+			row.Offset, err = ParseOffset(text)
+			table.recordCellError(offsetColumn, err)
+		}
+		if table.rowError != nil {
+			return table.rowError
+		}
+		if err := row.Validate(); err != nil {
+			return err
+		}
+		return handleRow(row)
+	})
+}
+
+// ReadPayments reads a whole payment file. Beyond ScanTransfers, it refuses a group whose rows are not
+// adjacent, because sorting a file would otherwise remove atomicity silently.
+func ReadPayments(input io.Reader, options Options) ([]TransferRow, Layout, error) {
+	var rows []TransferRow
+	groupLines := map[string]int{}
+	layout, err := ScanTransfers(input, options, func(row TransferRow) error {
+		if len(rows) == MaxPaymentRowCount {
+			return fmt.Errorf("the file has more than %d rows; split it", MaxPaymentRowCount)
+		}
+		if row.Group != "" && !row.ContinuesGroup {
+			if line, isUsed := groupLines[row.Group]; isUsed {
+				return fmt.Errorf("group %.80q starts on line %d, but other rows lie between; make its rows adjacent", row.Group, line)
+			}
+			groupLines[row.Group] = row.Line
+		}
+		rows = append(rows, row)
+		return nil
+	})
+	return rows, layout, err
+}
+
+// CheckRepeatedReferences refuses rows that one firm would sign with the same reference.
+func CheckRepeatedReferences(rows []TransferRow, getFirm func(types.AccountID) string) error {
+	type identity struct{ firm, reference string }
+	lines := make(map[identity]int, len(rows))
+	var errs []error
+	for index := 0; index < len(rows) && len(errs) < maxReportedErrors; index++ {
+		row := &rows[index]
+		key := identity{getFirm(row.Debit), row.Reference}
+		if line, isUsed := lines[key]; isUsed {
+			errs = append(errs, &LineError{row.Line, fmt.Errorf(
+				"reference %q is repeated from line %d; each transfer of %s needs its own reference", row.Reference, line, key.firm)})
+		} else {
+			lines[key] = row.Line
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// ParseOffset parses the offset_ms cell of a workload or a fault schedule.
+func ParseOffset(text string) (time.Duration, error) {
+	milliseconds, err := strconv.ParseFloat(text, 64)
+	if isInRange := milliseconds >= 0 && milliseconds <= float64(maxOffset.Milliseconds()); err != nil || !isInRange {
+		return 0, fmt.Errorf("is not a number of milliseconds from 0 to %d", maxOffset.Milliseconds())
+	}
+	return time.Duration(milliseconds * float64(time.Millisecond)), nil
+}
+
+// assetTable maps upper-case codes to declared assets.
+type assetTable map[string]types.Asset
+
+func newAssetTable(declared []types.Asset) assetTable {
+	assets := assetTable{}
+	for _, asset := range declared {
+		assets[asset.GetCode()] = asset
+	}
+	return assets
+}
+
+func (t *tableReader) parseAsset(column int, assets assetTable) types.Asset {
+	code := strings.ToUpper(t.getCell(column))
+	if asset, isDeclared := assets[code]; isDeclared {
+		return asset
+	}
+	asset, err := types.NewAsset(code, DefaultDecimals)
+	if err != nil {
+		t.recordCellError(column, fmt.Errorf("is not an asset code of 1 to %d letters or digits", types.MaxAssetCodeLength))
+	}
+	return asset
+}
