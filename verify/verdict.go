@@ -2,6 +2,7 @@ package verify
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -28,7 +29,10 @@ const (
 
 // Culprit is a validator that signed both statements of a contradictory pair.
 type Culprit struct {
-	Validator string `json:"validator"`
+	// Validator is a name only if the anchor attests it. Otherwise it is "key:" and the start of
+	// PublicKey, and ClaimedValidator has the name in the validator set.
+	Validator        string `json:"validator"`
+	ClaimedValidator string `json:"claimed_validator,omitempty"`
 	// Firm is empty unless Anchor.IsFirmAttested holds; ClaimedFirm then has the name in the validator set.
 	Firm        string              `json:"firm"`
 	ClaimedFirm string              `json:"claimed_firm,omitempty"`
@@ -36,11 +40,24 @@ type Culprit struct {
 	PublicKey   crypto.BLSPublicKey `json:"public_key"`
 }
 
-// NewCulprit describes validator, and attaches its firm only if the anchor attests it.
+// NewCulprit describes validator. A faulty quorum can certify a set that gives an honest validator's
+// name or firm to a key of its own, so both are attached only if the anchor attests them.
 func (a *Anchor) NewCulprit(validator *types.Validator) Culprit {
 	culprit := Culprit{Validator: validator.Name, Firm: validator.Firm, Power: validator.Power, PublicKey: validator.PublicKey}
-	if !a.IsFirmAttested(validator) {
+	pinnedSet := a.checkpoint.Validators
+	if index, isPinned := pinnedSet.FindPublicKey(validator.PublicKey); isPinned {
+		culprit.Validator, culprit.Firm = pinnedSet.GetValidator(index).Name, pinnedSet.GetValidator(index).Firm
+		return culprit
+	}
+	isNameOfOtherFirm := slices.ContainsFunc(pinnedSet.GetValidators(), func(pinned types.Validator) bool {
+		return pinned.Name == validator.Name && pinned.Firm != validator.Firm
+	})
+	isAttested := a.IsFirmAttested(validator)
+	if !isAttested {
 		culprit.Firm, culprit.ClaimedFirm = "", validator.Firm
+	}
+	if !isAttested || isNameOfOtherFirm {
+		culprit.Validator, culprit.ClaimedValidator = "key:"+validator.PublicKey.String()[:16], validator.Name
 	}
 	return culprit
 }

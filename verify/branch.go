@@ -1,0 +1,166 @@
+package verify
+
+import (
+	"cmp"
+	"fmt"
+	"math/bits"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// Branch is the verified certificates that lead from the trust anchor to one block: the commit of
+// each cutoff header on the way, and then those of the block itself.
+type Branch struct {
+	client      *LightClient
+	cutoffs     []*verifiedStatement
+	finalHeight types.Height
+	finals      []*verifiedStatement
+}
+
+// NewBranch returns the branch of a block whose certificates the caller has verified under the light
+// client: its commit certificate and, optionally, its confirm certificate.
+func (c *LightClient) NewBranch(context *types.Context, certificates ...types.SignedStatement) (*Branch, error) {
+	branch := &Branch{client: c, finalHeight: context.Height}
+	for _, proof := range c.GetEpochProofs() {
+		statement, err := c.newVerifiedCertificate(&proof.Header.Context, proof.Header.GetCommit(proof.Commit))
+		if err != nil {
+			return nil, err
+		}
+		branch.cutoffs = append(branch.cutoffs, statement)
+	}
+	for _, certificate := range certificates {
+		statement, err := c.newVerifiedCertificate(context, certificate)
+		if err != nil {
+			return nil, err
+		}
+		branch.finals = append(branch.finals, statement)
+	}
+	return branch, nil
+}
+
+func (c *LightClient) newVerifiedCertificate(context *types.Context, certificate types.SignedStatement) (*verifiedStatement, error) {
+	validators, err := c.GetValidators(context.Height)
+	return &verifiedStatement{SignedStatement: certificate, validators: validators, isOwnEpoch: true, context: context}, err
+}
+
+// VerifyBranch checks the whole file and returns its branch.
+func (f *ProofFile) VerifyBranch(anchor *Anchor) (*Branch, error) {
+	client, err := f.Verify(anchor)
+	if err != nil {
+		return nil, err
+	}
+	return client.NewBranch(&f.Header.Context, f.GetStatements()...)
+}
+
+// GetHeight returns the height of the branch's block.
+func (b *Branch) GetHeight() types.Height { return b.finalHeight }
+
+// GetCertificates returns the branch's cutoff commits in ascending order, and then those of its block.
+func (b *Branch) GetCertificates() []types.EvidenceStatement {
+	var certificates []types.EvidenceStatement
+	for _, statements := range [][]*verifiedStatement{b.cutoffs, b.finals} {
+		for _, statement := range statements {
+			certificates = append(certificates, b.newSide(statement).Statement)
+		}
+	}
+	return certificates
+}
+
+func (b *Branch) newSide(statement *verifiedStatement) EvidenceSide {
+	return EvidenceSide{
+		EpochProofs: b.client.GetEpochProofsTo(statement.Height),
+		Statement:   types.EvidenceStatement{SignedStatement: statement.SignedStatement, ValidatorsHash: statement.validators.GetHash()},
+	}
+}
+
+// CompareProofs verifies two commit proofs or receipts and returns the strongest evidence between
+// them. The file is nil unless the verdict is CulpritsNamed or ForkUnattributed.
+func CompareProofs(anchor *Anchor, first, second *ProofFile) (*EvidenceFile, Verdict) {
+	firstBranch, err := first.VerifyBranch(anchor)
+	if err != nil {
+		return nil, NewErrorVerdict(fmt.Errorf("first proof: %w", err))
+	}
+	secondBranch, err := second.VerifyBranch(anchor)
+	if err != nil {
+		return nil, NewErrorVerdict(fmt.Errorf("second proof: %w", err))
+	}
+	return CompareBranches(firstBranch, secondBranch)
+}
+
+// CompareBranches is CompareProofs for two verified branches of one anchor. It compares the cutoff
+// commits of each epoch with each other, and each block's certificates with the whole other branch.
+func CompareBranches(first, second *Branch) (*EvidenceFile, Verdict) {
+	search := strongestSearch{lastCommonHeight: findLastCommonHeight(first, second)}
+	for index := range min(len(first.cutoffs), len(second.cutoffs)) {
+		search.consider(first, first.cutoffs[index], second, second.cutoffs[index])
+	}
+	for _, final := range first.finals {
+		for _, others := range [][]*verifiedStatement{second.cutoffs, second.finals} {
+			for _, other := range others {
+				search.consider(first, final, second, other)
+			}
+		}
+	}
+	for _, final := range second.finals {
+		for _, cutoff := range first.cutoffs {
+			search.consider(first, cutoff, second, final)
+		}
+	}
+	anchor := first.client.anchor
+	if search.file == nil {
+		return nil, Verdict{Result: NoConflict, Reason: fmt.Sprintf(
+			"the proofs of heights %d and %d are valid, and none of their certificates contradict each other", first.finalHeight, second.finalHeight)}
+	}
+	search.file.Envelope = NewEnvelope(EvidenceKind, anchor.GetChainID())
+	return search.file, search.best.newVerdict(anchor)
+}
+
+// findLastCommonHeight returns the end of the epoch of the first cutoff headers that differ. Up to
+// there both branches derive the same validator sets.
+func findLastCommonHeight(first, second *Branch) types.Height {
+	length := first.client.anchor.GetEpochLength()
+	for index := range min(len(first.cutoffs), len(second.cutoffs)) {
+		if left, right := first.cutoffs[index], second.cutoffs[index]; left.ContextHash != right.ContextHash {
+			return length.GetLastHeight(length.GetEpoch(left.Height))
+		}
+	}
+	return types.MaxExactInteger
+}
+
+type strongestSearch struct {
+	lastCommonHeight types.Height
+	best             judgment
+	file             *EvidenceFile
+}
+
+func (s *strongestSearch) consider(lowerBranch *Branch, lower *verifiedStatement, higherBranch *Branch, higher *verifiedStatement) {
+	if lower.Height > higher.Height {
+		lowerBranch, lower, higherBranch, higher = higherBranch, higher, lowerBranch, lower
+	}
+	pair := judgePair(lower, higher)
+	if pair.result == NoConflict || (s.file != nil && s.compareStrength(pair, s.best) <= 0) {
+		return
+	}
+	s.best, s.file = pair, &EvidenceFile{First: lowerBranch.newSide(lower), Second: higherBranch.newSide(higher)}
+	if pair.conflict.Class == types.BrokenParentLink {
+		s.file.SecondContext = higher.context
+	}
+}
+
+// compareStrength prefers named culprits, then a set that both branches share (a forged set's powers
+// mean nothing), then the greater share of the power, then the lower height.
+func (s *strongestSearch) compareStrength(left, right judgment) int {
+	getTier := func(pair judgment) int {
+		switch {
+		case pair.result != CulpritsNamed:
+			return 0
+		case pair.first.Height > s.lastCommonHeight:
+			return 1
+		}
+		return 2
+	}
+	leftHigh, leftLow := bits.Mul64(uint64(left.culpritPower), uint64(right.validators.GetTotalPower()))
+	rightHigh, rightLow := bits.Mul64(uint64(right.culpritPower), uint64(left.validators.GetTotalPower()))
+	return cmp.Or(cmp.Compare(getTier(left), getTier(right)), cmp.Compare(leftHigh, rightHigh), cmp.Compare(leftLow, rightLow),
+		cmp.Compare(right.conflict.Height, left.conflict.Height))
+}

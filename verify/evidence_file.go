@@ -1,0 +1,109 @@
+package verify
+
+import (
+	"fmt"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// EvidenceSide is one statement with the way from the trust anchor to its validator set.
+type EvidenceSide struct {
+	// EpochProofs end at the epoch whose set signed Statement. The two sides of a fork can differ here.
+	EpochProofs []*types.EpochProof     `json:"epoch_proofs"`
+	Statement   types.EvidenceStatement `json:"statement"`
+}
+
+// EvidenceFile is self-contained evidence. It holds no transfer and never expires.
+type EvidenceFile struct {
+	Envelope
+	First  EvidenceSide `json:"first"`
+	Second EvidenceSide `json:"second"`
+	// SecondContext is the preimage of the second statement's context hash. Only a broken parent link needs it.
+	SecondContext *types.Context `json:"second_context,omitempty"`
+}
+
+// NewEvidenceFile returns the file of evidence whose validator sets the light client knows.
+func (c *LightClient) NewEvidenceFile(evidence *types.Evidence) (*EvidenceFile, error) {
+	first, err := c.newEvidenceSide(evidence.First)
+	if err != nil {
+		return nil, err
+	}
+	second, err := c.newEvidenceSide(evidence.Second)
+	if err != nil {
+		return nil, err
+	}
+	return &EvidenceFile{Envelope: NewEnvelope(EvidenceKind, c.anchor.GetChainID()), First: first, Second: second}, nil
+}
+
+// newEvidenceSide prefers the epoch of the statement's height, and then the last one with its set.
+func (c *LightClient) newEvidenceSide(statement types.EvidenceStatement) (EvidenceSide, error) {
+	height, epoch := statement.Height, c.GetLastEpoch()+1
+	for {
+		if validators, err := c.GetValidators(height); err == nil && validators.GetHash() == statement.ValidatorsHash {
+			return EvidenceSide{EpochProofs: c.GetEpochProofsTo(height), Statement: statement}, nil
+		}
+		if epoch == c.anchor.GetEpoch() {
+			return EvidenceSide{}, newUntrustedError("no known epoch has validator set %s", statement.ValidatorsHash)
+		}
+		epoch--
+		height = c.anchor.GetEpochLength().GetFirstHeight(epoch)
+	}
+}
+
+// Encode returns the JSON text.
+func (f *EvidenceFile) Encode() []byte { return EncodeFile(f) }
+
+// DecodeEvidenceFile decodes an evidence file. It verifies nothing.
+func DecodeEvidenceFile(data []byte) (*EvidenceFile, error) {
+	file := new(EvidenceFile)
+	if err := DecodeFile(data, file, EvidenceKind); err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+// GetEvidence returns the two statements.
+func (f *EvidenceFile) GetEvidence() types.Evidence {
+	return types.Evidence{First: f.First.Statement, Second: f.Second.Statement}
+}
+
+// Check verifies the whole file from anchor and applies the naming rules.
+func (f *EvidenceFile) Check(anchor *Anchor) Verdict {
+	if err := anchor.checkChainID(f.ChainID); err != nil {
+		return NewErrorVerdict(err)
+	}
+	first, err := f.First.verify(anchor)
+	if err != nil {
+		return NewErrorVerdict(fmt.Errorf("first statement: %w", err))
+	}
+	second, err := f.Second.verify(anchor)
+	if err != nil {
+		return NewErrorVerdict(fmt.Errorf("second statement: %w", err))
+	}
+	if second.context = f.SecondContext; second.context != nil && second.context.GetHash() != second.ContextHash {
+		return NewErrorVerdict(newInvalidError("second_context does not have the second statement's context hash"))
+	}
+	return judgePair(first, second).newVerdict(anchor)
+}
+
+func (s *EvidenceSide) verify(anchor *Anchor) (*verifiedStatement, error) {
+	client, err := anchor.FollowEpochProofs(s.EpochProofs)
+	if err != nil {
+		return nil, err
+	}
+	last := client.GetCheckpoint()
+	if last.Validators.GetHash() != s.Statement.ValidatorsHash {
+		return nil, newUntrustedError("it names validator set %s, but its epoch proofs end at epoch %d with set %s",
+			s.Statement.ValidatorsHash, last.Epoch, last.Validators.GetHash())
+	}
+	if s.Statement.Type == types.Timeout {
+		return nil, newInvalidError("a timeout is never evidence")
+	}
+	if err := s.Statement.Verify(anchor.scheme, anchor.GetChainID(), last.Validators); err != nil {
+		return nil, newInvalidError("%w", err)
+	}
+	return &verifiedStatement{
+		SignedStatement: s.Statement.SignedStatement, validators: last.Validators,
+		isOwnEpoch: last.Epoch == anchor.GetEpochLength().GetEpoch(s.Statement.Height),
+	}, nil
+}

@@ -1,0 +1,123 @@
+package verify
+
+import (
+	"fmt"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// verifiedStatement is a statement whose signature is valid under a set derived from the anchor.
+type verifiedStatement struct {
+	types.SignedStatement
+	validators *types.ValidatorSet
+	// isOwnEpoch is set if validators was derived for the epoch of the statement's height.
+	isOwnEpoch bool
+	// context is the preimage of ContextHash, if it is known.
+	context *types.Context
+}
+
+func (s *verifiedStatement) isFinalityCertificate() bool {
+	return s.isOwnEpoch && IsFinalityCertificate(s.SignedStatement, s.validators)
+}
+
+// isParentLinkBroken reports whether child's context names another parent than the block of s.
+func (s *verifiedStatement) isParentLinkBroken(child *verifiedStatement) bool {
+	return s.Type == types.Precommit && child.context != nil && child.Height == s.Height+1 &&
+		child.context.ParentHash != types.HashBlock(s.ContextHash, s.ValueHash)
+}
+
+// judgment is the result of the naming rules for two verified statements.
+type judgment struct {
+	first, second *verifiedStatement
+	result        Result
+	conflict      Conflict
+	// validators is the set of the lower statement, or of the first at equal heights. culprits are
+	// indexes into it, and culpritPower is their power in it.
+	validators   *types.ValidatorSet
+	culprits     []int
+	culpritPower types.Power
+}
+
+func judgePair(first, second *verifiedStatement) judgment {
+	lower, higher := first, second
+	if first.Height > second.Height {
+		lower, higher = second, first
+	}
+	pair := judgment{first: first, second: second, result: NoConflict, validators: lower.validators}
+	conflict, isConflict := ClassifyStatements(first.Statement, second.Statement)
+	if conflict.IsAttributable() {
+		pair.culprits = Signers{lower.validators, lower.Signers}.FindCommonSigners(Signers{higher.validators, higher.Signers})
+	}
+	for _, index := range pair.culprits {
+		pair.culpritPower += lower.validators.GetValidator(index).Power
+	}
+	isFinal := first.isFinalityCertificate() && second.isFinalityCertificate()
+	switch {
+	case len(pair.culprits) > 0:
+		pair.result, pair.conflict = CulpritsNamed, conflict
+	case isFinal && isConflict:
+		pair.result, pair.conflict = ForkUnattributed, conflict
+	case isFinal && first.isParentLinkBroken(second):
+		pair.result, pair.conflict = ForkUnattributed, Conflict{Class: types.BrokenParentLink, Height: first.Height}
+	}
+	return pair
+}
+
+func (j judgment) newVerdict(anchor *Anchor) Verdict {
+	verdict := Verdict{
+		Result: j.result, Height: j.conflict.Height, CulpritPower: j.culpritPower, TotalPower: j.validators.GetTotalPower(),
+		Reason: j.describeRule(), Statements: []types.SignedStatement{j.first.SignedStatement, j.second.SignedStatement},
+	}
+	if j.result != NoConflict {
+		verdict.Class = j.conflict.Class.String()
+	}
+	for _, index := range j.culprits {
+		verdict.Culprits = append(verdict.Culprits, anchor.NewCulprit(j.validators.GetValidator(index)))
+	}
+	return verdict
+}
+
+func (j judgment) describeRule() string {
+	height := j.conflict.Height
+	var rule string
+	switch j.conflict.Class {
+	case types.Lunatic:
+		rule = fmt.Sprintf("the statements give different contexts for height %d; a validator has one committed prefix", height)
+	case types.Equivocation:
+		rule = fmt.Sprintf("both statements are a %s of height %d, round %d, with different values; a validator signs once in a step",
+			j.first.Type, height, j.first.Round)
+	case types.ForwardLunatic:
+		rule = fmt.Sprintf("height %d has no later parent time than height %d; time rises along a validator's chain",
+			max(j.first.Height, j.second.Height), height)
+	case types.Amnesia:
+		return fmt.Sprintf("quorums committed different blocks at height %d in different rounds; nobody is named, "+
+			"because an honest validator may have unlocked on a polka that this proof omits", height)
+	case types.BrokenParentLink:
+		return fmt.Sprintf("the committed header of height %d does not extend the committed block of height %d; "+
+			"nobody is named, because no signer is shown to contradict itself", height+1, height)
+	default:
+		return "no validator is shown to contradict itself, and the statements are not conflicting finality certificates"
+	}
+	if len(j.culprits) == 0 {
+		rule += "; nobody is named, because no key signed both"
+	}
+	return rule
+}
+
+// DescribeEvidence returns the verdict for evidence whose signatures the caller has verified under
+// validator sets that the light client knows.
+func (c *LightClient) DescribeEvidence(evidence *types.Evidence) Verdict {
+	var statements [2]*verifiedStatement
+	for index, statement := range []*types.EvidenceStatement{&evidence.First, &evidence.Second} {
+		validators, isFound := c.FindValidators(statement.ValidatorsHash)
+		if !isFound {
+			return NewErrorVerdict(newUntrustedError("no known epoch has validator set %s", statement.ValidatorsHash))
+		}
+		own, err := c.GetValidators(statement.Height)
+		statements[index] = &verifiedStatement{
+			SignedStatement: statement.SignedStatement, validators: validators,
+			isOwnEpoch: err == nil && own.GetHash() == statement.ValidatorsHash,
+		}
+	}
+	return judgePair(statements[0], statements[1]).newVerdict(c.anchor)
+}
