@@ -133,8 +133,8 @@ func (s *Store) readHeight(height types.Height, visit func(*logReader, heightEnt
 
 // markMissing requires s.mutex.
 func (s *Store) markMissing(height types.Height, cause error) {
-	if s.state.storedHeights.contains(height) {
-		s.state.storedHeights.removeRange(Range{height, height})
+	if s.state.storedHeights.Contains(height) {
+		s.state.storedHeights.RemoveRange(Range{height, height})
 		s.reportDamage(fmt.Errorf("height %d: %w", height, cause))
 	}
 }

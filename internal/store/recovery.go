@@ -123,8 +123,8 @@ func (r *recovery) replaySegment(segment uint32, isLast bool) (err error) {
 		if next, isFound := scanner.findHeader(r.validSize + 1); isFound {
 			end = next.offset
 		}
-		// Only an intact header that spans the region shows that no voting state was in it.
-		if !isHeaderValid || header.kind == votingStateRecord || header.getEndOffset() != end {
+		isOtherRecord := isHeaderValid && header.kind != votingStateRecord && header.getEndOffset() == end
+		if isSyncMark := end-r.validSize == recordHeaderSize; !isOtherRecord && !isSyncMark {
 			r.state.votingState = nil
 		}
 		r.reportDamage(newDamageError(r.log.getSegmentPath(segment), r.validSize))
@@ -195,7 +195,7 @@ func (r *recovery) loadCheckpoint(state *logState) {
 		if _, exists := slices.BinarySearch(r.segments, sealed.segment); exists {
 			return false
 		}
-		state.storedHeights.removeRange(sealed.Range)
+		state.storedHeights.RemoveRange(sealed.Range)
 		r.droppedExtents = append(r.droppedExtents, sealed)
 		return true
 	})
@@ -204,7 +204,7 @@ func (r *recovery) loadCheckpoint(state *logState) {
 // reportMissingSegments omits the segments that a later record pruned or that were backfilled.
 func (r *recovery) reportMissingSegments() {
 	for _, sealed := range r.droppedExtents {
-		if sealed.Last > r.state.prunedHeight && !r.state.storedHeights.contains(sealed.Last) {
+		if sealed.Last > r.state.prunedHeight && !r.state.storedHeights.Contains(sealed.Last) {
 			r.reportDamage(fmt.Errorf("segment %s with heights %d to %d is missing", r.log.getSegmentPath(sealed.segment), sealed.First, sealed.Last))
 		}
 	}

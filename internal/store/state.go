@@ -18,7 +18,7 @@ type logState struct {
 	tip           types.Height
 	prunedHeight  types.Height
 	votingState   []byte
-	storedHeights rangeSet
+	storedHeights RangeSet
 	index         heightIndex
 	candidates    []candidate
 	// pendingSlices lets a block refer to slices that were appended before it. It is not recovered.
@@ -78,9 +78,9 @@ func (s *logState) addCommit(height types.Height, commit location, body candidat
 	entry := heightEntry{commit: commit, firstSegment: commit.segment}
 	if body.block.isSet() {
 		entry.firstSegment = body.firstSegment
-		s.storedHeights.addRange(Range{height, height})
+		s.storedHeights.AddRange(Range{height, height})
 	} else {
-		s.storedHeights.removeRange(Range{height, height})
+		s.storedHeights.RemoveRange(Range{height, height})
 	}
 	s.index.activeEntries[height] = entry
 	if height > s.tip {
@@ -94,37 +94,16 @@ func (s *logState) addCommit(height types.Height, commit location, body candidat
 func (s *logState) pruneHeights(lastHeight types.Height) {
 	pruned := Range{1, lastHeight}
 	s.prunedHeight = max(s.prunedHeight, lastHeight)
-	s.storedHeights.removeRange(pruned)
+	s.storedHeights.RemoveRange(pruned)
 	s.discardCandidates(pruned)
 	s.index.replaceExtents(pruned)
 	maps.DeleteFunc(s.index.activeEntries, func(height types.Height, _ heightEntry) bool { return height <= lastHeight })
 }
 
-func appendHeight(buffer []byte, height types.Height) []byte {
-	return binary.BigEndian.AppendUint64(buffer, uint64(height))
-}
-
-func (r Range) appendTo(buffer []byte) []byte {
-	return appendHeight(appendHeight(buffer, r.First), r.Last)
-}
-
-// readRange reads a non-empty range above previousHeight.
-func readRange(reader *codec.Reader, previousHeight types.Height) Range {
-	heights := Range{First: types.ReadHeight(reader), Last: types.ReadHeight(reader)}
-	if heights.First <= previousHeight || heights.Last < heights.First {
-		reader.Fail("range %d to %d is empty or not above height %d", heights.First, heights.Last, previousHeight)
-	}
-	return heights
-}
-
 // encodeCheckpoint requires that there is no active entry.
 func (s *logState) encodeCheckpoint() []byte {
 	buffer := codec.AppendBytes(appendHeight(appendHeight([]byte{logVersion}, s.tip), s.prunedHeight), s.votingState)
-	buffer = binary.AppendUvarint(buffer, uint64(len(s.storedHeights)))
-	for _, heights := range s.storedHeights {
-		buffer = heights.appendTo(buffer)
-	}
-	buffer = binary.AppendUvarint(buffer, uint64(len(s.index.extents)))
+	buffer = binary.AppendUvarint(s.storedHeights.AppendTo(buffer), uint64(len(s.index.extents)))
 	for _, sealed := range s.index.extents {
 		buffer = binary.BigEndian.AppendUint32(sealed.appendTo(buffer), sealed.segment)
 		buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(buffer, sealed.firstSegment), uint64(sealed.offset))
@@ -142,12 +121,8 @@ func readCheckpoint(reader *codec.Reader) *logState {
 	state := newLogState()
 	state.tip, state.prunedHeight = types.ReadHeight(reader), types.ReadHeight(reader)
 	state.votingState = append([]byte(nil), reader.ReadBytes(math.MaxInt32)...)
+	state.storedHeights = ReadRangeSet(reader)
 	var previous Range
-	for range reader.ReadCount(math.MaxInt32, 16) {
-		previous = readRange(reader, previous.Last)
-		state.storedHeights = append(state.storedHeights, previous)
-	}
-	previous = Range{}
 	for range reader.ReadCount(math.MaxInt32, 32) {
 		previous = readRange(reader, previous.Last)
 		state.index.extents = append(state.index.extents, extent{

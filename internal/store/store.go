@@ -172,7 +172,7 @@ func (s *Store) GetTip() types.Height {
 }
 
 // GetRanges returns the ascending, disjoint ranges of heights for which ReadCommitted has a block.
-func (s *Store) GetRanges() []Range {
+func (s *Store) GetRanges() RangeSet {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return slices.Clone(s.state.storedHeights)
@@ -180,10 +180,13 @@ func (s *Store) GetRanges() []Range {
 
 // GetMissingHeights returns the ascending ranges up to the tip that need Backfill: the gaps that
 // ResetTip left, and the heights that Open or a read found damaged.
-func (s *Store) GetMissingHeights() []Range {
+func (s *Store) GetMissingHeights() RangeSet {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.state.storedHeights.getGaps(Range{First: s.state.prunedHeight + 1, Last: s.state.tip})
+	if s.state.prunedHeight >= s.state.tip {
+		return nil
+	}
+	return RangeSet{{First: s.state.prunedHeight + 1, Last: s.state.tip}}.Subtract(s.state.storedHeights)
 }
 
 // GetDamageCount returns how often damage has been found since, and including, Open.

@@ -115,7 +115,7 @@ func (s *Store) appendCommit(commit *Commit, getBody func() (candidate, error)) 
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.log.err != nil || height <= s.state.prunedHeight || s.state.storedHeights.contains(height) {
+	if s.log.err != nil || height <= s.state.prunedHeight || s.state.storedHeights.Contains(height) {
 		return s.log.err
 	}
 	body, err := getBody()
