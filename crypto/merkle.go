@@ -42,7 +42,8 @@ func hashLevel(children []Hash) []Hash {
 	return parents
 }
 
-func hashRoot(leafCount int, top []Hash) Hash {
+// HashMerkleRoot returns the root of a tree of leafCount leaves whose top level, of at most one node, is top.
+func HashMerkleRoot(leafCount int, top []Hash) Hash {
 	data := binary.BigEndian.AppendUint64(make([]byte, 0, 8+HashSize), uint64(leafCount))
 	if len(top) > 0 {
 		data = append(data, top[0][:]...)
@@ -64,7 +65,7 @@ func NewMerkleTree(leaves []Hash) *MerkleTree {
 func (t *MerkleTree) GetLeaves() []Hash { return t.levels[0] }
 
 // GetRoot returns the root.
-func (t *MerkleTree) GetRoot() Hash { return hashRoot(len(t.levels[0]), t.levels[len(t.levels)-1]) }
+func (t *MerkleTree) GetRoot() Hash { return HashMerkleRoot(len(t.levels[0]), t.levels[len(t.levels)-1]) }
 
 // ProveRange returns the proof for count >= 1 leaves from index first: for each level from the
 // leaves up, the left neighbour of the range if it is needed, then the right one.
@@ -122,7 +123,7 @@ func NewMerkleRange(leaves []Hash, first, leafCount int, proof []Hash) (*MerkleR
 }
 
 // GetRoot returns the root that the range and its proof imply.
-func (r *MerkleRange) GetRoot() Hash { return hashRoot(r.leafCount, r.top) }
+func (r *MerkleRange) GetRoot() Hash { return HashMerkleRoot(r.leafCount, r.top) }
 
 // ProveLeaf returns the proof of the single leaf at index, which must lie inside the range.
 func (r *MerkleRange) ProveLeaf(index int) []Hash {

@@ -1,0 +1,80 @@
+package chain
+
+import (
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/evidence"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// head is the immutable part of the state between two blocks.
+type head struct {
+	view      *schedule.View
+	directory *ledger.Directory
+	registry  *evidence.Registry
+	history   historyAccumulator
+	// parentContext is zero at height 1. Participation data signs its confirm statement.
+	parentContext types.Context
+	remainderHash types.Hash
+}
+
+// completeView derives the remaining fields of the view from the other parts of the state. The
+// context then covers all of them.
+func (h *head) completeView(roots ledger.Roots) {
+	view, context := h.view, &h.view.Context
+	view.Parameters, view.Excluded = h.directory.Parameters, h.directory.GetConvicted(view.Validators)
+	registryHash := h.registry.GetHash()
+	remainder := codec.AppendBytes(h.parentContext.AppendTo(slices.Concat(roots.Remainder[:], registryHash[:])), view.Absent)
+	h.remainderHash = crypto.HashTagged("zuvaro/chain/v1", remainder)
+	context.StateRoot = types.HashState(roots.Accounts, h.remainderHash)
+	context.HistoryRoot = h.history.getRoot()
+	context.ValidatorsHash, context.ParametersHash = view.Validators.GetHash(), view.Parameters.GetHash()
+	if view.NextValidators != nil {
+		context.NextValidatorsHash = view.NextValidators.GetHash()
+	}
+}
+
+// getSuccessor returns the head after block, whose batches gave update and whose evidence gave
+// registry and offenses.
+func (h *head) getSuccessor(block *types.Block, update *ledger.Update, registry *evidence.Registry, offenses []types.Offense) *head {
+	blockHash, height := block.Header.GetHash(), h.view.GetHeight()+1
+	view := &schedule.View{
+		ChainID: h.view.ChainID, Validators: h.view.Validators, NextValidators: h.view.NextValidators, Absent: h.view.Absent,
+		Context: types.Context{Height: height, ParentHash: blockHash, ParentTime: block.Header.Payload.Time, ResultsRoot: update.Results.GetRoot()},
+	}
+	next := &head{
+		view: view, directory: update.Directory.Convict(offenses), registry: registry,
+		history: h.history.addBlock(blockHash), parentContext: h.view.Context,
+	}
+	if block.Participation != nil {
+		view.Absent = getComplement(block.Participation.Signers, view.Validators.GetCount())
+	}
+	length := h.view.Parameters.EpochLength
+	switch epoch := length.GetEpoch(height); height {
+	case length.GetFirstHeight(epoch):
+		view.Validators, view.NextValidators, view.Absent = view.NextValidators, nil, nil
+	case length.GetCutoffHeight(epoch):
+		next.directory, view.NextValidators = next.directory.FixNextValidators(
+			view.Validators, length.GetLastHeight(epoch), registry.GetFirstUnexpiredHeight())
+	}
+	next.completeView(update.GetRoots(next.directory))
+	return next
+}
+
+// getComplement returns the validators that are not in signers, or nil if there is none.
+func getComplement(signers types.Bitmap, validatorCount int) types.Bitmap {
+	if signers.GetCount() == validatorCount {
+		return nil
+	}
+	complement := types.NewBitmap(validatorCount)
+	for index := range validatorCount {
+		if !signers.Contains(index) {
+			complement.Add(index)
+		}
+	}
+	return complement
+}

@@ -1,0 +1,134 @@
+package chain
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/evidence"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const snapshotVersion = 1
+
+// Snapshot is an immutable copy of a State. It contains the secret salt seed and every balance.
+type Snapshot struct {
+	head   *head
+	ledger *ledger.Snapshot
+}
+
+// CaptureSnapshot copies the state, at the cost of one memory copy of 24 bytes an account.
+func (s *State) CaptureSnapshot() *Snapshot {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return &Snapshot{head: s.head.Load(), ledger: s.ledger.CaptureSnapshot()}
+}
+
+// GetView returns the view of the first height after the snapshot.
+func (s *Snapshot) GetView() *schedule.View { return s.head.view }
+
+// GetHeight returns the last height that the snapshot includes.
+func (s *Snapshot) GetHeight() types.Height { return s.head.view.GetHeight() - 1 }
+
+// GetAccounts returns all accounts, open and closed.
+func (s *Snapshot) GetAccounts() []types.Account { return s.ledger.GetAccounts() }
+
+type countingWriter struct {
+	writer    io.Writer
+	byteCount int64
+}
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	count, err := w.writer.Write(data)
+	w.byteCount += int64(count)
+	return count, err
+}
+
+// WriteTo implements io.WriterTo. Equal states give equal bytes.
+func (s *Snapshot) WriteTo(writer io.Writer) (int64, error) {
+	const bufferSize = 64 << 10
+	counter := &countingWriter{writer: writer}
+	output := bufio.NewWriterSize(counter, bufferSize)
+	ledger.WriteSection(output, s.head.encode())
+	s.ledger.Write(output)
+	err := output.Flush()
+	return counter.byteCount, err
+}
+
+func (h *head) encode() []byte {
+	view := h.view
+	buffer := h.parentContext.AppendTo(view.Context.AppendTo(append([]byte{snapshotVersion}, view.ChainID[:]...)))
+	buffer = codec.AppendBool(view.Validators.AppendTo(buffer), view.NextValidators != nil)
+	if view.NextValidators != nil {
+		buffer = view.NextValidators.AppendTo(buffer)
+	}
+	for _, peak := range h.history.peaks {
+		buffer = append(buffer, peak[:]...)
+	}
+	return codec.AppendBytes(codec.AppendBytes(buffer, view.Absent), h.registry.Encode())
+}
+
+func readHead(reader *codec.Reader) *head {
+	reader.ExpectVersion("snapshot", snapshotVersion)
+	view := &schedule.View{ChainID: types.ReadHash(reader), Context: types.ReadContext(reader)}
+	decoded := &head{view: view, parentContext: types.ReadContext(reader)}
+	if view.Validators = types.ReadValidatorSet(reader); reader.ReadBool() {
+		view.NextValidators = types.ReadValidatorSet(reader)
+	}
+	if view.GetHeight() == 0 {
+		reader.Fail("snapshot decides height 0")
+	}
+	decoded.history.blockCount = uint64(view.GetHeight() - 1)
+	for range bits.OnesCount64(decoded.history.blockCount) {
+		decoded.history.peaks = append(decoded.history.peaks, types.ReadHash(reader))
+	}
+	if absent := reader.ReadBytes(types.MaxBitmapBytes); len(absent) > 0 {
+		view.Absent = slices.Clone(absent)
+	}
+	var err error
+	if decoded.registry, err = evidence.DecodeRegistry(reader.ReadBytes(math.MaxInt32)); err != nil {
+		reader.Fail("%w", err)
+	}
+	return decoded
+}
+
+// ReadSnapshot reads what Snapshot.WriteTo wrote, to the end of reader, and recomputes
+// GetView().Context from it. Every byte affects that context, so the state is authentic exactly if the
+// context is. The caller checks that, for a snapshot from a peer, before any other use.
+func ReadSnapshot(genesis *types.Genesis, reader io.Reader, scheme types.Scheme) (*State, error) {
+	state, err := readSnapshot(genesis.GetChainID(), reader, scheme)
+	if err != nil {
+		return nil, fmt.Errorf("read snapshot: %w", err)
+	}
+	return state, nil
+}
+
+func readSnapshot(chainID types.Hash, reader io.Reader, scheme types.Scheme) (*State, error) {
+	decoded, err := ledger.DecodeSection(reader, readHead)
+	if err != nil {
+		return nil, err
+	}
+	if decoded.view.ChainID != chainID {
+		return nil, fmt.Errorf("it belongs to chain %s, expected %s", decoded.view.ChainID, chainID)
+	}
+	content, err := ledger.ReadSnapshot(reader)
+	if err != nil {
+		return nil, err
+	}
+	if err := ledger.ExpectEnd(reader); err != nil {
+		return nil, err
+	}
+	statedContext := decoded.view.Context
+	decoded.directory, decoded.view.Context.NextValidatorsHash = content.GetDirectory(), types.Hash{}
+	state := assembleState(content, decoded, scheme)
+	if decoded.view.Context != statedContext {
+		return nil, fmt.Errorf("%w: content does not match the stated context of height %d", types.ErrMalformed, statedContext.Height)
+	}
+	return state, nil
+}

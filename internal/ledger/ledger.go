@@ -1,0 +1,172 @@
+// Package ledger executes batches against accounts, the reference window and the directory of firms,
+// assets and validators. It is deterministic and does no I/O of its own.
+//
+// A Ledger does no locking. Any number of readers and executions may run at once, but not during Apply.
+package ledger
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// Ledger is the committed state. Accounts and references are in pointer-free arrays.
+type Ledger struct {
+	saltSeed  crypto.Seed
+	accounts  accountTable
+	tree      accountTree
+	window    referenceWindow
+	directory *Directory
+	// The last block's counts size the buffers of the next execution.
+	lastChangeCount, lastEntryCount int
+}
+
+// New returns the ledger of a valid genesis. accountsFile must have the hash that genesis names.
+func New(genesis *types.Genesis, accountsFile io.Reader) (*Ledger, error) {
+	file, hash, err := readAccountsFile(accountsFile)
+	if err != nil {
+		return nil, err
+	}
+	if hash != genesis.AccountsHash {
+		return nil, fmt.Errorf("accounts file has SHA-256 %s, but the genesis names %s", hash, genesis.AccountsHash)
+	}
+	directory, err := newDirectory(genesis)
+	if err != nil {
+		return nil, err
+	}
+	if err := file.bindToGenesis(directory); err != nil {
+		return nil, err
+	}
+	return assembleLedger(&Snapshot{saltSeed: file.saltSeed, records: file.records, directory: directory.seal()})
+}
+
+// assembleLedger builds the indexes and the tree over content, and keeps its slices.
+func assembleLedger(content *Snapshot) (*Ledger, error) {
+	ledger := &Ledger{saltSeed: content.saltSeed, directory: content.directory}
+	for index := range content.records {
+		if record := &content.records[index]; int(record.firm) >= len(ledger.directory.Firms) {
+			return nil, fmt.Errorf("account %d belongs to unknown firm %d", record.id, record.firm)
+		}
+	}
+	ledger.accounts.records = content.records
+	if err := ledger.accounts.indexRecords(0); err != nil {
+		return nil, err
+	}
+	ledger.tree = accountTree{table: &ledger.accounts, saltCipher: newSaltCipher(ledger.deriveSaltKey("zuvaro/account-salts/v1", nil))}
+	ledger.tree.buildLevels(ledger.directory.Assets)
+	entryCount := 0
+	for _, block := range content.heights {
+		entryCount += block.entries.getCount()
+	}
+	ledger.window.heights = content.heights
+	ledger.window.rebuildBuckets(entryCount)
+	return ledger, nil
+}
+
+// saltKey is an AES-128 key from which salts are derived.
+type saltKey [16]byte
+
+func (l *Ledger) deriveSaltKey(tag string, data []byte) saltKey {
+	hash := crypto.HashTagged(tag, slices.Concat(l.saltSeed[:], data))
+	return saltKey(hash[:])
+}
+
+func newSaltCipher(key saltKey) cipher.Block {
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		panic(fmt.Sprintf("AES refused a key of %d bytes: %v", len(key), err))
+	}
+	return block
+}
+
+// Roots are the hashes that together cover every byte of a ledger.
+type Roots struct {
+	Accounts types.Hash
+	// Remainder includes the secret salt seed, so it reveals nothing about references or firms.
+	Remainder types.Hash
+}
+
+func (l *Ledger) hashRemainder(directory *Directory, heights []heightEntries) types.Hash {
+	windowHash := hashHeights(heights)
+	return crypto.HashTagged("zuvaro/ledger/v1", slices.Concat(l.saltSeed[:], directory.hash[:], windowHash[:]))
+}
+
+// GetRoots returns the roots of the committed state.
+func (l *Ledger) GetRoots() Roots {
+	return Roots{Accounts: l.tree.getRoot(), Remainder: l.hashRemainder(l.directory, l.window.heights)}
+}
+
+// GetDirectory returns the committed directory.
+func (l *Ledger) GetDirectory() *Directory { return l.directory }
+
+// GetAccount returns the account with id, open or closed.
+func (l *Ledger) GetAccount(id types.AccountID) (types.Account, bool) {
+	index, isFound := l.accounts.findIndex(id)
+	if !isFound {
+		return types.Account{}, false
+	}
+	return l.accounts.records[index].toAccount(l.directory.Assets), true
+}
+
+// ProveAccount returns the path from the account with id to Roots.Accounts. The caller fills in
+// RemainderHash.
+func (l *Ledger) ProveAccount(id types.AccountID) (*types.AccountProof, bool) {
+	index, isFound := l.accounts.findIndex(id)
+	if !isFound {
+		return nil, false
+	}
+	return l.tree.proveAccount(index, l.directory.Assets), true
+}
+
+// FindBatch returns the position of the first outcome of the batch with id, if it is in the window.
+func (l *Ledger) FindBatch(id types.Hash) (types.Position, bool) {
+	return l.window.findKey(new(getBatchKey(&id)))
+}
+
+// FindReference returns the position of the outcome that used reference, if it is in the window.
+func (l *Ledger) FindReference(firm types.FirmID, reference string) (types.Position, bool) {
+	if types.ValidateReference(reference) != nil {
+		return types.Position{}, false
+	}
+	return l.window.findKey(new(getReferenceKey(firm, reference)))
+}
+
+// Update is the effect of one block, computed but not yet applied.
+type Update struct {
+	Results *Results
+	// Directory is the directory after the block's batches.
+	Directory *Directory
+
+	ledger  *Ledger
+	changes []changedAccount
+	tree    *treeUpdate
+	added   entryList
+	heights []heightEntries
+}
+
+// GetRoots returns the roots after Apply(u, directory).
+func (u *Update) GetRoots(directory *Directory) Roots {
+	return Roots{Accounts: u.tree.root, Remainder: u.ledger.hashRemainder(directory, u.heights)}
+}
+
+// Apply commits update, which was computed on the current state, and invalidates all other updates and
+// executions. directory is update.Directory after the block's convictions and cutoff.
+func (l *Ledger) Apply(update *Update, directory *Directory) {
+	oldCount := len(l.accounts.records)
+	l.accounts.records = resizeArray(l.accounts.records, update.tree.accountCount)
+	for index := range update.changes {
+		l.accounts.records[update.changes[index].index] = update.changes[index].accountRecord
+	}
+	if err := l.accounts.indexRecords(oldCount); err != nil {
+		panic(fmt.Sprintf("an execution opened an existing account: %v", err))
+	}
+	l.tree.applyUpdate(update.tree)
+	l.window.advance(update.heights, update.added, directory.Parameters.ReferenceWindow)
+	l.directory, l.lastChangeCount, l.lastEntryCount = directory, len(update.changes), update.added.getCount()
+	update.changes, update.added, update.heights = nil, nil, nil
+}

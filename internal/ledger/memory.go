@@ -1,0 +1,52 @@
+package ledger
+
+import (
+	"math/bits"
+	"math/rand/v2"
+	"unsafe"
+)
+
+// tableSeeds key the hash of every in-memory table, so that nobody can choose account ids or
+// references that collide. The layout of a table never affects a result.
+var tableSeeds = [2]uint64{rand.Uint64(), rand.Uint64() | 1} //nolint:gosec // The runtime seeds this generator (ChaCha8) from the system.
+
+// mixBits returns the keyed table hash of value.
+func mixBits(value uint64) uint64 {
+	high, low := bits.Mul64(value^tableSeeds[0], tableSeeds[1])
+	return (high ^ low) * 0x9e3779b97f4a7c15
+}
+
+// selectSlot maps the high bits of hash to an index below slotCount.
+func selectSlot(hash uint64, slotCount int) int {
+	index, _ := bits.Mul64(hash, uint64(slotCount))
+	return int(index)
+}
+
+func getNextSlot(index, slotCount int) int {
+	if index+1 == slotCount {
+		return 0
+	}
+	return index + 1
+}
+
+// allocateArray returns a zeroed array for random access. A large one is backed by huge pages where
+// the system offers them, which removes most TLB misses (journal/ledger-state.md).
+func allocateArray[T any](length, capacity int) []T {
+	const minHugePageBytes = 4 << 20
+	array := make([]T, length, capacity)
+	var element T
+	if size := capacity * int(unsafe.Sizeof(element)); size >= minHugePageBytes {
+		adviseHugePages(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(array))), size)) //nolint:gosec // The array's own memory.
+	}
+	return array
+}
+
+// resizeArray returns array with the given length, which is at least its current one.
+func resizeArray[T any](array []T, length int) []T {
+	if length <= cap(array) {
+		return array[:length]
+	}
+	resized := allocateArray[T](length, length+length/16)
+	copy(resized, array)
+	return resized
+}

@@ -1,0 +1,192 @@
+package ledger
+
+import (
+	"crypto/cipher"
+	"encoding/binary"
+	"iter"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const saltSize = len(types.Salt{})
+
+// Results are the outcomes of one block, in order. They are immutable and safe for concurrent use.
+// Only statuses and the effects of actions are held; the rest of each outcome is in the block.
+type Results struct {
+	// saltKey derives the salt of each outcome: the AES encryption of its 128-bit index.
+	saltKey       saltKey
+	getSaltCipher func() cipher.Block
+	batches       []*types.Batch
+	// firstIndexes[i] is the index of the first outcome of batches[i].
+	firstIndexes []uint32
+	statuses     []types.Status
+	// effects holds, by outcome index, the unsalted outcomes that follow an action's own.
+	effects map[int]*types.Outcome
+
+	leaves     []types.Hash
+	saltStream cipher.Stream
+	salts      []byte
+	treeOnce   sync.Once
+	tree       *crypto.MerkleTree
+	indexOnce  sync.Once
+	batchIndex map[types.Hash]int
+}
+
+func newResults(key saltKey) *Results {
+	return &Results{saltKey: key, getSaltCipher: sync.OnceValue(func() cipher.Block { return newSaltCipher(key) })}
+}
+
+// appendBatch adds the batch's own outcomes, and returns their statuses for the caller to fill.
+func (r *Results) appendBatch(batch *types.Batch) []types.Status {
+	first, count := len(r.statuses), max(len(batch.Transfers), 1)
+	r.batches, r.firstIndexes = append(r.batches, batch), append(r.firstIndexes, uint32(first))
+	r.statuses = slices.Grow(r.statuses, count)[:first+count]
+	return r.statuses[first:]
+}
+
+// appendEffect adds an outcome to the last batch, which is an action.
+func (r *Results) appendEffect(effect types.Outcome) {
+	if r.effects == nil {
+		r.effects = map[int]*types.Outcome{}
+	}
+	r.effects[len(r.statuses)] = &effect
+	r.statuses = append(r.statuses, effect.Status)
+}
+
+// hashLeaves hashes the outcomes that have no leaf yet.
+func (r *Results) hashLeaves() {
+	count := len(r.statuses) - len(r.leaves)
+	if count == 0 {
+		return
+	}
+	if r.saltStream == nil {
+		r.saltStream = cipher.NewCTR(r.getSaltCipher(), make([]byte, saltSize))
+	}
+	r.salts = append(r.salts[:0], make([]byte, count*saltSize)...)
+	r.saltStream.XORKeyStream(r.salts, r.salts)
+	salts := r.salts
+	for _, outcome := range r.getOutcomesFrom(len(r.leaves)) {
+		outcome.Salt, salts = types.Salt(salts), salts[saltSize:]
+		r.leaves = append(r.leaves, outcome.GetHash())
+	}
+}
+
+func (r *Results) getTree() *crypto.MerkleTree {
+	r.treeOnce.Do(func() {
+		r.hashLeaves()
+		r.tree, r.saltStream, r.salts = crypto.NewMerkleTree(r.leaves), nil, nil
+	})
+	return r.tree
+}
+
+// GetRoot returns the results root. Decoded results hash their outcomes on the first call.
+func (r *Results) GetRoot() types.Hash { return r.getTree().GetRoot() }
+
+// ProveRange returns the Merkle proof of count >= 1 outcomes from index first.
+func (r *Results) ProveRange(first, count int) []types.Hash {
+	return r.getTree().ProveRange(first, count)
+}
+
+// GetOutcomeCount returns the number of outcomes.
+func (r *Results) GetOutcomeCount() int { return len(r.statuses) }
+
+// findBatch returns the index of the batch that has the outcome at index.
+func (r *Results) findBatch(index int) int {
+	return sort.Search(len(r.firstIndexes), func(batchIndex int) bool { return int(r.firstIndexes[batchIndex]) > index }) - 1
+}
+
+// fillOutcome sets outcome to the unsalted outcome at index, which belongs to batches[batchIndex].
+func (r *Results) fillOutcome(outcome *types.Outcome, batchIndex, index int) {
+	batch, row := r.batches[batchIndex], index-int(r.firstIndexes[batchIndex])
+	switch {
+	case batch.Kind != types.ActionBatch:
+		outcome.Kind, outcome.Status, outcome.Firm = types.TransferOutcome, r.statuses[index], batch.GetRowFirm(row)
+		outcome.Salt, outcome.GroupSize, outcome.GroupIndex, outcome.Action = types.Salt{}, 0, 0, nil
+		outcome.Transfer = batch.Transfers[row]
+		if batch.Kind == types.GroupBatch {
+			outcome.GroupSize, outcome.GroupIndex = uint8(len(batch.Transfers)), uint8(row)
+		}
+	case row == 0:
+		summary := &types.ActionSummary{Reference: batch.ActionReference, Hash: crypto.HashBytes(batch.Action)}
+		*outcome = types.Outcome{Kind: types.ActionOutcome, Status: r.statuses[index], Firm: batch.Signers[0].Firm, Action: summary}
+	default:
+		*outcome = *r.effects[index]
+	}
+}
+
+// GetOutcome returns the outcome at index, with its salt.
+func (r *Results) GetOutcome(index int) (outcome types.Outcome) {
+	r.fillOutcome(&outcome, r.findBatch(index), index)
+	outcome.Salt = types.Salt(r.GetSalts(index, 1))
+	return outcome
+}
+
+// GetOutcomes iterates over all outcomes, without salts. Each step overwrites the same Outcome.
+func (r *Results) GetOutcomes() iter.Seq2[int, *types.Outcome] { return r.getOutcomesFrom(0) }
+
+func (r *Results) getOutcomesFrom(first int) iter.Seq2[int, *types.Outcome] {
+	return func(yield func(int, *types.Outcome) bool) {
+		var outcome types.Outcome
+		for index, batchIndex := first, r.findBatch(first); index < len(r.statuses); index++ {
+			if batchIndex+1 < len(r.batches) && int(r.firstIndexes[batchIndex+1]) == index {
+				batchIndex++
+			}
+			r.fillOutcome(&outcome, batchIndex, index)
+			if !yield(index, &outcome) {
+				return
+			}
+		}
+	}
+}
+
+// GetStatuses returns one byte for each of count outcomes from index first.
+func (r *Results) GetStatuses(first, count int) []byte {
+	statuses := make([]byte, count)
+	for offset, status := range r.statuses[first : first+count] {
+		statuses[offset] = byte(status)
+	}
+	return statuses
+}
+
+// GetSalts returns the concatenated salts of count outcomes from index first.
+func (r *Results) GetSalts(first, count int) []byte {
+	salts, saltCipher := make([]byte, count*saltSize), r.getSaltCipher()
+	for offset := range count {
+		salt := salts[offset*saltSize:][:saltSize]
+		binary.BigEndian.PutUint64(salt[8:], uint64(first+offset))
+		saltCipher.Encrypt(salt, salt)
+	}
+	return salts
+}
+
+// GetBatches returns the block's batches in order. The caller must not modify the slice.
+func (r *Results) GetBatches() []*types.Batch { return r.batches }
+
+// GetRangeAt returns the first index and the number of the outcomes of GetBatches()[batchIndex].
+func (r *Results) GetRangeAt(batchIndex int) (first, count int) {
+	first, end := int(r.firstIndexes[batchIndex]), len(r.statuses)
+	if batchIndex+1 < len(r.batches) {
+		end = int(r.firstIndexes[batchIndex+1])
+	}
+	return first, end - first
+}
+
+// GetBatchRange is GetRangeAt for the first batch with id. The first call indexes all batches.
+func (r *Results) GetBatchRange(id types.Hash) (first, count int, isFound bool) {
+	r.indexOnce.Do(func() {
+		r.batchIndex = make(map[types.Hash]int, len(r.batches))
+		for batchIndex, batch := range slices.Backward(r.batches) {
+			r.batchIndex[batch.ID] = batchIndex
+		}
+	})
+	batchIndex, isFound := r.batchIndex[id]
+	if !isFound {
+		return 0, 0, false
+	}
+	first, count = r.GetRangeAt(batchIndex)
+	return first, count, true
+}

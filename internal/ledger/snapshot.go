@@ -1,0 +1,77 @@
+package ledger
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// Snapshot is an immutable copy of a ledger, without what can be recomputed.
+type Snapshot struct {
+	saltSeed  crypto.Seed
+	directory *Directory
+	records   []accountRecord
+	heights   []heightEntries
+}
+
+// CaptureSnapshot copies the account records, 24 bytes each, and shares everything else.
+func (l *Ledger) CaptureSnapshot() *Snapshot {
+	records := append(allocateArray[accountRecord](0, len(l.accounts.records)), l.accounts.records...)
+	return &Snapshot{saltSeed: l.saltSeed, directory: l.directory, records: records, heights: l.window.heights}
+}
+
+// GetAccounts returns all accounts, open and closed, in leaf order.
+func (s *Snapshot) GetAccounts() []types.Account { return listAccounts(s.records, s.directory.Assets) }
+
+// Write writes the snapshot. The caller's Flush reports errors.
+func (s *Snapshot) Write(writer *bufio.Writer) {
+	header := codec.AppendList(s.directory.AppendTo(slices.Clone(s.saltSeed[:])), s.heights, func(block *heightEntries, buffer []byte) []byte {
+		return binary.BigEndian.AppendUint64(buffer, uint64(block.height))
+	})
+	WriteSection(writer, header)
+	writeRecords(writer, s.records)
+	for _, block := range s.heights {
+		WriteSection(writer, block.entries)
+	}
+}
+
+// ReadSnapshot rebuilds a ledger from what Snapshot.Write wrote. Every byte affects GetRoots, which
+// the caller must authenticate before any other use.
+func ReadSnapshot(reader io.Reader) (*Ledger, error) {
+	content, err := DecodeSection(reader, readSnapshotHeader)
+	if err != nil {
+		return nil, err
+	}
+	if content.records, err = readRecords(reader, len(content.directory.Assets)); err != nil {
+		return nil, err
+	}
+	for index := range content.heights {
+		block := &content.heights[index]
+		if block.entries, err = readSection(reader); err != nil {
+			return nil, err
+		}
+		if len(block.entries) == 0 || len(block.entries)%entrySize != 0 {
+			return nil, fmt.Errorf("%w: references of height %d have %d bytes", types.ErrMalformed, block.height, len(block.entries))
+		}
+		block.hash = crypto.HashBytes(block.entries)
+	}
+	return assembleLedger(content)
+}
+
+func readSnapshotHeader(reader *codec.Reader) *Snapshot {
+	content := new(Snapshot)
+	reader.ReadInto(content.saltSeed[:])
+	if content.directory = ReadDirectory(reader); content.directory == nil {
+		return nil
+	}
+	content.heights = codec.ReadList(reader, int(content.directory.Parameters.ReferenceWindow), func(reader *codec.Reader) heightEntries {
+		return heightEntries{height: types.ReadHeight(reader)}
+	})
+	return content
+}
