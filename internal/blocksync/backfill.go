@@ -1,0 +1,108 @@
+package blocksync
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// backfillRetryInterval is the period of checks for missing heights, which make no disk access.
+	backfillRetryInterval = time.Second
+	// maxBackfillFailures consecutive failures move on to the next gap, so that history which no peer
+	// holds does not block the repair of other heights.
+	maxBackfillFailures = 8
+)
+
+// backfillState tracks the download of missing and damaged heights. Each gap is filled downwards, one
+// block at a time, so that every block is checked against the context that this node holds above it.
+type backfillState struct {
+	// gapOffset counts the gaps that were given up; it selects among the gaps, from the highest.
+	gapOffset    int
+	failureCount int
+	// lastSource served the previous block, and so probably holds the next.
+	lastSource *peer
+}
+
+func (s *Syncer) scheduleBackfill(delay time.Duration) { s.config.Loop.PostAfter(delay, s.runBackfill) }
+
+func (s *Syncer) runBackfill() {
+	gaps := s.config.Store.GetMissingHeights()
+	if len(gaps) == 0 || s.GetTarget() > s.getTip()+1 {
+		s.scheduleBackfill(backfillRetryInterval)
+		return
+	}
+	height := gaps[len(gaps)-1-s.backfill.gapOffset%len(gaps)].Last
+	source := s.backfill.lastSource
+	if source == nil || s.random.IntN(16) == 0 {
+		source = s.selectPeer((*peer).canDownload)
+	}
+	nextContext, isKnown := s.findContext(height + 1)
+	if source == nil || !isKnown {
+		s.backfill.gapOffset++
+		s.scheduleBackfill(backfillRetryInterval)
+		return
+	}
+	var active *download
+	var storeErr error
+	active = s.fetchVerified(source, objectKey{blockObject, uint64(height)}, getMaxBlockObjectBytes(types.MaxBlockBytesLimit), func(chunks [][]byte) error {
+		committed, err := s.verifyHistory(chunks, &nextContext)
+		if err == nil {
+			storeErr = s.config.Store.Backfill(committed)
+		}
+		return err
+	}, func(isValid bool) {
+		if storeErr != nil {
+			s.config.Logger.Error("cannot store backfilled block", "height", height, "error", storeErr)
+		}
+		s.finishBackfill(active, isValid && storeErr == nil)
+	})
+}
+
+func (s *Syncer) finishBackfill(finished *download, isStored bool) {
+	state := &s.backfill
+	if isStored {
+		state.lastSource, state.failureCount = finished.source, 0
+		s.scheduleBackfill(getTransferTime(finished.objectBytes, s.config.BackfillBytesPerSecond))
+		return
+	}
+	state.lastSource = nil
+	if state.failureCount++; state.failureCount >= maxBackfillFailures {
+		state.gapOffset++
+	}
+	s.scheduleBackfill(min(backfillRetryInterval, time.Duration(state.failureCount)*50*time.Millisecond))
+}
+
+// findContext returns this node's own context of height.
+func (s *Syncer) findContext(height types.Height) (types.Context, bool) {
+	if view := s.config.GetView(); view.GetHeight() == height {
+		return view.Context, true
+	}
+	commit, err := s.config.Store.ReadCommit(height)
+	if err != nil {
+		return types.Context{}, false
+	}
+	return commit.Header.Context, true
+}
+
+// verifyHistory checks that a blockObject holds the block and the results that led to nextContext.
+func (s *Syncer) verifyHistory(chunks [][]byte, nextContext *types.Context) (*store.Committed, error) {
+	proven, err := s.verifyBlockObject(chunks, nextContext.Height-1)
+	if err != nil {
+		return nil, err
+	}
+	if proven.commit.NextContext != *nextContext {
+		return nil, fmt.Errorf("block %d is not the parent of this node's block", proven.getHeight())
+	}
+	results, err := ledger.DecodeResults(proven.block, proven.commit.Results)
+	if err != nil {
+		return nil, err
+	}
+	if results.GetRoot() != nextContext.ResultsRoot {
+		return nil, fmt.Errorf("results of block %d do not have the certified root", proven.getHeight())
+	}
+	return &store.Committed{Commit: proven.commit, Block: proven.block, Confirm: proven.confirm}, nil
+}

@@ -1,0 +1,141 @@
+package blocksync
+
+import (
+	"fmt"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// maxCatchUpWindow is how many blocks above the tip are downloaded or held. Fewer are if that
+	// many of the recent size would exceed maxCatchUpBytes.
+	maxCatchUpWindow = 16
+	maxCatchUpBytes  = 32 << 20
+)
+
+type catchUpState struct {
+	slots map[types.Height]*blockSlot
+	// clearedHeight is the height up to which slots were removed.
+	clearedHeight      types.Height
+	recentBlockBytes   int64
+	isApplying         bool
+	epochDownloadCount int
+	// failureCount counts the failed downloads of the block after the current tip.
+	failureCount int
+}
+
+// blockSlot is one height of the window. Its proven is nil until the block has been verified.
+type blockSlot struct {
+	download *download
+	proven   *provenBlock
+}
+
+// advanceCatchUp applies the next block if it is ready, and fills the window up to the target.
+func (s *Syncer) advanceCatchUp() {
+	view := s.config.GetView()
+	tip := view.GetHeight() - 1
+	s.clearSlots(tip)
+	s.applyNextBlock(tip)
+	window := min(maxCatchUpWindow, 2+maxCatchUpBytes/(1+s.catchUp.recentBlockBytes))
+	for height := tip + 1; height <= min(s.GetTarget(), tip+types.Height(window)); height++ {
+		if s.catchUp.slots[height] != nil {
+			continue
+		}
+		source := s.selectPeer(func(candidate *peer) bool { return candidate.claimedTip >= height && candidate.canDownload() })
+		if source == nil {
+			return
+		}
+		maxBlockBytes := view.Parameters.MaxBlockBytes
+		if view.Parameters.EpochLength.GetEpoch(height) != view.Parameters.EpochLength.GetEpoch(tip+1) {
+			// The parameters may have changed by then.
+			maxBlockBytes = types.MaxBlockBytesLimit
+		}
+		s.fetchBlock(source, height, getMaxBlockObjectBytes(maxBlockBytes))
+	}
+}
+
+func (s *Syncer) clearSlots(tip types.Height) {
+	state := &s.catchUp
+	if tip <= state.clearedHeight {
+		return
+	}
+	for height := state.clearedHeight + 1; height <= min(tip, state.clearedHeight+maxCatchUpWindow); height++ {
+		if slot := state.slots[height]; slot != nil {
+			s.stopDownload(slot.download)
+			delete(state.slots, height)
+		}
+	}
+	state.clearedHeight, state.failureCount = tip, 0
+}
+
+func (s *Syncer) fetchBlock(source *peer, height types.Height, maxBytes int64) {
+	slot := new(blockSlot)
+	s.catchUp.slots[height] = slot
+	var proven *provenBlock
+	slot.download = s.fetchVerified(source, objectKey{blockObject, uint64(height)}, maxBytes, func(chunks [][]byte) (err error) {
+		proven, err = s.verifyBlockObject(chunks, height)
+		return err
+	}, func(isValid bool) {
+		if isValid {
+			slot.proven, s.catchUp.recentBlockBytes = proven, slot.download.objectBytes
+			slot.download.chunks = nil
+		} else {
+			s.discardSlot(height)
+		}
+		s.advanceSync()
+	})
+}
+
+func (s *Syncer) discardSlot(height types.Height) {
+	delete(s.catchUp.slots, height)
+	if height == s.getTip()+1 {
+		s.catchUp.failureCount++
+	}
+}
+
+func (s *Syncer) applyNextBlock(tip types.Height) {
+	slot := s.catchUp.slots[tip+1]
+	if slot == nil || slot.proven == nil || s.catchUp.isApplying {
+		return
+	}
+	s.catchUp.isApplying = true
+	s.config.ApplyBlock(slot.proven.block, slot.proven.commit.Certificate, func(err error) {
+		s.config.Loop.Post(func() { s.finishBlock(slot, err) })
+	})
+}
+
+func (s *Syncer) finishBlock(slot *blockSlot, err error) {
+	s.catchUp.isApplying = false
+	height, source := slot.proven.getHeight(), slot.download.source
+	if s.getTip() < height {
+		// A certified block that does not apply is from another branch of a fork, or the node has
+		// halted. Another source may hold this node's branch.
+		s.recordFailure(source, fmt.Errorf("%w: block %d was not applied: %w", errUnavailable, height, err))
+		delete(s.catchUp.slots, height)
+	} else if slot.proven.confirm != nil {
+		s.deliverVerifiedConfirm(slot.proven.commitProof)
+	}
+	if height == s.GetTarget() && len(s.subscription.publishers) == 0 {
+		// The chain has moved on during the download.
+		s.send(source, &statusRequest{})
+	}
+	s.advanceSync()
+}
+
+// deliverVerifiedConfirm passes on the confirm of proof if it is for this node's own block and results.
+func (s *Syncer) deliverVerifiedConfirm(proof *commitProof) {
+	if s.config.OnConfirm == nil {
+		return
+	}
+	nextContext := s.config.GetView().Context
+	if nextContext.Height != proof.commit.NextContext.Height {
+		commit, err := s.config.Store.ReadCommit(proof.getHeight())
+		if err != nil {
+			return
+		}
+		nextContext = commit.NextContext
+	}
+	if nextContext == proof.commit.NextContext {
+		s.config.OnConfirm(proof.getHeight(), *proof.confirm)
+	}
+}

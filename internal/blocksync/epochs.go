@@ -1,0 +1,78 @@
+package blocksync
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// maxEpochDownloads lets an honest source proceed beside faulty ones that claim a distant epoch.
+	maxEpochDownloads = 3
+	// A server ends a run of epoch proofs once it has chunkBytes; the last proof may hold a set of
+	// types.MaxValidators validators of under 1 KiB each.
+	maxEpochProofsBytes = chunkBytes + (types.MaxValidators+1)<<10
+)
+
+// advanceEpochProofs fetches epoch proofs from peers whose tip the light client cannot verify yet.
+func (s *Syncer) advanceEpochProofs() {
+	if s.catchUp.epochDownloadCount >= maxEpochDownloads {
+		return
+	}
+	epoch := s.config.LightClient.GetLastEpoch()
+	lastHeight := s.config.Genesis.Parameters.EpochLength.GetLastHeight(epoch)
+	source := s.selectPeer(func(candidate *peer) bool { return candidate.claimedTip > lastHeight && candidate.downloadCount == 0 })
+	if source == nil {
+		return
+	}
+	s.catchUp.epochDownloadCount++
+	var added []*types.EpochProof
+	s.fetchVerified(source, objectKey{epochProofsObject, uint64(epoch)}, maxEpochProofsBytes, func(chunks [][]byte) (err error) {
+		added, err = s.addEpochProofs(epoch, slices.Concat(chunks...))
+		return err
+	}, func(bool) {
+		s.catchUp.epochDownloadCount--
+		for _, proof := range added {
+			if s.config.OnEpochProof != nil {
+				s.config.OnEpochProof(proof)
+			}
+		}
+		for _, entry := range s.peers.list {
+			s.verifyTip(entry)
+		}
+		s.advanceSync()
+	})
+}
+
+// addEpochProofs verifies and stores a run of proofs that starts at epoch, and returns the valid ones.
+func (s *Syncer) addEpochProofs(epoch types.Epoch, data []byte) ([]*types.EpochProof, error) {
+	var added []*types.EpochProof
+	for reader := codec.NewReader(data); reader.GetRemainingCount() > 0; epoch++ {
+		proof := types.ReadEpochProof(reader)
+		if err := reader.GetError(); err != nil {
+			return added, err
+		}
+		if expected := s.config.Genesis.Parameters.EpochLength.GetCutoffHeight(epoch); proof.Header.Context.Height != expected {
+			return added, fmt.Errorf("epoch proof has height %d, expected %d", proof.Header.Context.Height, expected)
+		}
+		if err := s.config.LightClient.AddEpochProof(proof); err != nil {
+			return added, err
+		}
+		if err := s.config.Store.AppendEpochProof(proof); err != nil {
+			s.config.Logger.Error("cannot store epoch proof", "epoch", epoch, "error", err)
+		}
+		added = append(added, proof)
+	}
+	return added, nil
+}
+
+func (s *Syncer) encodeEpochProofs(firstEpoch uint64) []byte {
+	var buffer []byte
+	proofs := s.config.LightClient.GetEpochProofs()
+	for epoch := firstEpoch; epoch < uint64(len(proofs)) && len(buffer) < chunkBytes; epoch++ {
+		buffer = proofs[epoch].AppendTo(buffer)
+	}
+	return buffer
+}

@@ -1,0 +1,110 @@
+package blocksync
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// maxCommitObjectBytes bounds a commitProof without results: two contexts and three certificates.
+	maxCommitObjectBytes = 4 << 10
+	// maxResultsBytes bounds encoded results, which are smaller than the block that they describe.
+	maxResultsBytes = types.MaxBlockBytesLimit
+	// maxEvidenceSectionBytes bounds types.MaxBlockEvidence entries with the largest bitmaps.
+	maxEvidenceSectionBytes = types.MaxBlockEvidence * 2 * (types.MaxBitmapBytes + 256)
+)
+
+// commitProof is a stored commit with the certificates that authenticate its next context.
+type commitProof struct {
+	commit store.Commit
+	// confirm is the height's confirm certificate, or nil.
+	confirm *types.Aggregate
+	// successor is the commit certificate of the next height, or nil. Only a commitObject has one.
+	successor *types.SignedStatement
+}
+
+func (p *commitProof) getHeight() types.Height { return p.commit.GetHeight() }
+
+func (p *commitProof) appendTo(buffer []byte) []byte {
+	buffer = p.commit.NextContext.AppendTo(p.commit.Certificate.AppendTo(p.commit.Header.AppendTo(buffer)))
+	return appendOptional(appendOptional(codec.AppendBytes(buffer, p.commit.Results), p.confirm), p.successor)
+}
+
+func readCommitProof(reader *codec.Reader) *commitProof {
+	return &commitProof{
+		commit: store.Commit{
+			Header: types.ReadHeader(reader), Certificate: types.ReadCertificate(reader),
+			NextContext: types.ReadContext(reader), Results: reader.ReadBytes(maxResultsBytes),
+		},
+		confirm: readOptional(reader, types.ReadAggregate), successor: readOptional(reader, types.ReadSignedStatement),
+	}
+}
+
+// provenBlock is the content of a blockObject.
+type provenBlock struct {
+	*commitProof
+	block *types.Block
+}
+
+func readProvenBlock(reader *codec.Reader) *provenBlock {
+	proven := &provenBlock{commitProof: readCommitProof(reader), block: types.ReadBlock(reader)}
+	if reader.GetError() == nil && proven.block.Header != proven.commit.Header {
+		reader.Fail("block and commit of height %d have different headers", proven.getHeight())
+	}
+	return proven
+}
+
+// getMaxBlockObjectBytes allows for a block and its results under the current parameters. Backfill
+// passes the format's limit instead, because old blocks had other parameters.
+func getMaxBlockObjectBytes(maxBlockBytes uint64) int64 {
+	return 2*int64(maxBlockBytes) + maxEvidenceSectionBytes
+}
+
+func (s *Syncer) verifyCertificate(certificate types.SignedStatement) error {
+	validators, err := s.config.LightClient.GetValidators(certificate.Height)
+	if err != nil {
+		return err
+	}
+	return certificate.VerifyQuorum(s.config.Scheme, s.chainID, validators)
+}
+
+// verifyCommitProof checks the commit certificate of height, and the other certificates if present.
+// The next context is authenticated only if there is a confirm or a successor; the results never are.
+func (s *Syncer) verifyCommitProof(proof *commitProof, height types.Height) error {
+	if proof.getHeight() != height {
+		return fmt.Errorf("commit has height %d, expected %d", proof.getHeight(), height)
+	}
+	header, nextContext := &proof.commit.Header, &proof.commit.NextContext
+	if nextContext.Height != height+1 || nextContext.ParentHash != header.GetHash() {
+		return fmt.Errorf("next context does not follow the header of height %d", height)
+	}
+	certificates := []types.SignedStatement{header.GetCommit(proof.commit.Certificate)}
+	if proof.confirm != nil {
+		certificates = append(certificates, types.SignedStatement{Statement: header.Context.GetConfirmStatement(nextContext), Aggregate: *proof.confirm})
+	}
+	if successor := proof.successor; successor != nil {
+		if successor.Type != types.Precommit || successor.Height != height+1 || successor.ContextHash != nextContext.GetHash() {
+			return fmt.Errorf("successor certificate is not a commit with the next context of height %d", height)
+		}
+		certificates = append(certificates, *successor)
+	}
+	for _, certificate := range certificates {
+		if err := s.verifyCertificate(certificate); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// verifyBlockObject decodes the blockObject of height and checks its certificates.
+func (s *Syncer) verifyBlockObject(chunks [][]byte, height types.Height) (*provenBlock, error) {
+	proven, err := codec.Decode(slices.Concat(chunks...), readProvenBlock)
+	if err != nil {
+		return nil, err
+	}
+	return proven, s.verifyCommitProof(proven.commitProof, height)
+}
