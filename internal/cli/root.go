@@ -1,0 +1,123 @@
+// Package cli implements the commands of the zuvaro binary, one file for each. To add a command, write its
+// constructor in a new file and list it in newRootCommand.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+)
+
+// The exit codes of every command.
+const (
+	exitFailure = 1
+	// exitUsage means that the arguments or an input file were refused, and nothing was done.
+	exitUsage = 2
+)
+
+func newRootCommand() *cobra.Command {
+	root := newCommandGroup("zuvaro", "A replicated settlement ledger whose receipts and fork evidence anyone can verify",
+		newVerifyCommand(),
+	)
+	root.SilenceErrors, root.SilenceUsage = true, true
+	return root
+}
+
+// Run executes the command line in arguments and returns the exit code.
+func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	wrapRunErrors(root)
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	exit, isFromCommand := errors.AsType[*exitError](err)
+	if !isFromCommand {
+		fmt.Fprintf(stderr, "Error: %v\nRun '%s --help' for usage.\n", err, command.CommandPath())
+		return exitUsage
+	}
+	if exit.cause != nil {
+		fmt.Fprintf(stderr, "Error: %v\n", err)
+	}
+	return exit.code
+}
+
+// exitError selects an exit code. With a nil cause the command has printed its result already.
+type exitError struct {
+	code  int
+	cause error
+}
+
+func (e *exitError) Error() string { return fmt.Sprint(e.cause) }
+
+func (e *exitError) Unwrap() error { return e.cause }
+
+// newUsageError marks a non-nil err as a refusal of the arguments or of an input file.
+func newUsageError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &exitError{exitUsage, err}
+}
+
+// wrapRunErrors gives exitFailure to the plain errors of every command, so that Run can tell them from
+// cobra's usage errors.
+func wrapRunErrors(command *cobra.Command) {
+	if run := command.RunE; run != nil {
+		command.RunE = func(command *cobra.Command, arguments []string) error {
+			err := run(command, arguments)
+			if _, hasCode := errors.AsType[*exitError](err); err != nil && !hasCode {
+				return &exitError{exitFailure, err}
+			}
+			return err
+		}
+	}
+	for _, child := range command.Commands() {
+		wrapRunErrors(child)
+	}
+}
+
+// newCommandGroup returns a command that only holds subcommands, and refuses an unknown one.
+func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use: name, Short: summary, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	group.AddCommand(subcommands...)
+	return group
+}
+
+// requireFlags marks flags that the command has defined as required.
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		if err := command.MarkFlagRequired(name); err != nil {
+			panic(err)
+		}
+	}
+}
+
+// addDirectoryFlag defines a flag that completes to directories.
+func addDirectoryFlag(command *cobra.Command, target *string, name, usage string) {
+	command.Flags().StringVar(target, name, *target, usage)
+	_ = command.MarkFlagDirname(name) // Fails only for an undefined flag.
+}
+
+// addFileFlag defines a flag that completes to files with the extension.
+func addFileFlag(command *cobra.Command, target *string, name, extension, usage string) {
+	command.Flags().StringVar(target, name, *target, usage)
+	_ = command.MarkFlagFilename(name, extension) // Fails only for an undefined flag.
+}
+
+// printJSON writes value to the command's standard output.
+func printJSON(command *cobra.Command, value any) error {
+	encoder := json.NewEncoder(command.OutOrStdout())
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}
