@@ -1,0 +1,62 @@
+package mempool
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// proposalPosition is the (height, round) that TakeBatches last served.
+type proposalPosition struct {
+	height     types.Height
+	round      types.Round
+	generation uint64
+}
+
+// TakeBatches returns verified batches that CheckBatch admits and that no earlier call for (height,
+// round) returned. They hold at most maxSignatures signatures and encode to a slice of at most
+// maxBytes. The firm with the smallest share of the proposal goes first. A firm whose oldest batch
+// exceeds the remaining budget is passed over, so some calls must offer more than
+// types.MaxBatchBytes.
+func (m *Mempool) TakeBatches(height types.Height, round types.Round, maxBytes, maxSignatures int) []*types.Batch {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.proposal.height != height || m.proposal.round != round {
+		m.proposal = proposalPosition{height: height, round: round, generation: m.proposal.generation + 1}
+		for _, queue := range m.firmQueues {
+			queue.takeIndex, queue.takenBytes = 0, 0
+		}
+	}
+	var batches []*types.Batch
+	maxBytes -= binary.MaxVarintLen32
+	for active := slices.Clone(m.firmQueues); len(active) > 0; {
+		queue := slices.MinFunc(active, func(left, right *firmQueue) int { return cmp.Compare(left.takenBytes, right.takenBytes) })
+		next := m.findTakeCandidate(queue)
+		if next == nil || getEncodedSize(next.batch) > maxBytes || len(next.batch.Signers) > maxSignatures {
+			active = slices.DeleteFunc(active, func(other *firmQueue) bool { return other == queue })
+			continue
+		}
+		next.takeGeneration = m.proposal.generation
+		if m.config.CheckBatch(next.batch) == nil {
+			batches = append(batches, next.batch)
+			queue.takenBytes += getCost(next.batch)
+			maxBytes -= getEncodedSize(next.batch)
+			maxSignatures -= len(next.batch.Signers)
+		}
+	}
+	m.statistics.TakenBatches += uint64(len(batches))
+	return batches
+}
+
+// findTakeCandidate advances the cursor of queue to its oldest entry that the proposal may include.
+func (m *Mempool) findTakeCandidate(queue *firmQueue) *entry {
+	for ; queue.takeIndex < len(queue.all); queue.takeIndex++ {
+		candidate := queue.all[queue.takeIndex]
+		if candidate.takeGeneration != m.proposal.generation && candidate.batch.CheckedHeight < m.proposal.height {
+			return candidate
+		}
+	}
+	return nil
+}

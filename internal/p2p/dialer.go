@@ -1,0 +1,136 @@
+package p2p
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
+)
+
+const (
+	connectTimeout = 3 * time.Second
+	// reconnectDelay separates the loss of a link from the first dial.
+	reconnectDelay = 50 * time.Millisecond
+	// redialDelay separates a failed dial from the next one to the same peer.
+	redialDelay = 400 * time.Millisecond
+	// budgetedDialInterval separates the redials of all failed peers together, so that their cost
+	// does not grow with the number of dead peers. Reconnection does not depend on this budget:
+	// a restarted peer dials by itself, and a healed partition triggers a burst.
+	budgetedDialInterval = 100 * time.Millisecond
+	minBurstInterval     = time.Second
+)
+
+// peerState is the dial schedule of a listed peer. It is guarded by Network.mutex.
+type peerState struct {
+	address    string
+	dialTime   time.Time
+	hasFailed  bool // The next dial is charged to the shared budget.
+	isDialing  bool
+	lastLinkID uint64
+}
+
+// scheduleDial requests one dial at dialTime, outside the shared budget.
+func (s *peerState) scheduleDial(dialTime time.Time) {
+	s.dialTime, s.hasFailed = dialTime, false
+}
+
+func (n *Network) wakeDialer() {
+	select {
+	case n.dialerWake <- struct{}{}:
+	default:
+	}
+}
+
+// dialPeers runs until ctx is cancelled. It sets no timer while every peer is connected.
+func (n *Network) dialPeers(ctx context.Context) {
+	for {
+		var timer <-chan time.Time
+		if wakeTime, isPending := n.startDueDials(ctx, time.Now()); isPending {
+			timer = time.After(time.Until(wakeTime))
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.dialerWake:
+		case <-timer:
+		}
+	}
+}
+
+// startDueDials starts every due dial outside the budget and, if the budget allows, the redial that
+// has waited longest. It returns the time of the next dial, if one is pending.
+func (n *Network) startDueDials(ctx context.Context, now time.Time) (wakeTime time.Time, isPending bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	wakeAt := func(candidate time.Time) {
+		if !isPending || candidate.Before(wakeTime) {
+			wakeTime, isPending = candidate, true
+		}
+	}
+	var oldestFailed *peerState
+	var oldestFailedID transport.PeerID
+	for id, state := range n.peers {
+		switch {
+		case state.address == "" || state.isDialing || n.links[id] != nil:
+		case state.hasFailed:
+			if oldestFailed == nil || state.dialTime.Before(oldestFailed.dialTime) {
+				oldestFailed, oldestFailedID = state, id
+			}
+		case state.dialTime.After(now):
+			wakeAt(state.dialTime)
+		default:
+			n.startDial(ctx, id, state)
+		}
+	}
+	if oldestFailed != nil {
+		if oldestFailed.dialTime.After(now) {
+			wakeAt(oldestFailed.dialTime)
+			return wakeTime, isPending
+		}
+		if !n.nextBudgetedDial.After(now) {
+			n.startDial(ctx, oldestFailedID, oldestFailed)
+			n.nextBudgetedDial = now.Add(budgetedDialInterval)
+		}
+		wakeAt(n.nextBudgetedDial)
+	}
+	return wakeTime, isPending
+}
+
+func (n *Network) startDial(ctx context.Context, id transport.PeerID, state *peerState) {
+	state.isDialing = true
+	address, isRedial := state.address, state.hasFailed
+	n.counters.dials.Add(1)
+	n.linkWorkers.Go(func() {
+		dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
+		connection, err := dialer.DialContext(ctx, "tcp", address)
+		if err == nil {
+			err = n.establishLink(ctx, connection, &id)
+		}
+		if err != nil && !isRedial && !n.IsConnected(id) {
+			n.config.Logger.Debug("cannot connect to peer", "peer", id, "address", address, "error", err)
+		}
+		n.finishDial(state, address, isRedial, err)
+	})
+}
+
+func (n *Network) finishDial(state *peerState, address string, isRedial bool, err error) {
+	defer n.wakeDialer()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	now := time.Now()
+	state.isDialing = false
+	if err != nil && state.address == address {
+		state.dialTime, state.hasFailed = now.Add(redialDelay), true
+	}
+	// A redial that succeeds indicates a healed partition, so the other failed peers get one
+	// immediate attempt each.
+	if err == nil && isRedial && now.Sub(n.lastRedialBurst) >= minBurstInterval {
+		n.lastRedialBurst = now
+		for _, other := range n.peers {
+			if other.hasFailed {
+				other.scheduleDial(now)
+			}
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package p2p
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// keepAliveIdle is long because it only reclaims idle links to vanished peers. A link in use is
+// checked by Config.DeadLinkTimeout, which costs no packet.
+const keepAliveIdle = 2 * time.Minute
+
+// buffer holds maxWriteBytes of frames with their TLS record overhead.
+type buffer [maxWriteBytes + 1024]byte
+
+// bufferPool is shared by all links, so that an idle link holds no buffer.
+var bufferPool = sync.Pool{New: func() any { return new(buffer) }}
+
+// socket is the connection below TLS. crypto/tls issues one system call for each 16 KiB record;
+// socket combines them in both directions.
+type socket struct {
+	net.Conn
+	raw syscall.RawConn
+
+	readBuffer *buffer
+	unread     []byte
+
+	writeMutex sync.Mutex
+	records    []byte // Non-nil while writeRecords collects.
+}
+
+func newSocket(connection net.Conn, deadLinkTimeout time.Duration) (*socket, error) {
+	tcpConnection, isTCP := connection.(*net.TCPConn)
+	if !isTCP {
+		return nil, fmt.Errorf("connection has type %T, expected *net.TCPConn", connection)
+	}
+	if err := tcpConnection.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveIdle, Interval: time.Second}); err != nil {
+		return nil, err
+	}
+	raw, err := tcpConnection.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	socket := &socket{Conn: connection, raw: raw}
+	return socket, socket.setOptions(deadLinkTimeout)
+}
+
+// Read implements io.Reader for crypto/tls.
+func (s *socket) Read(destination []byte) (int, error) {
+	if len(s.unread) == 0 {
+		if err := s.fillReadBuffer(); err != nil {
+			return 0, err
+		}
+	}
+	byteCount := copy(destination, s.unread)
+	if s.unread = s.unread[byteCount:]; len(s.unread) == 0 {
+		bufferPool.Put(s.readBuffer)
+		s.readBuffer, s.unread = nil, nil
+	}
+	return byteCount, nil
+}
+
+// Write implements io.Writer for crypto/tls.
+func (s *socket) Write(record []byte) (int, error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.records != nil {
+		s.records = append(s.records, record...)
+		return len(record), nil
+	}
+	if err := s.writeAll(record); err != nil {
+		return 0, err
+	}
+	return len(record), nil
+}
+
+// writeRecords encrypts plaintext with stream, which wraps s, and writes all its records at once.
+func (s *socket) writeRecords(stream *tls.Conn, plaintext []byte) error {
+	ciphertext := bufferPool.Get().(*buffer)
+	defer bufferPool.Put(ciphertext)
+	s.writeMutex.Lock()
+	s.records = ciphertext[:0]
+	s.writeMutex.Unlock()
+
+	_, err := stream.Write(plaintext)
+
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	records := s.records
+	s.records = nil
+	if err != nil {
+		return err
+	}
+	return s.writeAll(records)
+}
