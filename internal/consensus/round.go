@@ -1,0 +1,165 @@
+package consensus
+
+import (
+	"fmt"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// enterRound moves to a round that admission justifies (rules 1, 6 and 7).
+func (m *Machine) enterRound(number types.Round, admission *types.SignedStatement) {
+	m.round = roundState{number: number, admission: admission, proposer: m.view.GetProposer(number)}
+	m.round.timeoutAt = max(m.getNow(), m.dueAt) + m.getProposalTimeout()
+	m.dropOldTallies()
+	m.saveState(types.Hash{})
+	m.emit(EnterRound{Position: m.GetPosition()})
+	if number > 0 && m.selfIndex >= 0 && m.selfIndex != m.round.proposer {
+		m.sendToIndexes([]int{m.round.proposer}, &LockMessage{Position: m.GetPosition(), Admission: *admission, Lock: m.height.lock})
+	}
+}
+
+func (m *Machine) restoreLock() {
+	if m.height.lock = m.record.Lock; m.height.lock != nil {
+		m.addPolka(m.config.Self, *m.height.lock)
+	}
+}
+
+// canVote reports whether this node may propose, prevote and precommit at the current position.
+func (m *Machine) canVote() bool {
+	return m.isActive() && !m.GetPosition().IsFencedBy(m.fence.position)
+}
+
+// isActive reports whether this node takes part in the current height. A known commit certificate
+// does not end that: its block may be unobtainable until a later round supplies it.
+func (m *Machine) isActive() bool {
+	return m.fence.phase == phaseSigning && m.selfIndex >= 0 && !m.view.IsStopped && !m.height.isCommitting
+}
+
+func (m *Machine) handleProposal(peer transport.PeerID, message *ProposalMessage) {
+	header := &message.Manifest.Header
+	position := Position{header.Context.Height, message.Round}
+	if position.Compare(m.GetPosition()) > 0 {
+		m.deferMessage(peer, position, message)
+	}
+	if position != m.GetPosition() || peer != m.getPeer(m.round.proposer) || header.Context != m.view.Context {
+		return
+	}
+	// The round's proposal is the first one. A repeat of it may only add the polka.
+	previous := m.round.proposal
+	if previous != nil && (previous.Manifest.Header != *header || previous.Polka != nil || message.Polka == nil) {
+		return
+	}
+	proposal := m.getSignedProposal(message)
+	if peer != m.config.Self && proposal.Verify(m.config.Scheme, m.view.ChainID, m.view.Validators) != nil {
+		m.distrust(peer)
+		return
+	}
+	if message.Polka != nil && !m.checkAttachedPolka(peer, header, *message.Polka) {
+		return
+	}
+	m.emit(Observe{Peer: peer, Statement: proposal, IsVerified: true})
+	m.round.proposal = message
+	m.round.timeoutAt = m.getNow() + scaleForRound(m.config.Timing.DecisionTimeout, m.round.number)
+	m.loadBlock(peer, message.Manifest, message.Polka == nil)
+}
+
+func (m *Machine) getSignedProposal(message *ProposalMessage) types.SignedStatement {
+	signers := types.NewBitmap(m.view.Validators.GetCount(), m.view.GetProposer(message.Round))
+	return types.SignedStatement{
+		Statement: message.Manifest.Header.GetStatement(types.Proposal, message.Round),
+		Aggregate: types.Aggregate{Signers: signers, Signature: message.Signature},
+	}
+}
+
+func (m *Machine) checkAttachedPolka(peer transport.PeerID, header *types.Header, certificate types.Certificate) bool {
+	polka := types.SignedStatement{Statement: header.GetStatement(types.Prevote, certificate.Round), Aggregate: certificate.Aggregate}
+	if known := m.findPolka(polka.Round); known != nil && known.Statement == polka.Statement {
+		return true
+	}
+	if polka.Round > m.round.number || !m.verifyCertificate(peer, polka, m.view.Validators) {
+		return false
+	}
+	m.addPolka(peer, polka)
+	return true
+}
+
+// tryPrevote implements rule 2.
+func (m *Machine) tryPrevote() bool {
+	proposal := m.round.proposal
+	if proposal == nil || m.round.ownVotes[types.Prevote] != nil || !m.canVote() {
+		return false
+	}
+	statement := proposal.Manifest.Header.GetStatement(types.Prevote, m.round.number)
+	block := m.findCandidate(statement.ValueHash)
+	if !block.isValid() || !m.isAllowedByLock(statement.ValueHash, proposal.Polka) ||
+		(proposal.Polka == nil && !m.isAcceptableNewBlock(block)) {
+		return false
+	}
+	m.castVote(statement)
+	return true
+}
+
+func (m *Machine) isAllowedByLock(payloadHash types.Hash, polka *types.Certificate) bool {
+	lock := m.height.lock
+	return lock == nil || lock.ValueHash == payloadHash || (polka != nil && polka.Round > lock.Round)
+}
+
+func (m *Machine) isAcceptableNewBlock(block *candidate) bool {
+	payload := &block.manifest.Header.Payload
+	latestTime := max(m.config.Clock.GetWallTime()+types.Time(m.view.Parameters.MaxClockDriftMs), m.view.Context.ParentTime+1)
+	return payload.Time <= latestTime && int(payload.Proposer) == m.round.proposer && !block.check.OmitsEvidence
+}
+
+// tryPrecommit implements rule 3. Only a polka of the current round changes the lock.
+func (m *Machine) tryPrecommit() bool {
+	polka := m.findPolka(m.round.number)
+	if polka == nil || m.round.ownVotes[types.Precommit] != nil || !m.canVote() || !m.findCandidate(polka.ValueHash).isValid() {
+		return false
+	}
+	m.height.lock = polka
+	m.saveState(polka.ValueHash)
+	statement := polka.Statement
+	statement.Type = types.Precommit
+	m.castVote(statement)
+	return true
+}
+
+// tryCommit implements rule 4.
+func (m *Machine) tryCommit() bool {
+	commit := m.height.commit
+	if commit == nil || m.height.isCommitting {
+		return false
+	}
+	block := m.findCandidate(commit.ValueHash)
+	if block == nil || block.check == nil {
+		return false
+	}
+	m.height.isCommitting = true
+	if block.check.Err != nil {
+		m.stopSigning(fmt.Errorf("%w at height %d: %w", ErrInvalidCertifiedBlock, commit.Height, block.check.Err))
+	} else {
+		m.emit(Commit{PayloadHash: commit.ValueHash, Certificate: commit.GetCertificate()})
+	}
+	return true
+}
+
+func (m *Machine) canTimeOut() bool { return m.isActive() && m.round.ownVotes[types.Timeout] == nil }
+
+// tryTimeout implements rule 6. An early timeout is always safe, so the timer is not awaited in a
+// fenced round, after an invalid proposal, or if the proposer is disconnected.
+func (m *Machine) tryTimeout() bool {
+	if !m.canTimeOut() || (m.getNow() < m.round.timeoutAt && m.canVote() && !m.hasProposerFailed()) {
+		return false
+	}
+	m.castVote(types.Statement{Type: types.Timeout, Height: m.view.GetHeight(), Round: m.round.number})
+	return true
+}
+
+func (m *Machine) hasProposerFailed() bool {
+	if proposal := m.round.proposal; proposal != nil {
+		check := m.findCandidate(proposal.Manifest.Header.Payload.GetHash()).check
+		return check != nil && (check.Err != nil || (check.OmitsEvidence && proposal.Polka == nil))
+	}
+	return !m.isReachable(m.round.proposer)
+}
