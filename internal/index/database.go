@@ -1,0 +1,171 @@
+package index
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/vfs"
+)
+
+// formatVersion must rise with every change of keys or values; an index of another version is rebuilt.
+const formatVersion = 1
+
+// The first byte of a key names its table.
+const (
+	// coverageTable has one key, whose value is the identity of the index and its indexed heights.
+	coverageTable = 'c'
+	// referenceTable maps firm || reference to a position.
+	referenceTable = 'r'
+)
+
+// journal/reference-index.md has the measurements behind these values.
+const (
+	memtableBytes = 8 << 20
+	// cacheBytes includes the memtables, and is allocated only as it is used.
+	cacheBytes = 64 << 20
+	// backgroundErrorDelay slows Pebble's retries of a failing flush or compaction.
+	backgroundErrorDelay = 200 * time.Millisecond
+)
+
+var errOtherIdentity = errors.New("the index has another format version, chain or scope")
+
+// newDatabaseOptions disables the write-ahead log: the store is that log. Each batch carries the
+// coverage, so after a crash the flushed keys and the flushed coverage agree.
+func (x *Index) newDatabaseOptions() *pebble.Options {
+	logger := databaseLogger{x.config.Logger}
+	options := &pebble.Options{
+		DisableWAL: true, FormatMajorVersion: pebble.FormatValueSeparation, Merger: firstPositionMerger, Logger: logger,
+		CacheSize: cacheBytes, MemTableSize: memtableBytes, MaxOpenFiles: 500, L0CompactionThreshold: 4, L0StopWritesThreshold: 24,
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				logger.Errorf("%s", info)
+				x.isCorrupt.Store(true)
+			},
+			BackgroundError: func(err error) {
+				logger.Errorf("%v", err)
+				time.Sleep(backgroundErrorDelay)
+			},
+		},
+	}
+	options.Experimental.FileCacheShards = 1
+	options.Experimental.ReadSamplingMultiplier = -1 // Lookups of new references must not start compactions.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	for level := range options.Levels {
+		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+	}
+	// The filters of the last level would outgrow any cache, and loading one costs more than a data block.
+	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
+	return options
+}
+
+func (x *Index) getIdentity() crypto.Hash {
+	chainID := x.config.Genesis.GetChainID()
+	return crypto.HashTagged("zuvaro/index/v1", append(append([]byte{formatVersion}, chainID[:]...), x.firms[:]...))
+}
+
+func (x *Index) openOrRecreateDatabase() error {
+	if err := (vfs.OS{}).CreateDirectory(x.config.Directory); err != nil {
+		return err
+	}
+	lock, err := vfs.OS{}.Lock(filepath.Join(x.config.Directory, "LOCK"))
+	if err != nil {
+		return err
+	}
+	x.lock, x.identity = lock, x.getIdentity()
+	if err = x.openDatabase(); err != nil {
+		err = x.recreateDatabase(err)
+	}
+	if err != nil {
+		return errors.Join(err, lock.Close())
+	}
+	return nil
+}
+
+func (x *Index) getDatabasePath() string { return filepath.Join(x.config.Directory, "pebble") }
+
+func (x *Index) openDatabase() error {
+	database, err := pebble.Open(x.getDatabasePath(), x.newDatabaseOptions())
+	if err != nil {
+		return err
+	}
+	heights, err := x.readIndexedHeights(database)
+	if err != nil {
+		return errors.Join(err, database.Close())
+	}
+	x.databaseMutex.Lock()
+	defer x.databaseMutex.Unlock()
+	x.database = database
+	x.setIndexedHeights(heights)
+	return nil
+}
+
+func (x *Index) readIndexedHeights(database *pebble.DB) (store.RangeSet, error) {
+	value, closer, err := database.Get([]byte{coverageTable})
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	encodedHeights, hasIdentity := bytes.CutPrefix(value, x.identity[:])
+	if !hasIdentity {
+		return nil, errOtherIdentity
+	}
+	return codec.Decode(encodedHeights, store.ReadRangeSet)
+}
+
+func (x *Index) recreateDatabase(cause error) error {
+	x.config.Logger.Warn("rebuilding the index", "directory", x.config.Directory, "cause", cause)
+	_ = x.closeDatabase() // Its content is discarded.
+	if err := os.RemoveAll(x.getDatabasePath()); err != nil {
+		return err
+	}
+	x.isCorrupt.Store(false)
+	return x.openDatabase()
+}
+
+func (x *Index) flushDatabase() error {
+	if x.database == nil || x.unflushedHeightCount == 0 {
+		return nil
+	}
+	return x.database.Flush()
+}
+
+func (x *Index) closeDatabase() error {
+	x.databaseMutex.Lock()
+	defer x.databaseMutex.Unlock()
+	x.setIndexedHeights(nil)
+	database := x.database
+	if x.database = nil; database == nil {
+		return nil
+	}
+	return database.Close()
+}
+
+// databaseLogger adapts slog to pebble.Logger.
+type databaseLogger struct{ logger *slog.Logger }
+
+func (l databaseLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("index database", "detail", fmt.Sprintf(format, arguments...))
+}
+
+func (l databaseLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("index database error", "detail", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return: Pebble calls it when its state on disk is unknown.
+func (l databaseLogger) Fatalf(format string, arguments ...any) {
+	panic("index database: " + fmt.Sprintf(format, arguments...))
+}

@@ -1,0 +1,175 @@
+// Package index finds a firm's transfers by reference. It is a Pebble database that is derived from the
+// store by a goroutine of its own, so it never delays consensus and is rebuilt when it is lost or damaged.
+// Every answer states the heights that it covers.
+package index
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// commitQueueLength bounds the blocks that wait in memory. Others are read back from the store.
+	commitQueueLength = 4
+	// closeTimeout bounds the wait for a database whose writes stall, as they do on a full disk.
+	closeTimeout = 10 * time.Second
+)
+
+var (
+	// ErrFirmNotIndexed means that the firm is outside the Scope of this index.
+	ErrFirmNotIndexed = errors.New("this node does not index the firm")
+	// ErrUnavailable means that the index is closed or is being recreated.
+	ErrUnavailable = errors.New("the index is unavailable")
+)
+
+// Config configures an index.
+type Config struct {
+	// Directory is created if necessary and locked.
+	Directory string
+	Store     *store.Store
+	Genesis   *types.Genesis
+	// Scope selects the firms. A change of scope rebuilds the index.
+	Scope Scope
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Index is an open index. It is safe for concurrent use.
+type Index struct {
+	config Config
+	firms  firmSet
+	// identity is the hash of the format version, the chain ID and firms.
+	identity types.Hash
+	lock     io.Closer
+	commits  chan *chain.Result
+
+	stopWorker context.CancelFunc
+	workerDone chan struct{}
+	closeError error
+	isCorrupt  atomic.Bool
+	// unflushedHeightCount belongs to the worker.
+	unflushedHeightCount int
+
+	// databaseMutex is held for reading during a lookup, and for writing to replace the database.
+	databaseMutex sync.RWMutex
+	database      *pebble.DB
+
+	coverageMutex   sync.Mutex
+	indexedHeights  store.RangeSet
+	coverageChanged chan struct{}
+}
+
+// Open opens or creates the index and starts to add the heights of the store that it lacks.
+func Open(config Config) (*Index, error) {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	x := &Index{
+		config: config, firms: config.Scope.getFirmSet(len(config.Genesis.Firms)),
+		commits: make(chan *chain.Result, commitQueueLength), workerDone: make(chan struct{}), coverageChanged: make(chan struct{}),
+	}
+	if err := x.openOrRecreateDatabase(); err != nil {
+		return nil, fmt.Errorf("open index %s: %w", config.Directory, err)
+	}
+	ctx, stopWorker := context.WithCancel(context.Background())
+	x.stopWorker = stopWorker
+	go func() {
+		defer close(x.workerDone)
+		x.runWorker(ctx)
+		x.closeError = errors.Join(x.flushDatabase(), x.closeDatabase(), x.lock.Close())
+	}()
+	return x, nil
+}
+
+// Close stops indexing and saves the progress. Call it before closing the store.
+func (x *Index) Close() error {
+	x.stopWorker()
+	select {
+	case <-x.workerDone:
+		return x.closeError
+	case <-time.After(closeTimeout):
+		return fmt.Errorf("close index %s: writes did not finish within %v", x.config.Directory, closeTimeout)
+	}
+}
+
+// HandleCommit indexes a committed block, which is already in the store. It never blocks.
+func (x *Index) HandleCommit(result *chain.Result) {
+	select {
+	case x.commits <- result:
+	default:
+	}
+}
+
+// IndexesFirm reports whether firm is in the index's scope.
+func (x *Index) IndexesFirm(firm types.FirmID) bool { return x.firms.contains(firm) }
+
+// GetCoverage returns the highest run of consecutive indexed heights, or the zero Range. It starts at
+// height 1 unless the index is being rebuilt or the store is being backfilled.
+func (x *Index) GetCoverage() store.Range { return x.getIndexedHeights().GetLastRange() }
+
+// WaitUntilCovered waits until the coverage ends at height or above, or returns the error of ctx.
+func (x *Index) WaitUntilCovered(ctx context.Context, height types.Height) error {
+	for {
+		x.coverageMutex.Lock()
+		lastHeight, coverageChanged := x.indexedHeights.GetLastRange().Last, x.coverageChanged
+		x.coverageMutex.Unlock()
+		if lastHeight >= height {
+			return nil
+		}
+		select {
+		case <-coverageChanged:
+		case <-x.workerDone:
+			return ErrUnavailable
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// getIndexedHeights returns a set that is never modified.
+func (x *Index) getIndexedHeights() store.RangeSet {
+	x.coverageMutex.Lock()
+	defer x.coverageMutex.Unlock()
+	return x.indexedHeights
+}
+
+func (x *Index) setIndexedHeights(heights store.RangeSet) {
+	x.coverageMutex.Lock()
+	defer x.coverageMutex.Unlock()
+	x.indexedHeights = heights
+	close(x.coverageChanged)
+	x.coverageChanged = make(chan struct{})
+}
+
+// readFirm calls read with an iterator that sees at least the heights that it returns.
+func (x *Index) readFirm(firm types.FirmID, options *pebble.IterOptions, read func(*pebble.Iterator) error) (store.Range, error) {
+	if !x.IndexesFirm(firm) {
+		return store.Range{}, fmt.Errorf("firm %d: %w", firm, ErrFirmNotIndexed)
+	}
+	x.databaseMutex.RLock()
+	defer x.databaseMutex.RUnlock()
+	if x.database == nil {
+		return store.Range{}, ErrUnavailable
+	}
+	coverage := x.GetCoverage()
+	iterator, err := x.database.NewIter(options)
+	if err == nil {
+		err = errors.Join(read(iterator), iterator.Close())
+	}
+	if err != nil {
+		return store.Range{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return coverage, nil
+}

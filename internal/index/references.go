@@ -1,0 +1,117 @@
+package index
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"io"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// FindReferences returns the position of the first outcome that uses each of the firm's references, in
+// their order. A zero position means that the reference is unused in the covered heights; a position
+// that is found may lie outside them.
+func (x *Index) FindReferences(firm types.FirmID, references []string) (positions []types.Position, covered store.Range, err error) {
+	order := make([]int, len(references))
+	for index := range order {
+		order[index] = index
+	}
+	// Ascending seeks reuse the iterator's open files and blocks.
+	slices.SortFunc(order, func(left, right int) int { return strings.Compare(references[left], references[right]) })
+	positions = make([]types.Position, len(references))
+	covered, err = x.readFirm(firm, nil, func(iterator *pebble.Iterator) (err error) {
+		var key []byte
+		for _, index := range order {
+			key = appendReferenceKey(key[:0], firm, references[index])
+			if iterator.SeekPrefixGE(key) {
+				positions[index], err = codec.Decode(iterator.Value(), readPosition)
+			}
+			if err = cmp.Or(iterator.Error(), err); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, store.Range{}, err
+	}
+	return positions, covered, nil
+}
+
+type usedReference struct {
+	reference string
+	index     uint32
+	firm      types.FirmID
+}
+
+// addReferences adds keys in ascending order, which halves the cost of inserting them in the memtable.
+func (x *Index) addReferences(batch *pebble.Batch, height types.Height, outcomes iter.Seq2[int, *types.Outcome]) error {
+	var used []usedReference
+	for index, outcome := range outcomes {
+		if x.firms.contains(outcome.Firm) && outcome.Status.UsesReference() && outcome.GetReference() != "" {
+			used = append(used, usedReference{reference: outcome.GetReference(), index: uint32(index), firm: outcome.Firm})
+		}
+	}
+	slices.SortFunc(used, func(left, right usedReference) int {
+		if left.firm != right.firm {
+			return cmp.Compare(left.firm, right.firm)
+		}
+		return strings.Compare(left.reference, right.reference)
+	})
+	var key, value []byte
+	for _, entry := range used {
+		key = appendReferenceKey(key[:0], entry.firm, entry.reference)
+		value = appendPosition(value[:0], types.Position{Height: height, Index: entry.index})
+		if err := batch.Merge(key, value, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func appendReferenceKey(buffer []byte, firm types.FirmID, reference string) []byte {
+	return append(binary.BigEndian.AppendUint16(append(buffer, referenceTable), uint16(firm)), reference...)
+}
+
+func appendPosition(buffer []byte, position types.Position) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(position.Height)), uint64(position.Index))
+}
+
+func readPosition(reader *codec.Reader) types.Position {
+	return types.Position{Height: types.Height(reader.ReadUvarint()), Index: uint32(reader.ReadUvarint())}
+}
+
+// firstPositionMerger keeps the lowest position of a key. A client that skips the history check can use
+// a reference again after the window, and heights are indexed in any order; merging needs no read.
+var firstPositionMerger = &pebble.Merger{
+	Name: "zuvaro.first_position",
+	Merge: func(_, value []byte) (pebble.ValueMerger, error) {
+		first := new(firstPosition)
+		first.value = append(first.buffer[:0], value...)
+		return first, nil
+	},
+}
+
+type firstPosition struct {
+	value  []byte
+	buffer [16]byte
+}
+
+func (f *firstPosition) MergeNewer(value []byte) error {
+	if readPosition(codec.NewReader(value)).Compare(readPosition(codec.NewReader(f.value))) < 0 {
+		f.value = bytes.Clone(value)
+	}
+	return nil
+}
+
+func (f *firstPosition) MergeOlder(value []byte) error { return f.MergeNewer(value) }
+
+func (f *firstPosition) Finish(bool) ([]byte, io.Closer, error) { return f.value, nil, nil }
