@@ -41,17 +41,25 @@ func (s *Syncer) advanceCatchUp() {
 		if s.catchUp.slots[height] != nil {
 			continue
 		}
-		source := s.selectPeer(func(candidate *peer) bool { return candidate.claimedTip >= height && candidate.canDownload() })
+		source := s.selectBlockSource(height)
 		if source == nil {
 			return
 		}
-		maxBlockBytes := view.Parameters.MaxBlockBytes
-		if view.Parameters.EpochLength.GetEpoch(height) != view.Parameters.EpochLength.GetEpoch(tip+1) {
-			// The parameters may have changed by then.
-			maxBlockBytes = types.MaxBlockBytesLimit
-		}
-		s.fetchBlock(source, height, getMaxBlockObjectBytes(maxBlockBytes))
+		s.fetchBlock(source, height, getMaxBlockObjectBytes(view.Parameters.MaxBlockBytes))
 	}
+}
+
+// selectBlockSource waits for a busy source rather than use one that failed recently, because one late
+// block holds up the whole window.
+func (s *Syncer) selectBlockSource(height types.Height) *peer {
+	now := s.config.Loop.GetMonotonicTime()
+	isReliable := func(candidate *peer) bool {
+		return candidate.claimedTip >= height && (candidate.failureCount == 0 || now > candidate.backoffEnd+probationTime)
+	}
+	hasReliable := s.selectPeer(isReliable) != nil
+	return s.selectPeer(func(candidate *peer) bool {
+		return candidate.canDownload() && candidate.claimedTip >= height && (!hasReliable || isReliable(candidate))
+	})
 }
 
 func (s *Syncer) clearSlots(tip types.Height) {

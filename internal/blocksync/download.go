@@ -30,6 +30,7 @@ type download struct {
 	objectBytes   int64
 	chunks        [][]byte
 	receivedCount int
+	startTime     time.Duration
 	deadline      time.Duration
 	cancelTimer   func()
 }
@@ -39,7 +40,8 @@ type download struct {
 func (s *Syncer) startDownload(source *peer, key objectKey, maxBytes int64, done func([][]byte, error)) *download {
 	s.lastDownload++
 	started := &download{id: s.lastDownload, source: source, key: key, maxBytes: maxBytes, done: done}
-	started.deadline = s.config.Loop.GetMonotonicTime() + source.scaleTimeout(responseTimeout)
+	started.startTime = s.config.Loop.GetMonotonicTime()
+	started.deadline = started.startTime + source.scaleTimeout(responseTimeout)
 	s.downloads[started.id] = started
 	source.downloadCount++
 	s.requestNextChunk(started)
@@ -81,6 +83,9 @@ func (s *Syncer) finishDownload(active *download, err error) {
 	s.stopDownload(active)
 	if err == nil {
 		active.source.failureCount = 0
+		if s.config.Loop.GetMonotonicTime()-active.startTime < responseTimeout {
+			active.source.timeoutCount = max(0, active.source.timeoutCount-1)
+		}
 	}
 	active.done(active.chunks, err)
 }
@@ -118,7 +123,8 @@ func (d *download) checkChunk(chunk *chunkResponse) error {
 		// An honest source's block object grows when the confirm certificate arrives.
 		return errUnavailable
 	case chunk.objectBytes > d.maxBytes:
-		return fmt.Errorf("object has %d bytes, the limit is %d", chunk.objectBytes, d.maxBytes)
+		// The block may be valid under parameters that this node has not reached.
+		return fmt.Errorf("%w: it has %d bytes, the limit is %d", errUnavailable, chunk.objectBytes, d.maxBytes)
 	case int64(len(chunk.data)) != expectedBytes:
 		return fmt.Errorf("chunk %d has %d bytes, expected %d", chunk.chunkIndex, len(chunk.data), expectedBytes)
 	}

@@ -18,6 +18,8 @@ const (
 	maxBackoff = 4 * time.Second
 	// invalidDataBackoff applies to a source whose data failed verification.
 	invalidDataBackoff = 30 * time.Second
+	// probationTime is how long after its backoff a source is used only if there is no better one.
+	probationTime = 10 * time.Second
 )
 
 // Causes of a failed download.
@@ -144,7 +146,9 @@ func (s *Syncer) recordFailure(source *peer, err error) {
 type budget struct{ fullTime time.Duration }
 
 // getDelay returns how long after now the debt is at most burst.
-func (b *budget) getDelay(now, burst time.Duration) time.Duration { return max(0, b.fullTime-now-burst) }
+func (b *budget) getDelay(now, burst time.Duration) time.Duration {
+	return max(0, b.fullTime-now-burst)
+}
 
 func (b *budget) spend(now, cost time.Duration) { b.fullTime = max(b.fullTime, now) + cost }
 
