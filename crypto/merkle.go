@@ -65,7 +65,9 @@ func NewMerkleTree(leaves []Hash) *MerkleTree {
 func (t *MerkleTree) GetLeaves() []Hash { return t.levels[0] }
 
 // GetRoot returns the root.
-func (t *MerkleTree) GetRoot() Hash { return HashMerkleRoot(len(t.levels[0]), t.levels[len(t.levels)-1]) }
+func (t *MerkleTree) GetRoot() Hash {
+	return HashMerkleRoot(len(t.levels[0]), t.levels[len(t.levels)-1])
+}
 
 // ProveRange returns the proof for count >= 1 leaves from index first: for each level from the
 // leaves up, the left neighbour of the range if it is needed, then the right one.

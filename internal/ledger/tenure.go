@@ -102,7 +102,9 @@ func (d *Directory) Convict(offenses []types.Offense) *Directory {
 // not active. If nobody would remain, current stays, so that the set is never empty.
 func (d *Directory) FixNextValidators(current *types.ValidatorSet, lastHeight, firstUnexpiredHeight types.Height) (*Directory, *types.ValidatorSet) {
 	next, convicted := d.clone(), d.getConvictedValidators()
-	isConvicted := func(validator *types.Validator) bool { return convicted[validatorIdentity{validator.Firm, validator.Name}] }
+	isConvicted := func(validator *types.Validator) bool {
+		return convicted[validatorIdentity{validator.Firm, validator.Name}]
+	}
 	if roster := filterValidators(d.Roster, isConvicted); roster != nil {
 		next.Roster = roster
 	}

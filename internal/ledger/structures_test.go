@@ -1,0 +1,119 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+func newTestAsset(t testing.TB) types.Asset {
+	t.Helper()
+	asset, err := types.NewAsset("USD", 2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return asset
+}
+
+func TestGrowingTreeEqualsTreeBuiltFromScratch(t *testing.T) {
+	random, assets := rand.New(rand.NewPCG(1, 1)), []Asset{{Asset: newTestAsset(t)}}
+	tree := &accountTree{table: new(accountTable), saltCipher: newSaltCipher(saltKey{1})}
+	for len(tree.table.records) < 700 {
+		records := slices.Clone(tree.table.records)
+		for range random.IntN(2 + len(records)/20) {
+			records = append(records, accountRecord{id: types.AccountID(len(records))})
+		}
+		var changes []changedAccount
+		leaves, changePeriod := make([]types.Hash, len(records)), 1<<random.IntN(10)
+		for index := range records {
+			if index >= len(tree.table.records) || random.IntN(changePeriod) == 0 {
+				records[index].balance++
+				changes = append(changes, changedAccount{records[index], uint32(index)})
+			}
+			preimage := make([]types.Hash, 2)
+			tree.putLeaf(preimage, &records[index], index, assets)
+			leaves[index] = crypto.HashBytes(slices.Concat(preimage[0][:], preimage[1][:]))
+		}
+		update, expected := tree.computeUpdate(changes, len(records), assets), crypto.NewMerkleTree(leaves)
+		tree.table.records = records
+		tree.applyUpdate(update)
+		if update.root != expected.GetRoot() || tree.getRoot() != update.root {
+			t.Fatalf("root of %d accounts after %d changes differs from a full computation", len(records), len(changes))
+		}
+		for index := range records {
+			if !slices.Equal(tree.proveAccount(index, assets).Path, expected.ProveRange(index, 1)) {
+				t.Fatalf("path of account %d of %d differs from a full computation", index, len(records))
+			}
+		}
+	}
+}
+
+func TestWindowSurvivesBurstsAndSequenceOverflow(t *testing.T) {
+	const length = 5
+	random, window := rand.New(rand.NewPCG(2, 2)), new(referenceWindow)
+	window.rebuildBuckets(1000)
+	window.sequences[0] = math.MaxUint32 - 500
+	var history []entryList
+	for height := types.Height(1); height < 150; height++ {
+		entryCount := random.IntN(100)
+		if height%40 == 0 {
+			entryCount = 20_000
+		} else if height%40 > 30 {
+			entryCount = 0
+		}
+		var entries entryList
+		for index := range uint32(entryCount) {
+			// Equal tags force the comparison of whole keys.
+			entries = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(entries, random.Uint64()), 0), index)
+		}
+		window.advance(window.getHeightsAfter(heightEntries{height: height, entries: entries}, length), entries, length)
+		history = append(history, entries)
+		for age := range min(len(history), length+2) {
+			for entry, list := 0, history[len(history)-1-age]; entry < list.getCount(); entry++ {
+				position, isFound := window.findKey(list.getKey(entry))
+				if isFound != (age < length) || (isFound && position != types.Position{Height: height - types.Height(age), Index: uint32(entry)}) {
+					t.Fatalf("at height %d, entry %d of age %d is found: %t, at %v", height, entry, age, isFound, position)
+				}
+			}
+		}
+	}
+	if len(window.buckets) > 10_000 {
+		t.Errorf("table keeps %d buckets after the burst has expired", len(window.buckets))
+	}
+}
+
+func TestAccountsFileIsIndependentOfOrder(t *testing.T) {
+	asset := newTestAsset(t)
+	accounts := []types.Account{{ID: 3, Asset: asset, Balance: 7}, {ID: math.MaxUint64, Firm: 2, Asset: asset, IsClosed: true}}
+	var file, reversedFile bytes.Buffer
+	hash, err := WriteAccountsFile(&file, accounts, crypto.Seed{9})
+	reversedHash, _ := WriteAccountsFile(&reversedFile, []types.Account{accounts[1], accounts[0]}, crypto.Seed{9})
+	if err != nil || hash != reversedHash || hash != crypto.HashBytes(file.Bytes()) {
+		t.Fatalf("hashes are %s and %s, error is %v", hash, reversedHash, err)
+	}
+	if decoded, seed, err := ReadAccountsFile(&file); err != nil || seed != (crypto.Seed{9}) || !slices.Equal(decoded, accounts) {
+		t.Fatalf("decoded %v with error %v", decoded, err)
+	}
+	if _, err := WriteAccountsFile(&file, append(accounts, accounts[0]), crypto.Seed{}); err == nil {
+		t.Error("a repeated account is accepted")
+	}
+}
+
+func FuzzReadAccountsFile(f *testing.F) {
+	var file bytes.Buffer
+	if _, err := WriteAccountsFile(&file, []types.Account{{ID: 3, Asset: newTestAsset(f), Balance: 7}}, crypto.Seed{9}); err != nil {
+		f.Fatal(err)
+	}
+	f.Add(file.Bytes())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if accounts, _, err := ReadAccountsFile(bytes.NewReader(data)); err == nil && len(accounts)*accountRecordSize > len(data) {
+			t.Fatalf("%d bytes give %d accounts", len(data), len(accounts))
+		}
+	})
+}
