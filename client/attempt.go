@@ -1,0 +1,118 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+var errStreamEnded = errors.New("the stream ended without a result")
+
+// attempt is one SubmitBatches request to one node.
+type attempt struct {
+	node      *node
+	batches   []*outgoingBatch
+	cancel    context.CancelFunc
+	startTime time.Time
+	// answerTime is when the first message is due, and overdueHeight when the receipts are.
+	answerTime    time.Time
+	overdueHeight types.Height
+	// hasAnswered and isAbandoned belong to the delivery loop.
+	hasAnswered bool
+	isAbandoned bool
+}
+
+// batchResult has either verified outcomes or an error.
+type batchResult struct {
+	batch    *outgoingBatch
+	outcomes *verify.OutcomeRange
+	err      error
+}
+
+// attemptEvent is one verified message of an attempt, or its end if err is set.
+type attemptEvent struct {
+	attempt *attempt
+	results []batchResult
+	err     error
+}
+
+// runAttempt sends the batches and reports each message after verifying it. It reads only the
+// immutable parts of batches and entries.
+func (c *Client) runAttempt(ctx context.Context, a *attempt, events chan<- attemptEvent) {
+	sendEvent := func(event attemptEvent) {
+		select {
+		case events <- event:
+		case <-ctx.Done():
+		}
+	}
+	err := c.receiveResults(ctx, a, func(results []batchResult) { sendEvent(attemptEvent{attempt: a, results: results}) })
+	if ctx.Err() == nil {
+		sendEvent(attemptEvent{attempt: a, err: a.node.convertError(err)})
+	}
+}
+
+// receiveResults returns the cause of the stream's end, which is never nil.
+func (c *Client) receiveResults(ctx context.Context, a *attempt, report func([]batchResult)) error {
+	message := &zuvarov1.SubmitBatchesRequest{Batches: make([][]byte, len(a.batches))}
+	for index, batch := range a.batches {
+		message.Batches[index] = batch.data
+	}
+	stream, err := a.node.Ledger.SubmitBatches(ctx, connect.NewRequest(message))
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	blocks := confirmedBlocks{}
+	for messageCount := 0; stream.Receive(); messageCount++ {
+		if messageCount > len(a.batches)+1 || len(blocks)+len(stream.Msg().GetBlocks()) > 2*len(a.batches) {
+			return fmt.Errorf("%w: more messages or blocks than %d batches need", verify.ErrInvalid, len(a.batches))
+		}
+		if err := blocks.addBlocks(ctx, c.chain, a.node, stream.Msg().GetBlocks()); err != nil {
+			return err
+		}
+		results := make([]batchResult, len(stream.Msg().GetResults()))
+		for index, result := range stream.Msg().GetResults() {
+			if results[index], err = a.verifyResult(blocks, result); err != nil {
+				return err
+			}
+		}
+		report(results)
+	}
+	if err := stream.Err(); err != nil {
+		return err
+	}
+	return errStreamEnded
+}
+
+// verifyResult rebuilds the batch's leaves from the client's own rows, and checks them against the block.
+func (a *attempt) verifyResult(blocks confirmedBlocks, message *zuvarov1.BatchResult) (batchResult, error) {
+	if int(message.GetBatchIndex()) >= len(a.batches) {
+		return batchResult{}, fmt.Errorf("%w: result for batch %d of %d", verify.ErrInvalid, message.GetBatchIndex(), len(a.batches))
+	}
+	batch, claim := a.batches[message.GetBatchIndex()], message.GetOutcomes()
+	if claim == nil {
+		return batchResult{batch: batch, err: a.node.newError(message.GetError())}, nil
+	}
+	const saltSize = len(types.Salt{})
+	statuses, salts := claim.GetStatuses(), claim.GetSalts()
+	if len(statuses) != batch.rowCount || len(salts) != batch.rowCount*saltSize {
+		return batchResult{}, fmt.Errorf("%w: %d statuses and %d salt bytes for %d rows", verify.ErrInvalid, len(statuses), len(salts), batch.rowCount)
+	}
+	leaves := make([]types.Outcome, 0, batch.rowCount)
+	for _, e := range batch.entries {
+		for index := range e.rows {
+			leaf := e.getExpectedOutcome(index)
+			leaf.Status, leaf.Salt = types.Status(statuses[len(leaves)]), types.Salt(salts[len(leaves)*saltSize:])
+			leaves = append(leaves, leaf)
+		}
+	}
+	outcomes, err := blocks.verifyOutcomes(leaves, claim.GetFirstPosition(), claim.GetProof())
+	return batchResult{batch: batch, outcomes: outcomes}, err
+}

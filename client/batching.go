@@ -1,0 +1,130 @@
+package client
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// One request carries at most this many batches, and one more batch once it has this many rows. The
+// limits spread a large round over several entry nodes and cores.
+const (
+	maxRequestBatches = 128
+	maxRequestRows    = 2048
+)
+
+// outgoingBatch is a batch on its way to a receipt.
+type outgoingBatch struct {
+	// entries is one group or action, or transfers of one firm.
+	entries  []*entry
+	rowCount int
+	// data and lastHeight, the end of the window, are set by signing.
+	data       []byte
+	lastHeight types.Height
+	// wasChecked says that a trusted index found all references unused.
+	wasChecked bool
+
+	// The remaining fields belong to the delivery loop.
+	isDone bool
+	// attempt is the request that the batch relies on; without one, it is sent again at retryTime.
+	attempt      *attempt
+	retryTime    time.Time
+	failureCount int
+	refusalCount int
+}
+
+// packBatches distributes entries over batches, in order of each batch's first entry.
+func packBatches(entries []*entry, maxBatch int) []*outgoingBatch {
+	var batches []*outgoingBatch
+	// A falsely declared reference can get its batch refused, so checked rows never share that batch.
+	type batchKey struct {
+		firm  *firm
+		isNew bool
+	}
+	openBatches := map[batchKey]*outgoingBatch{}
+	for _, e := range entries {
+		key := batchKey{firm: e.rows[0].firm, isNew: e.isNew}
+		batch := openBatches[key]
+		if e.joint != nil || batch == nil || batch.rowCount == maxBatch {
+			batch = &outgoingBatch{wasChecked: !e.isNew}
+			if batches = append(batches, batch); e.joint == nil {
+				openBatches[key] = batch
+			}
+		}
+		batch.entries, batch.rowCount = append(batch.entries, e), batch.rowCount+len(e.rows)
+	}
+	return batches
+}
+
+// signAndDeliver starts the deliveries of entries whose references are unused.
+func (r *round) signAndDeliver(entries []*entry) {
+	coveredHeight := noHeightLimit
+	for _, e := range entries {
+		coveredHeight = min(coveredHeight, e.coveredHeight)
+	}
+	checkedHeight, err := r.chooseCheckedHeight(r.ctx, coveredHeight)
+	if err != nil {
+		r.failEntries(StatusUnknown, err, entries...)
+		return
+	}
+	batches := packBatches(entries, r.options.MaxBatch)
+	for len(batches) > 0 {
+		count := 0
+		for rowCount := 0; count < min(len(batches), maxRequestBatches) && rowCount < maxRequestRows; count++ {
+			rowCount += batches[count].getWeight()
+		}
+		requestBatches := batches[:count]
+		batches = batches[count:]
+		r.steps.Go(func() {
+			for _, batch := range requestBatches {
+				r.signBatch(batch, checkedHeight)
+			}
+			r.deliver(requestBatches)
+		})
+	}
+}
+
+// getWeight counts an action, which may be large, as a full request.
+func (b *outgoingBatch) getWeight() int {
+	if joint := b.entries[0].joint; joint != nil && joint.body.Kind == types.ActionBatch {
+		return maxRequestRows
+	}
+	return b.rowCount
+}
+
+func (c *Client) signBatch(batch *outgoingBatch, checkedHeight types.Height) {
+	signed, err := c.getSignedBatch(batch, checkedHeight)
+	if err != nil {
+		panic(fmt.Sprintf("sign a batch of %d validated rows: %v", batch.rowCount, err))
+	}
+	batch.data, batch.lastHeight = signed.Bytes, signed.CheckedHeight+types.Height(c.genesis.Parameters.ReferenceWindow)
+	for _, e := range batch.entries {
+		e.isNew, e.mayHaveExecuted, e.requiredHeight = false, true, batch.lastHeight
+		if e.joint != nil && e.joint.signed != nil {
+			e.refusal = fmt.Errorf("%w after height %d; its firms must sign a new draft", ErrExpired, batch.lastHeight)
+		}
+	}
+	c.counters.signatures.Add(uint64(len(signed.Signers)))
+	c.counters.signedRows.Add(uint64(batch.rowCount))
+}
+
+func (c *Client) getSignedBatch(batch *outgoingBatch, checkedHeight types.Height) (*types.Batch, error) {
+	if joint := batch.entries[0].joint; joint != nil {
+		if joint.signed != nil {
+			return joint.signed, nil
+		}
+		body := joint.body
+		body.CheckedHeight = checkedHeight
+		return body.Sign(c.chainID, joint.keys...)
+	}
+	f := batch.entries[0].rows[0].firm
+	body := types.BatchBody{
+		Kind: types.TransferBatch, CheckedHeight: checkedHeight, Signers: []types.Signer{f.signer},
+		Transfers: make([]types.Transfer, len(batch.entries)),
+	}
+	for index, e := range batch.entries {
+		body.Transfers[index] = e.rows[0].transfer
+	}
+	return body.Sign(c.chainID, f.PrivateKey)
+}

@@ -1,0 +1,247 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+// maxCachedBlocks bounds the verified blocks that the client remembers and compares new ones with.
+const maxCachedBlocks = 4096
+
+// provenBlock is a header whose certificates were verified under lightClient.
+type provenBlock struct {
+	verify.CommitProof
+	// confirmation is nil if only the commit certificate is known.
+	confirmation *verify.Confirmation
+	lightClient  *verify.LightClient
+}
+
+// conflictsWith reports whether the two blocks cannot both be on one chain. The height of other is not lower.
+func (b *provenBlock) conflictsWith(other *provenBlock) bool {
+	if other.GetHeight() == b.GetHeight() {
+		return b.Header != other.Header ||
+			(b.confirmation != nil && other.confirmation != nil && b.confirmation.NextContext != other.confirmation.NextContext)
+	}
+	return other.Header.Context.ParentHash != b.Header.GetHash() || (b.confirmation != nil && b.confirmation.NextContext != other.Header.Context)
+}
+
+// chainTracker verifies each block's certificates once, follows the epochs, and notices forks.
+type chainTracker struct {
+	lightClient       *verify.LightClient
+	stopAtFork        func(first, second *provenBlock) error
+	verificationCount atomic.Uint64
+	// verificationMutex makes concurrent receipts of one block wait for one verification.
+	verificationMutex sync.Mutex
+
+	mutex  sync.RWMutex
+	blocks map[types.Height]*provenBlock
+	// insertionOrder holds the keys of blocks, oldest first.
+	insertionOrder []types.Height
+	height         types.Height
+	// heightTime is when a node last showed height as its latest.
+	heightTime time.Time
+}
+
+func newChainTracker(lightClient *verify.LightClient, stopAtFork func(first, second *provenBlock) error) *chainTracker {
+	return &chainTracker{lightClient: lightClient, stopAtFork: stopAtFork, blocks: map[types.Height]*provenBlock{}}
+}
+
+func (t *chainTracker) getHeight() types.Height {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.height
+}
+
+// getHeightAge returns how long ago the verified height was last known to be current.
+func (t *chainTracker) getHeightAge() time.Duration {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return time.Since(t.heightTime)
+}
+
+func (t *chainTracker) getBlock(height types.Height) *provenBlock {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.blocks[height]
+}
+
+// findEquivalent returns a verified block that proves all that candidate claims. Its signers may differ.
+func (t *chainTracker) findEquivalent(candidate *provenBlock) *provenBlock {
+	known := t.getBlock(candidate.GetHeight())
+	if known == nil || known.conflictsWith(candidate) || (candidate.confirmation != nil && known.confirmation == nil) {
+		return nil
+	}
+	return known
+}
+
+// verifyConfirmation decodes and verifies a block that n sent.
+func (t *chainTracker) verifyConfirmation(ctx context.Context, n *node, data []byte) (*verify.Confirmation, error) {
+	confirmation, err := verify.DecodeConfirmation(data)
+	if err != nil {
+		return nil, err
+	}
+	block, err := t.verifyBlock(ctx, n, &provenBlock{CommitProof: confirmation.CommitProof, confirmation: confirmation, lightClient: t.lightClient})
+	if err != nil {
+		return nil, err
+	}
+	return block.confirmation, nil
+}
+
+// fetchCommit gets and verifies the commit of height from n. Height 0 selects its latest.
+func (t *chainTracker) fetchCommit(ctx context.Context, n *node, height types.Height) (*provenBlock, error) {
+	commit, err := n.getCommit(ctx, height)
+	if err != nil {
+		return nil, err
+	}
+	block, err := t.verifyBlock(ctx, n, &provenBlock{CommitProof: *commit, lightClient: t.lightClient})
+	if err != nil {
+		return nil, err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if height == 0 && block.GetHeight() == t.height {
+		t.heightTime = time.Now()
+	}
+	return block, nil
+}
+
+// getCommit returns the node's unverified commit of height, or its latest for 0.
+func (n *node) getCommit(ctx context.Context, height types.Height) (*verify.CommitProof, error) {
+	response, err := n.Chain.GetCommit(ctx, connect.NewRequest(&zuvarov1.GetCommitRequest{Height: uint64(height)}))
+	if err != nil {
+		return nil, err
+	}
+	commit, err := verify.DecodeCommitProof(response.Msg.GetCommit())
+	if err == nil && height != 0 && commit.GetHeight() != height {
+		err = fmt.Errorf("%w: got the commit of height %d, expected %d", verify.ErrInvalid, commit.GetHeight(), height)
+	}
+	return commit, err
+}
+
+func (t *chainTracker) verifyBlock(ctx context.Context, n *node, block *provenBlock) (*provenBlock, error) {
+	if known := t.findEquivalent(block); known != nil {
+		return known, nil
+	}
+	if err := followEpochs(ctx, n, block.lightClient, block.GetHeight()); err != nil {
+		return nil, err
+	}
+	t.verificationMutex.Lock()
+	defer t.verificationMutex.Unlock()
+	if known := t.findEquivalent(block); known != nil {
+		return known, nil
+	}
+	t.verificationCount.Add(1)
+	var err error
+	if block.confirmation != nil {
+		err = block.lightClient.VerifyConfirmation(block.confirmation)
+	} else {
+		err = block.lightClient.VerifyCommit(&block.Header, block.Commit)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if known := t.findConflict(block); known != nil {
+		return nil, t.stopAtFork(known, block)
+	}
+	t.addBlock(block)
+	return block, nil
+}
+
+// findConflict compares block with the known blocks of its height and the adjacent ones.
+func (t *chainTracker) findConflict(block *provenBlock) *provenBlock {
+	for _, height := range []types.Height{block.GetHeight(), block.GetHeight() - 1} {
+		if known := t.getBlock(height); known != nil && known.conflictsWith(block) {
+			return known
+		}
+	}
+	if child := t.getBlock(block.GetHeight() + 1); child != nil && block.conflictsWith(child) {
+		return child
+	}
+	return nil
+}
+
+func (t *chainTracker) addBlock(block *provenBlock) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	height := block.GetHeight()
+	if t.blocks[height] == nil {
+		t.insertionOrder = append(t.insertionOrder, height)
+	}
+	if t.blocks[height] = block; len(t.insertionOrder) > maxCachedBlocks {
+		delete(t.blocks, t.insertionOrder[0])
+		t.insertionOrder = t.insertionOrder[1:]
+	}
+	if height > t.height {
+		t.height, t.heightTime = height, time.Now()
+	}
+}
+
+// followEpochs extends lightClient with epoch proofs from n until it knows the validators of height.
+func followEpochs(ctx context.Context, n *node, lightClient *verify.LightClient, height types.Height) error {
+	epoch := lightClient.GetAnchor().GetEpochLength().GetEpoch(max(height, 1))
+	for lastEpoch := lightClient.GetLastEpoch(); lastEpoch < epoch; lastEpoch = lightClient.GetLastEpoch() {
+		response, err := n.Chain.ListEpochProofs(ctx, connect.NewRequest(&zuvarov1.ListEpochProofsRequest{Offset: uint64(lastEpoch)}))
+		if err != nil {
+			return err
+		}
+		for index, data := range response.Msg.GetEpochProofs() {
+			if proofEpoch := lastEpoch + types.Epoch(index); proofEpoch < lightClient.GetLastEpoch() || proofEpoch >= epoch {
+				continue // Another goroutine has added it, or height does not need it.
+			}
+			proof, err := verify.DecodeEpochProof(data)
+			if err != nil {
+				return err
+			}
+			if err := lightClient.AddEpochProof(proof); err != nil {
+				return err
+			}
+		}
+		if lightClient.GetLastEpoch() == lastEpoch {
+			return fmt.Errorf("%w: the node has no proof of epoch %d, which height %d needs", verify.ErrUntrusted, lastEpoch, height)
+		}
+	}
+	return nil
+}
+
+// confirmedBlock is a verified block with the claimed size of its results tree.
+type confirmedBlock struct {
+	confirmation *verify.Confirmation
+	outcomeCount uint32
+}
+
+// confirmedBlocks holds the blocks that the proofs of one call refer to.
+type confirmedBlocks map[types.Height]confirmedBlock
+
+// addBlocks verifies the blocks that n sent.
+func (b confirmedBlocks) addBlocks(ctx context.Context, tracker *chainTracker, n *node, messages []*zuvarov1.ConfirmedBlock) error {
+	for _, message := range messages {
+		confirmation, err := tracker.verifyConfirmation(ctx, n, message.GetConfirmation())
+		if err != nil {
+			return err
+		}
+		b[confirmation.GetHeight()] = confirmedBlock{confirmation: confirmation, outcomeCount: message.GetOutcomeCount()}
+	}
+	return nil
+}
+
+// verifyOutcomes checks that outcomes start at position.
+func (b confirmedBlocks) verifyOutcomes(outcomes []types.Outcome, position *zuvarov1.Position, proof []byte) (*verify.OutcomeRange, error) {
+	block, isKnown := b[types.Height(position.GetHeight())]
+	if !isKnown {
+		return nil, fmt.Errorf("%w: a proof refers to height %d without its block", verify.ErrInvalid, position.GetHeight())
+	}
+	hashes, err := verify.DecodeHashes(proof)
+	if err != nil {
+		return nil, err
+	}
+	return block.confirmation.VerifyOutcomes(outcomes, verify.RangeProof{FirstIndex: position.GetIndex(), OutcomeCount: block.outcomeCount, Hashes: hashes})
+}

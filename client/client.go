@@ -1,0 +1,172 @@
+// Package client is the Go SDK of Zuvaro. It batches and signs transfers, settles each reference
+// exactly once, fails over between nodes, and verifies every receipt against the genesis.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+// Client is a connection to one chain. It is safe for concurrent use.
+type Client struct {
+	genesis *types.Genesis
+	chainID types.Hash
+	options Options
+	firms   map[string]*firm
+	// readKeys are presented with balance reads.
+	readKeys []FirmKey
+	pool     *nodePool
+	chain    *chainTracker
+	linger   *lingerPolicy
+	queue    submissionQueue
+	// capacity has one unit for each row that may be pending.
+	capacity        *semaphore.Weighted
+	receiptRequests *semaphore.Weighted
+
+	// lifetime ends with ErrClosed or a ForkError as its cause.
+	lifetime      context.Context
+	stop          context.CancelCauseFunc
+	tasks         sync.WaitGroup
+	startMonitor  sync.Once
+	forkDirectory string
+	fork          atomic.Pointer[ForkError]
+	handleFork    sync.Once
+
+	activeRoundCount atomic.Int64
+	counters         counters
+}
+
+// firm is a firm whose key the client holds.
+type firm struct {
+	FirmKey
+	signer types.Signer
+	// trustedNodes are the nodes that may answer its reference checks, in order of preference.
+	trustedNodes []*node
+}
+
+type counters struct {
+	signatures, signedRows, referenceChecks, submissions, resends atomic.Uint64
+}
+
+// Statistics counts a client's work since its creation.
+type Statistics struct {
+	// SignatureCount and SignedRowCount cover all signed batches, also those signed again after expiry.
+	SignatureCount uint64
+	SignedRowCount uint64
+	// ReferenceCheckCount and SubmissionCount count requests; ResendCount of the submissions repeated batches.
+	ReferenceCheckCount uint64
+	SubmissionCount     uint64
+	ResendCount         uint64
+	// VerifiedBlockCount counts verifications of a block's certificates.
+	VerifiedBlockCount uint64
+}
+
+// New validates config and returns a client, without using the network. The caller must Close it.
+func New(config Config, options Options) (*Client, error) {
+	if config.Genesis == nil || len(config.Endpoints) == 0 {
+		return nil, errors.New("client config needs a genesis and at least one endpoint")
+	}
+	parameters := &config.Genesis.Parameters
+	if err := options.applyDefaults(parameters); err != nil {
+		return nil, err
+	}
+	lightClient, err := verify.NewLightClient(config.Genesis, types.BLSScheme{})
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{
+		genesis: config.Genesis, chainID: lightClient.GetAnchor().GetChainID(), options: options, firms: map[string]*firm{},
+		linger:   newLingerPolicy(options.Linger, options.MaxLinger, parameters.GetBlockInterval()),
+		capacity: semaphore.NewWeighted(int64(options.MaxPending)), forkDirectory: config.ForkDirectory,
+		receiptRequests: semaphore.NewWeighted(maxReceiptRequests),
+	}
+	c.chain = newChainTracker(lightClient, c.stopAtFork)
+	if c.pool, err = newNodePool(config, options.HedgeDelay); err != nil {
+		return nil, err
+	}
+	if err := c.addKeys(config.Keys); err != nil {
+		return nil, err
+	}
+	c.lifetime, c.stop = context.WithCancelCause(context.Background())
+	return c, nil
+}
+
+func (c *Client) addKeys(keys []FirmKey) error {
+	var auditorKey *crypto.Ed25519PrivateKey
+	for _, key := range keys {
+		if c.firms[key.Firm] != nil || (key.Firm == "" && auditorKey != nil) {
+			return fmt.Errorf("client config has two keys for firm %q, expected at most one", key.Firm)
+		}
+		if key.Firm == "" && key.PrivateKey != nil {
+			auditorKey = key.PrivateKey
+			continue
+		}
+		signer, err := key.getSigner(c.genesis)
+		if err != nil {
+			return err
+		}
+		trustedNodes := c.pool.getTrustedNodes(key.Firm)
+		if len(trustedNodes) == 0 {
+			return fmt.Errorf("firm %q trusts no endpoint for its reference checks; name it in an endpoint's firm or trusted_by", key.Firm)
+		}
+		c.firms[key.Firm] = &firm{FirmKey: key, signer: signer, trustedNodes: trustedNodes}
+		c.readKeys = append(c.readKeys, key)
+	}
+	if auditorKey != nil {
+		c.readKeys = []FirmKey{{PrivateKey: auditorKey}}
+	}
+	return nil
+}
+
+// GetGenesis returns the trust anchor.
+func (c *Client) GetGenesis() *types.Genesis { return c.genesis }
+
+// GetVerifiedHeight returns the highest height whose commit certificate the client has verified.
+func (c *Client) GetVerifiedHeight() types.Height { return c.chain.getHeight() }
+
+// GetStatistics returns the current counters.
+func (c *Client) GetStatistics() Statistics {
+	return Statistics{
+		SignatureCount: c.counters.signatures.Load(), SignedRowCount: c.counters.signedRows.Load(),
+		ReferenceCheckCount: c.counters.referenceChecks.Load(), SubmissionCount: c.counters.submissions.Load(),
+		ResendCount: c.counters.resends.Load(), VerifiedBlockCount: c.chain.verificationCount.Load(),
+	}
+}
+
+// Close gives every pending row StatusUnknown and releases the client. Call Flush first to wait for
+// results. It returns the ForkError if the client saw a fork.
+func (c *Client) Close() error {
+	c.stop(ErrClosed)
+	c.flushQueue()
+	c.tasks.Wait()
+	c.handleFork.Do(func() {}) // Waits for a report that is under way.
+	c.pool.closeConnections()
+	if fork := c.fork.Load(); fork != nil {
+		return fork
+	}
+	return nil
+}
+
+// newCallContext bounds a call by ctx, Options.Timeout and the client's lifetime.
+func (c *Client) newCallContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	if c.lifetime.Err() != nil {
+		cancel(context.Cause(c.lifetime))
+	}
+	detach := context.AfterFunc(c.lifetime, func() { cancel(context.Cause(c.lifetime)) })
+	ctx, cancelTimeout := context.WithTimeoutCause(ctx, c.options.Timeout, ErrTimeout)
+	return ctx, func() {
+		detach()
+		cancelTimeout()
+		cancel(nil)
+	}
+}

@@ -1,0 +1,168 @@
+package client
+
+import (
+	"bytes"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/keyfile"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// ConfigVersion is the version of the config file format.
+const ConfigVersion = 1
+
+// AnyFirm in Endpoint.TrustedBy stands for every firm whose key the client holds.
+const AnyFirm = "*"
+
+// Endpoint is the API of one node. Any endpoint may receive batches and serve receipts, which the
+// client verifies. Only a trusted one answers reference checks and balance reads, which have no proof.
+type Endpoint struct {
+	URL string `toml:"url"`
+	// Firm operates the node, and trusts it.
+	Firm string `toml:"firm,omitempty"`
+	// TrustedBy lists further firms that trust the node.
+	TrustedBy []string `toml:"trusted_by,omitempty"`
+}
+
+// FirmKey is a private key of a firm.
+type FirmKey struct {
+	// Firm is the firm's name, or empty for an auditor's key.
+	Firm string
+	// FirmID is required for a firm that joined after genesis.
+	FirmID     *types.FirmID
+	PrivateKey *crypto.Ed25519PrivateKey
+}
+
+// Config says which chain a client trusts, where it reaches it, and for whom it signs.
+type Config struct {
+	Genesis   *types.Genesis
+	Endpoints []Endpoint
+	// Keys holds at most one key for each firm, with the submit and read roles, and at most one auditor key.
+	Keys []FirmKey
+	// RootCAs verifies https endpoints; nil selects the system's roots.
+	RootCAs *x509.CertPool
+	// ForkDirectory receives the proof of a fork. If it is empty, only ForkError holds the proof.
+	ForkDirectory string
+}
+
+// KeyFile names the file of a FirmKey.
+type KeyFile struct {
+	Firm   string        `toml:"firm,omitempty"`
+	FirmID *types.FirmID `toml:"firm_id,omitempty"`
+	Path   string        `toml:"file"`
+}
+
+// ConfigFile is the TOML form of a Config. A relative path starts at the file's directory.
+type ConfigFile struct {
+	Version     int    `toml:"version"`
+	GenesisPath string `toml:"genesis"`
+	// CAPath names a PEM file that replaces the system's root certificates.
+	CAPath string `toml:"ca_file,omitempty"`
+	// ForkDirectory defaults to "forks".
+	ForkDirectory string     `toml:"fork_directory,omitempty"`
+	Endpoints     []Endpoint `toml:"endpoints"`
+	Keys          []KeyFile  `toml:"keys,omitempty"`
+}
+
+// Save writes the file in the current version.
+func (f ConfigFile) Save(path string) error {
+	f.Version = ConfigVersion
+	data, err := toml.Marshal(f)
+	if err != nil {
+		return fmt.Errorf("encode client config: %w", err)
+	}
+	return os.WriteFile(path, data, 0o600)
+}
+
+// LoadConfig reads a config file and the files that it names.
+func LoadConfig(path string) (Config, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return Config{}, fmt.Errorf("read client config: %w", err)
+	}
+	file, err := decodeConfigFile(data)
+	if err != nil {
+		return Config{}, fmt.Errorf("client config %s: %w", path, err)
+	}
+	config, err := file.load(filepath.Dir(path))
+	if err != nil {
+		return Config{}, fmt.Errorf("client config %s: %w", path, err)
+	}
+	return config, nil
+}
+
+func decodeConfigFile(data []byte) (*ConfigFile, error) {
+	file := &ConfigFile{ForkDirectory: "forks"}
+	err := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\uFEFF")))).DisallowUnknownFields().Decode(file)
+	if unknownKeys, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
+		line, _ := unknownKeys.Errors[0].Position()
+		return nil, fmt.Errorf("line %d: unknown key %q", line, unknownKeys.Errors[0].Key())
+	}
+	if syntaxError, isSyntax := errors.AsType[*toml.DecodeError](err); isSyntax {
+		line, _ := syntaxError.Position()
+		return nil, fmt.Errorf("line %d: %w", line, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if file.Version != ConfigVersion || file.GenesisPath == "" {
+		return nil, fmt.Errorf("version is %d and genesis is %q, expected version %d and a path", file.Version, file.GenesisPath, ConfigVersion)
+	}
+	return file, nil
+}
+
+func (f *ConfigFile) load(directory string) (Config, error) {
+	resolvePath := func(path string) string {
+		if filepath.IsAbs(path) {
+			return path
+		}
+		return filepath.Join(directory, path)
+	}
+	config := Config{Endpoints: f.Endpoints, ForkDirectory: resolvePath(f.ForkDirectory)}
+	data, err := os.ReadFile(resolvePath(f.GenesisPath))
+	if err != nil {
+		return Config{}, err
+	}
+	if config.Genesis, err = types.DecodeGenesis(data); err != nil {
+		return Config{}, err
+	}
+	if f.CAPath != "" {
+		if data, err = os.ReadFile(resolvePath(f.CAPath)); err != nil {
+			return Config{}, err
+		}
+		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(data) {
+			return Config{}, fmt.Errorf("ca_file %s holds no PEM certificate", f.CAPath)
+		}
+	}
+	for _, key := range f.Keys {
+		privateKey, err := keyfile.ReadEd25519(resolvePath(key.Path))
+		if err != nil {
+			return Config{}, err
+		}
+		config.Keys = append(config.Keys, FirmKey{Firm: key.Firm, FirmID: key.FirmID, PrivateKey: privateKey})
+	}
+	return config, nil
+}
+
+// getSigner returns the identity under which key signs batches.
+func (k FirmKey) getSigner(genesis *types.Genesis) (types.Signer, error) {
+	firmID, isFounder := genesis.FindFirm(k.Firm)
+	switch {
+	case k.PrivateKey == nil:
+		return types.Signer{}, fmt.Errorf("key of firm %q has no private key", k.Firm)
+	case !isFounder && k.FirmID == nil:
+		return types.Signer{}, fmt.Errorf("firm %q is not in the genesis, so its key needs a firm_id", k.Firm)
+	case !isFounder:
+		firmID = *k.FirmID
+	case k.FirmID != nil && *k.FirmID != firmID:
+		return types.Signer{}, fmt.Errorf("key of firm %q has firm_id %d, the genesis says %d", k.Firm, *k.FirmID, firmID)
+	}
+	return types.Signer{Firm: firmID, Key: k.PrivateKey.GetPublicKey()}, nil
+}

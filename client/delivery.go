@@ -1,0 +1,259 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+const (
+	// reviewInterval is how often a delivery looks for stalled attempts and due retries.
+	reviewInterval = 20 * time.Millisecond
+	// overdueBlockCount blocks without the batches mean that their entry node withholds them.
+	overdueBlockCount = 3
+	// maxAbandonedAttempts stalled requests stay open, in case they answer after all.
+	maxAbandonedAttempts = 2
+	// signatureCheckTime is the time allowed to an entry node for each batch of a request.
+	signatureCheckTime = 100 * time.Microsecond
+)
+
+// delivery sends signed batches to entry nodes until each has a receipt or cannot execute any more.
+// Sending the same bytes again is always safe, so any doubt about a node leads to another one.
+type delivery struct {
+	*round
+	batches      []*outgoingBatch
+	pendingCount int
+	attempts     []*attempt
+	events       chan attemptEvent
+	lastNode     *node
+	// stallCount makes each further attempt wait longer, so that resends do not feed an overload.
+	stallCount int
+	lastErr    error
+	// rechecks collects entries for another reference check.
+	rechecks []*entry
+}
+
+func (r *round) deliver(batches []*outgoingBatch) {
+	d := &delivery{round: r, batches: batches, pendingCount: len(batches), events: make(chan attemptEvent)}
+	ticker := time.NewTicker(reviewInterval)
+	defer ticker.Stop()
+	for d.sendDueBatches(); d.pendingCount > 0; {
+		select {
+		case event := <-d.events:
+			d.handleEvent(event)
+		case <-ticker.C:
+			d.abandonStalledAttempts()
+		case <-r.ctx.Done():
+			d.failPendingBatches()
+		}
+		d.sendDueBatches()
+		r.checkLater(d.rechecks, 0)
+		d.rechecks = nil
+	}
+	for _, a := range d.attempts {
+		// A moment's grace lets a finished stream end without a reset.
+		time.AfterFunc(reviewInterval, a.cancel)
+	}
+}
+
+func (d *delivery) sendDueBatches() {
+	now, verifiedHeight := time.Now(), d.chain.getHeight()
+	var due []*outgoingBatch
+	for _, batch := range d.batches {
+		if batch.isDone || batch.attempt != nil || now.Before(batch.retryTime) {
+			continue
+		}
+		if verifiedHeight > batch.lastHeight && batch.failureCount > 1 {
+			d.handOverToIndex(batch, nil)
+		} else {
+			due = append(due, batch)
+		}
+	}
+	if len(due) == 0 {
+		return
+	}
+	if d.counters.submissions.Add(1); d.lastNode != nil {
+		d.counters.resends.Add(1)
+	}
+	d.lastNode = d.pool.selectEntryNode(d.lastNode)
+	// The first resend is not slowed down: two nodes of one machine fail together.
+	slowdown := min(max(d.stallCount-1, 0), 5)
+	ctx, cancel := context.WithCancel(d.lifetime)
+	a := &attempt{
+		node: d.lastNode, batches: due, cancel: cancel, startTime: now,
+		answerTime: now.Add((d.pool.getHedgeDelay() + time.Duration(len(due))*signatureCheckTime) << slowdown),
+	}
+	if verifiedHeight > 0 {
+		a.overdueHeight = verifiedHeight + overdueBlockCount<<slowdown
+	}
+	for _, batch := range due {
+		batch.attempt = a
+	}
+	d.attempts = append(d.attempts, a)
+	go d.runAttempt(ctx, a, d.events)
+}
+
+func (d *delivery) handleEvent(event attemptEvent) {
+	a := event.attempt
+	if event.err != nil {
+		if !errors.Is(event.err, errStreamEnded) {
+			a.node.recordFailure(event.err)
+		}
+		d.closeAttempt(a)
+		for _, batch := range a.batches {
+			d.handleFailure(a, batch, event.err)
+		}
+		return
+	}
+	if !a.hasAnswered {
+		a.hasAnswered = true
+		d.pool.recordResponseTime(time.Since(a.startTime))
+	}
+	for _, result := range event.results {
+		if result.err != nil {
+			d.handleFailure(a, result.batch, result.err)
+		} else if !result.batch.isDone && d.fork.Load() == nil {
+			d.handleOutcomes(result.batch, result.outcomes)
+		}
+	}
+}
+
+// handleFailure schedules a retry of batch after attempt a got err for it.
+func (d *delivery) handleFailure(a *attempt, batch *outgoingBatch, err error) {
+	if batch.isDone || batch.attempt != a {
+		return
+	}
+	d.lastErr, batch.attempt = err, nil
+	if isPermanent(err) {
+		batch.refusalCount++
+	}
+	switch code := getErrorCode(err); {
+	case code == zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_USED && (!batch.wasChecked || batch.refusalCount >= maxRefusalCount):
+		// A node without an index would admit this batch, and pay a falsely declared reference twice.
+		d.handOverToIndex(batch, nil)
+	case code == zuvarov1.ErrorCode_ERROR_CODE_BATCH_EXPIRED && d.chain.getHeight() >= batch.lastHeight:
+		d.handOverToIndex(batch, nil)
+	case batch.refusalCount >= maxRefusalCount && isPermanent(err):
+		d.handOverToIndex(batch, err)
+	default:
+		delay := time.Duration(0)
+		if batch.failureCount > 0 {
+			delay = getBackoff(batch.failureCount - 1)
+		}
+		batch.retryTime = time.Now().Add(getRetryDelay(err, delay))
+		batch.failureCount++
+	}
+}
+
+// handOverToIndex stops sending batch. A node may still hold it, so only a trusted index can tell
+// its fate. If it never executed, its entries are refused with refusal, or signed again if that is nil.
+func (d *delivery) handOverToIndex(batch *outgoingBatch, refusal error) {
+	d.markDone(batch)
+	for _, e := range batch.entries {
+		if refusal != nil {
+			e.refusal = refusal
+		}
+	}
+	d.rechecks = append(d.rechecks, batch.entries...)
+}
+
+func (d *delivery) markDone(batch *outgoingBatch) {
+	batch.isDone = true
+	d.pendingCount--
+}
+
+func (d *delivery) handleOutcomes(batch *outgoingBatch, outcomes *verify.OutcomeRange) {
+	d.markDone(batch)
+	header := &outcomes.Confirmation.Header
+	d.linger.recordInclusion(header, d.startTime, batch.rowCount)
+	offset := 0
+	for _, e := range batch.entries {
+		leaves := outcomes.Outcomes[offset : offset+len(e.rows)]
+		if slices.ContainsFunc(leaves, func(leaf types.Outcome) bool { return !leaf.Status.UsesReference() }) {
+			d.handleIneffectiveOutcome(e, leaves[0].Status, header.Context.Height)
+		} else {
+			results := e.newResults()
+			for index := range results {
+				results[index] = d.newResult(outcomes, offset+index)
+				// A leaf from before the window belongs to another batch with the same content.
+				results[index].IsRepeat = header.Context.Height+types.Height(d.genesis.Parameters.ReferenceWindow) <= batch.lastHeight
+			}
+			d.finishEntry(e, results)
+		}
+		offset += len(leaves)
+	}
+}
+
+// handleIneffectiveOutcome handles a leaf at height that did not use the entry's references. A leaf
+// does not name its batch, so it cannot prove that this batch will never execute; the index decides.
+func (d *delivery) handleIneffectiveOutcome(e *entry, status types.Status, height types.Height) {
+	if status == types.StatusUnauthorized {
+		e.refusal = fmt.Errorf("%w at height %d", ErrUnauthorized, height)
+	}
+	e.mayHaveExecuted = false
+	d.rechecks = append(d.rechecks, e)
+}
+
+func (d *delivery) abandonStalledAttempts() {
+	now, verifiedHeight := time.Now(), d.chain.getHeight()
+	for _, a := range d.attempts {
+		if a.overdueHeight == 0 && verifiedHeight > 0 {
+			a.overdueHeight = verifiedHeight + overdueBlockCount
+		}
+		isDue := now.After(a.answerTime)
+		isOverdue := a.overdueHeight > 0 && verifiedHeight >= a.overdueHeight && isDue
+		isSilent := !a.hasAnswered && isDue
+		// Leaving a node that is down helps only if another one is up.
+		isDown := !a.isAbandoned && !a.node.isHealthy() && (isDue || d.stallCount == 0) && len(d.pool.getEntryNodes()) > 0
+		if !a.isAbandoned && (isOverdue || isSilent || isDown) {
+			d.abandonAttempt(a, isSilent)
+		}
+	}
+	for d.countAbandonedAttempts() > maxAbandonedAttempts {
+		d.closeAttempt(d.attempts[slices.IndexFunc(d.attempts, func(a *attempt) bool { return a.isAbandoned })])
+	}
+}
+
+func (d *delivery) abandonAttempt(a *attempt, isSilent bool) {
+	if isSilent {
+		a.node.markDown(0)
+	}
+	a.isAbandoned, d.lastNode = true, a.node
+	d.stallCount++
+	for _, batch := range a.batches {
+		if batch.attempt == a {
+			batch.attempt = nil
+			batch.failureCount++
+		}
+	}
+}
+
+func (d *delivery) countAbandonedAttempts() (count int) {
+	for _, a := range d.attempts {
+		if a.isAbandoned {
+			count++
+		}
+	}
+	return count
+}
+
+func (d *delivery) closeAttempt(a *attempt) {
+	a.cancel()
+	d.attempts = slices.DeleteFunc(d.attempts, func(other *attempt) bool { return other == a })
+}
+
+func (d *delivery) failPendingBatches() {
+	cause := joinCause(d.ctx, d.lastErr)
+	for _, batch := range d.batches {
+		if !batch.isDone {
+			d.markDone(batch)
+			d.failEntries(StatusUnknown, cause, batch.entries...)
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// row is one reference of an entry.
+type row struct {
+	// firm is nil in a co-signed batch for the rows of a firm whose key the client lacks.
+	firm *firm
+	// transfer has only a Reference in an action.
+	transfer types.Transfer
+	// firstUse is where the latest check found the reference; its Height is 0 if it found none.
+	firstUse types.Position
+}
+
+// entry is the unit that gets its results together: one transfer, one group or one action. One
+// goroutine owns it at a time.
+type entry struct {
+	rows []row
+	// joint is nil for a transfer, which shares its batch with others.
+	joint *jointBatch
+	done  func([]Result)
+
+	// isNew skips the reference check before the first signing.
+	isNew bool
+	// requiredHeight is 0 before the first signing. Afterwards the index must cover it before an
+	// unused reference proves that the signed batch had no effect and can have none.
+	requiredHeight types.Height
+	// mayHaveExecuted says that no receipt of the latest signed batch arrived.
+	mayHaveExecuted bool
+	// refusal, if set, ends the entry instead of another signing.
+	refusal error
+	// pendingCheckCount and coveredHeight collect the answers of the firms' reference checks.
+	pendingCheckCount int
+	coveredHeight     types.Height
+	checkErr          error
+
+	// singleRow and singleResult save two allocations for each transfer.
+	singleRow    [1]row
+	singleResult [1]Result
+}
+
+// jointBatch is the batch of a group or an action.
+type jointBatch struct {
+	body types.BatchBody
+	keys []*crypto.Ed25519PrivateKey
+	// signed replaces keys in a batch that other processes co-signed.
+	signed *types.Batch
+}
+
+func (c *Client) newRow(transfer *Transfer) (row, error) {
+	firm := c.firms[transfer.Firm]
+	if firm == nil {
+		return row{}, fmt.Errorf("the client has no key for firm %q", transfer.Firm)
+	}
+	return row{firm: firm, transfer: transfer.Transfer}, transfer.Transfer.Validate()
+}
+
+func (c *Client) newTransferEntry(transfer *Transfer) (*entry, error) {
+	e := &entry{isNew: transfer.IsNew}
+	e.rows = e.singleRow[:]
+	var err error
+	e.rows[0], err = c.newRow(transfer)
+	return e, err
+}
+
+func (c *Client) newGroupEntry(transfers []Transfer) (*entry, error) {
+	if len(transfers) < 1 || len(transfers) > types.MaxGroupTransfers {
+		return nil, fmt.Errorf("group has %d rows, expected 1 to %d", len(transfers), types.MaxGroupTransfers)
+	}
+	e := &entry{isNew: true, rows: make([]row, len(transfers)), joint: &jointBatch{body: types.BatchBody{Kind: types.GroupBatch}}}
+	for index := range transfers {
+		row, err := c.newRow(&transfers[index])
+		if err != nil {
+			return nil, fmt.Errorf("row %d of the group: %w", index+1, err)
+		}
+		e.rows[index], e.isNew = row, e.isNew && transfers[index].IsNew
+		if addGroupRow(&e.joint.body, row.firm.signer, row.transfer) == len(e.joint.keys) {
+			e.joint.keys = append(e.joint.keys, row.firm.PrivateKey)
+		}
+	}
+	return e, checkDistinctReferences(&e.joint.body)
+}
+
+// addGroupRow appends transfer to body, and returns the index of signer.
+func addGroupRow(body *types.BatchBody, signer types.Signer, transfer types.Transfer) int {
+	signerIndex := slices.Index(body.Signers, signer)
+	if signerIndex < 0 {
+		signerIndex, body.Signers = len(body.Signers), append(body.Signers, signer)
+	}
+	body.Transfers, body.RowSigners = append(body.Transfers, transfer), append(body.RowSigners, uint8(signerIndex))
+	return signerIndex
+}
+
+func checkDistinctReferences(body *types.BatchBody) error {
+	for index, transfer := range body.Transfers {
+		for earlier := range index {
+			if body.Transfers[earlier].Reference == transfer.Reference && body.GetRowFirm(earlier) == body.GetRowFirm(index) {
+				return fmt.Errorf("rows %d and %d of the group have the same firm and reference %q", earlier+1, index+1, transfer.Reference)
+			}
+		}
+	}
+	return nil
+}
+
+// newJointEntry returns the entry of a valid group or action. It checks the references of the firms
+// whose keys the client holds.
+func (c *Client) newJointEntry(joint *jointBatch) *entry {
+	e, transfers := &entry{joint: joint}, joint.body.Transfers
+	if joint.body.Kind == types.ActionBatch {
+		transfers = []types.Transfer{{Reference: joint.body.ActionReference}}
+	}
+	for index, transfer := range transfers {
+		e.rows = append(e.rows, row{firm: c.findFirm(joint.body.GetRowFirm(index)), transfer: transfer})
+	}
+	return e
+}
+
+func (c *Client) findFirm(id types.FirmID) *firm {
+	for _, firm := range c.firms {
+		if firm.signer.Firm == id {
+			return firm
+		}
+	}
+	return nil
+}
+
+// getExpectedOutcome returns the leaf that executing the row at index yields, without salt and status.
+func (e *entry) getExpectedOutcome(index int) types.Outcome {
+	if e.joint == nil {
+		return types.Outcome{Kind: types.TransferOutcome, Firm: e.rows[0].firm.signer.Firm, Transfer: e.rows[0].transfer}
+	}
+	body := &e.joint.body
+	if body.Kind == types.ActionBatch {
+		summary := &types.ActionSummary{Reference: body.ActionReference, Hash: crypto.HashBytes(body.Action)}
+		return types.Outcome{Kind: types.ActionOutcome, Firm: body.GetRowFirm(0), Action: summary}
+	}
+	return types.Outcome{
+		Kind: types.TransferOutcome, Firm: body.GetRowFirm(index), Transfer: e.rows[index].transfer,
+		GroupSize: uint8(len(e.rows)), GroupIndex: uint8(index),
+	}
+}
+
+// getLastUseHeight returns the highest height at which the latest check found a reference, or 0.
+func (e *entry) getLastUseHeight() (height types.Height) {
+	for index := range e.rows {
+		height = max(height, e.rows[index].firstUse.Height)
+	}
+	return height
+}
+
+func (e *entry) hasUsedReference() bool { return e.getLastUseHeight() > 0 }
+
+// newResults returns one zero result for each row.
+func (e *entry) newResults() []Result {
+	if len(e.rows) == 1 {
+		return e.singleResult[:]
+	}
+	return make([]Result, len(e.rows))
+}
+
+// finishEntry reports the results and frees the entry's capacity.
+func (c *Client) finishEntry(e *entry, results []Result) {
+	e.done(results)
+	c.capacity.Release(int64(len(e.rows)))
+}
+
+// failEntries ends entries with a status that has no position.
+func (c *Client) failEntries(status string, cause error, entries ...*entry) {
+	for _, e := range entries {
+		results := e.newResults()
+		for index := range results {
+			results[index] = Result{Status: status, Err: cause}
+		}
+		c.finishEntry(e, results)
+	}
+}

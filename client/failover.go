@@ -1,0 +1,139 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+const (
+	// Retries wait from minRetryDelay, doubling up to maxBackoff. A node may ask for up to maxRetryDelay.
+	minRetryDelay = 20 * time.Millisecond
+	maxBackoff    = time.Second
+	maxRetryDelay = 5 * time.Second
+	// maxRefusalCount permanent errors end the search for a node that accepts a request.
+	maxRefusalCount = 3
+	// passTimeout bounds one pass over the candidates, so that silent nodes are asked again.
+	passTimeout = 15 * time.Second
+)
+
+// request is a read that any of several nodes can answer.
+type request[T any] struct {
+	// getCandidates returns the nodes in order of preference.
+	getCandidates func() []*node
+	// workTime is how much longer than a trivial request a healthy node may take.
+	workTime time.Duration
+	send     func(context.Context, *node) (T, error)
+}
+
+type answer[T any] struct {
+	node  *node
+	value T
+	err   error
+}
+
+func getBackoff(failureCount int) time.Duration {
+	return min(minRetryDelay<<min(failureCount, 10), maxBackoff)
+}
+
+// sleep waits for delay, and returns false if ctx ends first.
+func sleep(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-time.After(delay):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// run returns the first successful answer. It retries until ctx ends or the nodes refuse the request for good.
+func (r request[T]) run(ctx context.Context, pool *nodePool) (value T, err error) {
+	for passCount := 0; ctx.Err() == nil; passCount++ {
+		var passErr error
+		if value, passErr = r.runPass(ctx, pool); passErr == nil || isPermanent(passErr) {
+			return value, passErr
+		}
+		if ctx.Err() == nil || err == nil {
+			err = passErr
+		}
+		sleep(ctx, getRetryDelay(err, getBackoff(passCount)))
+	}
+	return value, joinCause(ctx, err)
+}
+
+// joinCause returns why ctx ended, with the last failure before that.
+func joinCause(ctx context.Context, lastErr error) error {
+	if lastErr == nil || errors.Is(lastErr, context.Cause(ctx)) {
+		return context.Cause(ctx)
+	}
+	return fmt.Errorf("%w; last error: %s", context.Cause(ctx), lastErr.Error())
+}
+
+// runPass asks each candidate at most once, healthy ones first. An error moves on to the next at once;
+// silence for the hedge delay doubles the number of nodes that are asked.
+func (r request[T]) runPass(ctx context.Context, pool *nodePool) (value T, err error) {
+	ctx, cancel := context.WithTimeout(ctx, passTimeout+r.workTime)
+	defer cancel()
+	candidates := moveToFront(r.getCandidates(), (*node).isHealthy)
+	answers := make(chan answer[T])
+	startTimes := map[*node]time.Time{}
+	askNodes := func(count int) {
+		for ; count > 0 && len(candidates) > 0; count, candidates = count-1, candidates[1:] {
+			startTimes[candidates[0]] = time.Now()
+			go r.ask(ctx, candidates[0], answers)
+		}
+	}
+	hedgeDelay := pool.getHedgeDelay() + r.workTime
+	hedge := time.NewTicker(hedgeDelay)
+	defer hedge.Stop()
+	refusalCount, hedgeCount := 0, 0
+	for askNodes(1); len(startTimes) > 0 && refusalCount < maxRefusalCount; {
+		select {
+		case <-hedge.C:
+			hedgeCount++
+			askNodes(1 << min(hedgeCount, 3))
+		case answer := <-answers:
+			responseTime := time.Since(startTimes[answer.node])
+			delete(startTimes, answer.node)
+			if answer.err == nil || errors.Is(answer.err, ErrNotFound) {
+				pool.recordResponseTime(max(responseTime-r.workTime, 0))
+				markSilentNodes(startTimes, max(hedgeDelay, 2*responseTime))
+				return answer.value, answer.err
+			}
+			if isPermanent(answer.err) {
+				refusalCount++
+			}
+			if isPermanent(answer.err) || refusalCount == 0 {
+				err = answer.err
+			}
+			askNodes(1)
+		case <-ctx.Done():
+			return value, errors.Join(err, context.Cause(ctx))
+		}
+	}
+	return value, err
+}
+
+func (r request[T]) ask(ctx context.Context, n *node, answers chan<- answer[T]) {
+	value, err := r.send(ctx, n)
+	if ctx.Err() != nil {
+		return
+	}
+	if err != nil {
+		err = n.convertError(err)
+		n.recordFailure(err)
+	}
+	select {
+	case answers <- answer[T]{node: n, value: value, err: err}:
+	case <-ctx.Done():
+	}
+}
+
+func markSilentNodes(startTimes map[*node]time.Time, maxSilence time.Duration) {
+	for n, startTime := range startTimes {
+		if time.Since(startTime) >= maxSilence {
+			n.markDown(failurePenalty)
+		}
+	}
+}

@@ -1,0 +1,185 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+// witnessTimeout bounds a cross-check of one node, and the report of a fork to one node.
+const witnessTimeout = 5 * time.Second
+
+// ForkError says that the client verified two certificates which cannot be on one chain. From then on
+// it trusts no node: pending rows get StatusUnknown and every call fails with this error.
+type ForkError struct {
+	Verdict verify.Verdict
+	// Evidence is the file that "zuvaro verify" checks.
+	Evidence []byte
+	// Path is where Evidence was saved. It is empty without Config.ForkDirectory, or if SaveErr is set.
+	Path    string
+	SaveErr error
+}
+
+func (e *ForkError) Error() string {
+	text := fmt.Sprintf("the chain has forked at height %d (%s, %d validators named)", e.Verdict.Height, e.Verdict.Class, len(e.Verdict.Culprits))
+	switch {
+	case e.SaveErr != nil:
+		return fmt.Sprintf("%s; saving the proof failed: %v", text, e.SaveErr)
+	case e.Path != "":
+		return text + "; the proof is in " + e.Path
+	}
+	return text
+}
+
+// CrossCheck compares the latest verified block with the chain of every endpoint, and returns how many
+// have that block. It returns a ForkError if one proves a conflicting block.
+func (c *Client) CrossCheck(ctx context.Context) (agreeingCount int, err error) {
+	ctx, cancel := c.newCallContext(ctx)
+	defer cancel()
+	if err := c.verifyHeight(ctx, 1); err != nil {
+		return 0, err
+	}
+	var count atomic.Int64
+	var comparisons sync.WaitGroup
+	for _, witness := range c.pool.nodes {
+		comparisons.Go(func() {
+			if c.compareLatestBlock(ctx, witness) == nil {
+				count.Add(1)
+			}
+		})
+	}
+	comparisons.Wait()
+	if fork := c.fork.Load(); fork != nil {
+		return 0, fork
+	}
+	return int(count.Load()), nil
+}
+
+// compareLatestBlock returns nil if witness has the latest verified block.
+func (c *Client) compareLatestBlock(ctx context.Context, witness *node) error {
+	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+	defer cancel()
+	latest := c.chain.getBlock(c.chain.getHeight())
+	if latest == nil {
+		return errors.New("no block is verified yet")
+	}
+	commit, err := witness.getCommit(ctx, latest.GetHeight())
+	if err != nil {
+		// The witness may have stalled on another branch.
+		if commit, latestErr := witness.getCommit(ctx, 0); latestErr == nil {
+			err = errors.Join(err, c.compareCommit(ctx, witness, commit))
+		}
+		return err
+	}
+	if err := c.compareCommit(ctx, witness, commit); err != nil || latest.confirmation == nil {
+		return err
+	}
+	// Only the next header shows whether the witness agrees with the confirmed results.
+	if child, err := witness.getCommit(ctx, latest.GetHeight()+1); err == nil {
+		return c.compareCommit(ctx, witness, child)
+	}
+	return nil
+}
+
+// compareCommit verifies commit only if it claims a conflict, and then along the witness's own epoch
+// proofs, because another branch may have other validator sets.
+func (c *Client) compareCommit(ctx context.Context, witness *node, commit *verify.CommitProof) error {
+	block := &provenBlock{CommitProof: *commit, lightClient: c.chain.lightClient.GetAnchor().NewLightClient()}
+	known := c.chain.findConflict(block)
+	if known == nil {
+		return nil
+	}
+	err := followEpochs(ctx, witness, block.lightClient, block.GetHeight())
+	if err == nil {
+		err = block.lightClient.VerifyCommit(&block.Header, block.Commit)
+	}
+	if err != nil {
+		witness.recordFailure(witness.convertError(err))
+		return err
+	}
+	return c.stopAtFork(known, block)
+}
+
+func (b *provenBlock) getBranch() (*verify.Branch, error) {
+	certificates := []types.SignedStatement{b.Header.GetCommit(b.Commit)}
+	if b.confirmation != nil {
+		certificates = b.confirmation.GetStatements()
+	}
+	return b.lightClient.NewBranch(&b.Header.Context, certificates...)
+}
+
+// stopAtFork saves the evidence between two conflicting blocks, stops the client, and reports the
+// evidence to every node. It returns the first ForkError.
+func (c *Client) stopAtFork(first, second *provenBlock) error {
+	c.handleFork.Do(func() {
+		fork := newForkError(first, second)
+		if c.forkDirectory != "" && fork.SaveErr == nil {
+			fork.Path, fork.SaveErr = saveEvidence(c.forkDirectory, fork)
+		}
+		c.fork.Store(fork)
+		c.stop(fork)
+		c.reportFork(fork.Evidence, first, second)
+	})
+	return context.Cause(c.lifetime)
+}
+
+func newForkError(first, second *provenBlock) *ForkError {
+	firstBranch, firstErr := first.getBranch()
+	secondBranch, secondErr := second.getBranch()
+	if err := errors.Join(firstErr, secondErr); err != nil {
+		return &ForkError{Verdict: verify.NewErrorVerdict(err), SaveErr: err}
+	}
+	file, verdict := verify.CompareBranches(firstBranch, secondBranch)
+	if file == nil {
+		return &ForkError{Verdict: verdict, SaveErr: errors.New(verdict.Reason)}
+	}
+	return &ForkError{Verdict: verdict, Evidence: file.Encode()}
+}
+
+// saveEvidence writes and syncs the evidence under a name that depends on its content.
+func saveEvidence(directory string, fork *ForkError) (string, error) {
+	if err := os.MkdirAll(directory, 0o750); err != nil {
+		return "", err
+	}
+	path := filepath.Join(directory, fmt.Sprintf("fork-%d-%.16s.json", fork.Verdict.Height, crypto.HashBytes(fork.Evidence)))
+	file, err := os.Create(path)
+	if err != nil {
+		return "", err
+	}
+	_, err = file.Write(fork.Evidence)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return "", err
+	}
+	return path, nil
+}
+
+// reportFork sends every node the evidence and both commit proofs. A node that does not answer gets
+// them by gossip from the others.
+func (c *Client) reportFork(evidence []byte, blocks ...*provenBlock) {
+	ctx, cancel := context.WithTimeout(context.Background(), witnessTimeout)
+	defer cancel()
+	message := new(zuvarov1.SubmitEvidenceRequest)
+	if evidence != nil {
+		message.ProofFiles = append(message.ProofFiles, string(evidence))
+	}
+	for _, block := range blocks {
+		message.ProofFiles = append(message.ProofFiles, string(block.lightClient.NewCommitFile(&block.CommitProof).Encode()))
+	}
+	var reports sync.WaitGroup
+	for _, n := range c.pool.nodes {
+		reports.Go(func() { _, _ = n.Evidence.SubmitEvidence(ctx, connect.NewRequest(message)) })
+	}
+	reports.Wait()
+}

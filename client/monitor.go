@@ -1,0 +1,101 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// probeInterval applies to the entry nodes; nodes that are down get every slowProbeFactor-th probe.
+	probeInterval   = 100 * time.Millisecond
+	slowProbeFactor = 10
+	// probeTimeout bounds a probe, and the fetch of a commit that it announced.
+	probeTimeout = 3 * time.Second
+)
+
+// probe is the monitor's record of one node.
+type probe struct {
+	// startTime is zero while no probe is in flight.
+	startTime time.Time
+	// claimedHeight is the unproven height of the previous answer.
+	claimedHeight types.Height
+	hasStarted    bool
+}
+
+type probeAnswer struct {
+	node   *node
+	height types.Height
+}
+
+// monitorNodes probes nodes while rows are pending. A node that holds batches says nothing until
+// their block is confirmed, so only probes show in time that it is dead, paused or cut off.
+func (c *Client) monitorNodes() {
+	probes, answers := map[*node]*probe{}, make(chan probeAnswer, len(c.pool.nodes))
+	for _, n := range c.pool.nodes {
+		probes[n] = new(probe)
+	}
+	probeTicker, crossCheckTicker := time.NewTicker(probeInterval), time.NewTicker(c.options.CrossCheckInterval)
+	defer probeTicker.Stop()
+	defer crossCheckTicker.Stop()
+	for tickCount, crossCheckCount := 0, 0; ; {
+		select {
+		case <-c.lifetime.Done():
+			return
+		case answer := <-answers:
+			*probes[answer.node] = probe{claimedHeight: answer.height, hasStarted: true}
+		case <-crossCheckTicker.C:
+			if c.activeRoundCount.Load() > 0 {
+				crossCheckCount++
+				witness := c.pool.nodes[len(c.pool.nodes)-1-crossCheckCount%len(c.pool.nodes)]
+				c.tasks.Go(func() { _ = c.compareLatestBlock(c.lifetime, witness) }) // A fork stops the client; other errors prove nothing.
+			}
+		case <-probeTicker.C:
+			if tickCount++; c.activeRoundCount.Load() > 0 {
+				c.startProbes(probes, answers, tickCount%slowProbeFactor == 0)
+			}
+		}
+	}
+}
+
+// startProbes probes the entry nodes, those never probed, and optionally those that are down.
+func (c *Client) startProbes(probes map[*node]*probe, answers chan<- probeAnswer, includesDownNodes bool) {
+	entryNodes, hedgeDelay := c.pool.getEntryNodes(), c.pool.getHedgeDelay()
+	for n, probe := range probes {
+		switch {
+		case !probe.startTime.IsZero():
+			if time.Since(probe.startTime) >= hedgeDelay-probeInterval/10 {
+				n.markDown(0)
+			}
+		case !probe.hasStarted || slices.Contains(entryNodes, n) || ((includesDownNodes || len(entryNodes) < 2) && !n.isHealthy()):
+			probe.startTime = time.Now()
+			claimedHeight := probe.claimedHeight
+			c.tasks.Go(func() { answers <- probeAnswer{node: n, height: c.probeNode(n, claimedHeight)} })
+		}
+	}
+}
+
+// probeNode updates the health of n, and returns the height that it claims.
+func (c *Client) probeNode(n *node, previousClaim types.Height) types.Height {
+	ctx, cancel := context.WithTimeout(c.lifetime, probeTimeout)
+	defer cancel()
+	verifiedHeight := c.chain.getHeight()
+	response, err := n.Chain.GetStatus(ctx, connect.NewRequest(&zuvarov1.GetStatusRequest{}))
+	if err != nil || response.Msg.GetChainId() != c.chainID.String() {
+		n.markDown(failurePenalty)
+		return 0
+	}
+	n.recordStatus(response.Msg, verifiedHeight, c.pool.getHedgeDelay()-probeInterval/10)
+	// No receipt has shown this height for a whole probe interval. Proving it exposes the nodes that lag.
+	if previousClaim > c.chain.getHeight() {
+		if _, err := c.chain.fetchCommit(ctx, n, 0); err != nil {
+			n.recordFailure(n.convertError(err))
+		}
+	}
+	return types.Height(response.Msg.GetHeight())
+}

@@ -1,0 +1,206 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/zuvaro-exchange-union/zuvaro/credential"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+const (
+	// maxResponseBytes bounds one message from a node.
+	maxResponseBytes = 64 << 20
+	// A node that failed, or sent an invalid proof, is avoided for at least this long.
+	failurePenalty      = time.Second
+	invalidProofPenalty = time.Minute
+)
+
+// NodeError is a node's refusal of a request or a batch. It is a claim, not a proof.
+type NodeError struct {
+	URL        string
+	Code       zuvarov1.ErrorCode
+	Message    string
+	RetryAfter time.Duration
+}
+
+func (e *NodeError) Error() string {
+	return fmt.Sprintf("node %s answered %s: %.300q", e.URL, strings.ToLower(strings.TrimPrefix(e.Code.String(), "ERROR_CODE_")), e.Message)
+}
+
+// Is makes ERROR_CODE_NOT_FOUND match ErrNotFound.
+func (e *NodeError) Is(target error) bool {
+	return target == ErrNotFound && e.Code == zuvarov1.ErrorCode_ERROR_CODE_NOT_FOUND
+}
+
+// permanentCodes blame the request, so repeating it cannot help unless the node is wrong.
+var permanentCodes = []zuvarov1.ErrorCode{
+	zuvarov1.ErrorCode_ERROR_CODE_INVALID_REQUEST, zuvarov1.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED,
+	zuvarov1.ErrorCode_ERROR_CODE_MALFORMED_BATCH, zuvarov1.ErrorCode_ERROR_CODE_INVALID_SIGNATURE,
+	zuvarov1.ErrorCode_ERROR_CODE_UNAUTHORIZED_SIGNER, zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_USED,
+	zuvarov1.ErrorCode_ERROR_CODE_INVALID_CREDENTIAL, zuvarov1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+	zuvarov1.ErrorCode_ERROR_CODE_NOT_FOUND,
+}
+
+// getErrorCode returns the code of a NodeError, and ERROR_CODE_UNSPECIFIED for any other error.
+func getErrorCode(err error) zuvarov1.ErrorCode {
+	if nodeError, isNodeError := errors.AsType[*NodeError](err); isNodeError {
+		return nodeError.Code
+	}
+	return zuvarov1.ErrorCode_ERROR_CODE_UNSPECIFIED
+}
+
+func isPermanent(err error) bool { return slices.Contains(permanentCodes, getErrorCode(err)) }
+
+// getRetryDelay returns the delay that a node asked for, at least minimum and at most maxRetryDelay.
+func getRetryDelay(err error, minimum time.Duration) time.Duration {
+	if nodeError, isNodeError := errors.AsType[*NodeError](err); isNodeError {
+		minimum = max(minimum, nodeError.RetryAfter)
+	}
+	return min(minimum, maxRetryDelay)
+}
+
+// Services are the API clients of one node.
+type Services struct {
+	Ledger   zuvarov1connect.LedgerServiceClient
+	Chain    zuvarov1connect.ChainServiceClient
+	Evidence zuvarov1connect.EvidenceServiceClient
+}
+
+// node is one endpoint with what the client knows about its health.
+type node struct {
+	Endpoint
+	Services
+	audience string
+
+	mutex sync.Mutex
+	// isDown holds from a failure until the first good probe after avoidUntil.
+	isDown     bool
+	avoidUntil time.Time
+	// indexedFirms is valid once hasStatus is set.
+	hasStatus    bool
+	indexedFirms []string
+	// lagTarget is a verified height that the node has been below since lagStart.
+	lagTarget types.Height
+	lagStart  time.Time
+	tokens    map[string]token
+}
+
+type token struct {
+	text      string
+	renewalAt time.Time
+}
+
+func newNode(endpoint Endpoint, httpClient *http.Client) (*node, error) {
+	audience, err := credential.GetAudience(endpoint.URL)
+	if err != nil {
+		return nil, err
+	}
+	options := connect.WithClientOptions(connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
+	return &node{
+		Endpoint: endpoint, audience: audience, tokens: map[string]token{},
+		Services: Services{
+			Ledger:   zuvarov1connect.NewLedgerServiceClient(httpClient, endpoint.URL, options),
+			Chain:    zuvarov1connect.NewChainServiceClient(httpClient, endpoint.URL, options),
+			Evidence: zuvarov1connect.NewEvidenceServiceClient(httpClient, endpoint.URL, options),
+		},
+	}, nil
+}
+
+func (n *node) newError(detail *zuvarov1.Error) *NodeError {
+	return &NodeError{URL: n.URL, Code: detail.GetCode(), Message: detail.GetMessage(), RetryAfter: time.Duration(detail.GetRetryAfterMs()) * time.Millisecond}
+}
+
+// convertError turns the error of a call into a NodeError if the node sent one, and otherwise adds the URL.
+func (n *node) convertError(err error) error {
+	if getErrorCode(err) != zuvarov1.ErrorCode_ERROR_CODE_UNSPECIFIED {
+		return err
+	}
+	if connectError, isConnectError := errors.AsType[*connect.Error](err); isConnectError {
+		for _, detail := range connectError.Details() {
+			value, _ := detail.Value() // An undecodable detail is nil, and skipped.
+			if nodeError, isNodeError := value.(*zuvarov1.Error); isNodeError {
+				return n.newError(nodeError)
+			}
+		}
+	}
+	return fmt.Errorf("node %s: %w", n.URL, err)
+}
+
+// authorize adds a read credential for each of keys to header.
+func (n *node) authorize(header http.Header, chainID types.Hash, keys ...FirmKey) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	now, texts := time.Now(), make([]string, len(keys))
+	for index, key := range keys {
+		cached := n.tokens[key.Firm]
+		if !now.Before(cached.renewalAt) {
+			claims := credential.Claims{ChainID: chainID, Firm: key.Firm, Audience: n.audience, ExpiresAt: now.Add(credential.RecommendedLifetime)}
+			text, err := credential.SignToken(key.PrivateKey, claims)
+			if err != nil {
+				return err
+			}
+			// Round drops the monotonic reading: the token expires by the wall clock, also across a suspend.
+			cached = token{text: text, renewalAt: now.Add(credential.RecommendedLifetime / 5).Round(0)}
+			n.tokens[key.Firm] = cached
+		}
+		texts[index] = cached.text
+	}
+	header.Set("Authorization", credential.FormatHeader(texts...))
+	return nil
+}
+
+func (n *node) isHealthy() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return !n.isDown
+}
+
+// mayIndex reports whether the node indexes the firm with name, or has not said yet.
+func (n *node) mayIndex(name string) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return !n.hasStatus || slices.Contains(n.indexedFirms, name)
+}
+
+func (n *node) markDown(penalty time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.isDown = true
+	if until := time.Now().Add(penalty); until.After(n.avoidUntil) {
+		n.avoidUntil = until
+	}
+}
+
+// recordFailure marks the node down unless err is an orderly answer about the request.
+func (n *node) recordFailure(err error) {
+	switch code := getErrorCode(err); {
+	case errors.Is(err, verify.ErrInvalid) || errors.Is(err, types.ErrMalformed):
+		n.markDown(invalidProofPenalty)
+	case code == zuvarov1.ErrorCode_ERROR_CODE_UNSPECIFIED || code == zuvarov1.ErrorCode_ERROR_CODE_INTERNAL:
+		n.markDown(failurePenalty)
+	}
+}
+
+// recordStatus applies a probe's answer. A node that stays below a verified height for maxLag is cut off or slow.
+func (n *node) recordStatus(status *zuvarov1.GetStatusResponse, verifiedHeight types.Height, maxLag time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	now, height := time.Now(), types.Height(status.GetHeight())
+	n.hasStatus, n.indexedFirms = true, status.GetIndexedFirms()
+	if height >= n.lagTarget {
+		n.lagTarget, n.lagStart = verifiedHeight, now
+	}
+	isLagging := height < n.lagTarget && now.Sub(n.lagStart) >= maxLag
+	n.isDown = !status.GetIsReady() || isLagging || now.Before(n.avoidUntil)
+}

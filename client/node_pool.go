@@ -1,0 +1,144 @@
+package client
+
+import (
+	"cmp"
+	"crypto/tls"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// entryNodeCount nodes share the client's batches. Using few keeps the probes few.
+	entryNodeCount = 8
+	// A connection that is silent for connectionTimeout is pinged, and closed after as long again.
+	connectionTimeout = 3 * time.Second
+	// maxHedgeDelay bounds the adaptive hedge delay.
+	maxHedgeDelay = 2 * time.Second
+)
+
+// nodePool orders the endpoints by preference and health.
+type nodePool struct {
+	transport *http.Transport
+	// nodes starts with those that the client's firms operate. The order is otherwise random, so
+	// that different clients use different nodes.
+	nodes          []*node
+	selectionCount atomic.Uint64
+	minHedgeDelay  time.Duration
+	// meanResponseTime is a moving average in nanoseconds.
+	meanResponseTime atomic.Int64
+}
+
+func newNodePool(config Config, minHedgeDelay time.Duration) (*nodePool, error) {
+	protocols := new(http.Protocols)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	pool := &nodePool{minHedgeDelay: minHedgeDelay, transport: &http.Transport{
+		Protocols: protocols, DisableCompression: true, TLSHandshakeTimeout: connectionTimeout,
+		DialContext:     (&net.Dialer{Timeout: connectionTimeout}).DialContext,
+		TLSClientConfig: &tls.Config{RootCAs: config.RootCAs, MinVersion: tls.VersionTLS13},
+		HTTP2:           &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout, WriteByteTimeout: connectionTimeout},
+		IdleConnTimeout: time.Minute,
+	}}
+	// A redirect would let a node send the client's requests and credentials to any address.
+	httpClient := &http.Client{Transport: pool.transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	for _, endpoint := range config.Endpoints {
+		if pool.findNode(endpoint.URL) != nil {
+			return nil, fmt.Errorf("endpoint %s is listed twice", endpoint.URL)
+		}
+		node, err := newNode(endpoint, httpClient)
+		if err != nil {
+			return nil, err
+		}
+		pool.nodes = append(pool.nodes, node)
+	}
+	rand.Shuffle(len(pool.nodes), func(i, j int) { pool.nodes[i], pool.nodes[j] = pool.nodes[j], pool.nodes[i] })
+	pool.nodes = moveToFront(pool.nodes, func(n *node) bool {
+		return n.Firm != "" && slices.ContainsFunc(config.Keys, func(key FirmKey) bool { return key.Firm == n.Firm })
+	})
+	return pool, nil
+}
+
+// moveToFront returns a copy of nodes in which the preferred ones come first. The order is otherwise kept.
+func moveToFront(nodes []*node, isPreferred func(*node) bool) []*node {
+	preferred, others := make([]*node, 0, len(nodes)), []*node(nil)
+	for _, n := range nodes {
+		if isPreferred(n) {
+			preferred = append(preferred, n)
+		} else {
+			others = append(others, n)
+		}
+	}
+	return append(preferred, others...)
+}
+
+func (p *nodePool) findNode(url string) *node {
+	if index := slices.IndexFunc(p.nodes, func(n *node) bool { return n.URL == url }); index >= 0 {
+		return p.nodes[index]
+	}
+	return nil
+}
+
+func (n *node) isTrustedBy(firm string) bool {
+	return n.Firm == firm || slices.Contains(n.TrustedBy, firm) || slices.Contains(n.TrustedBy, AnyFirm)
+}
+
+// getTrustedNodes returns the nodes that firm trusts, one of its own first. Operators alternate,
+// because the nodes of one operator tend to fail together.
+func (p *nodePool) getTrustedNodes(firm string) []*node {
+	var nodes []*node
+	ranks, countByOperator := map[*node]int{}, map[string]int{}
+	for _, n := range moveToFront(p.nodes, func(n *node) bool { return n.Firm == firm }) {
+		if n.isTrustedBy(firm) {
+			nodes, ranks[n] = append(nodes, n), countByOperator[n.Firm]
+			countByOperator[n.Firm]++
+		}
+	}
+	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(ranks[a], ranks[b]) })
+	return nodes
+}
+
+// getEntryNodes returns the first healthy nodes.
+func (p *nodePool) getEntryNodes() []*node {
+	nodes := make([]*node, 0, entryNodeCount)
+	for _, n := range p.nodes {
+		if len(nodes) < entryNodeCount && n.isHealthy() {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// selectEntryNode rotates through the entry nodes, or through all nodes if none is healthy. It
+// returns previous only if there is no other.
+func (p *nodePool) selectEntryNode(previous *node) *node {
+	nodes := p.getEntryNodes()
+	if len(nodes) == 0 {
+		nodes = p.nodes
+	}
+	index := int(p.selectionCount.Add(1) % uint64(len(nodes)))
+	if nodes[index] == previous {
+		index = (index + 1) % len(nodes)
+	}
+	return nodes[index]
+}
+
+// recordResponseTime updates the moving average. An update that loses a race is dropped.
+func (p *nodePool) recordResponseTime(responseTime time.Duration) {
+	const inverseWeight = 16
+	mean := p.meanResponseTime.Load()
+	p.meanResponseTime.CompareAndSwap(mean, mean+(int64(min(responseTime, maxHedgeDelay))-mean)/inverseWeight)
+}
+
+// getHedgeDelay grows with the response time, so that hedging does not multiply an overload.
+func (p *nodePool) getHedgeDelay() time.Duration {
+	return max(p.minHedgeDelay, min(4*time.Duration(p.meanResponseTime.Load()), maxHedgeDelay))
+}
+
+func (p *nodePool) closeConnections() { p.transport.CloseIdleConnections() }
+
+func (p *nodePool) getAllNodes() []*node { return p.nodes }

@@ -1,0 +1,117 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+// referenceLookupTime is the time allowed to an index for each reference of a check.
+const referenceLookupTime = 20 * time.Microsecond
+
+// getIndexNodes returns the nodes that f trusts, those that keep its index first.
+func (f *firm) getIndexNodes() []*node {
+	return moveToFront(f.trustedNodes, func(n *node) bool { return n.mayIndex(f.Firm) })
+}
+
+// getHeightSlack is how far a checked height may trail the chain: a quarter of the window.
+func (c *Client) getHeightSlack() types.Height {
+	return types.Height(c.genesis.Parameters.ReferenceWindow / 4)
+}
+
+// checkReferences asks an index that f trusts about rows and sets their firstUse. It returns the last
+// height of the range, from genesis, that the answer covers. That is at least minHeight.
+func (c *Client) checkReferences(ctx context.Context, f *firm, rows []*row, minHeight types.Height) (types.Height, error) {
+	verifiedHeight := c.chain.getHeight()
+	minHeight = max(minHeight, verifiedHeight-min(verifiedHeight, c.getHeightSlack()))
+	message := &zuvarov1.CheckReferencesRequest{Firm: f.Firm, References: make([]string, len(rows)), MinHeight: uint64(minHeight)}
+	for index, row := range rows {
+		message.References[index] = row.transfer.Reference
+	}
+	response, err := request[*zuvarov1.CheckReferencesResponse]{
+		getCandidates: f.getIndexNodes, workTime: time.Duration(len(rows)) * referenceLookupTime,
+		send: func(ctx context.Context, n *node) (*zuvarov1.CheckReferencesResponse, error) {
+			c.counters.referenceChecks.Add(1)
+			call := connect.NewRequest(message)
+			if err := n.authorize(call.Header(), c.chainID, f.FirmKey); err != nil {
+				return nil, err
+			}
+			response, err := n.Ledger.CheckReferences(ctx, call)
+			if err != nil {
+				return nil, err
+			}
+			return response.Msg, validateCheckResponse(message, response.Msg)
+		},
+	}.run(ctx, c.pool)
+	if err != nil {
+		return 0, fmt.Errorf("check the references of firm %q: %w", f.Firm, err)
+	}
+	for _, row := range rows {
+		row.firstUse = types.Position{}
+	}
+	for _, used := range response.GetUsedReferences() {
+		rows[used.GetReferenceIndex()].firstUse = types.Position{Height: types.Height(used.GetPosition().GetHeight()), Index: used.GetPosition().GetIndex()}
+	}
+	return types.Height(response.GetCoveredRange().GetLastHeight()), nil
+}
+
+func validateCheckResponse(message *zuvarov1.CheckReferencesRequest, response *zuvarov1.CheckReferencesResponse) error {
+	if covered := response.GetCoveredRange(); covered.GetFirstHeight() != 1 || covered.GetLastHeight() < message.GetMinHeight() {
+		return fmt.Errorf("index covers heights %d to %d, expected 1 to at least %d", covered.GetFirstHeight(), covered.GetLastHeight(), message.GetMinHeight())
+	}
+	for _, used := range response.GetUsedReferences() {
+		if int(used.GetReferenceIndex()) >= len(message.GetReferences()) || used.GetPosition().GetHeight() == 0 {
+			return fmt.Errorf("%w: used reference %d of %d has position %v", verify.ErrInvalid, used.GetReferenceIndex(), len(message.GetReferences()), used.GetPosition())
+		}
+	}
+	return nil
+}
+
+// verifyHeight returns once the client has verified a commit at or above height.
+func (c *Client) verifyHeight(ctx context.Context, height types.Height) error {
+	if c.chain.getHeight() >= height {
+		return nil
+	}
+	return c.fetchLatestCommit(ctx, height)
+}
+
+// fetchLatestCommit verifies the latest commit of a node that has reached minHeight.
+func (c *Client) fetchLatestCommit(ctx context.Context, minHeight types.Height) error {
+	_, err := request[*provenBlock]{getCandidates: c.pool.getAllNodes, send: func(ctx context.Context, n *node) (*provenBlock, error) {
+		block, err := c.chain.fetchCommit(ctx, n, 0)
+		if err != nil {
+			return nil, demoteRefusal(n.convertError(err))
+		}
+		if block.GetHeight() < minHeight {
+			return nil, fmt.Errorf("latest commit has height %d, expected at least %d", block.GetHeight(), minHeight)
+		}
+		return block, nil
+	}}.run(ctx, c.pool)
+	return err
+}
+
+// demoteRefusal makes a permanent error retryable. An untrusted node cannot refuse a request for all others.
+func demoteRefusal(err error) error {
+	if isPermanent(err) {
+		return fmt.Errorf("unproven refusal: %s", err.Error())
+	}
+	return err
+}
+
+// chooseCheckedHeight returns a recent verified height that is at most coveredHeight.
+func (c *Client) chooseCheckedHeight(ctx context.Context, coveredHeight types.Height) (types.Height, error) {
+	var err error
+	slack := c.getHeightSlack()
+	if coveredHeight != noHeightLimit {
+		err = c.verifyHeight(ctx, coveredHeight-min(coveredHeight, slack))
+	} else if c.chain.getHeightAge() > time.Duration(slack)*c.genesis.Parameters.GetBlockInterval() {
+		err = c.fetchLatestCommit(ctx, c.chain.getHeight())
+	}
+	return min(coveredHeight, c.chain.getHeight()), err
+}

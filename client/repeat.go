@@ -1,0 +1,199 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+const (
+	// maxReceiptRequestRows keeps a GetReceipts response near one megabyte.
+	maxReceiptRequestRows = 1024
+	// receiptReadTime is the time allowed to a node for reading the blocks of one GetReceipts request.
+	receiptReadTime = time.Second
+	// maxReceiptRequests bounds the GetReceipts requests in flight, which read a node's disk.
+	maxReceiptRequests = 16
+)
+
+var errNoIndexAccess = errors.New("the client holds no key with which to look up this row's reference")
+
+// resolveUsedReferences answers entries with the verified first outcomes of their references.
+func (r *round) resolveUsedReferences(entries []*entry) {
+	rowsByFirm := map[*firm][]*row{}
+	for _, e := range entries {
+		for index := range e.rows {
+			if row := &e.rows[index]; row.firstUse.Height != 0 {
+				rowsByFirm[row.firm] = append(rowsByFirm[row.firm], row)
+			}
+		}
+	}
+	firstResults := r.fetchFirstResults(rowsByFirm)
+	for _, e := range entries {
+		r.finishEntry(e, e.compareWithFirstResults(firstResults))
+	}
+}
+
+// fetchFirstResults returns the result at each row's firstUse, or StatusUnknown if no node proved it.
+func (r *round) fetchFirstResults(rowsByFirm map[*firm][]*row) map[*row]Result {
+	type chunk struct {
+		rows    []*row
+		results []Result
+		err     error
+	}
+	chunks, chunkCount := make(chan chunk), 0
+	for f, firmRows := range rowsByFirm {
+		slices.SortFunc(firmRows, func(a, b *row) int { return a.firstUse.Compare(b.firstUse) })
+		for rows := range slices.Chunk(firmRows, maxReceiptRequestRows) {
+			chunkCount++
+			go func() {
+				results, err := r.fetchReceipts(r.ctx, f, rows)
+				chunks <- chunk{rows: rows, results: results, err: err}
+			}()
+		}
+	}
+	firstResults := map[*row]Result{}
+	for range chunkCount {
+		answer := <-chunks
+		for index, row := range answer.rows {
+			if answer.err == nil {
+				firstResults[row] = answer.results[index]
+			} else {
+				firstResults[row] = Result{Status: StatusUnknown, Err: fmt.Errorf("get the receipt of a used reference: %w", answer.err)}
+			}
+		}
+	}
+	return firstResults
+}
+
+// fetchReceipts gets and verifies the outcome at the firstUse of each of f's rows.
+func (c *Client) fetchReceipts(ctx context.Context, f *firm, rows []*row) ([]Result, error) {
+	if c.receiptRequests.Acquire(ctx, 1) != nil {
+		return nil, context.Cause(ctx)
+	}
+	defer c.receiptRequests.Release(1)
+	message, references := &zuvarov1.GetReceiptsRequest{}, make([]string, len(rows))
+	for index, row := range rows {
+		message.Positions = append(message.Positions, &zuvarov1.Position{Height: uint64(row.firstUse.Height), Index: row.firstUse.Index})
+		references[index] = row.transfer.Reference
+	}
+	return request[[]Result]{
+		getCandidates: func() []*node { return moveToFront(c.pool.nodes, func(n *node) bool { return n.isTrustedBy(f.Firm) }) },
+		workTime:      receiptReadTime * time.Duration(len(rows)) / maxReceiptRequestRows,
+		send: func(ctx context.Context, n *node) ([]Result, error) {
+			call := connect.NewRequest(message)
+			if err := n.authorize(call.Header(), c.chainID, f.FirmKey); err != nil {
+				return nil, err
+			}
+			response, err := n.Ledger.GetReceipts(ctx, call)
+			if err != nil {
+				return nil, demoteRefusal(n.convertError(err))
+			}
+			return c.verifyReceipts(ctx, n, response.Msg, f.signer.Firm, references)
+		},
+	}.run(ctx, c.pool)
+}
+
+// verifyReceipts checks that response proves, for each of references, the one outcome that uses it.
+func (c *Client) verifyReceipts(ctx context.Context, n *node, response *zuvarov1.GetReceiptsResponse, firmID types.FirmID, references []string) ([]Result, error) {
+	if len(response.GetProofs()) != len(references) || len(response.GetBlocks()) > len(references) {
+		return nil, fmt.Errorf("%w: %d proofs and %d blocks for %d positions", verify.ErrInvalid, len(response.GetProofs()), len(response.GetBlocks()), len(references))
+	}
+	blocks := confirmedBlocks{}
+	if err := blocks.addBlocks(ctx, c.chain, n, response.GetBlocks()); err != nil {
+		return nil, err
+	}
+	results := make([]Result, len(references))
+	for index, proof := range response.GetProofs() {
+		outcome, err := types.DecodeOutcome(proof.GetOutcome())
+		if err != nil {
+			return nil, err
+		}
+		if outcome.Firm != firmID || outcome.GetReference() != references[index] || !outcome.Status.UsesReference() {
+			return nil, fmt.Errorf("%w: the outcome at %v does not use reference %q", verify.ErrInvalid, proof.GetPosition(), references[index])
+		}
+		outcomes, err := blocks.verifyOutcomes([]types.Outcome{outcome}, proof.GetPosition(), proof.GetProof())
+		if err != nil {
+			return nil, err
+		}
+		results[index] = c.newResult(outcomes, 0)
+	}
+	return results, nil
+}
+
+// compareWithFirstResults returns the first results if the whole entry repeats them. If any used
+// reference has other content, the entry can never execute, and every row is refused.
+func (e *entry) compareWithFirstResults(firstResults map[*row]Result) []Result {
+	results := e.newResults()
+	var conflict, failure error
+	var groupStart types.Position
+	for index := range e.rows {
+		row := &e.rows[index]
+		first, isUsed := firstResults[row]
+		switch {
+		case row.firm == nil:
+			first = Result{Status: StatusUnknown, Err: errNoIndexAccess}
+		case isUsed && !first.HasReceipt():
+			failure = first.Err
+		case isUsed:
+			field := findDifferingField(e.getExpectedOutcome(index), first.GetOutcome())
+			start := types.Position{Height: first.Height, Index: first.Index - uint32(index)}
+			if field == "" && groupStart.Height != 0 && start != groupStart {
+				field = "group"
+			}
+			if first.IsRepeat, groupStart = !e.mayHaveExecuted, start; field != "" {
+				conflict = &ConflictError{Reference: row.transfer.Reference, Field: field, First: first}
+				first = Result{Status: StatusRefused, Err: conflict}
+			}
+		}
+		results[index] = first
+	}
+	if conflict == nil && failure == nil {
+		conflict = e.findPartialRepeat(results)
+	}
+	for index := range results {
+		if conflict != nil && results[index].Status != StatusRefused {
+			results[index] = Result{Status: StatusRefused, Err: fmt.Errorf("group is refused: %w", conflict)}
+		} else if conflict == nil && failure != nil {
+			results[index] = Result{Status: StatusUnknown, Err: failure}
+		}
+	}
+	return results
+}
+
+// findPartialRepeat returns a conflict if some rows repeat a group whose other rows are not this entry's.
+func (e *entry) findPartialRepeat(results []Result) error {
+	if !slices.ContainsFunc(results, func(result Result) bool { return result.Status == "" }) {
+		return nil
+	}
+	index := slices.IndexFunc(results, func(result Result) bool { return result.HasReceipt() })
+	return &ConflictError{Reference: e.rows[index].transfer.Reference, Field: "group", First: results[index]}
+}
+
+// findDifferingField names the first field in which two outcomes of one reference differ, or returns "".
+func findDifferingField(expected types.Outcome, first *types.Outcome) string {
+	switch {
+	case expected.Kind != first.Kind:
+		return "kind"
+	case expected.Action != nil && *expected.Action != *first.Action:
+		return "action"
+	case expected.Transfer.Debit != first.Transfer.Debit:
+		return "debit_account"
+	case expected.Transfer.Credit != first.Transfer.Credit:
+		return "credit_account"
+	case expected.Transfer.Asset != first.Transfer.Asset:
+		return "asset"
+	case expected.Transfer.Amount != first.Transfer.Amount:
+		return "amount"
+	case expected.GroupSize != first.GroupSize || expected.GroupIndex != first.GroupIndex:
+		return "group"
+	}
+	return ""
+}

@@ -1,0 +1,97 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+// The statuses of a Result besides the names of the other types.Status values.
+const (
+	// StatusSettled means that the transfer moved its amount.
+	StatusSettled = "settled"
+	// StatusRefused means that this submission did not execute and never will.
+	StatusRefused = "refused"
+	// StatusUnknown means that no answer arrived. Submitting the same row again is safe, and finds its outcome.
+	StatusUnknown = "unknown"
+)
+
+// Causes in Result.Err and in the errors of calls.
+var (
+	ErrClosed  = errors.New("client is closed")
+	ErrTimeout = errors.New("no answer within the timeout")
+	// ErrReferenceUsed means that a reference already has an outcome.
+	ErrReferenceUsed = errors.New("reference is already used")
+	// ErrUnauthorized means that the chain did not accept a signing key for its firm.
+	ErrUnauthorized = errors.New("signing key is not authorized")
+	// ErrExpired means that the window of a batch ended before a block included it.
+	ErrExpired = errors.New("batch expired")
+	// ErrNotFound means that the item does not exist.
+	ErrNotFound = errors.New("not found")
+	// ErrNoReceipt means that a result has no position, and so no receipt.
+	ErrNoReceipt = errors.New("result has no receipt")
+)
+
+// Result is the final answer for one row or action.
+type Result struct {
+	// Status is StatusRefused, StatusUnknown, or the name of a types.Status that a verified receipt proves.
+	Status string
+	// Height and Index are the position in the total order. Height is 0 exactly if Err is set.
+	Height types.Height
+	Index  uint32
+	// IsRepeat says that an earlier submission executed the same content. The result is that one's.
+	IsRepeat bool
+	// Err is the cause of StatusRefused or StatusUnknown.
+	Err error
+
+	outcomes    *verify.OutcomeRange
+	offset      int
+	lightClient *verify.LightClient
+}
+
+// HasReceipt reports whether the result has a position and a verified receipt.
+func (r *Result) HasReceipt() bool { return r.outcomes != nil }
+
+// GetOutcome returns the verified outcome, or nil without a receipt. The caller must not modify it.
+func (r *Result) GetOutcome() *types.Outcome {
+	if !r.HasReceipt() {
+		return nil
+	}
+	return &r.outcomes.Outcomes[r.offset]
+}
+
+// BuildReceiptFile derives the self-contained JSON receipt, without using the network. The file
+// reveals no other transfer.
+func (r *Result) BuildReceiptFile() ([]byte, error) {
+	if !r.HasReceipt() {
+		return nil, fmt.Errorf("%w: its status is %s", ErrNoReceipt, r.Status)
+	}
+	return r.lightClient.NewReceiptFile(r.outcomes.Confirmation, r.GetOutcome(), r.outcomes.GetProof(r.offset)).Encode(), nil
+}
+
+// newResult returns the result of outcomes.Outcomes[offset].
+func (c *Client) newResult(outcomes *verify.OutcomeRange, offset int) Result {
+	position := outcomes.GetPosition(offset)
+	return Result{
+		Status: outcomes.Outcomes[offset].Status.String(), Height: position.Height, Index: position.Index,
+		outcomes: outcomes, offset: offset, lightClient: c.chain.lightClient,
+	}
+}
+
+// ConflictError says that a reference was used for other content. It wraps ErrReferenceUsed.
+type ConflictError struct {
+	Reference string
+	// Field is the first that differs: kind, action, debit_account, credit_account, amount, asset or group.
+	Field string
+	// First is the verified result of the reference's first use.
+	First Result
+}
+
+func (e *ConflictError) Error() string {
+	return fmt.Sprintf("reference %q is already used at height %d, index %d, with a different %s", e.Reference, e.First.Height, e.First.Index, e.Field)
+}
+
+// Unwrap returns ErrReferenceUsed.
+func (e *ConflictError) Unwrap() error { return ErrReferenceUsed }

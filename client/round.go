@@ -1,0 +1,162 @@
+package client
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// noHeightLimit is the covered height of an entry that needed no reference check.
+const noHeightLimit types.Height = math.MaxUint64
+
+// round takes the entries of one linger period to their results: check, sign, deliver, and check
+// again whatever did not execute. Each step owns its entries, and finishes them or hands them on.
+type round struct {
+	*Client
+	// ctx ends at Options.Timeout or with the client.
+	ctx       context.Context
+	startTime time.Time
+	steps     sync.WaitGroup
+}
+
+func (c *Client) runRound(entries []*entry) {
+	ctx, cancel := context.WithTimeoutCause(c.lifetime, c.options.Timeout, ErrTimeout)
+	defer cancel()
+	r := &round{Client: c, ctx: ctx, startTime: time.Now()}
+	r.check(entries)
+	r.steps.Wait()
+}
+
+// firmCheck is the reference check of one firm's rows.
+type firmCheck struct {
+	rows []*row
+	// entries holds each entry with such a row once.
+	entries       []*entry
+	minHeight     types.Height
+	coveredHeight types.Height
+	err           error
+}
+
+// planChecks groups the rows by firm. It also returns the entries that need no check.
+func (r *round) planChecks(entries []*entry) (checks map[*firm]*firmCheck, unchecked []*entry) {
+	checks = map[*firm]*firmCheck{}
+	verifiedHeight := r.chain.getHeight()
+	for _, e := range entries {
+		e.pendingCheckCount, e.coveredHeight = 0, noHeightLimit
+		for index := range e.rows {
+			row := &e.rows[index]
+			if e.isNew || row.firm == nil {
+				continue
+			}
+			check := checks[row.firm]
+			if check == nil {
+				check = new(firmCheck)
+				checks[row.firm] = check
+			}
+			check.rows, check.minHeight = append(check.rows, row), max(check.minHeight, min(e.requiredHeight, verifiedHeight))
+			if len(check.entries) == 0 || check.entries[len(check.entries)-1] != e {
+				check.entries = append(check.entries, e)
+				e.pendingCheckCount++
+			}
+		}
+		if e.pendingCheckCount == 0 {
+			unchecked = append(unchecked, e)
+		}
+	}
+	return checks, unchecked
+}
+
+// check runs the firms' reference checks in parallel. Checked entries go on together, so that they
+// share requests, but wait at most one Linger for a slow firm.
+func (r *round) check(entries []*entry) {
+	checks, checked := r.planChecks(entries)
+	answers := make(chan *firmCheck, len(checks))
+	for f, check := range checks {
+		go func() {
+			check.coveredHeight, check.err = r.checkReferences(r.ctx, f, check.rows, check.minHeight)
+			answers <- check
+		}()
+	}
+	var stragglerTimeout <-chan time.Time
+	for remainingCount := len(checks); remainingCount > 0; {
+		if stragglerTimeout == nil && len(checked) > 0 {
+			stragglerTimeout = time.After(r.options.Linger)
+		}
+		select {
+		case check := <-answers:
+			remainingCount--
+			checked = check.appendCheckedEntries(checked)
+		case <-stragglerTimeout:
+			ready := checked
+			r.steps.Go(func() { r.route(ready) })
+			checked, stragglerTimeout = nil, nil
+		}
+	}
+	r.route(checked)
+}
+
+// appendCheckedEntries applies the answer, and appends the entries that wait for no other firm.
+func (f *firmCheck) appendCheckedEntries(checked []*entry) []*entry {
+	for _, e := range f.entries {
+		if e.coveredHeight = min(e.coveredHeight, f.coveredHeight); f.err != nil {
+			e.checkErr = f.err
+		}
+		if e.pendingCheckCount--; e.pendingCheckCount == 0 {
+			checked = append(checked, e)
+		}
+	}
+	return checked
+}
+
+// route decides what follows from each entry's reference check.
+func (r *round) route(entries []*entry) {
+	var used, undecided []*entry
+	unused := entries[:0]
+	for _, e := range entries {
+		switch {
+		case e.checkErr != nil && isPermanent(e.checkErr) && e.requiredHeight == 0:
+			r.failEntries(StatusRefused, e.checkErr, e)
+		case e.checkErr != nil:
+			r.failEntries(StatusUnknown, e.checkErr, e)
+		case e.hasUsedReference() && e.coveredHeight < e.getLastUseHeight():
+			// The index of another firm of the group has not reached the block that may hold its rows too.
+			undecided = append(undecided, e)
+		case e.hasUsedReference():
+			used = append(used, e)
+		case e.requiredHeight > 0 && e.coveredHeight == noHeightLimit:
+			r.failEntries(StatusUnknown, errNoIndexAccess, e)
+		case e.coveredHeight < e.requiredHeight:
+			undecided = append(undecided, e)
+		case e.refusal != nil:
+			r.failEntries(StatusRefused, e.refusal, e)
+		default:
+			unused = append(unused, e)
+		}
+	}
+	if len(used) > 0 {
+		r.steps.Go(func() { r.resolveUsedReferences(used) })
+	}
+	r.checkLater(undecided, min(max(time.Since(r.startTime)/8, minRetryDelay), maxBackoff))
+	if len(unused) > 0 {
+		r.signAndDeliver(unused)
+	}
+}
+
+// checkLater checks entries again after delay.
+func (r *round) checkLater(entries []*entry, delay time.Duration) {
+	if len(entries) == 0 {
+		return
+	}
+	r.steps.Go(func() {
+		if sleep(r.ctx, delay) {
+			r.check(entries)
+			return
+		}
+		for _, e := range entries {
+			r.failEntries(StatusUnknown, joinCause(r.ctx, e.refusal), e)
+		}
+	})
+}
