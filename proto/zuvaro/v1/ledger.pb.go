@@ -1007,6 +1007,7 @@ type Account struct {
 	BalanceMinorUnits uint64 `protobuf:"varint,5,opt,name=balance_minor_units,json=balanceMinorUnits,proto3" json:"balance_minor_units,omitempty"`
 	// The decimal places of the asset.
 	Decimals      uint32 `protobuf:"varint,6,opt,name=decimals,proto3" json:"decimals,omitempty"`
+	IsClosed      bool   `protobuf:"varint,7,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1081,6 +1082,13 @@ func (x *Account) GetDecimals() uint32 {
 		return x.Decimals
 	}
 	return 0
+}
+
+func (x *Account) GetIsClosed() bool {
+	if x != nil {
+		return x.IsClosed
+	}
+	return false
 }
 
 type GetAccountRequest struct {
@@ -1663,14 +1671,15 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\freceipt_file\x18\x04 \x01(\tR\vreceiptFile\"0\n" +
 	"\x0fReadConsistency\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x01 \x01(\x04R\tminHeight\"\xa9\x01\n" +
+	"min_height\x18\x01 \x01(\x04R\tminHeight\"\xc6\x01\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04firm\x18\x02 \x01(\tR\x04firm\x12\x14\n" +
 	"\x05asset\x18\x03 \x01(\tR\x05asset\x12\x18\n" +
 	"\abalance\x18\x04 \x01(\tR\abalance\x12.\n" +
 	"\x13balance_minor_units\x18\x05 \x01(\x04R\x11balanceMinorUnits\x12\x1a\n" +
-	"\bdecimals\x18\x06 \x01(\rR\bdecimals\"a\n" +
+	"\bdecimals\x18\x06 \x01(\rR\bdecimals\x12\x1b\n" +
+	"\tis_closed\x18\a \x01(\bR\bisClosed\"a\n" +
 	"\x11GetAccountRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12<\n" +
 	"\vconsistency\x18\x02 \x01(\v2\x1a.zuvaro.v1.ReadConsistencyR\vconsistency\"Z\n" +

@@ -1,0 +1,142 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/zuvaro-exchange-union/zuvaro/credential"
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const maxCachedTokens = 1024
+
+// caller holds the rights of a call. The zero value is an anonymous caller.
+type caller struct {
+	isAuditor bool
+	roles     map[types.FirmID]types.Roles
+}
+
+// canReadAccounts reports whether the caller may see the accounts of firm and what settled on them.
+func (c *caller) canReadAccounts(firm types.FirmID) bool {
+	return c.isAuditor || c.roles[firm]&types.RoleRead != 0
+}
+
+// canReadReferences reports whether the caller may see what firm has signed. Every role may, because
+// a signer must check its references first.
+func (c *caller) canReadReferences(firm types.FirmID) bool {
+	return c.isAuditor || c.roles[firm] != 0
+}
+
+// canReadOutcome reports whether the caller is party to outcome. Only its signer is party to a failed
+// transfer, so a counterparty does not learn that an account was short.
+func (s *service) canReadOutcome(caller *caller, outcome *types.Outcome) bool {
+	if caller.canReadReferences(outcome.Firm) {
+		return true
+	}
+	for _, entry := range outcome.GetEntries() {
+		if account, exists := s.State.GetAccount(entry.Account); exists && caller.canReadAccounts(account.Firm) {
+			return true
+		}
+	}
+	return false
+}
+
+// requireCaller is identifyCaller for a call that needs a credential.
+func (s *service) requireCaller(ctx context.Context, header http.Header) (*caller, error) {
+	if header.Get("Authorization") == "" {
+		return nil, newError(codeInvalidCredential, "this call requires a read credential in the Authorization header")
+	}
+	return s.identifyCaller(ctx, header)
+}
+
+// identifyCaller returns the rights that the tokens in header give under the current state.
+func (s *service) identifyCaller(ctx context.Context, header http.Header) (*caller, error) {
+	value := header.Get("Authorization")
+	if value == "" {
+		return new(caller), nil
+	}
+	tokens, err := credential.ParseHeader(value)
+	if err != nil {
+		return nil, newError(codeInvalidCredential, "%v", err)
+	}
+	identified := &caller{roles: map[types.FirmID]types.Roles{}}
+	for _, text := range tokens {
+		token, err := s.tokens.verifyToken(text)
+		if err == nil {
+			err = s.checkClaims(ctx, token.claims)
+		}
+		if err != nil {
+			return nil, newError(codeInvalidCredential, "%v", err)
+		}
+		if err := s.addRights(identified, token); err != nil {
+			return nil, err
+		}
+	}
+	return identified, nil
+}
+
+func (s *service) checkClaims(ctx context.Context, claims credential.Claims) error {
+	now := time.Now().UTC()
+	switch {
+	case claims.ChainID != s.chainID:
+		return fmt.Errorf("token is for chain %s, this node serves chain %s", claims.ChainID, s.chainID)
+	case !isOwnAudience(ctx, claims.Audience):
+		return fmt.Errorf("token audience %q is not an address of this node; behind a proxy, list it in api.public_addresses", claims.Audience)
+	case !now.Before(claims.ExpiresAt) || claims.ExpiresAt.Sub(now) > credential.MaxLifetime:
+		return fmt.Errorf("token expires at %s, expected a time within %v after the node's clock %s",
+			claims.ExpiresAt.UTC().Format(time.RFC3339), credential.MaxLifetime, now.Format(time.RFC3339))
+	}
+	return nil
+}
+
+func (s *service) addRights(identified *caller, token verifiedToken) error {
+	if token.claims.Firm == "" {
+		if !s.State.IsAuditor(token.key) {
+			return newError(codePermissionDenied, "key %s is not an auditor key at height %d", token.key, s.History.GetHeight())
+		}
+		identified.isAuditor = true
+		return nil
+	}
+	firm, exists := s.State.FindFirm(token.claims.Firm)
+	roles := s.State.GetKeyRoles(firm.ID, token.key)
+	if !exists || roles == 0 {
+		return newError(codePermissionDenied, "key %s is not a key of firm %q at height %d", token.key, token.claims.Firm, s.History.GetHeight())
+	}
+	identified.roles[firm.ID] |= roles
+	return nil
+}
+
+type verifiedToken struct {
+	claims credential.Claims
+	key    crypto.Ed25519PublicKey
+}
+
+// tokenCache saves the signature check of a token that is presented again. It caches no rights, so a
+// revoked key stops working at the next block.
+type tokenCache struct {
+	tokens *lru.Cache[string, verifiedToken]
+}
+
+func newTokenCache() *tokenCache {
+	tokens, _ := lru.New[string, verifiedToken](maxCachedTokens) // Fails only for a size below 1.
+	return &tokenCache{tokens}
+}
+
+func (c *tokenCache) verifyToken(text string) (verifiedToken, error) {
+	if token, isCached := c.tokens.Get(text); isCached {
+		return token, nil
+	}
+	claims, key, err := credential.VerifyToken(text)
+	if err != nil {
+		return verifiedToken{}, err
+	}
+	token := verifiedToken{claims, key}
+	c.tokens.Add(strings.Clone(text), token) // text aliases the whole header.
+	return token, nil
+}

@@ -1,0 +1,68 @@
+package api
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// maxEpochProofBytes ends a page of epoch proofs.
+const maxEpochProofBytes = 1 << 20
+
+// GetCommit implements zuvarov1connect.ChainServiceHandler.
+func (s *service) GetCommit(ctx context.Context, request *connect.Request[zuvarov1.GetCommitRequest]) (*connect.Response[zuvarov1.GetCommitResponse], error) {
+	height := types.Height(request.Msg.Height)
+	if height == 0 {
+		height = max(s.History.GetHeight(), 1)
+	}
+	if err := s.waitForHeight(ctx, height); err != nil {
+		return nil, err
+	}
+	commit, _, err := s.History.GetCommit(height)
+	if err != nil {
+		return nil, err
+	}
+	response := &zuvarov1.GetCommitResponse{
+		Height: uint64(height), BlockHash: commit.Header.GetHash().String(), BlockTimeMs: int64(commit.Header.Payload.Time),
+		Commit: commit.AppendTo(nil),
+	}
+	if request.Msg.IncludeProofFile {
+		response.ProofFile = string(s.LightClient.NewCommitFile(commit).Encode())
+	}
+	return connect.NewResponse(response), nil
+}
+
+// ListEpochProofs implements zuvarov1connect.ChainServiceHandler.
+func (s *service) ListEpochProofs(_ context.Context, request *connect.Request[zuvarov1.ListEpochProofsRequest],
+) (*connect.Response[zuvarov1.ListEpochProofsResponse], error) {
+	proofs := s.LightClient.GetEpochProofs()
+	response := &zuvarov1.ListEpochProofsResponse{TotalCount: uint64(len(proofs))}
+	for index, size := request.Msg.Offset, 0; index < response.TotalCount && size < maxEpochProofBytes; index++ {
+		encoded := proofs[index].AppendTo(nil)
+		response.EpochProofs, size = append(response.EpochProofs, encoded), size+len(encoded)
+	}
+	return connect.NewResponse(response), nil
+}
+
+// GetValidatorSet implements zuvarov1connect.ChainServiceHandler.
+func (s *service) GetValidatorSet(_ context.Context, request *connect.Request[zuvarov1.GetValidatorSetRequest],
+) (*connect.Response[zuvarov1.GetValidatorSetResponse], error) {
+	height := types.Height(request.Msg.Height)
+	if height == 0 {
+		height = s.History.GetHeight() + 1
+	}
+	validators, err := s.LightClient.GetValidators(height)
+	if err != nil {
+		return nil, newError(codeNodeBehind, "node at height %d does not know the validators of height %d yet", s.History.GetHeight(), height)
+	}
+	response := &zuvarov1.GetValidatorSetResponse{
+		Height: uint64(height), ValidatorSet: validators.AppendTo(nil), TotalPower: uint64(validators.GetTotalPower()),
+	}
+	for _, validator := range validators.GetValidators() {
+		response.Validators = append(response.Validators, &zuvarov1.Validator{Name: validator.Name, Firm: validator.Firm, Power: uint64(validator.Power)})
+	}
+	return connect.NewResponse(response), nil
+}

@@ -1,0 +1,65 @@
+package api
+
+import (
+	"context"
+
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+// waitForHeight waits at most CatchUpTimeout until the node has committed height.
+func (s *service) waitForHeight(ctx context.Context, height types.Height) error {
+	if s.History.GetHeight() >= height {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.CatchUpTimeout)
+	defer cancel()
+	return s.History.WaitForHeight(ctx, height)
+}
+
+// waitForConfirmation waits at most CatchUpTimeout for both certificates of height.
+func (s *service) waitForConfirmation(ctx context.Context, height types.Height) (*verify.Confirmation, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.CatchUpTimeout)
+	defer cancel()
+	return s.History.WaitForConfirmation(ctx, height)
+}
+
+// waitUntilCurrent returns a committed height that is at least every height which any node
+// acknowledged before the call. No call says "not found" without it.
+func (s *service) waitUntilCurrent(ctx context.Context) (types.Height, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.CatchUpTimeout)
+	defer cancel()
+	current := make(chan types.Height, 1)
+	cancelBarrier := s.WaitUntilCurrent(func(height types.Height) { current <- height })
+	select {
+	case height := <-current:
+		return height, s.History.WaitForHeight(ctx, height)
+	case <-ctx.Done():
+		cancelBarrier()
+		return 0, newError(codeNodeBehind, "node at height %d could not confirm with a quorum that it is current", s.History.GetHeight())
+	}
+}
+
+// readState runs read, which returns the height that it saw, under consistency.
+//
+// The default is linearizable. The barrier orders the read after every earlier acknowledgement, and
+// the wait for the confirm certificate of the height that it saw orders it before every later barrier.
+func (s *service) readState(ctx context.Context, consistency *zuvarov1.ReadConsistency, read func() types.Height) error {
+	if consistency != nil {
+		if err := s.waitForHeight(ctx, types.Height(consistency.MinHeight)); err != nil {
+			return err
+		}
+		read()
+		return nil
+	}
+	if _, err := s.waitUntilCurrent(ctx); err != nil {
+		return err
+	}
+	height := read()
+	if height == 0 {
+		return nil
+	}
+	_, err := s.waitForConfirmation(ctx, height)
+	return err
+}

@@ -1,0 +1,29 @@
+package api
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	errorCount     *prometheus.CounterVec
+	outcomeCount   prometheus.Counter
+	receiptLatency prometheus.Histogram
+}
+
+// newMetrics registers the metrics unless registerer is nil.
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	return &metrics{
+		errorCount: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "zuvaro_api_errors_total", Help: "Failed calls and batches without a receipt, by error code.",
+		}, []string{"code"}),
+		outcomeCount: factory.NewCounter(prometheus.CounterOpts{
+			Name: "zuvaro_api_outcomes_total", Help: "Submitted rows that were answered with a receipt.",
+		}),
+		receiptLatency: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "zuvaro_api_receipt_latency_seconds", Help: "Time from the arrival of a batch to the sending of its receipt.",
+			Buckets: []float64{0.1, 0.25, 0.5, 0.75, 1, 1.1, 1.25, 1.5, 2, 3, 5, 10, 30},
+		}),
+	}
+}

@@ -1,0 +1,150 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+)
+
+const (
+	maxConnections          = 4096
+	maxStreamsPerConnection = 4096
+	// maxHeaderBytes fits credential.MaxTokensPerRequest tokens of the largest size.
+	maxHeaderBytes = 64 << 10
+	readTimeout    = 30 * time.Second
+	writeTimeout   = readTimeout + zuvarov1.MaxSubmitTimeout
+	idleTimeout    = 2 * time.Minute
+	// shutdownTimeout is the time that cancelled calls get to send their last message.
+	shutdownTimeout = time.Second
+)
+
+// ServerConfig configures Serve.
+type ServerConfig struct {
+	// TLSCertificateFile and TLSKeyFile are required unless the listener is on loopback.
+	TLSCertificateFile string
+	TLSKeyFile         string
+	// PublicAddresses are further host:port values at which clients reach this node, such as a proxy.
+	// The node accepts read credentials issued for them.
+	PublicAddresses []string
+	Logger          *slog.Logger
+}
+
+// Serve serves handler on listener over HTTP/1.1 and HTTP/2 until ctx is cancelled, and closes listener.
+func Serve(ctx context.Context, listener net.Listener, handler http.Handler, config ServerConfig) error {
+	defer func() { _ = listener.Close() }() // The server has closed it already, except after an early return.
+	server, err := newServer(ctx, listener.Addr(), handler, config)
+	if err != nil {
+		return err
+	}
+	serveError := make(chan error, 1)
+	go func() {
+		limited := netutil.LimitListener(listener, maxConnections)
+		if server.TLSConfig != nil {
+			serveError <- server.ServeTLS(limited, "", "")
+		} else {
+			serveError <- server.Serve(limited)
+		}
+	}()
+	select {
+	case err := <-serveError:
+		return errors.Join(fmt.Errorf("serve API on %s: %w", listener.Addr(), err), server.Close())
+	case <-ctx.Done():
+	}
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if server.Shutdown(shutdownContext) != nil {
+		return server.Close()
+	}
+	return nil
+}
+
+func newServer(ctx context.Context, address net.Addr, handler http.Handler, config ServerConfig) (*http.Server, error) {
+	identity := &serverIdentity{publicAddresses: config.PublicAddresses}
+	server := &http.Server{
+		Handler:           handler,
+		BaseContext:       func(net.Listener) context.Context { return context.WithValue(ctx, serverIdentityKey{}, identity) },
+		Protocols:         new(http.Protocols),
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection},
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: readTimeout,
+		ReadTimeout:       readTimeout,
+		WriteTimeout:      writeTimeout,
+		IdleTimeout:       idleTimeout,
+	}
+	if config.Logger != nil {
+		server.ErrorLog = slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug)
+	}
+	server.Protocols.SetHTTP1(true)
+	if config.TLSCertificateFile == "" {
+		if !getAddressPort(address).Addr().IsLoopback() {
+			return nil, fmt.Errorf("API address %s is reachable beyond loopback and requires a TLS certificate", address)
+		}
+		server.Protocols.SetUnencryptedHTTP2(true)
+		return server, nil
+	}
+	certificate, err := tls.LoadX509KeyPair(config.TLSCertificateFile, config.TLSKeyFile)
+	if err != nil {
+		return nil, fmt.Errorf("load API TLS certificate: %w", err)
+	}
+	identity.certificate = certificate.Leaf
+	server.Protocols.SetHTTP2(true)
+	server.TLSConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS13}
+	return server, nil
+}
+
+// serverIdentity holds the names under which clients reach a listener.
+type serverIdentity struct {
+	publicAddresses []string
+	certificate     *x509.Certificate
+}
+
+type serverIdentityKey struct{}
+
+// isOwnAudience reports whether audience names the listener that received the call of ctx. It never
+// uses the Host header, which the caller chooses.
+func isOwnAudience(ctx context.Context, audience string) bool {
+	identity, hasIdentity := ctx.Value(serverIdentityKey{}).(*serverIdentity)
+	if hasIdentity && slices.ContainsFunc(identity.publicAddresses, func(address string) bool { return strings.EqualFold(address, audience) }) {
+		return true
+	}
+	localAddress, _ := ctx.Value(http.LocalAddrContextKey).(net.Addr)
+	local := getAddressPort(localAddress)
+	host, port, err := net.SplitHostPort(audience)
+	if err != nil || port != strconv.Itoa(int(local.Port())) {
+		return false
+	}
+	hostAddress, _ := netip.ParseAddr(host) // The zero value for a DNS name.
+	switch {
+	case hostAddress.IsValid() && hostAddress == local.Addr():
+		return true
+	case host == "localhost":
+		return local.Addr().IsLoopback()
+	default:
+		// Many certificates list a loopback address, so it identifies no node.
+		return hasIdentity && identity.certificate != nil && !hostAddress.IsLoopback() && identity.certificate.VerifyHostname(host) == nil
+	}
+}
+
+// getAddressPort returns the zero value unless address is a TCP address.
+func getAddressPort(address net.Addr) netip.AddrPort {
+	tcpAddress, isTCP := address.(*net.TCPAddr)
+	if !isTCP {
+		return netip.AddrPort{}
+	}
+	addressPort := tcpAddress.AddrPort()
+	return netip.AddrPortFrom(addressPort.Addr().Unmap(), addressPort.Port())
+}

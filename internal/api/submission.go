@@ -1,0 +1,242 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/mempool"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// verificationChunkSize is the number of batches verified at once. It keeps most of the gain of
+	// batch verification, and lets small calls pass between the chunks of a large one.
+	verificationChunkSize = 256
+	// maxAwaitedLag is the number of heights by which a checked height may be ahead of the node before
+	// the batch is refused at once instead of held until the node gets there.
+	maxAwaitedLag = 2
+)
+
+// submittedBatch is one batch of a call on its way to a result.
+type submittedBatch struct {
+	*types.Batch
+	requestIndex int
+	isAdmitted   bool
+	// isEarly is set while the node has not committed the batch's checked height.
+	isEarly bool
+
+	// The batch is decided once err or outcomes is set.
+	err      error
+	outcomes *zuvarov1.BatchOutcomes
+	// firstUses holds the rows whose reference was used before.
+	firstUses []firstUse
+	// receiptHeights are the heights whose confirm certificates must precede the result.
+	receiptHeights []types.Height
+}
+
+func (b *submittedBatch) isDecided() bool { return b.err != nil || b.outcomes != nil }
+
+// submission follows the batches of one call from admission to their results. It runs on the call's
+// goroutine and registers nothing, so a commit costs the node the same with any number of callers.
+// Proofs are built at the commit; after the confirm certificate only sending remains.
+type submission struct {
+	*service
+	caller    *caller
+	startTime time.Time
+	open      []*submittedBatch
+	// blocks holds the blocks that results refer to.
+	blocks map[types.Height]*receiptBlock
+}
+
+// runSubmission submits encodedBatches and passes each to emit exactly once, when its result is
+// final. The first call of emit follows admission and may be empty.
+func (s *service) runSubmission(ctx context.Context, caller *caller, encodedBatches [][]byte, timeoutMs uint32,
+	emit func([]*submittedBatch, map[types.Height]*receiptBlock) error,
+) error {
+	timeout := min(cmp.Or(time.Duration(timeoutMs)*time.Millisecond, zuvarov1.DefaultSubmitTimeout), zuvarov1.MaxSubmitTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	call := &submission{service: s, caller: caller, startTime: time.Now(), blocks: map[types.Height]*receiptBlock{}}
+	call.decodeBatches(encodedBatches)
+	if call.verifySignatures(ctx) != nil {
+		return newError(codeOverloaded, "signature verification did not start within the timeout of %v", timeout)
+	}
+	var examinedHeight types.Height
+	for isFirstPass := true; len(call.open) > 0; isFirstPass = false {
+		height, changed := s.History.WatchChanges()
+		if isFirstPass || height != examinedHeight {
+			examinedHeight = height
+			call.examineBatches(ctx, height)
+		}
+		finished, wakeDelay := call.takeFinishedBatches(ctx)
+		if isFirstPass || len(finished) > 0 {
+			if err := emit(finished, call.blocks); err != nil || len(call.open) == 0 {
+				return err
+			}
+		}
+		select {
+		case <-changed:
+		case <-time.After(wakeDelay):
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (c *submission) decodeBatches(encodedBatches [][]byte) {
+	batches := make([]submittedBatch, len(encodedBatches))
+	for index, encoded := range encodedBatches {
+		batch := &batches[index]
+		batch.requestIndex, c.open = index, append(c.open, batch)
+		var err error
+		if len(encoded) > types.MaxBatchBytes {
+			batch.err = newError(codeLimitExceeded, "batch has %d bytes, the limit is %d", len(encoded), types.MaxBatchBytes)
+		} else if batch.Batch, err = types.DecodeBatch(encoded); err != nil {
+			batch.err = newError(codeMalformedBatch, "%v", err)
+		}
+	}
+}
+
+// verifySignatures also covers committed batches: the signatures are what entitles a caller to the outcomes.
+func (c *submission) verifySignatures(ctx context.Context) error {
+	decoded := slices.DeleteFunc(slices.Clone(c.open), (*submittedBatch).isDecided)
+	for chunk := range slices.Chunk(decoded, verificationChunkSize) {
+		batches := make([]*types.Batch, len(chunk))
+		for index, batch := range chunk {
+			batches[index] = batch.Batch
+		}
+		if err := c.verificationSlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		invalidIndexes := types.VerifyBatches(c.chainID, batches)
+		c.verificationSlots.Release(1)
+		for _, index := range invalidIndexes {
+			chunk[index].err = newError(codeInvalidSignature, "a signature of batch %s does not verify for chain %s", chunk[index].ID, c.chainID)
+		}
+	}
+	return nil
+}
+
+// examineBatches advances each undecided batch, given that the history has reached height.
+func (c *submission) examineBatches(ctx context.Context, height types.Height) {
+	for _, batch := range c.open {
+		if !batch.isDecided() && ctx.Err() == nil {
+			// An error after the timeout may be caused by it, and the outcome is then unknown.
+			if err := c.examineBatch(ctx, batch, height); ctx.Err() == nil {
+				batch.err = err
+			}
+		}
+	}
+}
+
+func (c *submission) examineBatch(ctx context.Context, batch *submittedBatch, height types.Height) error {
+	err := c.State.CheckBatch(batch.Batch)
+	if err == nil && !batch.isAdmitted {
+		err = c.admitBatch(ctx, batch)
+	}
+	batch.isEarly = errors.Is(err, chain.ErrBatchEarly)
+	if err == nil || (batch.isEarly && batch.CheckedHeight <= height+maxAwaitedLag) {
+		return nil
+	}
+	// The lookup follows the check, so a batch that commits between the two is found, not refused.
+	if position, isCommitted := c.State.FindBatch(batch.ID); isCommitted {
+		if position.Height > height {
+			return nil
+		}
+		block, err := c.History.GetBlock(ctx, position.Height)
+		if err != nil {
+			return err
+		}
+		return c.proveBatch(ctx, batch, block, int(position.Index))
+	}
+	if overload, isOverloaded := errors.AsType[*mempool.OverloadedError](err); isOverloaded {
+		return &apiError{code: codeOverloaded, message: err.Error(), retryDelay: overload.RetryAfter}
+	}
+	switch {
+	case batch.isEarly:
+		return c.newEarlyError(batch)
+	case errors.Is(err, chain.ErrBatchExpired):
+		return c.resolveInadmissibleBatch(ctx, batch, newError(codeBatchExpired, "%v", err))
+	case errors.Is(err, chain.ErrUnauthorized):
+		return c.resolveInadmissibleBatch(ctx, batch, newError(codeUnauthorizedSigner, "%v", err))
+	default:
+		return err
+	}
+}
+
+func (c *submission) newEarlyError(batch *submittedBatch) error {
+	return newError(codeNodeBehind, "checked height %d is above the node's height %d", batch.CheckedHeight, c.History.GetHeight())
+}
+
+// admitBatch hands an admissible batch to the mempool, unless its signers skipped the reference check.
+func (c *submission) admitBatch(ctx context.Context, batch *submittedBatch) error {
+	if c.Dependencies.SubmitBatch == nil {
+		return newError(codeReadOnlyNode, "this node is a follower and admits no batches; submit to a validator")
+	}
+	if err := c.CheckReadiness(); err != nil {
+		return newError(codeNodeBehind, "node is not ready: %v", err)
+	}
+	uses, err := c.findFirstUses(batch.Batch, nil)
+	if err != nil {
+		return err
+	}
+	// Execution detects a use above the checked height. An earlier use could leave the reference
+	// window before the batch executes, and the transfer would be paid twice.
+	if index := slices.IndexFunc(uses, func(use firstUse) bool { return use.position.Height <= batch.CheckedHeight }); index >= 0 {
+		c.proveFirstUses(ctx, batch, uses)
+		return newError(codeReferenceUsed, "reference %q of row %d was used at height %d, not above the checked height %d; "+
+			"%d of %d rows are affected, and this node submitted none", batch.GetRowReference(uses[index].row), uses[index].row,
+			uses[index].position.Height, batch.CheckedHeight, len(uses), batch.GetRowCount())
+	}
+	err = c.Dependencies.SubmitBatch(batch.Batch)
+	batch.isAdmitted = err == nil
+	return err
+}
+
+// takeFinishedBatches removes the batches whose result can be sent, and returns the delay after which
+// to call again even if the history does not change.
+func (c *submission) takeFinishedBatches(ctx context.Context) (finished []*submittedBatch, wakeDelay time.Duration) {
+	wakeDelay = zuvarov1.MaxSubmitTimeout
+	for height, block := range c.blocks {
+		if block.isConfirmed() {
+			continue
+		}
+		if confirm, retryDelay := c.History.FindConfirm(height); confirm != nil {
+			block.Confirm = *confirm
+		} else {
+			wakeDelay = min(wakeDelay, retryDelay)
+		}
+	}
+	elapsed, isTimedOut := time.Since(c.startTime), ctx.Err() != nil
+	c.open = slices.DeleteFunc(c.open, func(batch *submittedBatch) bool {
+		switch {
+		case batch.isDecided() && !slices.ContainsFunc(batch.receiptHeights, c.isUnconfirmed):
+		case isTimedOut:
+			*batch = submittedBatch{Batch: batch.Batch, requestIndex: batch.requestIndex, err: errOutcomeUnknown}
+		case batch.isEarly && elapsed >= c.CatchUpTimeout:
+			batch.err = c.newEarlyError(batch)
+		case batch.isEarly:
+			wakeDelay = min(wakeDelay, c.CatchUpTimeout-elapsed)
+			return false
+		default:
+			return false
+		}
+		if batch.err == nil {
+			c.metrics.outcomeCount.Add(float64(len(batch.outcomes.Statuses)))
+			c.metrics.receiptLatency.Observe(elapsed.Seconds())
+		}
+		finished = append(finished, batch)
+		return true
+	})
+	return finished, wakeDelay
+}
+
+func (c *submission) isUnconfirmed(height types.Height) bool { return !c.blocks[height].isConfirmed() }
+
+var errOutcomeUnknown = newError(codeOutcomeUnknown,
+	"no receipt before the timeout or shutdown; the batch may still execute, so send the same bytes again to any node")

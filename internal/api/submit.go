@@ -1,0 +1,136 @@
+package api
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// SubmitBatches implements zuvarov1connect.LedgerServiceHandler.
+func (s *service) SubmitBatches(ctx context.Context, request *connect.Request[zuvarov1.SubmitBatchesRequest],
+	stream *connect.ServerStream[zuvarov1.SubmitBatchesResponse],
+) (err error) {
+	defer func() { err = s.convertError(err) }()
+	if len(request.Msg.Batches) == 0 {
+		return newError(codeInvalidRequest, "batches is empty")
+	}
+	if err := checkCount("batches", len(request.Msg.Batches), zuvarov1.MaxSubmitBatches); err != nil {
+		return err
+	}
+	caller, err := s.identifyCaller(ctx, request.Header())
+	if err != nil {
+		return err
+	}
+	isSent := map[types.Height]bool{}
+	return s.runSubmission(ctx, caller, request.Msg.Batches, request.Msg.TimeoutMs,
+		func(batches []*submittedBatch, blocks map[types.Height]*receiptBlock) error {
+			response := &zuvarov1.SubmitBatchesResponse{Results: make([]*zuvarov1.BatchResult, len(batches))}
+			for index, batch := range batches {
+				response.Results[index] = s.convertResult(batch)
+				for _, height := range batch.receiptHeights {
+					if !isSent[height] {
+						isSent[height], response.Blocks = true, append(response.Blocks, blocks[height].toMessage())
+					}
+				}
+			}
+			if err := stream.Send(response); err != nil {
+				return connect.NewError(connect.CodeCanceled, err)
+			}
+			return nil
+		})
+}
+
+func (s *service) convertResult(batch *submittedBatch) *zuvarov1.BatchResult {
+	result := &zuvarov1.BatchResult{BatchIndex: uint32(batch.requestIndex), Outcomes: batch.outcomes}
+	if batch.err != nil {
+		result.Error = s.describeError(batch.err)
+	}
+	for _, use := range batch.firstUses {
+		first := &zuvarov1.FirstOutcome{RowIndex: uint32(use.row), Position: convertPosition(use.position)}
+		if use.outcome != nil {
+			first.Proof = use.outcome.toMessage()
+		}
+		result.FirstOutcomes = append(result.FirstOutcomes, first)
+	}
+	return result
+}
+
+// SubmitBatch implements zuvarov1connect.LedgerServiceHandler.
+func (s *service) SubmitBatch(ctx context.Context, request *connect.Request[zuvarov1.SubmitBatchRequest],
+) (*connect.Response[zuvarov1.SubmitBatchResponse], error) {
+	caller, err := s.identifyCaller(ctx, request.Header())
+	if err != nil {
+		return nil, err
+	}
+	includeFiles := request.Msg.IncludeReceiptFiles
+	if includeFiles {
+		// A batch that does not decode gets its error from runSubmission.
+		if batch, err := types.DecodeBatch(request.Msg.Batch); err == nil {
+			if err := checkCount("a batch with include_receipt_files", batch.GetRowCount(), zuvarov1.MaxReceiptFileRows); err != nil {
+				return nil, err
+			}
+		}
+	}
+	response := new(zuvarov1.SubmitBatchResponse)
+	err = s.runSubmission(ctx, caller, [][]byte{request.Msg.Batch}, request.Msg.TimeoutMs,
+		func(batches []*submittedBatch, blocks map[types.Height]*receiptBlock) (err error) {
+			for _, batch := range batches {
+				// A refused batch all of whose references are used has a definite result in every row.
+				if batch.err != nil && (batch.Batch == nil || len(batch.firstUses) < batch.GetRowCount()) {
+					return batch.err
+				}
+				response.Result = s.convertResult(batch)
+				for _, height := range batch.receiptHeights {
+					response.Blocks = append(response.Blocks, blocks[height].toMessage())
+				}
+				response.Rows, err = s.describeRows(ctx, batch, blocks, includeFiles)
+			}
+			return err
+		})
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(response), nil
+}
+
+// describeRows returns the readable result of each row of a finished batch.
+func (s *service) describeRows(ctx context.Context, batch *submittedBatch, blocks map[types.Height]*receiptBlock, includeFiles bool,
+) ([]*zuvarov1.RowResult, error) {
+	rows := make([]*zuvarov1.RowResult, batch.GetRowCount())
+	for row := range rows {
+		status := types.StatusDuplicateReference
+		if batch.outcomes != nil {
+			status = types.Status(batch.outcomes.Statuses[row])
+		}
+		rows[row] = &zuvarov1.RowResult{Reference: batch.GetRowReference(row), Status: status.String()}
+		if !status.UsesReference() {
+			continue
+		}
+		first := batch.outcomes.FirstPosition
+		position := types.Position{Height: types.Height(first.Height), Index: first.Index + uint32(row)}
+		rows[row].Position = convertPosition(position)
+		if includeFiles {
+			block, err := s.History.GetBlock(ctx, position.Height)
+			if err != nil {
+				return nil, errOutcomeUnknown
+			}
+			rows[row].ReceiptFile = s.encodeReceiptFile(blocks[position.Height], proveOutcome(block, position.Index))
+		}
+	}
+	for _, use := range batch.firstUses {
+		if use.outcome == nil {
+			continue
+		}
+		row := rows[use.row]
+		if row.DifferingField = batch.GetRowOutcome(use.row).FindDifferingField(&use.outcome.Outcome); row.DifferingField == "" {
+			row.IsRepeat, row.Status, row.Position = true, use.outcome.Status.String(), convertPosition(use.position)
+			if includeFiles {
+				row.ReceiptFile = s.encodeReceiptFile(blocks[use.position.Height], use.outcome)
+			}
+		}
+	}
+	return rows, nil
+}

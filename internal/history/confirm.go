@@ -1,0 +1,101 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+// maxCachedConfirms bounds the confirm states in memory, of about 200 bytes each.
+const maxCachedConfirms = 1024
+
+type confirmState struct {
+	// aggregate is nil while the certificate is missing.
+	aggregate       *types.Aggregate
+	nextRequestTime time.Time
+}
+
+// HandleConfirm publishes the verified confirm certificate of height. It may precede HandleCommit.
+func (h *History) HandleConfirm(height types.Height, confirm types.Aggregate) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.addConfirm(height, &confirm) {
+		h.notifyWaiters()
+	}
+}
+
+func (h *History) getConfirmState(height types.Height) *confirmState {
+	state, isCached := h.confirms.Get(height)
+	if !isCached {
+		state = new(confirmState)
+		h.confirms.Add(height, state)
+	}
+	return state
+}
+
+// addConfirm keeps the first certificate of a height, so that clients see one and verify it once.
+func (h *History) addConfirm(height types.Height, confirm *types.Aggregate) (isNew bool) {
+	state := h.getConfirmState(height)
+	if state.aggregate != nil {
+		return false
+	}
+	state.aggregate, h.confirmedHeight = confirm, max(h.confirmedHeight, height)
+	return true
+}
+
+// GetConfirmedHeight returns the highest committed height whose confirm certificate the node has
+// seen since it started.
+func (h *History) GetConfirmedHeight() types.Height {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return min(h.confirmedHeight, h.height)
+}
+
+// FindConfirm returns the confirm certificate of a committed height. If it is missing, FindConfirm
+// requests it when that is due, and returns nil with the delay after which to call again.
+func (h *History) FindConfirm(height types.Height) (confirm *types.Aggregate, retryDelay time.Duration) {
+	h.mutex.Lock()
+	state := h.getConfirmState(height)
+	confirm, retryDelay = state.aggregate, time.Until(state.nextRequestTime)
+	if confirm != nil || retryDelay > 0 {
+		h.mutex.Unlock()
+		return confirm, retryDelay
+	}
+	state.nextRequestTime = time.Now().Add(h.config.ConfirmRetryInterval)
+	h.mutex.Unlock()
+
+	// A certificate that cannot be read is collected again, like one that was never stored.
+	if stored, err := h.config.Store.ReadConfirm(height); err == nil && stored != nil {
+		h.HandleConfirm(height, *stored)
+		return stored, 0
+	}
+	h.config.RequestConfirm(height)
+	return nil, h.config.ConfirmRetryInterval
+}
+
+// WaitForConfirmation returns both certificates of height, or ErrBehind when ctx ends.
+func (h *History) WaitForConfirmation(ctx context.Context, height types.Height) (*verify.Confirmation, error) {
+	if err := h.WaitForHeight(ctx, height); err != nil {
+		return nil, err
+	}
+	commit, nextContext, err := h.GetCommit(height)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		_, changed := h.WatchChanges()
+		confirm, retryDelay := h.FindConfirm(height)
+		if confirm != nil {
+			return &verify.Confirmation{CommitProof: *commit, NextContext: *nextContext, Confirm: *confirm}, nil
+		}
+		select {
+		case <-changed:
+		case <-time.After(retryDelay):
+		case <-ctx.Done():
+			return nil, fmt.Errorf("the confirm certificate of height %d is %w", height, ErrBehind)
+		}
+	}
+}
