@@ -41,9 +41,10 @@ type PeerConfig struct {
 
 // APIConfig configures the public gRPC and JSON listener.
 type APIConfig struct {
-	ListenAddress      string `toml:"listen_address" comment:"An address beyond loopback requires the two TLS files."`
-	TLSCertificateFile string `toml:"tls_certificate_file"`
-	TLSKeyFile         string `toml:"tls_key_file"`
+	ListenAddress      string   `toml:"listen_address" comment:"An address beyond loopback requires the two TLS files."`
+	TLSCertificateFile string   `toml:"tls_certificate_file"`
+	TLSKeyFile         string   `toml:"tls_key_file"`
+	PublicAddresses    []string `toml:"public_addresses" comment:"Further HOST:PORT values at which clients reach this node, such as a proxy. Read credentials must name one, the listener or a host of the certificate."`
 }
 
 // MetricsConfig configures the listener for Prometheus metrics and health checks.
