@@ -25,16 +25,18 @@ type Config struct {
 	// ValidatorKeyFile is empty for a follower.
 	ValidatorKeyFile string `toml:"validator_key_file" comment:"BLS key that signs votes. Empty for a follower."`
 
-	Peer    PeerConfig    `toml:"peer"`
-	API     APIConfig     `toml:"api"`
-	Metrics MetricsConfig `toml:"metrics"`
-	Index   IndexConfig   `toml:"index"`
-	Log     LogConfig     `toml:"log"`
+	Peer      PeerConfig      `toml:"peer"`
+	Consensus ConsensusConfig `toml:"consensus"`
+	API       APIConfig       `toml:"api"`
+	Metrics   MetricsConfig   `toml:"metrics"`
+	Index     IndexConfig     `toml:"index"`
+	Log       LogConfig       `toml:"log"`
 }
 
 // PeerConfig configures the mutual TLS links to other nodes.
 type PeerConfig struct {
 	ListenAddress string `toml:"listen_address"`
+	BroadcastMode string `toml:"broadcast_mode" comment:"How this node disseminates its proposals: tree, erasure or direct. Empty selects the default."`
 	// AddressOverrides maps a validator name to the address dialed instead of its registered one.
 	AddressOverrides map[string]string `toml:"address_overrides" comment:"Validator name = address to dial instead of its registered address."`
 }
@@ -75,6 +77,7 @@ func NewDefault() Config {
 		DataDirectory: "data",
 		NodeKeyFile:   "node.key",
 		Peer:          PeerConfig{ListenAddress: "127.0.0.1:7400"},
+		Consensus:     newDefaultConsensusConfig(),
 		API:           APIConfig{ListenAddress: "127.0.0.1:7401"},
 		Metrics:       MetricsConfig{ListenAddress: "127.0.0.1:7402"},
 		Log:           LogConfig{Level: "info", Format: "text"},
@@ -132,6 +135,9 @@ func (c *Config) Validate() error {
 	}
 	if c.Log.Format != "text" && c.Log.Format != "json" {
 		return &KeyError{"log.format", fmt.Sprintf("%q is not a format", c.Log.Format), "use text or json"}
+	}
+	if err := c.validateConsensus(); err != nil {
+		return err
 	}
 	return c.validateListeners()
 }

@@ -16,10 +16,11 @@ type BlockCheck struct {
 	OmitsEvidence bool
 }
 
-// candidate is a block that a proposal or a certificate of this height names. Their number is
-// bounded by the rounds that a quorum has admitted.
+// candidate is a block that a proposal or a certificate of this height names.
 type candidate struct {
 	payloadHash types.Hash
+	// round is the latest in which this node had a use for the block.
+	round types.Round
 	// manifest is nil until it arrives, and check until the block is in hand.
 	manifest *types.Manifest
 	check    *BlockCheck
@@ -48,7 +49,20 @@ func (m *Machine) addCandidate(payloadHash types.Hash) *candidate {
 		block = &candidate{payloadHash: payloadHash, requestAt: never}
 		m.height.candidates = append(m.height.candidates, block)
 	}
+	block.round = m.round.number
 	return block
+}
+
+// dropOldCandidates forgets the uncertified blocks of rounds before the previous one, and returns their payload hashes.
+func (m *Machine) dropOldCandidates() (dropped []types.Hash) {
+	m.height.candidates = slices.DeleteFunc(m.height.candidates, func(block *candidate) bool {
+		isOld := block.certificate == nil && block.round+1 < m.round.number
+		if isOld {
+			dropped = append(dropped, block.payloadHash)
+		}
+		return isOld
+	})
+	return dropped
 }
 
 func (m *Machine) loadBlock(source transport.PeerID, manifest *types.Manifest, isStreamed bool) {
@@ -74,10 +88,9 @@ func (m *Machine) HandleCheckedBlock(payloadHash types.Hash, check BlockCheck) {
 // requestBlock starts to obtain the block of a certificate that came from peer.
 func (m *Machine) requestBlock(peer transport.PeerID, certificate types.SignedStatement) {
 	block := m.addCandidate(certificate.ValueHash)
-	if block.check != nil {
+	if block.certificate = &certificate; block.check != nil {
 		return
 	}
-	block.certificate = &certificate
 	block.requestAt = min(block.requestAt, m.getNow()+lagDelay)
 	if block.manifest == nil {
 		m.sendToPeer(peer, &BlockRequest{Height: certificate.Height, PayloadHash: block.payloadHash})

@@ -55,10 +55,9 @@ func (m *Machine) confirmParent() {
 	}
 	collectors := m.view.GetParentConfirmCollectors(m.config.Timing.CollectorCount)
 	collection.isPublisher = slices.Contains(collectors, m.selfIndex)
-	// A confirm also tells the schedule that its signer is present, so a validator that could not
-	// propose yet confirms only on request.
+	// A proposer turns the confirm into a record of presence, which a fenced validator must not have yet.
 	if (Position{Height: m.view.GetHeight()}).IsFencedBy(m.fence.position) {
-		return
+		collectors = slices.DeleteFunc(collectors, func(index int) bool { return index == m.view.GetProposer(0) || index == m.view.GetProposer(1) })
 	}
 	if vote, isSigned := m.signConfirm(collection.Confirmation); isSigned {
 		m.sendToIndexes(collectors, &VoteMessage{Vote: vote})

@@ -13,7 +13,7 @@ func (m *Machine) enterRound(number types.Round, admission *types.SignedStatemen
 	m.round.timeoutAt = max(m.getNow(), m.dueAt) + m.getProposalTimeout()
 	m.dropOldTallies()
 	m.saveState(types.Hash{})
-	m.emit(EnterRound{Position: m.GetPosition()})
+	m.emit(EnterRound{Position: m.GetPosition(), DroppedBlocks: m.dropOldCandidates()})
 	if number > 0 && m.selfIndex >= 0 && m.selfIndex != m.round.proposer {
 		m.sendToIndexes([]int{m.round.proposer}, &LockMessage{Position: m.GetPosition(), Admission: *admission, Lock: m.height.lock})
 	}

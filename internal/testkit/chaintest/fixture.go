@@ -74,13 +74,18 @@ func GetKey(number uint64) *crypto.Ed25519PrivateKey {
 // GetFirmName returns the name of a founding firm.
 func GetFirmName(firm types.FirmID) string { return fmt.Sprintf("firm%02d", firm) }
 
+// GetNodeKey returns the node key of the validator with key.
+func GetNodeKey(key modelscheme.Key) *crypto.Ed25519PrivateKey {
+	const firstNodeKeyNumber = 1 << 32
+	return GetKey(firstNodeKeyNumber + uint64(key))
+}
+
 // NewValidator returns a validator with key, registered by the first key of firm.
 func NewValidator(name string, firm types.FirmID, key modelscheme.Key, power types.Power) types.Validator {
-	const firstNodeKeyNumber = 1 << 32
 	firmKey := GetKey(uint64(firm))
 	validator := types.Validator{
 		Name: name, Firm: GetFirmName(firm), Power: power, PublicKey: key.GetPublicKey(), ProofOfPossession: key.ProvePossession(),
-		NodeKey: GetKey(firstNodeKeyNumber + uint64(key)).GetPublicKey(), Address: "127.0.0.1:1", RegistrationKey: firmKey.GetPublicKey(),
+		NodeKey: GetNodeKey(key).GetPublicKey(), Address: "127.0.0.1:1", RegistrationKey: firmKey.GetPublicKey(),
 	}
 	validator.RegistrationSignature = firmKey.Sign(validator.GetRegistrationBytes())
 	return validator

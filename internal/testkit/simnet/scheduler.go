@@ -77,7 +77,9 @@ func (s *Scheduler) popEvent() event {
 }
 
 // RunFor runs the events of the next duration.
-func (s *Scheduler) RunFor(duration time.Duration) { s.RunUntil(duration, func() bool { return false }) }
+func (s *Scheduler) RunFor(duration time.Duration) {
+	s.RunUntil(duration, func() bool { return false })
+}
 
 // RunUntil runs events until isDone, which it asks after each one, or until timeout has passed. It
 // reports whether isDone held.

@@ -1,0 +1,153 @@
+// Package assembly turns parts into validated, executed blocks, and a proposer's batches into parts.
+// Slices are verified and executed as they stream in, so little work is left when the proposal arrives.
+package assembly
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/broadcast"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/eventloop"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/mempool"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// pullDelay is how long a streamed part may trail its proposal before it is pulled.
+const pullDelay = 40 * time.Millisecond
+
+// EvidenceSource is the evidence layer's part in building and judging blocks. It is thread-safe.
+type EvidenceSource interface {
+	SelectEvidence(view *schedule.View) []types.Evidence
+	VerifyEvidence(view *schedule.View, list []types.Evidence) error
+	CheckInclusion(view *schedule.View, list []types.Evidence) error
+}
+
+// Config holds an assembler's dependencies. The callbacks run on Loop.
+type Config struct {
+	Loop      eventloop.Loop
+	State     *chain.State
+	Store     *store.Store
+	Broadcast *broadcast.Service
+	Mempool   *mempool.Mempool
+	Evidence  EvidenceSource
+	// SliceInterval is the time between the slices of a block that this node builds.
+	SliceInterval time.Duration
+	// OnBuilt receives the body of a block that Build has finished and published.
+	OnBuilt func(position consensus.Position, slices []*types.Slice, evidence []types.Evidence)
+	// OnChecked receives the verdict on a loaded block. block is nil if its parts do not decode.
+	OnChecked func(header *types.Header, block *types.Block, check consensus.BlockCheck)
+	// OnExecuted receives the result that Execute asked for.
+	OnExecuted func(result *chain.Result)
+}
+
+// Assembler works on one height at a time. Its methods are thread-safe: they post to the loop.
+type Assembler struct {
+	config Config
+	work   *heightWork
+}
+
+// heightWork is discarded at the next height.
+type heightWork struct {
+	view    *schedule.View
+	round   types.Round
+	parts   map[types.Hash]*part
+	stream  *stream
+	loads   []*load
+	builder *builder
+}
+
+// New returns an assembler that needs SetView before any other call.
+func New(config Config) *Assembler { return &Assembler{config: config} }
+
+// SetView moves to the height of view.
+func (a *Assembler) SetView(view *schedule.View) {
+	a.config.Loop.Post(func() { a.work = &heightWork{view: view, parts: map[types.Hash]*part{}, stream: newStream()} })
+}
+
+// post runs task on the loop if height is still the current one.
+func (a *Assembler) post(height types.Height, task func(*heightWork)) {
+	a.config.Loop.Post(func() {
+		if a.work.view.GetHeight() == height {
+			task(a.work)
+			a.advance()
+		}
+	})
+}
+
+// EnterRound abandons the stream and the unfinished block of an earlier round, and forgets droppedBlocks.
+func (a *Assembler) EnterRound(position consensus.Position, droppedBlocks []types.Hash) {
+	a.post(position.Height, func(work *heightWork) {
+		if position.Round > work.round {
+			work.round, work.stream, work.builder = position.Round, newStream(), nil
+			work.loads = slices.DeleteFunc(work.loads, func(entry *load) bool { return slices.Contains(droppedBlocks, entry.payloadHash) })
+			work.dropUnusedParts()
+		}
+	})
+}
+
+// HandlePart receives a part from the broadcast service.
+func (a *Assembler) HandlePart(received broadcast.Part) {
+	a.post(received.Height, func(work *heightWork) {
+		if work.parts[received.Hash] == nil {
+			work.parts[received.Hash] = &part{hash: received.Hash, data: received.Data}
+		}
+		if !received.IsPulled && received.Round == work.round && received.Index < types.MaxBlockSlices {
+			work.stream.addSlice(received.Index, received.Hash)
+			a.prepareSlice(work, work.parts[received.Hash])
+		}
+	})
+}
+
+// Load collects the parts of manifest, pulling missing ones from sources, and reports to OnChecked.
+func (a *Assembler) Load(manifest *types.Manifest, sources []transport.PeerID, isStreamed bool) {
+	a.post(manifest.Header.Context.Height, func(work *heightWork) {
+		missing := slices.DeleteFunc(getPartHashes(manifest), func(hash types.Hash) bool { return work.parts[hash] != nil })
+		if len(missing) > 0 {
+			var delay time.Duration
+			if isStreamed {
+				delay = pullDelay
+			}
+			a.config.Broadcast.Fetch(work.view.GetHeight(), missing, sources, delay)
+		}
+		a.startLoad(work, manifest)
+	})
+}
+
+// LoadWhole is Load for a block that is already in memory, from the disk or from catch-up.
+func (a *Assembler) LoadWhole(block *types.Block) {
+	a.post(block.GetHeight(), func(work *heightWork) {
+		for _, slice := range block.Slices {
+			if work.parts[slice.Hash] == nil {
+				work.parts[slice.Hash] = &part{hash: slice.Hash, data: slice.Bytes, slice: slice}
+			}
+		}
+		if root := block.Header.Payload.EvidenceRoot; !root.IsZero() {
+			work.parts[root] = &part{hash: root, data: types.EncodeEvidenceList(block.Evidence)}
+		}
+		a.startLoad(work, block.GetManifest())
+	})
+}
+
+// Execute computes the result of a block that was reported valid, for OnExecuted.
+func (a *Assembler) Execute(height types.Height, payloadHash types.Hash) {
+	a.post(height, func(work *heightWork) {
+		if entry := work.findLoad(payloadHash); entry != nil && entry.check != nil && entry.check.Err == nil {
+			// A checked block fails only if its execution is stale, and then the height is over.
+			if result, err := entry.run.execution.Finish(entry.block); err == nil {
+				a.config.OnExecuted(result)
+			}
+		}
+	})
+}
+
+func (a *Assembler) advance() {
+	a.advanceStream(a.work)
+	for _, entry := range a.work.loads {
+		a.advanceLoad(a.work, entry)
+	}
+}

@@ -1,0 +1,134 @@
+package assembly
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// part is content-addressed bytes of a block.
+type part struct {
+	hash types.Hash
+	data []byte
+	// slice and err are the result of reading data as a slice. They are final once isPrepared is set.
+	slice                   *types.Slice
+	err                     error
+	isPreparing, isPrepared bool
+}
+
+func getPartHashes(manifest *types.Manifest) []types.Hash {
+	hashes := slices.Clone(manifest.SliceHashes)
+	if root := manifest.Header.Payload.EvidenceRoot; !root.IsZero() {
+		hashes = append(hashes, root)
+	}
+	return hashes
+}
+
+func (w *heightWork) dropUnusedParts() {
+	isUsed := map[types.Hash]bool{}
+	for _, entry := range w.loads {
+		for _, hash := range getPartHashes(entry.manifest) {
+			isUsed[hash] = true
+		}
+	}
+	maps.DeleteFunc(w.parts, func(hash types.Hash, _ *part) bool { return !isUsed[hash] })
+}
+
+// prepareSlice decodes a part and verifies its signatures in the background, once.
+func (a *Assembler) prepareSlice(work *heightWork, entry *part) {
+	if entry.isPreparing || entry.isPrepared {
+		return
+	}
+	entry.isPreparing = true
+	slice, view := entry.slice, work.view
+	var err error
+	a.config.Loop.RunInBackground(func() {
+		if slice == nil {
+			if slice, err = types.DecodeHashedSlice(entry.data, entry.hash); err != nil {
+				return
+			}
+		}
+		a.announceSlice(view.GetHeight(), slice)
+		if invalid := types.VerifyBatches(view.ChainID, slice.Batches); invalid != nil {
+			err = fmt.Errorf("batch %s: %w", slice.Batches[invalid[0]].ID, types.ErrInvalidSignature)
+		}
+	}, func() {
+		entry.slice, entry.err, entry.isPrepared = slice, err, true
+		a.advance()
+	})
+}
+
+func (a *Assembler) announceSlice(height types.Height, slice *types.Slice) {
+	a.config.Mempool.MarkIncluded(height, slice)
+	// Writing ahead shortens the lock's sync. A write error is sticky, so that sync reports it.
+	_ = a.config.Store.AppendSlice(height, slice)
+}
+
+// run is an execution with the slices that it has consumed.
+type run struct {
+	execution *chain.Execution
+	slices    []*types.Slice
+	err       error
+}
+
+// extend executes the slice with hash if it is ready, and reports whether it did. An invalid slice sets err.
+func (a *Assembler) extend(work *heightWork, target *run, hash types.Hash) bool {
+	entry := work.parts[hash]
+	if entry == nil || !entry.isPrepared || target.err != nil {
+		return false
+	}
+	if target.err = entry.err; target.err == nil {
+		target.err = target.execution.AddSlice(entry.slice)
+	}
+	if target.err == nil {
+		target.slices = append(target.slices, entry.slice)
+	}
+	return target.err == nil
+}
+
+// stream is the slices that the current round's proposer has sent ahead of its proposal.
+type stream struct {
+	hashes map[uint32]types.Hash
+	run    *run
+	// isClaimed says that a load has taken over the run.
+	isClaimed bool
+}
+
+func newStream() *stream { return &stream{hashes: map[uint32]types.Hash{}} }
+
+func (s *stream) addSlice(index uint32, hash types.Hash) {
+	if _, isKnown := s.hashes[index]; !isKnown {
+		s.hashes[index] = hash
+	}
+}
+
+func (a *Assembler) advanceStream(work *heightWork) {
+	current := work.stream
+	if current.isClaimed || len(current.hashes) == 0 {
+		return
+	}
+	if current.run == nil {
+		current.run = &run{execution: a.config.State.BeginBlock()}
+	}
+	for {
+		hash, isKnown := current.hashes[uint32(len(current.run.slices))]
+		if !isKnown || !a.extend(work, current.run, hash) {
+			return
+		}
+	}
+}
+
+// claimRun returns the stream's run if it has executed a prefix of hashes, and otherwise a new run.
+func (a *Assembler) claimRun(work *heightWork, hashes []types.Hash) *run {
+	current := work.stream
+	if streamed := current.run; !current.isClaimed && streamed != nil && streamed.err == nil && len(streamed.slices) <= len(hashes) &&
+		slices.EqualFunc(streamed.slices, hashes[:len(streamed.slices)], func(slice *types.Slice, hash types.Hash) bool { return slice.Hash == hash }) {
+		current.isClaimed = true
+		return streamed
+	}
+	current.isClaimed = current.isClaimed || current.run == nil
+	return &run{execution: a.config.State.BeginBlock()}
+}

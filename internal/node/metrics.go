@@ -1,0 +1,97 @@
+package node
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/replica"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+type metrics struct {
+	registry        *prometheus.Registry
+	stages          *prometheus.HistogramVec
+	blocks          prometheus.Counter
+	blockBytes      prometheus.Counter
+	outcomes        prometheus.Counter
+	batchSignatures prometheus.Counter
+	signatureChecks prometheus.Counter
+}
+
+func newMetrics() *metrics {
+	registry := prometheus.NewRegistry()
+	factory := promauto.With(registry)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	return &metrics{
+		registry: registry,
+		stages: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "zuvaro_block_stage_seconds", Help: "Time from a block's own time to the end of a stage on this node.",
+			Buckets: prometheus.ExponentialBuckets(0.005, 1.5, 18),
+		}, []string{"stage"}),
+		blocks:          newCounter("zuvaro_blocks_total", "Blocks committed since the start."),
+		blockBytes:      newCounter("zuvaro_block_bytes_total", "Bytes of the slices of committed blocks."),
+		outcomes:        newCounter("zuvaro_outcomes_total", "Transfers and actions executed."),
+		batchSignatures: newCounter("zuvaro_batch_signatures_total", "Ed25519 signatures in committed blocks."),
+		signatureChecks: newCounter("zuvaro_bls_checks_total", "BLS aggregate signatures verified."),
+	}
+}
+
+func (m *metrics) observeStage(stage replica.Stage, elapsed time.Duration) {
+	m.stages.WithLabelValues(string(stage)).Observe(elapsed.Seconds())
+}
+
+func (m *metrics) observeCommit(result *chain.Result) {
+	m.blocks.Inc()
+	m.outcomes.Add(float64(result.Results.GetOutcomeCount()))
+	for _, slice := range result.Block.Slices {
+		m.blockBytes.Add(float64(len(slice.Bytes)))
+		m.batchSignatures.Add(float64(slice.GetSignatureCount()))
+	}
+}
+
+// registerCollectors adds the metrics that are read from the components at each scrape.
+func (n *node) registerCollectors() {
+	n.metrics.registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector(),
+		n.network, n.replica.Mempool, n.replica.Broadcast)
+	factory, getStatus := promauto.With(n.metrics.registry), n.replica.GetStatus
+	addGauge := func(name, help string, getValue func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)
+	}
+	addCounter := func(name, help string, getValue func() float64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, getValue)
+	}
+	addGauge("zuvaro_height", "Last committed height.", func() float64 { return float64(getStatus().Position.Height - 1) })
+	addGauge("zuvaro_round", "Round of the height being decided.", func() float64 { return float64(getStatus().Position.Round) })
+	addGauge("zuvaro_block_time_seconds", "Unix time of the last committed block.",
+		func() float64 { return float64(n.replica.State.GetView().Context.ParentTime) / 1000 })
+	addGauge("zuvaro_voting", "1 if this node is a validator above its restart fence.", func() float64 { return convertFlag(getStatus().IsVoting) })
+	addGauge("zuvaro_signer_record", "1 if this node has a signer record.", func() float64 { return convertFlag(getStatus().HasSignerRecord) })
+	addGauge("zuvaro_foreign_context_seen", "1 if a quorum certified a state other than this node's.",
+		func() float64 { return convertFlag(getStatus().HasSeenForeignContext) })
+	addCounter("zuvaro_lost_rounds_total", "Rounds above 0 entered.", func() float64 { return float64(getStatus().LostRoundCount) })
+	addCounter("zuvaro_log_syncs_total", "Syncs of the block log by consensus.", func() float64 { return float64(getStatus().SyncCount) })
+}
+
+func convertFlag(isSet bool) float64 {
+	if isSet {
+		return 1
+	}
+	return 0
+}
+
+// countingScheme counts the checks of a scheme.
+type countingScheme struct {
+	types.Scheme
+	checkCount prometheus.Counter
+}
+
+func (s countingScheme) Verify(checks ...types.SignatureCheck) bool {
+	s.checkCount.Add(float64(len(checks)))
+	return s.Scheme.Verify(checks...)
+}

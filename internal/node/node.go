@@ -1,0 +1,203 @@
+// Package node is the runtime of a validator or follower: it gives a replica its goroutines, clocks,
+// sockets and disk, and serves the API and the metrics.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/assembly"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/broadcast"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/config"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/eventloop"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/history"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/index"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/p2p"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/replica"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// fullDiskRetryDelay is how long a node with a full disk waits before it starts again.
+const fullDiskRetryDelay = 2 * time.Second
+
+// Options are the settings of Run that are not in the configuration file. All are optional.
+type Options struct {
+	Logger *slog.Logger
+	// WrapNetwork and WrapEvidence decorate what the replica sends and how it treats evidence.
+	WrapNetwork  func(transport.Network) transport.Network
+	WrapEvidence func(assembly.EvidenceSource) assembly.EvidenceSource
+	// OnStart receives the replica once it is open.
+	OnStart func(*replica.Replica)
+}
+
+// node is one run from recovery to shutdown.
+type node struct {
+	home    *config.Home
+	options Options
+	logger  *slog.Logger
+	loops   []*eventloop.Runner
+	network *p2p.Network
+	replica *replica.Replica
+	history *history.History
+	index   *index.Index
+	metrics *metrics
+	// peerSets holds the hashes of the validator sets behind the current peer list.
+	peerSets [2]types.Hash
+}
+
+// CreateSignerRecord creates the signer record of a new key in dataDirectory.
+func CreateSignerRecord(dataDirectory string) error {
+	return replica.CreateSignerRecord(vfs.OS{}, dataDirectory, store.Options{})
+}
+
+// Run runs the node of home until ctx ends, which is not an error, or until the node halts. A full
+// disk stops signing only until space returns.
+func Run(ctx context.Context, home *config.Home, options Options) error {
+	logger := cmp.Or(options.Logger, slog.Default())
+	tuneRuntime()
+	for {
+		n := &node{home: home, options: options, logger: logger, metrics: newMetrics()}
+		err := n.run(ctx)
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+			return err
+		}
+		logger.Error("the disk is full: signing is stopped until space returns", "error", err)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(fullDiskRetryDelay):
+		}
+	}
+}
+
+func (n *node) run(parent context.Context) (err error) {
+	ctx, halt := context.WithCancelCause(parent)
+	defer halt(nil)
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", n.home.Config.Peer.ListenAddress)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = listener.Close() }() // The network has closed it, unless start-up failed.
+	if err := n.openNetwork(listener); err != nil {
+		return err
+	}
+	if err := n.openReplica(halt); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.replica.Close()) }()
+	if err := n.openQueries(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.index.Close()) }()
+
+	n.updatePeers(n.replica.State.GetView())
+	for _, loop := range n.loops {
+		loop.Start()
+		defer loop.Stop()
+	}
+	if n.options.OnStart != nil {
+		n.options.OnStart(n.replica)
+	}
+	n.logger.Info("started", "height", n.replica.State.GetView().GetHeight(), "chain_id", n.replica.State.GetView().ChainID)
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { n.network.Run(groupContext); return nil })
+	group.Go(func() error { return n.serveAPI(groupContext) })
+	group.Go(func() error { return n.serveMetrics(groupContext) })
+	return errors.Join(group.Wait(), n.replica.GetStatus().HaltCause)
+}
+
+func (n *node) openReplica(halt func(error)) (err error) {
+	settings := &n.home.Config
+	replicaConfig := replica.Config{
+		Genesis: n.home.Genesis, Scheme: types.BLSScheme{}, NodeKey: n.home.NodeKey,
+		OpenAccountsFile: func() (io.ReadCloser, error) { return os.Open(settings.AccountsFile) },
+		FS:               vfs.OS{}, DataDirectory: settings.DataDirectory, Network: n.network, NewLoop: n.newLoop,
+		Seed: crypto.GenerateSeed(), Logger: n.logger, WrapEvidence: n.options.WrapEvidence,
+		Timing: settings.Consensus.GetTiming(), SliceInterval: settings.Consensus.SliceInterval.Duration,
+		SnapshotInterval: types.Height(settings.Consensus.SnapshotInterval),
+		Hooks: replica.Hooks{
+			OnView: n.updatePeers, OnCommit: n.handleCommit, OnStage: n.metrics.observeStage, OnHalt: halt,
+			OnSnapshot: func(height types.Height) { n.history.HandleSnapshot(height) },
+			OnConfirm:  func(height types.Height, certificate types.Aggregate) { n.history.HandleConfirm(height, certificate) },
+		},
+	}
+	if replicaConfig.Broadcast.Mode, err = broadcast.ParseMode(settings.Peer.BroadcastMode); err != nil {
+		return err
+	}
+	if n.home.ValidatorKey != nil {
+		replicaConfig.ValidatorKey = n.home.ValidatorKey
+	}
+	if n.options.WrapNetwork != nil {
+		replicaConfig.Network = n.options.WrapNetwork(n.network)
+	}
+	replicaConfig.Scheme = countingScheme{Scheme: replicaConfig.Scheme, checkCount: n.metrics.signatureChecks}
+	n.replica, err = replica.Open(replicaConfig)
+	return err
+}
+
+func (n *node) newLoop() eventloop.Loop {
+	loop := eventloop.NewRunner()
+	n.loops = append(n.loops, loop)
+	return loop
+}
+
+// openQueries opens what the API reads besides the state.
+func (n *node) openQueries() (err error) {
+	n.history = history.New(history.Config{Store: n.replica.Store, RequestConfirm: n.replica.RequestConfirm})
+	scope, err := n.getIndexScope()
+	if err != nil {
+		return err
+	}
+	n.index, err = index.Open(index.Config{
+		Directory: filepath.Join(n.home.Config.DataDirectory, "index"), Store: n.replica.Store, Genesis: n.home.Genesis, Scope: scope, Logger: n.logger,
+	})
+	return err
+}
+
+func (n *node) getIndexScope() (index.Scope, error) {
+	scope := index.Scope{AllFirms: n.home.Config.Index.AllFirms}
+	if validator := n.findOwnValidator(); validator != nil {
+		if firm, isFound := n.replica.State.FindFirm(validator.Firm); isFound {
+			scope.NodeFirm = &firm.ID
+		}
+	}
+	for _, name := range n.home.Config.Index.Firms {
+		firm, isFound := n.replica.State.FindFirm(name)
+		if !isFound {
+			return scope, &config.KeyError{Key: "index.firms", Problem: "names the unknown firm " + name, Fix: "remove it until this node has committed the firm's admission"}
+		}
+		scope.ExtraFirms = append(scope.ExtraFirms, firm.ID)
+	}
+	return scope, nil
+}
+
+// findOwnValidator returns this node's entry in the current or the genesis set, or nil.
+func (n *node) findOwnValidator() *types.Validator {
+	for _, validators := range []*types.ValidatorSet{n.replica.State.GetView().Validators, n.home.Genesis.Validators} {
+		if index, isFound := validators.FindNodeKey(n.home.NodeKey.GetPublicKey()); isFound {
+			return validators.GetValidator(index)
+		}
+	}
+	return nil
+}
+
+func (n *node) handleCommit(result *chain.Result, certificate types.Certificate) {
+	n.history.HandleCommit(result, certificate)
+	n.index.HandleCommit(result)
+	n.metrics.observeCommit(result)
+}

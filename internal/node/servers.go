@@ -1,0 +1,88 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/api"
+)
+
+// maxReadyLag is the number of heights by which a ready node may trail the proven tip.
+const maxReadyLag = 3
+
+// checkReadiness returns why this node cannot settle a batch soon, or nil.
+func (n *node) checkReadiness() error {
+	status := n.replica.GetStatus()
+	switch target := n.replica.Syncer.GetTarget(); {
+	case status.HaltCause != nil:
+		return status.HaltCause
+	case target >= status.Position.Height+maxReadyLag:
+		return fmt.Errorf("catching up: height %d of %d", status.Position.Height-1, target)
+	case !status.IsRecovered:
+		return errors.New("recovering: the restart fence is not complete")
+	default:
+		return nil
+	}
+}
+
+func (n *node) serveAPI(ctx context.Context) error {
+	settings := n.home.Config.API
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.ListenAddress)
+	if err != nil {
+		return err
+	}
+	dependencies := api.Dependencies{
+		State: n.replica.State, History: n.history, LightClient: n.replica.LightClient, Index: n.index,
+		WaitUntilCurrent: n.replica.Syncer.WaitUntilCurrent, CheckReadiness: n.checkReadiness,
+		Logger: n.logger, Registerer: n.metrics.registry,
+	}
+	if n.home.ValidatorKey != nil {
+		dependencies.SubmitBatch = n.replica.Mempool.Submit
+	}
+	if validator := n.findOwnValidator(); validator != nil {
+		dependencies.ValidatorName = validator.Name
+	}
+	return api.Serve(ctx, listener, api.NewHandler(dependencies), api.ServerConfig{
+		TLSCertificateFile: settings.TLSCertificateFile, TLSKeyFile: settings.TLSKeyFile, Logger: n.logger,
+	})
+}
+
+func (n *node) serveMetrics(ctx context.Context) error {
+	settings := n.home.Config.Metrics
+	if settings.ListenAddress == "" {
+		return nil
+	}
+	n.registerCollectors()
+	mux := http.NewServeMux()
+	mux.Handle("/metrics", promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}))
+	mux.Handle("/livez", newHealthHandler(func() error { return n.replica.GetStatus().HaltCause }))
+	mux.Handle("/readyz", newHealthHandler(n.checkReadiness))
+	if settings.EnableProfiling {
+		mux.HandleFunc("/debug/pprof/", pprof.Index)
+		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	}
+	server := &http.Server{Addr: settings.ListenAddress, Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func newHealthHandler(check func() error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = fmt.Fprintln(writer, "ok")
+	}
+}

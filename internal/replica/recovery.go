@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+// CreateSignerRecord creates the signer record of a key that has never signed, or whose operator
+// accepts the risk that it has. It refuses a directory that has a record.
+func CreateSignerRecord(fileSystem vfs.FS, dataDirectory string, options store.Options) error {
+	log, err := store.Open(fileSystem, dataDirectory, options)
+	if err != nil {
+		return err
+	}
+	if log.GetVotingState() != nil {
+		err = fmt.Errorf("data directory %s already has a signer record", dataDirectory)
+	} else {
+		err = log.AppendVotingState(consensus.NewVotingState().Encode())
+	}
+	return errors.Join(err, log.Close())
+}
+
+// readRecord returns the signer record, or nil if the disk has none.
+func (r *Replica) readRecord() (*consensus.VotingState, error) {
+	data := r.Store.GetVotingState()
+	if r.counters.HasSignerRecord = data != nil; data != nil {
+		return consensus.DecodeVotingState(data)
+	}
+	if r.config.ValidatorKey != nil {
+		r.config.Logger.Warn("no signer record: this validator signs nothing until it has caught up and seen one more height committed")
+	}
+	return nil, nil
+}
+
+// recoverState rebuilds the state from the newest usable snapshot and the log, and returns the commit
+// certificate of the state's last height, or nil at genesis.
+func (r *Replica) recoverState() (*types.SignedStatement, error) {
+	if err := r.loadEpochs(); err != nil {
+		return nil, err
+	}
+	commit, err := r.loadBaseState()
+	if err != nil {
+		return nil, err
+	}
+	for height := r.State.GetView().GetHeight(); height <= r.Store.GetTip(); height++ {
+		stored, err := r.Store.ReadCommitted(height)
+		if errors.Is(err, store.ErrNotFound) {
+			r.config.Logger.Warn("replay stopped at a missing block, which peers will supply", "height", height, "error", err)
+			break
+		}
+		if err == nil {
+			err = r.replayBlock(stored)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("replay block %d: %w", height, err)
+		}
+		commit = &stored.Commit
+	}
+	if commit == nil {
+		return nil, nil
+	}
+	return new(commit.Header.GetCommit(commit.Certificate)), nil
+}
+
+func (r *Replica) loadEpochs() (err error) {
+	if r.LightClient, err = verify.NewLightClient(r.config.Genesis, r.config.Scheme); err != nil {
+		return err
+	}
+	proofs, err := r.Store.GetEpochProofs()
+	for _, proof := range proofs {
+		if err := r.LightClient.AddEpochProof(proof); err != nil {
+			r.config.Logger.Warn("stored epoch proofs have a gap, which peers will fill", "height", proof.Header.Context.Height, "error", err)
+			break
+		}
+	}
+	return err
+}
+
+// loadBaseState returns the commit that authenticates the loaded snapshot, or nil for the genesis state.
+func (r *Replica) loadBaseState() (*store.Commit, error) {
+	heights, err := r.Store.ListSnapshots()
+	if err != nil {
+		return nil, err
+	}
+	for _, height := range slices.Backward(heights) {
+		commit, err := r.loadSnapshot(height)
+		if err == nil {
+			return commit, nil
+		}
+		r.config.Logger.Warn("removing an unusable snapshot", "height", height, "error", err)
+		if err := r.Store.RemoveSnapshot(height); err != nil {
+			return nil, err
+		}
+	}
+	accountsFile, err := r.config.OpenAccountsFile()
+	if err != nil {
+		return nil, err
+	}
+	r.State, err = chain.NewState(r.config.Genesis, accountsFile, r.config.Scheme)
+	return nil, errors.Join(err, accountsFile.Close())
+}
+
+func (r *Replica) loadSnapshot(height types.Height) (*store.Commit, error) {
+	commit, err := r.Store.ReadCommit(height)
+	if err != nil {
+		return nil, err
+	}
+	file, err := r.Store.OpenSnapshot(height)
+	if err != nil {
+		return nil, err
+	}
+	state, err := chain.ReadSnapshot(r.config.Genesis, bufio.NewReader(file), r.config.Scheme)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return nil, err
+	}
+	if state.GetView().Context != commit.NextContext {
+		return nil, fmt.Errorf("snapshot does not match the commit of height %d", height)
+	}
+	r.State = state
+	return commit, nil
+}
+
+// replayBlock executes a block that was verified before it was stored.
+func (r *Replica) replayBlock(stored *store.Committed) error {
+	result, err := r.State.ExecuteBlock(stored.Block)
+	if err != nil {
+		return fmt.Errorf("the data directory belongs to another genesis, or: %w", err)
+	}
+	if result.NextView.Context != stored.NextContext {
+		return ErrStateDiverged
+	}
+	r.State.Commit(result)
+	return r.recordEpoch(result, stored.Certificate)
+}
+
+// restoreLockedBlock reloads the block of the stored lock, so that it can be served and proposed again.
+func (r *Replica) restoreLockedBlock(record *consensus.VotingState) {
+	if record == nil || record.Lock == nil || record.Lock.Height != r.view.GetHeight() {
+		return
+	}
+	if block, err := r.Store.ReadCandidate(types.HashBlock(record.Lock.ContextHash, record.Lock.ValueHash)); err == nil {
+		r.assembler.LoadWhole(block)
+		r.machine.HandleStoredBlock(block.GetManifest())
+	}
+}
