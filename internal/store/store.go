@@ -64,6 +64,7 @@ type Store struct {
 	mutex       sync.Mutex
 	log         *segmentLog
 	state       *logState
+	archive     Archive
 	damageCount int
 }
 
@@ -171,11 +172,16 @@ func (s *Store) GetTip() types.Height {
 	return s.state.tip
 }
 
-// GetRanges returns the ascending, disjoint ranges of heights for which ReadCommitted has a block.
+// GetRanges returns the ascending, disjoint ranges of heights for which ReadCommitted has a block,
+// in the log or in the archive.
 func (s *Store) GetRanges() RangeSet {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.Clone(s.state.storedHeights)
+	heights := slices.Clone(s.state.storedHeights)
+	if s.archive != nil && s.state.prunedHeight > 0 {
+		heights.AddRange(Range{1, s.state.prunedHeight})
+	}
+	return heights
 }
 
 // GetMissingHeights returns the ascending ranges up to the tip that need Backfill: the gaps that

@@ -1,0 +1,78 @@
+package index
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"flag"
+	"math/rand/v2"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+var referenceCount = flag.Int("references", 1_000_000, "number of references that BenchmarkReferences indexes")
+
+func getProcessUsage(b *testing.B) (cpuTime time.Duration, maxRSS int64) {
+	var usage syscall.Rusage
+	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), usage.Maxrss
+}
+
+// BenchmarkReferences indexes heights of 100,000 references of 32 bytes, then looks up unused ones. The
+// CPU figures include flushes, compactions and making the references. Run it with -benchtime 1x.
+func BenchmarkReferences(b *testing.B) {
+	const referencesPerHeight = 100_000
+	var counter uint64
+	for name, drawNumber := range map[string]func() uint64{
+		"random":     rand.New(rand.NewPCG(1, 1)).Uint64,
+		"sequential": func() uint64 { counter++; return counter },
+	} {
+		drawReference := func() string {
+			var data [16]byte
+			binary.BigEndian.PutUint64(data[:], drawNumber())
+			binary.BigEndian.PutUint64(data[8:], drawNumber())
+			return hex.EncodeToString(data[:])
+		}
+		b.Run(name, func(b *testing.B) {
+			x := newFixture(b, Scope{AllFirms: true}).index
+			startCPU, _ := getProcessUsage(b)
+			for height := range *referenceCount / referencesPerHeight {
+				requireNoError(b, x.addHeight(types.Height(height+1), func(yield func(int, *types.Outcome) bool) {
+					outcome := types.Outcome{Kind: types.TransferOutcome, Status: types.StatusSettled}
+					for index := range referencesPerHeight {
+						if outcome.Transfer.Reference = drawReference(); !yield(index, &outcome) {
+							return
+						}
+					}
+				}))
+			}
+			for metrics := x.database.Metrics(); metrics.Compact.NumInProgress+metrics.Flush.NumInProgress > 0; metrics = x.database.Metrics() {
+				time.Sleep(100 * time.Millisecond)
+			}
+			endCPU, _ := getProcessUsage(b)
+			b.ReportMetric(float64(endCPU-startCPU)/float64(*referenceCount), "cpu-ns/insert")
+			b.ReportMetric(float64(x.database.Metrics().Table.Local.LiveSize)/float64(*referenceCount), "disk-B/reference")
+			total := x.database.Metrics().Total()
+			b.ReportMetric(float64(total.TableBytesFlushed+total.TableBytesCompacted)/float64(*referenceCount), "written-B/reference")
+			b.ReportMetric(measureMisses(b, x, 50, drawReference), "ns/miss-of-50")
+			b.ReportMetric(measureMisses(b, x, 5000, drawReference), "ns/miss-of-5000")
+			_, maxRSS := getProcessUsage(b)
+			b.ReportMetric(float64(maxRSS)/1024, "max-RSS-MB")
+		})
+	}
+}
+
+func measureMisses(b *testing.B, x *Index, callSize int, drawReference func() string) (nanosecondsPerMiss float64) {
+	const missCount = 200_000
+	references, start := make([]string, callSize), time.Now()
+	for range missCount / callSize {
+		for index := range references {
+			references[index] = drawReference()
+		}
+		_, _, err := x.FindReferences(0, references)
+		requireNoError(b, err)
+	}
+	return float64(time.Since(start)) / missCount
+}

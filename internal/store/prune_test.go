@@ -1,0 +1,52 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+func TestDiskUseLevelsOffWithPruning(t *testing.T) {
+	fileSystem := crashfs.New()
+	store := openStore(t, fileSystem, smallSegmentBytes)
+	var durable progress
+	for height := types.Height(10); height <= testChainLength; height++ {
+		requireNoError(t, errors.Join(appendHeights(store, height, &durable), store.Prune(height-5)))
+		requireDurable(t, store, durable)
+		if usedBytes := fileSystem.GetUsedBytes(); usedBytes > 6*smallSegmentBytes {
+			t.Fatalf("the log has %d bytes at height %d", usedBytes, height)
+		}
+	}
+	requireRanges(t, store.GetRanges(), Range{56, 60})
+	requireError(t, readAndCompare(t, store, 55), ErrNotFound)
+	if store.Prune(testChainLength) == nil {
+		t.Fatal("the tip was pruned")
+	}
+}
+
+func TestPruneKeepsALockedBlockOfAnOldSegment(t *testing.T) {
+	fileSystem := createSyncedLog(t, 10)
+	store := openStore(t, fileSystem, smallSegmentBytes)
+	requireNoError(t, store.AppendBlock(getTestChain()[11].Block))
+	for range 4 {
+		requireNoError(t, errors.Join(store.AppendVotingState(make([]byte, smallSegmentBytes)), store.Sync()))
+	}
+	requireNoError(t, errors.Join(store.AppendVotingState(getVotingState(11)), store.Prune(9)))
+	resumeAndCheck(t, fileSystem.Clone(), progress{lockedHeight: 11, committedHeight: 10}, 12)
+}
+
+func TestCrashAtEveryWriteOfPruneKeepsRetainedHeights(t *testing.T) {
+	for lastHeight := types.Height(15); lastHeight < 19; lastHeight++ {
+		for crashIndex, isComplete := 1, false; !isComplete; crashIndex++ {
+			fileSystem := createSyncedLog(t, lastHeight)
+			store := openStore(t, fileSystem, smallSegmentBytes)
+			fileSystem.CrashAtWrite(crashIndex)
+			isComplete = store.Prune(12) == nil
+			for seed := range uint64(5) {
+				resumeAndCheck(t, fileSystem.Crash(seed), progress{lastHeight, lastHeight}, 20)
+			}
+		}
+	}
+}
