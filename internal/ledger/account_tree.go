@@ -33,19 +33,26 @@ func getLevelWidth(accountCount, level int) int { return (accountCount-1)>>(leve
 
 func getLevelCount(accountCount int) int { return max(bits.Len(uint(accountCount-1)), 1) }
 
-// putSalt derives the salt from the index and the balance, so that the holder of an old proof of an
-// account cannot test guesses of a later balance.
-func (t *accountTree) putSalt(salt *types.Salt, index int, balance types.Amount) {
-	binary.BigEndian.PutUint64(salt[:], uint64(index))
-	binary.BigEndian.PutUint64(salt[8:], uint64(balance))
-	t.saltCipher.Encrypt(salt[:], salt[:])
+// putPlainLeaf writes the leaf preimage of the record at index into the two hashes of preimage, with
+// the salt's plaintext in place of the salt. That plaintext includes the balance, so that the holder
+// of an old proof of an account cannot test guesses of a later balance.
+func putPlainLeaf(preimage []types.Hash, record *accountRecord, index int, assets []Asset) {
+	account := types.Account{ID: record.id, Firm: record.firm, Asset: assets[record.assetIndex].Asset, Balance: record.balance, IsClosed: record.isClosed}
+	account.PutLeaf(&preimage[0], &preimage[1], &types.Salt{})
+	binary.BigEndian.PutUint64(preimage[0][:], uint64(index))
+	binary.BigEndian.PutUint64(preimage[0][8:], uint64(record.balance))
 }
 
-// putLeaf writes the leaf preimage of the record at index into the two hashes of preimage.
-func (t *accountTree) putLeaf(preimage []types.Hash, record *accountRecord, index int, assets []Asset) {
-	salt, account := (*types.Salt)(preimage[0][:]), record.toAccount(assets)
-	t.putSalt(salt, index, record.balance)
-	account.PutLeaf(&preimage[0], &preimage[1], salt)
+func (t *accountTree) encryptSalt(preimage *types.Hash) {
+	t.saltCipher.Encrypt(preimage[:saltSize], preimage[:saltSize])
+}
+
+// getLeafPreimage returns the salted leaf preimage of the record at index, as two hashes.
+func (t *accountTree) getLeafPreimage(record *accountRecord, index int, assets []Asset) []types.Hash {
+	preimage := make([]types.Hash, 2)
+	putPlainLeaf(preimage, record, index, assets)
+	t.encryptSalt(&preimage[0])
+	return preimage
 }
 
 // changedNodes are new nodes of one level, in ascending order of index.
@@ -87,7 +94,7 @@ func (t *accountTree) computeUpdate(changes []changedAccount, accountCount int, 
 	parts := splitChanges(changes, splitLevel)
 	var waitGroup sync.WaitGroup
 	for partIndex, part := range parts {
-		worker := treeWorkerPool.Get().(*treeWorker) //nolint:errcheck,forcetypeassert // The pool holds one type.
+		worker := treeWorkerPool.Get().(*treeWorker)
 		update.workers = append(update.workers, worker)
 		hashPart := func() { update.hashLevels(worker, update.hashLeaves(worker, part), splitLevel) }
 		if partIndex < len(parts)-1 {
@@ -153,7 +160,13 @@ func (u *treeUpdate) hashLeaves(worker *treeWorker, changes []changedAccount) ch
 	nodes := worker.allocateNodes(0, len(changes))
 	records := u.tree.table.records
 	for len(changes) > 0 {
-		// Copying the records first lets the cache misses of a run overlap.
+		var loaded uint32
+		for index := range min(hashRunLength, len(changes)) {
+			if sibling := int(changes[index].index ^ 1); sibling < len(records) {
+				loaded += uint32(records[sibling].id) + uint32(records[sibling].assetIndex)
+			}
+		}
+		keepLoaded(loaded)
 		var run [2 * hashRunLength]accountRecord
 		leafCount := 0
 		for ; leafCount < len(run) && len(changes) > 0; leafCount += 2 {
@@ -167,8 +180,10 @@ func (u *treeUpdate) hashLeaves(worker *treeWorker, changes []changedAccount) ch
 			}
 		}
 		for leaf := range leafCount {
-			index := 2*int(nodes.indexes[len(nodes.hashes)+leaf/2]) + leaf%2
-			u.tree.putLeaf(worker.scratch[2*leaf:], &run[leaf], index, u.assets)
+			putPlainLeaf(worker.scratch[2*leaf:], &run[leaf], 2*int(nodes.indexes[len(nodes.hashes)+leaf/2])+leaf%2, u.assets)
+		}
+		for leaf := range leafCount {
+			u.tree.encryptSalt(&worker.scratch[2*leaf])
 		}
 		crypto.HashPairs(worker.leaves[:leafCount], worker.scratch[:2*leafCount])
 		nodes.hashRun(worker.leaves[:], u.accountCount)
@@ -186,6 +201,7 @@ func (u *treeUpdate) hashLevels(worker *treeWorker, children changedNodes, lastL
 		}
 		parents := worker.allocateNodes(children.level+1, len(children.indexes))
 		for next := 0; next < len(children.indexes); {
+			prefetchSiblings(stored, children.indexes[next:min(next+hashRunLength, len(children.indexes))])
 			for count := 0; count < 2*hashRunLength && next < len(children.indexes); count += 2 {
 				child := int(children.indexes[next])
 				parents.indexes = append(parents.indexes, uint32(child/2))
@@ -204,6 +220,16 @@ func (u *treeUpdate) hashLevels(worker *treeWorker, children changedNodes, lastL
 		children = parents
 	}
 	return children
+}
+
+func prefetchSiblings(stored []types.Hash, indexes []uint32) {
+	var loaded uint32
+	for _, index := range indexes {
+		if int(index^1) < len(stored) {
+			loaded += uint32(stored[index^1][0])
+		}
+	}
+	keepLoaded(loaded)
 }
 
 // resizeLevels gives the levels their widths for accountCount >= 1 accounts.
@@ -260,12 +286,10 @@ func (t *accountTree) getRoot() types.Hash {
 func (t *accountTree) proveAccount(index int, assets []Asset) *types.AccountProof {
 	records := t.table.records
 	proof := &types.AccountProof{Account: records[index].toAccount(assets), Index: uint32(index), AccountCount: uint32(len(records))}
-	t.putSalt(&proof.Salt, index, records[index].balance)
+	proof.Salt = types.Salt(t.getLeafPreimage(&records[index], index, assets)[0][:])
 	if sibling := index ^ 1; sibling < len(records) {
-		preimage := make([]types.Hash, 2)
-		t.putLeaf(preimage, &records[sibling], sibling, assets)
 		proof.Path = make([]types.Hash, 1, len(t.levels))
-		crypto.HashPairs(proof.Path, preimage)
+		crypto.HashPairs(proof.Path, t.getLeafPreimage(&records[sibling], sibling, assets))
 	}
 	for _, nodes := range t.levels {
 		if index /= 2; index^1 < len(nodes) {

@@ -50,6 +50,17 @@ func (t *accountTable) loadSlot(id types.AccountID) uint32 {
 	return t.slots[selectSlot(mixBits(uint64(id)), len(t.slots))]
 }
 
+// loadRecord reads the first record that findIndex compares with id. Callers use it to prefetch.
+func (t *accountTable) loadRecord(id types.AccountID) uint32 {
+	hash := mixBits(uint64(id))
+	for slot := selectSlot(hash, len(t.slots)); t.slots[slot] != 0; slot = getNextSlot(slot, len(t.slots)) {
+		if entry := t.slots[slot] ^ getAccountTag(hash); entry <= MaxAccounts {
+			return uint32(t.records[entry-1].id) + uint32(t.records[entry-1].assetIndex)
+		}
+	}
+	return 0
+}
+
 // indexRecords adds the records from index first on to the slots, and refuses a repeated id.
 func (t *accountTable) indexRecords(first int) error {
 	if 8*len(t.records) >= 5*len(t.slots) {
@@ -57,6 +68,13 @@ func (t *accountTable) indexRecords(first int) error {
 		t.slots, first = allocateArray[uint32](slotCount, slotCount), 0
 	}
 	for index := first; index < len(t.records); index++ {
+		if index%prefetchRowCount == 0 {
+			var loaded uint32
+			for ahead := index; ahead < min(index+prefetchRowCount, len(t.records)); ahead++ {
+				loaded += t.loadSlot(t.records[ahead].id)
+			}
+			keepLoaded(loaded)
+		}
 		id := t.records[index].id
 		if _, isRepeated := t.findIndex(id); isRepeated {
 			return fmt.Errorf("account %d is listed twice", id)

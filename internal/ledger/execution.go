@@ -95,11 +95,7 @@ func (e *Execution) prefetchState(batches []*types.Batch, referenceHashes []type
 	}
 	for _, batch := range batches {
 		for row := range batch.Transfers {
-			for _, id := range [2]types.AccountID{batch.Transfers[row].Debit, batch.Transfers[row].Credit} {
-				if entry := accounts.loadSlot(id) & MaxAccounts; entry != 0 {
-					loaded += uint32(accounts.records[entry-1].id)
-				}
-			}
+			loaded += accounts.loadRecord(batch.Transfers[row].Debit) + accounts.loadRecord(batch.Transfers[row].Credit)
 		}
 	}
 	keepLoaded(loaded)

@@ -59,12 +59,7 @@ func assembleLedger(content *Snapshot) (*Ledger, error) {
 	}
 	ledger.tree = accountTree{table: &ledger.accounts, saltCipher: newSaltCipher(ledger.deriveSaltKey("zuvaro/account-salts/v1", nil))}
 	ledger.tree.buildLevels(ledger.directory.Assets)
-	entryCount := 0
-	for _, block := range content.heights {
-		entryCount += block.entries.getCount()
-	}
-	ledger.window.heights = content.heights
-	ledger.window.rebuildBuckets(entryCount)
+	initializeWindow(&ledger.window, content.heights, len(content.records))
 	return ledger, nil
 }
 

@@ -8,7 +8,7 @@ import (
 
 // tableSeeds key the hash of every in-memory table, so that nobody can choose account ids or
 // references that collide. The layout of a table never affects a result.
-var tableSeeds = [2]uint64{rand.Uint64(), rand.Uint64() | 1} //nolint:gosec // The runtime seeds this generator (ChaCha8) from the system.
+var tableSeeds = [2]uint64{rand.Uint64(), rand.Uint64() | 1} // The runtime seeds this generator (ChaCha8) from the system.
 
 // mixBits returns the keyed table hash of value.
 func mixBits(value uint64) uint64 {
@@ -36,7 +36,7 @@ func allocateArray[T any](length, capacity int) []T {
 	array := make([]T, length, capacity)
 	var element T
 	if size := capacity * int(unsafe.Sizeof(element)); size >= minHugePageBytes {
-		adviseHugePages(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(array))), size)) //nolint:gosec // The array's own memory.
+		adviseHugePages(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(array))), size)) // The array's own memory.
 	}
 	return array
 }

@@ -36,8 +36,7 @@ func TestGrowingTreeEqualsTreeBuiltFromScratch(t *testing.T) {
 				records[index].balance++
 				changes = append(changes, changedAccount{records[index], uint32(index)})
 			}
-			preimage := make([]types.Hash, 2)
-			tree.putLeaf(preimage, &records[index], index, assets)
+			preimage := tree.getLeafPreimage(&records[index], index, assets)
 			leaves[index] = crypto.HashBytes(slices.Concat(preimage[0][:], preimage[1][:]))
 		}
 		update, expected := tree.computeUpdate(changes, len(records), assets), crypto.NewMerkleTree(leaves)

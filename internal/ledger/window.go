@@ -89,6 +89,22 @@ type referenceWindow struct {
 	heights   []heightEntries
 	sequences []uint32
 	buckets   []windowBucket
+	// minCapacity is the number of entries that every rebuild makes room for.
+	minCapacity int
+}
+
+// initializeWindow indexes heights. A ledger with many accounts gets a table for 15,000 transfers a
+// height at once, 23 MB, because growing it under load stalls that commit by up to 100 ms.
+func initializeWindow(window *referenceWindow, heights []heightEntries, accountCount int) {
+	window.heights, window.minCapacity = heights, min(2*accountCount, 2_000_000)
+	entryCount := 0
+	for _, block := range heights {
+		entryCount += block.entries.getCount()
+	}
+	window.rebuildBuckets(entryCount)
+	for index := 0; entryCount == 0 && index < len(window.buckets); index++ {
+		window.buckets[index].overflowSequence = 0 // The write takes the page faults now.
+	}
 }
 
 // loadBucket reads the first bucket that findKey reads for key. Callers use it to prefetch.
@@ -146,7 +162,7 @@ func (w *referenceWindow) advance(heights []heightEntries, added entryList, leng
 	nextSequence := uint64(w.sequences[keptCount]) + uint64(added.getCount())
 	entryCount, slotCount := int(nextSequence-uint64(w.sequences[0])), len(w.buckets)*bucketSlotCount
 	const minShrinkSlotCount = 1 << 16
-	if 4*entryCount > 3*slotCount || slotCount > 64*entryCount+minShrinkSlotCount || nextSequence > math.MaxUint32 {
+	if 4*entryCount > 3*slotCount || slotCount > 64*entryCount+2*w.minCapacity+minShrinkSlotCount || nextSequence > math.MaxUint32 {
 		// Sizing for a whole window at the current rate moves rebuilds to when the table is still small.
 		w.rebuildBuckets(max(entryCount+entryCount/8, min(added.getCount()*int(length), 16*entryCount)))
 	} else if len(added) > 0 {
@@ -156,7 +172,7 @@ func (w *referenceWindow) advance(heights []heightEntries, added entryList, leng
 
 // rebuildBuckets renumbers all entries into a new table that expectedCount entries fill to 55%.
 func (w *referenceWindow) rebuildBuckets(expectedCount int) {
-	bucketCount := 2*expectedCount/11 + 1
+	bucketCount := 2*max(expectedCount, w.minCapacity)/11 + 1
 	w.buckets, w.sequences = allocateArray[windowBucket](bucketCount, bucketCount), []uint32{1}
 	for index := range w.heights {
 		w.insertEntries(w.heights[index].entries)
