@@ -147,9 +147,9 @@ func (m *Machine) tryCommit() bool {
 func (m *Machine) canTimeOut() bool { return m.isActive() && m.round.ownVotes[types.Timeout] == nil }
 
 // tryTimeout implements rule 6. An early timeout is always safe, so the timer is not awaited in a
-// fenced round, after an invalid proposal, or if the proposer is disconnected.
+// fenced round, after an invalid proposal, if the proposer is disconnected, or if no quorum is left.
 func (m *Machine) tryTimeout() bool {
-	if !m.canTimeOut() || (m.getNow() < m.round.timeoutAt && m.canVote() && !m.hasProposerFailed()) {
+	if !m.canTimeOut() || (m.getNow() < m.round.timeoutAt && m.canVote() && !m.hasProposerFailed() && m.isQuorumLeft()) {
 		return false
 	}
 	m.castVote(types.Statement{Type: types.Timeout, Height: m.view.GetHeight(), Round: m.round.number})
@@ -162,4 +162,19 @@ func (m *Machine) hasProposerFailed() bool {
 		return check != nil && (check.Err != nil || (check.OmitsEvidence && proposal.Polka == nil))
 	}
 	return !m.isReachable(m.round.proposer)
+}
+
+// isQuorumLeft reports whether the connected validators that have not timed out are still a quorum.
+func (m *Machine) isQuorumLeft() bool {
+	timeouts := m.height.tallies[tallyKey{types.Timeout, m.round.number}]
+	if timeouts == nil {
+		return true
+	}
+	var power types.Power
+	for index := range m.view.Validators.GetCount() {
+		if !timeouts.voters.Contains(index) && m.isReachable(index) {
+			power += m.view.Validators.GetValidator(index).Power
+		}
+	}
+	return m.view.Validators.IsQuorum(power)
 }

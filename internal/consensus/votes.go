@@ -36,6 +36,10 @@ func (m *Machine) castVote(statement types.Statement) {
 		vote: vote, collectorCount: m.config.Timing.CollectorCount,
 		retryAt: m.getNow() + m.config.Timing.RetryDelay,
 	}
+	if !m.canVote() {
+		// Everyone learns of a fenced validator, so that a round which needs its vote ends at once.
+		own.collectorCount = m.view.Validators.GetCount()
+	}
 	m.round.ownVotes[statement.Type] = own
 	m.observeVerified(m.config.Self, vote)
 	m.sendToIndexes(m.view.GetCollectors(statement.Round, own.collectorCount), &VoteMessage{Vote: vote})
