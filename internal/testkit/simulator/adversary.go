@@ -1,0 +1,173 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// strategy holds the probabilities of the adversary's choices. The zero value is silent.
+type strategy struct {
+	// voteRate is for joining a vote that a replica has cast, whatever the adversary signed before.
+	voteRate float64
+	// certificateRate is for assembling a certificate as soon as one can exist, and reachRate for
+	// showing it to a given replica, after up to maxWithholding.
+	certificateRate, reachRate float64
+	maxWithholding             time.Duration
+	// proposalRate is for proposing in its own rounds, and splitRate for sending two different proposals.
+	proposalRate, splitRate float64
+	// answerRate is for answering a request, with a lie where one is possible.
+	answerRate float64
+	// forgeryRate is for following a message of a replica with an invalid or corrupted one.
+	forgeryRate float64
+}
+
+// adversary operates all byzantine validators together. It sees every message that any replica
+// releases, and signs anything with its own keys.
+type adversary struct {
+	cluster  *cluster
+	strategy strategy
+	nodes    []*node
+	keys     keySet
+	// manifests holds the blocks proposed at each height by anyone.
+	manifests map[types.Height][]*types.Manifest
+	// joined and assembled hold the statements for which it has decided on a vote and on a certificate.
+	joined, assembled map[types.Statement]bool
+	proposals         map[proposalKey][]*consensus.ProposalMessage
+}
+
+func newAdversary(c *cluster) *adversary {
+	created := &adversary{
+		cluster: c, keys: newKeySet(c.config.byzantine...), manifests: map[types.Height][]*types.Manifest{},
+		joined: map[types.Statement]bool{}, assembled: map[types.Statement]bool{}, proposals: map[proposalKey][]*consensus.ProposalMessage{},
+	}
+	for _, identity := range c.config.byzantine {
+		created.nodes = append(created.nodes, c.nodes[identity])
+	}
+	return created
+}
+
+func (a *adversary) drawNode() *node { return drawElement(a.cluster.Scheduler, a.nodes...) }
+
+// send sends message from a byzantine node after delay.
+func (a *adversary) send(sender, recipient *node, message consensus.Message, delay time.Duration) {
+	if !recipient.isByzantine {
+		a.cluster.Schedule(delay, func() { sender.endpoint.Send(recipient.peerID, transport.Consensus, message.Encode()) })
+	}
+}
+
+func (a *adversary) addManifest(manifest *types.Manifest) {
+	height := manifest.Header.Context.Height
+	if a.findManifest(height, manifest.Header.Payload.GetHash()) == nil {
+		a.manifests[height] = append(a.manifests[height], manifest)
+	}
+}
+
+func (a *adversary) findManifest(height types.Height, payloadHash types.Hash) *types.Manifest {
+	index := slices.IndexFunc(a.manifests[height], func(known *types.Manifest) bool { return known.Header.Payload.GetHash() == payloadHash })
+	if index < 0 {
+		return nil
+	}
+	return a.manifests[height][index]
+}
+
+// aggregateVotes adds the adversary's signatures to all released votes for statement, quorum or not.
+func (a *adversary) aggregateVotes(statement types.Statement) types.SignedStatement {
+	c := a.cluster
+	return c.chain.SignStatement(statement, c.findValidators(statement), (c.votes.signers[statement] | a.keys).getKeys()...)
+}
+
+func (a *adversary) canAssemble(statement types.Statement) bool {
+	validators := a.cluster.findValidators(statement)
+	return validators != nil && validators.IsQuorum((a.cluster.votes.signers[statement] | a.keys).sumPower(validators))
+}
+
+// handleVote plays a double voter and a withholding collector.
+func (a *adversary) handleVote(voter *node, statement types.Statement) {
+	c := a.cluster
+	validators := c.findValidators(statement)
+	if len(a.nodes) == 0 || validators == nil || statement.Type == types.Proposal {
+		return
+	}
+	if !a.joined[statement] {
+		a.joined[statement] = true
+		if c.drawChance(a.strategy.voteRate) {
+			a.castVotes(statement, validators)
+		}
+	}
+	if !a.canAssemble(statement) {
+		if c.drawChance(a.strategy.forgeryRate) {
+			a.send(a.drawNode(), voter, &consensus.CertificateMessage{Certificate: a.aggregateVotes(statement)}, 0)
+		}
+		return
+	}
+	if a.assembled[statement] {
+		return
+	}
+	if a.assembled[statement] = true; c.drawChance(a.strategy.certificateRate) {
+		message := &consensus.CertificateMessage{Certificate: a.aggregateVotes(statement)}
+		for _, recipient := range c.nodes {
+			if c.drawChance(a.strategy.reachRate) {
+				a.send(a.drawNode(), recipient, message, c.DrawDuration(0, a.strategy.maxWithholding))
+			}
+		}
+	}
+}
+
+func (a *adversary) castVotes(statement types.Statement, validators *types.ValidatorSet) {
+	c := a.cluster
+	for _, voter := range a.nodes {
+		vote := c.chain.SignStatement(statement, validators, modelscheme.Key(voter.identity))
+		if c.drawChance(a.strategy.forgeryRate) {
+			vote.Signature[0]++
+		}
+		for _, recipient := range c.nodes {
+			if c.drawChance(a.strategy.reachRate) {
+				a.send(voter, recipient, &consensus.VoteMessage{Vote: vote}, 0)
+			}
+		}
+	}
+}
+
+// handleMessage answers a request that reached a byzantine node.
+func (a *adversary) handleMessage(recipient *node, peer transport.PeerID, payload []byte) {
+	c := a.cluster
+	if a.strategy.answerRate == 0 {
+		return
+	}
+	var answer consensus.Message
+	decoded, _ := consensus.DecodeMessage(payload)
+	switch request := decoded.(type) {
+	case *consensus.PositionRequest:
+		// The lowest position lowers the fence most; an unproven high one might stall the recovery.
+		height := drawElement(c.Scheduler, 1, 1, 1, c.commits.tip+2, 1<<40)
+		answer = &consensus.PositionResponse{Nonce: request.Nonce, Position: consensus.Position{Height: height}}
+	case *consensus.BlockRequest:
+		if manifest := a.findManifest(request.Height, request.PayloadHash); manifest != nil {
+			answer = &consensus.BlockResponse{Manifest: manifest}
+		}
+	case *consensus.StatusMessage:
+		answer = &consensus.StatusMessage{Position: consensus.Position{Height: request.Position.Height + types.Height(c.Random.IntN(1000))}}
+	}
+	if answer != nil && c.drawChance(a.strategy.answerRate) {
+		recipient.endpoint.Send(peer, transport.Consensus, answer.Encode())
+	}
+}
+
+// handleTraffic replays a message of any channel as its own, often with one byte changed.
+func (a *adversary) handleTraffic(message *simnet.Message) {
+	c := a.cluster
+	if a.strategy.forgeryRate == 0 || len(a.nodes) == 0 || c.nodes[message.From.Label].isByzantine || !c.drawChance(a.strategy.forgeryRate) {
+		return
+	}
+	sender, recipientID, channel, payload := a.drawNode(), drawElement(c.Scheduler, c.nodes...).peerID, message.Channel, slices.Clone(message.Payload)
+	if c.drawChance(0.7) {
+		payload[c.Random.IntN(len(payload))] ^= 1 << c.Random.IntN(8)
+	}
+	c.Schedule(c.DrawDuration(0, a.strategy.maxWithholding), func() { sender.endpoint.Send(recipientID, channel, payload) })
+}

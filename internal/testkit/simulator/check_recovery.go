@@ -1,0 +1,95 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// recoveryTimeout bounds each stage of the recovery. The adversary is still active, and can waste
+// several consecutive rounds whose timeouts have grown during the faults.
+const recoveryTimeout = 90 * time.Second
+
+// waitUntil fails the run unless isDone holds within timeout, and reports whether the run goes on.
+func (c *cluster) waitUntil(timeout time.Duration, description string, isDone func() bool) bool {
+	if !c.runUntil(timeout, isDone) {
+		c.fail("not within %v: %s%s", timeout, description, c.describeNodes())
+	}
+	return c.violation == nil
+}
+
+// pollUntil is waitUntil for a condition that is costly, or that makes a client's request.
+func (c *cluster) pollUntil(timeout time.Duration, description string, isDone func() bool) bool {
+	const pollInterval = 250 * time.Millisecond
+	for deadline := c.GetTime() + timeout; c.violation == nil && !isDone(); c.runFor(pollInterval) {
+		if c.GetTime() >= deadline {
+			c.fail("not within %v: %s%s", timeout, description, c.describeNodes())
+		}
+	}
+	return c.violation == nil
+}
+
+func areAllNodes(nodes []*node, predicate func(*node) bool) bool {
+	return !slices.ContainsFunc(nodes, func(candidate *node) bool { return !predicate(candidate) })
+}
+
+// checkRecovery requires of a healed cluster that every honest node commits and recovers, that a
+// transfer is acknowledged, that a read completes, and that every node holds the whole history.
+func (c *cluster) checkRecovery() {
+	honest, height := c.getHonestNodes(), c.commits.tip+1
+	if !c.waitUntil(recoveryTimeout, "every honest node recovers and commits a new height", func() bool {
+		return areAllNodes(honest, func(candidate *node) bool { return candidate.status.IsRecovered && candidate.getTip() >= height })
+	}) {
+		return
+	}
+	entry, hasRead := drawElement(c.Scheduler, honest...), false
+	pending := c.listPendingOffenses()
+	c.workload.readCurrentHeight(entry, func() { hasRead = true })
+	if c.checkTransferIsAcknowledged(entry) && c.waitUntil(recoveryTimeout, "a read completes", func() bool { return hasRead }) &&
+		c.checkOffensesCommit(pending) && c.checkHistoryIsComplete(honest) {
+		c.workload.checkLedger(entry)
+	}
+}
+
+func (c *cluster) checkTransferIsAcknowledged(entry *node) bool {
+	var batch *types.Batch
+	var position types.Position
+	return c.pollUntil(recoveryTimeout, "a transfer is acknowledged", func() bool {
+		if batch != nil && position.Height == 0 {
+			position, _ = entry.replica.State.FindBatch(batch.ID)
+		}
+		if position.Height != 0 {
+			entry.replica.RequestConfirm(position.Height)
+			confirm, _ := entry.replica.Store.ReadConfirm(position.Height)
+			return confirm != nil
+		}
+		// Faulty proposers can outlast a short window; the client then signs again.
+		if batch == nil || !batch.IsInWindow(entry.getTip()+1, c.config.parameters.ReferenceWindow) {
+			batch = c.workload.newBatch(entry.getTip())
+			if entry.replica.Mempool.Submit(batch) != nil {
+				batch = nil
+			}
+		}
+		return false
+	})
+}
+
+func (c *cluster) checkHistoryIsComplete(honest []*node) bool {
+	return c.pollUntil(recoveryTimeout, "every honest node holds every block", func() bool {
+		return areAllNodes(honest, func(holder *node) bool {
+			return len(holder.replica.Store.GetMissingHeights()) == 0 && (!holder.wasEverDamaged || canReadHistory(holder.replica.Store))
+		})
+	})
+}
+
+// canReadHistory reads every block, which is how a store finds damage in old segments.
+func canReadHistory(log *store.Store) bool {
+	isComplete := true
+	for height := range log.GetTip() {
+		_, err := log.ReadCommitted(height + 1)
+		isComplete = isComplete && err == nil
+	}
+	return isComplete
+}

@@ -1,0 +1,145 @@
+package simulator
+
+import (
+	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// voteAudit holds every statement that a replica has released. With the faulty keys' signatures, which
+// are assumed for every statement, it tells which certificates can exist anywhere.
+type voteAudit struct {
+	signers map[types.Statement]keySet
+	// decisions holds, for each height, the value for which a commit certificate can exist.
+	decisions map[types.Height]types.Hash
+}
+
+func newVoteAudit() voteAudit {
+	return voteAudit{signers: map[types.Statement]keySet{}, decisions: map[types.Height]types.Hash{}}
+}
+
+// signatureHistory is what one node has released over all its processes and disks.
+type signatureHistory struct {
+	statements []types.Statement
+	// highest is the highest position of a proposal, prevote or precommit, and highestBeforeStart that
+	// of the earlier processes.
+	highest, highestBeforeStart consensus.Position
+	// wipedHeight is the highest height of a vote before the latest wipe.
+	wipedHeight types.Height
+	// lock is the latest precommit, unless a rollback may have erased it.
+	lock types.Statement
+}
+
+func (h *signatureHistory) handleRestart() { h.highestBeforeStart = h.highest }
+
+func (h *signatureHistory) handleRollback() { h.lock = types.Statement{} }
+
+func (h *signatureHistory) handleWipe() { h.wipedHeight = h.highest.Height }
+
+// canCertify reports whether the released votes and the faulty keys are a quorum for statement.
+func (c *cluster) canCertify(statement types.Statement) bool {
+	validators := c.findValidators(statement)
+	return validators != nil && validators.IsQuorum((c.votes.signers[statement] | c.faultyKeys).sumPower(validators))
+}
+
+// checkMessage audits a consensus message at the moment at which sender releases it.
+func (c *cluster) checkMessage(sender *node, message consensus.Message) {
+	switch typed := message.(type) {
+	case *consensus.ProposalMessage:
+		c.adversary.addManifest(typed.Manifest)
+		c.checkStatement(sender, typed.Manifest.Header.GetStatement(types.Proposal, typed.Round))
+	case *consensus.VoteMessage:
+		c.checkStatement(sender, typed.Vote.Statement)
+	case *consensus.PositionResponse:
+		c.checkDurablePosition(sender, typed.Position)
+	}
+}
+
+func (c *cluster) checkStatement(signer *node, statement types.Statement) {
+	if c.votes.signers[statement].contains(signer.identity) {
+		return
+	}
+	c.votes.signers[statement] |= newKeySet(signer.identity)
+	if signer.isHonest() {
+		c.checkSelfConsistency(signer, statement)
+		c.checkDurableStatement(signer, statement)
+		if statement.Type <= types.Precommit && !c.canFork() {
+			c.checkFence(signer, statement)
+			c.checkLocking(signer, statement)
+			c.checkSingleDecision(statement)
+		}
+	}
+	c.adversary.handleVote(signer, statement)
+}
+
+// checkSelfConsistency is the promise that no evidence can name an honest validator. It restates the
+// naming rules instead of calling the verifier, so that it also checks those.
+func (c *cluster) checkSelfConsistency(signer *node, statement types.Statement) {
+	if statement.Type == types.Timeout {
+		return
+	}
+	for _, earlier := range signer.signatures.statements {
+		lower, higher := earlier, statement
+		if lower.Height > higher.Height {
+			lower, higher = higher, lower
+		}
+		var isContradiction bool
+		if lower.Height == higher.Height {
+			isContradiction = lower.ContextHash != higher.ContextHash || (lower.Type == higher.Type && lower.Round == higher.Round)
+		} else {
+			isContradiction = lower.ParentTime >= higher.ParentTime ||
+				(lower.Type == types.Confirm && lower.Height+1 == higher.Height && lower.ValueHash != higher.ContextHash)
+		}
+		if isContradiction {
+			c.fail("honest %v signed both %s and %s", signer, describeStatement(earlier), describeStatement(statement))
+		}
+	}
+	signer.signatures.statements = append(signer.signatures.statements, statement)
+}
+
+// checkFence catches a vote that the restart fence should have prevented, even if it happens not to conflict.
+func (c *cluster) checkFence(signer *node, statement types.Statement) {
+	history, position := &signer.signatures, consensus.Position{Height: statement.Height, Round: statement.Round}
+	if position.Compare(history.highestBeforeStart) <= 0 || position.Height <= history.wipedHeight {
+		c.fail("%v signed %s; before its restart it had signed at %v, and before a wipe at height %d",
+			signer, describeStatement(statement), history.highestBeforeStart, history.wipedHeight)
+	}
+	if position.Compare(history.highest) > 0 {
+		history.highest = position
+	}
+}
+
+// checkLocking checks that a precommit has a polka, and that a prevote against a lock has a later one.
+func (c *cluster) checkLocking(signer *node, statement types.Statement) {
+	lock, polka := signer.signatures.lock, statement
+	polka.Type = types.Prevote
+	switch {
+	case statement.Type == types.Precommit:
+		if !c.canCertify(polka) {
+			c.fail("%v signed %s without a polka", signer, describeStatement(statement))
+		}
+		signer.signatures.lock = statement
+	case statement.Type == types.Prevote && lock.Height == statement.Height && lock.ValueHash != statement.ValueHash:
+		// The vote itself must not count towards the polka that justifies it.
+		c.votes.signers[statement] &^= newKeySet(signer.identity)
+		for polka.Round > lock.Round && !c.canCertify(polka) {
+			polka.Round--
+		}
+		c.votes.signers[statement] |= newKeySet(signer.identity)
+		if polka.Round <= lock.Round {
+			c.fail("%v signed %s while locked by %s", signer, describeStatement(statement), describeStatement(lock))
+		}
+		c.counts["lock released by a later polka"]++
+	}
+}
+
+// checkSingleDecision is agreement in its strongest form: not even the adversary can assemble two
+// commit certificates for different blocks.
+func (c *cluster) checkSingleDecision(statement types.Statement) {
+	if statement.Type != types.Precommit || !c.canCertify(statement) {
+		return
+	}
+	if decided, isDecided := c.votes.decisions[statement.Height]; isDecided && decided != statement.ValueHash {
+		c.fail("commit certificates can be built for both value %x and %s", decided[:3], describeStatement(statement))
+	}
+	c.votes.decisions[statement.Height] = statement.ValueHash
+}

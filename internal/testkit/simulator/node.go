@@ -1,0 +1,276 @@
+package simulator
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/blocksync"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/replica"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const dataDirectory = "/data"
+
+// node is one machine: its disk and clock outlive its processes.
+type node struct {
+	cluster         *cluster
+	label, identity int
+	peerID          transport.PeerID
+	hasKey          bool
+	// isByzantine says that the adversary operates the endpoint, and no replica runs.
+	isByzantine bool
+	disk        *crashfs.FS
+	clockOffset time.Duration
+	// diskDelay bounds the duration of background work.
+	diskDelay time.Duration
+
+	// process is nil while the node is down.
+	process  *simnet.Process
+	endpoint *simnet.Endpoint
+	replica  *replica.Replica
+	view     *schedule.View
+	status   replica.Status
+	// sendsUntilPowerLoss, if positive, counts down with each consensus message.
+	sendsUntilPowerLoss int
+	// onUnplannedStop, if set, runs after a halt or an injected crash has stopped the node.
+	onUnplannedStop func()
+	lastPayload     []byte
+
+	// hasDamagedDisk is set from a wipe, rollback or corruption until the node has committed repairHeight.
+	hasDamagedDisk bool
+	repairHeight   types.Height
+	// wasEverDamaged exempts the node from checks that old blocks are on its disk.
+	wasEverDamaged bool
+	signatures     signatureHistory
+}
+
+func (c *cluster) addNode(identity int, hasKey bool) {
+	added := &node{
+		cluster: c, label: len(c.nodes), identity: identity, peerID: modelchain.GetNodeKey(identity).GetPublicKey(), hasKey: hasKey,
+		isByzantine: slices.Contains(c.config.byzantine, identity), disk: crashfs.New(), diskDelay: 2 * time.Millisecond,
+	}
+	if hasKey && !added.isByzantine {
+		if err := replica.CreateSignerRecord(added.disk, dataDirectory, added.getStoreOptions()); err != nil {
+			panic(fmt.Sprintf("cannot create the signer record of %v: %v", added, err))
+		}
+	}
+	c.nodes = append(c.nodes, added)
+}
+
+func (n *node) String() string { return fmt.Sprint("node", n.label) }
+
+func (n *node) isHonest() bool { return !n.cluster.faultyKeys.contains(n.identity) }
+
+func (n *node) isRunning() bool { return n.process != nil }
+
+func (n *node) getTip() types.Height { return max(n.status.Position.Height, 1) - 1 }
+
+func (n *node) getStoreOptions() store.Options {
+	return store.Options{LogID: n.cluster.Random.Uint64() | 1, SegmentBytes: n.cluster.config.segmentBytes}
+}
+
+// start starts a process on the node's disk, unless one is running.
+func (n *node) start() {
+	if n.isRunning() {
+		return
+	}
+	c := n.cluster
+	c.tracef("%v starts", n)
+	n.process = c.NewProcess()
+	n.process.ClockOffset, n.process.MaxBackgroundDelay = n.clockOffset, n.diskDelay
+	n.endpoint = c.network.Attach(n.process, n.peerID)
+	n.endpoint.Label = n.label
+	if n.isByzantine {
+		n.endpoint.Handlers[transport.Consensus] = func(peer transport.PeerID, payload []byte) { c.adversary.handleMessage(n, peer, payload) }
+	} else if !n.openReplica() {
+		return
+	}
+	for _, other := range c.nodes {
+		if other.isRunning() {
+			c.reportLink(n, other)
+			c.reportLink(other, n)
+		}
+	}
+}
+
+func (n *node) openReplica() bool {
+	n.signatures.handleRestart()
+	opened, err := replica.Open(n.newReplicaConfig())
+	if err != nil {
+		n.handleFailure(err)
+		return false
+	}
+	n.replica, n.status, n.process.AfterTask = opened, replica.Status{}, n.pollReplica
+	for channel := range transport.ChannelCount {
+		n.endpoint.Handlers[channel] = func(peer transport.PeerID, payload []byte) { opened.HandleMessage(peer, channel, payload) }
+	}
+	return true
+}
+
+func (n *node) newReplicaConfig() replica.Config {
+	c, process := n.cluster, n.process
+	config := replica.Config{
+		Genesis: c.chain.Genesis, Scheme: modelscheme.Scheme{}, NodeKey: modelchain.GetNodeKey(n.identity),
+		OpenAccountsFile: func() (io.ReadCloser, error) { return io.NopCloser(c.chain.OpenAccountsFile()), nil },
+		FS:               n.disk, DataDirectory: dataDirectory, Network: auditedNetwork{n.endpoint, n, process}, NewLoop: process.NewLoop,
+		Logger: c.newLogger(n), SnapshotInterval: c.config.snapshotInterval,
+		Store: n.getStoreOptions(), Sync: blocksync.Config{StateSyncLag: c.config.stateSyncLag},
+	}
+	binary.BigEndian.PutUint64(config.Seed[:], c.Random.Uint64())
+	if n.hasKey {
+		config.ValidatorKey = modelscheme.Key(n.identity)
+	}
+	config.Hooks.OnView = func(view *schedule.View) {
+		n.view = view
+		c.checkView(n, view)
+	}
+	config.Hooks.OnCommit = func(result *chain.Result, certificate types.Certificate) {
+		c.checkCommit(n, result, certificate)
+		c.checkOffenses(n, result)
+	}
+	config.Hooks.OnConfirm = func(height types.Height, certificate types.Aggregate) {
+		if !process.IsStopped() {
+			c.checkAcknowledgement(n, height, certificate)
+		}
+	}
+	config.Hooks.OnSnapshot = func(types.Height) { c.counts["state sync"]++ }
+	return config
+}
+
+// pollReplica runs after every task of the node.
+func (n *node) pollReplica() {
+	if n.replica == nil {
+		return
+	}
+	previous := n.status
+	n.status = n.replica.GetStatus()
+	switch {
+	case n.disk.IsCrashed():
+		n.handleFailure(crashfs.ErrCrashed)
+	case n.status.HaltCause != nil:
+		n.handleFailure(n.status.HaltCause)
+	case n.status != previous:
+		n.trackRepair()
+		if n.view != nil && n.status.Position.Height == n.view.GetHeight() && (n.status.Position != previous.Position || n.status.IsVoting != previous.IsVoting) {
+			n.cluster.adversary.handlePosition(n)
+		}
+	}
+}
+
+// trackRepair returns a damaged node to the honest power once it has committed the height after its fence.
+func (n *node) trackRepair() {
+	if !n.hasDamagedDisk || !n.status.IsRecovered {
+		return
+	}
+	if n.repairHeight == 0 {
+		n.repairHeight = n.status.Position.Height + 1
+	}
+	n.hasDamagedDisk = n.getTip() < n.repairHeight
+}
+
+// handleFailure stops a node that halted or cannot start. Only an injected fault excuses that.
+func (n *node) handleFailure(cause error) {
+	c := n.cluster
+	c.tracef("%v failed: %v", n, cause)
+	isDiskFault := errors.Is(cause, crashfs.ErrCrashed) || errors.Is(cause, syscall.ENOSPC) || errors.Is(cause, syscall.EIO)
+	isTwin := !n.isHonest() && errors.Is(cause, consensus.ErrKeyInUse)
+	if !isDiskFault && !isTwin && (!c.canFork() || !errors.Is(cause, consensus.ErrInvalidCertifiedBlock)) {
+		c.fail("%v stopped without an injected fault: %w", n, cause)
+	}
+	if errors.Is(cause, syscall.ENOSPC) || isTwin {
+		n.kill()
+	} else {
+		n.cutPower()
+	}
+	if n.onUnplannedStop != nil {
+		n.onUnplannedStop()
+	}
+}
+
+func (n *node) stopProcess() {
+	if !n.isRunning() {
+		return
+	}
+	c := n.cluster
+	c.tracef("%v stops", n)
+	n.process.Stop()
+	n.process, n.replica, n.view, n.sendsUntilPowerLoss = nil, nil, nil, 0
+	n.status.IsRecovered, n.status.IsVoting = false, false
+	for _, other := range c.nodes {
+		c.reportLink(other, n)
+	}
+}
+
+// kill ends the process as SIGKILL does: unsynced data stays, and stays unsynced.
+func (n *node) kill() {
+	n.stopProcess()
+	n.disk = n.disk.Clone()
+}
+
+// cutPower ends the process and loses all unsynced data or a random part, which tears records.
+func (n *node) cutPower() {
+	n.stopProcess()
+	if n.cluster.drawChance(0.5) {
+		n.disk = n.disk.CrashLosingUnsynced()
+	} else {
+		n.disk = n.disk.Crash(n.cluster.Random.Uint64())
+	}
+}
+
+// restoreDisk stops the node and gives it an older or damaged disk.
+func (n *node) restoreDisk(disk *crashfs.FS) {
+	n.stopProcess()
+	n.disk, n.hasDamagedDisk, n.wasEverDamaged, n.repairHeight = disk, true, true, 0
+	n.signatures.handleRollback()
+}
+
+// wipeDisk stops the node and gives it an empty disk.
+func (n *node) wipeDisk() {
+	n.restoreDisk(crashfs.New())
+	n.signatures.handleWipe()
+}
+
+func (n *node) setClockOffset(offset time.Duration) {
+	if n.clockOffset = offset; n.isRunning() {
+		n.process.ClockOffset = offset
+	}
+	n.cluster.commits.maxClockOffset = max(n.cluster.commits.maxClockOffset, offset)
+}
+
+// auditedNetwork shows the checkers each consensus message that a replica releases, even one that no
+// link carries.
+type auditedNetwork struct {
+	*simnet.Endpoint
+	node    *node
+	process *simnet.Process
+}
+
+func (a auditedNetwork) Send(peer transport.PeerID, channel transport.Channel, payload []byte) {
+	sender := a.node
+	if channel != transport.Consensus || a.process.IsStopped() {
+		a.Endpoint.Send(peer, channel, payload)
+		return
+	}
+	if sender.lastPayload == nil || &sender.lastPayload[0] != &payload[0] {
+		sender.lastPayload = payload
+		sender.cluster.checkMessage(sender, modelchain.Must(consensus.DecodeMessage(payload)))
+	}
+	a.Endpoint.Send(peer, channel, payload)
+	if sender.sendsUntilPowerLoss--; sender.sendsUntilPowerLoss == 0 {
+		sender.handleFailure(crashfs.ErrCrashed)
+	}
+}

@@ -1,0 +1,118 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/ledgermodel"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// workload plays the clients: it submits transfers, resubmits them, and reads behind the barrier.
+type workload struct {
+	cluster        *cluster
+	referenceCount int
+	isStopped      bool
+}
+
+// run makes one request about every meanGap until the workload is stopped.
+func (w *workload) run(meanGap time.Duration) {
+	c := w.cluster
+	c.Schedule(c.DrawDuration(0, 2*meanGap), func() {
+		if w.isStopped {
+			return
+		}
+		if entry := drawElement(c.Scheduler, c.nodes...); entry.replica != nil && c.drawChance(0.5) {
+			w.submitTransfers(entry)
+		} else if entry.replica != nil {
+			w.readCurrentHeight(entry, func() {})
+		}
+		w.run(meanGap)
+	})
+}
+
+// newBatch returns a batch in which many rows fail: amounts are near the balances, and one account
+// does not exist.
+func (w *workload) newBatch(checkedHeight types.Height) *types.Batch {
+	c := w.cluster
+	accountCount := len(c.chain.Accounts)
+	debit := types.AccountID(c.Random.IntN(accountCount))
+	transfers := make([]types.Transfer, 1+c.Random.IntN(4))
+	for index := range transfers {
+		w.referenceCount++
+		transfers[index] = types.Transfer{
+			Debit: debit, Credit: types.AccountID(c.Random.IntN(accountCount + 1)), Reference: fmt.Sprint(w.referenceCount),
+			Amount: 1 + types.Amount(c.Random.Uint64N(uint64(modelchain.OpeningBalance))),
+		}
+	}
+	return c.chain.SignTransfers(checkedHeight, transfers...)
+}
+
+// submitTransfers sometimes races a batch with itself, or with another that has the same references.
+func (w *workload) submitTransfers(entry *node) {
+	c := w.cluster
+	batch := w.newBatch(entry.getTip())
+	_ = entry.replica.Mempool.Submit(batch) // A refusal is a legitimate answer.
+	if !c.drawChance(0.3) {
+		return
+	}
+	if c.drawChance(0.5) {
+		transfers := slices.Clone(batch.Transfers)
+		transfers[0].Amount++
+		batch = c.chain.SignTransfers(batch.CheckedHeight, transfers...)
+	}
+	c.Schedule(c.DrawDuration(0, 2*time.Second), func() {
+		if other := drawElement(c.Scheduler, c.nodes...); other.replica != nil {
+			_ = other.replica.Mempool.Submit(batch)
+		}
+	})
+}
+
+// readCurrentHeight checks that a read is never older than an earlier acknowledgement.
+func (w *workload) readCurrentHeight(entry *node, done func()) {
+	c := w.cluster
+	acknowledgedHeight := c.commits.acknowledgedHeight
+	entry.replica.Syncer.WaitUntilCurrent(func(height types.Height) {
+		c.counts["current read"]++
+		if height < acknowledgedHeight && entry.isHonest() {
+			c.fail("%v read height %d as current after height %d was acknowledged", entry, height, acknowledgedHeight)
+		}
+		done()
+	})
+}
+
+// checkLedger replays the history that holder stores on the simple model, and compares every status
+// and the final balances. No reference may execute twice.
+func (w *workload) checkLedger(holder *node) {
+	c := w.cluster
+	model, usedReferences := ledgermodel.Ledger{}, map[string]bool{}
+	var ids []types.AccountID
+	for _, account := range c.chain.Accounts {
+		model[uint64(account.ID)], ids = ledgermodel.Account{Balance: uint64(account.Balance)}, append(ids, account.ID)
+	}
+	accounts, tip := holder.replica.State.GetAccounts(ids)
+	for height := types.Height(1); height <= tip; height++ {
+		committed := modelchain.Must(holder.replica.Store.ReadCommitted(height))
+		for _, outcome := range modelchain.Must(ledger.DecodeResults(committed.Block, committed.Results)).GetOutcomes() {
+			transfer := &outcome.Transfer
+			if outcome.Kind != types.TransferOutcome || (usedReferences[transfer.Reference] && !outcome.Status.UsesReference()) {
+				continue
+			}
+			expected := model.Execute([]ledgermodel.Transfer{{Debit: uint64(transfer.Debit), Credit: uint64(transfer.Credit), Amount: uint64(transfer.Amount)}})[0]
+			if usedReferences[transfer.Reference] || outcome.Status.String() != expected {
+				c.fail("reference %s has status %s at height %d; expected %s, and used before is %t",
+					transfer.Reference, outcome.Status, height, expected, usedReferences[transfer.Reference])
+			}
+			usedReferences[transfer.Reference] = true
+			c.counts["transfer"]++
+		}
+	}
+	for _, account := range accounts {
+		if expected := model[uint64(account.ID)].Balance; uint64(account.Balance) != expected {
+			c.fail("account %d has balance %d at height %d, expected %d", account.ID, account.Balance, tip, expected)
+		}
+	}
+}
