@@ -74,7 +74,7 @@ type puller struct {
 
 func newPuller(self transport.PeerID) puller {
 	// Seeded by the node's identity: nodes differ from each other, and a simulation repeats.
-	return puller{pulls: map[pullKey]*pull{}, gapDelay: minGapDelay, random: rand.New(rand.NewChaCha8(self))} //nolint:gosec // Spreads load; needs no secrecy.
+	return puller{pulls: map[pullKey]*pull{}, gapDelay: minGapDelay, random: rand.New(rand.NewChaCha8(self))} // Spreads load; needs no secrecy.
 }
 
 // reset ends all pulls at a new height.

@@ -1,12 +1,20 @@
 package broadcast
 
 import (
+	"slices"
+	"time"
+
 	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// maxServeCount bounds how often one peer gets one part in one round.
-const maxServeCount = 2
+const (
+	// maxServeCount bounds how often one peer gets one part in one round.
+	maxServeCount = 2
+	// pushGracePeriod is how long a proposer refuses to serve a part to a peer that it has sent the
+	// whole part to. The response would only queue behind that copy and load the uplink further.
+	pushGracePeriod = time.Second
+)
 
 // content is a complete part that this node serves.
 type content struct {
@@ -17,6 +25,14 @@ type content struct {
 	position    streamKey
 	isRetained  bool
 	serveCounts map[transport.PeerID]int
+	// pushedPeers were sent the whole part by this node, as its proposer, at pushTime.
+	pushedPeers []transport.PeerID
+	pushTime    time.Duration
+}
+
+func (c *content) canServe(peer transport.PeerID, now time.Duration) bool {
+	isInFlight := now-c.pushTime < pushGracePeriod && slices.Contains(c.pushedPeers, peer)
+	return !isInFlight && c.serveCounts[peer] < maxServeCount
 }
 
 func (s *Service) storeContent(hash types.Hash, data []byte, position streamKey) *content {
@@ -46,7 +62,7 @@ func (s *Service) findContent(key pullKey) (*content, *header) {
 
 func (s *Service) handleRequest(peer transport.PeerID, request *requestMessage) {
 	response := responseMessage{key: request.key}
-	if held, h := s.findContent(request.key); held != nil && held.serveCounts[peer] < maxServeCount {
+	if held, h := s.findContent(request.key); held != nil && held.canServe(peer, s.config.Loop.GetMonotonicTime()) {
 		if held.serveCounts == nil {
 			held.serveCounts = map[transport.PeerID]int{}
 		}

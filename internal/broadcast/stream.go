@@ -66,13 +66,17 @@ func (s *Service) publishPart(round types.Round, index uint32, data []byte) {
 	h.sign(s.config.ChainID, s.config.NodeKey)
 
 	part := s.addAssembly(current, h)
+	held := s.storePart(part, data)
+	held.pushedPeers, held.pushTime = nil, s.config.Loop.GetMonotonicTime()
 	for _, message := range messages {
 		payload := message.encode()
 		for _, target := range part.route.getTargets(message.shardIndex, rootPosition, s.isConnected) {
 			s.send(s.getPeer(target), payload)
+			if len(messages) == 1 {
+				held.pushedPeers = append(held.pushedPeers, s.getPeer(target))
+			}
 		}
 	}
-	s.storePart(part, data)
 	s.counters.publishedParts.Add(1)
 }
 
@@ -179,10 +183,11 @@ func (s *Service) relayShard(current *stream, targets []int, payload []byte) {
 	s.counters.relayedMessages.Add(uint64(len(targets)))
 }
 
-func (s *Service) storePart(part *assembly, data []byte) {
+func (s *Service) storePart(part *assembly, data []byte) *content {
 	part.shards, part.isComplete = nil, true
 	held := s.storeContent(part.header.hash, data, part.header.streamKey)
 	held.header = part.header
+	return held
 }
 
 // completePart stores and delivers the verified data of part, and ends its pulls.

@@ -66,7 +66,7 @@ func newHandshaker(chainID types.Hash, nodeSeed crypto.Seed) (*handshaker, error
 	return &handshaker{
 		certificate: tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: nodeKey},
 		protocol:    fmt.Sprintf("zuvaro/%d/%x", protocolVersion, chainID[:]),
-		incarnation: mathrand.Uint64(), //nolint:gosec // needs uniqueness, not secrecy
+		incarnation: mathrand.Uint64(), // Needs uniqueness, not secrecy
 	}, nil
 }
 
@@ -78,7 +78,7 @@ func (h *handshaker) newTLSConfig(checkPeer func(transport.PeerID) error) *tls.C
 		Certificates:                []tls.Certificate{h.certificate},
 		NextProtos:                  []string{h.protocol},
 		ClientAuth:                  tls.RequireAnyClientCert,
-		InsecureSkipVerify:          true, //nolint:gosec // VerifyConnection pins the key instead of a CA chain
+		InsecureSkipVerify:          true, // VerifyConnection pins the key instead of a CA chain
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
@@ -130,7 +130,7 @@ func (n *Network) establishLink(ctx context.Context, connection net.Conn, dialed
 	} else {
 		link.stream = tls.Server(socket, tlsConfig)
 	}
-	if err := link.stream.Handshake(); err != nil { //nolint:noctx // cancelling ctx closes the connection
+	if err := link.stream.Handshake(); err != nil { // Cancelling ctx closes the connection
 		n.counters.failedHandshakes.Add(1)
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
@@ -153,7 +153,7 @@ func (n *Network) exchangeHellos(link *link) error {
 	}
 	link.id, link.peerIncarnation = received.LinkID, received.Incarnation
 	if isArbiter {
-		link.id = mathrand.Uint64() //nolint:gosec // needs uniqueness, not secrecy
+		link.id = mathrand.Uint64() // Needs uniqueness, not secrecy
 	}
 	link.isWriting = true // Holds back the writer until the hello is out.
 	if err := n.installLink(link, isArbiter, received.LinkID); err != nil {

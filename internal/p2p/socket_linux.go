@@ -36,7 +36,7 @@ func (s *socket) setOptions(deadLinkTimeout time.Duration) error {
 // system call hooks, which wake the runtime's monitor thread for every message of an idle process.
 func transferBytes(systemCall, descriptor uintptr, data []byte) (int, unix.Errno) {
 	for {
-		byteCount, _, errno := unix.RawSyscall(systemCall, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data))) //nolint:gosec // data is not empty and outlives the call
+		byteCount, _, errno := unix.RawSyscall(systemCall, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data))) // Data is not empty and outlives the call
 		if errno != unix.EINTR {
 			return int(byteCount), errno
 		}
