@@ -31,7 +31,7 @@ func TestMerkleRootMatchesRecursiveDefinition(t *testing.T) {
 	}
 	for count := 1; count < 100; count++ {
 		leaves := newLeaves(count)
-		if NewMerkleTree(leaves).GetRoot() != hashRoot(count, []Hash{hashSubtree(leaves)}) {
+		if NewMerkleTree(leaves).GetRoot() != HashMerkleRoot(count, []Hash{hashSubtree(leaves)}) {
 			t.Errorf("root of %d leaves differs", count)
 		}
 	}
