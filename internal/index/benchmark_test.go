@@ -12,7 +12,10 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-var referenceCount = flag.Int("references", 1_000_000, "number of references that BenchmarkReferences indexes")
+var (
+	referenceCount = flag.Int("references", 1_000_000, "number of references that BenchmarkReferences indexes")
+	cacheBytes     = flag.Int64("cache-bytes", 0, "Config.CacheBytes of BenchmarkReferences")
+)
 
 func getProcessUsage(b *testing.B) (cpuTime time.Duration, maxRSS int64) {
 	var usage syscall.Rusage
@@ -36,7 +39,9 @@ func BenchmarkReferences(b *testing.B) {
 			return hex.EncodeToString(data[:])
 		}
 		b.Run(name, func(b *testing.B) {
-			x := newFixture(b, Scope{AllFirms: true}).index
+			f := newFixture(b, Scope{AllFirms: true})
+			f.reopenIndex(func() { f.config.CacheBytes = *cacheBytes })
+			x := f.index
 			startCPU, _ := getProcessUsage(b)
 			for height := range *referenceCount / referencesPerHeight {
 				requireNoError(b, x.addHeight(types.Height(height+1), func(yield func(int, *types.Outcome) bool) {

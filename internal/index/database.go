@@ -19,7 +19,7 @@ import (
 )
 
 // formatVersion must rise with every change of keys or values; an index of another version is rebuilt.
-const formatVersion = 1
+const formatVersion = 2
 
 // The first byte of a key names its table.
 const (
@@ -31,9 +31,12 @@ const (
 
 // journal/reference-index.md has the measurements behind these values.
 const (
-	memtableBytes = 8 << 20
-	// cacheBytes includes the memtables, and is allocated only as it is used.
-	cacheBytes = 64 << 20
+	memtableBytes = 16 << 20
+	// DefaultCacheBytes holds the Bloom filters of about 25 million references.
+	DefaultCacheBytes = 64 << 20
+	// maxTableBytesPerCacheByte is the ratio up to which the filters, which are at most a twentieth of
+	// the reference table, leave room in the cache for other blocks.
+	maxTableBytesPerCacheByte = 16
 	// backgroundErrorDelay slows Pebble's retries of a failing flush or compaction.
 	backgroundErrorDelay = 200 * time.Millisecond
 )
@@ -45,8 +48,12 @@ var errOtherIdentity = errors.New("the index has another format version, chain o
 func (x *Index) newDatabaseOptions() *pebble.Options {
 	logger := databaseLogger{x.config.Logger}
 	options := &pebble.Options{
-		DisableWAL: true, FormatMajorVersion: pebble.FormatValueSeparation, Merger: firstPositionMerger, Logger: logger,
-		CacheSize: cacheBytes, MemTableSize: memtableBytes, MaxOpenFiles: 500, L0CompactionThreshold: 4, L0StopWritesThreshold: 24,
+		DisableWAL: true, Merger: firstPositionMerger, Logger: logger, MaxOpenFiles: 1000,
+		// The columnar blocks of later formats cost half as much CPU again to compact.
+		FormatMajorVersion: pebble.FormatVirtualSSTables,
+		// Pebble subtracts its two memtables from the cache.
+		CacheSize: x.config.CacheBytes + 2*memtableBytes, MemTableSize: memtableBytes,
+		L0CompactionThreshold: 32, L0StopWritesThreshold: 100, LBaseMaxBytes: 256 << 20,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				logger.Errorf("%s", info)
@@ -64,8 +71,6 @@ func (x *Index) newDatabaseOptions() *pebble.Options {
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
 	}
-	// The filters of the last level would outgrow any cache, and loading one costs more than a data block.
-	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
 	return options
 }
 
@@ -107,7 +112,15 @@ func (x *Index) openDatabase() error {
 	defer x.databaseMutex.Unlock()
 	x.database = database
 	x.setIndexedHeights(heights)
+	x.updateFilterUse()
 	return nil
+}
+
+// updateFilterUse stops lookups from using the Bloom filters of the last level once they outgrow the
+// cache: loading a filter costs far more than reading the one data block that it would save.
+func (x *Index) updateFilterUse() {
+	tableBytes, err := x.database.EstimateDiskUsage([]byte{referenceTable}, []byte{referenceTable + 1})
+	x.usesLastLevelFilters.Store(err == nil && int64(tableBytes) <= maxTableBytesPerCacheByte*x.config.CacheBytes)
 }
 
 func (x *Index) readIndexedHeights(database *pebble.DB) (store.RangeSet, error) {

@@ -4,6 +4,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,8 @@ type Config struct {
 	Genesis   *types.Genesis
 	// Scope selects the firms. A change of scope rebuilds the index.
 	Scope Scope
+	// CacheBytes bounds the block cache, which is allocated as it is used. The default is DefaultCacheBytes.
+	CacheBytes int64
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -63,8 +66,9 @@ type Index struct {
 	unflushedHeightCount int
 
 	// databaseMutex is held for reading during a lookup, and for writing to replace the database.
-	databaseMutex sync.RWMutex
-	database      *pebble.DB
+	databaseMutex        sync.RWMutex
+	database             *pebble.DB
+	usesLastLevelFilters atomic.Bool
 
 	coverageMutex   sync.Mutex
 	indexedHeights  store.RangeSet
@@ -76,6 +80,7 @@ func Open(config Config) (*Index, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
+	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	x := &Index{
 		config: config, firms: config.Scope.getFirmSet(len(config.Genesis.Firms)),
 		commits: make(chan *chain.Result, commitQueueLength), workerDone: make(chan struct{}), coverageChanged: make(chan struct{}),

@@ -27,7 +27,7 @@ func (x *Index) FindReferences(firm types.FirmID, references []string) (position
 	// Ascending seeks reuse the iterator's open files and blocks.
 	slices.SortFunc(order, func(left, right int) int { return strings.Compare(references[left], references[right]) })
 	positions = make([]types.Position, len(references))
-	covered, err = x.readFirm(firm, nil, func(iterator *pebble.Iterator) (err error) {
+	covered, err = x.readFirm(firm, &pebble.IterOptions{UseL6Filters: x.usesLastLevelFilters.Load()}, func(iterator *pebble.Iterator) (err error) {
 		var key []byte
 		for _, index := range order {
 			key = appendReferenceKey(key[:0], firm, references[index])
@@ -52,7 +52,7 @@ type usedReference struct {
 	firm      types.FirmID
 }
 
-// addReferences adds keys in ascending order, which halves the cost of inserting them in the memtable.
+// addReferences adds keys in ascending order, so that memtable inserts reuse their skiplist position.
 func (x *Index) addReferences(batch *pebble.Batch, height types.Height, outcomes iter.Seq2[int, *types.Outcome]) error {
 	var used []usedReference
 	for index, outcome := range outcomes {

@@ -19,7 +19,8 @@ const (
 	// idleInterval is the delay before the worker retries after an error or notices a backfilled height.
 	idleInterval = 500 * time.Millisecond
 	// flushIntervalHeights bounds the heights that are indexed again after a crash.
-	flushIntervalHeights = 256
+	flushIntervalHeights     = 256
+	sizeCheckIntervalHeights = 16
 )
 
 // readyChannel is always ready to receive.
@@ -97,7 +98,10 @@ func (x *Index) addHeight(height types.Height, outcomes iter.Seq2[int, *types.Ou
 		return fmt.Errorf("index height %d: %w", height, err)
 	}
 	x.setIndexedHeights(heights)
-	if x.unflushedHeightCount++; x.unflushedHeightCount >= flushIntervalHeights {
+	if x.unflushedHeightCount++; x.unflushedHeightCount%sizeCheckIntervalHeights == 0 {
+		x.updateFilterUse()
+	}
+	if x.unflushedHeightCount >= flushIntervalHeights {
 		x.unflushedHeightCount = 0
 		_, err = x.database.AsyncFlush()
 	}
