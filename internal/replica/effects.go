@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
@@ -109,9 +110,16 @@ func (r *Replica) enterRound(effect consensus.EnterRound) {
 
 // forwardBatchesTo points the mempool at a proposer, and at its successor in case it fails.
 func (r *Replica) forwardBatchesTo(height types.Height, proposer, successor int) {
-	peers := []transport.PeerID{r.view.Validators.GetValidator(proposer).NodeKey}
-	if successor != proposer {
-		peers = append(peers, r.view.Validators.GetValidator(successor).NodeKey)
+	indexes := []int{proposer, successor}
+	if _, isValidator := r.view.Validators.FindNodeKey(r.config.NodeKey.GetPublicKey()); !isValidator {
+		// A follower learns of a commit so late that this height's block may be built already.
+		height, indexes = r.view.GetHeight()+1, []int{r.view.PredictNextProposer(0), r.view.PredictNextProposer(1), r.view.GetProposer(0)}
+	}
+	var peers []transport.PeerID
+	for _, index := range indexes {
+		if peer := r.view.Validators.GetValidator(index).NodeKey; !slices.Contains(peers, peer) {
+			peers = append(peers, peer)
+		}
 	}
 	r.Mempool.SetProposers(height, peers)
 }

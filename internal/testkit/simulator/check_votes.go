@@ -23,7 +23,7 @@ type signatureHistory struct {
 	// highest is the highest position of a proposal, prevote or precommit, and highestBeforeStart that
 	// of the earlier processes.
 	highest, highestBeforeStart consensus.Position
-	// wipedHeight is the highest height of a vote before the latest wipe.
+	// wipedHeight is the highest height of a vote before the latest wipe, unless a backup was restored since.
 	wipedHeight types.Height
 	// lock is the latest precommit, unless a rollback may have erased it.
 	lock types.Statement
@@ -31,7 +31,7 @@ type signatureHistory struct {
 
 func (h *signatureHistory) handleRestart() { h.highestBeforeStart = h.highest }
 
-func (h *signatureHistory) handleRollback() { h.lock = types.Statement{} }
+func (h *signatureHistory) handleRollback() { h.lock, h.wipedHeight = types.Statement{}, 0 }
 
 func (h *signatureHistory) handleWipe() { h.wipedHeight = h.highest.Height }
 
