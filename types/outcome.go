@@ -29,11 +29,25 @@ const (
 	StatusUnauthorized
 	// StatusGroupRefused: another row of the group has a used reference.
 	StatusGroupRefused
+	// StatusApprovalRequired: the amount is above the firm's threshold, so it needs a pending group.
+	StatusApprovalRequired
+	// StatusInvalidAction and the later statuses occur only in actions; docs/governance.md has their causes.
+	StatusInvalidAction
+	StatusNotFound
+	StatusAlreadyExists
+	StatusNotPermitted
+	StatusLimitExceeded
+	StatusExpired
+	StatusNoQuorum
+	StatusInsufficientBond
+	StatusBondLocked
 )
 
 var statusNames = []string{
 	"", "settled", "unknown_account", "asset_mismatch", "insufficient_funds", "group_failed", "not_account_owner",
-	"suspended", "duplicate_reference", "repeated_batch", "unauthorized", "group_refused",
+	"suspended", "duplicate_reference", "repeated_batch", "unauthorized", "group_refused", "approval_required",
+	"invalid_action", "not_found", "already_exists", "not_permitted", "limit_exceeded", "expired", "no_quorum",
+	"insufficient_bond", "bond_locked",
 }
 
 // IsValid reports whether s is a defined status.

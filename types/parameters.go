@@ -80,6 +80,19 @@ func (p *Parameters) Validate() error {
 	return nil
 }
 
+// SetValue sets the parameter whose JSON name is name, and validates the result.
+func (p *Parameters) SetValue(name string, value uint64) error {
+	var names []string
+	for _, field := range p.getFields() {
+		if field.name == name {
+			*field.value = value
+			return p.Validate()
+		}
+		names = append(names, field.name)
+	}
+	return fmt.Errorf("parameter %q is not one of %v", name, names)
+}
+
 // AppendTo appends the canonical encoding.
 func (p *Parameters) AppendTo(buffer []byte) []byte {
 	for _, field := range p.getFields() {

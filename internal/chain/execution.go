@@ -65,7 +65,7 @@ func (s *State) BeginBlock() *Execution {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	parent := s.head.Load()
-	return &Execution{state: s, parent: parent, batches: s.ledger.Begin(parent.view, parent.registry.GetFirstUnexpiredHeight())}
+	return &Execution{state: s, parent: parent, batches: s.ledger.Begin(parent.view, parent.registry.GetFirstUnexpiredHeight(), s.scheme)}
 }
 
 // ExecuteBlock runs BeginBlock, AddSlice for each slice of block, and Finish.
@@ -159,7 +159,8 @@ func (e *Execution) checkHeader(header *types.Header) error {
 		return fmt.Errorf("context %s of height %d is not this chain's context %s of height %d",
 			header.Context.GetHash(), header.Context.Height, view.Context.GetHash(), view.GetHeight())
 	case view.IsStopped:
-		return fmt.Errorf("governance stopped the chain before height %d", view.GetHeight())
+		return fmt.Errorf("governance stopped the chain before height %d; install upgrade %q and list it in completed_upgrades",
+			view.GetHeight(), e.parent.directory.Stop.Upgrade)
 	case payload.Time <= view.Context.ParentTime || payload.Time > types.MaxExactInteger:
 		return fmt.Errorf("time %d is not above the parent's time %d, or exceeds 2^53-1", payload.Time, view.Context.ParentTime)
 	case int(payload.Proposer) >= view.Validators.GetCount():

@@ -20,6 +20,8 @@ type head struct {
 	// parentContext is zero at height 1. Participation data signs its confirm statement.
 	parentContext types.Context
 	remainderHash types.Hash
+	// completedUpgrades is the node's own setting, and no part of the replicated state.
+	completedUpgrades []string
 }
 
 // completeView derives the remaining fields of the view from the other parts of the state. The
@@ -27,6 +29,7 @@ type head struct {
 func (h *head) completeView(roots ledger.Roots) {
 	view, context := h.view, &h.view.Context
 	view.Parameters, view.Excluded = h.directory.Parameters, h.directory.GetConvicted(view.Validators)
+	view.IsStopped = h.isStopped()
 	registryHash := h.registry.GetHash()
 	remainder := codec.AppendBytes(h.parentContext.AppendTo(slices.Concat(roots.Remainder[:], registryHash[:])), view.Absent)
 	h.remainderHash = crypto.HashTagged("zuvaro/chain/v1", remainder)
@@ -36,6 +39,21 @@ func (h *head) completeView(roots ledger.Roots) {
 	if view.NextValidators != nil {
 		context.NextValidatorsHash = view.NextValidators.GetHash()
 	}
+}
+
+func (h *head) isStopped() bool {
+	return h.view.GetHeight() == h.directory.Stop.Height && !slices.Contains(h.completedUpgrades, h.directory.Stop.Upgrade)
+}
+
+// withCompletedUpgrades returns a copy of the head with that setting.
+func (h *head) withCompletedUpgrades(upgrades []string) *head {
+	copied, view := *h, h.view
+	copied.completedUpgrades = upgrades
+	copied.view = &schedule.View{
+		ChainID: view.ChainID, Context: view.Context, Parameters: view.Parameters, Validators: view.Validators,
+		NextValidators: view.NextValidators, Absent: view.Absent, Excluded: view.Excluded, IsStopped: copied.isStopped(),
+	}
+	return &copied
 }
 
 // getSuccessor returns the head after block, whose batches gave update and whose evidence gave
@@ -48,7 +66,7 @@ func (h *head) getSuccessor(block *types.Block, update *ledger.Update, registry 
 	}
 	next := &head{
 		view: view, directory: update.Directory.Convict(offenses), registry: registry,
-		history: h.history.addBlock(blockHash), parentContext: h.view.Context,
+		history: h.history.addBlock(blockHash), parentContext: h.view.Context, completedUpgrades: h.completedUpgrades,
 	}
 	if block.Participation != nil {
 		view.Absent = getComplement(block.Participation.Signers, view.Validators.GetCount())

@@ -84,7 +84,24 @@ func (s *State) Replace(other *State) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.ledger = other.ledger
-	s.head.Store(other.head.Load())
+	s.head.Store(other.head.Load().withCompletedUpgrades(s.head.Load().completedUpgrades))
+}
+
+// SetCompletedUpgrades names the upgrades whose scheduled stops this node passes. It makes every open
+// execution stale, so a node calls it before it executes a block.
+func (s *State) SetCompletedUpgrades(upgrades []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.head.Store(s.head.Load().withCompletedUpgrades(upgrades))
+}
+
+// PreviewAction is ledger.Execution.PreviewAction at the start of the next block, whose view it returns.
+func (s *State) PreviewAction(signer types.Signer, reference string, payload []byte) (*ledger.Preview, *schedule.View) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	current := s.head.Load()
+	execution := s.ledger.Begin(current.view, current.registry.GetFirstUnexpiredHeight(), s.scheme)
+	return execution.PreviewAction(signer, reference, payload), current.view
 }
 
 // GetView returns the view of the next height to decide.

@@ -1,13 +1,11 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"fmt"
-	"math"
 	"slices"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -25,6 +23,10 @@ type Directory struct {
 	Roster *types.ValidatorSet
 	// Tenures ties every consensus key that evidence can still name to its firm's bond.
 	Tenures []Tenure
+	// Enacted holds the enacted proposals whose deadlines had not passed at the last enactment.
+	Enacted []EnactedProposal
+	// Stop is the last scheduled stop. Its Height is 0 if there is none.
+	Stop action.ScheduleStop
 
 	hash types.Hash
 }
@@ -53,6 +55,36 @@ type Firm struct {
 	// Bond is in minor units of Directory.BondAsset.
 	Bond         types.Amount
 	IsBondFrozen bool
+	// AccountAllowance is the number of accounts that the firm may still open.
+	AccountAllowance uint64
+	Thresholds       []ApprovalThreshold
+	// Groups holds the firm's latest posted groups, oldest first, pending or not.
+	Groups []*PendingGroup
+}
+
+// defaultAccountAllowance keeps one firm from filling every node's memory. Governance can raise it.
+const defaultAccountAllowance = 100_000
+
+// ApprovalThreshold is the largest debit of an asset that one key may authorize.
+type ApprovalThreshold struct {
+	Asset  types.Asset
+	Amount types.Amount
+}
+
+// IsAboveThreshold reports whether a debit of amount needs two of the firm's keys.
+func (f *Firm) IsAboveThreshold(asset types.Asset, amount types.Amount) bool {
+	for _, threshold := range f.Thresholds {
+		if threshold.Asset == asset {
+			return amount > threshold.Amount
+		}
+	}
+	return false
+}
+
+// EnactedProposal keeps a proposal from being enacted again before its deadline.
+type EnactedProposal struct {
+	Hash     types.Hash
+	Deadline types.Time
 }
 
 // Asset is a registered asset. Supply is the sum of its balances and, for the bond asset, the bonds.
@@ -82,7 +114,9 @@ func newDirectory(genesis *types.Genesis) (*Directory, error) {
 	}
 	bondAssetIndex, _ := directory.findAsset(genesis.BondAsset)
 	for index, firm := range genesis.Firms {
-		directory.Firms = append(directory.Firms, Firm{ID: types.FirmID(index), Name: firm.Name, Keys: firm.Keys, Bond: firm.Bond})
+		directory.Firms = append(directory.Firms, Firm{
+			ID: types.FirmID(index), Name: firm.Name, Keys: firm.Keys, Bond: firm.Bond, AccountAllowance: defaultAccountAllowance,
+		})
 		if err := directory.Assets[bondAssetIndex].addSupply(firm.Bond); err != nil {
 			return nil, err
 		}
@@ -126,70 +160,14 @@ func (d *Directory) GetKeyRoles(firm types.FirmID, key crypto.Ed25519PublicKey) 
 
 // IsAuthorized reports whether every signer of batch is a key of its firm with the needed role.
 func (d *Directory) IsAuthorized(batch *types.Batch) bool {
+	roles := types.RoleSubmit
 	if batch.Kind == types.ActionBatch {
-		return false
+		roles = action.GetRoles(batch.Action)
 	}
 	for index := range batch.Signers {
-		if signer := &batch.Signers[index]; d.GetKeyRoles(signer.Firm, signer.Key)&types.RoleSubmit == 0 {
+		if signer := &batch.Signers[index]; d.GetKeyRoles(signer.Firm, signer.Key)&roles == 0 {
 			return false
 		}
 	}
 	return true
-}
-
-// seal computes the hash. The directory must not change afterwards.
-func (d *Directory) seal() *Directory {
-	rosterHash := d.Roster.GetHash()
-	d.hash = crypto.HashTagged("zuvaro/directory/v1", append(d.appendFields(nil), rosterHash[:]...))
-	return d
-}
-
-func (d *Directory) appendFields(buffer []byte) []byte {
-	buffer = codec.AppendList(d.BondAsset.AppendTo(d.Parameters.AppendTo(buffer)), d.Firms, (*Firm).appendTo)
-	buffer = codec.AppendList(codec.AppendList(buffer, d.Assets, (*Asset).appendTo), d.Tenures, (*Tenure).appendTo)
-	return codec.AppendList(buffer, d.Auditors, types.AppendPublicKey)
-}
-
-// AppendTo appends the canonical encoding.
-func (d *Directory) AppendTo(buffer []byte) []byte { return d.Roster.AppendTo(d.appendFields(buffer)) }
-
-// ReadDirectory reads what AppendTo wrote. Only its hash shows that the content is consistent.
-func ReadDirectory(reader *codec.Reader) *Directory {
-	directory := &Directory{
-		Parameters: types.ReadParameters(reader), BondAsset: types.ReadAsset(reader),
-		Firms: codec.ReadList(reader, math.MaxUint16, readFirm), Assets: codec.ReadList(reader, MaxAssets, readAsset),
-		Tenures: codec.ReadList(reader, math.MaxInt32, readTenure), Auditors: codec.ReadList(reader, math.MaxInt32, types.ReadPublicKey),
-		Roster: types.ReadValidatorSet(reader),
-	}
-	if reader.GetError() != nil {
-		return nil
-	}
-	for index := range directory.Firms {
-		directory.Firms[index].ID = types.FirmID(index)
-	}
-	return directory.seal()
-}
-
-func (f *Firm) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendList(append(codec.AppendBytes(buffer, f.Name), byte(f.Status)), f.Keys, (*types.FirmKey).AppendTo)
-	return codec.AppendBool(binary.BigEndian.AppendUint64(buffer, uint64(f.Bond)), f.IsBondFrozen)
-}
-
-func readFirm(reader *codec.Reader) Firm {
-	firm := Firm{
-		Name: reader.ReadString(types.MaxNameLength), Status: FirmStatus(reader.ReadUint8()),
-		Keys: codec.ReadList(reader, math.MaxInt32, types.ReadFirmKey), Bond: types.Amount(reader.ReadUint64()), IsBondFrozen: reader.ReadBool(),
-	}
-	if firm.Status > FirmRemoved {
-		reader.Fail("firm %q has status %d", firm.Name, uint8(firm.Status))
-	}
-	return firm
-}
-
-func (a *Asset) appendTo(buffer []byte) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(a.Asset.AppendTo(buffer), uint16(a.Issuer)), uint64(a.Supply))
-}
-
-func readAsset(reader *codec.Reader) Asset {
-	return Asset{Asset: types.ReadAsset(reader), Issuer: types.FirmID(reader.ReadUint16()), Supply: types.Amount(reader.ReadUint64())}
 }

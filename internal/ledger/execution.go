@@ -25,13 +25,16 @@ type Execution struct {
 	results              *Results
 	// hashes is scratch space for reference preimages and their digests.
 	hashes []types.Hash
+	scheme types.Scheme
+	// signatureActionCounts counts each firm's actions that verify signatures during execution.
+	signatureActionCounts map[types.FirmID]int
 }
 
 // Begin starts the block that view decides. It does not modify the ledger.
-func (l *Ledger) Begin(view *schedule.View, firstUnexpiredHeight types.Height) *Execution {
+func (l *Ledger) Begin(view *schedule.View, firstUnexpiredHeight types.Height, scheme types.Scheme) *Execution {
 	key := l.deriveSaltKey("zuvaro/outcome-salts/v1", binary.BigEndian.AppendUint64(nil, uint64(view.GetHeight())))
 	return &Execution{
-		ledger: l, view: view, firstUnexpiredHeight: firstUnexpiredHeight, directory: l.directory,
+		ledger: l, view: view, firstUnexpiredHeight: firstUnexpiredHeight, directory: l.directory, scheme: scheme,
 		accounts:   accountOverlay{base: &l.accounts, accountCount: len(l.accounts.records)},
 		references: windowOverlay{base: &l.window},
 		results:    newResults(key),
@@ -112,13 +115,16 @@ func (e *Execution) executeBatch(batch *types.Batch, referenceHashes []types.Has
 		fillStatuses(statuses, types.StatusRepeatedBatch)
 	case !e.directory.IsAuthorized(batch):
 		fillStatuses(statuses, types.StatusUnauthorized)
+	case batch.Kind == types.ActionBatch:
+		status := e.executeAction(batch, first) // It may append effects, which moves statuses.
+		e.results.statuses[first] = status
 	case batch.Kind == types.GroupBatch:
 		e.executeGroup(batch, referenceHashes, statuses, first)
 	default:
 		for row := range batch.Transfers {
 			statuses[row] = types.StatusDuplicateReference
 			if e.references.useKey(new(truncateReferenceHash(&referenceHashes[row])), first+row) {
-				statuses[row] = e.settleTransfer(&batch.Transfers[row], batch.Signers[0].Firm)
+				statuses[row] = e.settleTransfer(&batch.Transfers[row], batch.Signers[0].Firm, false)
 			}
 		}
 	}
@@ -147,7 +153,7 @@ func (e *Execution) executeGroup(batch *types.Batch, referenceHashes []types.Has
 		e.references.useKey(&keys[row], first+row)
 	}
 	e.settleAtomically(batch.Transfers, statuses, func(row int) types.Status {
-		return e.settleTransfer(&batch.Transfers[row], batch.GetRowFirm(row))
+		return e.settleTransfer(&batch.Transfers[row], batch.GetRowFirm(row), false)
 	})
 }
 
@@ -169,7 +175,8 @@ func (e *Execution) settleAtomically(transfers []types.Transfer, statuses []type
 }
 
 // settleTransfer moves the amount on the authority of firm, or changes nothing and returns the cause.
-func (e *Execution) settleTransfer(transfer *types.Transfer, firm types.FirmID) types.Status {
+// isApproved says that the firm's approval threshold has been met already.
+func (e *Execution) settleTransfer(transfer *types.Transfer, firm types.FirmID, isApproved bool) types.Status {
 	debit, credit := e.accounts.getAccount(transfer.Debit), e.accounts.getAccount(transfer.Credit)
 	firms := e.directory.Firms
 	switch {
@@ -181,6 +188,8 @@ func (e *Execution) settleTransfer(transfer *types.Transfer, firm types.FirmID) 
 		return types.StatusSuspended
 	case debit.assetIndex != credit.assetIndex || e.directory.Assets[debit.assetIndex].Asset != transfer.Asset:
 		return types.StatusAssetMismatch
+	case !isApproved && firms[firm].IsAboveThreshold(transfer.Asset, transfer.Amount):
+		return types.StatusApprovalRequired
 	case debit.balance < transfer.Amount:
 		return types.StatusInsufficientFunds
 	}

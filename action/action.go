@@ -1,0 +1,80 @@
+// Package action defines the payloads of action batches: what a firm does on its own authority, and
+// the proposals that firms holding more than two thirds of the voting power enact together.
+//
+// Each value has one canonical binary encoding, which is what gets signed, and a JSON form for files.
+// docs/governance.md states the rules by which the ledger accepts or refuses each one.
+package action
+
+import (
+	"fmt"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const formatVersion = 1
+
+// Limits of the formats.
+const (
+	// MaxFirmKeys bounds the keys of one firm.
+	MaxFirmKeys = 64
+	// MaxOpenedAccounts bounds the accounts of one OpenAccounts.
+	MaxOpenedAccounts = 4096
+	// MaxChanges bounds the changes of one proposal.
+	MaxChanges = 256
+	// MaxVotes bounds the votes of one proposal.
+	MaxVotes = 1024
+	// MaxTitleLength bounds the title of a proposal, in bytes.
+	MaxTitleLength = 1024
+)
+
+// Action is the payload of an action batch. It acts for the firm of the batch's first signer.
+type Action interface {
+	fmt.Stringer
+	visitAction(*visitor)
+}
+
+// actionKinds is indexed by the kind byte. New kinds are appended; a number never changes.
+var actionKinds = kindTable[Action]{
+	1:  {name: "set_keys", roles: types.RoleAdmin, create: create[SetKeys, Action]},
+	2:  {name: "open_accounts", roles: types.RoleAdmin, create: create[OpenAccounts, Action]},
+	3:  {name: "close_account", roles: types.RoleAdmin, create: create[CloseAccount, Action]},
+	4:  {name: "mint", roles: types.RoleAdmin, create: create[Mint, Action]},
+	5:  {name: "burn", roles: types.RoleAdmin, create: create[Burn, Action]},
+	6:  {name: "post_bond", roles: types.RoleAdmin, create: create[PostBond, Action]},
+	7:  {name: "withdraw_bond", roles: types.RoleAdmin, create: create[WithdrawBond, Action]},
+	8:  {name: "rotate_validator", roles: types.RoleAdmin, create: create[RotateValidator, Action]},
+	9:  {name: "retire_validator", roles: types.RoleAdmin, create: create[RetireValidator, Action]},
+	10: {name: "set_approval_threshold", roles: types.RoleAdmin, create: create[SetApprovalThreshold, Action]},
+	11: {name: "post_group", roles: types.RoleSubmit, create: create[PostGroup, Action]},
+	12: {name: "approve_group", roles: types.RoleApprove, create: create[ApproveGroup, Action]},
+	13: {name: "withdraw_group", roles: types.RoleSubmit | types.RoleApprove, create: create[WithdrawGroup, Action]},
+	14: {name: "enact", roles: types.RoleAdmin | types.RoleSubmit, create: create[Enact, Action]},
+}
+
+// Encode returns the payload of an action batch. It fails for a value that Decode would refuse.
+func Encode(value Action) ([]byte, error) {
+	encoder := &visitor{buffer: []byte{formatVersion}}
+	actionKinds.visitValue(encoder, &value, Action.visitAction)
+	if len(encoder.buffer) > types.MaxActionBytes {
+		encoder.check(fmt.Errorf("action has %d bytes, the limit is %d", len(encoder.buffer), types.MaxActionBytes))
+	}
+	return encoder.buffer, encoder.err
+}
+
+// Decode decodes the payload of an action batch. It checks structure and limits, and no signature.
+func Decode(payload []byte) (Action, error) {
+	return decodeWith(payload, func(decoder *visitor) (value Action) {
+		decoder.reader.ExpectVersion("action", formatVersion)
+		actionKinds.visitValue(decoder, &value, Action.visitAction)
+		return value
+	})
+}
+
+// GetRoles returns the roles of which each signer of payload needs one. It reads only the kind; a
+// payload of no known kind needs the admin role, and then fails as invalid.
+func GetRoles(payload []byte) types.Roles {
+	if len(payload) < 2 || payload[0] != formatVersion || !actionKinds.hasKind(payload[1]) {
+		return types.RoleAdmin
+	}
+	return actionKinds[payload[1]].roles
+}

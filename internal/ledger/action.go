@@ -1,0 +1,139 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// maxSignatureActions bounds one firm's enactments and rotations in one block. They verify signatures
+// during execution, which Parameters.MaxBlockSignatures does not count.
+const maxSignatureActions = 8
+
+// Refusal is why an action changed nothing. Only Status is replicated.
+type Refusal struct {
+	Status types.Status
+	Reason string
+}
+
+func refuse(status types.Status, format string, arguments ...any) *Refusal {
+	return &Refusal{Status: status, Reason: fmt.Sprintf(format, arguments...)}
+}
+
+// actionExecution runs one authorized action. Each method checks everything before it changes anything.
+type actionExecution struct {
+	*Execution
+	signer    types.Signer
+	reference string
+	// position is that of the action's own outcome.
+	position types.Position
+	// preview is set in a dry run, which applies a proposal even without enough votes.
+	preview *Preview
+}
+
+func (e *Execution) executeAction(batch *types.Batch, outcomeIndex int) types.Status {
+	if !e.references.useKey(new(getReferenceKey(batch.Signers[0].Firm, batch.ActionReference)), outcomeIndex) {
+		return types.StatusDuplicateReference
+	}
+	run := &actionExecution{
+		Execution: e, signer: batch.Signers[0], reference: batch.ActionReference,
+		position: types.Position{Height: e.view.GetHeight(), Index: uint32(outcomeIndex)},
+	}
+	if refusal := run.executePayload(batch.Action); refusal != nil {
+		return refusal.Status
+	}
+	return types.StatusSettled
+}
+
+// Preview is what an action would do.
+type Preview struct {
+	// Refusal is nil if the action would settle.
+	Refusal *Refusal
+	// Tally is set for a proposal whose changes are valid, with or without a quorum.
+	Tally *Tally
+	// Directory is the directory after the action. For a proposal it assumes a quorum.
+	Directory *Directory
+}
+
+// PreviewAction runs payload as an action of signer, and ends the execution. It does not check reference.
+func (e *Execution) PreviewAction(signer types.Signer, reference string, payload []byte) *Preview {
+	preview := &Preview{Directory: e.directory}
+	if roles := action.GetRoles(payload); e.directory.GetKeyRoles(signer.Firm, signer.Key)&roles == 0 {
+		preview.Refusal = refuse(types.StatusUnauthorized, "key %s needs one of the roles %s", signer.Key, action.FormatRoles(roles))
+		return preview
+	}
+	preview.Refusal = (&actionExecution{Execution: e, signer: signer, reference: reference, preview: preview}).executePayload(payload)
+	preview.Directory = e.directory
+	return preview
+}
+
+func (e *actionExecution) executePayload(payload []byte) *Refusal {
+	decoded, err := action.Decode(payload)
+	if err != nil {
+		return refuse(types.StatusInvalidAction, "%v", err)
+	}
+	if e.directory == e.ledger.directory {
+		e.directory = e.directory.clone()
+	}
+	if firm := e.getFirm(); !isPermittedInStatus(decoded, firm.Status) {
+		return refuse(types.StatusSuspended, "firm %q is %s", firm.Name, firm.Status)
+	}
+	e.accounts.reserve(2 * types.MaxGroupTransfers)
+	switch decoded := decoded.(type) {
+	case *action.SetKeys:
+		return e.getFirm().setKeys(decoded.Keys)
+	case *action.SetApprovalThreshold:
+		return e.setApprovalThreshold(decoded)
+	case *action.OpenAccounts:
+		return e.openAccounts(decoded.Accounts)
+	case *action.CloseAccount:
+		return e.closeAccount(decoded.Account)
+	case *action.Mint:
+		return e.mintAsset(decoded.Movement)
+	case *action.Burn:
+		return e.burnAsset(decoded.Movement)
+	case *action.PostBond:
+		return e.postBond(decoded.Movement)
+	case *action.WithdrawBond:
+		return e.withdrawBond(decoded.Movement)
+	case *action.RotateValidator:
+		return e.rotateValidator(decoded.Validator)
+	case *action.RetireValidator:
+		return e.retireValidator(decoded.Validator)
+	case *action.PostGroup:
+		return e.postGroup(decoded)
+	case *action.ApproveGroup:
+		return e.approveGroup(decoded.Group)
+	case *action.WithdrawGroup:
+		return e.withdrawGroup(decoded.Group)
+	case *action.Enact:
+		return e.enactProposal(decoded)
+	}
+	panic(fmt.Sprintf("action of type %T has no rule", decoded))
+}
+
+// isPermittedInStatus lets a suspended firm protect itself, and a removed firm also wind down. Both may
+// submit a proposal, whose authority is in its votes.
+func isPermittedInStatus(decoded action.Action, status FirmStatus) bool {
+	switch decoded.(type) {
+	case *action.SetKeys, *action.SetApprovalThreshold, *action.WithdrawGroup, *action.Enact:
+		return true
+	case *action.OpenAccounts, *action.Mint, *action.PostBond:
+		return status == FirmActive
+	}
+	return status != FirmSuspended
+}
+
+// getFirm returns the acting firm, in the execution's own directory.
+func (e *actionExecution) getFirm() *Firm { return &e.directory.Firms[e.signer.Firm] }
+
+func (e *actionExecution) countSignatureAction() *Refusal {
+	if e.signatureActionCounts == nil {
+		e.signatureActionCounts = map[types.FirmID]int{}
+	}
+	if e.signatureActionCounts[e.signer.Firm]++; e.signatureActionCounts[e.signer.Firm] > maxSignatureActions {
+		return refuse(types.StatusLimitExceeded, "a firm may submit %d proposals and rotations in one block", maxSignatureActions)
+	}
+	return nil
+}

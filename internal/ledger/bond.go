@@ -1,0 +1,120 @@
+package ledger
+
+import (
+	"math/bits"
+
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// GetRequiredBond returns the bond for power, or more than types.MaxAmount if no bond is enough.
+func GetRequiredBond(parameters *types.Parameters, power types.Power) types.Amount {
+	high, low := bits.Mul64(uint64(power), parameters.BondPerPower)
+	if high != 0 {
+		return ^types.Amount(0)
+	}
+	return types.Amount(low)
+}
+
+// GetRequiredBond returns the bond for each validator of firm at the higher of its power in the
+// latest fixed set and its power in the roster.
+func (d *Directory) GetRequiredBond(firm string) types.Amount {
+	powers := map[string]types.Power{}
+	for index := range d.Tenures {
+		if tenure := &d.Tenures[index]; tenure.Firm == firm && tenure.LastHeight == 0 {
+			powers[tenure.Name] = tenure.Power
+		}
+	}
+	for index := range d.Roster.GetCount() {
+		if validator := d.Roster.GetValidator(index); validator.Firm == firm {
+			powers[validator.Name] = max(powers[validator.Name], validator.Power)
+		}
+	}
+	var total types.Power
+	for _, power := range powers {
+		total += power
+	}
+	return GetRequiredBond(&d.Parameters, total)
+}
+
+// GetLockingHeight returns the last height of the latest ended tenure of firm that evidence can still
+// name, or 0. The firm withdraws nothing until there is none.
+func (d *Directory) GetLockingHeight(firm string, firstUnexpiredHeight types.Height) (height types.Height) {
+	for index := range d.Tenures {
+		if tenure := &d.Tenures[index]; tenure.Firm == firm && !tenure.IsExpired(firstUnexpiredHeight) {
+			height = max(height, tenure.LastHeight)
+		}
+	}
+	return height
+}
+
+func (d *Directory) checkBond(firm *Firm, bond types.Amount) *Refusal {
+	if required := d.GetRequiredBond(firm.Name); bond < required {
+		return refuse(types.StatusInsufficientBond, "the validators of firm %q require a bond of %s %s, and it would be %s",
+			firm.Name, d.BondAsset.FormatAmount(required), d.BondAsset.GetCode(), d.BondAsset.FormatAmount(bond))
+	}
+	return nil
+}
+
+func (d *Directory) checkBondAsset(asset types.Asset) *Refusal {
+	if asset != d.BondAsset {
+		return refuse(types.StatusAssetMismatch, "bonds are in %s, not in %s", d.BondAsset, asset)
+	}
+	return nil
+}
+
+// checkBondDebit checks that the bond of firm contains movement.
+func (d *Directory) checkBondDebit(firm *Firm, movement action.Movement) *Refusal {
+	refusal := d.checkBondAsset(movement.Asset)
+	if refusal == nil && firm.Bond < movement.Amount {
+		return refuse(types.StatusInsufficientFunds, "the bond of firm %q is %s", firm.Name, d.BondAsset.FormatAmount(firm.Bond))
+	}
+	return refusal
+}
+
+func (e *actionExecution) postBond(movement action.Movement) *Refusal {
+	refusal := e.directory.checkBondAsset(movement.Asset)
+	if refusal != nil {
+		return refusal
+	}
+	if refusal = e.debitAccount(movement); refusal == nil {
+		e.getFirm().Bond += movement.Amount
+	}
+	return refusal
+}
+
+func (e *actionExecution) withdrawBond(movement action.Movement) *Refusal {
+	firm := e.getFirm()
+	if firm.IsBondFrozen {
+		return refuse(types.StatusBondLocked, "the bond of firm %q is frozen until the other firms resolve it", firm.Name)
+	}
+	if height := e.directory.GetLockingHeight(firm.Name, e.firstUnexpiredHeight); height != 0 {
+		return refuse(types.StatusBondLocked, "a past key of firm %q signs up to height %d, and evidence has expired only below height %d",
+			firm.Name, height, e.firstUnexpiredHeight)
+	}
+	refusal := e.directory.checkBondDebit(firm, movement)
+	if refusal == nil {
+		refusal = e.directory.checkBond(firm, firm.Bond-movement.Amount)
+	}
+	if refusal != nil {
+		return refusal
+	}
+	if refusal = e.creditAccount(movement, true); refusal == nil {
+		firm.Bond -= movement.Amount
+	}
+	return refusal
+}
+
+func (e *actionExecution) resolveBond(firm *Firm, forfeiture action.Movement) *Refusal {
+	if !firm.IsBondFrozen {
+		return refuse(types.StatusNotPermitted, "the bond of firm %q is not frozen", firm.Name)
+	}
+	refusal := e.directory.checkBondDebit(firm, forfeiture)
+	if refusal == nil && forfeiture.Amount > 0 {
+		refusal = e.creditAccount(forfeiture, false)
+	}
+	if refusal == nil {
+		firm.Bond, firm.IsBondFrozen = firm.Bond-forfeiture.Amount, false
+	}
+	return refusal
+}

@@ -1,0 +1,28 @@
+package chaintest
+
+import (
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// SignAction returns an action batch of signer.
+func (f *Fixture) SignAction(signer Signer, checkedHeight types.Height, reference string, value action.Action) *types.Batch {
+	return f.SignBody(types.BatchBody{
+		Kind: types.ActionBatch, CheckedHeight: checkedHeight, ActionReference: reference, Action: Must(action.Encode(value)),
+	}, signer)
+}
+
+// NewProposal returns a proposal that never expires, with a vote by the first key of each of voters.
+// A nil voters stands for all founding firms.
+func (f *Fixture) NewProposal(title string, voters []types.FirmID, changes ...action.Change) *action.Enact {
+	enact := &action.Enact{Proposal: action.Proposal{ChainID: f.ChainID, Title: title, Deadline: types.MaxExactInteger, Changes: changes}}
+	for firm := range types.FirmID(len(f.Genesis.Firms)) {
+		if voters == nil {
+			enact.Sign(GetFirmName(firm), GetKey(uint64(firm)))
+		}
+	}
+	for _, firm := range voters {
+		enact.Sign(GetFirmName(firm), GetKey(uint64(firm)))
+	}
+	return enact
+}
