@@ -1,0 +1,158 @@
+package api
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/credential"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
+)
+
+// postJSON calls procedure over HTTP/1.1, and returns the response with its body free of white space.
+func (n *testNode) postJSON(procedure, body string, tokens ...string) (statusCode int, header http.Header, responseBody string) {
+	request := chaintest.Must(http.NewRequestWithContext(n.t.Context(), http.MethodPost, n.url+procedure, strings.NewReader(body)))
+	request.Header.Set("Content-Type", "application/json")
+	if len(tokens) > 0 {
+		request.Header.Set("Authorization", credential.FormatHeader(tokens...))
+	}
+	response, err := http.DefaultClient.Do(request)
+	n.check(err)
+	defer response.Body.Close()
+	return response.StatusCode, response.Header, strings.Join(strings.Fields(string(chaintest.Must(io.ReadAll(response.Body)))), "")
+}
+
+func TestJSONHasStringAmountsZeroValuesAndSpecificErrors(t *testing.T) {
+	node := startTestNode(t)
+	node.commitBatches(node.SignTransfers(0, 0, newTransfer(0, 1, 10, "a")))
+	const procedure = zuvarov1connect.LedgerServiceGetTransferProcedure
+	statusCode, _, body := node.postJSON(procedure, `{"position":{"height":1}}`, node.signFirmToken(0))
+	for _, expected := range []string{`"position":{"height":"1","index":0}`, `"debit_account":"0"`, `"amount":"10"`, `"status":"settled"`} {
+		if statusCode != http.StatusOK || !strings.Contains(body, expected) {
+			t.Errorf("response %d %s lacks %s", statusCode, body, expected)
+		}
+	}
+	if statusCode, _, body := node.postJSON(procedure, `{"refrence":"a"}`, node.signFirmToken(0)); statusCode != http.StatusBadRequest || !strings.Contains(body, "refrence") {
+		t.Errorf("response to a misspelled field = %d %s", statusCode, body)
+	}
+	statusCode, header, _ := node.postJSON(procedure, `{"position":{"height":9}}`, node.signFirmToken(0))
+	if statusCode != http.StatusServiceUnavailable || header.Get(zuvarov1.ErrorCodeHeader) != codeNodeBehind.String() || header.Get("Retry-After") != "1" {
+		t.Errorf("response for a future height = %d %v", statusCode, header)
+	}
+}
+
+func FuzzJSONRequestCausesNoServerError(f *testing.F) {
+	procedures := []string{
+		zuvarov1connect.LedgerServiceSubmitBatchProcedure, zuvarov1connect.LedgerServiceGetTransferProcedure,
+		zuvarov1connect.LedgerServiceGetReceiptsProcedure, zuvarov1connect.LedgerServiceCheckReferencesProcedure,
+		zuvarov1connect.ChainServiceGetValidatorSetProcedure, zuvarov1connect.ChainServiceListEpochProofsProcedure,
+	}
+	for _, body := range []string{
+		``, `[`, `{"batch":"AQE="}`, `{"position":{"height":1,"index":4294967295}}`, `{"positions":[{}]}`,
+		`{"firm":"firm00","references":["a"]}`, `{"height":"18446744073709551615"}`, `{"offset":"18446744073709551615"}`,
+	} {
+		f.Add(body)
+	}
+	node := startTestNode(f, func(d *Dependencies) { d.CatchUpTimeout = time.Millisecond })
+	node.commitBatches(node.SignTransfers(0, 0, newTransfer(0, 1, 10, "a")))
+	f.Fuzz(func(t *testing.T, body string) {
+		client := &testNode{Fixture: node.Fixture, t: t, url: node.url}
+		for _, procedure := range procedures {
+			if statusCode, _, response := client.postJSON(procedure, body, client.signAuditorToken()); statusCode == http.StatusInternalServerError {
+				t.Errorf("%s answered %s", procedure, response)
+			}
+		}
+	})
+}
+
+// writeCertificate writes a self-signed certificate for node.test and 127.0.0.1.
+func writeCertificate(t *testing.T) (ServerConfig, *x509.Certificate) {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	template := &x509.Certificate{DNSNames: []string{"node.test"}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(time.Hour)}
+	encoded := chaintest.Must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))
+	path := filepath.Join(t.TempDir(), "server.pem")
+	content := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: chaintest.Must(x509.MarshalPKCS8PrivateKey(key))})...)
+	if err := os.WriteFile(path, content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return ServerConfig{TLSCertificateFile: path, TLSKeyFile: path}, chaintest.Must(x509.ParseCertificate(encoded))
+}
+
+func TestServeSpeaksHTTP2OverTLS(t *testing.T) {
+	config, certificate := writeCertificate(t)
+	address := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		fmt.Fprint(writer, request.Proto, " ", isOwnAudience(request.Context(), request.Host))
+	}), config)
+	roots := x509.NewCertPool()
+	roots.AddCert(certificate)
+	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}
+	defer transport.CloseIdleConnections()
+	response, err := (&http.Client{Transport: transport}).Get("https://" + address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if body := string(chaintest.Must(io.ReadAll(response.Body))); body != "HTTP/2.0 true" {
+		t.Errorf("body = %q", body)
+	}
+}
+
+func TestPlainTextIsRefusedBeyondLoopback(t *testing.T) {
+	for _, address := range []string{"0.0.0.0:7401", "[::]:7401", "192.0.2.1:7401"} {
+		if _, err := newServer(t.Context(), net.TCPAddrFromAddrPort(netip.MustParseAddrPort(address)), nil, ServerConfig{}); err == nil {
+			t.Errorf("a server without TLS was created for %s", address)
+		}
+	}
+}
+
+func TestAudienceMustNameThisListener(t *testing.T) {
+	_, certificate := writeCertificate(t)
+	identity := &serverIdentity{publicAddresses: []string{"Proxy.test:443"}, certificate: certificate}
+	ctx := context.WithValue(t.Context(), serverIdentityKey{}, identity)
+	ctx = context.WithValue(ctx, http.LocalAddrContextKey, net.TCPAddrFromAddrPort(netip.MustParseAddrPort("192.0.2.1:7401")))
+	for audience, expected := range map[string]bool{
+		"192.0.2.1:7401": true, "node.test:7401": true, "proxy.test:443": true,
+		"192.0.2.2:7401": false, "node.test:7402": false, "other.test:7401": false, "127.0.0.1:7401": false, "localhost:7401": false, "": false,
+	} {
+		if isOwnAudience(ctx, audience) != expected {
+			t.Errorf("isOwnAudience(%q) = %t", audience, !expected)
+		}
+	}
+}
+
+func TestRequestBudgetRefusesExcessAndRecovers(t *testing.T) {
+	budget := &requestBudget{limit: 2*callOverheadBytes + 100, convertError: func(err error) error { return err }}
+	var sendRequest func(sizes ...int) error
+	sendRequest = func(sizes ...int) (err error) {
+		budget.wrapHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			if _, err = io.ReadAll(request.Body); err == nil && len(sizes) > 1 {
+				err = sendRequest(sizes[1:]...) // This call is still open.
+			}
+		})).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", strings.NewReader(strings.Repeat("x", sizes[0]))))
+		return err
+	}
+	if refusal, isRefused := errors.AsType[*apiError](sendRequest(60, 41)); !isRefused || refusal.code != codeOverloaded {
+		t.Errorf("error beyond the budget = %v, expected %v", refusal, codeOverloaded)
+	}
+	if err := sendRequest(60, 40); err != nil || budget.usedBytes.Load() != 0 {
+		t.Errorf("error within the budget = %v, with %d bytes still charged", err, budget.usedBytes.Load())
+	}
+}
