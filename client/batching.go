@@ -31,6 +31,8 @@ type outgoingBatch struct {
 	attempt      *attempt
 	retryTime    time.Time
 	failureCount int
+	// refusal is the latest permanent error, and refusalCount counts them among the failures.
+	refusal      error
 	refusalCount int
 }
 

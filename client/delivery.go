@@ -70,7 +70,7 @@ func (d *delivery) sendDueBatches() {
 			continue
 		}
 		if verifiedHeight > batch.lastHeight && batch.failureCount > 1 {
-			d.handOverToIndex(batch, nil)
+			d.handOverToIndex(batch)
 		} else {
 			due = append(due, batch)
 		}
@@ -131,16 +131,16 @@ func (d *delivery) handleFailure(a *attempt, batch *outgoingBatch, err error) {
 	}
 	d.lastErr, batch.attempt = err, nil
 	if isPermanent(err) {
+		batch.refusal = err
 		batch.refusalCount++
+		a.node.avoidAsEntry()
 	}
 	switch code := getErrorCode(err); {
-	case code == zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_USED && (!batch.wasChecked || batch.refusalCount >= maxRefusalCount):
+	case code == zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_USED && !batch.wasChecked:
 		// A node without an index would admit this batch, and pay a falsely declared reference twice.
-		d.handOverToIndex(batch, nil)
+		d.handOverToIndex(batch)
 	case code == zuvarov1.ErrorCode_ERROR_CODE_BATCH_EXPIRED && d.chain.getHeight() >= batch.lastHeight:
-		d.handOverToIndex(batch, nil)
-	case batch.refusalCount >= maxRefusalCount && isPermanent(err):
-		d.handOverToIndex(batch, err)
+		d.handOverToIndex(batch)
 	default:
 		delay := time.Duration(0)
 		if batch.failureCount > 0 {
@@ -152,12 +152,12 @@ func (d *delivery) handleFailure(a *attempt, batch *outgoingBatch, err error) {
 }
 
 // handOverToIndex stops sending batch. A node may still hold it, so only a trusted index can tell
-// its fate. If it never executed, its entries are refused with refusal, or signed again if that is nil.
-func (d *delivery) handOverToIndex(batch *outgoingBatch, refusal error) {
+// whether it executed. If not, its entries are signed again, unless most answers were refusals.
+func (d *delivery) handOverToIndex(batch *outgoingBatch) {
 	d.markDone(batch)
-	for _, e := range batch.entries {
-		if refusal != nil {
-			e.refusal = refusal
+	if batch.refusalCount >= maxRefusalCount && 2*batch.refusalCount > batch.failureCount {
+		for _, e := range batch.entries {
+			e.refusal = batch.refusal
 		}
 	}
 	d.rechecks = append(d.rechecks, batch.entries...)
@@ -223,6 +223,8 @@ func (d *delivery) abandonStalledAttempts() {
 func (d *delivery) abandonAttempt(a *attempt, isSilent bool) {
 	if isSilent {
 		a.node.markDown(0)
+	} else if a.node.isHealthy() {
+		a.node.avoidAsEntry()
 	}
 	a.isAbandoned, d.lastNode = true, a.node
 	d.stallCount++

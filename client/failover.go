@@ -12,7 +12,7 @@ const (
 	minRetryDelay = 20 * time.Millisecond
 	maxBackoff    = time.Second
 	maxRetryDelay = 5 * time.Second
-	// maxRefusalCount permanent errors end the search for a node that accepts a request.
+	// maxRefusalCount permanent errors from different nodes are taken for the truth.
 	maxRefusalCount = 3
 	// passTimeout bounds one pass over the candidates, so that silent nodes are asked again.
 	passTimeout = 15 * time.Second

@@ -24,6 +24,8 @@ const (
 	// A node that failed, or sent an invalid proof, is avoided for at least this long.
 	failurePenalty      = time.Second
 	invalidProofPenalty = time.Minute
+	// entryPenalty applies to a node that answers, but refuses or withholds batches.
+	entryPenalty = 30 * time.Second
 )
 
 // NodeError is a node's refusal of a request or a batch. It is a claim, not a proof.
@@ -87,6 +89,8 @@ type node struct {
 	// isDown holds from a failure until the first good probe after avoidUntil.
 	isDown     bool
 	avoidUntil time.Time
+	// Until avoidAsEntryUntil the node gets batches only if too few others are healthy.
+	avoidAsEntryUntil time.Time
 	// indexedFirms is valid once hasStatus is set.
 	hasStatus    bool
 	indexedFirms []string
@@ -164,6 +168,18 @@ func (n *node) isHealthy() bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return !n.isDown
+}
+
+func (n *node) avoidAsEntry() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.avoidAsEntryUntil = time.Now().Add(entryPenalty)
+}
+
+func (n *node) isAvoidedAsEntry() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return time.Now().Before(n.avoidAsEntryUntil)
 }
 
 // mayIndex reports whether the node indexes the firm with name, or has not said yet.

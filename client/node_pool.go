@@ -102,13 +102,22 @@ func (p *nodePool) getTrustedNodes(firm string) []*node {
 	return nodes
 }
 
-// getEntryNodes returns the first healthy nodes.
+// getEntryNodes returns the first healthy nodes. It includes avoided ones only if fewer than two remain.
 func (p *nodePool) getEntryNodes() []*node {
-	nodes := make([]*node, 0, entryNodeCount)
+	nodes, avoided := make([]*node, 0, entryNodeCount), []*node(nil)
 	for _, n := range p.nodes {
-		if len(nodes) < entryNodeCount && n.isHealthy() {
+		switch {
+		case len(nodes) == entryNodeCount:
+			return nodes
+		case !n.isHealthy():
+		case n.isAvoidedAsEntry():
+			avoided = append(avoided, n)
+		default:
 			nodes = append(nodes, n)
 		}
+	}
+	if len(nodes) < 2 {
+		nodes = append(nodes, avoided[:min(len(avoided), entryNodeCount-1)]...)
 	}
 	return nodes
 }

@@ -1,0 +1,111 @@
+package client_test
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// newDraft returns an unsigned group with one row of firm 0 and one of firm 1.
+func (f *fixture) newDraft(references ...string) *client.Draft {
+	f.t.Helper()
+	c := f.newClient(0, 1)
+	var rows []client.DraftRow
+	for index, reference := range references {
+		row := newRow(types.FirmID(index), reference, 1)
+		signer, _ := c.GetSigner(row.Firm)
+		rows = append(rows, client.DraftRow{Signer: signer, Transfer: row.Transfer})
+	}
+	draft, err := c.CreateGroupDraft(f.t.Context(), rows)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return draft
+}
+
+// signDraft passes the draft, as a file, through one client for each of firms.
+func (f *fixture) signDraft(draft *client.Draft, firms ...types.FirmID) (*client.Draft, error) {
+	for _, firm := range firms {
+		var err error
+		if draft, err = client.DecodeDraft(draft.Encode()); err != nil {
+			return nil, err
+		}
+		if err := f.newClient(firm).SignDraft(f.t.Context(), draft); err != nil {
+			return nil, err
+		}
+	}
+	return draft, nil
+}
+
+func TestGroupIsCosignedBySeparateClients(t *testing.T) {
+	f := newFixture(t, longWindow)
+	draft, err := f.signDraft(f.newDraft("a", "b"), 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := f.newClient(1).SubmitDraft(t.Context(), draft); err == nil || len(draft.GetMissingSigners()) != 1 {
+		t.Fatal("a draft with one of two signatures was submitted")
+	}
+	if draft, err = f.signDraft(draft, 0); err != nil {
+		t.Fatal(err)
+	}
+	for _, firm := range []types.FirmID{0, 1} {
+		results, err := f.newClient(firm).SubmitDraft(t.Context(), draft)
+		if err != nil || len(results) != 2 {
+			t.Fatalf("%d results, error %v", len(results), err)
+		}
+		f.requireStatus(client.StatusSettled, results...)
+	}
+}
+
+func TestCosignerRefusesAUsedReferenceAndAForeignDraft(t *testing.T) {
+	f := newFixture(t, longWindow)
+	f.settle(f.newClient(1), newRow(1, "b", 1))
+	if _, err := f.signDraft(f.newDraft("a", "b"), 0, 1); !errors.Is(err, client.ErrReferenceUsed) {
+		t.Errorf("error for a used reference is %v", err)
+	}
+	if _, err := f.signDraft(f.newDraft("c", "d"), 2); err == nil {
+		t.Error("a firm without a row signed")
+	}
+}
+
+func TestExpiredDraftIsRefused(t *testing.T) {
+	f := newFixture(t, shortWindow)
+	draft, err := f.signDraft(f.newDraft("a", "b"), 0, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.waitForBlocks(shortWindow)
+	results, err := f.newClient(0).SubmitDraft(t.Context(), draft)
+	if err != nil || !errors.Is(results[0].Err, client.ErrExpired) {
+		t.Fatalf("results are %+v, error %v", results, err)
+	}
+	f.requireStatus(client.StatusRefused, results...)
+}
+
+func TestAlteredDraftLosesItsSignatures(t *testing.T) {
+	f := newFixture(t, longWindow)
+	draft, err := f.signDraft(f.newDraft("aaaa", "b"), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := client.DecodeDraft(bytes.Replace(draft.Encode(), []byte("0461616161"), []byte("0461616162"), 1)); !errors.Is(err, types.ErrInvalidSignature) {
+		t.Errorf("error is %v", err)
+	}
+}
+
+func FuzzDecodeDraft(f *testing.F) {
+	key := proofchain.GetFirmKey(0).GetPublicKey().String()
+	f.Add([]byte(`{"format":"zuvaro-draft","version":1,"body":"010300000000000000010100` + "00" + key + `016100","signatures":{}}`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if draft, err := client.DecodeDraft(data); err == nil {
+			if _, err := client.DecodeDraft(draft.Encode()); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+}

@@ -1,0 +1,161 @@
+package client_test
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+func (f *fixture) requireSamePositions(expected, actual []client.Result) {
+	f.t.Helper()
+	for index := range expected {
+		if a, e := actual[index], expected[index]; a.Status != e.Status || a.Height != e.Height || a.Index != e.Index {
+			f.t.Fatalf("row %d is %+v, expected %+v", index, a, e)
+		}
+	}
+}
+
+func TestRerunAfterTheWindowReturnsFirstOutcomes(t *testing.T) {
+	f := newFixture(t, shortWindow)
+	rows, group := append(newRows(0, "row-", 20), newRow(1, "too-large", 5000)), []client.Transfer{newRow(0, "leg", 1), newRow(1, "leg", 1)}
+	c := f.newClient(0, 1)
+	first := append(f.settleEach(c, rows), f.settle(c, group...)...)
+	f.requireStatus("insufficient_funds", first[20])
+	f.waitForBlocks(2 * shortWindow)
+	c = f.newClient(0, 1)
+	second := append(f.settleEach(c, rows), f.settle(c, group...)...)
+	f.requireSamePositions(first, second)
+	if first[0].IsRepeat || !second[0].IsRepeat || !second[22].IsRepeat || c.GetStatistics().SignatureCount > 0 {
+		t.Errorf("results are %+v and %+v, statistics %+v", first[0], second[0], c.GetStatistics())
+	}
+}
+
+func TestSameRowsFromEightClientsAtOnceExecuteOnce(t *testing.T) {
+	f := newFixture(t, longWindow)
+	var clients sync.WaitGroup
+	results := make([][]client.Result, 8)
+	for index := range results {
+		c := f.openClient(f.newConfig(0, 1), client.Options{MaxBatch: 5 + index})
+		clients.Go(func() {
+			group, err := c.Settle(t.Context(), newRow(0, "leg", 1), newRow(1, "leg", 1))
+			if err != nil {
+				t.Error(err)
+			}
+			results[index] = append(f.settleEach(c, newRows(0, "row-", 60)), group...)
+		})
+	}
+	clients.Wait()
+	for _, other := range results {
+		f.requireStatus(client.StatusSettled, other...)
+		f.requireSamePositions(results[0], other)
+	}
+}
+
+func TestUsedReferenceWithOtherContentNamesTheField(t *testing.T) {
+	f := newFixture(t, longWindow)
+	c := f.newClient(0)
+	first := f.settle(c, newRow(0, "a", 1))[0]
+	for field, alter := range map[string]func(*types.Transfer){
+		"debit_account": func(t *types.Transfer) { t.Debit++ }, "credit_account": func(t *types.Transfer) { t.Credit++ },
+		"amount": func(t *types.Transfer) { t.Amount++ }, "asset": func(t *types.Transfer) { t.Asset, _ = types.NewAsset("EUR", 2) },
+	} {
+		row := newRow(0, "a", 1)
+		alter(&row.Transfer)
+		result := f.settle(c, row)[0]
+		f.requireStatus(client.StatusRefused, result)
+		if conflict, _ := errors.AsType[*client.ConflictError](result.Err); conflict == nil || conflict.Field != field || conflict.First.Height != first.Height {
+			t.Errorf("error is %v, expected a different %s", result.Err, field)
+		}
+	}
+}
+
+func TestGroupThatIsNotTheFirstGroupIsRefusedWhole(t *testing.T) {
+	f := newFixture(t, longWindow)
+	c := f.newClient(0)
+	f.settle(c, newRow(0, "single", 1))
+	f.settle(c, newRow(0, "a1", 1), newRow(0, "a2", 1))
+	f.settle(c, newRow(0, "b1", 1), newRow(0, "b2", 1))
+	for _, references := range [][2]string{{"single", "unused"}, {"a1", "unused"}, {"a1", "b2"}, {"a2", "a1"}} {
+		results := f.settle(c, newRow(0, references[0], 1), newRow(0, references[1], 1))
+		f.requireStatus(client.StatusRefused, results...)
+		if conflict, _ := errors.AsType[*client.ConflictError](results[1].Err); conflict == nil || conflict.Field != "group" || f.getUseCount() != 5 {
+			t.Errorf("error of group %v is %v", references, results[1].Err)
+		}
+	}
+}
+
+func TestTimeoutIsUnknownAndTheRetryFindsTheOutcome(t *testing.T) {
+	f := newFixture(t, longWindow)
+	f.setFaults(nodeFaults{hidesReceipts: true})
+	result := f.settle(f.openClient(f.newConfig(0), client.Options{Timeout: 300 * time.Millisecond}), newRow(0, "a", 1))[0]
+	f.requireStatus(client.StatusUnknown, result)
+	f.setFaults(nodeFaults{})
+	f.requireStatus(client.StatusSettled, f.settle(f.newClient(0), newRow(0, "a", 1))...)
+	if !errors.Is(result.Err, client.ErrTimeout) {
+		t.Errorf("error is %v", result.Err)
+	}
+}
+
+func TestExpiredBatchIsSignedAgainOnlyAfterItsWindow(t *testing.T) {
+	f := newFixture(t, shortWindow)
+	f.update(func() { f.isCensoring = true })
+	c := f.newClient(0)
+	results := f.submitEach(c, newRows(0, "row-", 1))
+	f.waitUntil(func() bool { return c.GetStatistics().SignatureCount > 1 })
+	if height := f.getHeight(); height < shortWindow {
+		t.Errorf("signed again at height %d", height)
+	}
+	f.update(func() { f.isCensoring = false })
+	f.flush(c)
+	f.requireStatus(client.StatusSettled, results...)
+}
+
+func TestRefusalByEntryNodesIsNotBelievedBeforeTheWindowEnds(t *testing.T) {
+	for _, code := range []zuvarov1.ErrorCode{zuvarov1.ErrorCode_ERROR_CODE_UNAUTHORIZED_SIGNER, zuvarov1.ErrorCode_ERROR_CODE_BATCH_EXPIRED} {
+		f := newFixture(t, shortWindow)
+		f.setFaults(nodeFaults{refusal: &zuvarov1.Error{Code: code}, forwardsRefused: true})
+		f.requireStatus(client.StatusSettled, f.settle(f.newClient(0), newRow(0, "a", 1))...)
+	}
+	f := newFixture(t, shortWindow)
+	f.setFaults(nodeFaults{refusal: &zuvarov1.Error{Code: zuvarov1.ErrorCode_ERROR_CODE_UNAUTHORIZED_SIGNER}})
+	f.requireStatus(client.StatusRefused, f.settle(f.newClient(0), newRow(0, "a", 1))...)
+	if height := f.getHeight(); height < shortWindow {
+		t.Errorf("refused at height %d", height)
+	}
+}
+
+func TestIndexThatIsStaleOrHasAGapCausesNoSecondPayment(t *testing.T) {
+	for name, faults := range map[string]nodeFaults{"stale": {frozenHeight: 1}, "gap": {firstIndexedHeight: 2 * shortWindow}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, shortWindow)
+			first := f.settle(f.newClient(0), newRow(0, "a", 1))
+			f.waitForBlocks(2 * shortWindow)
+			f.setFaults(faults, 0)
+			f.requireSamePositions(first, f.settle(f.newClient(0), newRow(0, "a", 1)))
+		})
+	}
+}
+
+func TestUntrustedNodeIsNeverAskedAboutReferences(t *testing.T) {
+	f := newFixture(t, longWindow)
+	config := f.newConfig(0)
+	for index := range config.Endpoints {
+		config.Endpoints[index].TrustedBy = nil
+	}
+	f.nodes[0].kill()
+	c := f.openClient(config, client.Options{Timeout: 300 * time.Millisecond})
+	f.requireStatus(client.StatusUnknown, f.settle(c, newRow(0, "a", 1))...)
+	row := newRow(0, "new", 1)
+	row.IsNew = true
+	f.requireStatus(client.StatusSettled, f.settle(f.openClient(config, client.Options{}), row)...)
+	for _, node := range f.nodes {
+		if node.checkCount.Load() > 0 || f.getUseCount() != 1 {
+			t.Errorf("an untrusted node got %d checks, and %d rows executed", node.checkCount.Load(), f.getUseCount())
+		}
+	}
+}

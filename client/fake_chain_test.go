@@ -1,0 +1,137 @@
+package client_test
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const fakeBlockInterval = 20 * time.Millisecond
+
+type referenceKey struct {
+	firm      types.FirmID
+	reference string
+}
+
+// fakeChain orders batches as the real chain does. Like it, it remembers references only for the
+// window, so a client that skips its check pays twice.
+type fakeChain struct {
+	mutex     sync.Mutex
+	chain     *proofchain.Chain
+	pool      []*types.Batch
+	positions map[types.Hash]types.Position
+	// uses holds every outcome that used a reference; a second one is a double payment.
+	uses map[referenceKey][]types.Position
+	// isStalled stops blocks, and isCensoring empties them.
+	isStalled, isCensoring bool
+}
+
+func newFakeChain(t testing.TB, referenceWindow uint64) *fakeChain {
+	parameters := types.NewDefaultParameters()
+	parameters.BlockIntervalMs, parameters.EpochLength, parameters.ReferenceWindow = uint64(fakeBlockInterval.Milliseconds()), 10, referenceWindow
+	f := &fakeChain{chain: proofchain.New(parameters, 3, 2), positions: map[types.Hash]types.Position{}, uses: map[referenceKey][]types.Position{}}
+	f.chain.NextValidators = proofchain.NewValidatorSet(1, 1, 1)
+	f.chain.AppendBlock()
+	var producer sync.WaitGroup
+	producer.Go(func() {
+		for t.Context().Err() == nil {
+			time.Sleep(fakeBlockInterval)
+			f.update(f.commitBlock)
+		}
+	})
+	t.Cleanup(func() {
+		producer.Wait()
+		for key, positions := range f.uses {
+			if len(positions) > 1 {
+				t.Errorf("reference %v executed at %v", key, positions)
+			}
+		}
+	})
+	return f
+}
+
+func (f *fakeChain) update(change func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	change()
+}
+
+func (f *fakeChain) getHeight() (height types.Height) {
+	f.update(func() { height = f.chain.GetHeight() })
+	return height
+}
+
+func (f *fakeChain) getUseCount() (count int) {
+	f.update(func() { count = len(f.uses) })
+	return count
+}
+
+func (f *fakeChain) waitForBlocks(count types.Height) {
+	for target := f.getHeight() + count; f.getHeight() < target; {
+		time.Sleep(fakeBlockInterval)
+	}
+}
+
+func (f *fakeChain) commitBlock() {
+	if f.isStalled {
+		return
+	}
+	var outcomes []types.Outcome
+	height := f.chain.GetHeight() + 1
+	for _, batch := range f.pool {
+		if _, isIncluded := f.positions[batch.ID]; !isIncluded && !f.isCensoring && batch.IsInWindow(height, f.chain.Genesis.Parameters.ReferenceWindow) {
+			f.positions[batch.ID] = types.Position{Height: height, Index: uint32(len(outcomes))}
+			outcomes = append(outcomes, f.executeBatch(batch)...)
+		}
+	}
+	f.pool = nil
+	f.chain.AppendBlock(outcomes...)
+}
+
+func getLeaves(batch *types.Batch) (leaves []types.Outcome) {
+	if batch.Kind == types.ActionBatch {
+		summary := &types.ActionSummary{Reference: batch.ActionReference, Hash: crypto.HashBytes(batch.Action)}
+		return []types.Outcome{{Kind: types.ActionOutcome, Firm: batch.Signers[0].Firm, Action: summary}}
+	}
+	for index, transfer := range batch.Transfers {
+		leaves = append(leaves, types.Outcome{Kind: types.TransferOutcome, Firm: batch.GetRowFirm(index), Transfer: transfer})
+		if batch.Kind == types.GroupBatch {
+			leaves[index].GroupSize, leaves[index].GroupIndex = uint8(len(batch.Transfers)), uint8(index)
+		}
+	}
+	return leaves
+}
+
+func getReferenceKey(leaf types.Outcome) referenceKey {
+	return referenceKey{firm: leaf.Firm, reference: leaf.GetReference()}
+}
+
+// executeBatch settles every amount up to 1000.
+func (f *fakeChain) executeBatch(batch *types.Batch) []types.Outcome {
+	leaves, start := getLeaves(batch), f.positions[batch.ID]
+	isInWindow := func(leaf types.Outcome) bool {
+		uses := f.uses[getReferenceKey(leaf)]
+		return len(uses) > 0 && uint64(start.Height-uses[len(uses)-1].Height) < f.chain.Genesis.Parameters.ReferenceWindow
+	}
+	isGroupRefused := batch.Kind == types.GroupBatch && slices.ContainsFunc(leaves, isInWindow)
+	for index := range leaves {
+		switch leaf := &leaves[index]; {
+		case isInWindow(*leaf):
+			leaf.Status = types.StatusDuplicateReference
+		case isGroupRefused:
+			leaf.Status = types.StatusGroupRefused
+		default:
+			if leaf.Status = types.StatusSettled; leaf.Transfer.Amount > 1000 {
+				leaf.Status = types.StatusInsufficientFunds
+			}
+			key := getReferenceKey(*leaf)
+			f.uses[key] = append(f.uses[key], types.Position{Height: start.Height, Index: start.Index + uint32(index)})
+		}
+	}
+	return leaves
+}

@@ -1,0 +1,241 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/zuvaro-exchange-union/zuvaro/credential"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// nodeFaults is how a fakeNode misbehaves.
+type nodeFaults struct {
+	// isPaused answers nothing, not even on open streams.
+	isPaused bool
+	// frozenHeight, if set, cuts the node off at that height.
+	frozenHeight types.Height
+	// dropsBatches admits batches and forwards none; hidesReceipts forwards them and never answers.
+	dropsBatches, hidesReceipts bool
+	falsifiesStatuses           bool
+	// refusal answers every batch; if forwardsRefused is set, the node forwards it all the same.
+	refusal         *zuvarov1.Error
+	forwardsRefused bool
+	// firstIndexedHeight, if set, leaves a gap at the start of the index.
+	firstIndexedHeight uint64
+	// branch replaces the chain in ChainService.
+	branch *proofchain.Chain
+}
+
+// fakeNode serves the API of a fakeChain over unencrypted HTTP/2.
+type fakeNode struct {
+	zuvarov1connect.UnimplementedLedgerServiceHandler
+	zuvarov1connect.UnimplementedChainServiceHandler
+	zuvarov1connect.UnimplementedEvidenceServiceHandler
+	*fakeChain
+	server                                  *httptest.Server
+	faults                                  atomic.Pointer[nodeFaults]
+	checkCount, submissionCount, proofCount atomic.Int64
+}
+
+func newFakeNode(t testing.TB, chain *fakeChain) *fakeNode {
+	n, mux := &fakeNode{fakeChain: chain}, http.NewServeMux()
+	n.faults.Store(new(nodeFaults))
+	mux.Handle(zuvarov1connect.NewLedgerServiceHandler(n))
+	mux.Handle(zuvarov1connect.NewChainServiceHandler(n))
+	mux.Handle(zuvarov1connect.NewEvidenceServiceHandler(n))
+	n.server = httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		for n.faults.Load().isPaused && request.Context().Err() == nil {
+			time.Sleep(fakeBlockInterval)
+		}
+		mux.ServeHTTP(writer, request)
+	}))
+	n.server.Config.Protocols = new(http.Protocols)
+	n.server.Config.Protocols.SetUnencryptedHTTP2(true)
+	n.server.Start()
+	t.Cleanup(n.kill)
+	return n
+}
+
+func (n *fakeNode) kill() { _ = n.server.Config.Close() }
+
+// getView returns the chain as the node sees it.
+func (n *fakeNode) getView() (view *proofchain.Chain) {
+	faults := n.faults.Load()
+	n.update(func() { view = n.chain.Clone() })
+	if faults.branch != nil {
+		return faults.branch
+	}
+	if faults.frozenHeight > 0 {
+		view.Blocks = view.Blocks[:faults.frozenHeight]
+	}
+	return view
+}
+
+func newCallError(code zuvarov1.ErrorCode) error {
+	err := connect.NewError(connect.CodeFailedPrecondition, errors.New(code.String()))
+	detail, _ := connect.NewErrorDetail(&zuvarov1.Error{Code: code})
+	err.AddDetail(detail)
+	return err
+}
+
+func newPosition(position types.Position) *zuvarov1.Position {
+	return &zuvarov1.Position{Height: uint64(position.Height), Index: position.Index}
+}
+
+func newConfirmedBlock(block *proofchain.Block) *zuvarov1.ConfirmedBlock {
+	return &zuvarov1.ConfirmedBlock{Height: uint64(block.GetHeight()), Confirmation: block.Confirmation.AppendTo(nil), OutcomeCount: uint32(len(block.Outcomes))}
+}
+
+func proveRange(block *proofchain.Block, first uint32, count int) (proof []byte) {
+	for _, hash := range block.Tree.ProveRange(int(first), count) {
+		proof = append(proof, hash[:]...)
+	}
+	return proof
+}
+
+func (n *fakeNode) SubmitBatches(ctx context.Context, request *connect.Request[zuvarov1.SubmitBatchesRequest], stream *connect.ServerStream[zuvarov1.SubmitBatchesResponse]) error {
+	n.submissionCount.Add(1)
+	faults, response := n.faults.Load(), new(zuvarov1.SubmitBatchesResponse)
+	pending := map[uint32]*types.Batch{}
+	for index, data := range request.Msg.GetBatches() {
+		batch, err := types.DecodeBatch(data)
+		if err != nil || types.VerifyBatches(n.chain.ID, []*types.Batch{batch}) != nil {
+			return newCallError(zuvarov1.ErrorCode_ERROR_CODE_INVALID_SIGNATURE)
+		}
+		if faults.refusal != nil {
+			response.Results = append(response.Results, &zuvarov1.BatchResult{BatchIndex: uint32(index), Error: faults.refusal})
+		} else {
+			pending[uint32(index)] = batch
+		}
+		if (faults.refusal == nil || faults.forwardsRefused) && !faults.dropsBatches && faults.frozenHeight == 0 {
+			n.update(func() { n.pool = append(n.pool, batch) })
+		}
+	}
+	err := stream.Send(response)
+	for ; err == nil && len(pending) > 0 && ctx.Err() == nil; time.Sleep(fakeBlockInterval / 4) {
+		if faults := n.faults.Load(); !faults.isPaused && !faults.hidesReceipts {
+			if response = n.takeResults(pending); len(response.GetResults()) > 0 {
+				err = stream.Send(response)
+			}
+		}
+	}
+	return err
+}
+
+func (n *fakeNode) takeResults(pending map[uint32]*types.Batch) *zuvarov1.SubmitBatchesResponse {
+	view, response := n.getView(), new(zuvarov1.SubmitBatchesResponse)
+	for index, batch := range pending {
+		var position types.Position
+		n.update(func() { position = n.positions[batch.ID] })
+		result := &zuvarov1.BatchResult{BatchIndex: index}
+		switch {
+		case position.Height > 0 && position.Height <= view.GetHeight():
+			block, rowCount := view.Blocks[position.Height-1], len(getLeaves(batch))
+			response.Blocks = append(response.Blocks, newConfirmedBlock(block))
+			result.Outcomes = &zuvarov1.BatchOutcomes{FirstPosition: newPosition(position), Proof: proveRange(block, position.Index, rowCount)}
+			for _, leaf := range block.Outcomes[position.Index:][:rowCount] {
+				if n.faults.Load().falsifiesStatuses {
+					leaf.Status = types.StatusSettled
+				}
+				result.Outcomes.Statuses, result.Outcomes.Salts = append(result.Outcomes.Statuses, byte(leaf.Status)), append(result.Outcomes.Salts, leaf.Salt[:]...)
+			}
+		case view.GetHeight() >= batch.CheckedHeight+types.Height(view.Genesis.Parameters.ReferenceWindow):
+			result.Error = &zuvarov1.Error{Code: zuvarov1.ErrorCode_ERROR_CODE_BATCH_EXPIRED}
+		default:
+			continue
+		}
+		response.Results = append(response.Results, result)
+		delete(pending, index)
+	}
+	return response
+}
+
+func (n *fakeNode) CheckReferences(_ context.Context, request *connect.Request[zuvarov1.CheckReferencesRequest]) (*connect.Response[zuvarov1.CheckReferencesResponse], error) {
+	n.checkCount.Add(1)
+	view := n.getView()
+	firm, _ := view.Genesis.FindFirm(request.Msg.GetFirm())
+	tokens, _ := credential.ParseHeader(request.Header().Get("Authorization"))
+	if !slices.ContainsFunc(tokens, func(token string) bool {
+		claims, key, err := credential.VerifyToken(token)
+		return err == nil && key == proofchain.GetFirmKey(firm).GetPublicKey() && "http://"+claims.Audience == n.server.URL
+	}) {
+		return nil, newCallError(zuvarov1.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
+	}
+	covered := &zuvarov1.HeightRange{FirstHeight: max(n.faults.Load().firstIndexedHeight, 1), LastHeight: uint64(view.GetHeight())}
+	response := &zuvarov1.CheckReferencesResponse{CoveredRange: covered}
+	n.update(func() {
+		for index, reference := range request.Msg.GetReferences() {
+			if uses := n.uses[referenceKey{firm, reference}]; len(uses) > 0 && uint64(uses[0].Height) >= covered.GetFirstHeight() && uses[0].Height <= view.GetHeight() {
+				response.UsedReferences = append(response.UsedReferences, &zuvarov1.UsedReference{ReferenceIndex: uint32(index), Position: newPosition(uses[0])})
+			}
+		}
+	})
+	return connect.NewResponse(response), nil
+}
+
+func (n *fakeNode) GetReceipts(_ context.Context, request *connect.Request[zuvarov1.GetReceiptsRequest]) (*connect.Response[zuvarov1.GetReceiptsResponse], error) {
+	view, response := n.getView(), new(zuvarov1.GetReceiptsResponse)
+	for _, position := range request.Msg.GetPositions() {
+		if types.Height(position.GetHeight()) > view.GetHeight() {
+			return nil, newCallError(zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND)
+		}
+		block := view.Blocks[position.GetHeight()-1]
+		response.Blocks = append(response.Blocks, newConfirmedBlock(block))
+		response.Proofs = append(response.Proofs, &zuvarov1.OutcomeProof{
+			Position: position, Outcome: block.Outcomes[position.GetIndex()].AppendTo(nil), Proof: proveRange(block, position.GetIndex(), 1),
+		})
+	}
+	return connect.NewResponse(response), nil
+}
+
+// GetAccount knows account 1, whose balance is the node's height.
+func (n *fakeNode) GetAccount(_ context.Context, request *connect.Request[zuvarov1.GetAccountRequest]) (*connect.Response[zuvarov1.GetAccountResponse], error) {
+	if request.Msg.GetId() != 1 {
+		return nil, newCallError(zuvarov1.ErrorCode_ERROR_CODE_NOT_FOUND)
+	}
+	height := uint64(n.getView().GetHeight())
+	return connect.NewResponse(&zuvarov1.GetAccountResponse{Height: height, Account: &zuvarov1.Account{Id: 1, Asset: "USD", Decimals: 2, BalanceMinorUnits: height}}), nil
+}
+
+func (n *fakeNode) GetStatus(context.Context, *connect.Request[zuvarov1.GetStatusRequest]) (*connect.Response[zuvarov1.GetStatusResponse], error) {
+	view := n.getView()
+	return connect.NewResponse(&zuvarov1.GetStatusResponse{ChainId: view.ID.String(), Height: uint64(view.GetHeight()), IsReady: true}), nil
+}
+
+func (n *fakeNode) GetCommit(_ context.Context, request *connect.Request[zuvarov1.GetCommitRequest]) (*connect.Response[zuvarov1.GetCommitResponse], error) {
+	view, height := n.getView(), types.Height(request.Msg.GetHeight())
+	if height > view.GetHeight() {
+		return nil, newCallError(zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND)
+	}
+	if height == 0 {
+		height = view.GetHeight()
+	}
+	return connect.NewResponse(&zuvarov1.GetCommitResponse{Commit: view.Blocks[height-1].CommitProof.AppendTo(nil)}), nil
+}
+
+// ListEpochProofs returns pages of two.
+func (n *fakeNode) ListEpochProofs(_ context.Context, request *connect.Request[zuvarov1.ListEpochProofsRequest]) (*connect.Response[zuvarov1.ListEpochProofsResponse], error) {
+	response := new(zuvarov1.ListEpochProofsResponse)
+	for index, proof := range n.getView().EpochProofs {
+		if uint64(index) >= request.Msg.GetOffset() && len(response.GetEpochProofs()) < 2 {
+			response.EpochProofs = append(response.EpochProofs, proof.AppendTo(nil))
+		}
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (n *fakeNode) SubmitEvidence(_ context.Context, request *connect.Request[zuvarov1.SubmitEvidenceRequest]) (*connect.Response[zuvarov1.SubmitEvidenceResponse], error) {
+	n.proofCount.Add(int64(len(request.Msg.GetProofFiles())))
+	return connect.NewResponse(new(zuvarov1.SubmitEvidenceResponse)), nil
+}
