@@ -1,6 +1,7 @@
 package blocksync
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -47,19 +48,31 @@ func (s *Syncer) runBackfill() {
 		return
 	}
 	var active *download
+	var commit types.SignedStatement
 	var storeErr error
 	active = s.fetchVerified(source, objectKey{blockObject, uint64(height)}, getMaxBlockObjectBytes(types.MaxBlockBytesLimit), func(chunks [][]byte) error {
 		committed, err := s.verifyHistory(chunks, &nextContext)
 		if err == nil {
-			storeErr = s.config.Store.Backfill(committed)
+			commit, storeErr = committed.Header.GetCommit(committed.Certificate), s.storeHistory(committed)
 		}
 		return err
 	}, func(isValid bool) {
 		if storeErr != nil {
 			s.config.Logger.Error("cannot store backfilled block", "height", height, "error", storeErr)
 		}
+		if errors.Is(storeErr, store.ErrConflict) && s.config.OnForeignCommit != nil {
+			s.config.OnForeignCommit(source.id, commit)
+		}
 		s.finishBackfill(active, isValid && storeErr == nil)
 	})
+}
+
+// storeHistory refuses to close a gap whose two ends are on different branches.
+func (s *Syncer) storeHistory(committed *store.Committed) error {
+	if parent, err := s.config.Store.ReadCommit(committed.GetHeight() - 1); err == nil && parent.NextContext != committed.Header.Context {
+		return fmt.Errorf("block %d %w of its parent", committed.GetHeight(), store.ErrConflict)
+	}
+	return s.config.Store.Backfill(committed)
 }
 
 func (s *Syncer) finishBackfill(finished *download, isStored bool) {

@@ -22,6 +22,9 @@ type catchUpState struct {
 	epochDownloadCount int
 	// failureCount counts the failed downloads of the block after the current tip.
 	failureCount int
+	// hasRefusedBlock says that a certified block did not follow this node's chain. That rules out state
+	// sync, because the node must stay on its own branch of a fork.
+	hasRefusedBlock bool
 }
 
 // blockSlot is one height of the window. Its proven is nil until the block has been verified.
@@ -120,6 +123,7 @@ func (s *Syncer) finishBlock(slot *blockSlot, err error) {
 		// halted. Another source may hold this node's branch.
 		s.recordFailure(source, fmt.Errorf("%w: block %d was not applied: %w", errUnavailable, height, err))
 		delete(s.catchUp.slots, height)
+		s.catchUp.hasRefusedBlock = true
 	} else if slot.proven.confirm != nil {
 		s.deliverVerifiedConfirm(slot.proven.commitProof)
 	}

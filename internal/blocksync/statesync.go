@@ -41,7 +41,8 @@ func (s *Syncer) advanceStateSync() {
 	if s.catchUp.failureCount >= maxBlockFailures {
 		minHeight = s.getTip() + 1
 	}
-	if s.stateSync.isActive || s.GetTarget() < minHeight || s.config.Loop.GetMonotonicTime() < s.stateSync.collectionEndTime {
+	if s.stateSync.isActive || s.catchUp.hasRefusedBlock || s.GetTarget() < minHeight ||
+		s.config.Loop.GetMonotonicTime() < s.stateSync.collectionEndTime {
 		return
 	}
 	if source := s.selectSnapshotSource(minHeight); source != nil {
@@ -124,7 +125,7 @@ func (s *Syncer) fetchSnapshot(source *peer, proof *commitProof, snapshotBytes i
 		}
 		return nil
 	}, func(isValid bool) {
-		if !isValid || proof.getHeight() <= s.getTip() {
+		if !isValid || proof.getHeight() <= s.getTip() || s.catchUp.hasRefusedBlock {
 			s.finishStateSync(source, isValid)
 			return
 		}

@@ -61,6 +61,9 @@ type Config struct {
 	IsRecovered func() bool
 	// OnConfirm, if set, receives the verified confirm certificate of a committed height.
 	OnConfirm func(height types.Height, confirm types.Aggregate)
+	// OnForeignCommit, if set, receives a commit certificate for which this node has another context:
+	// backfill has found that the snapshot it installed is from another branch of a fork.
+	OnForeignCommit func(peer transport.PeerID, commit types.SignedStatement)
 	// OnEpochProof, if set, receives each proof that the syncer added to the light client.
 	OnEpochProof func(proof *types.EpochProof)
 

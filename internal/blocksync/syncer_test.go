@@ -181,6 +181,41 @@ func TestSnapshotReplacesBlocksThatNoPeerHolds(t *testing.T) {
 	cluster.waitUntil(15*time.Second, "state sync", cluster.startNode(3, nil).isAtTip)
 }
 
+// startForkedNode returns a node that has committed three blocks of another branch than its peers.
+func startForkedNode(t *testing.T, configure func(*Config)) (*testCluster, *testNode) {
+	cluster := startSnapshotCluster(t, 1, 10)
+	otherBranch := *cluster
+	otherBranch.reference, otherBranch.history, otherBranch.rowCount = cluster.chain.NewState(), nil, 1
+	node := otherBranch.startNode(3, configure)
+	otherBranch.extendChain(3, node)
+	node.cluster = cluster
+	return cluster, node
+}
+
+func TestNodeStaysOnItsBranchOfAFork(t *testing.T) {
+	cluster, node := startForkedNode(t, func(config *Config) { config.StateSyncLag = 20 })
+	if cluster.RunFor(time.Minute); node.getTip() != 3 {
+		t.Fatalf("tip is %d, expected 3", node.getTip())
+	}
+}
+
+func TestBackfillReportsASnapshotFromAnotherBranch(t *testing.T) {
+	var foreignHeight types.Height
+	cluster, node := startForkedNode(t, func(config *Config) {
+		config.OnForeignCommit = func(_ transport.PeerID, commit types.SignedStatement) { foreignHeight = commit.Height }
+	})
+	cluster.rewriteMessages(func(_, _ int, original message) message {
+		if request, isRequest := original.(*chunkRequest); isRequest && request.key == (objectKey{blockObject, 4}) && node.installCount == 0 {
+			return nil
+		}
+		return original
+	})
+	cluster.waitUntil(2*time.Minute, "fork report", func() bool { return foreignHeight == 4 })
+	if !node.store.GetMissingHeights().Contains(4) {
+		t.Fatal("stored a block that does not follow the stored parent")
+	}
+}
+
 func TestDamagedHeightIsRepairedFromPeers(t *testing.T) {
 	cluster := newTestCluster(t, 1, 4, 10)
 	nodes := cluster.startNodes(4)

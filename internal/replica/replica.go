@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -144,6 +145,12 @@ func (r *Replica) newSyncer() *blocksync.Syncer {
 	config.GetView, config.IsRecovered = r.State.GetView, func() bool { return r.GetStatus().IsRecovered }
 	config.ApplyBlock = func(block *types.Block, certificate types.Certificate, done func(error)) {
 		r.post(func() { r.applyBlock(block, certificate, done) })
+	}
+	config.OnForeignCommit = func(peer transport.PeerID, commit types.SignedStatement) {
+		r.post(func() {
+			r.observe(consensus.Observe{Peer: peer, Statement: commit})
+			r.raiseAlarm(consensus.Alarm{Cause: fmt.Errorf("%w: backfilled height %d", consensus.ErrForeignContext, commit.Height)})
+		})
 	}
 	config.InstallSnapshot = r.installSnapshot
 	config.OnConfirm = func(height types.Height, certificate types.Aggregate) {

@@ -14,6 +14,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/replica"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/signer"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
@@ -188,7 +189,9 @@ func (n *node) handleFailure(cause error) {
 	c.tracef("%v failed: %v", n, cause)
 	isDiskFault := errors.Is(cause, crashfs.ErrCrashed) || errors.Is(cause, syscall.ENOSPC) || errors.Is(cause, syscall.EIO)
 	isTwin := !n.isHonest() && errors.Is(cause, consensus.ErrKeyInUse)
-	if !isDiskFault && !isTwin && (!c.canFork() || !errors.Is(cause, consensus.ErrInvalidCertifiedBlock)) {
+	// A faulty quorum can certify an invalid block, or serve a snapshot of another branch.
+	isForkDefense := c.canFork() && (errors.Is(cause, consensus.ErrInvalidCertifiedBlock) || errors.Is(cause, signer.ErrRefused) || errors.Is(cause, store.ErrConflict))
+	if !isDiskFault && !isTwin && !isForkDefense {
 		c.fail("%v stopped without an injected fault: %w", n, cause)
 	}
 	if errors.Is(cause, syscall.ENOSPC) || isTwin {
