@@ -133,6 +133,8 @@ func (d *delivery) handleFailure(a *attempt, batch *outgoingBatch, err error) {
 	if isPermanent(err) {
 		batch.refusal = err
 		batch.refusalCount++
+	}
+	if isPermanent(err) || getErrorCode(err) == zuvarov1.ErrorCode_ERROR_CODE_READ_ONLY_NODE {
 		a.node.avoidAsEntry()
 	}
 	switch code := getErrorCode(err); {
