@@ -31,7 +31,6 @@ var (
 
 // Store reads committed heights. Its errors match store.ErrNotFound for a height that it lacks.
 type Store interface {
-	GetTip() types.Height
 	ReadCommit(types.Height) (*store.Commit, error)
 	ReadCommitted(types.Height) (*store.Committed, error)
 	ReadConfirm(types.Height) (*types.Aggregate, error)
@@ -40,6 +39,8 @@ type Store interface {
 // Config holds the dependencies of a History.
 type Config struct {
 	Store Store
+	// Height is the last height that the state has committed. After damage it can be below the tip of Store.
+	Height types.Height
 	// RequestConfirm asks the network for the missing confirm certificate of a committed height. It
 	// must not block. The certificate arrives through HandleConfirm.
 	RequestConfirm func(types.Height)
@@ -64,7 +65,7 @@ type History struct {
 	changed chan struct{}
 }
 
-// New returns the history of a store whose committed heights the node has executed.
+// New returns a history that starts at config.Height.
 func New(config Config) *History {
 	if config.ConfirmRetryInterval <= 0 {
 		config.ConfirmRetryInterval = time.Second
@@ -73,7 +74,7 @@ func New(config Config) *History {
 		config.CacheBytes = defaultCacheBytes
 	}
 	return &History{
-		config: config, loader: newBlockLoader(config.Store, config.CacheBytes), height: config.Store.GetTip(),
+		config: config, loader: newBlockLoader(config.Store, config.CacheBytes), height: config.Height,
 		confirms: newLRU[*confirmState](maxCachedConfirms), changed: make(chan struct{}),
 	}
 }

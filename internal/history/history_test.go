@@ -41,7 +41,7 @@ func (c *testChain) ReadCommitted(height types.Height) (*store.Committed, error)
 }
 
 func (c *testChain) newHistory(cacheBytes int) *History {
-	return New(Config{Store: c, CacheBytes: cacheBytes, RequestConfirm: func(types.Height) { c.requestCount.Add(1) }})
+	return New(Config{Store: c, Height: c.GetTip(), CacheBytes: cacheBytes, RequestConfirm: func(types.Height) { c.requestCount.Add(1) }})
 }
 
 func (c *testChain) executeBlock(participation *types.Aggregate) (*chain.Result, store.Commit) {

@@ -158,7 +158,7 @@ func (n *node) newLoop() eventloop.Loop {
 
 // openQueries opens what the API reads besides the state.
 func (n *node) openQueries() (err error) {
-	n.history = history.New(history.Config{Store: n.replica.Store, RequestConfirm: n.replica.RequestConfirm})
+	n.history = history.New(history.Config{Store: n.replica.Store, Height: n.replica.State.GetView().GetHeight() - 1, RequestConfirm: n.replica.RequestConfirm})
 	scope, err := n.getIndexScope()
 	if err != nil {
 		return err

@@ -50,7 +50,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 		dependencies.ValidatorName = validator.Name
 	}
 	return api.Serve(ctx, listener, api.NewHandler(dependencies), api.ServerConfig{
-		TLSCertificateFile: settings.TLSCertificateFile, TLSKeyFile: settings.TLSKeyFile, Logger: n.logger,
+		TLSCertificateFile: settings.TLSCertificateFile, TLSKeyFile: settings.TLSKeyFile, PublicAddresses: settings.PublicAddresses, Logger: n.logger,
 	})
 }
 
