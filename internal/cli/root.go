@@ -21,6 +21,9 @@ const (
 
 func newRootCommand() *cobra.Command {
 	root := newCommandGroup("zuvaro", "A replicated settlement ledger whose receipts and fork evidence anyone can verify",
+		newBenchCommand(),
+		newDevnetCommand(),
+		newNodeCommand(),
 		newVerifyCommand(),
 	)
 	root.SilenceErrors, root.SilenceUsage = true, true
