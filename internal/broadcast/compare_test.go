@@ -25,6 +25,7 @@ const (
 type scenario struct {
 	name                       string
 	validatorCount, blockBytes int
+	maxPartBytes               int
 	heightCount, siteCount     int
 	// faultyPercent of the validators fail in the way that fault names: "disconnected", "silent"
 	// (dead with its links up) or "withholding" (receives and refuses pulls, relays nothing).
@@ -33,16 +34,18 @@ type scenario struct {
 }
 
 var scenarios = []scenario{
-	{"200/1MB", 200, 1e6, 10, 1, 0, ""},
-	{"200/1MB/4sites", 200, 1e6, 10, 4, 0, ""},
-	{"200/1MB/33disconnected", 200, 1e6, 10, 1, 33, "disconnected"},
-	{"200/1MB/10silent", 200, 1e6, 10, 1, 10, "silent"},
-	{"200/1MB/33silent", 200, 1e6, 10, 1, 33, "silent"},
-	{"200/1MB/33withholding", 200, 1e6, 10, 1, 33, "withholding"},
-	{"200/15MB", 200, 15e6, 3, 1, 0, ""},
-	{"200/15MB/33withholding", 200, 15e6, 3, 1, 33, "withholding"},
-	{"1000/1MB", 1000, 1e6, 5, 1, 0, ""},
-	{"1000/1MB/33withholding", 1000, 1e6, 5, 1, 33, "withholding"},
+	{"200/1MB", 200, 1e6, 250e3, 10, 1, 0, ""},
+	{"200/1MB/4sites", 200, 1e6, 250e3, 10, 4, 0, ""},
+	{"200/1MB/33disconnected", 200, 1e6, 250e3, 10, 1, 33, "disconnected"},
+	{"200/1MB/10silent", 200, 1e6, 250e3, 10, 1, 10, "silent"},
+	{"200/1MB/33silent", 200, 1e6, 250e3, 10, 1, 33, "silent"},
+	{"200/1MB/33withholding", 200, 1e6, 250e3, 10, 1, 33, "withholding"},
+	{"200/15MB", 200, 15e6, 250e3, 3, 1, 0, ""},
+	{"200/15MB/33withholding", 200, 15e6, 250e3, 3, 1, 33, "withholding"},
+	{"200/15MB/striped", 200, 15e6, 1e6, 3, 1, 0, ""},
+	{"200/15MB/striped10silent", 200, 15e6, 1e6, 3, 1, 10, "silent"},
+	{"1000/1MB", 1000, 1e6, 250e3, 5, 1, 0, ""},
+	{"1000/1MB/33withholding", 1000, 1e6, 250e3, 5, 1, 33, "withholding"},
 }
 
 // uplinkModel gives each validator one FIFO uplink of 1 Gbit/s that also spends messageCost on each
@@ -155,7 +158,7 @@ func (s scenario) runBlocks(b *testing.B, config Config) {
 // streamBlock publishes one block, sends its proposal, and returns the completion times.
 func (s scenario) streamBlock(model *uplinkModel, faulty types.Bitmap) (completionTimes []time.Duration) {
 	var hashes []types.Hash
-	partCount := max(partsPerBlock, s.blockBytes/250_000)
+	partCount := max(partsPerBlock, s.blockBytes/s.maxPartBytes)
 	for index := range uint32(partCount) {
 		model.scheduler.RunFor(time.Second / time.Duration(partCount))
 		hashes = append(hashes, model.publishPart(0, index, s.blockBytes/partCount).Hash)

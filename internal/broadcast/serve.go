@@ -11,9 +11,11 @@ import (
 const (
 	// maxServeCount bounds how often one peer gets one part in one round.
 	maxServeCount = 2
-	// pushGracePeriod is how long a proposer refuses to serve a part to a peer that it has sent the
-	// whole part to. The response would only queue behind that copy and load the uplink further.
-	pushGracePeriod = time.Second
+	// For pushGracePeriod after publishing a part, the proposer saves its uplink for the stream. It
+	// serves at most maxGraceServeCount peers, from which the others can pull, and none that it has
+	// sent the whole part to, because the response would only queue behind that copy.
+	pushGracePeriod    = time.Second
+	maxGraceServeCount = 4
 )
 
 // content is a complete part that this node serves.
@@ -25,14 +27,16 @@ type content struct {
 	position    streamKey
 	isRetained  bool
 	serveCounts map[transport.PeerID]int
-	// pushedPeers were sent the whole part by this node, as its proposer, at pushTime.
-	pushedPeers []transport.PeerID
-	pushTime    time.Duration
+	// If this node published the part, pushedPeers were sent all of it, and graceEndTime is set.
+	pushedPeers  []transport.PeerID
+	graceEndTime time.Duration
 }
 
 func (c *content) canServe(peer transport.PeerID, now time.Duration) bool {
-	isInFlight := now-c.pushTime < pushGracePeriod && slices.Contains(c.pushedPeers, peer)
-	return !isInFlight && c.serveCounts[peer] < maxServeCount
+	if now < c.graceEndTime && (len(c.serveCounts) >= maxGraceServeCount || slices.Contains(c.pushedPeers, peer)) {
+		return false
+	}
+	return c.serveCounts[peer] < maxServeCount
 }
 
 func (s *Service) storeContent(hash types.Hash, data []byte, position streamKey) *content {

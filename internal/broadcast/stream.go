@@ -67,7 +67,7 @@ func (s *Service) publishPart(round types.Round, index uint32, data []byte) {
 
 	part := s.addAssembly(current, h)
 	held := s.storePart(part, data)
-	held.pushedPeers, held.pushTime = nil, s.config.Loop.GetMonotonicTime()
+	held.pushedPeers, held.graceEndTime = nil, s.config.Loop.GetMonotonicTime()+pushGracePeriod
 	for _, message := range messages {
 		payload := message.encode()
 		for _, target := range part.route.getTargets(message.shardIndex, rootPosition, s.isConnected) {

@@ -12,6 +12,8 @@ const (
 	connectTimeout = 3 * time.Second
 	// reconnectDelay separates the loss of a link from the first dial.
 	reconnectDelay = 50 * time.Millisecond
+	// minStableLinkAge is the age below which the loss of a link counts as a failed dial.
+	minStableLinkAge = time.Second
 	// redialDelay separates a failed dial from the next one to the same peer.
 	redialDelay = 400 * time.Millisecond
 	// budgetedDialInterval separates the redials of all failed peers together, so that their cost

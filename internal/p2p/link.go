@@ -80,6 +80,7 @@ func (n *Network) serveLink(link, previous *link) {
 	if previous != nil {
 		<-previous.readerDone
 	}
+	startTime := time.Now()
 	n.reportLinkChange(link.peer, true)
 	link.close(n.readMessages(link))
 	cause := *link.closeCause.Load()
@@ -95,6 +96,7 @@ func (n *Network) serveLink(link, previous *link) {
 		delete(n.links, link.peer)
 		if state := n.peers[link.peer]; state != nil {
 			state.scheduleDial(time.Now().Add(reconnectDelay))
+			state.hasFailed = time.Since(startTime) < minStableLinkAge
 		}
 	}
 	n.mutex.Unlock()
