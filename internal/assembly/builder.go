@@ -1,9 +1,11 @@
 package assembly
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -65,22 +67,42 @@ func (a *Assembler) cutSlices(work *heightWork, current *builder, budgetShare fl
 	maxBytes, maxSignatures := int(budgetShare*float64(parameters.MaxBlockBytes)), int(budgetShare*float64(parameters.MaxBlockSignatures))
 	for len(current.slices) < types.MaxBlockSlices && current.byteCount < maxBytes && current.signatureCount < maxSignatures {
 		batches := a.config.Mempool.TakeBatches(height, current.round, min(types.MaxSliceBytes, maxBytes-current.byteCount), maxSignatures-current.signatureCount)
-		if len(batches) == 0 {
-			return
+		previousByteCount := current.byteCount
+		for len(batches) > 0 && len(current.slices) < types.MaxBlockSlices {
+			batchCount := countSliceBatches(batches)
+			slice := types.NewSlice(batches[:batchCount:batchCount])
+			if batches = batches[batchCount:]; current.byteCount+len(slice.Bytes) <= int(parameters.MaxBlockBytes) {
+				a.publishSlice(work, current, slice)
+			}
 		}
-		slice, index := types.NewSlice(batches), uint32(len(current.slices))
-		a.config.Broadcast.Publish(height, current.round, index, slice.Bytes)
-		current.slices = append(current.slices, slice)
-		current.byteCount += len(slice.Bytes)
-		current.signatureCount += slice.GetSignatureCount()
-		// The mempool has verified the signatures.
-		work.parts[slice.Hash] = &part{hash: slice.Hash, data: slice.Bytes, slice: slice, isPrepared: true}
-		work.stream.addSlice(index, slice.Hash)
-		a.config.Loop.RunInBackground(func() { a.announceSlice(height, slice) }, nil)
-		if len(slice.Bytes) < types.MaxSliceBytes-types.MaxBatchBytes {
+		if current.byteCount-previousByteCount < types.MaxSliceBytes-types.MaxBatchBytes {
 			return
 		}
 	}
+}
+
+// countSliceBatches returns the length of the longest non-empty prefix of batches that travels as one
+// message. A lost message then costs the pull of one small slice.
+func countSliceBatches(batches []*types.Batch) int {
+	size := 0
+	for index, batch := range batches {
+		if size += binary.MaxVarintLen32 + len(batch.Bytes); size > broadcast.MaxStripeBytes && index > 0 {
+			return index
+		}
+	}
+	return len(batches)
+}
+
+func (a *Assembler) publishSlice(work *heightWork, current *builder, slice *types.Slice) {
+	height, index := work.view.GetHeight(), uint32(len(current.slices))
+	a.config.Broadcast.Publish(height, current.round, index, slice.Bytes)
+	current.slices = append(current.slices, slice)
+	current.byteCount += len(slice.Bytes)
+	current.signatureCount += slice.GetSignatureCount()
+	// The mempool has verified the signatures.
+	work.parts[slice.Hash] = &part{hash: slice.Hash, data: slice.Bytes, slice: slice, isPrepared: true}
+	work.stream.addSlice(index, slice.Hash)
+	a.config.Loop.RunInBackground(func() { a.announceSlice(height, slice) }, nil)
 }
 
 func (a *Assembler) finishBuilding(work *heightWork, current *builder) {

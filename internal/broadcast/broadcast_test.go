@@ -21,7 +21,7 @@ func TestEveryModeDeliversEachPartOnceWithoutPulls(t *testing.T) {
 			t.Run(fmt.Sprint(mode, validatorCount), func(t *testing.T) {
 				cluster := newCluster(t, validatorCount, Config{Mode: mode})
 				var parts []Part
-				for index, size := range []int{1, 33, 100_000, 2*maxStripeBytes + 1} {
+				for index, size := range []int{1, 33, 100_000, 2*MaxStripeBytes + 1} {
 					parts = append(parts, cluster.publishPart(0, uint32(index), size))
 				}
 				cluster.expectParts(append(parts, cluster.publishPart(0, 1<<31, 500))...)
@@ -112,7 +112,7 @@ func TestRouteReachesEveryConnectedValidatorOnce(t *testing.T) {
 func TestTreePlanCoversTheSetInThreeHopsWithinTheRootFanout(t *testing.T) {
 	for _, receiverCount := range []int{1, 2, 3, 15, 199, 999, types.MaxValidators - 1} {
 		for _, size := range []int{1, 100_000, types.MaxSliceBytes, MaxPartBytes} {
-			for _, maxRootFanout := range []int{1, 4, 100_000} {
+			for _, maxRootFanout := range []int{minRootFanout, 4, 100_000} {
 				p := planTree(size, receiverCount, maxRootFanout, defaultUplinkBytesPerSecond)
 				capacity := p.rootFanout * (1 + p.relayFanout + p.relayFanout*p.relayFanout)
 				if capacity < receiverCount || p.rootFanout > maxRootFanout || p.relayFanout < 1 || p.getShardCount() > maxShardCount {
@@ -310,12 +310,12 @@ func TestMemoryAndServingAreBounded(t *testing.T) {
 		receiver.HandleMessage(transport.PeerID{1}, (&requestMessage{key: pullKey{isByHash: true, hash: receiver.parts[0].Hash}}).encode())
 	}
 	proposer.SetView(cluster.newView(2, nil))
-	payloads := cluster.captureShards(func() { proposer.Publish(2, 0, 0, make([]byte, maxStripeBytes)) })
+	payloads := cluster.captureShards(func() { proposer.Publish(2, 0, 0, make([]byte, MaxStripeBytes)) })
 	for range 200 {
 		receiver.HandleMessage(proposer.self, payloads[0])
 	}
 	cluster.scheduler.RunFor(time.Second)
-	if count, size := receiver.counters.servedParts.Load(), receiver.future.totalBytes; count != maxServeCount || size == 0 || size > maxFutureBytes/2+maxStripeBytes {
+	if count, size := receiver.counters.servedParts.Load(), receiver.future.totalBytes; count != maxServeCount || size == 0 || size > maxFutureBytes/2+MaxStripeBytes {
 		t.Errorf("served %d copies to one peer and buffered %d bytes of one peer", count, size)
 	}
 	cluster.enterHeight(3, nil)

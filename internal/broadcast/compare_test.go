@@ -15,11 +15,11 @@ import (
 // time, so one iteration is exact: go test ./internal/broadcast -run '^$' -bench . -benchtime 1x
 
 const (
-	partsPerBlock = 10
-	partInterval  = 100 * time.Millisecond
-	fetchDelay    = 40 * time.Millisecond
-	localDelay    = 850 * time.Microsecond
-	siteDelay     = 20 * time.Millisecond
+	cutsPerBlock = 10
+	cutInterval  = 100 * time.Millisecond
+	fetchDelay   = 40 * time.Millisecond
+	localDelay   = 850 * time.Microsecond
+	siteDelay    = 20 * time.Millisecond
 )
 
 type scenario struct {
@@ -41,9 +41,10 @@ var scenarios = []scenario{
 	{"200/1MB/33silent", 200, 1e6, 250e3, 10, 1, 33, "silent"},
 	{"200/1MB/33withholding", 200, 1e6, 250e3, 10, 1, 33, "withholding"},
 	{"200/15MB", 200, 15e6, 250e3, 3, 1, 0, ""},
+	{"200/15MB/10silent", 200, 15e6, 250e3, 3, 1, 10, "silent"},
 	{"200/15MB/33withholding", 200, 15e6, 250e3, 3, 1, 33, "withholding"},
-	{"200/15MB/striped", 200, 15e6, 1e6, 3, 1, 0, ""},
-	{"200/15MB/striped10silent", 200, 15e6, 1e6, 3, 1, 10, "silent"},
+	{"200/15MB/striped", 200, 15e6, 750e3, 3, 1, 0, ""},
+	{"200/15MB/striped10silent", 200, 15e6, 750e3, 3, 1, 10, "silent"},
 	{"1000/1MB", 1000, 1e6, 250e3, 5, 1, 0, ""},
 	{"1000/1MB/33withholding", 1000, 1e6, 250e3, 5, 1, 33, "withholding"},
 }
@@ -155,12 +156,14 @@ func (s scenario) runBlocks(b *testing.B, config Config) {
 	results.reportMetrics(b, model)
 }
 
-// streamBlock publishes one block, sends its proposal, and returns the completion times.
+// streamBlock publishes one block in cutsPerBlock bursts, sends its proposal, and returns the completion times.
 func (s scenario) streamBlock(model *uplinkModel, faulty types.Bitmap) (completionTimes []time.Duration) {
 	var hashes []types.Hash
-	partCount := max(partsPerBlock, s.blockBytes/s.maxPartBytes)
+	partCount := max(cutsPerBlock, s.blockBytes/s.maxPartBytes)
 	for index := range uint32(partCount) {
-		model.scheduler.RunFor(time.Second / time.Duration(partCount))
+		if previousCut := (int(index) - 1) * cutsPerBlock / partCount; index == 0 || int(index)*cutsPerBlock/partCount > previousCut {
+			model.scheduler.RunFor(cutInterval)
+		}
 		hashes = append(hashes, model.publishPart(0, index, s.blockBytes/partCount).Hash)
 	}
 	start, proposer := model.scheduler.GetTime(), model.view.GetProposer(0)
@@ -192,7 +195,7 @@ func (s scenario) streamBlock(model *uplinkModel, faulty types.Bitmap) (completi
 }
 
 // BenchmarkEntryNodeSpreading models the design in which a proposal lists only digests: every
-// partInterval each entry node sends its new batches to all validators. One firm's five nodes carry
+// cutInterval each entry node sends its new batches to all validators. One firm's five nodes carry
 // half of the traffic. The design is not implemented, so this has no loss and no certificates.
 func BenchmarkEntryNodeSpreading(b *testing.B) {
 	const busyNodeCount = 5
@@ -201,13 +204,13 @@ func BenchmarkEntryNodeSpreading(b *testing.B) {
 			b.Run(fmt.Sprintf("%d/%dMB/%dentries", s.validatorCount, s.blockBytes/1e6, entryCount), func(b *testing.B) {
 				model := newUplinkModel(newCluster(b, s.validatorCount, Config{}), 1)
 				completionTimes := make([]time.Duration, s.validatorCount)
-				for range partsPerBlock {
-					model.scheduler.RunFor(partInterval)
+				for range cutsPerBlock {
+					model.scheduler.RunFor(cutInterval)
 					clear(completionTimes)
 					for entry := range entryCount {
-						size := s.blockBytes / partsPerBlock / 2 / (entryCount - busyNodeCount)
+						size := s.blockBytes / cutsPerBlock / 2 / (entryCount - busyNodeCount)
 						if entry < busyNodeCount {
-							size = s.blockBytes / partsPerBlock / 2 / busyNodeCount
+							size = s.blockBytes / cutsPerBlock / 2 / busyNodeCount
 						}
 						for distance := 1; distance < s.validatorCount; distance++ {
 							receiver := (entry + distance) % s.validatorCount

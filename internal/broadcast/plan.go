@@ -36,13 +36,17 @@ func ParseMode(name string) (Mode, error) {
 	}
 }
 
+// MaxStripeBytes is the size above which ModeTree cuts a part into stripes with separate trees. One
+// lost stripe costs a pull of the whole part, so a publisher should prefer smaller parts.
+const MaxStripeBytes = 256 << 10
+
 const (
 	defaultUplinkBytesPerSecond = 125_000_000
 	defaultErasureRelayCount    = 32
 	defaultErasureExpansion     = 2.0
 
-	// maxStripeBytes is the size above which ModeTree cuts a part into stripes with separate trees.
-	maxStripeBytes = 256 << 10
+	// minRootFanout keeps one dead relay from hiding a part from every validator.
+	minRootFanout = 2
 	// messageCost is the sender's time for one message, apart from its bytes.
 	messageCost = 100 * time.Microsecond
 	// hopCost is the price of one more hop: its latency between sites, and its risk of a dead relay.
@@ -82,7 +86,7 @@ func (s *Service) planPart(size, receiverCount, relayCount int) plan {
 	switch {
 	case s.config.Mode == ModeTree && relayCount > 0:
 		// The proposer keeps half of its uplink for votes, pulls and bursts.
-		maxRootFanout := max(s.config.UplinkBytesPerSecond/2/bytesPerSecond, 1)
+		maxRootFanout := max(s.config.UplinkBytesPerSecond/2/bytesPerSecond, minRootFanout)
 		return planTree(size, receiverCount, maxRootFanout, s.config.UplinkBytesPerSecond)
 	case s.config.Mode == ModeErasure && relayCount > 1:
 		shardCount := min(s.config.ErasureRelayCount, relayCount)
@@ -94,8 +98,9 @@ func (s *Service) planPart(size, receiverCount, relayCount int) plan {
 }
 
 // planTree returns the tree of one to three hops with the lowest estimated completion time.
+// receiverCount is positive, and maxRootFanout is at least minRootFanout.
 func planTree(size, receiverCount, maxRootFanout, uplinkBytesPerSecond int) plan {
-	stripeCount := divideRoundingUp(size, maxStripeBytes)
+	stripeCount := divideRoundingUp(size, MaxStripeBytes)
 	copyCost := messageCost + time.Duration(size/stripeCount)*time.Second/time.Duration(uplinkBytesPerSecond)
 	var best plan
 	bestCost := time.Duration(math.MaxInt64)
@@ -108,7 +113,7 @@ func planTree(size, receiverCount, maxRootFanout, uplinkBytesPerSecond int) plan
 	if receiverCount <= maxRootFanout {
 		consider(receiverCount, 1, 0)
 	}
-	for rootFanout := 1; rootFanout <= min(maxRootFanout, receiverCount-1); rootFanout++ {
+	for rootFanout := minRootFanout; rootFanout <= min(maxRootFanout, receiverCount-1); rootFanout++ {
 		descendantCount := divideRoundingUp(receiverCount-rootFanout, rootFanout)
 		consider(rootFanout, descendantCount, 1)
 		relayFanout := int(math.Sqrt(float64(descendantCount)))
@@ -116,9 +121,6 @@ func planTree(size, receiverCount, maxRootFanout, uplinkBytesPerSecond int) plan
 			relayFanout++
 		}
 		consider(rootFanout, relayFanout, 2)
-	}
-	if best.rootFanout == 0 { // One receiver, or none.
-		return plan{dataShardCount: 1, rootFanout: 1, relayFanout: 1}
 	}
 	return best
 }
