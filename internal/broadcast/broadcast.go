@@ -87,9 +87,9 @@ type streamKey struct {
 // New returns a Service that buffers messages until the first SetView.
 func New(config Config) *Service {
 	config.Mode = cmp.Or(config.Mode, DefaultMode)
-	config.UplinkBytesPerSecond = cmp.Or(max(config.UplinkBytesPerSecond, 0), defaultUplinkBytesPerSecond)
-	config.ErasureRelayCount = min(cmp.Or(max(config.ErasureRelayCount, 0), defaultErasureRelayCount), maxShardCount)
-	config.ErasureExpansion = min(max(cmp.Or(config.ErasureExpansion, defaultErasureExpansion), 1), maxExpansion)
+	config.UplinkBytesPerSecond = cmp.Or(max(config.UplinkBytesPerSecond, 0), DefaultUplinkBytesPerSecond)
+	config.ErasureRelayCount = min(cmp.Or(max(config.ErasureRelayCount, 0), DefaultErasureRelayCount), MaxShardCount)
+	config.ErasureExpansion = min(max(cmp.Or(config.ErasureExpansion, DefaultErasureExpansion), 1), MaxExpansion)
 	self := config.NodeKey.GetPublicKey()
 	return &Service{
 		config:     config,

@@ -113,9 +113,9 @@ func TestTreePlanCoversTheSetInThreeHopsWithinTheRootFanout(t *testing.T) {
 	for _, receiverCount := range []int{1, 2, 3, 15, 199, 999, types.MaxValidators - 1} {
 		for _, size := range []int{1, 100_000, types.MaxSliceBytes, MaxPartBytes} {
 			for _, maxRootFanout := range []int{minRootFanout, 4, 100_000} {
-				p := planTree(size, receiverCount, maxRootFanout, defaultUplinkBytesPerSecond)
+				p := planTree(size, receiverCount, maxRootFanout, DefaultUplinkBytesPerSecond)
 				capacity := p.rootFanout * (1 + p.relayFanout + p.relayFanout*p.relayFanout)
-				if capacity < receiverCount || p.rootFanout > maxRootFanout || p.relayFanout < 1 || p.getShardCount() > maxShardCount {
+				if capacity < receiverCount || p.rootFanout > maxRootFanout || p.relayFanout < 1 || p.getShardCount() > MaxShardCount {
 					t.Errorf("plan for %d bytes, %d receivers and root fan-out %d is %+v", size, receiverCount, maxRootFanout, p)
 				}
 			}
@@ -169,6 +169,17 @@ func TestProposerDoesNotServeAPartThatIsStillQueuedForTheRequester(t *testing.T)
 	if cluster.scheduler.RunFor(pushGracePeriod / 2); len(cluster.getReceiver(1).parts) > 0 {
 		t.Error("the part was sent twice within pushGracePeriod")
 	}
+	cluster.expectParts(part)
+}
+
+func TestLateAnswerToAnEndedGapPullCompletesAFetch(t *testing.T) {
+	cluster := newCluster(t, 2, Config{})
+	var part Part
+	h := decodeShard(cluster.captureShards(func() { part = cluster.publishPart(0, 0, 1000) })[0]).header
+	cluster.getProposer(0).process.Stop()
+	cluster.getReceiver(1).Fetch(1, []types.Hash{part.Hash}, nil, 0)
+	response := responseMessage{key: pullKey{stream: h.streamKey}, header: h, data: part.Data}
+	cluster.getReceiver(1).HandleMessage(cluster.getProposer(0).self, response.encode())
 	cluster.expectParts(part)
 }
 

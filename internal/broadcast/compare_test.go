@@ -73,7 +73,7 @@ func (m *uplinkModel) getLatency(sender, receiver int) time.Duration {
 // transmitMessage returns the delay until the message arrives.
 func (m *uplinkModel) transmitMessage(sender, receiver, size int) time.Duration {
 	now := m.scheduler.GetTime()
-	m.idleTimes[sender] = max(m.idleTimes[sender], now) + messageCost + time.Duration(size)*time.Second/defaultUplinkBytesPerSecond
+	m.idleTimes[sender] = max(m.idleTimes[sender], now) + messageCost + time.Duration(size)*time.Second/DefaultUplinkBytesPerSecond
 	m.sentBytes[sender] += size
 	m.messageCount++
 	return m.idleTimes[sender] - now + m.getLatency(sender, receiver)

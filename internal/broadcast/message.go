@@ -17,9 +17,12 @@ const (
 )
 
 const (
-	maxShardCount  = 128
-	maxProofLength = 7 // log2(maxShardCount)
-	maxExpansion   = 4
+	// MaxShardCount bounds the shards of one part.
+	MaxShardCount = 128
+	// MaxExpansion bounds the ratio of all shards to data shards.
+	MaxExpansion = 4
+
+	maxProofLength = 7 // log2(MaxShardCount)
 )
 
 // header describes a part and its route. The proposer signs it with its node key.
@@ -83,7 +86,7 @@ func readHeader(reader *codec.Reader, payload []byte) *header {
 	switch {
 	case h.size < 1 || h.size > MaxPartBytes:
 		reader.Fail("part has %d bytes, expected 1 to %d", h.size, MaxPartBytes)
-	case h.dataShardCount < 1 || h.getShardCount() > min(maxShardCount, maxExpansion*h.dataShardCount):
+	case h.dataShardCount < 1 || h.getShardCount() > min(MaxShardCount, MaxExpansion*h.dataShardCount):
 		reader.Fail("part has %d data shards and %d parity shards", h.dataShardCount, h.parityShardCount)
 	case h.rootFanout < 1 || h.relayFanout < 1:
 		reader.Fail("part has root fan-out %d and relay fan-out %d", h.rootFanout, h.relayFanout)

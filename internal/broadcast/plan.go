@@ -40,11 +40,14 @@ func ParseMode(name string) (Mode, error) {
 // lost stripe costs a pull of the whole part, so a publisher should prefer smaller parts.
 const MaxStripeBytes = 256 << 10
 
+// The defaults of Config.
 const (
-	defaultUplinkBytesPerSecond = 125_000_000
-	defaultErasureRelayCount    = 32
-	defaultErasureExpansion     = 2.0
+	DefaultUplinkBytesPerSecond = 125_000_000
+	DefaultErasureRelayCount    = 32
+	DefaultErasureExpansion     = 2.0
+)
 
+const (
 	// minRootFanout keeps one dead relay from hiding a part from every validator.
 	minRootFanout = 2
 	// messageCost is the sender's time for one message, apart from its bytes.

@@ -241,6 +241,11 @@ func (s *Service) canAsk(peer transport.PeerID) bool {
 // handleResponse accepts the data of a pending pull from any peer, also after its timeout.
 func (s *Service) handleResponse(peer transport.PeerID, response *responseMessage) error {
 	pending := s.puller.pulls[response.key]
+	if pending == nil && response.header != nil {
+		// The pull by index has ended, but its late answer also serves a Fetch of the same part.
+		response.key = pullKey{isByHash: true, hash: response.header.hash}
+		pending = s.puller.pulls[response.key]
+	}
 	if pending == nil {
 		return nil
 	}

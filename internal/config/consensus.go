@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/replica"
 )
@@ -55,8 +54,6 @@ func (c *Config) validateConsensus() error {
 			}
 		}
 	}
-	if _, err := broadcast.ParseMode(c.Peer.BroadcastMode); err != nil {
-		return &KeyError{"peer.broadcast_mode", err.Error(), "use tree, erasure or direct, or remove the key"}
-	}
-	return nil
+	_, err := c.Peer.GetBroadcastConfig()
+	return err
 }

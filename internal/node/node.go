@@ -18,7 +18,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/assembly"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/eventloop"
@@ -136,7 +135,7 @@ func (n *node) openReplica(halt func(error)) (err error) {
 			OnConfirm:  func(height types.Height, certificate types.Aggregate) { n.history.HandleConfirm(height, certificate) },
 		},
 	}
-	if replicaConfig.Broadcast.Mode, err = broadcast.ParseMode(settings.Peer.BroadcastMode); err != nil {
+	if replicaConfig.Broadcast, err = settings.Peer.GetBroadcastConfig(); err != nil {
 		return err
 	}
 	if n.home.ValidatorKey != nil {
