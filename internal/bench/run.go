@@ -126,7 +126,7 @@ func (r *runner) loadInputs() (err error) {
 		return err
 	}
 	r.replay = newReplay(w)
-	for _, name := range []string{ResultsFileName, BalancesFileName, SummaryFileName, TimelineFileName, OpeningBalancesFileName} {
+	for _, name := range []string{ResultsFileName, BalancesFileName, SummaryFileName, TimelineFileName, CostsFileName, OpeningBalancesFileName} {
 		if err := os.Remove(r.getOutputPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -289,7 +289,8 @@ func (r *runner) saveBalances(ctx context.Context, fileName string) ([]types.Amo
 // writeOutputs writes every file that it can, also if the check fails.
 func (r *runner) writeOutputs(ctx context.Context, summary *Summary, opening []types.Amount) error {
 	w, results := r.replay.workload, r.replay.results
-	writeErr := errors.Join(writeResults(r.getOutputPath(ResultsFileName), results), writeTimeline(r.getOutputPath(TimelineFileName), w, results))
+	writeErr := errors.Join(writeResults(r.getOutputPath(ResultsFileName), results), writeTimeline(r.getOutputPath(TimelineFileName), w, results),
+		r.usage.writeCosts(r.getOutputPath(CostsFileName)))
 	final, checkErr := r.saveBalances(ctx, BalancesFileName)
 	if checkErr == nil {
 		r.logf("checking against the ledger model")

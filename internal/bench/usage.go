@@ -32,13 +32,15 @@ type usageMonitor struct {
 }
 
 type nodeUsage struct {
-	last        processSample
+	first, last processSample
 	sampleCount int
 	cpuSeconds  float64
 }
 
 type processSample struct {
 	cpuSeconds, rssBytes, startTime float64
+	// counters holds the series that isCostMetric selects.
+	counters map[string]float64
 }
 
 func newUsageMonitor(nodes []devnet.Node) *usageMonitor {
@@ -82,17 +84,19 @@ func (m *usageMonitor) scrapeNode(ctx context.Context, node devnet.Node) {
 		return
 	}
 	defer response.Body.Close()
-	var sample processSample
+	sample := processSample{counters: map[string]float64{}}
 	fields := map[string]*float64{
 		"process_cpu_seconds_total": &sample.cpuSeconds, "process_resident_memory_bytes": &sample.rssBytes,
 		"process_start_time_seconds": &sample.startTime,
 	}
 	lines := bufio.NewScanner(response.Body)
-	for len(fields) > 0 && lines.Scan() {
+	for lines.Scan() {
 		if name, value, _ := strings.Cut(lines.Text(), " "); fields[name] != nil {
 			if *fields[name], err = strconv.ParseFloat(value, 64); err == nil {
 				delete(fields, name)
 			}
+		} else if isCostMetric(name) {
+			sample.counters[name], _ = strconv.ParseFloat(value, 64)
 		}
 	}
 	if len(fields) == 0 {
@@ -107,7 +111,7 @@ func (m *usageMonitor) addSample(name string, sample processSample) {
 	usage := m.usages[name]
 	switch {
 	case usage == nil:
-		usage = new(nodeUsage)
+		usage = &nodeUsage{first: sample}
 		m.usages[name] = usage
 	case sample.startTime > usage.last.startTime+1: // Restarted; the kernel's start time jitters by a second.
 		usage.cpuSeconds += sample.cpuSeconds
