@@ -1,9 +1,13 @@
 package verify
 
-import "fmt"
+import (
+	"fmt"
 
-// CheckProofs is the verifier's entry point. Given one file, it checks a receipt, a commit proof or
-// evidence. Given two receipts or commit proofs, it builds and checks the evidence between them.
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// CheckProofs is the verifier's entry point. Given one file, it checks a receipt, a commit proof, an
+// account proof or evidence. Given two receipts or commit proofs, it builds and checks the evidence between them.
 func CheckProofs(anchor *Anchor, files ...[]byte) Verdict {
 	switch len(files) {
 	case 1:
@@ -30,7 +34,15 @@ func CompareProofFiles(anchor *Anchor, firstData, secondData []byte) (*EvidenceF
 }
 
 func checkFile(anchor *Anchor, data []byte) Verdict {
-	if envelope, err := DecodeEnvelope(data); err == nil && envelope.Kind == EvidenceKind {
+	envelope, err := DecodeEnvelope(data)
+	if err == nil && envelope.Kind == AccountKind {
+		file, err := DecodeAccountFile(data)
+		if err != nil {
+			return NewErrorVerdict(err)
+		}
+		return file.Check(anchor)
+	}
+	if err == nil && envelope.Kind == EvidenceKind {
 		file, err := DecodeEvidenceFile(data)
 		if err != nil {
 			return NewErrorVerdict(err)
@@ -49,17 +61,23 @@ func checkProofFile(anchor *Anchor, file *ProofFile) Verdict {
 	if err != nil {
 		return NewErrorVerdict(err)
 	}
-	validators, err := client.GetValidators(file.GetHeight())
+	receipt := file.Receipt
+	if receipt == nil {
+		return client.describeBlock(&file.CommitProof, nil)
+	}
+	verdict := client.describeBlock(&file.CommitProof, receipt.Confirm.Signers)
+	verdict.Outcome = &VerifiedOutcome{Outcome: receipt.Outcome, Index: receipt.Index, FirmName: anchor.GetFirmName(receipt.Outcome.Firm)}
+	return verdict
+}
+
+// describeBlock returns the verdict of a verified block. confirmSigners is nil for a commit proof.
+func (c *LightClient) describeBlock(commit *CommitProof, confirmSigners types.Bitmap) Verdict {
+	validators, err := c.GetValidators(commit.GetHeight())
 	if err != nil {
 		return NewErrorVerdict(err)
 	}
-	verdict := Verdict{
-		Result: Valid, Height: file.GetHeight(), TotalPower: validators.GetTotalPower(),
-		Block: &VerifiedBlock{Hash: file.Header.GetHash(), Time: file.Header.Payload.Time, CommitPower: validators.SumPower(file.Commit.Signers)},
-	}
-	if receipt := file.Receipt; receipt != nil {
-		verdict.Block.ConfirmPower = validators.SumPower(receipt.Confirm.Signers)
-		verdict.Outcome = &VerifiedOutcome{Outcome: receipt.Outcome, Index: receipt.Index, FirmName: anchor.GetFirmName(receipt.Outcome.Firm)}
-	}
-	return verdict
+	return Verdict{Result: Valid, Height: commit.GetHeight(), TotalPower: validators.GetTotalPower(), Block: &VerifiedBlock{
+		Hash: commit.Header.GetHash(), Time: commit.Header.Payload.Time,
+		CommitPower: validators.SumPower(commit.Commit.Signers), ConfirmPower: validators.SumPower(confirmSigners),
+	}}
 }

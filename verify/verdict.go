@@ -95,6 +95,7 @@ type Verdict struct {
 	Statements []types.SignedStatement `json:"statements,omitempty"`
 	Block      *VerifiedBlock          `json:"block,omitempty"`
 	Outcome    *VerifiedOutcome        `json:"outcome,omitempty"`
+	Account    *VerifiedAccount        `json:"account,omitempty"`
 }
 
 // NewErrorVerdict returns Untrusted if err is ErrUntrusted, and otherwise Invalid.

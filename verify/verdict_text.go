@@ -30,6 +30,9 @@ func (v Verdict) WriteText(writer io.Writer) error {
 	if v.Outcome != nil {
 		report.addOutcome(v.Outcome)
 	}
+	if v.Account != nil {
+		report.addAccount(v.Account)
+	}
 	for index, statement := range v.Statements {
 		report.addStatement(index+1, statement)
 	}
@@ -70,14 +73,27 @@ func (r *textReport) addBlock(block *VerifiedBlock) {
 	}
 }
 
+func (r *textReport) addFirm(name string, id types.FirmID) {
+	if name != "" {
+		r.addLine("Firm:\t%s (number %d)", name, id)
+	} else {
+		r.addLine("Firm:\tnumber %d", id)
+	}
+}
+
+func (r *textReport) addAccount(account *VerifiedAccount) {
+	r.addLine("Account:\t%d", account.ID)
+	r.addFirm(account.FirmName, account.Firm)
+	r.addLine("Balance:\t%s %s", account.Asset.FormatAmount(account.Balance), account.Asset.GetCode())
+	if account.IsClosed {
+		r.addLine("State:\tclosed")
+	}
+}
+
 func (r *textReport) addOutcome(outcome *VerifiedOutcome) {
 	r.addLine("Index:\t%d", outcome.Index)
 	r.addLine("Status:\t%s", outcome.Status)
-	if outcome.FirmName != "" {
-		r.addLine("Firm:\t%s (number %d)", outcome.FirmName, outcome.Firm)
-	} else {
-		r.addLine("Firm:\tnumber %d", outcome.Firm)
-	}
+	r.addFirm(outcome.FirmName, outcome.Firm)
 	r.addLine("Reference:\t%q", outcome.GetReference())
 	transfer := &outcome.Transfer
 	amount := transfer.Asset.FormatAmount(transfer.Amount) + " " + transfer.Asset.GetCode()

@@ -39,7 +39,7 @@ func (s *service) canReadOutcome(caller *caller, outcome *types.Outcome) bool {
 	if caller.canReadReferences(outcome.Firm) {
 		return true
 	}
-	for _, entry := range outcome.GetEntries() {
+	for entry := range outcome.GetEntries() {
 		if account, exists := s.State.GetAccount(entry.Account); exists && caller.canReadAccounts(account.Firm) {
 			return true
 		}

@@ -18,6 +18,16 @@ func (s *service) waitForHeight(ctx context.Context, height types.Height) error 
 	return s.History.WaitForHeight(ctx, height)
 }
 
+// waitForIndex waits at most CatchUpTimeout until the index reaches height.
+func (s *service) waitForIndex(ctx context.Context, height types.Height) error {
+	ctx, cancel := context.WithTimeout(ctx, s.CatchUpTimeout)
+	defer cancel()
+	if s.Index.WaitUntilCovered(ctx, height) != nil {
+		return newError(codeNodeBehind, "the index has reached height %d, the request needs %d", s.Index.GetCoverage().Last, height)
+	}
+	return nil
+}
+
 // waitForConfirmation waits at most CatchUpTimeout for both certificates of height.
 func (s *service) waitForConfirmation(ctx context.Context, height types.Height) (*verify.Confirmation, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.CatchUpTimeout)

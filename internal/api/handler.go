@@ -36,6 +36,8 @@ type Dependencies struct {
 	LightClient *verify.LightClient
 	// Index is nil on a node that indexes no firm.
 	Index *index.Index
+	// Replayer is nil on a node that proves no past balance.
+	Replayer *history.Replayer
 	// SubmitBatch is mempool.Mempool.Submit. It is nil on a node that admits no batches.
 	SubmitBatch func(*types.Batch) error
 	// WaitUntilCurrent is the read barrier blocksync.Syncer.WaitUntilCurrent.
@@ -93,6 +95,7 @@ func NewHandler(dependencies Dependencies) http.Handler {
 	}
 	addService(zuvarov1connect.NewLedgerServiceHandler(s, options))
 	addService(zuvarov1connect.NewChainServiceHandler(s, options))
+	addService(zuvarov1connect.NewQueryServiceHandler(s, options))
 	return mux
 }
 

@@ -71,10 +71,8 @@ func (s *service) findReferencesUpTo(ctx context.Context, firm types.FirmID, ref
 	if err != nil || covered.Last >= height {
 		return positions, covered, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.CatchUpTimeout)
-	defer cancel()
-	if s.Index.WaitUntilCovered(ctx, height) != nil {
-		return nil, covered, newError(codeNodeBehind, "the index covers heights %d to %d, the request needs %d", covered.First, covered.Last, height)
+	if err := s.waitForIndex(ctx, height); err != nil {
+		return nil, covered, err
 	}
 	return s.findReferences(firm, references)
 }

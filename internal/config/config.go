@@ -63,6 +63,10 @@ type MetricsConfig struct {
 type IndexConfig struct {
 	Firms    []string `toml:"firms" comment:"Firms whose references and transfers this node indexes."`
 	AllFirms bool     `toml:"all_firms"`
+	// Statements is always on for a follower. It is off for a validator, because it multiplies the index
+	// writes and lets a caller load a second copy of the state. Turn it on where no follower serves the
+	// firm. journal/queries.md has the costs.
+	Statements bool `toml:"statements" comment:"Serves statements and past balances of the indexed firms. Always on for a follower."`
 }
 
 // LogConfig configures structured logging to standard error.

@@ -44,7 +44,7 @@ func BenchmarkReferences(b *testing.B) {
 			x := f.index
 			startCPU, _ := getProcessUsage(b)
 			for height := range *referenceCount / referencesPerHeight {
-				requireNoError(b, x.addHeight(types.Height(height+1), func(yield func(int, *types.Outcome) bool) {
+				requireNoError(b, x.addHeight(&types.Header{Context: types.Context{Height: types.Height(height + 1)}}, func(yield func(int, *types.Outcome) bool) {
 					outcome := types.Outcome{Kind: types.TransferOutcome, Status: types.StatusSettled}
 					for index := range referencesPerHeight {
 						if outcome.Transfer.Reference = drawReference(); !yield(index, &outcome) {

@@ -19,7 +19,7 @@ import (
 )
 
 // formatVersion must rise with every change of keys or values; an index of another version is rebuilt.
-const formatVersion = 2
+const formatVersion = 3
 
 // The first byte of a key names its table.
 const (
@@ -27,6 +27,10 @@ const (
 	coverageTable = 'c'
 	// referenceTable maps firm || reference to a position.
 	referenceTable = 'r'
+	// entryTable maps account || height to the change of the balance, the block time and the entries.
+	entryTable = 'e'
+	// changeTable maps account || height/bucketHeights to the change of the balance.
+	changeTable = 'n'
 )
 
 // journal/reference-index.md has the measurements behind these values.
@@ -48,7 +52,7 @@ var errOtherIdentity = errors.New("the index has another format version, chain o
 func (x *Index) newDatabaseOptions() *pebble.Options {
 	logger := databaseLogger{x.config.Logger}
 	options := &pebble.Options{
-		DisableWAL: true, Merger: firstPositionMerger, Logger: logger, MaxOpenFiles: 1000,
+		DisableWAL: true, Merger: tableMerger, Logger: logger, MaxOpenFiles: 1000,
 		// The columnar blocks of later formats cost half as much CPU again to compact.
 		FormatMajorVersion: pebble.FormatVirtualSSTables,
 		// Pebble subtracts its two memtables from the cache.
@@ -76,7 +80,7 @@ func (x *Index) newDatabaseOptions() *pebble.Options {
 
 func (x *Index) getIdentity() crypto.Hash {
 	chainID := x.config.Genesis.GetChainID()
-	return crypto.HashTagged("zuvaro/index/v1", append(append([]byte{formatVersion}, chainID[:]...), x.firms[:]...))
+	return crypto.HashTagged("zuvaro/index/v1", append(append(codec.AppendBool([]byte{formatVersion}, x.IndexesEntries()), chainID[:]...), x.firms[:]...))
 }
 
 func (x *Index) openOrRecreateDatabase() error {

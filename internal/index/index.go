@@ -1,4 +1,4 @@
-// Package index finds a firm's transfers by reference. It is a Pebble database that is derived from the
+// Package index finds a firm's transfers by reference and by account. It is a Pebble database that is derived from the
 // store by a goroutine of its own, so it never delays consensus and is rebuilt when it is lost or damaged.
 // Every answer states the heights that it covers.
 package index
@@ -43,6 +43,9 @@ type Config struct {
 	Genesis   *types.Genesis
 	// Scope selects the firms. A change of scope rebuilds the index.
 	Scope Scope
+	// FindAccount, if set, adds the entries of the accounts of the selected firms, which statements need.
+	// It is chain.State.GetAccount. A change from or to nil rebuilds the index.
+	FindAccount func(types.AccountID) (types.Account, bool)
 	// CacheBytes bounds the block cache, which is allocated as it is used. The default is DefaultCacheBytes.
 	CacheBytes int64
 	// Logger may be nil.

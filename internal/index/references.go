@@ -89,11 +89,15 @@ func readPosition(reader *codec.Reader) types.Position {
 	return types.Position{Height: types.Height(reader.ReadUvarint()), Index: uint32(reader.ReadUvarint())}
 }
 
-// firstPositionMerger keeps the lowest position of a key. A client that skips the history check can use
-// a reference again after the window, and heights are indexed in any order; merging needs no read.
-var firstPositionMerger = &pebble.Merger{
-	Name: "zuvaro.first_position",
-	Merge: func(_, value []byte) (pebble.ValueMerger, error) {
+// tableMerger sums the values of changeTable, and keeps the lowest position of a reference. A client
+// that skips the history check can use a reference again after the window, and heights are indexed in
+// any order; merging needs no read.
+var tableMerger = &pebble.Merger{
+	Name: "zuvaro.tables",
+	Merge: func(key, value []byte) (pebble.ValueMerger, error) {
+		if key[0] == changeTable {
+			return new(changeSum(readChange(value))), nil
+		}
 		first := new(firstPosition)
 		first.value = append(first.buffer[:0], value...)
 		return first, nil

@@ -44,7 +44,7 @@ func (x *Index) runWorker(ctx context.Context) {
 		case <-ctx.Done():
 		case result := <-x.commits:
 			height := result.Block.GetHeight()
-			err = x.addHeight(height, result.Results.GetOutcomes())
+			err = x.addHeight(&result.Block.Header, result.Results.GetOutcomes())
 			isBehind = x.GetCoverage().First != 1 || x.config.Store.GetTip() > height+1
 		case <-catchUp:
 			isBehind, err = x.addNextStoredHeight()
@@ -75,11 +75,12 @@ func (x *Index) addNextStoredHeight() (isAdded bool, err error) {
 	if err != nil {
 		return false, fmt.Errorf("decode results of height %d: %w", height, err)
 	}
-	return true, x.addHeight(height, results.GetOutcomes())
+	return true, x.addHeight(&committed.Header, results.GetOutcomes())
 }
 
 // addHeight writes the keys of one height and the new coverage in one atomic batch.
-func (x *Index) addHeight(height types.Height, outcomes iter.Seq2[int, *types.Outcome]) error {
+func (x *Index) addHeight(header *types.Header, outcomes iter.Seq2[int, *types.Outcome]) error {
+	height := header.Context.Height
 	heights := slices.Clone(x.getIndexedHeights())
 	if x.database == nil || heights.Contains(height) {
 		return nil
@@ -88,6 +89,9 @@ func (x *Index) addHeight(height types.Height, outcomes iter.Seq2[int, *types.Ou
 	batch := x.database.NewBatch()
 	defer batch.Close()
 	err := x.addReferences(batch, height, outcomes)
+	if err == nil && x.IndexesEntries() {
+		err = x.addEntries(batch, header, outcomes)
+	}
 	if err == nil {
 		err = batch.Set([]byte{coverageTable}, heights.AppendTo(x.identity[:]), nil)
 	}

@@ -22,6 +22,8 @@ const (
 	MaxReceiptPositions = 4096
 	// MaxAccounts bounds the ids of GetAccounts.
 	MaxAccounts = 20_000
+	// MaxPageSize bounds the outcomes in a page of GetStatement and ReadFeed.
+	MaxPageSize = 10_000
 	// MaxEvidenceFiles bounds the proof files of SubmitEvidence.
 	MaxEvidenceFiles = 8
 	// MaxEvidenceVotes bounds the votes of SubmitEvidence.

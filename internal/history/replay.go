@@ -1,0 +1,177 @@
+package history
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// replayRetention is how long a replayed state stays in memory after its last use.
+const replayRetention = time.Minute
+
+// SnapshotSource is a place that keeps snapshots, such as the store or an archive.
+type SnapshotSource struct {
+	// ListSnapshots returns the heights of the snapshots.
+	ListSnapshots func() ([]types.Height, error)
+	OpenSnapshot  func(types.Height) (io.ReadCloser, error)
+}
+
+// ReplayConfig holds the dependencies of a Replayer.
+type ReplayConfig struct {
+	Genesis          *types.Genesis
+	Scheme           types.Scheme
+	OpenAccountsFile func() (io.ReadCloser, error)
+	Snapshots        []SnapshotSource
+}
+
+// Replayer rebuilds past states from the nearest earlier snapshot, or from genesis. It holds at most
+// one state, which is as large as the node's own, and serves one caller at a time.
+type Replayer struct {
+	config  ReplayConfig
+	history *History
+	// lock guards state and expiry.
+	lock   chan struct{}
+	state  *chain.State
+	expiry *time.Timer
+}
+
+// NewReplayer returns a replayer that reads blocks from the store of history.
+func NewReplayer(history *History, config ReplayConfig) *Replayer {
+	return &Replayer{config: config, history: history, lock: make(chan struct{}, 1)}
+}
+
+// ProveAccount returns the proof of an account after the committed block of height, or nil if the
+// account did not exist. When ctx ends first it returns ErrBehind, and a later call continues the replay.
+func (r *Replayer) ProveAccount(ctx context.Context, id types.AccountID, height types.Height) (*types.AccountProof, error) {
+	_, expected, err := r.history.GetCommit(height)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case r.lock <- struct{}{}:
+		defer r.unlock()
+	case <-ctx.Done():
+		return nil, fmt.Errorf("the state of height %d is %w: another replay is running", height, ErrBehind)
+	}
+	if err := r.loadBaseState(height); err != nil {
+		return nil, err
+	}
+	if err := r.replayBlocks(ctx, height); err != nil {
+		return nil, err
+	}
+	proof, replayed, _ := r.state.ProveAccount(id)
+	if replayed != *expected {
+		r.state = nil
+		return nil, fmt.Errorf("the replayed state of height %d differs from the committed one", height)
+	}
+	return proof, nil
+}
+
+func (r *Replayer) unlock() {
+	if r.expiry == nil {
+		r.expiry = time.AfterFunc(replayRetention, r.dropState)
+	} else {
+		r.expiry.Reset(replayRetention)
+	}
+	<-r.lock
+}
+
+func (r *Replayer) dropState() {
+	select {
+	case r.lock <- struct{}{}:
+		r.state = nil
+		<-r.lock
+	default: // The caller that holds the lock restarts the timer.
+	}
+}
+
+// getNextHeight returns the first height that the state has not executed.
+func (r *Replayer) getNextHeight() types.Height { return r.state.GetView().GetHeight() }
+
+// loadBaseState sets state to the latest available one that is not above height.
+func (r *Replayer) loadBaseState(height types.Height) error {
+	if r.state != nil && r.getNextHeight() > height+1 {
+		r.state = nil
+	}
+	for _, snapshot := range r.listSnapshots(height) {
+		if r.state != nil && snapshot.height < r.getNextHeight() {
+			return nil
+		}
+		// A snapshot that was just removed or is damaged only makes the replay longer.
+		if state, err := r.readSnapshot(snapshot); err == nil {
+			r.state = state
+			return nil
+		}
+	}
+	if r.state != nil {
+		return nil
+	}
+	file, err := r.config.OpenAccountsFile()
+	if err != nil {
+		return err
+	}
+	r.state, err = chain.NewState(r.config.Genesis, file, r.config.Scheme)
+	return errors.Join(err, file.Close())
+}
+
+type storedSnapshot struct {
+	source SnapshotSource
+	height types.Height
+}
+
+// listSnapshots returns the snapshots up to maxHeight, the latest first. It skips a source that fails.
+func (r *Replayer) listSnapshots(maxHeight types.Height) []storedSnapshot {
+	var snapshots []storedSnapshot
+	for _, source := range r.config.Snapshots {
+		heights, _ := source.ListSnapshots()
+		for _, height := range heights {
+			if height <= maxHeight {
+				snapshots = append(snapshots, storedSnapshot{source, height})
+			}
+		}
+	}
+	slices.SortStableFunc(snapshots, func(left, right storedSnapshot) int { return cmp.Compare(right.height, left.height) })
+	return snapshots
+}
+
+func (r *Replayer) readSnapshot(snapshot storedSnapshot) (*chain.State, error) {
+	_, expected, err := r.history.GetCommit(snapshot.height)
+	if err != nil {
+		return nil, err
+	}
+	file, err := snapshot.source.OpenSnapshot(snapshot.height)
+	if err != nil {
+		return nil, err
+	}
+	state, err := chain.ReadSnapshot(r.config.Genesis, bufio.NewReader(file), r.config.Scheme)
+	if err = errors.Join(err, file.Close()); err == nil && state.GetView().Context != *expected {
+		err = fmt.Errorf("snapshot does not match the commit of height %d", snapshot.height)
+	}
+	return state, err
+}
+
+func (r *Replayer) replayBlocks(ctx context.Context, lastHeight types.Height) error {
+	for height := r.getNextHeight(); height <= lastHeight; height++ {
+		if ctx.Err() != nil {
+			return fmt.Errorf("the state of height %d is %w: the replay is at height %d and continues with the next call", lastHeight, ErrBehind, height-1)
+		}
+		committed, err := r.history.config.Store.ReadCommitted(height)
+		if err != nil {
+			return convertStoreError(height, err)
+		}
+		result, err := r.state.ExecuteBlock(committed.Block)
+		if err != nil {
+			return fmt.Errorf("replay block %d: %w", height, err)
+		}
+		r.state.Commit(result)
+	}
+	return nil
+}
