@@ -24,7 +24,9 @@ type request[T any] struct {
 	getCandidates func() []*node
 	// workTime is how much longer than a trivial request a healthy node may take.
 	workTime time.Duration
-	send     func(context.Context, *node) (T, error)
+	// failsWithoutHistory ends the retries once every candidate has said that it lacks the history.
+	failsWithoutHistory bool
+	send                func(context.Context, *node) (T, error)
 }
 
 type answer[T any] struct {
@@ -51,7 +53,7 @@ func sleep(ctx context.Context, delay time.Duration) bool {
 func (r request[T]) run(ctx context.Context, pool *nodePool) (value T, err error) {
 	for passCount := 0; ctx.Err() == nil; passCount++ {
 		var passErr error
-		if value, passErr = r.runPass(ctx, pool); passErr == nil || isPermanent(passErr) {
+		if value, passErr = r.runPass(ctx, pool); passErr == nil || isPermanent(passErr) || (r.failsWithoutHistory && lacksHistory(passErr)) {
 			return value, passErr
 		}
 		if ctx.Err() == nil || err == nil {
@@ -104,11 +106,14 @@ func (r request[T]) runPass(ctx context.Context, pool *nodePool) (value T, err e
 			if isPermanent(answer.err) {
 				refusalCount++
 			}
-			if isPermanent(answer.err) || refusalCount == 0 {
+			if isPermanent(answer.err) || (refusalCount == 0 && (err == nil || !lacksHistory(answer.err))) {
 				err = answer.err
 			}
 			askNodes(1)
 		case <-ctx.Done():
+			if lacksHistory(err) {
+				err = nil // The silent nodes may have it.
+			}
 			return value, errors.Join(err, context.Cause(ctx))
 		}
 	}

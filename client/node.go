@@ -64,6 +64,10 @@ func getErrorCode(err error) zuvarov1.ErrorCode {
 
 func isPermanent(err error) bool { return slices.Contains(permanentCodes, getErrorCode(err)) }
 
+func lacksHistory(err error) bool {
+	return getErrorCode(err) == zuvarov1.ErrorCode_ERROR_CODE_HISTORY_UNAVAILABLE
+}
+
 // getRetryDelay returns the delay that a node asked for, at least minimum and at most maxRetryDelay.
 func getRetryDelay(err error, minimum time.Duration) time.Duration {
 	if nodeError, isNodeError := errors.AsType[*NodeError](err); isNodeError {
@@ -77,6 +81,7 @@ type Services struct {
 	Ledger   zuvarov1connect.LedgerServiceClient
 	Chain    zuvarov1connect.ChainServiceClient
 	Evidence zuvarov1connect.EvidenceServiceClient
+	Query    zuvarov1connect.QueryServiceClient
 }
 
 // node is one endpoint with what the client knows about its health.
@@ -116,6 +121,7 @@ func newNode(endpoint Endpoint, httpClient *http.Client) (*node, error) {
 		Services: Services{
 			Ledger:   zuvarov1connect.NewLedgerServiceClient(httpClient, endpoint.URL, options),
 			Chain:    zuvarov1connect.NewChainServiceClient(httpClient, endpoint.URL, options),
+			Query:    zuvarov1connect.NewQueryServiceClient(httpClient, endpoint.URL, options),
 			Evidence: zuvarov1connect.NewEvidenceServiceClient(httpClient, endpoint.URL, options),
 		},
 	}, nil

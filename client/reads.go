@@ -154,6 +154,15 @@ func RunRead[T any](ctx context.Context, c *Client, read func(context.Context, S
 // longer than a trivial request a healthy node may take.
 func RunAuthorizedRead[M, T any](ctx context.Context, c *Client, workTime time.Duration, message *M,
 	read func(context.Context, Services, *connect.Request[M]) (T, error),
+) (T, error) {
+	return runQuery(ctx, c, workTime, message, func(ctx context.Context, n *node, call *connect.Request[M]) (T, error) {
+		return read(ctx, n.Services, call)
+	})
+}
+
+// runQuery is RunAuthorizedRead for a read that needs the node, to verify what it sends.
+func runQuery[M, T any](ctx context.Context, c *Client, workTime time.Duration, message *M,
+	read func(context.Context, *node, *connect.Request[M]) (T, error),
 ) (value T, err error) {
 	if len(c.readKeys) == 0 {
 		return value, errors.New("the read needs a firm key or an auditor key in the client's config")
@@ -163,12 +172,12 @@ func RunAuthorizedRead[M, T any](ctx context.Context, c *Client, workTime time.D
 	}
 	ctx, cancel := c.newCallContext(ctx)
 	defer cancel()
-	return request[T]{getCandidates: c.getReadNodes, workTime: workTime, send: func(ctx context.Context, n *node) (value T, err error) {
+	return request[T]{getCandidates: c.getReadNodes, workTime: workTime, failsWithoutHistory: true, send: func(ctx context.Context, n *node) (value T, err error) {
 		call := connect.NewRequest(message)
 		if err := n.authorize(call.Header(), c.chainID, c.readKeys...); err != nil {
 			return value, err
 		}
-		return read(ctx, n.Services, call)
+		return read(ctx, n, call)
 	}}.run(ctx, c.pool)
 }
 

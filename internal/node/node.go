@@ -162,9 +162,13 @@ func (n *node) openQueries() (err error) {
 	if err != nil {
 		return err
 	}
-	n.index, err = index.Open(index.Config{
+	indexConfig := index.Config{
 		Directory: filepath.Join(n.home.Config.DataDirectory, "index"), Store: n.replica.Store, Genesis: n.home.Genesis, Scope: scope, Logger: n.logger,
-	})
+	}
+	if n.servesStatements() {
+		indexConfig.FindAccount = n.replica.State.GetAccount
+	}
+	n.index, err = index.Open(indexConfig)
 	return err
 }
 

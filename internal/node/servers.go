@@ -39,7 +39,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 		return err
 	}
 	dependencies := api.Dependencies{
-		State: n.replica.State, History: n.history, LightClient: n.replica.LightClient, Index: n.index,
+		State: n.replica.State, History: n.history, LightClient: n.replica.LightClient, Index: n.index, Replayer: n.newReplayer(),
 		WaitUntilCurrent: n.replica.Syncer.WaitUntilCurrent, CheckReadiness: n.checkReadiness,
 		Logger: n.logger, Registerer: n.metrics.registry,
 	}

@@ -1,0 +1,153 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"connectrpc.com/connect"
+
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// ErrInconsistentStatement means that the entries that nodes sent do not lead from the opening balance
+// to the closing balance.
+var ErrInconsistentStatement = errors.New("statement does not add up")
+
+// Entry is one debit or credit. A transfer has one of each, at the same position.
+type Entry struct {
+	Position types.Position
+	Time     time.Time
+	Account  types.AccountID
+	IsDebit  bool
+	Amount   types.Amount
+	Asset    types.Asset
+	// Counterparty is nil for a mint, a burn and a bond.
+	Counterparty *types.AccountID
+	// Firm is the name of the firm that owns Reference.
+	Firm      string
+	Reference string
+}
+
+func newEntry(message *zuvarov1.Entry) (Entry, error) {
+	asset, err := types.NewAsset(message.GetAsset(), uint8(min(message.GetDecimals(), types.MaxAssetDecimals+1)))
+	return Entry{
+		Position: parsePosition(message.GetPosition()), Time: types.Time(message.GetTimeMs()).ToTime(), Account: types.AccountID(message.GetAccount()),
+		IsDebit: message.GetDirection() == "debit", Amount: types.Amount(message.GetAmountMinorUnits()), Asset: asset,
+		Counterparty: (*types.AccountID)(message.CounterpartyAccount), Firm: message.GetFirm(), Reference: message.GetReference(),
+	}, err
+}
+
+// StatementRange bounds each end of a statement by a height, by a time, or not at all.
+type StatementRange struct {
+	// FirstHeight and LastHeight are included.
+	FirstHeight, LastHeight types.Height
+	// StartTime is included and EndTime is not.
+	StartTime, EndTime time.Time
+}
+
+// Statement is the history of one account over a range of heights, as trusted nodes state it.
+type Statement struct {
+	// FirstHeight is LastHeight+1 if the range has no block.
+	FirstHeight, LastHeight types.Height
+	// Opening is the account before FirstHeight, and Closing after LastHeight.
+	Opening, Closing Account
+
+	client    *Client
+	pageSize  uint32
+	firstPage *zuvarov1.GetStatementResponse
+}
+
+// StatementLine is an entry with the balance after it.
+type StatementLine struct {
+	Entry
+	Balance types.Amount
+}
+
+// GetStatement returns the statement of an account. A range without an end reaches the current height.
+// pageSize is the number of outcomes in one request; 0 selects the limit.
+func (c *Client) GetStatement(ctx context.Context, id types.AccountID, bounds StatementRange, pageSize uint32) (*Statement, error) {
+	page, err := c.readStatementPage(ctx, &zuvarov1.GetStatementRequest{
+		Id: uint64(id), FirstHeight: uint64(bounds.FirstHeight), LastHeight: uint64(bounds.LastHeight),
+		StartTimeMs: convertBound(bounds.StartTime), EndTimeMs: convertBound(bounds.EndTime), PageSize: pageSize,
+	})
+	if err != nil {
+		return nil, err
+	}
+	first, last := page.GetRange().GetFirstHeight(), page.GetRange().GetLastHeight()
+	opening, openingErr := newAccount(page.GetOpening(), first-1, 0)
+	closing, closingErr := newAccount(page.GetClosing(), last, 0)
+	if err := errors.Join(openingErr, closingErr); err != nil {
+		return nil, err
+	}
+	return &Statement{
+		FirstHeight: types.Height(first), LastHeight: types.Height(last), Opening: opening, Closing: closing,
+		client: c, pageSize: pageSize, firstPage: page,
+	}, nil
+}
+
+// convertBound rounds up to the milliseconds of block times, which keeps both comparisons exact. The
+// API reads 0 as no bound.
+func convertBound(bound time.Time) int64 {
+	if bound.IsZero() {
+		return 0
+	}
+	return max(bound.Add(time.Millisecond-1).UnixMilli(), 1)
+}
+
+func (c *Client) readStatementPage(ctx context.Context, message *zuvarov1.GetStatementRequest) (*zuvarov1.GetStatementResponse, error) {
+	return runQuery(ctx, c, historyReadTime, message,
+		func(ctx context.Context, n *node, call *connect.Request[zuvarov1.GetStatementRequest]) (*zuvarov1.GetStatementResponse, error) {
+			response, err := n.Query.GetStatement(ctx, call)
+			if err != nil {
+				return nil, err
+			}
+			return response.Msg, nil
+		})
+}
+
+// ReadLines iterates over the entries in order, fetching pages from any node. An error is the last
+// item. Without one, the entries lead from Opening to Closing.
+func (s *Statement) ReadLines(ctx context.Context) iter.Seq2[StatementLine, error] {
+	return func(yield func(StatementLine, error) bool) {
+		if err := s.visitLines(ctx, func(line StatementLine) bool { return yield(line, nil) }); err != nil {
+			yield(StatementLine{}, err)
+		}
+	}
+}
+
+func (s *Statement) visitLines(ctx context.Context, visit func(StatementLine) bool) (err error) {
+	line := StatementLine{Balance: s.Opening.Balance}
+	for page := s.firstPage; ; {
+		previous := line.Position
+		for _, message := range page.GetEntries() {
+			if line.Entry, err = newEntry(message); err != nil {
+				return err
+			}
+			if line.Position.Compare(previous) <= 0 {
+				return fmt.Errorf("%w: a page repeats height %d, index %d", ErrInconsistentStatement, line.Position.Height, line.Position.Index)
+			}
+			if line.IsDebit {
+				line.Balance -= line.Amount
+			} else {
+				line.Balance += line.Amount
+			}
+			if !visit(line) {
+				return nil
+			}
+		}
+		if page.GetNextCursor() == nil || len(page.GetEntries()) == 0 {
+			break
+		}
+		if page, err = s.client.readStatementPage(ctx, &zuvarov1.GetStatementRequest{Id: uint64(s.Opening.ID), PageSize: s.pageSize, Cursor: page.GetNextCursor()}); err != nil {
+			return err
+		}
+	}
+	if line.Balance != s.Closing.Balance {
+		return fmt.Errorf("%w: the entries end at %d minor units, the closing balance is %d", ErrInconsistentStatement, line.Balance, s.Closing.Balance)
+	}
+	return nil
+}
