@@ -57,9 +57,10 @@ func (s *Syncer) getStatus() *statusResponse {
 	return status
 }
 
-// readCommitCertificate returns the commit certificate of height, or nil if it cannot be read.
+// readCommitCertificate returns the commit certificate of height, or nil if it cannot be read. The
+// loop calls it only for the tip, which is never in the archive alone.
 func (s *Syncer) readCommitCertificate(height types.Height) *types.SignedStatement {
-	commit, err := s.config.Store.ReadCommit(height)
+	commit, err := s.config.Store.GetFullHistory().ReadCommit(height)
 	if err != nil {
 		return nil
 	}
@@ -146,11 +147,11 @@ func (s *Syncer) encodeObject(key objectKey) []byte {
 	height := types.Height(key.index)
 	switch key.kind {
 	case blockObject:
-		if committed, err := s.config.Store.ReadCommitted(height); err == nil {
+		if committed, err := s.config.Store.GetFullHistory().ReadCommitted(height); err == nil {
 			return committed.Block.AppendTo((&commitProof{commit: committed.Commit, confirm: committed.Confirm}).appendTo(nil))
 		}
 	case commitObject:
-		if commit, err := s.config.Store.ReadCommit(height); err == nil {
+		if commit, err := s.config.Store.GetFullHistory().ReadCommit(height); err == nil {
 			proof := &commitProof{commit: *commit, successor: s.readCommitCertificate(height + 1)}
 			if proof.commit.Results = nil; proof.successor != nil {
 				return proof.appendTo(nil)

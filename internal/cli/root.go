@@ -25,6 +25,7 @@ func newRootCommand() *cobra.Command {
 		newDevnetCommand(),
 		newNodeCommand(),
 		newVerifyCommand(),
+		newArchiveCommand(),
 	)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	return root

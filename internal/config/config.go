@@ -9,6 +9,8 @@ import (
 	"net/netip"
 	"strconv"
 	"strings"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/index"
 )
 
 // FormatVersion is the version of config.toml that this program reads and writes.
@@ -30,6 +32,8 @@ type Config struct {
 	API       APIConfig       `toml:"api"`
 	Metrics   MetricsConfig   `toml:"metrics"`
 	Index     IndexConfig     `toml:"index"`
+	Storage   StorageConfig   `toml:"storage"`
+	Archive   ArchiveConfig   `toml:"archive"`
 	Log       LogConfig       `toml:"log"`
 }
 
@@ -66,7 +70,8 @@ type IndexConfig struct {
 	// Statements is always on for a follower. It is off for a validator, because it multiplies the index
 	// writes and lets a caller load a second copy of the state. Turn it on where no follower serves the
 	// firm. journal/queries.md has the costs.
-	Statements bool `toml:"statements" comment:"Serves statements and past balances of the indexed firms. Always on for a follower."`
+	Statements bool  `toml:"statements" comment:"Serves statements and past balances of the indexed firms. Always on for a follower."`
+	CacheBytes int64 `toml:"cache_bytes" comment:"Memory for lookups. Unused references are fastest with 3 bytes for each indexed reference."`
 }
 
 // LogConfig configures structured logging to standard error.
@@ -87,6 +92,9 @@ func NewDefault() Config {
 		Consensus:     newDefaultConsensusConfig(),
 		API:           APIConfig{ListenAddress: "127.0.0.1:7401"},
 		Metrics:       MetricsConfig{ListenAddress: "127.0.0.1:7402"},
+		Index:         IndexConfig{CacheBytes: index.DefaultCacheBytes},
+		Storage:       newDefaultStorageConfig(),
+		Archive:       newDefaultArchiveConfig(),
 		Log:           LogConfig{Level: "info", Format: "text"},
 	}
 }
@@ -144,6 +152,9 @@ func (c *Config) Validate() error {
 		return &KeyError{"log.format", fmt.Sprintf("%q is not a format", c.Log.Format), "use text or json"}
 	}
 	if err := c.validateConsensus(); err != nil {
+		return err
+	}
+	if err := c.validateStorage(); err != nil {
 		return err
 	}
 	return c.validateListeners()

@@ -65,10 +65,14 @@ func LoadConfig(directory string, overrides ...string) (Config, error) {
 	if err := config.Validate(); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
-	for _, path := range []*string{
+	paths := []*string{
 		&config.GenesisFile, &config.AccountsFile, &config.DataDirectory, &config.NodeKeyFile,
 		&config.ValidatorKeyFile, &config.API.TLSCertificateFile, &config.API.TLSKeyFile,
-	} {
+	}
+	if !config.Archive.IsS3() {
+		paths = append(paths, &config.Archive.Location)
+	}
+	for _, path := range paths {
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(directory, *path)
 		}

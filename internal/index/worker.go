@@ -63,11 +63,11 @@ func (x *Index) runWorker(ctx context.Context) {
 // addNextStoredHeight takes the highest height that is stored but not indexed, so that the coverage
 // grows downwards from the tip.
 func (x *Index) addNextStoredHeight() (isAdded bool, err error) {
-	height := x.config.Store.GetRanges().Subtract(x.getIndexedHeights()).GetLastRange().Last
+	height := x.config.Store.GetFullHistory().GetRanges().Subtract(x.getIndexedHeights()).GetLastRange().Last
 	if height == 0 {
 		return false, nil
 	}
-	committed, err := x.config.Store.ReadCommitted(height)
+	committed, err := x.config.Store.GetFullHistory().ReadCommitted(height)
 	if err != nil {
 		return false, err
 	}

@@ -59,6 +59,7 @@ func (m *metrics) observeCommit(result *chain.Result) {
 func (n *node) registerCollectors() {
 	n.metrics.registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector(),
 		n.network, n.replica.Mempool, n.replica.Broadcast)
+	n.registerStorageMetrics()
 	factory, getStatus := promauto.With(n.metrics.registry), n.replica.GetStatus
 	addGauge := func(name, help string, getValue func() float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/archive"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/assembly"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/config"
@@ -54,7 +55,9 @@ type node struct {
 	replica *replica.Replica
 	history *history.History
 	index   *index.Index
-	metrics *metrics
+	// archiver is nil without an archive.
+	archiver *archive.Archiver
+	metrics  *metrics
 	// peerSets holds the hashes of the validator sets behind the current peer list.
 	peerSets [2]types.Hash
 }
@@ -99,6 +102,9 @@ func (n *node) run(parent context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.replica.Close()) }()
+	if err := n.openArchive(ctx); err != nil {
+		return err
+	}
 	if err := n.openQueries(); err != nil {
 		return err
 	}
@@ -115,6 +121,7 @@ func (n *node) run(parent context.Context) (err error) {
 	n.logger.Info("started", "height", n.replica.State.GetView().GetHeight(), "chain_id", n.replica.State.GetView().ChainID)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { n.network.Run(groupContext); return nil })
+	group.Go(func() error { n.runArchiver(groupContext); return nil })
 	group.Go(func() error { return n.serveAPI(groupContext) })
 	group.Go(func() error { return n.serveMetrics(groupContext) })
 	return errors.Join(group.Wait(), n.replica.GetStatus().HaltCause)
@@ -128,7 +135,7 @@ func (n *node) openReplica(halt func(error)) (err error) {
 		FS:               vfs.OS{}, DataDirectory: settings.DataDirectory, Network: n.network, NewLoop: n.newLoop,
 		Seed: crypto.GenerateSeed(), Logger: n.logger, WrapEvidence: n.options.WrapEvidence,
 		Timing: settings.Consensus.GetTiming(), SliceInterval: settings.Consensus.SliceInterval.Duration,
-		SnapshotInterval: types.Height(settings.Consensus.SnapshotInterval),
+		SnapshotInterval: types.Height(settings.Consensus.SnapshotInterval), Store: settings.Storage.GetStoreOptions(),
 		Hooks: replica.Hooks{
 			OnView: n.updatePeers, OnCommit: n.handleCommit, OnStage: n.metrics.observeStage, OnHalt: halt,
 			OnSnapshot: func(height types.Height) { n.history.HandleSnapshot(height) },
@@ -157,13 +164,14 @@ func (n *node) newLoop() eventloop.Loop {
 
 // openQueries opens what the API reads besides the state.
 func (n *node) openQueries() (err error) {
-	n.history = history.New(history.Config{Store: n.replica.Store, Height: n.replica.State.GetView().GetHeight() - 1, RequestConfirm: n.replica.RequestConfirm})
+	n.history = history.New(history.Config{Store: n.replica.Store.GetFullHistory(), Height: n.replica.State.GetView().GetHeight() - 1, RequestConfirm: n.replica.RequestConfirm})
 	scope, err := n.getIndexScope()
 	if err != nil {
 		return err
 	}
 	indexConfig := index.Config{
-		Directory: filepath.Join(n.home.Config.DataDirectory, "index"), Store: n.replica.Store, Genesis: n.home.Genesis, Scope: scope, Logger: n.logger,
+		Directory: filepath.Join(n.home.Config.DataDirectory, "index"), Store: n.replica.Store, Genesis: n.home.Genesis, Scope: scope,
+		CacheBytes: n.home.Config.Index.CacheBytes, Logger: n.logger,
 	}
 	if n.servesStatements() {
 		indexConfig.FindAccount = n.replica.State.GetAccount

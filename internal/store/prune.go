@@ -8,21 +8,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// Archive serves the heights that Prune removed. It authenticates what it returns, and may block on
-// the network.
-type Archive interface {
-	ReadCommit(height types.Height) (*Commit, error)
-	ReadCommitted(height types.Height) (*Committed, error)
-	ReadConfirm(height types.Height) (*types.Aggregate, error)
-}
-
-// SetArchive makes reads and GetRanges include the pruned heights.
-func (s *Store) SetArchive(archive Archive) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.archive = archive
-}
-
 // GetPrunedHeight returns the height up to which history is only in the archive, or 0.
 func (s *Store) GetPrunedHeight() types.Height {
 	s.mutex.Lock()
@@ -79,21 +64,4 @@ func (s *logState) getFirstNeededSegment(limit uint32) uint32 {
 		limit = min(limit, slice.segment)
 	}
 	return limit
-}
-
-// readLocalOrArchived tries the log first, so that a height that is pruned during the read is still found.
-func readLocalOrArchived[T any](
-	s *Store, height types.Height, readLocal func(types.Height) (*T, error), readArchived func(Archive, types.Height) (*T, error),
-) (*T, error) {
-	value, err := readLocal(height)
-	if value != nil {
-		return value, err
-	}
-	s.mutex.Lock()
-	archive, isPruned := s.archive, 1 <= height && height <= s.state.prunedHeight
-	s.mutex.Unlock()
-	if archive == nil || !isPruned {
-		return nil, err
-	}
-	return readArchived(archive, height)
 }

@@ -31,11 +31,7 @@ func (s *Store) ReadCandidate(blockHash types.Hash) (*types.Block, error) {
 
 // ReadCommit returns the commit of height without reading the block, or ErrNotFound. A read may see a
 // commit before it is durable.
-func (s *Store) ReadCommit(height types.Height) (*Commit, error) {
-	return readLocalOrArchived(s, height, s.readLocalCommit, Archive.ReadCommit)
-}
-
-func (s *Store) readLocalCommit(height types.Height) (commit *Commit, err error) {
+func (s *Store) ReadCommit(height types.Height) (commit *Commit, err error) {
 	err = s.readHeight(height, func(_ *logReader, _ heightEntry, stored *storedCommit) error {
 		commit = &stored.Commit
 		return nil
@@ -46,10 +42,6 @@ func (s *Store) readLocalCommit(height types.Height) (commit *Commit, err error)
 // ReadCommitted returns the block and certificates of height, or ErrNotFound. A height that turns out
 // to be damaged gives ErrDamaged and becomes missing.
 func (s *Store) ReadCommitted(height types.Height) (*Committed, error) {
-	return readLocalOrArchived(s, height, s.readLocalCommitted, Archive.ReadCommitted)
-}
-
-func (s *Store) readLocalCommitted(height types.Height) (*Committed, error) {
 	var committed Committed
 	err := s.readHeight(height, func(reader *logReader, _ heightEntry, stored *storedCommit) (err error) {
 		if !stored.block.isSet() {
@@ -60,7 +52,7 @@ func (s *Store) readLocalCommitted(height types.Height) (*Committed, error) {
 		return err
 	})
 	if err == nil {
-		committed.Confirm, err = s.readLocalConfirm(height)
+		committed.Confirm, err = s.ReadConfirm(height)
 	}
 	if err != nil {
 		return nil, err
@@ -70,11 +62,7 @@ func (s *Store) readLocalCommitted(height types.Height) (*Committed, error) {
 
 // ReadConfirm returns the confirm certificate of height, or nil if the store has none. Without a
 // readable confirm record it uses the participation data of the next block.
-func (s *Store) ReadConfirm(height types.Height) (*types.Aggregate, error) {
-	return readLocalOrArchived(s, height, s.readLocalConfirm, Archive.ReadConfirm)
-}
-
-func (s *Store) readLocalConfirm(height types.Height) (confirm *types.Aggregate, err error) {
+func (s *Store) ReadConfirm(height types.Height) (confirm *types.Aggregate, err error) {
 	err = s.readHeight(height, func(reader *logReader, entry heightEntry, _ *storedCommit) error {
 		if !entry.confirm.isSet() {
 			return nil

@@ -66,6 +66,9 @@ func (s *Store) removeSnapshots(suffix string, keptCount int) error {
 	for _, height := range heights[:max(0, len(heights)-keptCount)] {
 		err = errors.Join(err, vfs.RemoveIfExists(s.fileSystem, s.getHeightPath(snapshotDirectoryName, height, suffix)))
 	}
+	if err == nil && len(heights) > keptCount {
+		err = s.fileSystem.SyncDirectory(filepath.Join(s.directory, snapshotDirectoryName))
+	}
 	return err
 }
 

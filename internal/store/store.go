@@ -172,16 +172,11 @@ func (s *Store) GetTip() types.Height {
 	return s.state.tip
 }
 
-// GetRanges returns the ascending, disjoint ranges of heights for which ReadCommitted has a block,
-// in the log or in the archive.
+// GetRanges returns the ascending, disjoint ranges of heights for which ReadCommitted has a block.
 func (s *Store) GetRanges() RangeSet {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	heights := slices.Clone(s.state.storedHeights)
-	if s.archive != nil && s.state.prunedHeight > 0 {
-		heights.AddRange(Range{1, s.state.prunedHeight})
-	}
-	return heights
+	return slices.Clone(s.state.storedHeights)
 }
 
 // GetMissingHeights returns the ascending ranges up to the tip that need Backfill: the gaps that

@@ -106,7 +106,7 @@ func (s *Store) appendCommit(commit *Commit, getBody func() (candidate, error)) 
 	if height == 0 {
 		return errors.New("append commit: the height is 0")
 	}
-	existing, err := s.readLocalCommit(height)
+	existing, err := s.ReadCommit(height)
 	switch {
 	case err == nil && existing.Header != commit.Header:
 		return fmt.Errorf("block %s at height %d %w", commit.Header.GetHash(), height, ErrConflict)

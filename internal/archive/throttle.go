@@ -1,0 +1,38 @@
+package archive
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	minPause = 2 * time.Millisecond
+	// maxPause keeps a slow request from being followed by an equally long pause.
+	maxPause = time.Second
+)
+
+// throttle makes background work pause as long as it has worked, so that it leaves the CPU to consensus.
+type throttle struct {
+	isEnabled bool
+	workStart time.Time
+}
+
+func (t *throttle) restart() { t.workStart = time.Now() }
+
+// pause is called between units of work. It returns the error of ctx.
+func (t *throttle) pause(ctx context.Context) error {
+	if workTime := time.Since(t.workStart); t.isEnabled && workTime >= minPause {
+		defer t.restart()
+		return waitForDelay(ctx, min(workTime, maxPause))
+	}
+	return ctx.Err()
+}
+
+// waitForDelay waits for delay or the end of ctx, and returns the error of ctx.
+func waitForDelay(ctx context.Context, delay time.Duration) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(delay):
+	}
+	return ctx.Err()
+}
