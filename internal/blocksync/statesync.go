@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// offerCollectionTime is how long the answers to a wide probe are awaited before choosing.
-	offerCollectionTime = 200 * time.Millisecond
 	// snapshotSampleCount offers are drawn and the most recent is taken, which shortens the replay.
 	snapshotSampleCount = 6
 	// maxBlockFailures failed downloads of the next block make any newer snapshot acceptable: the
@@ -32,8 +30,8 @@ type stateSyncState struct {
 }
 
 func (s *Syncer) collectSnapshotOffers() {
-	s.stateSync.collectionEndTime = s.config.Loop.GetMonotonicTime() + offerCollectionTime
-	s.config.Loop.PostAfter(offerCollectionTime, s.advanceSync)
+	s.stateSync.collectionEndTime = s.config.Loop.GetMonotonicTime() + s.config.OfferCollectionTime
+	s.config.Loop.PostAfter(s.config.OfferCollectionTime, s.advanceSync)
 }
 
 func (s *Syncer) advanceStateSync() {

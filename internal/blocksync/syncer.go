@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/eventloop"
@@ -26,6 +27,7 @@ const (
 	// DefaultStateSyncLag is about where replaying blocks of 15,000 transfers becomes slower than
 	// downloading and decoding a snapshot of a million accounts.
 	DefaultStateSyncLag           = 200
+	DefaultOfferCollectionTime    = 200 * time.Millisecond
 	DefaultMaxSnapshotBytes       = 4 << 30
 	DefaultPeerBytesPerSecond     = 100 << 20
 	DefaultTotalBytesPerSecond    = 150 << 20
@@ -69,6 +71,8 @@ type Config struct {
 
 	// StateSyncLag is how many heights a snapshot must be ahead of the tip to be preferred to blocks.
 	StateSyncLag types.Height
+	// OfferCollectionTime is how long snapshot offers are awaited before one is chosen.
+	OfferCollectionTime time.Duration
 	// MaxSnapshotBytes bounds a snapshot download.
 	MaxSnapshotBytes int64
 	// PeerBytesPerSecond and TotalBytesPerSecond bound what is served to one peer and to all.
@@ -101,6 +105,7 @@ type Syncer struct {
 // their defaults.
 func New(config Config) *Syncer {
 	config.StateSyncLag = cmp.Or(config.StateSyncLag, DefaultStateSyncLag)
+	config.OfferCollectionTime = cmp.Or(config.OfferCollectionTime, DefaultOfferCollectionTime)
 	config.MaxSnapshotBytes = cmp.Or(config.MaxSnapshotBytes, DefaultMaxSnapshotBytes)
 	config.PeerBytesPerSecond = cmp.Or(config.PeerBytesPerSecond, DefaultPeerBytesPerSecond)
 	config.TotalBytesPerSecond = cmp.Or(config.TotalBytesPerSecond, DefaultTotalBytesPerSecond)

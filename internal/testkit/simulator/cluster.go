@@ -79,7 +79,8 @@ type cluster struct {
 	// nodes is indexed by endpoint label: first one node for each identity, then the second twins.
 	nodes []*node
 	// faultyKeys are the byzantine and twinned identities.
-	faultyKeys keySet
+	faultyKeys          keySet
+	isBeyondFaultBudget bool
 	// plannedSets are the validator sets in which the fault budget must hold.
 	plannedSets []*types.ValidatorSet
 	links       [][]linkState
@@ -108,6 +109,7 @@ func newCluster(scheduler *simnet.Scheduler, config clusterConfig, trace io.Writ
 		votes:      newVoteAudit(), commits: newCommitAudit(), offenses: newOffenseAudit(),
 	}
 	c.plannedSets = []*types.ValidatorSet{c.chain.Genesis.Validators}
+	c.isBeyondFaultBudget = !c.isWithinFaultBudget(c.faultyKeys)
 	keyCount := len(config.powers) + config.candidateCount
 	for identity := range keyCount + config.followerCount {
 		c.addNode(identity, identity < keyCount)
@@ -133,7 +135,7 @@ func (c *cluster) isWithinFaultBudget(keys keySet) bool {
 
 // canFork reports whether the faulty validators hold a third of the power, so that only the promises
 // about evidence apply.
-func (c *cluster) canFork() bool { return !c.isWithinFaultBudget(c.faultyKeys) }
+func (c *cluster) canFork() bool { return c.isBeyondFaultBudget }
 
 func (c *cluster) getHonestNodes() []*node {
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(candidate *node) bool { return !candidate.isHonest() })

@@ -34,6 +34,7 @@ type node struct {
 	hasKey          bool
 	// isByzantine says that the adversary operates the endpoint, and no replica runs.
 	isByzantine bool
+	scheme      types.Scheme
 	disk        *crashfs.FS
 	clockOffset time.Duration
 	// diskDelay bounds the duration of background work.
@@ -62,7 +63,8 @@ type node struct {
 func (c *cluster) addNode(identity int, hasKey bool) {
 	added := &node{
 		cluster: c, label: len(c.nodes), identity: identity, peerID: modelchain.GetNodeKey(identity).GetPublicKey(), hasKey: hasKey,
-		isByzantine: slices.Contains(c.config.byzantine, identity), disk: crashfs.New(), diskDelay: 2 * time.Millisecond,
+		isByzantine: slices.Contains(c.config.byzantine, identity), scheme: modelscheme.Scheme{},
+		disk: crashfs.New(), diskDelay: 2 * time.Millisecond,
 	}
 	if hasKey && !added.isByzantine {
 		if err := replica.CreateSignerRecord(added.disk, dataDirectory, added.getStoreOptions()); err != nil {
@@ -125,11 +127,12 @@ func (n *node) openReplica() bool {
 func (n *node) newReplicaConfig() replica.Config {
 	c, process := n.cluster, n.process
 	config := replica.Config{
-		Genesis: c.chain.Genesis, Scheme: modelscheme.Scheme{}, NodeKey: modelchain.GetNodeKey(n.identity),
+		Genesis: c.chain.Genesis, Scheme: n.scheme, NodeKey: modelchain.GetNodeKey(n.identity),
 		OpenAccountsFile: func() (io.ReadCloser, error) { return io.NopCloser(c.chain.OpenAccountsFile()), nil },
 		FS:               n.disk, DataDirectory: dataDirectory, Network: auditedNetwork{n.endpoint, n, process}, NewLoop: process.NewLoop,
 		Logger: c.newLogger(n), SnapshotInterval: c.config.snapshotInterval,
-		Store: n.getStoreOptions(), Sync: blocksync.Config{StateSyncLag: c.config.stateSyncLag},
+		// Simulated chains are so short that catch-up would end during the default wait for offers.
+		Sync: blocksync.Config{StateSyncLag: c.config.stateSyncLag, OfferCollectionTime: time.Microsecond}, Store: n.getStoreOptions(),
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], c.Random.Uint64())
 	if n.hasKey {

@@ -40,6 +40,11 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	c.tracef("%+v\n%+v", c.config, c.adversary.strategy)
 	c.startAll()
 	injector.start()
+	if c.config.candidateCount > 0 {
+		if planned := c.drawReconfiguration(); planned != nil {
+			c.workload.submitReconfiguration(planned)
+		}
+	}
 	c.workload.run(2 * c.config.parameters.GetBlockInterval() / 3)
 	lastHeight := types.Height(3 + c.Random.IntN(16))
 	c.runUntil(c.DrawDuration(5*time.Second, 30*time.Second), func() bool { return c.commits.tip >= lastHeight })
@@ -59,7 +64,7 @@ func drawConfig(scheduler *simnet.Scheduler) clusterConfig {
 	config := clusterConfig{
 		powers: make([]types.Power, drawElement(scheduler, 4, 4, 4, 4, 5, 5, 6, 7)), parameters: types.NewDefaultParameters(),
 		followerCount: drawElement(scheduler, 0, 0, 0, 1), diskAuditRate: drawElement(scheduler, 0.005, 0.005, 0.005, 0.1),
-		snapshotInterval: drawElement[types.Height](scheduler, 3, 7, 1000), stateSyncLag: drawElement[types.Height](scheduler, 2, 5, 1000),
+		snapshotInterval: drawElement[types.Height](scheduler, 2, 5, 1000), stateSyncLag: drawElement[types.Height](scheduler, 1, 1, 3, 1000),
 		segmentBytes: drawElement[int64](scheduler, 4<<10, 16<<10, 1<<20),
 	}
 	// Equal powers make sums of exactly two thirds likely, which tests the quorum's strictness.
@@ -69,6 +74,9 @@ func drawConfig(scheduler *simnet.Scheduler) clusterConfig {
 	}
 	config.parameters.BlockIntervalMs = drawElement[uint64](scheduler, 200, 500, 1000)
 	config.parameters.EpochLength = drawElement[types.EpochLength](scheduler, 4, 5, 8, 1000)
+	if config.parameters.EpochLength < 1000 {
+		config.candidateCount = drawElement(scheduler, 0, 0, 1, 3)
+	}
 	config.parameters.ReferenceWindow = drawElement[uint64](scheduler, 4, 120)
 	config.parameters.BondPerPower = 0
 	if random.IntN(4) == 0 {

@@ -1,0 +1,87 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// reconfiguration is a change of the validator set that all firms vote for.
+type reconfiguration struct {
+	validators *types.ValidatorSet
+	changes    action.Changes
+}
+
+// newReconfiguration gives identity i the power powers[i]. A power of 0 leaves it out of the set.
+func (c *cluster) newReconfiguration(powers []types.Power) *reconfiguration {
+	var validators []types.Validator
+	var additions, updates action.Changes
+	for identity, power := range powers {
+		firm := types.FirmID(identity % len(c.config.powers))
+		validator := modelchain.NewValidator(identity, firm, power)
+		if identity >= len(c.config.powers) && power > 0 {
+			firmKey := modelchain.GetFirmKey(firm)
+			validator.RegistrationKey, validator.RegistrationSignature = firmKey.GetPublicKey(), firmKey.Sign(validator.GetRegistrationBytes())
+			additions = append(additions, &action.AddValidator{Validator: validator})
+		} else if identity < len(c.config.powers) && power != c.config.powers[identity] {
+			updates = append(updates, &action.SetPower{Validator: validator.Name, Power: power})
+		}
+		if power > 0 {
+			validators = append(validators, validator)
+		}
+	}
+	return &reconfiguration{modelchain.Must(types.NewValidatorSet(validators)), slices.Concat(additions, updates)}
+}
+
+// drawReconfiguration seats every candidate and changes or removes honest validators. It returns nil
+// if the faulty validators would then hold a third of the power.
+func (c *cluster) drawReconfiguration() *reconfiguration {
+	maxPower := uint64(slices.Max(c.config.powers))
+	powers := append(slices.Clone(c.config.powers), make([]types.Power, c.config.candidateCount)...)
+	for identity := range powers {
+		switch {
+		case c.faultyKeys.contains(identity):
+		case identity >= len(c.config.powers) || c.drawChance(0.3):
+			powers[identity] = types.Power(1 + c.Random.Uint64N(2*maxPower))
+		case c.drawChance(0.4):
+			powers[identity] = 0
+		}
+	}
+	drawn := c.newReconfiguration(powers)
+	if 3*c.faultyKeys.sumPower(drawn.validators) >= drawn.validators.GetTotalPower() {
+		return nil
+	}
+	return drawn
+}
+
+// submitReconfiguration submits the proposal to random nodes until it is enacted or the workload stops.
+func (w *workload) submitReconfiguration(planned *reconfiguration) {
+	c := w.cluster
+	c.plannedSets = append(c.plannedSets, planned.validators)
+	enact := &action.Enact{Proposal: action.Proposal{ChainID: c.chain.ID, Title: "new set", Deadline: types.MaxExactInteger, Changes: planned.changes}}
+	for index, firm := range c.chain.Genesis.Firms {
+		enact.Sign(firm.Name, modelchain.GetFirmKey(types.FirmID(index)))
+	}
+	payload, key := modelchain.Must(action.Encode(enact)), modelchain.GetFirmKey(0)
+	var submit func()
+	submit = func() {
+		if entry := drawElement(c.Scheduler, c.nodes...); entry.replica != nil {
+			if directory, _ := entry.replica.State.GetDirectory(); len(directory.Enacted) > 0 {
+				return
+			}
+			body := types.BatchBody{
+				Kind: types.ActionBatch, CheckedHeight: entry.getTip(), Signers: []types.Signer{{Key: key.GetPublicKey()}},
+				ActionReference: fmt.Sprint("reconfiguration ", entry.getTip()), Action: payload,
+			}
+			_ = entry.replica.Mempool.Submit(modelchain.Must(body.Sign(c.chain.ID, key)))
+		}
+		if !w.isStopped {
+			c.Schedule(3*time.Second, submit)
+		}
+	}
+	submit()
+}

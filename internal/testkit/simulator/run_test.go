@@ -1,0 +1,38 @@
+package simulator
+
+import (
+	"bytes"
+	"flag"
+	"runtime"
+	"strings"
+	"testing"
+)
+
+var seedCount = flag.Uint64("simulator.seeds", 300, "number of seeds of TestRandomFaultsBreakNoPromise")
+
+func TestRandomFaultsBreakNoPromise(t *testing.T) {
+	summary := RunSeeds(t.Context(), 1, *seedCount, runtime.GOMAXPROCS(0), nil)
+	var text strings.Builder
+	if err := summary.WriteText(&text); err != nil || len(summary.Failures) > 0 {
+		t.Fatalf("%s(write error: %v)", text.String(), err)
+	}
+	expected := []string{"state sync", "validator set change", "height decided after round 0", "run with a third or more faulty", "transfer", "current read"}
+	for _, kind := range faults {
+		expected = append(expected, kind.name)
+	}
+	for _, name := range expected {
+		if summary.Counts[name] == 0 {
+			t.Errorf("%q never occurred in %d seeds", name, summary.SeedCount)
+		}
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(20) {
+		var trace bytes.Buffer
+		first, second := Run(seed, nil), Run(seed, &trace)
+		if first.Digest != second.Digest || first.SimulatedTime != second.SimulatedTime || trace.Len() == 0 {
+			t.Fatalf("seed %d gave %+v and then %+v", seed, first, second)
+		}
+	}
+}
