@@ -21,9 +21,12 @@ const (
 
 func newRootCommand() *cobra.Command {
 	root := newCommandGroup("zuvaro", "A replicated settlement ledger whose receipts and fork evidence anyone can verify",
+		newAccountCommand(),
 		newBenchCommand(),
+		newDemoCommand(),
 		newDevnetCommand(),
 		newNodeCommand(),
+		newTransferCommand(),
 		newVerifyCommand(),
 		newArchiveCommand(),
 	)

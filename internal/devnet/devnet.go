@@ -160,6 +160,11 @@ func getHomeDirectory(directory, name string) string {
 // GetPID returns the PID of a node that runs on this machine, or 0.
 func (d *Devnet) GetPID(name string) int { return process{d.GetHomeDirectory(name)}.getPID() }
 
+// GetLogPath returns the file that receives a node's output.
+func (d *Devnet) GetLogPath(name string) string {
+	return process{d.GetHomeDirectory(name)}.getLogPath()
+}
+
 // ReadLogTail returns the last lines that a node logged.
 func (d *Devnet) ReadLogTail(name string) string {
 	return process{d.GetHomeDirectory(name)}.readLogTail()
@@ -258,7 +263,7 @@ func (d *Devnet) Remove(archiveDirectory string) error {
 		return err
 	}
 	for _, node := range d.Nodes {
-		err := os.Rename(process{d.GetHomeDirectory(node.Name)}.getLogPath(), filepath.Join(archiveDirectory, node.Name+".log"))
+		err := os.Rename(d.GetLogPath(node.Name), filepath.Join(archiveDirectory, node.Name+".log"))
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}

@@ -1,0 +1,124 @@
+// Package devnettest runs tests against real zuvaro processes.
+package devnettest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/devnet"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// StartTimeout is long enough for a loaded machine with two cores.
+const StartTimeout = 2 * time.Minute
+
+// executable is the path of the binary that Main built.
+var executable string
+
+// Main builds the zuvaro binary, runs the tests and removes it. A package calls it from TestMain.
+func Main(m *testing.M) {
+	directory, err := os.MkdirTemp("", "zuvaro-test-")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(directory)
+	executable = filepath.Join(directory, "zuvaro")
+	arguments := append(append([]string{"build"}, buildFlags...), "-o", executable, "github.com/zuvaro-exchange-union/zuvaro/cmd/zuvaro")
+	if output, err := exec.Command("go", arguments...).CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("build zuvaro: %v\n%s", err, output))
+	}
+	m.Run()
+}
+
+// NewLaunchOptions returns options that run the binary that Main built.
+func NewLaunchOptions() devnet.LaunchOptions {
+	return devnet.LaunchOptions{Executable: executable, Environment: []string{"GOMAXPROCS=2", "GORACE=halt_on_error=1"}}
+}
+
+// NewInitOptions returns generated validators with sample accounts and a block every 200 ms.
+func NewInitOptions(t testing.TB, validatorCount int) devnet.InitOptions {
+	t.Helper()
+	validators, err := devnet.GenerateValidators(validatorCount, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	parameters := types.NewDefaultParameters()
+	parameters.BlockIntervalMs = 200
+	return devnet.InitOptions{Validators: validators, Parameters: parameters}
+}
+
+// Open opens a devnet whose nodes are killed when the test ends. A failed test prints their logs.
+func Open(t testing.TB, directory string) *devnet.Devnet {
+	t.Helper()
+	cluster, err := devnet.Open(directory, NewLaunchOptions())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := cluster.Close(); err != nil {
+			t.Error(err)
+		}
+		for _, node := range cluster.Nodes {
+			if log, _ := os.ReadFile(cluster.GetLogPath(node.Name)); bytes.Contains(log, []byte("DATA RACE")) {
+				t.Errorf("%s has a data race:\n%s", node.Name, log)
+			} else if t.Failed() {
+				t.Logf("log of %s:\n%s", node.Name, cluster.ReadLogTail(node.Name))
+			}
+		}
+	})
+	return cluster
+}
+
+// Start creates a devnet in a temporary directory, and returns once every node commits.
+func Start(t testing.TB, options devnet.InitOptions) *devnet.Devnet {
+	t.Helper()
+	directory := t.TempDir()
+	if err := devnet.Init(directory, options); err != nil {
+		t.Fatal(err)
+	}
+	cluster := Open(t, directory)
+	Restart(t, cluster, cluster.ListNames("")...)
+	return cluster
+}
+
+// Restart kills and starts the named nodes, and returns once they commit.
+func Restart(t testing.TB, cluster *devnet.Devnet, names ...string) {
+	t.Helper()
+	if err := cluster.Restart(t.Context(), names...); err != nil {
+		t.Fatal(err)
+	}
+	if err := cluster.WaitUntilCommitting(t.Context(), StartTimeout, names...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Output is the result of one command.
+type Output struct {
+	Stdout, Stderr string
+	ExitCode       int
+}
+
+// NewCommand returns a zuvaro command that is killed when the test ends.
+func NewCommand(t testing.TB, arguments ...string) *exec.Cmd {
+	return exec.CommandContext(t.Context(), executable, arguments...)
+}
+
+// Run runs zuvaro, and marks the test as failed unless it exits with expectedExitCode. Any goroutine may call it.
+func Run(t testing.TB, expectedExitCode int, arguments ...string) Output {
+	t.Helper()
+	var stdout, stderr bytes.Buffer
+	command := NewCommand(t, arguments...)
+	command.Stdout, command.Stderr = &stdout, &stderr
+	err := command.Run()
+	output := Output{stdout.String(), stderr.String(), command.ProcessState.ExitCode()}
+	if _, isExit := errors.AsType[*exec.ExitError](err); (err != nil && !isExit) || output.ExitCode != expectedExitCode {
+		t.Errorf("zuvaro %q: exit code %d (%v), expected %d\n%s%s", arguments, output.ExitCode, err, expectedExitCode, output.Stdout, output.Stderr)
+	}
+	return output
+}

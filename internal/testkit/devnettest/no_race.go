@@ -1,0 +1,5 @@
+//go:build !race
+
+package devnettest
+
+var buildFlags []string
