@@ -78,10 +78,11 @@ func getRetryDelay(err error, minimum time.Duration) time.Duration {
 
 // Services are the API clients of one node.
 type Services struct {
-	Ledger   zuvarov1connect.LedgerServiceClient
-	Chain    zuvarov1connect.ChainServiceClient
-	Evidence zuvarov1connect.EvidenceServiceClient
-	Query    zuvarov1connect.QueryServiceClient
+	Ledger     zuvarov1connect.LedgerServiceClient
+	Chain      zuvarov1connect.ChainServiceClient
+	Evidence   zuvarov1connect.EvidenceServiceClient
+	Query      zuvarov1connect.QueryServiceClient
+	Governance zuvarov1connect.GovernanceServiceClient
 }
 
 // node is one endpoint with what the client knows about its health.
@@ -119,10 +120,11 @@ func newNode(endpoint Endpoint, httpClient *http.Client) (*node, error) {
 	return &node{
 		Endpoint: endpoint, audience: audience, tokens: map[string]token{},
 		Services: Services{
-			Ledger:   zuvarov1connect.NewLedgerServiceClient(httpClient, endpoint.URL, options),
-			Chain:    zuvarov1connect.NewChainServiceClient(httpClient, endpoint.URL, options),
-			Query:    zuvarov1connect.NewQueryServiceClient(httpClient, endpoint.URL, options),
-			Evidence: zuvarov1connect.NewEvidenceServiceClient(httpClient, endpoint.URL, options),
+			Ledger:     zuvarov1connect.NewLedgerServiceClient(httpClient, endpoint.URL, options),
+			Chain:      zuvarov1connect.NewChainServiceClient(httpClient, endpoint.URL, options),
+			Query:      zuvarov1connect.NewQueryServiceClient(httpClient, endpoint.URL, options),
+			Evidence:   zuvarov1connect.NewEvidenceServiceClient(httpClient, endpoint.URL, options),
+			Governance: zuvarov1connect.NewGovernanceServiceClient(httpClient, endpoint.URL, options),
 		},
 	}, nil
 }

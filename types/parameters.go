@@ -80,6 +80,15 @@ func (p *Parameters) Validate() error {
 	return nil
 }
 
+// GetValues returns the parameters by their JSON names.
+func (p *Parameters) GetValues() map[string]uint64 {
+	values := map[string]uint64{}
+	for _, field := range p.getFields() {
+		values[field.name] = *field.value
+	}
+	return values
+}
+
 // SetValue sets the parameter whose JSON name is name, and validates the result.
 func (p *Parameters) SetValue(name string, value uint64) error {
 	var names []string

@@ -159,6 +159,15 @@ func (s *ValidatorSet) SumPower(signers Bitmap) Power {
 	return power
 }
 
+// SumPowerByFirm returns the power of each firm that has a validator, by name.
+func (s *ValidatorSet) SumPowerByFirm() map[string]Power {
+	powers := map[string]Power{}
+	for index := range s.validators {
+		powers[s.validators[index].Firm] += s.validators[index].Power
+	}
+	return powers
+}
+
 // IsQuorum reports whether power is strictly more than two thirds of the total.
 func (s *ValidatorSet) IsQuorum(power Power) bool { return 3*power > 2*s.totalPower }
 

@@ -96,6 +96,7 @@ func NewHandler(dependencies Dependencies) http.Handler {
 	addService(zuvarov1connect.NewLedgerServiceHandler(s, options))
 	addService(zuvarov1connect.NewChainServiceHandler(s, options))
 	addService(zuvarov1connect.NewQueryServiceHandler(s, options))
+	addService(zuvarov1connect.NewGovernanceServiceHandler(&governanceService{service: s, previewSlot: semaphore.NewWeighted(1)}, options))
 	return mux
 }
 

@@ -20,7 +20,12 @@ type head struct {
 	// parentContext is zero at height 1. Participation data signs its confirm statement.
 	parentContext types.Context
 	remainderHash types.Hash
-	// completedUpgrades is the node's own setting, and no part of the replicated state.
+	stopPolicy    stopPolicy
+}
+
+// stopPolicy is a node's own setting, and no part of the replicated state.
+type stopPolicy struct {
+	isEnforced        bool
 	completedUpgrades []string
 }
 
@@ -42,13 +47,14 @@ func (h *head) completeView(roots ledger.Roots) {
 }
 
 func (h *head) isStopped() bool {
-	return h.view.GetHeight() == h.directory.Stop.Height && !slices.Contains(h.completedUpgrades, h.directory.Stop.Upgrade)
+	stop := h.directory.Stop
+	return h.stopPolicy.isEnforced && h.view.GetHeight() == stop.Height && !slices.Contains(h.stopPolicy.completedUpgrades, stop.Upgrade)
 }
 
-// withCompletedUpgrades returns a copy of the head with that setting.
-func (h *head) withCompletedUpgrades(upgrades []string) *head {
+// withStopPolicy returns a copy of the head with policy.
+func (h *head) withStopPolicy(policy stopPolicy) *head {
 	copied, view := *h, h.view
-	copied.completedUpgrades = upgrades
+	copied.stopPolicy = policy
 	copied.view = &schedule.View{
 		ChainID: view.ChainID, Context: view.Context, Parameters: view.Parameters, Validators: view.Validators,
 		NextValidators: view.NextValidators, Absent: view.Absent, Excluded: view.Excluded, IsStopped: copied.isStopped(),
@@ -66,7 +72,7 @@ func (h *head) getSuccessor(block *types.Block, update *ledger.Update, registry 
 	}
 	next := &head{
 		view: view, directory: update.Directory.Convict(offenses), registry: registry,
-		history: h.history.addBlock(blockHash), parentContext: h.view.Context, completedUpgrades: h.completedUpgrades,
+		history: h.history.addBlock(blockHash), parentContext: h.view.Context, stopPolicy: h.stopPolicy,
 	}
 	if block.Participation != nil {
 		view.Absent = getComplement(block.Participation.Signers, view.Validators.GetCount())

@@ -8,6 +8,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/evidence"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/ledger"
@@ -38,6 +39,15 @@ func (s *Snapshot) GetHeight() types.Height { return s.head.view.GetHeight() - 1
 
 // GetAccounts returns all accounts, open and closed.
 func (s *Snapshot) GetAccounts() []types.Account { return s.ledger.GetAccounts() }
+
+// GetDirectory returns the firms, assets and validators.
+func (s *Snapshot) GetDirectory() *ledger.Directory { return s.head.directory }
+
+// DeriveSaltSeed returns a secret that every node with this snapshot derives alike, for the accounts
+// file of a successor chain.
+func (s *Snapshot) DeriveSaltSeed() crypto.Seed {
+	return s.ledger.DeriveSaltSeed(s.head.view.Context.GetHash())
+}
 
 type countingWriter struct {
 	writer    io.Writer

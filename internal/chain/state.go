@@ -84,15 +84,15 @@ func (s *State) Replace(other *State) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.ledger = other.ledger
-	s.head.Store(other.head.Load().withCompletedUpgrades(s.head.Load().completedUpgrades))
+	s.head.Store(other.head.Load().withStopPolicy(s.head.Load().stopPolicy))
 }
 
-// SetCompletedUpgrades names the upgrades whose scheduled stops this node passes. It makes every open
-// execution stale, so a node calls it before it executes a block.
-func (s *State) SetCompletedUpgrades(upgrades []string) {
+// EnforceStops makes the state refuse the block at a scheduled stop, unless completedUpgrades names its
+// upgrade. A node calls it once before it takes new blocks; a replay of stored blocks does not.
+func (s *State) EnforceStops(completedUpgrades []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.head.Store(s.head.Load().withCompletedUpgrades(upgrades))
+	s.head.Store(s.head.Load().withStopPolicy(stopPolicy{isEnforced: true, completedUpgrades: completedUpgrades}))
 }
 
 // PreviewAction is ledger.Execution.PreviewAction at the start of the next block, whose view it returns.
@@ -110,10 +110,10 @@ func (s *State) GetView() *schedule.View { return s.head.Load().view }
 // GetEvidenceRegistry returns the registry after the last committed block.
 func (s *State) GetEvidenceRegistry() *evidence.Registry { return s.head.Load().registry }
 
-// GetDirectory returns the immutable directory, and the committed height that it belongs to.
-func (s *State) GetDirectory() (*ledger.Directory, types.Height) {
+// GetDirectory returns the immutable directory, and the view of the height that starts from it.
+func (s *State) GetDirectory() (*ledger.Directory, *schedule.View) {
 	current := s.head.Load()
-	return current.directory, current.view.GetHeight() - 1
+	return current.directory, current.view
 }
 
 // GetFirms returns all firms, indexed by id. The caller must not modify them.

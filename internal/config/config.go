@@ -26,6 +26,9 @@ type Config struct {
 	NodeKeyFile   string `toml:"node_key_file" comment:"Ed25519 key that authenticates peer links."`
 	// ValidatorKeyFile is empty for a follower.
 	ValidatorKeyFile string `toml:"validator_key_file" comment:"BLS key that signs votes. Empty for a follower."`
+	// NextValidatorKeyFile is read only if it exists.
+	NextValidatorKeyFile string   `toml:"next_validator_key_file" comment:"If this file exists, its BLS key signs once a rotation puts it in the set."`
+	CompletedUpgrades    []string `toml:"completed_upgrades,omitempty" comment:"Upgrades that this node has installed. It passes their scheduled stops."`
 
 	Peer      PeerConfig      `toml:"peer"`
 	Consensus ConsensusConfig `toml:"consensus"`
@@ -96,6 +99,8 @@ func NewDefault() Config {
 		Storage:       newDefaultStorageConfig(),
 		Archive:       newDefaultArchiveConfig(),
 		Log:           LogConfig{Level: "info", Format: "text"},
+
+		NextValidatorKeyFile: "validator-next.key",
 	}
 }
 

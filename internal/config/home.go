@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -22,6 +23,8 @@ type Home struct {
 	NodeKey *crypto.Ed25519PrivateKey
 	// ValidatorKey is nil for a follower.
 	ValidatorKey *crypto.BLSPrivateKey
+	// NextValidatorKey is nil unless a rotation is prepared.
+	NextValidatorKey *crypto.BLSPrivateKey
 }
 
 // LoadHome reads the configuration, the genesis file and the keys of a home directory. Each override is
@@ -47,6 +50,11 @@ func LoadHome(directory string, overrides ...string) (*Home, error) {
 			return nil, describe("validator_key_file", err)
 		}
 		home.ValidatorKey = crypto.NewBLSPrivateKey(seed)
+		if seed, err = keyfile.Read(config.NextValidatorKeyFile, keyfile.BLS); err == nil {
+			home.NextValidatorKey = crypto.NewBLSPrivateKey(seed)
+		} else if !errors.Is(err, os.ErrNotExist) {
+			return nil, describe("next_validator_key_file", err)
+		}
 	}
 	return home, nil
 }
@@ -67,7 +75,7 @@ func LoadConfig(directory string, overrides ...string) (Config, error) {
 	}
 	paths := []*string{
 		&config.GenesisFile, &config.AccountsFile, &config.DataDirectory, &config.NodeKeyFile,
-		&config.ValidatorKeyFile, &config.API.TLSCertificateFile, &config.API.TLSKeyFile,
+		&config.ValidatorKeyFile, &config.NextValidatorKeyFile, &config.API.TLSCertificateFile, &config.API.TLSKeyFile,
 	}
 	if !config.Archive.IsS3() {
 		paths = append(paths, &config.Archive.Location)

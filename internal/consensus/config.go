@@ -16,12 +16,13 @@ type Clock interface {
 
 // Signer guards the consensus key.
 type Signer interface {
-	GetPublicKey() crypto.BLSPublicKey
+	// FindSelf returns the index in validators of the key that Sign uses with that set, or -1.
+	FindSelf(validators *types.ValidatorSet) int
 	// Advance moves the signer to a position of the committed chain.
 	Advance(context *types.Context, round types.Round) error
 	// Enable allows signing, above fence.
 	Enable(fence Position)
-	Sign(statement types.Statement) (crypto.BLSSignature, error)
+	Sign(statement types.Statement, validators *types.ValidatorSet) (crypto.BLSSignature, error)
 }
 
 // Confirmation is what the committed chain says about the confirms of one height.

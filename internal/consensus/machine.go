@@ -187,9 +187,7 @@ func (m *Machine) getNow() time.Duration { return m.config.Clock.GetMonotonicTim
 
 func (m *Machine) findSelf(validators *types.ValidatorSet) int {
 	if m.config.Signer != nil {
-		if index, isFound := validators.FindPublicKey(m.config.Signer.GetPublicKey()); isFound {
-			return index
-		}
+		return m.config.Signer.FindSelf(validators)
 	}
 	return -1
 }
@@ -216,7 +214,7 @@ func (m *Machine) saveState(lockedBlock types.Hash) {
 
 // sign returns this node's vote as the validator at index of validators.
 func (m *Machine) sign(statement types.Statement, validators *types.ValidatorSet, index int) (types.SignedStatement, bool) {
-	signature, err := m.config.Signer.Sign(statement)
+	signature, err := m.config.Signer.Sign(statement, validators)
 	if err != nil {
 		m.stopSigning(err)
 	}

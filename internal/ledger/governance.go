@@ -26,11 +26,7 @@ func (t *Tally) IsQuorum() bool { return 3*t.VotedPower > 2*t.EligiblePower }
 
 // countVotes checks no signature. It ignores a vote whose key has lost the admin role.
 func (d *Directory) countVotes(enact *action.Enact, validators *types.ValidatorSet) *Tally {
-	powers, tally, accused := map[string]types.Power{}, new(Tally), enact.Proposal.GetAccusedFirm()
-	for index := range validators.GetCount() {
-		validator := validators.GetValidator(index)
-		powers[validator.Firm] += validator.Power
-	}
+	powers, tally, accused := validators.SumPowerByFirm(), new(Tally), enact.Proposal.GetAccusedFirm()
 	keys := map[string]crypto.Ed25519PublicKey{}
 	for _, vote := range enact.Votes {
 		keys[vote.Firm] = vote.Key

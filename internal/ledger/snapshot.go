@@ -29,6 +29,11 @@ func (l *Ledger) CaptureSnapshot() *Snapshot {
 // GetAccounts returns all accounts, open and closed, in leaf order.
 func (s *Snapshot) GetAccounts() []types.Account { return listAccounts(s.records, s.directory.Assets) }
 
+// DeriveSaltSeed returns a new secret from the ledger's salt seed and the public value label.
+func (s *Snapshot) DeriveSaltSeed(label types.Hash) crypto.Seed {
+	return crypto.Seed(crypto.HashTagged("zuvaro/successor-salts/v1", slices.Concat(s.saltSeed[:], label[:])))
+}
+
 // Write writes the snapshot. The caller's Flush reports errors.
 func (s *Snapshot) Write(writer *bufio.Writer) {
 	header := codec.AppendList(s.directory.AppendTo(slices.Clone(s.saltSeed[:])), s.heights, func(block *heightEntries, buffer []byte) []byte {

@@ -148,6 +148,10 @@ func (n *node) openReplica(halt func(error)) (err error) {
 	if n.home.ValidatorKey != nil {
 		replicaConfig.ValidatorKey = n.home.ValidatorKey
 	}
+	if n.home.NextValidatorKey != nil {
+		replicaConfig.NextValidatorKey = n.home.NextValidatorKey
+	}
+	replicaConfig.CompletedUpgrades = settings.CompletedUpgrades
 	if n.options.WrapNetwork != nil {
 		replicaConfig.Network = n.options.WrapNetwork(n.network)
 	}

@@ -36,6 +36,10 @@ type Config struct {
 	NodeKey          *crypto.Ed25519PrivateKey
 	// ValidatorKey is nil in a follower.
 	ValidatorKey types.SigningKey
+	// NextValidatorKey is set around a rotation. The replica signs with whichever key is in the set.
+	NextValidatorKey types.SigningKey
+	// CompletedUpgrades names the upgrades whose scheduled stops the replica passes.
+	CompletedUpgrades []string
 
 	FS            vfs.FS
 	DataDirectory string

@@ -91,6 +91,7 @@ func (r *Replica) build() error {
 	if err != nil {
 		return err
 	}
+	r.State.EnforceStops(r.config.CompletedUpgrades)
 	r.loop, r.view = r.config.NewLoop(), r.State.GetView()
 	r.status.Store(&Status{Position: consensus.Position{Height: r.view.GetHeight()}, HasSignerRecord: record != nil})
 	if err := r.buildServices(); err != nil {
@@ -101,7 +102,11 @@ func (r *Replica) build() error {
 		Clock: r.loop, IsConnected: r.config.Network.IsConnected, FindConfirmation: r.findConfirmation, Timing: r.config.Timing,
 	}
 	if r.config.ValidatorKey != nil {
-		machineConfig.Signer = signer.New(r.config.ValidatorKey, r.view.ChainID, record)
+		guard := signer.New(r.config.ValidatorKey, r.view.ChainID, record)
+		if r.config.NextValidatorKey != nil {
+			guard.AddKey(r.config.NextValidatorKey)
+		}
+		machineConfig.Signer = guard
 	}
 	r.machine = consensus.NewMachine(machineConfig)
 	r.post(func() {

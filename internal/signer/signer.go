@@ -18,8 +18,9 @@ var ErrRefused = errors.New("signer refused")
 // one chain. Only the position is stored: after a restart the fence treats it as fully used, which
 // saves a sync for each signature. It is thread-safe.
 type Signer struct {
-	mutex   sync.Mutex
-	key     types.SigningKey
+	mutex sync.Mutex
+	// keys has a second entry around a rotation. One record and one fence cover both.
+	keys    []types.SigningKey
 	chainID types.Hash
 
 	position    consensus.Position
@@ -33,7 +34,7 @@ type Signer struct {
 
 // New returns a signer that signs nothing until Enable. record is nil on an empty disk.
 func New(key types.SigningKey, chainID types.Hash, record *consensus.VotingState) *Signer {
-	signer := &Signer{key: key, chainID: chainID}
+	signer := &Signer{keys: []types.SigningKey{key}, chainID: chainID}
 	if record != nil {
 		signer.position, signer.contextHash, signer.parentTime = record.Position, record.ContextHash, record.ParentTime
 		signer.fence = record.Position
@@ -41,8 +42,23 @@ func New(key types.SigningKey, chainID types.Hash, record *consensus.VotingState
 	return signer
 }
 
-// GetPublicKey returns the consensus public key.
-func (s *Signer) GetPublicKey() crypto.BLSPublicKey { return s.key.GetPublicKey() }
+// AddKey adds the key that a rotation makes the validator's. It must precede all other calls.
+func (s *Signer) AddKey(key types.SigningKey) { s.keys = append(s.keys, key) }
+
+// FindSelf returns the index in validators of one of the signer's keys, or -1.
+func (s *Signer) FindSelf(validators *types.ValidatorSet) int {
+	index, _ := s.findKey(validators)
+	return index
+}
+
+func (s *Signer) findKey(validators *types.ValidatorSet) (int, types.SigningKey) {
+	for _, key := range s.keys {
+		if index, isFound := validators.FindPublicKey(key.GetPublicKey()); isFound {
+			return index, key
+		}
+	}
+	return -1, nil
+}
 
 // Enable allows signing above fence, and never at or below the record that the signer started with.
 func (s *Signer) Enable(fence consensus.Position) {
@@ -75,17 +91,21 @@ func (s *Signer) Advance(context *types.Context, round types.Round) error {
 	return nil
 }
 
-// Sign signs statement, or repeats an identical signature.
-func (s *Signer) Sign(statement types.Statement) (crypto.BLSSignature, error) {
+// Sign signs statement with the key that is in validators, or repeats an identical signature.
+func (s *Signer) Sign(statement types.Statement, validators *types.ValidatorSet) (crypto.BLSSignature, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	_, key := s.findKey(validators)
+	if key == nil {
+		return crypto.BLSSignature{}, fmt.Errorf("%w: the set of height %d has none of its keys", ErrRefused, statement.Height)
+	}
 	if reason := s.findRefusalReason(statement); reason != "" {
 		return crypto.BLSSignature{}, fmt.Errorf("%w: %s of height %d, round %d %s", ErrRefused, statement.Type, statement.Height, statement.Round, reason)
 	}
 	if statement.Type <= types.Precommit {
 		s.signed[statement.Type] = &statement
 	}
-	return s.key.Sign(statement.GetSigningBytes(s.chainID)), nil
+	return key.Sign(statement.GetSigningBytes(s.chainID)), nil
 }
 
 func (s *Signer) findRefusalReason(statement types.Statement) string {

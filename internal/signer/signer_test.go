@@ -8,9 +8,12 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/signer"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
+
+var validators = chaintest.NewFixture(chaintest.Options{}).Genesis.Validators
 
 func getContext(height types.Height) *types.Context {
 	return &types.Context{Height: height, ParentTime: types.Time(1000 * height)}
@@ -36,9 +39,9 @@ func TestConcurrentConflictingRequestsReleaseOneSignature(t *testing.T) {
 	var group sync.WaitGroup
 	for value := range byte(64) {
 		group.Go(func() {
-			if first, err := guard.Sign(getPrevote(5, 0, value)); err == nil {
+			if first, err := guard.Sign(getPrevote(5, 0, value), validators); err == nil {
 				releasedCount.Add(1)
-				if second, err := guard.Sign(getPrevote(5, 0, value)); err != nil || second != first {
+				if second, err := guard.Sign(getPrevote(5, 0, value), validators); err != nil || second != first {
 					t.Errorf("identical request is not repeated: %v", err)
 				}
 			}
@@ -54,7 +57,7 @@ func TestSignerRefusesEveryClassOfEvidence(t *testing.T) {
 	otherContext := getContext(5)
 	otherContext.StateRoot[0] = 1
 	sign := func(statement types.Statement) error {
-		_, err := guard.Sign(statement)
+		_, err := guard.Sign(statement, validators)
 		return err
 	}
 	for name, err := range map[string]error{
@@ -78,7 +81,7 @@ func TestSignerRefusesEveryClassOfEvidence(t *testing.T) {
 func TestRestartedSignerStaysAboveItsRecord(t *testing.T) {
 	record := &consensus.VotingState{Position: consensus.Position{Height: 5, Round: 2}, ContextHash: getContext(5).GetHash(), ParentTime: 5000}
 	guard := signer.New(modelscheme.Key(0), types.Hash{}, record)
-	if _, err := guard.Sign(types.Statement{Type: types.Timeout, Height: 5, Round: 2}); err == nil {
+	if _, err := guard.Sign(types.Statement{Type: types.Timeout, Height: 5, Round: 2}, validators); err == nil {
 		t.Error("signer signs before Enable")
 	}
 	guard.Enable(consensus.Position{Height: 1})
@@ -90,8 +93,22 @@ func TestRestartedSignerStaysAboveItsRecord(t *testing.T) {
 		if err := guard.Advance(getContext(step.height), step.round); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := guard.Sign(getPrevote(step.height, step.round, 0)); (err == nil) != step.isAllowed {
+		if _, err := guard.Sign(getPrevote(step.height, step.round, 0), validators); (err == nil) != step.isAllowed {
 			t.Errorf("height %d, round %d gives %v", step.height, step.round, err)
+		}
+	}
+}
+
+func TestSignerUsesTheKeyThatIsInTheSet(t *testing.T) {
+	guard, statement := newEnabledSigner(t, 5), getPrevote(5, 0, 0)
+	rotated := chaintest.Must(types.NewValidatorSet([]types.Validator{chaintest.NewValidator("v000", 0, 9, 1)}))
+	if _, err := guard.Sign(statement, rotated); err == nil || guard.FindSelf(rotated) != -1 {
+		t.Fatal("the signer signs for a set without its key")
+	}
+	guard.AddKey(modelscheme.Key(9))
+	for key, set := range map[modelscheme.Key]*types.ValidatorSet{0: validators, 9: rotated} {
+		if signature, err := guard.Sign(statement, set); err != nil || signature != key.Sign(statement.GetSigningBytes(types.Hash{})) {
+			t.Errorf("the signature for the set of key %d is another key's, or failed: %v", key, err)
 		}
 	}
 }

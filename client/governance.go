@@ -1,0 +1,101 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+// ExecuteAction signs value with the client's key of firm, and waits for its result. Like a transfer,
+// it executes once for each reference; a repeat returns the first result.
+func (c *Client) ExecuteAction(ctx context.Context, firm, reference string, value action.Action) (Result, error) {
+	_, payload, err := c.encodeAction(firm, value)
+	if err != nil {
+		return Result{}, err
+	}
+	return c.SubmitAction(ctx, Action{Reference: reference, Payload: payload, Signers: []FirmKey{c.firms[firm].FirmKey}})
+}
+
+func (c *Client) encodeAction(firm string, value action.Action) (types.Signer, []byte, error) {
+	signer, err := c.GetSigner(firm)
+	if err != nil {
+		return signer, nil, err
+	}
+	payload, err := action.Encode(value)
+	return signer, payload, err
+}
+
+// PreviewAction returns what ExecuteAction would do now, as a trusted node states it. Unlike a result,
+// the preview of a refusal says why.
+func (c *Client) PreviewAction(ctx context.Context, firm, reference string, value action.Action) (*zuvarov1.PreviewActionResponse, error) {
+	signer, payload, err := c.encodeAction(firm, value)
+	if err != nil {
+		return nil, err
+	}
+	message := &zuvarov1.PreviewActionRequest{Firm: firm, Key: signer.Key[:], Payload: payload, Reference: reference}
+	return RunAuthorizedRead(ctx, c, 0, message,
+		func(ctx context.Context, services Services, call *connect.Request[zuvarov1.PreviewActionRequest]) (*zuvarov1.PreviewActionResponse, error) {
+			return unwrapResponse(services.Governance.PreviewAction(ctx, call))
+		})
+}
+
+// GetConsortium returns the firms, bonds, validator roster and parameters, as a trusted node states them.
+func (c *Client) GetConsortium(ctx context.Context) (*zuvarov1.GetConsortiumResponse, error) {
+	return RunAuthorizedRead(ctx, c, 0, &zuvarov1.GetConsortiumRequest{},
+		func(ctx context.Context, services Services, call *connect.Request[zuvarov1.GetConsortiumRequest]) (*zuvarov1.GetConsortiumResponse, error) {
+			return unwrapResponse(services.Governance.GetConsortium(ctx, call))
+		})
+}
+
+// ListGroups returns the posted groups that the client's firms are party to. Each id is checked against
+// the group's rows, deadline and reference, so approving an id approves exactly what is listed.
+func (c *Client) ListGroups(ctx context.Context, message *zuvarov1.ListGroupsRequest) (*zuvarov1.ListGroupsResponse, error) {
+	return RunAuthorizedRead(ctx, c, 0, message,
+		func(ctx context.Context, services Services, call *connect.Request[zuvarov1.ListGroupsRequest]) (*zuvarov1.ListGroupsResponse, error) {
+			response, err := unwrapResponse(services.Governance.ListGroups(ctx, call))
+			for _, group := range response.GetGroups() {
+				if err := checkGroupID(group); err != nil {
+					return nil, fmt.Errorf("%w: group %.64q: %w", verify.ErrInvalid, group.GetId(), err)
+				}
+			}
+			return response, err
+		})
+}
+
+func checkGroupID(group *zuvarov1.PostedGroup) error {
+	var id action.GroupID
+	if err := id.UnmarshalText([]byte(group.GetId())); err != nil {
+		return err
+	}
+	post := action.PostGroup{Deadline: types.Time(group.GetDeadlineMs())}
+	for _, row := range group.GetRows() {
+		asset, err := types.NewAsset(row.GetAsset(), uint8(min(row.GetDecimals(), types.MaxAssetDecimals+1)))
+		if err != nil {
+			return err
+		}
+		amount, err := asset.ParseAmount(row.GetAmount())
+		if err != nil {
+			return err
+		}
+		post.Rows = append(post.Rows, action.GroupRow{
+			Debit: types.AccountID(row.GetDebitAccount()), Credit: types.AccountID(row.GetCreditAccount()), Amount: amount, Asset: asset,
+		})
+	}
+	if actual := post.GetID(id.GetPoster(), group.GetReference()); actual != id {
+		return fmt.Errorf("its content has the id %s", actual)
+	}
+	return nil
+}
+
+func unwrapResponse[T any](response *connect.Response[T], err error) (*T, error) {
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg, nil
+}
