@@ -137,7 +137,7 @@ func (a *adversary) castVotes(statement types.Statement, validators *types.Valid
 // handleMessage answers a request that reached a byzantine node.
 func (a *adversary) handleMessage(recipient *node, peer transport.PeerID, payload []byte) {
 	c := a.cluster
-	if a.strategy.answerRate == 0 {
+	if a.strategy.answerRate == 0 || slices.ContainsFunc(a.nodes, func(own *node) bool { return own.peerID == peer }) {
 		return
 	}
 	var answer consensus.Message

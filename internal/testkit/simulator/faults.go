@@ -35,6 +35,7 @@ var faults = []fault{
 	{"loss and duplication", (*faultInjector).loseMessages},
 	{"delay", (*faultInjector).delayMessages},
 	{"loss of one step", (*faultInjector).loseStep},
+	{"contested height", (*faultInjector).contestHeight},
 	{"clock jump", (*faultInjector).jumpClocks},
 }
 
@@ -46,7 +47,10 @@ type faultInjector struct {
 	baseDelay            time.Duration
 	backups              map[*node]*crashfs.FS
 	lostSteps            []*lostStep
-	isHealed             bool
+	// contestedSteps holds, for the rounds of contestedHeight, the nodes that each step reaches.
+	contestedHeight types.Height
+	contestedSteps  map[types.Statement]uint64
+	isHealed        bool
 }
 
 // lostStep drops the votes or the certificates of one type on their way to some nodes. That splits
@@ -90,7 +94,7 @@ func (f *faultInjector) startLater(target *node) { f.undoLater(target.start) }
 // heal ends every fault except the adversary and the twins.
 func (f *faultInjector) heal() {
 	f.tracef("HEAL")
-	f.isHealed, f.lostSteps = true, nil
+	f.isHealed, f.lostSteps, f.contestedHeight = true, nil, 0
 	f.resetNetwork()
 	f.healLinks()
 	for _, target := range f.nodes {
@@ -276,11 +280,40 @@ func (f *faultInjector) loseStep(*node) bool {
 	return true
 }
 
+// contestHeight lets each polka of the next height reach only a few validators, hides most locks from
+// the proposers, and loses most precommits. Validators then hold different locks for many rounds.
+func (f *faultInjector) contestHeight(*node) bool {
+	if f.contestedHeight > f.commits.tip {
+		return false
+	}
+	f.contestedHeight, f.contestedSteps = f.commits.tip+1, map[types.Statement]uint64{}
+	return true
+}
+
+func (f *faultInjector) isDeliveredInContest(message *simnet.Message, statement types.Statement) bool {
+	if statement.Type != types.Prevote && statement.Type != types.Precommit {
+		_, isLock := decodeConsensusMessage(message).(*consensus.LockMessage)
+		return !isLock || f.drawChance(0.2)
+	}
+	recipients, isDrawn := f.contestedSteps[statement]
+	if !isDrawn {
+		if recipients = f.Random.Uint64() & f.Random.Uint64(); statement.Type == types.Precommit && f.drawChance(0.8) {
+			recipients = 0
+		}
+		f.contestedSteps[statement] = recipients
+	}
+	return statement.Height != f.contestedHeight || recipients&(1<<message.To.Label) != 0
+}
+
 func (f *faultInjector) isStepDelivered(message *simnet.Message) bool {
-	if len(f.lostSteps) == 0 {
+	isContested := f.contestedHeight > f.commits.tip
+	if len(f.lostSteps) == 0 && !isContested {
 		return true
 	}
 	statement, isVote := findStatement(message)
+	if isContested && !f.isDeliveredInContest(message, statement) {
+		return false
+	}
 	return !slices.ContainsFunc(f.lostSteps, func(step *lostStep) bool {
 		return step.statementType == statement.Type && step.recipientsByMask&(1<<message.To.Label) != 0 && (!isVote || step.areVotesLost)
 	})

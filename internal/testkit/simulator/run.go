@@ -113,10 +113,11 @@ func drawFaultyValidators(scheduler *simnet.Scheduler, config *clusterConfig) {
 func drawInjector(c *cluster) *faultInjector {
 	share := drawElement(c.Scheduler, 0.1, 0.25, 0.6)
 	enabled := slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return !c.drawChance(share) })
-	if c.drawChance(0.5) {
-		enabled = append(enabled, slices.DeleteFunc(slices.Clone(faults), func(candidate fault) bool {
-			return candidate.name != "loss of one step" && (candidate.name != "partition" || c.faultyKeys == 0)
-		})...)
+	// These faults lead to split locks, forks and state sync, so they are enabled more often.
+	for _, kind := range faults {
+		if slices.Contains([]string{"loss of one step", "contested height", "partition", "disk wipe"}, kind.name) && c.drawChance(0.25) {
+			enabled = append(enabled, kind)
+		}
 	}
 	return &faultInjector{
 		cluster: c, enabledFaults: enabled, meanGap: drawElement(c.Scheduler, 300*time.Millisecond, time.Second, 2*time.Second),

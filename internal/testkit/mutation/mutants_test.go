@@ -1,0 +1,60 @@
+package mutation
+
+const (
+	simulator = "./internal/testkit/simulator"
+	blockSync = "./internal/blocksync"
+
+	fenceFile    = "internal/consensus/fence.go"
+	machineFile  = "internal/consensus/machine.go"
+	proposerFile = "internal/consensus/proposer.go"
+	roundFile    = "internal/consensus/round.go"
+	stateFile    = "internal/consensus/state.go"
+)
+
+var mutants = []mutant{
+	{"lock is ignored", simulator, []patch{{roundFile, "return lock == nil ||", "return true ||"}}},
+	{"any polka releases the lock", simulator, []patch{{roundFile, " && polka.Round > lock.Round", ""}}},
+	{"lock is not restored after a restart", simulator, []patch{{machineFile, "m.restoreLock()", ""}}},
+	{"lock is not stored before the precommit", simulator, []patch{{roundFile, "m.saveState(polka.ValueHash)", ""}}},
+	{"two thirds is a quorum", simulator, []patch{{"types/validator.go", "3*power > 2*s.totalPower", "3*power >= 2*s.totalPower"}}},
+	{"certificates need no quorum", simulator, []patch{{"types/scheme.go", "!validators.IsQuorum(power)", "power == 0"}}},
+	{"log is not synced before sending", simulator, []patch{{"internal/replica/effects.go", "err = r.Store.Sync()", ""}}},
+	{"position is stored without its certificate", simulator, []patch{{machineFile, "Admission: m.round.admission, ", ""}}},
+	{"block time has no upper bound", simulator, []patch{{roundFile, "payload.Time <= latestTime", "latestTime > 0"}}},
+
+	{"fence asks nobody", simulator, []patch{{fenceFile, "return validators.IsQuorum(power)", "return true"}}},
+	{"fence does not ask the next set", simulator, []patch{{fenceFile, " || !m.hasAnsweringQuorum(m.view.GetValidatorsOfNextHeight())", ""}}},
+	{"fence counts answers that are ahead", simulator, []patch{{fenceFile, " && answer.Compare(m.GetPosition()) <= 0", " && answer.Height > 0"}}},
+	{"fence accepts an old nonce", simulator, []patch{{fenceFile, " || response.Nonce != m.config.Nonce", ""}}},
+	{"fence omits the next round", simulator, []patch{{stateFile, "fence.Round + 1}", "fence.Round}"}}},
+	{"fence omits the next height", simulator, []patch{{stateFile, " || p == Position{fence.Height + 1, 0}", ""}}},
+	{"fence does not forward certificates", simulator, []patch{
+		{fenceFile, "m.sendToAll(&CertificateMessage{Certificate: answer.admission})", ""},
+	}},
+	{"empty disk counts itself", simulator, []patch{{fenceFile, "isSelf && m.record != nil", "isSelf"}}},
+	{"empty disk answers", simulator, []patch{{
+		fenceFile, "Admission: m.record.Admission})",
+		"Admission: m.record.Admission})\n} else {\nm.sendToPeer(peer, &PositionResponse{Nonce: nonce, Position: m.GetPosition()})",
+	}}},
+	{"empty disk votes after the fence", simulator, []patch{{
+		fenceFile, "if m.record != nil {\n\t\tm.enableSigning()", "if m.record == nil {\nm.record = NewVotingState()\nm.saveState(types.Hash{})\n}\n{\nm.enableSigning()",
+	}}},
+	{"empty disk votes one height early", simulator, []patch{{fenceFile, "m.fence.position.Height+1 {", "m.fence.position.Height {"}}},
+
+	{"late polka changes the lock", simulator, []patch{{
+		"internal/consensus/certificates.go", "m.height.polkas = slices.Insert(m.height.polkas, index, polka)",
+		"m.height.polkas = slices.Insert(m.height.polkas, index, polka)\nif m.height.lock == nil || polka.Round > m.height.lock.Round {\nm.height.lock = &polka\n}",
+	}}},
+	{"proposer does not send the admitting certificate", simulator, []patch{
+		{proposerFile, "m.sendToAll(&CertificateMessage{Certificate: *m.round.admission})", ""},
+	}},
+
+	{"read barrier asks nobody", simulator, []patch{{"internal/blocksync/barrier.go", "if !validators.IsQuorum(power) {", "if false {"}}},
+	{"unrecovered node answers the read barrier", blockSync, []patch{{"internal/blocksync/barrier.go", " && s.config.IsRecovered()", ""}}},
+	{"unproven tip moves the target", blockSync, []patch{
+		{"internal/blocksync/discovery.go", "err = claim.VerifyQuorum(s.config.Scheme, s.chainID, validators)", "_ = validators"},
+	}},
+	{"snapshot is not compared with its context", blockSync, []patch{
+		{"internal/blocksync/statesync.go", "state.GetView().Context != proof.commit.NextContext", "false"},
+	}},
+}

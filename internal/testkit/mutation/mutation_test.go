@@ -1,0 +1,90 @@
+package mutation
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var shouldRun = flag.Bool("mutation.run", false, "build and test every mutant, which takes minutes")
+
+const moduleRoot = "../../.."
+
+var failedTestPattern = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
+
+// patch replaces the only occurrence of original in the file at path.
+type patch struct{ path, original, replacement string }
+
+type mutant struct {
+	name string
+	// testPackage must have a test that fails.
+	testPackage string
+	patches     []patch
+}
+
+// writeOverlay applies the patches to copies of the files and returns the path of the overlay.
+func (m mutant) writeOverlay(t *testing.T) string {
+	t.Helper()
+	directory, replacements := t.TempDir(), map[string]string{}
+	for _, change := range m.patches {
+		path, err := filepath.Abs(filepath.Join(moduleRoot, change.path))
+		requireNoError(t, err)
+		if replacements[path] == "" {
+			source, err := os.ReadFile(path)
+			requireNoError(t, err)
+			replacements[path] = filepath.Join(directory, strings.ReplaceAll(change.path, "/", "_"))
+			requireNoError(t, os.WriteFile(replacements[path], source, 0o600))
+		}
+		source, err := os.ReadFile(replacements[path])
+		requireNoError(t, err)
+		if count := strings.Count(string(source), change.original); count != 1 {
+			t.Fatalf("%s has %d occurrences of %q, expected 1: update the patch", change.path, count, change.original)
+		}
+		requireNoError(t, os.WriteFile(replacements[path], []byte(strings.Replace(string(source), change.original, change.replacement, 1)), 0o600))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	requireNoError(t, err)
+	overlayPath := filepath.Join(directory, "overlay.json")
+	requireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	return overlayPath
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestEveryPatchApplies(t *testing.T) {
+	for _, candidate := range mutants {
+		t.Run(candidate.name, func(t *testing.T) { candidate.writeOverlay(t) })
+	}
+}
+
+func TestEveryMutantIsCaught(t *testing.T) {
+	if !*shouldRun {
+		t.Skip("needs -mutation.run")
+	}
+	for _, candidate := range mutants {
+		t.Run(candidate.name, func(t *testing.T) {
+			t.Parallel()
+			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", candidate.writeOverlay(t), candidate.testPackage)
+			command.Dir = moduleRoot
+			output, err := command.CombinedOutput()
+			var failedTests []string
+			for _, match := range failedTestPattern.FindAllSubmatch(output, -1) {
+				failedTests = append(failedTests, string(match[1]))
+			}
+			if len(failedTests) == 0 {
+				t.Fatalf("no test failed (error %v):\n%s", err, output)
+			}
+			t.Logf("caught by %s", strings.Join(failedTests, ", "))
+		})
+	}
+}
