@@ -69,7 +69,7 @@ func (j judgment) newVerdict(anchor *Anchor) Verdict {
 		Reason: j.describeRule(), Statements: []types.SignedStatement{j.first.SignedStatement, j.second.SignedStatement},
 	}
 	if j.result != NoConflict {
-		verdict.Class = j.conflict.Class.String()
+		verdict.Class, verdict.IsFork = j.conflict.Class.String(), j.first.isFinalityCertificate() && j.second.isFinalityCertificate()
 	}
 	for _, index := range j.culprits {
 		verdict.Culprits = append(verdict.Culprits, anchor.NewCulprit(j.validators.GetValidator(index)))

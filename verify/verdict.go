@@ -89,6 +89,8 @@ type Verdict struct {
 	Culprits     []Culprit    `json:"culprits"`
 	CulpritPower types.Power  `json:"culprit_power"`
 	TotalPower   types.Power  `json:"total_power"`
+	// IsFork is set if the statements are conflicting commit or confirm certificates.
+	IsFork bool `json:"is_fork,omitempty"`
 	// Reason is the rule that the statements break, or the cause of a failed check.
 	Reason string `json:"reason,omitempty"`
 	// Statements are the two statements that contradict each other.

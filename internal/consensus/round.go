@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/evidence"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -108,7 +109,11 @@ func (m *Machine) isAllowedByLock(payloadHash types.Hash, polka *types.Certifica
 func (m *Machine) isAcceptableNewBlock(block *candidate) bool {
 	payload := &block.manifest.Header.Payload
 	latestTime := max(m.config.Clock.GetWallTime()+types.Time(m.view.Parameters.MaxClockDriftMs), m.view.Context.ParentTime+1)
-	return payload.Time <= latestTime && int(payload.Proposer) == m.round.proposer && !block.check.OmitsEvidence
+	return payload.Time <= latestTime && int(payload.Proposer) == m.round.proposer && !m.breaksInclusionRule(block.check)
+}
+
+func (m *Machine) breaksInclusionRule(check *BlockCheck) bool {
+	return check.OmitsEvidence && !evidence.IsInclusionWaived(m.view, m.round.number)
 }
 
 // tryPrecommit implements rule 3. Only a polka of the current round changes the lock.
@@ -159,7 +164,7 @@ func (m *Machine) tryTimeout() bool {
 func (m *Machine) hasProposerFailed() bool {
 	if proposal := m.round.proposal; proposal != nil {
 		check := m.findCandidate(proposal.Manifest.Header.Payload.GetHash()).check
-		return check != nil && (check.Err != nil || (check.OmitsEvidence && proposal.Polka == nil))
+		return check != nil && (check.Err != nil || (proposal.Polka == nil && m.breaksInclusionRule(check)))
 	}
 	return !m.isReachable(m.round.proposer)
 }

@@ -48,7 +48,7 @@ type Detector struct {
 }
 
 // NewDetector returns a detector of a chain whose first undecided height is nextHeight. loadHeight
-// returns the stored decision, or zero, and the verified observations of a height up to nextHeight.
+// returns the stored decision, or zero, and the verified and dormant observations of a height up to nextHeight.
 func NewDetector(nextHeight types.Height, loadHeight func(types.Height) (Decision, []*Observation)) *Detector {
 	detector := &Detector{
 		nextHeight: nextHeight, records: map[types.Height]*heightRecord{},
@@ -88,8 +88,7 @@ func (d *Detector) loadRecord(height types.Height) *heightRecord {
 	for _, observation := range observations {
 		if group := record.findGroup(observation); group == nil || !group.covers(observation) {
 			observation.isForwarded = height < d.nextHeight
-			record.insert(observation)
-			d.indexSigners(observation)
+			d.Insert(observation)
 		}
 	}
 	return record
@@ -215,6 +214,20 @@ func (t *signerTimeline) raiseLatest(observation *Observation) {
 	}
 }
 
+// TryMakeDormant makes a stored unverified observation dormant if a certificate for its statement is
+// known. So a height at which nobody cheats costs no signature check. Each source has one dormant
+// observation for each statement, so a forged one displaces no other source's.
+func (d *Detector) TryMakeDormant(observation *Observation) bool {
+	group := observation.group
+	if observation.IsUrgent || !group.hasCertificate || d.IsFuture(observation.Height) || d.records[observation.Height].isDissent(group.statement) ||
+		slices.ContainsFunc(group.observations, func(other *Observation) bool { return other.IsDormant && other.Source == observation.Source }) {
+		return false
+	}
+	d.records[observation.Height].countUnverified(observation, -1)
+	observation.IsDormant = true
+	return true
+}
+
 // GetUnverifiedGroup returns the stored unverified observations of the same statement as observation,
 // which must be stored.
 func (d *Detector) GetUnverifiedGroup(observation *Observation) []*Observation {
@@ -232,18 +245,30 @@ func (d *Detector) RemoveUnverified(observations []*Observation) {
 		return
 	}
 	height := group.statement.Height
-	record := d.records[height]
+	record := d.findRecord(height)
 	record.removeUnverified(group, func(observation *Observation) bool { return isRemoved[observation] })
 	if len(record.groups) == 0 && d.IsFuture(height) {
 		delete(d.records, height)
 	}
 }
 
-// Decide records what a committed height certified.
-func (d *Detector) Decide(decision Decision) {
-	if record := d.findRecord(decision.Confirm.Height); record != nil {
-		record.confirm, record.value = decision.Confirm, decision.Value
+// Decide records what a committed height certified. It returns the dormant observations that differ
+// from that. They wait for verification again, because only verified dissent is forwarded.
+func (d *Detector) Decide(decision Decision) (woken []*Observation) {
+	record := d.findRecord(decision.Confirm.Height)
+	if record == nil {
+		return nil
 	}
+	record.confirm, record.value = decision.Confirm, decision.Value
+	for _, group := range record.groups {
+		for _, observation := range group.observations {
+			if observation.IsDormant && record.isDissent(group.statement) {
+				observation.IsDormant, woken = false, append(woken, observation)
+				record.countUnverified(observation, 1)
+			}
+		}
+	}
+	return woken
 }
 
 // Advance raises the next height. It returns the verified observations that are no longer in the
@@ -263,8 +288,7 @@ func (d *Detector) Advance(nextHeight types.Height) []*Observation {
 	var released []*Observation
 	for _, height := range reachedHeights {
 		if d.records[height] == nil {
-			// Nothing is stored for a height that was in the future until now.
-			d.records[height] = new(heightRecord)
+			continue
 		}
 		if height < nextHeight {
 			d.cachedHeights = append(d.cachedHeights, height)
@@ -316,7 +340,7 @@ func (d *Detector) ListFuture() []*Observation {
 // directly and that differ from what the height certified.
 func (d *Detector) TakeDissent(height types.Height) []*Observation {
 	record := d.records[height]
-	if record == nil || record.confirm.Height == 0 {
+	if record == nil {
 		return nil
 	}
 	var dissent []*Observation
@@ -341,7 +365,7 @@ func (d *Detector) TrimCache() {
 		return
 	}
 	d.cachedHeights = slices.DeleteFunc(d.cachedHeights, func(height types.Height) bool {
-		if excessCount == 0 || height+2 >= d.nextHeight || len(d.records[height].unverifiedCounts) > 0 {
+		if excessCount == 0 || height+2 >= d.nextHeight || d.records[height].hasWaitingObservation() {
 			return false
 		}
 		excessCount--

@@ -29,6 +29,9 @@ type Observation struct {
 	IsRelayed bool
 	// IsUrgent is set by the caller once it has scheduled an unverified observation ahead of others.
 	IsUrgent bool
+	// IsDormant marks an unverified observation that agrees with a certificate. It is kept as it is,
+	// and verified only if a conflict with it appears.
+	IsDormant bool
 
 	// group is nil unless a detector stores the observation.
 	group       *statementGroup
@@ -140,10 +143,7 @@ func (r *heightRecord) insert(observation *Observation) {
 	observation.group, group.isSeenDirectly = group, group.isSeenDirectly || !observation.IsRelayed
 	group.observations = append(group.observations, observation)
 	if !observation.IsVerified {
-		if r.unverifiedCounts == nil {
-			r.unverifiedCounts = map[transport.PeerID]int{}
-		}
-		r.unverifiedCounts[observation.Source]++
+		r.countUnverified(observation, 1)
 		return
 	}
 	for index, bits := range observation.Signers {
@@ -155,6 +155,26 @@ func (r *heightRecord) insert(observation *Observation) {
 	r.removeUnverified(group, group.covers)
 }
 
+// countUnverified counts the observations that wait for verification, which dormant ones do not.
+func (r *heightRecord) countUnverified(observation *Observation, change int) {
+	if observation.IsDormant {
+		return
+	}
+	if r.unverifiedCounts == nil {
+		r.unverifiedCounts = map[transport.PeerID]int{}
+	}
+	if r.unverifiedCounts[observation.Source] += change; r.unverifiedCounts[observation.Source] == 0 {
+		delete(r.unverifiedCounts, observation.Source)
+	}
+}
+
+// hasWaitingObservation reports whether an observation of the height waits for verification.
+func (r *heightRecord) hasWaitingObservation() bool {
+	return len(r.unverifiedCounts) > 0 || slices.ContainsFunc(r.groups, func(group *statementGroup) bool {
+		return slices.ContainsFunc(group.observations, func(observation *Observation) bool { return observation.IsUrgent })
+	})
+}
+
 // removeUnverified removes the unverified observations of group that match.
 func (r *heightRecord) removeUnverified(group *statementGroup, isMatch func(*Observation) bool) {
 	group.observations = slices.DeleteFunc(group.observations, func(observation *Observation) bool {
@@ -162,9 +182,7 @@ func (r *heightRecord) removeUnverified(group *statementGroup, isMatch func(*Obs
 			return false
 		}
 		observation.group = nil
-		if r.unverifiedCounts[observation.Source]--; r.unverifiedCounts[observation.Source] == 0 {
-			delete(r.unverifiedCounts, observation.Source)
-		}
+		r.countUnverified(observation, -1)
 		return true
 	})
 	if len(group.observations) == 0 {
@@ -188,8 +206,11 @@ func (r *heightRecord) appendConflicts(conflicts []*Observation, observation *Ob
 	return conflicts
 }
 
-// isDissent reports whether statement differs from what the committed height certified.
+// isDissent reports whether the height is committed and statement differs from what it certified.
 func (r *heightRecord) isDissent(statement types.Statement) bool {
+	if r.confirm.Height == 0 {
+		return false
+	}
 	if statement.Type == types.Confirm {
 		return statement != r.confirm
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -75,9 +76,12 @@ func isPermanent(err error) bool { return err != nil && !errors.Is(err, ErrOverQ
 
 // IsNew reports whether claim adds an identity. Callers ask before they verify its signatures.
 func (p *Pool) IsNew(section *Section, claim *Claim) bool {
-	return !section.IsExpired(claim) && slices.ContainsFunc(claim.Identities, func(identity types.Offense) bool {
-		return p.CheckIdentity(section, identity) == nil
-	})
+	return !section.IsExpired(claim) && p.IsAnyNew(section, claim.Identities)
+}
+
+// IsAnyNew reports whether the pool would take one of identities.
+func (p *Pool) IsAnyNew(section *Section, identities []types.Offense) bool {
+	return slices.ContainsFunc(identities, func(identity types.Offense) bool { return p.CheckIdentity(section, identity) == nil })
 }
 
 // Add marks the new identities of claim, whose signatures the caller has verified. It returns nil if
@@ -124,14 +128,6 @@ func (s *Section) isUsable(claim *Claim) bool {
 		s.FindValidators(claim.Evidence.Second.ValidatorsHash) != nil
 }
 
-// RestartDelays restarts the inclusion delay of every entry. Heights that a node commits while it
-// catches up do not count, because its gossip reached nobody during them.
-func (p *Pool) RestartDelays(height types.Height) {
-	for _, entry := range p.entries {
-		entry.heldSince = height + 1
-	}
-}
-
 // GetHeldHeightCount returns the number of whole heights before height for which the entry was held.
 func (e *PoolEntry) GetHeldHeightCount(height types.Height) int {
 	return int(max(height, e.heldSince) - e.heldSince)
@@ -151,6 +147,21 @@ func (p *Pool) CheckInclusion(section *Section) error {
 		}
 	}
 	return nil
+}
+
+// IsInclusionWaived reports whether the proposers of the rounds before round hold more than a third of
+// the power. One of them was honest, so gossip is not getting through, and refusing further blocks of
+// this height would only stall the chain.
+func IsInclusionWaived(view *schedule.View, round types.Round) bool {
+	// Only a schedule that excludes most of the power reaches this limit.
+	if int64(round) >= 4*int64(view.Validators.GetCount()) {
+		return true
+	}
+	proposers := types.NewBitmap(view.Validators.GetCount())
+	for earlier := range round {
+		proposers.Add(view.GetProposer(earlier))
+	}
+	return 3*view.Validators.SumPower(proposers) > view.Validators.GetTotalPower()
 }
 
 // FillSection adds pending evidence to the empty section, lowest rank first, until it is full or

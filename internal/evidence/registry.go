@@ -1,5 +1,5 @@
 // Package evidence holds the deterministic rules of the evidence life cycle: which evidence a block
-// may commit (Registry), which it must commit (Pool), and how conflicts are found (HeightRecord).
+// may commit (Registry), which it must commit (Pool), and how conflicts are found (Detector).
 // It does no I/O and checks no signature.
 package evidence
 

@@ -143,23 +143,32 @@ func (s *Section) Analyze(evidence *types.Evidence) (*Claim, error) {
 	if claim.Conflict, isConflict = verify.ClassifyStatements(evidence.First.Statement, evidence.Second.Statement); !isConflict {
 		return nil, ErrNoConflict
 	}
-	identity := types.Offense{Height: claim.Conflict.Height, Class: claim.Conflict.Class}
-	if s.IsFinalityCertificate(&evidence.First) && s.IsFinalityCertificate(&evidence.Second) {
-		claim.Identities = append(claim.Identities, identity)
-	}
-	if length := s.view.Parameters.EpochLength; identity.Class == types.ForwardLunatic {
-		identity.Height = length.GetFirstHeight(length.GetEpoch(identity.Height))
-	}
+	var culprits []int
 	if claim.Conflict.IsAttributable() {
-		for _, index := range signers[0].FindCommonSigners(signers[1]) {
-			identity.Validator = signers[0].Validators.GetValidator(index).PublicKey
-			claim.Identities = append(claim.Identities, identity)
-		}
+		culprits = signers[0].FindCommonSigners(signers[1])
 	}
+	isFork := s.IsFinalityCertificate(&evidence.First) && s.IsFinalityCertificate(&evidence.Second)
+	claim.Identities = s.listIdentities(claim.Conflict, isFork, signers[0].Validators, culprits)
 	if len(claim.Identities) == 0 {
 		return nil, ErrNoConflict
 	}
 	return claim, nil
+}
+
+func (s *Section) listIdentities(conflict verify.Conflict, isFork bool, validators *types.ValidatorSet, culprits []int) []types.Offense {
+	identities := make([]types.Offense, 0, len(culprits)+1)
+	identity := types.Offense{Height: conflict.Height, Class: conflict.Class}
+	if isFork {
+		identities = append(identities, identity)
+	}
+	if length := s.view.Parameters.EpochLength; identity.Class == types.ForwardLunatic {
+		identity.Height = length.GetFirstHeight(length.GetEpoch(identity.Height))
+	}
+	for _, index := range culprits {
+		identity.Validator = validators.GetValidator(index).PublicKey
+		identities = append(identities, identity)
+	}
+	return identities
 }
 
 // getRetentionHeight returns the last height to which identity can apply.

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/assembly"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/blocksync"
@@ -50,6 +52,8 @@ type Config struct {
 	Seed   crypto.Seed
 	Logger *slog.Logger
 	Hooks  Hooks
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
 
 	Timing           consensus.Timing
 	SliceInterval    time.Duration

@@ -105,6 +105,7 @@ func (r *Replica) enterRound(effect consensus.EnterRound) {
 		r.assembler.EnterRound(position, effect.DroppedBlocks)
 	}
 	r.Broadcast.SetRound(position.Round)
+	r.Evidence.HandleRound(r.view, position.Round)
 	r.forwardBatchesTo(position.Height, r.view.GetProposer(position.Round), r.view.GetProposer(position.Round+1))
 }
 

@@ -1,29 +1,22 @@
 package replica
 
 import (
-	"errors"
+	"encoding/binary"
+	"path/filepath"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/evidence"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/schedule"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
-	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/evidencenet"
 )
 
-// noEvidence is the evidence layer of a chain that carries no evidence: it proposes none and refuses any.
-type noEvidence struct{}
-
-func (r *Replica) openEvidence() (*noEvidence, error) { return &noEvidence{}, nil }
-
-func (r *Replica) observe(consensus.Observe) {}
-
-func (*noEvidence) SelectEvidence(*schedule.View) []types.Evidence { return nil }
-func (*noEvidence) VerifyEvidence(*schedule.View, []types.Evidence) error {
-	return errors.New("blocks with evidence are not supported")
+func (r *Replica) openEvidence() (*evidencenet.Service, error) {
+	seed := r.deriveSecret("evidence")
+	return evidencenet.New(evidencenet.Config{
+		Loop: r.config.NewLoop(), Network: r.config.Network, FS: r.config.FS, Directory: filepath.Join(r.config.DataDirectory, "evidence"),
+		State: r.State, Store: r.Store, LightClient: r.LightClient, Self: r.config.NodeKey.GetPublicKey(), Peers: r.config.Sync.Peers,
+		Seed: binary.BigEndian.Uint64(seed[:]), Logger: r.config.Logger, Metrics: r.config.Metrics,
+	})
 }
-func (*noEvidence) CheckInclusion(*schedule.View, []types.Evidence) error { return nil }
-func (*noEvidence) HandleCommit(*chain.Result, types.Certificate)         {}
-func (*noEvidence) HandleSnapshot(*schedule.View, *evidence.Registry)     {}
-func (*noEvidence) HandleMessage(transport.PeerID, []byte)                {}
-func (*noEvidence) Close() error                                          { return nil }
+
+func (r *Replica) observe(effect consensus.Observe) {
+	r.Evidence.Observe(effect.Peer, effect.Statement, effect.IsVerified)
+}

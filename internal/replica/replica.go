@@ -19,6 +19,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/eventloop"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/evidencenet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/mempool"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/signer"
@@ -36,7 +37,7 @@ type Replica struct {
 	Mempool     *mempool.Mempool
 	Broadcast   *broadcast.Service
 	Syncer      *blocksync.Syncer
-	Evidence    *noEvidence
+	Evidence    *evidencenet.Service
 
 	config    Config
 	assembler *assembly.Assembler

@@ -40,7 +40,6 @@ func (r *Replica) installSnapshot(state *chain.State, commit store.Commit, done 
 		r.State.Replace(state)
 		r.config.Logger.Info("installed a snapshot", "height", height)
 		r.height.waiters = append(r.height.waiters, done)
-		r.Evidence.HandleSnapshot(r.State.GetView(), r.State.GetEvidenceRegistry())
 		r.enterHeight(new(commit.Header.GetCommit(commit.Certificate)))
 		if r.config.Hooks.OnSnapshot != nil {
 			r.config.Hooks.OnSnapshot(height)

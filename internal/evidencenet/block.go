@@ -1,0 +1,145 @@
+package evidencenet
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/evidence"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// ErrStaleView means that a view is not that of the replicated state's next height. It says nothing
+// about the block.
+var ErrStaleView = errors.New("view is not that of the next height")
+
+// signatureBatchSize is the number of statements that share one final exponentiation.
+const signatureBatchSize = 32
+
+func (s *Service) getPositionLocked(view *schedule.View) (chainPosition, error) {
+	position := s.refreshLocked()
+	if height := position.section.GetView().GetHeight(); height != view.GetHeight() {
+		return position, fmt.Errorf("%w: view has height %d, expected %d", ErrStaleView, view.GetHeight(), height)
+	}
+	return position, nil
+}
+
+// SelectEvidence returns the evidence section of a new block for view.
+func (s *Service) SelectEvidence(view *schedule.View) []types.Evidence {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	position, err := s.getPositionLocked(view)
+	if err != nil || s.pool.GetIdentityCount() == 0 {
+		return nil
+	}
+	return s.pool.FillSection(position.registry.BeginSection(view))
+}
+
+// VerifyEvidence checks a block's evidence: first its admissibility, and then every signature that
+// the node has not verified before. It can take seconds, so the caller runs it off the consensus loop.
+func (s *Service) VerifyEvidence(view *schedule.View, list []types.Evidence) error {
+	if len(list) == 0 {
+		return nil
+	}
+	s.mutex.Lock()
+	position, err := s.getPositionLocked(view)
+	s.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	if err := position.registry.BeginSection(view).AddAll(list); err != nil {
+		return err
+	}
+	if !s.verifySignatures(position.section, list) {
+		return fmt.Errorf("evidence of block %d: %w", view.GetHeight(), types.ErrInvalidSignature)
+	}
+	return nil
+}
+
+// CheckInclusion applies the inclusion rule to the evidence of a new block. After an error the
+// validator must not prevote for it, unless evidence.IsInclusionWaived holds for the round.
+func (s *Service) CheckInclusion(view *schedule.View, list []types.Evidence) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	position, err := s.getPositionLocked(view)
+	if err != nil || s.pool.GetIdentityCount() == 0 {
+		return err
+	}
+	section := position.registry.BeginSection(view)
+	if err := section.AddAll(list); err != nil {
+		return err
+	}
+	if err = s.pool.CheckInclusion(section); err != nil {
+		s.metrics.refusedBlocks.Inc()
+	}
+	return err
+}
+
+// HandleRound reports that consensus entered round. Overdue evidence goes to its proposer and, once
+// a round has been lost, to the next one.
+func (s *Service) HandleRound(view *schedule.View, round types.Round) {
+	if s.GetStatus().PendingCount > 0 {
+		s.config.Loop.TryPost(func() { s.pushOverdue(view, round, round+min(round, 1)) })
+	}
+}
+
+// verifySignatures reports whether all statements of list are valid. It is safe for concurrent use.
+func (s *Service) verifySignatures(section *evidence.Section, list []types.Evidence) bool {
+	var keys []types.Hash
+	var checks []types.SignatureCheck
+	isListed := map[types.Hash]bool{}
+	for index := range list {
+		for _, statement := range []*types.EvidenceStatement{&list[index].First, &list[index].Second} {
+			key := hashStatement(statement)
+			if isListed[key] || s.verifiedStatements.contains(key) {
+				continue
+			}
+			check, err := section.NewCheck(statement)
+			if err != nil {
+				return false
+			}
+			keys, checks, isListed[key] = append(keys, key), append(checks, check), true
+		}
+	}
+	for batch := range slices.Chunk(checks, signatureBatchSize) {
+		s.metrics.signatureChecks.Add(float64(len(batch)))
+		if !s.scheme.Verify(batch...) {
+			return false
+		}
+	}
+	s.verifiedStatements.add(keys...)
+	return true
+}
+
+func hashStatement(statement *types.EvidenceStatement) types.Hash {
+	return crypto.HashBytes(statement.AppendTo(make([]byte, 0, 256)))
+}
+
+// statementCacheGeneration holds both statements of every entry of the largest evidence section.
+const statementCacheGeneration = 2 * types.MaxBlockEvidence
+
+// statementCache holds the hashes of recently verified statements, in two generations.
+type statementCache struct {
+	mutex        sync.Mutex
+	newer, older map[types.Hash]bool
+}
+
+func (c *statementCache) contains(key types.Hash) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.newer[key] || c.older[key]
+}
+
+func (c *statementCache) add(keys ...types.Hash) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, key := range keys {
+		if c.newer == nil || len(c.newer) >= statementCacheGeneration {
+			c.newer, c.older = map[types.Hash]bool{}, c.newer
+		}
+		c.newer[key] = true
+	}
+}

@@ -1,0 +1,132 @@
+package evidencenet
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/evidence"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// intakeDelay lets the votes of one step wake the loop once.
+	intakeDelay = 20 * time.Millisecond
+	// maxVerifiedIntake bounds the verified observations that wait for the loop.
+	maxVerifiedIntake = 1 << 16
+	// A peer's messages on the evidence channel, and the replies to them, share one budget. The burst
+	// holds two full evidence sections of 200 validators.
+	peerBytesPerSecond = 64 << 10
+	peerByteBurst      = 2 << 20
+	// identityCostBytes is what looking up one claimed identity takes from that budget.
+	identityCostBytes = 16
+	// muteDuration is how long a peer's evidence messages are dropped after an invalid one. An honest
+	// peer sends only what it has verified, so it is never muted.
+	muteDuration = 30 * time.Second
+)
+
+// budget is a token bucket that can go into debt. The zero value is full.
+type budget struct {
+	spent     float64
+	updatedAt time.Duration
+}
+
+// getSpent returns the tokens that have not been refilled by now.
+func (b *budget) getSpent(now time.Duration, perSecond float64) float64 {
+	if now > b.updatedAt {
+		b.spent, b.updatedAt = max(0, b.spent-(now-b.updatedAt).Seconds()*perSecond), now
+	}
+	return b.spent
+}
+
+// spend takes tokens, or returns them if the count is negative.
+func (b *budget) spend(now time.Duration, perSecond, tokens float64) {
+	b.spent = max(0, b.getSpent(now, perSecond)+tokens)
+}
+
+// intake is what other goroutines hand to the loop, with the limits that apply before they do.
+type intake struct {
+	mutex            sync.Mutex
+	observations     []*evidence.Observation
+	verifiedCount    int
+	unverifiedCounts map[transport.PeerID]int
+	byteBudgets      map[transport.PeerID]*budget
+}
+
+// Observe compares a proposal, vote or certificate with the statements that the node has seen. The
+// bitmap of statement indexes the validator set of its height, and nobody may modify it afterwards.
+// Unless isVerified is set, the signature is checked when it matters, at peer's expense.
+func (s *Service) Observe(peer transport.PeerID, statement types.SignedStatement, isVerified bool) {
+	if statement.Type == types.Timeout {
+		return
+	}
+	isAccepted, isFirst := s.intake.add(&evidence.Observation{
+		EvidenceStatement: types.EvidenceStatement{SignedStatement: statement},
+		Source:            peer, IsVerified: isVerified,
+	})
+	if !isAccepted {
+		s.metrics.droppedStatements.Inc()
+	} else if isFirst {
+		s.config.Loop.PostAfter(intakeDelay, s.runScheduler)
+	}
+}
+
+func (i *intake) add(observation *evidence.Observation) (isAccepted, isFirst bool) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	switch {
+	case observation.IsVerified && i.verifiedCount < maxVerifiedIntake:
+		i.verifiedCount++
+	case !observation.IsVerified && i.unverifiedCounts[observation.Source] < peerLimits.queueLength:
+		if i.unverifiedCounts == nil {
+			i.unverifiedCounts = map[transport.PeerID]int{}
+		}
+		i.unverifiedCounts[observation.Source]++
+	default:
+		return false, false
+	}
+	i.observations = append(i.observations, observation)
+	return true, len(i.observations) == 1
+}
+
+func (i *intake) takeObservations() []*evidence.Observation {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	observations := i.observations
+	i.observations, i.verifiedCount = nil, 0
+	clear(i.unverifiedCounts)
+	return observations
+}
+
+// chargeBytes takes byteCount from peer's budget. It returns false, taking nothing, if the budget is used up.
+func (i *intake) chargeBytes(peer transport.PeerID, now time.Duration, byteCount int) bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	bytes := i.getByteBudget(peer, now)
+	if bytes.getSpent(now, peerBytesPerSecond) >= peerByteBurst {
+		return false
+	}
+	bytes.spend(now, peerBytesPerSecond, float64(byteCount))
+	return true
+}
+
+// mute puts peer's budget into debt for muteDuration.
+func (i *intake) mute(peer transport.PeerID, now time.Duration) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	*i.getByteBudget(peer, now) = budget{spent: peerByteBurst + peerBytesPerSecond*muteDuration.Seconds(), updatedAt: now}
+}
+
+func (i *intake) getByteBudget(peer transport.PeerID, now time.Duration) *budget {
+	if i.byteBudgets[peer] == nil {
+		if i.byteBudgets == nil {
+			i.byteBudgets = map[transport.PeerID]*budget{}
+		}
+		if len(i.byteBudgets) >= 2*types.MaxValidators {
+			maps.DeleteFunc(i.byteBudgets, func(_ transport.PeerID, bytes *budget) bool { return bytes.getSpent(now, peerBytesPerSecond) == 0 })
+		}
+		i.byteBudgets[peer] = new(budget)
+	}
+	return i.byteBudgets[peer]
+}

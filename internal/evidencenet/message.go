@@ -1,0 +1,74 @@
+package evidencenet
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/evidence"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	messageVersion = 1
+	// maxMessageItems bounds each list of a message. With 4,096 validators a message stays under 256 KiB.
+	maxMessageItems = 128
+	// maxResyncAge bounds how far back a returning node asks for forwarded votes.
+	maxResyncAge = time.Hour
+)
+
+// Message is the one message type of the evidence channel. Any of its parts may be empty.
+type Message struct {
+	// Announced are identities that the sender holds, and Requested those that it lacks.
+	Announced, Requested []evidence.Summary
+	// Evidence is verified evidence: the reply to a request, or a push to a proposer.
+	Evidence []types.Evidence
+	// Dissent are verified statements that differ from what their height certified.
+	Dissent []types.EvidenceStatement
+	// ResyncAge, unless it is zero, asks for the receiver's pending identities and for the dissent
+	// that it forwarded within that time.
+	ResyncAge time.Duration
+}
+
+// Encode returns the wire encoding. No list may be longer than maxMessageItems.
+func (m *Message) Encode() []byte {
+	buffer := appendList([]byte{messageVersion}, m.Announced, evidence.Summary.AppendTo)
+	buffer = appendList(buffer, m.Requested, evidence.Summary.AppendTo)
+	buffer = appendList(buffer, m.Evidence, func(entry types.Evidence, buffer []byte) []byte { return entry.AppendTo(buffer) })
+	buffer = appendList(buffer, m.Dissent, types.EvidenceStatement.AppendTo)
+	return binary.AppendUvarint(buffer, uint64(m.ResyncAge.Milliseconds()))
+}
+
+// DecodeMessage decodes a message that aliases payload.
+func DecodeMessage(payload []byte) (*Message, error) {
+	return codec.Decode(payload, func(reader *codec.Reader) *Message {
+		reader.ExpectVersion("evidence message", messageVersion)
+		message := &Message{
+			Announced: readList(reader, evidence.ReadSummary), Requested: readList(reader, evidence.ReadSummary),
+			Evidence: readList(reader, types.ReadEvidence), Dissent: readList(reader, types.ReadEvidenceStatement),
+		}
+		ageMs := reader.ReadUvarint()
+		if ageMs > uint64(maxResyncAge.Milliseconds()) {
+			reader.Fail("resync age %d ms exceeds %s", ageMs, maxResyncAge)
+		}
+		message.ResyncAge = time.Duration(ageMs) * time.Millisecond
+		return message
+	})
+}
+
+func appendList[T any](buffer []byte, items []T, appendItem func(T, []byte) []byte) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(items)))
+	for _, item := range items {
+		buffer = appendItem(item, buffer)
+	}
+	return buffer
+}
+
+func readList[T any](reader *codec.Reader, readItem func(*codec.Reader) T) []T {
+	const minItemSize = 40
+	var items []T
+	for range reader.ReadCount(maxMessageItems, minItemSize) {
+		items = append(items, readItem(reader))
+	}
+	return items
+}
