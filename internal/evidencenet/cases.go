@@ -70,7 +70,7 @@ type Status struct {
 // GetStatus returns the current counts without waiting for the loop.
 func (s *Service) GetStatus() (status Status) {
 	s.withPool(func(pool *evidence.Pool, _ *evidence.Section) { status.PendingCount = pool.GetIdentityCount() })
-	status.ForkCount = int(s.forkCount.Load())
+	status.ForkCount = len(s.forks.list())
 	return status
 }
 
@@ -110,7 +110,7 @@ func (s *Service) listCases(offset int) (CaseList, error) {
 	for _, entry := range entries {
 		isPending[newCaseID(&entry.Claim.Evidence)] = true
 	}
-	forks := slices.DeleteFunc(slices.Clone(s.forks.proofs), func(proof *verifiedFile) bool {
+	forks := slices.DeleteFunc(slices.Clone(s.forks.list()), func(proof *verifiedFile) bool {
 		_, isCommitted := s.committed.numberByID[proof.id]
 		return isCommitted || isPending[proof.id]
 	})
@@ -144,7 +144,7 @@ func (s *Service) ExportCase(ctx context.Context, id string) (*verify.EvidenceFi
 }
 
 func (s *Service) exportCase(id caseID) (*verify.EvidenceFile, error) {
-	for _, proof := range s.forks.proofs {
+	for _, proof := range s.forks.list() {
 		if proof.id == id {
 			return proof.file, nil
 		}
@@ -199,4 +199,22 @@ func getState(pool *evidence.Pool, section *evidence.Section, verified *types.Ev
 		}
 	}
 	return state
+}
+
+// ListPending returns the identities that wait for a block, in order of arrival.
+func (s *Service) ListPending() (identities []types.Offense) {
+	s.withPool(func(pool *evidence.Pool, _ *evidence.Section) {
+		for _, entry := range pool.GetEntries() {
+			identities = append(identities, entry.Identities...)
+		}
+	})
+	return identities
+}
+
+// ListForkProofs returns the stored fork proofs.
+func (s *Service) ListForkProofs() (files []*verify.EvidenceFile) {
+	for _, proof := range s.forks.list() {
+		files = append(files, proof.file)
+	}
+	return files
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -19,7 +20,8 @@ const maxForkProofs = 256
 type forkStore struct {
 	fileSystem vfs.FS
 	directory  string
-	proofs     []*verifiedFile
+	// proofs is replaced as a whole, by the loop only.
+	proofs atomic.Pointer[[]*verifiedFile]
 }
 
 // verifiedFile is an evidence file with the verdict that checking it gave.
@@ -31,6 +33,17 @@ type verifiedFile struct {
 
 func newVerifiedFile(file *verify.EvidenceFile, verdict verify.Verdict) *verifiedFile {
 	return &verifiedFile{id: newCaseID(new(file.GetEvidence())), file: file, verdict: verdict}
+}
+
+func (f *forkStore) list() []*verifiedFile {
+	if proofs := f.proofs.Load(); proofs != nil {
+		return *proofs
+	}
+	return nil
+}
+
+func (f *forkStore) add(proof *verifiedFile) {
+	f.proofs.Store(new(append(slices.Clip(f.list()), proof)))
 }
 
 func openForkStore(fileSystem vfs.FS, directory string, anchor *verify.Anchor, logger *slog.Logger) (*forkStore, error) {
@@ -52,7 +65,7 @@ func openForkStore(fileSystem vfs.FS, directory string, anchor *verify.Anchor, l
 			logger.Error("stored fork proof is unusable", "path", path, "error", err)
 			continue
 		}
-		forks.proofs = append(forks.proofs, proof)
+		forks.add(proof)
 		logger.Error("FORK ALARM: this node holds proof of conflicting certificates", "path", path)
 	}
 	return forks, nil
@@ -75,7 +88,7 @@ func readForkProof(fileSystem vfs.FS, path string, anchor *verify.Anchor) (*veri
 }
 
 func (f *forkStore) hasRoomFor(verdict *verify.Verdict) bool {
-	return len(f.proofs) < maxForkProofs && !slices.ContainsFunc(f.proofs, func(proof *verifiedFile) bool {
+	return len(f.list()) < maxForkProofs && !slices.ContainsFunc(f.list(), func(proof *verifiedFile) bool {
 		return proof.verdict.Height == verdict.Height && proof.verdict.Class == verdict.Class
 	})
 }
@@ -97,7 +110,7 @@ func (s *Service) raiseForkAlarm(proof *verifiedFile) {
 	if !s.forks.hasRoomFor(verdict) {
 		return
 	}
-	s.forks.proofs = append(s.forks.proofs, proof)
+	s.forks.add(proof)
 	s.updateGauges()
 	path := filepath.Join(s.forks.directory, fmt.Sprintf("%d-%s.json", verdict.Height, verdict.Class))
 	s.reportDiskError("write fork proof", vfs.WriteFileAtomically(s.forks.fileSystem, path, proof.file.Encode()))

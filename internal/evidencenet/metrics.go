@@ -47,7 +47,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 }
 
 func (s *Service) updateGauges() {
-	s.forkCount.Store(int64(len(s.forks.proofs)))
 	status := s.GetStatus()
 	s.metrics.pendingIdentities.Set(float64(status.PendingCount))
 	s.metrics.forkProofs.Set(float64(status.ForkCount))

@@ -14,7 +14,6 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -73,7 +72,6 @@ type Service struct {
 	intake  intake
 	// verifiedStatements spares the pairings of a block whose evidence this node has seen.
 	verifiedStatements statementCache
-	forkCount          atomic.Int64
 
 	// mutex guards pool and current, which consensus reads. No I/O or pairing happens under it.
 	mutex   sync.Mutex
