@@ -41,7 +41,9 @@ type Client struct {
 	fork          atomic.Pointer[ForkError]
 	handleFork    sync.Once
 
+	// activeRoundCount rounds with activeRowCount rows are unfinished.
 	activeRoundCount atomic.Int64
+	activeRowCount   atomic.Int64
 	counters         counters
 }
 

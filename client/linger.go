@@ -9,13 +9,19 @@ import (
 )
 
 const (
-	// lingerSampleCount blocks give the median deadline, and minLingerSamples suffice to use it.
+	// lingerSampleCount blocks give the median deadline.
 	lingerSampleCount = 5
-	minLingerSamples  = 2
 	// A block with fewer than minBusyRows of the client's rows says little about its deadline.
 	minBusyRows = 256
 	// maxPredictedBlocks bounds how far past the latest receipt deadlines are predicted.
 	maxPredictedBlocks = 3
+	// Without a prediction, a busy client waits lingerPerRound for each unfinished round, so that it
+	// sends fewer signatures and requests to a chain that is falling behind.
+	lingerPerRound = time.Millisecond
+	// Beyond maxFastRounds unfinished rounds that wait applies whatever the options say, up to
+	// maxStalledLinger. It bounds goroutines and open requests while the chain is stalled.
+	maxFastRounds    = 256
+	maxStalledLinger = time.Second
 )
 
 // lingerPolicy decides how long queued rows wait. A row's latency depends only on which block it
@@ -59,18 +65,29 @@ func (p *lingerPolicy) recordInclusion(header *types.Header, roundStart time.Tim
 	}
 }
 
-// getDelay returns the linger of a round whose first row arrives at now.
-func (p *lingerPolicy) getDelay(now time.Time) time.Duration {
+// getDelay returns the linger of a round whose first row arrives at now, while roundCount earlier
+// rounds with rowCount rows are unfinished.
+func (p *lingerPolicy) getDelay(now time.Time, roundCount, rowCount int64) time.Duration {
+	delay, isPredicted := p.getDeadlineDistance(now)
+	if delay /= 2; !isPredicted && rowCount >= minBusyRows {
+		delay = time.Duration(roundCount) * lingerPerRound
+	}
+	stalledDelay := min(time.Duration(roundCount-maxFastRounds)*lingerPerRound, maxStalledLinger)
+	return max(min(delay, p.maximum), p.minimum, stalledDelay)
+}
+
+// getDeadlineDistance returns the time between now and the nearest deadline, or 0 and false.
+func (p *lingerPolicy) getDeadlineDistance(now time.Time) (distance time.Duration, isPredicted bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.offsets) < minLingerSamples {
-		return p.minimum
+	if len(p.offsets) == 0 {
+		return 0, false
 	}
 	medianOffset := slices.Sorted(slices.Values(p.offsets))[len(p.offsets)/2]
 	sinceDeadline := now.Sub(p.blockTime.Add(medianOffset))
 	if sinceDeadline < 0 || sinceDeadline > maxPredictedBlocks*p.interval {
-		return p.minimum
+		return 0, false
 	}
 	phase := sinceDeadline % p.interval
-	return min(max(min(phase, p.interval-phase)/2, p.minimum), p.maximum)
+	return min(phase, p.interval-phase), true
 }

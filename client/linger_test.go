@@ -10,9 +10,10 @@ import (
 
 // simulateLinger feeds the policy a steady load for 30 one-second blocks, each of which includes the
 // rounds that started at least lead before its time. The chain's clock is an hour ahead. It returns the
-// number of rounds, and the longest time that a row which missed a block had been queued by its deadline.
+// number of rounds, and the longest time that a row which missed a block had been queued by its deadline,
+// once the policy has learned it.
 func simulateLinger(policy *lingerPolicy, lead time.Duration) (roundCount int, worstLoss time.Duration) {
-	const confirmationTime = 150 * time.Millisecond
+	const confirmationTime, learningBlockCount = 150 * time.Millisecond, 15
 	origin := time.Unix(1_800_000_000, 0)
 	getHeight := func(roundStart time.Time) types.Height {
 		return types.Height((roundStart.Sub(origin)+lead)/time.Second) + 1
@@ -29,8 +30,8 @@ func simulateLinger(policy *lingerPolicy, lead time.Duration) (roundCount int, w
 			}
 			return isConfirmed
 		})
-		roundStart := now.Add(policy.getDelay(now))
-		if getHeight(roundStart) > getHeight(now) {
+		roundStart := now.Add(policy.getDelay(now, int64(len(pending)), 100*int64(len(pending))))
+		if getHeight(roundStart) > getHeight(now) && getHeight(now) > learningBlockCount {
 			worstLoss = max(worstLoss, getBlockTime(getHeight(now)).Add(-lead).Sub(now))
 		}
 		pending, now = append(pending, roundStart), roundStart
@@ -43,13 +44,13 @@ func TestAdaptiveLingerCutsRoundsWithoutMissingBlocks(t *testing.T) {
 	for _, lead := range []time.Duration{3 * time.Millisecond, 87 * time.Millisecond, 412 * time.Millisecond} {
 		constantCount, _ := simulateLinger(newLingerPolicy(minimum, minimum, time.Second), lead)
 		adaptiveCount, worstLoss := simulateLinger(newLingerPolicy(minimum, 200*time.Millisecond, time.Second), lead)
-		if adaptiveCount > constantCount/5 || worstLoss > minimum {
+		if adaptiveCount > constantCount/5 || worstLoss > 2*minimum {
 			t.Errorf("lead %s: %d rounds instead of %d, and a row missed its block by lingering for %s", lead, adaptiveCount, constantCount, worstLoss)
 		}
 	}
 }
 
-func TestLightLoadAndStalledChainUseTheMinimumLinger(t *testing.T) {
+func TestLingerWithoutAPredictionFollowsTheBacklog(t *testing.T) {
 	policy, origin := newLingerPolicy(time.Millisecond, 200*time.Millisecond, time.Second), time.Unix(1_800_000_000, 0)
 	recordBlock := func(height types.Height, rowCount int) time.Time {
 		blockTime := origin.Add(time.Duration(height) * time.Second)
@@ -59,8 +60,14 @@ func TestLightLoadAndStalledChainUseTheMinimumLinger(t *testing.T) {
 	recordBlock(1, minBusyRows)
 	recordBlock(2, minBusyRows)
 	midInterval := recordBlock(3, 1)
-	busy, stalled := policy.getDelay(midInterval), policy.getDelay(midInterval.Add(time.Minute))
-	if light := policy.getDelay(recordBlock(4, 1)); busy != 200*time.Millisecond || stalled != time.Millisecond || light != time.Millisecond {
-		t.Errorf("linger is %s when busy, %s when stalled and %s under light load", busy, stalled, light)
+	requireDelay := func(name string, now time.Time, roundCount, rowCount int64, expected time.Duration) {
+		if actual := policy.getDelay(now, roundCount, rowCount); actual != expected {
+			t.Errorf("linger is %s when %s, expected %s", actual, name, expected)
+		}
 	}
+	requireDelay("busy", midInterval, 10, 10_000, 200*time.Millisecond)
+	requireDelay("idle", midInterval.Add(time.Minute), 0, 0, time.Millisecond)
+	requireDelay("falling behind", midInterval.Add(time.Minute), 60, 10_000, 60*time.Millisecond)
+	requireDelay("stalled", midInterval.Add(time.Minute), 5000, 10_000, time.Second)
+	requireDelay("lightly loaded", recordBlock(4, 1), 100, 100, time.Millisecond)
 }

@@ -14,10 +14,6 @@ const (
 	maxRoundRows = 8192
 	// maxRoundBatches does the same once a small Options.MaxBatch leaves nothing to gain by waiting.
 	maxRoundBatches = 1024
-	// Beyond maxFastRounds unfinished rounds the chain has stalled. Rounds then start only every
-	// stalledLinger, which bounds goroutines and open requests.
-	maxFastRounds = 512
-	stalledLinger = time.Second
 )
 
 // Transfer is one row to settle.
@@ -137,16 +133,9 @@ func (c *Client) enqueue(ctx context.Context, e *entry, done func([]Result)) err
 	if queue.rowCount >= min(maxRoundRows, maxRoundBatches*c.options.MaxBatch) {
 		c.startRound()
 	} else if queue.timer == nil {
-		queue.timer = time.AfterFunc(c.getLinger(), c.flushQueue)
+		queue.timer = time.AfterFunc(c.linger.getDelay(time.Now(), c.activeRoundCount.Load(), c.activeRowCount.Load()), c.flushQueue)
 	}
 	return nil
-}
-
-func (c *Client) getLinger() time.Duration {
-	if c.activeRoundCount.Load() > maxFastRounds {
-		return stalledLinger
-	}
-	return c.linger.getDelay(time.Now())
 }
 
 func (c *Client) flushQueue() {
@@ -160,16 +149,18 @@ func (c *Client) flushQueue() {
 // startRound hands the queued entries to a new round. The caller holds the queue's mutex.
 func (c *Client) startRound() {
 	queue := &c.queue
-	entries := queue.entries
+	entries, rowCount := queue.entries, int64(queue.rowCount)
 	queue.entries, queue.rowCount = make([]*entry, 0, len(entries)), 0
 	if queue.timer != nil {
 		queue.timer.Stop()
 		queue.timer = nil
 	}
 	c.activeRoundCount.Add(1)
+	c.activeRowCount.Add(rowCount)
 	c.startMonitor.Do(func() { c.tasks.Go(c.monitorNodes) })
 	c.tasks.Go(func() {
-		defer c.activeRoundCount.Add(-1)
 		c.runRound(entries)
+		c.activeRoundCount.Add(-1)
+		c.activeRowCount.Add(-rowCount)
 	})
 }
