@@ -10,7 +10,7 @@ import (
 )
 
 // roleNames is indexed by the bit of each role.
-var roleNames = []string{"admin", "submit", "approve", "read"}
+var roleNames = []string{"admin", "submit", "approve", "read", "follow"}
 
 // FormatRoles returns the names of roles, separated by commas, or "none".
 func FormatRoles(roles types.Roles) string {

@@ -116,7 +116,7 @@ func (v *visitor) visitKeys(keys *[]types.FirmKey) {
 		visitField(v, key, (*types.FirmKey).AppendTo, types.ReadFirmKey)
 	})
 	for index, key := range *keys {
-		if key.Roles > types.AllRoles || slices.ContainsFunc((*keys)[:index], func(earlier types.FirmKey) bool { return earlier.PublicKey == key.PublicKey }) {
+		if key.Roles > types.KnownRoles || slices.ContainsFunc((*keys)[:index], func(earlier types.FirmKey) bool { return earlier.PublicKey == key.PublicKey }) {
 			v.check(fmt.Errorf("key %s is listed twice or has unknown roles", key.PublicKey))
 		}
 	}

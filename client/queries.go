@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -106,12 +107,16 @@ func (c *Client) GetBalance(ctx context.Context, id types.AccountID, height type
 
 // ProveBalance is GetBalance with a verified proof, whose Encode method gives the file that
 // "zuvaro verify" checks. For a past height the node replays blocks, which can take minutes.
-func (c *Client) ProveBalance(ctx context.Context, id types.AccountID, height types.Height) (*verify.AccountFile, error) {
+func (c *Client) ProveBalance(ctx context.Context, id types.AccountID, height types.Height) (Account, *verify.AccountFile, error) {
 	message, workTime, minHeight := &zuvarov1.GetBalanceRequest{Id: uint64(id), Height: uint64(height), IncludeProof: true}, replayTime, height
 	if height == 0 {
 		workTime, minHeight = historyReadTime, c.chain.getHeight()
 	}
-	return runQuery(ctx, c, workTime, message, func(ctx context.Context, n *node, call *connect.Request[zuvarov1.GetBalanceRequest]) (*verify.AccountFile, error) {
+	type provenAccount struct {
+		file     *verify.AccountFile
+		firmName string
+	}
+	proven, err := runQuery(ctx, c, workTime, message, func(ctx context.Context, n *node, call *connect.Request[zuvarov1.GetBalanceRequest]) (*provenAccount, error) {
 		response, err := n.Query.GetBalance(ctx, call)
 		if err != nil {
 			return nil, err
@@ -129,6 +134,12 @@ func (c *Client) ProveBalance(ctx context.Context, id types.AccountID, height ty
 		}
 		// The file is rebuilt from verified parts only.
 		file = c.chain.lightClient.NewAccountFile(confirmation, &file.Proof)
-		return file, errors.Join(file.VerifyAccount(), checkReadHeight(uint64(file.GetHeight()), minHeight))
+		firmName := cmp.Or(c.chain.lightClient.GetAnchor().GetFirmName(file.Proof.Account.Firm), response.Msg.GetAccount().GetFirm())
+		return &provenAccount{file, firmName}, errors.Join(file.VerifyAccount(), checkReadHeight(uint64(file.GetHeight()), minHeight))
 	})
+	if err != nil {
+		return Account{}, nil, err
+	}
+	account := &proven.file.Proof.Account
+	return Account{ID: id, Firm: proven.firmName, Asset: account.Asset, Balance: account.Balance, Height: proven.file.GetHeight()}, proven.file, nil
 }

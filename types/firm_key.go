@@ -24,7 +24,7 @@ func (k *FirmKey) AppendTo(buffer []byte) []byte {
 // ReadFirmKey reads a key with its roles, which may be none.
 func ReadFirmKey(reader *codec.Reader) FirmKey {
 	key := FirmKey{PublicKey: ReadPublicKey(reader), Roles: Roles(reader.ReadUint8())}
-	if key.Roles > AllRoles {
+	if key.Roles > KnownRoles {
 		reader.Fail("key %s has unknown roles %d", key.PublicKey, key.Roles)
 	}
 	return key

@@ -23,7 +23,12 @@ const (
 	RoleSubmit
 	RoleApprove
 	RoleRead
+	// RoleFollow admits a node key as a follower, which sees the transfers of all firms. Only an action grants it.
+	RoleFollow
+	// AllRoles holds every role that a genesis key can have.
 	AllRoles = RoleAdmin | RoleSubmit | RoleApprove | RoleRead
+	// KnownRoles holds every role.
+	KnownRoles = AllRoles | RoleFollow
 )
 
 // FirmKey is a key with its roles.

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -15,6 +17,7 @@ import (
 func newAccountCommand() *cobra.Command {
 	return newCommandGroup("account", "Read accounts",
 		newAccountGetCommand(),
+		newAccountStatementCommand(),
 	)
 }
 
@@ -29,24 +32,31 @@ type accountReport struct {
 
 func newAccountGetCommand() *cobra.Command {
 	var isJSON bool
+	var height uint64
+	var proofPath string
 	command := &cobra.Command{
 		Use:   "get ID",
-		Short: "Print a balance that reflects every acknowledged transfer",
+		Short: "Print the current balance, or a past one, optionally with a proof",
 		Args:  cobra.ExactArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	flags := addClientFlags(command, defaultReadTimeout)
 	command.Flags().BoolVar(&isJSON, "json", false, "print the account as JSON")
+	command.Flags().Uint64Var(&height, "height", 0, "print the balance after the block of this `HEIGHT`")
+	addFileFlag(command, &proofPath, "proof", "json", "verify the balance, and write its proof to this `FILE`")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		id, err := parseAccountID(arguments[0])
 		if err != nil {
 			return err
+		}
+		if command.Flags().Changed("height") && height == 0 {
+			return newUsageError(errors.New("--height is 0; heights start at 1"))
 		}
 		c, _, err := flags.openClient()
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		account, err := c.GetAccount(command.Context(), id)
+		account, err := readBalance(command.Context(), c, id, types.Height(height), proofPath)
 		if errors.Is(err, client.ErrNotFound) {
 			return fmt.Errorf("account %d does not exist, or this firm may not read it", id)
 		}
@@ -61,6 +71,21 @@ func newAccountGetCommand() *cobra.Command {
 		return nil
 	}
 	return command
+}
+
+// readBalance returns an account at height, or now for 0. With a proofPath it saves the verified proof.
+func readBalance(ctx context.Context, c *client.Client, id types.AccountID, height types.Height, proofPath string) (client.Account, error) {
+	if proofPath == "" && height == 0 {
+		return c.GetAccount(ctx, id)
+	}
+	if proofPath == "" {
+		return c.GetBalance(ctx, id, height)
+	}
+	account, file, err := c.ProveBalance(ctx, id, height)
+	if err != nil {
+		return account, err
+	}
+	return account, os.WriteFile(proofPath, file.Encode(), 0o600)
 }
 
 // parseAccountID returns a usage error unless text is an unsigned 64-bit integer.

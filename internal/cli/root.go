@@ -25,6 +25,8 @@ func newRootCommand() *cobra.Command {
 		newBenchCommand(),
 		newDemoCommand(),
 		newDevnetCommand(),
+		newFeedCommand(),
+		newFollowerCommand(),
 		newNodeCommand(),
 		newTransferCommand(),
 		newVerifyCommand(),

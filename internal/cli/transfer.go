@@ -23,7 +23,8 @@ const (
 )
 
 func newTransferCommand() *cobra.Command {
-	return newCommandGroup("transfer", "Settle transfers",
+	return newCommandGroup("transfer", "Settle transfers and fetch their receipts",
+		newTransferGetCommand(),
 		newTransferSubmitCommand(),
 	)
 }

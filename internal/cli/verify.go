@@ -17,7 +17,7 @@ func newVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify --genesis FILE PROOF [PROOF2]",
 		Short: "Check a receipt, a commit proof or evidence, offline",
-		Long: `Checks a receipt, a commit proof or an evidence file against the genesis file alone.
+		Long: `Checks a receipt, a commit proof, a balance proof or an evidence file against the genesis file alone.
 Given two receipts or commit proofs, it builds and checks the evidence between them.
 
 Exit status 0: valid, culprits_named or fork_unattributed.
@@ -29,21 +29,26 @@ Exit status 2: usage error or unreadable file.`,
 			if err != nil {
 				return newUsageError(err)
 			}
-			if isJSON {
-				err = printJSON(command, json.RawMessage(verdict.EncodeJSON()))
-			} else {
-				err = verdict.WriteText(command.OutOrStdout())
-			}
-			if err == nil && verdict.GetExitCode() != 0 {
-				return &exitError{code: verdict.GetExitCode()}
-			}
-			return err
+			return printVerdict(command, verdict, isJSON)
 		},
 	}
 	addFileFlag(command, &genesisPath, "genesis", "json", "genesis `FILE`, or a pinned checkpoint")
 	command.Flags().BoolVar(&isJSON, "json", false, "print the verdict as JSON")
 	requireFlags(command, "genesis")
 	return command
+}
+
+// printVerdict prints verdict, and returns its exit code as an error unless that is 0.
+func printVerdict(command *cobra.Command, verdict verify.Verdict, isJSON bool) (err error) {
+	if isJSON {
+		err = printJSON(command, json.RawMessage(verdict.EncodeJSON()))
+	} else {
+		err = verdict.WriteText(command.OutOrStdout())
+	}
+	if err == nil && verdict.GetExitCode() != 0 {
+		return &exitError{code: verdict.GetExitCode()}
+	}
+	return err
 }
 
 func checkProofFiles(genesisPath string, proofPaths []string) (verify.Verdict, error) {

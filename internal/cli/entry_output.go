@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// entryTimeLayout has a fixed width, so that times sort as text.
+const entryTimeLayout = "2006-01-02T15:04:05.000Z"
+
+// entryReport is an entry in the output of a statement or of the feed. Amounts have no sign, so that no
+// cell starts like a formula.
+type entryReport struct {
+	Height    types.Height    `json:"height"`
+	Index     uint32          `json:"index"`
+	Time      string          `json:"time"`
+	Account   types.AccountID `json:"account,string"`
+	Direction string          `json:"direction"`
+	Amount    string          `json:"amount"`
+	Asset     string          `json:"asset"`
+	// Counterparty is empty for a mint, a burn and a bond.
+	Counterparty string `json:"counterparty_account"`
+	Firm         string `json:"firm"`
+	Reference    string `json:"reference"`
+	// Balance is set in a statement.
+	Balance string `json:"balance,omitempty"`
+}
+
+// entryColumns names the cells of getCells.
+var entryColumns = []string{"height", "index", "time", "account", "direction", "amount", "asset", "counterparty_account", "firm", "reference"}
+
+func newEntryReport(entry *client.Entry) entryReport {
+	report := entryReport{
+		Height: entry.Position.Height, Index: entry.Position.Index, Time: entry.Time.UTC().Format(entryTimeLayout), Account: entry.Account,
+		Direction: "credit", Amount: entry.Asset.FormatAmount(entry.Amount), Asset: entry.Asset.GetCode(), Firm: entry.Firm, Reference: entry.Reference,
+	}
+	if entry.IsDebit {
+		report.Direction = "debit"
+	}
+	if entry.Counterparty != nil {
+		report.Counterparty = fmt.Sprint(*entry.Counterparty)
+	}
+	return report
+}
+
+func (r *entryReport) getCells() []string {
+	return []string{
+		fmt.Sprint(r.Height), fmt.Sprint(r.Index), r.Time, fmt.Sprint(r.Account), r.Direction, r.Amount, r.Asset, r.Counterparty, r.Firm, r.Reference,
+	}
+}
