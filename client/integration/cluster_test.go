@@ -54,7 +54,7 @@ func startCluster(t *testing.T, partitions ...[]string) *cluster {
 	if testing.Short() {
 		t.Skip("starts validator processes")
 	}
-	options := devnet.InitOptions{Parameters: types.NewDefaultParameters()}
+	options := devnet.InitOptions{Parameters: types.NewDefaultParameters(), Overrides: []string{"index.statements=true"}}
 	options.Parameters.BlockIntervalMs, options.Parameters.ReferenceWindow, options.Parameters.EpochLength = 50, referenceWindow, 20
 	for index := range firmCount {
 		options.Validators = append(options.Validators, tablefile.Validator{Name: fmt.Sprint("v", index), Firm: getFirmName(index), Power: 1})

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"path/filepath"
@@ -66,6 +68,7 @@ type testNode struct {
 	httpClient   *http.Client
 	ledger       zuvarov1connect.LedgerServiceClient
 	chain        zuvarov1connect.ChainServiceClient
+	query        zuvarov1connect.QueryServiceClient
 
 	// isCutOff makes the read barrier wait forever.
 	isCutOff        atomic.Bool
@@ -82,16 +85,26 @@ func startTestNode(t testing.TB, configure ...func(*Dependencies)) *testNode {
 	directory := t.TempDir()
 	node := &testNode{Fixture: newTestFixture(), t: t, confirmRequests: make(chan types.Height, 64), confirms: map[types.Height]types.Aggregate{}}
 	node.store = chaintest.Must(store.Open(vfs.OS{}, filepath.Join(directory, "store"), store.Options{SegmentBytes: 1 << 20}))
+	state := node.NewState()
 	referenceIndex := chaintest.Must(index.Open(index.Config{
 		Directory: filepath.Join(directory, "index"), Store: node.store, Genesis: node.Genesis, Scope: index.Scope{ExtraFirms: []types.FirmID{0, 1, 2}},
+		FindAccount: state.GetAccount,
 	}))
 	t.Cleanup(func() { node.check(errors.Join(referenceIndex.Close(), node.store.Close())) })
 	node.dependencies = Dependencies{
-		State: node.NewState(), Index: referenceIndex, LightClient: chaintest.Must(verify.NewLightClient(node.Genesis, modelscheme.Scheme{})),
+		State: state, Index: referenceIndex, LightClient: chaintest.Must(verify.NewLightClient(node.Genesis, modelscheme.Scheme{})),
 		History:     history.New(history.Config{Store: node.store, RequestConfirm: node.requestConfirm, ConfirmRetryInterval: 50 * time.Millisecond}),
 		SubmitBatch: node.admitBatch, WaitUntilCurrent: node.waitUntilCurrent, CheckReadiness: func() error { return nil },
 		ValidatorName: "v000", CatchUpTimeout: testCatchUpTimeout,
 	}
+	node.dependencies.Replayer = history.NewReplayer(node.dependencies.History, history.ReplayConfig{
+		Genesis: node.Genesis, Scheme: modelscheme.Scheme{},
+		OpenAccountsFile: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(node.AccountsFile)), nil },
+		Snapshots: []history.SnapshotSource{{
+			ListSnapshots: node.store.ListSnapshots,
+			OpenSnapshot:  func(height types.Height) (io.ReadCloser, error) { return node.store.OpenSnapshot(height) },
+		}},
+	})
 	for _, change := range configure {
 		change(&node.dependencies)
 	}
@@ -102,6 +115,7 @@ func startTestNode(t testing.TB, configure ...func(*Dependencies)) *testNode {
 	node.httpClient = &http.Client{Transport: transport}
 	node.ledger = zuvarov1connect.NewLedgerServiceClient(node.httpClient, node.url, connect.WithGRPC())
 	node.chain = zuvarov1connect.NewChainServiceClient(node.httpClient, node.url)
+	node.query = zuvarov1connect.NewQueryServiceClient(node.httpClient, node.url)
 	return node
 }
 

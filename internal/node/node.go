@@ -24,6 +24,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/eventloop"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/index"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/p2p"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/replica"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
@@ -60,6 +61,8 @@ type node struct {
 	metrics  *metrics
 	// peerSets holds the hashes of the validator sets behind the current peer list.
 	peerSets [2]types.Hash
+	// peerDirectory is the directory under which the followers were last checked.
+	peerDirectory *ledger.Directory
 }
 
 // CreateSignerRecord creates the signer record of a new key in dataDirectory.
