@@ -11,7 +11,8 @@ type Mode string
 
 const (
 	// ModeDirect sends each part to every validator. It takes one hop and trusts no relay, but the
-	// proposer uploads the block once for each validator. Use it only for small sets.
+	// proposer uploads the block once for each validator. ModeTree does the same for small sets,
+	// so use it only for comparison.
 	ModeDirect Mode = "direct"
 	// ModeTree sends each part down its own relay tree of at most three hops.
 	ModeTree Mode = "tree"
@@ -21,7 +22,7 @@ const (
 	ModeErasure Mode = "erasure"
 
 	// DefaultMode is the mode of a Config that names none.
-	DefaultMode = ModeDirect
+	DefaultMode = ModeTree
 )
 
 // ParseMode returns the mode called name, or DefaultMode for the empty name.
