@@ -35,10 +35,6 @@ type Config struct {
 	Broadcast *broadcast.Service
 	Mempool   *mempool.Mempool
 	Evidence  EvidenceSource
-	// SliceInterval is the time between the slices of a block that this node builds.
-	SliceInterval time.Duration
-	// OnBuilt receives the body of a block that Build has finished and published.
-	OnBuilt func(position consensus.Position, slices []*types.Slice, evidence []types.Evidence)
 	// OnChecked receives the verdict on a loaded block. block is nil if its parts do not decode.
 	OnChecked func(header *types.Header, block *types.Block, check consensus.BlockCheck)
 	// OnExecuted receives the result that Execute asked for.
@@ -53,12 +49,11 @@ type Assembler struct {
 
 // heightWork is discarded at the next height.
 type heightWork struct {
-	view    *schedule.View
-	round   types.Round
-	parts   map[types.Hash]*part
-	stream  *stream
-	loads   []*load
-	builder *builder
+	view   *schedule.View
+	round  types.Round
+	parts  map[types.Hash]*part
+	stream *stream
+	loads  []*load
 }
 
 // New returns an assembler that needs SetView before any other call.
@@ -79,11 +74,11 @@ func (a *Assembler) post(height types.Height, task func(*heightWork)) {
 	})
 }
 
-// EnterRound abandons the stream and the unfinished block of an earlier round, and forgets droppedBlocks.
+// EnterRound abandons the stream of an earlier round, and forgets droppedBlocks.
 func (a *Assembler) EnterRound(position consensus.Position, droppedBlocks []types.Hash) {
 	a.post(position.Height, func(work *heightWork) {
 		if position.Round > work.round {
-			work.round, work.stream, work.builder = position.Round, newStream(), nil
+			work.round, work.stream = position.Round, newStream()
 			work.loads = slices.DeleteFunc(work.loads, func(entry *load) bool { return slices.Contains(droppedBlocks, entry.payloadHash) })
 			work.dropUnusedParts()
 		}
@@ -92,13 +87,18 @@ func (a *Assembler) EnterRound(position consensus.Position, droppedBlocks []type
 
 // HandlePart receives a part from the broadcast service.
 func (a *Assembler) HandlePart(received broadcast.Part) {
-	a.post(received.Height, func(work *heightWork) {
-		if work.parts[received.Hash] == nil {
-			work.parts[received.Hash] = &part{hash: received.Hash, data: received.Data}
+	a.addPart(received, &part{hash: received.Hash, data: received.Data})
+}
+
+// addPart keeps content, and starts to prepare it if origin places it in the current round's stream.
+func (a *Assembler) addPart(origin broadcast.Part, content *part) {
+	a.post(origin.Height, func(work *heightWork) {
+		if work.parts[content.hash] == nil {
+			work.parts[content.hash] = content
 		}
-		if !received.IsPulled && received.Round == work.round && received.Index < types.MaxBlockSlices {
-			work.stream.addSlice(received.Index, received.Hash)
-			a.prepareSlice(work, work.parts[received.Hash])
+		if !origin.IsPulled && origin.Round == work.round && origin.Index < types.MaxBlockSlices {
+			work.stream.addSlice(origin.Index, content.hash)
+			a.prepareSlice(work, work.parts[content.hash])
 		}
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/eventloop"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -14,65 +16,89 @@ const (
 	// evidencePartIndex keeps the evidence part out of the sequence of slices.
 	evidencePartIndex = types.MaxBlockSlices
 	// initialBudgetShare is the share of the block's limits that is available at once. The rest opens
-	// over the interval, so that one firm's backlog cannot fill the block before other firms' batches arrive.
-	initialBudgetShare = 0.25
+	// at one block for each budgetPeriod. That keeps a backlog from reaching the validators as one burst,
+	// and one firm's backlog from filling the block before other firms' batches arrive.
+	// See journal/block-streaming.md.
+	initialBudgetShare = 0.15
+	budgetPeriod       = time.Second
 	// minSlicesPerInterval shortens the slice interval when blocks are frequent.
 	minSlicesPerInterval = 4
 	// maxSlicesPerInterval lengthens it when blocks are rare, so that the last cut finds free slice indexes.
 	maxSlicesPerInterval = types.MaxBlockSlices / 4
 )
 
-// builder is the block that this node streams as the proposer.
-type builder struct {
+// Builder streams the blocks that this node proposes. It has a loop of its own, so that executing
+// earlier slices never delays the proposal. Its methods are thread-safe.
+type Builder struct {
+	loop          eventloop.Loop
+	assembler     *Assembler
+	sliceInterval time.Duration
+	onBuilt       func(position consensus.Position, slices []*types.Slice, evidence []types.Evidence)
+	current       *draft
+}
+
+// draft is the block being streamed.
+type draft struct {
+	view                      *schedule.View
 	round                     types.Round
 	startedAt, dueAt          time.Duration
 	slices                    []*types.Slice
 	byteCount, signatureCount int
 }
 
-// Build streams slices until monotonic time dueAt, and then reports the body to OnBuilt.
-func (a *Assembler) Build(position consensus.Position, dueAt time.Duration) {
-	a.post(position.Height, func(work *heightWork) {
-		if position.Round == work.round {
-			work.builder = &builder{round: position.Round, startedAt: a.config.Loop.GetMonotonicTime(), dueAt: dueAt}
-			a.continueBuilding(work, work.builder)
-		}
+// NewBuilder returns a builder that cuts a slice every sliceInterval, hands its parts to assembler,
+// and calls onBuilt on loop with each finished body.
+func NewBuilder(loop eventloop.Loop, assembler *Assembler, sliceInterval time.Duration,
+	onBuilt func(consensus.Position, []*types.Slice, []types.Evidence),
+) *Builder {
+	return &Builder{loop: loop, assembler: assembler, sliceInterval: sliceInterval, onBuilt: onBuilt}
+}
+
+// Build streams slices until monotonic time dueAt.
+func (b *Builder) Build(view *schedule.View, round types.Round, dueAt time.Duration) {
+	b.loop.Post(func() {
+		b.current = &draft{view: view, round: round, startedAt: b.loop.GetMonotonicTime(), dueAt: dueAt}
+		b.continueDraft(b.current)
 	})
 }
 
-func (a *Assembler) continueBuilding(work *heightWork, current *builder) {
-	now := a.config.Loop.GetMonotonicTime()
-	if now >= current.dueAt {
-		a.cutSlices(work, current, 1)
-		a.finishBuilding(work, current)
+// Cancel abandons the unfinished block, if there is one.
+func (b *Builder) Cancel() { b.loop.Post(func() { b.current = nil }) }
+
+func (b *Builder) continueDraft(current *draft) {
+	if b.current != current {
 		return
 	}
-	progress := float64(now-current.startedAt) / float64(current.dueAt-current.startedAt)
-	a.cutSlices(work, current, initialBudgetShare+(1-initialBudgetShare)*progress)
+	now, interval := b.loop.GetMonotonicTime(), current.view.Parameters.GetBlockInterval()
+	b.cutSlices(current, min(1, initialBudgetShare+float64(now-current.startedAt)/float64(max(interval, budgetPeriod))))
+	if now >= current.dueAt {
+		b.finishDraft(current)
+		return
+	}
 	// Cuts are aligned to the due time, so the last slice, which is on the critical path, covers one period.
-	interval := work.view.Parameters.GetBlockInterval()
-	period := max(min(a.config.SliceInterval, interval/minSlicesPerInterval), interval/maxSlicesPerInterval)
+	period := max(min(b.sliceInterval, interval/minSlicesPerInterval), interval/maxSlicesPerInterval)
 	nextCutAt := current.dueAt - (current.dueAt-now-1)/period*period
-	a.config.Loop.PostAfter(nextCutAt-a.config.Loop.GetMonotonicTime(), func() {
-		if a.work == work && work.builder == current {
-			a.continueBuilding(work, current)
-			a.advance()
-		}
-	})
+	b.loop.PostAfter(nextCutAt-b.loop.GetMonotonicTime(), func() { b.continueDraft(current) })
 }
 
 // cutSlices publishes the waiting batches that fit budgetShare of the block's limits.
-func (a *Assembler) cutSlices(work *heightWork, current *builder, budgetShare float64) {
-	height, parameters := work.view.GetHeight(), &work.view.Parameters
+func (b *Builder) cutSlices(current *draft, budgetShare float64) {
+	parameters := &current.view.Parameters
 	maxBytes, maxSignatures := int(budgetShare*float64(parameters.MaxBlockBytes)), int(budgetShare*float64(parameters.MaxBlockSignatures))
+	// However small the limits are, the largest batch must be able to enter a block.
+	maxBytes, maxSignatures = max(maxBytes, types.MaxSliceBytes), max(maxSignatures, types.MaxBatchSigners)
 	for len(current.slices) < types.MaxBlockSlices && current.byteCount < maxBytes && current.signatureCount < maxSignatures {
-		batches := a.config.Mempool.TakeBatches(height, current.round, min(types.MaxSliceBytes, maxBytes-current.byteCount), maxSignatures-current.signatureCount)
+		batches := b.assembler.config.Mempool.TakeBatches(current.view.GetHeight(), current.round,
+			min(types.MaxSliceBytes, maxBytes-current.byteCount), maxSignatures-current.signatureCount)
 		previousByteCount := current.byteCount
 		for len(batches) > 0 && len(current.slices) < types.MaxBlockSlices {
 			batchCount := countSliceBatches(batches)
 			slice := types.NewSlice(batches[:batchCount:batchCount])
 			if batches = batches[batchCount:]; current.byteCount+len(slice.Bytes) <= int(parameters.MaxBlockBytes) {
-				a.publishSlice(work, current, slice)
+				b.publishPart(current, uint32(len(current.slices)), &part{hash: slice.Hash, data: slice.Bytes, slice: slice, isVerified: true})
+				current.slices = append(current.slices, slice)
+				current.byteCount += len(slice.Bytes)
+				current.signatureCount += slice.GetSignatureCount()
 			}
 		}
 		if current.byteCount-previousByteCount < types.MaxSliceBytes-types.MaxBatchBytes {
@@ -93,26 +119,18 @@ func countSliceBatches(batches []*types.Batch) int {
 	return len(batches)
 }
 
-func (a *Assembler) publishSlice(work *heightWork, current *builder, slice *types.Slice) {
-	height, index := work.view.GetHeight(), uint32(len(current.slices))
-	a.config.Broadcast.Publish(height, current.round, index, slice.Bytes)
-	current.slices = append(current.slices, slice)
-	current.byteCount += len(slice.Bytes)
-	current.signatureCount += slice.GetSignatureCount()
-	// The mempool has verified the signatures.
-	work.parts[slice.Hash] = &part{hash: slice.Hash, data: slice.Bytes, slice: slice, isPrepared: true}
-	work.stream.addSlice(index, slice.Hash)
-	a.config.Loop.RunInBackground(func() { a.announceSlice(height, slice) }, nil)
+func (b *Builder) publishPart(current *draft, index uint32, own *part) {
+	height := current.view.GetHeight()
+	b.assembler.config.Broadcast.Publish(height, current.round, index, own.data)
+	b.assembler.addPart(broadcast.Part{Height: height, Round: current.round, Index: index}, own)
 }
 
-func (a *Assembler) finishBuilding(work *heightWork, current *builder) {
-	work.builder = nil
-	evidence := a.config.Evidence.SelectEvidence(work.view)
+func (b *Builder) finishDraft(current *draft) {
+	b.current = nil
+	evidence := b.assembler.config.Evidence.SelectEvidence(current.view)
 	if len(evidence) > 0 {
 		section := types.EncodeEvidenceList(evidence)
-		hash := crypto.HashBytes(section)
-		work.parts[hash] = &part{hash: hash, data: section}
-		a.config.Broadcast.Publish(work.view.GetHeight(), current.round, evidencePartIndex, section)
+		b.publishPart(current, evidencePartIndex, &part{hash: crypto.HashBytes(section), data: section})
 	}
-	a.config.OnBuilt(consensus.Position{Height: work.view.GetHeight(), Round: current.round}, current.slices, evidence)
+	b.onBuilt(consensus.Position{Height: current.view.GetHeight(), Round: current.round}, current.slices, evidence)
 }

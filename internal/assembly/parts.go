@@ -17,6 +17,8 @@ type part struct {
 	slice                   *types.Slice
 	err                     error
 	isPreparing, isPrepared bool
+	// isVerified marks this node's own slice, whose signatures its mempool has verified.
+	isVerified bool
 }
 
 func getPartHashes(manifest *types.Manifest) []types.Hash {
@@ -52,6 +54,9 @@ func (a *Assembler) prepareSlice(work *heightWork, entry *part) {
 			}
 		}
 		a.announceSlice(view.GetHeight(), slice)
+		if entry.isVerified {
+			return
+		}
 		if invalid := types.VerifyBatches(view.ChainID, slice.Batches); invalid != nil {
 			err = fmt.Errorf("batch %s: %w", slice.Batches[invalid[0]].ID, types.ErrInvalidSignature)
 		}

@@ -48,7 +48,7 @@ func (r *Replica) runEffect(effect consensus.Effect) {
 	case consensus.EnterRound:
 		r.enterRound(effect)
 	case consensus.BuildBlock:
-		r.assembler.Build(consensus.Position{Height: r.view.GetHeight(), Round: effect.Round}, effect.DueAt)
+		r.builder.Build(r.view, effect.Round, effect.DueAt)
 	case consensus.LoadBlock:
 		r.reportStage(StageProposal, effect.Manifest.Header.Payload.Time)
 		r.assembler.Load(effect.Manifest, effect.Sources, effect.IsStreamed)
@@ -104,6 +104,7 @@ func (r *Replica) enterRound(effect consensus.EnterRound) {
 	if r.height.decision == nil {
 		r.assembler.EnterRound(position, effect.DroppedBlocks)
 	}
+	r.builder.Cancel()
 	r.Broadcast.SetRound(position.Round)
 	r.Evidence.HandleRound(r.view, position.Round)
 	r.forwardBatchesTo(position.Height, r.view.GetProposer(position.Round), r.view.GetProposer(position.Round+1))

@@ -41,6 +41,7 @@ type Replica struct {
 
 	config    Config
 	assembler *assembly.Assembler
+	builder   *assembly.Builder
 	status    atomic.Pointer[Status]
 
 	// The remaining fields belong to the consensus loop.
@@ -137,8 +138,9 @@ func (r *Replica) buildServices() (err error) {
 	}
 	r.assembler = assembly.New(assembly.Config{
 		Loop: r.config.NewLoop(), State: r.State, Store: r.Store, Broadcast: r.Broadcast, Mempool: r.Mempool, Evidence: evidence,
-		SliceInterval: r.config.SliceInterval, OnBuilt: r.handleBuilt, OnChecked: r.handleChecked, OnExecuted: r.handleExecuted,
+		OnChecked: r.handleChecked, OnExecuted: r.handleExecuted,
 	})
+	r.builder = assembly.NewBuilder(r.config.NewLoop(), r.assembler, r.config.SliceInterval, r.handleBuilt)
 	r.Syncer = r.newSyncer()
 	return nil
 }
