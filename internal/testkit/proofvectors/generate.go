@@ -1,5 +1,6 @@
 // Package proofvectors generates the language-neutral vectors of receipts, commit proofs and encodings
-// under vectors/proofs. Each case states its verdict by construction, never by running the verifier.
+// under vectors/proofs, and of evidence under vectors/evidence.
+// Each case states its verdict by construction, never by running the verifier.
 package proofvectors
 
 //go:generate go test . -run TestPublishedVectorsAreCurrent -update

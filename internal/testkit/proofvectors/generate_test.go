@@ -9,14 +9,16 @@ import (
 	"testing"
 )
 
-const vectorDirectory = "../../../vectors/proofs"
-
-var shouldUpdate = flag.Bool("update", false, "rewrite the files under vectors/proofs")
+var shouldUpdate = flag.Bool("update", false, "rewrite the files under vectors")
 
 func TestPublishedVectorsAreCurrent(t *testing.T) {
-	files := Generate()
+	checkPublishedFiles(t, "../../../vectors/proofs", Generate())
+	checkPublishedFiles(t, "../../../vectors/evidence", GenerateEvidence())
+}
+
+func checkPublishedFiles(t *testing.T, vectorDirectory string, files map[string][]byte) {
 	if *shouldUpdate {
-		writeFiles(t, files)
+		writeFiles(t, vectorDirectory, files)
 	}
 	directory := os.DirFS(vectorDirectory)
 	err := fs.WalkDir(directory, ".", func(name string, entry fs.DirEntry, err error) error {
@@ -34,7 +36,7 @@ func TestPublishedVectorsAreCurrent(t *testing.T) {
 	}
 }
 
-func writeFiles(t *testing.T, files map[string][]byte) {
+func writeFiles(t *testing.T, vectorDirectory string, files map[string][]byte) {
 	if err := os.RemoveAll(vectorDirectory); err != nil {
 		t.Fatal(err)
 	}
