@@ -42,7 +42,7 @@ type errorRecorder struct {
 
 func (r *errorRecorder) Read(buffer []byte) (int, error) {
 	count, err := r.reader.Read(buffer)
-	if err != nil && err != io.EOF { //nolint:errorlint // Only the plain value is the end of the object.
+	if err != nil && err != io.EOF {
 		r.err = err
 	}
 	return count, err

@@ -21,7 +21,8 @@ const (
 
 // StorageConfig configures the block log.
 type StorageConfig struct {
-	LogSegmentBytes int64 `toml:"log_segment_bytes" comment:"Size of a block log file. A start reads the last one; pruning removes whole ones."`
+	LogSegmentBytes     int64 `toml:"log_segment_bytes" comment:"Size of a block log file. A start reads the last one; pruning removes whole ones."`
+	ScrubBytesPerSecond int64 `toml:"scrub_bytes_per_second" comment:"Rate at which old blocks are read to find damage, which peers then repair. 0 disables it."`
 }
 
 // ArchiveConfig configures archiving and pruning. docs/storage.md describes both.
@@ -35,7 +36,7 @@ type ArchiveConfig struct {
 }
 
 func newDefaultStorageConfig() StorageConfig {
-	return StorageConfig{LogSegmentBytes: store.DefaultSegmentBytes}
+	return StorageConfig{LogSegmentBytes: store.DefaultSegmentBytes, ScrubBytesPerSecond: 8 << 20}
 }
 
 func newDefaultArchiveConfig() ArchiveConfig {
@@ -53,6 +54,8 @@ func (c *Config) validateStorage() error {
 		return &KeyError{"storage.log_segment_bytes", fmt.Sprintf("%d is outside %d to %d", size, minLogSegmentBytes, maxLogSegmentBytes), useDefault}
 	}
 	switch archive := &c.Archive; {
+	case c.Storage.ScrubBytesPerSecond < 0:
+		return &KeyError{"storage.scrub_bytes_per_second", "the rate is negative", useDefault}
 	case c.Index.CacheBytes < 1<<20:
 		return &KeyError{"index.cache_bytes", fmt.Sprintf("%d is below %d", c.Index.CacheBytes, 1<<20), useDefault}
 	case archive.SegmentHeights < 1 || archive.SegmentHeights > MaxArchiveSegmentHeights:

@@ -124,6 +124,10 @@ func (n *node) run(parent context.Context) (err error) {
 	n.logger.Info("started", "height", n.replica.State.GetView().GetHeight(), "chain_id", n.replica.State.GetView().ChainID)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { n.network.Run(groupContext); return nil })
+	group.Go(func() error {
+		runScrubber(groupContext, n.replica.Store, n.home.Config.Storage.ScrubBytesPerSecond)
+		return nil
+	})
 	group.Go(func() error { n.runArchiver(groupContext); return nil })
 	group.Go(func() error { return n.serveAPI(groupContext) })
 	group.Go(func() error { return n.serveMetrics(groupContext) })

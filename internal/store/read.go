@@ -96,6 +96,32 @@ func (s *Store) readParticipation(height types.Height) (participation *types.Agg
 	return participation, err
 }
 
+// CheckHeight reads every record of height and verifies its checksum, so that damage makes the height
+// missing. It decodes no slice, and returns the number of bytes read.
+func (s *Store) CheckHeight(height types.Height) (byteCount int64, err error) {
+	err = s.readHeight(height, func(reader *logReader, entry heightEntry, commit *storedCommit) error {
+		checkRecords := func(kind recordKind, locations ...location) (err error) {
+			for _, at := range locations {
+				if err == nil && at.isSet() {
+					_, err = reader.readRecord(kind, at)
+					byteCount += int64(at.length)
+				}
+			}
+			return err
+		}
+		byteCount = int64(entry.commit.length) + int64(commit.block.length)
+		if err := checkRecords(confirmRecord, entry.confirm); err != nil || !commit.block.isSet() {
+			return err
+		}
+		block, err := decodeRecord(reader, blockRecord, commit.block, readStoredBlock)
+		if err != nil {
+			return err
+		}
+		return checkRecords(sliceRecord, block.sliceLocations...)
+	})
+	return byteCount, err
+}
+
 // readHeight calls visit with the commit of height, and marks the height missing on any damage.
 func (s *Store) readHeight(height types.Height, visit func(*logReader, heightEntry, *storedCommit) error) error {
 	s.mutex.Lock()

@@ -87,9 +87,11 @@ func requireRepairable(t *testing.T, fileSystem *crashfs.FS, lastHeight types.He
 		t.Fatal("the voting state was lost without a report")
 	}
 	for height := types.Height(1); height <= lastHeight; height++ {
+		_, _ = store.CheckHeight(height)
+		missingHeights := store.GetMissingHeights()
 		if err := readAndCompare(t, store, height); err != nil {
 			requireError(t, err, ErrNotFound)
-			if store.GetDamageCount() == 0 || (height <= store.GetTip() && !store.GetMissingHeights().Contains(height)) {
+			if store.GetDamageCount() == 0 || (height <= store.GetTip() && !missingHeights.Contains(height)) {
 				t.Fatalf("height %d was lost without a report: %v", height, err)
 			}
 		}
