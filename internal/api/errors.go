@@ -32,7 +32,6 @@ const (
 	codeNotFound           = zuvarov1.ErrorCode_ERROR_CODE_NOT_FOUND
 	codeHistoryUnavailable = zuvarov1.ErrorCode_ERROR_CODE_HISTORY_UNAVAILABLE
 	codeInvalidEvidence    = zuvarov1.ErrorCode_ERROR_CODE_INVALID_EVIDENCE
-	codeReadOnlyNode       = zuvarov1.ErrorCode_ERROR_CODE_READ_ONLY_NODE
 	codeInternal           = zuvarov1.ErrorCode_ERROR_CODE_INTERNAL
 )
 
@@ -52,7 +51,6 @@ var connectCodes = map[zuvarov1.ErrorCode]connect.Code{
 	codeNotFound:           connect.CodeNotFound,
 	codeHistoryUnavailable: connect.CodeFailedPrecondition,
 	codeInvalidEvidence:    connect.CodeInvalidArgument,
-	codeReadOnlyNode:       connect.CodeFailedPrecondition,
 	codeInternal:           connect.CodeInternal,
 }
 

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/evidencenet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/index"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
@@ -38,7 +39,8 @@ type Dependencies struct {
 	Index *index.Index
 	// Replayer is nil on a node that proves no past balance.
 	Replayer *history.Replayer
-	// SubmitBatch is mempool.Mempool.Submit. It is nil on a node that admits no batches.
+	Evidence *evidencenet.Service
+	// SubmitBatch is mempool.Mempool.Submit.
 	SubmitBatch func(*types.Batch) error
 	// WaitUntilCurrent is the read barrier blocksync.Syncer.WaitUntilCurrent.
 	WaitUntilCurrent func(done func(types.Height)) (cancel func())
@@ -63,6 +65,7 @@ type service struct {
 	tokens  *tokenCache
 	// verificationSlots leaves at least half of the cores to consensus, whatever callers submit.
 	verificationSlots *semaphore.Weighted
+	evidenceLimiter   *evidenceLimiter
 }
 
 // NewHandler returns the handler of all services. Serve it with Serve.
@@ -75,7 +78,7 @@ func NewHandler(dependencies Dependencies) http.Handler {
 	}
 	s := &service{
 		Dependencies: dependencies, chainID: dependencies.LightClient.GetAnchor().GetChainID(),
-		metrics: newMetrics(dependencies.Registerer), tokens: newTokenCache(),
+		metrics: newMetrics(dependencies.Registerer), tokens: newTokenCache(), evidenceLimiter: newEvidenceLimiter(),
 		verificationSlots: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
 	}
 	options := connect.WithHandlerOptions(
@@ -96,6 +99,7 @@ func NewHandler(dependencies Dependencies) http.Handler {
 	addService(zuvarov1connect.NewLedgerServiceHandler(s, options))
 	addService(zuvarov1connect.NewChainServiceHandler(s, options))
 	addService(zuvarov1connect.NewQueryServiceHandler(s, options))
+	addService(zuvarov1connect.NewEvidenceServiceHandler(s, options))
 	addService(zuvarov1connect.NewGovernanceServiceHandler(&governanceService{service: s, previewSlot: semaphore.NewWeighted(1)}, options))
 	return mux
 }

@@ -175,9 +175,6 @@ func (c *submission) newEarlyError(batch *submittedBatch) error {
 
 // admitBatch hands an admissible batch to the mempool, unless its signers skipped the reference check.
 func (c *submission) admitBatch(ctx context.Context, batch *submittedBatch) error {
-	if c.Dependencies.SubmitBatch == nil {
-		return newError(codeReadOnlyNode, "this node is a follower and admits no batches; submit to a validator")
-	}
 	if err := c.CheckReadiness(); err != nil {
 		return newError(codeNodeBehind, "node is not ready: %v", err)
 	}

@@ -208,13 +208,12 @@ func TestNodeThatCannotAdmitSaysWhy(t *testing.T) {
 		codeOverloaded: func(d *Dependencies) {
 			d.SubmitBatch = func(*types.Batch) error { return &mempool.OverloadedError{RetryAfter: 500 * time.Millisecond} }
 		},
-		codeNodeBehind:   func(d *Dependencies) { d.CheckReadiness = func() error { return errors.New("catching up") } },
-		codeReadOnlyNode: func(d *Dependencies) { d.SubmitBatch = nil },
+		codeNodeBehind: func(d *Dependencies) { d.CheckReadiness = func() error { return errors.New("catching up") } },
 	} {
 		node := startTestNode(t, configure)
 		batch := node.SignTransfers(0, 0, newTransfer(0, 1, 1, "a"))
 		_, err := callMethod(node.ledger.SubmitBatch, &zuvarov1.SubmitBatchRequest{Batch: batch.Bytes})
-		if detail := expectErrorCode(t, err, expected); (detail.RetryAfterMs == 0) != (expected == codeReadOnlyNode) {
+		if detail := expectErrorCode(t, err, expected); detail.RetryAfterMs == 0 {
 			t.Errorf("%v has retry_after_ms %d", expected, detail.RetryAfterMs)
 		}
 		node.commitBatches(batch) // Another node admitted it.

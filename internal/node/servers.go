@@ -40,11 +40,9 @@ func (n *node) serveAPI(ctx context.Context) error {
 	}
 	dependencies := api.Dependencies{
 		State: n.replica.State, History: n.history, LightClient: n.replica.LightClient, Index: n.index, Replayer: n.newReplayer(),
+		SubmitBatch: n.replica.Mempool.Submit, Evidence: n.replica.Evidence,
 		WaitUntilCurrent: n.replica.Syncer.WaitUntilCurrent, CheckReadiness: n.checkReadiness,
 		Logger: n.logger, Registerer: n.metrics.registry,
-	}
-	if n.home.ValidatorKey != nil {
-		dependencies.SubmitBatch = n.replica.Mempool.Submit
 	}
 	if validator := n.findOwnValidator(); validator != nil {
 		dependencies.ValidatorName = validator.Name

@@ -25,9 +25,9 @@ const (
 	// MaxPageSize bounds the outcomes in a page of GetStatement and ReadFeed.
 	MaxPageSize = 10_000
 	// MaxEvidenceFiles bounds the proof files of SubmitEvidence.
-	MaxEvidenceFiles = 8
+	MaxEvidenceFiles = 4
 	// MaxEvidenceVotes bounds the votes of SubmitEvidence.
-	MaxEvidenceVotes = 1024
+	MaxEvidenceVotes = 32_768
 )
 
 // A submission waits DefaultSubmitTimeout unless it sets timeout_ms, which is capped at MaxSubmitTimeout.

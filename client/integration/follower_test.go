@@ -1,0 +1,157 @@
+package integration_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/config"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/devnet"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// follower is a follower process with a client of firm 0 that knows no other endpoint.
+type follower struct {
+	*cluster
+	home    *config.Home
+	url     string
+	client  *client.Client
+	process *exec.Cmd
+}
+
+func (c *cluster) startFollower(initArguments ...string) *follower {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	c.requireSuccess(err)
+	c.requireSuccess(listener.Close())
+	directory := filepath.Join(c.t.TempDir(), "follower")
+	c.runCommand(0, append([]string{
+		"follower", "init", "--home", directory, "--genesis", filepath.Join(c.Directory, devnet.GenesisFileName),
+		"--accounts-file", filepath.Join(c.Directory, "accounts.bin"), "--set", "api.listen_address=" + listener.Addr().String(),
+		"--set", "peer.listen_address=127.0.0.1:0", "--set", "metrics.listen_address=127.0.0.1:0",
+	}, initArguments...)...)
+	f := &follower{cluster: c, url: "http://" + listener.Addr().String()}
+	f.home, err = config.LoadHome(directory)
+	c.requireSuccess(err)
+	clientConfig := c.loadFirmConfig()
+	clientConfig.Endpoints = []client.Endpoint{{URL: f.url, Firm: getFirmName(0)}}
+	f.client, err = client.New(clientConfig, client.Options{Timeout: time.Minute})
+	c.requireSuccess(err)
+	c.t.Cleanup(func() {
+		_ = f.client.Close()
+		f.killProcess()
+	})
+	f.startProcess()
+	return f
+}
+
+// loadFirmConfig returns the client config with only the key of firm 0.
+func (c *cluster) loadFirmConfig() client.Config {
+	clientConfig, err := client.LoadConfig(filepath.Join(c.Directory, devnet.ClientConfigFileName))
+	c.requireSuccess(err)
+	clientConfig.Keys = clientConfig.Keys[:1]
+	return clientConfig
+}
+
+func (f *follower) startProcess() {
+	f.process = exec.Command(os.Args[0], "node", "--home", f.home.Directory)
+	f.process.Stderr = f.t.Output()
+	f.requireSuccess(f.process.Start())
+}
+
+func (f *follower) killProcess() {
+	_ = f.process.Process.Kill()
+	_ = f.process.Wait() // It reports the signal.
+}
+
+// getHeight waits until the follower serves its API.
+func (f *follower) getHeight() types.Height {
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		status, err := f.client.GetStatus(f.t.Context(), f.url)
+		if err == nil || time.Now().After(deadline) {
+			f.requireSuccess(err)
+			return types.Height(status.GetHeight())
+		}
+	}
+}
+
+func TestFollowerServesHistoryThroughRestartsAndValidatorFailures(t *testing.T) {
+	c, ctx := startCluster(t), t.Context()
+	payer := c.newClient(0)
+	results, err := settleRows(ctx, payer, "before-", 5, 0)
+	c.requireSuccess(err)
+	c.waitForHeight(results[0].Height + referenceWindow) // The follower starts some epochs late.
+	f := c.startFollower("--node-key", filepath.Join(c.Directory, "auditor.key"))
+	checkHistory := func(rowCount int) {
+		t.Helper()
+		if account, err := f.client.GetAccount(ctx, 0); err != nil || int(account.Balance) != openingBalance-rowCount {
+			t.Fatalf("account = %+v (error: %v) after %d rows", account, err, rowCount)
+		}
+		if first, err := f.client.GetTransfer(ctx, getFirmName(0), "before-0"); err != nil || first.Height != results[0].Height {
+			t.Fatalf("first transfer = %+v (error: %v)", first, err)
+		}
+		stop := make(chan struct{})
+		close(stop)
+		if entries, err := followFeed(ctx, f.client, stop); err != nil || len(entries) != rowCount {
+			t.Fatalf("feed = %q (error: %v), expected %d entries", entries, err, rowCount)
+		}
+		if statement, err := f.client.GetStatement(ctx, 0, client.StatementRange{}, 0); err != nil || statement.Opening.Balance != openingBalance {
+			t.Fatalf("statement = %+v (error: %v)", statement, err)
+		}
+	}
+	checkHistory(5)
+
+	f.killProcess()
+	c.requireSuccess(c.Kill(ctx, "v3"))
+	_, err = settleRows(ctx, payer, "while-down-", 5, 0)
+	c.requireSuccess(err)
+	f.startProcess()
+	checkHistory(10)
+
+	// The follower is also an entry node.
+	_, err = settleRows(ctx, f.client, "through-follower-", 5, 0)
+	c.requireSuccess(err)
+	checkHistory(15)
+	if account, _, err := f.client.ProveBalance(ctx, 0, results[4].Height); err != nil || account.Balance != openingBalance-5 {
+		t.Errorf("proven balance = %+v (error: %v)", account, err)
+	}
+}
+
+func TestFollowerIsAdmittedOnlyWhileItsKeyHasTheFollowRole(t *testing.T) {
+	c := startCluster(t)
+	f, admin := c.startFollower(), c.newClient(0)
+	setRoles := func(roles types.Roles) types.Height {
+		t.Helper()
+		payload, err := action.Encode(&action.SetKeys{Keys: []types.FirmKey{{PublicKey: f.home.NodeKey.GetPublicKey(), Roles: roles}}})
+		c.requireSuccess(err)
+		result, err := admin.SubmitAction(t.Context(), client.Action{Reference: fmt.Sprint("roles-", roles), Payload: payload, Signers: c.loadFirmConfig().Keys})
+		if err != nil || result.Status != client.StatusSettled {
+			t.Fatalf("set_keys = %+v (error: %v)", result, err)
+		}
+		return result.Height
+	}
+	c.waitForHeight(setRoles(types.RoleRead) + 20)
+	if height := f.getHeight(); height != 0 {
+		t.Fatalf("a follower with only the read role reached height %d", height)
+	}
+
+	setRoles(types.RoleFollow)
+	_, err := f.client.GetAccount(t.Context(), 0)
+	c.requireSuccess(err)
+
+	revocationHeight := setRoles(0)
+	c.waitForHeight(revocationHeight + 20)
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	// A validator that lags may serve it for a block or two more.
+	if _, err := f.client.GetAccount(ctx, 0); !errors.Is(err, context.DeadlineExceeded) || f.getHeight() > revocationHeight+10 {
+		t.Errorf("a follower revoked at height %d is at height %d, and its read gave the error %v", revocationHeight, f.getHeight(), err)
+	}
+}
