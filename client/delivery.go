@@ -134,7 +134,7 @@ func (d *delivery) handleFailure(a *attempt, batch *outgoingBatch, err error) {
 		batch.refusal = err
 		batch.refusalCount++
 	}
-	if isPermanent(err) || getErrorCode(err) == zuvarov1.ErrorCode_ERROR_CODE_READ_ONLY_NODE {
+	if isPermanent(err) {
 		a.node.avoidAsEntry()
 	}
 	switch code := getErrorCode(err); {

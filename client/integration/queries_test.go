@@ -22,7 +22,7 @@ import (
 )
 
 type executedRow struct {
-	client.Transfer
+	types.Transfer
 	client.Result
 }
 
@@ -40,10 +40,11 @@ func (c *cluster) submitRandomRows(stop <-chan struct{}) (rows []*executedRow, e
 			return rows, submitter.Flush(c.t.Context())
 		case <-time.After(5 * time.Millisecond):
 		}
-		row := &executedRow{Transfer: newRow(random.IntN(firmCount), fmt.Sprint("row-", len(rows)))}
+		firm := random.IntN(firmCount)
+		row := &executedRow{Transfer: newRow(firm, fmt.Sprint("row-", len(rows))).Transfer}
 		row.Credit, row.Amount = types.AccountID(random.IntN(firmCount)), types.Amount(1+random.IntN(openingBalance))
 		rows = append(rows, row)
-		if err := submitter.Submit(c.t.Context(), []client.Transfer{row.Transfer}, func(results []client.Result) { row.Result = results[0] }); err != nil {
+		if err := submitter.Submit(c.t.Context(), []client.Transfer{{Firm: getFirmName(firm), Transfer: row.Transfer}}, func(results []client.Result) { row.Result = results[0] }); err != nil {
 			return nil, err
 		}
 	}

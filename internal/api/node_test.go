@@ -80,7 +80,7 @@ type testNode struct {
 }
 
 // startTestNode starts a node that indexes firms 0 to 2. configure may change its dependencies.
-func startTestNode(t testing.TB, configure ...func(*Dependencies)) *testNode {
+func startTestNode(t testing.TB, configure ...func(*testNode, *Dependencies)) *testNode {
 	t.Helper()
 	directory := t.TempDir()
 	node := &testNode{Fixture: newTestFixture(), t: t, confirmRequests: make(chan types.Height, 64), confirms: map[types.Height]types.Aggregate{}}
@@ -106,7 +106,7 @@ func startTestNode(t testing.TB, configure ...func(*Dependencies)) *testNode {
 		}},
 	})
 	for _, change := range configure {
-		change(&node.dependencies)
+		change(node, &node.dependencies)
 	}
 	node.url = "http://" + startServer(t, NewHandler(node.dependencies), ServerConfig{})
 	transport := &http.Transport{Protocols: new(http.Protocols)}

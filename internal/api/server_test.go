@@ -70,7 +70,7 @@ func FuzzJSONRequestCausesNoServerError(f *testing.F) {
 	} {
 		f.Add(body)
 	}
-	node := startTestNode(f, func(d *Dependencies) { d.CatchUpTimeout = time.Millisecond })
+	node := startTestNode(f, func(_ *testNode, d *Dependencies) { d.CatchUpTimeout = time.Millisecond })
 	node.commitBatches(node.SignTransfers(0, 0, newTransfer(0, 1, 10, "a")))
 	f.Fuzz(func(t *testing.T, body string) {
 		client := &testNode{Fixture: node.Fixture, t: t, url: node.url}

@@ -204,11 +204,13 @@ func TestSubmitEnforcesRequestLimits(t *testing.T) {
 }
 
 func TestNodeThatCannotAdmitSaysWhy(t *testing.T) {
-	for expected, configure := range map[zuvarov1.ErrorCode]func(*Dependencies){
-		codeOverloaded: func(d *Dependencies) {
+	for expected, configure := range map[zuvarov1.ErrorCode]func(*testNode, *Dependencies){
+		codeOverloaded: func(_ *testNode, d *Dependencies) {
 			d.SubmitBatch = func(*types.Batch) error { return &mempool.OverloadedError{RetryAfter: 500 * time.Millisecond} }
 		},
-		codeNodeBehind: func(d *Dependencies) { d.CheckReadiness = func() error { return errors.New("catching up") } },
+		codeNodeBehind: func(_ *testNode, d *Dependencies) {
+			d.CheckReadiness = func() error { return errors.New("catching up") }
+		},
 	} {
 		node := startTestNode(t, configure)
 		batch := node.SignTransfers(0, 0, newTransfer(0, 1, 1, "a"))
@@ -237,7 +239,7 @@ func TestTimeoutIsUnknownEvenAfterTheCommit(t *testing.T) {
 }
 
 func TestBatchSlightlyAheadOfTheNodeIsHeld(t *testing.T) {
-	node := startTestNode(t, func(d *Dependencies) { d.CatchUpTimeout = time.Second })
+	node := startTestNode(t, func(_ *testNode, d *Dependencies) { d.CatchUpTimeout = time.Second })
 	reached, unreached := node.SignTransfers(0, 1, newTransfer(0, 1, 1, "a")), node.SignTransfers(0, 2, newTransfer(0, 1, 1, "b"))
 	stream := node.openStream(newSubmitRequest(reached, unreached))
 	stream.receiveResults(0)
