@@ -27,6 +27,7 @@ func newRootCommand() *cobra.Command {
 		newDevnetCommand(),
 		newFeedCommand(),
 		newFollowerCommand(),
+		newEvidenceCommand(),
 		newNodeCommand(),
 		newTransferCommand(),
 		newVerifyCommand(),

@@ -1,0 +1,36 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// ListEvidence returns every page of the evidence that one node holds, as that node states it.
+func (s Services) ListEvidence(ctx context.Context) (cases []*zuvarov1.EvidenceCase, err error) {
+	for {
+		page, err := s.Evidence.ListEvidence(ctx, connect.NewRequest(&zuvarov1.ListEvidenceRequest{Offset: uint32(len(cases))}))
+		if err != nil {
+			return nil, err
+		}
+		if cases = append(cases, page.Msg.GetCases()...); len(page.Msg.GetCases()) == 0 || len(cases) >= int(page.Msg.GetTotalCount()) {
+			return cases, nil
+		}
+	}
+}
+
+// NewVoteRequests splits votes into requests of SubmitEvidence that are within its limit.
+func NewVoteRequests(votes []types.SignedStatement) (requests []*zuvarov1.SubmitEvidenceRequest) {
+	for chunk := range slices.Chunk(votes, zuvarov1.MaxEvidenceVotes) {
+		request := new(zuvarov1.SubmitEvidenceRequest)
+		for _, vote := range chunk {
+			request.Votes = append(request.Votes, vote.AppendTo(nil))
+		}
+		requests = append(requests, request)
+	}
+	return requests
+}

@@ -1,0 +1,26 @@
+# Every offense within twenty heights
+
+**Problem.** Twenty faulty proposers in a row are possible far below a third of the power, so rotating
+proposers do not give an honest one in time. And a faulty key can sign more offenses than any chain can hold.
+
+The options in this table were decided by reasoning, and the tests in `internal/evidence` replay them.
+
+| Option | Result |
+|---|---|
+| Inclusion rule: refuse a new block that omits what was held for 5 heights | Chosen |
+| Rank a full section by age or hash | Wrong guess: two halves of the network with different pools refuse each other's blocks forever. Rank depends only on used quota, and ties are equal |
+| A lifetime quota | Dropped for a refilling one, so that a validator that offends at every height has every offense committed |
+| One bucket of 64 for each class | Dropped for one bucket that refills by 3. Three buckets would need 18 entries a validator in each block, instead of 8, to drain in 13 heights |
+| Refuse omissions in every round | Rejected: if the evidence channel starves while consensus works, a third of the power holding one identity stalls the chain |
+| Waive the rule from a fixed round | Rejected: a long enough run of faulty proposers reaches that round at every height |
+| Waive it once the height's earlier proposers hold over a third | Chosen: faulty proposers alone cannot get there |
+
+**Pool size.** A pool holds as many identities of one validator as its quota. With fewer, a proposer with a full
+pool could neither take an overdue identity nor fill the quota that excuses its omission.
+
+**Announcers.** Wrong guess: ignore an announcement while a request for the same identities is out. Faulty peers
+that announce and never deliver would keep a request out forever. Every announcer is now asked within 500 ms.
+
+**Replicated identities.** A sorted list for each offender is rehashed whole, and offenses at scattered future
+heights never expire, so its cost would grow with every block of an attack. They are a Merkle crit-bit trie
+instead: an update hashes one path, and the offender cannot unbalance it.
