@@ -61,6 +61,13 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
+func runTests(t *testing.T, arguments ...string) ([]byte, error) {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), "go", append([]string{"test"}, arguments...)...)
+	command.Dir = moduleRoot
+	return command.CombinedOutput()
+}
+
 func TestEveryPatchApplies(t *testing.T) {
 	for _, candidate := range mutants {
 		t.Run(candidate.name, func(t *testing.T) { candidate.writeOverlay(t) })
@@ -71,12 +78,13 @@ func TestEveryMutantIsCaught(t *testing.T) {
 	if !*shouldRun {
 		t.Skip("needs -mutation.run")
 	}
+	if output, err := runTests(t, simulator, blockSync); err != nil {
+		t.Fatalf("tests fail without a mutation (error %v):\n%s", err, output)
+	}
 	for _, candidate := range mutants {
 		t.Run(candidate.name, func(t *testing.T) {
 			t.Parallel()
-			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", candidate.writeOverlay(t), candidate.testPackage)
-			command.Dir = moduleRoot
-			output, err := command.CombinedOutput()
+			output, err := runTests(t, "-vet=off", "-overlay", candidate.writeOverlay(t), candidate.testPackage)
 			var failedTests []string
 			for _, match := range failedTestPattern.FindAllSubmatch(output, -1) {
 				failedTests = append(failedTests, string(match[1]))

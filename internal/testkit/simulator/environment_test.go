@@ -16,9 +16,8 @@ func (s *script) getChainClockError() time.Duration {
 }
 
 func TestMinorityCannotMoveBlockTime(t *testing.T) {
-	runScript(t, func(config *clusterConfig) { config.twinned, config.diskAuditRate = []int{3}, 0 }, func(s *script) {
-		// The checker's bound stays that of the honest clocks.
-		s.nodes[4].kill()
+	runScript(t, func(config *clusterConfig) { config.diskAuditRate = 0 }, func(s *script) {
+		// Unlike setClockOffset, this leaves the checker's bound at the other validators' clocks.
 		s.nodes[3].process.ClockOffset = 30 * 24 * time.Hour
 		s.awaitCommit(2*time.Minute, s.height+30, s.honest...)
 		s.require(s.getChainClockError().Abs() < 2*time.Second, "chain time is off by %v", s.getChainClockError())

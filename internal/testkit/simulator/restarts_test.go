@@ -85,6 +85,26 @@ func TestWipedValidatorsCannotLowerALaterFence(t *testing.T) {
 	})
 }
 
+func TestWipedValidatorDoesNotCountItselfInItsFence(t *testing.T) {
+	runScript(t, withByzantine, func(s *script) {
+		wiped, witness, lagging := s.honest[0], s.honest[1], s.honest[2]
+		s.isolate(lagging)
+		s.adversary.strategy = strategy{voteRate: 1, reachRate: 1, answerRate: 1}
+		s.height += 4
+		s.awaitCommit(time.Minute, s.height-1, wiped, witness)
+		s.dropSteps(types.Precommit)
+		s.awaitRound(4, wiped, witness)
+		wiped.kill()
+		s.healLinks()
+		s.isolate(witness)
+		s.wipeAndStart(wiped)
+		s.healLinks()
+		s.runFor(30 * time.Second)
+		s.require(!wiped.status.HasSignerRecord, "the signer record was recreated at a height that the validator had voted in")
+		s.healAndRecover()
+	})
+}
+
 func TestRestoredValidatorAsksTheNextEpochsSet(t *testing.T) {
 	const lastHeight = 16
 	runScript(t, func(config *clusterConfig) { config.candidateCount, config.parameters.EpochLength = 3, lastHeight }, func(s *script) {
@@ -95,7 +115,7 @@ func TestRestoredValidatorAsksTheNextEpochsSet(t *testing.T) {
 		s.dropSteps(types.Precommit, types.Timeout)
 		precommit := s.awaitVotes(types.Precommit, 0, oldSet...)
 		s.isolate(leaving...)
-		s.dropSteps(types.Prevote)
+		s.dropSteps(types.Prevote, types.Precommit)
 		s.showCertificate(precommit, restored)
 		s.height++
 		s.awaitRound(4, restored)
@@ -195,8 +215,12 @@ func TestCommitCertificateKnownOnlyToARestartingValidatorSpreads(t *testing.T) {
 					s.deliver(&consensus.PositionResponse{Nonce: request.Nonce, Position: consensus.Position{Height: s.height + 1}, Admission: &commit}, restarted)
 				}
 			}
+			var informed keySet
 			s.filterMessage = func(message *simnet.Message) bool {
 				statement, isVote := findStatement(message)
+				if statement == commit.Statement && !isVote && message.From.Label == restarted.label && restarted.getTip() < s.height {
+					informed |= newKeySet(message.To.Label)
+				}
 				return !isVote || statement.Height > s.height
 			}
 			if restarted.cutPower(); hasBlock {
@@ -205,6 +229,7 @@ func TestCommitCertificateKnownOnlyToARestartingValidatorSpreads(t *testing.T) {
 				s.restoreAndStart(restarted, backup)
 			}
 			s.awaitCommit(5*time.Second, s.height, s.honest...)
+			s.require(informed == newKeySet(1, 2, 3), "the certificate was forwarded to nodes %04b before the commit, expected all", informed)
 			s.healAndRecover()
 		})
 	}
@@ -237,7 +262,9 @@ func TestFenceCoversThePositionThatNoPeerHasReached(t *testing.T) {
 				proposer = s.nodes[s.view.PredictNextProposer(0)]
 			}
 			backup := proposer.disk.Clone()
-			s.dropSteps(types.Precommit, types.Timeout)
+			if s.dropSteps(types.Precommit, types.Timeout); step == types.Timeout {
+				s.dropSteps(types.Prevote, types.Timeout)
+			}
 			statement := s.awaitVotes(step, 0, s.honest...)
 			s.isolate(proposer)
 			s.showCertificate(statement, proposer)
