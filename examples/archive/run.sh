@@ -78,6 +78,11 @@ echo "== 4. Submit the file again: nothing is paid twice, and the receipts come 
 zuvaro transfer submit "$payments" --devnet "$devnet" --out "$work/second.csv" --receipts "$work/receipts"
 [[ $(get_positions "$work/second.csv") == "$(get_positions "$work/first.csv")" ]] || fail_example "the repeat has other outcomes"
 [[ $(get_balance) == "$balance" ]] || fail_example "the repeat changed a balance"
+zuvaro transfer get --firm firm00 --reference INV-1001 --receipt "$work/receipts/by-reference.json" --devnet "$devnet"
+zuvaro account get 101 --height "$last_payment_height" --proof "$work/receipts/balance.json" --devnet "$devnet" --json >"$work/balance.json"
+[[ $(get_field balance <"$work/balance.json") == "$balance" ]] || fail_example "the balance at the pruned height differs"
+[[ $(zuvaro account statement 101 --devnet "$devnet" | grep -c ',debit,') == 2 ]] || fail_example "the statement lacks a pruned debit"
+[[ $(zuvaro feed --firm firm00 --devnet "$devnet" | grep -c ',debit,') == 2 ]] || fail_example "the feed lacks a pruned debit"
 zuvaro devnet down --dir "$devnet"
 
 echo "== 5. Verify the receipts and the archive offline"

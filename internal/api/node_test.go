@@ -100,10 +100,7 @@ func startTestNode(t testing.TB, configure ...func(*testNode, *Dependencies)) *t
 	node.dependencies.Replayer = history.NewReplayer(node.dependencies.History, history.ReplayConfig{
 		Genesis: node.Genesis, Scheme: modelscheme.Scheme{},
 		OpenAccountsFile: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(node.AccountsFile)), nil },
-		Snapshots: []history.SnapshotSource{{
-			ListSnapshots: node.store.ListSnapshots,
-			OpenSnapshot:  func(height types.Height) (io.ReadCloser, error) { return node.store.OpenSnapshot(height) },
-		}},
+		Snapshots:        []history.SnapshotSource{history.StoredSnapshots{Store: node.store, Genesis: node.Genesis, Scheme: modelscheme.Scheme{}}},
 	})
 	for _, change := range configure {
 		change(node, &node.dependencies)

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -14,15 +13,13 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// replayRetention is how long a replayed state stays in memory after its last use.
-const replayRetention = time.Minute
-
-// SnapshotSource is a place that keeps snapshots, such as the store or an archive.
-type SnapshotSource struct {
-	// ListSnapshots returns the heights of the snapshots.
-	ListSnapshots func() ([]types.Height, error)
-	OpenSnapshot  func(types.Height) (io.ReadCloser, error)
-}
+const (
+	// replayRetention is how long a replayed state stays in memory after its last use.
+	replayRetention = time.Minute
+	// snapshotTimeout bounds loading a snapshot. The load outlasts the call that started it, because it
+	// cannot be resumed.
+	snapshotTimeout = 10 * time.Minute
+)
 
 // ReplayConfig holds the dependencies of a Replayer.
 type ReplayConfig struct {
@@ -61,7 +58,7 @@ func (r *Replayer) ProveAccount(ctx context.Context, id types.AccountID, height 
 	case <-ctx.Done():
 		return nil, fmt.Errorf("the state of height %d is %w: another replay is running", height, ErrBehind)
 	}
-	if err := r.loadBaseState(height); err != nil {
+	if err := r.loadBaseState(ctx, height); err != nil {
 		return nil, err
 	}
 	if err := r.replayBlocks(ctx, height); err != nil {
@@ -97,16 +94,18 @@ func (r *Replayer) dropState() {
 func (r *Replayer) getNextHeight() types.Height { return r.state.GetView().GetHeight() }
 
 // loadBaseState sets state to the latest available one that is not above height.
-func (r *Replayer) loadBaseState(height types.Height) error {
+func (r *Replayer) loadBaseState(ctx context.Context, height types.Height) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), snapshotTimeout)
+	defer cancel()
 	if r.state != nil && r.getNextHeight() > height+1 {
 		r.state = nil
 	}
-	for _, snapshot := range r.listSnapshots(height) {
+	for _, snapshot := range r.listSnapshots(ctx, height) {
 		if r.state != nil && snapshot.height < r.getNextHeight() {
 			return nil
 		}
 		// A snapshot that was just removed or is damaged only makes the replay longer.
-		if state, err := r.readSnapshot(snapshot); err == nil {
+		if state, err := r.readSnapshot(ctx, snapshot); err == nil {
 			r.state = state
 			return nil
 		}
@@ -128,10 +127,10 @@ type storedSnapshot struct {
 }
 
 // listSnapshots returns the snapshots up to maxHeight, the latest first. It skips a source that fails.
-func (r *Replayer) listSnapshots(maxHeight types.Height) []storedSnapshot {
+func (r *Replayer) listSnapshots(ctx context.Context, maxHeight types.Height) []storedSnapshot {
 	var snapshots []storedSnapshot
 	for _, source := range r.config.Snapshots {
-		heights, _ := source.ListSnapshots()
+		heights, _ := source.ListSnapshots(ctx)
 		for _, height := range heights {
 			if height <= maxHeight {
 				snapshots = append(snapshots, storedSnapshot{source, height})
@@ -142,20 +141,12 @@ func (r *Replayer) listSnapshots(maxHeight types.Height) []storedSnapshot {
 	return snapshots
 }
 
-func (r *Replayer) readSnapshot(snapshot storedSnapshot) (*chain.State, error) {
+func (r *Replayer) readSnapshot(ctx context.Context, snapshot storedSnapshot) (*chain.State, error) {
 	_, expected, err := r.history.GetCommit(snapshot.height)
 	if err != nil {
 		return nil, err
 	}
-	file, err := snapshot.source.OpenSnapshot(snapshot.height)
-	if err != nil {
-		return nil, err
-	}
-	state, err := chain.ReadSnapshot(r.config.Genesis, bufio.NewReader(file), r.config.Scheme)
-	if err = errors.Join(err, file.Close()); err == nil && state.GetView().Context != *expected {
-		err = fmt.Errorf("snapshot does not match the commit of height %d", snapshot.height)
-	}
-	return state, err
+	return snapshot.source.ReadSnapshot(ctx, *expected)
 }
 
 func (r *Replayer) replayBlocks(ctx context.Context, lastHeight types.Height) error {

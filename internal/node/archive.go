@@ -23,8 +23,9 @@ func (n *node) openArchive(ctx context.Context) error {
 		return err
 	}
 	n.replica.Store.SetArchive(archive.NewReader(ctx, bucket, n.replica.State.GetView().ChainID, n.replica.LightClient))
+	n.archiveSource = archive.Source{Bucket: bucket, Genesis: n.home.Genesis, Scheme: types.BLSScheme{}}
 	n.archiver = archive.NewArchiver(archive.ArchiverConfig{
-		Source:   archive.Source{Bucket: bucket, Genesis: n.home.Genesis, Scheme: types.BLSScheme{}},
+		Source:   n.archiveSource,
 		Settings: settings.Archive, Store: n.replica.Store, State: n.replica.State, LightClient: n.replica.LightClient,
 		OpenAccountsFile: func() (*vfs.Reader, error) { return vfs.OpenReader(vfs.OS{}, settings.AccountsFile) },
 		RequestConfirm:   n.replica.RequestConfirm, Logger: n.logger,

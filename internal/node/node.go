@@ -57,8 +57,9 @@ type node struct {
 	history *history.History
 	index   *index.Index
 	// archiver is nil without an archive.
-	archiver *archive.Archiver
-	metrics  *metrics
+	archiver      *archive.Archiver
+	archiveSource archive.Source
+	metrics       *metrics
 	// peerSets holds the hashes of the validator sets behind the current peer list.
 	peerSets [2]types.Hash
 	// peerDirectory is the directory under which the followers were last checked.

@@ -18,12 +18,12 @@ func (n *node) newReplayer() *history.Replayer {
 	if !n.servesStatements() {
 		return nil
 	}
-	stored := history.SnapshotSource{
-		ListSnapshots: n.replica.Store.ListSnapshots,
-		OpenSnapshot:  func(height types.Height) (io.ReadCloser, error) { return n.replica.Store.OpenSnapshot(height) },
+	snapshots := []history.SnapshotSource{history.StoredSnapshots{Store: n.replica.Store, Genesis: n.home.Genesis, Scheme: types.BLSScheme{}}}
+	if n.archiver != nil {
+		snapshots = append(snapshots, n.archiveSource)
 	}
 	return history.NewReplayer(n.history, history.ReplayConfig{
-		Genesis: n.home.Genesis, Scheme: types.BLSScheme{}, Snapshots: []history.SnapshotSource{stored},
+		Genesis: n.home.Genesis, Scheme: types.BLSScheme{}, Snapshots: snapshots,
 		OpenAccountsFile: func() (io.ReadCloser, error) { return os.Open(n.home.Config.AccountsFile) },
 	})
 }

@@ -1,0 +1,52 @@
+#!/usr/bin/env bash
+# Signs and submits transfers over JSON from Node.js, and checks each result. Needs zuvaro and Node.js 20
+# or later on PATH. See docs/integration.md.
+set -euo pipefail
+
+example_directory=$(cd "$(dirname "$0")" && pwd)
+work=$(mktemp -d)
+devnet=$work/devnet
+trap 'zuvaro devnet down --dir "$devnet" >/dev/null 2>&1 || true; rm -rf "$work"' EXIT
+
+# expect_output TEXT COMMAND... runs the command, whatever its exit status, and requires TEXT in its output.
+expect_output() {
+  local output
+  output=$("${@:2}" 2>&1) || true
+  echo "$output"
+  if [[ $output != *"$1"* ]]; then
+    echo "FAILED: expected $1" >&2
+    exit 1
+  fi
+}
+
+# pay_invoice AMOUNT REFERENCE pays from account 101 of firm00 to account 201.
+pay_invoice() {
+  node "$example_directory/pay.mjs" "$urls" firm00 "$devnet/keys/firm00.key" 101 201 "$1" USD "$2" "$work/receipt.json"
+}
+
+verify_receipt() { zuvaro verify --genesis "$devnet/genesis.json" "$work/receipt.json" --json; }
+
+echo "== 1. Start four validators"
+zuvaro devnet up --dir "$devnet" --block-interval 200ms
+urls=$(grep -o 'http://[0-9.:]*' "$devnet/client.toml" | paste -s -d , -)
+
+echo "== 2. Pay an invoice, and verify the receipt offline"
+expect_output '"status":"settled"' pay_invoice 1250.00 INV-2027-ü1
+expect_output '"verdict": "valid"' verify_receipt
+
+echo "== 3. Pay it again: the first outcome returns"
+rm "$work/receipt.json"
+expect_output '"is_repeat":true' pay_invoice 1250.00 INV-2027-ü1
+expect_output '"verdict": "valid"' verify_receipt
+
+echo "== 4. Another amount under the same reference is refused, and a short account fails"
+expect_output '"differing_field":"amount"' pay_invoice 1250.01 INV-2027-ü1
+expect_output '"status":"insufficient_funds"' pay_invoice 99000000.00 INV-2027-2
+
+echo "== 5. Exactly one payment has left the account"
+expect_output '"balance": "998750.00"' zuvaro account get 101 --devnet "$devnet" --json
+
+echo "== 6. Settle 500 transfers in batches of 10"
+expect_output '500 transfers, 500 credited' node "$example_directory/benchmark.mjs" "${urls%%,*}" "$devnet/keys/firm00.key" 500 10 1
+
+echo "Every check passed."

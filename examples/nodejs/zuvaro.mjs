@@ -1,0 +1,191 @@
+// A minimal Zuvaro client over JSON, for Node.js 20 or later, without dependencies.
+// docs/integration.md explains the steps, and docs/formats.md the bytes.
+import { createHash, createPrivateKey, createPublicKey, sign } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+
+const CREDENTIAL_LIFETIME_MS = 5 * 60_000;
+const SUBMIT_TIMEOUT_MS = 10_000;
+const CALL_TIMEOUT_MS = 15_000;
+const RETRY_DELAY_MS = 250;
+const MAX_ATTEMPT_COUNT = 40;
+// These codes describe the node that answered, not the request.
+const RETRYABLE_CODES = ["OVERLOADED", "NODE_BEHIND", "OUTCOME_UNKNOWN", "HISTORY_UNAVAILABLE", "INTERNAL"];
+// The DER header that turns a 32-byte seed into a PKCS #8 Ed25519 key (RFC 8410).
+const PKCS8_PREFIX = Buffer.from("302e020100300506032b657004220420", "hex");
+
+/** A failed call. `code` is an error code of docs/api.md, or undefined if the node sent none. */
+export class ApiError extends Error {
+  constructor(code, message, isRetryable = RETRYABLE_CODES.includes(code)) {
+    super(code ? `${code}: ${message}` : message);
+    Object.assign(this, { code, isRetryable });
+  }
+}
+
+function encodeUint(value, byteCount) {
+  const buffer = Buffer.alloc(8);
+  buffer.writeBigUInt64BE(BigInt(value));
+  return buffer.subarray(8 - byteCount);
+}
+
+function encodeVarint(value) {
+  const bytes = [];
+  let rest = BigInt(value);
+  if (rest < 0n) throw new RangeError(`${value} is negative`);
+  for (; rest >= 0x80n; rest >>= 7n) bytes.push(Number(rest & 0x7fn) | 0x80);
+  return Buffer.from([...bytes, Number(rest)]);
+}
+
+function encodeText(text, encodeLength = encodeVarint) {
+  return Buffer.concat([encodeLength(Buffer.byteLength(text)), Buffer.from(text)]);
+}
+
+/** Converts a decimal string such as "12.50" to minor units, without rounding or floating point. */
+export function parseAmount(text, decimals) {
+  const [, whole, fraction = ""] = /^(\d+)(?:\.(\d+))?$/.exec(text) ?? [];
+  if (typeof text !== "string" || whole === undefined || fraction.length > decimals) {
+    throw new RangeError(`amount ${text} is not a decimal string with at most ${decimals} decimal places`);
+  }
+  return BigInt(whole + fraction.padEnd(decimals, "0"));
+}
+
+export class Client {
+  /**
+   * `urls` are nodes that the firm trusts. `chainId` is hexadecimal, `keyFile` is the parsed key file,
+   * and `firm` is an entry of ListFirms: `{id, name}`.
+   */
+  constructor({ urls, chainId, firm, keyFile }) {
+    Object.assign(this, { urls: [...urls], firm, chainId: Buffer.from(chainId, "hex") });
+    const key = Buffer.concat([PKCS8_PREFIX, Buffer.from(keyFile.seed, "hex")]);
+    this.privateKey = createPrivateKey({ key, format: "der", type: "pkcs8" });
+    this.publicKey = Buffer.from(createPublicKey(this.privateKey).export({ format: "jwk" }).x, "base64url");
+  }
+
+  /** Returns a read credential that only the node at `url` accepts. */
+  signToken(url) {
+    const { hostname, port, protocol } = new URL(url);
+    const audience = `${hostname}:${port || (protocol === "https:" ? 443 : 80)}`;
+    const encodeLength = (length) => encodeUint(length, 1);
+    const claims = Buffer.concat([
+      Buffer.from("zuvaro/read-credential/v1\0"),
+      this.chainId,
+      this.publicKey,
+      encodeUint(Date.now() + CREDENTIAL_LIFETIME_MS, 8),
+      encodeText(this.firm.name, encodeLength),
+      encodeText(audience, encodeLength),
+    ]);
+    return Buffer.concat([claims, sign(null, claims, this.privateKey)]).toString("base64url");
+  }
+
+  /** Returns a signed batch of `{debitAccount, creditAccount, amount, asset: {code, decimals}, reference}`. */
+  signBatch(transfers, checkedHeight) {
+    const [version, kind, signerCount] = [1, 1, 1];
+    const body = Buffer.concat([
+      Buffer.from([version, kind]),
+      encodeUint(checkedHeight, 8),
+      encodeVarint(signerCount),
+      encodeUint(this.firm.id, 2),
+      this.publicKey,
+      encodeVarint(transfers.length),
+      ...transfers.flatMap(({ debitAccount, creditAccount, amount, asset, reference }) => [
+        encodeVarint(debitAccount),
+        encodeVarint(creditAccount),
+        encodeVarint(parseAmount(amount, asset.decimals)),
+        encodeText(asset.code),
+        encodeUint(asset.decimals, 1),
+        encodeText(reference),
+      ]),
+    ]);
+    const batchId = createHash("sha256").update(body).digest();
+    const message = Buffer.concat([Buffer.from("zuvaro/batch/v1\0"), this.chainId, batchId]);
+    return Buffer.concat([body, sign(null, message, this.privateKey)]);
+  }
+
+  /** Calls `method`, such as "LedgerService/GetAccount". After a retryable error it asks the next node. */
+  async callMethod(method, request, checkResponse = () => {}) {
+    for (let attemptCount = 1; ; attemptCount++) {
+      const url = this.urls[0];
+      try {
+        const response = await postJson(url, method, request, { Authorization: `Bearer ${this.signToken(url)}` });
+        checkResponse(response);
+        return response;
+      } catch (error) {
+        if (!error.isRetryable || attemptCount === MAX_ATTEMPT_COUNT) throw error;
+        if (this.urls[0] === url) this.urls.push(this.urls.shift());
+        await sleep(RETRY_DELAY_MS);
+      }
+    }
+  }
+
+  /**
+   * Settles independent transfers exactly once, and returns the rows of SubmitBatch in their order.
+   * If it throws, the outcome is unknown: call it again with the same transfers.
+   */
+  async settleTransfers(transfers, { includeReceiptFiles = true } = {}) {
+    const references = transfers.map((transfer) => transfer.reference);
+    const check = await this.callMethod("LedgerService/CheckReferences", { firm: this.firm.name, references }, (response) => {
+      // Only an index that starts at height 1 shows that a reference was never used.
+      if (response.covered_range.first_height !== "1") throw new ApiError("HISTORY_UNAVAILABLE", "the index has a gap");
+    });
+    const usedIndexes = new Set(check.used_references.map((used) => used.reference_index));
+    const rows = await Promise.all([...usedIndexes].map(async (index) => [index, await this.readFirstOutcome(transfers[index])]));
+    const newIndexes = [...transfers.keys()].filter((index) => !usedIndexes.has(index));
+    if (newIndexes.length > 0) {
+      // Every retry sends these same bytes, which the chain executes at most once.
+      const batch = this.signBatch(newIndexes.map((index) => transfers[index]), check.covered_range.last_height);
+      const response = await this.callMethod("LedgerService/SubmitBatch", {
+        batch: batch.toString("base64"),
+        timeout_ms: SUBMIT_TIMEOUT_MS,
+        include_receipt_files: includeReceiptFiles,
+      });
+      rows.push(...response.rows.map((row, offset) => [newIndexes[offset], row]));
+    }
+    return rows.sort(([left], [right]) => left - right).map(([, row]) => row);
+  }
+
+  /** Returns the row of a transfer whose reference is already used, in the form of SubmitBatch. */
+  async readFirstOutcome({ debitAccount, creditAccount, amount, asset, reference }) {
+    const { transfer: first, receipt_file } = await this.callMethod("LedgerService/GetTransfer", { firm: this.firm.name, reference });
+    const expected = {
+      debit_account: BigInt(debitAccount),
+      credit_account: BigInt(creditAccount),
+      asset: asset.code,
+      amount: parseAmount(amount, asset.decimals),
+    };
+    const differingField = Object.keys(expected).find((field) => String(expected[field]) !== first[field]);
+    return differingField
+      ? { reference, status: "duplicate_reference", is_repeat: false, differing_field: differingField }
+      : { reference, status: first.status, position: first.position, is_repeat: true, receipt_file };
+  }
+}
+
+/** Makes one call to one node. */
+export async function postJson(url, method, request, headers = {}) {
+  let response, body;
+  try {
+    response = await fetch(`${url}/zuvaro.v1.${method}`, {
+      method: "POST",
+      headers: { "Content-Type": "application/json", ...headers },
+      body: JSON.stringify(request),
+      redirect: "error",
+      signal: AbortSignal.timeout(CALL_TIMEOUT_MS),
+    });
+    body = await response.json();
+  } catch (error) {
+    throw new ApiError(undefined, `no answer from ${url}: ${error.cause?.message ?? error.message}`, true);
+  }
+  if (!response.ok) throw new ApiError(response.headers.get("Zuvaro-Error-Code")?.replace("ERROR_CODE_", ""), body.message);
+  return body;
+}
+
+/**
+ * Returns a client and the chain's assets by code. It takes the chain id and the firm's number from the
+ * first node; a production client pins both in its configuration.
+ */
+export async function connectClient(urls, firmName, keyFile) {
+  const { chain_id: chainId } = await postJson(urls[0], "ChainService/GetStatus", {});
+  const { firms } = await postJson(urls[0], "LedgerService/ListFirms", {});
+  const { assets } = await postJson(urls[0], "LedgerService/ListAssets", {});
+  const firm = firms.find((entry) => entry.name === firmName);
+  if (!firm) throw new Error(`no firm is named ${firmName}`);
+  return { client: new Client({ urls, chainId, firm, keyFile }), assets: new Map(assets.map((asset) => [asset.code, asset])) };
+}
