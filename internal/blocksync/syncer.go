@@ -24,9 +24,9 @@ import (
 
 // Defaults of the limits in Config.
 const (
-	// DefaultStateSyncLag is about where replaying blocks of 15,000 transfers becomes slower than
-	// downloading and decoding a snapshot of a million accounts.
-	DefaultStateSyncLag           = 200
+	// DefaultStateSyncLag blocks of 15,000 transfers replay in about three times the time of a snapshot
+	// of a million accounts. Below it replay wins, because it leaves no history to backfill.
+	DefaultStateSyncLag           = 100
 	DefaultOfferCollectionTime    = 200 * time.Millisecond
 	DefaultMaxSnapshotBytes       = 4 << 30
 	DefaultPeerBytesPerSecond     = 100 << 20

@@ -19,10 +19,15 @@ type strategy struct {
 	// showing it to a given replica, after up to maxWithholding.
 	certificateRate, reachRate float64
 	maxWithholding             time.Duration
+	// isSplitting gives every voter a certificate for its own vote wherever one can exist, so that each
+	// side of a partition proceeds on its own.
+	isSplitting bool
 	// proposalRate is for proposing in its own rounds, and splitRate for sending two different proposals.
 	proposalRate, splitRate float64
 	// answerRate is for answering a request, with a lie where one is possible.
 	answerRate float64
+	// overstatementRate is the share of those lies that claim a height above the chain's.
+	overstatementRate float64
 	// forgeryRate is for following a message of a replica with an invalid or corrupted one.
 	forgeryRate float64
 }
@@ -106,6 +111,14 @@ func (a *adversary) handleVote(voter *node, statement types.Statement) {
 		}
 		return
 	}
+	if a.strategy.isSplitting {
+		for _, recipient := range c.nodes {
+			if recipient == voter || (!a.assembled[statement] && c.votes.signers[statement].contains(recipient.identity)) {
+				a.send(a.drawNode(), recipient, &consensus.CertificateMessage{Certificate: a.aggregateVotes(statement)}, 0)
+			}
+		}
+		a.assembled[statement] = true
+	}
 	if a.assembled[statement] {
 		return
 	}
@@ -145,7 +158,10 @@ func (a *adversary) handleMessage(recipient *node, peer transport.PeerID, payloa
 	switch request := decoded.(type) {
 	case *consensus.PositionRequest:
 		// The lowest position lowers the fence most; an unproven high one might stall the recovery.
-		height := drawElement(c.Scheduler, 1, 1, 1, c.commits.tip+2, 1<<40)
+		height := types.Height(1)
+		if c.drawChance(a.strategy.overstatementRate) {
+			height = drawElement(c.Scheduler, c.commits.tip+2, 1<<40)
+		}
 		answer = &consensus.PositionResponse{Nonce: request.Nonce, Position: consensus.Position{Height: height}}
 	case *consensus.BlockRequest:
 		if manifest := a.findManifest(request.Height, request.PayloadHash); manifest != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
 // commitAudit holds what the replicas have committed and acknowledged.
@@ -15,10 +16,10 @@ type commitAudit struct {
 	// views holds the first view that any replica entered at each height, and viewsByContext every view.
 	views          map[types.Height]*schedule.View
 	viewsByContext map[types.Hash]*schedule.View
-	// certificates holds the first commit of each height by an honest node.
-	certificates map[types.Height]types.EvidenceStatement
-	// fork is the first pair of conflicting commits by honest nodes, or nil.
-	fork                    *types.Evidence
+	// proofs holds the first commit of each height by an honest node.
+	proofs map[types.Height]*verify.ProofFile
+	// fork is the lowest pair of conflicting commits by honest nodes, or nil.
+	fork                    []*verify.ProofFile
 	tip, acknowledgedHeight types.Height
 	maxClockOffset          time.Duration
 }
@@ -26,7 +27,7 @@ type commitAudit struct {
 func newCommitAudit() commitAudit {
 	return commitAudit{
 		views: map[types.Height]*schedule.View{}, viewsByContext: map[types.Hash]*schedule.View{},
-		certificates: map[types.Height]types.EvidenceStatement{},
+		proofs: map[types.Height]*verify.ProofFile{},
 	}
 }
 
@@ -88,21 +89,19 @@ func (c *cluster) checkCertificate(observer *node, certificate types.SignedState
 }
 
 func (c *cluster) checkCommit(observer *node, result *chain.Result, certificate types.Certificate) {
-	validators := result.View.Validators
-	commit := types.EvidenceStatement{SignedStatement: result.Block.Header.GetCommit(certificate), ValidatorsHash: validators.GetHash()}
-	c.checkCertificate(observer, commit.SignedStatement, validators)
-	if !observer.isHonest() {
+	header, height := &result.Block.Header, result.Block.GetHeight()
+	c.checkCertificate(observer, header.GetCommit(certificate), result.View.Validators)
+	first := c.commits.proofs[height]
+	if !observer.isHonest() || observer.replica == nil || (first != nil && first.Header == *header) {
 		return
 	}
-	first, isCommitted := c.commits.certificates[commit.Height]
-	switch {
-	case !isCommitted:
-		c.commits.certificates[commit.Height] = commit
-		if commit.Round > 0 {
+	proof := observer.replica.LightClient.NewCommitFile(&verify.CommitProof{Header: *header, Commit: certificate})
+	if first == nil {
+		if c.commits.proofs[height] = proof; certificate.Round > 0 {
 			c.counts["height decided after round 0"]++
 		}
-	case first.ValueHash != commit.ValueHash && c.commits.fork == nil:
-		c.commits.fork = &types.Evidence{First: first, Second: commit}
+	} else if c.commits.fork == nil || height < c.commits.fork[0].GetHeight() {
+		c.commits.fork = []*verify.ProofFile{first, proof}
 	}
 }
 

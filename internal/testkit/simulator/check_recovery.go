@@ -45,10 +45,10 @@ func (c *cluster) checkRecovery() {
 		return
 	}
 	entry, hasRead := drawElement(c.Scheduler, honest...), false
-	pending := c.listPendingOffenses()
+	pending, seenHeight := c.listPendingOffenses(), c.commits.tip
 	c.workload.readCurrentHeight(entry, func() { hasRead = true })
-	if c.checkTransferIsAcknowledged(entry) && c.waitUntil(recoveryTimeout, "a read completes", func() bool { return hasRead }) &&
-		c.checkOffensesCommit(pending) && c.checkHistoryIsComplete(honest) {
+	if c.checkOffensesCommit(pending, seenHeight) && c.checkTransferIsAcknowledged(entry) &&
+		c.waitUntil(recoveryTimeout, "a read completes", func() bool { return hasRead }) && c.checkHistoryIsComplete(honest) {
 		c.workload.checkLedger(entry)
 	}
 }

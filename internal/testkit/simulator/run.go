@@ -40,6 +40,10 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	c.tracef("%+v\n%+v", c.config, c.adversary.strategy)
 	c.startAll()
 	injector.start()
+	if c.canFork() && c.drawChance(0.7) {
+		c.adversary.strategy = strategy{isSplitting: true, proposalRate: 1, splitRate: 1, answerRate: 1}
+		c.Schedule(c.DrawDuration(0, 4*time.Second), func() { c.partition(injector.drawGroup(c.getHonestNodes()[0]), linkSilent, linkSilent) })
+	}
 	if c.config.candidateCount > 0 {
 		if planned := c.drawReconfiguration(); planned != nil {
 			c.workload.submitReconfiguration(planned)
@@ -130,8 +134,9 @@ func drawStrategy(scheduler *simnet.Scheduler) strategy {
 	drawRate := func() float64 { return drawElement(scheduler, 0, 0.5, 1, 1) }
 	return strategy{
 		voteRate: drawRate(), certificateRate: drawRate(), reachRate: drawElement(scheduler, 0.3, 0.6, 1),
-		maxWithholding: drawElement(scheduler, 0, 500*time.Millisecond, 5*time.Second),
-		proposalRate:   drawRate(), splitRate: drawRate(), answerRate: drawRate(), forgeryRate: drawElement(scheduler, 0, 0, 0, 0.02),
+		isSplitting: scheduler.Random.IntN(5) == 0, maxWithholding: drawElement(scheduler, 0, 500*time.Millisecond, 5*time.Second),
+		proposalRate: drawRate(), splitRate: drawRate(), answerRate: drawRate(), overstatementRate: drawRate() / 2,
+		forgeryRate: drawElement(scheduler, 0, 0, 0, 0.02),
 	}
 }
 

@@ -16,7 +16,10 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 	if err := summary.WriteText(&text); err != nil || len(summary.Failures) > 0 {
 		t.Fatalf("%s(write error: %v)", text.String(), err)
 	}
-	expected := []string{"state sync", "validator set change", "height decided after round 0", "run with a third or more faulty", "transfer", "current read"}
+	expected := []string{
+		"state sync", "validator set change", "height decided after round 0", "transfer", "current read",
+		"committed offense", "fork with culprits named", "fork by amnesia",
+	}
 	for _, kind := range faults {
 		expected = append(expected, kind.name)
 	}

@@ -189,4 +189,7 @@ func (s *script) healAndRecover() {
 	s.requireNoViolation()
 }
 
-func (s *script) getDecision() types.Statement { return s.commits.certificates[s.height].Statement }
+func (s *script) getDecision() types.Statement {
+	proof := s.commits.proofs[s.height]
+	return proof.Header.GetStatement(types.Precommit, proof.Commit.Round)
+}
