@@ -32,5 +32,6 @@ func newNodeCommand() *cobra.Command {
 	addDirectoryFlag(command, &homeDirectory, "home", "`DIR` that holds config.toml")
 	command.Flags().StringArrayVar(&overrides, "set", nil, "override a key of config.toml, as `KEY=VALUE` (repeatable)")
 	requireFlags(command, "home")
+	command.AddCommand(newRecreateSignerRecordCommand())
 	return command
 }

@@ -29,6 +29,7 @@ func newRootCommand() *cobra.Command {
 		newFollowerCommand(),
 		newEvidenceCommand(),
 		newNodeCommand(),
+		newStatusCommand(),
 		newTransferCommand(),
 		newVerifyCommand(),
 		newArchiveCommand(),

@@ -61,7 +61,7 @@ type APIConfig struct {
 
 // MetricsConfig configures the listener for Prometheus metrics and health checks.
 type MetricsConfig struct {
-	ListenAddress string `toml:"listen_address" comment:"Serves /metrics, /livez and /readyz. Empty disables it."`
+	ListenAddress string `toml:"listen_address" comment:"Serves /metrics, /livez, /readyz and /statusz, without authentication. Empty disables it."`
 	// EnableProfiling serves net/http/pprof on the metrics listener.
 	EnableProfiling bool `toml:"enable_profiling" comment:"Serves /debug/pprof/ without authentication."`
 }

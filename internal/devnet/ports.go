@@ -15,8 +15,8 @@ const (
 	firstFreePort, firstEphemeralPort = 10_000, 32_768
 )
 
-// findFreePorts returns the first of portCount consecutive loopback ports that are free now.
-func findFreePorts(portCount int) (basePort int, err error) {
+// FindFreePorts returns the first of portCount consecutive loopback ports that are free now.
+func FindFreePorts(portCount int) (basePort int, err error) {
 	for range 100 {
 		basePort = firstFreePort + rand.IntN(firstEphemeralPort-firstFreePort-portCount)
 		if err = checkPortsAreFree(basePort, portCount); err == nil {

@@ -67,6 +67,7 @@ func (n *node) registerCollectors() {
 	addCounter := func(name, help string, getValue func() float64) {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, getValue)
 	}
+	n.registerHealthGauges(addGauge)
 	addGauge("zuvaro_height", "Last committed height.", func() float64 { return float64(getStatus().Position.Height - 1) })
 	addGauge("zuvaro_round", "Round of the height being decided.", func() float64 { return float64(getStatus().Position.Round) })
 	addGauge("zuvaro_block_time_seconds", "Unix time of the last committed block.",

@@ -22,6 +22,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/eventloop"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/health"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/index"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/ledger"
@@ -60,6 +61,8 @@ type node struct {
 	archiver      *archive.Archiver
 	archiveSource archive.Source
 	metrics       *metrics
+	prober        *health.Prober
+	commits       commitTracker
 	// peerSets holds the hashes of the validator sets behind the current peer list.
 	peerSets [2]types.Hash
 	// peerDirectory is the directory under which the followers were last checked.
@@ -223,4 +226,5 @@ func (n *node) handleCommit(result *chain.Result, certificate types.Certificate)
 	n.history.HandleCommit(result, certificate)
 	n.index.HandleCommit(result)
 	n.metrics.observeCommit(result)
+	n.commits.observeCommit(result)
 }

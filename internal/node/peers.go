@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/health"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/p2p"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/schedule"
@@ -16,11 +17,16 @@ func (n *node) openNetwork(listener net.Listener) (err error) {
 	n.network, err = p2p.New(p2p.Config{
 		ChainID: n.home.Genesis.GetChainID(), NodeKey: n.home.NodeKey, Listener: listener, Logger: n.logger,
 		OnMessage: func(peer transport.PeerID, channel transport.Channel, payload []byte) {
-			n.replica.HandleMessage(peer, channel, payload)
+			if channel == transport.Health {
+				n.prober.HandleMessage(peer, payload)
+			} else {
+				n.replica.HandleMessage(peer, channel, payload)
+			}
 		},
 		OnLinkChange:  func(peer transport.PeerID, isUp bool) { n.replica.HandleLinkChange(peer, isUp) },
 		AdmitFollower: n.admitFollower,
 	})
+	n.prober = health.NewProber(n.network, n.getHealthState)
 	return err
 }
 

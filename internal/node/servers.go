@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -13,24 +12,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/api"
 )
-
-// maxReadyLag is the number of heights by which a ready node may trail the proven tip.
-const maxReadyLag = 3
-
-// checkReadiness returns why this node cannot settle a batch soon, or nil.
-func (n *node) checkReadiness() error {
-	status := n.replica.GetStatus()
-	switch target := n.replica.Syncer.GetTarget(); {
-	case status.HaltCause != nil:
-		return status.HaltCause
-	case target >= status.Position.Height+maxReadyLag:
-		return fmt.Errorf("catching up: height %d of %d", status.Position.Height-1, target)
-	case !status.IsRecovered:
-		return errors.New("recovering: the restart fence is not complete")
-	default:
-		return nil
-	}
-}
 
 func (n *node) serveAPI(ctx context.Context) error {
 	settings := n.home.Config.API
@@ -60,8 +41,7 @@ func (n *node) serveMetrics(ctx context.Context) error {
 	n.registerCollectors()
 	mux := http.NewServeMux()
 	mux.Handle("/metrics", promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}))
-	mux.Handle("/livez", newHealthHandler(func() error { return n.replica.GetStatus().HaltCause }))
-	mux.Handle("/readyz", newHealthHandler(n.checkReadiness))
+	n.registerHealthHandlers(mux)
 	if settings.EnableProfiling {
 		mux.HandleFunc("/debug/pprof/", pprof.Index)
 		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
@@ -73,14 +53,4 @@ func (n *node) serveMetrics(ctx context.Context) error {
 		return err
 	}
 	return nil
-}
-
-func newHealthHandler(check func() error) http.HandlerFunc {
-	return func(writer http.ResponseWriter, _ *http.Request) {
-		if err := check(); err != nil {
-			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		_, _ = fmt.Fprintln(writer, "ok")
-	}
 }

@@ -31,6 +31,7 @@ func GetDefaultChannelLimits(channel transport.Channel) ChannelLimits {
 		transport.Mempool:   {MaxMessageBytes: mebibyte, MaxQueuedBytes: 16 * mebibyte, InboundBytesPerSecond: 64 * mebibyte, InboundBurstBytes: 64 * mebibyte},
 		transport.Sync:      {MaxMessageBytes: 4 * mebibyte, MaxQueuedBytes: 16 * mebibyte, InboundBytesPerSecond: 512 * mebibyte, InboundBurstBytes: 512 * mebibyte},
 		transport.Evidence:  {MaxMessageBytes: 4 * mebibyte, MaxQueuedBytes: 8 * mebibyte, InboundBytesPerSecond: 4 * mebibyte, InboundBurstBytes: 16 * mebibyte},
+		transport.Health:    {MaxMessageBytes: 256, MaxQueuedBytes: 4096, InboundBytesPerSecond: 4096, InboundBurstBytes: 4096},
 	}[channel]
 }
 

@@ -208,14 +208,14 @@ func TestMessagesArriveIntactAndInOrderOnEachChannel(t *testing.T) {
 	sizes, totalBytes := []int{0, 1, maxFragmentBytes - 1, maxFragmentBytes, maxFragmentBytes + 1, maxWriteBytes, 1 << 20, 7}, 0
 	for _, size := range sizes {
 		totalBytes += size
-		for channel := range transport.ChannelCount {
+		for channel := range transport.Health { // The last channel takes only small messages.
 			payload := make([]byte, size)
 			_, _ = random.Read(payload)
 			expected[channel] = append(expected[channel], payload)
 			sender.Send(receiver.peer.ID, channel, payload)
 		}
 	}
-	for range len(sizes) * int(transport.ChannelCount) {
+	for range len(sizes) * int(transport.Health) {
 		message := receiver.receiveMessage(t)
 		if !bytes.Equal(message.payload, expected[message.channel][0]) {
 			t.Fatalf("channel %v delivered %d bytes that differ from the %d expected", message.channel, len(message.payload), len(expected[message.channel][0]))

@@ -16,12 +16,14 @@ const (
 	Mempool
 	Sync
 	Evidence
+	// Health carries operators' probes, which the node answers outside its deterministic components.
+	Health
 	ChannelCount
 )
 
 // String returns the channel's name.
 func (c Channel) String() string {
-	return [ChannelCount]string{"consensus", "broadcast", "mempool", "sync", "evidence"}[c]
+	return [ChannelCount]string{"consensus", "broadcast", "mempool", "sync", "evidence", "health"}[c]
 }
 
 // Network sends messages to peers. Its methods are thread-safe and never block.
