@@ -21,6 +21,7 @@ func (f *fixture) requireSamePositions(expected, actual []client.Result) {
 }
 
 func TestRerunAfterTheWindowReturnsFirstOutcomes(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, shortWindow)
 	rows, group := append(newRows(0, "row-", 20), newRow(1, "too-large", 5000)), []client.Transfer{newRow(0, "leg", 1), newRow(1, "leg", 1)}
 	c := f.newClient(0, 1)
@@ -102,6 +103,7 @@ func TestTimeoutIsUnknownAndTheRetryFindsTheOutcome(t *testing.T) {
 }
 
 func TestExpiredBatchIsSignedAgainOnlyAfterItsWindow(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, shortWindow)
 	f.update(func() { f.isCensoring = true })
 	c := f.newClient(0)
@@ -116,6 +118,7 @@ func TestExpiredBatchIsSignedAgainOnlyAfterItsWindow(t *testing.T) {
 }
 
 func TestRefusalByEntryNodesIsNotBelievedBeforeTheWindowEnds(t *testing.T) {
+	t.Parallel()
 	for _, code := range []zuvarov1.ErrorCode{zuvarov1.ErrorCode_ERROR_CODE_UNAUTHORIZED_SIGNER, zuvarov1.ErrorCode_ERROR_CODE_BATCH_EXPIRED} {
 		f := newFixture(t, shortWindow)
 		f.setFaults(nodeFaults{refusal: &zuvarov1.Error{Code: code}, forwardsRefused: true})
@@ -130,8 +133,10 @@ func TestRefusalByEntryNodesIsNotBelievedBeforeTheWindowEnds(t *testing.T) {
 }
 
 func TestIndexThatIsStaleOrHasAGapCausesNoSecondPayment(t *testing.T) {
+	t.Parallel()
 	for name, faults := range map[string]nodeFaults{"stale": {frozenHeight: 1}, "gap": {firstIndexedHeight: 2 * shortWindow}} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			f := newFixture(t, shortWindow)
 			first := f.settle(f.newClient(0), newRow(0, "a", 1))
 			f.waitForBlocks(2 * shortWindow)

@@ -15,6 +15,7 @@ import (
 )
 
 func TestOneGoodNodeSettlesEverything(t *testing.T) {
+	t.Parallel()
 	for name, faults := range map[string]nodeFaults{
 		"killed": {}, "paused": {isPaused: true}, "cut off": {frozenHeight: 1}, "dropping": {dropsBatches: true},
 		"hiding": {hidesReceipts: true}, "falsifying": {falsifiesStatuses: true},
@@ -22,6 +23,7 @@ func TestOneGoodNodeSettlesEverything(t *testing.T) {
 		"refusing":   {refusal: &zuvarov1.Error{Code: zuvarov1.ErrorCode_ERROR_CODE_INVALID_SIGNATURE}},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			f := newFixture(t, longWindow)
 			c := f.newClient(0)
 			f.settle(c, newRow(0, "before", 1))
@@ -61,6 +63,7 @@ func TestNodeThatFallsSilentAfterAdmissionIsReplacedWithoutWaitingForBlocks(t *t
 }
 
 func TestRetryAfterIsHonoured(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, longWindow)
 	f.setFaults(nodeFaults{refusal: &zuvarov1.Error{Code: zuvarov1.ErrorCode_ERROR_CODE_OVERLOADED, RetryAfterMs: 400}})
 	c, startTime := f.openClient(f.newConfig(0), client.Options{HedgeDelay: time.Minute}), time.Now()

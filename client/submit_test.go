@@ -14,6 +14,7 @@ import (
 )
 
 func TestRowsShareSignaturesAndGetReceiptsAcrossEpochs(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, longWindow)
 	f.waitForBlocks(35)
 	c := f.openClient(f.newConfig(0, 1), client.Options{MaxBatch: 50, Linger: time.Hour})

@@ -41,7 +41,8 @@ type OutcomeRange struct {
 	Confirmation *Confirmation
 	Outcomes     []types.Outcome
 	proof        RangeProof
-	nodes        *crypto.MerkleRange
+	// nodes is nil for one outcome, whose proof is the range's.
+	nodes *crypto.MerkleRange
 }
 
 // VerifyOutcomes checks that proof places outcomes under the confirmed results root, and keeps the
@@ -62,6 +63,9 @@ func (c *Confirmation) VerifyOutcomes(outcomes []types.Outcome, proof RangeProof
 		return nil, newInvalidError("%d outcomes from index %d are not under the results root of height %d",
 			len(outcomes), proof.FirstIndex, c.GetHeight())
 	}
+	if len(outcomes) == 1 {
+		nodes = nil
+	}
 	return &OutcomeRange{Confirmation: c, Outcomes: outcomes, proof: proof, nodes: nodes}, nil
 }
 
@@ -72,6 +76,9 @@ func (r *OutcomeRange) GetPosition(offset int) types.Position {
 
 // GetProof returns the proof of Outcomes[offset] alone.
 func (r *OutcomeRange) GetProof(offset int) RangeProof {
+	if r.nodes == nil {
+		return r.proof
+	}
 	index := r.GetPosition(offset).Index
 	return RangeProof{FirstIndex: index, OutcomeCount: r.proof.OutcomeCount, Hashes: r.nodes.ProveLeaf(int(index))}
 }

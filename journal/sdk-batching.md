@@ -1,0 +1,63 @@
+# How long the SDK lingers, and when it hedges
+
+## Problem
+
+Each linger period costs a reference check and a signature for every active firm, and every validator
+verifies every signature. A long linger saves that work. But it adds to the p99, which belongs to the rows
+that just miss a block.
+
+## Options
+
+A row's latency depends only on which block it reaches, so waiting is free except just before a block's
+deadline. The adaptive policy learns the deadline from receipts: the start of the last round that each
+block included, relative to the block's time. That needs no synchronized clock and no estimate of the
+network delay. It then waits half of the distance to the nearest deadline, between 5 and 200 ms.
+
+16 validators of 16 firms, 15,000 transfers a second for 15 s, at most 50 a signature, 1 s blocks, on a
+32-core machine that other work kept at a load of 20 to 33. Three alternating runs of
+`zuvaro bench run --linger L --max-linger M`:
+
+| Linger | p99 (ms) | Transfers a signature | Reference checks | Validator CPU (s) | Client CPU (s) |
+|---|---|---|---|---|---|
+| Constant 5 ms | 1,051, 1,120, 1,079 | 6.2 to 6.9 | 31,000 to 35,000 | 75 to 79 | 22 |
+| Constant 100 ms | 1,147, 1,141, 1,132 | 32 | 2,400 | 29 to 31 | 5 |
+| **Adaptive** | **1,041, 1,073, 1,059** | 24 to 25 | 4,900 | 32 to 36 | 7 to 8 |
+
+The adaptive policy has the latency of the short linger at under half of its validator CPU. An earlier set
+of single runs, at a load of 47 to 70, gave 1,716, 1,117 and 1,098 ms. `Options.MaxLinger` equal to
+`Options.Linger` selects a constant linger.
+
+The first version fell back to 5 ms whenever it had no prediction: at start, and when the chain fell
+behind. It therefore sent its most signatures exactly when validators could least afford them. A busy
+client now waits 1 ms for each unfinished round instead. With that change, and with predictions starting
+one block earlier, the same workload went from 19 to 24 transfers a signature.
+
+## Hedging
+
+An entry node says nothing between admitting a batch and its receipt, so silence on the stream means
+nothing. Sending every batch to two nodes would double the entry work all the time, and was not built.
+Instead the client uses 8 entry nodes and probes each every 100 ms. The probes also expose a node that is
+cut off, as soon as another shows a higher commit.
+
+The same workload, with two validators failed after 6.7 s. One was the only own node of the largest firm.
+One run each:
+
+| Fault | p99 | Slowest | Resent requests |
+|---|---|---|---|
+| None (the three runs above) | 1,041 to 1,073 ms | 1,077 to 1,110 ms | 0 |
+| Killed | 1,048 ms | 1,083 ms | 2 |
+| Paused | 1,084 ms | 1,249 ms | 3 |
+
+## Throughput of one client
+
+One process with the keys of 40 firms, 8 s of load, one run each, at a machine load of about 40. Every row
+got a verified receipt.
+
+| Offered | Validators | p99 | Client CPU (s) |
+|---|---|---|---|
+| 300,000 a second, at most 50 a signature | 4 | 1.87 s | 24 |
+| 30,000 a second, one a signature | 4 | 1.23 s | 17 |
+| 300,000 a second (before the backlog rule) | 40 | 11.4 s | 40 |
+| 30,000 a second, one a signature (the same) | 40 | 4.4 s | 29 |
+
+With 40 validators the machine was saturated: they used 382 and 240 CPU seconds.
