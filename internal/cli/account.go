@@ -15,7 +15,9 @@ import (
 )
 
 func newAccountCommand() *cobra.Command {
-	return newCommandGroup("account", "Read accounts",
+	return newCommandGroup("account", "Read, open and close accounts",
+		newAccountOpenCommand(),
+		newAccountCloseCommand(),
 		newAccountGetCommand(),
 		newAccountStatementCommand(),
 	)

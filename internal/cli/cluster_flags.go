@@ -1,8 +1,8 @@
 package cli
 
 import (
-	"encoding/json"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -39,18 +39,27 @@ func (f *clusterFlags) buildInitOptions() (options devnet.InitOptions, err error
 	options = devnet.InitOptions{BasePort: f.basePort, Overrides: f.overrides, Parameters: types.NewDefaultParameters()}
 	options.Parameters.BlockIntervalMs = uint64(max(0, f.blockInterval.Milliseconds()))
 	options.Parameters.EpochLength, options.Parameters.ReferenceWindow = types.EpochLength(f.epochLength), f.referenceWindow
-	for _, assignment := range f.parameters {
-		name, value, _ := strings.Cut(assignment, "=")
-		text, err := json.Marshal(map[string]json.Number{name: json.Number(value)})
-		if err != nil || value == "" || types.DecodeJSON(text, &options.Parameters) != nil {
-			defaults, _ := json.Marshal(types.NewDefaultParameters()) // Only integers.
-			return options, fmt.Errorf("--parameter %q is not NAME=INTEGER with a name among %s", assignment, defaults)
-		}
+	if err := applyParameterFlags(&options.Parameters, f.parameters); err != nil {
+		return options, err
 	}
 	if options.Assets, err = parseAssets(f.assets); err != nil {
 		return options, err
 	}
 	return options, options.Parameters.Validate()
+}
+
+func applyParameterFlags(parameters *types.Parameters, assignments []string) error {
+	for _, assignment := range assignments {
+		name, text, _ := strings.Cut(assignment, "=")
+		value, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return fmt.Errorf("--parameter %q is not NAME=INTEGER", assignment)
+		}
+		if err := parameters.SetValue(name, value); err != nil {
+			return fmt.Errorf("--parameter: %w", err)
+		}
+	}
+	return nil
 }
 
 func registerAssetsFlag(flags *pflag.FlagSet, target *[]string) {

@@ -28,6 +28,8 @@ func newRootCommand() *cobra.Command {
 		newFeedCommand(),
 		newFollowerCommand(),
 		newEvidenceCommand(),
+		newAssetCommand(), newBondCommand(), newFirmCommand(), newFoundingCommand(),
+		newGovernanceCommand(), newGroupCommand(), newKeyCommand(), newValidatorCommand(),
 		newNodeCommand(),
 		newStatusCommand(),
 		newTransferCommand(),

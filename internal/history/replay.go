@@ -47,29 +47,35 @@ func NewReplayer(history *History, config ReplayConfig) *Replayer {
 
 // ProveAccount returns the proof of an account after the committed block of height, or nil if the
 // account did not exist. When ctx ends first it returns ErrBehind, and a later call continues the replay.
-func (r *Replayer) ProveAccount(ctx context.Context, id types.AccountID, height types.Height) (*types.AccountProof, error) {
+func (r *Replayer) ProveAccount(ctx context.Context, id types.AccountID, height types.Height) (proof *types.AccountProof, err error) {
+	err = r.ReadState(ctx, height, func(state *chain.State) { proof, _, _ = state.ProveAccount(id) })
+	return proof, err
+}
+
+// ReadState calls read with the state after the committed block of height. read must not keep or change it.
+func (r *Replayer) ReadState(ctx context.Context, height types.Height, read func(*chain.State)) error {
 	_, expected, err := r.history.GetCommit(height)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	select {
 	case r.lock <- struct{}{}:
 		defer r.unlock()
 	case <-ctx.Done():
-		return nil, fmt.Errorf("the state of height %d is %w: another replay is running", height, ErrBehind)
+		return fmt.Errorf("the state of height %d is %w: another replay is running", height, ErrBehind)
 	}
 	if err := r.loadBaseState(ctx, height); err != nil {
-		return nil, err
+		return err
 	}
 	if err := r.replayBlocks(ctx, height); err != nil {
-		return nil, err
+		return err
 	}
-	proof, replayed, _ := r.state.ProveAccount(id)
-	if replayed != *expected {
+	if r.state.GetView().Context != *expected {
 		r.state = nil
-		return nil, fmt.Errorf("the replayed state of height %d differs from the committed one", height)
+		return fmt.Errorf("the replayed state of height %d differs from the committed one", height)
 	}
-	return proof, nil
+	read(r.state)
+	return nil
 }
 
 func (r *Replayer) unlock() {

@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+func newFirmCommand() *cobra.Command {
+	setKeys := newActionCommand("set-keys PUBLIC_KEY=ROLES...", "Add, change or revoke the firm's keys, all at once", cobra.MinimumNArgs(1),
+		func(_ *actionRun, arguments []string) (action.Action, error) {
+			keys, err := parseFirmKeys(arguments)
+			return &action.SetKeys{Keys: keys}, err
+		})
+	setKeys.Long = "ROLES is a list such as submit,read, or none to revoke the key. The roles are " + action.FormatRoles(types.AllRoles) + "."
+	setThreshold := newActionCommand("set-threshold {AMOUNT | none} ASSET", "Require a pending group and two keys for a debit above an amount", cobra.ExactArgs(2),
+		func(r *actionRun, arguments []string) (action.Action, error) {
+			asset, err := r.findAsset(arguments[1])
+			threshold := &action.SetApprovalThreshold{Asset: asset, Amount: types.MaxAmount}
+			if err == nil && !strings.EqualFold(arguments[0], "none") {
+				threshold.Amount, err = asset.ParseAmount(arguments[0])
+			}
+			return threshold, err
+		})
+	return newCommandGroup("firm", "Manage a firm's keys and approval thresholds", setKeys, setThreshold)
+}
+
+// splitAssignment splits text at its first "=". form names the expected text in the error.
+func splitAssignment(text, form string) (name, value string, err error) {
+	name, value, _ = strings.Cut(text, "=")
+	if name == "" || value == "" {
+		return "", "", fmt.Errorf("%q is not of the form %s", text, form)
+	}
+	return name, value, nil
+}
+
+func parseFirmKeys(texts []string) ([]types.FirmKey, error) {
+	keys := make([]types.FirmKey, len(texts))
+	for index, text := range texts {
+		publicKey, roles, err := splitAssignment(text, "PUBLIC_KEY=ROLES")
+		if err == nil {
+			keys[index].PublicKey, err = parsePublicKey(publicKey)
+		}
+		if err == nil {
+			keys[index].Roles, err = action.ParseRoles(roles)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return keys, nil
+}
+
+func newAccountOpenCommand() *cobra.Command {
+	return newActionCommand("open ID=ASSET...", "Open accounts for the firm", cobra.MinimumNArgs(1),
+		func(r *actionRun, arguments []string) (action.Action, error) {
+			accounts := make([]action.NewAccount, len(arguments))
+			for index, text := range arguments {
+				id, code, err := splitAssignment(text, "ID=ASSET")
+				if err == nil {
+					accounts[index].ID, err = parseAccountID(id)
+				}
+				if err == nil {
+					accounts[index].Asset, err = r.findAsset(code)
+				}
+				if err != nil {
+					return nil, err
+				}
+			}
+			return &action.OpenAccounts{Accounts: accounts}, nil
+		})
+}
+
+func newAccountCloseCommand() *cobra.Command {
+	return newActionCommand("close ID", "Close an empty account for good", cobra.ExactArgs(1),
+		func(_ *actionRun, arguments []string) (action.Action, error) {
+			id, err := parseAccountID(arguments[0])
+			return &action.CloseAccount{Account: id}, err
+		})
+}
+
+func newMovementCommand(name, summary string, build func(action.Movement) action.Action) *cobra.Command {
+	return requireReference(newActionCommand(name+" AMOUNT ASSET ACCOUNT --reference TEXT", summary, cobra.ExactArgs(3),
+		func(r *actionRun, arguments []string) (action.Action, error) {
+			movement, err := r.parseMovement(arguments[0], arguments[1], arguments[2])
+			return build(movement), err
+		}))
+}
+
+func newAssetCommand() *cobra.Command {
+	return newCommandGroup("asset", "Mint and burn an asset that the firm issues",
+		newMovementCommand("mint", "Create an amount in any firm's account",
+			func(movement action.Movement) action.Action { return &action.Mint{Movement: movement} }),
+		newMovementCommand("burn", "Destroy an amount in one of the issuer's accounts",
+			func(movement action.Movement) action.Action { return &action.Burn{Movement: movement} }),
+	)
+}
+
+func newBondCommand() *cobra.Command {
+	return newCommandGroup("bond", "Post and withdraw the firm's bond",
+		newMovementCommand("post", "Move an amount from an account to the bond",
+			func(movement action.Movement) action.Action { return &action.PostBond{Movement: movement} }),
+		newMovementCommand("withdraw", "Move an amount that no validator needs from the bond to an account",
+			func(movement action.Movement) action.Action { return &action.WithdrawBond{Movement: movement} }),
+	)
+}

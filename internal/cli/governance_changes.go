@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// changeArgument is the value of a change flag. value is set if the flag's form has an "=".
+type changeArgument struct {
+	name, value string
+	bondAsset   types.Asset
+}
+
+func (a changeArgument) parseInteger() (uint64, error) { return strconv.ParseUint(a.value, 10, 64) }
+
+// changeFlag is a flag of governance propose that adds one change.
+type changeFlag struct {
+	name, form, usage string
+	parse             func(changeArgument) (action.Change, error)
+}
+
+var changeFlags = []changeFlag{
+	{"admit-firm", "FIRM=PUBLIC_KEY", "admit a firm with this admin key", func(a changeArgument) (action.Change, error) {
+		key, err := parsePublicKey(a.value)
+		return &action.AdmitFirm{Firm: a.name, Keys: []types.FirmKey{{PublicKey: key, Roles: types.RoleAdmin}}}, err
+	}},
+	{"suspend-firm", "FIRM", "stop a firm's payments, votes and validators", func(a changeArgument) (action.Change, error) {
+		return &action.SuspendFirm{Firm: a.name}, nil
+	}},
+	{"reinstate-firm", "FIRM", "make a suspended or removed firm active", func(a changeArgument) (action.Change, error) {
+		return &action.ReinstateFirm{Firm: a.name}, nil
+	}},
+	{"remove-firm", "FIRM", "remove a firm and its validators", func(a changeArgument) (action.Change, error) {
+		return &action.RemoveFirm{Firm: a.name}, nil
+	}},
+	{"add-validator", "FILE", "add the validator of a file from validator sign", parseAddValidator},
+	{"set-power", "VALIDATOR=POWER", "change a validator's power; 0 removes it", func(a changeArgument) (action.Change, error) {
+		power, err := a.parseInteger()
+		return &action.SetPower{Validator: a.name, Power: types.Power(power)}, err
+	}},
+	{"register-asset", "CODE/DECIMALS=ISSUER", "add an asset, or change its issuer", func(a changeArgument) (action.Change, error) {
+		change := &action.RegisterAsset{Issuer: a.value}
+		return change, change.Asset.UnmarshalText([]byte(strings.ToUpper(a.name)))
+	}},
+	{"grant-auditor", "PUBLIC_KEY", "let a key read everything", func(a changeArgument) (action.Change, error) {
+		key, err := parsePublicKey(a.name)
+		return &action.SetAuditor{PublicKey: key, IsGranted: true}, err
+	}},
+	{"revoke-auditor", "PUBLIC_KEY", "revoke an auditor key", func(a changeArgument) (action.Change, error) {
+		key, err := parsePublicKey(a.name)
+		return &action.SetAuditor{PublicKey: key}, err
+	}},
+	{"replace-admin-keys", "FIRM=PUBLIC_KEY", "replace a firm's lost admin keys", func(a changeArgument) (action.Change, error) {
+		key, err := parsePublicKey(a.value)
+		return &action.ReplaceAdminKeys{Firm: a.name, PublicKey: key}, err
+	}},
+	{"set-parameter", "NAME=INTEGER", "change a consensus parameter", func(a changeArgument) (action.Change, error) {
+		value, err := a.parseInteger()
+		return &action.SetParameter{Name: a.name, Value: value}, err
+	}},
+	{"stop-for-upgrade", "UPGRADE=HEIGHT", "stop before a height; 0 cancels the stop", func(a changeArgument) (action.Change, error) {
+		height, err := a.parseInteger()
+		return &action.ScheduleStop{Upgrade: a.name, Height: types.Height(height)}, err
+	}},
+	{"release-bond", "FIRM", "release a frozen bond", func(a changeArgument) (action.Change, error) {
+		return &action.ResolveBond{Firm: a.name, Movement: action.Movement{Asset: a.bondAsset}}, nil
+	}},
+	{"forfeit-bond", "FIRM=AMOUNT:ACCOUNT", "pay an amount of a frozen bond to an account, and release the rest", parseForfeiture},
+	{"set-account-allowance", "FIRM=COUNT", "set how many more accounts a firm may open", func(a changeArgument) (action.Change, error) {
+		count, err := a.parseInteger()
+		return &action.SetAccountAllowance{Firm: a.name, AccountCount: count}, err
+	}},
+}
+
+func parseAddValidator(a changeArgument) (action.Change, error) {
+	validator, err := readValidatorFile(a.name)
+	if err != nil {
+		return nil, err
+	}
+	if !validator.RegistrationKey.Verify(validator.GetRegistrationBytes(), validator.RegistrationSignature) ||
+		validator.RegistrationKey == (types.Validator{}).RegistrationKey {
+		return nil, fmt.Errorf("firm %s has not signed the file; it runs zuvaro validator sign", validator.Firm)
+	}
+	return &action.AddValidator{Validator: *validator}, nil
+}
+
+func parseForfeiture(a changeArgument) (action.Change, error) {
+	amount, account, _ := strings.Cut(a.value, ":")
+	change := &action.ResolveBond{Firm: a.name, Movement: action.Movement{Asset: a.bondAsset}}
+	var err error
+	if change.Amount, err = a.bondAsset.ParseAmount(amount); err != nil {
+		return nil, err
+	}
+	change.Account, err = parseAccountID(account)
+	return change, err
+}
+
+// addChangeFlags defines changeFlags. The result parses those that were given, in their order.
+func addChangeFlags(command *cobra.Command) func(*types.Genesis) (action.Changes, error) {
+	var flags []changeFlag
+	var texts []string
+	for _, flag := range changeFlags {
+		command.Flags().Func(flag.name, fmt.Sprintf("`%s`: %s", flag.form, flag.usage), func(text string) error {
+			flags, texts = append(flags, flag), append(texts, text)
+			return nil
+		})
+	}
+	return func(genesis *types.Genesis) (action.Changes, error) {
+		changes := make(action.Changes, len(flags))
+		for index, flag := range flags {
+			argument := changeArgument{name: texts[index], bondAsset: genesis.BondAsset}
+			var err error
+			if strings.Contains(flag.form, "=") {
+				argument.name, argument.value, err = splitAssignment(texts[index], flag.form)
+			}
+			if err == nil {
+				changes[index], err = flag.parse(argument)
+			}
+			if err != nil {
+				return nil, fmt.Errorf("--%s: %w", flag.name, err)
+			}
+		}
+		return changes, nil
+	}
+}
