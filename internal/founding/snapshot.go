@@ -37,10 +37,7 @@ func LoadSnapshot(ctx context.Context, settings *config.Config, height types.Hei
 	replayer := history.NewReplayer(history.New(history.Config{Store: log, Height: log.GetTip()}), history.ReplayConfig{
 		Genesis: genesis, Scheme: types.BLSScheme{},
 		OpenAccountsFile: func() (io.ReadCloser, error) { return os.Open(settings.AccountsFile) },
-		Snapshots: []history.SnapshotSource{{
-			ListSnapshots: log.ListSnapshots,
-			OpenSnapshot:  func(height types.Height) (io.ReadCloser, error) { return log.OpenSnapshot(height) },
-		}},
+		Snapshots:        []history.SnapshotSource{history.StoredSnapshots{Store: log, Genesis: genesis, Scheme: types.BLSScheme{}}},
 	})
 	err = replayer.ReadState(ctx, height, func(state *chain.State) { snapshot = state.CaptureSnapshot() })
 	return snapshot, err
