@@ -58,8 +58,7 @@ func readProvenBlock(reader *codec.Reader) *provenBlock {
 	return proven
 }
 
-// getMaxBlockObjectBytes allows for a block and its results under the current parameters. Backfill
-// passes the format's limit instead, because old blocks had other parameters.
+// getMaxBlockObjectBytes allows for a block whose slices have maxBlockBytes, and for its results.
 func getMaxBlockObjectBytes(maxBlockBytes uint64) int64 {
 	return 2*int64(maxBlockBytes) + maxEvidenceSectionBytes
 }

@@ -17,7 +17,7 @@ const (
 	// serveBurst is how far ahead of its rate a budget may be spent.
 	serveBurst = 100 * time.Millisecond
 	// minRequestBytes is what a request costs at least, for the disk access that it may cause.
-	minRequestBytes = 16 << 10
+	minRequestBytes = 64 << 10
 	// The object cache holds encoded blocks between the requests for their chunks.
 	maxCachedObjects = 8
 	maxCachedBytes   = 32 << 20

@@ -29,8 +29,8 @@ const (
 	DefaultStateSyncLag           = 100
 	DefaultOfferCollectionTime    = 200 * time.Millisecond
 	DefaultMaxSnapshotBytes       = 4 << 30
-	DefaultPeerBytesPerSecond     = 100 << 20
-	DefaultTotalBytesPerSecond    = 150 << 20
+	DefaultPeerBytesPerSecond     = 48 << 20
+	DefaultTotalBytesPerSecond    = 64 << 20
 	DefaultBackfillBytesPerSecond = 8 << 20
 )
 
