@@ -94,7 +94,7 @@ func newPosition(position types.Position) *zuvarov1.Position {
 }
 
 func newConfirmedBlock(block *proofchain.Block) *zuvarov1.ConfirmedBlock {
-	return &zuvarov1.ConfirmedBlock{Height: uint64(block.GetHeight()), Confirmation: block.Confirmation.AppendTo(nil), OutcomeCount: uint32(len(block.Outcomes))}
+	return &zuvarov1.ConfirmedBlock{Height: uint64(block.GetHeight()), Confirmation: block.AppendTo(nil), OutcomeCount: uint32(len(block.Outcomes))}
 }
 
 func proveRange(block *proofchain.Block, first uint32, count int) (proof []byte) {
