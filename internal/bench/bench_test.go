@@ -119,10 +119,10 @@ func TestRowsWithoutAReceiptHaveInfiniteLatency(t *testing.T) {
 
 func TestCPUTimeAddsUpAcrossARestart(t *testing.T) {
 	monitor := newUsageMonitor(nil)
-	for _, sample := range []processSample{{10, 100, 1000}, {13, 300, 1000}, {12, 100, 1000}, {2, 200, 1050}, {3, 200, 1050}} {
+	for _, sample := range []processSample{{10, 100, 1000, nil}, {13, 300, 1000, nil}, {12, 100, 1000, nil}, {2, 200, 1050, nil}, {3, 200, 1050, nil}} {
 		monitor.addSample("v000", sample)
 	}
-	monitor.addSample("v001", processSample{50, 100, 1000})
+	monitor.addSample("v001", processSample{50, 100, 1000, nil})
 	if cpuSeconds, maxRSSBytes, measuredCount := monitor.getTotals(); cpuSeconds != 6 || maxRSSBytes != 300 || measuredCount != 1 {
 		t.Errorf("totals = %v s, %d bytes, %d validators", cpuSeconds, maxRSSBytes, measuredCount)
 	}

@@ -168,7 +168,7 @@ func (t *tableReader) parseIdentifier(column int) uint64 {
 	case exponentPattern.MatchString(text):
 		t.recordCellError(column, errExponent)
 	case t.isTotalsRow():
-		t.recordCellError(column, errors.New("this looks like a totals row; delete it"))
+		t.recordCellError(column, errTotalsRow)
 	default:
 		t.recordCellError(column, fmt.Errorf("is not an integer from 0 to %d; write digits only, without grouping", uint64(math.MaxUint64)))
 	}

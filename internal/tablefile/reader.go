@@ -27,6 +27,7 @@ const (
 
 var (
 	errRowTooLong = fmt.Errorf("the row is longer than %d bytes; check for an unclosed quote", maxRowSize)
+	errTotalsRow  = errors.New("this looks like a totals row; delete it")
 	errNoDataRow  = errors.New("the header is followed by no data row")
 )
 
@@ -235,7 +236,7 @@ func (t *tableReader) checkRow() error {
 			continue
 		}
 		if t.isTotalsRow() {
-			return errors.New("this looks like a totals row; delete it")
+			return errTotalsRow
 		}
 		return fmt.Errorf("%s is empty; fill it in, or delete the row if it is a note", column.name)
 	}
@@ -251,10 +252,10 @@ func (t *tableReader) mayHaveSplitQuantity() bool {
 	return t.layout.Separator == ',' && next != "" && strings.Trim(next, "0123456789.") == ""
 }
 
-// isTotalsRow reports whether an incomplete row is labeled as a total or has a quantity but no first column.
+// isTotalsRow reports whether an incomplete row is labeled as a total or has a quantity but an empty first and second column.
 func (t *tableReader) isTotalsRow() bool {
 	text := strings.ToLower(strings.Join(t.current.cells, " "))
-	return strings.Contains(text, "total") || (t.getCell(0) == "" && t.getCell(1) == "" && t.getCell(t.quantityColumn) != "")
+	return strings.Contains(text, "total") || (t.getCell(0) == "" && t.getCell(1) == "" && strings.ContainsAny(t.getCell(t.quantityColumn), "0123456789"))
 }
 
 func (t *tableReader) getCell(column int) string {

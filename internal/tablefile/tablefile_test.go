@@ -146,6 +146,13 @@ func TestReferencesAreUniqueWithinAFirm(t *testing.T) {
 	expectRefusal(t, err, 4, "repeated from line 2")
 }
 
+func TestAccentsInAReferenceHaveOneSpelling(t *testing.T) {
+	transfers, err := readTransfers(paymentHeader+"1,2,5,USD,Mu\u0308ller", Options{})
+	if err != nil || transfers[0].Reference != "M\u00fcller" {
+		t.Errorf("transfers = %v, error = %v", transfers, err)
+	}
+}
+
 func TestAccountAndValidatorFiles(t *testing.T) {
 	accounts, err := ReadAccounts(strings.NewReader("Balance;Asset;Firm;Account\n1.000;jpy;Alpha;18446744073709551615\n0,00;usd;ALPHA;0\n"), testOptions)
 	expectedAccounts := []Account{{1<<64 - 1, "Alpha", mustAsset("JPY", 0), 1000}, {0, "Alpha", mustAsset("USD", 2), 0}}
@@ -161,7 +168,7 @@ func TestAccountAndValidatorFiles(t *testing.T) {
 	if err != nil || !slices.Equal(validators, []Validator{{"v0", "a", 1000}, {"v1", "a", 7}}) {
 		t.Errorf("validators = %v, error = %v", validators, err)
 	}
-	for row, cause := range map[string]string{"v1,a,0": "power from 1", "v1,a,1.5": "decimal places", "V0,a,1": "repeated", "../v,a,1": "name", "Total,,9": "totals"} {
+	for row, cause := range map[string]string{"v1,a,0": "power from 1", "v1,a,1.5": "decimal places", "V0,a,1": "repeated", "../v,a,1": "name", "Total,,9": "totals", "TOTAL,all,9": "totals"} {
 		_, err = ReadValidators(strings.NewReader("validator,firm,power\nv0,a,1\n"+row), Options{})
 		expectRefusal(t, err, 3, cause)
 	}

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -70,7 +72,8 @@ func ScanTransfers(input io.Reader, options Options, handleRow func(TransferRow)
 		if row.Amount = types.Amount(table.parseQuantity(int(row.Asset.GetDecimals()))); row.Amount == 0 {
 			table.recordCellError(amountColumn, errors.New("is zero; delete the row"))
 		}
-		row.Reference = table.getCell(referenceColumn)
+		// One spelling of each accent, or a file that was saved again could pay twice.
+		row.Reference = norm.NFC.String(table.getCell(referenceColumn))
 		if strings.Contains(row.Reference, "E+") && exponentPattern.MatchString(row.Reference) {
 			table.recordCellError(referenceColumn, errExponent)
 		}

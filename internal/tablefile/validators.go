@@ -30,6 +30,9 @@ func ReadValidators(input io.Reader, options Options) ([]Validator, error) {
 			return err
 		}
 		key := strings.ToLower(validator.Name)
+		if key == "total" || key == "totals" {
+			return errTotalsRow
+		}
 		if line, isListed := lines[key]; isListed {
 			return fmt.Errorf("validator %s is repeated from line %d", validator.Name, line)
 		}
