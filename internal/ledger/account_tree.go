@@ -71,7 +71,25 @@ type treeWorker struct {
 	leaves  [2 * hashRunLength]types.Hash
 }
 
-var treeWorkerPool = sync.Pool{New: func() any { return new(treeWorker) }}
+// idleTreeWorkers keeps buffers between blocks. A sync.Pool would drop them at every second collection.
+var idleTreeWorkers = make(chan *treeWorker, maxTreeWorkers)
+
+func acquireTreeWorker() *treeWorker {
+	select {
+	case worker := <-idleTreeWorkers:
+		return worker
+	default:
+		return new(treeWorker)
+	}
+}
+
+func releaseTreeWorker(worker *treeWorker) {
+	worker.indexes, worker.hashes, worker.levels = worker.indexes[:0], worker.hashes[:0], slices.Delete(worker.levels, 0, len(worker.levels))
+	select {
+	case idleTreeWorkers <- worker:
+	default:
+	}
+}
 
 // treeUpdate is the difference between the tree and the tree after one execution.
 type treeUpdate struct {
@@ -94,7 +112,7 @@ func (t *accountTree) computeUpdate(changes []changedAccount, accountCount int, 
 	parts := splitChanges(changes, splitLevel)
 	var waitGroup sync.WaitGroup
 	for partIndex, part := range parts {
-		worker := treeWorkerPool.Get().(*treeWorker)
+		worker := acquireTreeWorker()
 		update.workers = append(update.workers, worker)
 		hashPart := func() { update.hashLevels(worker, update.hashLeaves(worker, part), splitLevel) }
 		if partIndex < len(parts)-1 {
@@ -252,8 +270,7 @@ func (t *accountTree) applyUpdate(update *treeUpdate) {
 				stored[index] = nodes.hashes[offset]
 			}
 		}
-		worker.indexes, worker.hashes, worker.levels = worker.indexes[:0], worker.hashes[:0], slices.Delete(worker.levels, 0, len(worker.levels))
-		treeWorkerPool.Put(worker)
+		releaseTreeWorker(worker)
 	}
 	update.workers = nil
 }

@@ -112,7 +112,7 @@ func (o *accountOverlay) reserve(count int) {
 	}
 	capacity := max(len(o.changes)+count, 2*cap(o.changes))
 	o.changes = append(make([]changedAccount, 0, capacity), o.changes...)
-	o.slots = make([]uint32, 3*capacity)
+	o.slots = allocateSlots(3 * capacity)
 	for index := range o.changes {
 		o.slots[o.findSlot(o.changes[index].id)] = uint32(index + 1)
 	}
@@ -125,6 +125,11 @@ func (o *accountOverlay) findSlot(id types.AccountID) int {
 		slot = getNextSlot(slot, len(o.slots))
 	}
 	return slot
+}
+
+// loadSlot returns the first slot that findSlot reads for id. Callers use it to prefetch.
+func (o *accountOverlay) loadSlot(id types.AccountID) uint32 {
+	return o.slots[selectSlot(mixBits(uint64(id)), len(o.slots))]
 }
 
 // getAccount returns the modifiable copy of the account with id, open or closed, or nil.

@@ -44,9 +44,9 @@ func (l *Ledger) Begin(view *schedule.View, firstUnexpiredHeight types.Height, s
 // ExecuteBatches executes batches in order. Each gets outcomes, so nothing can fail.
 func (e *Execution) ExecuteBatches(batches []*types.Batch) {
 	if len(e.results.batches) == 0 {
-		e.accounts.reserve(e.ledger.lastChangeCount * 9 / 8)
-		e.references.reserve(e.ledger.lastEntryCount * 9 / 8)
-		e.results.leaves = make([]types.Hash, 0, e.ledger.lastEntryCount*9/8)
+		e.accounts.reserve(e.ledger.lastChangeCount * 5 / 4)
+		e.references.reserve(e.ledger.lastEntryCount * 5 / 4)
+		e.results.leaves = make([]types.Hash, 0, e.ledger.lastEntryCount*5/4)
 	}
 	for len(batches) > 0 {
 		batchCount, rowCount := 0, 0
@@ -60,6 +60,8 @@ func (e *Execution) ExecuteBatches(batches []*types.Batch) {
 
 func (e *Execution) executeRun(batches []*types.Batch, rowCount int) {
 	referenceHashes := e.hashReferences(batches, rowCount)
+	e.accounts.reserve(2*rowCount + 1)
+	e.references.reserve(rowCount + len(batches))
 	e.prefetchState(batches, referenceHashes)
 	for _, batch := range batches {
 		e.executeBatch(batch, referenceHashes[:len(batch.Transfers)])
@@ -88,12 +90,13 @@ func (e *Execution) prefetchState(batches []*types.Batch, referenceHashes []type
 	window, accounts := &e.ledger.window, &e.ledger.accounts
 	var loaded uint32
 	for index := range referenceHashes {
-		loaded += window.loadBucket((*windowKey)(referenceHashes[index][:]))
+		loaded += window.loadBucket((*windowKey)(referenceHashes[index][:])) + e.references.loadSlot((*windowKey)(referenceHashes[index][:]))
 	}
 	for _, batch := range batches {
 		loaded += window.loadBucket((*windowKey)(batch.ID[:]))
 		for row := range batch.Transfers {
 			loaded += accounts.loadSlot(batch.Transfers[row].Debit) + accounts.loadSlot(batch.Transfers[row].Credit)
+			loaded += e.accounts.loadSlot(batch.Transfers[row].Debit) + e.accounts.loadSlot(batch.Transfers[row].Credit)
 		}
 	}
 	for _, batch := range batches {

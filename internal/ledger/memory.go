@@ -50,3 +50,14 @@ func resizeArray[T any](array []T, length int) []T {
 	copy(resized, array)
 	return resized
 }
+
+// allocateSlots returns an empty hash table that is read before it is written. Writing it first costs
+// one page fault for each fresh page instead of two, the second of which interrupts the other threads.
+func allocateSlots(count int) []uint32 {
+	const slotsPerPage = 1024
+	slots := make([]uint32, count)
+	for index := 0; index < count; index += slotsPerPage {
+		slots[index] = 0
+	}
+	return slots
+}

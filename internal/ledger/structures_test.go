@@ -56,13 +56,13 @@ func TestGrowingTreeEqualsTreeBuiltFromScratch(t *testing.T) {
 func TestWindowSurvivesBurstsAndSequenceOverflow(t *testing.T) {
 	const length = 5
 	random, window := rand.New(rand.NewPCG(2, 2)), new(referenceWindow)
-	window.rebuildBuckets(1000)
+	window.rebuildBuckets(1000, nil)
 	window.sequences[0] = math.MaxUint32 - 500
 	var history []entryList
 	for height := types.Height(1); height < 150; height++ {
 		entryCount := random.IntN(100)
 		if height%40 == 0 {
-			entryCount = 20_000
+			entryCount = 70_000
 		} else if height%40 > 30 {
 			entryCount = 0
 		}
@@ -71,7 +71,7 @@ func TestWindowSurvivesBurstsAndSequenceOverflow(t *testing.T) {
 			// Equal tags force the comparison of whole keys.
 			entries = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(entries, random.Uint64()), 0), index)
 		}
-		window.advance(window.getHeightsAfter(heightEntries{height: height, entries: entries}, length), entries, length)
+		window.advance(window.getHeightsAfter(heightEntries{height: height, entries: entries}, length), length)
 		history = append(history, entries)
 		for age := range min(len(history), length+2) {
 			for entry, list := 0, history[len(history)-1-age]; entry < list.getCount(); entry++ {

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"encoding/binary"
-	"math"
 	"slices"
 	"sort"
 
@@ -91,20 +90,15 @@ type referenceWindow struct {
 	buckets   []windowBucket
 	// minCapacity is the number of entries that every rebuild makes room for.
 	minCapacity int
+	// replacement is nil, or the larger or smaller window that is being built.
+	replacement *windowReplacement
 }
 
 // initializeWindow indexes heights. A ledger with many accounts gets a table for 15,000 transfers a
-// height at once, 23 MB, because growing it under load stalls that commit by up to 100 ms.
+// height at once, 23 MB, so that it needs no resizing at that rate.
 func initializeWindow(window *referenceWindow, heights []heightEntries, accountCount int) {
 	window.heights, window.minCapacity = heights, min(2*accountCount, 2_000_000)
-	entryCount := 0
-	for _, block := range heights {
-		entryCount += block.entries.getCount()
-	}
-	window.rebuildBuckets(entryCount)
-	for index := 0; entryCount == 0 && index < len(window.buckets); index++ {
-		window.buckets[index].overflowSequence = 0 // The write takes the page faults now.
-	}
+	window.rebuildBuckets(countEntries(heights), nil)
 }
 
 // loadBucket reads the first bucket that findKey reads for key. Callers use it to prefetch.
@@ -155,25 +149,17 @@ func hashHeights(heights []heightEntries) types.Hash {
 	return crypto.HashTagged("zuvaro/window/v1", data)
 }
 
-// advance installs heights, which getHeightsAfter returned for a block with the entries added.
-func (w *referenceWindow) advance(heights []heightEntries, added entryList, length uint64) {
-	keptCount := len(heights) - min(len(added), 1)
-	w.sequences, w.heights = w.sequences[len(w.heights)-keptCount:], heights
-	nextSequence := uint64(w.sequences[keptCount]) + uint64(added.getCount())
-	entryCount, slotCount := int(nextSequence-uint64(w.sequences[0])), len(w.buckets)*bucketSlotCount
-	const minShrinkSlotCount = 1 << 16
-	if 4*entryCount > 3*slotCount || slotCount > 64*entryCount+2*w.minCapacity+minShrinkSlotCount || nextSequence > math.MaxUint32 {
-		// Sizing for a whole window at the current rate moves rebuilds to when the table is still small.
-		w.rebuildBuckets(max(entryCount+entryCount/8, min(added.getCount()*int(length), 16*entryCount)))
-	} else if len(added) > 0 {
-		w.insertEntries(added)
-	}
-}
-
 // rebuildBuckets renumbers all entries into a new table that expectedCount entries fill to 55%.
-func (w *referenceWindow) rebuildBuckets(expectedCount int) {
+// It writes to the whole table, to take its page faults now, and calls pause after each huge page.
+func (w *referenceWindow) rebuildBuckets(expectedCount int, pause func()) {
+	const bucketsPerHugePage = 1 << 15
 	bucketCount := 2*max(expectedCount, w.minCapacity)/11 + 1
 	w.buckets, w.sequences = allocateArray[windowBucket](bucketCount, bucketCount), []uint32{1}
+	for index := range w.buckets {
+		if w.buckets[index].overflowSequence = 0; pause != nil && index%bucketsPerHugePage == bucketsPerHugePage-1 {
+			pause()
+		}
+	}
 	for index := range w.heights {
 		w.insertEntries(w.heights[index].entries)
 	}
@@ -230,7 +216,7 @@ func (o *windowOverlay) reserve(count int) {
 		return
 	}
 	capacity := max(o.entries.getCount()+count, 2*cap(o.entries)/entrySize)
-	o.entries, o.slots = append(make(entryList, 0, capacity*entrySize), o.entries...), make([]uint32, 3*capacity)
+	o.entries, o.slots = append(make(entryList, 0, capacity*entrySize), o.entries...), allocateSlots(3*capacity)
 	for entry := range o.entries.getCount() {
 		o.slots[o.findSlot(o.entries.getKey(entry))] = uint32(entry + 1)
 	}
@@ -263,4 +249,9 @@ func (o *windowOverlay) useKey(key *windowKey, outcomeIndex int) bool {
 		o.slots[slot] = uint32(o.entries.getCount())
 	}
 	return isFree
+}
+
+// loadSlot returns the first slot that findSlot reads for key. Callers use it to prefetch.
+func (o *windowOverlay) loadSlot(key *windowKey) uint32 {
+	return o.slots[selectSlot(key.getTableHash(), len(o.slots))]
 }

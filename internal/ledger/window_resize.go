@@ -1,0 +1,102 @@
+package ledger
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// sustainedHeightCount blocks in a row make a rate that the table is sized for. One large block does not.
+	sustainedHeightCount = 3
+	// minBackgroundEntryCount is the capacity from which a table is built beside the commits. Building
+	// one for 150,000 transfers a height stalls a commit by half a second (journal/block-streaming.md).
+	minBackgroundEntryCount = 1 << 16
+	// hugePagePause spreads the page faults of a new table, which every validator takes at the same
+	// height and which cost up to 3 ms a MB in a virtual machine, over several blocks.
+	hugePagePause = 50 * time.Millisecond
+)
+
+// windowReplacement is a window that a goroutine is building.
+type windowReplacement struct {
+	// urgent is closed when a commit waits for done.
+	urgent chan struct{}
+	done   chan *referenceWindow
+}
+
+func startReplacement(next *referenceWindow, expectedCount int) *windowReplacement {
+	replacement := &windowReplacement{urgent: make(chan struct{}), done: make(chan *referenceWindow, 1)}
+	go func() {
+		next.rebuildBuckets(expectedCount, func() {
+			select {
+			case <-replacement.urgent:
+			case <-time.After(hugePagePause):
+			}
+		})
+		replacement.done <- next
+	}()
+	return replacement
+}
+
+func countEntries(heights []heightEntries) (entryCount int) {
+	for index := range heights {
+		entryCount += heights[index].entries.getCount()
+	}
+	return entryCount
+}
+
+// advance installs heights, which getHeightsAfter returned for a window of length heights. The size
+// of the table, and so the timing of a replacement, never affects a result.
+func (w *referenceWindow) advance(heights []heightEntries, length uint64) {
+	entryCount := countEntries(heights)
+	if w.replacement != nil && (len(w.replacement.done) > 0 || !w.hasRoomFor(entryCount)) {
+		close(w.replacement.urgent)
+		*w = *<-w.replacement.done
+	}
+	if w.hasRoomFor(entryCount) {
+		w.replaceHeights(heights)
+	} else {
+		w.heights = heights
+		w.rebuildBuckets(2*entryCount, nil)
+	}
+	if w.replacement == nil {
+		w.resizeIfNeeded(entryCount, int(length))
+	}
+}
+
+func (w *referenceWindow) hasRoomFor(entryCount int) bool {
+	return 8*entryCount <= 7*len(w.buckets)*bucketSlotCount && uint64(w.sequences[len(w.sequences)-1])+uint64(entryCount) <= math.MaxUint32
+}
+
+// replaceHeights expires the blocks that heights lacks, and inserts those that it adds.
+func (w *referenceWindow) replaceHeights(heights []heightEntries) {
+	for len(w.heights) > 0 && (len(heights) == 0 || w.heights[0].height < heights[0].height) {
+		w.heights, w.sequences = w.heights[1:], w.sequences[1:]
+	}
+	for _, block := range heights[len(w.heights):] {
+		w.insertEntries(block.entries)
+	}
+	w.heights = heights
+}
+
+// resizeIfNeeded starts a replacement as soon as the rate calls for one, while few entries must move.
+func (w *referenceWindow) resizeIfNeeded(entryCount, length int) {
+	const minShrinkSlotCount = 1 << 16
+	expectedCount, slotCount := entryCount, len(w.buckets)*bucketSlotCount
+	if first := len(w.heights) - sustainedHeightCount; first >= 0 {
+		sustainedCount := math.MaxInt32
+		for _, block := range w.heights[first:] {
+			sustainedCount = min(sustainedCount, block.entries.getCount())
+		}
+		expectedCount = max(expectedCount, sustainedCount*length)
+	}
+	if 10*expectedCount <= 7*slotCount && slotCount <= 16*expectedCount+2*w.minCapacity+minShrinkSlotCount &&
+		w.sequences[len(w.sequences)-1] < math.MaxUint32/2 {
+		return
+	}
+	expectedCount += expectedCount / 8
+	if max(expectedCount, w.minCapacity) < minBackgroundEntryCount {
+		w.rebuildBuckets(expectedCount, nil)
+		return
+	}
+	w.replacement = startReplacement(&referenceWindow{heights: w.heights, minCapacity: w.minCapacity}, expectedCount)
+}
