@@ -144,7 +144,11 @@ export class Client {
 
   /** Returns the row of a transfer whose reference is already used, in the form of SubmitBatch. */
   async readFirstOutcome({ debitAccount, creditAccount, amount, asset, reference }) {
-    const { transfer: first, receipt_file } = await this.callMethod("LedgerService/GetTransfer", { firm: this.firm.name, reference });
+    const { transfer: first, receipt_file } = await this.callMethod("LedgerService/GetTransfer", {
+      firm: this.firm.name,
+      reference,
+      include_receipt_file: true,
+    });
     const expected = {
       debit_account: BigInt(debitAccount),
       credit_account: BigInt(creditAccount),

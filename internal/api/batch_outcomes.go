@@ -82,7 +82,7 @@ func (s *service) findFirstUses(batch *types.Batch, isSelected func(row int) boo
 // equals the row, which the caller therefore knows, or that the caller's credential entitles it to.
 func (c *submission) proveFirstUses(ctx context.Context, batch *submittedBatch, uses []firstUse) {
 	var block *history.Block
-	for index := range uses {
+	for index := 0; index < len(uses) && c.firstOutcomeProofCount < maxFirstOutcomeProofs; index++ {
 		use := &uses[index]
 		if index == 0 || use.position.Height != uses[index-1].position.Height {
 			block = nil // Without the block, the position lets the caller ask another node.
@@ -94,6 +94,7 @@ func (c *submission) proveFirstUses(ctx context.Context, batch *submittedBatch, 
 			continue
 		}
 		outcome := proveOutcome(block, use.position.Index)
+		c.firstOutcomeProofCount++
 		if batch.GetRowOutcome(use.row).FindDifferingField(&outcome.Outcome) == "" || c.canReadOutcome(c.caller, &outcome.Outcome) {
 			use.outcome = outcome
 			c.addReceiptBlock(batch, block)

@@ -30,7 +30,14 @@ func (s *service) GetCommit(ctx context.Context, request *connect.Request[zuvaro
 		Commit: commit.AppendTo(nil),
 	}
 	if request.Msg.IncludeProofFile {
-		response.ProofFile = string(s.LightClient.NewCommitFile(commit).Encode())
+		// The file grows with the epochs, and the caller is anonymous.
+		err = s.evidenceLimiter.runMetered(ctx, request.Peer().Addr, func() error {
+			response.ProofFile = string(s.LightClient.NewCommitFile(commit).Encode())
+			return nil
+		})
+	}
+	if err != nil {
+		return nil, err
 	}
 	return connect.NewResponse(response), nil
 }

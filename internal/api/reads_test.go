@@ -155,7 +155,7 @@ func TestTransferIsVisibleOnlyToItsParties(t *testing.T) {
 	for index, parties := range [][]string{{"payer", "payee", "auditor"}, {"payer", "auditor"}} {
 		for name, token := range tokens {
 			position := &zuvarov1.Position{Height: uint64(height + 1), Index: uint32(index)}
-			response, err := callMethod(node.ledger.GetTransfer, &zuvarov1.GetTransferRequest{Position: position}, token)
+			response, err := callMethod(node.ledger.GetTransfer, &zuvarov1.GetTransferRequest{Position: position, IncludeReceiptFile: true}, token)
 			if !slices.Contains(parties, name) {
 				expectErrorCode(t, err, codePermissionDenied)
 				continue

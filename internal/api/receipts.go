@@ -67,14 +67,18 @@ func (s *service) GetTransfer(ctx context.Context, request *connect.Request[zuva
 		return nil, err
 	}
 	transfer := &outcome.Transfer
-	return connect.NewResponse(&zuvarov1.GetTransferResponse{
+	response := &zuvarov1.GetTransferResponse{
 		Transfer: &zuvarov1.Transfer{
 			Position: convertPosition(position), Firm: s.getFirmName(outcome.Firm), Reference: outcome.GetReference(),
 			DebitAccount: uint64(transfer.Debit), CreditAccount: uint64(transfer.Credit), Amount: uint64(transfer.Amount),
 			Asset: transfer.Asset.GetCode(), Status: outcome.Status.String(),
 		},
-		Block: confirmed.toMessage(), Proof: outcome.toMessage(), ReceiptFile: s.encodeReceiptFile(confirmed, outcome),
-	}), nil
+		Block: confirmed.toMessage(), Proof: outcome.toMessage(),
+	}
+	if request.Msg.IncludeReceiptFile {
+		response.ReceiptFile = s.encodeReceiptFile(confirmed, outcome)
+	}
+	return connect.NewResponse(response), nil
 }
 
 func (s *service) locateTransfer(ctx context.Context, caller *caller, request *zuvarov1.GetTransferRequest) (types.Position, error) {

@@ -49,7 +49,7 @@ func TestJSONHasStringAmountsZeroValuesAndSpecificErrors(t *testing.T) {
 			t.Errorf("response %d %s lacks %s", statusCode, body, expected)
 		}
 	}
-	if statusCode, _, body := node.postJSON(procedure, `{"refrence":"a"}`, node.signFirmToken(0)); statusCode != http.StatusBadRequest || !strings.Contains(body, "refrence") {
+	if statusCode, _, body := node.postJSON(procedure, `{"referenz":"a"}`, node.signFirmToken(0)); statusCode != http.StatusBadRequest || !strings.Contains(body, "referenz") {
 		t.Errorf("response to a misspelled field = %d %s", statusCode, body)
 	}
 	statusCode, header, _ := node.postJSON(procedure, `{"position":{"height":9}}`, node.signFirmToken(0))

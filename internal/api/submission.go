@@ -20,6 +20,8 @@ const (
 	// maxAwaitedLag is the number of heights by which a checked height may be ahead of the node before
 	// the batch is refused at once instead of held until the node gets there.
 	maxAwaitedLag = 2
+	// maxFirstOutcomeProofs bounds a call's responses: a proof is up to 100 times the size of its row.
+	maxFirstOutcomeProofs = 16_384
 )
 
 // submittedBatch is one batch of a call on its way to a result.
@@ -50,7 +52,8 @@ type submission struct {
 	startTime time.Time
 	open      []*submittedBatch
 	// blocks holds the blocks that results refer to.
-	blocks map[types.Height]*receiptBlock
+	blocks                 map[types.Height]*receiptBlock
+	firstOutcomeProofCount int
 }
 
 // runSubmission submits encodedBatches and passes each to emit exactly once, when its result is

@@ -9,6 +9,9 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// maxReceiptFileBytes bounds the receipt files of one response. Each repeats all epoch proofs.
+const maxReceiptFileBytes = 16 << 20
+
 // SubmitBatches implements zuvarov1connect.LedgerServiceHandler.
 func (s *service) SubmitBatches(ctx context.Context, request *connect.Request[zuvarov1.SubmitBatchesRequest],
 	stream *connect.ServerStream[zuvarov1.SubmitBatchesResponse],
@@ -99,7 +102,13 @@ func (s *service) SubmitBatch(ctx context.Context, request *connect.Request[zuva
 // describeRows returns the readable result of each row of a finished batch.
 func (s *service) describeRows(ctx context.Context, batch *submittedBatch, blocks map[types.Height]*receiptBlock, includeFiles bool,
 ) ([]*zuvarov1.RowResult, error) {
-	rows := make([]*zuvarov1.RowResult, batch.GetRowCount())
+	rows, fileBytes := make([]*zuvarov1.RowResult, batch.GetRowCount()), 0
+	addFile := func(row *zuvarov1.RowResult, outcome *provenOutcome) {
+		if fileBytes < maxReceiptFileBytes {
+			row.ReceiptFile = s.encodeReceiptFile(blocks[outcome.position.Height], outcome)
+			fileBytes += len(row.ReceiptFile)
+		}
+	}
 	for row := range rows {
 		status := types.StatusDuplicateReference
 		if batch.outcomes != nil {
@@ -117,7 +126,7 @@ func (s *service) describeRows(ctx context.Context, batch *submittedBatch, block
 			if err != nil {
 				return nil, errOutcomeUnknown
 			}
-			rows[row].ReceiptFile = s.encodeReceiptFile(blocks[position.Height], proveOutcome(block, position.Index))
+			addFile(rows[row], proveOutcome(block, position.Index))
 		}
 	}
 	for _, use := range batch.firstUses {
@@ -128,7 +137,7 @@ func (s *service) describeRows(ctx context.Context, batch *submittedBatch, block
 		if row.DifferingField = batch.GetRowOutcome(use.row).FindDifferingField(&use.outcome.Outcome); row.DifferingField == "" {
 			row.IsRepeat, row.Status, row.Position = true, use.outcome.Status.String(), convertPosition(use.position)
 			if includeFiles {
-				row.ReceiptFile = s.encodeReceiptFile(blocks[use.position.Height], use.outcome)
+				addFile(row, use.outcome)
 			}
 		}
 	}

@@ -395,3 +395,19 @@ func TestConcurrentCallsEachGetOneVerifiedResult(t *testing.T) {
 		stream.expectEnd()
 	}
 }
+
+func TestProofsOfFirstOutcomesAreBounded(t *testing.T) {
+	node := startTestNode(t)
+	original := node.signBatches(1, types.MaxBatchTransfers)[0]
+	node.commitBatches(original)
+	repeat := node.SignTransfers(0, 1, original.Transfers...)
+	const batchCount = maxFirstOutcomeProofs/types.MaxBatchTransfers + 1
+	var positionCount, proofCount int
+	for _, result := range node.openStream(newSubmitRequest(slices.Repeat([]*types.Batch{repeat}, batchCount)...)).receiveResults(batchCount) {
+		positionCount += len(result.FirstOutcomes)
+		proofCount += len(slices.DeleteFunc(result.FirstOutcomes, func(first *zuvarov1.FirstOutcome) bool { return first.Proof == nil }))
+	}
+	if positionCount != batchCount*types.MaxBatchTransfers || proofCount != maxFirstOutcomeProofs {
+		t.Errorf("%d positions and %d proofs, expected every position and %d proofs", positionCount, proofCount, maxFirstOutcomeProofs)
+	}
+}

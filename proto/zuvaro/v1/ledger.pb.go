@@ -281,7 +281,7 @@ type FirstOutcome struct {
 	RowIndex uint32    `protobuf:"varint,1,opt,name=row_index,json=rowIndex,proto3" json:"row_index,omitempty"`
 	Position *Position `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	// Set if the row equals the first transfer, or if the caller's credential entitles it to that
-	// transfer.
+	// transfer; at most 16,384 times a call. GetReceipts returns the others.
 	Proof         *OutcomeProof `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -476,7 +476,8 @@ type RowResult struct {
 	// For a reference that was used with other content: the first field that differs, if the caller
 	// is entitled to the first transfer.
 	DifferingField string `protobuf:"bytes,5,opt,name=differing_field,json=differingField,proto3" json:"differing_field,omitempty"`
-	// The JSON text that "zuvaro verify" checks.
+	// The JSON text that "zuvaro verify" checks. It is empty once the files of the response reach
+	// 16 MiB; GetTransfer returns the others.
 	ReceiptFile   string `protobuf:"bytes,6,opt,name=receipt_file,json=receiptFile,proto3" json:"receipt_file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -821,12 +822,14 @@ func (x *GetReceiptsResponse) GetProofs() []*OutcomeProof {
 
 // GetTransferRequest selects a transfer either by position, or by firm and reference.
 type GetTransferRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
-	Firm          string                 `protobuf:"bytes,2,opt,name=firm,proto3" json:"firm,omitempty"`
-	Reference     string                 `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Position  *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Firm      string                 `protobuf:"bytes,2,opt,name=firm,proto3" json:"firm,omitempty"`
+	Reference string                 `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
+	// Adds the self-contained receipt, which grows by one proof an epoch.
+	IncludeReceiptFile bool `protobuf:"varint,4,opt,name=include_receipt_file,json=includeReceiptFile,proto3" json:"include_receipt_file,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetTransferRequest) Reset() {
@@ -878,6 +881,13 @@ func (x *GetTransferRequest) GetReference() string {
 		return x.Reference
 	}
 	return ""
+}
+
+func (x *GetTransferRequest) GetIncludeReceiptFile() bool {
+	if x != nil {
+		return x.IncludeReceiptFile
+	}
+	return false
 }
 
 type GetTransferResponse struct {
@@ -1659,11 +1669,12 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\tpositions\x18\x01 \x03(\v2\x13.zuvaro.v1.PositionR\tpositions\"y\n" +
 	"\x13GetReceiptsResponse\x121\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x19.zuvaro.v1.ConfirmedBlockR\x06blocks\x12/\n" +
-	"\x06proofs\x18\x02 \x03(\v2\x17.zuvaro.v1.OutcomeProofR\x06proofs\"w\n" +
+	"\x06proofs\x18\x02 \x03(\v2\x17.zuvaro.v1.OutcomeProofR\x06proofs\"\xa9\x01\n" +
 	"\x12GetTransferRequest\x12/\n" +
 	"\bposition\x18\x01 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\x12\x12\n" +
 	"\x04firm\x18\x02 \x01(\tR\x04firm\x12\x1c\n" +
-	"\treference\x18\x03 \x01(\tR\treference\"\xc9\x01\n" +
+	"\treference\x18\x03 \x01(\tR\treference\x120\n" +
+	"\x14include_receipt_file\x18\x04 \x01(\bR\x12includeReceiptFile\"\xc9\x01\n" +
 	"\x13GetTransferResponse\x12/\n" +
 	"\btransfer\x18\x01 \x01(\v2\x13.zuvaro.v1.TransferR\btransfer\x12/\n" +
 	"\x05block\x18\x02 \x01(\v2\x19.zuvaro.v1.ConfirmedBlockR\x05block\x12-\n" +

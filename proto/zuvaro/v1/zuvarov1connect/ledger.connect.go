@@ -74,7 +74,7 @@ type LedgerServiceClient interface {
 	CheckReferences(context.Context, *connect.Request[v1.CheckReferencesRequest]) (*connect.Response[v1.CheckReferencesResponse], error)
 	// GetReceipts returns the receipt parts of many transfers. It requires a credential.
 	GetReceipts(context.Context, *connect.Request[v1.GetReceiptsRequest]) (*connect.Response[v1.GetReceiptsResponse], error)
-	// GetTransfer returns one transfer with its receipt file. It requires a credential.
+	// GetTransfer returns one transfer with its proof. It requires a credential.
 	GetTransfer(context.Context, *connect.Request[v1.GetTransferRequest]) (*connect.Response[v1.GetTransferResponse], error)
 	// GetAccount returns one account. It requires the owner's or an auditor's credential.
 	GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error)
@@ -225,7 +225,7 @@ type LedgerServiceHandler interface {
 	CheckReferences(context.Context, *connect.Request[v1.CheckReferencesRequest]) (*connect.Response[v1.CheckReferencesResponse], error)
 	// GetReceipts returns the receipt parts of many transfers. It requires a credential.
 	GetReceipts(context.Context, *connect.Request[v1.GetReceiptsRequest]) (*connect.Response[v1.GetReceiptsResponse], error)
-	// GetTransfer returns one transfer with its receipt file. It requires a credential.
+	// GetTransfer returns one transfer with its proof. It requires a credential.
 	GetTransfer(context.Context, *connect.Request[v1.GetTransferRequest]) (*connect.Response[v1.GetTransferResponse], error)
 	// GetAccount returns one account. It requires the owner's or an auditor's credential.
 	GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error)
