@@ -23,5 +23,6 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "zuvaro-testkit", Short: "Test Zuvaro's promises under faults", SilenceUsage: true}
 	root.CompletionOptions.DisableDefaultCmd = true
 	root.AddCommand(newSimulateCommand())
+	root.AddCommand(newRecordCommand(), newAuditCommand(), newCheckCommand())
 	return root
 }

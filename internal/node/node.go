@@ -78,6 +78,7 @@ func CreateSignerRecord(dataDirectory string) error {
 // disk stops signing only until space returns.
 func Run(ctx context.Context, home *config.Home, options Options) error {
 	logger := cmp.Or(options.Logger, slog.Default())
+	logger.Info("starting", "data_directory", home.Config.DataDirectory)
 	tuneRuntime()
 	for {
 		n := &node{home: home, options: options, logger: logger, metrics: newMetrics()}

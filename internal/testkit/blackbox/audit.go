@@ -1,0 +1,130 @@
+package blackbox
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/config"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/devnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// Audit describes the disks of the stopped validators of one machine.
+type Audit struct {
+	ChainID types.Hash
+	// Label is equal in the audits that the machines wrote during one cluster-wide stop.
+	Label     string
+	StartTime time.Time
+	Disks     []Disk
+}
+
+// Disk is what one validator stores.
+type Disk struct {
+	Validator string
+	Blocks    []StoredBlock
+	Starts    []ProcessStart
+}
+
+// StoredBlock is a committed height whose body, results and commit certificate the audit read and verified.
+type StoredBlock struct {
+	Height types.Height
+	// NextContextHash covers the block hash, the results root and the state root.
+	NextContextHash types.Hash
+	// ExecutedCount is the number of outcomes that use a reference.
+	ExecutedCount int
+	EvidenceCount int
+}
+
+// AuditDisks reads the data directories and logs of the named validators, which must be stopped. It
+// changes no file.
+func AuditDisks(cluster *devnet.Devnet, label string, names []string) (*Audit, error) {
+	audit := &Audit{ChainID: cluster.Genesis.GetChainID(), Label: label, StartTime: time.Now(), Disks: make([]Disk, len(names))}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index, name := range names {
+		group.Go(func() (err error) {
+			if audit.Disks[index], err = auditValidator(cluster, name); err != nil {
+				return fmt.Errorf("audit %s: %w", name, err)
+			}
+			return nil
+		})
+	}
+	return audit, group.Wait()
+}
+
+func auditValidator(cluster *devnet.Devnet, name string) (Disk, error) {
+	disk, errRunning := Disk{Validator: name}, errors.New("it is running, and may have repaired its disk")
+	if cluster.GetPID(name) != 0 {
+		return disk, errRunning
+	}
+	home, err := config.LoadHome(cluster.GetHomeDirectory(name))
+	if err != nil {
+		return disk, err
+	}
+	if disk.Blocks, err = readStoredBlocks(readOnlyFS{}, home.Config.DataDirectory, cluster.Genesis); err != nil {
+		return disk, err
+	}
+	if disk.Starts, err = readProcessStarts(cluster.GetLogPath(name)); err == nil && cluster.GetPID(name) != 0 {
+		err = errRunning
+	}
+	return disk, err
+}
+
+// readStoredBlocks omits missing and damaged heights. An intact record that does not verify is an error.
+func readStoredBlocks(fileSystem vfs.FS, dataDirectory string, genesis *types.Genesis) (blocks []StoredBlock, err error) {
+	log, err := store.Open(fileSystem, dataDirectory, store.Options{})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, log.Close()) }()
+	chainID := genesis.GetChainID()
+	for _, heights := range log.GetRanges() {
+		for height := heights.First; height <= heights.Last; height++ {
+			committed, err := log.ReadCommitted(height)
+			if errors.Is(err, store.ErrNotFound) {
+				continue
+			}
+			if err != nil {
+				return nil, err
+			}
+			block, err := verifyStoredBlock(committed, chainID, genesis.Validators)
+			if err != nil {
+				return nil, fmt.Errorf("height %d: %w", height, err)
+			}
+			blocks = append(blocks, block)
+		}
+	}
+	return blocks, nil
+}
+
+func verifyStoredBlock(committed *store.Committed, chainID types.Hash, validators *types.ValidatorSet) (stored StoredBlock, err error) {
+	block, err := types.DecodeBlock(committed.Block.AppendTo(nil)) // Hashes the body again.
+	if err != nil {
+		return stored, err
+	}
+	results, err := ledger.DecodeResults(block, committed.Results)
+	if err != nil {
+		return stored, err
+	}
+	next, commit := &committed.NextContext, block.Header.GetCommit(committed.Certificate)
+	if next.ParentHash != block.Header.GetHash() || next.ResultsRoot != results.GetRoot() {
+		return stored, errors.New("the block or its results do not match the next context")
+	}
+	if err := commit.VerifyQuorum(types.BLSScheme{}, chainID, validators); err != nil {
+		return stored, fmt.Errorf("commit certificate under the genesis validator set: %w", err)
+	}
+	stored = StoredBlock{Height: block.GetHeight(), NextContextHash: next.GetHash(), EvidenceCount: len(block.Evidence)}
+	for _, outcome := range results.GetOutcomes() {
+		if outcome.Status.UsesReference() {
+			stored.ExecutedCount++
+		}
+	}
+	return stored, nil
+}

@@ -1,0 +1,113 @@
+package blackbox
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+// checker holds what one Check derives from a record.
+type checker struct {
+	*Report
+	record  *Record
+	genesis *types.Genesis
+	anchor  *verify.Anchor
+	powers  map[string]types.Power
+
+	// references describes each submitted reference, by its number.
+	references map[uint32]*referenceHistory
+	// executions holds one acknowledged submission for each executed operation, in the total order.
+	executions []*Submission
+	// heights describes each height with an acknowledgement.
+	heights map[types.Height]*acknowledgedHeight
+	// progress orders the acknowledgements and reads in time.
+	progress timeline
+}
+
+// Check compares a record and the audits of the same run with every promise. It returns an error only for
+// input that is malformed or belongs to different chains.
+func Check(record *Record, audits []*Audit) (*Report, error) {
+	genesis, err := types.DecodeGenesis(record.GenesisFile)
+	if err != nil {
+		return nil, err
+	}
+	c := &checker{
+		Report: &Report{Violations: map[Promise]*Violations{}, Counts: map[string]int{}}, record: record, genesis: genesis,
+		powers: map[string]types.Power{}, references: map[uint32]*referenceHistory{}, heights: map[types.Height]*acknowledgedHeight{},
+	}
+	if c.anchor, err = verify.NewGenesisAnchor(genesis, types.BLSScheme{}); err != nil {
+		return nil, err
+	}
+	for _, validator := range genesis.Validators.GetValidators() {
+		c.powers[validator.Name] = validator.Power
+	}
+	if err := c.validateInput(audits); err != nil {
+		return nil, err
+	}
+	c.checkAnswers()
+	c.checkOrder()
+	c.checkReceipts()
+	c.checkReads()
+	c.checkModel()
+	c.checkConservation()
+	c.checkEvidenceLists()
+	c.checkOutages()
+	c.checkDisks(audits)
+	c.measureRecovery(audits)
+	if len(c.executions) == 0 || len(record.Reads) == 0 || len(audits) == 0 {
+		c.addViolation(CompleteRecord, "%d executions, %d reads and %d audits, expected some of each", len(c.executions), len(record.Reads), len(audits))
+	}
+	return c.Report, nil
+}
+
+func (c *checker) validateInput(audits []*Audit) error {
+	record := c.record
+	for _, audit := range audits {
+		if audit.ChainID != c.anchor.GetChainID() {
+			return fmt.Errorf("audit %q is of chain %s, the record of chain %s", audit.Label, audit.ChainID, c.anchor.GetChainID())
+		}
+	}
+	hasUnknownAsset := func(account Account) bool { return int(account.AssetIndex) >= len(record.AssetCodes) }
+	if len(record.OpeningBalances) != len(record.Accounts) || slices.ContainsFunc(record.Accounts, hasUnknownAsset) {
+		return fmt.Errorf("the record has %d opening balances for %d accounts, or an unknown asset", len(record.OpeningBalances), len(record.Accounts))
+	}
+	for index, submission := range record.Submissions {
+		if len(submission.Rows) == 0 || len(submission.Answers) != len(submission.Rows) ||
+			slices.ContainsFunc(submission.Rows, func(row Row) bool { return int(row.AssetIndex) >= len(record.AssetCodes) }) {
+			return fmt.Errorf("submission %d has %d rows and %d answers, or an unknown asset", index, len(submission.Rows), len(submission.Answers))
+		}
+	}
+	for _, receipt := range record.Receipts {
+		if uint(receipt.SubmissionIndex) >= uint(len(record.Submissions)) || uint(receipt.RowIndex) >= uint(len(record.Submissions[receipt.SubmissionIndex].Rows)) {
+			return fmt.Errorf("a receipt names row %d of submission %d, which does not exist", receipt.RowIndex, receipt.SubmissionIndex)
+		}
+	}
+	return nil
+}
+
+// isQuorum does not use the product's threshold, which is under test.
+func (c *checker) isQuorum(power types.Power) bool {
+	return 3*power > 2*c.genesis.Validators.GetTotalPower()
+}
+
+func (c *checker) sumPower(names map[string]bool) (power types.Power) {
+	for name := range names {
+		power += c.powers[name]
+	}
+	return power
+}
+
+func (c *checker) checkEvidenceLists() {
+	names := map[string]bool{}
+	for _, list := range c.record.EvidenceLists {
+		names[list.Validator] = true
+		for _, description := range list.Cases {
+			c.addViolation(NoEvidence, "%s holds evidence: %s", list.Validator, description)
+		}
+	}
+	if c.Counts["evidence_lists"] = len(names); !c.isQuorum(c.sumPower(names)) {
+		c.addViolation(CompleteRecord, "%d validators listed their evidence, expected a quorum", len(names))
+	}
+}

@@ -1,0 +1,155 @@
+package blackbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/devnet"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// readsPerClient amortizes the verification of the genesis, which costs a pairing check a validator.
+	readsPerClient = 12
+	readTimeout    = 3 * time.Second
+	// maxReadDelay bounds a reader's wait for the acknowledgement of a new height.
+	maxReadDelay     = 250 * time.Millisecond
+	readPollInterval = time.Millisecond
+	evidenceTimeout  = 20 * time.Second
+	evidenceRequests = 8
+)
+
+// newNodeClient returns a client that knows only node and has verified nothing.
+func (r *Recorder) newNodeClient(node devnet.Node) (*client.Client, error) {
+	nodeConfig := r.clientConfig
+	nodeConfig.Endpoints = []client.Endpoint{{URL: node.GetAPIURL(), TrustedBy: []string{client.AnyFirm}}}
+	return client.New(nodeConfig, client.Options{})
+}
+
+// runReader reads from random nodes until ctx ends. It reads right after the first acknowledgement of a
+// height, when a node is most likely to lag.
+func (r *Recorder) runReader(ctx context.Context, readerIndex int) error {
+	random := rand.New(rand.NewPCG(r.options.Seed, uint64(1+readerIndex)))
+	for ctx.Err() == nil {
+		node := r.cluster.Nodes[random.IntN(len(r.cluster.Nodes))]
+		c, err := r.newNodeClient(node)
+		if err != nil {
+			return err
+		}
+		for range readsPerClient {
+			height, deadline := r.GetAcknowledgedHeight(), time.Now().Add(maxReadDelay)
+			for r.GetAcknowledgedHeight() == height && time.Now().Before(deadline) && ctx.Err() == nil {
+				time.Sleep(readPollInterval)
+			}
+			if r.readOnce(ctx, c, node, random) != nil {
+				break // A node may refuse or ignore a read; only answers can break a promise.
+			}
+		}
+		if err := c.Close(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Recorder) readOnce(ctx context.Context, c *client.Client, node devnet.Node, random *rand.Rand) (err error) {
+	target := r.lastAcknowledged.Load()
+	if target == nil || random.IntN(4) == 0 {
+		if target = r.lastSubmitted.Load(); target == nil {
+			return nil
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	genesis, row := r.cluster.Genesis, target.Rows[0]
+	nodeFirm, _ := genesis.FindFirm(node.Firm)
+	read := Read{Validator: node.Name, Interval: Interval{Start: r.GetOffset()}}
+	if slices.Contains(types.GetIndexingFirms(row.Firm, len(genesis.Firms)), nodeFirm) && random.IntN(2) == 0 {
+		var result client.Result
+		result, err = c.GetTransfer(ctx, genesis.Firms[row.Firm].Name, r.record.getReference(row.ReferenceNumber))
+		if read.ReferenceNumber, read.Answer = row.ReferenceNumber, newAnswer(&result); errors.Is(err, client.ErrNotFound) {
+			err = nil
+		}
+	} else {
+		err = readBalances(ctx, c, &read, row.Debit, r.record.Accounts[random.IntN(len(r.record.Accounts))].ID)
+	}
+	if read.End = r.GetOffset(); err == nil {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.record.Reads = append(r.record.Reads, read)
+	}
+	return err
+}
+
+// readBalances calls the API directly, because the SDK would hide an answer below a height that it has seen.
+func readBalances(ctx context.Context, c *client.Client, read *Read, firstID, secondID types.AccountID) error {
+	response, err := client.RunAuthorizedRead(ctx, c, 0, &zuvarov1.GetAccountsRequest{Ids: []uint64{uint64(firstID), uint64(secondID)}},
+		func(ctx context.Context, services client.Services, call *connect.Request[zuvarov1.GetAccountsRequest]) (*connect.Response[zuvarov1.GetAccountsResponse], error) {
+			return services.Ledger.GetAccounts(ctx, call)
+		})
+	if err != nil {
+		return err
+	}
+	read.Height, read.AccountIDs = types.Height(response.Msg.GetHeight()), []types.AccountID{firstID, secondID}
+	for _, account := range response.Msg.GetAccounts() {
+		read.Balances = append(read.Balances, types.Amount(account.GetBalanceMinorUnits()))
+	}
+	return nil
+}
+
+func (r *Recorder) readAllBalances(ctx context.Context) ([]types.Amount, error) {
+	ids := make([]types.AccountID, len(r.record.Accounts))
+	for index, account := range r.record.Accounts {
+		ids[index] = account.ID
+	}
+	accounts, err := r.clients[1].GetAccounts(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	balances := make([]types.Amount, len(accounts))
+	for index, account := range accounts {
+		balances[index] = account.Balance
+	}
+	return balances, nil
+}
+
+// listEvidence records the evidence of every validator that answers.
+func (r *Recorder) listEvidence(ctx context.Context) {
+	var group errgroup.Group
+	group.SetLimit(evidenceRequests)
+	for _, node := range r.cluster.Nodes {
+		group.Go(func() error {
+			c, err := r.newNodeClient(node)
+			if err != nil {
+				return err
+			}
+			defer c.Close()
+			ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
+			defer cancel()
+			cases, err := client.RunRead(ctx, c, func(ctx context.Context, services client.Services) ([]*zuvarov1.EvidenceCase, error) {
+				return services.ListEvidence(ctx)
+			})
+			if err != nil {
+				return err
+			}
+			list := EvidenceList{Validator: node.Name}
+			for _, found := range cases {
+				list.Cases = append(list.Cases, fmt.Sprintf("%s at height %d against %v", found.GetClass(), found.GetHeight(), found.GetCulprits()))
+			}
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.record.EvidenceLists = append(r.record.EvidenceLists, list)
+			return nil
+		})
+	}
+	_ = group.Wait() // Check reports a record with too few lists.
+}

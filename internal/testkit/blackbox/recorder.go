@@ -1,0 +1,171 @@
+package blackbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/config"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/devnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// RecordOptions describes the clients of a run.
+type RecordOptions struct {
+	// Rate is the number of new rows a second.
+	Rate float64
+	Seed uint64
+	// ReaderCount is the number of concurrent readers.
+	ReaderCount int
+	// DrainTimeout bounds the opening reads and, after the load, the wait for all outcomes and the final reads.
+	DrainTimeout time.Duration
+}
+
+// NewRecordOptions returns the defaults.
+func NewRecordOptions() RecordOptions {
+	return RecordOptions{Rate: 1000, Seed: 1, ReaderCount: 8, DrainTimeout: 5 * time.Minute}
+}
+
+// Recorder runs concurrent clients against a devnet.
+type Recorder struct {
+	cluster      *devnet.Devnet
+	options      RecordOptions
+	clientConfig client.Config
+	assets       []types.Asset
+	// clients[0] has a short timeout, so that every stall produces unknown answers.
+	clients  []*client.Client
+	receipts *receiptCollector
+	// lastSubmitted and lastAcknowledged give the readers their targets.
+	lastSubmitted, lastAcknowledged atomic.Pointer[Submission]
+	acknowledgedHeight              atomic.Uint64
+
+	// mutex guards the fields below, and the record's Reads and Outages.
+	mutex        sync.Mutex
+	record       *Record
+	pendingCount int
+	// unknownOperations wait to be submitted again.
+	unknownOperations [][]Row
+}
+
+// NewRecorder connects to cluster and reads the opening balances. The caller must call Run.
+func NewRecorder(ctx context.Context, cluster *devnet.Devnet, options RecordOptions) (_ *Recorder, err error) {
+	if !(options.Rate > 0) || options.ReaderCount < 1 || options.DrainTimeout <= 0 {
+		return nil, fmt.Errorf("rate %v, reader count %d and drain timeout %v must be positive", options.Rate, options.ReaderCount, options.DrainTimeout)
+	}
+	now := time.Now()
+	r := &Recorder{cluster: cluster, options: options, record: &Record{StartTime: now, ReferencePrefix: strconv.FormatInt(now.UnixMilli(), 36) + "-"}}
+	if err := r.loadGenesis(); err != nil {
+		return nil, err
+	}
+	if r.clientConfig, err = client.LoadConfig(filepath.Join(cluster.Directory, devnet.ClientConfigFileName)); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, r.closeClients())
+		}
+	}()
+	for index := range clientCount {
+		clientOptions := client.Options{MaxPending: maxPendingRows}
+		if index == 0 {
+			clientOptions.Timeout = shortTimeoutIntervals * cluster.Genesis.Parameters.GetBlockInterval()
+		}
+		c, err := client.New(r.clientConfig, clientOptions)
+		if err != nil {
+			return nil, err
+		}
+		r.clients = append(r.clients, c)
+	}
+	ctx, cancel := context.WithTimeout(ctx, options.DrainTimeout)
+	defer cancel()
+	if r.record.OpeningBalances, err = r.readAllBalances(ctx); err != nil {
+		return nil, fmt.Errorf("read the opening balances: %w", err)
+	}
+	return r, nil
+}
+
+func (r *Recorder) loadGenesis() error {
+	home, err := config.LoadHome(r.cluster.GetHomeDirectory(r.cluster.Nodes[0].Name))
+	if err != nil {
+		return err
+	}
+	file, err := os.Open(home.Config.AccountsFile)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	accounts, _, err := ledger.ReadAccountsFile(file)
+	if err != nil || len(accounts) == 0 {
+		return errors.Join(fmt.Errorf("%s has no readable account", file.Name()), err)
+	}
+	for _, account := range accounts {
+		assetIndex := slices.Index(r.assets, account.Asset)
+		if assetIndex < 0 {
+			assetIndex, r.assets = len(r.assets), append(r.assets, account.Asset)
+			r.record.AssetCodes = append(r.record.AssetCodes, account.Asset.GetCode())
+		}
+		r.record.Accounts = append(r.record.Accounts, Account{account.ID, account.Firm, uint16(assetIndex), account.Balance})
+	}
+	r.record.GenesisFile, err = os.ReadFile(filepath.Join(r.cluster.Directory, devnet.GenesisFileName))
+	return err
+}
+
+// Run submits and reads until stop is closed. It then resends every row with an unknown outcome, and
+// reads the final balances and the evidence. The record is valid even with an error.
+func (r *Recorder) Run(ctx context.Context, stop <-chan struct{}) (*Record, error) {
+	r.receipts = startReceiptCollector(r.record)
+	readContext, stopReaders := context.WithCancel(ctx)
+	readerErrors := make([]error, r.options.ReaderCount)
+	var readers sync.WaitGroup
+	for index := range readerErrors {
+		readers.Go(func() { readerErrors[index] = r.runReader(readContext, index) })
+	}
+	load := newWorkload(r.record, r.options.Seed)
+	err := r.submitLoad(ctx, load, stop)
+
+	ctx, cancel := context.WithTimeout(ctx, r.options.DrainTimeout)
+	defer cancel()
+	if err == nil {
+		err = r.drainSubmissions(ctx, load)
+	}
+	stopReaders()
+	readers.Wait()
+	if err == nil {
+		r.record.FinalBalances, err = r.readAllBalances(ctx)
+		r.listEvidence(ctx)
+	}
+	err = errors.Join(err, errors.Join(readerErrors...), r.closeClients())
+	r.record.Receipts, r.record.CheckedReceiptCount = r.receipts.finish()
+	return r.record, err
+}
+
+func (r *Recorder) closeClients() (err error) {
+	for _, c := range r.clients {
+		err = errors.Join(err, c.Close())
+	}
+	return err
+}
+
+// GetOffset returns the current time of the run.
+func (r *Recorder) GetOffset() time.Duration { return time.Since(r.record.StartTime) }
+
+// GetAcknowledgedHeight returns the highest height of an acknowledgement so far.
+func (r *Recorder) GetAcknowledgedHeight() types.Height {
+	return types.Height(r.acknowledgedHeight.Load())
+}
+
+// AddOutage declares that no quorum could communicate during outage.
+func (r *Recorder) AddOutage(outage Interval) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.record.Outages = append(r.record.Outages, outage)
+}

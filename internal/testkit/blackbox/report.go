@@ -1,0 +1,115 @@
+package blackbox
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Promise names one check.
+type Promise string
+
+// The checks. A record that breaks CompleteRecord lacks what another check needs.
+const (
+	OneOrder         Promise = "one_order"
+	ExactlyOnce      Promise = "exactly_once"
+	AtomicGroups     Promise = "atomic_groups"
+	ModelAgreement   Promise = "model_agreement"
+	Conservation     Promise = "conservation"
+	CurrentReads     Promise = "current_reads"
+	TimeoutIsUnknown Promise = "timeout_is_unknown"
+	ValidReceipts    Promise = "valid_receipts"
+	Durability       Promise = "durability"
+	NoEvidence       Promise = "no_evidence"
+	QuorumRequired   Promise = "quorum_required"
+	CompleteRecord   Promise = "complete_record"
+)
+
+// maxExampleCount bounds the described violations of one promise.
+const maxExampleCount = 5
+
+// Report is the result of Check.
+type Report struct {
+	Violations map[Promise]*Violations `json:"violations"`
+	// Counts says how much each check covered.
+	Counts   map[string]int `json:"counts"`
+	Audits   []AuditSummary `json:"audits"`
+	Stalls   []Stall        `json:"stalls"`
+	Restarts []Restart      `json:"restarts"`
+}
+
+// Violations counts the violations of one promise and describes the first few.
+type Violations struct {
+	Count    int      `json:"count"`
+	Examples []string `json:"examples"`
+}
+
+// AuditSummary describes the audits of one label.
+type AuditSummary struct {
+	Label     string `json:"label"`
+	DiskCount int    `json:"disk_count"`
+	// HeightCount heights were acknowledged before the audit. MinPowerShare is the least share of the
+	// power that stores one of them.
+	HeightCount   int     `json:"height_count"`
+	MinPowerShare float64 `json:"min_power_share"`
+}
+
+func (r *Report) addViolation(promise Promise, format string, arguments ...any) {
+	if r.Violations[promise] == nil {
+		r.Violations[promise] = new(Violations)
+	}
+	violations := r.Violations[promise]
+	if violations.Count++; violations.Count <= maxExampleCount {
+		violations.Examples = append(violations.Examples, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// GetError describes the violations, or returns nil.
+func (r *Report) GetError() (err error) {
+	for _, promise := range slices.Sorted(maps.Keys(r.Violations)) {
+		violations := r.Violations[promise]
+		err = errors.Join(err, fmt.Errorf("%d violations of %s:\n  %s", violations.Count, promise, strings.Join(violations.Examples, "\n  ")))
+	}
+	return err
+}
+
+// FormatSummary returns the counts, audits, stalls and restart times as text.
+func (r *Report) FormatSummary() string {
+	var text strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(r.Counts)) {
+		fmt.Fprintf(&text, "%s=%d ", name, r.Counts[name])
+	}
+	text.WriteByte('\n')
+	for _, audit := range r.Audits {
+		fmt.Fprintf(&text, "audit %s: %d disks; each of %d acknowledged heights is on at least %.1f%% of the power\n",
+			audit.Label, audit.DiskCount, audit.HeightCount, 100*audit.MinPowerShare)
+	}
+	for _, stall := range r.Stalls {
+		fmt.Fprintf(&text, "stall at %d ms after height %d: %d ms", stall.StartMs, stall.Height, stall.DurationMs)
+		if stall.ResumeMs != nil {
+			fmt.Fprintf(&text, ", ended %d ms after the quorum returned", *stall.ResumeMs)
+		}
+		text.WriteByte('\n')
+	}
+	text.WriteString(r.formatRestarts("restarted", false) + r.formatRestarts("wiped", true))
+	return text.String()
+}
+
+func (r *Report) formatRestarts(kind string, isWiped bool) string {
+	var delays []int64
+	notVotingCount := 0
+	for _, restart := range r.Restarts {
+		if restart.IsWiped == isWiped && restart.VotingMs != nil {
+			delays = append(delays, *restart.VotingMs)
+		} else if restart.IsWiped == isWiped {
+			notVotingCount++
+		}
+	}
+	text := fmt.Sprintf("%s validators: %d stopped before voting, %d voted again", kind, notVotingCount, len(delays))
+	if slices.Sort(delays); len(delays) > 0 {
+		text += fmt.Sprintf(" (median %d ms, maximum %d ms)", delays[len(delays)/2], delays[len(delays)-1])
+	}
+	return text + "\n"
+}

@@ -1,0 +1,193 @@
+package blackbox
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/devnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tablefile"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// The files that a run writes.
+const (
+	RecordFileName  = "record.gob.gz"
+	AuditFileSuffix = ".audit.gob.gz"
+)
+
+const (
+	minValidatorCount = 4
+	accountsPerFirm   = 60
+	// A short window and frequent snapshots let a brief run reach expiry, old references and state sync.
+	scenarioBlockIntervalMs  = 200
+	scenarioReferenceWindow  = 60
+	scenarioSnapshotInterval = 25
+)
+
+// ScenarioOptions describes a run of RunScenario. A zero number selects its default.
+type ScenarioOptions struct {
+	OutputDirectory string
+	// ValidatorCount defaults to 10.
+	ValidatorCount int
+	// Seed selects the powers, the workload and the faults.
+	Seed uint64
+	// Rate is the number of rows a second; the default is 1,000.
+	Rate float64
+	// RoundCount is how often each of the scenario's faults occurs; the default is 2.
+	RoundCount int
+	// FaultDuration is how long each fault lasts; the default is 2 s.
+	FaultDuration time.Duration
+	Launch        devnet.LaunchOptions
+	// Progress receives a line for each step; nil discards them.
+	Progress io.Writer
+}
+
+// ListScenarios returns the names that RunScenario accepts.
+func ListScenarios() []string { return slices.Sorted(maps.Keys(scenarioFaults)) }
+
+// RunScenario starts a local cluster of honest validators, injects the named scenario's faults under a
+// recorded load, and checks the record. It leaves the genesis, the record, the audits, the logs and
+// report.json in the output directory. A broken promise is an error beside the report.
+func RunScenario(ctx context.Context, name string, options ScenarioOptions) (*Report, error) {
+	options.ValidatorCount, options.Rate = cmp.Or(options.ValidatorCount, 10), cmp.Or(options.Rate, 1000)
+	options.RoundCount, options.FaultDuration = cmp.Or(options.RoundCount, 2), cmp.Or(options.FaultDuration, 2*time.Second)
+	options.Progress = cmp.Or(options.Progress, io.Discard)
+	if scenarioFaults[name] == nil || options.ValidatorCount < minValidatorCount {
+		return nil, fmt.Errorf("got scenario %q with %d validators, expected one of %v with at least %d", name, options.ValidatorCount, ListScenarios(), minValidatorCount)
+	}
+	cluster, err := createCluster(options)
+	if err != nil {
+		return nil, err
+	}
+	s := &scenario{cluster: cluster, options: options, random: rand.New(rand.NewPCG(options.Seed, 1<<32))}
+	record, err := s.run(ctx, scenarioFaults[name])
+	logDirectory := filepath.Join(options.OutputDirectory, "logs")
+	err = errors.Join(err, cluster.Close(), cluster.Remove(logDirectory),
+		os.Rename(filepath.Join(logDirectory, devnet.GenesisFileName), filepath.Join(options.OutputDirectory, devnet.GenesisFileName)))
+	if record == nil {
+		return nil, err
+	}
+	report, checkErr := Check(record, s.audits)
+	if checkErr != nil {
+		return nil, errors.Join(err, checkErr)
+	}
+	err = errors.Join(err, report.GetError())
+	return report, errors.Join(err, s.writeOutput(name, record, report, err == nil))
+}
+
+func createCluster(options ScenarioOptions) (*devnet.Devnet, error) {
+	validators, err := devnet.GenerateValidators(options.ValidatorCount, options.Seed)
+	if err != nil {
+		return nil, err
+	}
+	parameters := types.NewDefaultParameters()
+	parameters.BlockIntervalMs, parameters.ReferenceWindow = scenarioBlockIntervalMs, scenarioReferenceWindow
+	directory := filepath.Join(options.OutputDirectory, "devnet")
+	err = devnet.Init(directory, devnet.InitOptions{
+		Validators: validators, Accounts: generateAccounts(validators), Parameters: parameters,
+		Overrides: []string{fmt.Sprintf("consensus.snapshot_interval=%d", scenarioSnapshotInterval)},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return devnet.Open(directory, options.Launch)
+}
+
+func generateAccounts(validators []tablefile.Validator) (accounts []tablefile.Account) {
+	for index, validator := range validators {
+		if index > 0 && validators[index-1].Firm == validator.Firm {
+			continue
+		}
+		for rank := range accountsPerFirm {
+			asset, _ := types.NewAsset([]string{"USD", "EUR"}[rank%2], tablefile.DefaultDecimals) // The codes are valid.
+			accounts = append(accounts, tablefile.Account{
+				ID: types.AccountID(len(accounts) + 1), Firm: validator.Firm, Asset: asset, Balance: types.Amount(100_000 * (1 + rank)),
+			})
+		}
+	}
+	return accounts
+}
+
+// scenario is the state of one RunScenario.
+type scenario struct {
+	cluster  *devnet.Devnet
+	options  ScenarioOptions
+	random   *rand.Rand
+	recorder *Recorder
+	audits   []*Audit
+	// minoritySide and blockingSide are the planned partitions.
+	minoritySide, blockingSide []string
+}
+
+func (s *scenario) run(ctx context.Context, faults []fault) (*Record, error) {
+	allNames := s.cluster.ListNames("")
+	s.minoritySide, s.blockingSide = s.drawMinority(), s.drawBlockingSet()
+	if err := s.cluster.PlanPartitions([][]string{s.minoritySide, s.blockingSide}); err != nil {
+		return nil, err
+	}
+	if err := s.cluster.Start(ctx, allNames...); err != nil {
+		return nil, err
+	}
+	if err := s.waitUntilVoting(ctx); err != nil {
+		return nil, err
+	}
+	recordOptions := NewRecordOptions()
+	recordOptions.Rate, recordOptions.Seed, recordOptions.DrainTimeout = s.options.Rate, s.options.Seed, recoveryTimeout
+	var err error
+	if s.recorder, err = NewRecorder(ctx, s.cluster, recordOptions); err != nil {
+		return nil, err
+	}
+	stop := make(chan struct{})
+	var faultErr error
+	go func() {
+		defer close(stop)
+		faultErr = s.injectFaults(ctx, faults)
+	}()
+	record, err := s.recorder.Run(ctx, stop)
+	<-stop
+	return record, errors.Join(faultErr, err, s.killAndAudit(ctx))
+}
+
+// injectFaults applies the faults in random order, and requires a full recovery after each.
+func (s *scenario) injectFaults(ctx context.Context, faults []fault) error {
+	if err := s.waitForAcknowledgement(ctx); err != nil {
+		return err
+	}
+	for range s.options.RoundCount {
+		for _, index := range s.random.Perm(len(faults)) {
+			next := faults[index]
+			fmt.Fprintf(s.options.Progress, "%6d ms: %s\n", s.recorder.GetOffset().Milliseconds(), next.description)
+			err := runSteps(ctx, func(ctx context.Context) error { return next.inject(s, ctx) }, s.waitUntilVoting, s.waitForAcknowledgement)
+			if err != nil {
+				return fmt.Errorf("%s: %w", next.description, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *scenario) writeOutput(name string, record *Record, report *Report, isPassed bool) error {
+	directory := s.options.OutputDirectory
+	text, err := json.MarshalIndent(struct {
+		Scenario string   `json:"scenario"`
+		Seed     uint64   `json:"seed"`
+		IsPassed bool     `json:"is_passed"`
+		Faulty   []string `json:"faulty"`
+		*Report
+	}{name, s.options.Seed, isPassed, []string{}, report}, "", "  ")
+	for _, audit := range s.audits {
+		err = errors.Join(err, WriteFile(filepath.Join(directory, audit.Label+AuditFileSuffix), audit))
+	}
+	return errors.Join(err, WriteFile(filepath.Join(directory, RecordFileName), record),
+		os.MkdirAll(filepath.Join(directory, "evidence"), 0o755), os.WriteFile(filepath.Join(directory, "report.json"), text, 0o644))
+}
