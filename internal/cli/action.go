@@ -113,11 +113,13 @@ func (r *actionRun) executeAction(value action.Action) error {
 		signer, _ := r.client.GetSigner(r.key.Firm) // The client has this key.
 		report.Group = new(post.GetID(signer.Firm, r.reference))
 	}
-	if r.isDryRun {
-		preview, err := r.client.PreviewAction(ctx, r.key.Firm, r.reference, value)
-		if err != nil {
-			return err
-		}
+	// Other refusals of the preview may be those of a rerun, whose first result is the answer. The SDK
+	// would report a missing role only after the whole reference window.
+	preview, err := r.client.PreviewAction(ctx, r.key.Firm, r.reference, value)
+	if err != nil {
+		return fmt.Errorf("nothing was submitted: %w", err)
+	}
+	if r.isDryRun || preview.GetStatus() == types.StatusUnauthorized.String() {
 		if preview.GetTally() != nil && !r.isJSON {
 			printProposalPreview(r.command, preview)
 		}
@@ -143,7 +145,7 @@ func (r *actionRun) explainResult(value action.Action, result *client.Result) st
 	}
 	// An error leaves the preview nil, and the result stands without a reason.
 	preview, _ := r.client.PreviewAction(r.command.Context(), r.key.Firm, r.reference, value)
-	if preview.GetStatus() == result.Status || preview.GetStatus() == types.StatusUnauthorized.String() {
+	if preview.GetStatus() == result.Status {
 		return preview.GetReason()
 	}
 	if result.Err != nil {

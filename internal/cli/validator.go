@@ -2,7 +2,9 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -30,7 +32,7 @@ func readValidatorFile(path string) (*types.Validator, error) {
 	if file.Version != founding.FormatVersion {
 		return nil, fmt.Errorf("%s has version %d, expected %d", path, file.Version, founding.FormatVersion)
 	}
-	if err := cmp.Or(file.Validate(), types.BLSScheme{}.VerifyPossession([]types.Validator{file.Validator})); err != nil {
+	if err := cmp.Or(founding.ValidateValidator(&file.Validator), types.BLSScheme{}.VerifyPossession([]types.Validator{file.Validator})); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return &file.Validator, nil
@@ -51,7 +53,8 @@ func newValidatorCommand() *cobra.Command {
 			return &action.RetireValidator{Validator: arguments[0]}, nil
 		})
 	return newCommandGroup("validator", "Create, register, rotate and retire validators",
-		newValidatorInitCommand(), newValidatorSignCommand(), newValidatorNewKeyCommand(), newValidatorRotateCommand(), retire)
+		newValidatorInitCommand(), newValidatorSignCommand(), newValidatorNewKeyCommand(), newValidatorSetAddressCommand(),
+		newValidatorRotateCommand(), retire)
 }
 
 func newValidatorInitCommand() *cobra.Command {
@@ -97,32 +100,55 @@ func newValidatorSignCommand() *cobra.Command {
 	return command
 }
 
-func newValidatorNewKeyCommand() *cobra.Command {
+// newValidatorUpdateCommand returns a command that rewrites the validator file of a home directory.
+func newValidatorUpdateCommand(use, summary string, update func(*config.Home, *types.Validator) error) *cobra.Command {
 	var homeDirectory string
-	command := &cobra.Command{
-		Use: "new-key --home DIR", Short: "Create a validator's next consensus key, and put it in " + validatorFileName, Args: cobra.NoArgs,
-		Long: "Creates the file that next_validator_key_file names. Restart the node, so that it holds both keys, then run validator rotate.",
-		RunE: runOffline(func(command *cobra.Command, _ []string) error {
-			home, err := config.LoadHome(homeDirectory)
-			if err != nil {
-				return err
-			}
-			path := filepath.Join(homeDirectory, validatorFileName)
-			validator, err := readValidatorFile(path)
-			if index, isFounder := home.Genesis.Validators.FindNodeKey(home.NodeKey.GetPublicKey()); err != nil && isFounder {
-				validator, err = new(*home.Genesis.Validators.GetValidator(index)), nil // A devnet's home has no such file.
-			}
-			if err != nil {
-				return err
-			}
-			if err := founding.CreateConsensusKey(home.Config.NextValidatorKeyFile, validator); err != nil {
-				return err
-			}
-			return writeValidatorFile(command, path, validator)
-		}),
-	}
+	command := &cobra.Command{Use: use, Short: summary, Args: cobra.NoArgs}
 	addDirectoryFlag(command, &homeDirectory, "home", "the validator's home `DIR`")
 	requireFlags(command, "home")
+	command.RunE = runOffline(func(command *cobra.Command, _ []string) error {
+		home, err := config.LoadHome(homeDirectory)
+		if err != nil {
+			return err
+		}
+		path := filepath.Join(homeDirectory, validatorFileName)
+		validator, err := readValidatorFile(path)
+		if index, isFounder := home.Genesis.Validators.FindNodeKey(home.NodeKey.GetPublicKey()); isFounder && errors.Is(err, os.ErrNotExist) {
+			validator, err = new(*home.Genesis.Validators.GetValidator(index)), nil // A devnet's home has no such file.
+		}
+		if err != nil {
+			return err
+		}
+		if err := update(home, validator); err != nil {
+			return err
+		}
+		return writeValidatorFile(command, path, validator)
+	})
+	return command
+}
+
+func newValidatorNewKeyCommand() *cobra.Command {
+	command := newValidatorUpdateCommand("new-key --home DIR", "Create a validator's next consensus key, and put it in "+validatorFileName,
+		func(home *config.Home, validator *types.Validator) error {
+			if home.ValidatorKey == nil || home.NextValidatorKey != nil {
+				return fmt.Errorf("the home has no validator key, or has %s already; once that key is current, rename it to %s",
+					home.Config.NextValidatorKeyFile, home.Config.ValidatorKeyFile)
+			}
+			return founding.CreateConsensusKey(home.Config.NextValidatorKeyFile, validator)
+		})
+	command.Long = "Creates the file that next_validator_key_file names. Restart the node, so that it holds both keys, then run validator rotate."
+	return command
+}
+
+func newValidatorSetAddressCommand() *cobra.Command {
+	var address string
+	command := newValidatorUpdateCommand("set-address --home DIR --address HOST:PORT", "Put a new address in "+validatorFileName+", for validator rotate",
+		func(_ *config.Home, validator *types.Validator) error {
+			validator.Address = address
+			return founding.ValidateValidator(validator)
+		})
+	command.Flags().StringVar(&address, "address", "", "`HOST:PORT` at which the other validators will reach it")
+	requireFlags(command, "address")
 	return command
 }
 

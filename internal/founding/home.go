@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/config"
@@ -13,19 +14,25 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// ValidateValidator is types.Validator.Validate, and also requires an address that peers can dial.
+func ValidateValidator(validator *types.Validator) error {
+	host, port, err := net.SplitHostPort(validator.Address)
+	if number, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil || host == "" || number == 0 {
+		return fmt.Errorf("address %q of validator %q is not HOST:PORT", validator.Address, validator.Name)
+	}
+	return validator.Validate()
+}
+
 // CreateHome creates the home directory of a new validator, with its keys, its signer record and a
 // configuration to which overrides are applied. It fills in the public keys of validator.
 func CreateHome(directory string, validator *types.Validator, overrides []string) error {
-	if err := validator.Validate(); err != nil {
+	if err := ValidateValidator(validator); err != nil {
 		return err
-	}
-	host, port, err := net.SplitHostPort(validator.Address)
-	if err != nil || host == "" {
-		return fmt.Errorf("address %q is not HOST:PORT", validator.Address)
 	}
 	settings := config.NewDefault()
 	settings.Name, settings.ValidatorKeyFile, settings.Peer.ListenAddress = validator.Name, "validator.key", validator.Address
 	if !config.IsLoopbackAddress(validator.Address) {
+		_, port, _ := net.SplitHostPort(validator.Address)
 		settings.Peer.ListenAddress = net.JoinHostPort("", port)
 	}
 	for _, override := range overrides {
@@ -45,7 +52,8 @@ func CreateHome(directory string, validator *types.Validator, overrides []string
 	if err := settings.WriteFile(filepath.Join(directory, config.FileName)); err != nil {
 		return err
 	}
-	if settings, err = config.LoadConfig(directory); err != nil {
+	settings, err := config.LoadConfig(directory)
+	if err != nil {
 		return err
 	}
 	nodeSeed := crypto.GenerateSeed()

@@ -1,0 +1,168 @@
+package processtest
+
+import (
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// Each test here follows one section of docs/runbooks.md.
+
+func (c *consortium) getDataDirectory(name string) string {
+	return filepath.Join(c.GetHomeDirectory(name), "data")
+}
+
+// backUpData copies the data directory of a stopped node, and returns the function that restores it.
+func (c *consortium) backUpData(name string) (restore func()) {
+	backup := filepath.Join(c.t.TempDir(), "data")
+	requireNoError(c.t, os.CopyFS(backup, os.DirFS(c.getDataDirectory(name))))
+	return func() {
+		requireNoError(c.t, os.RemoveAll(c.getDataDirectory(name)))
+		requireNoError(c.t, os.Rename(backup, c.getDataDirectory(name)))
+	}
+}
+
+// expectInnocentVoter shows that v000 votes, and that nobody has evidence against anyone.
+func (c *consortium) expectInnocentVoter() {
+	c.t.Helper()
+	c.stopNodes("v003")
+	c.settlePayment("1.00")
+	for _, node := range c.Nodes[:3] {
+		expectText(c.t, c.runOnline(0, "evidence list --endpoint %s", node.GetAPIURL()), "No evidence")
+	}
+}
+
+// startProcess runs a node outside the devnet until the test ends.
+func startProcess(t *testing.T, homeDirectory string, arguments ...string) {
+	t.Helper()
+	command := devnettest.NewCommand(t, append([]string{"node", "--home", homeDirectory}, arguments...)...)
+	requireNoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context kills it.
+}
+
+func TestRunbookRestoreABackupWhileTheChainIsStalled(t *testing.T) {
+	c := startConsortium(t)
+	c.stopNodes("v000")
+	restore := c.backUpData("v000")
+	c.startNodes("v000")
+	c.settlePayment("5.00")
+	c.stopNodes("v002", "v003")
+	waitForStatus(t, c.Devnet, "v000", "STALLED")
+	c.stopNodes("v000")
+	restore()
+	c.startNodes("v000", "v002", "v003")
+	c.expectInnocentVoter()
+	expectBalance(t, c.Directory, "201", "1000006.00")
+}
+
+func TestRunbookLoseADisk(t *testing.T) {
+	c := startConsortium(t)
+	c.settlePayment("5.00")
+	requireNoError(t, c.Kill(t.Context(), "v000"))
+	requireNoError(t, c.Wipe("v000"))
+	c.startNodes("v000")
+	c.expectInnocentVoter()
+	expectBalance(t, c.Directory, "201", "1000006.00")
+}
+
+func TestRunbookMoveAValidator(t *testing.T) {
+	c := startConsortium(t)
+	c.stopNodes("v000")
+	newHome, newAddress := filepath.Join(t.TempDir(), "home"), c.Nodes[0].MetricsAddress
+	requireNoError(t, os.Rename(c.GetHomeDirectory("v000"), newHome))
+	startProcess(t, newHome, "--set", "peer.listen_address="+newAddress, "--set", `metrics.listen_address=""`)
+	runCommand(t, 0, "validator set-address --home %s --address %s", newHome, newAddress)
+	c.runOnline(0, "validator rotate %s --firm firm00", filepath.Join(newHome, "validator.json"))
+	waitForHeights(t, c.Devnet, 2*int(c.Genesis.Parameters.EpochLength))
+	c.waitForConsortium(`^v000 .* ` + newAddress + ` `)
+	c.startNodes("v001")
+	c.expectInnocentVoter()
+}
+
+// foundSuccessor starts a new chain of firm00 and firm01 from their stopped nodes, and returns its
+// genesis and a client config of firm01.
+func (c *consortium) foundSuccessor(exportFlags string) (genesisPath, configPath string) {
+	t, public := c.t, c.t.TempDir()
+	var homes, exports, outputs [2]string
+	for index, node := range c.Nodes[:2] {
+		directory := t.TempDir()
+		homes[index], exports[index] = filepath.Join(directory, "node"), filepath.Join(directory, "export")
+		outputs[index] = runCommand(t, 0, "founding export --home %s --name second --founders firm00,firm01 --out %s "+exportFlags,
+			c.GetHomeDirectory(node.Name), exports[index])
+		runCommand(t, 0, `validator init --home %s --name %s --firm %s --power 10 --address %s --set api.listen_address=%s --set metrics.listen_address=""`,
+			homes[index], node.Name, node.Firm, node.PeerAddress, node.APIAddress)
+		runCommand(t, 0, "founding register --charter %s --firm %s --key %s --validator %s --out %s", filepath.Join(exports[index], "charter.json"),
+			node.Firm, c.getKeyPath(node.Firm), filepath.Join(homes[index], "validator.json"), public)
+	}
+	if outputs[0] != outputs[1] {
+		t.Fatalf("the exports differ:\n%s\n%s", outputs[0], outputs[1])
+	}
+	for index, node := range c.Nodes[:2] {
+		genesisPath = filepath.Join(homes[index], "genesis.json")
+		expectText(t, runCommand(t, 0, "founding assemble %s %s --charter %s --out %s", filepath.Join(public, "firm00.registration.json"),
+			filepath.Join(public, "firm01.registration.json"), filepath.Join(exports[index], "charter.json"), homes[index]), "alone can halt")
+		requireNoError(t, os.Rename(filepath.Join(exports[index], "accounts.bin"), filepath.Join(homes[index], "accounts.bin")))
+		runCommand(t, 0, "founding confirm %s --key %s --out %s", genesisPath, c.getKeyPath(node.Firm), public)
+		startProcess(t, homes[index])
+	}
+	runCommand(t, 0, "founding check %s %s %s --charter %s", genesisPath, filepath.Join(public, "firm00.confirmation.json"),
+		filepath.Join(public, "firm01.confirmation.json"), filepath.Join(exports[0], "charter.json"))
+	return genesisPath, c.writeFirmConfig("firm01", genesisPath, c.Nodes[:2])
+}
+
+func (c *consortium) getHeight() string {
+	return strconv.Itoa(getAccount(c.t, c.Directory, "101").Height)
+}
+
+func TestRunbookLoseMoreThanAThirdForGood(t *testing.T) {
+	c := startConsortium(t)
+	c.stopNodes("v003") // Every acknowledgement now needs both survivors.
+	receipt, height := c.settlePayment("5.00"), c.getHeight()
+	c.stopNodes("v000", "v001", "v002")
+	requireNoError(t, c.Wipe("v002", "v003"))
+	genesisPath, configPath := c.foundSuccessor("--height " + height)
+	payments := writeTemporaryFile(t, "payment.csv", paymentHeader+"201,401,2.00,USD,first,\n")
+	runCommand(t, 0, "transfer submit %s --config %s", payments, configPath)
+	expectText(t, runCommand(t, 0, "account get 201 --config %s", configPath), "1000003.00")
+	runCommand(t, 0, "verify --genesis %s %s", c.getGenesisPath(), receipt)
+	expectText(t, runCommand(t, 1, "verify --genesis %s %s --json", genesisPath, receipt), "untrusted")
+}
+
+// commitBranch settles a payment on the named nodes alone, stops them, and returns a commit proof of height.
+func (c *consortium) commitBranch(amount string, height types.Height, names ...string) string {
+	c.startNodes(names...)
+	c.settlePayment(amount)
+	waitUntil(c.t, "the branch is long enough", func() bool { return getAccount(c.t, c.Directory, "101").Height > int(height) })
+	sdk, err := c.NewClient(client.Options{})
+	requireNoError(c.t, err)
+	defer sdk.Close()
+	proof, err := sdk.GetCommitProof(c.t.Context(), height)
+	requireNoError(c.t, err)
+	c.stopNodes(names...)
+	return writeTemporaryFile(c.t, "commit.json", string(proof.Encode()))
+}
+
+func TestRunbookRestartAfterAFork(t *testing.T) {
+	c := startConsortium(t)
+	c.runOnline(0, "account open 900=BOND --firm firm01")
+	c.settlePayment("5.00")
+	commonHeight := getAccount(t, c.Directory, "101").Height
+	waitForHeights(t, c.Devnet, 2)
+	c.stopNodes(c.ListNames("")...)
+	// Half of the power rolls its disks back, and so signs a second branch for a validator that missed the first.
+	restoreSecond, restoreThird := c.backUpData("v002"), c.backUpData("v003")
+	first := c.commitBranch("100.00", types.Height(commonHeight+25), "v000", "v002", "v003")
+	restoreSecond()
+	restoreThird()
+	second := c.commitBranch("200.00", types.Height(commonHeight+25), "v001", "v002", "v003")
+	expectText(t, runCommand(t, 0, "verify --genesis %s %s %s --json", c.getGenesisPath(), first, second), "culprits_named", "firm02", "firm03")
+
+	_, configPath := c.foundSuccessor("--forfeit firm02=900 --forfeit firm03=900 --height " + strconv.Itoa(commonHeight))
+	expectText(t, runCommand(t, 0, "account get 201 --config %s", configPath), "1000005.00")
+	expectText(t, runCommand(t, 0, "account get 900 --config %s", configPath), "40.00")
+}
