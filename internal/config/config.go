@@ -49,6 +49,8 @@ type PeerConfig struct {
 	ErasureExpansion  float64 `toml:"erasure_expansion" comment:"Ratio of all shards to data shards in the erasure mode."`
 	// AddressOverrides maps a validator name to the address dialed instead of its registered one.
 	AddressOverrides map[string]string `toml:"address_overrides" comment:"Validator name = address to dial instead of its registered address."`
+	// BootstrapPeers maps a node key in hexadecimal to its address.
+	BootstrapPeers map[string]string `toml:"bootstrap_peers" comment:"Node key = address of current validators, for a start from a state whose validators are all gone."`
 }
 
 // APIConfig configures the public gRPC and JSON listener.
@@ -185,6 +187,9 @@ func (c *Config) validateListeners() error {
 		if err := validateAddress("peer.address_overrides."+name, address); err != nil {
 			return err
 		}
+	}
+	if _, err := c.Peer.GetBootstrapPeers(); err != nil {
+		return err
 	}
 	if (c.API.TLSCertificateFile == "") != (c.API.TLSKeyFile == "") {
 		return &KeyError{"api.tls_key_file", "only one of api.tls_certificate_file and api.tls_key_file is set", "set both or neither"}

@@ -28,6 +28,7 @@ func TestErrorsNameTheKeyAndTheFix(t *testing.T) {
 		"[api]\nlisten_address = '127.0.0.1:7400'":   {"api.listen_address", "peer.listen_address", "own port"},
 		"[api]\ntls_key_file = 'api.key'":            {"api.tls_certificate_file", "both or neither"},
 		"[log]\nlevel = 'verbose'":                   {"log.level", "debug, info"},
+		"[peer.bootstrap_peers]\nv001 = 'a:1'":       {"peer.bootstrap_peers.v001", "node_key"},
 		"[peer.address_overrides]\nv001 = 'a:99999'": {"peer.address_overrides.v001", "HOST:PORT"},
 		"version = 2":         {"version", "set it to 1"},
 		"data_directory = ''": {"data_directory", "set a path"},

@@ -8,9 +8,11 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -64,7 +66,10 @@ type node struct {
 	prober        *health.Prober
 	commits       commitTracker
 	// peerSets holds the hashes of the validator sets behind the current peer list.
-	peerSets [2]types.Hash
+	peerSets [3]types.Hash
+	// bootstrapPeers are listed while the node is at bootstrapHeight, the height at which it started.
+	bootstrapPeers  map[transport.PeerID]string
+	bootstrapHeight types.Height
 	// peerDirectory is the directory under which the followers were last checked.
 	peerDirectory *ledger.Directory
 }
@@ -149,7 +154,7 @@ func (n *node) openReplica(halt func(error)) (err error) {
 		Timing: settings.Consensus.GetTiming(), SliceInterval: settings.Consensus.SliceInterval.Duration,
 		SnapshotInterval: types.Height(settings.Consensus.SnapshotInterval), Store: settings.Storage.GetStoreOptions(),
 		Hooks: replica.Hooks{
-			OnView: n.updatePeers, OnCommit: n.handleCommit, OnStage: n.metrics.observeStage, OnHalt: halt,
+			OnView: n.updatePeers, OnNewValidators: n.updatePeers, OnCommit: n.handleCommit, OnStage: n.metrics.observeStage, OnHalt: halt,
 			OnSnapshot: func(height types.Height) { n.history.HandleSnapshot(height) },
 			OnConfirm:  func(height types.Height, certificate types.Aggregate) { n.history.HandleConfirm(height, certificate) },
 		},
@@ -157,6 +162,10 @@ func (n *node) openReplica(halt func(error)) (err error) {
 	if replicaConfig.Broadcast, err = settings.Peer.GetBroadcastConfig(); err != nil {
 		return err
 	}
+	if n.bootstrapPeers, err = settings.Peer.GetBootstrapPeers(); err != nil {
+		return err
+	}
+	replicaConfig.Sync.Peers = slices.Collect(maps.Keys(n.bootstrapPeers))
 	if n.home.ValidatorKey != nil {
 		replicaConfig.ValidatorKey = n.home.ValidatorKey
 	}

@@ -44,26 +44,42 @@ func (n *node) admitFollower(key transport.PeerID) bool {
 	})
 }
 
-// updatePeers links this node with the validators of the previous, the current and the next epoch.
-// The previous ones still owe the confirms of their last height. A change of the directory makes the
-// network check its followers again, so a revoked key is disconnected.
+// updatePeers links this node with the validators of the previous, the current and the next epoch,
+// and with the latest that the light client knows. The previous ones still owe the confirms of their
+// last height, and the latest are the sources of a node that is far behind. A change of the directory
+// makes the network check its followers again, so a revoked key is disconnected.
 func (n *node) updatePeers(view *schedule.View) {
-	peerSets := [2]types.Hash{view.Context.ValidatorsHash, view.Context.NextValidatorsHash}
+	latest := n.replica.LightClient.GetCheckpoint().Validators
+	peerSets := [3]types.Hash{view.Context.ValidatorsHash, view.Context.NextValidatorsHash, latest.GetHash()}
 	directory, _ := n.replica.State.GetDirectory()
-	if peerSets == n.peerSets && directory == n.peerDirectory {
+	if peerSets == n.peerSets && directory == n.peerDirectory && len(n.bootstrapPeers) == 0 {
 		return
 	}
 	n.peerSets, n.peerDirectory = peerSets, directory
+	// A commit shows that the light client has reached the live validators. A listed peer can read
+	// every transfer, so the chain alone decides that from then on.
+	if n.bootstrapHeight = cmp.Or(n.bootstrapHeight, view.GetHeight()); view.GetHeight() > n.bootstrapHeight {
+		n.bootstrapPeers = nil
+	}
 	length := view.Parameters.EpochLength
 	previous, _ := n.replica.LightClient.GetValidators(max(length.GetFirstHeight(length.GetEpoch(view.GetHeight()))-1, 1))
+	n.network.SetPeers(listPeers(n.home.Config.Peer.AddressOverrides, n.bootstrapPeers, previous, view.Validators, view.NextValidators, latest))
+}
+
+// listPeers lists the validators of sets, which may be nil, and then bootstrapPeers. Of two entries
+// for one key, the network uses the later.
+func listPeers(addressOverrides map[string]string, bootstrapPeers map[transport.PeerID]string, sets ...*types.ValidatorSet) []p2p.Peer {
 	var peers []p2p.Peer
-	for _, validators := range []*types.ValidatorSet{previous, view.Validators, view.NextValidators} {
+	for _, validators := range sets {
 		if validators == nil {
 			continue
 		}
 		for _, validator := range validators.GetValidators() {
-			peers = append(peers, p2p.Peer{ID: validator.NodeKey, Address: cmp.Or(n.home.Config.Peer.AddressOverrides[validator.Name], validator.Address)})
+			peers = append(peers, p2p.Peer{ID: validator.NodeKey, Address: cmp.Or(addressOverrides[validator.Name], validator.Address)})
 		}
 	}
-	n.network.SetPeers(peers)
+	for id, address := range bootstrapPeers {
+		peers = append(peers, p2p.Peer{ID: id, Address: address})
+	}
+	return peers
 }

@@ -70,6 +70,8 @@ type Config struct {
 type Hooks struct {
 	// OnView receives the view of each height that the replica enters.
 	OnView func(view *schedule.View)
+	// OnNewValidators receives the current view when catch-up has taught the light client a later set.
+	OnNewValidators func(view *schedule.View)
 	// OnCommit receives each block once it is executed and durable. Replayed blocks are not reported.
 	OnCommit func(result *chain.Result, certificate types.Certificate)
 	// OnSnapshot receives the height of a snapshot that state sync installed.

@@ -164,7 +164,11 @@ func (r *Replica) newSyncer() *blocksync.Syncer {
 	config.OnConfirm = func(height types.Height, certificate types.Aggregate) {
 		r.post(func() { r.recordConfirm(height, certificate) })
 	}
-	config.OnEpochProof = func(proof *types.EpochProof) { r.post(func() { r.haltOnError(r.Store.AppendEpochProof(proof)) }) }
+	config.OnEpochProof = func(proof *types.EpochProof) {
+		if proof.NextValidators != nil && r.config.Hooks.OnNewValidators != nil {
+			r.post(func() { r.config.Hooks.OnNewValidators(r.view) })
+		}
+	}
 	return blocksync.New(config)
 }
 
