@@ -24,6 +24,8 @@ type RecordOptions struct {
 	// Rate is the number of new rows a second.
 	Rate float64
 	Seed uint64
+	// MaxBatch is client.Options.MaxBatch.
+	MaxBatch int
 	// ReaderCount is the number of concurrent readers.
 	ReaderCount int
 	// DrainTimeout bounds the opening reads and, after the load, the wait for all outcomes and the final reads.
@@ -75,7 +77,7 @@ func NewRecorder(ctx context.Context, cluster *devnet.Devnet, options RecordOpti
 		}
 	}()
 	for index := range clientCount {
-		clientOptions := client.Options{MaxPending: maxPendingRows}
+		clientOptions := client.Options{MaxPending: maxPendingRows, MaxBatch: r.options.MaxBatch}
 		if index == 0 {
 			clientOptions.Timeout = shortTimeoutIntervals * cluster.Genesis.Parameters.GetBlockInterval()
 		}

@@ -47,7 +47,11 @@ type ScenarioOptions struct {
 	RoundCount int
 	// FaultDuration is how long each fault lasts; the default is 2 s.
 	FaultDuration time.Duration
-	Launch        devnet.LaunchOptions
+	// Parameters override genesis parameters, by their JSON names.
+	Parameters map[string]uint64
+	// MaxBatch is client.Options.MaxBatch.
+	MaxBatch int
+	Launch   devnet.LaunchOptions
 	// Progress receives a line for each step; nil discards them.
 	Progress io.Writer
 }
@@ -59,10 +63,14 @@ func ListScenarios() []string { return slices.Sorted(maps.Keys(scenarioFaults)) 
 // recorded load, and checks the record. It leaves the genesis, the record, the audits, the logs and
 // report.json in the output directory. A broken promise is an error beside the report.
 func RunScenario(ctx context.Context, name string, options ScenarioOptions) (*Report, error) {
+	return runFaults(ctx, name, scenarioFaults[name], options)
+}
+
+func runFaults(ctx context.Context, name string, faults []fault, options ScenarioOptions) (*Report, error) {
 	options.ValidatorCount, options.Rate = cmp.Or(options.ValidatorCount, 10), cmp.Or(options.Rate, 1000)
 	options.RoundCount, options.FaultDuration = cmp.Or(options.RoundCount, 2), cmp.Or(options.FaultDuration, 2*time.Second)
 	options.Progress = cmp.Or(options.Progress, io.Discard)
-	if scenarioFaults[name] == nil || options.ValidatorCount < minValidatorCount {
+	if faults == nil || options.ValidatorCount < minValidatorCount {
 		return nil, fmt.Errorf("got scenario %q with %d validators, expected one of %v with at least %d", name, options.ValidatorCount, ListScenarios(), minValidatorCount)
 	}
 	cluster, err := createCluster(options)
@@ -70,7 +78,7 @@ func RunScenario(ctx context.Context, name string, options ScenarioOptions) (*Re
 		return nil, err
 	}
 	s := &scenario{cluster: cluster, options: options, random: rand.New(rand.NewPCG(options.Seed, 1<<32))}
-	record, err := s.run(ctx, scenarioFaults[name])
+	record, err := s.run(ctx, faults)
 	logDirectory := filepath.Join(options.OutputDirectory, "logs")
 	err = errors.Join(err, cluster.Close(), cluster.Remove(logDirectory),
 		os.Rename(filepath.Join(logDirectory, devnet.GenesisFileName), filepath.Join(options.OutputDirectory, devnet.GenesisFileName)))
@@ -92,6 +100,11 @@ func createCluster(options ScenarioOptions) (*devnet.Devnet, error) {
 	}
 	parameters := types.NewDefaultParameters()
 	parameters.BlockIntervalMs, parameters.ReferenceWindow = scenarioBlockIntervalMs, scenarioReferenceWindow
+	for name, value := range options.Parameters {
+		if err := parameters.SetValue(name, value); err != nil {
+			return nil, err
+		}
+	}
 	directory := filepath.Join(options.OutputDirectory, "devnet")
 	err = devnet.Init(directory, devnet.InitOptions{
 		Validators: validators, Accounts: generateAccounts(validators), Parameters: parameters,
@@ -143,6 +156,7 @@ func (s *scenario) run(ctx context.Context, faults []fault) (*Record, error) {
 	}
 	recordOptions := NewRecordOptions()
 	recordOptions.Rate, recordOptions.Seed, recordOptions.DrainTimeout = s.options.Rate, s.options.Seed, recoveryTimeout
+	recordOptions.MaxBatch = s.options.MaxBatch
 	var err error
 	if s.recorder, err = NewRecorder(ctx, s.cluster, recordOptions); err != nil {
 		return nil, err

@@ -1,7 +1,9 @@
 package blackbox
 
 import (
+	"context"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,49 +12,76 @@ import (
 
 func TestMain(m *testing.M) { devnettest.Main(m) }
 
-// runSmallScenario returns the output directory of a run that kept every promise.
-func runSmallScenario(t *testing.T, name string) (string, *Report) {
-	t.Helper()
+func newSmallOptions(t *testing.T) ScenarioOptions {
 	if testing.Short() {
 		t.Skip("starts validator processes")
 	}
 	t.Parallel()
-	directory := t.TempDir()
-	report, err := RunScenario(t.Context(), name, ScenarioOptions{
-		OutputDirectory: directory, ValidatorCount: 4, Seed: 1, Rate: 200, RoundCount: 1, FaultDuration: time.Second,
+	return ScenarioOptions{
+		OutputDirectory: t.TempDir(), ValidatorCount: 4, Seed: 1, Rate: 200, RoundCount: 1, FaultDuration: time.Second,
 		Launch: devnettest.NewLaunchOptions(), Progress: t.Output(),
-	})
+	}
+}
+
+// expectNoViolation runs faults and fails the test unless every promise is kept.
+func expectNoViolation(t *testing.T, faults []fault, options ScenarioOptions) *Report {
+	t.Helper()
+	report, err := runFaults(t.Context(), t.Name(), faults, options)
 	if report != nil {
 		t.Log(report.FormatSummary())
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	return directory, report
+	return report
 }
 
 func TestChaosBreaksNoPromise(t *testing.T) {
-	directory, _ := runSmallScenario(t, "chaos")
-	paths, _ := filepath.Glob(filepath.Join(directory, "*"+AuditFileSuffix))
-	report, err := CheckFiles(filepath.Join(directory, RecordFileName), paths, nil)
+	options := newSmallOptions(t)
+	expectNoViolation(t, scenarioFaults["chaos"], options)
+	paths, _ := filepath.Glob(filepath.Join(options.OutputDirectory, "*"+AuditFileSuffix))
+	report, err := CheckFiles(filepath.Join(options.OutputDirectory, RecordFileName), paths, nil)
 	if err != nil || report.GetError() != nil || len(report.Audits) != 2 {
 		t.Fatalf("the saved files give %+v and error %v, expected two audits and no violation", report, err)
 	}
 }
 
 func TestDiskRollbackBreaksNoPromise(t *testing.T) {
-	_, report := runSmallScenario(t, "disk-rollback")
-	for _, restart := range report.Restarts {
-		if restart.IsWiped && restart.VotingMs != nil {
-			return
-		}
+	report := expectNoViolation(t, scenarioFaults["disk-rollback"], newSmallOptions(t))
+	if !slices.ContainsFunc(report.Restarts, func(restart Restart) bool { return restart.IsWiped && restart.VotingMs != nil }) {
+		t.Errorf("no wiped validator voted again: %+v", report.Restarts)
 	}
-	t.Errorf("no wiped validator voted again: %+v", report.Restarts)
 }
 
 func TestTransfersSentWithoutAQuorumAreUnknownAndSettleOnceLater(t *testing.T) {
-	_, report := runSmallScenario(t, "no-quorum")
+	report := expectNoViolation(t, scenarioFaults["no-quorum"], newSmallOptions(t))
 	if report.Counts["rows_sent_without_quorum"] == 0 || report.Counts["status_unknown"] == 0 || len(report.Stalls) < len(quorumFaults) {
-		t.Errorf("the run has no row in an outage, no unknown answer or too few stalls: %s", report.FormatSummary())
+		t.Error("the run has no row in an outage, no unknown answer or too few stalls")
+	}
+}
+
+// newKillFaults kills each validator of a small scenario in turn, so that a proposer, a collector, an
+// entry node and an index holder each die. The others must keep acknowledging.
+func newKillFaults(options ScenarioOptions) (faults []fault) {
+	for index := range options.ValidatorCount {
+		faults = append(faults, fault{"kill one validator", func(s *scenario, ctx context.Context) error {
+			return s.disruptMinority(ctx, killNodes, []string{s.cluster.Nodes[index].Name})
+		}})
+	}
+	return faults
+}
+
+func TestAnySingleDeadValidatorLeavesReadsAndWritesCorrect(t *testing.T) {
+	options := newSmallOptions(t)
+	expectNoViolation(t, newKillFaults(options), options)
+}
+
+// The chain takes 510 signatures a second and the clients offer 1,500, so batches expire and are signed again.
+func TestOverloadWithCrashingEntryNodesGivesEachRowOneOutcome(t *testing.T) {
+	options := newSmallOptions(t)
+	options.Rate, options.MaxBatch, options.FaultDuration = 1500, 1, 200*time.Millisecond
+	options.Parameters = map[string]uint64{"block_interval_ms": 500, "max_block_signatures": 255, "reference_window": 8}
+	if report := expectNoViolation(t, newKillFaults(options)[:2], options); report.Counts["status_unknown"] == 0 {
+		t.Error("no submission timed out, so the chain was not overloaded")
 	}
 }
