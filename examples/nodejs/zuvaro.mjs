@@ -1,6 +1,9 @@
 // A minimal Zuvaro client over JSON, for Node.js 20 or later, without dependencies.
 // docs/integration.md explains the steps, and docs/formats.md the bytes.
 import { createHash, createPrivateKey, createPublicKey, sign } from "node:crypto";
+import http from "node:http";
+import https from "node:https";
+import { json as readJson } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 
 const CREDENTIAL_LIFETIME_MS = 5 * 60_000;
@@ -54,10 +57,18 @@ export class Client {
    * and `firm` is an entry of ListFirms: `{id, name}`.
    */
   constructor({ urls, chainId, firm, keyFile }) {
-    Object.assign(this, { urls: [...urls], firm, chainId: Buffer.from(chainId, "hex") });
+    Object.assign(this, { urls: [...urls], tokens: new Map(), firm, chainId: Buffer.from(chainId, "hex") });
     const key = Buffer.concat([PKCS8_PREFIX, Buffer.from(keyFile.seed, "hex")]);
     this.privateKey = createPrivateKey({ key, format: "der", type: "pkcs8" });
     this.publicKey = Buffer.from(createPublicKey(this.privateKey).export({ format: "jwk" }).x, "base64url");
+  }
+
+  /** Returns the cached credential for `url`, and renews it long before it expires. */
+  getToken(url) {
+    if (!(this.tokens.get(url)?.renewalTime > Date.now())) {
+      this.tokens.set(url, { text: this.signToken(url), renewalTime: Date.now() + CREDENTIAL_LIFETIME_MS / 5 });
+    }
+    return this.tokens.get(url).text;
   }
 
   /** Returns a read credential that only the node at `url` accepts. */
@@ -105,7 +116,7 @@ export class Client {
     for (let attemptCount = 1; ; attemptCount++) {
       const url = this.urls[0];
       try {
-        const response = await postJson(url, method, request, { Authorization: `Bearer ${this.signToken(url)}` });
+        const response = await postJson(url, method, request, { Authorization: `Bearer ${this.getToken(url)}` });
         checkResponse(response);
         return response;
       } catch (error) {
@@ -162,22 +173,28 @@ export class Client {
   }
 }
 
+// With hundreds of open calls, node:http costs much less CPU than fetch.
+const transports = {
+  "http:": { module: http, agent: new http.Agent({ keepAlive: true, maxFreeSockets: 1024 }) },
+  "https:": { module: https, agent: new https.Agent({ keepAlive: true, maxFreeSockets: 1024 }) },
+};
+
 /** Makes one call to one node. */
-export async function postJson(url, method, request, headers = {}) {
+export async function postJson(url, method, request, extraHeaders = {}) {
+  const { module, agent } = transports[new URL(url).protocol];
+  const options = { method: "POST", agent, timeout: CALL_TIMEOUT_MS, headers: { "Content-Type": "application/json", ...extraHeaders } };
   let response, body;
   try {
-    response = await fetch(`${url}/zuvaro.v1.${method}`, {
-      method: "POST",
-      headers: { "Content-Type": "application/json", ...headers },
-      body: JSON.stringify(request),
-      redirect: "error",
-      signal: AbortSignal.timeout(CALL_TIMEOUT_MS),
+    response = await new Promise((resolve, reject) => {
+      const call = module.request(`${url}/zuvaro.v1.${method}`, options, resolve);
+      call.on("error", reject).on("timeout", () => call.destroy(new Error("timeout")));
+      call.end(JSON.stringify(request));
     });
-    body = await response.json();
+    body = await readJson(response);
   } catch (error) {
-    throw new ApiError(undefined, `no answer from ${url}: ${error.cause?.message ?? error.message}`, true);
+    throw new ApiError(undefined, `no answer from ${url}: ${error.message}`, true);
   }
-  if (!response.ok) throw new ApiError(response.headers.get("Zuvaro-Error-Code")?.replace("ERROR_CODE_", ""), body.message);
+  if (response.statusCode !== 200) throw new ApiError(response.headers["zuvaro-error-code"]?.replace("ERROR_CODE_", ""), body.message);
   return body;
 }
 
