@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/scenario"
 )
 
 func main() {
@@ -22,7 +24,7 @@ func main() {
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "zuvaro-testkit", Short: "Test Zuvaro's promises under faults", SilenceUsage: true}
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(newSimulateCommand())
+	root.AddCommand(newSimulateCommand(), newScenarioCommand(), scenario.NewNodeCommand())
 	root.AddCommand(newRecordCommand(), newAuditCommand(), newCheckCommand())
 	return root
 }

@@ -158,11 +158,12 @@ func (s *Section) Analyze(evidence *types.Evidence) (*Claim, error) {
 func (s *Section) listIdentities(conflict verify.Conflict, isFork bool, validators *types.ValidatorSet, culprits []int) []types.Offense {
 	identities := make([]types.Offense, 0, len(culprits)+1)
 	identity := types.Offense{Height: conflict.Height, Class: conflict.Class}
-	if isFork {
-		identities = append(identities, identity)
-	}
+	// One statement from the future conflicts with every height until then, so the epoch is the unit.
 	if length := s.view.Parameters.EpochLength; identity.Class == types.ForwardLunatic {
 		identity.Height = length.GetFirstHeight(length.GetEpoch(identity.Height))
+	}
+	if isFork {
+		identities = append(identities, identity)
 	}
 	for _, index := range culprits {
 		identity.Validator = validators.GetValidator(index).PublicKey
@@ -173,7 +174,7 @@ func (s *Section) listIdentities(conflict verify.Conflict, isFork bool, validato
 
 // getRetentionHeight returns the last height to which identity can apply.
 func (s *Section) getRetentionHeight(identity *types.Offense) types.Height {
-	if length := s.view.Parameters.EpochLength; identity.Class == types.ForwardLunatic && !IsForkReport(*identity) {
+	if length := s.view.Parameters.EpochLength; identity.Class == types.ForwardLunatic {
 		return length.GetLastHeight(length.GetEpoch(identity.Height))
 	}
 	return identity.Height

@@ -92,11 +92,11 @@ func (s *Service) admitClaim(claim *evidence.Claim) {
 		}
 	})
 	s.reportToSubmissions(claim, entry != nil)
-	if claim.IsFork() {
-		s.checkFork(&claim.Evidence)
-	}
 	if entry == nil {
 		return
+	}
+	if claim.IsFork() {
+		s.checkFork(&claim.Evidence)
 	}
 	s.admittedCount++
 	s.verifiedStatements.add(hashStatement(&claim.Evidence.First), hashStatement(&claim.Evidence.Second))

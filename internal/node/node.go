@@ -45,6 +45,8 @@ type Options struct {
 	// WrapNetwork and WrapEvidence decorate what the replica sends and how it treats evidence.
 	WrapNetwork  func(transport.Network) transport.Network
 	WrapEvidence func(assembly.EvidenceSource) assembly.EvidenceSource
+	// InterceptMessage sees each received message first. If it returns true, the replica does not get it.
+	InterceptMessage func(peer transport.PeerID, channel transport.Channel, payload []byte) bool
 	// OnStart receives the replica once it is open.
 	OnStart func(*replica.Replica)
 }
