@@ -137,10 +137,10 @@ func (r *actionRun) executeAction(value action.Action) error {
 
 // explainResult returns why the action did not settle, if that is known.
 func (r *actionRun) explainResult(value action.Action, result *client.Result) string {
-	switch {
-	case result.Status == client.StatusSettled:
+	switch result.Status {
+	case client.StatusSettled:
 		return ""
-	case result.Status == client.StatusUnknown:
+	case client.StatusUnknown:
 		return fmt.Sprintf("%v; to learn the outcome, rerun with --reference %s", result.Err, r.reference)
 	}
 	// An error leaves the preview nil, and the result stands without a reason.

@@ -97,7 +97,7 @@ func readEnactedProposal(reader *codec.Reader) EnactedProposal {
 }
 
 func (g *PendingGroup) appendTo(buffer []byte) []byte {
-	buffer = g.PostGroup.AppendTo(codec.AppendBytes(append(buffer, g.ID[:]...), g.Reference))
+	buffer = g.AppendTo(codec.AppendBytes(append(buffer, g.ID[:]...), g.Reference))
 	buffer = codec.AppendList(buffer, g.Approvals, func(signer *types.Signer, buffer []byte) []byte {
 		return types.AppendPublicKey(&signer.Key, binary.BigEndian.AppendUint16(buffer, uint16(signer.Firm)))
 	})
