@@ -6,11 +6,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-const (
-	accountIndexBits = 27
-	// MaxAccounts bounds the accounts of a ledger, closed ones included.
-	MaxAccounts = 1<<accountIndexBits - 1
-)
+// MaxAccounts bounds the accounts of a ledger, closed ones included.
+const MaxAccounts = maxSlotElements
 
 // accountRecord is an account in memory. assetIndex indexes Directory.Assets.
 type accountRecord struct {
@@ -25,40 +22,26 @@ func (r *accountRecord) toAccount(assets []Asset) types.Account {
 	return types.Account{ID: r.id, Firm: r.firm, Asset: assets[r.assetIndex].Asset, Balance: r.balance, IsClosed: r.isClosed}
 }
 
-// accountTable holds the accounts in leaf order, with an open-addressing index by id.
+// accountTable holds the accounts in leaf order, with an index by id.
 type accountTable struct {
 	records []accountRecord
-	// A slot is 0, or a record's index plus 1 below five tag bits of its id's hash.
-	slots []uint32
+	slots   slotTable
 }
 
-func getAccountTag(hash uint64) uint32 { return uint32(hash>>24) << accountIndexBits }
+// findSlot returns the slot of id and the index of its record, or the empty slot where it belongs and -1.
+func (t *accountTable) findSlot(id types.AccountID) (slot, index int) {
+	hash := mixBits(uint64(id))
+	slot, index = t.slots.findFirst(hash)
+	for index >= 0 && t.records[index].id != id {
+		slot, index = t.slots.findNext(hash, slot)
+	}
+	return slot, index
+}
 
 // findIndex returns the index of the record with id.
 func (t *accountTable) findIndex(id types.AccountID) (int, bool) {
-	hash := mixBits(uint64(id))
-	for slot := selectSlot(hash, len(t.slots)); t.slots[slot] != 0; slot = getNextSlot(slot, len(t.slots)) {
-		if entry := t.slots[slot] ^ getAccountTag(hash); entry <= MaxAccounts && t.records[entry-1].id == id {
-			return int(entry - 1), true
-		}
-	}
-	return 0, false
-}
-
-// loadSlot returns the first slot that findIndex reads for id. Callers use it to prefetch.
-func (t *accountTable) loadSlot(id types.AccountID) uint32 {
-	return t.slots[selectSlot(mixBits(uint64(id)), len(t.slots))]
-}
-
-// loadRecord reads the first record that findIndex compares with id. Callers use it to prefetch.
-func (t *accountTable) loadRecord(id types.AccountID) uint32 {
-	hash := mixBits(uint64(id))
-	for slot := selectSlot(hash, len(t.slots)); t.slots[slot] != 0; slot = getNextSlot(slot, len(t.slots)) {
-		if entry := t.slots[slot] ^ getAccountTag(hash); entry <= MaxAccounts {
-			return uint32(t.records[entry-1].id) + uint32(t.records[entry-1].assetIndex)
-		}
-	}
-	return 0
+	_, index := t.findSlot(id)
+	return index, index >= 0
 }
 
 // indexRecords adds the records from index first on to the slots, and refuses a repeated id.
@@ -71,20 +54,16 @@ func (t *accountTable) indexRecords(first int) error {
 		if index%prefetchRowCount == 0 {
 			var loaded uint32
 			for ahead := index; ahead < min(index+prefetchRowCount, len(t.records)); ahead++ {
-				loaded += t.loadSlot(t.records[ahead].id)
+				loaded += t.slots.loadSlot(mixBits(uint64(t.records[ahead].id)))
 			}
 			keepLoaded(loaded)
 		}
 		id := t.records[index].id
-		if _, isRepeated := t.findIndex(id); isRepeated {
+		slot, earlier := t.findSlot(id)
+		if earlier >= 0 {
 			return fmt.Errorf("account %d is listed twice", id)
 		}
-		hash := mixBits(uint64(id))
-		slot := selectSlot(hash, len(t.slots))
-		for t.slots[slot] != 0 {
-			slot = getNextSlot(slot, len(t.slots))
-		}
-		t.slots[slot] = getAccountTag(hash) | uint32(index+1)
+		t.slots.setSlot(slot, mixBits(uint64(id)), index)
 	}
 	return nil
 }
@@ -99,8 +78,7 @@ type changedAccount struct {
 type accountOverlay struct {
 	base    *accountTable
 	changes []changedAccount
-	// A slot is 0 or an index into changes plus 1.
-	slots []uint32
+	slots   slotTable
 	// accountCount includes the accounts that this execution opened.
 	accountCount int
 }
@@ -114,42 +92,80 @@ func (o *accountOverlay) reserve(count int) {
 	o.changes = append(make([]changedAccount, 0, capacity), o.changes...)
 	o.slots = allocateSlots(3 * capacity)
 	for index := range o.changes {
-		o.slots[o.findSlot(o.changes[index].id)] = uint32(index + 1)
+		slot, _ := o.findSlot(o.changes[index].id)
+		o.slots.setSlot(slot, mixBits(uint64(o.changes[index].id)), index)
 	}
 }
 
-// findSlot returns the slot of id, or the empty slot where it belongs.
-func (o *accountOverlay) findSlot(id types.AccountID) int {
-	slot := selectSlot(mixBits(uint64(id)), len(o.slots))
-	for o.slots[slot] != 0 && o.changes[o.slots[slot]-1].id != id {
-		slot = getNextSlot(slot, len(o.slots))
+// findSlot returns the slot of id and its index in changes, or the empty slot where it belongs and -1.
+func (o *accountOverlay) findSlot(id types.AccountID) (slot, index int) {
+	hash := mixBits(uint64(id))
+	slot, index = o.slots.findFirst(hash)
+	for index >= 0 && o.changes[index].id != id {
+		slot, index = o.slots.findNext(hash, slot)
 	}
-	return slot
+	return slot, index
 }
 
-// loadSlot returns the first slot that findSlot reads for id. Callers use it to prefetch.
-func (o *accountOverlay) loadSlot(id types.AccountID) uint32 {
-	return o.slots[selectSlot(mixBits(uint64(id)), len(o.slots))]
+// prefetchAccounts brings into the cache what getAccount reads for the ids with hashes, which it
+// overwrites. Each loop only computes addresses or only loads them, so that the misses overlap.
+func (o *accountOverlay) prefetchAccounts(hashes []uint64) {
+	var loaded uint32
+	for _, hash := range hashes {
+		loaded += o.slots.loadSlot(hash)
+	}
+	var changeIndexes, recordIndexes [2 * prefetchRowCount]int32
+	changeCount, newHashes := 0, hashes[:0]
+	for _, hash := range hashes {
+		if _, index := o.slots.findFirst(hash); index >= 0 {
+			changeIndexes[changeCount] = int32(index)
+			changeCount++
+		} else {
+			newHashes = append(newHashes, hash)
+		}
+	}
+	for _, hash := range newHashes {
+		loaded += o.base.slots.loadSlot(hash)
+	}
+	for _, index := range changeIndexes[:changeCount] {
+		loaded += uint32(o.changes[index].id)
+	}
+	for offset, hash := range newHashes {
+		_, index := o.base.slots.findFirst(hash)
+		recordIndexes[offset] = int32(index)
+	}
+	for _, index := range recordIndexes[:len(newHashes)] {
+		if index >= 0 { // A record can span two cache lines.
+			loaded += uint32(o.base.records[index].id) + uint32(o.base.records[index].assetIndex)
+		}
+	}
+	keepLoaded(loaded)
 }
 
 // getAccount returns the modifiable copy of the account with id, open or closed, or nil.
 func (o *accountOverlay) getAccount(id types.AccountID) *changedAccount {
-	slot := o.findSlot(id)
-	if o.slots[slot] != 0 {
-		return &o.changes[o.slots[slot]-1]
+	slot, index := o.findSlot(id)
+	if index >= 0 {
+		return &o.changes[index]
 	}
-	index, isFound := o.base.findIndex(id)
-	if !isFound {
+	if _, index = o.base.findSlot(id); index < 0 {
 		return nil
 	}
-	return o.insertAccount(slot, o.base.records[index], index)
+	return o.insertAccount(slot, &o.base.records[index], index)
 }
 
-func (o *accountOverlay) insertAccount(slot int, record accountRecord, index int) *changedAccount {
+// openAccount adds a record whose id no account has.
+func (o *accountOverlay) openAccount(record *accountRecord) {
+	slot, _ := o.findSlot(record.id)
+	o.insertAccount(slot, record, o.accountCount)
+	o.accountCount++
+}
+
+func (o *accountOverlay) insertAccount(slot int, record *accountRecord, index int) *changedAccount {
+	o.slots.setSlot(slot, mixBits(uint64(record.id)), len(o.changes))
 	o.changes = o.changes[:len(o.changes)+1]
-	o.slots[slot] = uint32(len(o.changes))
 	change := &o.changes[len(o.changes)-1]
-	change.accountRecord, change.index = record, uint32(index)
+	change.accountRecord, change.index = *record, uint32(index)
 	return change
 }
 

@@ -87,24 +87,25 @@ func (e *Execution) hashReferences(batches []*types.Batch, rowCount int) []types
 
 // prefetchState brings the buckets, slots and records that the rows need into the cache.
 func (e *Execution) prefetchState(batches []*types.Batch, referenceHashes []types.Hash) {
-	window, accounts := &e.ledger.window, &e.ledger.accounts
 	var loaded uint32
 	for index := range referenceHashes {
-		loaded += window.loadBucket((*windowKey)(referenceHashes[index][:])) + e.references.loadSlot((*windowKey)(referenceHashes[index][:]))
+		loaded += e.references.loadKey((*windowKey)(referenceHashes[index][:]))
 	}
 	for _, batch := range batches {
-		loaded += window.loadBucket((*windowKey)(batch.ID[:]))
-		for row := range batch.Transfers {
-			loaded += accounts.loadSlot(batch.Transfers[row].Debit) + accounts.loadSlot(batch.Transfers[row].Credit)
-			loaded += e.accounts.loadSlot(batch.Transfers[row].Debit) + e.accounts.loadSlot(batch.Transfers[row].Credit)
-		}
-	}
-	for _, batch := range batches {
-		for row := range batch.Transfers {
-			loaded += accounts.loadRecord(batch.Transfers[row].Debit) + accounts.loadRecord(batch.Transfers[row].Credit)
-		}
+		loaded += e.references.loadKey((*windowKey)(batch.ID[:]))
 	}
 	keepLoaded(loaded)
+	hashes := make([]uint64, 0, 2*prefetchRowCount)
+	for _, batch := range batches {
+		for row := range batch.Transfers {
+			if len(hashes) == cap(hashes) {
+				e.accounts.prefetchAccounts(hashes)
+				hashes = hashes[:0]
+			}
+			hashes = append(hashes, mixBits(uint64(batch.Transfers[row].Debit)), mixBits(uint64(batch.Transfers[row].Credit)))
+		}
+	}
+	e.accounts.prefetchAccounts(hashes)
 }
 
 func (e *Execution) executeBatch(batch *types.Batch, referenceHashes []types.Hash) {

@@ -69,9 +69,8 @@ func (e *actionExecution) openAccounts(accounts []action.NewAccount) *Refusal {
 		}
 		records[index], isListed[account.ID] = accountRecord{id: account.ID, firm: firm.ID, assetIndex: uint16(assetIndex)}, true
 	}
-	for _, record := range records {
-		overlay.insertAccount(overlay.findSlot(record.id), record, overlay.accountCount)
-		overlay.accountCount++
+	for index := range records {
+		overlay.openAccount(&records[index])
 	}
 	firm.AccountAllowance -= uint64(len(accounts))
 	return nil

@@ -206,8 +206,7 @@ func (w *referenceWindow) insertKey(key *windowKey, sequence uint32) {
 type windowOverlay struct {
 	base    *referenceWindow
 	entries entryList
-	// A slot is 0 or an index into entries plus 1.
-	slots []uint32
+	slots   slotTable
 }
 
 // reserve makes room for count more keys.
@@ -218,23 +217,25 @@ func (o *windowOverlay) reserve(count int) {
 	capacity := max(o.entries.getCount()+count, 2*cap(o.entries)/entrySize)
 	o.entries, o.slots = append(make(entryList, 0, capacity*entrySize), o.entries...), allocateSlots(3*capacity)
 	for entry := range o.entries.getCount() {
-		o.slots[o.findSlot(o.entries.getKey(entry))] = uint32(entry + 1)
+		slot, _ := o.findSlot(o.entries.getKey(entry))
+		o.slots.setSlot(slot, o.entries.getKey(entry).getTableHash(), entry)
 	}
 }
 
-// findSlot returns the slot of key, or the empty slot where it belongs.
-func (o *windowOverlay) findSlot(key *windowKey) int {
-	slot := selectSlot(key.getTableHash(), len(o.slots))
-	for o.slots[slot] != 0 && *o.entries.getKey(int(o.slots[slot] - 1)) != *key {
-		slot = getNextSlot(slot, len(o.slots))
+// findSlot returns the slot of key and its entry, or the empty slot where it belongs and -1.
+func (o *windowOverlay) findSlot(key *windowKey) (slot, entry int) {
+	hash := key.getTableHash()
+	slot, entry = o.slots.findFirst(hash)
+	for entry >= 0 && *o.entries.getKey(entry) != *key {
+		slot, entry = o.slots.findNext(hash, slot)
 	}
-	return slot
+	return slot, entry
 }
 
 // findFreeSlot returns the slot for key, and false if this block or the window has used key.
 func (o *windowOverlay) findFreeSlot(key *windowKey) (int, bool) {
-	slot := o.findSlot(key)
-	if o.slots[slot] != 0 {
+	slot, entry := o.findSlot(key)
+	if entry >= 0 {
 		return slot, false
 	}
 	_, isUsed := o.base.findKey(key)
@@ -246,12 +247,12 @@ func (o *windowOverlay) useKey(key *windowKey, outcomeIndex int) bool {
 	slot, isFree := o.findFreeSlot(key)
 	if isFree {
 		o.entries = binary.BigEndian.AppendUint32(append(o.entries, key[:]...), uint32(outcomeIndex))
-		o.slots[slot] = uint32(o.entries.getCount())
+		o.slots.setSlot(slot, key.getTableHash(), o.entries.getCount()-1)
 	}
 	return isFree
 }
 
-// loadSlot returns the first slot that findSlot reads for key. Callers use it to prefetch.
-func (o *windowOverlay) loadSlot(key *windowKey) uint32 {
-	return o.slots[selectSlot(key.getTableHash(), len(o.slots))]
+// loadKey reads the first slot and the first bucket that useKey reads. Callers use it to prefetch.
+func (o *windowOverlay) loadKey(key *windowKey) uint32 {
+	return o.slots.loadSlot(key.getTableHash()) + o.base.loadBucket(key)
 }
