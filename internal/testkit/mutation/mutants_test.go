@@ -49,6 +49,10 @@ var mutants = []mutant{
 		{proposerFile, "m.sendToAll(&CertificateMessage{Certificate: *m.round.admission})", ""},
 	}},
 
+	{"committed offenses are admitted again", simulator, []patch{{"internal/evidence/section.go", "getHeightBits(key)&heightBit != 0", "getHeightBits(key)&heightBit != 0 && false"}}},
+	{"inclusion rule is not applied", simulator, []patch{{roundFile, "return check.OmitsEvidence &&", "return false &&"}}},
+
+	{"state sync leaves the node's branch", blockSync, []patch{{"internal/blocksync/catchup.go", "s.catchUp.hasRefusedBlock = true", ""}}},
 	{"read barrier asks nobody", simulator, []patch{{"internal/blocksync/barrier.go", "if !validators.IsQuorum(power) {", "if false {"}}},
 	{"unrecovered node answers the read barrier", blockSync, []patch{{"internal/blocksync/barrier.go", " && s.config.IsRecovered()", ""}}},
 	{"unproven tip moves the target", blockSync, []patch{
