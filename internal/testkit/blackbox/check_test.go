@@ -119,8 +119,8 @@ func TestLaterRepairDoesNotHideALossAtAnEarlierAudit(t *testing.T) {
 func TestResumeTimeRunsFromTheStartThatCompletesAQuorum(t *testing.T) {
 	f := newFixture(t)
 	f.Outages = nil
-	for index, startMs := range []time.Duration{9000, 10_000, 8000, 11_500} { // Powers 1, 2 and 2 are up at 10 s.
-		start := f.StartTime.Add(startMs * time.Millisecond)
+	for index, startMs := range []int{9000, 10_000, 8000, 11_500} { // Powers 1, 2 and 2 are up at 10 s.
+		start := f.StartTime.Add(time.Duration(startMs) * time.Millisecond)
 		f.audit.Disks[index].Starts = []ProcessStart{{Time: f.StartTime.Add(-time.Hour)}, {Time: start, VotingTime: start.Add(time.Second), IsWiped: index == 3}}
 	}
 	summary := f.runCheck(t).FormatSummary()

@@ -31,8 +31,8 @@ type fixture struct {
 	audit *Audit
 }
 
-func newInterval(startSeconds, endSeconds time.Duration) Interval {
-	return Interval{startSeconds * time.Second, endSeconds * time.Second}
+func newInterval(startSeconds, endSeconds int) Interval {
+	return Interval{time.Duration(startSeconds) * time.Second, time.Duration(endSeconds) * time.Second}
 }
 
 func newAcknowledgement(height types.Height, index uint32, status string) Answer {

@@ -27,7 +27,6 @@ const (
 
 const (
 	minValidatorCount = 4
-	accountsPerFirm   = 60
 	// A short window and frequent snapshots let a brief run reach expiry, old references and state sync.
 	scenarioBlockIntervalMs  = 200
 	scenarioReferenceWindow  = 60
@@ -39,6 +38,8 @@ type ScenarioOptions struct {
 	OutputDirectory string
 	// ValidatorCount defaults to 10.
 	ValidatorCount int
+	// AccountCount defaults to 240.
+	AccountCount int
 	// Seed selects the powers, the workload and the faults.
 	Seed uint64
 	// Rate is the number of rows a second; the default is 1,000.
@@ -54,6 +55,8 @@ type ScenarioOptions struct {
 	Launch   devnet.LaunchOptions
 	// Progress receives a line for each step; nil discards them.
 	Progress io.Writer
+	// InspectCluster, if set, is a further check of the stopped cluster.
+	InspectCluster func(*devnet.Devnet) error
 }
 
 // ListScenarios returns the names that RunScenario accepts.
@@ -69,9 +72,10 @@ func RunScenario(ctx context.Context, name string, options ScenarioOptions) (*Re
 func runFaults(ctx context.Context, name string, faults []fault, options ScenarioOptions) (*Report, error) {
 	options.ValidatorCount, options.Rate = cmp.Or(options.ValidatorCount, 10), cmp.Or(options.Rate, 1000)
 	options.RoundCount, options.FaultDuration = cmp.Or(options.RoundCount, 2), cmp.Or(options.FaultDuration, 2*time.Second)
-	options.Progress = cmp.Or(options.Progress, io.Discard)
-	if faults == nil || options.ValidatorCount < minValidatorCount {
-		return nil, fmt.Errorf("got scenario %q with %d validators, expected one of %v with at least %d", name, options.ValidatorCount, ListScenarios(), minValidatorCount)
+	options.AccountCount, options.Progress = cmp.Or(options.AccountCount, 240), cmp.Or(options.Progress, io.Discard)
+	if faults == nil || options.ValidatorCount < minValidatorCount || options.AccountCount < 0 {
+		return nil, fmt.Errorf("got scenario %q with %d validators and %d accounts, expected one of %v with at least %d and 1",
+			name, options.ValidatorCount, options.AccountCount, ListScenarios(), minValidatorCount)
 	}
 	cluster, err := createCluster(options)
 	if err != nil {
@@ -79,6 +83,9 @@ func runFaults(ctx context.Context, name string, faults []fault, options Scenari
 	}
 	s := &scenario{cluster: cluster, options: options, random: rand.New(rand.NewPCG(options.Seed, 1<<32))}
 	record, err := s.run(ctx, faults)
+	if record != nil && options.InspectCluster != nil {
+		err = errors.Join(err, options.InspectCluster(cluster))
+	}
 	logDirectory := filepath.Join(options.OutputDirectory, "logs")
 	err = errors.Join(err, cluster.Close(), cluster.Remove(logDirectory),
 		os.Rename(filepath.Join(logDirectory, devnet.GenesisFileName), filepath.Join(options.OutputDirectory, devnet.GenesisFileName)))
@@ -107,7 +114,7 @@ func createCluster(options ScenarioOptions) (*devnet.Devnet, error) {
 	}
 	directory := filepath.Join(options.OutputDirectory, "devnet")
 	err = devnet.Init(directory, devnet.InitOptions{
-		Validators: validators, Accounts: generateAccounts(validators), Parameters: parameters,
+		Validators: validators, Accounts: generateAccounts(validators, options.AccountCount), Parameters: parameters,
 		Overrides: []string{fmt.Sprintf("consensus.snapshot_interval=%d", scenarioSnapshotInterval)},
 	})
 	if err != nil {
@@ -116,16 +123,13 @@ func createCluster(options ScenarioOptions) (*devnet.Devnet, error) {
 	return devnet.Open(directory, options.Launch)
 }
 
-func generateAccounts(validators []tablefile.Validator) (accounts []tablefile.Account) {
-	for index, validator := range validators {
-		if index > 0 && validators[index-1].Firm == validator.Firm {
-			continue
-		}
-		for rank := range accountsPerFirm {
-			asset, _ := types.NewAsset([]string{"USD", "EUR"}[rank%2], tablefile.DefaultDecimals) // The codes are valid.
-			accounts = append(accounts, tablefile.Account{
-				ID: types.AccountID(len(accounts) + 1), Firm: validator.Firm, Asset: asset, Balance: types.Amount(100_000 * (1 + rank)),
-			})
+// generateAccounts spreads accounts of two assets over the validators' firms.
+func generateAccounts(validators []tablefile.Validator, accountCount int) []tablefile.Account {
+	accounts := make([]tablefile.Account, accountCount)
+	for index := range accounts {
+		asset, _ := types.NewAsset([]string{"USD", "EUR"}[index%2], tablefile.DefaultDecimals) // The codes are valid.
+		accounts[index] = tablefile.Account{
+			ID: types.AccountID(index + 1), Firm: validators[index/2%len(validators)].Firm, Asset: asset, Balance: types.Amount(100_000 * (1 + index%61)),
 		}
 	}
 	return accounts

@@ -59,11 +59,13 @@ type definition struct {
 	// execute starts the cluster and stages the fault. It returns an error if it cannot go on, and
 	// records other broken promises with run.failf.
 	execute func(*run) error
+	// isBlackBox leaves the cluster, the load, the checks and the report to package blackbox.
+	isBlackBox bool
 }
 
 var definitions = []definition{
 	equivocationScenario, lunaticScenario, forwardLunaticScenario, amnesiaScenario, forkDescendantsScenario,
-	evidenceFloodScenario, evidenceCensorshipScenario, partitionReturnScenario,
+	evidenceFloodScenario, evidenceCensorshipScenario, partitionReturnScenario, diskRollbackScenario, noQuorumScenario, chaosScenario,
 }
 
 // ListNames returns the names of all scenarios.
@@ -105,7 +107,7 @@ func (o *Options) applyDefaults() error {
 
 // Run executes the scenario with name. The nodes are processes of the current executable, which must
 // dispatch "node" to NewNodeCommand. The error is nil exactly if every promise held; the report is nil
-// only if no cluster was created.
+// only if no cluster was created, and for a black-box scenario, which writes its summary to Options.Log.
 func Run(ctx context.Context, name string, options Options) (*Report, error) {
 	entry, err := findDefinition(name)
 	if err != nil {
@@ -113,6 +115,9 @@ func Run(ctx context.Context, name string, options Options) (*Report, error) {
 	}
 	if err := options.applyDefaults(); err != nil {
 		return nil, err
+	}
+	if entry.isBlackBox {
+		return nil, runBlackBox(ctx, name, options)
 	}
 	r, err := newRun(ctx, entry, options)
 	if err != nil {

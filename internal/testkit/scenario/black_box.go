@@ -1,0 +1,63 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/devnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/blackbox"
+)
+
+// faultIntervals is the duration of each fault of a black-box scenario, in block intervals.
+const faultIntervals = 8
+
+var (
+	chaosScenario = definition{
+		name: "chaos", summary: "kills, pauses, partitions and disk losses in random order, under a recorded load", isBlackBox: true,
+	}
+	diskRollbackScenario = definition{
+		name: "disk-rollback", summary: "validators return with old or empty disks, also within a stalled height", isBlackBox: true,
+	}
+	noQuorumScenario = definition{
+		name: "no-quorum", summary: "a third of the power is killed, paused and cut off; nothing may be acknowledged", isBlackBox: true,
+	}
+)
+
+// runBlackBox runs a scenario of package blackbox on nodes that also log every statement which they
+// sign. So it finds two conflicting signatures even if no node saw both.
+func runBlackBox(ctx context.Context, name string, options Options) (err error) {
+	r := &run{Options: options, plan: plan{RecordsSignatures: true}, report: new(Report)}
+	if r.OutputDirectory, err = filepath.Abs(options.OutputDirectory); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(r.getWorkPath(""), 0o755); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(r.getWorkPath(""))) }()
+	if err := r.publishPlan(); err != nil {
+		return err
+	}
+	report, err := blackbox.RunScenario(ctx, name, blackbox.ScenarioOptions{
+		OutputDirectory: r.OutputDirectory, ValidatorCount: r.ValidatorCount, AccountCount: r.AccountCount, Seed: r.Seed, Rate: r.Rate,
+		FaultDuration: faultIntervals * r.BlockInterval, Parameters: map[string]uint64{"block_interval_ms": uint64(r.BlockInterval.Milliseconds())},
+		Launch: devnet.LaunchOptions{Environment: []string{directoryVariable + "=" + r.getWorkPath("")}}, Progress: r.Log,
+		InspectCluster: r.auditSignatures,
+	})
+	if report != nil {
+		fmt.Fprint(r.Log, report.FormatSummary())
+	}
+	return err
+}
+
+func (r *run) auditSignatures(cluster *devnet.Devnet) error {
+	r.cluster, r.validators = cluster, cluster.Genesis.Validators
+	pairCount, _, err := r.checkSignedStatements()
+	r.logf("compared %d pairs of signed statements", pairCount)
+	for _, failure := range r.report.Failures {
+		err = errors.Join(err, errors.New(failure))
+	}
+	return err
+}
