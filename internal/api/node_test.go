@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,8 +22,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/index"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/vfs"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -82,12 +81,11 @@ type testNode struct {
 // startTestNode starts a node that indexes firms 0 to 2. configure may change its dependencies.
 func startTestNode(t testing.TB, configure ...func(*testNode, *Dependencies)) *testNode {
 	t.Helper()
-	directory := t.TempDir()
 	node := &testNode{Fixture: newTestFixture(), t: t, confirmRequests: make(chan types.Height, 64), confirms: map[types.Height]types.Aggregate{}}
-	node.store = chaintest.Must(store.Open(vfs.OS{}, filepath.Join(directory, "store"), store.Options{SegmentBytes: 1 << 20}))
+	node.store = chaintest.Must(store.Open(crashfs.New(), "store", store.Options{}))
 	state := node.NewState()
 	referenceIndex := chaintest.Must(index.Open(index.Config{
-		Directory: filepath.Join(directory, "index"), Store: node.store, Genesis: node.Genesis, Scope: index.Scope{ExtraFirms: []types.FirmID{0, 1, 2}},
+		Directory: t.TempDir(), Store: node.store, Genesis: node.Genesis, Scope: index.Scope{ExtraFirms: []types.FirmID{0, 1, 2}},
 		FindAccount: state.GetAccount,
 	}))
 	t.Cleanup(func() { node.check(errors.Join(referenceIndex.Close(), node.store.Close())) })

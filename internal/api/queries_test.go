@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/ledgermodel"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
@@ -273,5 +274,33 @@ func TestNodeWithAGapSaysSoInsteadOfOmittingEntries(t *testing.T) {
 	page := chaintest.Must(callMethod(node.query.GetStatement, &zuvarov1.GetStatementRequest{FirstHeight: uint64(height + 1)}, token))
 	if page.Opening.Balance != "9.00" || page.Closing.Balance != "8.99" || len(page.Entries) != 1 {
 		t.Errorf("statement after the gap = %v", page)
+	}
+}
+
+func TestMintAndBurnAppearWithoutACounterparty(t *testing.T) {
+	node := startTestNode(t)
+	signAction := func(reference string, content action.Action) *types.Batch {
+		body := types.BatchBody{Kind: types.ActionBatch, ActionReference: reference, Action: chaintest.Must(action.Encode(content))}
+		return node.SignBody(body, chaintest.GetSigners(0)...)
+	}
+	mint := signAction("mint", &action.Mint{Movement: action.Movement{Account: 0, Amount: 500, Asset: chaintest.USD}})
+	node.commitBatches(mint, signAction("burn", &action.Burn{Movement: action.Movement{Account: 0, Amount: 200, Asset: chaintest.USD}}))
+	stream := node.openStream(newSubmitRequest(mint))
+	stream.expectStatuses(mint, stream.receiveResults(1)[0], types.StatusSettled)
+
+	token := node.signFirmToken(0)
+	statement := chaintest.Must(callMethod(node.query.GetStatement, &zuvarov1.GetStatementRequest{}, token))
+	feed := chaintest.Must(callMethod(node.query.ReadFeed, &zuvarov1.ReadFeedRequest{Firm: chaintest.GetFirmName(0)}, token))
+	for _, entries := range [][]*zuvarov1.Entry{statement.Entries, feed.Entries} {
+		var texts []string
+		for _, entry := range entries {
+			texts = append(texts, fmt.Sprint(entry.Direction, " ", entry.Amount, " ", entry.Reference, " ", entry.CounterpartyAccount))
+		}
+		if expected := []string{"credit 5.00 mint <nil>", "debit 2.00 burn <nil>"}; !slices.Equal(texts, expected) {
+			t.Errorf("entries = %q, expected %q", texts, expected)
+		}
+	}
+	if statement.Opening.Balance != "10.00" || statement.Closing.Balance != "13.00" {
+		t.Errorf("statement = %v", statement)
 	}
 }
