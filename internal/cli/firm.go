@@ -16,7 +16,7 @@ func newFirmCommand() *cobra.Command {
 			keys, err := parseFirmKeys(arguments)
 			return &action.SetKeys{Keys: keys}, err
 		})
-	setKeys.Long = "ROLES is a list such as submit,read, or none to revoke the key. The roles are " + action.FormatRoles(types.AllRoles) + "."
+	setKeys.Long = "ROLES is a list such as submit,read, or none to revoke the key. The roles are " + action.FormatRoles(types.KnownRoles) + "."
 	setThreshold := newActionCommand("set-threshold {AMOUNT | none} ASSET", "Require a pending group and two keys for a debit above an amount", cobra.ExactArgs(2),
 		func(r *actionRun, arguments []string) (action.Action, error) {
 			asset, err := r.findAsset(arguments[1])

@@ -30,7 +30,7 @@ func getNextSlot(index, slotCount int) int {
 }
 
 // allocateArray returns a zeroed array for random access. A large one is backed by huge pages where
-// the system offers them, which removes most TLB misses (journal/ledger-state.md).
+// the system offers them, to reduce TLB misses; journal/ledger-state.md has the measurement.
 func allocateArray[T any](length, capacity int) []T {
 	const minHugePageBytes = 4 << 20
 	array := make([]T, length, capacity)

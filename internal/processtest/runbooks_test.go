@@ -70,6 +70,22 @@ func TestRunbookLoseADisk(t *testing.T) {
 	expectBalance(t, c.Directory, "201", "1000006.00")
 }
 
+func TestRunbookLoseADiskWithItsKeys(t *testing.T) {
+	c := startConsortium(t)
+	c.stopNodes("v000")
+	node, newHome := c.Nodes[0], filepath.Join(t.TempDir(), "home")
+	newKey := findText(t, `consensus key (\w+)`, runCommand(t, 0,
+		`validator init --home %s --name v000 --firm firm00 --power 10 --address %s --set api.listen_address=%s --set metrics.listen_address=""`,
+		newHome, node.PeerAddress, node.APIAddress))
+	for _, name := range []string{"genesis.json", "accounts.bin"} {
+		requireNoError(t, os.Link(filepath.Join(c.Directory, name), filepath.Join(newHome, name)))
+	}
+	c.runOnline(0, "validator rotate %s --firm firm00", filepath.Join(newHome, "validator.json"))
+	c.waitForConsortium(`^v000 .* ` + newKey + ` +current`)
+	startProcess(t, newHome)
+	c.expectInnocentVoter()
+}
+
 func TestRunbookMoveAValidator(t *testing.T) {
 	c := startConsortium(t)
 	c.stopNodes("v000")
