@@ -16,14 +16,17 @@ const (
 	maxConfirmCollections = 64
 	// minConfirmRequestGap coalesces requests for one height.
 	minConfirmRequestGap = 100 * time.Millisecond
+	// A peer gets confirmAnswerBurst answers at once, and then one for each confirmAnswerCost.
+	confirmAnswerBurst = 16
+	confirmAnswerCost  = 100 * time.Millisecond
 )
 
 // confirmCollection gathers the confirms of one committed height.
 type confirmCollection struct {
 	Confirmation
 	votes *tally
-	// isPublisher says that this node is a first collector, which sends the certificate to everyone.
-	isPublisher   bool
+	// publisherRank is this node's index among the first collectors, which send the certificate to everyone, or -1.
+	publisherRank int
 	requestCount  int
 	nextRequestAt time.Duration
 }
@@ -41,7 +44,7 @@ func (m *Machine) openCollection(height types.Height) *confirmCollection {
 	if len(collections) >= maxConfirmCollections {
 		delete(collections, slices.Min(slices.Collect(maps.Keys(collections))))
 	}
-	collections[height] = &confirmCollection{Confirmation: confirmation, votes: m.newTally(confirmation.Validators)}
+	collections[height] = &confirmCollection{Confirmation: confirmation, votes: m.newTally(confirmation.Validators), publisherRank: -1}
 	return collections[height]
 }
 
@@ -54,7 +57,7 @@ func (m *Machine) confirmParent() {
 		return
 	}
 	collectors := m.view.GetParentConfirmCollectors(m.config.Timing.CollectorCount)
-	collection.isPublisher = slices.Contains(collectors, m.selfIndex)
+	collection.publisherRank = slices.Index(collectors, m.selfIndex)
 	// A proposer turns the confirm into a record of presence, which a fenced validator must not have yet.
 	if (Position{Height: m.view.GetHeight()}).IsFencedBy(m.fence.position) {
 		collectors = slices.DeleteFunc(collectors, func(index int) bool { return index == m.view.GetProposer(0) || index == m.view.GetProposer(1) })
@@ -93,11 +96,15 @@ func (m *Machine) handleConfirmVote(peer transport.PeerID, message *VoteMessage)
 	// Votes after the quorum are kept, because participation data lists every signer.
 	collection.votes.addVote(index, message.Vote)
 	if collection.Certificate != nil {
+		// With every expected signer in, the participation data is built now instead of when the block is due.
+		if m.round.proposing != nil && collection.votes.voters.GetCount() >= collection.Validators.GetCount()-m.view.Absent.GetCount() {
+			m.GetParticipation()
+		}
 		return
 	}
 	if certificate := collection.votes.buildCertificate(collection.Statement); certificate != nil {
-		if collection.isPublisher {
-			m.sendToAll(&CertificateMessage{Certificate: *certificate})
+		if collection.publisherRank >= 0 {
+			m.publish(&CertificateMessage{Certificate: *certificate}, collection.publisherRank)
 		}
 		m.observeVerified(m.config.Self, *certificate)
 		m.recordConfirm(collection, certificate.Aggregate)
@@ -159,6 +166,12 @@ func (m *Machine) handleConfirmRequest(peer transport.PeerID, height types.Heigh
 		m.deferMessage(peer, Position{Height: height + 1}, &ConfirmRequest{Height: height})
 		return
 	}
+	// An answer can cost a disk read and a signature, so each peer has a token bucket.
+	refillAt := max(m.confirmRefillTimes[peer], m.getNow()) + confirmAnswerCost
+	if refillAt > m.getNow()+confirmAnswerBurst*confirmAnswerCost {
+		return
+	}
+	m.confirmRefillTimes[peer] = refillAt
 	confirmation, isFound := m.config.FindConfirmation(height)
 	if !isFound {
 		return

@@ -42,7 +42,10 @@ type Machine struct {
 	height heightState
 	round  roundState
 
-	confirms        map[types.Height]*confirmCollection
+	confirms           map[types.Height]*confirmCollection
+	confirmRefillTimes map[transport.PeerID]time.Duration
+	// peersByPower lists the view's validators by descending power, then those that are about to join.
+	peersByPower    []transport.PeerID
 	deferred        []deferredMessage
 	deferredCounts  map[transport.PeerID]int
 	lagCheckAt      time.Duration
@@ -81,8 +84,9 @@ type roundState struct {
 func NewMachine(config Config) *Machine {
 	return &Machine{
 		config: config, record: config.Record, fence: newFenceState(config), lagCheckAt: never,
-		confirms:       map[types.Height]*confirmCollection{},
-		deferredCounts: map[transport.PeerID]int{}, distrustedUntil: map[transport.PeerID]time.Duration{},
+		confirms:           map[types.Height]*confirmCollection{},
+		confirmRefillTimes: map[transport.PeerID]time.Duration{},
+		deferredCounts:     map[transport.PeerID]int{}, distrustedUntil: map[transport.PeerID]time.Duration{},
 	}
 }
 
@@ -99,6 +103,9 @@ func (m *Machine) GetPosition() Position { return Position{m.view.GetHeight(), m
 // EnterHeight starts deciding view's height. The parent block and parentCommit, which is nil at height
 // 1, must have been appended to the log; the first effect syncs them.
 func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedStatement) {
+	if m.view == nil || m.view.Context.ValidatorsHash != view.Context.ValidatorsHash || m.view.Context.NextValidatorsHash != view.Context.NextValidatorsHash {
+		m.peersByPower = listPeersByPower(view)
+	}
 	m.view, m.parentCommit, m.selfIndex = view, parentCommit, m.findSelf(view.Validators)
 	m.height = heightState{contextHash: view.Context.GetHash(), tallies: map[tallyKey]*tally{}}
 	m.dueAt = m.getNow() + m.getTimeUntilDue()

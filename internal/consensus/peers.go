@@ -1,9 +1,11 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -38,17 +40,37 @@ func getPeers(validators *types.ValidatorSet) []transport.PeerID {
 	return peers
 }
 
-// getAllPeers returns this height's validators, and from the cutoff on those that are about to join.
-func (m *Machine) getAllPeers() []transport.PeerID {
-	peers := getPeers(m.view.Validators)
-	if next := m.view.NextValidators; next != nil && next.GetHash() != m.view.Validators.GetHash() {
-		for _, peer := range getPeers(next) {
-			if _, isMember := m.view.Validators.FindNodeKey(peer); !isMember {
+// listPeersByPower puts the largest validators first, because a message that is sent in this order
+// reaches a quorum soonest. From the cutoff on, the validators that are about to join follow.
+func listPeersByPower(view *schedule.View) (peers []transport.PeerID) {
+	validators := slices.Clone(view.Validators.GetValidators())
+	slices.SortStableFunc(validators, func(left, right types.Validator) int { return cmp.Compare(right.Power, left.Power) })
+	for index := range validators {
+		peers = append(peers, validators[index].NodeKey)
+	}
+	if view.NextValidators != nil {
+		for _, peer := range getPeers(view.NextValidators) {
+			if _, isMember := view.Validators.FindNodeKey(peer); !isMember {
 				peers = append(peers, peer)
 			}
 		}
 	}
 	return peers
+}
+
+func (m *Machine) getAllPeers() []transport.PeerID { return slices.Clone(m.peersByPower) }
+
+// publish sends a certificate to everyone as the collector with rank. Each collector starts with
+// another share of the peers, so the first copies are all out in a fraction of one broadcast's time.
+func (m *Machine) publish(message Message, rank int) {
+	collectorCount := min(m.config.Timing.CollectorCount, len(m.peersByPower))
+	peers := make([]transport.PeerID, 0, len(m.peersByPower))
+	for share := range collectorCount {
+		for index := (rank + share) % collectorCount; index < len(m.peersByPower); index += collectorCount {
+			peers = append(peers, m.peersByPower[index])
+		}
+	}
+	m.send(peers, message)
 }
 
 func (m *Machine) isReachable(index int) bool {

@@ -143,8 +143,8 @@ func (m *Machine) handleCurrentVote(peer transport.PeerID, message *VoteMessage)
 // the validators that turned to it.
 func (m *Machine) publishCertificate(certificate types.SignedStatement, votes *tally) {
 	message := &CertificateMessage{Certificate: certificate}
-	if slices.Contains(m.view.GetCollectors(certificate.Round, m.config.Timing.CollectorCount), m.selfIndex) {
-		m.sendToAll(message)
+	if rank := slices.Index(m.view.GetCollectors(certificate.Round, m.config.Timing.CollectorCount), m.selfIndex); rank >= 0 {
+		m.publish(message, rank)
 	} else {
 		m.sendToIndexes(slices.Collect(votes.voters.GetIndexes()), message)
 	}

@@ -43,6 +43,7 @@ type Replica struct {
 	assembler *assembly.Assembler
 	builder   *assembly.Builder
 	status    atomic.Pointer[Status]
+	inbox     inbox
 
 	// The remaining fields belong to the consensus loop.
 	loop        eventloop.Loop
@@ -77,7 +78,7 @@ func Open(config Config) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Replica{config: config, Store: log, recent: map[types.Height]*recentCommit{}}
+	r := &Replica{config: config, Store: log, recent: map[types.Height]*recentCommit{}, inbox: inbox{queues: map[transport.PeerID]*peerQueue{}}}
 	if err := r.build(); err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
@@ -186,9 +187,7 @@ func (r *Replica) GetStatus() Status { return *r.status.Load() }
 func (r *Replica) HandleMessage(peer transport.PeerID, channel transport.Channel, payload []byte) {
 	switch channel {
 	case transport.Consensus:
-		if message, err := consensus.DecodeMessage(payload); err == nil {
-			r.loop.TryPost(func() { r.step(func() { r.machine.HandleMessage(peer, message) }) })
-		}
+		r.handleConsensusMessage(peer, payload)
 	case transport.Broadcast:
 		r.Broadcast.HandleMessage(peer, payload)
 	case transport.Mempool:
