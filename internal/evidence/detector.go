@@ -215,12 +215,15 @@ func (t *signerTimeline) raiseLatest(observation *Observation) {
 }
 
 // TryMakeDormant makes a stored unverified observation dormant if a certificate for its statement is
-// known. So a height at which nobody cheats costs no signature check. Each source has one dormant
-// observation for each statement, so a forged one displaces no other source's.
+// known. So a height at which nobody cheats costs no signature check. Each source has one dormant vote
+// and one dormant certificate for each statement, so a forged one displaces no other source's.
 func (d *Detector) TryMakeDormant(observation *Observation) bool {
 	group := observation.group
-	if observation.IsUrgent || !group.hasCertificate || d.IsFuture(observation.Height) || d.records[observation.Height].isDissent(group.statement) ||
-		slices.ContainsFunc(group.observations, func(other *Observation) bool { return other.IsDormant && other.Source == observation.Source }) {
+	isSameSlot := func(other *Observation) bool {
+		return other.IsDormant && other.Source == observation.Source && other.IsQuorum() == observation.IsQuorum()
+	}
+	if observation.IsUrgent || !group.hasCertificate || d.IsFuture(observation.Height) ||
+		d.records[observation.Height].isDissent(group.statement) || slices.ContainsFunc(group.observations, isSameSlot) {
 		return false
 	}
 	d.records[observation.Height].countUnverified(observation, -1)

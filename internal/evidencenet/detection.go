@@ -11,7 +11,12 @@ import (
 // evidence; an unverified member of a pair that would add an identity is verified ahead of other votes.
 func (s *Service) handleObservation(section *evidence.Section, observation *evidence.Observation) {
 	// A confirm of the last expired height still gives the context of an unexpired one.
-	if observation.Height+1 < section.GetFirstUnexpiredHeight() || s.detector.IsRedundant(observation) {
+	if observation.Height+1 < section.GetFirstUnexpiredHeight() {
+		return
+	}
+	if s.detector.IsRedundant(observation) {
+		// The statement may have been known only from another node's forward until now.
+		s.queueDissent(observation.Height)
 		return
 	}
 	if !observation.IsVerified && s.detector.GetUnverifiedCount(observation.Source, observation.Height) >= s.getSource(observation.Source).limits.perHeight {

@@ -69,10 +69,14 @@ func (s *Service) Submit(ctx context.Context, submission Submission) (SubmitResu
 	case <-ctx.Done():
 		return SubmitResult{}, ctx.Err()
 	}
-	if open.invalidErr != nil && len(open.result.Cases) == 0 {
-		return SubmitResult{}, open.invalidErr
+	return open.getResult()
+}
+
+func (o *openSubmission) getResult() (SubmitResult, error) {
+	if o.invalidErr != nil && len(o.result.Cases) == 0 {
+		return SubmitResult{}, o.invalidErr
 	}
-	return open.result, nil
+	return o.result, nil
 }
 
 func (s *Service) prepareSubmission(submission Submission) (*openSubmission, error) {

@@ -1,0 +1,23 @@
+package evidencenet
+
+// The blocking calls cannot wait under a simulated scheduler, so tests use their parts.
+
+// StartSubmission is Submit without the wait. getResult reports whether the answer is ready.
+func (s *Service) StartSubmission(submission Submission) (getResult func() (SubmitResult, bool, error), err error) {
+	open, err := s.prepareSubmission(submission)
+	if err == nil {
+		err = s.startSubmission(open)
+	}
+	return func() (SubmitResult, bool, error) {
+		select {
+		case <-open.done:
+			result, err := open.getResult()
+			return result, true, err
+		default:
+			return SubmitResult{}, false, nil
+		}
+	}, err
+}
+
+// ListCasesNow is ListCases for a caller between two tasks.
+func (s *Service) ListCasesNow(offset int) (CaseList, error) { return s.listCases(offset) }
