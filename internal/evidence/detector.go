@@ -274,6 +274,12 @@ func (d *Detector) Decide(decision Decision) (woken []*Observation) {
 	return woken
 }
 
+// IsDecided reports whether the decision of a committed height is known.
+func (d *Detector) IsDecided(height types.Height) bool {
+	record := d.findRecord(height)
+	return record != nil && record.confirm.Height != 0
+}
+
 // Advance raises the next height. It returns the verified observations that are no longer in the
 // future, in order of height, for the caller to store.
 func (d *Detector) Advance(nextHeight types.Height) []*Observation {

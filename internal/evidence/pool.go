@@ -76,7 +76,7 @@ func isPermanent(err error) bool { return err != nil && !errors.Is(err, ErrOverQ
 
 // IsNew reports whether claim adds an identity. Callers ask before they verify its signatures.
 func (p *Pool) IsNew(section *Section, claim *Claim) bool {
-	return !section.IsExpired(claim) && p.IsAnyNew(section, claim.Identities)
+	return section.isUsable(claim) && p.IsAnyNew(section, claim.Identities)
 }
 
 // IsAnyNew reports whether the pool would take one of identities.

@@ -3,8 +3,8 @@ package evidencenet
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/evidence"
@@ -16,8 +16,12 @@ import (
 // about the block.
 var ErrStaleView = errors.New("view is not that of the next height")
 
-// signatureBatchSize is the number of statements that share one final exponentiation.
-const signatureBatchSize = 32
+const (
+	// signatureBatchSize is the number of statements that share one final exponentiation.
+	signatureBatchSize = 32
+	// proposedEvidenceDelay lets a block commit its evidence before a node takes it into the pool.
+	proposedEvidenceDelay = 3 * time.Second
+)
 
 func (s *Service) getPositionLocked(view *schedule.View) (chainPosition, error) {
 	position := s.refreshLocked()
@@ -53,10 +57,27 @@ func (s *Service) VerifyEvidence(view *schedule.View, list []types.Evidence) err
 	if err := position.registry.BeginSection(view).AddAll(list); err != nil {
 		return err
 	}
-	if !s.verifySignatures(position.section, list) {
+	isValid := s.verifySignatures(position.section, list)
+	s.config.Loop.PostAfter(proposedEvidenceDelay, func() { s.admitProposedEvidence(list) })
+	if !isValid {
 		return fmt.Errorf("evidence of block %d: %w", view.GetHeight(), types.ErrInvalidSignature)
 	}
 	return nil
+}
+
+// admitProposedEvidence keeps the verified entries of a block that was not committed. So a proposer
+// cannot make validators verify its offenses, behind one invalid entry, without being convicted.
+func (s *Service) admitProposedEvidence(list []types.Evidence) {
+	section := s.getSection()
+	for index := range list {
+		entry := &list[index]
+		if !s.verifiedStatements.contains(hashStatement(&entry.First)) || !s.verifiedStatements.contains(hashStatement(&entry.Second)) {
+			continue
+		}
+		if claim, err := section.Analyze(entry); err == nil {
+			s.admitClaim(claim)
+		}
+	}
 }
 
 // CheckInclusion applies the inclusion rule to the evidence of a new block. After an error the
@@ -104,13 +125,14 @@ func (s *Service) verifySignatures(section *evidence.Section, list []types.Evide
 			keys, checks, isListed[key] = append(keys, key), append(checks, check), true
 		}
 	}
-	for batch := range slices.Chunk(checks, signatureBatchSize) {
-		s.metrics.signatureChecks.Add(float64(len(batch)))
-		if !s.scheme.Verify(batch...) {
+	for start := 0; start < len(checks); start += signatureBatchSize {
+		end := min(start+signatureBatchSize, len(checks))
+		s.metrics.signatureChecks.Add(float64(end - start))
+		if !s.scheme.Verify(checks[start:end]...) {
 			return false
 		}
+		s.verifiedStatements.add(keys[start:end]...)
 	}
-	s.verifiedStatements.add(keys...)
 	return true
 }
 

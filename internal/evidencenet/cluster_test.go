@@ -32,6 +32,8 @@ type testNode struct {
 	process  *simnet.Process
 	endpoint *simnet.Endpoint
 	metrics  *prometheus.Registry
+	// snapshotHeight is that of the snapshot which state sync installed, or 0.
+	snapshotHeight types.Height
 }
 
 // testCluster runs production replicas of equal power on a simulated network. The faulty validators
@@ -89,7 +91,8 @@ func (c *testCluster) start(index int) {
 		Genesis: c.chain.Genesis, Scheme: modelscheme.Scheme{}, NodeKey: modelchain.GetNodeKey(index), ValidatorKey: modelscheme.Key(index),
 		OpenAccountsFile: func() (io.ReadCloser, error) { return io.NopCloser(c.chain.OpenAccountsFile()), nil },
 		FS:               node.disk, DataDirectory: "data", Network: node.endpoint, NewLoop: node.process.NewLoop, Metrics: node.metrics,
-		Seed: crypto.Seed{byte(c.startCount)}, Store: store.Options{LogID: 1}, Hooks: replica.Hooks{OnCommit: c.checkOffenses},
+		Seed: crypto.Seed{byte(c.startCount)}, Store: store.Options{LogID: 1},
+		Hooks:        replica.Hooks{OnCommit: c.checkOffenses, OnSnapshot: func(height types.Height) { node.snapshotHeight = height }},
 		WrapEvidence: func(source assembly.EvidenceSource) assembly.EvidenceSource { return censor{source, c, index} },
 	})
 	if err != nil {

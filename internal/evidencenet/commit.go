@@ -1,6 +1,7 @@
 package evidencenet
 
 import (
+	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
@@ -15,6 +16,7 @@ const (
 	// recoveryHeightCount is how far below the tip a start looks for evidence that a crash kept out
 	// of the committed log.
 	recoveryHeightCount = 256
+	maxSkippedHeights   = 1024
 )
 
 // appliedBlock is what the service needs of a commit, so that a backlog holds no block bodies.
@@ -38,21 +40,53 @@ func (s *Service) HandleCommit(result *chain.Result, certificate types.Certifica
 func (s *Service) applyCommit(commit *appliedBlock) {
 	header, section := &commit.Block.Header, s.getSection()
 	s.followChain(section)
-	for _, observation := range s.detector.Decide(newDecision(header, &commit.NextContext)) {
-		s.scheduleLazyCheck(observation)
-	}
-	s.observeOwnCertificate(section, header.GetCommit(commit.Certificate))
+	s.applyDecision(section, newDecision(header, &commit.NextContext), header.GetCommit(commit.Certificate))
 	if participation, parent := commit.Block.Participation, s.lastDecision; participation != nil && parent.Confirm.Height+1 == header.Context.Height {
 		s.observeOwnCertificate(section, types.SignedStatement{Statement: parent.Confirm, Aggregate: *participation})
 	}
 	s.lastDecision = newDecision(header, &commit.NextContext)
 	s.recordCommittedEvidence(commit.Block, commit.Offenses)
-	s.queueDissent(header.Context.Height)
+	s.revisitSkippedHeights(section, header.Context.Height)
 	s.checkCatchUp(section.GetView(), header.Payload.Time)
 	s.reportDiskError("remove expired statements", s.statements.removeBelow(section.GetFirstUnexpiredHeight()))
 	s.compactPending()
 	s.updateGauges()
 	s.runScheduler()
+}
+
+// applyDecision compares what a height certified with the statements that are held for it.
+func (s *Service) applyDecision(section *evidence.Section, decision evidence.Decision, certificates ...types.SignedStatement) {
+	for _, observation := range s.detector.Decide(decision) {
+		s.scheduleLazyCheck(observation)
+	}
+	for _, certificate := range certificates {
+		s.observeOwnCertificate(section, certificate)
+	}
+	s.queueDissent(decision.Confirm.Height)
+}
+
+// noteSkippedHeight remembers a height below the tip for which a statement is held but no decision. A
+// state sync leaves such heights, until backfill has put their commits into the store.
+func (s *Service) noteSkippedHeight(height types.Height) {
+	if len(s.skippedHeights) < maxSkippedHeights && !s.detector.IsFuture(height+1) && !s.detector.IsDecided(height) && !slices.Contains(s.skippedHeights, height) {
+		s.skippedHeights = append(s.skippedHeights, height)
+	}
+}
+
+// revisitSkippedHeights applies the decisions that backfill has supplied for heights up to appliedHeight.
+func (s *Service) revisitSkippedHeights(section *evidence.Section, appliedHeight types.Height) {
+	heights := s.skippedHeights
+	s.skippedHeights = nil
+	for _, height := range heights {
+		if height < section.GetFirstUnexpiredHeight() || height == appliedHeight {
+			continue
+		}
+		if commit, certificates := s.readOwnCertificates(height); commit != nil && height < appliedHeight {
+			s.applyDecision(section, newDecision(&commit.Header, &commit.NextContext), certificates...)
+		} else {
+			s.skippedHeights = append(s.skippedHeights, height)
+		}
+	}
 }
 
 func newDecision(header *types.Header, next *types.Context) evidence.Decision {
@@ -135,6 +169,7 @@ func (s *Service) storeStatement(observation *evidence.Observation) {
 	if s.detector.IsFuture(observation.Height) {
 		s.pending.addStatement(&observation.EvidenceStatement)
 	} else {
+		s.noteSkippedHeight(observation.Height)
 		s.reportDiskError("append statement", s.statements.add(storedStatement{observation.EvidenceStatement, observation.IsVerified, observation.Source}))
 	}
 	s.startTimer(&s.flushTimer, flushDelay, func() {

@@ -162,3 +162,19 @@ func TestMutatedMessagesNameNoHonestValidatorAndStopNothing(t *testing.T) {
 	}
 	cluster.expectCommit(newOffense(3, 2, types.Equivocation))
 }
+
+func TestValidEntriesOfAnInvalidBlockAreCommittedLater(t *testing.T) {
+	cluster := newTestCluster(t, 4, defaults, 3)
+	cluster.runToHeight(20)
+	var list []types.Evidence
+	for height := types.Height(1); height <= 17; height++ {
+		list = append(list, cluster.newDoubleVote(height, 3))
+	}
+	list[16].Second.Signature = list[16].First.Signature
+	if err := cluster.nodes[0].Evidence.VerifyEvidence(cluster.nodes[0].State.GetView(), list); !errors.Is(err, types.ErrInvalidSignature) {
+		t.Fatalf("got %v, expected ErrInvalidSignature", err)
+	}
+	if cluster.expectCommit(newOffense(3, 1, types.Equivocation)); len(cluster.commitHeights) != 16 {
+		t.Errorf("%d offenses were committed, expected the 16 valid ones", len(cluster.commitHeights))
+	}
+}

@@ -31,9 +31,10 @@ type recordLog struct {
 	path       string
 	file       vfs.File
 	// writtenBytes is the length of the file's valid prefix; buffer holds the records after it.
-	writtenBytes    int64
-	buffer          []byte
-	isEntryUnsynced bool
+	writtenBytes      int64
+	buffer            []byte
+	isEntryUnsynced   bool
+	isContentUnsynced bool
 }
 
 // openRecordLog calls visit with each record up to the first damaged one, and cuts the file there.
@@ -141,23 +142,23 @@ func (l *recordLog) flush() error {
 	if _, err := l.file.WriteAt(l.buffer, l.writtenBytes); err != nil {
 		return err
 	}
-	l.writtenBytes, l.buffer = l.getSize(), nil
+	l.writtenBytes, l.buffer, l.isContentUnsynced = l.getSize(), nil, true
 	return nil
 }
 
 // sync makes all records durable.
 func (l *recordLog) sync() error {
-	if err := l.flush(); err != nil || l.file == nil {
+	if err := l.flush(); err != nil || !l.isContentUnsynced {
 		return err
 	}
-	if err := l.file.Sync(); err != nil || !l.isEntryUnsynced {
-		return err
+	err := l.file.Sync()
+	if err == nil && l.isEntryUnsynced {
+		err = l.fileSystem.SyncDirectory(filepath.Dir(l.path))
 	}
-	if err := l.fileSystem.SyncDirectory(filepath.Dir(l.path)); err != nil {
-		return err
+	if err == nil {
+		l.isContentUnsynced, l.isEntryUnsynced = false, false
 	}
-	l.isEntryUnsynced = false
-	return nil
+	return err
 }
 
 // replace atomically replaces all records.
@@ -170,7 +171,7 @@ func (l *recordLog) replace(payloads [][]byte) error {
 		_ = l.file.Close() // Its content is obsolete.
 	}
 	// Unless the new file is in place and open, the next flush creates it from the buffer.
-	l.file, l.writtenBytes, l.buffer = nil, 0, content
+	l.file, l.writtenBytes, l.buffer, l.isContentUnsynced = nil, 0, content, false
 	if err := vfs.WriteFileAtomically(l.fileSystem, l.path, content); err != nil {
 		return err
 	}

@@ -91,7 +91,9 @@ type Service struct {
 	submissions   []*openSubmission
 	flushTimer    timer
 	admittedCount int
-	lastDecision  evidence.Decision
+	// skippedHeights wait for their commits; see noteSkippedHeight.
+	skippedHeights []types.Height
+	lastDecision   evidence.Decision
 }
 
 // chainPosition is the replicated state for deciding one height. Nobody modifies section.

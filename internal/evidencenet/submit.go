@@ -44,6 +44,7 @@ type openSubmission struct {
 	proofs       []*verifiedFile
 	certificates []types.EvidenceStatement
 	votes        []types.SignedStatement
+	hasVotes     bool
 	// invalidErr is why a proof file does not verify. Its certificates may still be evidence.
 	invalidErr error
 
@@ -106,6 +107,7 @@ func (s *Service) prepareSubmission(submission Submission) (*openSubmission, err
 		}
 	}
 	s.compareBranches(section, open, branches)
+	open.hasVotes = len(open.votes) > 0
 	return open, nil
 }
 
@@ -184,7 +186,7 @@ func (s *Service) compareBranches(section *evidence.Section, open *openSubmissio
 }
 
 func (s *Service) startSubmission(open *openSubmission) error {
-	if free := s.getSource(submissionSource).getFreeCount(); len(open.votes) > free || len(s.submissions) >= maxOpenSubmissions {
+	if free := s.getSource(submissionSource).getFreeCount(); open.hasVotes && (len(open.votes) > free || len(s.submissions) >= maxOpenSubmissions) {
 		return fmt.Errorf("%w: %d submissions wait, and there is room for %d votes", ErrOverloaded, len(s.submissions), free)
 	}
 	section := s.getSection()
@@ -226,30 +228,35 @@ func (s *Service) reportToSubmissions(claim *evidence.Claim, isNew bool) {
 	}
 }
 
-// completeSubmissions answers the open submissions once no submitted vote can complete evidence soon.
+// completeSubmissions answers the submissions with votes once no submitted vote can complete evidence
+// soon. One with only proofs is answered at once, so a flood of votes cannot delay the proof of a fork.
 func (s *Service) completeSubmissions() {
 	if len(s.submissions) == 0 {
 		return
 	}
 	source := s.getSource(submissionSource)
-	if len(source.uncompared)+len(source.urgent) > 0 || s.scheduler.isSubmissionJobRunning {
-		return
-	}
-	// A caller that is told "pending" can rely on that across a crash.
-	s.announceNewEvidence()
-	s.reportDiskError("sync submitted statements", s.pending.log.sync())
-	for _, open := range s.submissions {
-		for _, proof := range open.proofs {
-			open.addCase(s.newCase(new(proof.file.GetEvidence()), proof.verdict), proof.file)
+	areVotesWaiting := len(source.uncompared)+len(source.urgent) > 0 || s.scheduler.isSubmissionJobRunning
+	s.submissions = slices.DeleteFunc(s.submissions, func(open *openSubmission) bool {
+		if open.hasVotes && areVotesWaiting {
+			return false
 		}
-		for _, found := range open.found {
-			if file, err := s.config.LightClient.NewEvidenceFile(found); err == nil {
-				open.addCase(s.describeOwnEvidence(found), file)
-			}
-		}
-		close(open.done)
+		s.answerSubmission(open)
+		return true
+	})
+}
+
+func (s *Service) answerSubmission(open *openSubmission) {
+	// Pending evidence and deferred proofs must survive a crash once their submitter has an answer.
+	s.reportDiskError("sync submitted evidence", s.pending.log.sync())
+	for _, proof := range open.proofs {
+		open.addCase(s.newCase(new(proof.file.GetEvidence()), proof.verdict), proof.file)
 	}
-	s.submissions = nil
+	for _, found := range open.found {
+		if file, err := s.config.LightClient.NewEvidenceFile(found); err == nil {
+			open.addCase(s.describeOwnEvidence(found), file)
+		}
+	}
+	close(open.done)
 }
 
 func (o *openSubmission) addCase(described Case, file *verify.EvidenceFile) {

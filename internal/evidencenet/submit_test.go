@@ -181,16 +181,15 @@ func TestStateSyncedNodeJudgesOldEvidenceAsOthersDo(t *testing.T) {
 	parameters.EpochLength, parameters.EvidenceMaxAgeHeights, parameters.EvidenceMaxAgeMs = 100, 2000, 1
 	cluster := newTestCluster(t, 7, parameters, 6)
 	oldValidators := cluster.chain.Genesis.Validators.GetHash()
-	cluster.sendEvidence(0, 6, cluster.newDoubleVote(2, 6))
 	cluster.nodes[1].process.Stop()
+	cluster.runToHeight(90)
+	cluster.sendEvidence(0, 6, cluster.newDoubleVote(2, 6))
 	cluster.runToHeight(stateSyncHeight)
 	cluster.restartAfterPowerLoss(1)
 	cluster.runToHeight(stateSyncHeight + 10)
 	synced := cluster.nodes[1]
-	list, view := modelchain.Must(synced.Evidence.ListCasesNow(0)), synced.State.GetView()
-	if list.TotalCount > 0 || view.GetHeight() < stateSyncHeight || view.Validators.GetHash() == oldValidators {
-		t.Fatalf("the node lists %d cases at height %d with %d validators, expected a snapshot without the offender",
-			list.TotalCount, view.GetHeight(), view.Validators.GetCount())
+	if validators := synced.State.GetView().Validators; synced.snapshotHeight <= 100 || validators.GetHash() == oldValidators {
+		t.Fatalf("the node has a snapshot of height %d and %d validators, expected one without the offender", synced.snapshotHeight, validators.GetCount())
 	}
 	if err := synced.Evidence.VerifyEvidence(synced.State.GetView(), []types.Evidence{cluster.newDoubleVote(2, 6)}); !errors.Is(err, evidence.ErrCommitted) {
 		t.Errorf("a repeat: got %v, expected ErrCommitted", err)
@@ -201,3 +200,38 @@ func TestStateSyncedNodeJudgesOldEvidenceAsOthersDo(t *testing.T) {
 
 // stateSyncHeight is far enough ahead of a returning node that it loads a snapshot.
 const stateSyncHeight = 420
+
+func TestVoteForAHeightThatStateSyncSkipsIsComparedAfterBackfill(t *testing.T) {
+	const voteHeight = 150
+	cluster := newTestCluster(t, 7, defaults, 6)
+	heal := cluster.isolate(1)
+	cluster.runToHeight(stateSyncHeight)
+	cluster.observe(1, 6, cluster.sign(withValue(cluster.getStatement(types.Precommit, voteHeight, cluster.readCommit(voteHeight).Certificate.Round), 1), 6))
+	cluster.scheduler.RunFor(3 * time.Second)
+	heal()
+	cluster.expectCommit(newOffense(6, voteHeight, types.Equivocation))
+	if height := cluster.nodes[1].snapshotHeight; height <= voteHeight {
+		t.Errorf("the node synced to a snapshot of height %d, so it skipped nothing", height)
+	}
+}
+
+func TestProofOfAForkIsAnsweredDuringAFloodOfVotes(t *testing.T) {
+	cluster := newTestCluster(t, 4, defaults, 1, 2, 3)
+	votes := make([]types.SignedStatement, evidencenet.MaxSubmittedVotes)
+	for number := range votes {
+		votes[number] = cluster.sign(cluster.getStatement(types.Prevote, 1+types.Height(number%5), 0), 0)
+		votes[number].ValueHash = types.Hash{byte(number), byte(number >> 8)}
+	}
+	for isAccepted := true; isAccepted; {
+		_, err := cluster.nodes[0].Evidence.StartSubmission(evidencenet.Submission{Votes: votes[:2000]})
+		if isAccepted = err == nil; !isAccepted && !errors.Is(err, evidencenet.ErrOverloaded) {
+			t.Fatal(err)
+		}
+		votes = append(votes[2000:], votes[:2000]...)
+	}
+	startTime := cluster.scheduler.GetTime()
+	found := cluster.submitProofs(0, cluster.forgeCommit(4, 0, func(header *types.Header) { header.Payload.Time++ }))
+	if expectCase(t, found, types.Equivocation, 4, evidencenet.Pending); cluster.scheduler.GetTime() != startTime {
+		t.Errorf("the answer took %v", cluster.scheduler.GetTime()-startTime)
+	}
+}

@@ -43,7 +43,11 @@ func TestScenariosKeepThePromises(t *testing.T) {
 		t.Skip("starts clusters of processes")
 	}
 	t.Setenv("GORACE", "halt_on_error=1")
-	for _, name := range ListNames() {
+	for _, entry := range definitions {
+		name := entry.name
+		if entry.isBlackBox {
+			continue // Package blackbox tests them.
+		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			options := NewDefaultOptions()

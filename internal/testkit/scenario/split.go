@@ -27,8 +27,9 @@ const (
 	descendantCount = 50
 )
 
+// getForkLoadDuration covers the lost rounds of the split, and the start of the twins.
 func getForkLoadDuration(options *Options) time.Duration {
-	return 8*time.Second + 12*options.BlockInterval
+	return 8*time.Second + 12*options.BlockInterval + time.Duration(options.ValidatorCount)*50*time.Millisecond
 }
 
 var equivocationScenario = definition{
