@@ -21,8 +21,8 @@ func (c *cluster) findProposer(view *schedule.View, round types.Round) *node {
 	return c.nodes[slices.IndexFunc(c.nodes, func(candidate *node) bool { return candidate.peerID == nodeKey })]
 }
 
-// handlePosition proposes to a replica that has entered a round of a byzantine proposer. The blocks
-// are empty, so they also censor all evidence.
+// handlePosition proposes to a replica that has entered a round of a byzantine proposer. Its blocks
+// omit all real evidence.
 func (a *adversary) handlePosition(recipient *node) {
 	if a.strategy.proposalRate == 0 || len(a.nodes) == 0 {
 		return
@@ -65,19 +65,16 @@ func (a *adversary) drawProposal(view *schedule.View, round types.Round) *consen
 			return a.signProposal(view, round, manifest, a.findPolka(manifest, round))
 		}
 	}
-	return a.signProposal(view, round, a.newManifest(view, round, context, blockTime), nil)
+	blockSlices, evidence := a.drawBody(view, round)
+	manifest := types.NewBlock(context, blockTime, uint16(view.GetProposer(round)), blockSlices, evidence, nil).GetManifest()
+	if context == view.Context {
+		a.addManifest(manifest)
+	}
+	return a.signProposal(view, round, manifest, nil)
 }
 
 func (a *adversary) getBlockTime(view *schedule.View) types.Time {
 	return max(simnet.StartTime+types.Time(a.cluster.GetTime().Milliseconds()), view.Context.ParentTime+1)
-}
-
-func (a *adversary) newManifest(view *schedule.View, round types.Round, context types.Context, blockTime types.Time) *types.Manifest {
-	manifest := types.NewBlock(context, blockTime, uint16(view.GetProposer(round)), nil, nil, nil).GetManifest()
-	if context == view.Context {
-		a.addManifest(manifest)
-	}
-	return manifest
 }
 
 // findPolka returns the oldest polka for manifest, which a locked validator must not follow, or else

@@ -84,8 +84,8 @@ func (c *cluster) checkDurableAcknowledgement(confirm types.Statement, validator
 		return
 	}
 	holders := c.faultyKeys
-	for _, holder := range c.getHonestNodes() {
-		if holder.wasEverDamaged || holdsConfirmedBlock(holder.openDurableStore(), confirm) {
+	for _, holder := range c.nodes {
+		if !holder.isHonest() || holder.wasEverDamaged || holdsConfirmedBlock(holder.openDurableStore(), confirm) {
 			holders |= newKeySet(holder.identity)
 		}
 	}

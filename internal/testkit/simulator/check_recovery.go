@@ -12,6 +12,9 @@ import (
 // several consecutive rounds whose timeouts have grown during the faults.
 const recoveryTimeout = 90 * time.Second
 
+// resumptionTimeout bounds the time from healing to the first commit.
+const resumptionTimeout = 10 * time.Second
+
 // waitUntil fails the run unless isDone holds within timeout, and reports whether the run goes on.
 func (c *cluster) waitUntil(timeout time.Duration, description string, isDone func() bool) bool {
 	if !c.runUntil(timeout, isDone) {
@@ -39,6 +42,10 @@ func areAllNodes(nodes []*node, predicate func(*node) bool) bool {
 // transfer is acknowledged, that a read completes, and that every node holds the whole history.
 func (c *cluster) checkRecovery() {
 	honest, height := c.getHonestNodes(), c.commits.tip+1
+	// With every validator honest, the time to the first commit depends on no adversary.
+	if c.faultyKeys == 0 && !c.waitUntil(resumptionTimeout, "commits resume", func() bool { return c.commits.tip >= height }) {
+		return
+	}
 	if !c.waitUntil(recoveryTimeout, "every honest node recovers and commits a new height", func() bool {
 		return areAllNodes(honest, func(candidate *node) bool { return candidate.status.IsRecovered && candidate.getTip() >= height })
 	}) {

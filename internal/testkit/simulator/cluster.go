@@ -137,8 +137,9 @@ func (c *cluster) isWithinFaultBudget(keys keySet) bool {
 // about evidence apply.
 func (c *cluster) canFork() bool { return c.isBeyondFaultBudget }
 
+// getHonestNodes omits the retired ones.
 func (c *cluster) getHonestNodes() []*node {
-	return slices.DeleteFunc(slices.Clone(c.nodes), func(candidate *node) bool { return !candidate.isHonest() })
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(candidate *node) bool { return !candidate.isHonest() || candidate.isRetired })
 }
 
 func (c *cluster) startAll() {

@@ -61,7 +61,7 @@ func TestBlockThatOmitsOverdueEvidenceGetsNoPrevote(t *testing.T) {
 func (s *script) proposeEmptyBlock(round types.Round) {
 	s.t.Helper()
 	s.awaitRound(round, s.honest...)
-	manifest := s.adversary.newManifest(s.view, round, s.view.Context, s.adversary.getBlockTime(s.view))
+	manifest := types.NewBlock(s.view.Context, s.adversary.getBlockTime(s.view), uint16(s.view.GetProposer(round)), nil, nil, nil).GetManifest()
 	for _, recipient := range s.honest {
 		s.deliver(s.adversary.signProposal(s.view, round, manifest, nil), recipient)
 	}

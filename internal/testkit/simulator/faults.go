@@ -188,11 +188,23 @@ func (f *faultInjector) slowBackgroundWork(target *node) bool {
 	return process != nil
 }
 
-// canDamageDisk reports whether the faulty validators and all damaged disks stay below a third.
+// retireNodes stops as many nodes for good as the fault budget allows, so that the recovery needs every
+// remaining validator.
+func (f *faultInjector) retireNodes() {
+	for _, index := range f.Random.Perm(len(f.nodes)) {
+		if target := f.nodes[index]; target.isHonest() && f.canDamageDisk(target) {
+			target.cutPower()
+			target.isRetired = true
+			f.counts["node that never returns"]++
+		}
+	}
+}
+
+// canDamageDisk reports whether faulty, retired and damaged validators, with target, stay below a third.
 func (c *cluster) canDamageDisk(target *node) bool {
 	keys := c.faultyKeys | newKeySet(target.identity)
 	for _, other := range c.nodes {
-		if other.hasDamagedDisk {
+		if other.hasDamagedDisk || other.isRetired {
 			keys |= newKeySet(other.identity)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/blocksync"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/replica"
@@ -34,6 +35,8 @@ type node struct {
 	hasKey          bool
 	// isByzantine says that the adversary operates the endpoint, and no replica runs.
 	isByzantine bool
+	// isRetired keeps the node down for the rest of the run.
+	isRetired   bool
 	scheme      types.Scheme
 	disk        *crashfs.FS
 	clockOffset time.Duration
@@ -44,15 +47,17 @@ type node struct {
 	process  *simnet.Process
 	endpoint *simnet.Endpoint
 	replica  *replica.Replica
-	view     *schedule.View
-	status   replica.Status
+	// broadcast is set only in a byzantine node.
+	broadcast *broadcast.Service
+	view      *schedule.View
+	status    replica.Status
 	// sendsUntilPowerLoss, if positive, counts down with each consensus message.
 	sendsUntilPowerLoss int
 	// onUnplannedStop, if set, runs after a halt or an injected crash has stopped the node.
 	onUnplannedStop func()
 	lastPayload     []byte
 
-	// hasDamagedDisk is set from a wipe, rollback or corruption until the node has committed repairHeight.
+	// hasDamagedDisk is set from a wipe, rollback or corruption until trackRepair clears it.
 	hasDamagedDisk bool
 	repairHeight   types.Height
 	// wasEverDamaged exempts the node from checks that old blocks are on its disk.
@@ -88,7 +93,7 @@ func (n *node) getStoreOptions() store.Options {
 
 // start starts a process on the node's disk, unless one is running.
 func (n *node) start() {
-	if n.isRunning() {
+	if n.isRunning() || n.isRetired {
 		return
 	}
 	c := n.cluster
@@ -98,7 +103,7 @@ func (n *node) start() {
 	n.endpoint = c.network.Attach(n.process, n.peerID)
 	n.endpoint.Label = n.label
 	if n.isByzantine {
-		n.endpoint.Handlers[transport.Consensus] = func(peer transport.PeerID, payload []byte) { c.adversary.handleMessage(n, peer, payload) }
+		c.adversary.attachNode(n)
 	} else if !n.openReplica() {
 		return
 	}
@@ -175,7 +180,8 @@ func (n *node) pollReplica() {
 	}
 }
 
-// trackRepair returns a damaged node to the honest power once it has committed the height after its fence.
+// trackRepair returns a damaged node to the honest power once it has committed the height after its
+// fence and holds the history again.
 func (n *node) trackRepair() {
 	if !n.hasDamagedDisk || !n.status.IsRecovered {
 		return
@@ -183,7 +189,7 @@ func (n *node) trackRepair() {
 	if n.repairHeight == 0 {
 		n.repairHeight = n.status.Position.Height + 1
 	}
-	n.hasDamagedDisk = n.getTip() < n.repairHeight
+	n.hasDamagedDisk = n.getTip() < n.repairHeight || len(n.replica.Store.GetMissingHeights()) > 0
 }
 
 // handleFailure stops a node that halted or cannot start. Only an injected fault excuses that.

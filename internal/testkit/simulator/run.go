@@ -53,6 +53,9 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	lastHeight := types.Height(3 + c.Random.IntN(16))
 	c.runUntil(c.DrawDuration(5*time.Second, 30*time.Second), func() bool { return c.commits.tip >= lastHeight })
 	c.workload.isStopped = true
+	if c.drawChance(0.3) {
+		injector.retireNodes()
+	}
 	injector.heal()
 	if c.canFork() {
 		c.counts["run with a third or more faulty"]++

@@ -15,7 +15,9 @@ import (
 type workload struct {
 	cluster        *cluster
 	referenceCount int
-	isStopped      bool
+	// batches holds what clients have submitted, which the adversary can replay.
+	batches   []*types.Batch
+	isStopped bool
 }
 
 // run makes one request about every meanGap until the workload is stopped.
@@ -55,6 +57,7 @@ func (w *workload) newBatch(checkedHeight types.Height) *types.Batch {
 func (w *workload) submitTransfers(entry *node) {
 	c := w.cluster
 	batch := w.newBatch(entry.getTip())
+	w.batches = append(w.batches, batch)
 	_ = entry.replica.Mempool.Submit(batch) // A refusal is a legitimate answer.
 	if !c.drawChance(0.3) {
 		return
@@ -102,7 +105,7 @@ func (w *workload) checkLedger(holder *node) {
 				continue
 			}
 			expected := model.Execute([]ledgermodel.Transfer{{Debit: uint64(transfer.Debit), Credit: uint64(transfer.Credit), Amount: uint64(transfer.Amount)}})[0]
-			if usedReferences[transfer.Reference] || outcome.Status.String() != expected {
+			if usedReferences[transfer.Reference] || outcome.Status.String() != expected || transfer.Reference == forgedReference {
 				c.fail("reference %s has status %s at height %d; expected %s, and used before is %t",
 					transfer.Reference, outcome.Status, height, expected, usedReferences[transfer.Reference])
 			}

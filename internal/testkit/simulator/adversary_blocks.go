@@ -1,0 +1,84 @@
+package simulator
+
+import (
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/broadcast"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// forgedReference marks a transfer whose signature is invalid. It must never execute.
+const forgedReference = "forged"
+
+// attachNode gives a byzantine node its handlers, and a production broadcast service for its parts.
+func (a *adversary) attachNode(own *node) {
+	own.broadcast = broadcast.New(broadcast.Config{
+		Loop: own.process.NewLoop(), Network: own.endpoint, ChainID: a.cluster.chain.ID, NodeKey: modelchain.GetNodeKey(own.identity),
+		OnPart: func(broadcast.Part) {},
+	})
+	own.endpoint.Handlers[transport.Consensus] = func(peer transport.PeerID, payload []byte) { a.handleMessage(own, peer, payload) }
+	own.endpoint.Handlers[transport.Broadcast] = func(peer transport.PeerID, payload []byte) {
+		if a.cluster.drawChance(a.strategy.answerRate) {
+			own.broadcast.HandleMessage(peer, payload)
+		}
+	}
+}
+
+// drawBody returns the body of a faulty block, and streams, merely serves, or withholds its parts. It
+// replays the clients' batches, committed or not, and sometimes forges a batch or evidence.
+func (a *adversary) drawBody(view *schedule.View, round types.Round) (blockSlices []*types.Slice, evidence []types.Evidence) {
+	c := a.cluster
+	for range min(c.Random.IntN(3), len(c.workload.batches)) {
+		recent := c.workload.batches[max(0, len(c.workload.batches)-4):]
+		blockSlices = append(blockSlices, types.NewSlice([]*types.Batch{drawElement(c.Scheduler, recent...), drawElement(c.Scheduler, recent...)}))
+	}
+	switch c.Random.IntN(8) {
+	case 0:
+		encoded := c.chain.SignTransfers(view.GetHeight()-1, types.Transfer{Credit: 1, Amount: 1, Reference: forgedReference}).Bytes
+		encoded[len(encoded)-40] ^= 1
+		blockSlices = append(blockSlices, types.NewSlice([]*types.Batch{modelchain.Must(types.DecodeBatch(encoded))}))
+	case 1:
+		evidence = a.forgeEvidence(view)
+	}
+	service := c.findProposer(view, round).broadcast
+	service.SetView(view)
+	service.SetRound(round)
+	for index, slice := range blockSlices {
+		if choice := c.Random.IntN(8); choice < 4 {
+			service.Publish(view.GetHeight(), round, uint32(index), slice.Bytes)
+		} else if choice < 7 {
+			service.Retain(view.GetHeight(), slice.Hash, slice.Bytes)
+		}
+	}
+	if section := types.EncodeEvidenceList(evidence); len(evidence) > 0 {
+		service.Retain(view.GetHeight(), crypto.HashBytes(section), section)
+	}
+	return blockSlices, evidence
+}
+
+// forgeEvidence pairs a real vote of an honest validator with another real one, or with a conflicting
+// statement that carries the first one's signature.
+func (a *adversary) forgeEvidence(view *schedule.View) []types.Evidence {
+	c := a.cluster
+	victim := drawElement(c.Scheduler, c.getHonestNodes()...)
+	statements := slices.DeleteFunc(slices.Clone(victim.signatures.statements), func(statement types.Statement) bool { return c.findValidators(statement) == nil })
+	if len(statements) == 0 {
+		return nil
+	}
+	drawVote := func() types.EvidenceStatement {
+		statement := drawElement(c.Scheduler, statements...)
+		validators := c.findValidators(statement)
+		return types.EvidenceStatement{SignedStatement: c.chain.SignStatement(statement, validators, modelscheme.Key(victim.identity)), ValidatorsHash: validators.GetHash()}
+	}
+	forged := types.Evidence{First: drawVote(), Second: drawVote()}
+	if c.drawChance(0.7) {
+		forged.Second = forged.First
+		forged.Second.ValueHash = view.Context.StateRoot
+	}
+	return []types.Evidence{forged}
+}
