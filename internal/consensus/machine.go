@@ -76,6 +76,8 @@ type roundState struct {
 	// ownVotes holds this node's votes by statement type.
 	ownVotes  [types.Timeout + 1]*ownVote
 	proposing *proposerState
+	// abstainers is nil until a validator has said that it cannot vote in this round.
+	abstainers types.Bitmap
 	// hasReplayed says that the messages deferred until this position have been dispatched.
 	hasReplayed bool
 }
@@ -149,6 +151,8 @@ func (m *Machine) dispatch(peer transport.PeerID, message Message) {
 		m.handleLock(peer, message)
 	case *StatusMessage:
 		m.handleStatus(peer, message.Position)
+	case *AbstentionMessage:
+		m.handleAbstention(peer, message.Position)
 	case *BlockRequest:
 		m.handleBlockRequest(peer, message)
 	case *BlockResponse:

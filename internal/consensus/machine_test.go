@@ -200,7 +200,7 @@ func FuzzMessage(f *testing.F) {
 		h.newProposal(block, 2, 1), &consensus.VoteMessage{Vote: vote}, &consensus.CertificateMessage{Certificate: vote},
 		&consensus.LockMessage{Position: position, Admission: vote, Lock: &vote}, &consensus.StatusMessage{Position: position},
 		&consensus.BlockRequest{Height: 1}, &consensus.BlockResponse{Manifest: block.GetManifest()}, &consensus.ConfirmRequest{Height: 1},
-		&consensus.PositionRequest{}, &consensus.PositionResponse{Position: position, Admission: &vote},
+		&consensus.AbstentionMessage{Position: position}, &consensus.PositionRequest{}, &consensus.PositionResponse{Position: position, Admission: &vote},
 	} {
 		f.Add(message.Encode())
 	}

@@ -24,6 +24,7 @@ const (
 	confirmRequestKind
 	positionRequestKind
 	positionResponseKind
+	abstentionKind
 )
 
 // ProposalMessage is a round's proposal. The signed statement is computed from the manifest's header.
@@ -86,6 +87,15 @@ type PositionResponse struct {
 	Position  Position
 	Admission *types.SignedStatement
 }
+
+// AbstentionMessage answers a retried vote: the sender is a validator that is still recovering, so it
+// signs nothing at Position, not even a timeout.
+type AbstentionMessage struct {
+	Position Position
+}
+
+// Encode implements Message.
+func (m *AbstentionMessage) Encode() []byte { return m.Position.appendTo([]byte{abstentionKind}) }
 
 // Encode implements Message.
 func (m *ProposalMessage) Encode() []byte {
@@ -150,6 +160,8 @@ func readMessage(reader *codec.Reader) Message {
 		}
 	case statusKind:
 		return &StatusMessage{Position: readPosition(reader)}
+	case abstentionKind:
+		return &AbstentionMessage{Position: readPosition(reader)}
 	case blockRequestKind:
 		return &BlockRequest{Height: types.ReadHeight(reader), PayloadHash: types.ReadHash(reader)}
 	case blockResponseKind:

@@ -169,15 +169,27 @@ func (m *Machine) hasProposerFailed() bool {
 	return !m.isReachable(m.round.proposer)
 }
 
-// isQuorumLeft reports whether the connected validators that have not timed out are still a quorum.
+func (m *Machine) handleAbstention(peer transport.PeerID, position Position) {
+	if index, isValidator := m.view.Validators.FindNodeKey(peer); isValidator && position == m.GetPosition() {
+		if m.round.abstainers == nil {
+			m.round.abstainers = types.NewBitmap(m.view.Validators.GetCount())
+		}
+		m.round.abstainers.Add(index)
+	}
+}
+
+// isQuorumLeft reports whether the connected validators that have neither timed out nor abstained are
+// still a quorum.
 func (m *Machine) isQuorumLeft() bool {
-	timeouts := m.height.tallies[tallyKey{types.Timeout, m.round.number}]
-	if timeouts == nil {
+	var timedOut types.Bitmap
+	if timeouts := m.height.tallies[tallyKey{types.Timeout, m.round.number}]; timeouts != nil {
+		timedOut = timeouts.voters
+	} else if m.round.abstainers == nil {
 		return true
 	}
 	var power types.Power
 	for index := range m.view.Validators.GetCount() {
-		if !timeouts.voters.Contains(index) && m.isReachable(index) {
+		if !timedOut.Contains(index) && !m.round.abstainers.Contains(index) && m.isReachable(index) {
 			power += m.view.Validators.GetValidator(index).Power
 		}
 	}

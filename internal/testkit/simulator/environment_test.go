@@ -127,6 +127,19 @@ func TestCommitsResumePromptlyAfterAnHourWithoutQuorum(t *testing.T) {
 	}
 }
 
+func TestRoundThatNeedsARecoveringValidatorEndsBeforeItsTimeout(t *testing.T) {
+	runScript(t, func(config *clusterConfig) { config.diskAuditRate = 0 }, func(s *script) {
+		s.dropSteps(types.Prevote)
+		s.awaitRound(8, s.honest...)
+		s.wipeAndStart(s.honest[0])
+		// The restarted validator's fence leaves no quorum for two rounds, whose timeouts are 8 s each.
+		s.honest[1].kill()
+		s.honest[1].start()
+		s.filterMessage = nil
+		s.awaitCommit(7*time.Second, s.height, s.honest...)
+	})
+}
+
 func TestWipedValidatorVotesAgainAfterStateSync(t *testing.T) {
 	configure := func(config *clusterConfig) {
 		config.snapshotInterval, config.stateSyncLag, config.parameters.EpochLength, config.diskAuditRate = 10, 20, 8, 0
