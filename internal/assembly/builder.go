@@ -21,6 +21,8 @@ const (
 	// See journal/block-streaming.md.
 	initialBudgetShare = 0.15
 	budgetPeriod       = time.Second
+	// lastSlicePeriod is about the time that the slice before the last needs to arrive and execute.
+	lastSlicePeriod = 25 * time.Millisecond
 	// minSlicesPerInterval shortens the slice interval when blocks are frequent.
 	minSlicesPerInterval = 4
 	// maxSlicesPerInterval lengthens it when blocks are rare, so that the last cut finds free slice indexes.
@@ -75,9 +77,12 @@ func (b *Builder) continueDraft(current *draft) {
 		b.finishDraft(current)
 		return
 	}
-	// Cuts are aligned to the due time, so the last slice, which is on the critical path, covers one period.
+	// Cuts are aligned to the due time. Only the last slice is on the critical path, so it covers little time.
 	period := max(min(b.sliceInterval, interval/minSlicesPerInterval), interval/maxSlicesPerInterval)
-	nextCutAt := current.dueAt - (current.dueAt-now-1)/period*period
+	nextCutAt := current.dueAt
+	if lastCutAt := current.dueAt - min(lastSlicePeriod, period); now < lastCutAt {
+		nextCutAt = lastCutAt - (lastCutAt-now-1)/period*period
+	}
 	b.loop.PostAfter(nextCutAt-b.loop.GetMonotonicTime(), func() { b.continueDraft(current) })
 }
 
