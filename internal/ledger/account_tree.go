@@ -132,11 +132,14 @@ func (t *accountTree) computeUpdate(changes []changedAccount, accountCount int, 
 	return update
 }
 
+// getWorkerLimit leaves one thread free, because the votes are handled while the trees are hashed.
+func getWorkerLimit() int { return runtime.GOMAXPROCS(0) - 1 }
+
 // splitChanges divides changes into parts of similar size that share no node of splitLevel.
 func splitChanges(changes []changedAccount, splitLevel int) (parts [][]changedAccount) {
 	partCount := min(len(changes)/minWorkerChanges, maxTreeWorkers)
 	if partCount > 1 {
-		partCount = min(partCount, runtime.GOMAXPROCS(0))
+		partCount = min(partCount, getWorkerLimit())
 	}
 	for ; len(changes) > 0; partCount-- {
 		end := max(len(changes)/max(partCount, 1), 1)

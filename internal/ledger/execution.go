@@ -216,7 +216,7 @@ func (e *Execution) Finish() *Update {
 		update.heights = e.ledger.window.getHeightsAfter(block, e.directory.Parameters.ReferenceWindow)
 	}
 	var waitGroup sync.WaitGroup
-	if e.results.GetOutcomeCount() >= minWorkerChanges {
+	if e.results.GetOutcomeCount() >= minWorkerChanges && getWorkerLimit() > 1 {
 		waitGroup.Go(hashOutcomes)
 	} else {
 		hashOutcomes()
