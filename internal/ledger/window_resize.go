@@ -13,7 +13,7 @@ const (
 	minBackgroundEntryCount = 1 << 16
 	// hugePagePause spreads the page faults of a new table, which every validator takes at the same
 	// height and which cost up to 3 ms a MB in a virtual machine, over several blocks.
-	hugePagePause = 50 * time.Millisecond
+	hugePagePause = 25 * time.Millisecond
 )
 
 // windowReplacement is a window that a goroutine is building.
