@@ -232,7 +232,7 @@ func (d *Devnet) Wipe(names ...string) error {
 }
 
 // PlanPartitions opens relays for the links that any of the partitions cuts; each partition lists one side.
-// It must precede Start. The relays live in this process, until Close.
+// It must precede Start. The relays end with Close or with this process.
 func (d *Devnet) PlanPartitions(partitions [][]string) error {
 	plan, err := newPartitionPlan(d.Nodes, partitions)
 	if err != nil {

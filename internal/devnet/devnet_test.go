@@ -115,7 +115,7 @@ func TestPartitionHoldsOnlyThePlannedLinksUntilItHeals(t *testing.T) {
 	if len(plan.getOverrides("a")) != 2 || len(plan.getOverrides("b")) != 1 || plan.apply([]string{"b"}) == nil {
 		t.Fatalf("overrides of a = %v, of b = %v, or an unplanned partition was applied", plan.getOverrides("a"), plan.getOverrides("b"))
 	}
-	sender, err := net.Dial("tcp", plan.relays[relayedLink{plan.classes["b"], "a"}].listener.Addr().String())
+	sender, err := net.Dial("tcp", plan.addresses[relayedLink{plan.classes["b"], "a"}])
 	requireNoError(t, err)
 	defer sender.Close()
 	receiver, err := listener.Accept()

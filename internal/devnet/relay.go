@@ -1,24 +1,23 @@
 package devnet
 
 import (
-	"context"
+	"fmt"
 	"net"
+	"os"
 	"sync"
+	"time"
 )
 
 // relayBufferSize is small because 200 validators need thousands of relayed connections.
 const relayBufferSize = 16 << 10
 
-// relay forwards TCP connections to one address. While it is blocked, connections stay open and carry
-// nothing, as in a real partition, which no endpoint is told about.
+// relay forwards TCP connections to one address until its process exits. While it is blocked, connections
+// stay open and carry nothing, as in a real partition, which no endpoint is told about.
 type relay struct {
 	listener net.Listener
 	target   string
-	cancel   context.CancelFunc
-
-	mutex sync.Mutex
-	// unblocked is closed whenever the relay forwards.
-	unblocked chan struct{}
+	// gate is write-locked while the relay is blocked.
+	gate      sync.RWMutex
 	isBlocked bool
 }
 
@@ -27,78 +26,57 @@ func newRelay(target string) (*relay, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	r := &relay{listener: listener, target: target, cancel: cancel, unblocked: make(chan struct{})}
-	close(r.unblocked)
-	go func() {
-		for {
-			connection, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			go r.serveConnection(ctx, connection)
-		}
-	}()
+	r := &relay{listener: listener, target: target}
+	go r.acceptConnections()
 	return r, nil
 }
 
-func (r *relay) close() {
-	r.cancel()
-	_ = r.listener.Close()
+func (r *relay) acceptConnections() {
+	for {
+		connection, err := r.listener.Accept()
+		if err != nil {
+			fmt.Fprintln(os.Stderr, "devnet relay:", err)
+			time.Sleep(time.Second)
+			continue
+		}
+		go r.serveConnection(connection)
+	}
 }
 
+// setBlocked is called from one goroutine.
 func (r *relay) setBlocked(isBlocked bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	switch {
-	case isBlocked == r.isBlocked:
-	case isBlocked:
-		r.unblocked = make(chan struct{})
-	default:
-		close(r.unblocked)
+	if isBlocked && !r.isBlocked {
+		r.gate.Lock()
+	} else if !isBlocked && r.isBlocked {
+		r.gate.Unlock()
 	}
 	r.isBlocked = isBlocked
 }
 
-// waitUntilUnblocked reports false if ctx ends first.
-func (r *relay) waitUntilUnblocked(ctx context.Context) bool {
-	r.mutex.Lock()
-	unblocked := r.unblocked
-	r.mutex.Unlock()
-	select {
-	case <-unblocked:
-		return true
-	case <-ctx.Done():
-		return false
-	}
+func (r *relay) waitUntilUnblocked() {
+	r.gate.RLock()
+	defer r.gate.RUnlock()
 }
 
-func (r *relay) serveConnection(ctx context.Context, inbound net.Conn) {
+func (r *relay) serveConnection(inbound net.Conn) {
 	defer inbound.Close()
-	if !r.waitUntilUnblocked(ctx) {
-		return
-	}
-	outbound, err := new(net.Dialer).DialContext(ctx, "tcp", r.target)
+	r.waitUntilUnblocked()
+	outbound, err := net.Dial("tcp", r.target)
 	if err != nil {
 		return
 	}
-	defer outbound.Close()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go r.copyBytes(ctx, cancel, inbound, outbound)
-	go r.copyBytes(ctx, cancel, outbound, inbound)
-	<-ctx.Done()
+	go r.copyBytes(inbound, outbound)
+	r.copyBytes(outbound, inbound)
 }
 
 // copyBytes forwards one direction; the end of the stream is withheld during a partition too.
-func (r *relay) copyBytes(ctx context.Context, cancel context.CancelFunc, destination, source net.Conn) {
-	defer cancel()
+func (r *relay) copyBytes(destination, source net.Conn) {
+	defer destination.Close()
+	defer source.Close()
 	buffer := make([]byte, relayBufferSize)
 	for {
 		count, readErr := source.Read(buffer)
-		if !r.waitUntilUnblocked(ctx) {
-			return
-		}
+		r.waitUntilUnblocked()
 		if _, err := destination.Write(buffer[:count]); err != nil || readErr != nil {
 			return
 		}
