@@ -53,7 +53,7 @@ func TestPruningKeepsWhatIsStillNeeded(t *testing.T) {
 
 func TestCrashAtEveryWriteLosesNothing(t *testing.T) {
 	start := getTestChain().openNode(t, crashfs.New(), nil, testSettings).appendHeights(testTip)
-	for crashIndex, isComplete := 1, false; !isComplete; crashIndex++ {
+	for crashIndex, isComplete := 1, false; !isComplete; crashIndex += getFaultStride() {
 		n := start.cloneNode()
 		n.fileSystem.CrashAtWrite(crashIndex)
 		isComplete = n.archiver.ArchiveAndPrune(t.Context()) == nil
@@ -68,7 +68,7 @@ func TestCrashAtEveryWriteLosesNothing(t *testing.T) {
 
 func TestOutageAtEveryRequestLosesNothingAndIsNotCalledDamage(t *testing.T) {
 	start := getTestChain().openNode(t, crashfs.New(), nil, testSettings).appendHeights(testTip)
-	for failureIndex, isComplete := int64(1), false; !isComplete; failureIndex++ {
+	for failureIndex, isComplete := int64(1), false; !isComplete; failureIndex += int64(getFaultStride()) {
 		bucket := newFaultyBucket()
 		bucket.failureIndex.Store(failureIndex)
 		n := start.openNode(t, start.fileSystem.Clone(), bucket, testSettings)

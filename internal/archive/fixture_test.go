@@ -218,3 +218,11 @@ func (o faultyObject) ReadAt(buffer []byte, offset int64) (int, error) {
 func newFaultyBucket() *faultyBucket {
 	return &faultyBucket{Bucket: DirectoryBucket{FileSystem: crashfs.New(), Path: "archive"}}
 }
+
+// getFaultStride returns the distance between the operations at which a test injects a fault.
+func getFaultStride() int {
+	if testing.Short() {
+		return 5
+	}
+	return 1
+}

@@ -60,7 +60,7 @@ func TestRestoreFallsBackFromInvalidSnapshots(t *testing.T) {
 
 func TestRestoreContinuesAfterACrashAtEveryWrite(t *testing.T) {
 	source := createArchivedNode(t, nil)
-	for crashIndex, isComplete := 1, false; !isComplete; crashIndex++ {
+	for crashIndex, isComplete := 1, false; !isComplete; crashIndex += getFaultStride() {
 		n := source.openNode(t, crashfs.New(), source.bucket, testSettings)
 		n.fileSystem.CrashAtWrite(crashIndex)
 		_, err := Restore(t.Context(), n.getSource(), n.store, 5, discardLogger)

@@ -44,7 +44,7 @@ func TestVerifyNamesEveryMissingOrChangedObject(t *testing.T) {
 	n := createArchivedNode(t, nil)
 	stride := 13
 	if testing.Short() {
-		stride = 101
+		stride = 211
 	}
 	for _, path := range n.fileSystem.ListFiles() {
 		name, isObject := strings.CutPrefix(path, "archive/")

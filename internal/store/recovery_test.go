@@ -118,7 +118,7 @@ func createSyncedLog(t testing.TB, lastHeight types.Height) *crashfs.FS {
 func TestDamageToAnySyncedByteIsReportedAndRepairable(t *testing.T) {
 	stride := 1
 	if testing.Short() {
-		stride = 7
+		stride = 23
 	}
 	for _, lastHeight := range []types.Height{1, 5} {
 		fileSystem := createSyncedLog(t, lastHeight)
