@@ -67,3 +67,5 @@ require (
 	golang.org/x/text v0.45.0 // indirect
 	gopkg.in/ini.v1 v1.67.3 // indirect
 )
+
+ignore ./web/node_modules

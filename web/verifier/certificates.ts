@@ -1,0 +1,98 @@
+/** Signed statements, certificates, and the chain of epoch proofs that derives their validator sets. */
+import { getEpoch, MAX_HEIGHT_OR_TIME, type Anchor } from "./anchor.js";
+import { createPrecommit, encodeStatementMessage, hashValidators } from "./encoding.js";
+import { labelErrors, ProofError, requireTrusted, requireValid } from "./errors.js";
+import type { Commit, Context, EpochProof, Header, SignedStatement, Validator } from "./schema.js";
+import { verifyAggregate } from "./signatures.js";
+import { createValidatorSet, isQuorum, selectSigners, sumPower, type ValidatorSet } from "./validators.js";
+
+/** A statement whose aggregate signature holds under `set`, the set of `epoch`. */
+export interface VerifiedStatement {
+  readonly statement: SignedStatement;
+  readonly signers: readonly Validator[];
+  readonly set: ValidatorSet;
+  readonly epoch: bigint;
+  /** The context that `statement.context_hash` is the hash of, if it is known. */
+  readonly context?: Context | undefined;
+}
+
+function checkRanges(height: bigint, ...times: bigint[]): void {
+  requireValid(height >= 1n && height <= MAX_HEIGHT_OR_TIME, `height ${height} is not 1 to 2^53-1`);
+  for (const time of times) requireValid(time <= MAX_HEIGHT_OR_TIME, `time ${time} exceeds 2^53-1`);
+}
+
+export function checkHeaderRanges({ context, payload }: Header): void {
+  checkRanges(context.height, context.parent_time, payload.time);
+}
+
+/** Checks the fields, the bitmap and the signature of `statement`. It needs no quorum. */
+export function verifyStatement(anchor: Anchor, set: ValidatorSet, epoch: bigint, statement: SignedStatement): VerifiedStatement {
+  requireValid(statement.type !== "timeout", "a timeout is never evidence");
+  checkRanges(statement.height, statement.parent_time);
+  requireValid(statement.type !== "confirm" || statement.round === 0n, `confirm has round ${statement.round}, expected 0`);
+  const signers = selectSigners(set, statement.signers);
+  const isSigned = verifyAggregate(signers.map((signer) => signer.public_key), encodeStatementMessage(anchor.chainId, statement), statement.signature);
+  requireValid(isSigned, `the ${statement.type} signature of height ${statement.height} does not verify`);
+  return { statement, signers, set, epoch };
+}
+
+/** The validator sets that a list of epoch proofs derives from an anchor. */
+export class EpochChain {
+  /** The commits of the followed proofs, in ascending order of epoch from the anchor's. */
+  readonly cutoffs: VerifiedStatement[] = [];
+  lastSet: ValidatorSet;
+  lastEpoch: bigint;
+  private readonly sets = new Map<bigint, ValidatorSet>();
+
+  constructor(private readonly anchor: Anchor, proofs: readonly EpochProof[]) {
+    this.lastSet = anchor.set;
+    this.lastEpoch = anchor.epoch;
+    this.sets.set(anchor.epoch, anchor.set);
+    let previousHeight = 0n;
+    for (const [index, proof] of proofs.entries()) {
+      const { height } = proof.header.context;
+      labelErrors(`epoch_proofs[${index}]`, () => {
+        requireValid(height > previousHeight, `height ${height} does not exceed ${previousHeight}`);
+        if (getEpoch(anchor, height) >= anchor.epoch) this.followProof(proof);
+      });
+      previousHeight = height;
+    }
+  }
+
+  private followProof({ header, commit, next_validators: nextValidators }: EpochProof): void {
+    checkHeaderRanges(header);
+    const { height, next_validators_hash: expectedHash } = header.context;
+    const { set, epoch } = this.findSet(height);
+    const cutoffHeight = (epoch + 1n) * this.anchor.epochLength - 2n;
+    requireValid(height === cutoffHeight, `height ${height} is not the cutoff ${cutoffHeight} of epoch ${epoch}`);
+    requireValid((nextValidators ? hashValidators(nextValidators) : set.hash) === expectedHash, "the next set does not hash to next_validators_hash");
+    this.cutoffs.push(this.verifyCommit(header, commit));
+    this.lastSet = nextValidators ? createValidatorSet(nextValidators) : set;
+    this.lastEpoch = epoch + 1n;
+    this.sets.set(this.lastEpoch, this.lastSet);
+  }
+
+  private findSet(height: bigint): { set: ValidatorSet; epoch: bigint } {
+    const epoch = getEpoch(this.anchor, height);
+    const set = this.sets.get(epoch);
+    requireTrusted(set !== undefined, `height ${height} is in epoch ${epoch}, but only the validators of epochs ${this.anchor.epoch} to ${this.lastEpoch} are known`);
+    return { set, epoch };
+  }
+
+  /** Checks that a quorum of the set of the epoch of `context` signed `statement`, which is about `context`. */
+  verifyCertificate(context: Context, statement: SignedStatement): VerifiedStatement {
+    const { set, epoch } = this.findSet(context.height);
+    try {
+      const verified = verifyStatement(this.anchor, set, epoch, statement);
+      requireValid(isQuorum(verified.signers, set), `the ${statement.type} has power ${sumPower(verified.signers)} of ${set.totalPower}, which is no quorum`);
+      return { ...verified, context };
+    } catch (error) {
+      if (!(error instanceof ProofError) || context.validators_hash === set.hash) throw error;
+      throw new ProofError(`the header names another validator set than that of epoch ${epoch}, and ${error.message}`, "untrusted");
+    }
+  }
+
+  verifyCommit(header: Header, commit: Commit): VerifiedStatement {
+    return this.verifyCertificate(header.context, { ...createPrecommit(header, commit.round), ...commit });
+  }
+}

@@ -1,0 +1,44 @@
+/** The verdict for two commit proofs or receipts: the best evidence among their certificates. */
+import type { Anchor } from "./anchor.js";
+import type { VerifiedStatement } from "./certificates.js";
+import { judgeStatements, orderByHeight } from "./evidence.js";
+import type { VerifiedProof } from "./proofs.js";
+import { createVerdict, type Verdict } from "./verdict.js";
+
+type Pair = [VerifiedStatement, VerifiedStatement];
+
+interface Candidate {
+  verdict: Verdict;
+  /** 0 without culprits, 1 if their set may be forged, and otherwise 2. */
+  rank: number;
+}
+
+function combineStatements(firsts: readonly VerifiedStatement[], seconds: readonly VerifiedStatement[]): Pair[] {
+  return firsts.flatMap((first) => seconds.map((second): Pair => [first, second]));
+}
+
+function isBetter(candidate: Candidate, best: Candidate): boolean {
+  if (candidate.rank !== best.rank) return candidate.rank > best.rank;
+  const shareDifference = candidate.verdict.culprit_power * best.verdict.total_power - best.verdict.culprit_power * candidate.verdict.total_power;
+  return shareDifference === 0n ? candidate.verdict.height < best.verdict.height : shareDifference > 0n;
+}
+
+export function compareProofs(anchor: Anchor, first: VerifiedProof, second: VerifiedProof): Verdict {
+  const cutoffPairs = first.cutoffs.flatMap((cutoff, index) => combineStatements([cutoff], second.cutoffs.slice(index, index + 1)));
+  const divergentEpoch = cutoffPairs.find(([a, b]) => a.statement.context_hash !== b.statement.context_hash)?.[0].epoch;
+  const pairs = [
+    ...cutoffPairs,
+    ...combineStatements(first.blockCertificates, [...second.cutoffs, ...second.blockCertificates]),
+    ...second.blockCertificates.flatMap((certificate) => combineStatements(first.cutoffs, [certificate])),
+  ];
+  let best: Candidate | undefined;
+  for (const [a, b] of pairs) {
+    const [lower, higher] = orderByHeight(a, b);
+    const verdict = judgeStatements(anchor, lower, higher);
+    if (!verdict) continue;
+    const mayBeForged = divergentEpoch !== undefined && lower.epoch > divergentEpoch;
+    const candidate = { verdict, rank: verdict.culprits.length === 0 ? 0 : mayBeForged ? 1 : 2 };
+    if (!best || isBetter(candidate, best)) best = candidate;
+  }
+  return best?.verdict ?? createVerdict("no_conflict", { reason: "both proofs are valid, and no two of their certificates contradict each other" });
+}

@@ -1,0 +1,118 @@
+/** The wording of a verdict, shared by the command and the page. */
+import { splitAsset } from "./encoding.js";
+import { escapeInvisible } from "./json.js";
+import type { SignedStatement } from "./schema.js";
+import { sumPower } from "./validators.js";
+import type { Culprit, ProvenOutcome, Verdict } from "./verdict.js";
+
+export type Row = [label: string, value: string];
+
+export interface FirmShare {
+  /** Empty for the keys that the anchor ties to no firm. */
+  firm: string;
+  power: bigint;
+  culprits: Culprit[];
+}
+
+// These statuses do not use the reference, so the transfer can have another outcome as well.
+const NON_FINAL_STATUSES: ProvenOutcome["status"][] = ["duplicate_reference", "repeated_batch", "unauthorized", "group_refused"];
+
+export function formatShare(power: bigint, totalPower: bigint): string {
+  return `${power} of ${totalPower} (${((100 * Number(power)) / Number(totalPower)).toFixed(1)}%)`;
+}
+
+function formatTime(time: bigint): string {
+  return new Date(Number(time)).toJSON() || `${time} ms`; // toJSON returns null beyond the year 275760.
+}
+
+function formatAmount(minorUnits: string, asset: string): string {
+  const { code, decimals } = splitAsset(asset);
+  const digits = minorUnits.padStart(decimals + 1, "0");
+  return decimals === 0 ? `${digits} ${code}` : `${digits.slice(0, -decimals)}.${digits.slice(-decimals)} ${code}`;
+}
+
+function summarizeValidProof({ outcome, account }: Verdict): Row {
+  if (account) return ["Valid balance proof", "A quorum confirmed this balance after the block."];
+  if (!outcome) return ["Valid commit proof", "A quorum committed this block."];
+  if (outcome.status === "settled") return ["Valid receipt: settled", "A quorum committed the block and confirmed this outcome."];
+  if (NON_FINAL_STATUSES.includes(outcome.status)) {
+    return [`Valid receipt of a refused attempt: ${outcome.status}`, "This attempt moved no money. It does not show whether another attempt with this reference settled."];
+  }
+  return [`Valid receipt of a failure: ${outcome.status}`, "A quorum confirmed that this did not settle. No money moved."];
+}
+
+/** Returns a headline and one explanatory sentence. */
+export function summarizeVerdict(verdict: Verdict): Row {
+  const reason = `${(verdict.reason ?? "").replace(/^(the|both|two|a|an) /, (word) => word.charAt(0).toUpperCase() + word.slice(1))}.`;
+  const count = verdict.culprits.length;
+  switch (verdict.verdict) {
+    case "valid":
+      return summarizeValidProof(verdict);
+    case "culprits_named":
+      return [`${verdict.is_fork ? "Fork" : "Offense"} proven: ${count} ${count === 1 ? "validator" : "validators"} named`, reason];
+    case "fork_unattributed":
+      return ["Fork proven, but nobody can be named", reason];
+    case "no_conflict":
+      return ["No conflict: nobody is accused", reason];
+    case "untrusted":
+      return ["Untrusted: not reachable from this trust anchor", reason];
+    case "invalid":
+      return ["Invalid: this proves nothing", reason];
+  }
+}
+
+function describeOutcome(outcome: ProvenOutcome): Row[] {
+  const { transfer, action, kind } = outcome;
+  const rows: Row[] = [["Status", outcome.status], ["Kind", kind]];
+  if (transfer) {
+    rows.push(["Amount", formatAmount(transfer.amount, transfer.asset)]);
+    if (kind !== "credit") rows.push(["Debit account", transfer.debit_account]);
+    if (kind !== "debit") rows.push(["Credit account", transfer.credit_account]);
+  }
+  if (action) rows.push(["Action hash", action.hash]);
+  rows.push(["Reference", escapeInvisible((transfer ?? action)?.reference ?? "")], ["Firm", outcome.firm_name ?? `number ${outcome.firm}`]);
+  if (outcome.group_size > 0n) rows.push(["Atomic group", `row ${outcome.group_index + 1n} of ${outcome.group_size}`]);
+  return [...rows, ["Index in block", String(outcome.index)]];
+}
+
+/** Returns the facts that a verdict proves, apart from its statements and culprits. */
+export function listFacts(verdict: Verdict): Row[] {
+  const { outcome, account, block, total_power: totalPower } = verdict;
+  const rows = outcome ? describeOutcome(outcome) : [];
+  if (account) {
+    rows.push(["Account", account.id + (account.is_closed ? " (closed)" : "")], ["Balance", formatAmount(account.balance, account.asset)],
+      ["Firm", account.firm_name ?? `number ${account.firm}`]);
+  }
+  if (verdict.class) rows.push(["Class", verdict.class]);
+  if (verdict.height > 0n) rows.push(["Height", String(verdict.height)]);
+  if (verdict.culprits.length > 0) rows.push(["Named power", formatShare(verdict.culprit_power, totalPower)]);
+  if (block) {
+    rows.push(["Block time", formatTime(block.time)], ["Block hash", block.hash], ["Commit power", formatShare(block.commit_power, totalPower)]);
+    if (block.confirm_power) rows.push(["Confirm power", formatShare(block.confirm_power, totalPower)]);
+  }
+  return rows;
+}
+
+export function describeStatement(statement: SignedStatement): Row[] {
+  return [
+    ["Type", statement.type], ["Height", String(statement.height)], ["Round", String(statement.round)],
+    ["Parent time", formatTime(statement.parent_time)], ["Context hash", statement.context_hash], ["Value hash", statement.value_hash],
+    ["Signer count", String(BigInt(`0x${statement.signers}`).toString(2).replaceAll("0", "").length)],
+  ];
+}
+
+/** Returns the culprit's name, with what its set claims but the anchor does not support. */
+export function describeCulprit({ validator, claimed_validator: claimedValidator, claimed_firm: claimedFirm }: Culprit): string {
+  const claims = [claimedValidator, claimedFirm].filter(Boolean).join(" of ");
+  return claims ? `${validator} (unproven claim: ${claims})` : validator;
+}
+
+/** Groups culprits by firm, in descending order of power. */
+export function groupByFirm(culprits: readonly Culprit[]): FirmShare[] {
+  return [...new Set(culprits.map(({ firm }) => firm))]
+    .map((firm) => {
+      const members = culprits.filter((culprit) => culprit.firm === firm);
+      return { firm, power: sumPower(members), culprits: members };
+    })
+    .sort((a, b) => Number(b.power - a.power));
+}

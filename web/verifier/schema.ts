@@ -1,0 +1,145 @@
+/** The JSON shapes of docs/formats.md. Byte strings stay hexadecimal, and every integer is a bigint. */
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+import {
+  createArrayDecoder, createEnumDecoder, createHexDecoder, createIntegerDecoder, createObjectDecoder, createOptionalDecoder,
+  createStringDecoder, decodeBoolean, type Decoder, type Json,
+} from "./json.js";
+import { requireValid } from "./errors.js";
+
+const MAX_VALIDATOR_COUNT = 4096;
+const MAX_TOTAL_POWER = 1n << 50n;
+const MAX_ADDRESS_BYTES = 255;
+
+// In these lists a name's code is its index + 1.
+export const STATEMENT_TYPES = ["proposal", "prevote", "precommit", "confirm", "timeout"] as const;
+export const OUTCOME_KINDS = ["transfer", "action", "credit", "debit"] as const;
+export const OUTCOME_STATUSES = [
+  "settled", "unknown_account", "asset_mismatch", "insufficient_funds", "group_failed", "not_account_owner", "suspended",
+  "duplicate_reference", "repeated_batch", "unauthorized", "group_refused", "approval_required", "invalid_action", "not_found",
+  "already_exists", "not_permitted", "limit_exceeded", "expired", "no_quorum", "insufficient_bond", "bond_locked",
+] as const;
+
+const u8 = createIntegerDecoder(8);
+const u16 = createIntegerDecoder(16);
+const u32 = createIntegerDecoder(32);
+const u64 = createIntegerDecoder(64);
+const decimal = createIntegerDecoder(64, "string");
+const hash = createHexDecoder(32);
+const salt = createHexDecoder(16);
+const point = createHexDecoder(96);
+const text = createStringDecoder(/^\P{Cs}*$/u, "a string of Unicode characters");
+const name = createStringDecoder(/^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$/, "a name");
+const asset = createStringDecoder(/^[A-Z0-9]{1,12}\/(\d|1[0-8])$/, 'an asset such as "USD/2"');
+const bitmap = createStringDecoder(/^([0-9a-f]{2}){0,512}$/, "at most 512 bytes in lower-case hexadecimal");
+const version: Decoder<bigint> = (value, path) => {
+  requireValid(u64(value, path) === 1n, `${path} is not 1, the only supported version`);
+  return 1n;
+};
+
+const validator = createObjectDecoder({
+  name, firm: name, power: u64, public_key: point, proof_of_possession: point, node_key: hash, address: text,
+  registration_key: hash, registration_signature: createHexDecoder(64),
+});
+/** Checks every rule of a valid set except the proofs of possession. */
+const validators: Decoder<Validator[]> = (value, path) => {
+  const members = createArrayDecoder(validator)(value, path);
+  const count = members.length;
+  requireValid(count >= 1 && count <= MAX_VALIDATOR_COUNT, `${path} has ${count} validators, expected 1 to ${MAX_VALIDATOR_COUNT}`);
+  for (const key of ["name", "public_key", "node_key"] as const) {
+    requireValid(new Set(members.map((member) => member[key])).size === count, `${path} repeats a ${key}`);
+  }
+  let totalPower = 0n;
+  for (const [index, { power, address }] of members.entries()) {
+    totalPower += power;
+    requireValid(power >= 1n && totalPower <= MAX_TOTAL_POWER, `${path}[${index}].power is 0, or takes the total above 2^50`);
+    requireValid(utf8ToBytes(address).length <= MAX_ADDRESS_BYTES, `${path}[${index}].address exceeds ${MAX_ADDRESS_BYTES} bytes`);
+  }
+  return members;
+};
+const firm = createObjectDecoder({
+  name, keys: createArrayDecoder(createObjectDecoder({ public_key: hash, roles: u8 })), bond: decimal,
+});
+const auditors: Decoder<string[]> = (value, path) => (value === null || value === undefined ? [] : createArrayDecoder(hash)(value, path));
+
+export const decodeGenesis = createObjectDecoder({
+  version, name, time: u64,
+  // In the order of their encoding.
+  parameters: createObjectDecoder({
+    block_interval_ms: u64, max_clock_drift_ms: u64, epoch_length: u64, reference_window: u64, max_block_bytes: u64,
+    max_block_signatures: u64, evidence_max_age_heights: u64, evidence_max_age_ms: u64, bond_per_power: u64,
+  }),
+  firms: createArrayDecoder(firm), assets: createArrayDecoder(createObjectDecoder({ asset, issuer: name })), bond_asset: asset,
+  auditors, validators, accounts_hash: hash,
+});
+
+const context = createObjectDecoder({
+  height: u64, parent_hash: hash, parent_time: u64, state_root: hash, results_root: hash, history_root: hash,
+  validators_hash: hash, next_validators_hash: hash, parameters_hash: hash,
+});
+const payload = createObjectDecoder({ time: u64, proposer: u16, transaction_root: hash, evidence_root: hash, participation_hash: hash });
+const header = createObjectDecoder({ context, payload });
+const aggregateMembers = { signers: bitmap, signature: point };
+const aggregate = createObjectDecoder(aggregateMembers);
+const commit = createObjectDecoder({ round: u32, ...aggregateMembers });
+const epochProof = createObjectDecoder({ header, commit, next_validators: createOptionalDecoder(validators) });
+const epochProofs = createArrayDecoder(epochProof);
+
+const outcome = createObjectDecoder({
+  salt, kind: createEnumDecoder(OUTCOME_KINDS), status: createEnumDecoder(OUTCOME_STATUSES), firm: u16, group_size: u8, group_index: u8,
+  transfer: createOptionalDecoder(createObjectDecoder({ debit_account: decimal, credit_account: decimal, amount: decimal, asset, reference: text })),
+  action: createOptionalDecoder(createObjectDecoder({ reference: text, hash })),
+});
+const account = createObjectDecoder({ id: decimal, firm: u16, asset, balance: decimal, is_closed: decodeBoolean });
+
+const statement = createObjectDecoder({
+  type: createEnumDecoder(STATEMENT_TYPES), height: u64, round: u32, parent_time: u64, context_hash: hash, value_hash: hash,
+  ...aggregateMembers, validators_hash: hash,
+});
+const evidenceSide = createObjectDecoder({ epoch_proofs: epochProofs, statement });
+
+function createEnvelopeMembers<const Kind extends string>(kind: Kind) {
+  return { format: createEnumDecoder(["zuvaro-proof"]), version, kind: createEnumDecoder([kind]), chain_id: hash };
+}
+
+export const decodeCheckpoint = createObjectDecoder({ ...createEnvelopeMembers("checkpoint"), epoch_length: u64, epoch: u64, validators });
+
+const commitMembers = { epoch_proofs: epochProofs, header, commit };
+const confirmationMembers = { next_context: context, confirm: aggregate };
+const proofDecoders = {
+  commit: createObjectDecoder({ ...createEnvelopeMembers("commit"), ...commitMembers }),
+  receipt: createObjectDecoder({
+    ...createEnvelopeMembers("receipt"), ...commitMembers,
+    receipt: createObjectDecoder({ ...confirmationMembers, outcome_count: u32, index: u32, outcome, proof: createArrayDecoder(hash) }),
+  }),
+  account: createObjectDecoder({
+    ...createEnvelopeMembers("account"), ...commitMembers, ...confirmationMembers,
+    account_proof: createObjectDecoder({ account, salt, index: u64, account_count: u64, path: createArrayDecoder(hash), remainder_hash: hash }),
+  }),
+  evidence: createObjectDecoder({
+    ...createEnvelopeMembers("evidence"), first: evidenceSide, second: evidenceSide, second_context: createOptionalDecoder(context),
+  }),
+};
+
+export type ProofKind = keyof typeof proofDecoders;
+export type ProofFile<Kind extends ProofKind> = ReturnType<(typeof proofDecoders)[Kind]>;
+
+/** Decodes a proof file whose kind is one of `kinds`. */
+export function decodeProofFile<Kind extends ProofKind>(value: Json, kinds: readonly Kind[]): ProofFile<Kind> {
+  requireValid(value instanceof Map, "file is not a JSON object");
+  const kind = createEnumDecoder(kinds)(value.get("kind"), "kind");
+  return proofDecoders[kind](value, kind) as ProofFile<Kind>;
+}
+
+export type Validator = ReturnType<typeof validator>;
+export type Firm = ReturnType<typeof firm>;
+export type Genesis = ReturnType<typeof decodeGenesis>;
+export type Context = ReturnType<typeof context>;
+export type Header = ReturnType<typeof header>;
+export type Aggregate = ReturnType<typeof aggregate>;
+export type Commit = ReturnType<typeof commit>;
+export type EpochProof = ReturnType<typeof epochProof>;
+export type Outcome = ReturnType<typeof outcome>;
+export type Account = ReturnType<typeof account>;
+export type EvidenceSide = ReturnType<typeof evidenceSide>;
+export type SignedStatement = Omit<ReturnType<typeof statement>, "validators_hash">;
+export type Statement = Omit<SignedStatement, keyof Aggregate>;

@@ -1,0 +1,47 @@
+/** The result of a check. Members have the names of `zuvaro verify --json`. */
+import type { Account, Outcome, SignedStatement } from "./schema.js";
+
+export type ConflictClass = "lunatic" | "equivocation" | "forward_lunatic" | "amnesia" | "broken_parent_link";
+
+export interface Culprit {
+  validator: string;
+  /** Empty unless the anchor ties the key to the firm. */
+  firm: string;
+  power: bigint;
+  public_key: string;
+  claimed_validator?: string;
+  claimed_firm?: string;
+}
+
+/** `T` with the members `Names` as decimal strings. */
+type WithDecimalStrings<T, Names extends keyof T> = Omit<T, Names> & Record<Names, string>;
+
+export interface ProvenOutcome extends Omit<Outcome, "transfer"> {
+  transfer: WithDecimalStrings<NonNullable<Outcome["transfer"]>, "debit_account" | "credit_account" | "amount"> | undefined;
+  index: bigint;
+  firm_name: string | undefined;
+}
+
+export interface Verdict {
+  verdict: "valid" | "culprits_named" | "fork_unattributed" | "invalid" | "no_conflict" | "untrusted";
+  class: ConflictClass | "";
+  height: bigint;
+  culprits: Culprit[];
+  culprit_power: bigint;
+  total_power: bigint;
+  reason?: string;
+  statements?: [SignedStatement, SignedStatement];
+  is_fork?: true | undefined;
+  block?: { hash: string; time: bigint; commit_power: bigint; confirm_power: bigint | undefined };
+  outcome?: ProvenOutcome;
+  account?: WithDecimalStrings<Account, "id" | "balance"> & { firm_name: string | undefined };
+}
+
+export function createVerdict(verdict: Verdict["verdict"], members: Partial<Verdict>): Verdict {
+  return { verdict, class: "", height: 0n, culprits: [], culprit_power: 0n, total_power: 0n, ...members };
+}
+
+/** Reports whether the files prove something, which is exit status 0. */
+export function isProven({ verdict }: Verdict): boolean {
+  return verdict === "valid" || verdict === "culprits_named" || verdict === "fork_unattributed";
+}
