@@ -4,7 +4,13 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { buildSync, type BuildOptions } from "esbuild";
 
 function buildBundle(entryPoint: string, options: BuildOptions = {}): string {
-  const { outputFiles } = buildSync({ entryPoints: [entryPoint], bundle: true, mainFields: ["module", "main"], ...options, write: false });
+  const { outputFiles } = buildSync({
+    entryPoints: [entryPoint],
+    bundle: true,
+    mainFields: ["module", "main"],
+    ...options,
+    write: false,
+  });
   return outputFiles.map(({ text }) => text).join("");
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
+	"github.com/zuvaro-exchange-union/zuvaro/web/status"
 )
 
 const (
@@ -53,6 +54,8 @@ type Dependencies struct {
 	// The remaining fields are optional.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// StatusPage enables the page at "/".
+	StatusPage *StatusPage
 	// CatchUpTimeout is how long a call waits for a lagging node. The default is 3 s.
 	CatchUpTimeout time.Duration
 }
@@ -101,6 +104,9 @@ func NewHandler(dependencies Dependencies) http.Handler {
 	addService(zuvarov1connect.NewQueryServiceHandler(s, options))
 	addService(zuvarov1connect.NewEvidenceServiceHandler(s, options))
 	addService(zuvarov1connect.NewGovernanceServiceHandler(&governanceService{service: s, previewSlot: semaphore.NewWeighted(1)}, options))
+	if s.StatusPage != nil {
+		status.RegisterHandlers(mux, status.Source{GetSnapshot: s.getStatusSnapshot, ListLatestEvidence: s.listLatestEvidence})
+	}
 	return mux
 }
 

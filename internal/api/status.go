@@ -43,15 +43,13 @@ func (s *service) getParticipation() *zuvarov1.Participation {
 			return nil
 		}
 		if validators, err := s.LightClient.GetValidators(height - 1); block.Participation != nil && err == nil {
-			return summarizeParticipation(height-1, validators, block.Participation.Signers)
+			return summarizeParticipation(height-1, validators, block.Participation.Signers.Contains)
 		}
 	}
 }
 
-func summarizeParticipation(height types.Height, validators *types.ValidatorSet, signers types.Bitmap) *zuvarov1.Participation {
-	participation := &zuvarov1.Participation{
-		Height: uint64(height), SignedPower: uint64(validators.SumPower(signers)), TotalPower: uint64(validators.GetTotalPower()),
-	}
+func summarizeParticipation(height types.Height, validators *types.ValidatorSet, isPresent func(index int) bool) *zuvarov1.Participation {
+	participation := &zuvarov1.Participation{Height: uint64(height), TotalPower: uint64(validators.GetTotalPower())}
 	firms := map[string]*zuvarov1.FirmParticipation{}
 	for index, validator := range validators.GetValidators() {
 		firm := firms[validator.Firm]
@@ -60,7 +58,8 @@ func summarizeParticipation(height types.Height, validators *types.ValidatorSet,
 			firms[validator.Firm], participation.Firms = firm, append(participation.Firms, firm)
 		}
 		firm.TotalPower += uint64(validator.Power)
-		if signers.Contains(index) {
+		if isPresent(index) {
+			participation.SignedPower += uint64(validator.Power)
 			firm.SignedPower += uint64(validator.Power)
 		} else {
 			firm.MissingValidators = append(firm.MissingValidators, validator.Name)

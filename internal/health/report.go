@@ -49,6 +49,8 @@ type Report struct {
 	VotingPower    types.Power   `json:"voting_power"`
 	TotalPower     types.Power   `json:"total_power"`
 	MissingFirms   []MissingFirm `json:"missing_firms"`
+	// VotingValidators holds the names of the validators in VotingPower.
+	VotingValidators map[string]bool `json:"-"`
 }
 
 // MissingFirm is a firm with validators that contribute nothing to VotingPower.
@@ -132,6 +134,7 @@ func selectByPower[T cmp.Ordered](members []member, threshold types.Power, getVa
 }
 
 func (r *Report) countVotingPower(o *Observation, networkHeight types.Height) {
+	r.VotingValidators = map[string]bool{}
 	for _, validator := range o.Validators.GetValidators() {
 		var cause string
 		switch answer, hasAnswered := o.findAnswer(&validator); {
@@ -143,6 +146,7 @@ func (r *Report) countVotingPower(o *Observation, networkHeight types.Height) {
 			cause = "not voting"
 		default:
 			r.VotingPower += validator.Power
+			r.VotingValidators[validator.Name] = true
 			continue
 		}
 		index := slices.IndexFunc(r.MissingFirms, func(firm MissingFirm) bool { return firm.Firm == validator.Firm })

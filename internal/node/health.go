@@ -31,6 +31,8 @@ type commitTracker struct {
 	lastCommitTime time.Time
 	// delays holds the own clock minus the block's time, at each recent commit.
 	delays []time.Duration
+	// intervals holds the block's time minus its parent's, at the same commits.
+	intervals []time.Duration
 	// participation is the share of the power in the latest participation data.
 	participation float64
 }
@@ -40,6 +42,10 @@ func (t *commitTracker) observeCommit(result *chain.Result) {
 	defer t.mutex.Unlock()
 	t.lastCommitTime = time.Now()
 	t.delays = append(t.delays[max(0, len(t.delays)+1-clockSampleCount):], time.Since(result.NextView.Context.ParentTime.ToTime()))
+	if parent := result.View.Context; parent.Height > 1 { // The genesis time can be long before the first block.
+		interval := result.NextView.Context.ParentTime.ToTime().Sub(parent.ParentTime.ToTime())
+		t.intervals = append(t.intervals[max(0, len(t.intervals)+1-clockSampleCount):], interval)
+	}
 	if participation, validators := result.Block.Participation, result.View.Validators; participation != nil {
 		t.participation = float64(validators.SumPower(participation.Signers)) / float64(validators.GetTotalPower())
 	}
@@ -53,6 +59,16 @@ func (t *commitTracker) getClockOffset() time.Duration {
 		return 0
 	}
 	return slices.Sorted(slices.Values(t.delays))[len(t.delays)/2]
+}
+
+// getMeanInterval returns the mean time between recent blocks, or zero before the second block.
+func (t *commitTracker) getMeanInterval() (mean time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, interval := range t.intervals {
+		mean += interval / time.Duration(len(t.intervals))
+	}
+	return mean
 }
 
 func (t *commitTracker) getLastCommit() (commitTime time.Time, participation float64) {

@@ -24,6 +24,10 @@ func (n *node) serveAPI(ctx context.Context) error {
 		SubmitBatch: n.replica.Mempool.Submit, Evidence: n.replica.Evidence,
 		WaitUntilCurrent: n.replica.Syncer.WaitUntilCurrent, CheckReadiness: n.checkReadiness,
 		Logger: n.logger, Registerer: n.metrics.registry,
+		StatusPage: &api.StatusPage{
+			ChainName: n.home.Genesis.Name, NodeName: n.home.Config.Name,
+			CheckSettling: n.checkSettling, Diagnose: n.diagnose, GetMeanInterval: n.commits.getMeanInterval,
+		},
 	}
 	if validator := n.findOwnValidator(); validator != nil {
 		dependencies.ValidatorName = validator.Name

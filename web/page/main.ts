@@ -41,7 +41,8 @@ function showResponse(response: WorkerResponse): void {
   }
   const { chainName, chainId, epoch, set } = response.anchor;
   const source = chainName === undefined ? `Checkpoint of epoch ${epoch}` : `Genesis of ${chainName}`;
-  getElement("anchor-description").textContent = `${source}, ${set.validators.length} validators. Compare its chain id with a source that you trust: ${chainId}`;
+  getElement("anchor-description").textContent =
+    `${source}, ${set.validators.length} validators. Compare its chain id with a source that you trust: ${chainId}`;
   getElement("result").replaceChildren(...(response.verdict ? renderVerdict(response.verdict) : []));
 }
 
@@ -50,7 +51,8 @@ function resetResult(): void {
   busyWorker?.terminate();
   busyWorker = undefined;
   getElement("anchor-name").textContent = anchorFile?.name ?? "No file yet";
-  getElement("anchor-description").textContent = "The chain's genesis.json or a checkpoint, from a source that you trust, never from the accuser.";
+  getElement("anchor-description").textContent =
+    "The chain's genesis.json or a checkpoint, from a source that you trust, never from the accuser.";
   getElement("proof-names").textContent = proofFiles.map(({ name }) => name).join(" and ") || "No file yet";
   getElement("result").replaceChildren();
 }
@@ -58,7 +60,9 @@ function resetResult(): void {
 function startCheck(): void {
   resetResult();
   if (!anchorFile) return;
-  getElement("result").append(renderBanner("neutral", ["Checking signatures…", "This takes about a second for every 30 validators."]));
+  getElement("result").append(
+    renderBanner("neutral", ["Checking signatures…", "This takes about a second for every 30 validators."]),
+  );
   // An idle worker still holds the results of the anchor's signature checks.
   const worker = idleWorker ?? new Worker(workerUrl);
   [busyWorker, idleWorker] = [worker, undefined];
@@ -88,7 +92,8 @@ async function addFiles(files: File[]): Promise<void> {
   anchorFile = anchors[0] ?? anchorFile;
   // A second receipt or commit proof joins the first; any other proof replaces the earlier ones.
   const combined = [...proofFiles, ...proofs];
-  const isComparable = combined.length === MAX_PROOF_COUNT && combined.map(detectKind).every((kind) => kind === "commit" || kind === "receipt");
+  const isComparable =
+    combined.length === MAX_PROOF_COUNT && combined.map(detectKind).every((kind) => kind === "commit" || kind === "receipt");
   proofFiles = isComparable || proofs.length === 0 ? combined : proofs;
   startCheck();
 }
@@ -105,7 +110,9 @@ fileInput.addEventListener("change", () => {
   handleFiles(fileInput.files);
   fileInput.value = "";
 });
-getElement("choose").addEventListener("click", () => { fileInput.click(); });
+getElement("choose").addEventListener("click", () => {
+  fileInput.click();
+});
 getElement("clear").addEventListener("click", () => {
   proofFiles = [];
   startCheck();

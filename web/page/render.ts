@@ -1,6 +1,14 @@
 /** Builds the elements of a verdict. Text only ever becomes a text node. */
 import type { Verdict } from "../verifier/index.js";
-import { describeCulprit, describeStatement, formatShare, groupByFirm, listFacts, summarizeVerdict, type Row } from "../verifier/report.js";
+import {
+  describeCulprit,
+  describeStatement,
+  formatShare,
+  groupByFirm,
+  listFacts,
+  summarizeVerdict,
+  type Row,
+} from "../verifier/report.js";
 import type { SignedStatement } from "../verifier/schema.js";
 
 type Tone = "good" | "warning" | "bad" | "neutral";
@@ -33,20 +41,33 @@ export function renderBanner(tone: Tone, [headline, explanation]: Row): HTMLElem
 
 function selectTone({ verdict, outcome }: Verdict): Tone {
   if (verdict === "valid") return outcome && outcome.status !== "settled" ? "warning" : "good";
-  return ({ culprits_named: "bad", fork_unattributed: "bad", invalid: "warning", untrusted: "warning", no_conflict: "neutral" } as const)[verdict];
+  return (
+    { culprits_named: "bad", fork_unattributed: "bad", invalid: "warning", untrusted: "warning", no_conflict: "neutral" } as const
+  )[verdict];
 }
 
 function renderStatements([first, second]: [SignedStatement, SignedStatement]): HTMLElement {
   const secondRows = new Map(describeStatement(second));
   const rows = describeStatement(first).map(([label, value]) => {
     const secondValue = secondRows.get(label) ?? "";
-    return createElement("tr", value === secondValue || label === "Signer count" ? "" : "is-different",
-      createElement("th", "", label), createValue("td", [label, value]), createValue("td", [label, secondValue]));
+    return createElement(
+      "tr",
+      value === secondValue || label === "Signer count" ? "" : "is-different",
+      createElement("th", "", label),
+      createValue("td", [label, value]),
+      createValue("td", [label, secondValue]),
+    );
   });
-  const head = createElement("tr", "", ...["", "First statement", "Second statement"].map((title) => createElement("th", "", title)));
-  return createCard("The two signed statements",
+  const head = createElement(
+    "tr",
+    "",
+    ...["", "First statement", "Second statement"].map((title) => createElement("th", "", title)),
+  );
+  return createCard(
+    "The two signed statements",
     createElement("table", "statements", createElement("thead", "", head), createElement("tbody", "", ...rows)),
-    createElement("p", "note", "Signed fields that differ are highlighted."));
+    createElement("p", "note", "Signed fields that differ are highlighted."),
+  );
 }
 
 function renderNamedPower({ culprits, culprit_power: namedPower, total_power: totalPower }: Verdict): HTMLElement {
@@ -58,23 +79,48 @@ function renderNamedPower({ culprits, culprit_power: namedPower, total_power: to
     offset += power;
     return createShape("rect", attributes, createShape("title", {}, `${firm}: ${formatShare(power, totalPower)}`));
   });
-  const comparison = 3n * namedPower > totalPower ? "more than one third, which is enough to fork the chain" : "at most one third, which alone cannot fork the chain";
+  const comparison =
+    3n * namedPower > totalPower
+      ? "more than one third, which is enough to fork the chain"
+      : "at most one third, which alone cannot fork the chain";
   const summary = `Power ${formatShare(namedPower, totalPower)} signed both statements: ${comparison}.`;
   const threshold = `${100 / 3}%`;
-  return createCard("Named power by firm", createElement("p", "", summary),
-    createShape("svg", { class: "power-bar bad", role: "img", "aria-label": summary },
-      createShape("rect", { class: "track", y: "24", width: "100%", height: "26" }), ...segments,
-      createShape("line", { x1: threshold, x2: threshold, y1: "19", y2: "54" }), createShape("text", { x: threshold, y: "13" }, "1/3 of the power")),
-    createElement("ul", "firms", ...firms.map(({ firm, power, culprits: members }) =>
-      createElement("li", "bad", createElement("strong", "", firm), createElement("span", "power", `power ${power}`),
-        createElement("span", "note", members.map(describeCulprit).join(", "))))));
+  return createCard(
+    "Named power by firm",
+    createElement("p", "", summary),
+    createShape(
+      "svg",
+      { class: "power-bar bad", role: "img", "aria-label": summary },
+      createShape("rect", { class: "track", y: "24", width: "100%", height: "26" }),
+      ...segments,
+      createShape("line", { x1: threshold, x2: threshold, y1: "19", y2: "54" }),
+      createShape("text", { x: threshold, y: "13" }, "1/3 of the power"),
+    ),
+    createElement(
+      "ul",
+      "firms",
+      ...firms.map(({ firm, power, culprits: members }) =>
+        createElement(
+          "li",
+          "bad",
+          createElement("strong", "", firm),
+          createElement("span", "power", `power ${power}`),
+          createElement("span", "note", members.map(describeCulprit).join(", ")),
+        ),
+      ),
+    ),
+  );
 }
 
 export function renderVerdict(verdict: Verdict): HTMLElement[] {
   const facts = [["Verdict", verdict.verdict] satisfies Row, ...listFacts(verdict)];
   const elements = [
     renderBanner(selectTone(verdict), summarizeVerdict(verdict)),
-    createElement("section", "card", createElement("dl", "facts", ...facts.flatMap((row) => [createElement("dt", "", row[0]), createValue("dd", row)]))),
+    createElement(
+      "section",
+      "card",
+      createElement("dl", "facts", ...facts.flatMap((row) => [createElement("dt", "", row[0]), createValue("dd", row)])),
+    ),
   ];
   if (verdict.statements) elements.push(renderStatements(verdict.statements));
   if (verdict.culprits.length > 0) elements.push(renderNamedPower(verdict));

@@ -26,14 +26,22 @@ async function runRefreshLoop() {
   for (;;) {
     await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
     if (document.hidden) continue;
-    setStale(await refreshPage().then(() => false, () => true));
+    setStale(
+      await refreshPage().then(
+        () => false,
+        () => true,
+      ),
+    );
   }
 }
 
 /** @param {string} id */
 async function downloadProofFile(id) {
   const response = await fetch("zuvaro.v1.EvidenceService/ExportEvidence", {
-    method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify({ id }), signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    method: "POST",
+    headers: { "Content-Type": "application/json" },
+    body: JSON.stringify({ id }),
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
   /** @type {unknown} */
   const body = await response.json();
@@ -49,6 +57,8 @@ async function downloadProofFile(id) {
 document.addEventListener("click", ({ target }) => {
   const id = target instanceof HTMLElement ? target.dataset.caseId : undefined;
   if (id === undefined) return;
-  downloadProofFile(id).catch((/** @type {unknown} */ error) => { alert(`The proof file was not downloaded. ${String(error)}`); });
+  downloadProofFile(id).catch((/** @type {unknown} */ error) => {
+    alert(`The proof file was not downloaded. ${String(error)}`);
+  });
 });
 void runRefreshLoop();

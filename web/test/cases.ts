@@ -27,7 +27,12 @@ export function listVectors(): (Case & { expected: ExpectedVerdict })[] {
     };
     return manifest.cases.map((entry) => {
       const paths = "files" in entry ? entry.files : [entry.file];
-      return { name: `${directory}/${paths.join(" ")}`, anchor: readVector(entry.anchor), files: paths.map(readVector), expected: entry };
+      return {
+        name: `${directory}/${paths.join(" ")}`,
+        anchor: readVector(entry.anchor),
+        files: paths.map(readVector),
+        expected: entry,
+      };
     });
   });
 }

@@ -6,7 +6,7 @@
  */
 import { fork, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { availableParallelism, tmpdir } from "node:os";
 import { join } from "node:path";
 import { isDeepStrictEqual, parseArgs } from "node:util";
@@ -19,8 +19,12 @@ import { getElement, Random } from "./random.js";
 const { values: options, positionals: scenarioDirectories } = parseArgs({
   allowPositionals: true,
   options: {
-    zuvaro: { type: "string", default: "zuvaro" }, mutations: { type: "string", default: "10000" }, forks: { type: "string", default: "1500" },
-    seed: { type: "string", default: "1" }, jobs: { type: "string", default: String(availableParallelism()) }, shard: { type: "string" },
+    zuvaro: { type: "string", default: "zuvaro" },
+    mutations: { type: "string", default: "10000" },
+    forks: { type: "string", default: "1500" },
+    seed: { type: "string", default: "1" },
+    jobs: { type: "string", default: String(availableParallelism()) },
+    shard: { type: "string" },
   },
 });
 
@@ -32,10 +36,21 @@ interface Result {
 const vectors = listVectors();
 const authenticVectors = vectors.filter(({ expected }) => expected.verdict !== "invalid");
 
+function listJsonFiles(directory: string): string[] {
+  const names = existsSync(directory) ? readdirSync(directory) : [];
+  return names.filter((name) => name.endsWith(".json")).map((name) => join(directory, name));
+}
+
+/** Returns each evidence file of a scenario run, and each ordered pair of the proofs that it showed to the nodes. */
 function listScenarioCases(directory: string): Case[] {
-  const names = readdirSync(join(directory, "evidence")).filter((name) => name.endsWith(".json"));
+  const [evidencePaths, proofPaths] = [listJsonFiles(join(directory, "evidence")), listJsonFiles(join(directory, "proofs"))];
+  if (evidencePaths.length === 0) throw new Error(`scenario directory ${directory} has no evidence file`);
   const anchor = readFileSync(join(directory, "genesis.json"));
-  return names.map((name) => ({ name: join(directory, name), anchor, files: [readFileSync(join(directory, "evidence", name))] }));
+  const pathLists = [
+    ...evidencePaths.map((path) => [path]),
+    ...proofPaths.flatMap((first) => proofPaths.map((second) => [first, second])),
+  ];
+  return pathLists.map((paths) => ({ name: paths.join(" "), anchor, files: paths.map((path) => readFileSync(path)) }));
 }
 
 function createMutation(name: string): Case {
@@ -57,11 +72,16 @@ function createFork(name: string): Case {
 /** Returns each case as its source and a function that builds it. */
 function listCaseBuilders(): [source: string, buildCase: () => Case][] {
   const listSeeded = (source: string, count: string, createCase: (name: string) => Case) =>
-    Array.from({ length: Number(count) }, (_, index): [string, () => Case] => [source, () => createCase(`${source} ${options.seed}.${index}`)]);
+    Array.from({ length: Number(count) }, (_, index): [string, () => Case] => [
+      source,
+      () => createCase(`${source} ${options.seed}.${index}`),
+    ]);
   const listFixed = (source: string, cases: Case[]) => cases.map((fixedCase): [string, () => Case] => [source, () => fixedCase]);
   return [
-    ...listFixed("vector", vectors), ...listFixed("scenario", scenarioDirectories.flatMap(listScenarioCases)),
-    ...listSeeded("mutation", options.mutations, createMutation), ...listSeeded("fork", options.forks, createFork),
+    ...listFixed("vector", vectors),
+    ...listFixed("scenario", scenarioDirectories.flatMap(listScenarioCases)),
+    ...listSeeded("mutation", options.mutations, createMutation),
+    ...listSeeded("fork", options.forks, createFork),
   ];
 }
 
@@ -85,7 +105,10 @@ function runGoVerifier({ anchor, files }: Case, directory: string): Result {
     writeFileSync(path, bytes);
     return path;
   });
-  const run = spawnSync(options.zuvaro, ["verify", "--json", "--genesis", ...paths], { encoding: "utf8", env: { ...process.env, GOMAXPROCS: "1" } });
+  const run = spawnSync(options.zuvaro, ["verify", "--json", "--genesis", ...paths], {
+    encoding: "utf8",
+    env: { ...process.env, GOMAXPROCS: "1" },
+  });
   if (run.error) throw run.error;
   if (/^(panic|fatal error):/m.test(run.stderr)) return { exitStatus: null, verdict: { reason: run.stderr } };
   return { exitStatus: run.status, verdict: run.stdout ? parseVerdict(run.stdout) : { reason: run.stderr } };
@@ -101,17 +124,23 @@ function isAgreement(own: Result, go: Result): boolean {
 
 /** Returns one label for each case of the shard, and keeps the files of each disagreement. */
 function compareShard(shard: number): string[] {
-  return listCaseBuilders().filter((_, index) => index % Number(options.jobs) === shard).map(([source, buildCase]) => {
-    const testCase = buildCase();
-    const directory = mkdtempSync(join(tmpdir(), "zuvaro-differential-"));
-    const [own, go] = [runOwnVerifier(testCase), runGoVerifier(testCase, directory)];
-    if (isAgreement(own, go)) {
-      rmSync(directory, { recursive: true });
-      return [source, own.verdict.verdict ?? "unusable anchor", own.verdict.class].map((part) => (typeof part === "string" ? part : "")).join(" ");
-    }
-    console.error(`${testCase.name} in ${directory}\n  TypeScript: ${JSON.stringify(own)}\n  Go:         ${JSON.stringify(go)}`);
-    return "DISAGREEMENT";
-  });
+  return listCaseBuilders()
+    .filter((_, index) => index % Number(options.jobs) === shard)
+    .map(([source, buildCase]) => {
+      const testCase = buildCase();
+      const directory = mkdtempSync(join(tmpdir(), "zuvaro-differential-"));
+      const [own, go] = [runOwnVerifier(testCase), runGoVerifier(testCase, directory)];
+      if (isAgreement(own, go)) {
+        rmSync(directory, { recursive: true });
+        return [source, own.verdict.verdict ?? "unusable anchor", own.verdict.class]
+          .map((part) => (typeof part === "string" ? part : ""))
+          .join(" ");
+      }
+      console.error(
+        `${testCase.name} in ${directory}\n  TypeScript: ${JSON.stringify(own)}\n  Go:         ${JSON.stringify(go)}`,
+      );
+      return "DISAGREEMENT";
+    });
 }
 
 async function runShardProcess(shard: number): Promise<string[]> {
@@ -125,7 +154,8 @@ async function runShardProcess(shard: number): Promise<string[]> {
 
 if (options.shard === undefined) {
   const labels = (await Promise.all(Array.from({ length: Number(options.jobs) }, (_, shard) => runShardProcess(shard)))).flat();
-  for (const label of [...new Set(labels)].sort()) console.log(String(labels.filter((other) => other === label).length).padStart(7), label);
+  for (const label of [...new Set(labels)].sort())
+    console.log(String(labels.filter((other) => other === label).length).padStart(7), label);
   process.exitCode = labels.includes("DISAGREEMENT") ? 1 : 0;
 } else {
   process.send?.(compareShard(Number(options.shard)));

@@ -6,14 +6,32 @@ import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import {
-  createConfirm, createPrecommit, encodeRegistration, encodeStatementMessage, hashAccount, hashBlock, hashBytes, hashGenesis,
-  hashOutcome, hashState, hashValidators,
+  createConfirm,
+  createPrecommit,
+  encodeRegistration,
+  encodeStatementMessage,
+  hashAccount,
+  hashBlock,
+  hashBytes,
+  hashGenesis,
+  hashOutcome,
+  hashState,
+  hashValidators,
 } from "../verifier/encoding.js";
 import { formatJson } from "../verifier/json.js";
 import { computeMerkleRoot } from "../verifier/merkle.js";
 import {
-  OUTCOME_KINDS, OUTCOME_STATUSES,
-  type Account, type Aggregate, type Context, type EpochProof, type Genesis, type Header, type Outcome, type Statement, type Validator,
+  OUTCOME_KINDS,
+  OUTCOME_STATUSES,
+  type Account,
+  type Aggregate,
+  type Context,
+  type EpochProof,
+  type Genesis,
+  type Header,
+  type Outcome,
+  type Statement,
+  type Validator,
 } from "../verifier/schema.js";
 import { MESSAGE_TAG, POSSESSION_TAG } from "../verifier/signatures.js";
 import { sumPower } from "../verifier/validators.js";
@@ -29,7 +47,8 @@ const { G2, fields, shortSignatures } = bls12_381;
 const secretKeys = new Map<string, bigint>();
 const keyPairs = new Map<number, Pick<Validator, "public_key" | "proof_of_possession">>();
 
-function signBls(tag: string, secretKey: bigint, message: string): string {
+/** Returns the signature, uncompressed. */
+export function signBls(tag: string, secretKey: bigint, message: string): string {
   return shortSignatures.hash(hexToBytes(message), tag).multiplyUnsafe(fields.Fr.create(secretKey)).toHex(false);
 }
 
@@ -54,7 +73,17 @@ function createValidator(keyIndex: number, name: string, firm: string, power: bi
   const identity = { name, firm, ...getKeyPair(keyIndex), node_key: deriveEd25519Key(`node ${keyIndex}`).publicKey };
   const { secretKey, publicKey } = deriveEd25519Key(registrar);
   const signature = bytesToHex(ed25519.sign(hexToBytes(encodeRegistration(identity)), secretKey));
-  return { ...identity, power, address: `127.0.0.1:${26000 + keyIndex}`, registration_key: publicKey, registration_signature: signature };
+  return {
+    ...identity,
+    power,
+    address: `127.0.0.1:${26000 + keyIndex}`,
+    registration_key: publicKey,
+    registration_signature: signature,
+  };
+}
+
+export function encodeFile(value: object): Buffer {
+  return Buffer.from(formatJson(value).replace(DECIMAL_STRING_MEMBERS, '"$1":"$2"'));
 }
 
 /** A block with the validators of its epoch and, at a cutoff that changes them, those of the next. */
@@ -73,38 +102,61 @@ interface Leaves {
 }
 
 // A repeated entry is drawn more often.
-const DEVIATIONS = ["none", "payload", "payload", "payload", "state", "time", "parent", "validators"] as const;
+const DEVIATIONS = ["none", "payload", "payload", "payload", "state", "time", "far_time", "parent", "validators"] as const;
 
 export class Forger {
   readonly genesis: Genesis;
   private readonly chainId: string;
 
-  constructor(private readonly random: Random, validatorCount: number, firmCount: number) {
+  constructor(
+    private readonly random: Random,
+    validatorCount: number,
+    firmCount: number,
+  ) {
     const firms = Array.from({ length: firmCount }, (_, index) => ({
-      name: `firm${String(index).padStart(2, "0")}`, bond: 1_000_000n,
+      name: `firm${String(index).padStart(2, "0")}`,
+      bond: 1_000_000n,
     })).map((firm) => ({
       ...firm,
-      keys: [{ public_key: deriveEd25519Key(`${firm.name} admin`).publicKey, roles: 15n }, { public_key: deriveEd25519Key(`${firm.name} desk`).publicKey, roles: 2n }],
+      keys: [
+        { public_key: deriveEd25519Key(`${firm.name} admin`).publicKey, roles: 15n },
+        { public_key: deriveEd25519Key(`${firm.name} desk`).publicKey, roles: 2n },
+      ],
     }));
     this.genesis = {
-      version: 1n, name: "forgedchain", time: GENESIS_TIME,
+      version: 1n,
+      name: "forgedchain",
+      time: GENESIS_TIME,
       parameters: {
-        block_interval_ms: 1000n, max_clock_drift_ms: 2000n, epoch_length: BigInt(EPOCH_LENGTH), reference_window: 120n, max_block_bytes: 1n << 24n,
-        max_block_signatures: 65536n, evidence_max_age_heights: 1209600n, evidence_max_age_ms: 1209600000n, bond_per_power: 1n,
+        block_interval_ms: 1000n,
+        max_clock_drift_ms: 2000n,
+        epoch_length: BigInt(EPOCH_LENGTH),
+        reference_window: 120n,
+        max_block_bytes: 1n << 24n,
+        max_block_signatures: 65536n,
+        evidence_max_age_heights: 1209600n,
+        evidence_max_age_ms: 1209600000n,
+        bond_per_power: 1n,
       },
-      firms, assets: [{ asset: "USD/2", issuer: "firm00" }], bond_asset: "USD/2", auditors: [], accounts_hash: deriveHash("accounts"),
+      firms,
+      assets: [{ asset: "USD/2", issuer: "firm00" }],
+      bond_asset: "USD/2",
+      auditors: [],
+      accounts_hash: deriveHash("accounts"),
       validators: Array.from({ length: validatorCount }, (_, index) =>
-        createValidator(index, `v${String(index).padStart(3, "0")}`, getElement(firms, index % firmCount).name, BigInt(5 + random.drawInteger(4)))),
+        createValidator(
+          index,
+          `v${String(index).padStart(3, "0")}`,
+          getElement(firms, index % firmCount).name,
+          BigInt(5 + random.drawInteger(4)),
+        ),
+      ),
     };
     this.chainId = hashGenesis(this.genesis);
   }
 
-  static encodeFile(value: object): Uint8Array {
-    return Buffer.from(formatJson(value).replace(DECIMAL_STRING_MEMBERS, '"$1":"$2"'));
-  }
-
   private encodeProof(kind: string, members: object): Uint8Array {
-    return Forger.encodeFile({ format: "zuvaro-proof", version: 1, kind, chain_id: this.chainId, ...members });
+    return encodeFile({ format: "zuvaro-proof", version: 1, kind, chain_id: this.chainId, ...members });
   }
 
   /** Signs with a random quorum, or with any random subset. */
@@ -117,21 +169,36 @@ export class Forger {
     let secretKey = 0n;
     for (const signer of signers) {
       const index = validators.indexOf(signer);
-      bitmap.writeUInt8(bitmap.readUInt8(index >> 3) | (1 << index % 8), index >> 3);
+      bitmap.writeUInt8(bitmap.readUInt8(index >> 3) | (1 << (index % 8)), index >> 3);
       secretKey += secretKeys.get(signer.public_key) ?? 0n;
     }
-    return { signers: bitmap.toString("hex"), signature: signBls(MESSAGE_TAG, secretKey, encodeStatementMessage(this.chainId, statement)) };
+    return {
+      signers: bitmap.toString("hex"),
+      signature: signBls(MESSAGE_TAG, secretKey, encodeStatementMessage(this.chainId, statement)),
+    };
   }
 
   /** Reorders and reweights a set, and adds validators under true, borrowed and unregistered names. */
   private drawValidatorSet(current: Validator[]): Validator[] {
     const { random } = this;
-    const next = current.filter((_, index) => index === 0 || random.drawBoolean(70)).reverse()
-      .map((validator) => ({ ...validator, power: BigInt(1 + random.drawInteger(9)), firm: random.drawBoolean(10) ? "firm01" : validator.firm }));
+    const next = current
+      .filter((_, index) => index === 0 || random.drawBoolean(70))
+      .reverse()
+      .map((validator) => ({
+        ...validator,
+        power: BigInt(1 + random.drawInteger(9)),
+        firm: random.drawBoolean(10) ? "firm01" : validator.firm,
+      }));
     for (const keyIndex of [1, 100, 101]) {
       const firm = random.drawElement(["firm00", "firm01", "outsider"]);
       const name = random.drawElement(["v001", "v002", `n${keyIndex}`]);
-      const added = createValidator(keyIndex, name, firm, BigInt(1 + random.drawInteger(30)), random.drawElement([`${firm} admin`, `${firm} admin`, `${firm} desk`, "firm02 admin"]));
+      const added = createValidator(
+        keyIndex,
+        name,
+        firm,
+        BigInt(1 + random.drawInteger(30)),
+        random.drawElement([`${firm} admin`, `${firm} admin`, `${firm} desk`, "firm02 admin"]),
+      );
       const isRepeated = next.some((validator) => validator.name === name || validator.public_key === added.public_key);
       if (!isRepeated || random.drawBoolean(2)) next.push(added);
     }
@@ -149,13 +216,24 @@ export class Forger {
     while (blocks.length < height) {
       const parent = blocks.at(-1);
       const offset = blocks.length % EPOCH_LENGTH;
-      const validators = (offset === 0 ? blocks.at(-3)?.nextValidators : undefined) ?? parent?.validators ?? this.genesis.validators;
+      const validators =
+        (offset === 0 ? blocks.at(-3)?.nextValidators : undefined) ?? parent?.validators ?? this.genesis.validators;
       const isCutoff = offset === EPOCH_LENGTH - 3;
-      const nextValidators = isCutoff && (deviation === "validators" || this.random.drawBoolean(30)) ? this.drawValidatorSet(validators) : undefined;
-      const context: Context = parent ? this.createNextContext(parent.header) : {
-        height: 1n, parent_hash: this.chainId, parent_time: GENESIS_TIME, state_root: ZERO_HASH, results_root: ZERO_HASH,
-        history_root: ZERO_HASH, validators_hash: ZERO_HASH, next_validators_hash: ZERO_HASH, parameters_hash: ZERO_HASH,
-      };
+      const nextValidators =
+        isCutoff && (deviation === "validators" || this.random.drawBoolean(30)) ? this.drawValidatorSet(validators) : undefined;
+      const context: Context = parent
+        ? this.createNextContext(parent.header)
+        : {
+            height: 1n,
+            parent_hash: this.chainId,
+            parent_time: GENESIS_TIME,
+            state_root: ZERO_HASH,
+            results_root: ZERO_HASH,
+            history_root: ZERO_HASH,
+            validators_hash: ZERO_HASH,
+            next_validators_hash: ZERO_HASH,
+            parameters_hash: ZERO_HASH,
+          };
       context.validators_hash = hashValidators(validators);
       context.next_validators_hash = isCutoff ? hashValidators(nextValidators ?? validators) : ZERO_HASH;
       const applied = blocks.length === prefix.length ? deviation : "none";
@@ -163,7 +241,11 @@ export class Forger {
       if (applied === "parent") context.parent_hash = deriveHash("false parent");
       if (applied === "time") context.parent_time -= 1000n * BigInt(1 + this.random.drawInteger(8));
       const payload = {
-        time: context.parent_time + 1000n, proposer: applied === "payload" ? 1n : 0n, transaction_root: ZERO_HASH, evidence_root: ZERO_HASH, participation_hash: ZERO_HASH,
+        time: applied === "far_time" ? 1n << 63n : context.parent_time + 1000n,
+        proposer: applied === "payload" ? 1n : 0n,
+        transaction_root: ZERO_HASH,
+        evidence_root: ZERO_HASH,
+        participation_hash: ZERO_HASH,
       };
       blocks.push({ header: { context, payload }, validators, nextValidators });
     }
@@ -176,7 +258,9 @@ export class Forger {
   }
 
   private signEpochProofs(branch: Block[], epochCount: number): EpochProof[] {
-    return branch.filter((_, index) => index % EPOCH_LENGTH === EPOCH_LENGTH - 3).slice(0, epochCount)
+    return branch
+      .filter((_, index) => index % EPOCH_LENGTH === EPOCH_LENGTH - 3)
+      .slice(0, epochCount)
       .map((block) => ({ header: block.header, commit: this.signCommit(block), next_validators: block.nextValidators }));
   }
 
@@ -185,17 +269,31 @@ export class Forger {
     const drawAmount = () => random.drawElement([1n, 127n, 128n, 125_000n, 125_000n, (1n << 63n) - 1n, 0n, 1n << 63n]);
     const kind = reference ? "transfer" : random.drawElement(OUTCOME_KINDS);
     const asset = random.drawElement(["USD/2", "JPY/0", "ABCDEFGHIJ12/18"]);
-    const text = reference ?? random.drawElement(["INV-1", "INV-2", " ", "\u{1f600}\u202e\ufffd", "é".repeat(32), "é".repeat(32) + "x", "", "a\u0085"]);
+    const text =
+      reference ??
+      random.drawElement(["INV-1", "INV-2", " ", "\u{1f600}\u202e\ufffd", "é".repeat(32), "é".repeat(32) + "x", "", "a\u0085"]);
     const firm = random.drawElement([0n, 1n, 65535n]);
-    const transfer = { debit_account: random.drawElement([0n, 1n, (1n << 64n) - 1n]), credit_account: 1n, amount: reference ? 125_000n : drawAmount(), asset, reference: text };
+    const transfer = {
+      debit_account: random.drawElement([0n, 1n, (1n << 64n) - 1n]),
+      credit_account: 1n,
+      amount: reference ? 125_000n : drawAmount(),
+      asset,
+      reference: text,
+    };
     return {
       outcome: {
-        salt: deriveHash("salt").slice(32), kind, status: random.drawElement(OUTCOME_STATUSES), firm,
-        group_size: random.drawElement([0n, 0n, 2n, 17n]), group_index: random.drawElement([0n, 0n, 1n, 2n]),
-        transfer: kind === "action" ? undefined : transfer, action: kind === "action" ? { reference: text, hash: deriveHash("action") } : undefined,
+        salt: deriveHash("salt").slice(32),
+        kind,
+        status: random.drawElement(OUTCOME_STATUSES),
+        firm,
+        group_size: random.drawElement([0n, 0n, 2n, 17n]),
+        group_index: random.drawElement([0n, 0n, 1n, 2n]),
+        transfer: kind === "action" ? undefined : transfer,
+        action: kind === "action" ? { reference: text, hash: deriveHash("action") } : undefined,
       },
       account: { id: transfer.debit_account, firm, asset, balance: drawAmount(), is_closed: random.drawBoolean(30) },
-      index: BigInt(random.drawInteger(4)), path: [hashBytes("00"), hashBytes("01")],
+      index: BigInt(random.drawInteger(4)),
+      path: [hashBytes("00"), hashBytes("01")],
     };
   }
 
@@ -203,29 +301,58 @@ export class Forger {
   signProof(branch: Block[], kind: "commit" | "receipt" | "account", reference?: string): Uint8Array {
     const block = getElement(branch, branch.length - 1);
     const epochCount = Math.floor((branch.length - 1) / EPOCH_LENGTH) + (this.random.drawBoolean(20) ? 1 : 0);
-    const members = { epoch_proofs: this.signEpochProofs(branch, epochCount), header: block.header, commit: this.signCommit(block) };
+    const members = {
+      epoch_proofs: this.signEpochProofs(branch, epochCount),
+      header: block.header,
+      commit: this.signCommit(block),
+    };
     if (kind === "commit") return this.encodeProof(kind, members);
 
     const { outcome, account, index, path } = this.drawLeaves(reference);
     const nextContext = this.createNextContext(block.header);
-    if (kind === "account") nextContext.state_root = hashState(computeMerkleRoot(hashAccount(account, outcome.salt), index, 4n, path), ZERO_HASH);
+    if (kind === "account")
+      nextContext.state_root = hashState(computeMerkleRoot(hashAccount(account, outcome.salt), index, 4n, path), ZERO_HASH);
     else nextContext.results_root = computeMerkleRoot(hashOutcome(outcome), index, 4n, path);
-    const confirmation = { next_context: nextContext, confirm: this.signStatement(block.validators, createConfirm(block.header.context, nextContext), true) };
-    return this.encodeProof(kind, kind === "receipt"
-      ? { ...members, receipt: { ...confirmation, outcome_count: 4, index, outcome, proof: path } }
-      : { ...members, ...confirmation, account_proof: { account, salt: outcome.salt, index, account_count: 4, path, remainder_hash: ZERO_HASH } });
+    const confirmation = {
+      next_context: nextContext,
+      confirm: this.signStatement(block.validators, createConfirm(block.header.context, nextContext), true),
+    };
+    return this.encodeProof(
+      kind,
+      kind === "receipt"
+        ? { ...members, receipt: { ...confirmation, outcome_count: 4, index, outcome, proof: path } }
+        : {
+            ...members,
+            ...confirmation,
+            account_proof: { account, salt: outcome.salt, index, account_count: 4, path, remainder_hash: ZERO_HASH },
+          },
+    );
   }
 
   private signEvidenceSide(branch: Block[]) {
     const { random } = this;
     const { header } = getElement(branch, branch.length - 1);
-    const type = random.drawElement(["proposal", "prevote", "precommit", "precommit", "precommit", "confirm", "confirm"] as const);
-    const statement = type === "confirm" ? createConfirm(header.context, this.createNextContext(header)) : { ...createPrecommit(header, BigInt(random.drawInteger(2))), type };
+    const type = random.drawElement([
+      "proposal",
+      "prevote",
+      "precommit",
+      "precommit",
+      "precommit",
+      "confirm",
+      "confirm",
+    ] as const);
+    const statement =
+      type === "confirm"
+        ? createConfirm(header.context, this.createNextContext(header))
+        : { ...createPrecommit(header, BigInt(random.drawInteger(2))), type };
     if (random.drawBoolean(3)) statement.parent_time++;
     const epoch = Math.floor((random.drawBoolean(85) ? branch.length - 1 : random.drawInteger(branch.length)) / EPOCH_LENGTH);
     const { validators } = getElement(branch, epoch * EPOCH_LENGTH);
     const aggregate = this.signStatement(validators, statement, random.drawBoolean(70));
-    return { epoch_proofs: this.signEpochProofs(branch, epoch), statement: { ...statement, ...aggregate, validators_hash: hashValidators(validators) } };
+    return {
+      epoch_proofs: this.signEpochProofs(branch, epoch),
+      statement: { ...statement, ...aggregate, validators_hash: hashValidators(validators) },
+    };
   }
 
   /** Returns a proof, two proofs or evidence from two branches of a random fork. */
@@ -239,15 +366,29 @@ export class Forger {
     const checkpointBlock = random.drawBoolean(15) ? first[EPOCH_LENGTH] : undefined;
     const anchor = checkpointBlock
       ? this.encodeProof("checkpoint", { epoch_length: EPOCH_LENGTH, epoch: 1, validators: checkpointBlock.validators })
-      : Forger.encodeFile(this.genesis);
+      : encodeFile(this.genesis);
     switch (random.drawElement(["proof", "pair", "pair", "evidence", "evidence"] as const)) {
       case "proof":
         return { anchor, files: [this.signProof(second, random.drawElement(["receipt", "receipt", "account"] as const))] };
       case "pair":
-        return { anchor, files: [first, second].map((branch) => this.signProof(branch, random.drawElement(["commit", "commit", "receipt"] as const), "INV-1")) };
+        return {
+          anchor,
+          files: [first, second].map((branch) =>
+            this.signProof(branch, random.drawElement(["commit", "commit", "receipt"] as const), "INV-1"),
+          ),
+        };
       case "evidence": {
         const context = random.drawBoolean(50) ? second.at(-1)?.header.context : undefined;
-        return { anchor, files: [this.encodeProof("evidence", { first: this.signEvidenceSide(first), second: this.signEvidenceSide(second), second_context: context })] };
+        return {
+          anchor,
+          files: [
+            this.encodeProof("evidence", {
+              first: this.signEvidenceSide(first),
+              second: this.signEvidenceSide(second),
+              second_context: context,
+            }),
+          ],
+        };
       }
     }
   }

@@ -7,11 +7,67 @@ const NUMBER_TEXTS = ["0", "1", "2", "-0", "-1", "01", "1.0", "1e0", "255", "256
   [32n, 50n, 53n, 63n, 64n].flatMap((bitCount) => [String((1n << bitCount) - 1n), String(1n << bitCount)]),
 );
 const STRINGS = [
-  "", " ", "+1", "00", "é", "\0", "\ud800", "\ufffd", "x".repeat(65), "x".repeat(256), "ff".repeat(513), "USD/02", "USD/19", "usd/2", "USD",
-  "commit", "receipt", "account", "evidence", "checkpoint", "proposal", "prevote", "precommit", "confirm", "timeout", "credit", "action", "unknown",
+  "",
+  " ",
+  "+1",
+  "00",
+  "é",
+  "\0",
+  "\ud800",
+  "\ufffd",
+  "x".repeat(65),
+  "x".repeat(256),
+  "ff".repeat(513),
+  "USD/02",
+  "USD/19",
+  "usd/2",
+  "USD",
+  "commit",
+  "receipt",
+  "account",
+  "evidence",
+  "checkpoint",
+  "proposal",
+  "prevote",
+  "precommit",
+  "confirm",
+  "timeout",
+  "credit",
+  "action",
+  "unknown",
 ];
-const INSERTED_TEXTS = [" ", "\t", "\r\n", "\f", "\v", "\u00a0", "\u2028", "\ufeff", "\0", ",", "/**/", "\\", "\\/", "\\u0030", "\\udc00", '"', "0", "[", "}"];
-const OPTIONAL_MEMBERS = ["next_validators", "second_context", "receipt", "action", "transfer", "account_proof", "confirm", "", "__proto__"];
+const INSERTED_TEXTS = [
+  " ",
+  "\t",
+  "\r\n",
+  "\f",
+  "\v",
+  "\u00a0",
+  "\u2028",
+  "\ufeff",
+  "\0",
+  ",",
+  "/**/",
+  "\\",
+  "\\/",
+  "\\u0030",
+  "\\udc00",
+  '"',
+  "0",
+  "[",
+  "}",
+];
+const OPTIONAL_MEMBERS = [
+  "next_validators",
+  "second_context",
+  "receipt",
+  "action",
+  "transfer",
+  "account_proof",
+  "confirm",
+  "",
+  "__proto__",
+];
 
 interface Node {
   name: string;
@@ -21,8 +77,10 @@ interface Node {
 
 function listNodes(parent: Json, parentName = ""): Node[] {
   let children: Node[] = [];
-  if (parent instanceof Map) children = [...parent].map(([name, value]) => ({ name, value, replaceValue: (next) => parent.set(name, next) }));
-  if (Array.isArray(parent)) children = parent.map((value, index) => ({ name: `${parentName}[]`, value, replaceValue: (next) => (parent[index] = next) }));
+  if (parent instanceof Map)
+    children = [...parent].map(([name, value]) => ({ name, value, replaceValue: (next) => parent.set(name, next) }));
+  if (Array.isArray(parent))
+    children = parent.map((value, index) => ({ name: `${parentName}[]`, value, replaceValue: (next) => (parent[index] = next) }));
   return children.flatMap((child) => [child, ...listNodes(child.value, child.name)]);
 }
 
@@ -39,8 +97,17 @@ function mutateString(random: Random, text: string): string {
   const index = random.drawBoolean(25) ? 0 : random.drawInteger(text.length + 1);
   const replaceDigit = text.slice(0, index) + random.drawInteger(16).toString(16) + text.slice(index + 1);
   return random.drawElement([
-    replaceDigit, replaceDigit, replaceDigit, text.toUpperCase(), text.slice(2), `${text}00`, `${text}\n`, "0".repeat(text.length),
-    random.drawElement(STRINGS), random.drawElement(STRINGS), random.drawElement(NUMBER_TEXTS),
+    replaceDigit,
+    replaceDigit,
+    replaceDigit,
+    text.toUpperCase(),
+    text.slice(2),
+    `${text}00`,
+    `${text}\n`,
+    "0".repeat(text.length),
+    random.drawElement(STRINGS),
+    random.drawElement(STRINGS),
+    random.drawElement(NUMBER_TEXTS),
   ]);
 }
 
@@ -49,25 +116,40 @@ function mutateValue(random: Random, value: Json, donors: Node[]): Json {
   if (typeof value === "string") return mutateString(random, value);
   if (value instanceof JsonNumber) {
     const isShifted = /^\d+$/.test(value.text) && random.drawBoolean(50);
-    return new JsonNumber(isShifted ? String(BigInt(value.text) + random.drawElement([1n, -1n, 6n, -6n])) : random.drawElement(NUMBER_TEXTS));
+    return new JsonNumber(
+      isShifted ? String(BigInt(value.text) + random.drawElement([1n, -1n, 6n, -6n])) : random.drawElement(NUMBER_TEXTS),
+    );
   }
-  if (Array.isArray(value)) return random.drawElement([value.slice(1), value.slice(0, -1), value.toReversed(), [...value, ...value.slice(-1)]]);
+  if (Array.isArray(value))
+    return random.drawElement([value.slice(1), value.slice(0, -1), value.toReversed(), [...value, ...value.slice(-1)]]);
   if (!(value instanceof Map)) return !value;
   const members = [...value];
   const removedIndex = random.drawInteger(members.length || 1);
   const addedName = random.drawElement(OPTIONAL_MEMBERS);
   const addedValue = random.drawElement<Json>([null, [], donors.find(({ name }) => name === addedName)?.value ?? ""]);
-  return new Map(random.drawElement([members.toReversed(), members.toSpliced(removedIndex, 1), [...members, [addedName, addedValue] as const]]));
+  return new Map(
+    random.drawElement([
+      members.toReversed(),
+      members.toSpliced(removedIndex, 1),
+      [...members, [addedName, addedValue] as const],
+    ]),
+  );
 }
 
 function mutateBytes(random: Random, file: Uint8Array): Uint8Array {
   const index = random.drawBoolean(20) ? random.drawElement([0, file.length]) : random.drawInteger(file.length + 1);
   const [head, tail] = [file.subarray(0, index), file.subarray(index)];
   const escaped = Buffer.from(`\\u00${Buffer.from(tail.subarray(0, 1)).toString("hex")}`);
-  return Buffer.concat(random.drawElement([
-    [head], [head, tail.subarray(1)], [head, Uint8Array.of(random.drawInteger(256)), tail.subarray(1)], [head, escaped, tail.subarray(1)],
-    [head, Buffer.from(random.drawElement(INSERTED_TEXTS)), tail], [head, Buffer.from(random.drawElement(INSERTED_TEXTS)), tail],
-  ]));
+  return Buffer.concat(
+    random.drawElement([
+      [head],
+      [head, tail.subarray(1)],
+      [head, Uint8Array.of(random.drawInteger(256)), tail.subarray(1)],
+      [head, escaped, tail.subarray(1)],
+      [head, Buffer.from(random.drawElement(INSERTED_TEXTS)), tail],
+      [head, Buffer.from(random.drawElement(INSERTED_TEXTS)), tail],
+    ]),
+  );
 }
 
 /** Returns `file` with one edit. Some edits copy the value of an equally named member from `file` or `donorFile`. */

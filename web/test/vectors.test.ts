@@ -3,7 +3,12 @@ import { test } from "node:test";
 import { parseAnchor, verifyFiles } from "../verifier/index.js";
 import { listVectors } from "./cases.js";
 
-for (const { name, anchor, files: [file, secondFile], expected } of listVectors()) {
+for (const {
+  name,
+  anchor,
+  files: [file, secondFile],
+  expected,
+} of listVectors()) {
   await test(name, () => {
     assert.ok(file);
     const verdict = verifyFiles(parseAnchor(anchor), file, secondFile);

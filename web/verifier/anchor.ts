@@ -27,8 +27,12 @@ function convertCheckpoint(value: Json): Anchor {
 function convertGenesis(value: Json): Anchor {
   const genesis = decodeGenesis(value, "genesis");
   return {
-    chainId: hashGenesis(genesis), chainName: genesis.name, epochLength: genesis.parameters.epoch_length, epoch: 0n,
-    set: createValidatorSet(genesis.validators), firms: genesis.firms,
+    chainId: hashGenesis(genesis),
+    chainName: genesis.name,
+    epochLength: genesis.parameters.epoch_length,
+    epoch: 0n,
+    set: createValidatorSet(genesis.validators),
+    firms: genesis.firms,
   };
 }
 

@@ -16,22 +16,22 @@ export interface VerifiedStatement {
   readonly context?: Context | undefined;
 }
 
-function checkRanges(height: bigint, ...times: bigint[]): void {
+function checkHeight(height: bigint): void {
   requireValid(height >= 1n && height <= MAX_HEIGHT_OR_TIME, `height ${height} is not 1 to 2^53-1`);
-  for (const time of times) requireValid(time <= MAX_HEIGHT_OR_TIME, `time ${time} exceeds 2^53-1`);
-}
-
-export function checkHeaderRanges({ context, payload }: Header): void {
-  checkRanges(context.height, context.parent_time, payload.time);
 }
 
 /** Checks the fields, the bitmap and the signature of `statement`. It needs no quorum. */
 export function verifyStatement(anchor: Anchor, set: ValidatorSet, epoch: bigint, statement: SignedStatement): VerifiedStatement {
   requireValid(statement.type !== "timeout", "a timeout is never evidence");
-  checkRanges(statement.height, statement.parent_time);
+  checkHeight(statement.height);
+  requireValid(statement.parent_time <= MAX_HEIGHT_OR_TIME, `parent_time ${statement.parent_time} exceeds 2^53-1`);
   requireValid(statement.type !== "confirm" || statement.round === 0n, `confirm has round ${statement.round}, expected 0`);
   const signers = selectSigners(set, statement.signers);
-  const isSigned = verifyAggregate(signers.map((signer) => signer.public_key), encodeStatementMessage(anchor.chainId, statement), statement.signature);
+  const isSigned = verifyAggregate(
+    signers.map((signer) => signer.public_key),
+    encodeStatementMessage(anchor.chainId, statement),
+    statement.signature,
+  );
   requireValid(isSigned, `the ${statement.type} signature of height ${statement.height} does not verify`);
   return { statement, signers, set, epoch };
 }
@@ -44,7 +44,10 @@ export class EpochChain {
   lastEpoch: bigint;
   private readonly sets = new Map<bigint, ValidatorSet>();
 
-  constructor(private readonly anchor: Anchor, proofs: readonly EpochProof[]) {
+  constructor(
+    private readonly anchor: Anchor,
+    proofs: readonly EpochProof[],
+  ) {
     this.lastSet = anchor.set;
     this.lastEpoch = anchor.epoch;
     this.sets.set(anchor.epoch, anchor.set);
@@ -60,12 +63,14 @@ export class EpochChain {
   }
 
   private followProof({ header, commit, next_validators: nextValidators }: EpochProof): void {
-    checkHeaderRanges(header);
     const { height, next_validators_hash: expectedHash } = header.context;
     const { set, epoch } = this.findSet(height);
     const cutoffHeight = (epoch + 1n) * this.anchor.epochLength - 2n;
     requireValid(height === cutoffHeight, `height ${height} is not the cutoff ${cutoffHeight} of epoch ${epoch}`);
-    requireValid((nextValidators ? hashValidators(nextValidators) : set.hash) === expectedHash, "the next set does not hash to next_validators_hash");
+    requireValid(
+      (nextValidators ? hashValidators(nextValidators) : set.hash) === expectedHash,
+      "the next set does not hash to next_validators_hash",
+    );
     this.cutoffs.push(this.verifyCommit(header, commit));
     this.lastSet = nextValidators ? createValidatorSet(nextValidators) : set;
     this.lastEpoch = epoch + 1n;
@@ -73,9 +78,13 @@ export class EpochChain {
   }
 
   private findSet(height: bigint): { set: ValidatorSet; epoch: bigint } {
+    checkHeight(height);
     const epoch = getEpoch(this.anchor, height);
     const set = this.sets.get(epoch);
-    requireTrusted(set !== undefined, `height ${height} is in epoch ${epoch}, but only the validators of epochs ${this.anchor.epoch} to ${this.lastEpoch} are known`);
+    requireTrusted(
+      set !== undefined,
+      `height ${height} is in epoch ${epoch}, but only the validators of epochs ${this.anchor.epoch} to ${this.lastEpoch} are known`,
+    );
     return { set, epoch };
   }
 
@@ -84,11 +93,17 @@ export class EpochChain {
     const { set, epoch } = this.findSet(context.height);
     try {
       const verified = verifyStatement(this.anchor, set, epoch, statement);
-      requireValid(isQuorum(verified.signers, set), `the ${statement.type} has power ${sumPower(verified.signers)} of ${set.totalPower}, which is no quorum`);
+      requireValid(
+        isQuorum(verified.signers, set),
+        `the ${statement.type} has power ${sumPower(verified.signers)} of ${set.totalPower}, which is no quorum`,
+      );
       return { ...verified, context };
     } catch (error) {
       if (!(error instanceof ProofError) || context.validators_hash === set.hash) throw error;
-      throw new ProofError(`the header names another validator set than that of epoch ${epoch}, and ${error.message}`, "untrusted");
+      throw new ProofError(
+        `the header names another validator set than that of epoch ${epoch}, and ${error.message}`,
+        "untrusted",
+      );
     }
   }
 

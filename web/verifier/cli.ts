@@ -27,19 +27,25 @@ function formatRows(rows: Row[]): string {
 
 function formatReport(anchor: Anchor, verdict: Verdict): string {
   const firms = groupByFirm(verdict.culprits).map(({ firm, power, culprits }): Row => [
-    firm || "No proven firm", `${formatShare(power, verdict.total_power)}  ${culprits.map(describeCulprit).join(", ")}`,
+    firm || "No proven firm",
+    `${formatShare(power, verdict.total_power)}  ${culprits.map(describeCulprit).join(", ")}`,
   ]);
   return [
     summarizeVerdict(verdict).join("\n"),
     formatRows([["Verdict", verdict.verdict], ["Chain id", anchor.chainId], ...listFacts(verdict)]),
-    ...(verdict.statements ?? []).map((statement, index) => `Statement ${index + 1}\n${formatRows(describeStatement(statement))}`),
+    ...(verdict.statements ?? []).map(
+      (statement, index) => `Statement ${index + 1}\n${formatRows(describeStatement(statement))}`,
+    ),
     formatRows(firms),
-  ].filter(Boolean).join("\n\n");
+  ]
+    .filter(Boolean)
+    .join("\n\n");
 }
 
 async function runCommand(): Promise<number> {
   const { values, positionals } = parseArgs({
-    allowPositionals: true, options: { genesis: { type: "string" }, json: { type: "boolean" }, help: { type: "boolean", short: "h" } },
+    allowPositionals: true,
+    options: { genesis: { type: "string" }, json: { type: "boolean" }, help: { type: "boolean", short: "h" } },
   });
   if (values.help) {
     console.log(USAGE);
@@ -51,7 +57,11 @@ async function runCommand(): Promise<number> {
   }
   const anchorFile = await readBoundedFile(values.genesis);
   const anchor = labelErrors(values.genesis, () => parseAnchor(anchorFile));
-  const verdict = verifyFiles(anchor, await readBoundedFile(path), secondPath === undefined ? undefined : await readBoundedFile(secondPath));
+  const verdict = verifyFiles(
+    anchor,
+    await readBoundedFile(path),
+    secondPath === undefined ? undefined : await readBoundedFile(secondPath),
+  );
   console.log(values.json ? formatJson(verdict) : formatReport(anchor, verdict));
   return isProven(verdict) ? 0 : 1;
 }

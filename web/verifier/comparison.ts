@@ -19,12 +19,15 @@ function combineStatements(firsts: readonly VerifiedStatement[], seconds: readon
 
 function isBetter(candidate: Candidate, best: Candidate): boolean {
   if (candidate.rank !== best.rank) return candidate.rank > best.rank;
-  const shareDifference = candidate.verdict.culprit_power * best.verdict.total_power - best.verdict.culprit_power * candidate.verdict.total_power;
+  const shareDifference =
+    candidate.verdict.culprit_power * best.verdict.total_power - best.verdict.culprit_power * candidate.verdict.total_power;
   return shareDifference === 0n ? candidate.verdict.height < best.verdict.height : shareDifference > 0n;
 }
 
 export function compareProofs(anchor: Anchor, first: VerifiedProof, second: VerifiedProof): Verdict {
-  const cutoffPairs = first.cutoffs.flatMap((cutoff, index) => combineStatements([cutoff], second.cutoffs.slice(index, index + 1)));
+  const cutoffPairs = first.cutoffs.flatMap((cutoff, index) =>
+    combineStatements([cutoff], second.cutoffs.slice(index, index + 1)),
+  );
   const divergentEpoch = cutoffPairs.find(([a, b]) => a.statement.context_hash !== b.statement.context_hash)?.[0].epoch;
   const pairs = [
     ...cutoffPairs,
@@ -40,5 +43,8 @@ export function compareProofs(anchor: Anchor, first: VerifiedProof, second: Veri
     const candidate = { verdict, rank: verdict.culprits.length === 0 ? 0 : mayBeForged ? 1 : 2 };
     if (!best || isBetter(candidate, best)) best = candidate;
   }
-  return best?.verdict ?? createVerdict("no_conflict", { reason: "both proofs are valid, and no two of their certificates contradict each other" });
+  return (
+    best?.verdict ??
+    createVerdict("no_conflict", { reason: "both proofs are valid, and no two of their certificates contradict each other" })
+  );
 }

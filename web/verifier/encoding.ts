@@ -2,8 +2,16 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import {
-  OUTCOME_KINDS, OUTCOME_STATUSES, STATEMENT_TYPES,
-  type Account, type Context, type Genesis, type Header, type Outcome, type Statement, type Validator,
+  OUTCOME_KINDS,
+  OUTCOME_STATUSES,
+  STATEMENT_TYPES,
+  type Account,
+  type Context,
+  type Genesis,
+  type Header,
+  type Outcome,
+  type Statement,
+  type Validator,
 } from "./schema.js";
 
 function encodeInteger(value: bigint | number, byteCount: number): string {
@@ -58,35 +66,76 @@ function hashTagged(tag: string, ...parts: string[]): string {
 }
 
 export function hashValidators(validators: readonly Validator[]): string {
-  return hashTagged("validators", encodeList(validators, (validator) => [
-    encodeText(validator.name), encodeText(validator.firm), encodeInteger(validator.power, 8), validator.public_key,
-    validator.proof_of_possession, validator.node_key, encodeText(validator.address), validator.registration_key, validator.registration_signature,
-  ]));
+  return hashTagged(
+    "validators",
+    encodeList(validators, (validator) => [
+      encodeText(validator.name),
+      encodeText(validator.firm),
+      encodeInteger(validator.power, 8),
+      validator.public_key,
+      validator.proof_of_possession,
+      validator.node_key,
+      encodeText(validator.address),
+      validator.registration_key,
+      validator.registration_signature,
+    ]),
+  );
 }
 
 export function encodeRegistration(validator: Pick<Validator, "name" | "firm" | "public_key" | "node_key">): string {
-  return encodeTagged("registration", [encodeText(validator.name), encodeText(validator.firm), validator.public_key, validator.node_key]);
+  return encodeTagged("registration", [
+    encodeText(validator.name),
+    encodeText(validator.firm),
+    validator.public_key,
+    validator.node_key,
+  ]);
 }
 
 /** Returns the chain id. */
 export function hashGenesis(genesis: Genesis): string {
-  return hashTagged("genesis", encodeInteger(genesis.version, 1), encodeText(genesis.name), encodeInteger(genesis.time, 8),
+  return hashTagged(
+    "genesis",
+    encodeInteger(genesis.version, 1),
+    encodeText(genesis.name),
+    encodeInteger(genesis.time, 8),
     ...Object.values(genesis.parameters).map((value) => encodeInteger(value, 8)),
     encodeList(genesis.firms, (firm) => [
-      encodeText(firm.name), encodeList(firm.keys, (key) => [key.public_key, encodeInteger(key.roles, 1)]), encodeInteger(firm.bond, 8),
+      encodeText(firm.name),
+      encodeList(firm.keys, (key) => [key.public_key, encodeInteger(key.roles, 1)]),
+      encodeInteger(firm.bond, 8),
     ]),
     encodeList(genesis.assets, ({ asset, issuer }) => [encodeAsset(asset), encodeText(issuer)]),
-    encodeAsset(genesis.bond_asset), encodeList(genesis.auditors, (key) => [key]), hashValidators(genesis.validators), genesis.accounts_hash);
+    encodeAsset(genesis.bond_asset),
+    encodeList(genesis.auditors, (key) => [key]),
+    hashValidators(genesis.validators),
+    genesis.accounts_hash,
+  );
 }
 
 export function hashContext(context: Context): string {
-  return hashTagged("context", encodeInteger(context.height, 8), context.parent_hash, encodeInteger(context.parent_time, 8),
-    context.state_root, context.results_root, context.history_root, context.validators_hash, context.next_validators_hash, context.parameters_hash);
+  return hashTagged(
+    "context",
+    encodeInteger(context.height, 8),
+    context.parent_hash,
+    encodeInteger(context.parent_time, 8),
+    context.state_root,
+    context.results_root,
+    context.history_root,
+    context.validators_hash,
+    context.next_validators_hash,
+    context.parameters_hash,
+  );
 }
 
 function hashPayload(payload: Header["payload"]): string {
-  return hashTagged("payload", encodeInteger(payload.time, 8), encodeInteger(payload.proposer, 2), payload.transaction_root,
-    payload.evidence_root, payload.participation_hash);
+  return hashTagged(
+    "payload",
+    encodeInteger(payload.time, 8),
+    encodeInteger(payload.proposer, 2),
+    payload.transaction_root,
+    payload.evidence_root,
+    payload.participation_hash,
+  );
 }
 
 /** Returns the hash of the block that a proposal, prevote or precommit is for. */
@@ -95,7 +144,14 @@ export function hashBlock(statement: Statement): string {
 }
 
 function createStatement(type: Statement["type"], context: Context, round: bigint, valueHash: string): Statement {
-  return { type, height: context.height, round, parent_time: context.parent_time, context_hash: hashContext(context), value_hash: valueHash };
+  return {
+    type,
+    height: context.height,
+    round,
+    parent_time: context.parent_time,
+    context_hash: hashContext(context),
+    value_hash: valueHash,
+  };
 }
 
 export function createPrecommit(header: Header, round: bigint): Statement {
@@ -109,26 +165,50 @@ export function createConfirm(context: Context, nextContext: Context): Statement
 /** Returns the message that validators sign for `statement`, which is not a timeout. */
 export function encodeStatementMessage(chainId: string, statement: Statement): string {
   return encodeTagged("statement", [
-    chainId, encodeCode(STATEMENT_TYPES, statement.type), encodeInteger(statement.height, 8), encodeInteger(statement.round, 4),
-    encodeInteger(statement.parent_time, 8), statement.context_hash, statement.value_hash,
+    chainId,
+    encodeCode(STATEMENT_TYPES, statement.type),
+    encodeInteger(statement.height, 8),
+    encodeInteger(statement.round, 4),
+    encodeInteger(statement.parent_time, 8),
+    statement.context_hash,
+    statement.value_hash,
   ]);
 }
 
 /** Returns the leaf of an outcome that has exactly one of `action` and `transfer`. */
 export function hashOutcome({ action, transfer, ...outcome }: Outcome): string {
-  return hashBytes(outcome.salt, encodeCode(OUTCOME_KINDS, outcome.kind), encodeCode(OUTCOME_STATUSES, outcome.status),
-    encodeInteger(outcome.firm, 2), encodeInteger(outcome.group_size, 1), encodeInteger(outcome.group_index, 1),
+  return hashBytes(
+    outcome.salt,
+    encodeCode(OUTCOME_KINDS, outcome.kind),
+    encodeCode(OUTCOME_STATUSES, outcome.status),
+    encodeInteger(outcome.firm, 2),
+    encodeInteger(outcome.group_size, 1),
+    encodeInteger(outcome.group_index, 1),
     ...(action ? [action.hash, encodeUtf8(action.reference)] : []),
-    ...(transfer ? [
-      encodeVarint(transfer.debit_account), encodeVarint(transfer.credit_account), encodeVarint(transfer.amount),
-      encodeAsset(transfer.asset), encodeText(transfer.reference),
-    ] : []));
+    ...(transfer
+      ? [
+          encodeVarint(transfer.debit_account),
+          encodeVarint(transfer.credit_account),
+          encodeVarint(transfer.amount),
+          encodeAsset(transfer.asset),
+          encodeText(transfer.reference),
+        ]
+      : []),
+  );
 }
 
 export function hashAccount(account: Account, salt: string): string {
   const { code, decimals } = splitAsset(account.asset);
-  return hashBytes(salt, encodeInteger(account.id, 8), encodeInteger(account.balance, 8), encodeInteger(account.firm, 2),
-    encodeInteger(Number(account.is_closed), 1), encodeInteger(decimals, 1), encodeInteger(code.length, 1), encodeUtf8(code).padEnd(2 * (12 + 15), "0"));
+  return hashBytes(
+    salt,
+    encodeInteger(account.id, 8),
+    encodeInteger(account.balance, 8),
+    encodeInteger(account.firm, 2),
+    encodeInteger(Number(account.is_closed), 1),
+    encodeInteger(decimals, 1),
+    encodeInteger(code.length, 1),
+    encodeUtf8(code).padEnd(2 * (12 + 15), "0"),
+  );
 }
 
 export function hashState(accountsRoot: string, remainderHash: string): string {

@@ -15,7 +15,8 @@ const REASONS: Record<ConflictClass, string> = {
   equivocation: "the statements have the same type, height and round but different values; a validator signs once in a step",
   forward_lunatic: "the lower height has a parent time that is not lower; time rises along a validator's chain",
   amnesia: "two blocks were committed at one height in different rounds; a validator may sign both, so nobody is named",
-  broken_parent_link: "a committed header does not have the committed block below it as its parent; a validator may sign both, so nobody is named",
+  broken_parent_link:
+    "a committed header does not have the committed block below it as its parent; a validator may sign both, so nobody is named",
 };
 
 interface Conflict {
@@ -27,7 +28,8 @@ interface Conflict {
 function classifyStatements(a: Statement, b: Statement): Conflict | undefined {
   const { height } = a;
   if (height !== b.height) {
-    if (b.height === height + 1n && a.type === "confirm" && a.value_hash !== b.context_hash) return { class: "lunatic", height: b.height };
+    if (b.height === height + 1n && a.type === "confirm" && a.value_hash !== b.context_hash)
+      return { class: "lunatic", height: b.height };
     return a.parent_time >= b.parent_time ? { class: "forward_lunatic", height } : undefined;
   }
   if (a.context_hash !== b.context_hash || a.parent_time !== b.parent_time) return { class: "lunatic", height };
@@ -37,19 +39,27 @@ function classifyStatements(a: Statement, b: Statement): Conflict | undefined {
   return a.type === "precommit" ? { class: "amnesia", height } : undefined;
 }
 
-function findBrokenLink({ statement: parent }: VerifiedStatement, { statement: child, context }: VerifiedStatement): Conflict | undefined {
-  const isBroken = parent.type === "precommit" && child.height === parent.height + 1n && context && context.parent_hash !== hashBlock(parent);
+function findBrokenLink(
+  { statement: parent }: VerifiedStatement,
+  { statement: child, context }: VerifiedStatement,
+): Conflict | undefined {
+  const isBroken =
+    parent.type === "precommit" && child.height === parent.height + 1n && context && context.parent_hash !== hashBlock(parent);
   return isBroken ? { class: "broken_parent_link", height: parent.height } : undefined;
 }
 
 function isFinal(anchor: Anchor, { statement, signers, set, epoch }: VerifiedStatement): boolean {
-  return ["precommit", "confirm"].includes(statement.type) && isQuorum(signers, set) && epoch === getEpoch(anchor, statement.height);
+  return (
+    ["precommit", "confirm"].includes(statement.type) && isQuorum(signers, set) && epoch === getEpoch(anchor, statement.height)
+  );
 }
 
 function isRegisteredByFirm(anchor: Anchor, validator: Validator): boolean {
   const keys = anchor.firms.find(({ name }) => name === validator.firm)?.keys ?? [];
-  return keys.some((key) => key.public_key === validator.registration_key && (key.roles & ADMIN_ROLE) !== 0n) &&
-    verifyEd25519(validator.registration_key, encodeRegistration(validator), validator.registration_signature);
+  return (
+    keys.some((key) => key.public_key === validator.registration_key && (key.roles & ADMIN_ROLE) !== 0n) &&
+    verifyEd25519(validator.registration_key, encodeRegistration(validator), validator.registration_signature)
+  );
 }
 
 /** Attaches only the names that the anchor supports, because a faulty quorum can certify a set with any names. */
@@ -77,19 +87,29 @@ export function judgeStatements(anchor: Anchor, first: VerifiedStatement, second
 
   const isAttributable = conflict.class !== "amnesia" && conflict.class !== "broken_parent_link";
   const otherKeys = new Set(b.signers.map((signer) => signer.public_key));
-  const culprits = a.signers.filter((signer) => isAttributable && otherKeys.has(signer.public_key)).map((signer) => nameCulprit(anchor, signer));
+  const culprits = a.signers
+    .filter((signer) => isAttributable && otherKeys.has(signer.public_key))
+    .map((signer) => nameCulprit(anchor, signer));
   if (culprits.length === 0 && !isFork) return undefined;
   return createVerdict(culprits.length > 0 ? "culprits_named" : "fork_unattributed", {
-    ...conflict, culprits, culprit_power: sumPower(culprits), total_power: a.set.totalPower,
-    reason: REASONS[conflict.class] + (isAttributable && culprits.length === 0 ? "; but no key signed both, so nobody is named" : ""),
-    statements: [first.statement, second.statement], is_fork: isFork || undefined,
+    ...conflict,
+    culprits,
+    culprit_power: sumPower(culprits),
+    total_power: a.set.totalPower,
+    reason:
+      REASONS[conflict.class] + (isAttributable && culprits.length === 0 ? "; but no key signed both, so nobody is named" : ""),
+    statements: [first.statement, second.statement],
+    is_fork: isFork || undefined,
   });
 }
 
 function verifySide(anchor: Anchor, side: EvidenceSide): VerifiedStatement {
   const { lastSet, lastEpoch } = new EpochChain(anchor, side.epoch_proofs);
   const { validators_hash: validatorsHash, ...statement } = side.statement;
-  requireTrusted(validatorsHash === lastSet.hash, `validators_hash is not that of the set of epoch ${lastEpoch}, which the epoch proofs lead to`);
+  requireTrusted(
+    validatorsHash === lastSet.hash,
+    `validators_hash is not that of the set of epoch ${lastEpoch}, which the epoch proofs lead to`,
+  );
   return verifyStatement(anchor, lastSet, lastEpoch, statement);
 }
 
@@ -98,10 +118,16 @@ export function verifyEvidence(anchor: Anchor, file: ProofFile<"evidence">): Ver
   const first = labelErrors("first", () => verifySide(anchor, file.first));
   const second = labelErrors("second", () => verifySide(anchor, file.second));
   const context = file.second_context;
-  requireValid(!context || hashContext(context) === second.statement.context_hash, "second_context does not hash to the second context_hash");
-  return judgeStatements(anchor, first, { ...second, context }) ?? createVerdict("no_conflict", {
-    total_power: orderByHeight(first, second)[0].set.totalPower,
-    reason: "both statements are authentic, but validators that follow the protocol can have signed them",
-    statements: [first.statement, second.statement],
-  });
+  requireValid(
+    !context || hashContext(context) === second.statement.context_hash,
+    "second_context does not hash to the second context_hash",
+  );
+  return (
+    judgeStatements(anchor, first, { ...second, context }) ??
+    createVerdict("no_conflict", {
+      total_power: orderByHeight(first, second)[0].set.totalPower,
+      reason: "both statements are authentic, but validators that follow the protocol can have signed them",
+      statements: [first.statement, second.statement],
+    })
+  );
 }

@@ -17,7 +17,10 @@ export { formatJson, MAX_FILE_BYTES } from "./json.js";
 export { isProven, type Culprit, type Verdict } from "./verdict.js";
 
 function checkChainId(anchor: Anchor, proof: ProofFile<ProofKind>): void {
-  requireTrusted(proof.chain_id === anchor.chainId, `the proof is for chain ${proof.chain_id}, but the anchor is for chain ${anchor.chainId}`);
+  requireTrusted(
+    proof.chain_id === anchor.chainId,
+    `the proof is for chain ${proof.chain_id}, but the anchor is for chain ${anchor.chainId}`,
+  );
 }
 
 function verifyOneFile(anchor: Anchor, file: Uint8Array): Verdict {

@@ -40,19 +40,27 @@ export function parseJson(file: Uint8Array): Json {
     addValue(container);
     requireValid(containers.push(container) <= MAX_DEPTH, `JSON is nested deeper than ${MAX_DEPTH} levels`);
   };
-  visit(text, {
-    onObjectBegin: () => { openContainer(new Map()); },
-    onArrayBegin: () => { openContainer([]); },
-    onObjectEnd: () => containers.pop(),
-    onArrayEnd: () => containers.pop(),
-    onObjectProperty: (name) => (memberName = name),
-    onLiteralValue: (value: string | number | boolean | null, offset, length) => {
-      addValue(typeof value === "number" ? new JsonNumber(text.slice(offset, offset + length)) : value);
+  visit(
+    text,
+    {
+      onObjectBegin: () => {
+        openContainer(new Map());
+      },
+      onArrayBegin: () => {
+        openContainer([]);
+      },
+      onObjectEnd: () => containers.pop(),
+      onArrayEnd: () => containers.pop(),
+      onObjectProperty: (name) => (memberName = name),
+      onLiteralValue: (value: string | number | boolean | null, offset, length) => {
+        addValue(typeof value === "number" ? new JsonNumber(text.slice(offset, offset + length)) : value);
+      },
+      onError: (code, _offset, _length, line, column) => {
+        throw new ProofError(`malformed JSON at line ${line + 1}, column ${column + 1}: ${printParseErrorCode(code)}`);
+      },
     },
-    onError: (code, _offset, _length, line, column) => {
-      throw new ProofError(`malformed JSON at line ${line + 1}, column ${column + 1}: ${printParseErrorCode(code)}`);
-    },
-  }, { disallowComments: true });
+    { disallowComments: true },
+  );
   return root[0] ?? null;
 }
 
@@ -122,7 +130,10 @@ export function createOptionalDecoder<T>(decode: Decoder<T>): Decoder<T | undefi
 export function createObjectDecoder<T extends object>(decoders: { [Name in keyof T]: Decoder<T[Name]> }): Decoder<T> {
   return (value, path) => {
     requireShape(value instanceof Map, value, path, "an object");
-    const members = Object.entries<Decoder<unknown>>(decoders).map(([name, decode]) => [name, decode(value.get(name), `${path}.${name}`)]);
+    const members = Object.entries<Decoder<unknown>>(decoders).map(([name, decode]) => [
+      name,
+      decode(value.get(name), `${path}.${name}`),
+    ]);
     for (const name of value.keys()) {
       requireValid(Object.hasOwn(decoders, name), `${path} has the unknown member ${quoteText(name)}`);
     }
@@ -137,6 +148,8 @@ export function formatJson(value: unknown): string {
   if (Array.isArray(value)) return `[${value.map(formatJson).join(",")}]`;
   if (typeof value !== "object" || value === null) return JSON.stringify(value);
   const members: [unknown, unknown][] = value instanceof Map ? [...(value as Map<unknown, unknown>)] : Object.entries(value);
-  const texts = members.flatMap(([name, member]) => (member === undefined ? [] : `${JSON.stringify(name)}:${formatJson(member)}`));
+  const texts = members.flatMap(([name, member]) =>
+    member === undefined ? [] : `${JSON.stringify(name)}:${formatJson(member)}`,
+  );
   return `{${texts.join(",")}}`;
 }

@@ -1,6 +1,6 @@
 /** Commit proofs, receipts and account proofs. */
 import type { Anchor } from "./anchor.js";
-import { checkHeaderRanges, EpochChain, type VerifiedStatement } from "./certificates.js";
+import { EpochChain, type VerifiedStatement } from "./certificates.js";
 import { countUtf8Bytes, createConfirm, createPrecommit, hashAccount, hashBlock, hashOutcome, hashState } from "./encoding.js";
 import { requireValid } from "./errors.js";
 import { computeMerkleRoot } from "./merkle.js";
@@ -20,7 +20,10 @@ export interface VerifiedProof {
 
 function checkOutcome({ kind, action, transfer }: Outcome): void {
   const [content, otherContent] = kind === "action" ? [action, transfer] : [transfer, action];
-  requireValid(content !== undefined && otherContent === undefined, `an outcome of kind ${kind} needs only the member ${kind === "action" ? kind : "transfer"}`);
+  requireValid(
+    content !== undefined && otherContent === undefined,
+    `an outcome of kind ${kind} needs only the member ${kind === "action" ? kind : "transfer"}`,
+  );
   requireValid(!transfer || (transfer.amount >= 1n && transfer.amount <= MAX_AMOUNT), "amount is not 1 to 2^63-1");
   const isWellFormed = countUtf8Bytes(content.reference) <= MAX_REFERENCE_BYTES && /^\P{Cc}+$/u.test(content.reference);
   requireValid(isWellFormed, `reference is not 1 to ${MAX_REFERENCE_BYTES} bytes without control characters`);
@@ -30,9 +33,14 @@ function verifyOutcome(anchor: Anchor, receipt: ProofFile<"receipt">["receipt"])
   const { outcome, index } = receipt;
   checkOutcome(outcome);
   const root = computeMerkleRoot(hashOutcome(outcome), index, receipt.outcome_count, receipt.proof);
-  requireValid(root === receipt.next_context.results_root, "the outcome is not under the results_root that the validators confirmed");
+  requireValid(
+    root === receipt.next_context.results_root,
+    "the outcome is not under the results_root that the validators confirmed",
+  );
   const transfer = outcome.transfer && {
-    ...outcome.transfer, debit_account: String(outcome.transfer.debit_account), credit_account: String(outcome.transfer.credit_account),
+    ...outcome.transfer,
+    debit_account: String(outcome.transfer.debit_account),
+    credit_account: String(outcome.transfer.credit_account),
     amount: String(outcome.transfer.amount),
   };
   return { ...outcome, transfer, index, firm_name: anchor.firms[Number(outcome.firm)]?.name };
@@ -42,14 +50,18 @@ function verifyAccount(anchor: Anchor, file: ProofFile<"account">): NonNullable<
   const { account, salt, index, account_count: accountCount, path, remainder_hash: remainderHash } = file.account_proof;
   const root = hashState(computeMerkleRoot(hashAccount(account, salt), index, accountCount, path), remainderHash);
   requireValid(root === file.next_context.state_root, "the account is not under the state_root that the validators confirmed");
-  return { ...account, id: String(account.id), balance: String(account.balance), firm_name: anchor.firms[Number(account.firm)]?.name };
+  return {
+    ...account,
+    id: String(account.id),
+    balance: String(account.balance),
+    firm_name: anchor.firms[Number(account.firm)]?.name,
+  };
 }
 
 /** Verifies a file of the anchor's chain, or throws a ProofError. */
 export function verifyProof(anchor: Anchor, file: ProofFile<"commit" | "receipt" | "account">): VerifiedProof {
   const { context, payload } = file.header;
   const chain = new EpochChain(anchor, file.epoch_proofs);
-  checkHeaderRanges(file.header);
   const blockHash = hashBlock(createPrecommit(file.header, file.commit.round));
   const confirmation = file.kind === "commit" ? undefined : file.kind === "receipt" ? file.receipt : file;
   if (confirmation) {
@@ -58,11 +70,19 @@ export function verifyProof(anchor: Anchor, file: ProofFile<"commit" | "receipt"
     requireValid(isNext, "next_context does not have the header as its parent");
   }
   const commit = chain.verifyCommit(file.header, file.commit);
-  const confirm = confirmation && chain.verifyCertificate(context, { ...createConfirm(context, confirmation.next_context), ...confirmation.confirm });
+  const confirm =
+    confirmation &&
+    chain.verifyCertificate(context, { ...createConfirm(context, confirmation.next_context), ...confirmation.confirm });
 
   const verdict = createVerdict("valid", {
-    height: context.height, total_power: commit.set.totalPower,
-    block: { hash: blockHash, time: payload.time, commit_power: sumPower(commit.signers), confirm_power: confirm && sumPower(confirm.signers) },
+    height: context.height,
+    total_power: commit.set.totalPower,
+    block: {
+      hash: blockHash,
+      time: payload.time,
+      commit_power: sumPower(commit.signers),
+      confirm_power: confirm && sumPower(confirm.signers),
+    },
   });
   if (file.kind === "receipt") verdict.outcome = verifyOutcome(anchor, file.receipt);
   if (file.kind === "account") verdict.account = verifyAccount(anchor, file);

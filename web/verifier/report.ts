@@ -36,7 +36,10 @@ function summarizeValidProof({ outcome, account }: Verdict): Row {
   if (!outcome) return ["Valid commit proof", "A quorum committed this block."];
   if (outcome.status === "settled") return ["Valid receipt: settled", "A quorum committed the block and confirmed this outcome."];
   if (NON_FINAL_STATUSES.includes(outcome.status)) {
-    return [`Valid receipt of a refused attempt: ${outcome.status}`, "This attempt moved no money. It does not show whether another attempt with this reference settled."];
+    return [
+      `Valid receipt of a refused attempt: ${outcome.status}`,
+      "This attempt moved no money. It does not show whether another attempt with this reference settled.",
+    ];
   }
   return [`Valid receipt of a failure: ${outcome.status}`, "A quorum confirmed that this did not settle. No money moved."];
 }
@@ -49,7 +52,10 @@ export function summarizeVerdict(verdict: Verdict): Row {
     case "valid":
       return summarizeValidProof(verdict);
     case "culprits_named":
-      return [`${verdict.is_fork ? "Fork" : "Offense"} proven: ${count} ${count === 1 ? "validator" : "validators"} named`, reason];
+      return [
+        `${verdict.is_fork ? "Fork" : "Offense"} proven: ${count} ${count === 1 ? "validator" : "validators"} named`,
+        reason,
+      ];
     case "fork_unattributed":
       return ["Fork proven, but nobody can be named", reason];
     case "no_conflict":
@@ -63,14 +69,20 @@ export function summarizeVerdict(verdict: Verdict): Row {
 
 function describeOutcome(outcome: ProvenOutcome): Row[] {
   const { transfer, action, kind } = outcome;
-  const rows: Row[] = [["Status", outcome.status], ["Kind", kind]];
+  const rows: Row[] = [
+    ["Status", outcome.status],
+    ["Kind", kind],
+  ];
   if (transfer) {
     rows.push(["Amount", formatAmount(transfer.amount, transfer.asset)]);
     if (kind !== "credit") rows.push(["Debit account", transfer.debit_account]);
     if (kind !== "debit") rows.push(["Credit account", transfer.credit_account]);
   }
   if (action) rows.push(["Action hash", action.hash]);
-  rows.push(["Reference", escapeInvisible((transfer ?? action)?.reference ?? "")], ["Firm", outcome.firm_name ?? `number ${outcome.firm}`]);
+  rows.push(
+    ["Reference", escapeInvisible((transfer ?? action)?.reference ?? "")],
+    ["Firm", outcome.firm_name ?? `number ${outcome.firm}`],
+  );
   if (outcome.group_size > 0n) rows.push(["Atomic group", `row ${outcome.group_index + 1n} of ${outcome.group_size}`]);
   return [...rows, ["Index in block", String(outcome.index)]];
 }
@@ -80,14 +92,21 @@ export function listFacts(verdict: Verdict): Row[] {
   const { outcome, account, block, total_power: totalPower } = verdict;
   const rows = outcome ? describeOutcome(outcome) : [];
   if (account) {
-    rows.push(["Account", account.id + (account.is_closed ? " (closed)" : "")], ["Balance", formatAmount(account.balance, account.asset)],
-      ["Firm", account.firm_name ?? `number ${account.firm}`]);
+    rows.push(
+      ["Account", account.id + (account.is_closed ? " (closed)" : "")],
+      ["Balance", formatAmount(account.balance, account.asset)],
+      ["Firm", account.firm_name ?? `number ${account.firm}`],
+    );
   }
   if (verdict.class) rows.push(["Class", verdict.class]);
   if (verdict.height > 0n) rows.push(["Height", String(verdict.height)]);
   if (verdict.culprits.length > 0) rows.push(["Named power", formatShare(verdict.culprit_power, totalPower)]);
   if (block) {
-    rows.push(["Block time", formatTime(block.time)], ["Block hash", block.hash], ["Commit power", formatShare(block.commit_power, totalPower)]);
+    rows.push(
+      ["Block time", formatTime(block.time)],
+      ["Block hash", block.hash],
+      ["Commit power", formatShare(block.commit_power, totalPower)],
+    );
     if (block.confirm_power) rows.push(["Confirm power", formatShare(block.confirm_power, totalPower)]);
   }
   return rows;
@@ -95,8 +114,12 @@ export function listFacts(verdict: Verdict): Row[] {
 
 export function describeStatement(statement: SignedStatement): Row[] {
   return [
-    ["Type", statement.type], ["Height", String(statement.height)], ["Round", String(statement.round)],
-    ["Parent time", formatTime(statement.parent_time)], ["Context hash", statement.context_hash], ["Value hash", statement.value_hash],
+    ["Type", statement.type],
+    ["Height", String(statement.height)],
+    ["Round", String(statement.round)],
+    ["Parent time", formatTime(statement.parent_time)],
+    ["Context hash", statement.context_hash],
+    ["Value hash", statement.value_hash],
     ["Signer count", String(BigInt(`0x${statement.signers}`).toString(2).replaceAll("0", "").length)],
   ];
 }

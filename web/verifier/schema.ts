@@ -1,8 +1,16 @@
 /** The JSON shapes of docs/formats.md. Byte strings stay hexadecimal, and every integer is a bigint. */
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import {
-  createArrayDecoder, createEnumDecoder, createHexDecoder, createIntegerDecoder, createObjectDecoder, createOptionalDecoder,
-  createStringDecoder, decodeBoolean, type Decoder, type Json,
+  createArrayDecoder,
+  createEnumDecoder,
+  createHexDecoder,
+  createIntegerDecoder,
+  createObjectDecoder,
+  createOptionalDecoder,
+  createStringDecoder,
+  decodeBoolean,
+  type Decoder,
+  type Json,
 } from "./json.js";
 import { requireValid } from "./errors.js";
 
@@ -14,9 +22,27 @@ const MAX_ADDRESS_BYTES = 255;
 export const STATEMENT_TYPES = ["proposal", "prevote", "precommit", "confirm", "timeout"] as const;
 export const OUTCOME_KINDS = ["transfer", "action", "credit", "debit"] as const;
 export const OUTCOME_STATUSES = [
-  "settled", "unknown_account", "asset_mismatch", "insufficient_funds", "group_failed", "not_account_owner", "suspended",
-  "duplicate_reference", "repeated_batch", "unauthorized", "group_refused", "approval_required", "invalid_action", "not_found",
-  "already_exists", "not_permitted", "limit_exceeded", "expired", "no_quorum", "insufficient_bond", "bond_locked",
+  "settled",
+  "unknown_account",
+  "asset_mismatch",
+  "insufficient_funds",
+  "group_failed",
+  "not_account_owner",
+  "suspended",
+  "duplicate_reference",
+  "repeated_batch",
+  "unauthorized",
+  "group_refused",
+  "approval_required",
+  "invalid_action",
+  "not_found",
+  "already_exists",
+  "not_permitted",
+  "limit_exceeded",
+  "expired",
+  "no_quorum",
+  "insufficient_bond",
+  "bond_locked",
 ] as const;
 
 const u8 = createIntegerDecoder(8);
@@ -37,14 +63,24 @@ const version: Decoder<bigint> = (value, path) => {
 };
 
 const validator = createObjectDecoder({
-  name, firm: name, power: u64, public_key: point, proof_of_possession: point, node_key: hash, address: text,
-  registration_key: hash, registration_signature: createHexDecoder(64),
+  name,
+  firm: name,
+  power: u64,
+  public_key: point,
+  proof_of_possession: point,
+  node_key: hash,
+  address: text,
+  registration_key: hash,
+  registration_signature: createHexDecoder(64),
 });
 /** Checks every rule of a valid set except the proofs of possession. */
 const validators: Decoder<Validator[]> = (value, path) => {
   const members = createArrayDecoder(validator)(value, path);
   const count = members.length;
-  requireValid(count >= 1 && count <= MAX_VALIDATOR_COUNT, `${path} has ${count} validators, expected 1 to ${MAX_VALIDATOR_COUNT}`);
+  requireValid(
+    count >= 1 && count <= MAX_VALIDATOR_COUNT,
+    `${path} has ${count} validators, expected 1 to ${MAX_VALIDATOR_COUNT}`,
+  );
   for (const key of ["name", "public_key", "node_key"] as const) {
     requireValid(new Set(members.map((member) => member[key])).size === count, `${path} repeats a ${key}`);
   }
@@ -52,31 +88,63 @@ const validators: Decoder<Validator[]> = (value, path) => {
   for (const [index, { power, address }] of members.entries()) {
     totalPower += power;
     requireValid(power >= 1n && totalPower <= MAX_TOTAL_POWER, `${path}[${index}].power is 0, or takes the total above 2^50`);
-    requireValid(utf8ToBytes(address).length <= MAX_ADDRESS_BYTES, `${path}[${index}].address exceeds ${MAX_ADDRESS_BYTES} bytes`);
+    requireValid(
+      utf8ToBytes(address).length <= MAX_ADDRESS_BYTES,
+      `${path}[${index}].address exceeds ${MAX_ADDRESS_BYTES} bytes`,
+    );
   }
   return members;
 };
 const firm = createObjectDecoder({
-  name, keys: createArrayDecoder(createObjectDecoder({ public_key: hash, roles: u8 })), bond: decimal,
+  name,
+  keys: createArrayDecoder(createObjectDecoder({ public_key: hash, roles: u8 })),
+  bond: decimal,
 });
-const auditors: Decoder<string[]> = (value, path) => (value === null || value === undefined ? [] : createArrayDecoder(hash)(value, path));
+const auditors: Decoder<string[]> = (value, path) =>
+  value === null || value === undefined ? [] : createArrayDecoder(hash)(value, path);
 
 export const decodeGenesis = createObjectDecoder({
-  version, name, time: u64,
+  version,
+  name,
+  time: u64,
   // In the order of their encoding.
   parameters: createObjectDecoder({
-    block_interval_ms: u64, max_clock_drift_ms: u64, epoch_length: u64, reference_window: u64, max_block_bytes: u64,
-    max_block_signatures: u64, evidence_max_age_heights: u64, evidence_max_age_ms: u64, bond_per_power: u64,
+    block_interval_ms: u64,
+    max_clock_drift_ms: u64,
+    epoch_length: u64,
+    reference_window: u64,
+    max_block_bytes: u64,
+    max_block_signatures: u64,
+    evidence_max_age_heights: u64,
+    evidence_max_age_ms: u64,
+    bond_per_power: u64,
   }),
-  firms: createArrayDecoder(firm), assets: createArrayDecoder(createObjectDecoder({ asset, issuer: name })), bond_asset: asset,
-  auditors, validators, accounts_hash: hash,
+  firms: createArrayDecoder(firm),
+  assets: createArrayDecoder(createObjectDecoder({ asset, issuer: name })),
+  bond_asset: asset,
+  auditors,
+  validators,
+  accounts_hash: hash,
 });
 
 const context = createObjectDecoder({
-  height: u64, parent_hash: hash, parent_time: u64, state_root: hash, results_root: hash, history_root: hash,
-  validators_hash: hash, next_validators_hash: hash, parameters_hash: hash,
+  height: u64,
+  parent_hash: hash,
+  parent_time: u64,
+  state_root: hash,
+  results_root: hash,
+  history_root: hash,
+  validators_hash: hash,
+  next_validators_hash: hash,
+  parameters_hash: hash,
 });
-const payload = createObjectDecoder({ time: u64, proposer: u16, transaction_root: hash, evidence_root: hash, participation_hash: hash });
+const payload = createObjectDecoder({
+  time: u64,
+  proposer: u16,
+  transaction_root: hash,
+  evidence_root: hash,
+  participation_hash: hash,
+});
 const header = createObjectDecoder({ context, payload });
 const aggregateMembers = { signers: bitmap, signature: point };
 const aggregate = createObjectDecoder(aggregateMembers);
@@ -85,15 +153,28 @@ const epochProof = createObjectDecoder({ header, commit, next_validators: create
 const epochProofs = createArrayDecoder(epochProof);
 
 const outcome = createObjectDecoder({
-  salt, kind: createEnumDecoder(OUTCOME_KINDS), status: createEnumDecoder(OUTCOME_STATUSES), firm: u16, group_size: u8, group_index: u8,
-  transfer: createOptionalDecoder(createObjectDecoder({ debit_account: decimal, credit_account: decimal, amount: decimal, asset, reference: text })),
+  salt,
+  kind: createEnumDecoder(OUTCOME_KINDS),
+  status: createEnumDecoder(OUTCOME_STATUSES),
+  firm: u16,
+  group_size: u8,
+  group_index: u8,
+  transfer: createOptionalDecoder(
+    createObjectDecoder({ debit_account: decimal, credit_account: decimal, amount: decimal, asset, reference: text }),
+  ),
   action: createOptionalDecoder(createObjectDecoder({ reference: text, hash })),
 });
 const account = createObjectDecoder({ id: decimal, firm: u16, asset, balance: decimal, is_closed: decodeBoolean });
 
 const statement = createObjectDecoder({
-  type: createEnumDecoder(STATEMENT_TYPES), height: u64, round: u32, parent_time: u64, context_hash: hash, value_hash: hash,
-  ...aggregateMembers, validators_hash: hash,
+  type: createEnumDecoder(STATEMENT_TYPES),
+  height: u64,
+  round: u32,
+  parent_time: u64,
+  context_hash: hash,
+  value_hash: hash,
+  ...aggregateMembers,
+  validators_hash: hash,
 });
 const evidenceSide = createObjectDecoder({ epoch_proofs: epochProofs, statement });
 
@@ -101,22 +182,46 @@ function createEnvelopeMembers<const Kind extends string>(kind: Kind) {
   return { format: createEnumDecoder(["zuvaro-proof"]), version, kind: createEnumDecoder([kind]), chain_id: hash };
 }
 
-export const decodeCheckpoint = createObjectDecoder({ ...createEnvelopeMembers("checkpoint"), epoch_length: u64, epoch: u64, validators });
+export const decodeCheckpoint = createObjectDecoder({
+  ...createEnvelopeMembers("checkpoint"),
+  epoch_length: u64,
+  epoch: u64,
+  validators,
+});
 
 const commitMembers = { epoch_proofs: epochProofs, header, commit };
 const confirmationMembers = { next_context: context, confirm: aggregate };
 const proofDecoders = {
   commit: createObjectDecoder({ ...createEnvelopeMembers("commit"), ...commitMembers }),
   receipt: createObjectDecoder({
-    ...createEnvelopeMembers("receipt"), ...commitMembers,
-    receipt: createObjectDecoder({ ...confirmationMembers, outcome_count: u32, index: u32, outcome, proof: createArrayDecoder(hash) }),
+    ...createEnvelopeMembers("receipt"),
+    ...commitMembers,
+    receipt: createObjectDecoder({
+      ...confirmationMembers,
+      outcome_count: u32,
+      index: u32,
+      outcome,
+      proof: createArrayDecoder(hash),
+    }),
   }),
   account: createObjectDecoder({
-    ...createEnvelopeMembers("account"), ...commitMembers, ...confirmationMembers,
-    account_proof: createObjectDecoder({ account, salt, index: u64, account_count: u64, path: createArrayDecoder(hash), remainder_hash: hash }),
+    ...createEnvelopeMembers("account"),
+    ...commitMembers,
+    ...confirmationMembers,
+    account_proof: createObjectDecoder({
+      account,
+      salt,
+      index: u64,
+      account_count: u64,
+      path: createArrayDecoder(hash),
+      remainder_hash: hash,
+    }),
   }),
   evidence: createObjectDecoder({
-    ...createEnvelopeMembers("evidence"), first: evidenceSide, second: evidenceSide, second_context: createOptionalDecoder(context),
+    ...createEnvelopeMembers("evidence"),
+    first: evidenceSide,
+    second: evidenceSide,
+    second_context: createOptionalDecoder(context),
   }),
 };
 

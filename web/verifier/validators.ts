@@ -23,7 +23,10 @@ export function isQuorum(signers: readonly Validator[], set: ValidatorSet): bool
 /** Checks the proofs of possession of a decoded set, which takes one pairing check each. */
 export function createValidatorSet(validators: readonly Validator[]): ValidatorSet {
   for (const validator of validators) {
-    requireValid(verifyPossession(validator.public_key, validator.proof_of_possession), `proof of possession of ${validator.name} does not verify`);
+    requireValid(
+      verifyPossession(validator.public_key, validator.proof_of_possession),
+      `proof of possession of ${validator.name} does not verify`,
+    );
   }
   return { validators, hash: hashValidators(validators), totalPower: sumPower(validators) };
 }
