@@ -40,9 +40,14 @@ function showResponse(response: WorkerResponse): void {
     return;
   }
   const { chainName, chainId, epoch, set } = response.anchor;
-  const source = chainName === undefined ? `Checkpoint of epoch ${epoch}` : `Genesis of ${chainName}`;
+  // A checkpoint only claims its chain id, so the id does not authenticate it.
+  const [source, hashName, hash] =
+    chainName === undefined
+      ? [`Checkpoint of epoch ${epoch}`, "validators hash", set.hash]
+      : [`Genesis of ${chainName}`, "chain id", chainId];
   getElement("anchor-description").textContent =
-    `${source}, ${set.validators.length} validators. Compare its chain id with a source that you trust: ${chainId}`;
+    `${source}, ${set.validators.length} validators. Compare its ${hashName} with a source that you trust:`;
+  getElement("anchor-hash").textContent = hash;
   getElement("result").replaceChildren(...(response.verdict ? renderVerdict(response.verdict) : []));
 }
 
@@ -53,6 +58,7 @@ function resetResult(): void {
   getElement("anchor-name").textContent = anchorFile?.name ?? "No file yet";
   getElement("anchor-description").textContent =
     "The chain's genesis.json or a checkpoint, from a source that you trust, never from the accuser.";
+  getElement("anchor-hash").textContent = "";
   getElement("proof-names").textContent = proofFiles.map(({ name }) => name).join(" and ") || "No file yet";
   getElement("result").replaceChildren();
 }
@@ -89,7 +95,10 @@ async function addFiles(files: File[]): Promise<void> {
   const anchors = inputs.filter((input) => detectKind(input) === "anchor");
   const proofs = inputs.filter((input) => !anchors.includes(input));
   if (anchors.length > 1 || proofs.length > MAX_PROOF_COUNT) throw usageError;
-  anchorFile = anchors[0] ?? anchorFile;
+  // Otherwise an accuser's file could replace the trusted anchor unnoticed.
+  if (anchorFile && anchors[0])
+    throw new Error(`${anchors[0].name} is a trust anchor, and one is loaded. To replace it, press "Clear all" first.`);
+  anchorFile ??= anchors[0];
   // A second receipt or commit proof joins the first; any other proof replaces the earlier ones.
   const combined = [...proofFiles, ...proofs];
   const isComparable =
@@ -116,6 +125,10 @@ getElement("choose").addEventListener("click", () => {
 getElement("clear").addEventListener("click", () => {
   proofFiles = [];
   startCheck();
+});
+getElement("reset").addEventListener("click", () => {
+  [anchorFile, proofFiles] = [undefined, []];
+  resetResult();
 });
 for (const type of ["dragover", "dragleave", "drop"] as const) {
   addEventListener(type, (event) => {

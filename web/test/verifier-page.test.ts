@@ -40,7 +40,8 @@ void test("a receipt shows its transfer, and a failure is not shown as settled",
   await page.click("#clear");
   await addVectors("proofs/valid/receipt-insufficient-funds.json");
   assert.match(await waitForResult("Valid receipt of a failure: insufficient_funds"), /No money moved/);
-  await addVectors("evidence/genesis.json");
+  await page.click("#reset");
+  await addVectors("evidence/genesis.json", "proofs/valid/receipt-settled.json");
   assert.doesNotMatch(await waitForResult("Untrusted"), /USD/);
 });
 
@@ -99,6 +100,9 @@ void test("markup in a reference or a file name stays text", async () => {
 void test("unusable files replace the previous verdict with their cause", async () => {
   await addFiles({ "notes.txt": Buffer.from("not JSON") });
   assert.match(await waitForResult("Invalid"), /line 1, column 1/);
+  await addVectors("proofs/checkpoint.json", "proofs/valid/checkpoint-short-chain.json");
+  assert.match(await waitForResult("were not added"), /checkpoint\.json is a trust anchor, and one is loaded/);
+  await page.click("#reset");
   await addFiles({ "genesis.json": Buffer.from('{"validators": []}') });
   assert.match(await waitForResult("could not be checked"), /genesis\.version is missing/);
   await addVectors("proofs/genesis.json", "proofs/checkpoint.json");

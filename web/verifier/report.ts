@@ -22,7 +22,8 @@ export function formatShare(power: bigint, totalPower: bigint): string {
 }
 
 function formatTime(time: bigint): string {
-  return new Date(Number(time)).toJSON() || `${time} ms`; // toJSON returns null beyond the year 275760.
+  const date = new Date(Number(time));
+  return Number.isNaN(date.getTime()) ? `${time} ms` : date.toISOString().replace("T", " ").replace("Z", " UTC");
 }
 
 function formatAmount(minorUnits: string, asset: string): string {
