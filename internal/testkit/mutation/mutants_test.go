@@ -3,6 +3,7 @@ package mutation
 const (
 	simulator = "./internal/testkit/simulator"
 	blockSync = "./internal/blocksync"
+	blackBox  = "./internal/testkit/blackbox"
 
 	fenceFile    = "internal/consensus/fence.go"
 	machineFile  = "internal/consensus/machine.go"
@@ -51,6 +52,12 @@ var mutants = []mutant{
 
 	{"committed offenses are admitted again", simulator, []patch{{"internal/evidence/section.go", "getHeightBits(key)&heightBit != 0", "getHeightBits(key)&heightBit != 0 && false"}}},
 	{"inclusion rule is not applied", simulator, []patch{{roundFile, "return check.OmitsEvidence &&", "return false &&"}}},
+
+	{"API reads without the barrier", blackBox, []patch{{"internal/api/consistency.go", "_, err := s.waitUntilCurrent(ctx)", "err := ctx.Err()"}}},
+	{"used reference executes again", blackBox, []patch{{
+		"internal/ledger/execution.go", "if e.references.useKey(new(truncateReferenceHash(&referenceHashes[row])), first+row) {",
+		"if e.references.useKey(new(truncateReferenceHash(&referenceHashes[row])), first+row); true {",
+	}}},
 
 	{"state sync leaves the node's branch", blockSync, []patch{{"internal/blocksync/catchup.go", "s.catchUp.hasRefusedBlock = true", ""}}},
 	{"read barrier asks nobody", simulator, []patch{{"internal/blocksync/barrier.go", "if !validators.IsQuorum(power) {", "if false {"}}},

@@ -61,10 +61,11 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-func runTests(t *testing.T, arguments ...string) ([]byte, error) {
+// runTests passes overlayPath in the environment, so that it also applies to binaries that the tests build.
+func runTests(t *testing.T, overlayPath string, arguments ...string) ([]byte, error) {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), "go", append([]string{"test"}, arguments...)...)
-	command.Dir = moduleRoot
+	command.Dir, command.Env = moduleRoot, append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlayPath)
 	return command.CombinedOutput()
 }
 
@@ -78,13 +79,13 @@ func TestEveryMutantIsCaught(t *testing.T) {
 	if !*shouldRun {
 		t.Skip("needs -mutation.run")
 	}
-	if output, err := runTests(t, simulator, blockSync); err != nil {
+	if output, err := runTests(t, "", blackBox, simulator, blockSync); err != nil {
 		t.Fatalf("tests fail without a mutation (error %v):\n%s", err, output)
 	}
 	for _, candidate := range mutants {
 		t.Run(candidate.name, func(t *testing.T) {
 			t.Parallel()
-			output, err := runTests(t, "-vet=off", "-overlay", candidate.writeOverlay(t), candidate.testPackage)
+			output, err := runTests(t, candidate.writeOverlay(t), "-vet=off", candidate.testPackage)
 			var failedTests []string
 			for _, match := range failedTestPattern.FindAllSubmatch(output, -1) {
 				failedTests = append(failedTests, string(match[1]))
