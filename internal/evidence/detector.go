@@ -367,14 +367,15 @@ func (d *Detector) TakeDissent(height types.Height) []*Observation {
 }
 
 // TrimCache drops the least recently loaded committed heights beyond the limit. The caller must have
-// stored every verified observation of a committed height.
-func (d *Detector) TrimCache() {
+// stored every verified observation of a committed height. It keeps undecidedHeights, because a load
+// takes the stored observations as compared and forwarded.
+func (d *Detector) TrimCache(undecidedHeights []types.Height) {
 	excessCount := len(d.cachedHeights) - maxCachedHeights
 	if excessCount <= 0 {
 		return
 	}
 	d.cachedHeights = slices.DeleteFunc(d.cachedHeights, func(height types.Height) bool {
-		if excessCount == 0 || height+2 >= d.nextHeight || d.records[height].hasWaitingObservation() {
+		if excessCount == 0 || height+2 >= d.nextHeight || d.records[height].hasWaitingObservation() || slices.Contains(undecidedHeights, height) {
 			return false
 		}
 		excessCount--

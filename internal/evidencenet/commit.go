@@ -98,7 +98,7 @@ func (s *Service) followChain(section *evidence.Section) {
 	for _, observation := range s.detector.Advance(section.GetView().GetHeight()) {
 		s.storeStatement(observation)
 	}
-	s.detector.TrimCache()
+	s.detector.TrimCache(s.skippedHeights)
 }
 
 func (s *Service) observeOwnCertificate(section *evidence.Section, certificate types.SignedStatement) {

@@ -71,10 +71,12 @@ func (s *source) hasTokens(now time.Duration, share float64) bool {
 	return s.tokens.getSpent(now, s.limits.tokensPerSecond) < share*s.limits.tokenBurst
 }
 
-// Lazy verification stops at half of the burst, which leaves the rest for conflicts.
+// Lazy verification stops at half of the burst, and the comparison of plain votes at three quarters.
+// That leaves the rest for forwards and conflicts.
 const (
-	lazyShare   = 0.5
-	urgentShare = 1
+	lazyShare       = 0.5
+	comparisonShare = 0.75
+	urgentShare     = 1
 )
 
 func (s *source) spend(now time.Duration, tokens float64) {
@@ -130,7 +132,11 @@ func (s *Service) enqueueObservation(section *evidence.Section, observation *evi
 	if observation.IsVerified {
 		s.handleObservation(section, observation)
 	} else if source := s.getSource(observation.Source); source.getFreeCount() > 0 {
-		source.uncompared = append(source.uncompared, observation)
+		index := len(source.uncompared)
+		if observation.IsRelayed {
+			index = 0 // A node that catches up sends confirms of old heights, each of which costs a disk read.
+		}
+		source.uncompared = slices.Insert(source.uncompared, index, observation)
 	} else {
 		s.metrics.droppedStatements.Inc()
 	}
@@ -165,10 +171,16 @@ func (s *Service) runScheduler() {
 // compareObservations reports whether source has used its turn with work and budget left.
 func (s *Service) compareObservations(section *evidence.Section, source *source, now time.Duration) bool {
 	for range comparisonsPerTurn {
-		if len(source.uncompared) == 0 || !source.hasTokens(now, urgentShare) {
+		if len(source.uncompared) == 0 {
 			return false
 		}
-		observation := source.uncompared[0]
+		observation, share := source.uncompared[0], comparisonShare
+		if observation.IsRelayed || source.id == submissionSource {
+			share = urgentShare
+		}
+		if !source.hasTokens(now, share) {
+			return false
+		}
 		source.uncompared[0], source.uncompared = nil, source.uncompared[1:]
 		source.spend(now, comparisonCost)
 		if observation.Height+1 >= section.GetFirstUnexpiredHeight() && !s.detector.IsCached(observation.Height) {
