@@ -142,9 +142,9 @@ func TestLockIsSyncedBeforeThePrecommitAndReleasedOnlyByALaterPolka(t *testing.T
 	h.expect(h.propose(first, 2), "prevote")
 	h.expect(h.certify(first.Header.GetStatement(types.Prevote, 2)), "sync, precommit")
 	h.expect(h.endRound(2), "sync, lock true")
-	h.expect(h.propose(second, 3), "")
+	h.expect(h.propose(second, 3), "timeout")
 	h.expect(h.endRound(3), "sync, lock true")
-	h.expect(h.propose(second, 4), "")
+	h.expect(h.propose(second, 4), "timeout")
 	h.expect(h.propose(second, 4, 3), "prevote")
 	h.expect(h.certify(first.Header.GetStatement(types.Precommit, 2)), "commit")
 }
@@ -160,7 +160,7 @@ func TestPolkaOfAnEarlierRoundDoesNotLock(t *testing.T) {
 
 func TestNewBlockAheadOfTheClockGetsNoPrevote(t *testing.T) {
 	h := newHarness(t)
-	h.expect(h.propose(h.newBlock(types.Time(1001+h.view.Parameters.MaxClockDriftMs), 2), 2), "")
+	h.expect(h.propose(h.newBlock(types.Time(1001+h.view.Parameters.MaxClockDriftMs), 2), 2), "timeout")
 }
 
 func TestCollectorExcludesInvalidVotesAndIgnoresTheirSenders(t *testing.T) {

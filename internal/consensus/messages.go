@@ -88,7 +88,7 @@ type PositionResponse struct {
 	Admission *types.SignedStatement
 }
 
-// AbstentionMessage answers a retried vote: the sender is a validator that is still recovering, so it
+// AbstentionMessage answers a retried vote or a LockMessage: the sender is a validator that is still recovering, so it
 // signs nothing at Position, not even a timeout.
 type AbstentionMessage struct {
 	Position Position

@@ -152,7 +152,8 @@ func (m *Machine) tryCommit() bool {
 func (m *Machine) canTimeOut() bool { return m.isActive() && m.round.ownVotes[types.Timeout] == nil }
 
 // tryTimeout implements rule 6. An early timeout is always safe, so the timer is not awaited in a
-// fenced round, after an invalid proposal, if the proposer is disconnected, or if no quorum is left.
+// fenced round, after a refused proposal, if the proposer is disconnected or abstains, or if no
+// quorum is left.
 func (m *Machine) tryTimeout() bool {
 	if !m.canTimeOut() || (m.getNow() < m.round.timeoutAt && m.canVote() && !m.hasProposerFailed() && m.isQuorumLeft()) {
 		return false
@@ -164,9 +165,17 @@ func (m *Machine) tryTimeout() bool {
 func (m *Machine) hasProposerFailed() bool {
 	if proposal := m.round.proposal; proposal != nil {
 		check := m.findCandidate(proposal.Manifest.Header.Payload.GetHash()).check
-		return check != nil && (check.Err != nil || (proposal.Polka == nil && m.breaksInclusionRule(check)))
+		// The prevote rule has run first, so a block in hand without a prevote was refused.
+		return check != nil && m.round.ownVotes[types.Prevote] == nil
 	}
-	return !m.isReachable(m.round.proposer)
+	return !m.isReachable(m.round.proposer) || m.round.abstainers.Contains(m.round.proposer)
+}
+
+// abstainIfRecovering tells a peer that is at this node's position not to wait for it.
+func (m *Machine) abstainIfRecovering(peer transport.PeerID, position Position) {
+	if m.selfIndex >= 0 && !m.IsRecovered() && position == m.GetPosition() {
+		m.sendToPeer(peer, &AbstentionMessage{Position: position})
+	}
 }
 
 func (m *Machine) handleAbstention(peer transport.PeerID, position Position) {

@@ -111,9 +111,7 @@ func (m *Machine) handleCurrentVote(peer transport.PeerID, message *VoteMessage)
 	vote := message.Vote
 	known := m.findCertificate(vote.Statement)
 	if message.IsRetry {
-		if m.selfIndex >= 0 && !m.IsRecovered() && vote.Round == m.round.number {
-			m.sendToPeer(peer, &AbstentionMessage{Position: m.GetPosition()})
-		}
+		m.abstainIfRecovering(peer, Position{vote.Height, vote.Round})
 		switch {
 		case known != nil:
 			m.sendToPeer(peer, &CertificateMessage{Certificate: *known})

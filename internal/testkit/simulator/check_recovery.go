@@ -12,8 +12,9 @@ import (
 // several consecutive rounds whose timeouts have grown during the faults.
 const recoveryTimeout = 90 * time.Second
 
-// resumptionTimeout bounds the time from healing to the first commit.
-const resumptionTimeout = 10 * time.Second
+// resumptionTimeout bounds the time from healing to the first commit. It is typically under 5 s, but
+// a late round whose block died with its proposer waits out a decision timeout of 8 s first.
+const resumptionTimeout = 20 * time.Second
 
 // waitUntil fails the run unless isDone holds within timeout, and reports whether the run goes on.
 func (c *cluster) waitUntil(timeout time.Duration, description string, isDone func() bool) bool {
