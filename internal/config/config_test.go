@@ -19,7 +19,7 @@ func loadText(t *testing.T, text string, overrides ...string) (Config, error) {
 
 func TestErrorsNameTheKeyAndTheFix(t *testing.T) {
 	tests := map[string][]string{
-		"[api]\nlisten_port = 'x'":                 {"line 2", "api.listen_port", "listen_address"},
+		"[api]\nlisten_port = 'x'":                   {"line 2", "api.listen_port", "listen_address"},
 		"[apis]\nlisten_address = 'x'":               {"line 1", "apis", "api, "},
 		"[api]\nlisten_address = 7401":               {"line 2", "listen_address", "quote text"},
 		"[api]\nlisten_address = '7401'":             {"api.listen_address", "HOST:PORT"},
