@@ -85,7 +85,7 @@ func TestEveryMutantIsCaught(t *testing.T) {
 	for _, candidate := range mutants {
 		t.Run(candidate.name, func(t *testing.T) {
 			t.Parallel()
-			output, err := runTests(t, candidate.writeOverlay(t), "-vet=off", candidate.testPackage)
+			output, err := runTests(t, candidate.writeOverlay(t), "-vet=off", "-count=1", candidate.testPackage)
 			var failedTests []string
 			for _, match := range failedTestPattern.FindAllSubmatch(output, -1) {
 				failedTests = append(failedTests, string(match[1]))
