@@ -20,13 +20,16 @@ a verifier accept something that no quorum had signed.
 | Go parses both files of a pair before it verifies one; the docs said otherwise | Docs corrected |
 | The order of two statements of equal height in a pair | Documented and adopted |
 | Go accepts a signed `time` above 2^53-1 and a signed balance above 2^63-1 | Documented and adopted: a header that a faulty quorum signed must remain usable as evidence |
+| Go reads the escape `\ud800` as U+FFFD (found by a written case, not by a mutation) | Documented and adopted: the verdict shows the signed text |
 | Go reads a genesis file with missing or differently cased members | Left: the chain id covers the values |
+
+After these changes, seeds 1 and 2 (11,500 inputs each) gave no disagreement. Seed 2 was not used to find them.
 
 ## Options
 
 | Question | Options | Choice |
 |---|---|---|
-| Test input | Mutated vectors: 81% of 10,000 are `invalid`, and the rest keep their signed content. Forks signed with test keys: 91% of 1,500 pass every signature check | Both. Only the forks found the statement order and the balance range |
+| Test input | Mutated vectors: 81% of 10,000 are `invalid`, and the rest keep their signed content. Forks signed with test keys: 85% of 1,500 are neither `invalid` nor `untrusted` | Both. Only the forks found the statement order and the balance range |
 | JSON | `JSON.parse` hides repeated members and rounds integers; a tokenizer library does neither | `jsonc-parser`, with comments off |
 | Status page | Rendering in the browser from the API costs the node an evidence list for each viewer. Rendering on the node allows one shared cache | On the node, with `html/template`, which also escapes all text |
 

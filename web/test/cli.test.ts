@@ -4,7 +4,8 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { MAX_FILE_BYTES, parseAnchor, verifyFiles } from "../verifier/index.js";
 import { listVectors, VECTORS_DIRECTORY } from "./cases.js";
-import { getElement } from "./random.js";
+import { encodeFile, Forger } from "./forger.js";
+import { getElement, Random } from "./random.js";
 
 const COMMAND_PATH = join(import.meta.dirname, "../dist/zuvaro-verify.mjs");
 
@@ -36,4 +37,11 @@ await test("a file beyond the size or nesting limit is invalid", () => {
   const anchor = parseAnchor(getElement(listVectors(), 0).anchor);
   assert.match(verifyFiles(anchor, new Uint8Array(MAX_FILE_BYTES + 1)).reason ?? "", /exceeds/);
   assert.match(verifyFiles(anchor, Buffer.alloc(1 << 20, "[")).reason ?? "", /nested deeper/);
+});
+
+await test("an escaped unpaired surrogate reads as the replacement character", () => {
+  const forger = new Forger(new Random("surrogate"), 4, 4);
+  const receipt = Buffer.from(forger.signProof(forger.extendBranch([], 1), "receipt", "a\ufffd")).toString();
+  const verdict = verifyFiles(parseAnchor(encodeFile(forger.genesis)), Buffer.from(receipt.replace("\ufffd", "\\ud800")));
+  assert.equal(verdict.outcome?.transfer?.reference, "a\ufffd");
 });

@@ -53,7 +53,8 @@ const decimal = createIntegerDecoder(64, "string");
 const hash = createHexDecoder(32);
 const salt = createHexDecoder(16);
 const point = createHexDecoder(96);
-const text = createStringDecoder(/^\P{Cs}*$/u, "a string of Unicode characters");
+// An escape of an unpaired surrogate stands for U+FFFD.
+const text: Decoder<string> = (value, path) => createStringDecoder(/^/, "a string")(value, path).replace(/\p{Cs}/gu, "\ufffd");
 const name = createStringDecoder(/^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$/, "a name");
 const asset = createStringDecoder(/^[A-Z0-9]{1,12}\/(\d|1[0-8])$/, 'an asset such as "USD/2"');
 const bitmap = createStringDecoder(/^([0-9a-f]{2}){0,512}$/, "at most 512 bytes in lower-case hexadecimal");
