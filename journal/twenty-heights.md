@@ -24,3 +24,9 @@ that announce and never deliver would keep a request out forever. Every announce
 **Replicated identities.** A sorted list for each offender is rehashed whole, and offenses at scattered future
 heights never expire, so its cost would grow with every block of an attack. They are a Merkle crit-bit trie
 instead: an update hashes one path, and the offender cannot unbalance it.
+
+**What the rule costs.** With 200 validator processes at 15,000 transfers a second on one shared 32-core machine
+(one run of `evidence-censorship`), 25 faulty proposers in a row omitted the evidence. Six blocks passed, 19 were
+refused, and the evidence was committed 6 heights after it was seen. The refused rounds stalled the ledger for
+about half a minute (p99 32 s). Only the offender is convicted, because an omission is not provable. The run
+needed 24 chosen validators with 21.7% of the power.

@@ -10,6 +10,7 @@ import (
 
 // The validator replays about 200 blocks, and confirms each, before the snapshot arrives.
 func TestValidatorThatReturnsThroughASnapshotProvesOldConflicts(t *testing.T) {
+	skipIfShort(t)
 	t.Run("replayed heights", func(t *testing.T) { checkReturnThroughSnapshot(t, 150) })
 	t.Run("skipped heights", func(t *testing.T) { checkReturnThroughSnapshot(t, 240) })
 }

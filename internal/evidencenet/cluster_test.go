@@ -269,3 +269,10 @@ func (c *testCluster) isolate(node int) (heal func()) {
 	}
 	return func() { c.network.Intercept = nil }
 }
+
+// skipIfShort skips a test that simulates hundreds of heights, or as many runs.
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes over 5 s with the race detector")
+	}
+}

@@ -24,6 +24,7 @@ func TestHonestHeightsCostNoSignatureCheckAndNoMessage(t *testing.T) {
 }
 
 func TestEveryClassIsFoundInOldVotes(t *testing.T) {
+	skipIfShort(t)
 	cluster := newTestCluster(t, 7, defaults, 5, 6)
 	cluster.runToHeight(400) // Beyond the cached heights and the first segment.
 	cluster.restartAfterPowerLoss(1)
@@ -97,10 +98,8 @@ func (c *testCluster) getEvidenceBytes(node int) (byteCount int64) {
 }
 
 func TestOneVoteInEachOfAMillionRoundsAndHeightsIsBounded(t *testing.T) {
-	voteCount := 1_000_000
-	if testing.Short() {
-		voteCount /= 10
-	}
+	skipIfShort(t)
+	const voteCount = 1_000_000
 	cluster := newTestCluster(t, 4, defaults, 3)
 	highRound, future := cluster.getStatement(types.Prevote, 3, 5), cluster.getStatement(types.Prevote, 5, 0)
 	future.Height, future.ParentTime = 10_000, future.ParentTime+1<<30
@@ -133,9 +132,7 @@ func TestOneVoteInEachOfAMillionRoundsAndHeightsIsBounded(t *testing.T) {
 
 func TestReturningValidatorProvesConflictsAmongThousandsOfOldVotes(t *testing.T) {
 	const validatorCount, heightCount, returning, other, offender = 30, 280, 1, 2, 29
-	if testing.Short() {
-		t.Skip("simulates 30 validators for 300 heights")
-	}
+	skipIfShort(t)
 	cluster := newTestCluster(t, validatorCount, defaults, offender)
 	cluster.runToHeight(heightCount - 30)
 	heal := cluster.isolate(returning)

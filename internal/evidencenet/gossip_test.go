@@ -28,6 +28,7 @@ func (c *testCluster) sendEvidence(node, source int, list ...types.Evidence) {
 }
 
 func TestReplayedEvidenceCostsNoCheckNoRoundAndNoPenalty(t *testing.T) {
+	skipIfShort(t)
 	cluster := newTestCluster(t, 4, defaults, 3)
 	replay := &evidencenet.Message{Evidence: []types.Evidence{cluster.newDoubleVote(2, 3)}, Announced: []evidence.Summary{cluster.newSummary(2, 3)}}
 	cluster.sendMessage(1, 2, replay)

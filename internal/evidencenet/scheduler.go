@@ -28,6 +28,7 @@ const (
 	comparisonsPerTurn = 256
 	// maxQueuedClaims bounds the unverified evidence of one peer.
 	maxQueuedClaims = 2048
+	forwardReserve  = 512
 )
 
 type sourceLimits struct {
@@ -65,6 +66,11 @@ type lazyObservation struct {
 }
 
 func (s *source) getFreeCount() int { return s.limits.queueLength - len(s.uncompared) - len(s.lazy) }
+
+// hasRoom keeps a reserve for forwards, which an honest peer's backlog of old votes must not block.
+func (s *source) hasRoom(observation *evidence.Observation) bool {
+	return s.getFreeCount() > 0 || (observation.IsRelayed && s.getFreeCount() > -forwardReserve)
+}
 
 // hasTokens reports whether less than share of the burst is spent.
 func (s *source) hasTokens(now time.Duration, share float64) bool {
@@ -131,7 +137,7 @@ func (s *Service) enqueueObservation(section *evidence.Section, observation *evi
 	observation.Validators = check.Validators
 	if observation.IsVerified {
 		s.handleObservation(section, observation)
-	} else if source := s.getSource(observation.Source); source.getFreeCount() > 0 {
+	} else if source := s.getSource(observation.Source); source.hasRoom(observation) {
 		index := len(source.uncompared)
 		if observation.IsRelayed {
 			index = 0 // A node that catches up sends confirms of old heights, each of which costs a disk read.

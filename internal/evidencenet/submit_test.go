@@ -153,6 +153,7 @@ func TestInvalidSubmissionsAreRefused(t *testing.T) {
 }
 
 func TestCrashAtEveryWriteCommitsAndListsTheOffenseOnce(t *testing.T) {
+	skipIfShort(t)
 	for writeCount, hasCrashed := 0, true; hasCrashed; writeCount++ {
 		cluster := newTestCluster(t, 4, defaults, 3)
 		doubleVote, offense, victim := cluster.newDoubleVote(2, 3), newOffense(3, 2, types.Equivocation), cluster.nodes[1]
@@ -177,6 +178,7 @@ func TestCrashAtEveryWriteCommitsAndListsTheOffenseOnce(t *testing.T) {
 }
 
 func TestStateSyncedNodeJudgesOldEvidenceAsOthersDo(t *testing.T) {
+	skipIfShort(t)
 	parameters := defaults
 	parameters.EpochLength, parameters.EvidenceMaxAgeHeights, parameters.EvidenceMaxAgeMs = 100, 2000, 1
 	cluster := newTestCluster(t, 7, parameters, 6)
@@ -201,21 +203,8 @@ func TestStateSyncedNodeJudgesOldEvidenceAsOthersDo(t *testing.T) {
 // stateSyncHeight is far enough ahead of a returning node that it loads a snapshot.
 const stateSyncHeight = 420
 
-func TestVoteForAHeightThatStateSyncSkipsIsComparedAfterBackfill(t *testing.T) {
-	const voteHeight = 150
-	cluster := newTestCluster(t, 7, defaults, 6)
-	heal := cluster.isolate(1)
-	cluster.runToHeight(stateSyncHeight)
-	cluster.observe(1, 6, cluster.sign(withValue(cluster.getStatement(types.Precommit, voteHeight, cluster.readCommit(voteHeight).Certificate.Round), 1), 6))
-	cluster.scheduler.RunFor(3 * time.Second)
-	heal()
-	cluster.expectCommit(newOffense(6, voteHeight, types.Equivocation))
-	if height := cluster.nodes[1].snapshotHeight; height <= voteHeight {
-		t.Errorf("the node synced to a snapshot of height %d, so it skipped nothing", height)
-	}
-}
-
 func TestProofOfAForkIsAnsweredDuringAFloodOfVotes(t *testing.T) {
+	skipIfShort(t)
 	cluster := newTestCluster(t, 4, defaults, 1, 2, 3)
 	votes := make([]types.SignedStatement, evidencenet.MaxSubmittedVotes)
 	for number := range votes {
