@@ -24,7 +24,7 @@ func (c *submission) proveBatch(ctx context.Context, batch *submittedBatch, bloc
 	count := batch.GetRowCount()
 	statuses := block.Results.GetStatuses(first, count)
 	if slices.Contains(statuses, byte(types.StatusDuplicateReference)) {
-		uses, err := c.findFirstUses(batch.Batch, func(row int) bool { return statuses[row] == byte(types.StatusDuplicateReference) })
+		uses, err := c.findFirstUses(ctx, batch.Batch, func(row int) bool { return statuses[row] == byte(types.StatusDuplicateReference) })
 		if err != nil {
 			return err
 		}
@@ -50,7 +50,7 @@ func (c *submission) addReceiptBlock(batch *submittedBatch, block *history.Block
 
 // findFirstUses returns, by ascending height, the known uses of the references of the selected rows.
 // A nil isSelected selects all rows.
-func (s *service) findFirstUses(batch *types.Batch, isSelected func(row int) bool) ([]firstUse, error) {
+func (s *service) findFirstUses(ctx context.Context, batch *types.Batch, isSelected func(row int) bool) ([]firstUse, error) {
 	var uses []firstUse
 	rowCount := batch.GetRowCount()
 	rows, references := make([]int, 0, rowCount), make([]string, 0, rowCount)
@@ -64,7 +64,7 @@ func (s *service) findFirstUses(batch *types.Batch, isSelected func(row int) boo
 				rows, references = append(rows, row), append(references, batch.GetRowReference(row))
 			}
 		}
-		positions, _, err := s.findReferences(signer.Firm, references)
+		positions, _, err := s.findReferences(ctx, signer.Firm, references)
 		if err != nil {
 			return nil, err
 		}
@@ -106,7 +106,7 @@ func (c *submission) proveFirstUses(ctx context.Context, batch *submittedBatch, 
 // resolveInadmissibleBatch decides a batch that can no longer execute but may have executed before
 // the reference window: its references lead to its block. Otherwise it returns refusal.
 func (c *submission) resolveInadmissibleBatch(ctx context.Context, batch *submittedBatch, refusal error) error {
-	uses, err := c.findFirstUses(batch.Batch, nil)
+	uses, err := c.findFirstUses(ctx, batch.Batch, nil)
 	if err != nil {
 		return err
 	}

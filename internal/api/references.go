@@ -67,24 +67,24 @@ func (s *service) findReferencesUpTo(ctx context.Context, firm types.FirmID, ref
 	if err := s.waitForHeight(ctx, height); err != nil {
 		return nil, store.Range{}, err
 	}
-	positions, covered, err := s.findReferences(firm, references)
+	positions, covered, err := s.findReferences(ctx, firm, references)
 	if err != nil || covered.Last >= height {
 		return positions, covered, err
 	}
 	if err := s.waitForIndex(ctx, height); err != nil {
 		return nil, covered, err
 	}
-	return s.findReferences(firm, references)
+	return s.findReferences(ctx, firm, references)
 }
 
 // findReferences returns the position at which firm used each reference, with height 0 for one that
 // is unused in the covered range. The reference window of the state extends the range of the index,
 // so an index that is a few blocks behind delays nobody.
-func (s *service) findReferences(firm types.FirmID, references []string) (positions []types.Position, covered store.Range, err error) {
+func (s *service) findReferences(ctx context.Context, firm types.FirmID, references []string) (positions []types.Position, covered store.Range, err error) {
 	heightBefore := s.State.GetView().GetHeight() - 1
 	if !s.indexesFirm(firm) {
 		positions = make([]types.Position, len(references))
-	} else if positions, covered, err = s.Index.FindReferences(firm, references); err != nil {
+	} else if positions, covered, err = s.Index.FindReferences(ctx, firm, references); err != nil {
 		return nil, covered, err
 	}
 	covered.First = max(covered.First, 1)

@@ -181,7 +181,7 @@ func (c *submission) admitBatch(ctx context.Context, batch *submittedBatch) erro
 	if err := c.CheckReadiness(); err != nil {
 		return newError(codeNodeBehind, "node is not ready: %v", err)
 	}
-	uses, err := c.findFirstUses(batch.Batch, nil)
+	uses, err := c.findFirstUses(ctx, batch.Batch, nil)
 	if err != nil {
 		return err
 	}

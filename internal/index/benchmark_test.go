@@ -1,10 +1,14 @@
 package index
 
 import (
+	"context"
 	"encoding/binary"
 	"encoding/hex"
 	"flag"
 	"math/rand/v2"
+	"strconv"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -44,14 +48,7 @@ func BenchmarkReferences(b *testing.B) {
 			x := f.index
 			startCPU, _ := getProcessUsage(b)
 			for height := range *referenceCount / referencesPerHeight {
-				requireNoError(b, x.addHeight(&types.Header{Context: types.Context{Height: types.Height(height + 1)}}, func(yield func(int, *types.Outcome) bool) {
-					outcome := types.Outcome{Kind: types.TransferOutcome, Status: types.StatusSettled}
-					for index := range referencesPerHeight {
-						if outcome.Transfer.Reference = drawReference(); !yield(index, &outcome) {
-							return
-						}
-					}
-				}))
+				requireNoError(b, addDrawnHeight(x, types.Height(height+1), referencesPerHeight, drawReference))
 			}
 			for metrics := x.database.Metrics(); metrics.Compact.NumInProgress+metrics.Flush.NumInProgress > 0; metrics = x.database.Metrics() {
 				time.Sleep(100 * time.Millisecond)
@@ -76,8 +73,58 @@ func measureMisses(b *testing.B, x *Index, callSize int, drawReference func() st
 		for index := range references {
 			references[index] = drawReference()
 		}
-		_, _, err := x.FindReferences(0, references)
+		_, _, err := x.FindReferences(b.Context(), 0, references)
 		requireNoError(b, err)
 	}
 	return float64(time.Since(start)) / missCount
+}
+
+// BenchmarkOverload keeps 400 callers looking up 5,000 unused references each, while 10 million references
+// are inserted at 300,000 a second. The CPU figure is for the second half and includes the inserts. Run it with -benchtime 1x.
+func BenchmarkOverload(b *testing.B) {
+	const callerCount, callSize, heightCount, referencesPerHeight = 400, 5000, 100, 100_000
+	drawReference := func() string { return strconv.FormatUint(rand.Uint64(), 16) }
+	x := newFixture(b, Scope{AllFirms: true}).index
+	ctx, cancel := context.WithCancel(b.Context())
+	var callers sync.WaitGroup
+	var missCount atomic.Int64
+	for range callerCount {
+		callers.Go(func() {
+			references := make([]string, callSize)
+			for index := range references {
+				references[index] = drawReference()
+			}
+			for ctx.Err() == nil {
+				if _, _, err := x.FindReferences(ctx, 0, references); err == nil {
+					missCount.Add(callSize)
+				}
+			}
+		})
+	}
+	var startCPU time.Duration
+	ticker := time.NewTicker(time.Second / 3)
+	defer ticker.Stop()
+	for height := range types.Height(heightCount) {
+		if <-ticker.C; height == heightCount/2 {
+			missCount.Store(0)
+			startCPU, _ = getProcessUsage(b)
+		}
+		requireNoError(b, addDrawnHeight(x, height+1, referencesPerHeight, drawReference))
+	}
+	endCPU, maxRSS := getProcessUsage(b)
+	b.ReportMetric(float64(endCPU-startCPU)/float64(missCount.Load()), "cpu-ns/miss")
+	b.ReportMetric(float64(maxRSS)/1024, "max-RSS-MB")
+	cancel()
+	callers.Wait()
+}
+
+func addDrawnHeight(x *Index, height types.Height, count int, drawReference func() string) error {
+	return x.addHeight(&types.Header{Context: types.Context{Height: height}}, func(yield func(int, *types.Outcome) bool) {
+		outcome := types.Outcome{Kind: types.TransferOutcome, Status: types.StatusSettled}
+		for index := range count {
+			if outcome.Transfer.Reference = drawReference(); !yield(index, &outcome) {
+				return
+			}
+		}
+	})
 }

@@ -55,8 +55,8 @@ func (x *Index) newDatabaseOptions() *pebble.Options {
 		DisableWAL: true, Merger: tableMerger, Logger: logger, MaxOpenFiles: 1000,
 		// The columnar blocks of later formats cost half as much CPU again to compact.
 		FormatMajorVersion: pebble.FormatVirtualSSTables,
-		// Pebble subtracts its two memtables from the cache.
-		CacheSize: x.config.CacheBytes + 2*memtableBytes, MemTableSize: memtableBytes,
+		// Pebble subtracts its memtables from the cache: one mutable, one flushing and one that iterators hold.
+		CacheSize: x.config.CacheBytes + 3*memtableBytes, MemTableSize: memtableBytes,
 		L0CompactionThreshold: 32, L0StopWritesThreshold: 100, LBaseMaxBytes: 256 << 20,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {

@@ -72,6 +72,7 @@ type Index struct {
 	databaseMutex        sync.RWMutex
 	database             *pebble.DB
 	usesLastLevelFilters atomic.Bool
+	lookupSlots          chan struct{}
 
 	coverageMutex   sync.Mutex
 	indexedHeights  store.RangeSet
@@ -86,7 +87,8 @@ func Open(config Config) (*Index, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	x := &Index{
 		config: config, firms: config.Scope.getFirmSet(len(config.Genesis.Firms)),
-		commits: make(chan *chain.Result, commitQueueLength), workerDone: make(chan struct{}), coverageChanged: make(chan struct{}),
+		lookupSlots: make(chan struct{}, maxConcurrentLookups),
+		commits:     make(chan *chain.Result, commitQueueLength), workerDone: make(chan struct{}), coverageChanged: make(chan struct{}),
 	}
 	if err := x.openOrRecreateDatabase(); err != nil {
 		return nil, fmt.Errorf("open index %s: %w", config.Directory, err)
@@ -163,6 +165,11 @@ func (x *Index) setIndexedHeights(heights store.RangeSet) {
 
 // readFirm calls read with an iterator that sees at least the heights that it returns.
 func (x *Index) readFirm(firm types.FirmID, options *pebble.IterOptions, read func(*pebble.Iterator) error) (store.Range, error) {
+	return x.useDatabase(firm, func() error { return x.readKeys(options, read) })
+}
+
+// useDatabase calls read while the database cannot be replaced, and returns the coverage before the call.
+func (x *Index) useDatabase(firm types.FirmID, read func() error) (store.Range, error) {
 	if !x.IndexesFirm(firm) {
 		return store.Range{}, fmt.Errorf("firm %d: %w", firm, ErrFirmNotIndexed)
 	}
@@ -172,12 +179,17 @@ func (x *Index) readFirm(firm types.FirmID, options *pebble.IterOptions, read fu
 		return store.Range{}, ErrUnavailable
 	}
 	coverage := x.GetCoverage()
-	iterator, err := x.database.NewIter(options)
-	if err == nil {
-		err = errors.Join(read(iterator), iterator.Close())
-	}
-	if err != nil {
+	if err := read(); err != nil {
 		return store.Range{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return coverage, nil
+}
+
+// readKeys must be called within useDatabase.
+func (x *Index) readKeys(options *pebble.IterOptions, read func(*pebble.Iterator) error) error {
+	iterator, err := x.database.NewIter(options)
+	if err != nil {
+		return err
+	}
+	return errors.Join(read(iterator), iterator.Close())
 }

@@ -98,7 +98,7 @@ func (f *fixture) compareReferences() error {
 		if !f.index.IndexesFirm(firm) {
 			continue
 		}
-		positions, covered, err := f.index.FindReferences(firm, references)
+		positions, covered, err := f.index.FindReferences(f.t.Context(), firm, references)
 		if err != nil {
 			return err
 		}
@@ -170,7 +170,7 @@ func TestChangeOfScopeRebuilds(t *testing.T) {
 	f := newFixture(t, Scope{NodeFirm: new(types.FirmID(2))})
 	f.commitHeights(10)
 	f.requireComplete()
-	if _, _, err := f.index.FindReferences(3, nil); !errors.Is(err, ErrFirmNotIndexed) || !f.index.IndexesFirm(0) {
+	if _, _, err := f.index.FindReferences(t.Context(), 3, nil); !errors.Is(err, ErrFirmNotIndexed) || !f.index.IndexesFirm(0) {
 		t.Fatalf("a lookup for firm 3 returned %v, or firm 0 is not indexed", err)
 	}
 	if _, err := Open(f.config); err == nil {
@@ -215,4 +215,19 @@ func TestWaitUntilCovered(t *testing.T) {
 	if err := f.index.WaitUntilCovered(t.Context(), 3); !errors.Is(err, ErrUnavailable) {
 		t.Fatalf("WaitUntilCovered after Close returned %v", err)
 	}
+}
+
+func TestLookupBeyondTheConcurrencyLimitWaitsUntilItIsCanceled(t *testing.T) {
+	f := newFixture(t, Scope{AllFirms: true})
+	for range maxConcurrentLookups {
+		f.index.lookupSlots <- struct{}{}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	if _, _, err := f.index.FindReferences(ctx, 0, []string{"unused"}); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("FindReferences returned %v", err)
+	}
+	<-f.index.lookupSlots
+	f.commitHeights(10)
+	f.requireComplete()
 }

@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"io"
 	"iter"
@@ -16,20 +17,53 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// An open iterator keeps flushed memtables alive, and Pebble subtracts those from the block cache. With
+// many long iterators the cache shrinks to nothing, every seek loads a whole Bloom filter, and iterators
+// live longer still. These two limits break that cycle; see journal/reference-index.md.
+const (
+	maxConcurrentLookups  = 4
+	referencesPerIterator = 512
+)
+
 // FindReferences returns the position of the first outcome that uses each of the firm's references, in
 // their order. A zero position means that the reference is unused in the covered heights; a position
-// that is found may lie outside them.
-func (x *Index) FindReferences(firm types.FirmID, references []string) (positions []types.Position, covered store.Range, err error) {
+// that is found may lie outside them. Calls beyond maxConcurrentLookups wait until ctx ends.
+func (x *Index) FindReferences(ctx context.Context, firm types.FirmID, references []string) ([]types.Position, store.Range, error) {
 	order := make([]int, len(references))
 	for index := range order {
 		order[index] = index
 	}
 	// Ascending seeks reuse the iterator's open files and blocks.
 	slices.SortFunc(order, func(left, right int) int { return strings.Compare(references[left], references[right]) })
-	positions = make([]types.Position, len(references))
-	covered, err = x.readFirm(firm, &pebble.IterOptions{UseL6Filters: x.usesLastLevelFilters.Load()}, func(iterator *pebble.Iterator) (err error) {
+	positions := make([]types.Position, len(references))
+	covered, err := x.useDatabase(firm, func() error {
+		select {
+		case x.lookupSlots <- struct{}{}:
+			defer func() { <-x.lookupSlots }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		for chunk := range slices.Chunk(order, referencesPerIterator) {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			if err := x.seekReferences(firm, references, chunk, positions); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, store.Range{}, err
+	}
+	return positions, covered, nil
+}
+
+// seekReferences fills positions at indexes, which are in the ascending order of their references.
+func (x *Index) seekReferences(firm types.FirmID, references []string, indexes []int, positions []types.Position) error {
+	return x.readKeys(&pebble.IterOptions{UseL6Filters: x.usesLastLevelFilters.Load()}, func(iterator *pebble.Iterator) (err error) {
 		var key []byte
-		for _, index := range order {
+		for _, index := range indexes {
 			key = appendReferenceKey(key[:0], firm, references[index])
 			if iterator.SeekPrefixGE(key) {
 				positions[index], err = codec.Decode(iterator.Value(), readPosition)
@@ -40,10 +74,6 @@ func (x *Index) FindReferences(firm types.FirmID, references []string) (position
 		}
 		return nil
 	})
-	if err != nil {
-		return nil, store.Range{}, err
-	}
-	return positions, covered, nil
 }
 
 type usedReference struct {
