@@ -39,23 +39,17 @@ func (r *Replica) findConfirmation(height types.Height) (consensus.Confirmation,
 	confirmation := consensus.Confirmation{Statement: commit.Header.Context.GetConfirmStatement(&commit.NextContext), Validators: validators}
 	if confirmation.Certificate, _ = r.Store.ReadConfirm(height); confirmation.Certificate == nil {
 		// A backfilled block may not be synced yet.
-		confirmation.IsBlockStored = r.Store.GetRanges().Contains(height) && r.isLaterThanGaps(&commit.Header.Context) && r.Store.Sync() == nil
+		confirmation.IsBlockStored = r.Store.GetRanges().Contains(height) && r.isOnOwnBranch(height) && r.Store.Sync() == nil
 	}
 	return confirmation, true
 }
 
-// isLaterThanGaps reports whether context has a later parent time than the contexts at which the gaps
-// below it start. That always holds on one chain. It fails if state sync has put this node on another
-// branch of a fork, where a confirm for context could contradict what it signed before the gap.
-func (r *Replica) isLaterThanGaps(context *types.Context) bool {
-	for _, gap := range r.Store.GetMissingHeights() {
-		if gap.First <= context.Height {
-			if before, err := r.Store.ReadCommit(gap.First - 1); err == nil && context.ParentTime <= before.NextContext.ParentTime {
-				return false
-			}
-		}
-	}
-	return true
+// isOnOwnBranch reports whether the stored block of height was executed here, or is linked to genesis.
+// A backfilled block above a gap may be neither: after a fork, a snapshot can come from another branch,
+// and a confirm for that block could contradict what this validator signed before the gap.
+func (r *Replica) isOnOwnBranch(height types.Height) bool {
+	gaps := r.Store.GetMissingHeights()
+	return height > r.baseHeight || len(gaps) == 0 || gaps[0].First > height
 }
 
 // recordConfirm stores and publishes a verified confirm certificate. It needs no sync of its own,

@@ -51,6 +51,7 @@ func (r *Replica) recoverState() (*types.SignedStatement, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.baseHeight = r.State.GetView().GetHeight() - 1
 	for height := r.State.GetView().GetHeight(); height <= r.Store.GetTip(); height++ {
 		stored, err := r.Store.ReadCommitted(height)
 		if errors.Is(err, store.ErrNotFound) {

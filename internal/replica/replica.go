@@ -54,6 +54,8 @@ type Replica struct {
 	counters    Status
 	timerAt     time.Duration
 	cancelTimer func()
+	// baseHeight is that of the snapshot from which the state was executed, or 0.
+	baseHeight types.Height
 	// isSavingSnapshot keeps a slow disk from accumulating snapshots in memory.
 	isSavingSnapshot bool
 }

@@ -38,6 +38,7 @@ func (r *Replica) installSnapshot(state *chain.State, commit store.Commit, done 
 			return
 		}
 		r.State.Replace(state)
+		r.baseHeight = height
 		r.config.Logger.Info("installed a snapshot", "height", height)
 		r.height.waiters = append(r.height.waiters, done)
 		r.enterHeight(new(commit.Header.GetCommit(commit.Certificate)))

@@ -60,6 +60,8 @@ var mutants = []mutant{
 	}}},
 
 	{"state sync leaves the node's branch", blockSync, []patch{{"internal/blocksync/catchup.go", "s.catchUp.hasRefusedBlock = true", ""}}},
+	{"unlinked backfilled blocks are confirmed", simulator, []patch{{"internal/replica/confirms.go", " && r.isOnOwnBranch(height)", ""}}},
+	{"read barrier does not ask the next set", simulator, []patch{{"internal/blocksync/barrier.go", "sets = append(sets, next)", ""}}},
 	{"read barrier asks nobody", simulator, []patch{{"internal/blocksync/barrier.go", "if !validators.IsQuorum(power) {", "if false {"}}},
 	{"unrecovered node answers the read barrier", blockSync, []patch{{"internal/blocksync/barrier.go", " && s.config.IsRecovered()", ""}}},
 	{"unproven tip moves the target", blockSync, []patch{

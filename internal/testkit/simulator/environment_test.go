@@ -102,6 +102,9 @@ func TestDiskFailureStopsSigningUntilItEnds(t *testing.T) {
 }
 
 func TestCommitsResumePromptlyAfterAnHourWithoutQuorum(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates five hours")
+	}
 	for name, test := range map[string]struct {
 		breakQuorum func(*script)
 		timeout     time.Duration
@@ -137,23 +140,5 @@ func TestRoundThatNeedsARecoveringValidatorEndsBeforeItsTimeout(t *testing.T) {
 		s.honest[1].start()
 		s.filterMessage = nil
 		s.awaitCommit(7*time.Second, s.height, s.honest...)
-	})
-}
-
-func TestWipedValidatorVotesAgainAfterStateSync(t *testing.T) {
-	configure := func(config *clusterConfig) {
-		config.snapshotInterval, config.stateSyncLag, config.parameters.EpochLength, config.diskAuditRate = 10, 20, 8, 0
-	}
-	runScript(t, configure, func(s *script) {
-		s.workload.run(time.Second)
-		s.awaitCommit(5*time.Minute, 100, s.honest...)
-		s.network.MinDelay, s.network.MaxDelay = 20*time.Millisecond, 30*time.Millisecond
-		wiped := s.honest[0]
-		wiped.wipeDisk()
-		wiped.start()
-		s.await(6*time.Second, "the wiped validator votes again", func() bool { return wiped.status.IsVoting })
-		s.require(s.counts["state sync"] == 1, "installed %d snapshots, expected 1", s.counts["state sync"])
-		s.workload.isStopped = true
-		s.healAndRecover()
 	})
 }

@@ -105,18 +105,33 @@ func TestWipedValidatorDoesNotCountItselfInItsFence(t *testing.T) {
 	})
 }
 
+// withReplaceableSet prepares an epoch at whose end validators 1 to 3 leave and 4 to 6 join.
+func withReplaceableSet(config *clusterConfig) {
+	config.candidateCount, config.parameters.EpochLength = 3, 16
+}
+
+func (s *script) enterLastHeightOfOldSet() {
+	s.t.Helper()
+	s.workload.submitReconfiguration(s.newReconfiguration([]types.Power{1, 0, 0, 0, 1, 1, 1}))
+	s.enterHeight(s.config.parameters.EpochLength.GetLastHeight(0))
+}
+
+// commitWithoutLeavingValidators isolates them before they learn of the commit.
+func (s *script) commitWithoutLeavingValidators() {
+	s.t.Helper()
+	s.dropSteps(types.Precommit, types.Timeout)
+	precommit := s.awaitVotes(types.Precommit, 0, s.nodes[:4]...)
+	s.isolate(s.nodes[1:4]...)
+	s.showCertificate(precommit, s.nodes[0])
+}
+
 func TestRestoredValidatorAsksTheNextEpochsSet(t *testing.T) {
-	const lastHeight = 16
-	runScript(t, func(config *clusterConfig) { config.candidateCount, config.parameters.EpochLength = 3, lastHeight }, func(s *script) {
-		restored, oldSet, leaving, joining := s.nodes[0], s.nodes[:4], s.nodes[1:4], s.nodes[4:]
-		s.workload.submitReconfiguration(s.newReconfiguration([]types.Power{1, 0, 0, 0, 1, 1, 1}))
-		s.enterHeight(lastHeight)
+	runScript(t, withReplaceableSet, func(s *script) {
+		restored, joining := s.nodes[0], s.nodes[4:]
+		s.enterLastHeightOfOldSet()
 		backup := restored.disk.Clone()
-		s.dropSteps(types.Precommit, types.Timeout)
-		precommit := s.awaitVotes(types.Precommit, 0, oldSet...)
-		s.isolate(leaving...)
+		s.commitWithoutLeavingValidators()
 		s.dropSteps(types.Prevote, types.Precommit)
-		s.showCertificate(precommit, restored)
 		s.height++
 		s.awaitRound(4, restored)
 

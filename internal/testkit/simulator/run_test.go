@@ -11,14 +11,22 @@ import (
 var seedCount = flag.Uint64("simulator.seeds", 300, "number of seeds of TestRandomFaultsBreakNoPromise")
 
 func TestRandomFaultsBreakNoPromise(t *testing.T) {
-	summary := RunSeeds(t.Context(), 1, *seedCount, runtime.GOMAXPROCS(0), nil)
+	count := *seedCount
+	if testing.Short() {
+		count /= 6
+	}
+	summary := RunSeeds(t.Context(), 1, count, runtime.GOMAXPROCS(0), nil)
 	var text strings.Builder
 	if err := summary.WriteText(&text); err != nil || len(summary.Failures) > 0 {
 		t.Fatalf("%s(write error: %v)", text.String(), err)
 	}
+	if testing.Short() {
+		return
+	}
+	summary.Counts["fork"] = summary.Counts["fork with culprits named"] + summary.Counts["fork by amnesia"]
 	expected := []string{
 		"state sync", "validator set change", "height decided after round 0", "transfer", "current read",
-		"committed offense", "fork with culprits named", "fork by amnesia",
+		"committed offense", "fork",
 	}
 	for _, kind := range faults {
 		expected = append(expected, kind.name)

@@ -32,7 +32,9 @@ type script struct {
 func runScript(t *testing.T, configure func(*clusterConfig), steps func(*script)) {
 	t.Helper()
 	for seed := range uint64(4) {
-		runScriptWithSeed(t, seed, configure, steps)
+		if seed == 0 || !testing.Short() {
+			runScriptWithSeed(t, seed, configure, steps)
+		}
 	}
 }
 

@@ -1,0 +1,74 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+func withSnapshots(config *clusterConfig) {
+	config.snapshotInterval, config.stateSyncLag, config.parameters.EpochLength, config.diskAuditRate = 10, 20, 8, 0
+}
+
+// wipeAtHeight100 wipes a validator of a long chain, and waits until it votes again through state sync.
+func (s *script) wipeAtHeight100(wiped *node) {
+	s.t.Helper()
+	s.awaitCommit(5*time.Minute, 100, s.honest...)
+	s.network.MinDelay, s.network.MaxDelay = 20*time.Millisecond, 30*time.Millisecond
+	wiped.wipeDisk()
+	wiped.start()
+	s.await(6*time.Second, "the wiped validator votes again", func() bool { return wiped.status.IsVoting })
+	s.require(s.counts["state sync"] == 1, "installed %d snapshots, expected 1", s.counts["state sync"])
+}
+
+func TestWipedValidatorVotesAgainAfterStateSync(t *testing.T) {
+	runScript(t, withSnapshots, func(s *script) {
+		s.workload.run(time.Second)
+		s.wipeAtHeight100(s.honest[0])
+		s.workload.isStopped = true
+		s.healAndRecover()
+	})
+}
+
+func TestBackfilledBlockIsConfirmedOnlyOnceItIsLinkedToTheOlderHistory(t *testing.T) {
+	runScriptWithSeed(t, 1, withSnapshots, func(s *script) {
+		wiped := s.honest[0]
+		s.dropSteps(types.Confirm)
+		s.wipeAtHeight100(wiped)
+		s.height = wiped.replica.Store.GetMissingHeights().GetLastRange().Last
+		s.await(time.Minute, "backfill of one block", func() bool { return wiped.replica.Store.GetRanges().Contains(s.height) })
+		requestConfirm := func() bool {
+			s.deliver(&consensus.ConfirmRequest{Height: s.height}, wiped)
+			s.runFor(time.Second)
+			_, hasConfirmed := s.findVote(wiped, types.Confirm, 0)
+			return hasConfirmed
+		}
+		// What the validator signed before its wipe is not what this test asks about.
+		wiped.signatures.statements, s.votes = nil, newVoteAudit()
+		s.filterMessage = func(message *simnet.Message) bool { return message.Channel != transport.Sync }
+		s.require(!requestConfirm(), "confirmed height %d above a gap", s.height)
+		s.dropSteps(types.Confirm)
+		s.require(s.checkHistoryIsComplete(s.honest) && requestConfirm(), "did not confirm height %d after the backfill", s.height)
+	})
+}
+
+func TestOldSetCannotVouchForAReadOnceTheNextSetMayHaveCommitted(t *testing.T) {
+	runScript(t, withReplaceableSet, func(s *script) {
+		s.enterLastHeightOfOldSet()
+		s.commitWithoutLeavingValidators()
+		s.filterMessage = func(message *simnet.Message) bool {
+			statement, _ := findStatement(message)
+			return statement.Height != s.height
+		}
+		s.await(time.Minute, "an acknowledgement by the new set", func() bool { return s.commits.acknowledgedHeight > s.height })
+		hasRead := false
+		s.workload.readCurrentHeight(s.nodes[1], func() { hasRead = true })
+		s.runFor(10 * time.Second)
+		s.healNetwork()
+		s.await(10*time.Second, "the read completes", func() bool { return hasRead })
+	})
+}
