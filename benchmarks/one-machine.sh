@@ -66,8 +66,11 @@ print_start_delays() {
   ((${#wiped[@]} == 0)) || printf '%s\n' "${wiped[@]}" | print_range "Wiped, until voting"
 }
 
+# Rounds that pass while the processes start are not counted.
 print_lost_rounds() {
-  awk '/msg="entered round"/ { print $5, $6 }' "$output_directory"/logs/*.log | sort -u | wc -l | sed 's/^/Lost rounds: /'
+  awk -v since="$(awk '$2 == "replaying" { print $1 }' "$output_directory/run.log")" '
+    /msg="entered round"/ && substr($1, 17, 8) >= since && !isSeen[$6, $7]++ { count++ }
+    END { print "Lost rounds:", count + 0 }' "$output_directory"/logs/*.log
 }
 
 run_workload() {
