@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -28,16 +27,16 @@ type follower struct {
 }
 
 func (c *cluster) startFollower(initArguments ...string) *follower {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	apiPort, err := devnet.ReservePorts(1)
 	c.requireSuccess(err)
-	c.requireSuccess(listener.Close())
+	apiAddress := fmt.Sprint("127.0.0.1:", apiPort)
 	directory := filepath.Join(c.t.TempDir(), "follower")
 	c.runCommand(0, append([]string{
 		"follower", "init", "--home", directory, "--genesis", filepath.Join(c.Directory, devnet.GenesisFileName),
-		"--accounts-file", filepath.Join(c.Directory, "accounts.bin"), "--set", "api.listen_address=" + listener.Addr().String(),
+		"--accounts-file", filepath.Join(c.Directory, "accounts.bin"), "--set", "api.listen_address=" + apiAddress,
 		"--set", "peer.listen_address=127.0.0.1:0", "--set", "metrics.listen_address=127.0.0.1:0",
 	}, initArguments...)...)
-	f := &follower{cluster: c, url: "http://" + listener.Addr().String()}
+	f := &follower{cluster: c, url: "http://" + apiAddress}
 	f.home, err = config.LoadHome(directory)
 	c.requireSuccess(err)
 	clientConfig := c.loadFirmConfig()

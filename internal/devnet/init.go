@@ -173,7 +173,7 @@ func placeNodes(options InitOptions) ([]Node, error) {
 	case basePort == 0 && len(hosts) > 0:
 		basePort = defaultBasePort
 	case basePort == 0:
-		basePort, err = FindFreePorts(portCount)
+		basePort, err = ReservePorts(portCount)
 	case basePort < 1 || basePort+portCount > 1<<16:
 		err = fmt.Errorf("base port is %d, expected 1 to %d for %d ports", basePort, 1<<16-portCount, portCount)
 	case len(hosts) == 0:

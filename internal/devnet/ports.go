@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"sync"
 )
 
 const (
@@ -13,17 +14,47 @@ const (
 	defaultBasePort = 7400
 	// Free ranges end below Linux's ephemeral ports, which an outgoing connection could take from a stopped node.
 	firstFreePort, firstEphemeralPort = 10_000, 32_768
+	// portsPerBlock is the unit of reservation.
+	portsPerBlock = 16
 )
 
-// FindFreePorts returns the first of portCount consecutive loopback ports that are free now.
-func FindFreePorts(portCount int) (basePort int, err error) {
+// blockReservations keeps each reservation's socket reachable, and so open, until the process exits.
+var blockReservations sync.Map
+
+// ReservePorts returns the first of portCount consecutive loopback TCP ports that are free now. Until this process
+// exits, no other call on this machine returns them, even while their nodes are not started yet or are killed.
+func ReservePorts(portCount int) (basePort int, err error) {
+	blockCount := (portCount + portsPerBlock - 1) / portsPerBlock
+	choiceCount := (firstEphemeralPort-firstFreePort)/portsPerBlock - blockCount + 1
+	if choiceCount < 1 {
+		return 0, fmt.Errorf("%d ports do not fit between %d and %d", portCount, firstFreePort, firstEphemeralPort)
+	}
 	for range 100 {
-		basePort = firstFreePort + rand.IntN(firstEphemeralPort-firstFreePort-portCount)
-		if err = checkPortsAreFree(basePort, portCount); err == nil {
+		basePort = firstFreePort + portsPerBlock*rand.IntN(choiceCount)
+		if err = reserveRange(basePort, portCount); err == nil {
 			break
 		}
 	}
 	return basePort, err
+}
+
+// reserveRange binds the first UDP port of each block as a machine-wide lock, which leaves the TCP ports to the
+// nodes and which the kernel releases on exit. After an error it holds nothing.
+func reserveRange(basePort, portCount int) (err error) {
+	for port := basePort; port < basePort+portCount; port += portsPerBlock {
+		socket, listenErr := net.ListenPacket("udp", net.JoinHostPort(loopbackHost, strconv.Itoa(port)))
+		if listenErr != nil {
+			return fmt.Errorf("reserve ports %d to %d: %w", basePort, basePort+portCount-1, listenErr)
+		}
+		defer func() {
+			if err != nil {
+				_ = socket.Close()
+			} else {
+				blockReservations.Store(port, socket)
+			}
+		}()
+	}
+	return checkPortsAreFree(basePort, portCount)
 }
 
 func checkPortsAreFree(basePort, portCount int) error {

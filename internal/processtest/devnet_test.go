@@ -14,7 +14,7 @@ func TestDemoSettlesAndVerifies(t *testing.T) {
 }
 
 func TestHostsThatRunTheSameInitFormOneCluster(t *testing.T) {
-	basePort, err := devnet.FindFreePorts(12)
+	basePort, err := devnet.ReservePorts(12)
 	requireNoError(t, err)
 	directories := map[string]string{"127.0.0.1": t.TempDir(), "localhost": t.TempDir(), "load": t.TempDir()}
 	for host, directory := range directories {

@@ -25,7 +25,7 @@ func TestWipedValidatorSyncsStateFromABootstrapPeer(t *testing.T) {
 	requireNoError(t, cluster.Wipe("v003"))
 	waitForHeights(t, cluster, blocksync.DefaultStateSyncLag+250)
 
-	freePort, err := devnet.FindFreePorts(2)
+	freePort, err := devnet.ReservePorts(2)
 	requireNoError(t, err)
 	source := cluster.Genesis.Validators.GetValidator(0)
 	arguments := []string{
