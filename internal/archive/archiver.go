@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -31,7 +30,7 @@ const (
 // ArchiverConfig configures an Archiver.
 type ArchiverConfig struct {
 	Source
-	Settings    config.ArchiveConfig
+	Settings    Settings
 	Store       *store.Store
 	State       *chain.State
 	LightClient *verify.LightClient

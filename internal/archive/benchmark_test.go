@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
@@ -111,7 +110,7 @@ func BenchmarkFullBlocks(b *testing.B) {
 	source := Source{Bucket: DirectoryBucket{FileSystem: vfs.OS{}, Path: filepath.Join(directory, "archive")}, Genesis: generator.Genesis, Scheme: generator.Scheme}
 	start := time.Now()
 	requireNoError(b, NewArchiver(ArchiverConfig{
-		Source: source, Settings: config.ArchiveConfig{SegmentHeights: segmentHeights, SnapshotIntervalHeights: 1},
+		Source: source, Settings: Settings{SegmentHeights: segmentHeights, SnapshotIntervalHeights: 1},
 		Store: blockStore, State: generator.State, LightClient: generator.LightClient, Logger: discardLogger,
 		OpenAccountsFile: func() (*vfs.Reader, error) { return vfs.OpenReader(vfs.OS{}, accountsPath) },
 	}).ArchiveAndPrune(b.Context()))
@@ -134,7 +133,7 @@ func BenchmarkEmptyBlocks(b *testing.B) {
 	const keptShare = 16
 	directory, generator := getBenchmarkDirectory(b), historygen.New(historygen.Options{})
 	dataDirectory, bucket := filepath.Join(directory, "data"), DirectoryBucket{FileSystem: vfs.OS{}, Path: filepath.Join(directory, "archive")}
-	manifest := Manifest{Version: formatVersion, ChainID: generator.ChainID, SegmentHeights: config.NewDefault().Archive.SegmentHeights}
+	manifest := Manifest{Version: formatVersion, ChainID: generator.ChainID, SegmentHeights: NewDefaultSettings().SegmentHeights}
 	blockStore := chaintest.Must(store.Open(vfs.OS{}, dataDirectory, store.Options{}))
 	var keptHeights []types.Height // First heights of archive segments.
 	var logBytes int64

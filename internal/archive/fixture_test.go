@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
@@ -30,7 +29,7 @@ const (
 )
 
 var (
-	testSettings   = config.ArchiveConfig{SegmentHeights: 10, SnapshotIntervalHeights: 10, RetainHeights: 5}
+	testSettings   = Settings{SegmentHeights: 10, SnapshotIntervalHeights: 10, RetainHeights: 5}
 	testOptions    = store.Options{SegmentBytes: 8000, SnapshotCount: 1, LogID: 1}
 	discardLogger  = slog.New(slog.DiscardHandler)
 	errUnavailable = errors.New("the storage is unavailable")
@@ -87,7 +86,7 @@ type testNode struct {
 	archiver   *Archiver
 }
 
-func (c *testChain) openNode(t testing.TB, fileSystem *crashfs.FS, bucket Bucket, settings config.ArchiveConfig) *testNode {
+func (c *testChain) openNode(t testing.TB, fileSystem *crashfs.FS, bucket Bucket, settings Settings) *testNode {
 	if bucket == nil {
 		bucket = DirectoryBucket{FileSystem: fileSystem, Path: "archive"}
 	}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -78,7 +77,7 @@ func decodeManifest(data []byte, chainID types.Hash) (*Manifest, error) {
 		return nil, errChecksum
 	case manifest.ChainID != chainID:
 		return nil, fmt.Errorf("it belongs to chain %s, expected %s", manifest.ChainID, chainID)
-	case manifest.SegmentHeights < 1 || manifest.SegmentHeights > config.MaxArchiveSegmentHeights ||
+	case manifest.SegmentHeights < 1 || manifest.SegmentHeights > MaxSegmentHeights ||
 		manifest.LastHeight > types.MaxExactInteger || uint64(manifest.LastHeight)%manifest.SegmentHeights != 0:
 		return nil, fmt.Errorf("segment_heights %d or last_height %d is out of range", manifest.SegmentHeights, manifest.LastHeight)
 	}

@@ -16,7 +16,6 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/vfs"
 )
 
@@ -29,8 +28,8 @@ const (
 )
 
 // OpenBucket returns the bucket of a validated configuration. It makes no request.
-func OpenBucket(settings config.ArchiveConfig) (Bucket, error) {
-	location, isS3 := strings.CutPrefix(settings.Location, config.S3Scheme)
+func OpenBucket(settings Settings) (Bucket, error) {
+	location, isS3 := strings.CutPrefix(settings.Location, S3Scheme)
 	if !isS3 {
 		return DirectoryBucket{FileSystem: vfs.OS{}, Path: settings.Location}, nil
 	}

@@ -15,19 +15,18 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 )
 
 // createS3Bucket creates a bucket on the server that .ci/s3.sh starts.
-func createS3Bucket(t *testing.T) (Bucket, config.ArchiveConfig) {
+func createS3Bucket(t *testing.T) (Bucket, Settings) {
 	endpoint := os.Getenv("ZUVARO_TEST_S3_ENDPOINT")
 	if endpoint == "" {
 		t.Skip("ZUVARO_TEST_S3_ENDPOINT is not set; .ci/s3.sh starts a server and runs this test")
 	}
 	name := strings.ToLower(rand.Text())
-	settings := config.ArchiveConfig{Location: config.S3Scheme + name + "/some/prefix", S3Endpoint: endpoint}
+	settings := Settings{Location: S3Scheme + name + "/some/prefix", S3Endpoint: endpoint}
 	bucket := chaintest.Must(OpenBucket(settings))
 	requireNoError(t, bucket.(*s3Bucket).client.MakeBucket(t.Context(), name, minio.MakeBucketOptions{}))
 	return bucket, settings
@@ -72,7 +71,7 @@ func TestCredentialsComeOnlyFromTheEnvironment(t *testing.T) {
 	for _, name := range []string{"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"} {
 		t.Setenv(name, "")
 	}
-	settings := config.ArchiveConfig{Location: "s3://bucket/prefix", S3Endpoint: server.URL}
+	settings := Settings{Location: "s3://bucket/prefix", S3Endpoint: server.URL}
 	if _, err := OpenBucket(settings); err == nil || authorization.Load() != nil {
 		t.Fatalf("OpenBucket without credentials returned %v", err)
 	}

@@ -81,7 +81,7 @@ func (b *Builder) continueDraft(current *draft) {
 	period := max(min(b.sliceInterval, interval/minSlicesPerInterval), interval/maxSlicesPerInterval)
 	nextCutAt := current.dueAt
 	if lastCutAt := current.dueAt - min(lastSlicePeriod, period); now < lastCutAt {
-		nextCutAt = lastCutAt - (lastCutAt-now-1)/period*period
+		nextCutAt = lastCutAt - (lastCutAt - now - 1).Truncate(period)
 	}
 	b.loop.PostAfter(nextCutAt-b.loop.GetMonotonicTime(), func() { b.continueDraft(current) })
 }

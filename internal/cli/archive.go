@@ -27,8 +27,8 @@ func newArchiveCommand() *cobra.Command {
 		newArchiveVerifyCommand(), newArchiveRestoreCommand())
 }
 
-func openArchiveSource(settings config.ArchiveConfig, genesisPath string) (archive.Source, error) {
-	if err := settings.ValidateLocation(); err != nil {
+func openArchiveSource(settings archive.Settings, genesisPath string) (archive.Source, error) {
+	if err := config.ValidateArchiveLocation(settings); err != nil {
 		return archive.Source{}, err
 	}
 	genesis, err := config.ReadGenesis(genesisPath)
@@ -49,7 +49,7 @@ type archiveVerdict struct {
 }
 
 func newArchiveVerifyCommand() *cobra.Command {
-	var settings config.ArchiveConfig
+	var settings archive.Settings
 	var genesisPath string
 	var fromHeight, toHeight uint64
 	var isJSON bool

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/archive"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/index"
 )
 
@@ -30,14 +31,14 @@ type Config struct {
 	NextValidatorKeyFile string   `toml:"next_validator_key_file" comment:"If this file exists, its BLS key signs once a rotation puts it in the set."`
 	CompletedUpgrades    []string `toml:"completed_upgrades,omitempty" comment:"Upgrades that this node has installed. It passes their scheduled stops."`
 
-	Peer      PeerConfig      `toml:"peer"`
-	Consensus ConsensusConfig `toml:"consensus"`
-	API       APIConfig       `toml:"api"`
-	Metrics   MetricsConfig   `toml:"metrics"`
-	Index     IndexConfig     `toml:"index"`
-	Storage   StorageConfig   `toml:"storage"`
-	Archive   ArchiveConfig   `toml:"archive"`
-	Log       LogConfig       `toml:"log"`
+	Peer      PeerConfig       `toml:"peer"`
+	Consensus ConsensusConfig  `toml:"consensus"`
+	API       APIConfig        `toml:"api"`
+	Metrics   MetricsConfig    `toml:"metrics"`
+	Index     IndexConfig      `toml:"index"`
+	Storage   StorageConfig    `toml:"storage"`
+	Archive   archive.Settings `toml:"archive"`
+	Log       LogConfig        `toml:"log"`
 }
 
 // PeerConfig configures the mutual TLS links to other nodes.
@@ -99,7 +100,7 @@ func NewDefault() Config {
 		Metrics:       MetricsConfig{ListenAddress: "127.0.0.1:7402"},
 		Index:         IndexConfig{CacheBytes: index.DefaultCacheBytes},
 		Storage:       newDefaultStorageConfig(),
-		Archive:       newDefaultArchiveConfig(),
+		Archive:       archive.NewDefaultSettings(),
 		Log:           LogConfig{Level: "info", Format: "text"},
 
 		NextValidatorKeyFile: "validator-next.key",

@@ -15,7 +15,7 @@ const module = "github.com/zuvaro-exchange-union/zuvaro/"
 var layers = [][]string{
 	{"cmd"},
 	{"internal/testkit"},
-	{"internal/cli", "internal/bench", "internal/devnet", "internal/payment"},
+	{"internal/cli", "internal/bench", "internal/devnet", "internal/payment", "internal/founding"},
 	{"internal/node", "internal/config", "internal/api"},
 	{"internal/replica", "internal/assembly"},
 	{
