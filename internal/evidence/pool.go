@@ -18,6 +18,11 @@ const (
 	// maxPendingPerValidator equals the quota, so that a proposer whose pool has no room for an
 	// identity holds enough of that validator's offenses to excuse the omission.
 	maxPendingPerValidator = QuotaCapacity
+	// A paced section takes pacedEntryCount entries, and beyond them only fork reports and what has been
+	// held for pacedHeightCount heights. A backlog above maxPacedBacklog entries needs every height.
+	pacedEntryCount  = 6
+	pacedHeightCount = 2
+	maxPacedBacklog  = 64
 )
 
 // Reasons why a pool does not take an identity, or refuses a block.
@@ -165,10 +170,19 @@ func IsInclusionWaived(view *schedule.View, round types.Round) bool {
 }
 
 // FillSection adds pending evidence to the empty section, lowest rank first, until it is full or
-// nothing admissible remains, and returns the entries. CheckInclusion of this pool accepts the result.
-func (p *Pool) FillSection(section *Section) []types.Evidence {
+// nothing admissible remains, and returns the entries.
+//
+// Every validator verifies a block's evidence before it prevotes. So if isPaced is set and the backlog
+// is small, fresh offenses beyond pacedEntryCount entries wait for the next block, which has other proofs
+// that cover more of them. Without isPaced, any pool that this one was offered accepts the result.
+func (p *Pool) FillSection(section *Section, isPaced bool) []types.Evidence {
+	isPaced = isPaced && len(p.entries) <= maxPacedBacklog
 	var queue candidateQueue
-	for _, entry := range p.entries {
+	entries := slices.Clone(p.entries)
+	if isPaced {
+		slices.SortStableFunc(entries, func(left, right *PoolEntry) int { return len(right.Identities) - len(left.Identities) })
+	}
+	for _, entry := range entries {
 		for _, identity := range entry.Identities {
 			queue = append(queue, candidate{entry: entry, identity: identity, rank: section.getRank(identity), order: len(queue)})
 		}
@@ -184,7 +198,8 @@ func (p *Pool) FillSection(section *Section) []types.Evidence {
 		}
 		next := queue[0]
 		heap.Pop(&queue)
-		if section.CheckIdentity(next.identity) != nil {
+		isFresh := next.rank > 0 && next.entry.GetHeldHeightCount(section.view.GetHeight()) < pacedHeightCount
+		if section.CheckIdentity(next.identity) != nil || (isPaced && isFresh && len(list) >= pacedEntryCount) {
 			continue
 		}
 		// The claim is derived again, exactly as every validator of the block derives it.
@@ -201,8 +216,8 @@ type candidate struct {
 	rank, order int
 }
 
-// candidateQueue implements heap.Interface. Among equal ranks a proposer prefers its oldest entry;
-// validators of its block do not check that.
+// candidateQueue implements heap.Interface. The order among equal ranks is the proposer's choice;
+// validators of its block do not check it.
 type candidateQueue []candidate
 
 func (q *candidateQueue) Len() int { return len(*q) }

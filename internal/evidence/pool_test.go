@@ -164,3 +164,23 @@ func TestWaiverNeedsEarlierProposersWithOverAThird(t *testing.T) {
 		proposers[view.GetProposer(round)] = true
 	}
 }
+
+func TestPacedSectionDelaysOnlyASmallBacklogOfFreshOffenses(t *testing.T) {
+	chain, pool := newTestChain(t, 20), NewPool()
+	addOffenses := func(class types.EvidenceClass, count types.Height) {
+		for height := range count {
+			chain.addToPool(pool, chain.newEvidence(class, height+1, int(height%2)))
+		}
+	}
+	expectEntryCount := func(description string, expected int) {
+		if actual := len(pool.FillSection(chain.beginSection(), true)); actual != expected {
+			t.Errorf("%s: got %d entries, expected %d", description, actual, expected)
+		}
+	}
+	addOffenses(types.Equivocation, 20)
+	expectEntryCount("fresh offenses", pacedEntryCount)
+	chain.advanceTo(2 + pacedHeightCount)
+	expectEntryCount("held offenses", 20)
+	addOffenses(types.Lunatic, maxPacedBacklog)
+	expectEntryCount("a large backlog", 20+maxPacedBacklog)
+}

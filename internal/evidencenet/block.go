@@ -39,7 +39,8 @@ func (s *Service) SelectEvidence(view *schedule.View) []types.Evidence {
 	if err != nil || s.pool.GetIdentityCount() == 0 {
 		return nil
 	}
-	return s.pool.FillSection(position.registry.BeginSection(view))
+	// After a lost round, the cause may be evidence that others have held for longer than this node.
+	return s.pool.FillSection(position.registry.BeginSection(view), s.getRoundLocked(view) == 0)
 }
 
 // VerifyEvidence checks a block's evidence: first its admissibility, and then every signature that
@@ -102,9 +103,31 @@ func (s *Service) CheckInclusion(view *schedule.View, list []types.Evidence) err
 // HandleRound reports that consensus entered round. Overdue evidence goes to its proposer and, once
 // a round has been lost, to the next one.
 func (s *Service) HandleRound(view *schedule.View, round types.Round) {
-	if s.GetStatus().PendingCount > 0 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.roundHeight, s.round = view.GetHeight(), round; s.pool.GetIdentityCount() > 0 {
 		s.config.Loop.TryPost(func() { s.pushOverdue(view, round, round+min(round, 1)) })
 	}
+}
+
+func (s *Service) getRoundLocked(view *schedule.View) types.Round {
+	if s.roundHeight != view.GetHeight() {
+		return 0
+	}
+	return s.round
+}
+
+// isProposingSoon reports whether this node builds the current round's block or the next one.
+func (s *Service) isProposingSoon(view *schedule.View) bool {
+	s.mutex.Lock()
+	round := s.getRoundLocked(view)
+	s.mutex.Unlock()
+	next := view.GetProposer(round + 1)
+	if round == 0 {
+		next = view.PredictNextProposer(0)
+	}
+	self, isValidator := view.Validators.FindNodeKey(s.config.Self)
+	return isValidator && (self == view.GetProposer(round) || self == next)
 }
 
 // verifySignatures reports whether all statements of list are valid. It is safe for concurrent use.

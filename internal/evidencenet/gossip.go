@@ -94,9 +94,7 @@ func (s *Service) handleEvidence(section *evidence.Section, peer transport.PeerI
 		s.metrics.redundantEvidence.Inc()
 		return
 	}
-	if source := s.getSource(peer); len(source.claims) < maxQueuedClaims {
-		source.claims = append(source.claims, claim)
-	}
+	s.enqueueClaim(section.GetView(), peer, received)
 }
 
 // forEachSummary calls visit, under the mutex, with the identities of each summary that peer can pay for.

@@ -26,9 +26,7 @@ const (
 	retryDelay = 250 * time.Millisecond
 	// comparisonsPerTurn bounds one source's share of one run of the scheduler.
 	comparisonsPerTurn = 256
-	// maxQueuedClaims bounds the unverified evidence of one peer.
-	maxQueuedClaims = 2048
-	forwardReserve  = 512
+	forwardReserve     = 512
 )
 
 type sourceLimits struct {
@@ -57,7 +55,7 @@ type source struct {
 	uncompared []*evidence.Observation
 	lazy       []lazyObservation
 	urgent     []*evidence.Observation
-	claims     []*evidence.Claim
+	claims     []queuedClaim
 }
 
 type lazyObservation struct {
@@ -93,7 +91,9 @@ func (s *source) spend(now time.Duration, tokens float64) {
 type scheduler struct {
 	sources map[transport.PeerID]*source
 	// active holds the sources that have work, the next to be served first.
-	active       []*source
+	active []*source
+	// promptClaims is the budget for evidence that is verified before it is due.
+	promptClaims budget
 	isJobRunning bool
 	// isSubmissionJobRunning is set while the job verifies a submitted vote that has a conflict.
 	isSubmissionJobRunning bool
@@ -202,7 +202,7 @@ func (s *Service) compareObservations(section *evidence.Section, source *source,
 func (s *Service) startJob(section *evidence.Section, now time.Duration) {
 	for _, start := range []func(*source) bool{
 		func(source *source) bool {
-			return s.startClaimJob(section, source) || s.startUrgentJob(section, source, now)
+			return s.startClaimJob(section, source, now) || s.startUrgentJob(section, source, now)
 		},
 		func(source *source) bool { return s.startLazyJob(section, source, now) },
 	} {
@@ -222,44 +222,6 @@ func (s *Service) runJob(work, done func()) {
 		done()
 		s.runScheduler()
 	})
-}
-
-// startClaimJob verifies a batch of the evidence that source sent. Identities are checked again first,
-// because another proof may have marked them since the evidence was queued.
-func (s *Service) startClaimJob(section *evidence.Section, source *source) bool {
-	var claims []*evidence.Claim
-	var list []types.Evidence
-	isInBatch := map[types.Offense]bool{}
-	for len(source.claims) > 0 && 2*len(list) < signatureBatchSize {
-		claim := source.claims[0]
-		if slices.ContainsFunc(claim.Identities, func(identity types.Offense) bool { return isInBatch[identity] }) {
-			break
-		}
-		source.claims[0], source.claims = nil, source.claims[1:]
-		if !s.isNew(claim) {
-			s.metrics.redundantEvidence.Inc()
-			continue
-		}
-		claims, list = append(claims, claim), append(list, claim.Evidence)
-		for _, identity := range claim.Identities {
-			isInBatch[identity] = true
-		}
-	}
-	if len(list) == 0 {
-		return false
-	}
-	var isValid bool
-	s.runJob(func() { isValid = s.verifySignatures(section, list) }, func() {
-		if !isValid {
-			source.claims = nil
-			s.mutePeer(source.id, types.ErrInvalidSignature)
-			return
-		}
-		for _, claim := range claims {
-			s.admitClaim(claim)
-		}
-	})
-	return true
 }
 
 func (s *Service) startUrgentJob(section *evidence.Section, source *source, now time.Duration) bool {

@@ -73,10 +73,13 @@ type Service struct {
 	// verifiedStatements spares the pairings of a block whose evidence this node has seen.
 	verifiedStatements statementCache
 
-	// mutex guards pool and current, which consensus reads. No I/O or pairing happens under it.
+	// mutex guards the pool and the position, which consensus reads. No I/O or pairing happens under it.
 	mutex   sync.Mutex
 	pool    *evidence.Pool
 	current chainPosition
+	// round is the one that consensus last entered, at roundHeight.
+	roundHeight types.Height
+	round       types.Round
 
 	// The remaining fields belong to the loop.
 	detector      *evidence.Detector
