@@ -57,7 +57,9 @@ func (x *Index) newDatabaseOptions() *pebble.Options {
 		FormatMajorVersion: pebble.FormatVirtualSSTables,
 		// Pebble subtracts its memtables from the cache: one mutable, one flushing and one that iterators hold.
 		CacheSize: x.config.CacheBytes + 3*memtableBytes, MemTableSize: memtableBytes,
-		L0CompactionThreshold: 32, L0StopWritesThreshold: 100, LBaseMaxBytes: 256 << 20,
+		L0CompactionThreshold: 8, L0StopWritesThreshold: 100, LBaseMaxBytes: 256 << 20,
+		// A lookup checks every sublevel of L0, so a second compaction starts when they accumulate.
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				logger.Errorf("%s", info)
