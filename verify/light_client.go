@@ -91,6 +91,16 @@ func (c *LightClient) GetValidators(height types.Height) (*types.ValidatorSet, e
 	return c.sets[epoch-firstEpoch], nil
 }
 
+// GetContextValidators returns the validator set of the height of context, or ErrUntrusted unless context
+// names it. The two differ after a fork, when the light client has followed another branch than context's.
+func (c *LightClient) GetContextValidators(context *types.Context) (*types.ValidatorSet, error) {
+	validators, err := c.GetValidators(context.Height)
+	if err == nil && validators.GetHash() != context.ValidatorsHash {
+		return nil, newUntrustedError("height %d names validator set %s, but its epoch has set %s", context.Height, context.ValidatorsHash, validators.GetHash())
+	}
+	return validators, err
+}
+
 // FindValidators returns the known validator set with hash.
 func (c *LightClient) FindValidators(hash types.Hash) (*types.ValidatorSet, bool) {
 	c.mutex.RLock()

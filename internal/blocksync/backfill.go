@@ -115,6 +115,9 @@ func (s *Syncer) verifyHistory(chunks [][]byte, nextContext *types.Context) (*st
 	if proven.commit.NextContext != *nextContext {
 		return nil, fmt.Errorf("block %d is not the parent of this node's block", proven.getHeight())
 	}
+	if err := s.checkValidatorSet(&proven.commit.Header.Context); err != nil {
+		return nil, err
+	}
 	results, err := ledger.DecodeResults(proven.block, proven.commit.Results)
 	if err != nil {
 		return nil, err

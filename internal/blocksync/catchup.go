@@ -38,7 +38,7 @@ func (s *Syncer) advanceCatchUp() {
 	view := s.config.GetView()
 	tip := view.GetHeight() - 1
 	s.clearSlots(tip)
-	s.applyNextBlock(tip)
+	s.applyNextBlock(&view.Context)
 	window := min(maxCatchUpWindow, 2+maxCatchUpBytes/(1+s.catchUp.recentBlockBytes))
 	for height := tip + 1; height <= min(s.GetTarget(), tip+types.Height(window)); height++ {
 		if s.catchUp.slots[height] != nil {
@@ -104,15 +104,18 @@ func (s *Syncer) discardSlot(height types.Height) {
 	}
 }
 
-func (s *Syncer) applyNextBlock(tip types.Height) {
-	slot := s.catchUp.slots[tip+1]
+func (s *Syncer) applyNextBlock(ownContext *types.Context) {
+	slot := s.catchUp.slots[ownContext.Height]
 	if slot == nil || slot.proven == nil || s.catchUp.isApplying {
 		return
 	}
 	s.catchUp.isApplying = true
-	s.config.ApplyBlock(slot.proven.block, slot.proven.commit.Certificate, func(err error) {
-		s.config.Loop.Post(func() { s.finishBlock(slot, err) })
-	})
+	finish := func(err error) { s.config.Loop.Post(func() { s.finishBlock(slot, err) }) }
+	if err := s.checkValidatorSet(ownContext); err != nil {
+		finish(err)
+		return
+	}
+	s.config.ApplyBlock(slot.proven.block, slot.proven.commit.Certificate, finish)
 }
 
 func (s *Syncer) finishBlock(slot *blockSlot, err error) {

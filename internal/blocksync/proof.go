@@ -63,6 +63,14 @@ func getMaxBlockObjectBytes(maxBlockBytes uint64) int64 {
 	return 2*int64(maxBlockBytes) + maxEvidenceSectionBytes
 }
 
+// checkValidatorSet refuses a context whose certificates the light client verifies under another set than
+// the one that it names. The node reads a certificate's signers from the set of the context, so after a
+// faulty quorum has led the light client to a forged set, it would attribute them to honest keys.
+func (s *Syncer) checkValidatorSet(context *types.Context) error {
+	_, err := s.config.LightClient.GetContextValidators(context)
+	return err
+}
+
 func (s *Syncer) verifyCertificate(certificate types.SignedStatement) error {
 	validators, err := s.config.LightClient.GetValidators(certificate.Height)
 	if err != nil {

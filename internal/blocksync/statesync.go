@@ -100,7 +100,7 @@ func (s *Syncer) fetchSnapshotCommit(source *peer, height types.Height, snapshot
 		if len(proof.commit.Results) > 0 || (proof.confirm == nil && proof.successor == nil) {
 			return errors.New("commit has results, or no certificate for its next context")
 		}
-		return s.verifyCommitProof(proof, height)
+		return errors.Join(s.verifyCommitProof(proof, height), s.checkValidatorSet(&proof.commit.Header.Context))
 	}, func(isValid bool) {
 		if !isValid {
 			s.finishStateSync(source, false)

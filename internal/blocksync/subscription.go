@@ -147,8 +147,8 @@ func (s *Syncer) verifyPendingConfirms() {
 
 func (s *Syncer) verifyAnnouncedConfirm(announcement *confirmAnnouncement) error {
 	commit, err := s.config.Store.ReadCommit(announcement.height)
-	if err != nil {
-		return nil //nolint:nilerr // The height is missing here, which is not the publisher's fault.
+	if err != nil || s.checkValidatorSet(&commit.Header.Context) != nil {
+		return nil //nolint:nilerr // The height or its validator set is missing here, which is not the publisher's fault.
 	}
 	statement := commit.Header.Context.GetConfirmStatement(&commit.NextContext)
 	if err := s.verifyCertificate(types.SignedStatement{Statement: statement, Aggregate: announcement.confirm}); err != nil {

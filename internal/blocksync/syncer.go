@@ -55,7 +55,7 @@ type Config struct {
 	// GetView returns the view of the next height to decide. It is thread-safe.
 	GetView func() *schedule.View
 	// ApplyBlock validates, executes and stores the block after the tip. The certificate is verified
-	// under the light client's set. If the height is committed already, the result is ignored.
+	// under the set of the node's own context. If the height is committed already, the result is ignored.
 	ApplyBlock func(block *types.Block, certificate types.Certificate, done func(error))
 	// InstallSnapshot replaces the state with a verified one, and makes it and its commit durable.
 	InstallSnapshot func(state *chain.State, commit store.Commit, done func(error))

@@ -122,6 +122,7 @@ func (r *Replica) tryCommit() {
 	r.State.Commit(result)
 	r.rememberCommit(result)
 	r.Evidence.HandleCommit(result, decision.Certificate)
+	r.observeForeignCutoff(&block.Header)
 	r.enterHeight(new(block.Header.GetCommit(decision.Certificate)))
 	if r.isHalted() {
 		return

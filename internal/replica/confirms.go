@@ -32,7 +32,7 @@ func (r *Replica) findConfirmation(height types.Height) (consensus.Confirmation,
 	if err != nil {
 		return consensus.Confirmation{}, false
 	}
-	validators, err := r.LightClient.GetValidators(height)
+	validators, err := r.LightClient.GetContextValidators(&commit.Header.Context)
 	if err != nil {
 		return consensus.Confirmation{}, false
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/evidencenet"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func (r *Replica) openEvidence() (*evidencenet.Service, error) {
@@ -19,4 +20,16 @@ func (r *Replica) openEvidence() (*evidencenet.Service, error) {
 
 func (r *Replica) observe(effect consensus.Observe) {
 	r.Evidence.Observe(effect.Peer, effect.Statement, effect.IsVerified)
+}
+
+// observeForeignCutoff shows the evidence layer the light client's cutoff commit of the height of own, if
+// a peer supplied it before this node got there and it certifies another header.
+func (r *Replica) observeForeignCutoff(own *types.Header) {
+	proofs, epoch := r.LightClient.GetEpochProofs(), r.view.Parameters.EpochLength.GetEpoch(own.Context.Height)
+	if epoch >= types.Epoch(len(proofs)) {
+		return
+	}
+	if known := proofs[epoch]; known.Header.Context.Height == own.Context.Height && known.Header != *own {
+		r.observe(consensus.Observe{Peer: r.config.NodeKey.GetPublicKey(), Statement: known.Header.GetCommit(known.Commit)})
+	}
 }

@@ -1,0 +1,93 @@
+package replica_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/blocksync"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+// serveForgedBranch starts a peer whose branch leaves the chain at the first cutoff. Validators 1 to 3
+// certify a set of new keys there, whose positions 0 to 2 certify a block at forgedHeight.
+func (c *testCluster) serveForgedBranch(peerIndex int, forgedHeight types.Height) transport.PeerID {
+	genesis := c.fixture.Genesis
+	var validators []types.Validator
+	for index := range genesis.Validators.GetCount() {
+		validators = append(validators, chaintest.NewValidator(fmt.Sprint("forged", index), 1, modelscheme.Key(10+index), 1))
+	}
+	forgedSet := chaintest.Must(types.NewValidatorSet(validators))
+	certify := func(header *types.Header, validators *types.ValidatorSet, keys ...modelscheme.Key) types.Certificate {
+		view := &schedule.View{ChainID: c.fixture.ChainID, Validators: validators}
+		return chaintest.SignStatement(view, header.GetStatement(types.Precommit, 0), keys...).GetCertificate()
+	}
+
+	cutoff := types.Header{Context: types.Context{
+		Height: genesis.Parameters.EpochLength.GetCutoffHeight(0), ValidatorsHash: genesis.Validators.GetHash(), NextValidatorsHash: forgedSet.GetHash(),
+	}}
+	lightClient := chaintest.Must(verify.NewLightClient(genesis, modelscheme.Scheme{}))
+	if err := lightClient.AddEpochProof(&types.EpochProof{Header: cutoff, Commit: certify(&cutoff, genesis.Validators, 1, 2, 3), NextValidators: forgedSet}); err != nil {
+		c.t.Fatal(err)
+	}
+
+	block := types.NewBlock(types.Context{Height: forgedHeight, ValidatorsHash: forgedSet.GetHash()}, 1, 0, nil, nil, nil)
+	commit := store.Commit{
+		Header: block.Header, Certificate: certify(&block.Header, forgedSet, 10, 11, 12),
+		NextContext: types.Context{Height: forgedHeight + 1, ParentHash: block.Header.GetHash()},
+	}
+	blockStore := chaintest.Must(store.Open(crashfs.New(), "data", store.Options{LogID: 1}))
+	if err := blockStore.ResetTip(commit); err != nil {
+		c.t.Fatal(err)
+	}
+	if err := blockStore.Backfill(&store.Committed{Commit: commit, Block: block}); err != nil {
+		c.t.Fatal(err)
+	}
+
+	process, id := c.scheduler.NewProcess(), validators[peerIndex].NodeKey
+	endpoint := c.network.Attach(process, id)
+	view := &schedule.View{ChainID: c.fixture.ChainID, Context: commit.NextContext, Parameters: genesis.Parameters, Validators: forgedSet}
+	endpoint.Handlers[transport.Sync] = blocksync.New(blocksync.Config{
+		Loop: process.NewLoop(), Network: endpoint, Store: blockStore, Genesis: genesis, Scheme: modelscheme.Scheme{}, LightClient: lightClient,
+		Self: id, GetView: func() *schedule.View { return view }, IsRecovered: func() bool { return false },
+	}).HandleMessage
+	return id
+}
+
+func TestCertificateOfAForgedValidatorSetNamesNoHonestValidator(t *testing.T) {
+	const forgedHeight = 8
+	cluster := newTestCluster(t, 4)
+	honest := cluster.nodes[0].replica
+	honest.Syncer.ReportPeerTip(cluster.serveForgedBranch(0, forgedHeight), forgedHeight)
+	cluster.waitUntil(2*time.Second, "the forged branch is not followed", func() bool { return honest.Syncer.GetTarget() == forgedHeight })
+
+	named := map[int]bool{}
+	waitForHeight := func(height types.Height) {
+		cluster.waitUntil(30*time.Second, "the validator does not stay on its own branch", func() bool {
+			for _, offense := range honest.Evidence.ListPending() {
+				if index, isFound := cluster.fixture.Genesis.Validators.FindPublicKey(offense.Validator); isFound {
+					named[index] = true
+				}
+			}
+			return honest.GetStatus().Position.Height >= height
+		})
+	}
+	waitForHeight(forgedHeight)
+	// The first peer is in backoff, because it lacked the earlier blocks.
+	honest.Syncer.ReportPeerTip(cluster.serveForgedBranch(1, forgedHeight), forgedHeight)
+	waitForHeight(forgedHeight + 3)
+	if named[0] {
+		t.Error("evidence names the honest validator, whose bit position has another key in the forged set")
+	}
+	if !named[1] || len(honest.Evidence.ListForkProofs()) == 0 {
+		t.Errorf("validators %v are named and %d fork proofs are stored, expected the signers of both cutoff headers and a proof",
+			named, len(honest.Evidence.ListForkProofs()))
+	}
+}
