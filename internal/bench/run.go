@@ -32,7 +32,11 @@ const (
 	pendingDuration = 8 * time.Second
 )
 
-var errRepeat = errors.New("an earlier run on this devnet executed it; pass a new --reference-prefix")
+// ErrInvalidWorkload marks a workload that Run refused before it started or submitted anything.
+var ErrInvalidWorkload = errors.New("the workload was refused")
+
+var errRepeat = errors.New("another row or an earlier run on this devnet used its reference; " +
+	"make the references of each firm unique, or pass a new --reference-prefix")
 
 // RunOptions describes one run.
 type RunOptions struct {
@@ -68,7 +72,15 @@ type runner struct {
 // and an error unless every row has an answer and the ledger model agrees with all of them.
 func Run(ctx context.Context, options RunOptions) (summary *Summary, err error) {
 	r := &runner{RunOptions: options}
-	if err := r.loadInputs(); err != nil {
+	if r.DevnetDirectory != "" {
+		if r.cluster, err = devnet.Open(r.DevnetDirectory, r.Launch); err != nil {
+			return nil, err
+		}
+	}
+	if err := r.loadWorkload(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidWorkload, err)
+	}
+	if err := r.clearOutputs(); err != nil {
 		return nil, err
 	}
 	if r.DevnetDirectory == "" {
@@ -104,28 +116,41 @@ func (r *runner) logf(format string, arguments ...any) {
 
 func (r *runner) getOutputPath(name string) string { return filepath.Join(r.OutputDirectory, name) }
 
-// loadInputs reads the workload, and removes the files of an earlier run from the output directory.
-func (r *runner) loadInputs() (err error) {
-	assets := r.Init.Assets
-	r.faults, err = tablefile.ReadFile(filepath.Join(r.WorkloadDirectory, FaultsFileName), tablefile.Options{}, devnet.ReadFaults)
+// loadWorkload reads and checks the files of the workload.
+func (r *runner) loadWorkload() (err error) {
+	r.logf("reading %s", r.WorkloadDirectory)
+	faultsPath := filepath.Join(r.WorkloadDirectory, FaultsFileName)
+	r.faults, err = tablefile.ReadFile(faultsPath, tablefile.Options{}, devnet.ReadFaults)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if r.DevnetDirectory != "" {
-		if r.cluster, err = devnet.Open(r.DevnetDirectory, r.Launch); err != nil {
-			return err
-		}
+	assets := r.Init.Assets
+	if r.cluster != nil {
 		if assets = devnet.ListAssets(r.cluster.Genesis); len(r.faults) > 0 {
 			r.logf("%s is not applied to an existing devnet", FaultsFileName)
 			r.faults = nil
 		}
 	}
-	r.logf("reading %s", r.WorkloadDirectory)
 	w, err := loadWorkload(r.WorkloadDirectory, assets, r.ReferencePrefix)
 	if err != nil {
 		return err
 	}
-	r.replay = newReplay(w)
+	if r.replay = newReplay(w); r.cluster != nil {
+		return nil
+	}
+	r.Init.Accounts = w.accounts
+	r.Init.Validators, err = tablefile.ReadFile(filepath.Join(r.WorkloadDirectory, ValidatorsFileName), tablefile.Options{}, tablefile.ReadValidators)
+	if err != nil {
+		return err
+	}
+	if err := devnet.CheckFaults(r.faults, r.Init.Validators); err != nil {
+		return fmt.Errorf("%s: %w", faultsPath, err)
+	}
+	return nil
+}
+
+// clearOutputs creates the output directory, and removes the files of an earlier run from it.
+func (r *runner) clearOutputs() error {
 	for _, name := range []string{ResultsFileName, BalancesFileName, SummaryFileName, TimelineFileName, CostsFileName, OpeningBalancesFileName} {
 		if err := os.Remove(r.getOutputPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -135,11 +160,6 @@ func (r *runner) loadInputs() (err error) {
 }
 
 func (r *runner) createDevnet() (err error) {
-	r.Init.Accounts = r.replay.workload.accounts
-	r.Init.Validators, err = tablefile.ReadFile(filepath.Join(r.WorkloadDirectory, ValidatorsFileName), tablefile.Options{}, tablefile.ReadValidators)
-	if err != nil {
-		return err
-	}
 	if err := devnet.Init(r.getOutputPath(LocalDevnetName), r.Init); err != nil {
 		return err
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/bench"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/tablefile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -115,7 +114,7 @@ func runBenchmark(command *cobra.Command, options bench.RunOptions, profilePath 
 	if summary != nil {
 		summary.WriteText(command.OutOrStdout())
 	}
-	if _, isInputError := errors.AsType[*tablefile.LineError](err); isInputError || (summary == nil && errors.Is(err, os.ErrNotExist)) {
+	if errors.Is(err, bench.ErrInvalidWorkload) {
 		return newUsageError(err)
 	}
 	return err

@@ -148,6 +148,24 @@ func TestReadFaults(t *testing.T) {
 	}
 }
 
+func TestCheckFaultsRefusesUnknownNamesAndWipesOfRunningValidators(t *testing.T) {
+	for rows, expectedCause := range map[string]string{
+		"2,wipe,v000\n1,kill,v000\n3,restart,v000\n": "",
+		"1,pause,v009\n": `no validator is named "v009"`,
+		"1,wipe,v000\n":  "add a kill",
+		"1,kill,v000\n2,restart,v000\n3,wipe,v000\n": "wipe at offset_ms 3",
+	} {
+		faults, err := ReadFaults(strings.NewReader(faultsHeader+rows), tablefile.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = CheckFaults(faults, []tablefile.Validator{{Name: "v000"}})
+		if (err == nil) != (expectedCause == "") || (err != nil && !strings.Contains(err.Error(), expectedCause)) {
+			t.Errorf("CheckFaults(%q) returned %v, expected %q", rows, err, expectedCause)
+		}
+	}
+}
+
 func FuzzReadFaults(f *testing.F) {
 	f.Add([]byte(faultsHeader + "100,kill,v000 v001\n"))
 	f.Fuzz(func(_ *testing.T, text []byte) { _, _ = ReadFaults(bytes.NewReader(text), tablefile.Options{}) })

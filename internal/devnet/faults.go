@@ -52,15 +52,32 @@ func ReadFaults(input io.Reader, _ tablefile.Options) ([]Fault, error) {
 	return faults, err
 }
 
-// PlanFaults checks the names in a schedule and plans its partitions. It must precede Start.
+// CheckFaults refuses a sorted schedule that names an unknown validator or wipes a running one.
+func CheckFaults(faults []Fault, validators []tablefile.Validator) error {
+	isRunning := make(map[string]bool, len(validators))
+	for _, validator := range validators {
+		isRunning[validator.Name] = true
+	}
+	for _, fault := range faults {
+		for _, name := range fault.Names {
+			wasRunning, isKnown := isRunning[name]
+			switch {
+			case !isKnown:
+				return fmt.Errorf("%s at offset_ms %d: no validator is named %q", fault.Action, fault.Offset.Milliseconds(), name)
+			case fault.Action == "wipe" && wasRunning:
+				return fmt.Errorf("wipe at offset_ms %d: %s is running; add a kill before it", fault.Offset.Milliseconds(), name)
+			case fault.Action == "kill" || fault.Action == "restart":
+				isRunning[name] = fault.Action == "restart"
+			}
+		}
+	}
+	return nil
+}
+
+// PlanFaults plans the partitions of a schedule. It must precede Start.
 func (d *Devnet) PlanFaults(faults []Fault) error {
 	var partitions [][]string
 	for _, fault := range faults {
-		for _, name := range fault.Names {
-			if _, err := d.FindNode(name); err != nil {
-				return fmt.Errorf("%s at %v: %w", fault.Action, fault.Offset, err)
-			}
-		}
 		if fault.Action == "partition" {
 			partitions = append(partitions, fault.Names)
 		}
