@@ -21,6 +21,9 @@ func (v Verdict) WriteText(writer io.Writer) error {
 	if v.Height != 0 {
 		report.addLine("Height:\t%d", v.Height)
 	}
+	if v.IsFork {
+		report.addLine("Fork:\tproven; a quorum signed each of the two statements")
+	}
 	if v.Reason != "" {
 		report.addLine("Reason:\t%s", v.Reason)
 	}
