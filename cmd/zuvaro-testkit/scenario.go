@@ -21,7 +21,7 @@ gets genesis.json, report.json, evidence/*.json, the proofs that were shown to t
 	}
 	command := &cobra.Command{
 		Use: "scenario NAME --out DIR", Short: "Stage a fault on real processes and check every promise", Long: help.String(),
-		Args: cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs), ValidArgs: scenario.ListNames(),
+		Args: cobra.ExactArgs(1), ValidArgs: scenario.ListNames(),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.Log = command.ErrOrStderr()
 			report, err := scenario.Run(command.Context(), arguments[0], options)

@@ -8,8 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
 )
 
 // The exit codes of every command.
@@ -36,6 +39,9 @@ func newRootCommand() *cobra.Command {
 		newVerifyCommand(),
 		newArchiveCommand(),
 	)
+	if build, isPresent := debug.ReadBuildInfo(); isPresent {
+		root.Version = build.Main.Version + " (" + build.GoVersion + ")"
+	}
 	root.SilenceErrors, root.SilenceUsage = true, true
 	return root
 }
@@ -58,6 +64,9 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	}
 	if exit.cause != nil {
 		fmt.Fprintf(stderr, "Error: %v\n", err)
+	}
+	if errors.Is(err, client.ErrTimeout) {
+		fmt.Fprintln(stderr, "Run 'zuvaro status' to see whether a node or the network is stalled.")
 	}
 	return exit.code
 }

@@ -36,8 +36,10 @@ func TestUsageErrorsExitWithTwoAndNameTheCause(t *testing.T) {
 	}
 }
 
-func TestShellCompletion(t *testing.T) {
-	for commandLine, expected := range map[string]string{"completion bash": "__start_zuvaro", "__complete transfer sub": "submit"} {
+func TestShellCompletionAndVersion(t *testing.T) {
+	for commandLine, expected := range map[string]string{
+		"completion bash": "__start_zuvaro", "__complete transfer sub": "submit", "--version": "zuvaro version",
+	} {
 		var output bytes.Buffer
 		if Run(t.Context(), strings.Fields(commandLine), &output, &output) != 0 || !strings.Contains(output.String(), expected) {
 			t.Errorf("zuvaro %s printed %.200q, expected %q", commandLine, output.String(), expected)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -102,7 +103,7 @@ func (s *transferSubmission) validateFile(c *client.Client, clientConfig client.
 		networkErr = file.FindOwners(s.command.Context(), c)
 	}
 	if networkErr != nil && !s.isDryRun {
-		return nil, fmt.Errorf("the ledger does not answer, and nothing was sent; see zuvaro status: %w", networkErr)
+		return nil, fmt.Errorf("the ledger does not answer, and nothing was sent: %w", networkErr)
 	}
 	if err := file.CheckSigners(); err != nil {
 		return nil, newUsageError(fmt.Errorf("the file was refused, and nothing was sent:\n%w", err))
@@ -159,6 +160,9 @@ func (s *transferSubmission) createOutputs(inputPath string) (*os.File, error) {
 	inputInfo, inputErr := os.Stat(inputPath)
 	if outputInfo, err := os.Stat(s.resultsPath); err == nil && inputErr == nil && os.SameFile(inputInfo, outputInfo) {
 		return nil, fmt.Errorf("--out %s is the payment file itself; choose another name", s.resultsPath)
+	}
+	if err := os.MkdirAll(filepath.Dir(s.resultsPath), 0o700); err != nil {
+		return nil, err
 	}
 	return os.Create(s.resultsPath)
 }

@@ -100,7 +100,7 @@ func (o *Options) applyDefaults() error {
 	}
 	o.BlockInterval, o.Log = cmp.Or(o.BlockInterval, time.Second), cmp.Or(o.Log, io.Discard)
 	if entries, _ := os.ReadDir(o.OutputDirectory); len(entries) > 0 {
-		return fmt.Errorf("output directory %s is not empty", o.OutputDirectory)
+		return fmt.Errorf("output directory %s is not empty; remove it or choose another --out", o.OutputDirectory)
 	}
 	return nil
 }
