@@ -24,17 +24,26 @@ type Asset struct {
 
 // NewAsset returns the asset with code, which is 1 to 12 upper-case ASCII letters or digits.
 func NewAsset[T ~string | ~[]byte](code T, decimals uint8) (Asset, error) {
+	var asset Asset
+	if err := setAsset(&asset, code, decimals); err != nil {
+		return Asset{}, err
+	}
+	return asset, nil
+}
+
+// setAsset fills a zero asset in place, because copying the struct after bytewise stores stalls the processor.
+func setAsset[T ~string | ~[]byte](asset *Asset, code T, decimals uint8) error {
 	isValid := len(code) >= 1 && len(code) <= MaxAssetCodeLength && decimals <= MaxAssetDecimals
 	for index := 0; isValid && index < len(code); index++ {
 		isValid = (code[index] >= 'A' && code[index] <= 'Z') || (code[index] >= '0' && code[index] <= '9')
+		asset.code[index] = code[index]
 	}
 	if !isValid {
-		return Asset{}, fmt.Errorf("asset %q with %d decimals needs a code of 1 to %d upper-case letters or digits and at most %d decimals",
+		return fmt.Errorf("asset %q with %d decimals needs a code of 1 to %d upper-case letters or digits and at most %d decimals",
 			string(code), decimals, MaxAssetCodeLength, MaxAssetDecimals)
 	}
-	asset := Asset{codeLength: uint8(len(code)), decimals: decimals}
-	copy(asset.code[:], code)
-	return asset, nil
+	asset.codeLength, asset.decimals = uint8(len(code)), decimals
+	return nil
 }
 
 // GetCode returns the asset's code.
@@ -101,10 +110,13 @@ func (a Asset) AppendTo(buffer []byte) []byte {
 }
 
 // ReadAsset reads a valid asset.
-func ReadAsset(reader *codec.Reader) Asset {
-	asset, err := NewAsset(reader.ReadFixed(int(reader.ReadUint8())), reader.ReadUint8())
-	if err != nil {
+func ReadAsset(reader *codec.Reader) (asset Asset) {
+	asset.read(reader)
+	return asset
+}
+
+func (a *Asset) read(reader *codec.Reader) {
+	if err := setAsset(a, reader.ReadFixed(int(reader.ReadUint8())), reader.ReadUint8()); err != nil {
 		reader.Fail("%w", err)
 	}
-	return asset
 }

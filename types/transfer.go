@@ -43,8 +43,8 @@ func (t *Transfer) Validate() error {
 	if t.Amount < 1 || t.Amount > MaxAmount {
 		return fmt.Errorf("amount is %d minor units, expected 1 to 2^63-1", t.Amount)
 	}
-	if err := t.Asset.Validate(); err != nil {
-		return err
+	if t.Asset.codeLength == 0 {
+		return t.Asset.Validate()
 	}
 	return ValidateReference(t.Reference)
 }
@@ -66,7 +66,8 @@ func ReadTransfer(reader *codec.Reader) (transfer Transfer) {
 // becomes a substring; that saves one allocation a row.
 func (t *Transfer) read(reader *codec.Reader, text string) {
 	t.Debit, t.Credit = AccountID(reader.ReadUvarint()), AccountID(reader.ReadUvarint())
-	t.Amount, t.Asset = Amount(reader.ReadUvarint()), ReadAsset(reader)
+	t.Amount = Amount(reader.ReadUvarint())
+	t.Asset.read(reader)
 	if reference := reader.ReadBytes(MaxReferenceLength); text == "" {
 		t.Reference = string(reference)
 	} else {

@@ -15,12 +15,13 @@ import (
 const (
 	// evidencePartIndex keeps the evidence part out of the sequence of slices.
 	evidencePartIndex = types.MaxBlockSlices
-	// initialBudgetShare is the share of the block's limits that is available at once. The rest opens
-	// at one block for each budgetPeriod. That keeps a backlog from reaching the validators as one burst,
-	// and one firm's backlog from filling the block before other firms' batches arrive.
-	// See journal/block-streaming.md.
+	// initialBudgetShare is the share of the block's limits that is available at once; getBudgetShare
+	// opens the rest. See journal/block-streaming.md.
 	initialBudgetShare = 0.15
-	budgetPeriod       = time.Second
+	// minStreamDuration is the shortest time in which a whole block is published.
+	minStreamDuration = 600 * time.Millisecond
+	// maxOvertime is how long a proposer that started late keeps streaming its backlog after the due time.
+	maxOvertime = 200 * time.Millisecond
 	// lastSlicePeriod is about the time that the slice before the last needs to arrive and execute.
 	lastSlicePeriod = 25 * time.Millisecond
 	// minSlicesPerInterval shortens the slice interval when blocks are frequent.
@@ -72,9 +73,14 @@ func (b *Builder) continueDraft(current *draft) {
 		return
 	}
 	now, interval := b.loop.GetMonotonicTime(), current.view.Parameters.GetBlockInterval()
-	b.cutSlices(current, min(1, initialBudgetShare+float64(now-current.startedAt)/float64(max(interval, budgetPeriod))))
+	hasBacklog := b.cutSlices(current, current.getBudgetShare(now))
 	if now >= current.dueAt {
-		b.finishDraft(current)
+		// The next block is a whole interval away, so a late start must not leave this one nearly empty.
+		if hasBacklog && now < current.startedAt+maxOvertime {
+			b.loop.PostAfter(2*lastSlicePeriod, func() { b.continueDraft(current) })
+		} else {
+			b.finishDraft(current)
+		}
 		return
 	}
 	// Cuts are aligned to the due time. Only the last slice is on the critical path, so it covers little time.
@@ -86,8 +92,17 @@ func (b *Builder) continueDraft(current *draft) {
 	b.loop.PostAfter(nextCutAt-b.loop.GetMonotonicTime(), func() { b.continueDraft(current) })
 }
 
-// cutSlices publishes the waiting batches that fit budgetShare of the block's limits.
-func (b *Builder) cutSlices(current *draft, budgetShare float64) {
+// getBudgetShare returns the share of the block's limits that may be used by now. It bounds the rate,
+// so that a backlog does not reach the validators as one burst, and it keeps a part for the rest of the
+// interval, so that one firm's backlog does not fill the block before other firms' batches arrive.
+func (d *draft) getBudgetShare(now time.Duration) float64 {
+	streamedShare := float64(now-d.startedAt) / float64(minStreamDuration)
+	elapsedShare := 1 - float64(d.dueAt-now)/float64(d.view.Parameters.GetBlockInterval())
+	return initialBudgetShare + (1-initialBudgetShare)*max(min(streamedShare, elapsedShare, 1), 0)
+}
+
+// cutSlices publishes the waiting batches that fit budgetShare of the block's limits, and reports whether they used it up.
+func (b *Builder) cutSlices(current *draft, budgetShare float64) bool {
 	parameters := &current.view.Parameters
 	maxBytes, maxSignatures := int(budgetShare*float64(parameters.MaxBlockBytes)), int(budgetShare*float64(parameters.MaxBlockSignatures))
 	// However small the limits are, the largest batch must be able to enter a block.
@@ -107,9 +122,10 @@ func (b *Builder) cutSlices(current *draft, budgetShare float64) {
 			}
 		}
 		if current.byteCount-previousByteCount < types.MaxSliceBytes-types.MaxBatchBytes {
-			return
+			break
 		}
 	}
+	return 10*current.byteCount > 9*maxBytes || 10*current.signatureCount > 9*maxSignatures
 }
 
 // countSliceBatches returns the length of the longest non-empty prefix of batches that travels as one

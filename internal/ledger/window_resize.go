@@ -87,7 +87,10 @@ func (w *referenceWindow) resizeIfNeeded(entryCount, length int) {
 		for _, block := range w.heights[first:] {
 			sustainedCount = min(sustainedCount, block.entries.getCount())
 		}
-		expectedCount = max(expectedCount, sustainedCount*length)
+		// A rate that only fluctuates around the table's capacity is left to the entries that it really brings.
+		if sustainedCount*length > 3*slotCount/2 {
+			expectedCount = max(expectedCount, sustainedCount*length)
+		}
 	}
 	if 10*expectedCount <= 7*slotCount && slotCount <= 16*expectedCount+2*w.minCapacity+minShrinkSlotCount &&
 		w.sequences[len(w.sequences)-1] < math.MaxUint32/2 {
