@@ -8,6 +8,8 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/ratelimit"
 )
 
 // Evidence calls need no credential, so each client address has a budget of work time.
@@ -27,20 +29,21 @@ const (
 // evidenceLimiter bounds the CPU that anonymous callers can use, so that one cannot crowd out another.
 type evidenceLimiter struct {
 	slots *semaphore.Weighted
+	// startTime is the origin of the times of the budgets.
+	startTime time.Time
 
 	mutex   sync.Mutex
 	clients *simplelru.LRU[netip.Prefix, *evidenceClient]
 }
 
 type evidenceClient struct {
-	slot *semaphore.Weighted
-	// zeroCreditTime is when the credit is, or was, zero.
-	zeroCreditTime time.Time
+	slot   *semaphore.Weighted
+	budget ratelimit.Bucket
 }
 
 func newEvidenceLimiter() *evidenceLimiter {
 	clients, _ := simplelru.NewLRU[netip.Prefix, *evidenceClient](maxEvidenceClients, nil) // Fails only for a size below 1.
-	return &evidenceLimiter{slots: semaphore.NewWeighted(evidenceSlotCount), clients: clients}
+	return &evidenceLimiter{slots: semaphore.NewWeighted(evidenceSlotCount), startTime: time.Now(), clients: clients}
 }
 
 func (l *evidenceLimiter) getClient(peerAddress string) *evidenceClient {
@@ -65,18 +68,12 @@ func (l *evidenceLimiter) admitCall(peerAddress string) error {
 func (l *evidenceLimiter) admitClient(client *evidenceClient) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if debt := time.Until(client.zeroCreditTime); debt > 0 {
+	now := time.Since(l.startTime)
+	if debt := client.budget.GetDelay(now, evidenceCreditDivisor*maxEvidenceCredit); debt > 0 {
 		return &apiError{code: codeOverloaded, message: "this address has used its budget for evidence calls", retryDelay: debt + time.Millisecond}
 	}
-	if earliest := time.Now().Add(-evidenceCreditDivisor * maxEvidenceCredit); client.zeroCreditTime.Before(earliest) {
-		client.zeroCreditTime = earliest
-	}
-	client.addCost(minEvidenceCallCost)
+	client.budget.Spend(now, evidenceCreditDivisor*minEvidenceCallCost)
 	return nil
-}
-
-func (c *evidenceClient) addCost(cost time.Duration) {
-	c.zeroCreditTime = c.zeroCreditTime.Add(evidenceCreditDivisor * cost)
 }
 
 // runMetered runs work in a slot, and charges its duration to the client afterwards.
@@ -97,6 +94,6 @@ func (l *evidenceLimiter) runMetered(ctx context.Context, peerAddress string, wo
 	err := work()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	client.addCost(time.Since(startTime))
+	client.budget.Spend(startTime.Sub(l.startTime), evidenceCreditDivisor*time.Since(startTime))
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -84,7 +85,7 @@ func (s *Syncer) finishBackfill(finished *download, isStored bool) {
 	state := &s.backfill
 	if isStored {
 		state.lastSource, state.failureCount = finished.source, 0
-		s.scheduleBackfill(getTransferTime(finished.objectBytes, s.config.BackfillBytesPerSecond))
+		s.scheduleBackfill(ratelimit.GetCost(finished.objectBytes, s.config.BackfillBytesPerSecond))
 		return
 	}
 	state.lastSource = nil

@@ -3,6 +3,8 @@ package blocksync
 import (
 	"fmt"
 	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/ratelimit"
 )
 
 const (
@@ -106,7 +108,7 @@ func (s *Syncer) handleChunk(sender *peer, chunk *chunkResponse) {
 		s.finishDownload(active, nil)
 		return
 	}
-	earnedTime := sender.scaleTimeout(getTransferTime(chunkBytes, minBytesPerSecond))
+	earnedTime := sender.scaleTimeout(ratelimit.GetCost(chunkBytes, minBytesPerSecond))
 	if chunk.chunkIndex == 0 {
 		earnedTime += sender.scaleTimeout(responseTimeout)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -50,8 +51,8 @@ type peer struct {
 
 	requests      []*chunkRequest
 	isBeingServed bool
-	byteBudget    budget
-	messageBudget budget
+	byteBudget    ratelimit.Bucket
+	messageBudget ratelimit.Bucket
 }
 
 // peerTable lists peers in the order of first contact, which keeps selection deterministic.
@@ -142,26 +143,7 @@ func (s *Syncer) recordFailure(source *peer, err error) {
 	source.backoffEnd = max(source.backoffEnd, now+backoff)
 }
 
-// budget is a token bucket, stored as the time at which it is full again.
-type budget struct{ fullTime time.Duration }
-
-// getDelay returns how long after now the debt is at most burst.
-func (b *budget) getDelay(now, burst time.Duration) time.Duration {
-	return max(0, b.fullTime-now-burst)
-}
-
-func (b *budget) spend(now, cost time.Duration) { b.fullTime = max(b.fullTime, now) + cost }
-
-func getTransferTime(byteCount, bytesPerSecond int64) time.Duration {
-	return time.Duration(float64(byteCount) / float64(bytesPerSecond) * float64(time.Second))
-}
-
 // admitMessage bounds the small requests of one peer to 1,000 a second.
 func (s *Syncer) admitMessage(sender *peer) bool {
-	now := s.config.Loop.GetMonotonicTime()
-	if sender.messageBudget.getDelay(now, 100*time.Millisecond) > 0 {
-		return false
-	}
-	sender.messageBudget.spend(now, time.Millisecond)
-	return true
+	return sender.messageBudget.TrySpend(s.config.Loop.GetMonotonicTime(), time.Millisecond, 100*time.Millisecond)
 }

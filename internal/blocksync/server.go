@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -24,7 +25,7 @@ const (
 )
 
 type serverState struct {
-	totalBudget budget
+	totalBudget ratelimit.Bucket
 	cache       objectCache
 	// status is the response for the current tip.
 	status *statusResponse
@@ -90,9 +91,9 @@ func (s *Syncer) serveNextRequest(client *peer) {
 	s.config.Loop.RunInBackground(func() { response, readBytes = s.readChunk(request) }, func() {
 		s.send(client, response)
 		now, cost := s.config.Loop.GetMonotonicTime(), max(readBytes, minRequestBytes)
-		client.byteBudget.spend(now, getTransferTime(cost, s.config.PeerBytesPerSecond))
-		s.server.totalBudget.spend(now, getTransferTime(cost, s.config.TotalBytesPerSecond))
-		if delay := max(client.byteBudget.getDelay(now, serveBurst), s.server.totalBudget.getDelay(now, serveBurst)); delay > 0 {
+		client.byteBudget.Spend(now, ratelimit.GetCost(cost, s.config.PeerBytesPerSecond))
+		s.server.totalBudget.Spend(now, ratelimit.GetCost(cost, s.config.TotalBytesPerSecond))
+		if delay := max(client.byteBudget.GetDelay(now, serveBurst), s.server.totalBudget.GetDelay(now, serveBurst)); delay > 0 {
 			s.config.Loop.PostAfter(delay, func() { s.serveNextRequest(client) })
 		} else {
 			s.serveNextRequest(client)

@@ -167,11 +167,11 @@ func (m *Machine) handleConfirmRequest(peer transport.PeerID, height types.Heigh
 		return
 	}
 	// An answer can cost a disk read and a signature, so each peer has a token bucket.
-	refillAt := max(m.confirmRefillTimes[peer], m.getNow()) + confirmAnswerCost
-	if refillAt > m.getNow()+confirmAnswerBurst*confirmAnswerCost {
+	budget := m.confirmBudgets[peer]
+	if !budget.TrySpend(m.getNow(), confirmAnswerCost, (confirmAnswerBurst-1)*confirmAnswerCost) {
 		return
 	}
-	m.confirmRefillTimes[peer] = refillAt
+	m.confirmBudgets[peer] = budget
 	confirmation, isFound := m.config.FindConfirmation(height)
 	if !isFound {
 		return

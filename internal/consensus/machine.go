@@ -9,6 +9,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -42,8 +43,8 @@ type Machine struct {
 	height heightState
 	round  roundState
 
-	confirms           map[types.Height]*confirmCollection
-	confirmRefillTimes map[transport.PeerID]time.Duration
+	confirms       map[types.Height]*confirmCollection
+	confirmBudgets map[transport.PeerID]ratelimit.Bucket
 	// peersByPower lists the view's validators by descending power, then those that are about to join.
 	peersByPower    []transport.PeerID
 	deferred        []deferredMessage
@@ -86,9 +87,9 @@ type roundState struct {
 func NewMachine(config Config) *Machine {
 	return &Machine{
 		config: config, record: config.Record, fence: newFenceState(config), lagCheckAt: never,
-		confirms:           map[types.Height]*confirmCollection{},
-		confirmRefillTimes: map[transport.PeerID]time.Duration{},
-		deferredCounts:     map[transport.PeerID]int{}, distrustedUntil: map[transport.PeerID]time.Duration{},
+		confirms:       map[types.Height]*confirmCollection{},
+		confirmBudgets: map[transport.PeerID]ratelimit.Bucket{},
+		deferredCounts: map[transport.PeerID]int{}, distrustedUntil: map[transport.PeerID]time.Duration{},
 	}
 }
 

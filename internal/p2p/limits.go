@@ -3,6 +3,7 @@ package p2p
 import (
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
 )
 
@@ -35,21 +36,8 @@ func GetDefaultChannelLimits(channel transport.Channel) ChannelLimits {
 	}[channel]
 }
 
-// inboundAllowance is a token bucket, stored as the time at which it is full again. The zero value
-// is a full bucket.
-type inboundAllowance struct {
-	refillTime time.Time
-}
-
-// charge takes a message of byteCount bytes from the bucket, or returns false if the bucket is empty.
-func (a *inboundAllowance) charge(limits *ChannelLimits, byteCount int, now time.Time) bool {
-	toDuration := func(bytes int) time.Duration {
-		return time.Duration(bytes) * time.Second / time.Duration(limits.InboundBytesPerSecond)
-	}
-	debt := max(a.refillTime.Sub(now), 0)
-	if debt >= toDuration(limits.InboundBurstBytes) {
-		return false
-	}
-	a.refillTime = now.Add(debt + toDuration(byteCount+messageOverheadBytes))
-	return true
+// chargeInbound takes a message of byteCount bytes from bucket, or returns false if the bucket is empty.
+func (l *ChannelLimits) chargeInbound(bucket *ratelimit.Bucket, byteCount int, now time.Duration) bool {
+	cost := ratelimit.GetCost(byteCount+messageOverheadBytes, l.InboundBytesPerSecond)
+	return bucket.TrySpend(now, cost, ratelimit.GetCost(l.InboundBurstBytes, l.InboundBytesPerSecond))
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
 )
 
@@ -111,7 +112,8 @@ func (n *Network) reportLinkChange(peer transport.PeerID, isUp bool) {
 
 func (n *Network) readMessages(link *link) error {
 	reader := frameReader{source: link.stream, limits: &n.limits}
-	var allowances [transport.ChannelCount]inboundAllowance
+	var buckets [transport.ChannelCount]ratelimit.Bucket
+	startTime := time.Now()
 	for {
 		channel, payload, err := reader.readMessage()
 		if err != nil {
@@ -119,7 +121,7 @@ func (n *Network) readMessages(link *link) error {
 		}
 		counters := &n.counters.channels[channel]
 		// Dropping, unlike delaying, does not hold up the other channels of the link.
-		if !allowances[channel].charge(&n.limits[channel], len(payload), time.Now()) {
+		if !n.limits[channel].chargeInbound(&buckets[channel], len(payload), time.Since(startTime)) {
 			counters.rateLimited.Add(1)
 			continue
 		}
