@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/wait"
 )
 
 const (
@@ -39,16 +41,6 @@ func getBackoff(failureCount int) time.Duration {
 	return min(minRetryDelay<<min(failureCount, 10), maxBackoff)
 }
 
-// sleep waits for delay, and returns false if ctx ends first.
-func sleep(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-time.After(delay):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // run returns the first successful answer. It retries until ctx ends or the nodes refuse the request for good.
 func (r request[T]) run(ctx context.Context, pool *nodePool) (value T, err error) {
 	for passCount := 0; ctx.Err() == nil; passCount++ {
@@ -59,7 +51,7 @@ func (r request[T]) run(ctx context.Context, pool *nodePool) (value T, err error
 		if ctx.Err() == nil || err == nil {
 			err = passErr
 		}
-		sleep(ctx, getRetryDelay(err, getBackoff(passCount)))
+		_ = wait.ForDelay(ctx, getRetryDelay(err, getBackoff(passCount))) // The loop checks ctx.
 	}
 	return value, joinCause(ctx, err)
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -151,7 +152,7 @@ func (r *round) checkLater(entries []*entry, delay time.Duration) {
 		return
 	}
 	r.steps.Go(func() {
-		if sleep(r.ctx, delay) {
+		if wait.ForDelay(r.ctx, delay) == nil {
 			r.check(entries)
 			return
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -77,7 +78,7 @@ func (a *Archiver) Run(ctx context.Context) {
 			a.failureCount.Add(1)
 			a.Logger.Warn("archiving failed and will be retried", "error", err, "delay", delay)
 		}
-		if waitForDelay(ctx, delay) != nil {
+		if wait.ForDelay(ctx, delay) != nil {
 			return
 		}
 	}
@@ -269,7 +270,7 @@ func (a *Archiver) collectConfirms(ctx context.Context, heights store.Range) err
 			height++
 		default:
 			a.RequestConfirm(height)
-			if err := waitForDelay(ctx, confirmPollInterval); err != nil {
+			if err := wait.ForDelay(ctx, confirmPollInterval); err != nil {
 				return err
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -149,7 +150,7 @@ func TestRunRetriesAndCollectsMissingConfirms(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	go func() {
 		defer cancel()
-		for n.archiver.GetArchivedHeight() < testArchivedHeight && waitForDelay(ctx, time.Millisecond) == nil {
+		for n.archiver.GetArchivedHeight() < testArchivedHeight && wait.ForDelay(ctx, time.Millisecond) == nil {
 			if n.archiver.GetFailureCount() > 0 {
 				bucket.failureIndex.Store(0)
 			}

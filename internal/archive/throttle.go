@@ -3,6 +3,8 @@ package archive
 import (
 	"context"
 	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/wait"
 )
 
 const (
@@ -23,16 +25,7 @@ func (t *throttle) restart() { t.workStart = time.Now() }
 func (t *throttle) pause(ctx context.Context) error {
 	if workTime := time.Since(t.workStart); t.isEnabled && workTime >= minPause {
 		defer t.restart()
-		return waitForDelay(ctx, min(workTime, maxPause))
-	}
-	return ctx.Err()
-}
-
-// waitForDelay waits for delay or the end of ctx, and returns the error of ctx.
-func waitForDelay(ctx context.Context, delay time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(delay):
+		return wait.ForDelay(ctx, min(workTime, maxPause))
 	}
 	return ctx.Err()
 }

@@ -33,6 +33,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -94,10 +95,8 @@ func Run(ctx context.Context, home *config.Home, options Options) error {
 			return err
 		}
 		logger.Error("the disk is full: signing is stopped until space returns", "error", err)
-		select {
-		case <-ctx.Done():
+		if wait.ForDelay(ctx, fullDiskRetryDelay) != nil {
 			return nil
-		case <-time.After(fullDiskRetryDelay):
 		}
 	}
 }

@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/wait"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 // runScrubber reads the whole log repeatedly until ctx ends. Damage that it finds makes heights missing,
 // and backfill repairs them while peers still have copies. A bytesPerSecond of 0 disables it.
 func runScrubber(ctx context.Context, blockStore *store.Store, bytesPerSecond int64) {
-	for bytesPerSecond > 0 && waitForDelay(ctx, scrubPassInterval) {
+	for bytesPerSecond > 0 && wait.ForDelay(ctx, scrubPassInterval) == nil {
 		first, last := blockStore.GetPrunedHeight()+1, blockStore.GetTip()
 		if first > last {
 			continue
@@ -28,19 +30,9 @@ func runScrubber(ctx context.Context, blockStore *store.Store, bytesPerSecond in
 		start := rand.N(heightCount)
 		for step := range heightCount {
 			byteCount, _ := blockStore.CheckHeight(first + (start+step)%heightCount) // The store reports damage.
-			if !waitForDelay(ctx, time.Duration(max(byteCount, minScrubCostBytes))*time.Second/time.Duration(bytesPerSecond)) {
+			if wait.ForDelay(ctx, ratelimit.GetCost(int64(max(byteCount, minScrubCostBytes)), bytesPerSecond)) != nil {
 				return
 			}
 		}
-	}
-}
-
-// waitForDelay reports whether delay passed before ctx ended.
-func waitForDelay(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(delay):
-		return true
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/config"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -131,7 +132,7 @@ func (s *scenario) overlapFaults(ctx context.Context) error {
 		pause, resume := pauseNodes(s, names)
 		choices := [][]step{{kill}, {kill, start}, {kill, start}, {pause}, {resume, start}}
 		delay := time.Duration(s.random.Int64N(int64(s.options.FaultDuration/4) + 1))
-		steps = append(append(steps, choices[s.random.IntN(len(choices))]...), func(ctx context.Context) error { return sleep(ctx, delay) })
+		steps = append(append(steps, choices[s.random.IntN(len(choices))]...), func(ctx context.Context) error { return wait.ForDelay(ctx, delay) })
 	}
 	_, resumeAll := pauseNodes(s, allNames)
 	return runSteps(ctx, append(steps, resumeAll, s.startNodes(allNames))...)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/wait"
 )
 
 const (
@@ -41,7 +43,7 @@ func (s *scenario) killAndAudit(ctx context.Context) error {
 }
 
 func (s *scenario) waitForFaultDuration(ctx context.Context) error {
-	return sleep(ctx, s.options.FaultDuration)
+	return wait.ForDelay(ctx, s.options.FaultDuration)
 }
 
 // waitForAcknowledgement waits for two further heights, because one can have been decided already.
@@ -73,18 +75,9 @@ func waitUntil(ctx context.Context, description string, isDone func() bool) erro
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	for !isDone() {
-		if err := sleep(ctx, recoveryPollInterval); err != nil {
+		if err := wait.ForDelay(ctx, recoveryPollInterval); err != nil {
 			return fmt.Errorf("wait until %s: %w", description, err)
 		}
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

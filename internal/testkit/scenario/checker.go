@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/wait"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -160,7 +161,7 @@ func (r *run) checkCommitted(name string, node int, seenHeight types.Height, exp
 			return heights[identity] > 0
 		})
 		if err == nil && len(missing) > 0 {
-			err = r.sleep(r.BlockInterval / 2)
+			err = wait.ForDelay(r.ctx, r.BlockInterval/2)
 		}
 		// The list can trail the tip by a moment.
 		return len(missing) == 0 || tip > seenHeight+commitDeadline+2, err

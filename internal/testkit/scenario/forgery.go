@@ -8,6 +8,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/devnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -201,7 +202,7 @@ func (r *run) checkDeferredForgery() error {
 				return true, err
 			}
 		}
-		return false, cmp.Or(err, r.sleep(r.BlockInterval/2))
+		return false, cmp.Or(err, wait.ForDelay(r.ctx, r.BlockInterval/2))
 	})
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -69,7 +70,7 @@ func (r *run) runPartitionReturn() error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(r.sleep(time.Until(healTime)), r.checkReturn(returning, planted)); err != nil {
+	if err := cmp.Or(wait.ForDelay(r.ctx, time.Until(healTime)), r.checkReturn(returning, planted)); err != nil {
 		return err
 	}
 	r.checkP99Rise(baseline, disturbed)
@@ -100,7 +101,7 @@ func (r *run) plantDuringPartition(returning int, healTime time.Time) (*plantedV
 	}
 	r.logf("%s took %d votes in %v", r.getName(returning), len(planted.returning), time.Since(startTime).Round(time.Millisecond))
 	// The other node forwards its dissent now, while the returning validator cannot hear it.
-	return planted, r.sleep(max(4*time.Second, time.Until(healTime)-loadDuration/4))
+	return planted, wait.ForDelay(r.ctx, max(4*time.Second, time.Until(healTime)-loadDuration/4))
 }
 
 // signOldVotes returns everyone's real votes of the heights up to lastHeight, with forgeries and conflicts among them.

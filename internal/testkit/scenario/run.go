@@ -17,6 +17,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/bench"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/devnet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tablefile"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -203,18 +204,9 @@ func (r *run) waitUntil(description string, check func() (bool, error)) error {
 		if time.Now().After(deadline) {
 			return errors.Join(fmt.Errorf("waited %v until %s", stepTimeout, description), err)
 		}
-		if err := r.sleep(pollInterval); err != nil {
+		if err := wait.ForDelay(r.ctx, pollInterval); err != nil {
 			return err
 		}
-	}
-}
-
-func (r *run) sleep(duration time.Duration) error {
-	select {
-	case <-r.ctx.Done():
-		return r.ctx.Err()
-	case <-time.After(duration):
-		return nil
 	}
 }
 
