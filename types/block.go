@@ -58,7 +58,7 @@ func (b *Block) GetManifest() *Manifest {
 
 // AppendTo appends the canonical encoding.
 func (b *Block) AppendTo(buffer []byte) []byte {
-	buffer = appendParticipation(b.Header.AppendTo(append(buffer, blockVersion)), b.Participation)
+	buffer = codec.AppendOptional(b.Header.AppendTo(append(buffer, blockVersion)), b.Participation)
 	buffer = binary.AppendUvarint(append(buffer, EncodeEvidenceList(b.Evidence)...), uint64(len(b.Slices)))
 	for _, slice := range b.Slices {
 		buffer = codec.AppendBytes(buffer, slice.Bytes)
@@ -69,7 +69,7 @@ func (b *Block) AppendTo(buffer []byte) []byte {
 // ReadBlock reads a block whose body matches its header. The block aliases the reader's bytes.
 func ReadBlock(reader *codec.Reader) *Block {
 	reader.ExpectVersion("block", blockVersion)
-	header, participation, evidence := ReadHeader(reader), readParticipation(reader), ReadEvidenceList(reader)
+	header, participation, evidence := ReadHeader(reader), codec.ReadOptional(reader, ReadAggregate), ReadEvidenceList(reader)
 	slices := make([]*Slice, reader.ReadCount(MaxBlockSlices, 1))
 	for index := range slices {
 		var err error
@@ -98,13 +98,13 @@ type Manifest struct {
 
 // AppendTo appends the canonical encoding.
 func (m *Manifest) AppendTo(buffer []byte) []byte {
-	buffer = appendParticipation(m.Header.AppendTo(buffer), m.Participation)
+	buffer = codec.AppendOptional(m.Header.AppendTo(buffer), m.Participation)
 	return appendHashes(binary.AppendUvarint(buffer, uint64(len(m.SliceHashes))), m.SliceHashes...)
 }
 
 // ReadManifest reads a manifest whose slice hashes and participation data match its header.
 func ReadManifest(reader *codec.Reader) *Manifest {
-	manifest := &Manifest{Header: ReadHeader(reader), Participation: readParticipation(reader)}
+	manifest := &Manifest{Header: ReadHeader(reader), Participation: codec.ReadOptional(reader, ReadAggregate)}
 	manifest.SliceHashes = make([]Hash, reader.ReadCount(MaxBlockSlices, crypto.HashSize))
 	for index := range manifest.SliceHashes {
 		manifest.SliceHashes[index] = ReadHash(reader)
@@ -114,18 +114,4 @@ func ReadManifest(reader *codec.Reader) *Manifest {
 		reader.Fail("manifest of block %d does not match its payload", manifest.Header.Context.Height)
 	}
 	return manifest
-}
-
-func appendParticipation(buffer []byte, participation *Aggregate) []byte {
-	if buffer = codec.AppendBool(buffer, participation != nil); participation == nil {
-		return buffer
-	}
-	return participation.AppendTo(buffer)
-}
-
-func readParticipation(reader *codec.Reader) *Aggregate {
-	if !reader.ReadBool() {
-		return nil
-	}
-	return new(ReadAggregate(reader))
 }

@@ -31,11 +31,7 @@ type EpochProof struct {
 
 // AppendTo appends the canonical encoding.
 func (p *EpochProof) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendBool(p.Commit.AppendTo(p.Header.AppendTo(buffer)), p.NextValidators != nil)
-	if p.NextValidators == nil {
-		return buffer
-	}
-	return p.NextValidators.AppendTo(buffer)
+	return codec.AppendOptional(p.Commit.AppendTo(p.Header.AppendTo(buffer)), p.NextValidators)
 }
 
 // ReadEpochProof reads an epoch proof.

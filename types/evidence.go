@@ -1,8 +1,6 @@
 package types
 
 import (
-	"encoding/binary"
-
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
 )
@@ -64,11 +62,7 @@ func ReadEvidence(reader *codec.Reader) Evidence {
 
 // EncodeEvidenceList returns the evidence section of a block.
 func EncodeEvidenceList(list []Evidence) []byte {
-	buffer := binary.AppendUvarint(nil, uint64(len(list)))
-	for index := range list {
-		buffer = list[index].AppendTo(buffer)
-	}
-	return buffer
+	return codec.AppendList(nil, list, (*Evidence).AppendTo)
 }
 
 // ReadEvidenceList reads the evidence section of a block.

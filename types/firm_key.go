@@ -29,3 +29,26 @@ func ReadFirmKey(reader *codec.Reader) FirmKey {
 	}
 	return key
 }
+
+// Roles is a set of permissions of a firm key. In JSON it is the number.
+type Roles uint8
+
+// The roles of firm keys.
+const (
+	RoleAdmin Roles = 1 << iota
+	RoleSubmit
+	RoleApprove
+	RoleRead
+	// RoleFollow admits a node key as a follower, which sees the transfers of all firms. Only an action grants it.
+	RoleFollow
+	// AllRoles holds every role that a genesis key can have.
+	AllRoles = RoleAdmin | RoleSubmit | RoleApprove | RoleRead
+	// KnownRoles holds every role.
+	KnownRoles = AllRoles | RoleFollow
+)
+
+// FirmKey is a key with its roles.
+type FirmKey struct {
+	PublicKey crypto.Ed25519PublicKey `json:"public_key"`
+	Roles     Roles                   `json:"roles"`
+}

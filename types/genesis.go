@@ -14,29 +14,6 @@ import (
 // GenesisVersion is the version of the genesis format.
 const GenesisVersion = 1
 
-// Roles is a set of permissions of a firm key. In JSON it is the number.
-type Roles uint8
-
-// The roles of firm keys.
-const (
-	RoleAdmin Roles = 1 << iota
-	RoleSubmit
-	RoleApprove
-	RoleRead
-	// RoleFollow admits a node key as a follower, which sees the transfers of all firms. Only an action grants it.
-	RoleFollow
-	// AllRoles holds every role that a genesis key can have.
-	AllRoles = RoleAdmin | RoleSubmit | RoleApprove | RoleRead
-	// KnownRoles holds every role.
-	KnownRoles = AllRoles | RoleFollow
-)
-
-// FirmKey is a key with its roles.
-type FirmKey struct {
-	PublicKey crypto.Ed25519PublicKey `json:"public_key"`
-	Roles     Roles                   `json:"roles"`
-}
-
 // GenesisFirm is a founding firm. Its FirmID is its index in Genesis.Firms.
 type GenesisFirm struct {
 	Name string    `json:"name"`
@@ -143,19 +120,13 @@ func (g *Genesis) GetChainID() Hash {
 	buffer := binary.BigEndian.AppendUint64(codec.AppendBytes([]byte{g.Version}, g.Name), uint64(g.Time))
 	buffer = binary.AppendUvarint(g.Parameters.AppendTo(buffer), uint64(len(g.Firms)))
 	for _, firm := range g.Firms {
-		buffer = binary.AppendUvarint(codec.AppendBytes(buffer, firm.Name), uint64(len(firm.Keys)))
-		for _, key := range firm.Keys {
-			buffer = append(append(buffer, key.PublicKey[:]...), byte(key.Roles))
-		}
+		buffer = codec.AppendList(codec.AppendBytes(buffer, firm.Name), firm.Keys, (*FirmKey).AppendTo)
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(firm.Bond))
 	}
 	buffer = binary.AppendUvarint(buffer, uint64(len(g.Assets)))
 	for _, entry := range g.Assets {
 		buffer = codec.AppendBytes(entry.Asset.AppendTo(buffer), entry.Issuer)
 	}
-	buffer = binary.AppendUvarint(g.BondAsset.AppendTo(buffer), uint64(len(g.Auditors)))
-	for _, key := range g.Auditors {
-		buffer = append(buffer, key[:]...)
-	}
+	buffer = codec.AppendList(g.BondAsset.AppendTo(buffer), g.Auditors, AppendPublicKey)
 	return crypto.HashTagged("zuvaro/genesis/v1", appendHashes(buffer, g.Validators.GetHash(), g.AccountsHash))
 }

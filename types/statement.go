@@ -34,22 +34,6 @@ func (t *StatementType) UnmarshalText(text []byte) error {
 	return parseEnumName(statementTypeNames, "statement type", text, t)
 }
 
-func getEnumName[T ~uint8](names []string, value T) string {
-	if value == 0 || int(value) >= len(names) {
-		return fmt.Sprintf("invalid(%d)", uint8(value))
-	}
-	return names[value]
-}
-
-func parseEnumName[T ~uint8](names []string, description string, text []byte, value *T) error {
-	index := slices.Index(names, string(text))
-	if index < 1 {
-		return fmt.Errorf("unknown %s %q", description, text)
-	}
-	*value = T(index)
-	return nil
-}
-
 // Statement is what a consensus signature covers, together with the chain id. Nothing in it differs
 // between signers. A timeout has only Type, Height and Round.
 type Statement struct {

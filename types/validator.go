@@ -173,11 +173,7 @@ func (s *ValidatorSet) IsQuorum(power Power) bool { return 3*power > 2*s.totalPo
 
 // AppendTo appends the canonical encoding.
 func (s *ValidatorSet) AppendTo(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(buffer, uint64(len(s.validators)))
-	for index := range s.validators {
-		buffer = s.validators[index].AppendTo(buffer)
-	}
-	return buffer
+	return codec.AppendList(buffer, s.validators, (*Validator).AppendTo)
 }
 
 // ReadValidatorSet reads a structurally valid set, or returns nil and fails the reader.

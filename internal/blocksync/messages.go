@@ -96,7 +96,7 @@ func (m *statusRequest) appendTo(buffer []byte) []byte {
 }
 
 func (m *statusResponse) appendTo(buffer []byte) []byte {
-	buffer = appendOptional(append(buffer, byte(statusResponseType)), m.tipCommit)
+	buffer = codec.AppendOptional(append(buffer, byte(statusResponseType)), m.tipCommit)
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(m.snapshotHeight)), uint64(m.snapshotBytes))
 }
 
@@ -135,7 +135,7 @@ func readMessage(reader *codec.Reader) message {
 	case statusRequestType:
 		return &statusRequest{isSubscription: reader.ReadBool()}
 	case statusResponseType:
-		status := &statusResponse{readOptional(reader, types.ReadSignedStatement), types.ReadHeight(reader), readByteCount(reader)}
+		status := &statusResponse{codec.ReadOptional(reader, types.ReadSignedStatement), types.ReadHeight(reader), readByteCount(reader)}
 		if status.tipCommit != nil && status.tipCommit.Type != types.Precommit {
 			reader.Fail("tip certificate has type %s, expected precommit", status.tipCommit.Type)
 		}
@@ -164,18 +164,4 @@ func readByteCount(reader *codec.Reader) int64 {
 		return 0
 	}
 	return int64(count)
-}
-
-func appendOptional[T interface{ AppendTo([]byte) []byte }](buffer []byte, value *T) []byte {
-	if buffer = codec.AppendBool(buffer, value != nil); value == nil {
-		return buffer
-	}
-	return (*value).AppendTo(buffer)
-}
-
-func readOptional[T any](reader *codec.Reader, read func(*codec.Reader) T) *T {
-	if !reader.ReadBool() {
-		return nil
-	}
-	return new(read(reader))
 }

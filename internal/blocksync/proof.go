@@ -31,7 +31,7 @@ func (p *commitProof) getHeight() types.Height { return p.commit.GetHeight() }
 
 func (p *commitProof) appendTo(buffer []byte) []byte {
 	buffer = p.commit.NextContext.AppendTo(p.commit.Certificate.AppendTo(p.commit.Header.AppendTo(buffer)))
-	return appendOptional(appendOptional(codec.AppendBytes(buffer, p.commit.Results), p.confirm), p.successor)
+	return codec.AppendOptional(codec.AppendOptional(codec.AppendBytes(buffer, p.commit.Results), p.confirm), p.successor)
 }
 
 func readCommitProof(reader *codec.Reader) *commitProof {
@@ -40,7 +40,7 @@ func readCommitProof(reader *codec.Reader) *commitProof {
 			Header: types.ReadHeader(reader), Certificate: types.ReadCertificate(reader),
 			NextContext: types.ReadContext(reader), Results: reader.ReadBytes(maxResultsBytes),
 		},
-		confirm: readOptional(reader, types.ReadAggregate), successor: readOptional(reader, types.ReadSignedStatement),
+		confirm: codec.ReadOptional(reader, types.ReadAggregate), successor: codec.ReadOptional(reader, types.ReadSignedStatement),
 	}
 }
 

@@ -74,10 +74,7 @@ func (s *Snapshot) WriteTo(writer io.Writer) (int64, error) {
 func (h *head) encode() []byte {
 	view := h.view
 	buffer := h.parentContext.AppendTo(view.Context.AppendTo(append([]byte{snapshotVersion}, view.ChainID[:]...)))
-	buffer = codec.AppendBool(view.Validators.AppendTo(buffer), view.NextValidators != nil)
-	if view.NextValidators != nil {
-		buffer = view.NextValidators.AppendTo(buffer)
-	}
+	buffer = codec.AppendOptional(view.Validators.AppendTo(buffer), view.NextValidators)
 	for _, peak := range h.history.peaks {
 		buffer = append(buffer, peak[:]...)
 	}

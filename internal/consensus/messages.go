@@ -100,7 +100,7 @@ func (m *AbstentionMessage) Encode() []byte { return m.Position.appendTo([]byte{
 // Encode implements Message.
 func (m *ProposalMessage) Encode() []byte {
 	buffer := append(binary.BigEndian.AppendUint32([]byte{proposalKind}, uint32(m.Round)), m.Signature[:]...)
-	return appendOptional(m.Manifest.AppendTo(buffer), m.Polka)
+	return codec.AppendOptional(m.Manifest.AppendTo(buffer), m.Polka)
 }
 
 // Encode implements Message.
@@ -113,7 +113,7 @@ func (m *CertificateMessage) Encode() []byte { return m.Certificate.AppendTo([]b
 
 // Encode implements Message.
 func (m *LockMessage) Encode() []byte {
-	return appendOptional(m.Admission.AppendTo(m.Position.appendTo([]byte{lockKind})), m.Lock)
+	return codec.AppendOptional(m.Admission.AppendTo(m.Position.appendTo([]byte{lockKind})), m.Lock)
 }
 
 // Encode implements Message.
@@ -137,7 +137,7 @@ func (m *PositionRequest) Encode() []byte { return append([]byte{positionRequest
 
 // Encode implements Message.
 func (m *PositionResponse) Encode() []byte {
-	return appendOptional(m.Position.appendTo(append([]byte{positionResponseKind}, m.Nonce[:]...)), m.Admission)
+	return codec.AppendOptional(m.Position.appendTo(append([]byte{positionResponseKind}, m.Nonce[:]...)), m.Admission)
 }
 
 // DecodeMessage decodes a message. The result does not alias data.
@@ -148,7 +148,7 @@ func readMessage(reader *codec.Reader) Message {
 	case proposalKind:
 		message := &ProposalMessage{Round: types.Round(reader.ReadUint32())}
 		reader.ReadInto(message.Signature[:])
-		message.Manifest, message.Polka = types.ReadManifest(reader), readOptional(reader, types.ReadCertificate)
+		message.Manifest, message.Polka = types.ReadManifest(reader), codec.ReadOptional(reader, types.ReadCertificate)
 		return message
 	case voteKind:
 		return &VoteMessage{Vote: types.ReadSignedStatement(reader), IsRetry: reader.ReadBool()}
@@ -156,7 +156,7 @@ func readMessage(reader *codec.Reader) Message {
 		return &CertificateMessage{Certificate: types.ReadSignedStatement(reader)}
 	case lockKind:
 		return &LockMessage{
-			Position: readPosition(reader), Admission: types.ReadSignedStatement(reader), Lock: readOptional(reader, types.ReadSignedStatement),
+			Position: readPosition(reader), Admission: types.ReadSignedStatement(reader), Lock: codec.ReadOptional(reader, types.ReadSignedStatement),
 		}
 	case statusKind:
 		return &StatusMessage{Position: readPosition(reader)}
@@ -172,7 +172,7 @@ func readMessage(reader *codec.Reader) Message {
 		return &PositionRequest{Nonce: types.ReadHash(reader)}
 	case positionResponseKind:
 		return &PositionResponse{
-			Nonce: types.ReadHash(reader), Position: readPosition(reader), Admission: readOptional(reader, types.ReadSignedStatement),
+			Nonce: types.ReadHash(reader), Position: readPosition(reader), Admission: codec.ReadOptional(reader, types.ReadSignedStatement),
 		}
 	default:
 		reader.Fail("unknown consensus message kind %d", kind)

@@ -56,7 +56,7 @@ func NewVotingState() *VotingState { return &VotingState{Position: Position{Heig
 func (s *VotingState) Encode() []byte {
 	buffer := append(s.Position.appendTo([]byte{votingStateVersion}), s.ContextHash[:]...)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(s.ParentTime))
-	return appendOptional(appendOptional(buffer, s.Admission), s.Lock)
+	return codec.AppendOptional(codec.AppendOptional(buffer, s.Admission), s.Lock)
 }
 
 // DecodeVotingState decodes the stored form.
@@ -65,21 +65,7 @@ func DecodeVotingState(data []byte) (*VotingState, error) {
 		reader.ExpectVersion("signer record", votingStateVersion)
 		return &VotingState{
 			Position: readPosition(reader), ContextHash: types.ReadHash(reader), ParentTime: types.ReadTime(reader),
-			Admission: readOptional(reader, types.ReadSignedStatement), Lock: readOptional(reader, types.ReadSignedStatement),
+			Admission: codec.ReadOptional(reader, types.ReadSignedStatement), Lock: codec.ReadOptional(reader, types.ReadSignedStatement),
 		}
 	})
-}
-
-func appendOptional[T interface{ AppendTo([]byte) []byte }](buffer []byte, value *T) []byte {
-	if buffer = codec.AppendBool(buffer, value != nil); value == nil {
-		return buffer
-	}
-	return (*value).AppendTo(buffer)
-}
-
-func readOptional[T any](reader *codec.Reader, read func(*codec.Reader) T) *T {
-	if !reader.ReadBool() {
-		return nil
-	}
-	return new(read(reader))
 }

@@ -32,10 +32,10 @@ type Message struct {
 
 // Encode returns the wire encoding. No list may be longer than maxMessageItems.
 func (m *Message) Encode() []byte {
-	buffer := appendList([]byte{messageVersion}, m.Announced, evidence.Summary.AppendTo)
-	buffer = appendList(buffer, m.Requested, evidence.Summary.AppendTo)
-	buffer = appendList(buffer, m.Evidence, func(entry types.Evidence, buffer []byte) []byte { return entry.AppendTo(buffer) })
-	buffer = appendList(buffer, m.Dissent, types.EvidenceStatement.AppendTo)
+	buffer := codec.AppendList([]byte{messageVersion}, m.Announced, (*evidence.Summary).AppendTo)
+	buffer = codec.AppendList(buffer, m.Requested, (*evidence.Summary).AppendTo)
+	buffer = codec.AppendList(buffer, m.Evidence, (*types.Evidence).AppendTo)
+	buffer = codec.AppendList(buffer, m.Dissent, (*types.EvidenceStatement).AppendTo)
 	return binary.AppendUvarint(buffer, uint64(m.ResyncAge.Milliseconds()))
 }
 
@@ -44,8 +44,10 @@ func DecodeMessage(payload []byte) (*Message, error) {
 	return codec.Decode(payload, func(reader *codec.Reader) *Message {
 		reader.ExpectVersion("evidence message", messageVersion)
 		message := &Message{
-			Announced: readList(reader, evidence.ReadSummary), Requested: readList(reader, evidence.ReadSummary),
-			Evidence: readList(reader, types.ReadEvidence), Dissent: readList(reader, types.ReadEvidenceStatement),
+			Announced: codec.ReadList(reader, maxMessageItems, evidence.ReadSummary),
+			Requested: codec.ReadList(reader, maxMessageItems, evidence.ReadSummary),
+			Evidence:  codec.ReadList(reader, maxMessageItems, types.ReadEvidence),
+			Dissent:   codec.ReadList(reader, maxMessageItems, types.ReadEvidenceStatement),
 		}
 		ageMs := reader.ReadUvarint()
 		if ageMs > uint64(maxResyncAge.Milliseconds()) {
@@ -54,21 +56,4 @@ func DecodeMessage(payload []byte) (*Message, error) {
 		message.ResyncAge = time.Duration(ageMs) * time.Millisecond
 		return message
 	})
-}
-
-func appendList[T any](buffer []byte, items []T, appendItem func(T, []byte) []byte) []byte {
-	buffer = binary.AppendUvarint(buffer, uint64(len(items)))
-	for _, item := range items {
-		buffer = appendItem(item, buffer)
-	}
-	return buffer
-}
-
-func readList[T any](reader *codec.Reader, readItem func(*codec.Reader) T) []T {
-	const minItemSize = 40
-	var items []T
-	for range reader.ReadCount(maxMessageItems, minItemSize) {
-		items = append(items, readItem(reader))
-	}
-	return items
 }
