@@ -81,9 +81,7 @@ func readSnapshot(
 	ctx context.Context, bucket Bucket, genesis *types.Genesis, scheme types.Scheme, info SnapshotInfo, expected types.Context,
 ) (state *chain.State, objectHash types.Hash, err error) {
 	objectHash, err = readCompressedObject(ctx, bucket, getSnapshotName(info.Height), info.ObjectHash, func(content io.Reader) (err error) {
-		if state, err = chain.ReadSnapshot(genesis, content, scheme); err == nil && state.GetView().Context != expected {
-			return errors.New("the state is not the certified one")
-		}
+		state, err = chain.RestoreState(genesis, content, scheme, expected)
 		return err
 	})
 	if err != nil {

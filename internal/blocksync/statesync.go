@@ -3,7 +3,6 @@ package blocksync
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"net"
 	"slices"
 	"time"
@@ -115,13 +114,8 @@ func (s *Syncer) fetchSnapshot(source *peer, proof *commitProof, snapshotBytes i
 	var state *chain.State
 	s.fetchVerified(source, objectKey{snapshotObject, uint64(proof.getHeight())}, snapshotBytes, func(chunks [][]byte) (err error) {
 		// net.Buffers reads the chunks without joining them, and releases each one once it is read.
-		if state, err = chain.ReadSnapshot(s.config.Genesis, new(net.Buffers(chunks)), s.config.Scheme); err != nil {
-			return err
-		}
-		if state.GetView().Context != proof.commit.NextContext {
-			return fmt.Errorf("snapshot does not have the certified context of height %d", proof.commit.NextContext.Height)
-		}
-		return nil
+		state, err = chain.RestoreState(s.config.Genesis, new(net.Buffers(chunks)), s.config.Scheme, proof.commit.NextContext)
+		return err
 	}, func(isValid bool) {
 		if !isValid || proof.getHeight() <= s.getTip() || s.catchUp.hasRefusedBlock {
 			s.finishStateSync(source, isValid)

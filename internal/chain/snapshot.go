@@ -105,9 +105,19 @@ func readHead(reader *codec.Reader) *head {
 	return decoded
 }
 
+// RestoreState reads a snapshot from any source, and refuses it unless its context is expected, which
+// the caller has from a certificate or from its own log.
+func RestoreState(genesis *types.Genesis, reader io.Reader, scheme types.Scheme, expected types.Context) (*State, error) {
+	state, err := ReadSnapshot(genesis, reader, scheme)
+	if err == nil && state.GetView().Context != expected {
+		return nil, fmt.Errorf("snapshot does not have the certified context of height %d", expected.Height)
+	}
+	return state, err
+}
+
 // ReadSnapshot reads what Snapshot.WriteTo wrote, to the end of reader, and recomputes
 // GetView().Context from it. Every byte affects that context, so the state is authentic exactly if the
-// context is. The caller checks that, for a snapshot from a peer, before any other use.
+// context is. RestoreState checks that.
 func ReadSnapshot(genesis *types.Genesis, reader io.Reader, scheme types.Scheme) (*State, error) {
 	state, err := readSnapshot(genesis.GetChainID(), reader, scheme)
 	if err != nil {

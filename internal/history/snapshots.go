@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
@@ -36,12 +35,9 @@ func (s StoredSnapshots) ReadSnapshot(_ context.Context, expected types.Context)
 	if err != nil {
 		return nil, err
 	}
-	state, err := chain.ReadSnapshot(s.Genesis, bufio.NewReader(file), s.Scheme)
+	state, err := chain.RestoreState(s.Genesis, bufio.NewReader(file), s.Scheme, expected)
 	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, err
-	}
-	if state.GetView().Context != expected {
-		return nil, fmt.Errorf("snapshot does not match the commit of height %d", expected.Height-1)
 	}
 	return state, nil
 }

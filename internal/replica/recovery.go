@@ -119,12 +119,9 @@ func (r *Replica) loadSnapshot(height types.Height) (*store.Commit, error) {
 	if err != nil {
 		return nil, err
 	}
-	state, err := chain.ReadSnapshot(r.config.Genesis, bufio.NewReader(file), r.config.Scheme)
+	state, err := chain.RestoreState(r.config.Genesis, bufio.NewReader(file), r.config.Scheme, commit.NextContext)
 	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, err
-	}
-	if state.GetView().Context != commit.NextContext {
-		return nil, fmt.Errorf("snapshot does not match the commit of height %d", height)
 	}
 	r.State = state
 	return commit, nil
