@@ -133,8 +133,6 @@ func (d *delivery) handleFailure(a *attempt, batch *outgoingBatch, err error) {
 	if isPermanent(err) {
 		batch.refusal = err
 		batch.refusalCount++
-	}
-	if isPermanent(err) {
 		a.node.avoidAsEntry()
 	}
 	switch code := getErrorCode(err); {

@@ -135,15 +135,7 @@ func (e *entry) getExpectedOutcome(index int) types.Outcome {
 	if e.joint == nil {
 		return types.Outcome{Kind: types.TransferOutcome, Firm: e.rows[0].firm.signer.Firm, Transfer: e.rows[0].transfer}
 	}
-	body := &e.joint.body
-	if body.Kind == types.ActionBatch {
-		summary := &types.ActionSummary{Reference: body.ActionReference, Hash: crypto.HashBytes(body.Action)}
-		return types.Outcome{Kind: types.ActionOutcome, Firm: body.GetRowFirm(0), Action: summary}
-	}
-	return types.Outcome{
-		Kind: types.TransferOutcome, Firm: body.GetRowFirm(index), Transfer: e.rows[index].transfer,
-		GroupSize: uint8(len(e.rows)), GroupIndex: uint8(index),
-	}
+	return e.joint.body.GetRowOutcome(index)
 }
 
 // getLastUseHeight returns the highest height at which the latest check found a reference, or 0.

@@ -75,7 +75,7 @@ func checkGroupID(group *zuvarov1.PostedGroup) error {
 	}
 	post := action.PostGroup{Deadline: types.Time(group.GetDeadlineMs())}
 	for _, row := range group.GetRows() {
-		asset, err := types.NewAsset(row.GetAsset(), uint8(min(row.GetDecimals(), types.MaxAssetDecimals+1)))
+		asset, err := parseAsset(row.GetAsset(), row.GetDecimals())
 		if err != nil {
 			return err
 		}

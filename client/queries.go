@@ -46,14 +46,6 @@ func (c *Client) findFirmID(name string) (types.FirmID, bool) {
 	return c.genesis.FindFirm(name)
 }
 
-func convertPosition(position types.Position) *zuvarov1.Position {
-	return &zuvarov1.Position{Height: uint64(position.Height), Index: position.Index}
-}
-
-func parsePosition(position *zuvarov1.Position) types.Position {
-	return types.Position{Height: types.Height(position.GetHeight()), Index: position.GetIndex()}
-}
-
 func (c *Client) readTransfer(ctx context.Context, message *zuvarov1.GetTransferRequest, isRequested func(*Result) bool) (Result, error) {
 	return runQuery(ctx, c, historyReadTime, message, func(ctx context.Context, n *node, call *connect.Request[zuvarov1.GetTransferRequest]) (Result, error) {
 		response, err := n.Ledger.GetTransfer(ctx, call)
@@ -69,27 +61,6 @@ func (c *Client) readTransfer(ctx context.Context, message *zuvarov1.GetTransfer
 		}
 		return results[0], nil
 	})
-}
-
-// verifyResults returns the result that each of proofs proves under blocks.
-func (c *Client) verifyResults(ctx context.Context, n *node, messages []*zuvarov1.ConfirmedBlock, proofs ...*zuvarov1.OutcomeProof) ([]Result, error) {
-	blocks := confirmedBlocks{}
-	if err := blocks.addBlocks(ctx, c.chain, n, messages); err != nil {
-		return nil, err
-	}
-	results := make([]Result, len(proofs))
-	for index, proof := range proofs {
-		outcome, err := types.DecodeOutcome(proof.GetOutcome())
-		if err != nil {
-			return nil, err
-		}
-		outcomes, err := blocks.verifyOutcomes([]types.Outcome{outcome}, proof.GetPosition(), proof.GetProof())
-		if err != nil {
-			return nil, err
-		}
-		results[index] = c.newResult(outcomes, 0)
-	}
-	return results, nil
 }
 
 // GetBalance returns an account after the block of height, as a trusted node states it. Height 0

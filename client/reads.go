@@ -85,7 +85,7 @@ func checkReadHeight(height uint64, minHeight types.Height) error {
 }
 
 func newAccount(message *zuvarov1.Account, height uint64, minHeight types.Height) (Account, error) {
-	asset, err := types.NewAsset(message.GetAsset(), uint8(min(message.GetDecimals(), types.MaxAssetDecimals+1)))
+	asset, err := parseAsset(message.GetAsset(), message.GetDecimals())
 	if err != nil {
 		return Account{}, err
 	}
@@ -104,7 +104,7 @@ func (c *Client) ListAssets(ctx context.Context) ([]types.Asset, error) {
 		}
 		assets := make([]types.Asset, len(response.Msg.GetAssets()))
 		for index, message := range response.Msg.GetAssets() {
-			if assets[index], err = types.NewAsset(message.GetCode(), uint8(min(message.GetDecimals(), types.MaxAssetDecimals+1))); err != nil {
+			if assets[index], err = parseAsset(message.GetCode(), message.GetDecimals()); err != nil {
 				return nil, err
 			}
 		}

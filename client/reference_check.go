@@ -56,7 +56,7 @@ func (c *Client) checkReferences(ctx context.Context, f *firm, rows []*row, minH
 		row.firstUse = types.Position{}
 	}
 	for _, used := range response.GetUsedReferences() {
-		rows[used.GetReferenceIndex()].firstUse = types.Position{Height: types.Height(used.GetPosition().GetHeight()), Index: used.GetPosition().GetIndex()}
+		rows[used.GetReferenceIndex()].firstUse = parsePosition(used.GetPosition())
 	}
 	return types.Height(response.GetCoveredRange().GetLastHeight()), nil
 }

@@ -81,7 +81,7 @@ func (c *Client) fetchReceipts(ctx context.Context, f *firm, rows []*row) ([]Res
 	defer c.receiptRequests.Release(1)
 	message, references := &zuvarov1.GetReceiptsRequest{}, make([]string, len(rows))
 	for index, row := range rows {
-		message.Positions = append(message.Positions, &zuvarov1.Position{Height: uint64(row.firstUse.Height), Index: row.firstUse.Index})
+		message.Positions = append(message.Positions, convertPosition(row.firstUse))
 		references[index] = row.transfer.Reference
 	}
 	return request[[]Result]{
@@ -106,26 +106,13 @@ func (c *Client) verifyReceipts(ctx context.Context, n *node, response *zuvarov1
 	if len(response.GetProofs()) != len(references) || len(response.GetBlocks()) > len(references) {
 		return nil, fmt.Errorf("%w: %d proofs and %d blocks for %d positions", verify.ErrInvalid, len(response.GetProofs()), len(response.GetBlocks()), len(references))
 	}
-	blocks := confirmedBlocks{}
-	if err := blocks.addBlocks(ctx, c.chain, n, response.GetBlocks()); err != nil {
-		return nil, err
+	results, err := c.verifyResults(ctx, n, response.GetBlocks(), response.GetProofs()...)
+	for index := range results {
+		if outcome := results[index].GetOutcome(); outcome.Firm != firmID || outcome.GetReference() != references[index] || !outcome.Status.UsesReference() {
+			return nil, fmt.Errorf("%w: the outcome at %v does not use reference %q", verify.ErrInvalid, response.GetProofs()[index].GetPosition(), references[index])
+		}
 	}
-	results := make([]Result, len(references))
-	for index, proof := range response.GetProofs() {
-		outcome, err := types.DecodeOutcome(proof.GetOutcome())
-		if err != nil {
-			return nil, err
-		}
-		if outcome.Firm != firmID || outcome.GetReference() != references[index] || !outcome.Status.UsesReference() {
-			return nil, fmt.Errorf("%w: the outcome at %v does not use reference %q", verify.ErrInvalid, proof.GetPosition(), references[index])
-		}
-		outcomes, err := blocks.verifyOutcomes([]types.Outcome{outcome}, proof.GetPosition(), proof.GetProof())
-		if err != nil {
-			return nil, err
-		}
-		results[index] = c.newResult(outcomes, 0)
-	}
-	return results, nil
+	return results, err
 }
 
 // compareWithFirstResults returns the first results if the whole entry repeats them. If any used
@@ -143,7 +130,7 @@ func (e *entry) compareWithFirstResults(firstResults map[*row]Result) []Result {
 		case isUsed && !first.HasReceipt():
 			failure = first.Err
 		case isUsed:
-			field := findDifferingField(e.getExpectedOutcome(index), first.GetOutcome())
+			field := e.getExpectedOutcome(index).FindDifferingField(first.GetOutcome())
 			start := types.Position{Height: first.Height, Index: first.Index - uint32(index)}
 			if field == "" && groupStart.Height != 0 && start != groupStart {
 				field = "group"
@@ -175,25 +162,4 @@ func (e *entry) findPartialRepeat(results []Result) error {
 	}
 	index := slices.IndexFunc(results, func(result Result) bool { return result.HasReceipt() })
 	return &ConflictError{Reference: e.rows[index].transfer.Reference, Field: "group", First: results[index]}
-}
-
-// findDifferingField names the first field in which two outcomes of one reference differ, or returns "".
-func findDifferingField(expected types.Outcome, first *types.Outcome) string {
-	switch {
-	case expected.Kind != first.Kind:
-		return "kind"
-	case expected.Action != nil && *expected.Action != *first.Action:
-		return "action"
-	case expected.Transfer.Debit != first.Transfer.Debit:
-		return "debit_account"
-	case expected.Transfer.Credit != first.Transfer.Credit:
-		return "credit_account"
-	case expected.Transfer.Asset != first.Transfer.Asset:
-		return "asset"
-	case expected.Transfer.Amount != first.Transfer.Amount:
-		return "amount"
-	case expected.GroupSize != first.GroupSize || expected.GroupIndex != first.GroupIndex:
-		return "group"
-	}
-	return ""
 }

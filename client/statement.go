@@ -33,7 +33,7 @@ type Entry struct {
 }
 
 func newEntry(message *zuvarov1.Entry) (Entry, error) {
-	asset, err := types.NewAsset(message.GetAsset(), uint8(min(message.GetDecimals(), types.MaxAssetDecimals+1)))
+	asset, err := parseAsset(message.GetAsset(), message.GetDecimals())
 	return Entry{
 		Position: parsePosition(message.GetPosition()), Time: types.Time(message.GetTimeMs()).ToTime(), Account: types.AccountID(message.GetAccount()),
 		IsDebit: message.GetDirection() == "debit", Amount: types.Amount(message.GetAmountMinorUnits()), Asset: asset,

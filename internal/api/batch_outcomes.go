@@ -32,7 +32,7 @@ func (c *submission) proveBatch(ctx context.Context, batch *submittedBatch, bloc
 	}
 	c.addReceiptBlock(batch, block)
 	batch.outcomes = &zuvarov1.BatchOutcomes{
-		FirstPosition: &zuvarov1.Position{Height: uint64(block.GetHeight()), Index: uint32(first)},
+		FirstPosition: convertPosition(types.Position{Height: block.GetHeight(), Index: uint32(first)}),
 		Statuses:      statuses, Salts: block.Results.GetSalts(first, count), Proof: concatenateHashes(block.Results.ProveRange(first, count)),
 	}
 	return nil

@@ -70,7 +70,7 @@ func convertGroup(directory *ledger.Directory, group *ledger.PendingGroup, state
 			message.MissingFirms = append(message.MissingFirms, directory.Firms[firm].Name)
 		}
 	} else if state != ledger.GroupExpired {
-		message.EndPosition = &zuvarov1.Position{Height: uint64(group.End.Height), Index: group.End.Index}
+		message.EndPosition = convertPosition(group.End)
 	}
 	return message
 }

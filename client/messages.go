@@ -1,0 +1,19 @@
+package client
+
+import (
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+func convertPosition(position types.Position) *zuvarov1.Position {
+	return &zuvarov1.Position{Height: uint64(position.Height), Index: position.Index}
+}
+
+func parsePosition(position *zuvarov1.Position) types.Position {
+	return types.Position{Height: types.Height(position.GetHeight()), Index: position.GetIndex()}
+}
+
+// parseAsset clamps decimals to an invalid value, so that the conversion cannot wrap it to a valid one.
+func parseAsset(code string, decimals uint32) (types.Asset, error) {
+	return types.NewAsset(code, uint8(min(decimals, types.MaxAssetDecimals+1)))
+}
