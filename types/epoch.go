@@ -20,6 +20,16 @@ func (l EpochLength) GetLastHeight(epoch Epoch) Height { return l.GetFirstHeight
 // GetCutoffHeight returns the first height of epoch whose context names the next epoch's validators.
 func (l EpochLength) GetCutoffHeight(epoch Epoch) Height { return l.GetLastHeight(epoch) - 2 }
 
+// IsFirstHeight reports whether height >= 1 is the first of its epoch.
+func (l EpochLength) IsFirstHeight(height Height) bool {
+	return height == l.GetFirstHeight(l.GetEpoch(height))
+}
+
+// IsCutoffHeight reports whether height >= 1 is the cutoff of its epoch.
+func (l EpochLength) IsCutoffHeight(height Height) bool {
+	return height == l.GetCutoffHeight(l.GetEpoch(height))
+}
+
 // EpochProof is the light client's step from one epoch to the next: the committed cutoff header and
 // the validator set that it names.
 type EpochProof struct {

@@ -174,7 +174,7 @@ func (n *testNode) commitBlock(block *types.Block) *chain.Result {
 	certificate := chaintest.SignStatement(view, block.Header.GetStatement(types.Precommit, 0), quorumKeys...).GetCertificate()
 	n.check(n.store.AppendBlock(block))
 	n.check(n.store.AppendCommit(store.Commit{Header: block.Header, Certificate: certificate, NextContext: result.NextView.Context, Results: result.Results.Encode()}))
-	if length := view.Parameters.EpochLength; height == length.GetCutoffHeight(length.GetEpoch(height)) {
+	if view.Parameters.EpochLength.IsCutoffHeight(height) {
 		n.check(n.dependencies.LightClient.AddEpochProof(&types.EpochProof{Header: block.Header, Commit: certificate}))
 	}
 	n.mutex.Lock()

@@ -206,7 +206,7 @@ func (s *Service) choosePeer(next *pull) (transport.PeerID, bool) {
 	var available, all []transport.PeerID
 	for index := range s.view.Validators.GetCount() {
 		all = append(all, s.getPeer(index))
-		if !s.view.Absent.Contains(index) && !s.view.Excluded.Contains(index) {
+		if s.view.IsAvailable(index) {
 			available = append(available, s.getPeer(index))
 		}
 	}

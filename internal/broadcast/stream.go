@@ -57,7 +57,7 @@ func (s *Service) publishPart(round types.Round, index uint32, data []byte) {
 	h := &header{streamKey: streamKey{s.getHeight(), round}, index: index, size: len(data), hash: crypto.HashBytes(data)}
 	h.skipped = types.NewBitmap(validatorCount)
 	for validator := range validatorCount {
-		if validator != current.proposer && (s.view.Absent.Contains(validator) || s.view.Excluded.Contains(validator) || !s.isConnected(validator)) {
+		if validator != current.proposer && (!s.view.IsAvailable(validator) || !s.isConnected(validator)) {
 			h.skipped.Add(validator)
 		}
 	}

@@ -174,7 +174,7 @@ func (e *Execution) checkParticipation(participation *types.Aggregate) error {
 		return nil
 	}
 	view := e.parent.view
-	if length := view.Parameters.EpochLength; view.GetHeight() == length.GetFirstHeight(length.GetEpoch(view.GetHeight())) {
+	if view.Parameters.EpochLength.IsFirstHeight(view.GetHeight()) {
 		return fmt.Errorf("height %d is the first of its epoch", view.GetHeight())
 	}
 	confirm := types.SignedStatement{Statement: e.parent.parentContext.GetConfirmStatement(&view.Context), Aggregate: *participation}

@@ -179,7 +179,7 @@ func (c *randomConsortium) commitBlock() *chain.Result {
 	}
 	header := &result.Block.Header
 	commit := chaintest.SignStatement(view, header.GetStatement(types.Precommit, 0), keys...).GetCertificate()
-	if length := view.Parameters.EpochLength; view.GetHeight() == length.GetCutoffHeight(length.GetEpoch(view.GetHeight())) {
+	if view.Parameters.EpochLength.IsCutoffHeight(view.GetHeight()) {
 		proof := &types.EpochProof{Header: *header, Commit: commit}
 		if view.NextValidators.GetHash() != view.Validators.GetHash() {
 			proof.NextValidators = view.NextValidators

@@ -127,9 +127,9 @@ func (m *Machine) recordConfirm(collection *confirmCollection, certificate types
 // GetParticipation returns the participation data for a new block: the parent's confirm certificate
 // with every signer heard so far. It returns nil if this node has not collected a quorum itself.
 func (m *Machine) GetParticipation() *types.Aggregate {
-	height, length := m.view.GetHeight(), m.view.Parameters.EpochLength
+	height := m.view.GetHeight()
 	collection := m.confirms[height-1]
-	if collection == nil || height == length.GetFirstHeight(length.GetEpoch(height)) {
+	if collection == nil || m.view.Parameters.EpochLength.IsFirstHeight(height) {
 		return nil
 	}
 	if certificate := collection.votes.buildCertificate(collection.Statement); certificate != nil {

@@ -141,8 +141,8 @@ func (r *Replica) tryCommit() {
 
 // recordEpoch stores the epoch proof that the block of a cutoff height is.
 func (r *Replica) recordEpoch(result *chain.Result, certificate types.Certificate) error {
-	view, length := result.View, result.View.Parameters.EpochLength
-	if view.GetHeight() != length.GetCutoffHeight(length.GetEpoch(view.GetHeight())) {
+	view := result.View
+	if !view.Parameters.EpochLength.IsCutoffHeight(view.GetHeight()) {
 		return nil
 	}
 	proof := &types.EpochProof{Header: result.Block.Header, Commit: certificate}

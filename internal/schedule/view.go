@@ -74,7 +74,7 @@ func getPoint(height types.Height, round types.Round) uint64 {
 func (v *View) drawProposer(height types.Height, round types.Round) int {
 	point := getPoint(height, round)
 	if round < firstUnfilteredRound {
-		if index, isFound := v.draw(point, v.isAvailable); isFound {
+		if index, isFound := v.draw(point, v.IsAvailable); isFound {
 			return index
 		}
 	}
@@ -83,7 +83,8 @@ func (v *View) drawProposer(height types.Height, round types.Round) int {
 	return index
 }
 
-func (v *View) isAvailable(index int) bool {
+// IsAvailable reports whether the validator at index is neither absent nor excluded.
+func (v *View) IsAvailable(index int) bool {
 	return !v.Absent.Contains(index) && !v.Excluded.Contains(index)
 }
 
@@ -108,8 +109,8 @@ func (v *View) extendCollectors(collectors []int, point uint64, count int) []int
 		firms[v.Validators.GetValidator(index).Firm] = true
 	}
 	for _, isEligible := range []func(int) bool{
-		func(index int) bool { return v.isAvailable(index) && !firms[v.Validators.GetValidator(index).Firm] },
-		func(index int) bool { return v.isAvailable(index) && !chosen.Contains(index) },
+		func(index int) bool { return v.IsAvailable(index) && !firms[v.Validators.GetValidator(index).Firm] },
+		func(index int) bool { return v.IsAvailable(index) && !chosen.Contains(index) },
 		func(index int) bool { return !chosen.Contains(index) },
 	} {
 		for len(collectors) < count {
@@ -130,7 +131,7 @@ func (v *View) extendCollectors(collectors []int, point uint64, count int) []int
 func (v *View) GetRelayCandidates() []int {
 	candidates := make([]int, 0, v.Validators.GetCount())
 	for index := range v.Validators.GetCount() {
-		if v.isAvailable(index) {
+		if v.IsAvailable(index) {
 			candidates = append(candidates, index)
 		}
 	}

@@ -155,7 +155,7 @@ func (c *Chain) AppendBlock(outcomes ...types.Outcome) *Block {
 		Time: c.context.ParentTime + types.Time(c.Genesis.Parameters.BlockIntervalMs), TransactionRoot: types.HashSliceList(leaves),
 	}}
 	block.Commit = c.SignCommit(&block.Header, c.validators)
-	if height == epochLength.GetCutoffHeight(epochLength.GetEpoch(height)) {
+	if epochLength.IsCutoffHeight(height) {
 		proof := &types.EpochProof{Header: block.Header, Commit: block.Commit}
 		if c.fixedSet != c.validators {
 			proof.NextValidators = c.fixedSet
