@@ -9,9 +9,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// maxReceiptFileBytes bounds the receipt files of one response. Each repeats all epoch proofs.
-const maxReceiptFileBytes = 16 << 20
-
 // SubmitBatches implements zuvarov1connect.LedgerServiceHandler.
 func (s *service) SubmitBatches(ctx context.Context, request *connect.Request[zuvarov1.SubmitBatchesRequest],
 	stream *connect.ServerStream[zuvarov1.SubmitBatchesResponse],
@@ -97,49 +94,4 @@ func (s *service) SubmitBatch(ctx context.Context, request *connect.Request[zuva
 		return nil, err
 	}
 	return connect.NewResponse(response), nil
-}
-
-// describeRows returns the readable result of each row of a finished batch.
-func (s *service) describeRows(ctx context.Context, batch *submittedBatch, blocks map[types.Height]*receiptBlock, includeFiles bool,
-) ([]*zuvarov1.RowResult, error) {
-	rows, fileBytes := make([]*zuvarov1.RowResult, batch.GetRowCount()), 0
-	addFile := func(row *zuvarov1.RowResult, outcome *provenOutcome) {
-		if fileBytes < maxReceiptFileBytes {
-			row.ReceiptFile = s.encodeReceiptFile(blocks[outcome.position.Height], outcome)
-			fileBytes += len(row.ReceiptFile)
-		}
-	}
-	for row := range rows {
-		status := types.StatusDuplicateReference
-		if batch.outcomes != nil {
-			status = types.Status(batch.outcomes.Statuses[row])
-		}
-		rows[row] = &zuvarov1.RowResult{Reference: batch.GetRowReference(row), Status: status.String()}
-		if !status.UsesReference() {
-			continue
-		}
-		first := batch.outcomes.FirstPosition
-		position := types.Position{Height: types.Height(first.Height), Index: first.Index + uint32(row)}
-		rows[row].Position = convertPosition(position)
-		if includeFiles {
-			block, err := s.History.GetBlock(ctx, position.Height)
-			if err != nil {
-				return nil, errOutcomeUnknown
-			}
-			addFile(rows[row], proveOutcome(block, position.Index))
-		}
-	}
-	for _, use := range batch.firstUses {
-		if use.outcome == nil {
-			continue
-		}
-		row := rows[use.row]
-		if row.DifferingField = batch.GetRowOutcome(use.row).FindDifferingField(&use.outcome.Outcome); row.DifferingField == "" {
-			row.IsRepeat, row.Status, row.Position = true, use.outcome.Status.String(), convertPosition(use.position)
-			if includeFiles {
-				addFile(row, use.outcome)
-			}
-		}
-	}
-	return rows, nil
 }

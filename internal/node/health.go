@@ -5,12 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
-	"sync"
 	"syscall"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/health"
 )
 
@@ -20,62 +17,7 @@ const (
 	minStallTime       = 3 * time.Second
 	// livenessTimeout is how long an event loop may be blocked.
 	livenessTimeout = 20 * time.Second
-	// clockSampleCount blocks give the median behind zuvaro_clock_offset_seconds.
-	clockSampleCount = 31
 )
-
-// commitTracker remembers what the health checks need from recent commits.
-type commitTracker struct {
-	mutex sync.Mutex
-	// lastCommitTime is zero until this process commits a block.
-	lastCommitTime time.Time
-	// delays holds the own clock minus the block's time, at each recent commit.
-	delays []time.Duration
-	// intervals holds the block's time minus its parent's, at the same commits.
-	intervals []time.Duration
-	// participation is the share of the power in the latest participation data.
-	participation float64
-}
-
-func (t *commitTracker) observeCommit(result *chain.Result) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.lastCommitTime = time.Now()
-	t.delays = append(t.delays[max(0, len(t.delays)+1-clockSampleCount):], time.Since(result.NextView.Context.ParentTime.ToTime()))
-	if parent := result.View.Context; parent.Height > 1 { // The genesis time can be long before the first block.
-		interval := result.NextView.Context.ParentTime.ToTime().Sub(parent.ParentTime.ToTime())
-		t.intervals = append(t.intervals[max(0, len(t.intervals)+1-clockSampleCount):], interval)
-	}
-	if participation, validators := result.Block.Participation, result.View.Validators; participation != nil {
-		t.participation = float64(validators.SumPower(participation.Signers)) / float64(validators.GetTotalPower())
-	}
-}
-
-// getClockOffset estimates the offset from the proposers' clocks. It includes the time that a commit takes.
-func (t *commitTracker) getClockOffset() time.Duration {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if len(t.delays) == 0 {
-		return 0
-	}
-	return slices.Sorted(slices.Values(t.delays))[len(t.delays)/2]
-}
-
-// getMeanInterval returns the mean time between recent blocks, or zero before the second block.
-func (t *commitTracker) getMeanInterval() (mean time.Duration) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, interval := range t.intervals {
-		mean += interval / time.Duration(len(t.intervals))
-	}
-	return mean
-}
-
-func (t *commitTracker) getLastCommit() (commitTime time.Time, participation float64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.lastCommitTime, t.participation
-}
 
 // isStalled uses the monotonic clock, so a wrong wall clock does not look like a stall.
 func (n *node) isStalled() bool {
@@ -172,27 +114,6 @@ func (n *node) getPresentPowerRatio() float64 {
 	}
 	report := n.diagnose()
 	return float64(report.VotingPower) / float64(report.TotalPower)
-}
-
-// registerHealthGauges adds the metrics behind the shipped alert rules.
-func (n *node) registerHealthGauges(addGauge func(name, help string, getValue func() float64)) {
-	addGauge("zuvaro_stalled", "1 if this node has committed no block for several block intervals.", func() float64 { return convertFlag(n.isStalled()) })
-	addGauge("zuvaro_present_power_ratio", "Share of the power that confirmed the last block or, in a stall, that answers and can vote.", n.getPresentPowerRatio)
-	addGauge("zuvaro_validator_named", "1 if committed evidence names this validator.", func() float64 { return convertFlag(n.isNamed()) })
-	addGauge("zuvaro_clock_offset_seconds", "Median of this node's clock minus the block time, at recent commits.",
-		func() float64 { return n.commits.getClockOffset().Seconds() })
-	addGauge("zuvaro_disk_available_bytes", "Free space of the data directory's file system.", func() float64 {
-		availableBytes, _ := n.getDiskSpace()
-		return float64(availableBytes)
-	})
-	addGauge("zuvaro_disk_size_bytes", "Size of the data directory's file system.", func() float64 {
-		_, sizeBytes := n.getDiskSpace()
-		return float64(sizeBytes)
-	})
-	addGauge("zuvaro_proposing", "1 if this node is the proposer of the current round.", func() float64 {
-		view := n.replica.State.GetView()
-		return convertFlag(view.Validators.GetValidator(view.GetProposer(n.replica.GetStatus().Position.Round)).NodeKey == n.home.NodeKey.GetPublicKey())
-	})
 }
 
 func (n *node) registerHealthHandlers(mux *http.ServeMux) {

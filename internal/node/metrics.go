@@ -97,3 +97,47 @@ func (s countingScheme) Verify(checks ...types.SignatureCheck) bool {
 	s.checkCount.Add(float64(len(checks)))
 	return s.Scheme.Verify(checks...)
 }
+
+// registerHealthGauges adds the metrics behind the shipped alert rules.
+func (n *node) registerHealthGauges(addGauge func(name, help string, getValue func() float64)) {
+	addGauge("zuvaro_stalled", "1 if this node has committed no block for several block intervals.", func() float64 { return convertFlag(n.isStalled()) })
+	addGauge("zuvaro_present_power_ratio", "Share of the power that confirmed the last block or, in a stall, that answers and can vote.", n.getPresentPowerRatio)
+	addGauge("zuvaro_validator_named", "1 if committed evidence names this validator.", func() float64 { return convertFlag(n.isNamed()) })
+	addGauge("zuvaro_clock_offset_seconds", "Median of this node's clock minus the block time, at recent commits.",
+		func() float64 { return n.commits.getClockOffset().Seconds() })
+	addGauge("zuvaro_disk_available_bytes", "Free space of the data directory's file system.", func() float64 {
+		availableBytes, _ := n.getDiskSpace()
+		return float64(availableBytes)
+	})
+	addGauge("zuvaro_disk_size_bytes", "Size of the data directory's file system.", func() float64 {
+		_, sizeBytes := n.getDiskSpace()
+		return float64(sizeBytes)
+	})
+	addGauge("zuvaro_proposing", "1 if this node is the proposer of the current round.", func() float64 {
+		view := n.replica.State.GetView()
+		return convertFlag(view.Validators.GetValidator(view.GetProposer(n.replica.GetStatus().Position.Round)).NodeKey == n.home.NodeKey.GetPublicKey())
+	})
+}
+
+func (n *node) registerStorageMetrics() {
+	factory, blockStore := promauto.With(n.metrics.registry), n.replica.Store
+	addGauge := func(name, help string, getHeight func() types.Height) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getHeight()) })
+	}
+	addGauge("zuvaro_pruned_height", "Height up to which history is only in the archive.", blockStore.GetPrunedHeight)
+	addGauge("zuvaro_missing_heights", "Heights up to the tip that wait for backfill.", func() (count types.Height) {
+		for _, missing := range blockStore.GetMissingHeights() {
+			count += missing.Last - missing.First + 1
+		}
+		return count
+	})
+	addGauge("zuvaro_index_first_height", "First height that the index covers.", func() types.Height { return n.index.GetCoverage().First })
+	addGauge("zuvaro_index_last_height", "Last height that the index covers.", func() types.Height { return n.index.GetCoverage().Last })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "zuvaro_store_damage_total", Help: "Times that stored data was found damaged."},
+		func() float64 { return float64(blockStore.GetDamageCount()) })
+	if n.archiver != nil {
+		addGauge("zuvaro_archived_height", "Last height that was archived and verified.", n.archiver.GetArchivedHeight)
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: "zuvaro_archive_failures_total", Help: "Failed attempts to archive or prune."},
+			func() float64 { return float64(n.archiver.GetFailureCount()) })
+	}
+}

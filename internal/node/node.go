@@ -11,7 +11,6 @@ import (
 	"maps"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -186,41 +185,6 @@ func (n *node) newLoop() eventloop.Loop {
 	loop := eventloop.NewRunner()
 	n.loops = append(n.loops, loop)
 	return loop
-}
-
-// openQueries opens what the API reads besides the state.
-func (n *node) openQueries() (err error) {
-	n.history = history.New(history.Config{Store: n.replica.Store.GetFullHistory(), Height: n.replica.State.GetView().GetHeight() - 1, RequestConfirm: n.replica.RequestConfirm})
-	scope, err := n.getIndexScope()
-	if err != nil {
-		return err
-	}
-	indexConfig := index.Config{
-		Directory: filepath.Join(n.home.Config.DataDirectory, "index"), Store: n.replica.Store, Genesis: n.home.Genesis, Scope: scope,
-		CacheBytes: n.home.Config.Index.CacheBytes, Logger: n.logger,
-	}
-	if n.servesStatements() {
-		indexConfig.FindAccount = n.replica.State.GetAccount
-	}
-	n.index, err = index.Open(indexConfig)
-	return err
-}
-
-func (n *node) getIndexScope() (index.Scope, error) {
-	scope := index.Scope{AllFirms: n.home.Config.Index.AllFirms}
-	if validator := n.findOwnValidator(); validator != nil {
-		if firm, isFound := n.replica.State.FindFirm(validator.Firm); isFound {
-			scope.NodeFirm = &firm.ID
-		}
-	}
-	for _, name := range n.home.Config.Index.Firms {
-		firm, isFound := n.replica.State.FindFirm(name)
-		if !isFound {
-			return scope, &config.KeyError{Key: "index.firms", Problem: "names the unknown firm " + name, Fix: "remove it until this node has committed the firm's admission"}
-		}
-		scope.ExtraFirms = append(scope.ExtraFirms, firm.ID)
-	}
-	return scope, nil
 }
 
 // findOwnValidator returns this node's entry in the current or the genesis set, or nil.

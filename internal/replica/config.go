@@ -83,31 +83,3 @@ type Hooks struct {
 	// OnHalt receives the cause after which the replica signs and sends no consensus message any more.
 	OnHalt func(cause error)
 }
-
-// Stage is a step of a block's path through one node.
-type Stage string
-
-// The stages, in order.
-const (
-	StageProposal  Stage = "proposal"
-	StageChecked   Stage = "checked"
-	StagePolka     Stage = "polka"
-	StageLocked    Stage = "locked"
-	StageDecided   Stage = "decided"
-	StageCommitted Stage = "committed"
-	StageConfirmed Stage = "confirmed"
-)
-
-// Status is a snapshot of the replica's progress.
-type Status struct {
-	Position consensus.Position
-	// IsRecovered says that the restart fence is complete, and IsVoting that this node is a validator above its fence.
-	IsRecovered, IsVoting bool
-	HasSignerRecord       bool
-	// HasSeenForeignContext says that a quorum certified a context other than this node's.
-	HasSeenForeignContext bool
-	// HaltCause is nil while the replica runs.
-	HaltCause error
-	// LostRoundCount and SyncCount count the round changes and the log syncs since the start.
-	LostRoundCount, SyncCount uint64
-}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
@@ -163,22 +162,4 @@ func (r *Replica) setTimer() {
 		r.cancelTimer = nil
 		r.step(r.machine.HandleTick)
 	})
-}
-
-func (r *Replica) publishStatus() {
-	status := r.counters
-	status.Position = r.machine.GetPosition()
-	status.IsRecovered, status.IsVoting = r.machine.IsRecovered() && !r.isHalted(), r.machine.IsVoting() && !r.isHalted()
-	if previous := r.GetStatus(); status != previous {
-		if status.IsVoting && !previous.IsVoting {
-			r.config.Logger.Info("voting", "height", status.Position.Height, "round", status.Position.Round)
-		}
-		r.status.Store(new(status))
-	}
-}
-
-func (r *Replica) reportStage(stage Stage, blockTime types.Time) {
-	if r.config.Hooks.OnStage != nil {
-		r.config.Hooks.OnStage(stage, time.Duration(int64(r.loop.GetWallTime())-int64(blockTime))*time.Millisecond)
-	}
 }

@@ -182,9 +182,6 @@ func (r *Replica) deriveSecret(purpose string) types.Hash {
 // Close closes the data directory. The loops must have stopped.
 func (r *Replica) Close() error { return errors.Join(r.Evidence.Close(), r.Store.Close()) }
 
-// GetStatus returns the latest status.
-func (r *Replica) GetStatus() Status { return *r.status.Load() }
-
 // HandleMessage routes a peer's message to its component. It never blocks.
 func (r *Replica) HandleMessage(peer transport.PeerID, channel transport.Channel, payload []byte) {
 	switch channel {
