@@ -59,9 +59,6 @@ func (m *Machine) IsVoting() bool {
 	return m.fence.phase == phaseSigning && m.selfIndex >= 0 && !m.GetPosition().IsFencedBy(m.fence.position)
 }
 
-// HasRecord reports whether this node has a signer record.
-func (m *Machine) HasRecord() bool { return m.record != nil }
-
 func (m *Machine) retryFence(now time.Duration) {
 	if now < m.fence.retryAt {
 		return

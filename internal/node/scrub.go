@@ -30,7 +30,7 @@ func runScrubber(ctx context.Context, blockStore *store.Store, bytesPerSecond in
 		start := rand.N(heightCount)
 		for step := range heightCount {
 			byteCount, _ := blockStore.CheckHeight(first + (start+step)%heightCount) // The store reports damage.
-			if wait.ForDelay(ctx, ratelimit.GetCost(int64(max(byteCount, minScrubCostBytes)), bytesPerSecond)) != nil {
+			if wait.ForDelay(ctx, ratelimit.GetCost(max(byteCount, minScrubCostBytes), bytesPerSecond)) != nil {
 				return
 			}
 		}

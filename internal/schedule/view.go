@@ -127,17 +127,6 @@ func (v *View) extendCollectors(collectors []int, point uint64, count int) []int
 	return collectors
 }
 
-// GetRelayCandidates returns the validators that are neither absent nor excluded, in ascending order.
-func (v *View) GetRelayCandidates() []int {
-	candidates := make([]int, 0, v.Validators.GetCount())
-	for index := range v.Validators.GetCount() {
-		if v.IsAvailable(index) {
-			candidates = append(candidates, index)
-		}
-	}
-	return candidates
-}
-
 // draw returns the eligible validator for point, or the first candidate and false if none is eligible.
 // A rejected candidate does not move any other point's result.
 func (v *View) draw(point uint64, isEligible func(int) bool) (int, bool) {

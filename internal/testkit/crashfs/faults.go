@@ -38,14 +38,6 @@ func (f *faults) countSync() error {
 	return f.syncError
 }
 
-// GetWriteCount returns the number of writes so far. A write is any operation that changes the disk:
-// Create, WriteAt, Truncate, Sync, Rename, Remove and SyncDirectory.
-func (f *FS) GetWriteCount() int {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.faults.writeCount
-}
-
 // CrashAtWrite makes the count-th write from now (1 is the next), and every operation after it, fail
 // with ErrCrashed and have no effect. A count of 0 cancels it. Crash or Clone then returns the disk.
 func (f *FS) CrashAtWrite(count int) {
