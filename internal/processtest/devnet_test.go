@@ -3,6 +3,7 @@ package processtest
 import (
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/devnet"
@@ -47,4 +48,13 @@ func TestWorkloadRerunsOnAUsedDevnetWithAPrefix(t *testing.T) {
 	expectText(t, devnettest.Run(t, 1, run...).Stderr, "--reference-prefix")
 	expectText(t, devnettest.Run(t, 0, append(run, "--reference-prefix", "again-", "--max-batch", "1")...).Stdout, "1.0 a signature", "passed")
 	devnettest.Run(t, 0, "bench", "check", "--workload", workload, "--out", output)
+}
+
+func TestProofOfAnotherChainIsRefusedWithoutRetries(t *testing.T) {
+	cluster := devnettest.Start(t, devnettest.NewInitOptions(t, 4))
+	proofPath := filepath.Join("..", "..", "vectors", "proofs", "valid", "receipt-settled.json")
+	message := devnettest.Run(t, 1, "evidence", "submit", "--devnet", cluster.Directory, proofPath).Stderr
+	if !strings.Contains(message, "invalid_evidence") || strings.Contains(message, "timeout") {
+		t.Errorf("the error is %q, expected invalid_evidence without a timeout", message)
+	}
 }
