@@ -87,8 +87,11 @@ func (r *actionRun) openClient() error {
 		return err
 	}
 	keys := slices.DeleteFunc(config.Keys, func(key client.FirmKey) bool { return key.Firm == "" || (r.firm != "" && key.Firm != r.firm) })
+	if len(keys) > 1 && r.firm == "" {
+		return fmt.Errorf("the config has %d firm keys; select the acting firm, such as --firm %s", len(keys), keys[0].Firm)
+	}
 	if len(keys) != 1 {
-		return fmt.Errorf("the config has %d keys for --firm %q; name one of its firms", len(keys), r.firm)
+		return fmt.Errorf("the config has %d keys for --firm %q, expected 1", len(keys), r.firm)
 	}
 	if r.key = keys[0]; r.keyPath != "" {
 		if r.key.PrivateKey, err = keyfile.ReadEd25519(r.keyPath); err != nil {

@@ -199,7 +199,7 @@ func (s *scenario) writeOutput(name string, record *Record, report *Report, isPa
 	text, err := json.MarshalIndent(struct {
 		Scenario string   `json:"scenario"`
 		Seed     uint64   `json:"seed"`
-		IsPassed bool     `json:"is_passed"`
+		IsPassed bool     `json:"passed"`
 		Faulty   []string `json:"faulty"`
 		*Report
 	}{name, s.options.Seed, isPassed, []string{}, report}, "", "  ")
