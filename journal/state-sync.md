@@ -40,3 +40,18 @@ rotations it would have no peer. It now also dials the latest set that the light
 
 **Read barrier.** A quorum of the next height's set is not enough. At an epoch's last height the old set can all be behind while
 the new set acknowledges the next block, so the barrier asks both sets, like the fence.
+
+## Recovery times
+
+From the start of the process to its first position as a voter: 16 validators with `GOMAXPROCS=1`, a million
+accounts and 15,000 transfers a second, on a 32-core machine that other work kept overloaded. One run of
+`zuvaro bench run` with these faults in `faults.csv`:
+
+| Case | Time |
+|---|---|
+| Wiped at height 90, by catch-up | 8 s |
+| Wiped at heights 230, 260 and 290, by state sync | 8, 10 and 9 s |
+| Killed and restarted, seven validators | 3 to 7 s |
+
+The work grows with the accounts and the snapshot interval, and by one certificate check for each epoch of
+the chain's history.

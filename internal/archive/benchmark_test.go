@@ -23,7 +23,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// The benchmarks run once, with -benchtime 1x, and produce the figures of docs/storage.md.
+// The benchmarks run once, with -benchtime 1x, and produce the figures of journal/history-growth.md.
 var (
 	transferCountFlag = flag.Int("transfers", 3_000_000, "transfers in the history of BenchmarkFullBlocks")
 	heightCountFlag   = flag.Int("heights", 200_000, "heights in the history of BenchmarkEmptyBlocks")
