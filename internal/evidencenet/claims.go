@@ -16,9 +16,9 @@ import (
 const (
 	promptClaimsPerSecond = 1
 	promptClaimBurst      = 2
-	// A claim is due claimDelayIntervals block intervals after it arrives, and up to one more at random.
-	claimDelayIntervals = 2
-	maxClaimInterval    = time.Second
+	// Each node draws its own delay, in block intervals, so that they do not all start at once.
+	minClaimDelay, maxClaimDelay = 2, 5
+	maxClaimInterval             = time.Second
 	// maxQueuedClaims bounds the unverified evidence of one peer.
 	maxQueuedClaims = 2048
 )
@@ -34,7 +34,7 @@ func (s *Service) enqueueClaim(view *schedule.View, peer transport.PeerID, recei
 	if len(source.claims) >= maxQueuedClaims {
 		return
 	}
-	dueAt := s.config.Loop.GetMonotonicTime() + claimDelayIntervals*interval + time.Duration(s.random.Int64N(int64(interval)))
+	dueAt := s.config.Loop.GetMonotonicTime() + time.Duration(s.scheduler.claimDelay*float64(interval))
 	source.claims = append(source.claims, queuedClaim{evidence: new(*received), dueAt: dueAt})
 }
 

@@ -94,6 +94,8 @@ type scheduler struct {
 	active []*source
 	// promptClaims is the budget for evidence that is verified before it is due.
 	promptClaims budget
+	// claimDelay is the number of block intervals after which evidence is due.
+	claimDelay   float64
 	isJobRunning bool
 	// isSubmissionJobRunning is set while the job verifies a submitted vote that has a conflict.
 	isSubmissionJobRunning bool

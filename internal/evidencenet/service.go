@@ -114,6 +114,7 @@ func New(config Config) (*Service, error) {
 		random: rand.New(rand.NewChaCha8(crypto.HashBytes(fmt.Append(config.Self[:], config.Seed)))),
 	}
 	service.scheduler.sources = map[transport.PeerID]*source{}
+	service.scheduler.claimDelay = minClaimDelay + (maxClaimDelay-minClaimDelay)*service.random.Float64()
 	if err := service.openFiles(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open evidence directory %s: %w", config.Directory, err), service.Close())
 	}

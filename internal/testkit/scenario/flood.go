@@ -64,7 +64,7 @@ func (r *run) runFlood() error {
 	if err != nil {
 		return err
 	}
-	baseline, err := r.runLoad("baseline")
+	baseline, err := r.runBaseline()
 	if err != nil {
 		return err
 	}

@@ -92,6 +92,15 @@ func (r *run) runLoad(name string) (*load, error) {
 	return replay, err
 }
 
+// runBaseline replays the load on an undisturbed cluster. A first replay is slower than later ones,
+// which would hide a rise, so one goes before it.
+func (r *run) runBaseline() (*load, error) {
+	if _, err := r.runLoad("warm-up"); err != nil {
+		return nil, err
+	}
+	return r.runLoad("baseline")
+}
+
 // checkP99Rise waits for both replays and compares their p99.
 func (r *run) checkP99Rise(baseline, disturbed *load) {
 	<-baseline.done

@@ -53,7 +53,7 @@ func (r *run) runPartitionReturn() error {
 	if err := r.restrictLoad(r.listOthers([]int{returning})); err != nil {
 		return err
 	}
-	baseline, err := r.runLoad("baseline")
+	baseline, err := r.runBaseline()
 	if err != nil {
 		return err
 	}
