@@ -46,11 +46,12 @@ time and memory are those of the last log file, which holds up to 96,000 empty h
 
 | Index of random 32-byte references | 10 million | 100 million | 100 million, 320 MiB cache |
 |---|---|---|---|
-| CPU an insert, with compactions | 2.9 µs | 4.9 µs | 4.4 µs |
-| Lookup of an unused reference, in calls of 5,000 / 50 | 2.4 / 3.3 µs | 17 / 30 µs | 3.4 / 9.8 µs |
-| Peak resident memory | 103 MB | 166 MB | 245 MB |
+| CPU an insert, with compactions | 2.9 µs | 4.7 µs | 4.7 µs |
+| Lookup of an unused reference, in calls of 5,000 / 50 | 4.1 / 7.0 µs | 12 / 24 µs | 3.5 / 6.9 µs |
+| Peak resident memory | 95 MB | 194 MB | 260 MB |
 
-Ascending references cost 1.1 µs an insert and 0.3 µs a lookup at 100 million.
+Ascending references cost 0.8 µs an insert and 0.2 µs a lookup at 100 million. These lookups follow the inserts; during
+300,000 inserts a second, one costs 9 to 15 µs of CPU (`BenchmarkOverload`).
 
 ```sh
 go test ./internal/index -run '^$' -timeout 0 -benchtime 1x -bench References -references 100000000
