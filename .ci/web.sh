@@ -7,7 +7,7 @@ cd "$(dirname "$0")/.."
 readonly BINARY_DIRECTORY=$PWD/out/ci/bin
 # These are the scenarios that produce evidence. Each takes about four cores.
 readonly SCENARIOS=(equivocation lunatic forward-lunatic amnesia fork-descendants evidence-flood evidence-censorship partition-return)
-readonly SCENARIO_CONCURRENCY=$((($(getconf _NPROCESSORS_ONLN) + 7) / 8))
+readonly SCENARIO_CONCURRENCY=$((($(nproc) + 7) / 8))
 
 if [[ -z ${CHROMIUM:-} ]] && ! command -v chromium >/dev/null; then
   privilege_prefix=()
