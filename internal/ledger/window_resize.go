@@ -8,6 +8,9 @@ import (
 const (
 	// sustainedHeightCount blocks in a row make a rate that the table is sized for. One large block does not.
 	sustainedHeightCount = 3
+	// resizeLeadHeightCount is how many heights before the table is full a replacement for such a rate starts.
+	// A burst that ends earlier is spared the page faults of a table that it would never fill (journal/baseline.md).
+	resizeLeadHeightCount = 12
 	// minBackgroundEntryCount is the capacity from which a table is built beside the commits. Building
 	// one for 150,000 transfers a height stalls a commit by half a second (journal/block-streaming.md).
 	minBackgroundEntryCount = 1 << 16
@@ -78,7 +81,7 @@ func (w *referenceWindow) replaceHeights(heights []heightEntries) {
 	w.heights = heights
 }
 
-// resizeIfNeeded starts a replacement as soon as the rate calls for one, while few entries must move.
+// resizeIfNeeded starts a replacement early enough that no commit waits for it.
 func (w *referenceWindow) resizeIfNeeded(entryCount, length int) {
 	const minShrinkSlotCount = 1 << 16
 	expectedCount, slotCount := entryCount, len(w.buckets)*bucketSlotCount
@@ -88,7 +91,8 @@ func (w *referenceWindow) resizeIfNeeded(entryCount, length int) {
 			sustainedCount = min(sustainedCount, block.entries.getCount())
 		}
 		// A rate that only fluctuates around the table's capacity is left to the entries that it really brings.
-		if sustainedCount*length > 3*slotCount/2 {
+		// So is a burst, until the table is about to fill.
+		if sustainedCount*length > 3*slotCount/2 && !w.hasRoomFor(entryCount+resizeLeadHeightCount*sustainedCount) {
 			expectedCount = max(expectedCount, sustainedCount*length)
 		}
 	}
