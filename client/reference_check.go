@@ -50,7 +50,7 @@ func (c *Client) checkReferences(ctx context.Context, f *firm, rows []*row, minH
 		},
 	}.run(ctx, c.pool)
 	if err != nil {
-		return 0, fmt.Errorf("check the references of firm %q: %w", f.Firm, err)
+		return 0, fmt.Errorf("check the references of firm %q, which needs a trusted node that indexes it: %w", f.Firm, err)
 	}
 	for _, row := range rows {
 		row.firstUse = types.Position{}

@@ -151,6 +151,9 @@ func (r *runner) loadWorkload() (err error) {
 
 // clearOutputs creates the output directory, and removes the files of an earlier run from it.
 func (r *runner) clearOutputs() error {
+	if directory := r.getOutputPath(LocalDevnetName); r.DevnetDirectory == "" && devnet.Exists(directory) {
+		return fmt.Errorf("%s is the cluster of an earlier run; remove it or choose another --out", directory)
+	}
 	for _, name := range []string{ResultsFileName, BalancesFileName, SummaryFileName, TimelineFileName, CostsFileName, OpeningBalancesFileName} {
 		if err := os.Remove(r.getOutputPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
