@@ -48,15 +48,15 @@ func (s *Syncer) runBackfill() {
 		s.scheduleBackfill(backfillRetryInterval)
 		return
 	}
-	maxBlockBytes := s.config.GetView().Parameters.MaxBlockBytes
+	maxBytes := getMaxBlockObjectBytes(s.config.GetView().Parameters.MaxBlockBytes)
 	if s.backfill.failureCount >= maxBackfillFailures {
-		// The limit may have been higher at that height.
-		maxBlockBytes = types.MaxBlockBytesLimit
+		// The limit may have been higher at that height, or the results are large.
+		maxBytes = largestBlockObjectBytes
 	}
 	var active *download
 	var commit types.SignedStatement
 	var storeErr error
-	active = s.fetchVerified(source, objectKey{blockObject, uint64(height)}, getMaxBlockObjectBytes(maxBlockBytes), func(chunks [][]byte) error {
+	active = s.fetchVerified(source, objectKey{blockObject, uint64(height)}, maxBytes, func(chunks [][]byte) error {
 		committed, err := s.verifyHistory(chunks, &nextContext)
 		if err == nil {
 			commit, storeErr = committed.Header.GetCommit(committed.Certificate), s.storeHistory(committed)

@@ -48,7 +48,11 @@ func (s *Syncer) advanceCatchUp() {
 		if source == nil {
 			return
 		}
-		s.fetchBlock(source, height, getMaxBlockObjectBytes(view.Parameters.MaxBlockBytes))
+		maxBytes := getMaxBlockObjectBytes(view.Parameters.MaxBlockBytes)
+		if height == tip+1 && s.catchUp.failureCount >= maxBlockFailures {
+			maxBytes = largestBlockObjectBytes
+		}
+		s.fetchBlock(source, height, maxBytes)
 	}
 }
 

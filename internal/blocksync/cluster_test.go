@@ -75,17 +75,22 @@ func (c *testCluster) extendChain(count int, nodes ...*testNode) {
 			}
 			slices = append(slices, types.NewSlice([]*types.Batch{c.chain.SignTransfers(view.GetHeight()-1, transfers...)}))
 		}
-		block := types.NewBlock(view.Context, view.Context.ParentTime+1000, 0, slices, nil, nil)
-		result := modelchain.Must(c.reference.ExecuteBlock(block))
-		c.reference.Commit(result)
-		certificate := c.chain.SignStatement(block.Header.GetStatement(types.Precommit, 0), view.Validators, c.keys...).GetCertificate()
-		confirm := c.chain.SignStatement(view.Context.GetConfirmStatement(&result.NextView.Context), view.Validators, c.keys...).Aggregate
-		commit := store.Commit{Header: block.Header, Certificate: certificate, NextContext: result.NextView.Context, Results: result.Results.Encode()}
-		c.history = append(c.history, &store.Committed{Commit: commit, Block: block, Confirm: &confirm})
-		for _, node := range nodes {
-			c.requireNoError(node.applyBlock(block, certificate))
-			node.acceptConfirm(block.GetHeight(), confirm)
-		}
+		c.commitBlock(slices, nodes...)
+	}
+}
+
+func (c *testCluster) commitBlock(slices []*types.Slice, nodes ...*testNode) {
+	view := c.reference.GetView()
+	block := types.NewBlock(view.Context, view.Context.ParentTime+1000, 0, slices, nil, nil)
+	result := modelchain.Must(c.reference.ExecuteBlock(block))
+	c.reference.Commit(result)
+	certificate := c.chain.SignStatement(block.Header.GetStatement(types.Precommit, 0), view.Validators, c.keys...).GetCertificate()
+	confirm := c.chain.SignStatement(view.Context.GetConfirmStatement(&result.NextView.Context), view.Validators, c.keys...).Aggregate
+	commit := store.Commit{Header: block.Header, Certificate: certificate, NextContext: result.NextView.Context, Results: result.Results.Encode()}
+	c.history = append(c.history, &store.Committed{Commit: commit, Block: block, Confirm: &confirm})
+	for _, node := range nodes {
+		c.requireNoError(node.applyBlock(block, certificate))
+		node.acceptConfirm(block.GetHeight(), confirm)
 	}
 }
 

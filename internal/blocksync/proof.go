@@ -12,10 +12,14 @@ import (
 const (
 	// maxCommitObjectBytes bounds a commitProof without results: two contexts and three certificates.
 	maxCommitObjectBytes = 4 << 10
-	// maxResultsBytes bounds encoded results, which are smaller than the block that they describe.
-	maxResultsBytes = types.MaxBlockBytesLimit
+	// maxResultsBytes bounds encoded results. They are tiny for transfers, but the rows of posted groups
+	// make them up to 2.5 times as large as the slices.
+	maxResultsBytes = 3 * types.MaxBlockBytesLimit
 	// maxEvidenceSectionBytes bounds types.MaxBlockEvidence entries with the largest bitmaps.
 	maxEvidenceSectionBytes = types.MaxBlockEvidence * 2 * (types.MaxBitmapBytes + 256)
+	// largestBlockObjectBytes bounds any blockObject. A faulty source can fill that much memory, so it
+	// applies to one download at a time, and only after the usual limit has failed repeatedly.
+	largestBlockObjectBytes = types.MaxBlockBytesLimit + maxResultsBytes + maxEvidenceSectionBytes
 )
 
 // commitProof is a stored commit with the certificates that authenticate its next context.
@@ -58,7 +62,7 @@ func readProvenBlock(reader *codec.Reader) *provenBlock {
 	return proven
 }
 
-// getMaxBlockObjectBytes allows for a block whose slices have maxBlockBytes, and for its results.
+// getMaxBlockObjectBytes is the usual limit: slices of maxBlockBytes, and results of the same size.
 func getMaxBlockObjectBytes(maxBlockBytes uint64) int64 {
 	return 2*int64(maxBlockBytes) + maxEvidenceSectionBytes
 }

@@ -3,9 +3,11 @@ package blocksync
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
@@ -27,6 +29,39 @@ func TestCatchUpSurvivesLossDuplicationAndLargeBlocks(t *testing.T) {
 	cluster.rowCount, cluster.network.LossRate, cluster.network.DuplicationRate = 9000, 0.1, 0.2
 	cluster.extendChain(5, cluster.startNodes(3)...)
 	cluster.waitUntil(time.Minute, "catch-up", cluster.startNode(3, nil).isAtTip)
+}
+
+func TestCatchUpPassesABlockWhoseResultsAreLargerThanItsSlices(t *testing.T) {
+	if testing.Short() {
+		t.Skip("executes a full block of actions three times")
+	}
+	cluster := newTestCluster(t, 1, 2, 10)
+	server, key, genesis := cluster.startNode(0, nil), modelchain.GetFirmKey(0), cluster.chain.Genesis
+	// A group that settles when it is posted repeats the action's reference in the outcome of each row.
+	rows := slices.Repeat([]action.GroupRow{{Debit: 0, Credit: 0, Amount: modelchain.OpeningBalance, Asset: genesis.BondAsset}}, types.MaxGroupTransfers)
+	body := types.BatchBody{
+		Kind: types.ActionBatch, Signers: []types.Signer{{Firm: 0, Key: key.GetPublicKey()}},
+		Action: modelchain.Must(action.Encode(&action.PostGroup{Rows: rows, Deadline: types.MaxExactInteger})),
+	}
+	var blockSlices []*types.Slice
+	for byteCount := 0; ; {
+		batches := make([]*types.Batch, 200)
+		for index := range batches {
+			body.ActionReference = fmt.Sprintf("%32d%32d", len(blockSlices), index)
+			// Execution checks no signature, so the test saves the time of signing.
+			batches[index] = modelchain.Must(types.DecodeBatch(append(body.Encode(), make([]byte, 64)...)))
+		}
+		slice := types.NewSlice(batches)
+		if byteCount += len(slice.Bytes); byteCount > int(genesis.Parameters.MaxBlockBytes) {
+			break
+		}
+		blockSlices = append(blockSlices, slice)
+	}
+	cluster.commitBlock(blockSlices, server)
+	if size := len(server.encodeObject(objectKey{blockObject, 1})); int64(size) <= getMaxBlockObjectBytes(genesis.Parameters.MaxBlockBytes) {
+		t.Fatalf("the block object has %d bytes, which is within the usual limit", size)
+	}
+	cluster.waitUntil(time.Minute, "catch-up", cluster.startNode(1, nil).isAtTip)
 }
 
 func TestCatchUpCompletesOverASlowLink(t *testing.T) {
