@@ -3,11 +3,8 @@ package evidencenet
 import (
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/evidence"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -17,8 +14,6 @@ import (
 var ErrStaleView = errors.New("view is not that of the next height")
 
 const (
-	// signatureBatchSize is the number of statements that share one final exponentiation.
-	signatureBatchSize = 32
 	// proposedEvidenceDelay lets a block commit its evidence before a node takes it into the pool.
 	proposedEvidenceDelay = 3 * time.Second
 )
@@ -72,7 +67,7 @@ func (s *Service) admitProposedEvidence(list []types.Evidence) {
 	section := s.getSection()
 	for index := range list {
 		entry := &list[index]
-		if !s.verifiedStatements.contains(hashStatement(&entry.First)) || !s.verifiedStatements.contains(hashStatement(&entry.Second)) {
+		if !s.verifiedStatements.Contains(hashStatement(&entry.First)) || !s.verifiedStatements.Contains(hashStatement(&entry.Second)) {
 			continue
 		}
 		if claim, err := section.Analyze(entry); err == nil {
@@ -128,63 +123,4 @@ func (s *Service) isProposingSoon(view *schedule.View) bool {
 	}
 	self, isValidator := view.Validators.FindNodeKey(s.config.Self)
 	return isValidator && (self == view.GetProposer(round) || self == next)
-}
-
-// verifySignatures reports whether all statements of list are valid. It is safe for concurrent use.
-func (s *Service) verifySignatures(section *evidence.Section, list []types.Evidence) bool {
-	var keys []types.Hash
-	var checks []types.SignatureCheck
-	isListed := map[types.Hash]bool{}
-	for index := range list {
-		for _, statement := range []*types.EvidenceStatement{&list[index].First, &list[index].Second} {
-			key := hashStatement(statement)
-			if isListed[key] || s.verifiedStatements.contains(key) {
-				continue
-			}
-			check, err := section.NewCheck(statement)
-			if err != nil {
-				return false
-			}
-			keys, checks, isListed[key] = append(keys, key), append(checks, check), true
-		}
-	}
-	for start := 0; start < len(checks); start += signatureBatchSize {
-		end := min(start+signatureBatchSize, len(checks))
-		s.metrics.signatureChecks.Add(float64(end - start))
-		if !s.scheme.Verify(checks[start:end]...) {
-			return false
-		}
-		s.verifiedStatements.add(keys[start:end]...)
-	}
-	return true
-}
-
-func hashStatement(statement *types.EvidenceStatement) types.Hash {
-	return crypto.HashBytes(statement.AppendTo(make([]byte, 0, 256)))
-}
-
-// statementCacheGeneration holds both statements of every entry of the largest evidence section.
-const statementCacheGeneration = 2 * types.MaxBlockEvidence
-
-// statementCache holds the hashes of recently verified statements, in two generations.
-type statementCache struct {
-	mutex        sync.Mutex
-	newer, older map[types.Hash]bool
-}
-
-func (c *statementCache) contains(key types.Hash) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.newer[key] || c.older[key]
-}
-
-func (c *statementCache) add(keys ...types.Hash) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, key := range keys {
-		if c.newer == nil || len(c.newer) >= statementCacheGeneration {
-			c.newer, c.older = map[types.Hash]bool{}, c.newer
-		}
-		c.newer[key] = true
-	}
 }

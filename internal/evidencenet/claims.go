@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/evidence"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -47,9 +48,9 @@ func (s *Service) startClaimJob(section *evidence.Section, source *source, now t
 	var claims []*evidence.Claim
 	if isDue {
 		claims = s.takeClaims(section, source, signatureBatchSize/2)
-	} else if prompt := &s.scheduler.promptClaims; prompt.getSpent(now, promptClaimsPerSecond) <= promptClaimBurst-1 {
+	} else if prompt := &s.scheduler.promptClaims; prompt.GetRefillTime(now) <= ratelimit.GetCost[float64](promptClaimBurst-1, promptClaimsPerSecond) {
 		claims = s.takeClaims(section, source, 1)
-		prompt.spend(now, promptClaimsPerSecond, float64(len(claims)))
+		prompt.Spend(now, ratelimit.GetCost(float64(len(claims)), promptClaimsPerSecond))
 	}
 	if len(claims) == 0 {
 		return false

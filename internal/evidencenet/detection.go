@@ -104,7 +104,7 @@ func (s *Service) admitClaim(claim *evidence.Claim) {
 		s.checkFork(&claim.Evidence)
 	}
 	s.admittedCount++
-	s.verifiedStatements.add(hashStatement(&claim.Evidence.First), hashStatement(&claim.Evidence.Second))
+	s.markVerified(hashStatement(&claim.Evidence.First), hashStatement(&claim.Evidence.Second))
 	s.pending.addEvidence(&claim.Evidence)
 	s.gossip.unannounced = append(s.gossip.unannounced, entry)
 	s.scheduleAnnouncement()

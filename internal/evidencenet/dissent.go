@@ -7,6 +7,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/evidence"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -17,8 +18,8 @@ const (
 	// lost round causes.
 	dissentDelay = 500 * time.Millisecond
 	// Each signer has a budget of forwards, because a faulty one can dissent without any offense.
-	forwardsPerSecond = 0.25
-	forwardBurst      = 64
+	forwardCost  = 4 * time.Second
+	forwardBurst = 64
 	// maxForwardHistory bounds the forwards that are kept for nodes which return from a partition.
 	maxForwardHistory = 4096
 	// A block that is older than minCatchUpAge and than catchUpIntervals when it is committed shows
@@ -34,7 +35,7 @@ const (
 type dissentState struct {
 	queue        []*evidence.Observation
 	history      []forward
-	budgets      map[crypto.BLSPublicKey]*budget
+	budgets      map[crypto.BLSPublicKey]*ratelimit.Bucket
 	nextResyncAt time.Duration
 	sendTimer    timer
 }
@@ -57,15 +58,15 @@ func (s *Service) queueDissent(height types.Height) {
 // chargeSigners reports whether a signer of observation has a forward left.
 func (d *dissentState) chargeSigners(observation *evidence.Observation, now time.Duration) (isCovered bool) {
 	if d.budgets == nil {
-		d.budgets = map[crypto.BLSPublicKey]*budget{}
+		d.budgets = map[crypto.BLSPublicKey]*ratelimit.Bucket{}
 	}
 	for index := range observation.Signers.GetIndexes() {
 		key := observation.Validators.GetValidator(index).PublicKey
 		if d.budgets[key] == nil {
-			d.budgets[key] = new(budget)
+			d.budgets[key] = new(ratelimit.Bucket)
 		}
-		if d.budgets[key].getSpent(now, forwardsPerSecond) < forwardBurst {
-			d.budgets[key].spend(now, forwardsPerSecond, 1)
+		if d.budgets[key].GetRefillTime(now) < forwardBurst*forwardCost {
+			d.budgets[key].Spend(now, forwardCost)
 			isCovered = true
 		}
 	}

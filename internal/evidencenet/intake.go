@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/evidence"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -19,6 +20,7 @@ const (
 	// holds two full evidence sections of 200 validators.
 	peerBytesPerSecond = 64 << 10
 	peerByteBurst      = 2 << 20
+	peerBurstTime      = peerByteBurst / peerBytesPerSecond * time.Second
 	// identityCostBytes is what looking up one claimed identity takes from that budget.
 	identityCostBytes = 16
 	// muteDuration is how long a peer's evidence messages are dropped after an invalid one. An honest
@@ -26,32 +28,13 @@ const (
 	muteDuration = 30 * time.Second
 )
 
-// budget is a token bucket that can go into debt. The zero value is full.
-type budget struct {
-	spent     float64
-	updatedAt time.Duration
-}
-
-// getSpent returns the tokens that have not been refilled by now.
-func (b *budget) getSpent(now time.Duration, perSecond float64) float64 {
-	if now > b.updatedAt {
-		b.spent, b.updatedAt = max(0, b.spent-(now-b.updatedAt).Seconds()*perSecond), now
-	}
-	return b.spent
-}
-
-// spend takes tokens, or returns them if the count is negative.
-func (b *budget) spend(now time.Duration, perSecond, tokens float64) {
-	b.spent = max(0, b.getSpent(now, perSecond)+tokens)
-}
-
 // intake is what other goroutines hand to the loop, with the limits that apply before they do.
 type intake struct {
 	mutex            sync.Mutex
 	observations     []*evidence.Observation
 	verifiedCount    int
 	unverifiedCounts map[transport.PeerID]int
-	byteBudgets      map[transport.PeerID]*budget
+	byteBudgets      map[transport.PeerID]*ratelimit.Bucket
 }
 
 // Observe compares a proposal, vote or certificate with the statements that the node has seen. The
@@ -103,30 +86,26 @@ func (i *intake) takeObservations() []*evidence.Observation {
 func (i *intake) chargeBytes(peer transport.PeerID, now time.Duration, byteCount int) bool {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	bytes := i.getByteBudget(peer, now)
-	if bytes.getSpent(now, peerBytesPerSecond) >= peerByteBurst {
-		return false
-	}
-	bytes.spend(now, peerBytesPerSecond, float64(byteCount))
-	return true
+	return i.getByteBudget(peer, now).TrySpend(now, ratelimit.GetCost(byteCount, peerBytesPerSecond), peerBurstTime)
 }
 
 // mute puts peer's budget into debt for muteDuration.
 func (i *intake) mute(peer transport.PeerID, now time.Duration) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	*i.getByteBudget(peer, now) = budget{spent: peerByteBurst + peerBytesPerSecond*muteDuration.Seconds(), updatedAt: now}
+	budget := i.getByteBudget(peer, now)
+	budget.Spend(now, peerBurstTime+muteDuration-budget.GetRefillTime(now))
 }
 
-func (i *intake) getByteBudget(peer transport.PeerID, now time.Duration) *budget {
+func (i *intake) getByteBudget(peer transport.PeerID, now time.Duration) *ratelimit.Bucket {
 	if i.byteBudgets[peer] == nil {
 		if i.byteBudgets == nil {
-			i.byteBudgets = map[transport.PeerID]*budget{}
+			i.byteBudgets = map[transport.PeerID]*ratelimit.Bucket{}
 		}
 		if len(i.byteBudgets) >= 2*types.MaxValidators {
-			maps.DeleteFunc(i.byteBudgets, func(_ transport.PeerID, bytes *budget) bool { return bytes.getSpent(now, peerBytesPerSecond) == 0 })
+			maps.DeleteFunc(i.byteBudgets, func(_ transport.PeerID, bytes *ratelimit.Bucket) bool { return bytes.GetRefillTime(now) == 0 })
 		}
-		i.byteBudgets[peer] = new(budget)
+		i.byteBudgets[peer] = new(ratelimit.Bucket)
 	}
 	return i.byteBudgets[peer]
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/evidence"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -48,7 +49,7 @@ var (
 type source struct {
 	id       transport.PeerID
 	limits   *sourceLimits
-	tokens   budget
+	tokens   ratelimit.Bucket
 	isActive bool
 	// uncompared observations wait for the detector. Those that it stores are in lazy, in order of
 	// arrival, and also in urgent while they would complete new evidence.
@@ -72,7 +73,7 @@ func (s *source) hasRoom(observation *evidence.Observation) bool {
 
 // hasTokens reports whether less than share of the burst is spent.
 func (s *source) hasTokens(now time.Duration, share float64) bool {
-	return s.tokens.getSpent(now, s.limits.tokensPerSecond) < share*s.limits.tokenBurst
+	return s.tokens.GetRefillTime(now) < ratelimit.GetCost(share*s.limits.tokenBurst, s.limits.tokensPerSecond)
 }
 
 // Lazy verification stops at half of the burst, and the comparison of plain votes at three quarters.
@@ -84,7 +85,7 @@ const (
 )
 
 func (s *source) spend(now time.Duration, tokens float64) {
-	s.tokens.spend(now, s.limits.tokensPerSecond, tokens)
+	s.tokens.Spend(now, ratelimit.GetCost(tokens, s.limits.tokensPerSecond))
 }
 
 // scheduler shares the loop and the one background job fairly between sources.
@@ -93,7 +94,7 @@ type scheduler struct {
 	// active holds the sources that have work, the next to be served first.
 	active []*source
 	// promptClaims is the budget for evidence that is verified before it is due.
-	promptClaims budget
+	promptClaims ratelimit.Bucket
 	// claimDelay is the number of block intervals after which evidence is due.
 	claimDelay   float64
 	isJobRunning bool
@@ -109,7 +110,7 @@ func (s *Service) getSource(peer transport.PeerID) *source {
 	if sources[peer] == nil {
 		if now := s.config.Loop.GetMonotonicTime(); len(sources) >= 2*types.MaxValidators {
 			maps.DeleteFunc(sources, func(_ transport.PeerID, idle *source) bool {
-				return !idle.isActive && idle.tokens.getSpent(now, idle.limits.tokensPerSecond) == 0
+				return !idle.isActive && idle.tokens.GetRefillTime(now) == 0
 			})
 		}
 		sources[peer] = &source{id: peer, limits: &peerLimits}

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
@@ -71,7 +72,7 @@ type Service struct {
 	metrics *metrics
 	intake  intake
 	// verifiedStatements spares the pairings of a block whose evidence this node has seen.
-	verifiedStatements statementCache
+	verifiedStatements *lru.Cache[types.Hash, struct{}]
 
 	// mutex guards the pool and the position, which consensus reads. No I/O or pairing happens under it.
 	mutex   sync.Mutex
@@ -113,6 +114,7 @@ func New(config Config) (*Service, error) {
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), metrics: newMetrics(config.Metrics),
 		random: rand.New(rand.NewChaCha8(crypto.HashBytes(fmt.Append(config.Self[:], config.Seed)))),
 	}
+	service.verifiedStatements, _ = lru.New[types.Hash, struct{}](maxVerifiedStatements) // Fails only for a size below 1.
 	service.scheduler.sources = map[transport.PeerID]*source{}
 	service.scheduler.claimDelay = minClaimDelay + (maxClaimDelay-minClaimDelay)*service.random.Float64()
 	if err := service.openFiles(); err != nil {
