@@ -13,10 +13,8 @@ import (
 // about the block.
 var ErrStaleView = errors.New("view is not that of the next height")
 
-const (
-	// proposedEvidenceDelay lets a block commit its evidence before a node takes it into the pool.
-	proposedEvidenceDelay = 3 * time.Second
-)
+// proposedEvidenceDelay lets a block commit its evidence before a node takes it into the pool.
+const proposedEvidenceDelay = 3 * time.Second
 
 func (s *Service) getPositionLocked(view *schedule.View) (chainPosition, error) {
 	position := s.refreshLocked()
