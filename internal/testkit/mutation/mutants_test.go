@@ -68,6 +68,6 @@ var mutants = []mutant{
 		{"internal/blocksync/discovery.go", "err = claim.VerifyQuorum(s.config.Scheme, s.chainID, validators)", "_ = validators"},
 	}},
 	{"snapshot is not compared with its context", blockSync, []patch{
-		{"internal/blocksync/statesync.go", "state.GetView().Context != proof.commit.NextContext", "false"},
+		{"internal/chain/snapshot.go", "state.GetView().Context != expected", "false"},
 	}},
 }
