@@ -27,7 +27,22 @@ honest votes in its sum.
 - Found by reading: a forged certificate from the future conflicts with every height until then, and each gave a new
   fork report. Its report is now by epoch, as its offenses are.
 
-**A flood**, with 200 validator processes at 15,000 transfers a second on one shared machine (one run of
-`evidence-flood`): 81 validators sent 1,000,512 permutations of 486 offenses and 2,018 invalid proofs. The worst
-honest node admitted 35 entries, stored 31 kB, sent 270 kB and made 174 signature checks. No round was lost. The
-p99 was 1.90 s before and 1.41 s during the flood, so the machine's other load hid any effect.
+**A flood.** In `evidence-flood` with 200 validator processes at 15,000 transfers a second on one 32-core machine, 81
+validators send 1,000,512 permutations of 486 offenses and about 2,000 invalid proofs. No run lost a round. The
+worst honest node admits about 35 entries, stores 30 kB and sends under 300 kB.
+
+At first every node verified its own proofs at once, and then up to 35 other entries in the block before it could
+prevote. On the idle machine p99 rose by 18% (1,384 to 1,638 ms), against a target of 10%. Now only the next two
+proposers verify a burst at once, other nodes wait two to five intervals, and a block takes 6 fresh entries. The
+cost is that the offenses commit in 4 heights instead of 0 or 1.
+
+| Version | Worst node's signature checks | p99 before and during the flood, ms |
+|---|---|---|
+| Verify at once | 174, 179 | 1,899 and 1,409; 1,682 and 1,601 |
+| Paced | 145, 151 | 1,779 and 1,346; 2,190 and 1,508 |
+| Paced, with a warm-up before the baseline | 139 | 1,295 and 1,474 |
+| The same, and each node draws its own delay | 134 | 1,403 and 2,077; 1,420 and 1,596 |
+
+These runs shared the machine with other work, which moved p99 by more than the flood did, so they do not show
+that the target is met. They did show a mistake in the method: a cluster's first replay is slower than later ones,
+which hid the rise until a warm-up went before the baseline. The flooders' own CPU time is on the same machine.

@@ -69,6 +69,9 @@ func (r *run) startLoad(name string) (*load, error) {
 			r.failf("load %q: %v", name, err)
 		}
 		if replay.summary = summary; summary != nil {
+			if timeline, err := os.ReadFile(filepath.Join(r.getWorkPath("load-"+name), bench.TimelineFileName)); err == nil {
+				_ = r.writeOutput("timelines/"+name+".csv", timeline) // The report has the summary anyway.
+			}
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			r.report.Loads[name] = summary
