@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 )
@@ -26,8 +27,9 @@ type Ed25519PrivateKey struct {
 const expandedKeyCacheSize = 1024
 
 var (
-	// ZIP-215 makes batch and single verification accept exactly the same signatures.
-	zip215Options = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+	// These are the ZIP-215 rules, under which batch and single verification accept the same signatures,
+	// without AllowSmallOrderA: anyone can sign for such a key, and 32 zero bytes are one.
+	verifyOptions = &ed25519.Options{Verify: &ed25519.VerifyOptions{AllowSmallOrderR: true, AllowNonCanonicalA: true, AllowNonCanonicalR: true}}
 	keyCache      = cache.NewVerifier(cache.NewLRUCache(expandedKeyCacheSize))
 )
 
@@ -61,9 +63,15 @@ func (k *Ed25519PrivateKey) String() string {
 	return "Ed25519PrivateKey(" + k.GetPublicKey().String() + ")"
 }
 
-// Verify checks signature under the ZIP-215 rules.
+// Verify checks signature under the ZIP-215 rules, and fails if the key has small order.
 func (k Ed25519PublicKey) Verify(message []byte, signature Ed25519Signature) bool {
-	return keyCache.VerifyWithOptions(k[:], message, signature[:], zip215Options)
+	return keyCache.VerifyWithOptions(k[:], message, signature[:], verifyOptions)
+}
+
+// HasSmallOrder reports whether the key is one of the eight points for which signing needs no secret.
+func (k Ed25519PublicKey) HasSmallOrder() bool {
+	point, err := new(curve.EdwardsPoint).SetCompressedY((*curve.CompressedEdwardsY)(&k))
+	return err == nil && point.IsSmallOrder()
 }
 
 // String returns the key in lower-case hexadecimal.
@@ -97,7 +105,7 @@ func VerifyEd25519Batch(checks []Ed25519Check) (invalidIndexes []int) {
 	verifier := ed25519.NewBatchVerifierWithCapacity(len(checks))
 	for index := range checks {
 		check := &checks[index]
-		keyCache.AddWithOptions(verifier, check.Key[:], check.Message, check.Signature[:], zip215Options)
+		keyCache.AddWithOptions(verifier, check.Key[:], check.Message, check.Signature[:], verifyOptions)
 	}
 	_, validities := verifier.Verify(rand.Reader)
 	for index, isValid := range validities {

@@ -83,8 +83,7 @@ func parseAddValidator(a changeArgument) (action.Change, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !validator.RegistrationKey.Verify(validator.GetRegistrationBytes(), validator.RegistrationSignature) ||
-		validator.RegistrationKey == (types.Validator{}).RegistrationKey {
+	if !validator.RegistrationKey.Verify(validator.GetRegistrationBytes(), validator.RegistrationSignature) {
 		return nil, fmt.Errorf("firm %s has not signed the file; it runs zuvaro validator sign", validator.Firm)
 	}
 	return &action.AddValidator{Validator: *validator}, nil

@@ -92,6 +92,10 @@ func (h *handshaker) newTLSConfig(checkPeer func(transport.PeerID) error) *tls.C
 			if !isEd25519 {
 				return errors.New("peer certificate has no Ed25519 key")
 			}
+			// crypto/tls accepts a key of small order, for which anyone can complete the handshake.
+			if crypto.Ed25519PublicKey(publicKey).HasSmallOrder() {
+				return errors.New("peer certificate has an Ed25519 key of small order")
+			}
 			return checkPeer(transport.PeerID(publicKey))
 		},
 	}

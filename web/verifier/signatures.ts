@@ -50,5 +50,6 @@ export function verifyAggregate(publicKeys: readonly string[], message: string, 
 }
 
 export function verifyEd25519(publicKey: string, message: string, signature: string): boolean {
-  return ed25519.verify(hexToBytes(signature), hexToBytes(message), hexToBytes(publicKey), { zip215: true });
+  const isValid = ed25519.verify(hexToBytes(signature), hexToBytes(message), hexToBytes(publicKey), { zip215: true });
+  return isValid && !ed25519.Point.fromHex(publicKey, true).isSmallOrder();
 }
