@@ -19,7 +19,7 @@ a verifier accept something that no quorum had signed.
 | Go checks the form of a validator set while it parses, even in a skipped epoch proof | Documented and adopted |
 | Go parses both files of a pair before it verifies one; the docs said otherwise | Docs corrected |
 | The order of two statements of equal height in a pair | Documented and adopted |
-| Go accepts a signed `time` above 2^53-1 and a signed balance above 2^63-1 | Documented and adopted: a header that a faulty quorum signed must remain usable as evidence |
+| Go accepts a signed `time` above 2^53-1 and a signed balance above 2^63-1 | Adopted at first, because a header that a faulty quorum signed must remain usable as evidence. Both verifiers now call a single such file `invalid`, and still compare two |
 | Go reads the escape `\ud800` as U+FFFD (found by a written case, not by a mutation) | Documented and adopted: the verdict shows the signed text |
 | Go reads a genesis file with missing or differently cased members | Left: the chain id covers the values |
 

@@ -15,6 +15,9 @@ var ErrAccountProof = errors.New("invalid account proof")
 // VerifyAccount checks that proof.Account is the account's state after the parent of context. The
 // caller must have verified context, through a commit or a confirm certificate.
 func VerifyAccount(context *types.Context, proof *types.AccountProof) error {
+	if proof.Account.Balance > types.MaxAmount {
+		return fmt.Errorf("%w: balance %d exceeds 2^63-1", ErrAccountProof, proof.Account.Balance)
+	}
 	var first, second types.Hash
 	proof.Account.PutLeaf(&first, &second, &proof.Salt)
 	leaf := crypto.HashBytes(slices.Concat(first[:], second[:]))

@@ -72,7 +72,9 @@ func (f *AccountFile) Check(anchor *Anchor) Verdict {
 		return NewErrorVerdict(err)
 	}
 	verdict := client.describeBlock(&f.CommitProof, f.Confirm.Signers)
-	verdict.Account = &VerifiedAccount{Account: f.Proof.Account, FirmName: anchor.GetFirmName(f.Proof.Account.Firm)}
+	if verdict.Result == Valid {
+		verdict.Account = &VerifiedAccount{Account: f.Proof.Account, FirmName: anchor.GetFirmName(f.Proof.Account.Firm)}
+	}
 	return verdict
 }
 

@@ -66,12 +66,18 @@ func checkProofFile(anchor *Anchor, file *ProofFile) Verdict {
 		return client.describeBlock(&file.CommitProof, nil)
 	}
 	verdict := client.describeBlock(&file.CommitProof, receipt.Confirm.Signers)
-	verdict.Outcome = &VerifiedOutcome{Outcome: receipt.Outcome, Index: receipt.Index, FirmName: anchor.GetFirmName(receipt.Outcome.Firm)}
+	if verdict.Result == Valid {
+		verdict.Outcome = &VerifiedOutcome{Outcome: receipt.Outcome, Index: receipt.Index, FirmName: anchor.GetFirmName(receipt.Outcome.Firm)}
+	}
 	return verdict
 }
 
-// describeBlock returns the verdict of a verified block. confirmSigners is nil for a commit proof.
+// describeBlock returns the verdict of a verified block. confirmSigners is nil for a commit proof. No
+// honest validator signs a time above 2^53-1, so such a block is invalid by itself; it is still evidence in a pair.
 func (c *LightClient) describeBlock(commit *CommitProof, confirmSigners types.Bitmap) Verdict {
+	if blockTime := commit.Header.Payload.Time; blockTime > types.MaxExactInteger {
+		return NewErrorVerdict(newInvalidError("block time %d exceeds 2^53-1", blockTime))
+	}
 	validators, err := c.GetValidators(commit.GetHeight())
 	if err != nil {
 		return NewErrorVerdict(err)

@@ -2,9 +2,9 @@
  * An offline verifier for Zuvaro proofs. It is written from docs/formats.md, docs/accountability.md and
  * vectors/ alone, as a check on the Go verifier and on those pages. Do not port code from the Go packages.
  */
-import type { Anchor } from "./anchor.js";
+import { MAX_HEIGHT_OR_TIME, type Anchor } from "./anchor.js";
 import { compareProofs } from "./comparison.js";
-import { labelErrors, ProofError, requireTrusted } from "./errors.js";
+import { labelErrors, ProofError, requireTrusted, requireValid } from "./errors.js";
 import { verifyEvidence } from "./evidence.js";
 import { parseJson } from "./json.js";
 import { verifyProof } from "./proofs.js";
@@ -26,7 +26,10 @@ function checkChainId(anchor: Anchor, proof: ProofFile<ProofKind>): void {
 function verifyOneFile(anchor: Anchor, file: Uint8Array): Verdict {
   const proof = decodeProofFile(parseJson(file), ["commit", "receipt", "account", "evidence"]);
   checkChainId(anchor, proof);
-  return proof.kind === "evidence" ? verifyEvidence(anchor, proof) : verifyProof(anchor, proof).verdict;
+  if (proof.kind === "evidence") return verifyEvidence(anchor, proof);
+  const { verdict } = verifyProof(anchor, proof);
+  requireValid(proof.header.payload.time <= MAX_HEIGHT_OR_TIME, "the block's time exceeds 2^53-1");
+  return verdict;
 }
 
 /** Maps both elements, and labels an error with the position of its element. */

@@ -48,6 +48,7 @@ function verifyOutcome(anchor: Anchor, receipt: ProofFile<"receipt">["receipt"])
 
 function verifyAccount(anchor: Anchor, file: ProofFile<"account">): NonNullable<Verdict["account"]> {
   const { account, salt, index, account_count: accountCount, path, remainder_hash: remainderHash } = file.account_proof;
+  requireValid(account.balance <= MAX_AMOUNT, "balance exceeds 2^63-1");
   const root = hashState(computeMerkleRoot(hashAccount(account, salt), index, accountCount, path), remainderHash);
   requireValid(root === file.next_context.state_root, "the account is not under the state_root that the validators confirmed");
   return {
