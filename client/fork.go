@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/privatefile"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -154,12 +155,8 @@ func saveEvidence(directory string, fork *ForkError) (string, error) {
 		return "", err
 	}
 	path := filepath.Join(directory, fmt.Sprintf("fork-%d-%.16s.json", fork.Verdict.Height, crypto.HashBytes(fork.Evidence)))
-	file, err := os.Create(path)
-	if err != nil {
-		return "", err
-	}
-	_, err = file.Write(fork.Evidence)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	_ = os.Remove(path) // An earlier copy may be torn; Create reports one that remains.
+	if err := privatefile.Create(path, fork.Evidence); err != nil {
 		return "", err
 	}
 	return path, nil

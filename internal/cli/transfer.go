@@ -164,5 +164,5 @@ func (s *transferSubmission) createOutputs(inputPath string) (*os.File, error) {
 	if err := os.MkdirAll(filepath.Dir(s.resultsPath), 0o700); err != nil {
 		return nil, err
 	}
-	return os.Create(s.resultsPath)
+	return os.OpenFile(s.resultsPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/vfs"
 )
 
 // Duration is a time.Duration that TOML spells as text, such as "250ms".
@@ -106,5 +108,5 @@ func writeFile(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, text, 0o600)
+	return vfs.WriteFileAtomically(vfs.OS{}, path, text)
 }

@@ -8,8 +8,9 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"net"
-	"os"
 	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/privatefile"
 )
 
 // certificateAuthority issues the API certificates of a devnet on several hosts. Its key derives from the
@@ -82,5 +83,5 @@ func newCertificateTemplate(commonName string) *x509.Certificate {
 }
 
 func writePEM(path, blockType string, content []byte) error {
-	return os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content}), 0o600)
+	return privatefile.Create(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content}))
 }

@@ -3,12 +3,12 @@ package keyfile
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/privatefile"
 )
 
 // Kind is the algorithm of a key. It is stored so that one kind is never loaded as another.
@@ -35,12 +35,14 @@ type content struct {
 
 // Write creates a key file at path and syncs it. It never replaces an existing file.
 func Write(path string, kind Kind, seed crypto.Seed) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	data, err := json.Marshal(content{formatVersion, kind, fmt.Sprintf("%x", seed[:])})
+	if err == nil {
+		err = privatefile.Create(path, append(data, '\n'))
+	}
 	if err != nil {
 		return fmt.Errorf("create key file: %w", err)
 	}
-	err = json.NewEncoder(file).Encode(content{formatVersion, kind, fmt.Sprintf("%x", seed[:])})
-	return errors.Join(err, file.Sync(), file.Close())
+	return nil
 }
 
 // Read returns the seed in the key file at path. It refuses a file that other users can access.
