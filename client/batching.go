@@ -101,8 +101,9 @@ func (c *Client) signBatch(batch *outgoingBatch, checkedHeight types.Height) {
 		panic(fmt.Sprintf("sign a batch of %d validated rows: %v", batch.rowCount, err))
 	}
 	batch.data, batch.lastHeight = signed.Bytes, signed.CheckedHeight+types.Height(c.genesis.Parameters.ReferenceWindow)
+	signingHeight := max(signed.CheckedHeight, c.chain.getHeight())
 	for _, e := range batch.entries {
-		e.isNew, e.mayHaveExecuted, e.requiredHeight = false, true, batch.lastHeight
+		e.isNew, e.mayHaveExecuted, e.signingHeight, e.requiredHeight = false, true, signingHeight, batch.lastHeight
 		if e.joint != nil && e.joint.signed != nil {
 			e.refusal = fmt.Errorf("%w after height %d; its firms must sign a new draft", ErrExpired, batch.lastHeight)
 		}

@@ -181,8 +181,7 @@ func (d *delivery) handleOutcomes(batch *outgoingBatch, outcomes *verify.Outcome
 			results := e.newResults()
 			for index := range results {
 				results[index] = d.newResult(outcomes, offset+index)
-				// A leaf from before the window belongs to another batch with the same content.
-				results[index].IsRepeat = header.Context.Height+types.Height(d.genesis.Parameters.ReferenceWindow) <= batch.lastHeight
+				results[index].IsRepeat = e.isRepeat(header.Context.Height)
 			}
 			d.finishEntry(e, results)
 		}

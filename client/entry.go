@@ -33,6 +33,8 @@ type entry struct {
 	requiredHeight types.Height
 	// mayHaveExecuted says that no receipt of the latest signed batch arrived.
 	mayHaveExecuted bool
+	// signingHeight is a height that was committed before the latest batch was first sent.
+	signingHeight types.Height
 	// refusal, if set, ends the entry instead of another signing.
 	refusal error
 	// pendingCheckCount and coveredHeight collect the answers of the firms' reference checks.
@@ -144,6 +146,12 @@ func (e *entry) getLastUseHeight() (height types.Height) {
 		height = max(height, e.rows[index].firstUse.Height)
 	}
 	return height
+}
+
+// isRepeat reports whether an outcome at height cannot stem from this entry's own sending. An earlier
+// submission may have signed identical bytes, so the batch's window alone does not tell.
+func (e *entry) isRepeat(height types.Height) bool {
+	return !e.mayHaveExecuted || height <= e.signingHeight || height > e.requiredHeight
 }
 
 func (e *entry) hasUsedReference() bool { return e.getLastUseHeight() > 0 }

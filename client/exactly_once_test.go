@@ -164,3 +164,22 @@ func TestUntrustedNodeIsNeverAskedAboutReferences(t *testing.T) {
 		}
 	}
 }
+
+func TestRowSignedAgainWithIdenticalBytesIsARepeat(t *testing.T) {
+	f := newFixture(t, longWindow)
+	f.waitForBlocks(2)
+	// The only trusted index lags, so both submissions get one checked height.
+	f.setFaults(nodeFaults{frozenHeight: 1}, 0)
+	config := f.newConfig(0)
+	for index := range config.Endpoints {
+		config.Endpoints[index].TrustedBy = nil
+	}
+	c := f.openClient(config, client.Options{})
+	if _, err := c.GetCommitProof(t.Context(), 1); err != nil {
+		t.Fatal(err)
+	}
+	first, second := f.settle(c, newRow(0, "row", 1)), f.settle(c, newRow(0, "row", 1))
+	if f.requireSamePositions(first, second); first[0].IsRepeat || !second[0].IsRepeat {
+		t.Errorf("results are %+v and %+v, expected only the second to be a repeat", first[0], second[0])
+	}
+}

@@ -168,7 +168,7 @@ func (n *fakeNode) CheckReferences(_ context.Context, request *connect.Request[z
 	tokens, _ := credential.ParseHeader(request.Header().Get("Authorization"))
 	if !slices.ContainsFunc(tokens, func(token string) bool {
 		claims, key, err := credential.VerifyToken(token)
-		return err == nil && key == proofchain.GetFirmKey(firm).GetPublicKey() && "http://"+claims.Audience == n.server.URL
+		return err == nil && key == proofchain.GetFirmKey(firm).GetPublicKey() && claims.Audience == n.server.Listener.Addr().String()
 	}) {
 		return nil, newCallError(zuvarov1.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
 	}

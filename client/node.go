@@ -3,7 +3,9 @@ package client
 import (
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -116,6 +118,9 @@ func newNode(endpoint Endpoint, httpClient *http.Client) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !isConfidential(endpoint.URL) {
+		return nil, fmt.Errorf("endpoint %s would carry transfers, credentials and reference checks beyond loopback without TLS; use https", endpoint.URL)
+	}
 	options := connect.WithClientOptions(connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
 	return &node{
 		Endpoint: endpoint, audience: audience, tokens: map[string]token{},
@@ -127,6 +132,12 @@ func newNode(endpoint Endpoint, httpClient *http.Client) (*node, error) {
 			Governance: zuvarov1connect.NewGovernanceServiceClient(httpClient, endpoint.URL, options),
 		},
 	}, nil
+}
+
+// isConfidential reports whether endpointURL uses TLS or stays on loopback.
+func isConfidential(endpointURL string) bool {
+	parsed, err := url.Parse(endpointURL)
+	return err == nil && (parsed.Scheme == "https" || strings.EqualFold(parsed.Hostname(), "localhost") || net.ParseIP(parsed.Hostname()).IsLoopback())
 }
 
 func (n *node) newError(detail *zuvarov1.Error) *NodeError {

@@ -135,7 +135,7 @@ func (e *entry) compareWithFirstResults(firstResults map[*row]Result) []Result {
 			if field == "" && groupStart.Height != 0 && start != groupStart {
 				field = "group"
 			}
-			if first.IsRepeat, groupStart = !e.mayHaveExecuted, start; field != "" {
+			if first.IsRepeat, groupStart = e.isRepeat(first.Height), start; field != "" {
 				conflict = &ConflictError{Reference: row.transfer.Reference, Field: field, First: first}
 				first = Result{Status: StatusRefused, Err: conflict}
 			}
