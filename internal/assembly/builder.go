@@ -2,6 +2,7 @@ package assembly
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
@@ -110,6 +111,7 @@ func (b *Builder) cutSlices(current *draft, budgetShare float64) bool {
 	for len(current.slices) < types.MaxBlockSlices && current.byteCount < maxBytes && current.signatureCount < maxSignatures {
 		batches := b.assembler.config.Mempool.TakeBatches(current.view.GetHeight(), current.round,
 			min(types.MaxSliceBytes, maxBytes-current.byteCount), maxSignatures-current.signatureCount)
+		batches = b.omitExpiringActions(current, batches)
 		previousByteCount := current.byteCount
 		for len(batches) > 0 && len(current.slices) < types.MaxBlockSlices {
 			batchCount := countSliceBatches(batches)
@@ -126,6 +128,18 @@ func (b *Builder) cutSlices(current *draft, budgetShare float64) bool {
 		}
 	}
 	return 10*current.byteCount > 9*maxBytes || 10*current.signatureCount > 9*maxSignatures
+}
+
+// omitExpiringActions removes each action whose deadline falls between the parent's time and this block's.
+// Execution knows only the parent's time, which after a stall is long past. A later block takes the
+// action, and refuses it as expired.
+func (b *Builder) omitExpiringActions(current *draft, batches []*types.Batch) []*types.Batch {
+	directory, _ := b.assembler.config.State.GetDirectory()
+	blockTime := b.loop.GetWallTime() + types.Time(max(0, current.dueAt-b.loop.GetMonotonicTime()).Milliseconds())
+	return slices.DeleteFunc(batches, func(batch *types.Batch) bool {
+		deadline, isFound := directory.FindDeadline(batch)
+		return isFound && current.view.Context.ParentTime < deadline && deadline <= blockTime
+	})
 }
 
 // countSliceBatches returns the length of the longest non-empty prefix of batches that travels as one

@@ -132,11 +132,7 @@ func (e *actionExecution) postGroup(post *action.PostGroup) *Refusal {
 // updateGroup runs update on a copy of the pending group with id, and stores the copy if it succeeds.
 // The acting firm must be debited by the group or, with isPosterAllowed, be its poster.
 func (e *actionExecution) updateGroup(id action.GroupID, isPosterAllowed bool, update func(*PendingGroup) *Refusal) *Refusal {
-	var groups []*PendingGroup
-	if int(id.GetPoster()) < len(e.directory.Firms) {
-		groups = e.directory.Firms[id.GetPoster()].Groups
-	}
-	index := slices.IndexFunc(groups, func(group *PendingGroup) bool { return group.ID == id })
+	groups, index := e.directory.findGroup(id)
 	if index < 0 {
 		return refuse(types.StatusNotFound, "group %s is not posted, or ended long ago", id)
 	}
