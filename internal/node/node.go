@@ -3,6 +3,7 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -22,6 +23,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/assembly"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/config"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/eventloop"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/health"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/history"
@@ -79,6 +81,19 @@ type node struct {
 // CreateSignerRecord creates the signer record of a new key in dataDirectory.
 func CreateSignerRecord(dataDirectory string) error {
 	return replica.CreateSignerRecord(vfs.OS{}, dataDirectory, store.Options{})
+}
+
+// HasUnusedSignerRecord reports whether dataDirectory holds a record as CreateSignerRecord left it, and no block.
+func HasUnusedSignerRecord(dataDirectory string) bool {
+	if _, err := os.Stat(dataDirectory); err != nil {
+		return false // store.Open would create it.
+	}
+	log, err := store.Open(vfs.OS{}, dataDirectory, store.Options{})
+	if err != nil {
+		return false
+	}
+	isUnused := log.GetTip() == 0 && bytes.Equal(log.GetVotingState(), consensus.NewVotingState().Encode())
+	return log.Close() == nil && isUnused
 }
 
 // Run runs the node of home until ctx ends, which is not an error, or until the node halts. A full

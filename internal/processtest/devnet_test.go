@@ -1,10 +1,12 @@
 package processtest
 
 import (
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/devnet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
@@ -34,6 +36,31 @@ func TestHostsThatRunTheSameInitFormOneCluster(t *testing.T) {
 	devnettest.Run(t, 1, "devnet", "status", "--dir", directories["load"])
 	devnettest.Run(t, 0, "devnet", "up", "--dir", directories["localhost"], "--host", "localhost")
 	expectBalance(t, directories["load"], "401", "1000001.00")
+}
+
+func TestReplacedHostRejoinsWithoutANewSignerRecord(t *testing.T) {
+	basePort, err := devnet.ReservePorts(12)
+	requireNoError(t, err)
+	validators := writeTemporaryFile(t, "validators.csv", "validator,firm,power\nv0,a,10\nv1,b,1\nv2,a,10\n")
+	startHost := func(host string) *devnet.Devnet {
+		directory := t.TempDir()
+		devnettest.Run(t, 0, "devnet", "init", "--dir", directory, "--hosts", "127.0.0.1,localhost", "--seed", "s",
+			"--validators-file", validators, "--base-port", strconv.Itoa(basePort), "--block-interval", "200ms")
+		cluster := devnettest.Open(t, directory)
+		devnettest.Run(t, 0, "devnet", "up", "--dir", directory, "--host", host)
+		return cluster
+	}
+	lost, _ := startHost("localhost"), startHost("127.0.0.1")
+	requireNoError(t, lost.WaitUntilCommitting(t.Context(), time.Minute, lost.ListNames("")...))
+	requireNoError(t, lost.Kill(t.Context(), "v1"))
+	replacement := startHost("localhost")
+	requireNoError(t, replacement.WaitUntilCommitting(t.Context(), time.Minute, "v1"))
+	for cluster, expectedLacksRecord := range map[*devnet.Devnet]bool{lost: false, replacement: true} {
+		log, err := os.ReadFile(cluster.GetLogPath("v1"))
+		if requireNoError(t, err); strings.Contains(string(log), "no signer record") != expectedLacksRecord {
+			t.Errorf("expected a start without a signer record: %v; the log is:\n%s", expectedLacksRecord, log)
+		}
+	}
 }
 
 func TestWorkloadRerunsOnAUsedDevnetWithAPrefix(t *testing.T) {
