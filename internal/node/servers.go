@@ -9,8 +9,17 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/api"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/config"
+)
+
+// The operator listener has no authentication. These limits keep its clients from taking the node's descriptors.
+const (
+	maxOperatorConnections = 128
+	// operatorTimeout also closes idle connections. net/http/pprof extends it for a profile.
+	operatorTimeout = 30 * time.Second
 )
 
 func (n *node) serveAPI(ctx context.Context) error {
@@ -47,14 +56,32 @@ func (n *node) serveMetrics(ctx context.Context) error {
 	mux.Handle("/metrics", promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}))
 	n.registerHealthHandlers(mux)
 	if settings.EnableProfiling {
-		mux.HandleFunc("/debug/pprof/", pprof.Index)
-		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+		registerProfileHandlers(mux)
 	}
-	server := &http.Server{Addr: settings.ListenAddress, Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.ListenAddress)
+	if err != nil {
+		return err
+	}
+	server := &http.Server{Handler: mux, ReadTimeout: operatorTimeout, WriteTimeout: operatorTimeout}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(netutil.LimitListener(listener, maxOperatorConnections)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
+}
+
+// registerProfileHandlers serves net/http/pprof to loopback clients only: a profile slows the node, and
+// goroutine dumps show the values of arguments.
+func registerProfileHandlers(mux *http.ServeMux) {
+	for path, handler := range map[string]http.HandlerFunc{
+		"/debug/pprof/": pprof.Index, "/debug/pprof/profile": pprof.Profile, "/debug/pprof/trace": pprof.Trace,
+	} {
+		mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
+			if !config.IsLoopbackAddress(request.RemoteAddr) {
+				http.Error(writer, "profiles are served only to clients on loopback", http.StatusForbidden)
+				return
+			}
+			handler(writer, request)
+		})
+	}
 }
