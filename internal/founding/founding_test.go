@@ -179,3 +179,15 @@ func TestSuccessorKeepsBalancesBondsAndSupplies(t *testing.T) {
 		t.Errorf("the successor has the accounts %v and the assets %v", successor.CaptureSnapshot().GetAccounts(), successor.GetAssets())
 	}
 }
+
+func TestSuccessorDropsTheFollowRole(t *testing.T) {
+	fixture := chaintest.NewFixture(chaintest.Options{})
+	state := fixture.NewState()
+	reader := types.FirmKey{PublicKey: chaintest.GetKey(100).GetPublicKey(), Roles: types.RoleRead | types.RoleFollow}
+	follower := types.FirmKey{PublicKey: chaintest.GetKey(101).GetPublicKey(), Roles: types.RoleFollow}
+	chaintest.CommitBatches(state, fixture.SignAction(chaintest.GetSigners(0)[0], 0, "a", &action.SetKeys{Keys: []types.FirmKey{reader, follower}}))
+	charter, notes, err := ExportSuccessor(state.CaptureSnapshot(), SuccessorOptions{Name: "second", Founders: []string{"firm01"}}, new(bytes.Buffer))
+	if reader.Roles = types.RoleRead; err != nil || len(notes) != 2 || !slices.Contains(charter.Predecessor.Firms[0].Keys, reader) {
+		t.Fatalf("the export gives the charter %+v, the notes %q and the error %v", charter, notes, err)
+	}
+}

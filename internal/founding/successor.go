@@ -55,7 +55,15 @@ func ExportSuccessor(snapshot *chain.Snapshot, options SuccessorOptions, account
 // inheritFirm returns firm as a genesis firm. A genesis cannot suspend a firm or freeze a bond, so such
 // a firm has no keys unless it is a founder; governance can give it one again.
 func inheritFirm(firm *ledger.Firm, options SuccessorOptions, now types.Time) (inherited types.GenesisFirm, notes []string) {
-	inherited = types.GenesisFirm{Name: firm.Name, Keys: firm.Keys, Bond: firm.Bond}
+	inherited = types.GenesisFirm{Name: firm.Name, Bond: firm.Bond}
+	for _, key := range firm.Keys {
+		if key.Roles&types.RoleFollow != 0 {
+			notes = append(notes, fmt.Sprintf("firm %s must grant key %s the follow role again", firm.Name, key.PublicKey))
+		}
+		if key.Roles &= types.AllRoles; key.Roles != 0 {
+			inherited.Keys = append(inherited.Keys, key)
+		}
+	}
 	_, isForfeited := options.Forfeitures[firm.Name]
 	isRestricted := firm.Status == ledger.FirmSuspended || (firm.IsBondFrozen && !isForfeited)
 	switch {
