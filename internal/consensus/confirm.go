@@ -14,6 +14,8 @@ const (
 	recentConfirmHeights = 4
 	// maxConfirmCollections bounds the heights that are collected at once; the lowest is dropped.
 	maxConfirmCollections = 64
+	// maxParticipationLag is how long after the quorum a confirm still counts as presence.
+	maxParticipationLag = 250 * time.Millisecond
 	// minConfirmRequestGap coalesces requests for one height.
 	minConfirmRequestGap = 100 * time.Millisecond
 	// A peer gets confirmAnswerBurst answers at once, and then one for each confirmAnswerCost.
@@ -29,6 +31,7 @@ type confirmCollection struct {
 	publisherRank int
 	requestCount  int
 	nextRequestAt time.Duration
+	certifiedAt   time.Duration
 }
 
 // openCollection returns the collection of a committed height, or nil if this node does not store it.
@@ -93,7 +96,11 @@ func (m *Machine) handleConfirmVote(peer transport.PeerID, message *VoteMessage)
 	if !isVoter {
 		return
 	}
-	// Votes after the quorum are kept, because participation data lists every signer.
+	// Votes after the quorum are kept, because participation data lists every signer. A validator far
+	// behind the quorum stays absent: as a proposer or relay it would delay everyone.
+	if collection.Certificate != nil && m.getNow() > collection.certifiedAt+maxParticipationLag {
+		return
+	}
 	collection.votes.addVote(index, message.Vote)
 	if collection.Certificate != nil {
 		// With every expected signer in, the participation data is built now instead of when the block is due.
@@ -120,7 +127,7 @@ func (m *Machine) handleConfirmCertificate(peer transport.PeerID, certificate ty
 }
 
 func (m *Machine) recordConfirm(collection *confirmCollection, certificate types.Aggregate) {
-	collection.Certificate = &certificate
+	collection.Certificate, collection.certifiedAt = &certificate, m.getNow()
 	m.emit(Confirmed{Height: collection.Statement.Height, Certificate: certificate})
 }
 

@@ -39,9 +39,12 @@ type Machine struct {
 	// selfIndex is this node's index in the view's validators, or -1.
 	selfIndex int
 	// dueAt is when this height's block is due.
-	dueAt  time.Duration
-	height heightState
-	round  roundState
+	dueAt time.Duration
+	// loadDelay is how long the parent took from its proposal to its commit. It lengthens the timers,
+	// because under load validators finish a height further apart.
+	loadDelay time.Duration
+	height    heightState
+	round     roundState
 
 	confirms       map[types.Height]*confirmCollection
 	confirmBudgets map[transport.PeerID]ratelimit.Bucket
@@ -73,7 +76,8 @@ type roundState struct {
 	admission *types.SignedStatement
 	proposer  int
 	proposal  *ProposalMessage
-	timeoutAt time.Duration
+	// proposedAt is when proposal arrived. Before that, a streaming proposer can move timeoutAt up to latestTimeoutAt.
+	proposedAt, timeoutAt, latestTimeoutAt time.Duration
 	// ownVotes holds this node's votes by statement type.
 	ownVotes  [types.Timeout + 1]*ownVote
 	proposing *proposerState
@@ -110,6 +114,9 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 		m.peersByPower = listPeersByPower(view)
 	}
 	m.view, m.parentCommit, m.selfIndex = view, parentCommit, m.findSelf(view.Validators)
+	if m.loadDelay = 0; m.round.proposal != nil {
+		m.loadDelay = min(m.getNow()-m.round.proposedAt, m.config.Timing.DecisionTimeout)
+	}
 	m.height = heightState{contextHash: view.Context.GetHash(), tallies: map[tallyKey]*tally{}}
 	m.dueAt = m.getNow() + m.getTimeUntilDue()
 	m.recreateRecordIfDue()

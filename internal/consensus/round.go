@@ -11,7 +11,8 @@ import (
 // enterRound moves to a round that admission justifies (rules 1, 6 and 7).
 func (m *Machine) enterRound(number types.Round, admission *types.SignedStatement) {
 	m.round = roundState{number: number, admission: admission, proposer: m.view.GetProposer(number)}
-	m.round.timeoutAt = max(m.getNow(), m.dueAt) + m.getProposalTimeout()
+	m.round.timeoutAt = max(m.getNow(), m.dueAt) + m.getProposalTimeout() + m.loadDelay/2
+	m.round.latestTimeoutAt = m.round.timeoutAt + m.config.Timing.ProposalTimeout
 	m.dropOldTallies()
 	m.saveState(types.Hash{})
 	m.emit(EnterRound{Position: m.GetPosition(), DroppedBlocks: m.dropOldCandidates()})
@@ -35,6 +36,14 @@ func (m *Machine) canVote() bool {
 // does not end that: its block may be unobtainable until a later round supplies it.
 func (m *Machine) isActive() bool {
 	return m.fence.phase == phaseSigning && m.selfIndex >= 0 && !m.view.IsStopped && !m.height.isCommitting
+}
+
+// HandleStreamedPart reports a part from the proposer of position. Ending a round whose proposer is
+// late but alive would discard the work on its slices.
+func (m *Machine) HandleStreamedPart(position Position) {
+	if position == m.GetPosition() && m.round.proposal == nil {
+		m.round.timeoutAt = min(max(m.round.timeoutAt, m.getNow()+m.config.Timing.ProposalTimeout), m.round.latestTimeoutAt)
+	}
 }
 
 func (m *Machine) handleProposal(peer transport.PeerID, message *ProposalMessage) {
@@ -61,7 +70,8 @@ func (m *Machine) handleProposal(peer transport.PeerID, message *ProposalMessage
 	}
 	m.emit(Observe{Peer: peer, Statement: proposal, IsVerified: true})
 	m.round.proposal = message
-	m.round.timeoutAt = m.getNow() + scaleForRound(m.config.Timing.DecisionTimeout, m.round.number)
+	m.round.proposedAt = m.getNow()
+	m.round.timeoutAt = m.round.proposedAt + scaleForRound(m.config.Timing.DecisionTimeout, m.round.number) + m.loadDelay
 	m.loadBlock(peer, message.Manifest, message.Polka == nil)
 }
 

@@ -34,7 +34,7 @@ func (m *Machine) castVote(statement types.Statement) {
 	}
 	own := &ownVote{
 		vote: vote, collectorCount: m.config.Timing.CollectorCount,
-		retryAt: m.getNow() + m.config.Timing.RetryDelay,
+		retryAt: m.getNow() + m.config.Timing.RetryDelay + m.loadDelay/2,
 	}
 	if !m.canVote() {
 		// Everyone learns of a fenced validator, so that a round which needs its vote ends at once.

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -15,6 +16,13 @@ func (r *Replica) postAt(height types.Height, event func()) {
 			event()
 		}
 	})
+}
+
+func (r *Replica) handlePart(part broadcast.Part) {
+	r.assembler.HandlePart(part)
+	if !part.IsPulled {
+		r.post(func() { r.machine.HandleStreamedPart(consensus.Position{Height: part.Height, Round: part.Round}) })
+	}
 }
 
 func (r *Replica) handleBuilt(position consensus.Position, slices []*types.Slice, evidence []types.Evidence) {

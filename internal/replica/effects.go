@@ -91,7 +91,7 @@ func (r *Replica) enterRound(effect consensus.EnterRound) {
 	position := effect.Position
 	if position.Round > 0 {
 		r.counters.LostRoundCount++
-		r.config.Logger.Info("entered round", "height", position.Height, "round", position.Round,
+		r.config.Logger.Info("entered round", "height", position.Height, "round", position.Round, "checked_blocks", len(r.height.blocks),
 			"proposer", r.view.Validators.GetValidator(r.view.GetProposer(position.Round)).Name)
 	}
 	for _, payloadHash := range effect.DroppedBlocks {

@@ -130,7 +130,7 @@ func (r *Replica) buildServices() (err error) {
 	broadcastConfig := r.config.Broadcast
 	broadcastConfig.Loop, broadcastConfig.Network = r.config.NewLoop(), r.config.Network
 	broadcastConfig.ChainID, broadcastConfig.NodeKey = chainID, r.config.NodeKey
-	broadcastConfig.OnPart = func(part broadcast.Part) { r.assembler.HandlePart(part) }
+	broadcastConfig.OnPart = r.handlePart
 	r.Broadcast = broadcast.New(broadcastConfig)
 	if r.Evidence, err = r.openEvidence(); err != nil {
 		return err
