@@ -31,7 +31,8 @@ type delivery struct {
 	pendingCount int
 	attempts     []*attempt
 	events       chan attemptEvent
-	lastNode     *node
+	// previousNodes holds each node that has had an attempt once, the latest last.
+	previousNodes []*node
 	// stallCount makes each further attempt wait longer, so that resends do not feed an overload.
 	stallCount int
 	lastErr    error
@@ -78,15 +79,16 @@ func (d *delivery) sendDueBatches() {
 	if len(due) == 0 {
 		return
 	}
-	if d.counters.submissions.Add(1); d.lastNode != nil {
+	if d.counters.submissions.Add(1); len(d.previousNodes) > 0 {
 		d.counters.resends.Add(1)
 	}
-	d.lastNode = d.pool.selectEntryNode(d.lastNode)
+	entryNode := d.pool.selectEntryNode(d.previousNodes)
+	d.recordLatestNode(entryNode)
 	// The first resend is not slowed down: two nodes of one machine fail together.
 	slowdown := min(max(d.stallCount-1, 0), 5)
 	ctx, cancel := context.WithCancel(d.lifetime)
 	a := &attempt{
-		node: d.lastNode, batches: due, cancel: cancel, startTime: now,
+		node: entryNode, batches: due, cancel: cancel, startTime: now,
 		answerTime: now.Add((d.pool.getHedgeDelay() + time.Duration(len(due))*signatureCheckTime) << slowdown),
 	}
 	if verifiedHeight > 0 {
@@ -97,6 +99,10 @@ func (d *delivery) sendDueBatches() {
 	}
 	d.attempts = append(d.attempts, a)
 	go d.runAttempt(ctx, a, d.events)
+}
+
+func (d *delivery) recordLatestNode(n *node) {
+	d.previousNodes = append(excludeNodes(d.previousNodes, []*node{n}), n)
 }
 
 func (d *delivery) handleEvent(event attemptEvent) {
@@ -225,7 +231,8 @@ func (d *delivery) abandonAttempt(a *attempt, isSilent bool) {
 	} else if a.node.isHealthy() {
 		a.node.avoidAsEntry()
 	}
-	a.isAbandoned, d.lastNode = true, a.node
+	a.isAbandoned = true
+	d.recordLatestNode(a.node)
 	d.stallCount++
 	for _, batch := range a.batches {
 		if batch.attempt == a {

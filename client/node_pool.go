@@ -122,18 +122,31 @@ func (p *nodePool) getEntryNodes() []*node {
 	return nodes
 }
 
-// selectEntryNode rotates through the entry nodes, or through all nodes if none is healthy. It
-// returns previous only if there is no other.
-func (p *nodePool) selectEntryNode(previous *node) *node {
+// selectEntryNode rotates through the entry nodes, or through all nodes if none is healthy. previousNodes
+// have had the same batches, the latest last. It returns one of them only once the avoided nodes have had the
+// batches too, because a node that was slow once may be the only one that works.
+func (p *nodePool) selectEntryNode(previousNodes []*node) *node {
 	nodes := p.getEntryNodes()
 	if len(nodes) == 0 {
 		nodes = p.nodes
 	}
-	index := int(p.selectionCount.Add(1) % uint64(len(nodes)))
-	if nodes[index] == previous {
-		index = (index + 1) % len(nodes)
+	candidates := excludeNodes(nodes, previousNodes)
+	if len(candidates) == 0 {
+		candidates = slices.DeleteFunc(excludeNodes(p.nodes, previousNodes), func(n *node) bool { return !n.isHealthy() || !n.isAvoidedAsEntry() })
 	}
-	return nodes[index]
+	if len(candidates) == 0 {
+		return findLeastRecentNode(nodes, previousNodes)
+	}
+	return candidates[p.selectionCount.Add(1)%uint64(len(candidates))]
+}
+
+// findLeastRecentNode returns the first of previousNodes that is healthy or among entryNodes.
+func findLeastRecentNode(entryNodes, previousNodes []*node) *node {
+	return previousNodes[slices.IndexFunc(previousNodes, func(n *node) bool { return n.isHealthy() || slices.Contains(entryNodes, n) })]
+}
+
+func excludeNodes(nodes, excludedNodes []*node) []*node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return slices.Contains(excludedNodes, n) })
 }
 
 // recordResponseTime updates the moving average. An update that loses a race is dropped.
