@@ -80,7 +80,7 @@ func TestSubmitRefusesOrReportsEveryRow(t *testing.T) {
 	}
 	expectText(t, submit(2, "101,201,1,USD,a,\n101,201,-1,USD,b,\n").Stderr, "line 3", "negative", "nothing was sent")
 	expectText(t, submit(2, "101,201,1,USD,a,\n102,201,1,USD,a,\n").Stderr, "line 3", "repeated from line 2")
-	submit(2, "101,201,1,USD,a,\n", "--out", filepath.Join(t.TempDir(), "absent", "results.csv"))
+	submit(2, "101,201,1,USD,a,\n", "--out", filepath.Join(writeTemporaryFile(t, "not-a-directory", ""), "results.csv"))
 	expectText(t, submit(0, "101,201,92233720368547758.07,USD,a,\n101,201,92233720368547758.07,usd,b,\n101,201,1,USD,c,\n", "--dry-run").Stdout,
 		"184467440737095517.14", "Nothing was sent")
 	payments := writeTemporaryFile(t, "payments.csv", paymentHeader+"101,201,1,USD,a,\n")
