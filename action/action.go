@@ -35,20 +35,20 @@ type Action interface {
 
 // actionKinds is indexed by the kind byte. New kinds are appended; a number never changes.
 var actionKinds = kindTable[Action]{
-	1:  {name: "set_keys", roles: types.RoleAdmin, create: create[SetKeys, Action]},
-	2:  {name: "open_accounts", roles: types.RoleAdmin, create: create[OpenAccounts, Action]},
-	3:  {name: "close_account", roles: types.RoleAdmin, create: create[CloseAccount, Action]},
-	4:  {name: "mint", roles: types.RoleAdmin, create: create[Mint, Action]},
-	5:  {name: "burn", roles: types.RoleAdmin, create: create[Burn, Action]},
-	6:  {name: "post_bond", roles: types.RoleAdmin, create: create[PostBond, Action]},
-	7:  {name: "withdraw_bond", roles: types.RoleAdmin, create: create[WithdrawBond, Action]},
-	8:  {name: "rotate_validator", roles: types.RoleAdmin, create: create[RotateValidator, Action]},
-	9:  {name: "retire_validator", roles: types.RoleAdmin, create: create[RetireValidator, Action]},
-	10: {name: "set_approval_threshold", roles: types.RoleAdmin, create: create[SetApprovalThreshold, Action]},
-	11: {name: "post_group", roles: types.RoleSubmit, create: create[PostGroup, Action]},
-	12: {name: "approve_group", roles: types.RoleApprove, create: create[ApproveGroup, Action]},
-	13: {name: "withdraw_group", roles: types.RoleSubmit | types.RoleApprove, create: create[WithdrawGroup, Action]},
-	14: {name: "enact", roles: types.RoleAdmin | types.RoleSubmit, create: create[Enact, Action]},
+	1:  {name: "set_keys", roles: types.RoleAdmin, create: newValue[SetKeys, Action]},
+	2:  {name: "open_accounts", roles: types.RoleAdmin, create: newValue[OpenAccounts, Action]},
+	3:  {name: "close_account", roles: types.RoleAdmin, create: newValue[CloseAccount, Action]},
+	4:  {name: "mint", roles: types.RoleAdmin, create: newValue[Mint, Action]},
+	5:  {name: "burn", roles: types.RoleAdmin, create: newValue[Burn, Action]},
+	6:  {name: "post_bond", roles: types.RoleAdmin, create: newValue[PostBond, Action]},
+	7:  {name: "withdraw_bond", roles: types.RoleAdmin, create: newValue[WithdrawBond, Action]},
+	8:  {name: "rotate_validator", roles: types.RoleAdmin, create: newValue[RotateValidator, Action]},
+	9:  {name: "retire_validator", roles: types.RoleAdmin, create: newValue[RetireValidator, Action]},
+	10: {name: "set_approval_threshold", roles: types.RoleAdmin, create: newValue[SetApprovalThreshold, Action]},
+	11: {name: "post_group", roles: types.RoleSubmit, create: newValue[PostGroup, Action]},
+	12: {name: "approve_group", roles: types.RoleApprove, create: newValue[ApproveGroup, Action]},
+	13: {name: "withdraw_group", roles: types.RoleSubmit | types.RoleApprove, create: newValue[WithdrawGroup, Action]},
+	14: {name: "enact", roles: types.RoleAdmin | types.RoleSubmit, create: newValue[Enact, Action]},
 }
 
 // Encode returns the payload of an action batch. It fails for a value that Decode would refuse.
@@ -56,7 +56,7 @@ func Encode(value Action) ([]byte, error) {
 	encoder := &visitor{buffer: []byte{formatVersion}}
 	actionKinds.visitValue(encoder, &value, Action.visitAction)
 	if len(encoder.buffer) > types.MaxActionBytes {
-		encoder.check(fmt.Errorf("action has %d bytes, the limit is %d", len(encoder.buffer), types.MaxActionBytes))
+		encoder.recordError(fmt.Errorf("action has %d bytes, the limit is %d", len(encoder.buffer), types.MaxActionBytes))
 	}
 	return encoder.buffer, encoder.err
 }

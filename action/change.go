@@ -17,19 +17,19 @@ type Change interface {
 
 // changeKinds is indexed by the kind byte. New kinds are appended; a number never changes.
 var changeKinds = kindTable[Change]{
-	1:  {name: "admit_firm", create: create[AdmitFirm, Change]},
-	2:  {name: "suspend_firm", create: create[SuspendFirm, Change]},
-	3:  {name: "reinstate_firm", create: create[ReinstateFirm, Change]},
-	4:  {name: "remove_firm", create: create[RemoveFirm, Change]},
-	5:  {name: "add_validator", create: create[AddValidator, Change]},
-	6:  {name: "set_power", create: create[SetPower, Change]},
-	7:  {name: "register_asset", create: create[RegisterAsset, Change]},
-	8:  {name: "set_auditor", create: create[SetAuditor, Change]},
-	9:  {name: "replace_admin_keys", create: create[ReplaceAdminKeys, Change]},
-	10: {name: "set_parameter", create: create[SetParameter, Change]},
-	11: {name: "schedule_stop", create: create[ScheduleStop, Change]},
-	12: {name: "resolve_bond", create: create[ResolveBond, Change]},
-	13: {name: "set_account_allowance", create: create[SetAccountAllowance, Change]},
+	1:  {name: "admit_firm", create: newValue[AdmitFirm, Change]},
+	2:  {name: "suspend_firm", create: newValue[SuspendFirm, Change]},
+	3:  {name: "reinstate_firm", create: newValue[ReinstateFirm, Change]},
+	4:  {name: "remove_firm", create: newValue[RemoveFirm, Change]},
+	5:  {name: "add_validator", create: newValue[AddValidator, Change]},
+	6:  {name: "set_power", create: newValue[SetPower, Change]},
+	7:  {name: "register_asset", create: newValue[RegisterAsset, Change]},
+	8:  {name: "set_auditor", create: newValue[SetAuditor, Change]},
+	9:  {name: "replace_admin_keys", create: newValue[ReplaceAdminKeys, Change]},
+	10: {name: "set_parameter", create: newValue[SetParameter, Change]},
+	11: {name: "schedule_stop", create: newValue[ScheduleStop, Change]},
+	12: {name: "resolve_bond", create: newValue[ResolveBond, Change]},
+	13: {name: "set_account_allowance", create: newValue[SetAccountAllowance, Change]},
 }
 
 // AdmitFirm adds a firm without validators, accounts or bond. One of Keys must have the admin role.
@@ -42,7 +42,7 @@ func (c *AdmitFirm) visitChange(v *visitor) {
 	v.visitName(&c.Firm)
 	v.visitKeys(&c.Keys)
 	if slices.ContainsFunc(c.Keys, func(key types.FirmKey) bool { return key.Roles == 0 }) {
-		v.check(fmt.Errorf("a key of firm %q has no role", c.Firm))
+		v.recordError(fmt.Errorf("a key of firm %q has no role", c.Firm))
 	}
 }
 
@@ -164,9 +164,9 @@ func (c *SetParameter) visitChange(v *visitor) {
 	v.visitName(&c.Name)
 	visitInteger(v, "value", &c.Value, 0, types.MaxExactInteger)
 	if c.Name == "epoch_length" || c.Name == "reference_window" {
-		v.check(fmt.Errorf("parameter %s never changes after genesis", c.Name))
+		v.recordError(fmt.Errorf("parameter %s never changes after genesis", c.Name))
 	}
-	v.check(new(types.NewDefaultParameters()).SetValue(c.Name, c.Value))
+	v.recordError(new(types.NewDefaultParameters()).SetValue(c.Name, c.Value))
 }
 
 func (c *SetParameter) String() string { return fmt.Sprintf("set parameter %s to %d", c.Name, c.Value) }
@@ -209,7 +209,7 @@ func (c *ResolveBond) String() string {
 	if c.Amount == 0 {
 		return "release the frozen bond of firm " + c.Firm
 	}
-	return c.describe("forfeit %s to account %d") + " from the frozen bond of firm " + c.Firm + ", and release the rest"
+	return c.formatMovement("forfeit %s to account %d") + " from the frozen bond of firm " + c.Firm + ", and release the rest"
 }
 
 // SetAccountAllowance sets how many more accounts a firm may open.

@@ -78,7 +78,7 @@ func describeAmount(amount types.Amount, asset types.Asset) string {
 	return asset.FormatAmount(amount) + " " + asset.GetCode()
 }
 
-func (m *Movement) describe(format string) string {
+func (m *Movement) formatMovement(format string) string {
 	return fmt.Sprintf(format, describeAmount(m.Amount, m.Asset), m.Account)
 }
 
@@ -87,28 +87,30 @@ type Mint struct{ Movement }
 
 func (a *Mint) visitAction(v *visitor) { a.visitFields(v) }
 
-func (a *Mint) String() string { return a.describe("mint %s into account %d") }
+func (a *Mint) String() string { return a.formatMovement("mint %s into account %d") }
 
 // Burn destroys an amount of an asset that the firm issues, in an account of its own.
 type Burn struct{ Movement }
 
 func (a *Burn) visitAction(v *visitor) { a.visitFields(v) }
 
-func (a *Burn) String() string { return a.describe("burn %s from account %d") }
+func (a *Burn) String() string { return a.formatMovement("burn %s from account %d") }
 
 // PostBond moves an amount from an account of the firm to its bond.
 type PostBond struct{ Movement }
 
 func (a *PostBond) visitAction(v *visitor) { a.visitFields(v) }
 
-func (a *PostBond) String() string { return a.describe("post a bond of %s from account %d") }
+func (a *PostBond) String() string { return a.formatMovement("post a bond of %s from account %d") }
 
 // WithdrawBond moves an amount from the firm's bond to an account of its own.
 type WithdrawBond struct{ Movement }
 
 func (a *WithdrawBond) visitAction(v *visitor) { a.visitFields(v) }
 
-func (a *WithdrawBond) String() string { return a.describe("withdraw %s of the bond into account %d") }
+func (a *WithdrawBond) String() string {
+	return a.formatMovement("withdraw %s of the bond into account %d")
+}
 
 // RotateValidator replaces the keys and the address of the firm's validator with the same name, from
 // the next epoch whose set is not yet fixed. The validator keeps its power; Validator.Power is not used.

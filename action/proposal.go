@@ -27,7 +27,7 @@ func (p *Proposal) visitFields(v *visitor) {
 	})
 	// Otherwise fewer than two thirds of all firms could pass the other changes.
 	if p.GetAccusedFirm() != "" && len(p.Changes) > 1 {
-		v.check(errors.New("resolve_bond must be the only change of its proposal"))
+		v.recordError(errors.New("resolve_bond must be the only change of its proposal"))
 	}
 }
 
@@ -75,7 +75,7 @@ func (a *Enact) visitAction(v *visitor) {
 		v.visitBytes(vote.Key[:])
 		v.visitBytes(vote.Signature[:])
 		if firms[vote.Firm] {
-			v.check(fmt.Errorf("firm %q votes twice", vote.Firm))
+			v.recordError(fmt.Errorf("firm %q votes twice", vote.Firm))
 		}
 		firms[vote.Firm] = true
 	})

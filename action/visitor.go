@@ -24,8 +24,8 @@ func decodeWith[T any](data []byte, visit func(*visitor) T) (T, error) {
 	return codec.Decode(data, func(reader *codec.Reader) T { return visit(&visitor{reader: reader}) })
 }
 
-// check records the first broken rule.
-func (v *visitor) check(err error) {
+// recordError records the first broken rule.
+func (v *visitor) recordError(err error) {
 	switch {
 	case err == nil:
 	case v.reader != nil:
@@ -52,7 +52,7 @@ func visitInteger[T ~uint64](v *visitor, name string, value *T, minimum, maximum
 		*value = T(v.reader.ReadUint64())
 	}
 	if *value < minimum || *value > maximum {
-		v.check(fmt.Errorf("%s is %d, expected %d to %d", name, *value, minimum, maximum))
+		v.recordError(fmt.Errorf("%s is %d, expected %d to %d", name, *value, minimum, maximum))
 	}
 }
 
@@ -70,7 +70,7 @@ func visitList[T any](v *visitor, name string, elements *[]T, minCount, maxCount
 		})
 	}
 	if len(*elements) < minCount || len(*elements) > maxCount {
-		v.check(fmt.Errorf("%s has %d entries, expected %d to %d", name, len(*elements), minCount, maxCount))
+		v.recordError(fmt.Errorf("%s has %d entries, expected %d to %d", name, len(*elements), minCount, maxCount))
 	}
 }
 
@@ -92,7 +92,7 @@ func (v *visitor) visitText(value *string, validate func(string) error) {
 	} else {
 		*value = v.reader.ReadString(MaxTitleLength)
 	}
-	v.check(validate(*value))
+	v.recordError(validate(*value))
 }
 
 func (v *visitor) visitName(value *string) { v.visitText(value, types.ValidateName) }
@@ -103,12 +103,12 @@ func (v *visitor) visitAccount(value *types.AccountID) {
 
 func (v *visitor) visitAsset(value *types.Asset) {
 	visitField(v, value, (*types.Asset).AppendTo, types.ReadAsset)
-	v.check(value.Validate())
+	v.recordError(value.Validate())
 }
 
 func (v *visitor) visitValidator(value *types.Validator) {
 	visitField(v, value, (*types.Validator).AppendTo, types.ReadValidator)
-	v.check(errors.Join(value.Validate(), validatePrintable("address", value.Address, types.MaxAddressLength)))
+	v.recordError(errors.Join(value.Validate(), validatePrintable("address", value.Address, types.MaxAddressLength)))
 }
 
 func (v *visitor) visitKeys(keys *[]types.FirmKey) {
@@ -117,7 +117,7 @@ func (v *visitor) visitKeys(keys *[]types.FirmKey) {
 	})
 	for index, key := range *keys {
 		if key.Roles > types.KnownRoles || slices.ContainsFunc((*keys)[:index], func(earlier types.FirmKey) bool { return earlier.PublicKey == key.PublicKey }) {
-			v.check(fmt.Errorf("key %s is listed twice or has unknown roles", key.PublicKey))
+			v.recordError(fmt.Errorf("key %s is listed twice or has unknown roles", key.PublicKey))
 		}
 	}
 }
@@ -140,8 +140,8 @@ type kind[T any] struct {
 
 type kindTable[T any] []kind[T]
 
-// create returns a new Value as the interface T, which *Value implements.
-func create[Value, T any]() T { return any(new(Value)).(T) }
+// newValue returns a new Value as the interface T, which *Value implements.
+func newValue[Value, T any]() T { return any(new(Value)).(T) }
 
 func (t kindTable[T]) hasKind(number byte) bool { return number > 0 && int(number) < len(t) }
 
@@ -157,7 +157,7 @@ func (t kindTable[T]) visitValue(v *visitor, value *T, visitFields func(T, *visi
 		number[0] = t.findKind(*value)
 	}
 	if v.visitBytes(number[:]); !t.hasKind(number[0]) {
-		v.check(fmt.Errorf("unknown kind %d", number[0]))
+		v.recordError(fmt.Errorf("unknown kind %d", number[0]))
 		return
 	}
 	if v.reader != nil {

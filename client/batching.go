@@ -82,7 +82,7 @@ func (r *round) signAndDeliver(entries []*entry) {
 			for _, batch := range requestBatches {
 				r.signBatch(batch, checkedHeight)
 			}
-			r.deliver(requestBatches)
+			r.deliverBatches(requestBatches)
 		})
 	}
 }

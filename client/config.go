@@ -91,7 +91,7 @@ func LoadConfig(path string) (Config, error) {
 	if err != nil {
 		return Config{}, fmt.Errorf("client config %s: %w", path, err)
 	}
-	config, err := file.load(filepath.Dir(path))
+	config, err := file.loadFiles(filepath.Dir(path))
 	if err != nil {
 		return Config{}, fmt.Errorf("client config %s: %w", path, err)
 	}
@@ -118,7 +118,7 @@ func decodeConfigFile(data []byte) (*ConfigFile, error) {
 	return file, nil
 }
 
-func (f *ConfigFile) load(directory string) (Config, error) {
+func (f *ConfigFile) loadFiles(directory string) (Config, error) {
 	resolvePath := func(path string) string {
 		if filepath.IsAbs(path) {
 			return path

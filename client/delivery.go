@@ -40,7 +40,7 @@ type delivery struct {
 	rechecks []*entry
 }
 
-func (r *round) deliver(batches []*outgoingBatch) {
+func (r *round) deliverBatches(batches []*outgoingBatch) {
 	d := &delivery{round: r, batches: batches, pendingCount: len(batches), events: make(chan attemptEvent)}
 	ticker := time.NewTicker(reviewInterval)
 	defer ticker.Stop()

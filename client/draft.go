@@ -214,5 +214,5 @@ func (c *Client) SubmitDraft(ctx context.Context, draft *Draft) ([]Result, error
 	}
 	e := c.newJointEntry(&jointBatch{body: batch.BatchBody, signed: batch})
 	e.isNew = true // Each firm checked before it signed.
-	return waitForResults(ctx, func(done func([]Result)) error { return c.enqueue(ctx, e, done) })
+	return waitForResults(ctx, func(done func([]Result)) error { return c.enqueueEntry(ctx, e, done) })
 }

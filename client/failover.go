@@ -41,8 +41,8 @@ func getBackoff(failureCount int) time.Duration {
 	return min(minRetryDelay<<min(failureCount, 10), maxBackoff)
 }
 
-// run returns the first successful answer. It retries until ctx ends or the nodes refuse the request for good.
-func (r request[T]) run(ctx context.Context, pool *nodePool) (value T, err error) {
+// fetchAnswer returns the first successful answer. It retries until ctx ends or the nodes refuse the request for good.
+func (r request[T]) fetchAnswer(ctx context.Context, pool *nodePool) (value T, err error) {
 	for passCount := 0; ctx.Err() == nil; passCount++ {
 		var passErr error
 		if value, passErr = r.runPass(ctx, pool); passErr == nil || isPermanent(passErr) || (r.failsWithoutHistory && lacksHistory(passErr)) {
@@ -75,7 +75,7 @@ func (r request[T]) runPass(ctx context.Context, pool *nodePool) (value T, err e
 	askNodes := func(count int) {
 		for ; count > 0 && len(candidates) > 0; count, candidates = count-1, candidates[1:] {
 			startTimes[candidates[0]] = time.Now()
-			go r.ask(ctx, candidates[0], answers)
+			go r.askNode(ctx, candidates[0], answers)
 		}
 	}
 	hedgeDelay := pool.getHedgeDelay() + r.workTime
@@ -112,7 +112,7 @@ func (r request[T]) runPass(ctx context.Context, pool *nodePool) (value T, err e
 	return value, err
 }
 
-func (r request[T]) ask(ctx context.Context, n *node, answers chan<- answer[T]) {
+func (r request[T]) askNode(ctx context.Context, n *node, answers chan<- answer[T]) {
 	value, err := r.send(ctx, n)
 	if ctx.Err() != nil {
 		return

@@ -160,8 +160,8 @@ func (n *node) convertError(err error) error {
 	return fmt.Errorf("node %s: %w", n.URL, err)
 }
 
-// authorize adds a read credential for each of keys to header.
-func (n *node) authorize(header http.Header, chainID types.Hash, keys ...FirmKey) error {
+// addCredentials adds a read credential for each of keys to header.
+func (n *node) addCredentials(header http.Header, chainID types.Hash, keys ...FirmKey) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	now, texts := time.Now(), make([]string, len(keys))

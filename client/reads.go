@@ -122,7 +122,7 @@ func (c *Client) GetCommitProof(ctx context.Context, height types.Height) (*veri
 			return nil, err
 		}
 		return block.lightClient.NewCommitFile(&block.CommitProof), nil
-	}}.run(ctx, c.pool)
+	}}.fetchAnswer(ctx, c.pool)
 }
 
 // GetStatus asks the configured endpoint with url for its status, once. Nothing in it is verified.
@@ -147,7 +147,7 @@ func RunRead[T any](ctx context.Context, c *Client, read func(context.Context, S
 	defer cancel()
 	return request[T]{getCandidates: c.getReadNodes, send: func(ctx context.Context, n *node) (T, error) {
 		return read(ctx, n.Services)
-	}}.run(ctx, c.pool)
+	}}.fetchAnswer(ctx, c.pool)
 }
 
 // RunAuthorizedRead is RunRead for a call that needs the client's credentials. workTime is how much
@@ -174,11 +174,11 @@ func runQuery[M, T any](ctx context.Context, c *Client, workTime time.Duration, 
 	defer cancel()
 	return request[T]{getCandidates: c.getReadNodes, workTime: workTime, failsWithoutHistory: true, send: func(ctx context.Context, n *node) (value T, err error) {
 		call := connect.NewRequest(message)
-		if err := n.authorize(call.Header(), c.chainID, c.readKeys...); err != nil {
+		if err := n.addCredentials(call.Header(), c.chainID, c.readKeys...); err != nil {
 			return value, err
 		}
 		return read(ctx, n, call)
-	}}.run(ctx, c.pool)
+	}}.fetchAnswer(ctx, c.pool)
 }
 
 // getReadNodes returns the nodes that one of the client's firms trusts. Without a firm, it trusts all.

@@ -39,7 +39,7 @@ func (c *Client) checkReferences(ctx context.Context, f *firm, rows []*row, minH
 		send: func(ctx context.Context, n *node) (*zuvarov1.CheckReferencesResponse, error) {
 			c.counters.referenceChecks.Add(1)
 			call := connect.NewRequest(message)
-			if err := n.authorize(call.Header(), c.chainID, f.FirmKey); err != nil {
+			if err := n.addCredentials(call.Header(), c.chainID, f.FirmKey); err != nil {
 				return nil, err
 			}
 			response, err := n.Ledger.CheckReferences(ctx, call)
@@ -48,7 +48,7 @@ func (c *Client) checkReferences(ctx context.Context, f *firm, rows []*row, minH
 			}
 			return response.Msg, validateCheckResponse(message, response.Msg)
 		},
-	}.run(ctx, c.pool)
+	}.fetchAnswer(ctx, c.pool)
 	if err != nil {
 		return 0, fmt.Errorf("check the references of firm %q, which needs a trusted node that indexes it: %w", f.Firm, err)
 	}
@@ -92,7 +92,7 @@ func (c *Client) fetchLatestCommit(ctx context.Context, minHeight types.Height) 
 			return nil, fmt.Errorf("latest commit has height %d, expected at least %d", block.GetHeight(), minHeight)
 		}
 		return block, nil
-	}}.run(ctx, c.pool)
+	}}.fetchAnswer(ctx, c.pool)
 	return err
 }
 

@@ -89,7 +89,7 @@ func (c *Client) fetchReceipts(ctx context.Context, f *firm, rows []*row) ([]Res
 		workTime:      receiptReadTime * time.Duration(len(rows)) / maxReceiptRequestRows,
 		send: func(ctx context.Context, n *node) ([]Result, error) {
 			call := connect.NewRequest(message)
-			if err := n.authorize(call.Header(), c.chainID, f.FirmKey); err != nil {
+			if err := n.addCredentials(call.Header(), c.chainID, f.FirmKey); err != nil {
 				return nil, err
 			}
 			response, err := n.Ledger.GetReceipts(ctx, call)
@@ -98,7 +98,7 @@ func (c *Client) fetchReceipts(ctx context.Context, f *firm, rows []*row) ([]Res
 			}
 			return c.verifyReceipts(ctx, n, response.Msg, f.signer.Firm, references)
 		},
-	}.run(ctx, c.pool)
+	}.fetchAnswer(ctx, c.pool)
 }
 
 // verifyReceipts checks that response proves, for each of references, the one outcome that uses it.

@@ -27,7 +27,7 @@ func (c *Client) runRound(entries []*entry) {
 	ctx, cancel := context.WithTimeoutCause(c.lifetime, c.options.Timeout, ErrTimeout)
 	defer cancel()
 	r := &round{Client: c, ctx: ctx, startTime: time.Now()}
-	r.check(entries)
+	r.checkEntries(entries)
 	r.steps.Wait()
 }
 
@@ -70,9 +70,9 @@ func (r *round) planChecks(entries []*entry) (checks map[*firm]*firmCheck, unche
 	return checks, unchecked
 }
 
-// check runs the firms' reference checks in parallel. Checked entries go on together, so that they
+// checkEntries runs the firms' reference checks in parallel. Checked entries go on together, so that they
 // share requests, but wait at most one Linger for a slow firm.
-func (r *round) check(entries []*entry) {
+func (r *round) checkEntries(entries []*entry) {
 	checks, checked := r.planChecks(entries)
 	answers := make(chan *firmCheck, len(checks))
 	for f, check := range checks {
@@ -92,11 +92,11 @@ func (r *round) check(entries []*entry) {
 			checked = check.appendCheckedEntries(checked)
 		case <-stragglerTimeout:
 			ready := checked
-			r.steps.Go(func() { r.route(ready) })
+			r.steps.Go(func() { r.routeEntries(ready) })
 			checked, stragglerTimeout = nil, nil
 		}
 	}
-	r.route(checked)
+	r.routeEntries(checked)
 }
 
 // appendCheckedEntries applies the answer, and appends the entries that wait for no other firm.
@@ -112,8 +112,8 @@ func (f *firmCheck) appendCheckedEntries(checked []*entry) []*entry {
 	return checked
 }
 
-// route decides what follows from each entry's reference check.
-func (r *round) route(entries []*entry) {
+// routeEntries decides what follows from each entry's reference check.
+func (r *round) routeEntries(entries []*entry) {
 	var used, undecided []*entry
 	unused := entries[:0]
 	for _, e := range entries {
@@ -153,7 +153,7 @@ func (r *round) checkLater(entries []*entry, delay time.Duration) {
 	}
 	r.steps.Go(func() {
 		if wait.ForDelay(r.ctx, delay) == nil {
-			r.check(entries)
+			r.checkEntries(entries)
 			return
 		}
 		for _, e := range entries {

@@ -57,7 +57,7 @@ func (c *Client) Submit(ctx context.Context, rows []Transfer, done func([]Result
 	if err != nil {
 		return err
 	}
-	return c.enqueue(ctx, e, done)
+	return c.enqueueEntry(ctx, e, done)
 }
 
 // Settle is Submit, and waits for the results. If ctx ends first, the rows may still execute.
@@ -84,7 +84,7 @@ func (c *Client) SubmitAction(ctx context.Context, action Action) (Result, error
 	if e.rows[0].firm == nil {
 		return Result{}, errors.New("the client has no key with which to check the reference of the action's first signer")
 	}
-	results, err := waitForResults(ctx, func(done func([]Result)) error { return c.enqueue(ctx, e, done) })
+	results, err := waitForResults(ctx, func(done func([]Result)) error { return c.enqueueEntry(ctx, e, done) })
 	if err != nil {
 		return Result{}, err
 	}
@@ -114,7 +114,7 @@ func (c *Client) Flush(ctx context.Context) error {
 	return nil
 }
 
-func (c *Client) enqueue(ctx context.Context, e *entry, done func([]Result)) error {
+func (c *Client) enqueueEntry(ctx context.Context, e *entry, done func([]Result)) error {
 	if done == nil {
 		return errors.New("the done callback is nil")
 	}

@@ -66,8 +66,8 @@ func (k BLSPublicKey) Decompress() (BLSVerificationKey, error) {
 	return BLSVerificationKey{point: point}, nil
 }
 
-// parse returns nil unless the bytes are the uncompressed encoding of a finite point on the curve.
-func (s *BLSSignature) parse() *blst.P1Affine {
+// parsePoint returns nil unless the bytes are the uncompressed encoding of a finite point on the curve.
+func (s *BLSSignature) parsePoint() *blst.P1Affine {
 	const flagBits = 0xe0
 	if s[0]&flagBits != 0 {
 		return nil
@@ -82,7 +82,7 @@ func AggregateBLS(signatures []BLSSignature) (BLSSignature, error) {
 	}
 	points := make(blst.P1Affines, len(signatures))
 	for index := range signatures {
-		point := signatures[index].parse()
+		point := signatures[index].parsePoint()
 		if point == nil {
 			return BLSSignature{}, fmt.Errorf("BLS signature %d is not a finite point on the curve", index)
 		}
@@ -118,7 +118,7 @@ func verifyInDomain(domain []byte, checks []BLSCheck) bool {
 	pairing := blst.PairingCtx(true, domain)
 	for index := range checks {
 		check := &checks[index]
-		signature := check.Signature.parse()
+		signature := check.Signature.parsePoint()
 		if signature == nil || len(check.Keys) == 0 {
 			return false
 		}

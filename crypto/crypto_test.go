@@ -111,7 +111,7 @@ func TestBLSAggregateVerifiesOnlyForItsSignersAndMessage(t *testing.T) {
 		t.Fatalf("valid aggregate is refused: %v", err)
 	}
 	var compressed BLSSignature
-	copy(compressed[:], sum.parse().Compress())
+	copy(compressed[:], sum.parsePoint().Compress())
 	for name, check := range map[string]BLSCheck{
 		"other signers": {keys[1:], message, sum}, "other message": {keys[:4], []byte("other"), sum}, "no signer": {nil, message, sum},
 		"infinity": {keys[:4], message, BLSSignature{0x40}}, "zero": {keys[:4], message, BLSSignature{}}, "compressed": {keys[:4], message, compressed},

@@ -111,7 +111,7 @@ func DecodeBatch(data []byte) (*Batch, error) {
 	}
 	reader := codec.NewReader(data)
 	batch := &Batch{Bytes: data}
-	batch.read(reader, string(data))
+	batch.readFields(reader, string(data))
 	bodySize := reader.GetOffset()
 	reader.ReadFixed(len(batch.Signers) * signatureSize)
 	if err := reader.Finish(); err != nil {
@@ -125,12 +125,12 @@ func DecodeBatch(data []byte) (*Batch, error) {
 func DecodeBatchBody(data []byte) (*BatchBody, error) {
 	return codec.Decode(data, func(reader *codec.Reader) *BatchBody {
 		body := new(BatchBody)
-		body.read(reader, "")
+		body.readFields(reader, "")
 		return body
 	})
 }
 
-func (b *BatchBody) read(reader *codec.Reader, text string) {
+func (b *BatchBody) readFields(reader *codec.Reader, text string) {
 	reader.ExpectVersion("batch", batchVersion)
 	b.Kind, b.CheckedHeight = BatchKind(reader.ReadUint8()), ReadHeight(reader)
 	b.Signers = make([]Signer, reader.ReadCount(MaxBatchSigners, signerSize))
@@ -166,7 +166,7 @@ func (b *BatchBody) readTransfers(reader *codec.Reader, text string, maxCount in
 		reader.Fail("batch has no transfer")
 	}
 	for index := 0; index < len(b.Transfers) && reader.GetError() == nil; index++ {
-		b.Transfers[index].read(reader, text)
+		b.Transfers[index].readFields(reader, text)
 	}
 }
 

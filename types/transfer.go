@@ -58,13 +58,13 @@ func (t *Transfer) AppendTo(buffer []byte) []byte {
 
 // ReadTransfer reads a valid transfer.
 func ReadTransfer(reader *codec.Reader) (transfer Transfer) {
-	transfer.read(reader, "")
+	transfer.readFields(reader, "")
 	return transfer
 }
 
-// read decodes into t. A non-empty text is a copy of the reader's bytes, of which the reference
+// readFields decodes into t. A non-empty text is a copy of the reader's bytes, of which the reference
 // becomes a substring; that saves one allocation a row.
-func (t *Transfer) read(reader *codec.Reader, text string) {
+func (t *Transfer) readFields(reader *codec.Reader, text string) {
 	t.Debit, t.Credit = AccountID(reader.ReadUvarint()), AccountID(reader.ReadUvarint())
 	t.Amount = Amount(reader.ReadUvarint())
 	t.Asset.read(reader)

@@ -92,18 +92,18 @@ func CompareProofs(anchor *Anchor, first, second *ProofFile) (*EvidenceFile, Ver
 func CompareBranches(first, second *Branch) (*EvidenceFile, Verdict) {
 	search := strongestSearch{lastCommonHeight: findLastCommonHeight(first, second)}
 	for index := range min(len(first.cutoffs), len(second.cutoffs)) {
-		search.consider(first, first.cutoffs[index], second, second.cutoffs[index])
+		search.considerPair(first, first.cutoffs[index], second, second.cutoffs[index])
 	}
 	for _, final := range first.finals {
 		for _, others := range [][]*verifiedStatement{second.cutoffs, second.finals} {
 			for _, other := range others {
-				search.consider(first, final, second, other)
+				search.considerPair(first, final, second, other)
 			}
 		}
 	}
 	for _, final := range second.finals {
 		for _, cutoff := range first.cutoffs {
-			search.consider(first, cutoff, second, final)
+			search.considerPair(first, cutoff, second, final)
 		}
 	}
 	anchor := first.client.anchor
@@ -133,7 +133,7 @@ type strongestSearch struct {
 	file             *EvidenceFile
 }
 
-func (s *strongestSearch) consider(lowerBranch *Branch, lower *verifiedStatement, higherBranch *Branch, higher *verifiedStatement) {
+func (s *strongestSearch) considerPair(lowerBranch *Branch, lower *verifiedStatement, higherBranch *Branch, higher *verifiedStatement) {
 	if lower.Height > higher.Height {
 		lowerBranch, lower, higherBranch, higher = higherBranch, higher, lowerBranch, lower
 	}

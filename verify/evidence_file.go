@@ -72,11 +72,11 @@ func (f *EvidenceFile) Check(anchor *Anchor) Verdict {
 	if err := anchor.checkChainID(f.ChainID); err != nil {
 		return NewErrorVerdict(err)
 	}
-	first, err := f.First.verify(anchor)
+	first, err := f.First.verifyStatement(anchor)
 	if err != nil {
 		return NewErrorVerdict(fmt.Errorf("first statement: %w", err))
 	}
-	second, err := f.Second.verify(anchor)
+	second, err := f.Second.verifyStatement(anchor)
 	if err != nil {
 		return NewErrorVerdict(fmt.Errorf("second statement: %w", err))
 	}
@@ -86,7 +86,7 @@ func (f *EvidenceFile) Check(anchor *Anchor) Verdict {
 	return judgePair(first, second).newVerdict(anchor)
 }
 
-func (s *EvidenceSide) verify(anchor *Anchor) (*verifiedStatement, error) {
+func (s *EvidenceSide) verifyStatement(anchor *Anchor) (*verifiedStatement, error) {
 	client, err := anchor.FollowEpochProofs(s.EpochProofs)
 	if err != nil {
 		return nil, err

@@ -48,14 +48,14 @@ func (s *service) ReadFeed(ctx context.Context, request *connect.Request[zuvarov
 	}
 	// What was read before an error is returned; the next call starts at the cause and reports it.
 	firstCursor := page.cursor
-	if err := page.fill(ctx, request.Msg.Follow); err != nil && page.cursor == firstCursor {
+	if err := page.collectEntries(ctx, request.Msg.Follow); err != nil && page.cursor == firstCursor {
 		return nil, err
 	}
 	page.response.NextCursor = convertPosition(page.cursor)
 	return connect.NewResponse(page.response), nil
 }
 
-func (p *feedPage) fill(ctx context.Context, follow bool) error {
+func (p *feedPage) collectEntries(ctx context.Context, follow bool) error {
 	if follow && p.waitForHeight(ctx, p.cursor.Height) == nil {
 		return p.scanBlocks(ctx, p.History.GetHeight())
 	}

@@ -92,7 +92,7 @@ func (a *Archiver) ArchiveAndPrune(ctx context.Context) error {
 			return err
 		}
 	}
-	a.throttle.restart()
+	a.throttle.markWorkStart()
 	snapshotErr := a.archiveSnapshot(ctx)
 	for {
 		isArchived, archiveErr := a.archiveNextSegment(ctx)
@@ -238,14 +238,14 @@ func (a *Archiver) ensureSegment(ctx context.Context, heights store.Range) error
 	}
 	name := getSegmentName(heights)
 	return ensureObject(name, func() error {
-		return visitHeights(ctx, a.Bucket, a.LightClient, heights, heights.First, func(*store.Committed) error { return a.throttle.pause(ctx) })
+		return visitHeights(ctx, a.Bucket, a.LightClient, heights, heights.First, func(*store.Committed) error { return a.throttle.pauseIfDue(ctx) })
 	}, func() error {
 		if err := a.collectConfirms(ctx, heights); err != nil {
 			return err
 		}
 		return a.Bucket.WriteObject(ctx, name, func(writer io.Writer) error {
 			return writeSegment(writer, heights, func(height types.Height) (*entry, error) {
-				if err := a.throttle.pause(ctx); err != nil {
+				if err := a.throttle.pauseIfDue(ctx); err != nil {
 					return nil, err
 				}
 				return readStoredEntry(a.Store, height)

@@ -83,8 +83,8 @@ func (e *entry) decodeBlock() (*types.Block, error) {
 	return block, err
 }
 
-// authenticate checks the certificates, the body and the results, without executing the block.
-func (e *entry) authenticate(lightClient *verify.LightClient) (*store.Committed, error) {
+// verifyContent checks the certificates, the body and the results, without executing the block.
+func (e *entry) verifyContent(lightClient *verify.LightClient) (*store.Committed, error) {
 	if err := e.verifyCertificates(lightClient); err != nil {
 		return nil, err
 	}

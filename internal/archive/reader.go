@@ -64,7 +64,7 @@ func (r *Reader) ReadConfirm(height types.Height) (confirm *types.Aggregate, err
 // ReadCommitted implements store.Archive.
 func (r *Reader) ReadCommitted(height types.Height) (committed *store.Committed, err error) {
 	err = r.checkEntry(height, func(archived *entry) (err error) {
-		committed, err = archived.authenticate(r.lightClient)
+		committed, err = archived.verifyContent(r.lightClient)
 		return err
 	})
 	return committed, err
@@ -119,7 +119,7 @@ func visitHeights(
 			return err
 		}
 		for _, archived := range entries[max(firstHeight, frame.heights.First)-frame.heights.First:] {
-			committed, err := archived.authenticate(lightClient)
+			committed, err := archived.verifyContent(lightClient)
 			if err != nil {
 				return newSegmentError(segmentHeights, archived.GetHeight(), newInvalidError(err))
 			}

@@ -32,7 +32,7 @@ func CopyAccountsFile(ctx context.Context, source Source, writer io.Writer) erro
 // only the heights that pruning would keep. Restore never writes a voting state, so a validator rejoins
 // as after the loss of its disk. Calling it again continues an interrupted restore.
 func Restore(ctx context.Context, source Source, blockStore *store.Store, retainHeights uint64, logger *slog.Logger) (RestoreReport, error) {
-	opened, err := source.open(ctx)
+	opened, err := source.openArchive(ctx)
 	if err != nil {
 		return RestoreReport{}, err
 	}

@@ -19,12 +19,12 @@ type throttle struct {
 	workStart time.Time
 }
 
-func (t *throttle) restart() { t.workStart = time.Now() }
+func (t *throttle) markWorkStart() { t.workStart = time.Now() }
 
-// pause is called between units of work. It returns the error of ctx.
-func (t *throttle) pause(ctx context.Context) error {
+// pauseIfDue is called between units of work. It returns the error of ctx.
+func (t *throttle) pauseIfDue(ctx context.Context) error {
 	if workTime := time.Since(t.workStart); t.isEnabled && workTime >= minPause {
-		defer t.restart()
+		defer t.markWorkStart()
 		return wait.ForDelay(ctx, min(workTime, maxPause))
 	}
 	return ctx.Err()

@@ -33,7 +33,7 @@ type openArchive struct {
 	lightClient *verify.LightClient
 }
 
-func (s Source) open(ctx context.Context) (*openArchive, error) {
+func (s Source) openArchive(ctx context.Context) (*openArchive, error) {
 	lightClient, err := verify.NewLightClient(s.Genesis, s.Scheme)
 	if err != nil {
 		return nil, err
@@ -84,7 +84,7 @@ type Report struct {
 // Verify checks every certificate and batch signature, executes every block, and compares the results
 // and the snapshots. An error that concerns a height is a *HeightError for the first bad one.
 func Verify(ctx context.Context, source Source, options VerifyOptions) (Report, error) {
-	opened, err := source.open(ctx)
+	opened, err := source.openArchive(ctx)
 	if err != nil {
 		return Report{}, err
 	}
@@ -100,7 +100,7 @@ func Verify(ctx context.Context, source Source, options VerifyOptions) (Report, 
 	if err := v.loadFirstState(ctx); err != nil {
 		return v.report, err
 	}
-	if err := v.replay(ctx); err != nil {
+	if err := v.replayFrames(ctx); err != nil {
 		return v.report, err
 	}
 	if options.ToHeight > 0 {
@@ -142,8 +142,8 @@ type checkedFrame struct {
 	err     error
 }
 
-// replay executes frames in order, while other goroutines decode later ones and check their signatures.
-func (v *verifier) replay(ctx context.Context) error {
+// replayFrames executes frames in order, while other goroutines decode later ones and check their signatures.
+func (v *verifier) replayFrames(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	pending := make(chan chan checkedFrame, min(maxPendingFrames, runtime.GOMAXPROCS(0)))
 	heights := store.Range{First: v.report.FirstHeight, Last: v.report.TargetHeight}

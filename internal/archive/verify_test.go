@@ -184,7 +184,7 @@ func FuzzDecodeObjects(f *testing.F) {
 			if !bytes.Equal(decoded.appendTo(nil), data) {
 				t.Fatal("an entry has two encodings")
 			}
-			_, _ = decoded.authenticate(n.LightClient)
+			_, _ = decoded.verifyContent(n.LightClient)
 		}
 		for _, content := range [][]byte{data, appendTrailer(bytes.Clone(data))} {
 			segment := &segmentReader{Reader: &vfs.Reader{SectionReader: io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))}, heights: heights}

@@ -64,19 +64,19 @@ func (a *Assembler) SetView(view *schedule.View) {
 	a.config.Loop.Post(func() { a.work = &heightWork{view: view, parts: map[types.Hash]*part{}, stream: newStream()} })
 }
 
-// post runs task on the loop if height is still the current one.
-func (a *Assembler) post(height types.Height, task func(*heightWork)) {
+// postAtHeight runs task on the loop if height is still the current one.
+func (a *Assembler) postAtHeight(height types.Height, task func(*heightWork)) {
 	a.config.Loop.Post(func() {
 		if a.work.view.GetHeight() == height {
 			task(a.work)
-			a.advance()
+			a.advanceWork()
 		}
 	})
 }
 
 // EnterRound abandons the stream of an earlier round, and forgets droppedBlocks.
 func (a *Assembler) EnterRound(position consensus.Position, droppedBlocks []types.Hash) {
-	a.post(position.Height, func(work *heightWork) {
+	a.postAtHeight(position.Height, func(work *heightWork) {
 		if position.Round > work.round {
 			work.round, work.stream = position.Round, newStream()
 			work.loads = slices.DeleteFunc(work.loads, func(entry *load) bool { return slices.Contains(droppedBlocks, entry.payloadHash) })
@@ -92,7 +92,7 @@ func (a *Assembler) HandlePart(received broadcast.Part) {
 
 // addPart keeps content, and starts to prepare it if origin places it in the current round's stream.
 func (a *Assembler) addPart(origin broadcast.Part, content *part) {
-	a.post(origin.Height, func(work *heightWork) {
+	a.postAtHeight(origin.Height, func(work *heightWork) {
 		if work.parts[content.hash] == nil {
 			work.parts[content.hash] = content
 		}
@@ -105,7 +105,7 @@ func (a *Assembler) addPart(origin broadcast.Part, content *part) {
 
 // Load collects the parts of manifest, pulling missing ones from sources, and reports to OnChecked.
 func (a *Assembler) Load(manifest *types.Manifest, sources []transport.PeerID, isStreamed bool) {
-	a.post(manifest.Header.Context.Height, func(work *heightWork) {
+	a.postAtHeight(manifest.Header.Context.Height, func(work *heightWork) {
 		missing := slices.DeleteFunc(getPartHashes(manifest), func(hash types.Hash) bool { return work.parts[hash] != nil })
 		if len(missing) > 0 {
 			var delay time.Duration
@@ -120,7 +120,7 @@ func (a *Assembler) Load(manifest *types.Manifest, sources []transport.PeerID, i
 
 // LoadWhole is Load for a block that is already in memory, from the disk or from catch-up.
 func (a *Assembler) LoadWhole(block *types.Block) {
-	a.post(block.GetHeight(), func(work *heightWork) {
+	a.postAtHeight(block.GetHeight(), func(work *heightWork) {
 		for _, slice := range block.Slices {
 			if work.parts[slice.Hash] == nil {
 				work.parts[slice.Hash] = &part{hash: slice.Hash, data: slice.Bytes, slice: slice}
@@ -135,7 +135,7 @@ func (a *Assembler) LoadWhole(block *types.Block) {
 
 // Execute computes the result of a block that was reported valid, for OnExecuted.
 func (a *Assembler) Execute(height types.Height, payloadHash types.Hash) {
-	a.post(height, func(work *heightWork) {
+	a.postAtHeight(height, func(work *heightWork) {
 		if entry := work.findLoad(payloadHash); entry != nil && entry.check != nil && entry.check.Err == nil {
 			// A checked block fails only if its execution is stale, and then the height is over.
 			if result, err := entry.run.execution.Finish(entry.block); err == nil {
@@ -145,7 +145,7 @@ func (a *Assembler) Execute(height types.Height, payloadHash types.Hash) {
 	})
 }
 
-func (a *Assembler) advance() {
+func (a *Assembler) advanceWork() {
 	a.advanceStream(a.work)
 	for _, entry := range a.work.loads {
 		a.advanceLoad(a.work, entry)

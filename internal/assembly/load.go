@@ -48,9 +48,9 @@ func (a *Assembler) advanceLoad(work *heightWork, entry *load) {
 		}
 	}
 	for len(entry.run.slices) < len(hashes) {
-		if !a.extend(work, entry.run, hashes[len(entry.run.slices)]) {
+		if !a.extendRun(work, entry.run, hashes[len(entry.run.slices)]) {
 			if entry.run.err != nil {
-				a.report(work, entry, entry.run.err)
+				a.reportCheck(work, entry, entry.run.err)
 			}
 			return
 		}
@@ -58,7 +58,7 @@ func (a *Assembler) advanceLoad(work *heightWork, entry *load) {
 	block := &types.Block{Header: *header, Slices: entry.run.slices, Participation: entry.manifest.Participation}
 	if header.Payload.EvidenceRoot.IsZero() {
 		entry.block = block
-		a.report(work, entry, entry.run.execution.CheckBlock(block))
+		a.reportCheck(work, entry, entry.run.execution.CheckBlock(block))
 	} else if section := work.parts[header.Payload.EvidenceRoot]; section != nil {
 		a.checkWithEvidence(work, entry, block, section.data)
 	}
@@ -70,7 +70,7 @@ func (a *Assembler) checkWithEvidence(work *heightWork, entry *load, block *type
 		err = errors.New("evidence root is not zero, but the evidence list is empty")
 	}
 	if err != nil {
-		a.report(work, entry, err)
+		a.reportCheck(work, entry, err)
 		return
 	}
 	entry.block = block
@@ -78,10 +78,10 @@ func (a *Assembler) checkWithEvidence(work *heightWork, entry *load, block *type
 		if err = entry.run.execution.CheckBlock(block); err == nil {
 			err = a.config.Evidence.VerifyEvidence(work.view, block.Evidence)
 		}
-	}, func() { a.report(work, entry, err) })
+	}, func() { a.reportCheck(work, entry, err) })
 }
 
-func (a *Assembler) report(work *heightWork, entry *load, err error) {
+func (a *Assembler) reportCheck(work *heightWork, entry *load, err error) {
 	// Once the state has moved on, an error says nothing about the block.
 	if errors.Is(err, chain.ErrStaleExecution) || a.config.State.GetView() != work.view {
 		return

@@ -62,7 +62,7 @@ func (a *Assembler) prepareSlice(work *heightWork, entry *part) {
 		}
 	}, func() {
 		entry.slice, entry.err, entry.isPrepared = slice, err, true
-		a.advance()
+		a.advanceWork()
 	})
 }
 
@@ -79,8 +79,8 @@ type run struct {
 	err       error
 }
 
-// extend executes the slice with hash if it is ready, and reports whether it did. An invalid slice sets err.
-func (a *Assembler) extend(work *heightWork, target *run, hash types.Hash) bool {
+// extendRun executes the slice with hash if it is ready, and reports whether it did. An invalid slice sets err.
+func (a *Assembler) extendRun(work *heightWork, target *run, hash types.Hash) bool {
 	entry := work.parts[hash]
 	if entry == nil || !entry.isPrepared || target.err != nil {
 		return false
@@ -120,7 +120,7 @@ func (a *Assembler) advanceStream(work *heightWork) {
 	}
 	for {
 		hash, isKnown := current.hashes[uint32(len(current.run.slices))]
-		if !isKnown || !a.extend(work, current.run, hash) {
+		if !isKnown || !a.extendRun(work, current.run, hash) {
 			return
 		}
 	}

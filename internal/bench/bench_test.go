@@ -110,7 +110,7 @@ func TestRowsWithoutAReceiptHaveInfiniteLatency(t *testing.T) {
 		results[index] = result{unique.Make("settled"), 1, uint32(index), float32(index + 1)}
 	}
 	results[198].status = unique.Make("refused")
-	text, err := json.Marshal(summarize(&workload{rows: make([]row, len(results))}, results))
+	text, err := json.Marshal(summarizeResults(&workload{rows: make([]row, len(results))}, results))
 	const expected = `"executed_per_second":1000,"p50_ms":100.0,"p99_ms":198.0,"p999_ms":null,"max_ms":null,"refused_count":1,"unknown_count":1`
 	if err != nil || !strings.Contains(string(text), expected) {
 		t.Errorf("summary = %s, error = %v", text, err)

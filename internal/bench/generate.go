@@ -153,7 +153,7 @@ func (g *rowGenerator) drawTransfer(debitFirm, creditFirm int) types.Transfer {
 		// Log-normal with a median of 200.00.
 		Amount:    1 + types.Amount(20_000*math.Exp(1.5*g.random.NormFloat64())),
 		Asset:     population.assets[asset],
-		Reference: fmt.Sprintf("%016X", permute(g.options.Seed<<40+uint64(g.rowCount), 64)),
+		Reference: fmt.Sprintf("%016X", permuteBits(g.options.Seed<<40+uint64(g.rowCount), 64)),
 	}
 	switch failure := g.random.Float64() / g.options.FailureShare; {
 	case failure < 0.2:

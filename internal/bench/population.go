@@ -86,11 +86,11 @@ func (p *population) drawAccount(firm, asset int) types.AccountID {
 
 // getAccountID scatters account indexes over 12-digit identifiers, so that busy accounts are not neighbors.
 func getAccountID(index int) types.AccountID {
-	return types.AccountID(100_000_000_000 + permute(uint64(index), 39))
+	return types.AccountID(100_000_000_000 + permuteBits(uint64(index), 39))
 }
 
-// permute is a bijection on integers of bitCount bits.
-func permute(value uint64, bitCount uint) uint64 {
+// permuteBits is a bijection on integers of bitCount bits.
+func permuteBits(value uint64, bitCount uint) uint64 {
 	mask := uint64(math.MaxUint64) >> (64 - bitCount)
 	for _, oddMultiplier := range []uint64{0x9e3779b97f4a7c15, 0xbf58476d1ce4e5b9} {
 		value = (value + 1) * oddMultiplier & mask

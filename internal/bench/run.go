@@ -224,7 +224,7 @@ func (r *runner) measureReplay(parent context.Context) (*Summary, error) {
 	defer cancel(nil)
 	var faultTask, usageTask sync.WaitGroup
 	startTime, startCPUTime := time.Now(), getOwnCPUTime()
-	usageTask.Go(func() { r.usage.run(ctx) })
+	usageTask.Go(func() { r.usage.monitorUsage(ctx) })
 	faultTask.Go(func() {
 		if err := r.applyFaults(ctx, startTime); err != nil {
 			cancel(err)
@@ -246,11 +246,11 @@ func (r *runner) measureReplay(parent context.Context) (*Summary, error) {
 	r.usage.scrapeNodes(parent, r.cluster.Nodes)
 	blockIntervalMs := r.measureBlockInterval(parent, firstCommit)
 
-	summary, statistics := summarize(r.replay.workload, r.replay.results), r.client.GetStatistics()
-	summary.TransfersPerSignature = divide(float64(statistics.SignedRowCount), float64(statistics.SignatureCount))
+	summary, statistics := summarizeResults(r.replay.workload, r.replay.results), r.client.GetStatistics()
+	summary.TransfersPerSignature = computeRatio(float64(statistics.SignedRowCount), float64(statistics.SignatureCount))
 	summary.ValidatorCPUSeconds, summary.MaxValidatorRSSBytes, summary.MeasuredValidatorCount = r.usage.getTotals()
-	summary.ValidatorCPUSeconds = divide(summary.ValidatorCPUSeconds, 1)
-	summary.CoresPerValidator = divide(summary.ValidatorCPUSeconds, elapsed.Seconds()*float64(summary.MeasuredValidatorCount))
+	summary.ValidatorCPUSeconds = computeRatio(summary.ValidatorCPUSeconds, 1)
+	summary.CoresPerValidator = computeRatio(summary.ValidatorCPUSeconds, elapsed.Seconds()*float64(summary.MeasuredValidatorCount))
 	summary.ValidatorCount, summary.BlockIntervalMs = len(r.cluster.Nodes), blockIntervalMs
 	summary.ElapsedSeconds, summary.LoadCPUSeconds = elapsed.Round(time.Millisecond).Seconds(), loadCPUTime.Round(time.Millisecond).Seconds()
 	return summary, nil
@@ -285,7 +285,7 @@ func (r *runner) measureBlockInterval(ctx context.Context, first *verify.ProofFi
 		return 0
 	}
 	from, to := &first.Header, &last.Header
-	return divide(float64(to.Payload.Time)-float64(from.Payload.Time), float64(to.Context.Height)-float64(from.Context.Height))
+	return computeRatio(float64(to.Payload.Time)-float64(from.Payload.Time), float64(to.Context.Height)-float64(from.Context.Height))
 }
 
 // saveBalances reads the balances of the workload's accounts from the cluster and writes them to an output file.

@@ -53,7 +53,7 @@ type Summary struct {
 	ModelCheck string `json:"model_check"`
 }
 
-func summarize(w *workload, results []result) *Summary {
+func summarizeResults(w *workload, results []result) *Summary {
 	summary := &Summary{TransferCount: len(results), StatusCounts: map[string]int{}}
 	latencies := make([]float32, len(results))
 	executedCount, lastReceipt := 0, time.Duration(0)
@@ -70,7 +70,7 @@ func summarize(w *workload, results []result) *Summary {
 	summary.P999Ms, summary.MaxMs = getQuantile(latencies, 999), getQuantile(latencies, 1000)
 	summary.UnknownCount = summary.StatusCounts[statusUnknown]
 	summary.RefusedCount = len(results) - executedCount - summary.UnknownCount
-	summary.ExecutedPerSecond = divide(float64(executedCount), lastReceipt.Seconds())
+	summary.ExecutedPerSecond = computeRatio(float64(executedCount), lastReceipt.Seconds())
 	return summary
 }
 
@@ -83,8 +83,8 @@ func getReceiptOffset(w *workload, results []result, index int) time.Duration {
 	return w.rows[index].offset + time.Duration(float64(results[index].latencyMs)*float64(time.Millisecond))
 }
 
-// divide rounds to three decimal places, and gives 0 for a divisor of 0.
-func divide(dividend, divisor float64) float64 {
+// computeRatio rounds to three decimal places, and gives 0 for a divisor of 0.
+func computeRatio(dividend, divisor float64) float64 {
 	if divisor == 0 {
 		return 0
 	}
@@ -107,7 +107,7 @@ func (s *Summary) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "Blocks       one every %.0f ms\n", s.BlockIntervalMs)
 	fmt.Fprintf(output, "Validators   %d (%d measured), %.3f cores each, at most %d MB resident\n",
 		s.ValidatorCount, s.MeasuredValidatorCount, s.CoresPerValidator, s.MaxValidatorRSSBytes/1e6)
-	fmt.Fprintf(output, "Load         %.2f cores\n", divide(s.LoadCPUSeconds, s.ElapsedSeconds))
+	fmt.Fprintf(output, "Load         %.2f cores\n", computeRatio(s.LoadCPUSeconds, s.ElapsedSeconds))
 	fmt.Fprintf(output, "Model check  %s\n", s.ModelCheck)
 }
 

@@ -48,8 +48,8 @@ func newUsageMonitor(nodes []devnet.Node) *usageMonitor {
 	return &usageMonitor{nodes: nodes, usages: map[string]*nodeUsage{}, httpClient: &http.Client{Transport: transport, Timeout: scrapeTimeout}}
 }
 
-// run scrapes one node after another, evenly spaced, until ctx ends.
-func (m *usageMonitor) run(ctx context.Context) {
+// monitorUsage scrapes one node after another, evenly spaced, until ctx ends.
+func (m *usageMonitor) monitorUsage(ctx context.Context) {
 	ticker := time.NewTicker(scrapeInterval / time.Duration(len(m.nodes)))
 	defer ticker.Stop()
 	var scrapes sync.WaitGroup

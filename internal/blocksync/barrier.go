@@ -168,7 +168,7 @@ func (s *Syncer) checkQuery(query *barrierQuery) (types.Height, bool) {
 
 func (s *Syncer) handleBarrierRequest(client *peer, request *barrierRequest) {
 	if s.admitMessage(client) && s.config.IsRecovered() {
-		s.send(client, &barrierResponse{nonce: request.nonce, tip: max(s.getTip(), s.config.Store.GetTip())})
+		s.sendMessage(client, &barrierResponse{nonce: request.nonce, tip: max(s.getTip(), s.config.Store.GetTip())})
 	}
 }
 

@@ -136,7 +136,7 @@ func (s *Syncer) finishBlock(slot *blockSlot, err error) {
 	}
 	if height == s.GetTarget() && len(s.subscription.publishers) == 0 {
 		// The chain has moved on during the download.
-		s.send(source, &statusRequest{})
+		s.sendMessage(source, &statusRequest{})
 	}
 	s.advanceSync()
 }

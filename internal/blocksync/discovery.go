@@ -41,7 +41,7 @@ func (s *Syncer) handleHint(source *peer, height types.Height) {
 	s.config.Loop.PostAfter(hintDelay, func() {
 		source.isHintPending = false
 		if source.hintedTip > max(s.getTip(), source.claimedTip) {
-			s.send(source, &statusRequest{})
+			s.sendMessage(source, &statusRequest{})
 		}
 	})
 }
@@ -67,7 +67,7 @@ func (s *Syncer) probePeers(count int) {
 		if selected == nil {
 			return
 		}
-		s.send(selected, &statusRequest{})
+		s.sendMessage(selected, &statusRequest{})
 		asked = append(asked, selected)
 	}
 }

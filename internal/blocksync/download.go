@@ -56,7 +56,7 @@ func (p *peer) scaleTimeout(timeout time.Duration) time.Duration { return timeou
 func (p *peer) canDownload() bool { return p.downloadCount < maxPeerDownloads }
 
 func (s *Syncer) requestNextChunk(active *download) {
-	s.send(active.source, &chunkRequest{downloadID: active.id, key: active.key, chunkIndex: uint32(len(active.chunks))})
+	s.sendMessage(active.source, &chunkRequest{downloadID: active.id, key: active.key, chunkIndex: uint32(len(active.chunks))})
 	active.chunks = append(active.chunks, nil)
 }
 

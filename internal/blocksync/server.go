@@ -38,7 +38,7 @@ func (s *Syncer) handleStatusRequest(client *peer, request *statusRequest) {
 	if request.isSubscription && !s.addSubscriber(client) {
 		return
 	}
-	s.send(client, s.getStatus())
+	s.sendMessage(client, s.getStatus())
 }
 
 func (s *Syncer) getStatus() *statusResponse {
@@ -89,7 +89,7 @@ func (s *Syncer) serveNextRequest(client *peer) {
 	var response *chunkResponse
 	var readBytes int64
 	s.config.Loop.RunInBackground(func() { response, readBytes = s.readChunk(request) }, func() {
-		s.send(client, response)
+		s.sendMessage(client, response)
 		now, cost := s.config.Loop.GetMonotonicTime(), max(readBytes, minRequestBytes)
 		client.byteBudget.Spend(now, ratelimit.GetCost(cost, s.config.PeerBytesPerSecond))
 		s.server.totalBudget.Spend(now, ratelimit.GetCost(cost, s.config.TotalBytesPerSecond))

@@ -46,18 +46,18 @@ type publisher struct {
 func (s *Syncer) HandleConfirm(height types.Height, confirm types.Aggregate) {
 	s.config.Loop.Post(func() {
 		if s.hasSubscribers() {
-			s.publish(&confirmAnnouncement{height: height, confirm: confirm})
+			s.sendToSubscribers(&confirmAnnouncement{height: height, confirm: confirm})
 		}
 	})
 }
 
 func (s *Syncer) announceTip() {
 	if s.hasSubscribers() {
-		s.publish(s.getStatus())
+		s.sendToSubscribers(s.getStatus())
 	}
 }
 
-func (s *Syncer) publish(outgoing message) {
+func (s *Syncer) sendToSubscribers(outgoing message) {
 	payload := encodeMessage(outgoing)
 	for _, entry := range s.subscription.subscribers {
 		s.config.Network.Send(entry.client.id, transport.Sync, payload)
@@ -105,7 +105,7 @@ func (s *Syncer) renewSubscriptions(view *schedule.View, isSilent bool) {
 		state.publishers = append(state.publishers, &publisher{source: source})
 	}
 	for _, entry := range state.publishers {
-		s.send(entry.source, &statusRequest{isSubscription: true})
+		s.sendMessage(entry.source, &statusRequest{isSubscription: true})
 	}
 }
 

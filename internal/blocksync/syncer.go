@@ -179,7 +179,7 @@ func (s *Syncer) GetTarget() types.Height { return types.Height(s.target.Load())
 
 func (s *Syncer) getTip() types.Height { return s.config.GetView().GetHeight() - 1 }
 
-func (s *Syncer) send(recipient *peer, outgoing message) {
+func (s *Syncer) sendMessage(recipient *peer, outgoing message) {
 	s.config.Network.Send(recipient.id, transport.Sync, encodeMessage(outgoing))
 }
 

@@ -237,6 +237,6 @@ func (s *Service) getPeer(validatorIndex int) transport.PeerID {
 	return s.view.Validators.GetValidator(validatorIndex).NodeKey
 }
 
-func (s *Service) send(peer transport.PeerID, payload []byte) {
+func (s *Service) sendPayload(peer transport.PeerID, payload []byte) {
 	s.config.Network.Send(peer, transport.Broadcast, payload)
 }

@@ -168,7 +168,7 @@ func (s *Service) startPulls() {
 			if next.requestTime == 0 {
 				next.requestTime = s.config.Loop.GetMonotonicTime()
 			}
-			s.send(peer, (&requestMessage{key: next.key}).encode())
+			s.sendPayload(peer, (&requestMessage{key: next.key}).encode())
 			s.counters.requests.Add(1)
 		}
 		timeout := max(minRequestTimeout, 2*p.gapDelay) * time.Duration(1+next.attemptCount/attemptCycle)

@@ -74,5 +74,5 @@ func (s *Service) handleRequest(peer transport.PeerID, request *requestMessage) 
 		response.header, response.data = h, held.data
 		s.counters.servedParts.Add(1)
 	}
-	s.send(peer, response.encode())
+	s.sendPayload(peer, response.encode())
 }

@@ -71,7 +71,7 @@ func (s *Service) publishPart(round types.Round, index uint32, data []byte) {
 	for _, message := range messages {
 		payload := message.encode()
 		for _, target := range part.route.getTargets(message.shardIndex, rootPosition, s.isConnected) {
-			s.send(s.getPeer(target), payload)
+			s.sendPayload(s.getPeer(target), payload)
 			if len(messages) == 1 {
 				held.pushedPeers = append(held.pushedPeers, s.getPeer(target))
 			}
@@ -178,7 +178,7 @@ func (s *Service) relayShard(current *stream, targets []int, payload []byte) {
 	}
 	current.relayedBytes += len(targets) * len(payload)
 	for _, target := range targets {
-		s.send(s.getPeer(target), payload)
+		s.sendPayload(s.getPeer(target), payload)
 	}
 	s.counters.relayedMessages.Add(uint64(len(targets)))
 }

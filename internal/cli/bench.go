@@ -88,7 +88,7 @@ It exits with 1 unless every row has an answer and the ledger model agrees with 
 	flags.StringVar(&options.ReferencePrefix, "reference-prefix", "", "put `TEXT` before every reference, to rerun a workload on a used devnet")
 	flags.BoolVar(&options.KeepDevnet, "keep-devnet", false, "keep the local cluster's data in the output directory")
 	flags.StringVar(&profilePath, "cpu-profile", "", "write a CPU profile of this process to `FILE`")
-	cluster.register(flags)
+	cluster.registerFlags(flags)
 	registerEnvironmentFlag(flags, &options.Launch.Environment)
 	requireFlags(command, "workload", "out")
 	return command

@@ -23,7 +23,7 @@ type clusterFlags struct {
 	overrides       []string
 }
 
-func (f *clusterFlags) register(flags *pflag.FlagSet) {
+func (f *clusterFlags) registerFlags(flags *pflag.FlagSet) {
 	defaults := types.NewDefaultParameters()
 	flags.IntVar(&f.basePort, "base-port", 0, "first of three `PORT`s for each node (default: a free range; 7400 with --hosts)")
 	flags.DurationVar(&f.blockInterval, "block-interval", defaults.GetBlockInterval(), "time between blocks")

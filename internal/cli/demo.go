@@ -43,7 +43,7 @@ func newDemoCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := errors.Join((&demo{command, directory}).run(), os.RemoveAll(directory)); err != nil {
+			if err := errors.Join((&demo{command, directory}).runDemo(), os.RemoveAll(directory)); err != nil {
 				return err
 			}
 			fmt.Fprint(command.OutOrStdout(), demoNextSteps)
@@ -58,7 +58,7 @@ type demo struct {
 	directory string
 }
 
-func (d *demo) run() error {
+func (d *demo) runDemo() error {
 	output := d.command.OutOrStdout()
 	network, payments, receipts := filepath.Join(d.directory, "net"), filepath.Join(d.directory, "payments.csv"), filepath.Join(d.directory, "receipts")
 	if err := os.WriteFile(payments, []byte(demoPayments), 0o600); err != nil {

@@ -40,7 +40,7 @@ type devnetInitFlags struct {
 
 func newDevnetInitFlags(command *cobra.Command) *devnetInitFlags {
 	f := &devnetInitFlags{flagSet: pflag.NewFlagSet("init", pflag.ContinueOnError)}
-	f.register(f.flagSet)
+	f.registerFlags(f.flagSet)
 	f.flagSet.IntVar(&f.validatorCount, "validators", 4, "number of generated validators, of unequal power")
 	f.flagSet.StringVar(&f.validatorsPath, "validators-file", "", "`CSV` with the columns validator, firm, power")
 	f.flagSet.StringVar(&f.accountsPath, "accounts", "", "`CSV` with the columns account, firm, asset, balance (default: sample accounts)")

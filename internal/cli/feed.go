@@ -36,7 +36,7 @@ JSON lines. It stops at the current end of the chain unless --follow is set.
 --cursor-file is updated after each page is written, so the next run continues with no gap. Only a
 crash between the two repeats that page; height, index and direction identify an entry.`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return f.run(command) },
+		RunE: func(command *cobra.Command, _ []string) error { return f.readFeed(command) },
 	}
 	f.clientFlags = addClientFlags(command, defaultReadTimeout)
 	command.Flags().StringVar(&f.firm, "firm", "", "`NAME` of the firm that owns the accounts")
@@ -48,7 +48,7 @@ crash between the two repeats that page; height, index and direction identify an
 	return command
 }
 
-func (f *feedReader) run(command *cobra.Command) error {
+func (f *feedReader) readFeed(command *cobra.Command) error {
 	if err := f.loadCursor(); err != nil {
 		return newUsageError(fmt.Errorf("--cursor-file %s: %w", f.cursorPath, err))
 	}

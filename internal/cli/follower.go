@@ -34,7 +34,7 @@ never votes. Start it with zuvaro node --home DIR.
 A follower sees every transfer. Validators admit it if its node key is an auditor key, or a key with
 the follow role of a firm that runs a validator.`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return s.run(command) },
+		RunE: func(command *cobra.Command, _ []string) error { return s.createHome(command) },
 	}
 	addDirectoryFlag(command, &s.homeDirectory, "home", "`DIR` to create")
 	addFileFlag(command, &s.genesisPath, "genesis", "json", "genesis `FILE` of the chain")
@@ -47,7 +47,7 @@ the follow role of a firm that runs a validator.`,
 	return newCommandGroup("follower", "Set up a non-voting node for an auditor or a back office", command)
 }
 
-func (s *followerSetup) run(command *cobra.Command) error {
+func (s *followerSetup) createHome(command *cobra.Command) error {
 	settings, seed, err := s.buildConfig()
 	if err != nil {
 		return newUsageError(err)

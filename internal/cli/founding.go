@@ -129,7 +129,7 @@ func newFoundingRegisterCommand() *cobra.Command {
 		Long: "Writes FIRM" + registrationSuffix + ", which is public, and FIRM" + accountsSuffix + `, which only the
 other founders may see: it has the firm's opening balances and its part of the salt seed.`,
 		Args: cobra.NoArgs,
-		RunE: runOffline(func(command *cobra.Command, _ []string) error { return s.run(command) }),
+		RunE: runOffline(func(command *cobra.Command, _ []string) error { return s.createRegistration(command) }),
 	}
 	s.readCharter, s.readKey = addCharterFlag(command), addAdminKeyFlag(command)
 	flags := command.Flags()
@@ -144,7 +144,7 @@ other founders may see: it has the firm's opening balances and its part of the s
 	return command
 }
 
-func (s *registrationSetup) run(command *cobra.Command) error {
+func (s *registrationSetup) createRegistration(command *cobra.Command) error {
 	charter, err := s.readCharter()
 	if err != nil {
 		return err

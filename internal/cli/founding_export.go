@@ -29,7 +29,7 @@ func newFoundingExportCommand() *cobra.Command {
 		Long: `Writes ` + charterFileName + ` and ` + accountsFileName + ` for a chain that continues the balances, bonds and firms of
 this one under a new chain id. The same height and flags give the same files on every node.`,
 		Args: cobra.NoArgs,
-		RunE: runOffline(func(command *cobra.Command, _ []string) error { return e.run(command) }),
+		RunE: runOffline(func(command *cobra.Command, _ []string) error { return e.exportState(command) }),
 	}
 	addDirectoryFlag(command, &e.homeDirectory, "home", "home `DIR` of a stopped node")
 	addDirectoryFlag(command, &e.outputDirectory, "out", "`DIR` to create")
@@ -42,7 +42,7 @@ this one under a new chain id. The same height and flags give the same files on 
 	return command
 }
 
-func (e *successorExport) run(command *cobra.Command) error {
+func (e *successorExport) exportState(command *cobra.Command) error {
 	for _, text := range e.forfeitures {
 		firm, account, err := splitAssignment(text, "FIRM=ACCOUNT")
 		if err == nil {

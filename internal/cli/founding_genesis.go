@@ -30,7 +30,7 @@ func newFoundingAssembleCommand() *cobra.Command {
 		Short: "Check all registrations, and write " + genesisFileName + " and " + accountsFileName,
 		Long:  "Everyone who runs it gets the same files. Each firm's FIRM" + accountsSuffix + " must be beside its registration.",
 		Args:  cobra.MinimumNArgs(1),
-		RunE:  runOffline(a.run),
+		RunE:  runOffline(a.assembleGenesis),
 	}
 	a.readCharter = addCharterFlag(command)
 	addDirectoryFlag(command, &a.outputDirectory, "out", "`DIR` to write to, such as a validator's home")
@@ -39,7 +39,7 @@ func newFoundingAssembleCommand() *cobra.Command {
 	return command
 }
 
-func (a *genesisAssembly) run(command *cobra.Command, paths []string) error {
+func (a *genesisAssembly) assembleGenesis(command *cobra.Command, paths []string) error {
 	charter, err := a.readCharter()
 	if err != nil {
 		return err

@@ -54,7 +54,7 @@ Exit status 1: some rows did not settle, or their outcome is unknown.
 Exit status 2: the file or the arguments were refused, and nothing was sent.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.FixedCompletions([]string{"csv", "tsv", "txt"}, cobra.ShellCompDirectiveFilterFileExt),
-		RunE:              func(_ *cobra.Command, arguments []string) error { return s.run(arguments[0]) },
+		RunE:              func(_ *cobra.Command, arguments []string) error { return s.submitFile(arguments[0]) },
 	}
 	s.clientFlags = addClientFlags(s.command, 0)
 	addFileFlag(s.command, &s.resultsPath, "out", "csv", "write each row's result to this `CSV`")
@@ -64,7 +64,7 @@ Exit status 2: the file or the arguments were refused, and nothing was sent.`,
 	return s.command
 }
 
-func (s *transferSubmission) run(path string) error {
+func (s *transferSubmission) submitFile(path string) error {
 	c, clientConfig, err := s.clientFlags.openClient()
 	if err != nil {
 		return err

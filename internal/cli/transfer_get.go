@@ -26,7 +26,7 @@ func newTransferGetCommand() *cobra.Command {
 		Use:   "get {--firm NAME --reference TEXT | --position HEIGHT:INDEX}",
 		Short: "Fetch and verify the receipt of a transfer",
 		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return l.run(command) },
+		RunE:  func(command *cobra.Command, _ []string) error { return l.printTransfer(command) },
 	}
 	l.clientFlags = addClientFlags(command, defaultReadTimeout)
 	command.Flags().StringVar(&l.firm, "firm", "", "`NAME` of the firm that signed the transfer")
@@ -40,7 +40,7 @@ func newTransferGetCommand() *cobra.Command {
 	return command
 }
 
-func (l *transferLookup) run(command *cobra.Command) error {
+func (l *transferLookup) printTransfer(command *cobra.Command) error {
 	c, _, err := l.clientFlags.openClient()
 	if err != nil {
 		return err

@@ -34,7 +34,7 @@ func (r *Runner) Stop() {
 	r.mutex.Lock()
 	r.isStopped.Store(true)
 	r.mutex.Unlock()
-	r.wake()
+	r.wakeLoop()
 	r.goroutines.Wait()
 }
 
@@ -52,7 +52,7 @@ func (r *Runner) runTasks() {
 	}
 }
 
-func (r *Runner) wake() {
+func (r *Runner) wakeLoop() {
 	select {
 	case r.wakeup <- struct{}{}:
 	default:
@@ -66,19 +66,19 @@ func (r *Runner) GetMonotonicTime() time.Duration { return time.Since(processSta
 func (r *Runner) GetWallTime() types.Time { return types.NewTime(time.Now()) }
 
 // Post implements Loop.
-func (r *Runner) Post(task func()) { r.enqueue(task, false) }
+func (r *Runner) Post(task func()) { r.enqueueTask(task, false) }
 
 // TryPost implements Loop.
-func (r *Runner) TryPost(task func()) bool { return r.enqueue(task, true) }
+func (r *Runner) TryPost(task func()) bool { return r.enqueueTask(task, true) }
 
-func (r *Runner) enqueue(task func(), isBounded bool) bool {
+func (r *Runner) enqueueTask(task func(), isBounded bool) bool {
 	r.mutex.Lock()
 	isAccepted := !r.isStopped.Load() && (!isBounded || len(r.tasks) < maxQueuedTasks)
 	if isAccepted {
 		r.tasks = append(r.tasks, task)
 	}
 	r.mutex.Unlock()
-	r.wake()
+	r.wakeLoop()
 	return isAccepted
 }
 

@@ -133,8 +133,8 @@ func (s *Service) startFoldJob(section *evidence.Section, payer *source, leader 
 		job.shares = append(job.shares, member.Aggregate)
 		s.scheduler.isSubmissionJobRunning = s.scheduler.isSubmissionJobRunning || (member.IsUrgent && member.Source == submissionSource)
 	}
-	payer.spend(now, 1)
-	s.runJob(job.run, func() { s.finishFoldJob(job, payer, members) })
+	payer.spendTokens(now, 1)
+	s.runJob(job.foldShares, func() { s.finishFoldJob(job, payer, members) })
 }
 
 func (s *Service) finishFoldJob(job *foldJob, payer *source, members []*evidence.Observation) {
@@ -142,7 +142,7 @@ func (s *Service) finishFoldJob(job *foldJob, payer *source, members []*evidence
 	s.metrics.signatureChecks.Add(float64(job.checkCount))
 	s.metrics.invalidStatements.Add(float64(len(job.invalidIndexes)))
 	for _, index := range job.invalidIndexes {
-		s.getSource(members[index].Source).spend(now, invalidCost)
+		s.getSource(members[index].Source).spendTokens(now, invalidCost)
 	}
 	isRelayed := !slices.ContainsFunc(members, func(member *evidence.Observation) bool { return !member.IsRelayed })
 	s.detector.RemoveUnverified(members)
@@ -155,7 +155,7 @@ func (s *Service) finishFoldJob(job *foldJob, payer *source, members []*evidence
 	}
 	// Quotas bound the work that yields evidence, so it is free.
 	if s.admittedCount > admittedCount {
-		payer.spend(now, -2)
+		payer.spendTokens(now, -2)
 	}
 }
 

@@ -94,7 +94,7 @@ func (s *Service) forwardDissent() {
 
 func (s *Service) sendDissent(view *schedule.View, statements []types.EvidenceStatement, peerCount int) {
 	for chunk := range slices.Chunk(statements, maxMessageItems) {
-		s.send(&Message{Dissent: chunk}, s.choosePeers(view, peerCount)...)
+		s.sendMessage(&Message{Dissent: chunk}, s.choosePeers(view, peerCount)...)
 	}
 }
 
@@ -119,7 +119,7 @@ func (s *Service) checkCatchUp(view *schedule.View, blockTime types.Time) {
 	// The delay lets the links to all peers come back.
 	s.config.Loop.PostAfter(2*dissentDelay, func() {
 		view := s.getSection().GetView()
-		s.send(&Message{ResyncAge: age}, s.choosePeers(view, math.MaxInt)...)
+		s.sendMessage(&Message{ResyncAge: age}, s.choosePeers(view, math.MaxInt)...)
 		s.sendDissent(view, s.listForwards(age), math.MaxInt)
 		s.gossip.unannounced = s.listPoolEntries()
 		s.announceNewEvidence()
@@ -128,9 +128,9 @@ func (s *Service) checkCatchUp(view *schedule.View, blockTime types.Time) {
 
 func (s *Service) handleResync(peer transport.PeerID, age time.Duration) {
 	for chunk := range slices.Chunk(s.listForwards(age), maxMessageItems) {
-		s.reply(&Message{Dissent: chunk}, peer)
+		s.sendReply(&Message{Dissent: chunk}, peer)
 	}
 	if entries := s.listPoolEntries(); len(entries) > 0 {
-		s.reply(&Message{Announced: s.summarize(s.sampleEntries(entries))}, peer)
+		s.sendReply(&Message{Announced: s.summarizeEntries(s.sampleEntries(entries))}, peer)
 	}
 }

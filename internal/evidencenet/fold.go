@@ -19,8 +19,8 @@ type foldJob struct {
 	checkCount     int
 }
 
-func (j *foldJob) run() {
-	j.bisect(0, len(j.shares))
+func (j *foldJob) foldShares() {
+	j.bisectShares(0, len(j.shares))
 	if len(j.verified) > 1 {
 		// Colluding keys can make a sum of valid parts the point at infinity, so it is checked too.
 		if sum, isValid := j.verifySum(j.verified); isValid {
@@ -29,14 +29,14 @@ func (j *foldJob) run() {
 	}
 }
 
-func (j *foldJob) bisect(start, end int) {
+func (j *foldJob) bisectShares(start, end int) {
 	if sum, isValid := j.verifySum(j.shares[start:end]); isValid {
 		j.verified = append(j.verified, sum)
 	} else if end-start == 1 {
 		j.invalidIndexes = append(j.invalidIndexes, start)
 	} else {
-		j.bisect(start, (start+end)/2)
-		j.bisect((start+end)/2, end)
+		j.bisectShares(start, (start+end)/2)
+		j.bisectShares((start+end)/2, end)
 	}
 }
 

@@ -51,7 +51,7 @@ func (s *Service) chargeBytes(peer transport.PeerID, byteCount int) bool {
 }
 
 func (s *Service) mutePeer(peer transport.PeerID, cause error) {
-	s.intake.mute(peer, s.config.Loop.GetMonotonicTime())
+	s.intake.mutePeer(peer, s.config.Loop.GetMonotonicTime())
 	s.metrics.mutedPeers.Inc()
 	s.logger.Info("peer sent an invalid evidence message", "peer", peer, "error", cause, "mute_duration", muteDuration)
 }
@@ -147,7 +147,7 @@ func (s *Service) sendDelayedRequests() {
 
 func (s *Service) sendRequests(peer transport.PeerID, summaries []evidence.Summary) {
 	for chunk := range slices.Chunk(summaries, maxMessageItems) {
-		s.send(&Message{Requested: chunk}, peer)
+		s.sendMessage(&Message{Requested: chunk}, peer)
 	}
 }
 
@@ -162,19 +162,19 @@ func (s *Service) handleRequests(peer transport.PeerID, summaries []evidence.Sum
 		}
 	})
 	for chunk := range slices.Chunk(list, maxMessageItems) {
-		s.reply(&Message{Evidence: chunk}, peer)
+		s.sendReply(&Message{Evidence: chunk}, peer)
 	}
 }
 
-// reply sends message at peer's expense.
-func (s *Service) reply(message *Message, peer transport.PeerID) {
+// sendReply sends message at peer's expense.
+func (s *Service) sendReply(message *Message, peer transport.PeerID) {
 	if s.chargeBytes(peer, 0) {
-		s.chargeBytes(peer, s.send(message, peer))
+		s.chargeBytes(peer, s.sendMessage(message, peer))
 	}
 }
 
-// send returns the size of the encoded message.
-func (s *Service) send(message *Message, peers ...transport.PeerID) int {
+// sendMessage returns the size of the encoded message.
+func (s *Service) sendMessage(message *Message, peers ...transport.PeerID) int {
 	payload := message.Encode()
 	for _, peer := range peers {
 		if peer != s.config.Self {
@@ -223,14 +223,14 @@ func (s *Service) announceNewEvidence() {
 	s.reportDiskError("sync pending evidence", s.pending.log.sync())
 	view := s.getSection().GetView()
 	peers := appendValidators(s.choosePeers(view, announceFanout), view, view.GetProposer(0), view.PredictNextProposer(0))
-	for chunk := range slices.Chunk(s.summarize(s.gossip.unannounced), maxMessageItems) {
-		s.send(&Message{Announced: chunk}, peers...)
+	for chunk := range slices.Chunk(s.summarizeEntries(s.gossip.unannounced), maxMessageItems) {
+		s.sendMessage(&Message{Announced: chunk}, peers...)
 	}
 	s.gossip.unannounced = nil
 	s.startTimer(&s.gossip.repeatTimer, repeatInterval, s.repeatAnnouncements)
 }
 
-func (s *Service) summarize(entries []*evidence.PoolEntry) (summaries []evidence.Summary) {
+func (s *Service) summarizeEntries(entries []*evidence.PoolEntry) (summaries []evidence.Summary) {
 	s.withPool(func(*evidence.Pool, *evidence.Section) {
 		for _, entry := range entries {
 			if len(entry.Identities) > 0 {
@@ -257,7 +257,7 @@ func (s *Service) repeatAnnouncements() {
 	if len(entries) == 0 {
 		return
 	}
-	s.send(&Message{Announced: s.summarize(s.sampleEntries(entries))}, s.choosePeers(s.getSection().GetView(), repeatFanout)...)
+	s.sendMessage(&Message{Announced: s.summarizeEntries(s.sampleEntries(entries))}, s.choosePeers(s.getSection().GetView(), repeatFanout)...)
 	s.startTimer(&s.gossip.repeatTimer, repeatInterval, s.repeatAnnouncements)
 }
 
@@ -284,5 +284,5 @@ func (s *Service) pushOverdue(view *schedule.View, rounds ...types.Round) {
 	for _, round := range rounds {
 		proposers = appendValidators(proposers, view, view.GetProposer(round))
 	}
-	s.send(message, proposers...)
+	s.sendMessage(message, proposers...)
 }

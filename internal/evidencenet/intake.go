@@ -44,7 +44,7 @@ func (s *Service) Observe(peer transport.PeerID, statement types.SignedStatement
 	if statement.Type == types.Timeout {
 		return
 	}
-	isAccepted, isFirst := s.intake.add(&evidence.Observation{
+	isAccepted, isFirst := s.intake.addObservation(&evidence.Observation{
 		EvidenceStatement: types.EvidenceStatement{SignedStatement: statement},
 		Source:            peer, IsVerified: isVerified,
 	})
@@ -55,7 +55,7 @@ func (s *Service) Observe(peer transport.PeerID, statement types.SignedStatement
 	}
 }
 
-func (i *intake) add(observation *evidence.Observation) (isAccepted, isFirst bool) {
+func (i *intake) addObservation(observation *evidence.Observation) (isAccepted, isFirst bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	switch {
@@ -89,8 +89,8 @@ func (i *intake) chargeBytes(peer transport.PeerID, now time.Duration, byteCount
 	return i.getByteBudget(peer, now).TrySpend(now, ratelimit.GetCost(byteCount, peerBytesPerSecond), peerBurstTime)
 }
 
-// mute puts peer's budget into debt for muteDuration.
-func (i *intake) mute(peer transport.PeerID, now time.Duration) {
+// mutePeer puts peer's budget into debt for muteDuration.
+func (i *intake) mutePeer(peer transport.PeerID, now time.Duration) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	budget := i.getByteBudget(peer, now)

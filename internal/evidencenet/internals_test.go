@@ -34,7 +34,7 @@ func TestFoldKeepsOnlySumsThatVerifyAsTheyAre(t *testing.T) {
 			job.shares = append(job.shares, chain.Sign(statement, validators, index))
 		}
 		test.alter(job.shares)
-		job.run()
+		job.foldShares()
 		if !slices.Equal(job.invalidIndexes, test.expectedInvalid) || len(job.verified) != 1 || job.verified[0].Signers.GetCount() != 8-len(test.expectedInvalid) {
 			t.Fatalf("%s: got invalid shares %v and sums %v", name, job.invalidIndexes, job.verified)
 		}

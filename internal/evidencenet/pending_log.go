@@ -68,7 +68,7 @@ func (s *Service) restorePending(section *evidence.Section, content pendingConte
 		}
 	}
 	for _, statement := range content.statements {
-		s.intake.add(&evidence.Observation{EvidenceStatement: statement, IsVerified: true})
+		s.intake.addObservation(&evidence.Observation{EvidenceStatement: statement, IsVerified: true})
 	}
 }
 

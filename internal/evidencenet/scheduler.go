@@ -84,7 +84,7 @@ const (
 	urgentShare     = 1
 )
 
-func (s *source) spend(now time.Duration, tokens float64) {
+func (s *source) spendTokens(now time.Duration, tokens float64) {
 	s.tokens.Spend(now, ratelimit.GetCost(tokens, s.limits.tokensPerSecond))
 }
 
@@ -191,9 +191,9 @@ func (s *Service) compareObservations(section *evidence.Section, source *source,
 			return false
 		}
 		source.uncompared[0], source.uncompared = nil, source.uncompared[1:]
-		source.spend(now, comparisonCost)
+		source.spendTokens(now, comparisonCost)
 		if observation.Height+1 >= section.GetFirstUnexpiredHeight() && !s.detector.IsCached(observation.Height) {
-			source.spend(now, diskReadCost)
+			source.spendTokens(now, diskReadCost)
 		}
 		s.handleObservation(section, observation)
 	}

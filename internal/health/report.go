@@ -94,7 +94,7 @@ func Diagnose(observation Observation) *Report {
 	}
 	report.ClockOffsetMs = selectByPower(members, report.AnsweringPower/2, func(m member) int64 { return m.ClockOffset.Milliseconds() })
 	report.countVotingPower(o, networkHeight)
-	report.Verdict, report.Explanation = report.explain(o, networkHeight)
+	report.Verdict, report.Explanation = report.explainVerdict(o, networkHeight)
 	report.addAlarms(o)
 	return report
 }
@@ -160,7 +160,7 @@ func (r *Report) countVotingPower(o *Observation, networkHeight types.Height) {
 	slices.SortStableFunc(r.MissingFirms, func(a, b MissingFirm) int { return cmp.Compare(b.MissingPower, a.MissingPower) })
 }
 
-func (r *Report) explain(o *Observation, networkHeight types.Height) (Verdict, string) {
+func (r *Report) explainVerdict(o *Observation, networkHeight types.Height) (Verdict, string) {
 	switch {
 	case o.State.Height+MaxLag < networkHeight:
 		return NodeProblem, fmt.Sprintf("This node is behind: the network is at height %d. It catches up by itself; if its height does not rise, read its log.", networkHeight)

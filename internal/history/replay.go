@@ -60,7 +60,7 @@ func (r *Replayer) ReadState(ctx context.Context, height types.Height, read func
 	}
 	select {
 	case r.lock <- struct{}{}:
-		defer r.unlock()
+		defer r.releaseLock()
 	case <-ctx.Done():
 		return fmt.Errorf("the state of height %d is %w: another replay is running", height, ErrBehind)
 	}
@@ -78,7 +78,7 @@ func (r *Replayer) ReadState(ctx context.Context, height types.Height, read func
 	return nil
 }
 
-func (r *Replayer) unlock() {
+func (r *Replayer) releaseLock() {
 	if r.expiry == nil {
 		r.expiry = time.AfterFunc(replayRetention, r.dropState)
 	} else {

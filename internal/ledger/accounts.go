@@ -83,8 +83,8 @@ type accountOverlay struct {
 	accountCount int
 }
 
-// reserve makes room for count more accounts, so that pointers from getAccount stay valid until then.
-func (o *accountOverlay) reserve(count int) {
+// reserveAccounts makes room for count more accounts, so that pointers from getAccount stay valid until then.
+func (o *accountOverlay) reserveAccounts(count int) {
 	if len(o.changes)+count <= cap(o.changes) {
 		return
 	}

@@ -17,7 +17,7 @@ type Refusal struct {
 	Reason string
 }
 
-func refuse(status types.Status, format string, arguments ...any) *Refusal {
+func newRefusal(status types.Status, format string, arguments ...any) *Refusal {
 	return &Refusal{Status: status, Reason: fmt.Sprintf(format, arguments...)}
 }
 
@@ -60,7 +60,7 @@ type Preview struct {
 func (e *Execution) PreviewAction(signer types.Signer, reference string, payload []byte) *Preview {
 	preview := &Preview{Directory: e.directory}
 	if roles := action.GetRoles(payload); e.directory.GetKeyRoles(signer.Firm, signer.Key)&roles == 0 {
-		preview.Refusal = refuse(types.StatusUnauthorized, "key %s needs one of the roles %s", signer.Key, action.FormatRoles(roles))
+		preview.Refusal = newRefusal(types.StatusUnauthorized, "key %s needs one of the roles %s", signer.Key, action.FormatRoles(roles))
 		return preview
 	}
 	preview.Refusal = (&actionExecution{Execution: e, signer: signer, reference: reference, preview: preview}).executePayload(payload)
@@ -71,15 +71,15 @@ func (e *Execution) PreviewAction(signer types.Signer, reference string, payload
 func (e *actionExecution) executePayload(payload []byte) *Refusal {
 	decoded, err := action.Decode(payload)
 	if err != nil {
-		return refuse(types.StatusInvalidAction, "%v", err)
+		return newRefusal(types.StatusInvalidAction, "%v", err)
 	}
 	if e.directory == e.ledger.directory {
 		e.directory = e.directory.clone()
 	}
 	if firm := e.getFirm(); !isPermittedInStatus(decoded, firm.Status) {
-		return refuse(types.StatusSuspended, "firm %q is %s", firm.Name, firm.Status)
+		return newRefusal(types.StatusSuspended, "firm %q is %s", firm.Name, firm.Status)
 	}
-	e.accounts.reserve(2 * types.MaxGroupTransfers)
+	e.accounts.reserveAccounts(2 * types.MaxGroupTransfers)
 	switch decoded := decoded.(type) {
 	case *action.SetKeys:
 		return e.getFirm().setKeys(decoded.Keys)
@@ -133,7 +133,7 @@ func (e *actionExecution) countSignatureAction() *Refusal {
 		e.signatureActionCounts = map[types.FirmID]int{}
 	}
 	if e.signatureActionCounts[e.signer.Firm]++; e.signatureActionCounts[e.signer.Firm] > maxSignatureActions {
-		return refuse(types.StatusLimitExceeded, "a firm may submit %d proposals and rotations in one block", maxSignatureActions)
+		return newRefusal(types.StatusLimitExceeded, "a firm may submit %d proposals and rotations in one block", maxSignatureActions)
 	}
 	return nil
 }

@@ -50,7 +50,7 @@ func (d *Directory) GetLockingHeight(firm string, firstUnexpiredHeight types.Hei
 
 func (d *Directory) checkBond(firm *Firm, bond types.Amount) *Refusal {
 	if required := d.GetRequiredBond(firm.Name); bond < required {
-		return refuse(types.StatusInsufficientBond, "the validators of firm %q require a bond of %s %s, and it would be %s",
+		return newRefusal(types.StatusInsufficientBond, "the validators of firm %q require a bond of %s %s, and it would be %s",
 			firm.Name, d.BondAsset.FormatAmount(required), d.BondAsset.GetCode(), d.BondAsset.FormatAmount(bond))
 	}
 	return nil
@@ -58,7 +58,7 @@ func (d *Directory) checkBond(firm *Firm, bond types.Amount) *Refusal {
 
 func (d *Directory) checkBondAsset(asset types.Asset) *Refusal {
 	if asset != d.BondAsset {
-		return refuse(types.StatusAssetMismatch, "bonds are in %s, not in %s", d.BondAsset, asset)
+		return newRefusal(types.StatusAssetMismatch, "bonds are in %s, not in %s", d.BondAsset, asset)
 	}
 	return nil
 }
@@ -67,7 +67,7 @@ func (d *Directory) checkBondAsset(asset types.Asset) *Refusal {
 func (d *Directory) checkBondDebit(firm *Firm, movement action.Movement) *Refusal {
 	refusal := d.checkBondAsset(movement.Asset)
 	if refusal == nil && firm.Bond < movement.Amount {
-		return refuse(types.StatusInsufficientFunds, "the bond of firm %q is %s", firm.Name, d.BondAsset.FormatAmount(firm.Bond))
+		return newRefusal(types.StatusInsufficientFunds, "the bond of firm %q is %s", firm.Name, d.BondAsset.FormatAmount(firm.Bond))
 	}
 	return refusal
 }
@@ -86,10 +86,10 @@ func (e *actionExecution) postBond(movement action.Movement) *Refusal {
 func (e *actionExecution) withdrawBond(movement action.Movement) *Refusal {
 	firm := e.getFirm()
 	if firm.IsBondFrozen {
-		return refuse(types.StatusBondLocked, "the bond of firm %q is frozen until the other firms resolve it", firm.Name)
+		return newRefusal(types.StatusBondLocked, "the bond of firm %q is frozen until the other firms resolve it", firm.Name)
 	}
 	if height := e.directory.GetLockingHeight(firm.Name, e.firstUnexpiredHeight); height != 0 {
-		return refuse(types.StatusBondLocked, "a past key of firm %q signs up to height %d, and evidence has expired only below height %d",
+		return newRefusal(types.StatusBondLocked, "a past key of firm %q signs up to height %d, and evidence has expired only below height %d",
 			firm.Name, height, e.firstUnexpiredHeight)
 	}
 	refusal := e.directory.checkBondDebit(firm, movement)
@@ -107,7 +107,7 @@ func (e *actionExecution) withdrawBond(movement action.Movement) *Refusal {
 
 func (e *actionExecution) resolveBond(firm *Firm, forfeiture action.Movement) *Refusal {
 	if !firm.IsBondFrozen {
-		return refuse(types.StatusNotPermitted, "the bond of firm %q is not frozen", firm.Name)
+		return newRefusal(types.StatusNotPermitted, "the bond of firm %q is not frozen", firm.Name)
 	}
 	refusal := e.directory.checkBondDebit(firm, forfeiture)
 	if refusal == nil && forfeiture.Amount > 0 {

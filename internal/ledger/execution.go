@@ -44,8 +44,8 @@ func (l *Ledger) Begin(view *schedule.View, firstUnexpiredHeight types.Height, s
 // ExecuteBatches executes batches in order. Each gets outcomes, so nothing can fail.
 func (e *Execution) ExecuteBatches(batches []*types.Batch) {
 	if len(e.results.batches) == 0 {
-		e.accounts.reserve(e.ledger.lastChangeCount * 5 / 4)
-		e.references.reserve(e.ledger.lastEntryCount * 5 / 4)
+		e.accounts.reserveAccounts(e.ledger.lastChangeCount * 5 / 4)
+		e.references.reserveKeys(e.ledger.lastEntryCount * 5 / 4)
 		e.results.leaves = make([]types.Hash, 0, e.ledger.lastEntryCount*5/4)
 	}
 	for len(batches) > 0 {
@@ -60,8 +60,8 @@ func (e *Execution) ExecuteBatches(batches []*types.Batch) {
 
 func (e *Execution) executeRun(batches []*types.Batch, rowCount int) {
 	referenceHashes := e.hashReferences(batches, rowCount)
-	e.accounts.reserve(2*rowCount + 1)
-	e.references.reserve(rowCount + len(batches))
+	e.accounts.reserveAccounts(2*rowCount + 1)
+	e.references.reserveKeys(rowCount + len(batches))
 	e.prefetchState(batches, referenceHashes)
 	for _, batch := range batches {
 		e.executeBatch(batch, referenceHashes[:len(batch.Transfers)])
@@ -109,8 +109,8 @@ func (e *Execution) prefetchState(batches []*types.Batch, referenceHashes []type
 }
 
 func (e *Execution) executeBatch(batch *types.Batch, referenceHashes []types.Hash) {
-	e.accounts.reserve(2 * len(batch.Transfers))
-	e.references.reserve(len(batch.Transfers) + 2)
+	e.accounts.reserveAccounts(2 * len(batch.Transfers))
+	e.references.reserveKeys(len(batch.Transfers) + 2)
 	first := e.results.GetOutcomeCount()
 	statuses := e.results.appendBatch(batch)
 	// The id is used even by an unauthorized batch, which must not execute once its key gains the role.

@@ -18,14 +18,14 @@ func (f *Firm) setKeys(changes []types.FirmKey) *Refusal {
 			keys = append(keys, change)
 		} else if len(keys) == oldCount {
 			// A mistyped key must not look like a revocation.
-			return refuse(types.StatusNotFound, "key %s is not a key of firm %q", change.PublicKey, f.Name)
+			return newRefusal(types.StatusNotFound, "key %s is not a key of firm %q", change.PublicKey, f.Name)
 		}
 	}
 	if len(keys) > action.MaxFirmKeys {
-		return refuse(types.StatusLimitExceeded, "firm %q would have %d keys, the limit is %d", f.Name, len(keys), action.MaxFirmKeys)
+		return newRefusal(types.StatusLimitExceeded, "firm %q would have %d keys, the limit is %d", f.Name, len(keys), action.MaxFirmKeys)
 	}
 	if !slices.ContainsFunc(keys, isAdminKey) {
-		return refuse(types.StatusNotPermitted, "firm %q would have no admin key", f.Name)
+		return newRefusal(types.StatusNotPermitted, "firm %q would have no admin key", f.Name)
 	}
 	f.Keys = keys
 	return nil
@@ -34,7 +34,7 @@ func (f *Firm) setKeys(changes []types.FirmKey) *Refusal {
 func (d *Directory) requireAsset(asset types.Asset) (int, *Refusal) {
 	index, isKnown := d.findAsset(asset)
 	if !isKnown {
-		return 0, refuse(types.StatusNotFound, "asset %s is not registered", asset)
+		return 0, newRefusal(types.StatusNotFound, "asset %s is not registered", asset)
 	}
 	return index, nil
 }
@@ -54,10 +54,10 @@ func (e *actionExecution) setApprovalThreshold(change *action.SetApprovalThresho
 func (e *actionExecution) openAccounts(accounts []action.NewAccount) *Refusal {
 	firm, overlay := e.getFirm(), &e.accounts
 	if uint64(len(accounts)) > firm.AccountAllowance || overlay.accountCount+len(accounts) > MaxAccounts {
-		return refuse(types.StatusLimitExceeded, "%d accounts exceed the firm's allowance of %d or the ledger's limit of %d",
+		return newRefusal(types.StatusLimitExceeded, "%d accounts exceed the firm's allowance of %d or the ledger's limit of %d",
 			len(accounts), firm.AccountAllowance, MaxAccounts)
 	}
-	overlay.reserve(len(accounts))
+	overlay.reserveAccounts(len(accounts))
 	records, isListed := make([]accountRecord, len(accounts)), make(map[types.AccountID]bool, len(accounts))
 	for index, account := range accounts {
 		assetIndex, refusal := e.directory.requireAsset(account.Asset)
@@ -65,7 +65,7 @@ func (e *actionExecution) openAccounts(accounts []action.NewAccount) *Refusal {
 			return refusal
 		}
 		if isListed[account.ID] || overlay.getAccount(account.ID) != nil {
-			return refuse(types.StatusAlreadyExists, "account %d exists, has existed or is listed twice", account.ID)
+			return newRefusal(types.StatusAlreadyExists, "account %d exists, has existed or is listed twice", account.ID)
 		}
 		records[index], isListed[account.ID] = accountRecord{id: account.ID, firm: firm.ID, assetIndex: uint16(assetIndex)}, true
 	}
@@ -81,9 +81,9 @@ func (e *actionExecution) requireAccount(id types.AccountID, isOwn bool) (*chang
 	account := e.accounts.getAccount(id)
 	switch {
 	case account == nil || account.isClosed:
-		return nil, refuse(types.StatusUnknownAccount, "account %d does not exist or is closed", id)
+		return nil, newRefusal(types.StatusUnknownAccount, "account %d does not exist or is closed", id)
 	case isOwn && account.firm != e.signer.Firm:
-		return nil, refuse(types.StatusNotAccountOwner, "account %d belongs to another firm", id)
+		return nil, newRefusal(types.StatusNotAccountOwner, "account %d belongs to another firm", id)
 	}
 	return account, nil
 }
@@ -92,7 +92,7 @@ func (e *actionExecution) requireAccount(id types.AccountID, isOwn bool) (*chang
 func (e *actionExecution) requireAssetAccount(id types.AccountID, asset types.Asset, isOwn bool) (*changedAccount, *Refusal) {
 	account, refusal := e.requireAccount(id, isOwn)
 	if refusal == nil && e.directory.Assets[account.assetIndex].Asset != asset {
-		return nil, refuse(types.StatusAssetMismatch, "account %d does not hold %s", id, asset)
+		return nil, newRefusal(types.StatusAssetMismatch, "account %d does not hold %s", id, asset)
 	}
 	return account, refusal
 }
@@ -103,7 +103,7 @@ func (e *actionExecution) closeAccount(id types.AccountID) *Refusal {
 		return refusal
 	}
 	if account.balance > 0 {
-		return refuse(types.StatusNotPermitted, "account %d has a balance", id)
+		return newRefusal(types.StatusNotPermitted, "account %d has a balance", id)
 	}
 	account.isClosed = true
 	return nil
@@ -116,7 +116,7 @@ func (e *actionExecution) creditAccount(movement action.Movement, isOwn bool) *R
 		return refusal
 	}
 	if owner := &e.directory.Firms[account.firm]; !isOwn && owner.Status != FirmActive {
-		return refuse(types.StatusSuspended, "account %d belongs to a firm that is %s", account.id, owner.Status)
+		return newRefusal(types.StatusSuspended, "account %d belongs to a firm that is %s", account.id, owner.Status)
 	}
 	account.balance += movement.Amount
 	e.appendMovement(types.CreditOutcome, types.Transfer{Credit: account.id, Amount: movement.Amount, Asset: movement.Asset})
@@ -130,7 +130,7 @@ func (e *actionExecution) debitAccount(movement action.Movement) *Refusal {
 		return refusal
 	}
 	if account.balance < movement.Amount {
-		return refuse(types.StatusInsufficientFunds, "account %d holds less than %s", account.id, movement.Asset.FormatAmount(movement.Amount))
+		return newRefusal(types.StatusInsufficientFunds, "account %d holds less than %s", account.id, movement.Asset.FormatAmount(movement.Amount))
 	}
 	account.balance -= movement.Amount
 	e.appendMovement(types.DebitOutcome, types.Transfer{Debit: account.id, Amount: movement.Amount, Asset: movement.Asset})
@@ -148,7 +148,7 @@ func (e *actionExecution) requireIssuedAsset(asset types.Asset) (*Asset, *Refusa
 		return nil, refusal
 	}
 	if issuer := e.directory.Assets[index].Issuer; issuer != e.signer.Firm {
-		return nil, refuse(types.StatusNotPermitted, "the issuer of %s is firm %q", asset, e.directory.Firms[issuer].Name)
+		return nil, newRefusal(types.StatusNotPermitted, "the issuer of %s is firm %q", asset, e.directory.Firms[issuer].Name)
 	}
 	return &e.directory.Assets[index], nil
 }
@@ -160,7 +160,7 @@ func (e *actionExecution) mintAsset(movement action.Movement) *Refusal {
 	}
 	minted := *asset
 	if err := minted.addSupply(movement.Amount); err != nil {
-		return refuse(types.StatusLimitExceeded, "%v", err)
+		return newRefusal(types.StatusLimitExceeded, "%v", err)
 	}
 	if refusal = e.creditAccount(movement, false); refusal == nil {
 		*asset = minted

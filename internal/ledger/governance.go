@@ -59,24 +59,24 @@ func (e *actionExecution) enactProposal(enact *action.Enact) *Refusal {
 	enacted := EnactedProposal{Hash: proposal.GetHash(), Deadline: proposal.Deadline}
 	switch {
 	case proposal.ChainID != e.view.ChainID:
-		return refuse(types.StatusInvalidAction, "the proposal is for chain %s", proposal.ChainID)
+		return newRefusal(types.StatusInvalidAction, "the proposal is for chain %s", proposal.ChainID)
 	case slices.Contains(e.directory.Enacted, enacted):
-		return refuse(types.StatusAlreadyExists, "the proposal is already enacted")
+		return newRefusal(types.StatusAlreadyExists, "the proposal is already enacted")
 	case now >= proposal.Deadline:
-		return refuse(types.StatusExpired, "the deadline %s has passed", proposal.Deadline.ToTime())
+		return newRefusal(types.StatusExpired, "the deadline %s has passed", proposal.Deadline.ToTime())
 	case len(enact.Votes) > len(e.directory.Firms):
-		return refuse(types.StatusInvalidAction, "the proposal has %d votes, and there are %d firms", len(enact.Votes), len(e.directory.Firms))
+		return newRefusal(types.StatusInvalidAction, "the proposal has %d votes, and there are %d firms", len(enact.Votes), len(e.directory.Firms))
 	}
 	tally := e.directory.countVotes(enact, e.view.Validators)
 	var noQuorum *Refusal
 	if !tally.IsQuorum() {
-		noQuorum = refuse(types.StatusNoQuorum, "firms with %d of %d eligible power have voted, expected more than two thirds", tally.VotedPower, tally.EligiblePower)
+		noQuorum = newRefusal(types.StatusNoQuorum, "firms with %d of %d eligible power have voted, expected more than two thirds", tally.VotedPower, tally.EligiblePower)
 		if e.preview == nil {
 			return noQuorum
 		}
 	}
 	if err := enact.VerifyVotes(); err != nil {
-		return refuse(types.StatusInvalidAction, "%v", err)
+		return newRefusal(types.StatusInvalidAction, "%v", err)
 	}
 	if refusal := e.applyChanges(proposal.Changes); refusal != nil {
 		return refusal
@@ -98,7 +98,7 @@ func (e *actionExecution) applyChanges(changes action.Changes) *Refusal {
 	for index, change := range changes {
 		if refusal := e.applyChange(change); refusal != nil {
 			e.directory = before
-			return refuse(refusal.Status, "change %d: %s", index+1, refusal.Reason)
+			return newRefusal(refusal.Status, "change %d: %s", index+1, refusal.Reason)
 		}
 		if addition, isAddition := change.(*action.AddValidator); isAddition {
 			added = append(added, addition.Validator)
@@ -138,12 +138,12 @@ func (e *actionExecution) applyChange(change action.Change) *Refusal {
 		})
 	case *action.SetParameter:
 		if err := d.Parameters.SetValue(change.Name, change.Value); err != nil {
-			return refuse(types.StatusInvalidAction, "%v", err)
+			return newRefusal(types.StatusInvalidAction, "%v", err)
 		}
 		return nil
 	case *action.ScheduleStop:
 		if change.Height != 0 && change.Height <= e.view.GetHeight() {
-			return refuse(types.StatusExpired, "height %d has been reached", change.Height)
+			return newRefusal(types.StatusExpired, "height %d has been reached", change.Height)
 		}
 		d.Stop = *change
 		return nil
@@ -162,17 +162,17 @@ func (e *actionExecution) applyChange(change action.Change) *Refusal {
 func (d *Directory) changeFirm(name string, change func(*Firm) *Refusal) *Refusal {
 	firm, isKnown := d.FindFirm(name)
 	if !isKnown {
-		return refuse(types.StatusNotFound, "no firm is named %q", name)
+		return newRefusal(types.StatusNotFound, "no firm is named %q", name)
 	}
 	return change(firm)
 }
 
 func (d *Directory) admitFirm(change *action.AdmitFirm) *Refusal {
 	if _, isKnown := d.FindFirm(change.Firm); isKnown {
-		return refuse(types.StatusAlreadyExists, "a firm is named %q", change.Firm)
+		return newRefusal(types.StatusAlreadyExists, "a firm is named %q", change.Firm)
 	}
 	if len(d.Firms) == maxFirms {
-		return refuse(types.StatusLimitExceeded, "there are %d firms", maxFirms)
+		return newRefusal(types.StatusLimitExceeded, "there are %d firms", maxFirms)
 	}
 	d.Firms = append(d.Firms, Firm{ID: types.FirmID(len(d.Firms)), Name: change.Firm, AccountAllowance: defaultAccountAllowance})
 	return d.Firms[len(d.Firms)-1].setKeys(change.Keys)
@@ -184,7 +184,7 @@ func (d *Directory) setFirmStatus(name string, status FirmStatus) *Refusal {
 			return nil
 		}
 		if d.Roster = filterValidators(d.Roster, func(validator *types.Validator) bool { return validator.Firm == name }); d.Roster == nil {
-			return refuse(types.StatusNotPermitted, "firm %q has all validators of the roster", name)
+			return newRefusal(types.StatusNotPermitted, "firm %q has all validators of the roster", name)
 		}
 		return nil
 	})
@@ -194,11 +194,11 @@ func (d *Directory) registerAsset(asset types.Asset, issuer types.FirmID) *Refus
 	index := slices.IndexFunc(d.Assets, func(entry Asset) bool { return entry.Asset.GetCode() == asset.GetCode() })
 	switch {
 	case index >= 0 && d.Assets[index].Asset != asset:
-		return refuse(types.StatusAlreadyExists, "asset %s is registered", d.Assets[index].Asset)
+		return newRefusal(types.StatusAlreadyExists, "asset %s is registered", d.Assets[index].Asset)
 	case index >= 0:
 		d.Assets[index].Issuer = issuer
 	case len(d.Assets) == MaxAssets:
-		return refuse(types.StatusLimitExceeded, "there are %d assets", MaxAssets)
+		return newRefusal(types.StatusLimitExceeded, "there are %d assets", MaxAssets)
 	default:
 		d.Assets = append(d.Assets, Asset{Asset: asset, Issuer: issuer})
 	}
@@ -207,7 +207,7 @@ func (d *Directory) registerAsset(asset types.Asset, issuer types.FirmID) *Refus
 
 func (d *Directory) setAuditor(change *action.SetAuditor) *Refusal {
 	if !change.IsGranted && !slices.Contains(d.Auditors, change.PublicKey) {
-		return refuse(types.StatusNotFound, "key %s is not an auditor key", change.PublicKey)
+		return newRefusal(types.StatusNotFound, "key %s is not an auditor key", change.PublicKey)
 	}
 	d.Auditors = slices.DeleteFunc(slices.Clone(d.Auditors), func(key crypto.Ed25519PublicKey) bool { return key == change.PublicKey })
 	if change.IsGranted {

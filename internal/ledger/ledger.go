@@ -161,7 +161,7 @@ func (l *Ledger) Apply(update *Update, directory *Directory) {
 		panic(fmt.Sprintf("an execution opened an existing account: %v", err))
 	}
 	l.tree.applyUpdate(update.tree)
-	l.window.advance(update.heights, directory.Parameters.ReferenceWindow)
+	l.window.installHeights(update.heights, directory.Parameters.ReferenceWindow)
 	l.directory, l.lastChangeCount, l.lastEntryCount = directory, len(update.changes), update.added.getCount()
 	update.changes, update.added, update.heights = nil, nil, nil
 }

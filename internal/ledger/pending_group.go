@@ -95,7 +95,7 @@ func (e *actionExecution) getDebitFirms(rows []action.GroupRow) []types.FirmID {
 func (e *actionExecution) postGroup(post *action.PostGroup) *Refusal {
 	firm, now := e.getFirm(), e.view.Context.ParentTime
 	if now >= post.Deadline {
-		return refuse(types.StatusExpired, "the deadline %s has passed", post.Deadline.ToTime())
+		return newRefusal(types.StatusExpired, "the deadline %s has passed", post.Deadline.ToTime())
 	}
 	isParty := false
 	for _, row := range post.Rows {
@@ -108,17 +108,17 @@ func (e *actionExecution) postGroup(post *action.PostGroup) *Refusal {
 		}
 	}
 	if !isParty {
-		return refuse(types.StatusNotAccountOwner, "firm %q owns no account of the group", firm.Name)
+		return newRefusal(types.StatusNotAccountOwner, "firm %q owns no account of the group", firm.Name)
 	}
 	group := &PendingGroup{ID: post.GetID(firm.ID, e.reference), Reference: e.reference, PostGroup: *post}
 	if slices.ContainsFunc(firm.Groups, func(earlier *PendingGroup) bool { return earlier.ID == group.ID }) {
-		return refuse(types.StatusAlreadyExists, "group %s is already posted", group.ID)
+		return newRefusal(types.StatusAlreadyExists, "group %s is already posted", group.ID)
 	}
 	groups := slices.Clone(firm.Groups)
 	if len(groups) == MaxFirmGroups {
 		index := slices.IndexFunc(groups, func(earlier *PendingGroup) bool { return earlier.GetState(now) != GroupPending })
 		if index < 0 {
-			return refuse(types.StatusLimitExceeded, "firm %q has %d pending groups", firm.Name, MaxFirmGroups)
+			return newRefusal(types.StatusLimitExceeded, "firm %q has %d pending groups", firm.Name, MaxFirmGroups)
 		}
 		groups = slices.Delete(groups, index, index+1)
 	}
@@ -134,16 +134,16 @@ func (e *actionExecution) postGroup(post *action.PostGroup) *Refusal {
 func (e *actionExecution) updateGroup(id action.GroupID, isPosterAllowed bool, update func(*PendingGroup) *Refusal) *Refusal {
 	groups, index := e.directory.findGroup(id)
 	if index < 0 {
-		return refuse(types.StatusNotFound, "group %s is not posted, or ended long ago", id)
+		return newRefusal(types.StatusNotFound, "group %s is not posted, or ended long ago", id)
 	}
 	group := *groups[index]
 	if !slices.Contains(e.getDebitFirms(group.Rows), e.signer.Firm) && (!isPosterAllowed || id.GetPoster() != e.signer.Firm) {
-		return refuse(types.StatusNotAccountOwner, "group %s debits no account of firm %q", id, e.getFirm().Name)
+		return newRefusal(types.StatusNotAccountOwner, "group %s debits no account of firm %q", id, e.getFirm().Name)
 	}
 	if state := group.GetState(e.view.Context.ParentTime); state == GroupExpired {
-		return refuse(types.StatusExpired, "group %s has expired", id)
+		return newRefusal(types.StatusExpired, "group %s has expired", id)
 	} else if state != GroupPending {
-		return refuse(types.StatusNotPermitted, "group %s is %s", id, state)
+		return newRefusal(types.StatusNotPermitted, "group %s is %s", id, state)
 	}
 	refusal := update(&group)
 	if refusal == nil {
@@ -182,7 +182,7 @@ func (e *actionExecution) addApproval(group *PendingGroup) *Refusal {
 	e.settleAtomically(transfers, statuses, func(row int) types.Status { return e.settleTransfer(&transfers[row], debitFirms[row], true) })
 	for row, status := range statuses {
 		if status != types.StatusSettled && status != types.StatusGroupFailed {
-			return refuse(status, "row %d of the group cannot settle", row+1)
+			return newRefusal(status, "row %d of the group cannot settle", row+1)
 		}
 	}
 	for row, transfer := range transfers {

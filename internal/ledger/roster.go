@@ -9,7 +9,7 @@ import (
 func (d *Directory) requireValidator(name string) (int, *Refusal) {
 	index := findValidator(d.Roster, name)
 	if index < 0 {
-		return 0, refuse(types.StatusNotFound, "validator %q is not in the roster", name)
+		return 0, newRefusal(types.StatusNotFound, "validator %q is not in the roster", name)
 	}
 	return index, nil
 }
@@ -18,7 +18,7 @@ func (d *Directory) requireValidator(name string) (int, *Refusal) {
 func (d *Directory) editRoster(first, end int, replacements ...types.Validator) *Refusal {
 	roster, err := types.NewValidatorSet(slices.Replace(slices.Clone(d.Roster.GetValidators()), first, end, replacements...))
 	if err != nil {
-		return refuse(types.StatusNotPermitted, "%v", err)
+		return newRefusal(types.StatusNotPermitted, "%v", err)
 	}
 	d.Roster = roster
 	return nil
@@ -31,15 +31,15 @@ func (d *Directory) checkRegistration(firm *Firm, validator *types.Validator) *R
 		tenure := &d.Tenures[index]
 		isSameValidator := tenure.Firm == validator.Firm && tenure.Name == validator.Name
 		if isSameValidator && tenure.IsConvicted {
-			return refuse(types.StatusNotPermitted, "validator %q is convicted", validator.Name)
+			return newRefusal(types.StatusNotPermitted, "validator %q is convicted", validator.Name)
 		}
 		if !isSameValidator && tenure.PublicKey == validator.PublicKey {
-			return refuse(types.StatusAlreadyExists, "the consensus key belongs to validator %q of firm %q", tenure.Name, tenure.Firm)
+			return newRefusal(types.StatusAlreadyExists, "the consensus key belongs to validator %q of firm %q", tenure.Name, tenure.Firm)
 		}
 	}
 	if d.GetKeyRoles(firm.ID, validator.RegistrationKey)&types.RoleAdmin == 0 ||
 		!validator.RegistrationKey.Verify(validator.GetRegistrationBytes(), validator.RegistrationSignature) {
-		return refuse(types.StatusInvalidAction, "validator %q is not registered by an admin key of firm %q", validator.Name, firm.Name)
+		return newRefusal(types.StatusInvalidAction, "validator %q is not registered by an admin key of firm %q", validator.Name, firm.Name)
 	}
 	return nil
 }
@@ -49,7 +49,7 @@ func (e *actionExecution) checkPossession(validators ...types.Validator) *Refusa
 		return nil
 	}
 	if err := e.scheme.VerifyPossession(validators); err != nil {
-		return refuse(types.StatusInvalidAction, "%v", err)
+		return newRefusal(types.StatusInvalidAction, "%v", err)
 	}
 	return nil
 }
@@ -57,7 +57,7 @@ func (e *actionExecution) checkPossession(validators ...types.Validator) *Refusa
 func (e *actionExecution) requireOwnValidator(name string) (int, *Refusal) {
 	index, refusal := e.directory.requireValidator(name)
 	if refusal == nil && e.directory.Roster.GetValidator(index).Firm != e.getFirm().Name {
-		return 0, refuse(types.StatusNotPermitted, "validator %q belongs to another firm", name)
+		return 0, newRefusal(types.StatusNotPermitted, "validator %q belongs to another firm", name)
 	}
 	return index, refusal
 }
@@ -71,7 +71,7 @@ func (e *actionExecution) rotateValidator(validator types.Validator) *Refusal {
 		return refusal
 	}
 	if validator.Firm != e.getFirm().Name {
-		return refuse(types.StatusNotPermitted, "the registration is that of firm %q", validator.Firm)
+		return newRefusal(types.StatusNotPermitted, "the registration is that of firm %q", validator.Firm)
 	}
 	if refusal := e.directory.checkRegistration(e.getFirm(), &validator); refusal != nil {
 		return refusal
@@ -93,10 +93,10 @@ func (e *actionExecution) retireValidator(name string) *Refusal {
 
 func (d *Directory) addValidator(firm *Firm, validator types.Validator) *Refusal {
 	if firm.Status != FirmActive {
-		return refuse(types.StatusSuspended, "firm %q is %s", firm.Name, firm.Status)
+		return newRefusal(types.StatusSuspended, "firm %q is %s", firm.Name, firm.Status)
 	}
 	if findValidator(d.Roster, validator.Name) >= 0 {
-		return refuse(types.StatusAlreadyExists, "validator %q is in the roster", validator.Name)
+		return newRefusal(types.StatusAlreadyExists, "validator %q is in the roster", validator.Name)
 	}
 	if refusal := d.checkRegistration(firm, &validator); refusal != nil {
 		return refusal

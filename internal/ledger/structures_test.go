@@ -71,7 +71,7 @@ func TestWindowSurvivesBurstsAndSequenceOverflow(t *testing.T) {
 			// Equal tags force the comparison of whole keys.
 			entries = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(entries, random.Uint64()), 0), index)
 		}
-		window.advance(window.getHeightsAfter(heightEntries{height: height, entries: entries}, length), length)
+		window.installHeights(window.getHeightsAfter(heightEntries{height: height, entries: entries}, length), length)
 		history = append(history, entries)
 		for age := range min(len(history), length+2) {
 			for entry, list := 0, history[len(history)-1-age]; entry < list.getCount(); entry++ {

@@ -209,8 +209,8 @@ type windowOverlay struct {
 	slots   slotTable
 }
 
-// reserve makes room for count more keys.
-func (o *windowOverlay) reserve(count int) {
+// reserveKeys makes room for count more keys.
+func (o *windowOverlay) reserveKeys(count int) {
 	if len(o.entries)+count*entrySize <= cap(o.entries) {
 		return
 	}

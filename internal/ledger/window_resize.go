@@ -47,9 +47,9 @@ func countEntries(heights []heightEntries) (entryCount int) {
 	return entryCount
 }
 
-// advance installs heights, which getHeightsAfter returned for a window of length heights. The size
+// installHeights installs heights, which getHeightsAfter returned for a window of length heights. The size
 // of the table, and so the timing of a replacement, never affects a result.
-func (w *referenceWindow) advance(heights []heightEntries, length uint64) {
+func (w *referenceWindow) installHeights(heights []heightEntries, length uint64) {
 	entryCount := countEntries(heights)
 	if w.replacement != nil && (len(w.replacement.done) > 0 || !w.hasRoomFor(entryCount)) {
 		close(w.replacement.urgent)

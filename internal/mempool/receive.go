@@ -41,8 +41,8 @@ type receivedBatch struct {
 	peer   transport.PeerID
 }
 
-// reserve charges cost bytes to peer, or returns nil if peer is muted or its share is full.
-func (i *inbox) reserve(peer transport.PeerID, cost, limit int) *peerInbox {
+// reserveBytes charges cost bytes to peer, or returns nil if peer is muted or its share is full.
+func (i *inbox) reserveBytes(peer transport.PeerID, cost, limit int) *peerInbox {
 	sender := i.getPeer(peer)
 	if sender.isFaulty || !fitsFairShare(cost, sender.queuedBytes, i.queuedBytes, limit) {
 		return nil
@@ -52,7 +52,7 @@ func (i *inbox) reserve(peer transport.PeerID, cost, limit int) *peerInbox {
 	return sender
 }
 
-func (i *inbox) release(sender *peerInbox, cost int) {
+func (i *inbox) releaseBytes(sender *peerInbox, cost int) {
 	sender.queuedBytes -= cost
 	i.queuedBytes -= cost
 }
@@ -69,7 +69,7 @@ func (i *inbox) takeDeferred() []receivedBatch {
 	deferred := i.deferred
 	i.deferred = nil
 	for _, received := range deferred {
-		i.release(i.peers[received.peer], getCost(received.batch))
+		i.releaseBytes(i.peers[received.peer], getCost(received.batch))
 	}
 	for id, sender := range i.peers {
 		sender.isFaulty = false
@@ -89,7 +89,7 @@ func (m *Mempool) HandleMessage(peer transport.PeerID, payload []byte) {
 		m.statistics.InvalidMessages++
 		return
 	}
-	sender := m.inbox.reserve(peer, len(payload)+messageOverheadBytes, m.config.MaxReceivedBytes)
+	sender := m.inbox.reserveBytes(peer, len(payload)+messageOverheadBytes, m.config.MaxReceivedBytes)
 	if sender == nil {
 		m.statistics.DroppedMessages++
 		return
@@ -117,7 +117,7 @@ func (m *Mempool) startVerification() {
 		payload := sender.messages[0]
 		sender.messages[0] = nil
 		m.inbox.ready, sender.messages = m.inbox.ready[1:], sender.messages[1:]
-		m.inbox.release(sender, len(payload)+messageOverheadBytes)
+		m.inbox.releaseBytes(sender, len(payload)+messageOverheadBytes)
 		if len(sender.messages) > 0 {
 			m.inbox.ready = append(m.inbox.ready, sender)
 		}
@@ -201,7 +201,7 @@ func (m *Mempool) admitBatches(verified []receivedBatch) {
 		cost := getCost(received.batch)
 		if m.config.CheckBatch(received.batch) != nil {
 			isAhead := received.batch.CheckedHeight > m.committedHeight && received.batch.CheckedHeight < received.height
-			if isAhead && m.inbox.reserve(received.peer, cost, m.config.MaxReceivedBytes) != nil {
+			if isAhead && m.inbox.reserveBytes(received.peer, cost, m.config.MaxReceivedBytes) != nil {
 				m.inbox.deferred = append(m.inbox.deferred, received)
 			}
 			continue

@@ -93,8 +93,8 @@ func (n *node) getDiskSpace() (availableBytes, sizeBytes uint64) {
 	return fileSystem.Bavail * uint64(fileSystem.Bsize), fileSystem.Blocks * uint64(fileSystem.Bsize)
 }
 
-// diagnose probes the validators, which takes up to a second.
-func (n *node) diagnose() *health.Report {
+// buildHealthReport probes the validators, which takes up to a second.
+func (n *node) buildHealthReport() *health.Report {
 	answers := n.prober.Probe(n.replica.State.GetView().Validators)
 	view, status := n.replica.State.GetView(), n.replica.GetStatus()
 	observation := health.Observation{
@@ -112,7 +112,7 @@ func (n *node) getPresentPowerRatio() float64 {
 	if _, participation := n.commits.getLastCommit(); participation > 0 && !n.isStalled() {
 		return participation
 	}
-	report := n.diagnose()
+	report := n.buildHealthReport()
 	return float64(report.VotingPower) / float64(report.TotalPower)
 }
 
@@ -121,7 +121,7 @@ func (n *node) registerHealthHandlers(mux *http.ServeMux) {
 	mux.Handle("GET /readyz", newHealthHandler(n.checkSettling))
 	mux.HandleFunc("GET /statusz", func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(writer).Encode(n.diagnose()) // Fails only if the client has gone.
+		_ = json.NewEncoder(writer).Encode(n.buildHealthReport()) // Fails only if the client has gone.
 	})
 }
 

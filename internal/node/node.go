@@ -104,7 +104,7 @@ func Run(ctx context.Context, home *config.Home, options Options) error {
 	tuneRuntime()
 	for {
 		n := &node{home: home, options: options, logger: logger, metrics: newMetrics()}
-		err := n.run(ctx)
+		err := n.runUntilHalt(ctx)
 		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 			return err
 		}
@@ -115,7 +115,7 @@ func Run(ctx context.Context, home *config.Home, options Options) error {
 	}
 }
 
-func (n *node) run(parent context.Context) (err error) {
+func (n *node) runUntilHalt(parent context.Context) (err error) {
 	ctx, halt := context.WithCancelCause(parent)
 	defer halt(nil)
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", n.home.Config.Peer.ListenAddress)

@@ -35,7 +35,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 		Logger: n.logger, Registerer: n.metrics.registry,
 		StatusPage: &api.StatusPage{
 			ChainName: n.home.Genesis.Name, NodeName: n.home.Config.Name,
-			CheckSettling: n.checkSettling, Diagnose: n.diagnose, GetMeanInterval: n.commits.getMeanInterval,
+			CheckSettling: n.checkSettling, Diagnose: n.buildHealthReport, GetMeanInterval: n.commits.getMeanInterval,
 		},
 	}
 	if validator := n.findOwnValidator(); validator != nil {

@@ -74,12 +74,12 @@ func getPoint(height types.Height, round types.Round) uint64 {
 func (v *View) drawProposer(height types.Height, round types.Round) int {
 	point := getPoint(height, round)
 	if round < firstUnfilteredRound {
-		if index, isFound := v.draw(point, v.IsAvailable); isFound {
+		if index, isFound := v.drawValidator(point, v.IsAvailable); isFound {
 			return index
 		}
 	}
 	// If everyone is excluded, the draw's first candidate keeps the schedule from being empty.
-	index, _ := v.draw(point, func(index int) bool { return !v.Excluded.Contains(index) })
+	index, _ := v.drawValidator(point, func(index int) bool { return !v.Excluded.Contains(index) })
 	return index
 }
 
@@ -115,7 +115,7 @@ func (v *View) extendCollectors(collectors []int, point uint64, count int) []int
 	} {
 		for len(collectors) < count {
 			point += collectorStep
-			index, isFound := v.draw(point, isEligible)
+			index, isFound := v.drawValidator(point, isEligible)
 			if !isFound {
 				break
 			}
@@ -127,9 +127,9 @@ func (v *View) extendCollectors(collectors []int, point uint64, count int) []int
 	return collectors
 }
 
-// draw returns the eligible validator for point, or the first candidate and false if none is eligible.
+// drawValidator returns the eligible validator for point, or the first candidate and false if none is eligible.
 // A rejected candidate does not move any other point's result.
-func (v *View) draw(point uint64, isEligible func(int) bool) (int, bool) {
+func (v *View) drawValidator(point uint64, isEligible func(int) bool) (int, bool) {
 	v.wheelOnce.Do(v.buildWheel)
 	for retry := range uint64(maxRetries) {
 		if index := v.wheel[v.findSlot(point+retry*retryStep)]; isEligible(index) {

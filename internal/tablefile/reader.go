@@ -106,7 +106,7 @@ func readTable(input io.Reader, columns []column, options Options, handleRow fun
 	}
 	var errs []error
 	rowCount := 0
-	for table.advance() {
+	for table.readNextRow() {
 		rowCount++
 		err := table.checkRow()
 		if err == nil {
@@ -171,8 +171,8 @@ func newCSVReader(input io.Reader, separator rune) *csv.Reader {
 	return reader
 }
 
-// advance moves to the next data row.
-func (t *tableReader) advance() (found bool) {
+// readNextRow moves to the next data row.
+func (t *tableReader) readNextRow() (found bool) {
 	t.rowError = nil
 	if len(t.lookahead) > 0 {
 		t.current, t.lookahead = t.lookahead[0], t.lookahead[1:]

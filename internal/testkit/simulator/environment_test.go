@@ -20,8 +20,8 @@ func TestMinorityCannotMoveBlockTime(t *testing.T) {
 		// Unlike setClockOffset, this leaves the checker's bound at the other validators' clocks.
 		s.nodes[3].process.ClockOffset = 30 * 24 * time.Hour
 		s.awaitCommit(2*time.Minute, s.height+30, s.honest...)
-		s.require(s.getChainClockError().Abs() < 2*time.Second, "chain time is off by %v", s.getChainClockError())
-		s.require(s.counts["height decided after round 0"] > 3, "the script expected refused proposals")
+		s.requireCondition(s.getChainClockError().Abs() < 2*time.Second, "chain time is off by %v", s.getChainClockError())
+		s.requireCondition(s.counts["height decided after round 0"] > 3, "the script expected refused proposals")
 	})
 }
 
@@ -57,15 +57,15 @@ func TestDivergentExecutionNamesNobody(t *testing.T) {
 		divergent.kill()
 		divergent.scheme = divergentScheme{}
 		divergent.start()
-		s.await(time.Minute, "the node votes again", func() bool { return divergent.status.IsVoting })
+		s.waitUntil(time.Minute, "the node votes again", func() bool { return divergent.status.IsVoting })
 		// Agreement is not expected of this run; every key stays honest for the evidence checkers.
 		s.isBeyondFaultBudget = true
 		s.workload.submitReconfiguration(s.newReconfiguration([]types.Power{1, 1, 1, 1, 1}))
-		s.await(time.Minute, "the alarm", func() bool { return divergent.status.HasSeenForeignContext })
+		s.waitUntil(time.Minute, "the alarm", func() bool { return divergent.status.HasSeenForeignContext })
 		divergedHeight := divergent.getTip()
-		s.awaitCommit(2*time.Minute, divergedHeight+25, s.exclude(divergent)...)
-		s.require(divergent.getTip() == divergedHeight, "the divergent node committed height %d", divergent.getTip())
-		s.require(len(s.offenses.commitHeights) == 0, "committed evidence: %v", s.offenses.commitHeights)
+		s.awaitCommit(2*time.Minute, divergedHeight+25, s.listOtherNodes(divergent)...)
+		s.requireCondition(divergent.getTip() == divergedHeight, "the divergent node committed height %d", divergent.getTip())
+		s.requireCondition(len(s.offenses.commitHeights) == 0, "committed evidence: %v", s.offenses.commitHeights)
 	})
 }
 
@@ -85,18 +85,18 @@ func TestDiskFailureStopsSigningUntilItEnds(t *testing.T) {
 		runScript(t, nil, func(s *script) {
 			target := s.honest[0]
 			setFailure(target, true)
-			s.await(2*time.Second, "the node halts", func() bool { return !target.isRunning() })
+			s.waitUntil(2*time.Second, "the node halts", func() bool { return !target.isRunning() })
 			signatureCount := len(target.signatures.statements)
 			for range 3 {
 				setFailure(target, true)
 				target.start()
 				s.runFor(3 * time.Second)
 			}
-			s.require(len(target.signatures.statements) == signatureCount, "signed while its disk failed")
-			s.require(s.commits.tip > s.height+3, "the others stalled at height %d", s.commits.tip)
+			s.requireCondition(len(target.signatures.statements) == signatureCount, "signed while its disk failed")
+			s.requireCondition(s.commits.tip > s.height+3, "the others stalled at height %d", s.commits.tip)
 			setFailure(target, false)
 			target.start()
-			s.await(10*time.Second, "the node votes again", func() bool { return target.status.IsVoting })
+			s.waitUntil(10*time.Second, "the node votes again", func() bool { return target.status.IsVoting })
 		})
 	}
 }
@@ -109,7 +109,7 @@ func TestCommitsResumePromptlyAfterAnHourWithoutQuorum(t *testing.T) {
 		breakQuorum func(*script)
 		timeout     time.Duration
 	}{
-		"links down":   {func(s *script) { s.isolate(s.honest[:2]...) }, 5 * time.Second},
+		"links down":   {func(s *script) { s.isolateNodes(s.honest[:2]...) }, 5 * time.Second},
 		"links silent": {func(s *script) { s.partition(s.honest[:2], linkSilent, linkSilent) }, 5 * time.Second},
 		"nodes down":   {func(s *script) { s.honest[0].cutPower(); s.honest[1].cutPower() }, 5 * time.Second},
 		// Timeout certificates still form, so the round number and the timers grow for the whole hour.
@@ -121,7 +121,7 @@ func TestCommitsResumePromptlyAfterAnHourWithoutQuorum(t *testing.T) {
 			runScriptWithSeed(t, 1, func(config *clusterConfig) { config.diskAuditRate = 0 }, func(s *script) {
 				test.breakQuorum(s)
 				s.runFor(time.Hour + s.DrawDuration(0, 10*time.Second))
-				s.require(s.commits.tip < s.height, "committed without a quorum")
+				s.requireCondition(s.commits.tip < s.height, "committed without a quorum")
 				s.startAll()
 				s.healNetwork()
 				s.awaitCommit(test.timeout, s.height, s.honest...)

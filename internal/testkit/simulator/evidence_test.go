@@ -27,7 +27,7 @@ func TestOffenseShownAtEveryHeightCommitsOnce(t *testing.T) {
 			s.showEquivocation(offenseView)
 			s.enterHeight(s.height + 1)
 		}
-		s.require(len(s.offenses.commitHeights) == 1, "committed %d offenses, expected 1", len(s.offenses.commitHeights))
+		s.requireCondition(len(s.offenses.commitHeights) == 1, "committed %d offenses, expected 1", len(s.offenses.commitHeights))
 	})
 }
 
@@ -51,10 +51,10 @@ func TestBlockThatOmitsOverdueEvidenceGetsNoPrevote(t *testing.T) {
 		s.awaitRound(1, s.honest...)
 		for _, voter := range s.honest {
 			_, hasPrevoted := s.findVote(voter, types.Prevote, 0)
-			s.require(!hasPrevoted, "%v prevoted a block that omits overdue evidence", voter)
+			s.requireCondition(!hasPrevoted, "%v prevoted a block that omits overdue evidence", voter)
 		}
 		s.healAndRecover()
-		s.require(len(s.offenses.commitHeights) > 0, "the offense was not committed")
+		s.requireCondition(len(s.offenses.commitHeights) > 0, "the offense was not committed")
 	})
 }
 

@@ -15,14 +15,14 @@ import (
 // validator and the prevote of round 1.
 func (s *script) hideLock() (*node, types.Statement) {
 	s.t.Helper()
-	locked := s.exclude(s.findProposer(s.view, 1))[0]
+	locked := s.listOtherNodes(s.findProposer(s.view, 1))[0]
 	s.lockNodes(s.holdPolka(), locked)
 	s.filterMessage = func(message *simnet.Message) bool {
 		statement, _ := findStatement(message)
 		_, isLock := decodeConsensusMessage(message).(*consensus.LockMessage)
 		return !isLock && (statement.Round > 0 || (statement.Type != types.Prevote && statement.Type != types.Precommit))
 	}
-	prevote := s.awaitVotes(types.Prevote, 1, s.exclude(locked)...)
+	prevote := s.awaitVotes(types.Prevote, 1, s.listOtherNodes(locked)...)
 	s.filterMessage = nil
 	return locked, prevote
 }
@@ -43,15 +43,15 @@ func (s *script) revealPolkasLate(isDue func(victim *node, round types.Round) bo
 	s.t.Helper()
 	s.hideLock()
 	for round := types.Round(1); s.commits.tip < s.height; round++ {
-		victim := s.exclude(s.findProposer(s.view, round+1))[0]
-		s.await(time.Minute, "the moment to reveal a polka", func() bool { return s.commits.tip >= s.height || isDue(victim, round) })
+		victim := s.listOtherNodes(s.findProposer(s.view, round+1))[0]
+		s.waitUntil(time.Minute, "the moment to reveal a polka", func() bool { return s.commits.tip >= s.height || isDue(victim, round) })
 		if polka, isFound := s.findHiddenPolka(round); isFound {
 			s.showCertificate(polka, victim)
 		}
-		s.require(round <= 4, "height is undecided in round %d", round)
+		s.requireCondition(round <= 4, "height is undecided in round %d", round)
 	}
 	s.healAndRecover()
-	s.require(s.getDecision().Round <= 2, "decided in round %d, expected at most 2", s.getDecision().Round)
+	s.requireCondition(s.getDecision().Round <= 2, "decided in round %d, expected at most 2", s.getDecision().Round)
 }
 
 func TestPolkaRevealedInTheNextRoundDoesNotStall(t *testing.T) {
@@ -84,11 +84,11 @@ func TestWithheldTimeoutCertificateCannotLockValidatorsLate(t *testing.T) {
 		}
 		s.showCertificate(timeout, proposer)
 		s.awaitVotes(types.Proposal, 1, proposer)
-		s.showCertificate(polka, s.exclude(proposer)...)
-		s.showCertificate(timeout, s.exclude(proposer)...)
+		s.showCertificate(polka, s.listOtherNodes(proposer)...)
+		s.showCertificate(timeout, s.listOtherNodes(proposer)...)
 		s.runFor(10 * time.Millisecond)
 		s.healAndRecover()
-		s.require(s.getDecision().Round == 1, "decided in round %d, expected 1", s.getDecision().Round)
+		s.requireCondition(s.getDecision().Round == 1, "decided in round %d, expected 1", s.getDecision().Round)
 	})
 }
 
@@ -126,7 +126,7 @@ func TestLockedValidatorsRefuseAnotherBlock(t *testing.T) {
 			}
 			s.awaitRound(8, s.honest...)
 			s.healAndRecover()
-			s.require(s.getDecision().ValueHash == precommit.ValueHash, "decided another block than the one that a quorum precommitted")
+			s.requireCondition(s.getDecision().ValueHash == precommit.ValueHash, "decided another block than the one that a quorum precommitted")
 		})
 	}
 }
@@ -153,9 +153,9 @@ func TestPolkaOlderThanTheLockDoesNotReleaseIt(t *testing.T) {
 
 func TestExactlyTwoThirdsIsNoQuorum(t *testing.T) {
 	runScript(t, func(config *clusterConfig) { config.powers = []types.Power{2, 2, 1, 1} }, func(s *script) {
-		s.isolate(s.honest[2:]...)
+		s.isolateNodes(s.honest[2:]...)
 		s.runFor(30 * time.Second)
-		s.require(s.commits.tip < s.height, "committed with two thirds of the power")
+		s.requireCondition(s.commits.tip < s.height, "committed with two thirds of the power")
 		s.healNetwork()
 		s.awaitCommit(5*time.Second, s.height, s.honest...)
 	})

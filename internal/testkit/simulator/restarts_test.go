@@ -33,7 +33,7 @@ func TestTwoWipedValidatorsCannotCertifyAnotherBlock(t *testing.T) {
 		s.wipeAndStart(second)
 		precommit := s.lockNodes(polka, third)
 		s.showCertificate(precommit, third)
-		s.isolate(third)
+		s.isolateNodes(third)
 		s.awaitCommit(time.Second, s.height, third)
 		s.filterMessage = nil
 		s.runFor(30 * time.Second)
@@ -42,9 +42,9 @@ func TestTwoWipedValidatorsCannotCertifyAnotherBlock(t *testing.T) {
 
 		// Half of the power has lost its disks, so only the operator's command resumes the chain.
 		s.runFor(30 * time.Second)
-		s.require(s.commits.tip == s.height, "committed height %d without a quorum of signer records", s.commits.tip)
+		s.requireCondition(s.commits.tip == s.height, "committed height %d without a quorum of signer records", s.commits.tip)
 		second.kill()
-		s.require(replica.CreateSignerRecord(second.disk, dataDirectory, second.getStoreOptions()) == nil, "cannot create the signer record")
+		s.requireCondition(replica.CreateSignerRecord(second.disk, dataDirectory, second.getStoreOptions()) == nil, "cannot create the signer record")
 		second.start()
 		s.healAndRecover()
 	})
@@ -56,13 +56,13 @@ func TestWipedAndFaultyValidatorCannotCertifyAnotherBlock(t *testing.T) {
 		precommit := s.lockNodes(s.holdPolka(), wiped, committer)
 		s.adversary.strategy.answerRate = 1
 		s.wipeAndStart(wiped)
-		s.isolate(committer)
+		s.isolateNodes(committer)
 		s.showCertificate(precommit, committer)
 		s.adversary.strategy = strategy{voteRate: 1, certificateRate: 1, reachRate: 1, proposalRate: 1, answerRate: 1}
 		s.dropSteps()
 		s.adversary.castVotes(s.getTimeout(0), s.view.Validators)
 		s.runFor(time.Minute)
-		s.require(s.commits.tip == s.height && !wiped.status.IsVoting, "the wiped validator votes, or the tip %d has moved", s.commits.tip)
+		s.requireCondition(s.commits.tip == s.height && !wiped.status.IsVoting, "the wiped validator votes, or the tip %d has moved", s.commits.tip)
 	})
 }
 
@@ -70,17 +70,17 @@ func TestWipedValidatorsCannotLowerALaterFence(t *testing.T) {
 	runScript(t, nil, func(s *script) {
 		restored, wiped, witness, lagging := s.honest[0], s.honest[1], s.honest[2], s.honest[3]
 		backup := restored.disk.Clone()
-		s.isolate(lagging)
+		s.isolateNodes(lagging)
 		s.dropSteps(types.Prevote)
 		s.awaitRound(4, restored, wiped, witness)
-		s.isolate(witness)
+		s.isolateNodes(witness)
 		restored.kill()
 		s.wipeAndStart(wiped)
 		s.setLink(lagging, restored, linkUp)
 		s.setLink(restored, lagging, linkUp)
 		s.restoreAndStart(restored, backup)
 		s.runFor(30 * time.Second)
-		s.require(!restored.status.IsRecovered, "the fence counted the answer of a validator without a signer record")
+		s.requireCondition(!restored.status.IsRecovered, "the fence counted the answer of a validator without a signer record")
 		s.healAndRecover()
 	})
 }
@@ -88,7 +88,7 @@ func TestWipedValidatorsCannotLowerALaterFence(t *testing.T) {
 func TestWipedValidatorDoesNotCountItselfInItsFence(t *testing.T) {
 	runScript(t, withByzantine, func(s *script) {
 		wiped, witness, lagging := s.honest[0], s.honest[1], s.honest[2]
-		s.isolate(lagging)
+		s.isolateNodes(lagging)
 		s.adversary.strategy = strategy{voteRate: 1, reachRate: 1, answerRate: 1}
 		s.height += 4
 		s.awaitCommit(time.Minute, s.height-1, wiped, witness)
@@ -96,11 +96,11 @@ func TestWipedValidatorDoesNotCountItselfInItsFence(t *testing.T) {
 		s.awaitRound(4, wiped, witness)
 		wiped.kill()
 		s.healLinks()
-		s.isolate(witness)
+		s.isolateNodes(witness)
 		s.wipeAndStart(wiped)
 		s.healLinks()
 		s.runFor(30 * time.Second)
-		s.require(!wiped.status.HasSignerRecord, "the signer record was recreated at a height that the validator had voted in")
+		s.requireCondition(!wiped.status.HasSignerRecord, "the signer record was recreated at a height that the validator had voted in")
 		s.healAndRecover()
 	})
 }
@@ -121,7 +121,7 @@ func (s *script) commitWithoutLeavingValidators() {
 	s.t.Helper()
 	s.dropSteps(types.Precommit, types.Timeout)
 	precommit := s.awaitVotes(types.Precommit, 0, s.nodes[:4]...)
-	s.isolate(s.nodes[1:4]...)
+	s.isolateNodes(s.nodes[1:4]...)
 	s.showCertificate(precommit, s.nodes[0])
 }
 
@@ -137,11 +137,11 @@ func TestRestoredValidatorAsksTheNextEpochsSet(t *testing.T) {
 
 		restored.kill()
 		s.healLinks()
-		s.isolate(joining...)
+		s.isolateNodes(joining...)
 		s.dropSteps(types.Precommit)
 		s.restoreAndStart(restored, backup)
 		s.runFor(30 * time.Second)
-		s.require(!restored.status.IsRecovered, "the fence was set without the next epoch's validators")
+		s.requireCondition(!restored.status.IsRecovered, "the fence was set without the next epoch's validators")
 		s.healAndRecover()
 	})
 }
@@ -158,7 +158,7 @@ func TestPolkaWhoseBlockNoDiskHoldsDoesNotStall(t *testing.T) {
 		s.showCertificate(polka, s.honest...)
 		s.filterMessage = nil
 		s.awaitCommit(5*time.Second, s.height, s.honest...)
-		s.require(s.getDecision().ValueHash != polka.ValueHash, "the script expected the block to be lost")
+		s.requireCondition(s.getDecision().ValueHash != polka.ValueHash, "the script expected the block to be lost")
 	})
 }
 
@@ -210,11 +210,11 @@ func TestRestartDuringAnEmptyDiskStartIsAnotherEmptyDiskStart(t *testing.T) {
 		wiped.start()
 		s.dropSteps(types.Precommit)
 		s.awaitRound(4, s.honest...)
-		s.require(!wiped.status.HasSignerRecord, "the signer record was recreated at the fence's height")
+		s.requireCondition(!wiped.status.HasSignerRecord, "the signer record was recreated at the fence's height")
 		s.filterMessage = nil
 		s.awaitCommit(time.Minute, s.height, wiped)
-		s.require(!wiped.status.HasSignerRecord, "the signer record was recreated before the height after the fence was committed")
-		s.await(5*time.Second, "the wiped validator votes again", func() bool { return wiped.status.IsVoting })
+		s.requireCondition(!wiped.status.HasSignerRecord, "the signer record was recreated before the height after the fence was committed")
+		s.waitUntil(5*time.Second, "the wiped validator votes again", func() bool { return wiped.status.IsVoting })
 	})
 }
 
@@ -244,7 +244,7 @@ func TestCommitCertificateKnownOnlyToARestartingValidatorSpreads(t *testing.T) {
 				s.restoreAndStart(restarted, backup)
 			}
 			s.awaitCommit(5*time.Second, s.height, s.honest...)
-			s.require(informed == newKeySet(1, 2, 3), "the certificate was forwarded to nodes %04b before the commit, expected all", informed)
+			s.requireCondition(informed == newKeySet(1, 2, 3), "the certificate was forwarded to nodes %04b before the commit, expected all", informed)
 			s.healAndRecover()
 		})
 	}
@@ -260,7 +260,7 @@ func TestBackupRestoredDuringAStalledHeightSignsNothingTwice(t *testing.T) {
 		}
 		for _, backup := range backups {
 			s.restoreAndStart(s.honest[0], backup)
-			s.await(time.Minute, "the restored validator votes again", func() bool { return s.honest[0].status.IsVoting })
+			s.waitUntil(time.Minute, "the restored validator votes again", func() bool { return s.honest[0].status.IsVoting })
 			s.runFor(time.Second)
 		}
 		s.healAndRecover()
@@ -281,15 +281,15 @@ func TestFenceCoversThePositionThatNoPeerHasReached(t *testing.T) {
 				s.dropSteps(types.Prevote, types.Timeout)
 			}
 			statement := s.awaitVotes(step, 0, s.honest...)
-			s.isolate(proposer)
+			s.isolateNodes(proposer)
 			s.showCertificate(statement, proposer)
 			signedPosition := proposer.signatures.highest
-			s.await(5*time.Second, "a proposal at the next position", func() bool { return proposer.signatures.highest != signedPosition })
+			s.waitUntil(5*time.Second, "a proposal at the next position", func() bool { return proposer.signatures.highest != signedPosition })
 
 			proposer.kill()
 			s.healLinks()
 			s.restoreAndStart(proposer, backup)
-			s.await(5*time.Second, "the fence", func() bool { return proposer.status.IsRecovered })
+			s.waitUntil(5*time.Second, "the fence", func() bool { return proposer.status.IsRecovered })
 			s.showCertificate(statement, s.honest...)
 			s.runFor(2 * time.Second)
 			s.healAndRecover()
@@ -310,14 +310,14 @@ func TestFenceIgnoresAnswersToAnEarlierStart(t *testing.T) {
 		}
 		s.restoreAndStart(restored, backup)
 		s.awaitCommit(time.Minute, s.height+3, restored)
-		s.isolate(restored)
+		s.isolateNodes(restored)
 		s.restoreAndStart(restored, backup)
 		for _, answer := range answers {
 			answer.To = restored.endpoint
 			s.network.Deliver(answer, 0)
 		}
 		s.runFor(10 * time.Second)
-		s.require(len(answers) >= 3 && !restored.status.IsRecovered, "the fence was set from %d replayed answers", len(answers))
+		s.requireCondition(len(answers) >= 3 && !restored.status.IsRecovered, "the fence was set from %d replayed answers", len(answers))
 		s.healAndRecover()
 	})
 }

@@ -49,7 +49,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 			c.workload.submitReconfiguration(planned)
 		}
 	}
-	c.workload.run(2 * c.config.parameters.GetBlockInterval() / 3)
+	c.workload.makeRequests(2 * c.config.parameters.GetBlockInterval() / 3)
 	lastHeight := types.Height(3 + c.Random.IntN(16))
 	c.runUntil(c.DrawDuration(5*time.Second, 30*time.Second), func() bool { return c.commits.tip >= lastHeight })
 	c.workload.isStopped = true

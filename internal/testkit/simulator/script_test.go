@@ -67,7 +67,7 @@ func (s *script) requireNoViolation() {
 	}
 }
 
-func (s *script) require(condition bool, format string, arguments ...any) {
+func (s *script) requireCondition(condition bool, format string, arguments ...any) {
 	s.t.Helper()
 	if !condition {
 		s.fail(format, arguments...)
@@ -75,7 +75,7 @@ func (s *script) require(condition bool, format string, arguments ...any) {
 	s.requireNoViolation()
 }
 
-func (s *script) await(timeout time.Duration, description string, isDone func() bool) {
+func (s *script) waitUntil(timeout time.Duration, description string, isDone func() bool) {
 	s.t.Helper()
 	s.waitUntil(timeout, description, isDone)
 	s.requireNoViolation()
@@ -83,7 +83,7 @@ func (s *script) await(timeout time.Duration, description string, isDone func() 
 
 func (s *script) awaitNodes(timeout time.Duration, description string, nodes []*node, predicate func(*node) bool) {
 	s.t.Helper()
-	s.await(timeout, description, func() bool { return areAllNodes(nodes, predicate) })
+	s.waitUntil(timeout, description, func() bool { return areAllNodes(nodes, predicate) })
 }
 
 func (s *script) awaitCommit(timeout time.Duration, height types.Height, nodes ...*node) {
@@ -105,8 +105,8 @@ func (s *script) enterHeight(height types.Height) {
 	s.height, s.view = height, s.commits.views[height]
 }
 
-// exclude returns the honest nodes other than excluded.
-func (s *script) exclude(excluded ...*node) []*node {
+// listOtherNodes returns the honest nodes other than excluded.
+func (s *script) listOtherNodes(excluded ...*node) []*node {
 	return slices.DeleteFunc(slices.Clone(s.honest), func(candidate *node) bool { return slices.Contains(excluded, candidate) })
 }
 
@@ -156,7 +156,7 @@ func (s *script) deliver(message consensus.Message, recipient *node) {
 // showCertificate delivers the aggregate of all released votes and the adversary's.
 func (s *script) showCertificate(statement types.Statement, recipients ...*node) {
 	s.t.Helper()
-	s.require(s.adversary.canAssemble(statement), "the script needs a quorum for %s", describeStatement(statement))
+	s.requireCondition(s.adversary.canAssemble(statement), "the script needs a quorum for %s", describeStatement(statement))
 	for _, recipient := range recipients {
 		s.deliver(&consensus.CertificateMessage{Certificate: s.adversary.aggregateVotes(statement)}, recipient)
 	}
@@ -176,7 +176,7 @@ func (s *script) lockNodes(polka types.Statement, nodes ...*node) types.Statemen
 	return s.awaitVotes(types.Precommit, polka.Round, nodes...)
 }
 
-func (s *script) isolate(nodes ...*node) { s.partition(nodes, linkDown, linkDown) }
+func (s *script) isolateNodes(nodes ...*node) { s.partition(nodes, linkDown, linkDown) }
 
 func (s *script) healNetwork() {
 	s.filterMessage = nil

@@ -21,13 +21,13 @@ func (s *script) wipeAtHeight100(wiped *node) {
 	s.network.MinDelay, s.network.MaxDelay = 20*time.Millisecond, 30*time.Millisecond
 	wiped.wipeDisk()
 	wiped.start()
-	s.await(6*time.Second, "the wiped validator votes again", func() bool { return wiped.status.IsVoting })
-	s.require(s.counts["state sync"] == 1, "installed %d snapshots, expected 1", s.counts["state sync"])
+	s.waitUntil(6*time.Second, "the wiped validator votes again", func() bool { return wiped.status.IsVoting })
+	s.requireCondition(s.counts["state sync"] == 1, "installed %d snapshots, expected 1", s.counts["state sync"])
 }
 
 func TestWipedValidatorVotesAgainAfterStateSync(t *testing.T) {
 	runScript(t, withSnapshots, func(s *script) {
-		s.workload.run(time.Second)
+		s.workload.makeRequests(time.Second)
 		s.wipeAtHeight100(s.honest[0])
 		s.workload.isStopped = true
 		s.healAndRecover()
@@ -40,7 +40,7 @@ func TestBackfilledBlockIsConfirmedOnlyOnceItIsLinkedToTheOlderHistory(t *testin
 		s.dropSteps(types.Confirm)
 		s.wipeAtHeight100(wiped)
 		s.height = wiped.replica.Store.GetMissingHeights().GetLastRange().Last
-		s.await(time.Minute, "backfill of one block", func() bool { return wiped.replica.Store.GetRanges().Contains(s.height) })
+		s.waitUntil(time.Minute, "backfill of one block", func() bool { return wiped.replica.Store.GetRanges().Contains(s.height) })
 		requestConfirm := func() bool {
 			s.deliver(&consensus.ConfirmRequest{Height: s.height}, wiped)
 			s.runFor(time.Second)
@@ -50,9 +50,9 @@ func TestBackfilledBlockIsConfirmedOnlyOnceItIsLinkedToTheOlderHistory(t *testin
 		// What the validator signed before its wipe is not what this test asks about.
 		wiped.signatures.statements, s.votes = nil, newVoteAudit()
 		s.filterMessage = func(message *simnet.Message) bool { return message.Channel != transport.Sync }
-		s.require(!requestConfirm(), "confirmed height %d above a gap", s.height)
+		s.requireCondition(!requestConfirm(), "confirmed height %d above a gap", s.height)
 		s.dropSteps(types.Confirm)
-		s.require(s.checkHistoryIsComplete(s.honest) && requestConfirm(), "did not confirm height %d after the backfill", s.height)
+		s.requireCondition(s.checkHistoryIsComplete(s.honest) && requestConfirm(), "did not confirm height %d after the backfill", s.height)
 	})
 }
 
@@ -64,11 +64,11 @@ func TestOldSetCannotVouchForAReadOnceTheNextSetMayHaveCommitted(t *testing.T) {
 			statement, _ := findStatement(message)
 			return statement.Height != s.height
 		}
-		s.await(time.Minute, "an acknowledgement by the new set", func() bool { return s.commits.acknowledgedHeight > s.height })
+		s.waitUntil(time.Minute, "an acknowledgement by the new set", func() bool { return s.commits.acknowledgedHeight > s.height })
 		hasRead := false
 		s.workload.readCurrentHeight(s.nodes[1], func() { hasRead = true })
 		s.runFor(10 * time.Second)
 		s.healNetwork()
-		s.await(10*time.Second, "the read completes", func() bool { return hasRead })
+		s.waitUntil(10*time.Second, "the read completes", func() bool { return hasRead })
 	})
 }

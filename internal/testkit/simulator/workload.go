@@ -20,8 +20,8 @@ type workload struct {
 	isStopped bool
 }
 
-// run makes one request about every meanGap until the workload is stopped.
-func (w *workload) run(meanGap time.Duration) {
+// makeRequests makes one request about every meanGap until the workload is stopped.
+func (w *workload) makeRequests(meanGap time.Duration) {
 	c := w.cluster
 	c.Schedule(c.DrawDuration(0, 2*meanGap), func() {
 		if w.isStopped {
@@ -32,7 +32,7 @@ func (w *workload) run(meanGap time.Duration) {
 		} else if entry.replica != nil {
 			w.readCurrentHeight(entry, func() {})
 		}
-		w.run(meanGap)
+		w.makeRequests(meanGap)
 	})
 }
 
