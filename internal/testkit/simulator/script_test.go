@@ -77,7 +77,7 @@ func (s *script) requireCondition(condition bool, format string, arguments ...an
 
 func (s *script) waitUntil(timeout time.Duration, description string, isDone func() bool) {
 	s.t.Helper()
-	s.waitUntil(timeout, description, isDone)
+	s.cluster.waitUntil(timeout, description, isDone)
 	s.requireNoViolation()
 }
 
