@@ -23,8 +23,8 @@ import (
 const (
 	// minFrameBytes is the uncompressed size from which a frame ends.
 	minFrameBytes = 128 << 10
-	// maxFrameBytes allows the largest block with its evidence and results.
-	maxFrameBytes = 2 * types.MaxBlockBytesLimit
+	// maxFrameBytes allows the largest block with its evidence and results, which can be 2.5 times its size.
+	maxFrameBytes = 5 * types.MaxBlockBytesLimit
 	frameInfoSize = 4 + 4 + crypto.HashSize
 	trailerSize   = 4 + crypto.HashSize
 )
