@@ -68,7 +68,7 @@ func (m *Machine) dropOldCandidates() (dropped []types.Hash) {
 func (m *Machine) loadBlock(source transport.PeerID, manifest *types.Manifest, isStreamed bool) {
 	if block := m.addCandidate(manifest.Header.Payload.GetHash()); block.check == nil {
 		block.manifest = manifest
-		m.emit(LoadBlock{Manifest: manifest, Sources: []transport.PeerID{source}, IsStreamed: isStreamed})
+		m.emitEffect(LoadBlock{Manifest: manifest, Sources: []transport.PeerID{source}, IsStreamed: isStreamed})
 	}
 }
 
@@ -81,7 +81,7 @@ func (m *Machine) HandleStoredBlock(manifest *types.Manifest) {
 func (m *Machine) HandleCheckedBlock(payloadHash types.Hash, check BlockCheck) {
 	if block := m.findCandidate(payloadHash); block != nil && block.manifest != nil {
 		block.check, block.requestAt = &check, never
-		m.advance()
+		m.applyRules()
 	}
 }
 

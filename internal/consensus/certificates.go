@@ -44,7 +44,7 @@ func (m *Machine) hasOwnContext(statement types.Statement) bool {
 
 func (m *Machine) verifyCertificate(peer transport.PeerID, certificate types.SignedStatement, validators *types.ValidatorSet) bool {
 	if certificate.VerifyQuorum(m.config.Scheme, m.view.ChainID, validators) != nil {
-		m.distrust(peer)
+		m.distrustPeer(peer)
 		return false
 	}
 	m.observeVerified(peer, certificate)
@@ -60,9 +60,9 @@ func (m *Machine) applyCertificate(peer transport.PeerID, certificate types.Sign
 	if !m.hasOwnContext(certificate.Statement) {
 		// This is a fork, or this node's execution diverged. It stays on its own branch.
 		m.height.hasAlarmed = true
-		m.emit(Alarm{Cause: fmt.Errorf("%w: height %d has context %s here and %s in the certificate",
+		m.emitEffect(Alarm{Cause: fmt.Errorf("%w: height %d has context %s here and %s in the certificate",
 			ErrForeignContext, certificate.Height, m.height.contextHash, certificate.ContextHash)})
-		m.emit(ReportPeerTip{Peer: peer, Height: certificate.Height})
+		m.emitEffect(ReportPeerTip{Peer: peer, Height: certificate.Height})
 		return
 	}
 	m.checkOwnSignature(certificate)
@@ -127,7 +127,7 @@ func (m *Machine) findCertificate(statement types.Statement) *types.SignedStatem
 
 func (m *Machine) observeVerified(peer transport.PeerID, statement types.SignedStatement) {
 	if statement.Type != types.Timeout {
-		m.emit(Observe{Peer: peer, Statement: statement, IsVerified: true})
+		m.emitEffect(Observe{Peer: peer, Statement: statement, IsVerified: true})
 	}
 }
 
@@ -150,6 +150,6 @@ func (m *Machine) observeUnverified(peer transport.PeerID, message Message) {
 		return
 	}
 	if statement.Type != types.Timeout {
-		m.emit(Observe{Peer: peer, Statement: statement})
+		m.emitEffect(Observe{Peer: peer, Statement: statement})
 	}
 }

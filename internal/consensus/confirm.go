@@ -76,7 +76,7 @@ func (m *Machine) signConfirm(confirmation Confirmation) (types.SignedStatement,
 	if index < 0 || m.fence.phase != phaseSigning || !confirmation.IsBlockStored {
 		return types.SignedStatement{}, false
 	}
-	return m.sign(confirmation.Statement, confirmation.Validators, index)
+	return m.signStatement(confirmation.Statement, confirmation.Validators, index)
 }
 
 // findCollection returns the open collection for a confirm, and defers one that is ahead of this node.
@@ -111,7 +111,7 @@ func (m *Machine) handleConfirmVote(peer transport.PeerID, message *VoteMessage)
 	}
 	if certificate := collection.votes.buildCertificate(collection.Statement); certificate != nil {
 		if collection.publisherRank >= 0 {
-			m.publish(&CertificateMessage{Certificate: *certificate}, collection.publisherRank)
+			m.sendAsCollector(&CertificateMessage{Certificate: *certificate}, collection.publisherRank)
 		}
 		m.observeVerified(m.config.Self, *certificate)
 		m.recordConfirm(collection, certificate.Aggregate)
@@ -128,7 +128,7 @@ func (m *Machine) handleConfirmCertificate(peer transport.PeerID, certificate ty
 
 func (m *Machine) recordConfirm(collection *confirmCollection, certificate types.Aggregate) {
 	collection.Certificate, collection.certifiedAt = &certificate, m.getNow()
-	m.emit(Confirmed{Height: collection.Statement.Height, Certificate: certificate})
+	m.emitEffect(Confirmed{Height: collection.Statement.Height, Certificate: certificate})
 }
 
 // GetParticipation returns the participation data for a new block: the parent's confirm certificate
@@ -153,7 +153,7 @@ func (m *Machine) RequestConfirm(height types.Height) {
 		return
 	}
 	if collection.Certificate != nil {
-		m.emit(Confirmed{Height: height, Certificate: *collection.Certificate})
+		m.emitEffect(Confirmed{Height: height, Certificate: *collection.Certificate})
 		return
 	}
 	peers := getPeers(collection.Validators)
@@ -162,7 +162,7 @@ func (m *Machine) RequestConfirm(height types.Height) {
 	}
 	collection.requestCount++
 	collection.nextRequestAt = m.getNow() + min(minConfirmRequestGap*time.Duration(collection.requestCount), maxRetryDelay)
-	m.send(peers, &ConfirmRequest{Height: height})
+	m.sendToPeers(peers, &ConfirmRequest{Height: height})
 	if vote, isSigned := m.signConfirm(collection.Confirmation); isSigned {
 		m.handleConfirmVote(m.config.Self, &VoteMessage{Vote: vote})
 	}

@@ -68,7 +68,7 @@ func (m *Machine) retryFence(now time.Duration) {
 		_, hasAnswered := m.fence.answers[peer]
 		return hasAnswered
 	})
-	m.send(peers, &PositionRequest{Nonce: m.config.Nonce})
+	m.sendToPeers(peers, &PositionRequest{Nonce: m.config.Nonce})
 	// A peer whose answer is still ahead is asked for what this node lacks.
 	for _, peer := range m.getAllPeers() {
 		if m.fence.answers[peer].Compare(m.GetPosition()) > 0 {
@@ -91,7 +91,7 @@ func (m *Machine) handlePositionResponse(peer transport.PeerID, response *Positi
 	}
 	m.fence.answers[peer] = response.Position
 	if response.Position.Height > m.view.GetHeight() {
-		m.emit(ReportPeerTip{Peer: peer, Height: response.Position.Height - 1})
+		m.emitEffect(ReportPeerTip{Peer: peer, Height: response.Position.Height - 1})
 	}
 	if response.Admission != nil && response.Position.Compare(m.GetPosition()) > 0 {
 		m.fence.unapplied = append(m.fence.unapplied, peerAnswer{peer: peer, admission: *response.Admission})

@@ -127,7 +127,7 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 		m.enterRound(0, parentCommit)
 	}
 	m.confirmParent()
-	m.advance()
+	m.applyRules()
 }
 
 // getTimeUntilDue paces blocks from the parent's time, and never waits more than one interval.
@@ -143,11 +143,11 @@ func (m *Machine) HandleMessage(peer transport.PeerID, message Message) {
 		return
 	}
 	m.observeUnverified(peer, message)
-	m.dispatch(peer, message)
-	m.advance()
+	m.dispatchMessage(peer, message)
+	m.applyRules()
 }
 
-func (m *Machine) dispatch(peer transport.PeerID, message Message) {
+func (m *Machine) dispatchMessage(peer transport.PeerID, message Message) {
 	switch message := message.(type) {
 	case *ProposalMessage:
 		m.handleProposal(peer, message)
@@ -181,7 +181,7 @@ func (m *Machine) HandleTick() {
 	m.retryVotes(now)
 	m.retryBlockRequests(now)
 	m.checkLag(now)
-	m.advance()
+	m.applyRules()
 }
 
 // GetDeadline returns the monotonic time of the next timer, and false if none is set.
@@ -193,14 +193,14 @@ func (m *Machine) GetDeadline() (time.Duration, bool) {
 	return deadline, deadline != never
 }
 
-// advance applies every rule whose condition holds, until none does.
-func (m *Machine) advance() {
+// applyRules applies every rule whose condition holds, until none does.
+func (m *Machine) applyRules() {
 	for m.replayDeferred() || m.tryCompleteFence() || m.tryCommit() || m.tryPropose() ||
 		m.tryPrevote() || m.tryPrecommit() || m.tryTimeout() {
 	}
 }
 
-func (m *Machine) emit(effect Effect) { m.effects = append(m.effects, effect) }
+func (m *Machine) emitEffect(effect Effect) { m.effects = append(m.effects, effect) }
 
 func (m *Machine) getNow() time.Duration { return m.config.Clock.GetMonotonicTime() }
 
@@ -215,7 +215,7 @@ func (m *Machine) findSelf(validators *types.ValidatorSet) int {
 func (m *Machine) saveState(lockedBlock types.Hash) {
 	// A record above the chain's tip, left by damage to the block log, stays until the tip reaches it.
 	if m.record == nil || m.GetPosition().Compare(m.record.Position) < 0 {
-		m.emit(SaveState{})
+		m.emitEffect(SaveState{})
 		return
 	}
 	if m.config.Signer != nil {
@@ -228,11 +228,11 @@ func (m *Machine) saveState(lockedBlock types.Hash) {
 		Position: m.GetPosition(), ContextHash: m.height.contextHash, ParentTime: m.view.Context.ParentTime,
 		Admission: m.round.admission, Lock: m.height.lock,
 	}
-	m.emit(SaveState{State: m.record, LockedBlock: lockedBlock})
+	m.emitEffect(SaveState{State: m.record, LockedBlock: lockedBlock})
 }
 
-// sign returns this node's vote as the validator at index of validators.
-func (m *Machine) sign(statement types.Statement, validators *types.ValidatorSet, index int) (types.SignedStatement, bool) {
+// signStatement returns this node's vote as the validator at index of validators.
+func (m *Machine) signStatement(statement types.Statement, validators *types.ValidatorSet, index int) (types.SignedStatement, bool) {
 	signature, err := m.config.Signer.Sign(statement, validators)
 	if err != nil {
 		m.stopSigning(err)
@@ -243,5 +243,5 @@ func (m *Machine) sign(statement types.Statement, validators *types.ValidatorSet
 
 func (m *Machine) stopSigning(cause error) {
 	m.fence.phase, m.fence.retryAt = phaseStopped, never
-	m.emit(Alarm{Cause: cause, IsFatal: true})
+	m.emitEffect(Alarm{Cause: cause, IsFatal: true})
 }

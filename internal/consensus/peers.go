@@ -60,9 +60,9 @@ func listPeersByPower(view *schedule.View) (peers []transport.PeerID) {
 
 func (m *Machine) getAllPeers() []transport.PeerID { return slices.Clone(m.peersByPower) }
 
-// publish sends a certificate to everyone as the collector with rank. Each collector starts with
+// sendAsCollector sends a certificate to everyone as the collector with rank. Each collector starts with
 // another share of the peers, so the first copies are all out in a fraction of one broadcast's time.
-func (m *Machine) publish(message Message, rank int) {
+func (m *Machine) sendAsCollector(message Message, rank int) {
 	collectorCount := min(m.config.Timing.CollectorCount, len(m.peersByPower))
 	peers := make([]transport.PeerID, 0, len(m.peersByPower))
 	for share := range collectorCount {
@@ -70,33 +70,33 @@ func (m *Machine) publish(message Message, rank int) {
 			peers = append(peers, m.peersByPower[index])
 		}
 	}
-	m.send(peers, message)
+	m.sendToPeers(peers, message)
 }
 
 func (m *Machine) isReachable(index int) bool {
 	return index == m.selfIndex || m.config.IsConnected(m.getPeer(index))
 }
 
-// send takes ownership of peers.
-func (m *Machine) send(peers []transport.PeerID, message Message) {
+// sendToPeers takes ownership of peers.
+func (m *Machine) sendToPeers(peers []transport.PeerID, message Message) {
 	if peers = slices.DeleteFunc(peers, func(peer transport.PeerID) bool { return peer == m.config.Self }); len(peers) > 0 {
-		m.emit(Send{Peers: peers, Message: message})
+		m.emitEffect(Send{Peers: peers, Message: message})
 	}
 }
 
 func (m *Machine) sendToPeer(peer transport.PeerID, message Message) {
-	m.send([]transport.PeerID{peer}, message)
+	m.sendToPeers([]transport.PeerID{peer}, message)
 }
 
 func (m *Machine) sendToIndexes(indexes []int, message Message) {
-	m.send(m.getPeersOf(indexes), message)
+	m.sendToPeers(m.getPeersOf(indexes), message)
 }
 
-func (m *Machine) sendToAll(message Message) { m.send(m.getAllPeers(), message) }
+func (m *Machine) sendToAll(message Message) { m.sendToPeers(m.getAllPeers(), message) }
 
-// distrust ignores a peer that sent an invalid signature. An honest peer sends only what it has
+// distrustPeer ignores a peer that sent an invalid signature. An honest peer sends only what it has
 // signed or verified.
-func (m *Machine) distrust(peer transport.PeerID) {
+func (m *Machine) distrustPeer(peer transport.PeerID) {
 	m.distrustedUntil[peer] = m.getNow() + distrustPeriod
 }
 
@@ -116,12 +116,12 @@ func (m *Machine) HandleLinkChange(peer transport.PeerID, isUp bool) {
 			}
 		}
 	}
-	m.advance()
+	m.applyRules()
 }
 
 func (m *Machine) handleStatus(peer transport.PeerID, position Position) {
 	if position.Height > m.view.GetHeight() {
-		m.emit(ReportPeerTip{Peer: peer, Height: position.Height - 1})
+		m.emitEffect(ReportPeerTip{Peer: peer, Height: position.Height - 1})
 	}
 	if position.Height == m.view.GetHeight() && position.Round > m.round.number {
 		m.sendToPeer(peer, &StatusMessage{Position: m.GetPosition()})
@@ -147,7 +147,7 @@ func (m *Machine) sendMissingCertificates(peer transport.PeerID, position Positi
 // change. A peer that is further ahead is reported for catch-up.
 func (m *Machine) deferMessage(peer transport.PeerID, position Position, message Message) {
 	if position.Height > m.view.GetHeight()+1 {
-		m.emit(ReportPeerTip{Peer: peer, Height: position.Height - 1})
+		m.emitEffect(ReportPeerTip{Peer: peer, Height: position.Height - 1})
 	}
 	if m.deferredCounts[peer] >= maxDeferredPerPeer {
 		oldest := slices.IndexFunc(m.deferred, func(entry deferredMessage) bool { return entry.peer == peer })
@@ -179,7 +179,7 @@ func (m *Machine) replayDeferred() bool {
 	}
 	for _, entry := range ready {
 		if m.getNow() >= m.distrustedUntil[entry.peer] {
-			m.dispatch(entry.peer, entry.message)
+			m.dispatchMessage(entry.peer, entry.message)
 		}
 	}
 	return len(ready) > 0
@@ -201,5 +201,5 @@ func (m *Machine) checkLag(now time.Duration) {
 			peers = append(peers, entry.peer)
 		}
 	}
-	m.send(peers, &StatusMessage{Position: m.GetPosition()})
+	m.sendToPeers(peers, &StatusMessage{Position: m.GetPosition()})
 }

@@ -73,7 +73,7 @@ func (m *Machine) tryPropose() bool {
 		block := m.findCandidate(polka.ValueHash)
 		if block.isValid() {
 			state.hasChosen = true
-			m.propose(block.manifest, new(polka.GetCertificate()))
+			m.proposeBlock(block.manifest, new(polka.GetCertificate()))
 			return true
 		}
 		if block.check == nil && now < state.blockDeadline {
@@ -81,7 +81,7 @@ func (m *Machine) tryPropose() bool {
 		}
 	}
 	state.hasChosen = true
-	m.emit(BuildBlock{Round: m.round.number, DueAt: m.dueAt})
+	m.emitEffect(BuildBlock{Round: m.round.number, DueAt: m.dueAt})
 	return true
 }
 
@@ -109,13 +109,13 @@ func (m *Machine) getProposerDeadline() time.Duration {
 // HandleBuiltBlock proposes the block that a BuildBlock effect asked for, unless its round is over.
 func (m *Machine) HandleBuiltBlock(round types.Round, manifest *types.Manifest) {
 	if round == m.round.number && manifest.Header.Context == m.view.Context && m.round.proposal == nil && m.canVote() {
-		m.propose(manifest, nil)
-		m.advance()
+		m.proposeBlock(manifest, nil)
+		m.applyRules()
 	}
 }
 
-func (m *Machine) propose(manifest *types.Manifest, polka *types.Certificate) {
-	proposal, isSigned := m.sign(manifest.Header.GetStatement(types.Proposal, m.round.number), m.view.Validators, m.selfIndex)
+func (m *Machine) proposeBlock(manifest *types.Manifest, polka *types.Certificate) {
+	proposal, isSigned := m.signStatement(manifest.Header.GetStatement(types.Proposal, m.round.number), m.view.Validators, m.selfIndex)
 	if !isSigned {
 		return
 	}

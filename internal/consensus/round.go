@@ -15,7 +15,7 @@ func (m *Machine) enterRound(number types.Round, admission *types.SignedStatemen
 	m.round.latestTimeoutAt = m.round.timeoutAt + m.config.Timing.ProposalTimeout
 	m.dropOldTallies()
 	m.saveState(types.Hash{})
-	m.emit(EnterRound{Position: m.GetPosition(), DroppedBlocks: m.dropOldCandidates()})
+	m.emitEffect(EnterRound{Position: m.GetPosition(), DroppedBlocks: m.dropOldCandidates()})
 	if number > 0 && m.selfIndex >= 0 && m.selfIndex != m.round.proposer {
 		m.sendToIndexes([]int{m.round.proposer}, &LockMessage{Position: m.GetPosition(), Admission: *admission, Lock: m.height.lock})
 	}
@@ -62,13 +62,13 @@ func (m *Machine) handleProposal(peer transport.PeerID, message *ProposalMessage
 	}
 	proposal := m.getSignedProposal(message)
 	if peer != m.config.Self && proposal.Verify(m.config.Scheme, m.view.ChainID, m.view.Validators) != nil {
-		m.distrust(peer)
+		m.distrustPeer(peer)
 		return
 	}
 	if message.Polka != nil && !m.checkAttachedPolka(peer, header, *message.Polka) {
 		return
 	}
-	m.emit(Observe{Peer: peer, Statement: proposal, IsVerified: true})
+	m.emitEffect(Observe{Peer: peer, Statement: proposal, IsVerified: true})
 	m.round.proposal = message
 	m.round.proposedAt = m.getNow()
 	m.round.timeoutAt = m.round.proposedAt + scaleForRound(m.config.Timing.DecisionTimeout, m.round.number) + m.loadDelay
@@ -154,7 +154,7 @@ func (m *Machine) tryCommit() bool {
 	if block.check.Err != nil {
 		m.stopSigning(fmt.Errorf("%w at height %d: %w", ErrInvalidCertifiedBlock, commit.Height, block.check.Err))
 	} else {
-		m.emit(Commit{PayloadHash: commit.ValueHash, Certificate: commit.GetCertificate()})
+		m.emitEffect(Commit{PayloadHash: commit.ValueHash, Certificate: commit.GetCertificate()})
 	}
 	return true
 }

@@ -35,7 +35,7 @@ func (m *Machine) newTally(validators *types.ValidatorSet) *tally {
 	return &tally{
 		chainID: m.view.ChainID, scheme: m.config.Scheme, validators: validators,
 		voters: types.NewBitmap(validators.GetCount()), groups: map[types.Statement]*voteGroup{},
-		onInvalidVote: func(index int) { m.distrust(validators.GetValidator(index).NodeKey) },
+		onInvalidVote: func(index int) { m.distrustPeer(validators.GetValidator(index).NodeKey) },
 	}
 }
 

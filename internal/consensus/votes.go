@@ -28,7 +28,7 @@ func (m *Machine) castVote(statement types.Statement) {
 	if m.fence.phase != phaseSigning {
 		return
 	}
-	vote, isSigned := m.sign(statement, m.view.Validators, m.selfIndex)
+	vote, isSigned := m.signStatement(statement, m.view.Validators, m.selfIndex)
 	if !isSigned {
 		return
 	}
@@ -145,7 +145,7 @@ func (m *Machine) handleCurrentVote(peer transport.PeerID, message *VoteMessage)
 func (m *Machine) publishCertificate(certificate types.SignedStatement, votes *tally) {
 	message := &CertificateMessage{Certificate: certificate}
 	if rank := slices.Index(m.view.GetCollectors(certificate.Round, m.config.Timing.CollectorCount), m.selfIndex); rank >= 0 {
-		m.publish(message, rank)
+		m.sendAsCollector(message, rank)
 	} else {
 		m.sendToIndexes(slices.Collect(votes.voters.GetIndexes()), message)
 	}

@@ -11,7 +11,7 @@ import (
 
 // postAt runs event as a step if height is still the current one.
 func (r *Replica) postAt(height types.Height, event func()) {
-	r.post(func() {
+	r.postStep(func() {
 		if height == r.view.GetHeight() {
 			event()
 		}
@@ -21,7 +21,7 @@ func (r *Replica) postAt(height types.Height, event func()) {
 func (r *Replica) handlePart(part broadcast.Part) {
 	r.assembler.HandlePart(part)
 	if !part.IsPulled {
-		r.post(func() { r.machine.HandleStreamedPart(consensus.Position{Height: part.Height, Round: part.Round}) })
+		r.postStep(func() { r.machine.HandleStreamedPart(consensus.Position{Height: part.Height, Round: part.Round}) })
 	}
 }
 

@@ -37,9 +37,9 @@ func (r *Replica) enterHeight(parentCommit *types.SignedStatement) {
 	}
 }
 
-// decide records the first commit certificate of the height. A second one for another block is a
+// recordDecision records the first commit certificate of the height. A second one for another block is a
 // fork, which the evidence layer has been shown.
-func (r *Replica) decide(decision consensus.Commit) {
+func (r *Replica) recordDecision(decision consensus.Commit) {
 	if r.height.decision == nil {
 		r.height.decision = &decision
 	}
@@ -47,7 +47,7 @@ func (r *Replica) decide(decision consensus.Commit) {
 
 // applyBlock commits a block whose certificate catch-up has verified.
 func (r *Replica) applyBlock(block *types.Block, certificate types.Certificate, done func(error)) {
-	r.observe(consensus.Observe{Peer: r.config.NodeKey.GetPublicKey(), Statement: block.Header.GetCommit(certificate), IsVerified: true})
+	r.observeStatement(consensus.Observe{Peer: r.config.NodeKey.GetPublicKey(), Statement: block.Header.GetCommit(certificate), IsVerified: true})
 	switch context := &block.Header.Context; {
 	case context.Height < r.view.GetHeight():
 		done(nil)
@@ -59,7 +59,7 @@ func (r *Replica) applyBlock(block *types.Block, certificate types.Certificate, 
 		done(fmt.Errorf("block %d does not follow this node's height %d", context.Height, r.view.GetHeight()-1))
 	default:
 		r.height.waiters = append(r.height.waiters, done)
-		r.decide(consensus.Commit{PayloadHash: block.Header.Payload.GetHash(), Certificate: certificate})
+		r.recordDecision(consensus.Commit{PayloadHash: block.Header.Payload.GetHash(), Certificate: certificate})
 		r.assembler.LoadWhole(block)
 	}
 }

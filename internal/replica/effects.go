@@ -10,11 +10,11 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// post runs event as a step on the consensus loop.
-func (r *Replica) post(event func()) { r.loop.Post(func() { r.step(event) }) }
+// postStep runs event as a step on the consensus loop.
+func (r *Replica) postStep(event func()) { r.loop.Post(func() { r.runStep(event) }) }
 
-// step runs one event, carries out the machine's effects and sets its timer.
-func (r *Replica) step(event func()) {
+// runStep runs one event, carries out the machine's effects and sets its timer.
+func (r *Replica) runStep(event func()) {
 	if r.isHalted() {
 		return
 	}
@@ -53,11 +53,11 @@ func (r *Replica) runEffect(effect consensus.Effect) {
 		r.assembler.Load(effect.Manifest, effect.Sources, effect.IsStreamed)
 	case consensus.Commit:
 		r.reportStage(StageDecided, r.height.blocks[effect.PayloadHash].Header.Payload.Time)
-		r.decide(effect)
+		r.recordDecision(effect)
 	case consensus.Confirmed:
 		r.recordConfirm(effect.Height, effect.Certificate)
 	case consensus.Observe:
-		r.observe(effect)
+		r.observeStatement(effect)
 	case consensus.ReportPeerTip:
 		r.Syncer.ReportPeerTip(effect.Peer, effect.Height)
 	case consensus.Alarm:
@@ -160,6 +160,6 @@ func (r *Replica) setTimer() {
 	r.timerAt = deadline
 	r.cancelTimer = r.loop.PostAfter(max(deadline-r.loop.GetMonotonicTime(), 0), func() {
 		r.cancelTimer = nil
-		r.step(r.machine.HandleTick)
+		r.runStep(r.machine.HandleTick)
 	})
 }

@@ -18,7 +18,7 @@ func (r *Replica) openEvidence() (*evidencenet.Service, error) {
 	})
 }
 
-func (r *Replica) observe(effect consensus.Observe) {
+func (r *Replica) observeStatement(effect consensus.Observe) {
 	r.Evidence.Observe(effect.Peer, effect.Statement, effect.IsVerified)
 }
 
@@ -30,6 +30,6 @@ func (r *Replica) observeForeignCutoff(own *types.Header) {
 		return
 	}
 	if known := proofs[epoch]; known.Header.Context.Height == own.Context.Height && known.Header != *own {
-		r.observe(consensus.Observe{Peer: r.config.NodeKey.GetPublicKey(), Statement: known.Header.GetCommit(known.Commit)})
+		r.observeStatement(consensus.Observe{Peer: r.config.NodeKey.GetPublicKey(), Statement: known.Header.GetCommit(known.Commit)})
 	}
 }

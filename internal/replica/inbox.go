@@ -68,7 +68,7 @@ func (r *Replica) postTurn(peer transport.PeerID) {
 			r.postTurn(peer)
 		}
 		if message, err := consensus.DecodeMessage(payload); err == nil {
-			r.step(func() { r.machine.HandleMessage(peer, message) })
+			r.runStep(func() { r.machine.HandleMessage(peer, message) })
 		}
 	})
 }

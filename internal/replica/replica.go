@@ -81,13 +81,13 @@ func Open(config Config) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{config: config, Store: log, recent: map[types.Height]*recentCommit{}, inbox: inbox{queues: map[transport.PeerID]*peerQueue{}}}
-	if err := r.build(); err != nil {
+	if err := r.buildComponents(); err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
 	return r, nil
 }
 
-func (r *Replica) build() error {
+func (r *Replica) buildComponents() error {
 	record, err := r.readRecord()
 	if err != nil {
 		return err
@@ -114,7 +114,7 @@ func (r *Replica) build() error {
 		machineConfig.Signer = guard
 	}
 	r.machine = consensus.NewMachine(machineConfig)
-	r.post(func() {
+	r.postStep(func() {
 		r.enterHeight(parentCommit)
 		r.restoreLockedBlock(record)
 		r.Syncer.Start()
@@ -155,21 +155,21 @@ func (r *Replica) newSyncer() *blocksync.Syncer {
 	config.Self, config.Seed = r.config.NodeKey.GetPublicKey(), binary.BigEndian.Uint64(seed[:])
 	config.GetView, config.IsRecovered = r.State.GetView, func() bool { return r.GetStatus().IsRecovered }
 	config.ApplyBlock = func(block *types.Block, certificate types.Certificate, done func(error)) {
-		r.post(func() { r.applyBlock(block, certificate, done) })
+		r.postStep(func() { r.applyBlock(block, certificate, done) })
 	}
 	config.OnForeignCommit = func(peer transport.PeerID, commit types.SignedStatement) {
-		r.post(func() {
-			r.observe(consensus.Observe{Peer: peer, Statement: commit})
+		r.postStep(func() {
+			r.observeStatement(consensus.Observe{Peer: peer, Statement: commit})
 			r.raiseAlarm(consensus.Alarm{Cause: fmt.Errorf("%w: backfilled height %d", consensus.ErrForeignContext, commit.Height)})
 		})
 	}
 	config.InstallSnapshot = r.installSnapshot
 	config.OnConfirm = func(height types.Height, certificate types.Aggregate) {
-		r.post(func() { r.recordConfirm(height, certificate) })
+		r.postStep(func() { r.recordConfirm(height, certificate) })
 	}
 	config.OnEpochProof = func(proof *types.EpochProof) {
 		if proof.NextValidators != nil && r.config.Hooks.OnNewValidators != nil {
-			r.post(func() { r.config.Hooks.OnNewValidators(r.view) })
+			r.postStep(func() { r.config.Hooks.OnNewValidators(r.view) })
 		}
 	}
 	return blocksync.New(config)
@@ -200,10 +200,10 @@ func (r *Replica) HandleMessage(peer transport.PeerID, channel transport.Channel
 
 // HandleLinkChange reports that the link to peer went up or down.
 func (r *Replica) HandleLinkChange(peer transport.PeerID, isUp bool) {
-	r.loop.TryPost(func() { r.step(func() { r.machine.HandleLinkChange(peer, isUp) }) })
+	r.loop.TryPost(func() { r.runStep(func() { r.machine.HandleLinkChange(peer, isUp) }) })
 }
 
 // RequestConfirm collects the missing confirm certificate of a committed height, for Hooks.OnConfirm.
 func (r *Replica) RequestConfirm(height types.Height) {
-	r.loop.TryPost(func() { r.step(func() { r.machine.RequestConfirm(height) }) })
+	r.loop.TryPost(func() { r.runStep(func() { r.machine.RequestConfirm(height) }) })
 }

@@ -27,7 +27,7 @@ func (r *Replica) saveSnapshotIfDue(height types.Height) {
 
 // installSnapshot replaces the state with one that state sync has verified.
 func (r *Replica) installSnapshot(state *chain.State, commit store.Commit, done func(error)) {
-	r.post(func() {
+	r.postStep(func() {
 		height := commit.GetHeight()
 		if height < r.view.GetHeight() {
 			done(nil)
