@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -53,6 +54,8 @@ type firm struct {
 	signer types.Signer
 	// trustedNodes are the nodes that may answer its reference checks, in order of preference.
 	trustedNodes []*node
+	// earlierReferences were used on the chain's predecessors.
+	earlierReferences referencefile.File
 }
 
 type counters struct {
@@ -120,7 +123,11 @@ func (c *Client) addKeys(keys []FirmKey) error {
 		if len(trustedNodes) == 0 {
 			return fmt.Errorf("firm %q trusts no endpoint for its reference checks; name it in an endpoint's firm or trusted_by", key.Firm)
 		}
-		c.firms[key.Firm] = &firm{FirmKey: key, signer: signer, trustedNodes: trustedNodes}
+		earlierReferences, err := referencefile.Decode(key.UsedReferences, getGenesisFirm(c.genesis, key.Firm))
+		if err != nil {
+			return err
+		}
+		c.firms[key.Firm] = &firm{FirmKey: key, signer: signer, trustedNodes: trustedNodes, earlierReferences: earlierReferences}
 		c.readKeys = append(c.readKeys, key)
 	}
 	if auditorKey != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/keyfile"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -38,6 +39,9 @@ type FirmKey struct {
 	// FirmID is required for a firm that joined after genesis.
 	FirmID     *types.FirmID
 	PrivateKey *crypto.Ed25519PrivateKey
+	// UsedReferences is the firm's reference file. It is required if the genesis names one, as that of a
+	// successor chain does. LoadConfig reads it from FIRM.references beside the genesis file.
+	UsedReferences []byte
 }
 
 // Config says which chain a client trusts, where it reaches it, and for whom it signs.
@@ -146,9 +150,21 @@ func (f *ConfigFile) loadFiles(directory string) (Config, error) {
 		if err != nil {
 			return Config{}, err
 		}
-		config.Keys = append(config.Keys, FirmKey{Firm: key.Firm, FirmID: key.FirmID, PrivateKey: privateKey})
+		usedReferences, err := referencefile.Read(filepath.Dir(resolvePath(f.GenesisPath)), getGenesisFirm(config.Genesis, key.Firm))
+		if err != nil {
+			return Config{}, err
+		}
+		config.Keys = append(config.Keys, FirmKey{Firm: key.Firm, FirmID: key.FirmID, PrivateKey: privateKey, UsedReferences: usedReferences})
 	}
 	return config, nil
+}
+
+// getGenesisFirm returns the zero value for a firm that joined after genesis.
+func getGenesisFirm(genesis *types.Genesis, name string) *types.GenesisFirm {
+	if id, isFounder := genesis.FindFirm(name); isFounder {
+		return &genesis.Firms[id]
+	}
+	return new(types.GenesisFirm)
 }
 
 // getSigner returns the identity under which key signs batches.

@@ -187,6 +187,9 @@ func (c *Client) checkDraftReferences(ctx context.Context, body *types.BatchBody
 		if ownRow.firm == nil {
 			return fmt.Errorf("reference %q: %w", ownRow.transfer.Reference, errNoIndexAccess)
 		}
+		if err := ownRow.checkEarlierChains(); err != nil {
+			return err
+		}
 		if _, err := c.checkReferences(ctx, ownRow.firm, []*row{&ownRow}, body.CheckedHeight); err != nil {
 			return err
 		}

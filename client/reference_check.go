@@ -20,6 +20,18 @@ func (f *firm) getIndexNodes() []*node {
 	return moveToFront(f.trustedNodes, func(n *node) bool { return n.mayIndex(f.Firm) })
 }
 
+// checkEarlierChains fails if the row's firm used its reference on a predecessor of the chain.
+func (r *row) checkEarlierChains() error {
+	if r.firm == nil {
+		return nil
+	}
+	if use, isUsed := r.firm.earlierReferences.Find(r.transfer.Reference); isUsed {
+		return fmt.Errorf("%w: %q has the status %s on an earlier chain, at height %d, index %d",
+			ErrReferenceUsed, r.transfer.Reference, use.Status, use.Height, use.Index)
+	}
+	return nil
+}
+
 // getHeightSlack is how far a checked height may trail the chain: a quarter of the window.
 func (c *Client) getHeightSlack() types.Height {
 	return types.Height(c.genesis.Parameters.ReferenceWindow / 4)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,8 +28,23 @@ func (c *Client) runRound(entries []*entry) {
 	ctx, cancel := context.WithTimeoutCause(c.lifetime, c.options.Timeout, ErrTimeout)
 	defer cancel()
 	r := &round{Client: c, ctx: ctx, startTime: time.Now()}
-	r.checkEntries(entries)
+	r.checkEntries(slices.DeleteFunc(entries, r.refuseIfUsedOnEarlierChain))
 	r.steps.Wait()
+}
+
+// refuseIfUsedOnEarlierChain skips a co-signed batch, which another firm may hold and execute all the same.
+// SignDraft has checked it.
+func (r *round) refuseIfUsedOnEarlierChain(e *entry) (isRefused bool) {
+	if e.joint != nil && e.joint.signed != nil {
+		return false
+	}
+	for index := range e.rows {
+		if err := e.rows[index].checkEarlierChains(); err != nil {
+			r.failEntries(StatusRefused, err, e)
+			return true
+		}
+	}
+	return false
 }
 
 // firmCheck is the reference check of one firm's rows.

@@ -20,6 +20,9 @@ type GenesisFirm struct {
 	Keys []FirmKey `json:"keys"`
 	// Bond is in minor units of Genesis.BondAsset, and is part of that asset's supply.
 	Bond Amount `json:"bond,string"`
+	// UsedReferencesHash is the SHA-256 of the file of the references that the firm used on the chain's
+	// predecessors. It is zero if there are none.
+	UsedReferencesHash Hash `json:"used_references_hash,omitzero"`
 }
 
 // GenesisAsset is an asset with the firm that mints and burns it.
@@ -128,5 +131,11 @@ func (g *Genesis) GetChainID() Hash {
 		buffer = codec.AppendBytes(entry.Asset.AppendTo(buffer), entry.Issuer)
 	}
 	buffer = codec.AppendList(g.BondAsset.AppendTo(buffer), g.Auditors, AppendPublicKey)
-	return crypto.HashTagged("zuvaro/genesis/v1", appendHashes(buffer, g.Validators.GetHash(), g.AccountsHash))
+	buffer = appendHashes(buffer, g.Validators.GetHash(), g.AccountsHash)
+	for index, firm := range g.Firms {
+		if !firm.UsedReferencesHash.IsZero() {
+			buffer = appendHashes(binary.BigEndian.AppendUint16(buffer, uint16(index)), firm.UsedReferencesHash)
+		}
+	}
+	return crypto.HashTagged("zuvaro/genesis/v1", buffer)
 }

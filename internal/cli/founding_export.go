@@ -10,6 +10,8 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/founding"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/referencefile"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -17,7 +19,7 @@ import (
 type successorExport struct {
 	options                        founding.SuccessorOptions
 	homeDirectory, outputDirectory string
-	height                         uint64
+	height, firstReferenceHeight   uint64
 	forfeitures                    []string
 }
 
@@ -27,7 +29,9 @@ func newFoundingExportCommand() *cobra.Command {
 		Use:   "export --home DIR --name NAME --founders NAMES --out DIR",
 		Short: "Write the charter and the accounts of a new chain from a stopped node's state",
 		Long: `Writes ` + charterFileName + ` and ` + accountsFileName + ` for a chain that continues the balances, bonds and firms of
-this one under a new chain id. The same height and flags give the same files on every node.`,
+this one under a new chain id, and FIRM.references with the references that each firm has used. If this
+chain is itself a successor, its own .references files must be in the home directory.
+The same height and flags give the same files on every node.`,
 		Args: cobra.NoArgs,
 		RunE: runOffline(func(command *cobra.Command, _ []string) error { return e.exportState(command) }),
 	}
@@ -35,6 +39,7 @@ this one under a new chain id. The same height and flags give the same files on 
 	addDirectoryFlag(command, &e.outputDirectory, "out", "`DIR` to create")
 	flags := command.Flags()
 	flags.Uint64Var(&e.height, "height", 0, "last `HEIGHT` to take over (default: the node's last)")
+	flags.Uint64Var(&e.firstReferenceHeight, "references-from", 1, "forget the references below this `HEIGHT`, so that they can pay again")
 	flags.StringVar(&e.options.Name, "name", "", "`NAME` of the new chain")
 	flags.StringSliceVar(&e.options.Founders, "founders", nil, "`NAMES` of the firms that will register")
 	flags.StringArrayVar(&e.forfeitures, "forfeit", nil, "move a firm's whole bond to an account, as `FIRM=ACCOUNT` (repeatable)")
@@ -60,6 +65,10 @@ func (e *successorExport) exportState(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	heights := store.Range{First: types.Height(max(e.firstReferenceHeight, 1)), Last: snapshot.GetHeight()}
+	if e.options.ReferenceFiles, err = founding.CollectReferences(command.Context(), &settings, heights, e.homeDirectory); err != nil {
+		return err
+	}
 	var accountsFile bytes.Buffer
 	charter, notes, err := founding.ExportSuccessor(snapshot, e.options, &accountsFile)
 	if err != nil {
@@ -71,9 +80,17 @@ func (e *successorExport) exportState(command *cobra.Command) error {
 	if err := replaceFile(filepath.Join(e.outputDirectory, accountsFileName), accountsFile.Bytes()); err != nil {
 		return err
 	}
+	for firm, file := range e.options.ReferenceFiles {
+		if err := replaceFile(filepath.Join(e.outputDirectory, referencefile.GetName(charter.Predecessor.Firms[firm].Name)), file); err != nil {
+			return err
+		}
+	}
+	if heights.First > 1 {
+		notes = append(notes, fmt.Sprintf("a payment file that was submitted below height %d would pay again", heights.First))
+	}
 	output := command.OutOrStdout()
 	fmt.Fprintf(output, "Height:  %d\nCharter: %s\n", snapshot.GetHeight(), charter.GetHash())
-	for _, note := range append(notes, "the new chain knows no earlier reference, so a payment file that was submitted before would pay again") {
+	for _, note := range notes {
 		fmt.Fprintf(output, "Note: %s.\n", note)
 	}
 	return writeDocument(filepath.Join(e.outputDirectory, charterFileName), charter)

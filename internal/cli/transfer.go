@@ -142,7 +142,7 @@ func (s *transferSubmission) settleFile(c *client.Client, file *payment.File) er
 		return fmt.Errorf("the outcome of %d rows is unknown, and they may still settle; run the same file again, which pays nothing twice", unknownCount)
 	}
 	if unsettledCount := rowCount - settlement.CountStatus(client.StatusSettled); unsettledCount > 0 {
-		return fmt.Errorf("%d of %d rows did not settle; to try one again, give it a new reference", unsettledCount, rowCount)
+		return fmt.Errorf("%d of %d rows did not settle; a new reference makes a new payment, so give one only to a row whose reference has not paid", unsettledCount, rowCount)
 	}
 	return nil
 }

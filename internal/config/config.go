@@ -72,8 +72,10 @@ type MetricsConfig struct {
 
 // IndexConfig selects the history that this node indexes.
 type IndexConfig struct {
-	Firms    []string `toml:"firms" comment:"Firms whose references and transfers this node indexes."`
-	AllFirms bool     `toml:"all_firms"`
+	Firms []string `toml:"firms" comment:"Firms whose references and transfers this node indexes."`
+	// AllFirms lets this node answer every firm's reference checks. It is off because the index then takes
+	// the disk and CPU for every transfer. Turn it on for an auditor's follower. See journal/reference-index.md.
+	AllFirms bool `toml:"all_firms"`
 	// Statements is always on for a follower. It is off for a validator, because it multiplies the index
 	// writes and lets a caller load a second copy of the state. Turn it on where no follower serves the
 	// firm. journal/queries.md has the costs.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -17,6 +18,8 @@ type SuccessorOptions struct {
 	Founders []string
 	// Forfeitures moves the whole bond of each named firm to an account.
 	Forfeitures map[string]types.AccountID
+	// ReferenceFiles is the result of CollectReferences.
+	ReferenceFiles map[types.FirmID][]byte
 }
 
 // ExportSuccessor writes the accounts file of a chain that continues snapshot, and returns its charter.
@@ -56,6 +59,9 @@ func ExportSuccessor(snapshot *chain.Snapshot, options SuccessorOptions, account
 // a firm has no keys unless it is a founder; governance can give it one again.
 func inheritFirm(firm *ledger.Firm, options SuccessorOptions, now types.Time) (inherited types.GenesisFirm, notes []string) {
 	inherited = types.GenesisFirm{Name: firm.Name, Bond: firm.Bond}
+	if file := options.ReferenceFiles[firm.ID]; file != nil {
+		inherited.UsedReferencesHash = crypto.HashBytes(file)
+	}
 	for _, key := range firm.Keys {
 		if key.Roles&types.RoleFollow != 0 {
 			notes = append(notes, fmt.Sprintf("firm %s must grant key %s the follow role again", firm.Name, key.PublicKey))

@@ -122,7 +122,7 @@ func (c *consortium) foundSuccessor(exportFlags string) (genesisPath, configPath
 		genesisPath = filepath.Join(homes[index], "genesis.json")
 		expectText(t, runCommand(t, 0, "founding assemble %s %s --charter %s --out %s", filepath.Join(public, "firm00.registration.json"),
 			filepath.Join(public, "firm01.registration.json"), filepath.Join(exports[index], "charter.json"), homes[index]), "alone can halt")
-		requireNoError(t, os.Rename(filepath.Join(exports[index], "accounts.bin"), filepath.Join(homes[index], "accounts.bin")))
+		requireNoError(t, os.CopyFS(homes[index], os.DirFS(exports[index]))) // The accounts file and the reference files.
 		runCommand(t, 0, "founding confirm %s --key %s --out %s", genesisPath, c.getKeyPath(node.Firm), public)
 		startProcess(t, homes[index])
 	}
@@ -138,6 +138,8 @@ func (c *consortium) getHeight() string {
 func TestRunbookLoseMoreThanAThirdForGood(t *testing.T) {
 	c := startConsortium(t)
 	c.stopNodes("v003") // Every acknowledgement now needs both survivors.
+	oldRows := paymentHeader + "101,301,7.00,USD,paid,\n"
+	c.runOnline(0, "transfer submit %s", writeTemporaryFile(t, "old.csv", oldRows))
 	receipt, height := c.settlePayment("5.00"), c.getHeight()
 	c.stopNodes("v000", "v001", "v002")
 	requireNoError(t, c.Wipe("v002", "v003"))
@@ -147,6 +149,13 @@ func TestRunbookLoseMoreThanAThirdForGood(t *testing.T) {
 	expectText(t, runCommand(t, 0, "account get 201 --config %s", configPath), "1000003.00")
 	runCommand(t, 0, "verify --genesis %s %s", c.getGenesisPath(), receipt)
 	expectText(t, runCommand(t, 1, "verify --genesis %s %s --json", genesisPath, receipt), "untrusted")
+
+	// A rerun of an interrupted file pays only the row that the old chain did not execute.
+	oldFile, payerConfig := writeTemporaryFile(t, "old.csv", oldRows+"101,301,0.50,USD,unpaid,\n"), c.writeFirmConfig("firm00", genesisPath, c.Nodes[:2])
+	expectText(t, runCommand(t, 1, "transfer submit %s --config %s", oldFile, payerConfig), `"paid" has the status settled on an earlier chain`)
+	expectText(t, runCommand(t, 0, "account get 101 --config %s", payerConfig), "999987.50")
+	requireNoError(t, os.Remove(filepath.Join(filepath.Dir(genesisPath), "firm00.references")))
+	expectText(t, runCommand(t, 2, "transfer submit %s --config %s", oldFile, payerConfig), "firm00.references")
 }
 
 // commitBranch settles a payment on the named nodes alone, stops them, and returns a commit proof of height.

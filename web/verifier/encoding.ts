@@ -109,6 +109,9 @@ export function hashGenesis(genesis: Genesis): string {
     encodeList(genesis.auditors, (key) => [key]),
     hashValidators(genesis.validators),
     genesis.accounts_hash,
+    ...genesis.firms.flatMap(({ used_references_hash: hash = "" }, index) =>
+      /[^0]/.test(hash) ? [encodeInteger(BigInt(index), 2), hash] : [],
+    ),
   );
 }
 

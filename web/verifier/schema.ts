@@ -100,6 +100,7 @@ const firm = createObjectDecoder({
   name,
   keys: createArrayDecoder(createObjectDecoder({ public_key: hash, roles: u8 })),
   bond: decimal,
+  used_references_hash: createOptionalDecoder(hash),
 });
 const auditors: Decoder<string[]> = (value, path) =>
   value === null || value === undefined ? [] : createArrayDecoder(hash)(value, path);

@@ -1,0 +1,112 @@
+// Package referencefile holds the references that one firm used on the predecessors of a chain. The
+// successor's genesis has the SHA-256 of each firm's file, and the SDK signs no reference that it lists.
+package referencefile
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sort"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// A file is the version, then entries that ascend by key: key, u64(height), u32(index), u8(status).
+const (
+	formatVersion = 1
+	keySize       = 16
+	entrySize     = keySize + 8 + 4 + 1
+)
+
+// GetName returns the name of the file of firm.
+func GetName(firm string) string { return firm + ".references" }
+
+func getKey(reference string) []byte {
+	hash := crypto.HashTagged("zuvaro/used-reference/v1", []byte(reference))
+	return hash[:keySize]
+}
+
+// Use is the first outcome of a reference.
+type Use struct {
+	types.Position
+	Status types.Status
+}
+
+// File is the entries of an authenticated file. The zero value lists nothing.
+type File struct{ entries []byte }
+
+// Read returns the content of firm's file in directory, or nil if the genesis names none.
+func Read(directory string, firm *types.GenesisFirm) ([]byte, error) {
+	if firm.UsedReferencesHash.IsZero() {
+		return nil, nil
+	}
+	data, err := os.ReadFile(filepath.Join(directory, GetName(firm.Name)))
+	if err != nil {
+		return nil, fmt.Errorf("firm %q used references on an earlier chain, and needs their file from founding export: %w", firm.Name, err)
+	}
+	return data, nil
+}
+
+// Decode checks that data is the file that the genesis names for firm. It keeps data.
+func Decode(data []byte, firm *types.GenesisFirm) (File, error) {
+	if firm.UsedReferencesHash.IsZero() {
+		return File{}, nil
+	}
+	if hash := crypto.HashBytes(data); hash != firm.UsedReferencesHash {
+		return File{}, fmt.Errorf("%s has %d bytes and SHA-256 %s, but the genesis names %s", GetName(firm.Name), len(data), hash, firm.UsedReferencesHash)
+	}
+	if len(data)%entrySize != 1 || data[0] != formatVersion {
+		return File{}, fmt.Errorf("%s is not a reference file of version %d", GetName(firm.Name), formatVersion)
+	}
+	return File{entries: data[1:]}, nil
+}
+
+// Find returns the use of reference.
+func (f File) Find(reference string) (use Use, isFound bool) {
+	if len(f.entries) == 0 {
+		return Use{}, false
+	}
+	key := getKey(reference)
+	index, isFound := sort.Find(len(f.entries)/entrySize, func(index int) int { return bytes.Compare(key, f.entries[index*entrySize:][:keySize]) })
+	if !isFound {
+		return Use{}, false
+	}
+	value := f.entries[index*entrySize+keySize:]
+	position := types.Position{Height: types.Height(binary.BigEndian.Uint64(value)), Index: binary.BigEndian.Uint32(value[8:])}
+	return Use{Position: position, Status: types.Status(value[12])}, true
+}
+
+// Builder collects the uses of one firm, oldest first.
+type Builder struct{ entries [][entrySize]byte }
+
+// AddFile adds every use in file.
+func (b *Builder) AddFile(file File) {
+	for entry := range slices.Chunk(file.entries, entrySize) {
+		b.entries = append(b.entries, [entrySize]byte(entry))
+	}
+}
+
+// Add adds one use.
+func (b *Builder) Add(reference string, use Use) {
+	entry := binary.BigEndian.AppendUint64(getKey(reference), uint64(use.Height))
+	b.entries = append(b.entries, [entrySize]byte(append(binary.BigEndian.AppendUint32(entry, use.Index), byte(use.Status))))
+}
+
+// Encode returns the file with the first use of each reference, or nil if there is none.
+func (b *Builder) Encode() []byte {
+	if len(b.entries) == 0 {
+		return nil
+	}
+	compareKeys := func(left, right [entrySize]byte) int { return bytes.Compare(left[:keySize], right[:keySize]) }
+	slices.SortStableFunc(b.entries, compareKeys)
+	b.entries = slices.CompactFunc(b.entries, func(left, right [entrySize]byte) bool { return compareKeys(left, right) == 0 })
+	data := append(make([]byte, 0, 1+len(b.entries)*entrySize), formatVersion)
+	for index := range b.entries {
+		data = append(data, b.entries[index][:]...)
+	}
+	return data
+}
