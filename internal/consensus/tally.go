@@ -45,10 +45,6 @@ func (t *tally) addVote(index int, vote types.SignedStatement) {
 		return
 	}
 	t.voters.Add(index)
-	if vote.Verify(t.scheme, t.chainID, t.validators) != nil {
-		t.onInvalidVote(index)
-		return
-	}
 	group := t.groups[vote.Statement]
 	if group == nil {
 		group = new(voteGroup)

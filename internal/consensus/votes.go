@@ -122,7 +122,7 @@ func (m *Machine) handleCurrentVote(peer transport.PeerID, message *VoteMessage)
 		}
 	}
 	index, isVoter := findVoter(m.view.Validators, peer, vote)
-	if !isVoter || vote.Round+1 < m.round.number {
+	if known != nil || !isVoter || vote.Round+1 < m.round.number {
 		return
 	}
 	key := tallyKey{vote.Type, vote.Round}
