@@ -85,7 +85,8 @@ func (n *sideNetwork) isLost(current *plan, split *splitPlan, message consensus.
 		if n.isOnSecondSide(split) {
 			return message.Round < split.FirstRounds[1]
 		}
-		return message.Round < split.FirstRounds[0]
+		// The first side's block needs a receipt too, and it may use any round before the second side's.
+		return message.Round < split.FirstRounds[0] || (message.Round < split.FirstRounds[1] && len(message.Manifest.SliceHashes) == 0)
 	case *consensus.VoteMessage:
 		return n.isTwin && !split.IsReleased && message.Vote.Type == types.Timeout
 	}

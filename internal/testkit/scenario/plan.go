@@ -40,6 +40,8 @@ type splitPlan struct {
 	SecondSide []int
 	// FirstRounds is, for each side, the round of Height before which all proposals are lost.
 	FirstRounds [2]types.Round
+	// SecondSideBatch is an encoded batch that only the twins hold, so that their block has a receipt.
+	SecondSideBatch []byte
 	// IsReleased lets the twins leave their first round. Until then their timeouts are lost.
 	IsReleased bool
 	// AreTwinsSilent stalls the second side.

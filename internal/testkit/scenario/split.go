@@ -92,7 +92,11 @@ func (r *run) stageFork(class types.EvidenceClass) (*fork, error) {
 	for !slices.Contains(faulty, r.newView(height).GetProposer(forkRound)) || slices.Contains(sides[1], r.newView(height).GetProposer(0)) {
 		height++
 	}
-	r.plan.Split = &splitPlan{Height: height, SecondSide: sides[1], FirstRounds: [2]types.Round{forkRound, forkRound}}
+	batch, err := r.signTransfer("second-side", height-2)
+	if err != nil {
+		return nil, err
+	}
+	r.plan.Split = &splitPlan{Height: height, SecondSide: sides[1], SecondSideBatch: batch.Bytes, FirstRounds: [2]types.Round{forkRound, forkRound}}
 	if class == types.Amnesia {
 		r.plan.Split.FirstRounds[0] = 0
 	}
@@ -121,7 +125,7 @@ func (r *run) waitForTwins() error {
 	return nil
 }
 
-// collectFork releases the second side with a transfer that only it has, and reads both sides' proofs.
+// collectFork releases the second side, and reads both sides' proofs.
 func (r *run) collectFork(staged *fork) (err error) {
 	var clients [2]*client.Client
 	for side := range clients {
@@ -129,13 +133,6 @@ func (r *run) collectFork(staged *fork) (err error) {
 			return err
 		}
 		defer clients[side].Close()
-	}
-	transfer, err := r.newTransfer("second-side")
-	if err != nil {
-		return err
-	}
-	if err := clients[1].Submit(r.ctx, []client.Transfer{transfer}, func([]client.Result) {}); err != nil {
-		return err
 	}
 	r.plan.Split.IsReleased = true
 	if err := r.publishPlan(); err != nil {
@@ -160,16 +157,24 @@ func (r *run) collectFork(staged *fork) (err error) {
 	return nil
 }
 
-// newTransfer returns a transfer of one minor unit between two accounts of the workload.
-func (r *run) newTransfer(reference string) (client.Transfer, error) {
+// signTransfer returns a batch that moves one minor unit between two accounts of the workload.
+func (r *run) signTransfer(reference string, checkedHeight types.Height) (*types.Batch, error) {
 	accounts, err := tablefile.ReadFile(filepath.Join(r.getWorkPath(workloadName), bench.AccountsFileName), tablefile.Options{}, tablefile.ReadAccounts)
 	if err != nil {
-		return client.Transfer{}, err
+		return nil, err
+	}
+	config, err := client.LoadConfig(filepath.Join(r.cluster.Directory, devnet.ClientConfigFileName))
+	if err != nil {
+		return nil, err
 	}
 	debit, credit := accounts[0], accounts[len(accounts)-1]
-	return client.Transfer{
-		Firm: debit.Firm, IsNew: true, Transfer: types.Transfer{Debit: debit.ID, Credit: credit.ID, Amount: 1, Asset: debit.Asset, Reference: reference},
-	}, nil
+	firm, _ := config.Genesis.FindFirm(debit.Firm)
+	key := config.Keys[slices.IndexFunc(config.Keys, func(key client.FirmKey) bool { return key.Firm == debit.Firm })].PrivateKey
+	body := types.BatchBody{
+		Kind: types.TransferBatch, CheckedHeight: checkedHeight, Signers: []types.Signer{{Firm: firm, Key: key.GetPublicKey()}},
+		Transfers: []types.Transfer{{Debit: debit.ID, Credit: credit.ID, Amount: 1, Asset: debit.Asset, Reference: reference}},
+	}
+	return body.Sign(config.Genesis.GetChainID(), key)
 }
 
 func (r *run) runSplit(class types.EvidenceClass) error {

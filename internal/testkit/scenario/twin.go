@@ -17,7 +17,8 @@ import (
 
 const (
 	twinDirectoryName = "twin"
-	// twinReadyName is the file that appears in a faulty validator's home when its twin can vote.
+	// twinReadyName is the file that appears in a faulty validator's home when its twin can vote
+	// and holds the second side's batch.
 	twinReadyName = "twin.ready"
 )
 
@@ -55,6 +56,13 @@ func (p *process) runTwin(ctx context.Context) error {
 			return nil
 		case <-time.After(planPollInterval):
 		}
+	}
+	batch, err := types.DecodeBatch(p.plan.Load().Split.SecondSideBatch)
+	if err != nil {
+		return err
+	}
+	if err := twin.Mempool.Submit(batch); err != nil {
+		return err
 	}
 	if err := os.WriteFile(filepath.Join(p.home.Directory, twinReadyName), nil, 0o600); err != nil {
 		return err
