@@ -183,9 +183,7 @@ func (d *Devnet) Start(ctx context.Context, names ...string) error {
 		for _, override := range slices.Concat(d.options.Overrides, d.partitions.getOverrides(node.Name)) {
 			command.Args = append(command.Args, "--set", override)
 		}
-		// Twice the node's share of the cores absorbs bursts; more only adds scheduler and collector threads.
-		coreCount := runtime.GOMAXPROCS(0)
-		threadCount := max(2, min(coreCount, 2*coreCount/len(d.ListNames(node.Host))))
+		threadCount := getThreadCount(runtime.GOMAXPROCS(0), len(d.ListNames(node.Host)))
 		command.Env = slices.Concat(os.Environ(), []string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}, d.options.Environment)
 		return p.start(ctx, command, d.options.IsDetached)
 	})
@@ -312,4 +310,15 @@ func (d *Devnet) applyToNodes(names []string, action func(Node, process) error) 
 		})
 	}
 	return group.Wait()
+}
+
+// getThreadCount returns GOMAXPROCS for each of nodeCount nodes that share coreCount cores. Twice a node's
+// share absorbs bursts; more only adds scheduler and collector threads. On a crowded machine even a second
+// thread costs more in context switches than it gains (journal/baseline.md).
+func getThreadCount(coreCount, nodeCount int) int {
+	const crowdedNodesPerCore = 4
+	if nodeCount > crowdedNodesPerCore*coreCount {
+		return 1
+	}
+	return max(2, min(coreCount, 2*coreCount/nodeCount))
 }
