@@ -90,4 +90,17 @@ func TestCertificateOfAForgedValidatorSetNamesNoHonestValidator(t *testing.T) {
 		t.Errorf("validators %v are named and %d fork proofs are stored, expected the signers of both cutoff headers and a proof",
 			named, len(honest.Evidence.ListForkProofs()))
 	}
+
+	// Without the forged epoch proof, the validator catches up on its own branch again.
+	cluster.cutPower(0)
+	if err := cluster.nodes[0].disk.Remove("data/epochs/0000000000000004.proof"); err != nil {
+		t.Fatal(err)
+	}
+	cluster.scheduler.RunFor(10 * time.Second)
+	cluster.start(0)
+	honest = cluster.nodes[0].replica
+	waitForHeight(types.Height(len(cluster.blocks)) + 2)
+	if _, err := honest.LightClient.GetContextValidators(&honest.State.GetView().Context); err != nil {
+		t.Error(err)
+	}
 }
