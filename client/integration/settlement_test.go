@@ -158,3 +158,27 @@ func TestCosignedGroupAndActionGetReceiptsThatVerifyOffline(t *testing.T) {
 	}
 	c.requireBalance(2, openingBalance+1)
 }
+
+func TestActionDraftSettlesOnce(t *testing.T) {
+	c := startCluster(t)
+	firmClient := c.newClient(0)
+	signer, err := firmClient.GetSigner(getFirmName(0))
+	c.requireSuccess(err)
+	payload, err := action.Encode(&action.OpenAccounts{Accounts: []action.NewAccount{{ID: 78, Asset: usd}}})
+	c.requireSuccess(err)
+	var draft *client.Draft
+	var results []client.Result
+	// A slow machine can let a draft expire before it is submitted.
+	for len(results) == 0 || errors.Is(results[0].Err, client.ErrExpired) {
+		draft, err = firmClient.CreateActionDraft(t.Context(), "open-78", payload, []types.Signer{signer})
+		c.requireSuccess(err)
+		c.requireSuccess(firmClient.SignDraft(t.Context(), draft))
+		results, err = firmClient.SubmitDraft(t.Context(), draft)
+		c.requireSuccess(err)
+	}
+	repeated, err := firmClient.SubmitDraft(t.Context(), draft)
+	c.requireSuccess(err)
+	if results[0].Status != client.StatusSettled || repeated[0].Height != results[0].Height || repeated[0].Index != results[0].Index {
+		t.Errorf("results of action %q are %+v and %+v, expected one settled outcome", draft.GetBody().ActionReference, results, repeated)
+	}
+}
