@@ -26,6 +26,7 @@ could be assembled, or at the first vote that breaks a lock or the fence.
 |---|---|
 | A follower forwarded batches to a proposer whose block was already built, so they expired | 10 in 5,000 seeds |
 | State sync could move a node to the other branch of a fork ([state-sync.md](state-sync.md)) | 1 in 15,000 |
+| A node at the tip never repaired a damaged epoch proof, because only a node that was behind asked its peers | 2 in 83,000 |
 | A round that needed a wiped validator waited out its timeout, up to 8 s | Next table |
 
 Time from the end of all faults to the first commit, in the seeds without a faulty validator (about three in ten):

@@ -33,7 +33,7 @@ func (s *Syncer) scheduleBackfill(delay time.Duration) { s.config.Loop.PostAfter
 
 func (s *Syncer) runBackfill() {
 	gaps := s.config.Store.GetMissingHeights()
-	if len(gaps) == 0 || s.GetTarget() > s.getTip()+1 {
+	if len(gaps) == 0 || s.GetTarget() > s.getTip()+1 || s.lacksOwnEpochProofs() {
 		s.scheduleBackfill(backfillRetryInterval)
 		return
 	}

@@ -53,7 +53,7 @@ func (s *Syncer) runProbeTimer() {
 	view := s.config.GetView()
 	silence := s.config.Loop.GetMonotonicTime() - s.discovery.lastCommitTime
 	isSilent := s.discovery.lastCommitTime == 0 || silence > 2*view.Parameters.GetBlockInterval()+probeInterval
-	if isSilent || s.GetTarget() > s.getTip() {
+	if isSilent || s.GetTarget() > s.getTip() || s.lacksOwnEpochProofs() {
 		s.probePeers(probeFanout)
 	}
 	s.renewSubscriptions(view, isSilent)

@@ -16,6 +16,12 @@ const (
 	maxEpochProofsBytes = chunkBytes + (types.MaxValidators+1)<<10
 )
 
+// lacksOwnEpochProofs reports whether the light client is behind this node's own state, which a damaged
+// proof on disk causes. Such a node can be at the tip, so nothing else makes it ask its peers.
+func (s *Syncer) lacksOwnEpochProofs() bool {
+	return s.config.LightClient.GetLastEpoch() < s.config.Genesis.Parameters.EpochLength.GetEpoch(s.config.GetView().GetHeight())
+}
+
 // advanceEpochProofs fetches epoch proofs from peers whose tip the light client cannot verify yet.
 func (s *Syncer) advanceEpochProofs() {
 	if s.catchUp.epochDownloadCount >= maxEpochDownloads {
