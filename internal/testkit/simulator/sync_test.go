@@ -81,13 +81,13 @@ func TestDamagedEpochProofIsRepairedByANodeAtTheTip(t *testing.T) {
 		s.enterHeight(40)
 		damaged.kill()
 		paths := slices.DeleteFunc(damaged.disk.ListFiles(), func(path string) bool { return !strings.HasSuffix(path, ".proof") })
-		s.require(len(paths) > 1 && damaged.disk.CorruptByte(paths[0], 20) == nil, "cannot corrupt the first of the epoch proofs %v", paths)
+		s.requireCondition(len(paths) > 1 && damaged.disk.CorruptByte(paths[0], 20) == nil, "cannot corrupt the first of the epoch proofs %v", paths)
 		// The status requests of its start are lost, and from then on it commits at the normal pace.
 		s.filterMessage = func(message *simnet.Message) bool { return message.Channel != transport.Sync }
 		damaged.start()
 		s.awaitCommit(time.Minute, s.height+3, damaged)
 		s.filterMessage = nil
-		s.await(2*time.Second, "the light client reaches the node's epoch", func() bool {
+		s.waitUntil(2*time.Second, "the light client reaches the node's epoch", func() bool {
 			_, err := damaged.replica.LightClient.GetValidators(damaged.getTip())
 			return err == nil
 		})
