@@ -22,6 +22,9 @@ import (
 
 const (
 	loopbackHost = "127.0.0.1"
+	// With fewer than minValidatorsPerIndexingFirm validators a firm, every node indexes every firm.
+	// Otherwise the loss of a small minority could take all copies of a firm's index, and stop its payments.
+	minValidatorsPerIndexingFirm = 4
 	// maxConcurrency bounds the nodes that are initialized, started or queried at once.
 	maxConcurrency = 32
 )
@@ -124,6 +127,7 @@ func (f *founding) writeHome(member Node) error {
 	nodeConfig.API.ListenAddress = getListenAddress(member.APIAddress)
 	nodeConfig.Metrics.ListenAddress = getListenAddress(member.MetricsAddress)
 	nodeConfig.Index.Firms = f.listExtraIndexFirms(member)
+	nodeConfig.Index.AllFirms = len(f.nodes) < minValidatorsPerIndexingFirm*f.validatorFirmCount
 	if f.authority != nil {
 		nodeConfig.API.TLSCertificateFile, nodeConfig.API.TLSKeyFile = "api.crt", "api.key"
 		if err := f.authority.issueCertificate(member, filepath.Join(home, "api.crt"), filepath.Join(home, "api.key")); err != nil {
