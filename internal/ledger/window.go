@@ -70,7 +70,10 @@ type heightEntries struct {
 	hash    types.Hash
 }
 
-const bucketSlotCount = 10
+const (
+	bucketSlotCount    = 10
+	bucketsPerHugePage = 1 << 15
+)
 
 // windowBucket fills one cache line. A slot names an entry by its sequence number and is free once
 // that entry has expired, so expiry never touches the table.
@@ -152,7 +155,6 @@ func hashHeights(heights []heightEntries) types.Hash {
 // rebuildBuckets renumbers all entries into a new table that expectedCount entries fill to 55%.
 // It writes to the whole table, to take its page faults now, and calls pause after each huge page.
 func (w *referenceWindow) rebuildBuckets(expectedCount int, pause func()) {
-	const bucketsPerHugePage = 1 << 15
 	bucketCount := 2*max(expectedCount, w.minCapacity)/11 + 1
 	w.buckets, w.sequences = allocateArray[windowBucket](bucketCount, bucketCount), []uint32{1}
 	for index := range w.buckets {

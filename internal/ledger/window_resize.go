@@ -8,15 +8,17 @@ import (
 const (
 	// sustainedHeightCount blocks in a row make a rate that the table is sized for. One large block does not.
 	sustainedHeightCount = 3
-	// resizeLeadHeightCount is how many heights before the table is full a replacement for such a rate starts.
+	// resizeLeadHeightCount is the range of heights over which validators start a replacement.
 	// A burst that ends earlier is spared the page faults of a table that it would never fill (journal/baseline.md).
-	resizeLeadHeightCount = 12
+	resizeLeadHeightCount = 10
 	// minBackgroundEntryCount is the capacity from which a table is built beside the commits. Building
 	// one for 150,000 transfers a height stalls a commit by half a second (journal/block-streaming.md).
 	minBackgroundEntryCount = 1 << 16
+	// maxGrowthFactor bounds one resize, so that a sudden rise in the rate does not take all its page faults at once.
+	maxGrowthFactor = 3
 	// hugePagePause spreads the page faults of a new table, which every validator takes at the same
 	// height and which cost up to 3 ms a MB in a virtual machine, over several blocks.
-	hugePagePause = 25 * time.Millisecond
+	hugePagePause = 100 * time.Millisecond
 )
 
 // windowReplacement is a window that a goroutine is building.
@@ -81,6 +83,13 @@ func (w *referenceWindow) replaceHeights(heights []heightEntries) {
 	w.heights = heights
 }
 
+// getResizeLead returns how many heights before a table of bucketCount buckets is full its replacement
+// starts. It covers the pauses, and differs between processes so that validators do not resize together.
+func getResizeLead(bucketCount int) int {
+	pauses := time.Duration(maxGrowthFactor*bucketCount/bucketsPerHugePage) * hugePagePause
+	return int(pauses/time.Second) + 2 + int(tableSeeds[0]%resizeLeadHeightCount)
+}
+
 // resizeIfNeeded starts a replacement early enough that no commit waits for it.
 func (w *referenceWindow) resizeIfNeeded(entryCount, length int) {
 	const minShrinkSlotCount = 1 << 16
@@ -92,11 +101,11 @@ func (w *referenceWindow) resizeIfNeeded(entryCount, length int) {
 		}
 		// A rate that only fluctuates around the table's capacity is left to the entries that it really brings.
 		// So is a burst, until the table is about to fill.
-		if sustainedCount*length > 3*slotCount/2 && !w.hasRoomFor(entryCount+resizeLeadHeightCount*sustainedCount) {
-			expectedCount = max(expectedCount, sustainedCount*length)
+		if sustainedCount*length > 3*slotCount/2 && !w.hasRoomFor(entryCount+getResizeLead(len(w.buckets))*sustainedCount) {
+			expectedCount = max(expectedCount, min(sustainedCount*length, maxGrowthFactor*slotCount/2))
 		}
 	}
-	if 10*expectedCount <= 7*slotCount && slotCount <= 16*expectedCount+2*w.minCapacity+minShrinkSlotCount &&
+	if 10*expectedCount <= 8*slotCount && slotCount <= 16*expectedCount+2*w.minCapacity+minShrinkSlotCount &&
 		w.sequences[len(w.sequences)-1] < math.MaxUint32/2 {
 		return
 	}
