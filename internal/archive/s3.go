@@ -59,6 +59,8 @@ type s3Bucket struct {
 	name, prefix string
 }
 
+var errMissingBucket = errors.New("the bucket does not exist")
+
 // errIncompleteContent hides the cause from the client, which takes io.ErrUnexpectedEOF for the end.
 var errIncompleteContent = errors.New("the content of the object is incomplete")
 
@@ -86,7 +88,12 @@ func (b *s3Bucket) OpenObject(ctx context.Context, name string) (*vfs.Reader, er
 	key := path.Join(b.prefix, name)
 	info, err := b.client.StatObject(statContext, b.name, key, minio.StatObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		return nil, fs.ErrNotExist
+		// A HEAD response has no body, so the client reports NoSuchKey for a missing bucket too.
+		var hasBucket bool
+		if hasBucket, err = b.client.BucketExists(statContext, b.name); hasBucket {
+			return nil, fs.ErrNotExist
+		}
+		err = cmp.Or(err, errMissingBucket)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("S3 bucket %s: %w", b.name, err)

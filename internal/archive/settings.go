@@ -10,6 +10,10 @@ const (
 )
 
 // Settings configures archiving and pruning. docs/storage.md describes both.
+//
+// An archive is a verifiable copy of the history, and pruning bounds the local disk. Both are off because only
+// the operator knows a safe location, and pruning deletes data. Turn them on before the history outgrows the
+// disk. See journal/archive.md.
 type Settings struct {
 	Location                string `toml:"location" comment:"A directory, or s3://BUCKET/PREFIX, that only this node writes. Empty disables archiving."`
 	S3Endpoint              string `toml:"s3_endpoint" comment:"URL of the S3 service. It must be https, unless it is a loopback address. The keys are AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
