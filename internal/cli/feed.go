@@ -16,6 +16,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/vfs"
 )
 
+const cursorFormat = "zuvaro/feed-cursor/v1"
+
 // feedReader is one run of feed.
 type feedReader struct {
 	clientFlags    *clientFlags
@@ -23,6 +25,8 @@ type feedReader struct {
 	cursor         positionFlag
 	cursorPath     string
 	follow, isJSON bool
+	// cursorPrefix is what precedes the position in the cursor file.
+	cursorPrefix string
 }
 
 func newFeedCommand() *cobra.Command {
@@ -49,14 +53,15 @@ crash between the two repeats that page; height, index and direction identify an
 }
 
 func (f *feedReader) readFeed(command *cobra.Command) error {
-	if err := f.loadCursor(); err != nil {
-		return newUsageError(fmt.Errorf("--cursor-file %s: %w", f.cursorPath, err))
-	}
-	c, _, err := f.clientFlags.openClient()
+	c, clientConfig, err := f.clientFlags.openClient()
 	if err != nil {
 		return err
 	}
 	defer c.Close()
+	f.cursorPrefix = fmt.Sprintf("%s %s %s ", cursorFormat, clientConfig.Genesis.GetChainID(), f.firm)
+	if err := f.loadCursor(); err != nil {
+		return newUsageError(fmt.Errorf("--cursor-file %s: %w", f.cursorPath, err))
+	}
 	ctx, writeEntries := command.Context(), f.newEntryWriter(command.OutOrStdout())
 	defer func() {
 		if f.cursor.Height != 0 {
@@ -107,7 +112,8 @@ func (f *feedReader) newEntryWriter(output io.Writer) func([]client.FeedEntry) e
 	}
 }
 
-// loadCursor reads a file of the form "FIRM HEIGHT:INDEX". The cursor of another firm would skip entries.
+// loadCursor reads a file of the form "FORMAT CHAIN_ID FIRM HEIGHT:INDEX". The cursor of another firm, or of
+// the chain's predecessor, would skip entries.
 func (f *feedReader) loadCursor() error {
 	if f.cursorPath == "" {
 		return nil
@@ -120,9 +126,9 @@ func (f *feedReader) loadCursor() error {
 	if err != nil {
 		return err
 	}
-	firm, position, _ := strings.Cut(strings.TrimSpace(string(text)), " ")
-	if firm != f.firm {
-		return fmt.Errorf("it starts with %.70q, expected the firm name %q", firm, f.firm)
+	position, hasPrefix := strings.CutPrefix(strings.TrimSpace(string(text)), f.cursorPrefix)
+	if !hasPrefix {
+		return fmt.Errorf("it is for another chain or firm: it has %.180q, expected the prefix %q", text, f.cursorPrefix)
 	}
 	return f.cursor.Set(position)
 }
@@ -131,5 +137,5 @@ func (f *feedReader) saveCursor() error {
 	if f.cursorPath == "" {
 		return nil
 	}
-	return vfs.WriteFileAtomically(vfs.OS{}, f.cursorPath, []byte(f.firm+" "+f.cursor.String()+"\n"))
+	return vfs.WriteFileAtomically(vfs.OS{}, f.cursorPath, []byte(f.cursorPrefix+f.cursor.String()+"\n"))
 }

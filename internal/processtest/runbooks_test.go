@@ -140,6 +140,8 @@ func TestRunbookLoseMoreThanAThirdForGood(t *testing.T) {
 	c.stopNodes("v003") // Every acknowledgement now needs both survivors.
 	oldRows := paymentHeader + "101,301,7.00,USD,paid,\n"
 	c.runOnline(0, "transfer submit %s", writeTemporaryFile(t, "old.csv", oldRows))
+	cursorPath := filepath.Join(t.TempDir(), "cursor")
+	c.runOnline(0, "feed --firm firm01 --cursor-file %s", cursorPath)
 	receipt, height := c.settlePayment("5.00"), c.getHeight()
 	c.stopNodes("v000", "v001", "v002")
 	requireNoError(t, c.Wipe("v002", "v003"))
@@ -149,6 +151,7 @@ func TestRunbookLoseMoreThanAThirdForGood(t *testing.T) {
 	expectText(t, runCommand(t, 0, "account get 201 --config %s", configPath), "1000003.00")
 	runCommand(t, 0, "verify --genesis %s %s", c.getGenesisPath(), receipt)
 	expectText(t, runCommand(t, 1, "verify --genesis %s %s --json", genesisPath, receipt), "untrusted")
+	expectText(t, runCommand(t, 2, "feed --firm firm01 --cursor-file %s --config %s", cursorPath, configPath), "another chain")
 
 	// A rerun of an interrupted file pays only the row that the old chain did not execute.
 	oldFile, payerConfig := writeTemporaryFile(t, "old.csv", oldRows+"101,301,0.50,USD,unpaid,\n"), c.writeFirmConfig("firm00", genesisPath, c.Nodes[:2])
