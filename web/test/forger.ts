@@ -116,6 +116,7 @@ export class Forger {
     const firms = Array.from({ length: firmCount }, (_, index) => ({
       name: `firm${String(index).padStart(2, "0")}`,
       bond: 1_000_000n,
+      used_references_hash: index === 1 ? deriveHash("references") : undefined,
     })).map((firm) => ({
       ...firm,
       keys: [

@@ -1,7 +1,14 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { parseAnchor, verifyFiles } from "../verifier/index.js";
 import { listVectors } from "./cases.js";
+
+await test("the chain id covers a firm's used references", () => {
+  const genesis = readFileSync(new URL("../../vectors/proofs/genesis.json", import.meta.url), "utf8");
+  const successor = genesis.replace('"name": "firm01",', `"name": "firm01", "used_references_hash": "${"01".repeat(32)}",`);
+  assert.equal(parseAnchor(Buffer.from(successor)).chainId, "960177e072bf852287a5c2557ef6f013a55728627bbb8dfe299e4516f9e3b85b");
+});
 
 for (const {
   name,
