@@ -22,7 +22,8 @@ type Transfer struct {
 	Firm     string
 	Transfer types.Transfer
 	// IsNew declares that the caller has just made up the reference, so that the first signing needs
-	// no check. Never set it for a reference that is read from a file or may have been submitted before.
+	// no check, which saves a round trip. It is off because a false declaration can pay twice: never set it
+	// for a reference that is read from a file or may have been submitted before. See journal/exactly-once.md.
 	IsNew bool
 }
 

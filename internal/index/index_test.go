@@ -203,6 +203,21 @@ func TestDamagedDatabaseIsRebuiltWithoutAWrongAnswer(t *testing.T) {
 	}
 }
 
+// The index has no write-ahead log, so the copy of an open database lacks its memtable, as after a crash.
+func TestCrashLosesKeysAndTheirCoverageTogether(t *testing.T) {
+	f := newFixture(t, Scope{AllFirms: true})
+	f.commitHeights(5)
+	f.requireComplete()
+	f.reopenIndex(func() {})
+	f.commitHeights(5)
+	f.requireComplete()
+	crashedDirectory := t.TempDir()
+	requireNoError(t, os.CopyFS(crashedDirectory, os.DirFS(f.config.Directory)))
+	f.reopenIndex(func() { f.config.Directory = crashedDirectory })
+	requireNoError(t, f.compareReferences())
+	f.requireComplete()
+}
+
 func TestWaitUntilCovered(t *testing.T) {
 	f := newFixture(t, Scope{})
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)

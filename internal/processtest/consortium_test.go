@@ -115,34 +115,39 @@ func findText(t *testing.T, pattern, text string) string {
 	return match[1]
 }
 
-func TestRotatedKeyIsConvictedAndItsBondForfeited(t *testing.T) {
-	c := startConsortium(t)
-	home, err := config.LoadHome(c.GetHomeDirectory("v003"))
-	requireNoError(t, err)
-	proofs := []string{c.settlePayment("1.00")}
-	var votes []types.SignedStatement
+// writeConflictingVotes returns the path of a file with two prevotes of the validator at index for height 1.
+func (c *consortium) writeConflictingVotes(index int) string {
+	home, err := config.LoadHome(c.GetHomeDirectory(c.Nodes[index].Name))
+	requireNoError(c.t, err)
 	sdk, err := c.NewClient(client.Options{})
-	requireNoError(t, err)
+	requireNoError(c.t, err)
 	defer sdk.Close()
-	commit, err := sdk.GetCommitProof(t.Context(), 2)
-	requireNoError(t, err)
+	commit, err := sdk.GetCommitProof(c.t.Context(), 1)
+	requireNoError(c.t, err)
+	var votes []types.SignedStatement
 	for value := range byte(2) {
 		statement := commit.Header.GetStatement(types.Prevote, 0)
 		statement.ValueHash = types.Hash{value}
 		signature := home.ValidatorKey.Sign(statement.GetSigningBytes(c.Genesis.GetChainID()))
-		votes = append(votes, types.SignedStatement{Statement: statement, Aggregate: types.Aggregate{Signers: types.NewBitmap(4, 3), Signature: signature}})
+		votes = append(votes, types.SignedStatement{Statement: statement, Aggregate: types.Aggregate{Signers: types.NewBitmap(len(c.Nodes), index), Signature: signature}})
 	}
+	text, err := json.Marshal(votes)
+	requireNoError(c.t, err)
+	return writeTemporaryFile(c.t, "votes.json", string(text))
+}
 
-	newKey := findText(t, `consensus key (\w+)`, runCommand(t, 0, "validator new-key --home %s", home.Directory))
+func TestRotatedKeyIsConvictedAndItsBondForfeited(t *testing.T) {
+	c := startConsortium(t)
+	homeDirectory, proofs, votesPath := c.GetHomeDirectory("v003"), []string{c.settlePayment("1.00")}, c.writeConflictingVotes(3)
+
+	newKey := findText(t, `consensus key (\w+)`, runCommand(t, 0, "validator new-key --home %s", homeDirectory))
 	c.startNodes("v003")
-	c.runOnline(0, "validator rotate %s --firm firm03", filepath.Join(home.Directory, "validator.json"))
+	c.runOnline(0, "validator rotate %s --firm firm03", filepath.Join(homeDirectory, "validator.json"))
 	c.waitForConsortium(`^v003 .* ` + newKey + ` +current`)
 	proofs = append(proofs, c.settlePayment("1.00"))
 
-	votesText, err := json.Marshal(votes)
-	requireNoError(t, err)
 	evidenceDirectory := t.TempDir()
-	c.runOnline(0, "evidence submit --votes %s --out %s", writeTemporaryFile(t, "votes.json", string(votesText)), evidenceDirectory)
+	c.runOnline(0, "evidence submit --votes %s --out %s", votesPath, evidenceDirectory)
 	c.waitForConsortium(`^firm03 +3 +active +0 +20.00 .* frozen`)
 	c.runOnline(0, "account open 900=BOND --firm firm00")
 	expectText(t, c.submitProposal(1, "--forfeit-bond firm03=20.00:900", "firm00", "firm01", "firm03"), "no_quorum", "20 of 30")
