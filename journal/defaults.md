@@ -16,9 +16,9 @@ limits in the docs, and changed each default that could pay twice, give a wrong 
 | The verifiers called a signed time above 2^53-1, or a balance above 2^63-1, valid | | `invalid` alone, and still evidence in a pair |
 | The operator listener served profiles to anyone who could reach it | TLS and credentials, as for the API | Profiles only to loopback. The rest has no account, transfer or figure by paying firm, and Prometheus needs it. `metrics.enable_profiling` stays off, because a local user could slow the node |
 | `transfer submit --out` was readable by every local user, and its error advised a new reference for any row that did not settle | | Mode 0600, and advice that warns of a second payment |
+| A successor chain dropped approval thresholds and made removed firms active | Add both to the genesis, or withhold keys | A firm with a threshold loses the `submit` role until its admin grants it, and a removed firm has no key. It can be paid again |
 | `founding export` failed if any key had the `follow` role | | It drops the role, with a note |
 
 ## Left as it is
 
-- A successor chain drops approval thresholds and reactivates removed firms. The export names each case.
-- `IsNew`, `recreate-signer-record` and pruning can do harm, and are off until someone asks for them.
+`IsNew`, `recreate-signer-record` and pruning can do harm, and are off until someone asks for them.

@@ -191,3 +191,21 @@ func TestSuccessorDropsTheFollowRole(t *testing.T) {
 		t.Fatalf("the export gives the charter %+v, the notes %q and the error %v", charter, notes, err)
 	}
 }
+
+func TestSuccessorLetsNoKeyPayMoreThanBefore(t *testing.T) {
+	fixture := chaintest.NewFixture(chaintest.Options{})
+	state := fixture.NewState()
+	signer, threshold := chaintest.GetSigners(0)[0], &action.SetApprovalThreshold{Amount: 1, Asset: chaintest.NewTransfer(0, 1, 1, "").Asset}
+	removal := fixture.NewProposal("removal", []types.FirmID{0, 1, 2, 3}, &action.RemoveFirm{Firm: "firm03"})
+	chaintest.CommitBatches(state, fixture.SignAction(signer, 0, "a", threshold), fixture.SignAction(signer, 0, "b", removal))
+	charter, _, err := ExportSuccessor(state.CaptureSnapshot(), SuccessorOptions{Name: "second", Founders: []string{"firm00"}}, new(bytes.Buffer))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for firm, expectedCanSubmit := range []bool{false, true, true, false} {
+		keys := charter.Predecessor.Firms[firm].Keys
+		if slices.ContainsFunc(keys, func(key types.FirmKey) bool { return key.Roles&types.RoleSubmit != 0 }) != expectedCanSubmit {
+			t.Errorf("firm %d has the keys %v", firm, keys)
+		}
+	}
+}

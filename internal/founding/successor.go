@@ -55,34 +55,35 @@ func ExportSuccessor(snapshot *chain.Snapshot, options SuccessorOptions, account
 	return charter, notes, err
 }
 
-// inheritFirm returns firm as a genesis firm. A genesis cannot suspend a firm or freeze a bond, so such
-// a firm has no keys unless it is a founder; governance can give it one again.
+// inheritFirm returns firm as a genesis firm. A genesis cannot suspend or remove a firm or freeze a bond, so
+// such a firm has no keys unless it is a founder; governance can give it one again. Nor can it hold an approval
+// threshold, so a firm that had one loses the submit role, with which one key could pay any amount.
 func inheritFirm(firm *ledger.Firm, options SuccessorOptions, now types.Time) (inherited types.GenesisFirm, notes []string) {
 	inherited = types.GenesisFirm{Name: firm.Name, Bond: firm.Bond}
 	if file := options.ReferenceFiles[firm.ID]; file != nil {
 		inherited.UsedReferencesHash = crypto.HashBytes(file)
 	}
+	keptRoles := types.AllRoles
+	if len(firm.Thresholds) > 0 {
+		keptRoles &^= types.RoleSubmit
+		notes = append(notes, fmt.Sprintf("firm %s must set its approval thresholds, and then grant the submit role again", firm.Name))
+	}
 	for _, key := range firm.Keys {
 		if key.Roles&types.RoleFollow != 0 {
 			notes = append(notes, fmt.Sprintf("firm %s must grant key %s the follow role again", firm.Name, key.PublicKey))
 		}
-		if key.Roles &= types.AllRoles; key.Roles != 0 {
+		if key.Roles &= keptRoles; key.Roles != 0 {
 			inherited.Keys = append(inherited.Keys, key)
 		}
 	}
 	_, isForfeited := options.Forfeitures[firm.Name]
-	isRestricted := firm.Status == ledger.FirmSuspended || (firm.IsBondFrozen && !isForfeited)
+	isRestricted := firm.Status != ledger.FirmActive || (firm.IsBondFrozen && !isForfeited)
 	switch {
 	case isRestricted && slices.Contains(options.Founders, firm.Name):
-		notes = append(notes, fmt.Sprintf("founder %s is no longer suspended, and its bond is no longer frozen", firm.Name))
+		notes = append(notes, fmt.Sprintf("founder %s is active again, and its bond is not frozen", firm.Name))
 	case isRestricted:
 		inherited.Keys = nil
-		notes = append(notes, fmt.Sprintf("firm %s was suspended or had a frozen bond, so it has no key until a proposal gives it one", firm.Name))
-	case firm.Status == ledger.FirmRemoved:
-		notes = append(notes, fmt.Sprintf("firm %s is active again, until a proposal removes it", firm.Name))
-	}
-	if len(firm.Thresholds) > 0 {
-		notes = append(notes, fmt.Sprintf("firm %s must set its approval thresholds again", firm.Name))
+		notes = append(notes, fmt.Sprintf("firm %s was suspended, was removed or had a frozen bond, so it has no key until a proposal gives it one", firm.Name))
 	}
 	if slices.ContainsFunc(firm.Groups, func(group *ledger.PendingGroup) bool { return group.GetState(now) == ledger.GroupPending }) {
 		notes = append(notes, fmt.Sprintf("the pending groups of firm %s are dropped", firm.Name))
