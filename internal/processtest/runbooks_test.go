@@ -161,17 +161,22 @@ func TestRunbookLoseMoreThanAThirdForGood(t *testing.T) {
 	expectText(t, runCommand(t, 2, "transfer submit %s --config %s", oldFile, payerConfig), "firm00.references")
 }
 
-// commitBranch settles a payment on the named nodes alone, stops them, and returns a commit proof of height.
-func (c *consortium) commitBranch(amount string, height types.Height, names ...string) string {
+// startBranch settles a payment on the named nodes alone, and returns a height that follows it.
+func (c *consortium) startBranch(amount string, names ...string) types.Height {
 	c.startNodes(names...)
 	c.settlePayment(amount)
+	return types.Height(getAccount(c.t, c.Directory, "101").Height + 1)
+}
+
+// finishBranch returns a commit proof of height, and stops every node.
+func (c *consortium) finishBranch(height types.Height) string {
 	waitUntil(c.t, "the branch is long enough", func() bool { return getAccount(c.t, c.Directory, "101").Height > int(height) })
 	sdk, err := c.NewClient(client.Options{})
 	requireNoError(c.t, err)
 	defer sdk.Close()
 	proof, err := sdk.GetCommitProof(c.t.Context(), height)
 	requireNoError(c.t, err)
-	c.stopNodes(names...)
+	c.stopNodes(c.ListNames("")...)
 	return writeTemporaryFile(c.t, "commit.json", string(proof.Encode()))
 }
 
@@ -184,10 +189,12 @@ func TestRunbookRestartAfterAFork(t *testing.T) {
 	c.stopNodes(c.ListNames("")...)
 	// Half of the power rolls its disks back, and so signs a second branch for a validator that missed the first.
 	restoreSecond, restoreThird := c.backUpData("v002"), c.backUpData("v003")
-	first := c.commitBranch("100.00", types.Height(commonHeight+25), "v000", "v002", "v003")
+	proofHeight := max(types.Height(commonHeight+25), c.startBranch("100.00", "v000", "v002", "v003"))
+	first := c.finishBranch(proofHeight)
 	restoreSecond()
 	restoreThird()
-	second := c.commitBranch("200.00", types.Height(commonHeight+25), "v001", "v002", "v003")
+	c.startBranch("200.00", "v001", "v002", "v003")
+	second := c.finishBranch(proofHeight)
 	expectText(t, runCommand(t, 0, "verify --genesis %s %s %s --json", c.getGenesisPath(), first, second), "culprits_named", "firm02", "firm03")
 
 	_, configPath := c.foundSuccessor("--forfeit firm02=900 --forfeit firm03=900 --height " + strconv.Itoa(commonHeight))

@@ -18,6 +18,9 @@ import (
 // StartTimeout is long enough for a loaded machine with two cores.
 const StartTimeout = 2 * time.Minute
 
+// raceOptions make a process with the race detector exit on a race, and skip its one-second sleep at exit.
+const raceOptions = "GORACE=halt_on_error=1 atexit_sleep_ms=0"
+
 // executable is the path of the binary that Main built.
 var executable string
 
@@ -38,7 +41,7 @@ func Main(m *testing.M) {
 
 // NewLaunchOptions returns options that run the binary that Main built.
 func NewLaunchOptions() devnet.LaunchOptions {
-	return devnet.LaunchOptions{Executable: executable, Environment: []string{"GOMAXPROCS=2", "GORACE=halt_on_error=1"}}
+	return devnet.LaunchOptions{Executable: executable, Environment: []string{"GOMAXPROCS=2", raceOptions}}
 }
 
 // NewInitOptions returns generated validators with sample accounts and a block every 200 ms.
@@ -106,7 +109,9 @@ type Output struct {
 
 // NewCommand returns a zuvaro command that is killed when the test ends.
 func NewCommand(t testing.TB, arguments ...string) *exec.Cmd {
-	return exec.CommandContext(t.Context(), executable, arguments...)
+	command := exec.CommandContext(t.Context(), executable, arguments...)
+	command.Env = append(os.Environ(), raceOptions)
+	return command
 }
 
 // Run runs zuvaro, and marks the test as failed unless it exits with expectedExitCode. Any goroutine may call it.
