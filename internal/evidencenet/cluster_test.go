@@ -11,6 +11,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/assembly"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/blocksync"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/evidence"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/evidencenet"
@@ -92,6 +93,8 @@ func (c *testCluster) start(index int) {
 		OpenAccountsFile: func() (io.ReadCloser, error) { return io.NopCloser(c.chain.OpenAccountsFile()), nil },
 		FS:               node.disk, DataDirectory: "data", Network: node.endpoint, NewLoop: node.process.NewLoop, Metrics: node.metrics,
 		Seed: crypto.Seed{byte(c.startCount)}, Store: store.Options{LogID: 1},
+		// With the default, simulated replay of empty blocks would overtake the snapshots on offer.
+		Sync:         blocksync.Config{OfferCollectionTime: 20 * time.Millisecond},
 		Hooks:        replica.Hooks{OnCommit: c.checkOffenses, OnSnapshot: func(height types.Height) { node.snapshotHeight = height }},
 		WrapEvidence: func(source assembly.EvidenceSource) assembly.EvidenceSource { return censor{source, c, index} },
 	})
