@@ -22,7 +22,7 @@ cat >"$work_directory/s3.json" <<EOF
   "credentials": [{"accessKey": "$AWS_ACCESS_KEY_ID", "secretKey": "$AWS_SECRET_ACCESS_KEY"}]}]}
 EOF
 
-weed server -dir="$work_directory" -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false \
+TMPDIR=$work_directory weed server -dir="$work_directory" -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false \
   -master.port="$base_port" -master.port.grpc=$((base_port + 1)) -master.volumeSizeLimitMB=1024 \
   -volume.port=$((base_port + 2)) -volume.port.grpc=$((base_port + 3)) -volume.max=64 -volume.minFreeSpace=100MiB \
   -filer.port=$((base_port + 4)) -filer.port.grpc=$((base_port + 5)) -filer.localSocket="$work_directory/filer.sock" \
