@@ -1,0 +1,46 @@
+# Fault runs on separate machines
+
+An independent check of the [guarantees](../docs/guarantees.md), by a model that wrote none of the code. The method is in
+[fault-testing.md](../docs/fault-testing.md). There was one run, on commit `c9bf05a`. **It was not repeated on later code.**
+
+## Setup
+
+200 validators on 40 four-core virtual machines in four sites 40 ms apart, a million accounts, and 15,000 transfers a
+second for 480 s from an eight-core machine. The recorder saturated that machine after the longest outage. The machines'
+processors differ, and their network costs CPU.
+
+| Fault | Extent |
+|---|---|
+| Power loss of all servers | One command froze every validator within 0.21 s. Unsynced writes were then dropped in 13 steps over 10.6 s, and all disks were audited before any restart |
+| Power loss of one server | Four times, 1.4% to 11.3% of the power |
+| Pause | 14% of the power for 12 s |
+| Slow disks | 21% of the power, 100 operations and 10 MiB a second, for 35 s |
+| Partitions | 11% for 30 s, during the slow disks; 53% against 47% for 20 s |
+| Lost disks | Four wiped validators, and one replaced machine with five |
+| Faulty validators | Seven test kit processes with 9.2% of the power. They omitted evidence, flooded permutations of 42 offenses with forged accusations, and each was given one double vote to send. An uncommitted program wrote their plan |
+| Twinned keys | One of those seven and one further validator also ran on a second machine |
+
+## Results
+
+| Promise | Result |
+|---|---|
+| Evidence names no honest validator | Kept: the lists of 199 validators name exactly the seven faulty ones. A twinned key's process halted itself four times, and none was named for it |
+| An offense commits once, within 20 heights | Kept: the 42 flooded offenses in three consecutive heights, and each double vote in the height in which it was sent |
+| All others | **No verdict**: `zuvaro-testkit check` had not finished on the record |
+
+## Times
+
+From the start of the process, by the logs.
+
+| Measure | Result | Target |
+|---|---|---|
+| Commits resume after the power loss of all | Over 8 s | 5 s, **missed** |
+| A restarted validator votes, 15 starts after one server's power loss | 4.2 to 13.1 s; 4 above the target | 10 s, **missed** |
+| The same after the power loss of all | Median 8.3 s, at most 14.6 s | 10 s, **missed** |
+| A wiped validator votes | 5.2 to 6.1 s; 15.7 to 23.3 s for five at once on the replaced machine | 30 s |
+
+**The cause of both misses** is the replay of up to `snapshot_interval` = 200 blocks. A block took about 50 ms with five
+validators on four cores, and a start with nothing to replay 1.3 s. `BenchmarkBlock` gives 29 ms for execution alone, so
+faster reading cannot close the gap. An interval of 50 should bound the start at about 4 s, but writes a 58 MB snapshot four
+times as often, and leaves a peer 50 to 100 heights to download one. Neither its gain nor its cost in latency was measured,
+so the default is unchanged and the misses stand.
