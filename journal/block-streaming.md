@@ -92,3 +92,10 @@ cost if the processors were never idle. Two things keep the measured rate below 
 2. The three machines that index the largest firm (23% of the traffic) each do so five times, which adds about 0.5 cores.
    They lag first, and they hold the most power. Ingesting sorted tables instead of memtable writes was estimated to save
    40% of that, and has not been built.
+
+## Growing the reference table in steps
+
+On a third allocation a fresh cluster at 120,000/s had a p99 of 3,544 ms, all from its first ten seconds, when every validator
+took about 200 MB of page faults for the new table. Limiting a resize to three times the table, pausing 100 ms for each 2 MB
+and starting at a different height on each validator gave 1,376 to 1,473 ms in three runs. Other commits landed between the two
+measurements, one of which also delayed the resize.

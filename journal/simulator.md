@@ -44,3 +44,15 @@ proposer. Timing out as soon as that proposer disconnects would also end rounds 
 fourth was caught only by accident. In one script the isolated old set was itself a quorum and simply committed. Forwarding the
 certificates of fence answers turned out to be redundant with catch-up, so its script now observes the message itself. The 300 random
 seeds of `go test` alone miss most fence mutants, which is why the scripts exist.
+
+## An attempt at a million seeds
+
+At commit `3c8846d`, ten processes each took 100,000 of the seeds 1 to 1,000,000. Three finished in 5 to 7 minutes. The other
+seven slowed down tenfold, and their memory grew until several were killed at 32 GB; the cause is not known. About 756,000 seeds
+ran, and three failed.
+
+- Seed 700156: a validator that had signed at (4, 0) was rolled back, fenced at (3, 1), and voted at (3, 4). It had never signed
+  there, and the fence permits it. `checkFence` refuses any position below the highest one signed before a restart, which is
+  stricter than the protocol. The check is unchanged, so the seed still fails.
+- One seed from 100,001 to 200,000 and one from 200,001 to about 270,000 failed. Their numbers and messages were not saved, so
+  they are unexplained.
