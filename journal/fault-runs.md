@@ -26,21 +26,31 @@ processors differ, and their network costs CPU.
 |---|---|
 | Evidence names no honest validator | Kept: the lists of 199 validators name exactly the seven faulty ones. A twinned key's process halted itself four times, and none was named for it |
 | An offense commits once, within 20 heights | Kept: the 42 flooded offenses in three consecutive heights, and each double vote in the height in which it was sent |
-| All others | **No verdict**: `zuvaro-testkit check` had not finished on the record |
+| `one_order`, `exactly_once`, `atomic_groups`, `model_agreement`, `conservation`, `timeout_is_unknown`, `valid_receipts`, `complete_record` | Kept: 7,304,412 acknowledged rows, 241,383 repeats, 140,504 groups and a million final balances |
+| `current_reads` | Kept: 9,501 balance reads and 395 lookups |
+| `durability` | Kept: after the power loss, each of 165 acknowledged heights was on all 200 disks; at the end, each of 376 on at least 98.9% of the power |
+| `quorum_required` | Kept: none of the 338,283 rows first sent without a quorum was acknowledged within its outage |
+| `no_evidence` | Fails, so `check` exits with 1. It assumes that all validators are honest; the first row replaces it here |
+| Conflicting commits yield evidence | Not exercised: faulty power was under a third |
 
 ## Times
 
-From the start of the process, by the logs.
+From the end of the partition, or from the start of the process.
 
 | Measure | Result | Target |
 |---|---|---|
-| Commits resume after the power loss of all | Over 8 s | 5 s, **missed** |
+| Clients see a new height after the partition without a quorum heals | 4.0 s | 5 s |
+| Commits resume after the power loss of all | About 9 s; clients saw a new height after 16.5 s | 5 s, **missed** |
 | A restarted validator votes, 15 starts after one server's power loss | 4.2 to 13.1 s; 4 above the target | 10 s, **missed** |
 | The same after the power loss of all | Median 8.3 s, at most 14.6 s | 10 s, **missed** |
 | A wiped validator votes | 5.2 to 6.1 s; 15.7 to 23.3 s for five at once on the replaced machine | 30 s |
 
-**The cause of both misses** is the replay of up to `snapshot_interval` = 200 blocks. A block took about 50 ms with five
+**The cause of the slow starts** is the replay of up to `snapshot_interval` = 200 blocks. A block took about 50 ms with five
 validators on four cores, and a start with nothing to replay 1.3 s. `BenchmarkBlock` gives 29 ms for execution alone, so
 faster reading cannot close the gap. An interval of 50 should bound the start at about 4 s, but writes a 58 MB snapshot four
 times as often, and leaves a peer 50 to 100 heights to download one. Neither its gain nor its cost in latency was measured,
 so the default is unchanged and the misses stand.
+
+**Unexplained.** Soon after that recovery, clients learned of no height above 187 for 36.9 s, while the validators' logs show
+a block every second. The saturated load machine, with its backlog of resends, is the likely cause, but that was not
+established. The SDK or the API may be at fault.
