@@ -39,6 +39,14 @@ func getBenchmarkDirectory(b *testing.B) string {
 	return b.TempDir()
 }
 
+// writeGenesisFiles writes what a node needs to open the history in directory.
+func writeGenesisFiles(b *testing.B, directory string, generator *historygen.Generator) (accountsPath string) {
+	accountsPath = filepath.Join(directory, "accounts.bin")
+	requireNoError(b, errors.Join(os.WriteFile(accountsPath, generator.AccountsFile, 0o600),
+		os.WriteFile(filepath.Join(directory, genesisName), chaintest.Must(json.Marshal(generator.Genesis)), 0o600)))
+	return accountsPath
+}
+
 func sumFileSizes(b *testing.B, directory string) (total int64) {
 	requireNoError(b, filepath.WalkDir(directory, func(_ string, file fs.DirEntry, err error) error {
 		if err == nil && !file.IsDir() {
@@ -88,13 +96,10 @@ func measureLookups(b *testing.B, name string, drawHeight func() types.Height, r
 }
 
 // BenchmarkFullBlocks uses blocks of 15,000 transfers, 50 a signature, a million accounts and real BLS.
-// The directory becomes a follower's home once it has a config.toml and a node key.
 func BenchmarkFullBlocks(b *testing.B) {
 	const batchCount, rowCount, segmentHeights = 300, 50, 100
 	directory, generator := getBenchmarkDirectory(b), historygen.New(historygen.Options{AccountCount: 1_000_000, UsesBLS: true})
-	dataDirectory, accountsPath := filepath.Join(directory, "data"), filepath.Join(directory, "accounts.bin")
-	requireNoError(b, errors.Join(os.WriteFile(accountsPath, generator.AccountsFile, 0o600),
-		os.WriteFile(filepath.Join(directory, genesisName), chaintest.Must(json.Marshal(generator.Genesis)), 0o600)))
+	dataDirectory, accountsPath := filepath.Join(directory, "data"), writeGenesisFiles(b, directory, generator)
 	lastHeight := types.Height((*transferCountFlag-1)/(batchCount*rowCount*segmentHeights)+1) * segmentHeights
 	transferCount := float64(lastHeight * batchCount * rowCount)
 	blockStore := chaintest.Must(store.Open(vfs.OS{}, dataDirectory, store.Options{}))
@@ -126,12 +131,14 @@ func BenchmarkFullBlocks(b *testing.B) {
 	b.ReportMetric(float64(report.TransferCount)/time.Since(start).Seconds(), "verified-transfers/s")
 }
 
-// BenchmarkEmptyBlocks uses executed empty blocks with model signatures. To bound the disk space, it
-// empties 15 of every 16 sealed log segments and skips the same share of the archive's segments;
-// Open reads neither, and the lookups avoid them.
+// BenchmarkEmptyBlocks uses executed empty blocks over a million accounts, with real BLS at every 100th
+// height. To bound the disk space, it empties 15 of every 16 sealed log segments and skips the same share
+// of the archive's segments. Open reads neither, and the lookups draw from the remaining signed heights.
 func BenchmarkEmptyBlocks(b *testing.B) {
-	const keptShare = 16
-	directory, generator := getBenchmarkDirectory(b), historygen.New(historygen.Options{})
+	const keptShare, signingInterval = 16, 100
+	directory := getBenchmarkDirectory(b)
+	generator := historygen.New(historygen.Options{AccountCount: 1_000_000, UsesBLS: true, SigningInterval: signingInterval})
+	writeGenesisFiles(b, directory, generator)
 	dataDirectory, bucket := filepath.Join(directory, "data"), DirectoryBucket{FileSystem: vfs.OS{}, Path: filepath.Join(directory, "archive")}
 	manifest := Manifest{Version: formatVersion, ChainID: generator.ChainID, SegmentHeights: NewDefaultSettings().SegmentHeights}
 	blockStore := chaintest.Must(store.Open(vfs.OS{}, dataDirectory, store.Options{}))
@@ -158,11 +165,12 @@ func BenchmarkEmptyBlocks(b *testing.B) {
 			sealedCount++
 		}
 	}
-	requireNoError(b, errors.Join(writeManifest(b.Context(), bucket, manifest), blockStore.Close()))
+	requireNoError(b, errors.Join(writeManifest(b.Context(), bucket, manifest),
+		blockStore.SaveSnapshot(manifest.LastHeight, generator.State.CaptureSnapshot()), blockStore.Close()))
 	blockStore = measureOpen(b, dataDirectory)
 	b.ReportMetric(float64(logBytes+sumFileSizes(b, filepath.Join(dataDirectory, "log")))/float64(manifest.LastHeight), "log-B/height")
 	drawHeight := func() types.Height {
-		return keptHeights[rand.IntN(len(keptHeights))] + rand.N(types.Height(manifest.SegmentHeights))
+		return keptHeights[rand.IntN(len(keptHeights))] - 1 + signingInterval*(1+rand.N(types.Height(manifest.SegmentHeights/signingInterval)))
 	}
 	measureLookups(b, "log", drawHeight, blockStore.ReadCommitted)
 	measureLookups(b, "archive", drawHeight, NewReader(b.Context(), bucket, generator.ChainID, generator.LightClient).ReadCommitted)

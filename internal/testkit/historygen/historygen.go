@@ -11,6 +11,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
@@ -29,6 +30,9 @@ type Options struct {
 	Parameters types.Parameters
 	// UsesBLS selects real signatures instead of modelscheme.
 	UsesBLS bool
+	// SigningInterval limits valid certificates to its multiples and to cutoff heights, which makes a long
+	// history affordable. Other heights repeat earlier signatures. The default signs every height.
+	SigningInterval types.Height
 }
 
 // Generator extends one chain. Its methods panic on errors, other than those of a store.
@@ -44,6 +48,9 @@ type Generator struct {
 	random        *rand.Rand
 	zipf          *rand.Zipf
 	participation *types.Aggregate
+
+	signingInterval types.Height
+	lastAggregate   types.Aggregate
 }
 
 // New returns a generator before the first block.
@@ -54,7 +61,7 @@ func New(options Options) *Generator {
 	}
 	g := &Generator{
 		Fixture: chaintest.NewFixture(chaintest.Options{FirmCount: FirmCount, Accounts: accounts, Parameters: options.Parameters}),
-		Scheme:  modelscheme.Scheme{}, random: rand.New(rand.NewPCG(1, 2)),
+		Scheme:  modelscheme.Scheme{}, random: rand.New(rand.NewPCG(1, 2)), signingInterval: cmp.Or(options.SigningInterval, 1),
 	}
 	g.zipf = rand.NewZipf(g.random, 1.01, 10, uint64(len(accounts)-1))
 	for index := range FirmCount {
@@ -106,10 +113,19 @@ func (g *Generator) GenerateBatches(batchCount, rowCount int) []*types.Batch {
 	return batches
 }
 
-func (g *Generator) signStatement(statement types.Statement) types.Aggregate {
+func (g *Generator) isSigned(view *schedule.View) bool {
+	height, epochLength := view.GetHeight(), view.Parameters.EpochLength
+	return height == 1 || height%g.signingInterval == 0 || height == epochLength.GetCutoffHeight(epochLength.GetEpoch(height))
+}
+
+func (g *Generator) signStatement(view *schedule.View, statement types.Statement) types.Aggregate {
+	if !g.isSigned(view) {
+		return g.lastAggregate
+	}
 	message := statement.GetSigningBytes(g.ChainID)
 	signatures := []crypto.BLSSignature{g.keys[0].Sign(message), g.keys[1].Sign(message), g.keys[2].Sign(message)}
-	return types.Aggregate{Signers: types.NewBitmap(FirmCount, 0, 1, 2), Signature: chaintest.Must(g.Scheme.Aggregate(signatures))}
+	g.lastAggregate = types.Aggregate{Signers: types.NewBitmap(FirmCount, 0, 1, 2), Signature: chaintest.Must(g.Scheme.Aggregate(signatures))}
+	return g.lastAggregate
 }
 
 // Height is one generated height.
@@ -130,12 +146,14 @@ func (g *Generator) CommitBatches(batches ...*types.Batch) *Height {
 	view := g.State.GetView()
 	block := types.NewBlock(view.Context, view.Context.ParentTime+1000, 0, blockSlices, nil, g.participation)
 	result := chaintest.CommitBlock(g.State, block)
-	confirm := g.signStatement(view.Context.GetConfirmStatement(&result.NextView.Context))
+	confirm := g.signStatement(view, view.Context.GetConfirmStatement(&result.NextView.Context))
 	generated := &Height{Result: result, Committed: store.Committed{Block: block, Confirm: &confirm, Commit: store.Commit{
-		Header: block.Header, Certificate: types.Certificate{Aggregate: g.signStatement(block.Header.GetStatement(types.Precommit, 0))},
+		Header: block.Header, Certificate: types.Certificate{Aggregate: g.signStatement(view, block.Header.GetStatement(types.Precommit, 0))},
 		NextContext: result.NextView.Context, Results: result.Results.Encode(),
 	}}}
-	g.participation = &confirm
+	if g.participation = nil; g.isSigned(view) {
+		g.participation = &confirm
+	}
 	epochLength := view.Parameters.EpochLength
 	switch epoch := epochLength.GetEpoch(view.GetHeight()); view.GetHeight() {
 	case epochLength.GetLastHeight(epoch):
