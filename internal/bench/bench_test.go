@@ -126,6 +126,14 @@ func TestCPUTimeAddsUpAcrossARestart(t *testing.T) {
 	if cpuSeconds, maxRSSBytes, measuredCount := monitor.getTotals(); cpuSeconds != 6 || maxRSSBytes != 300 || measuredCount != 1 {
 		t.Errorf("totals = %v s, %d bytes, %d validators", cpuSeconds, maxRSSBytes, measuredCount)
 	}
+	path := filepath.Join(t.TempDir(), UsageFileName)
+	if err := monitor.writeSamples(path); err != nil {
+		t.Fatal(err)
+	}
+	text, err := os.ReadFile(path)
+	if err != nil || strings.Count(string(text), ",v000,") != 4 || !strings.Contains(string(text), ",v000,6.00,200") {
+		t.Errorf("usage file = %s, error = %v", text, err)
+	}
 }
 
 func FuzzReadResults(f *testing.F) {

@@ -11,7 +11,11 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/devnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tablefile"
 )
+
+// UsageFileName is the output file with the validators' CPU time and resident size over time.
+const UsageFileName = "usage.csv"
 
 const (
 	// scrapeInterval is the time in which every node is scraped once. A node that is killed by something
@@ -29,6 +33,9 @@ type usageMonitor struct {
 	mutex       sync.Mutex
 	usages      map[string]*nodeUsage
 	maxRSSBytes uint64
+	// sampleRows are the rows of the usage file, in order of time.
+	sampleRows [][]string
+	startTime  time.Time
 }
 
 type nodeUsage struct {
@@ -45,7 +52,10 @@ type processSample struct {
 
 func newUsageMonitor(nodes []devnet.Node) *usageMonitor {
 	transport := &http.Transport{DisableCompression: true, DisableKeepAlives: true}
-	return &usageMonitor{nodes: nodes, usages: map[string]*nodeUsage{}, httpClient: &http.Client{Transport: transport, Timeout: scrapeTimeout}}
+	return &usageMonitor{
+		nodes: nodes, usages: map[string]*nodeUsage{}, startTime: time.Now(),
+		httpClient: &http.Client{Transport: transport, Timeout: scrapeTimeout},
+	}
 }
 
 // monitorUsage scrapes one node after another, evenly spaced, until ctx ends.
@@ -122,6 +132,21 @@ func (m *usageMonitor) addSample(name string, sample processSample) {
 	}
 	usage.last = sample
 	usage.sampleCount++
+	m.sampleRows = append(m.sampleRows, []string{
+		strconv.FormatFloat(time.Since(m.startTime).Seconds(), 'f', 1, 64), name,
+		strconv.FormatFloat(usage.cpuSeconds, 'f', 2, 64), strconv.FormatFloat(sample.rssBytes, 'f', 0, 64),
+	})
+}
+
+// writeSamples writes each validator's CPU time so far and its resident size, for every scrape.
+func (m *usageMonitor) writeSamples(path string) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return tablefile.WriteFile(path, []string{"second", "validator", "cpu_seconds", "rss_bytes"}, func(writer *tablefile.Writer) {
+		for _, cells := range m.sampleRows {
+			writer.WriteRow(cells...)
+		}
+	})
 }
 
 // getTotals returns the CPU time since each node's first scrape, the highest RSS, and the number of nodes
