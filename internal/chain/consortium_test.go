@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -61,7 +62,9 @@ func (c *consortium) expectBatch(expected types.Status, batch *types.Batch) *cha
 			refusal = &ledger.Refusal{Status: types.StatusSettled}
 		}
 	}
+	replay := restoreSnapshot(c.t, c.Fixture, c.state).BeginReplay()
 	result := chaintest.CommitBatches(c.state, batch)
+	requireNoError(c.t, errors.Join(replayResult(replay, result), replay.Finish()))
 	if status := result.Results.GetOutcome(0).Status; status != expected || (refusal.Status != expected && expected != types.StatusDuplicateReference) {
 		c.t.Fatalf("status is %s and the preview gave %v, expected %s", status, refusal, expected)
 	}

@@ -65,13 +65,20 @@ func (h *head) withStopPolicy(policy stopPolicy) *head {
 // getSuccessor returns the head after block, whose batches gave update and whose evidence gave
 // registry and offenses.
 func (h *head) getSuccessor(block *types.Block, update *ledger.Update, registry *evidence.Registry, offenses []types.Offense) *head {
+	next := h.deriveSuccessor(block, update.Directory, update.Results.GetRoot(), registry, offenses)
+	next.completeView(update.GetRoots(next.directory))
+	return next
+}
+
+// deriveSuccessor is getSuccessor before completeView.
+func (h *head) deriveSuccessor(block *types.Block, directory *ledger.Directory, resultsRoot types.Hash, registry *evidence.Registry, offenses []types.Offense) *head {
 	blockHash, height := block.Header.GetHash(), h.view.GetHeight()+1
 	view := &schedule.View{
 		ChainID: h.view.ChainID, Validators: h.view.Validators, NextValidators: h.view.NextValidators, Absent: h.view.Absent,
-		Context: types.Context{Height: height, ParentHash: blockHash, ParentTime: block.Header.Payload.Time, ResultsRoot: update.Results.GetRoot()},
+		Context: types.Context{Height: height, ParentHash: blockHash, ParentTime: block.Header.Payload.Time, ResultsRoot: resultsRoot},
 	}
 	next := &head{
-		view: view, directory: update.Directory.Convict(offenses), registry: registry,
+		view: view, directory: directory.Convict(offenses), registry: registry,
 		history: h.history.addBlock(blockHash), parentContext: h.view.Context, stopPolicy: h.stopPolicy,
 	}
 	if block.Participation != nil {
@@ -85,7 +92,6 @@ func (h *head) getSuccessor(block *types.Block, update *ledger.Update, registry 
 		next.directory, view.NextValidators = next.directory.FixNextValidators(
 			view.Validators, length.GetLastHeight(epoch), registry.GetFirstUnexpiredHeight())
 	}
-	next.completeView(update.GetRoots(next.directory))
 	return next
 }
 

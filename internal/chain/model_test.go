@@ -146,6 +146,7 @@ func TestExecutionAgreesWithNaiveModel(t *testing.T) {
 		for _, account := range fixture.Accounts {
 			model.accounts[account.ID] = account
 		}
+		replayer := &randomReplayer{state: fixture.NewState(), random: rand.New(rand.NewPCG(seed, 1))}
 		var recent []*types.Batch
 		for range 30 {
 			recent = slices.DeleteFunc(recent, func(batch *types.Batch) bool {
@@ -156,20 +157,22 @@ func TestExecutionAgreesWithNaiveModel(t *testing.T) {
 				recent = append(recent, newRandomBatch(random, fixture, model.height-1, referenceCount))
 				batches = append(batches, recent[max(len(recent)-1-random.IntN(10)/9*random.IntN(50), 0)])
 			}
-			checkBlockAgainstModel(t, random, state, model, batches)
+			isReplayed := replayer.applyResult(t, checkBlockAgainstModel(t, random, state, model, batches))
 			for _, status := range model.statuses {
 				seenStatuses[status] = true
 			}
 			if random.IntN(8) == 0 {
 				state = restoreSnapshot(t, fixture, state)
 			}
-			checkStateAgainstModel(t, state, model)
+			if checkStateAgainstModel(t, state, model); isReplayed {
+				checkStateAgainstModel(t, replayer.state, model)
+			}
 		}
 	}
 	requireEqual(t, "number of distinct statuses", len(seenStatuses), 10)
 }
 
-func checkBlockAgainstModel(t *testing.T, random *rand.Rand, state *chain.State, model *naiveLedger, batches []*types.Batch) {
+func checkBlockAgainstModel(t *testing.T, random *rand.Rand, state *chain.State, model *naiveLedger, batches []*types.Batch) *chain.Result {
 	t.Helper()
 	model.statuses = nil
 	for _, batch := range batches {
@@ -197,6 +200,7 @@ func checkBlockAgainstModel(t *testing.T, random *rand.Rand, state *chain.State,
 		requireEqual(t, "root of a batch's proof", proven.GetRoot(), result.NextView.Context.ResultsRoot)
 		requireEqual(t, "last row of a batch", decoded.GetOutcome(first+count-1).Transfer, batch.Transfers[len(batch.Transfers)-1])
 	}
+	return result
 }
 
 func checkStateAgainstModel(t *testing.T, state *chain.State, model *naiveLedger) {

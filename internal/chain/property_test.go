@@ -233,8 +233,10 @@ func TestRandomMembershipChangesNeverHaltTheChainOrChangeTheSupply(t *testing.T)
 	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			c := newRandomConsortium(t, seed)
+			replayer := &randomReplayer{state: c.NewState(), random: rand.New(rand.NewPCG(seed, 7))}
 			for range 120 {
 				result := c.commitBlock()
+				replayer.applyResult(t, result)
 				c.checkInvariants(result)
 				counts["offense"] += len(result.Offenses)
 				if result.View.Validators != result.NextView.Validators {

@@ -36,14 +36,17 @@ func (e *Execution) executeAction(batch *types.Batch, outcomeIndex int) types.St
 	if !e.references.useKey(new(getReferenceKey(batch.Signers[0].Firm, batch.ActionReference)), outcomeIndex) {
 		return types.StatusDuplicateReference
 	}
-	run := &actionExecution{
-		Execution: e, signer: batch.Signers[0], reference: batch.ActionReference,
-		position: types.Position{Height: e.view.GetHeight(), Index: uint32(outcomeIndex)},
-	}
-	if refusal := run.executePayload(batch.Action); refusal != nil {
+	if refusal := e.newActionExecution(batch, outcomeIndex).executePayload(batch.Action); refusal != nil {
 		return refusal.Status
 	}
 	return types.StatusSettled
+}
+
+func (e *Execution) newActionExecution(batch *types.Batch, outcomeIndex int) *actionExecution {
+	return &actionExecution{
+		Execution: e, signer: batch.Signers[0], reference: batch.ActionReference,
+		position: types.Position{Height: e.view.GetHeight(), Index: uint32(outcomeIndex)},
+	}
 }
 
 // Preview is what an action would do.

@@ -152,16 +152,20 @@ func (u *Update) GetRoots(directory *Directory) Roots {
 // Apply commits update, which was computed on the current state, and invalidates all other updates and
 // executions. directory is update.Directory after the block's convictions and cutoff.
 func (l *Ledger) Apply(update *Update, directory *Directory) {
-	oldCount := len(l.accounts.records)
-	l.accounts.records = resizeArray(l.accounts.records, update.tree.accountCount)
-	for index := range update.changes {
-		l.accounts.records[update.changes[index].index] = update.changes[index].accountRecord
-	}
-	if err := l.accounts.indexRecords(oldCount); err != nil {
-		panic(fmt.Sprintf("an execution opened an existing account: %v", err))
-	}
+	l.applyAccounts(update.changes, update.tree.accountCount)
 	l.tree.applyUpdate(update.tree)
 	l.window.installHeights(update.heights, directory.Parameters.ReferenceWindow)
 	l.directory, l.lastChangeCount, l.lastEntryCount = directory, len(update.changes), update.added.getCount()
 	update.changes, update.added, update.heights = nil, nil, nil
+}
+
+func (l *Ledger) applyAccounts(changes []changedAccount, accountCount int) {
+	oldCount := len(l.accounts.records)
+	l.accounts.records = resizeArray(l.accounts.records, accountCount)
+	for index := range changes {
+		l.accounts.records[changes[index].index] = changes[index].accountRecord
+	}
+	if err := l.accounts.indexRecords(oldCount); err != nil {
+		panic(fmt.Sprintf("an execution opened an existing account: %v", err))
+	}
 }

@@ -63,6 +63,10 @@ func (l entryList) getOutcomeIndex(entry int) uint32 {
 	return binary.BigEndian.Uint32(l[entry*entrySize+len(windowKey{}):])
 }
 
+func (l entryList) appendEntry(key *windowKey, outcomeIndex int) entryList {
+	return binary.BigEndian.AppendUint32(append(l, key[:]...), uint32(outcomeIndex))
+}
+
 // heightEntries are the keys that one block used. They are immutable.
 type heightEntries struct {
 	height  types.Height
@@ -248,7 +252,7 @@ func (o *windowOverlay) findFreeSlot(key *windowKey) (int, bool) {
 func (o *windowOverlay) useKey(key *windowKey, outcomeIndex int) bool {
 	slot, isFree := o.findFreeSlot(key)
 	if isFree {
-		o.entries = binary.BigEndian.AppendUint32(append(o.entries, key[:]...), uint32(outcomeIndex))
+		o.entries = o.entries.appendEntry(key, outcomeIndex)
 		o.slots.setSlot(slot, key.getTableHash(), o.entries.getCount()-1)
 	}
 	return isFree

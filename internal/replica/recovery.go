@@ -14,6 +14,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
+var errResultsUnusable = errors.New("the stored results do not rebuild the state")
+
 // CreateSignerRecord creates the signer record of a key that has never signed, or whose operator
 // accepts the risk that it has. It refuses a directory that has a record.
 func CreateSignerRecord(fileSystem vfs.FS, dataDirectory string, options store.Options) error {
@@ -47,29 +49,49 @@ func (r *Replica) recoverState() (*types.SignedStatement, error) {
 	if err := r.loadEpochs(); err != nil {
 		return nil, err
 	}
+	commit, err := r.rebuildState(true)
+	if errors.Is(err, errResultsUnusable) {
+		r.config.Logger.Error("executing the stored blocks again", "cause", err)
+		commit, err = r.rebuildState(false)
+	}
+	if commit == nil || err != nil {
+		return nil, err
+	}
+	return new(commit.Header.GetCommit(commit.Certificate)), nil
+}
+
+// rebuildState loads the base state and advances it over the log, from the stored results if usesResults
+// is set, and otherwise by execution. journal/restart-time.md compares the two.
+func (r *Replica) rebuildState(usesResults bool) (*store.Commit, error) {
 	commit, err := r.loadBaseState()
 	if err != nil {
 		return nil, err
 	}
 	r.baseHeight = r.State.GetView().GetHeight() - 1
-	for height := r.State.GetView().GetHeight(); height <= r.Store.GetTip(); height++ {
+	var replay *chain.Replay
+	for height := r.baseHeight + 1; height <= r.Store.GetTip(); height++ {
 		stored, err := r.Store.ReadCommitted(height)
 		if errors.Is(err, store.ErrNotFound) {
 			r.config.Logger.Warn("replay stopped at a missing block, which peers will supply", "height", height, "error", err)
 			break
 		}
+		if usesResults && replay == nil {
+			replay = r.State.BeginReplay()
+		}
 		if err == nil {
-			err = r.replayBlock(stored)
+			err = r.replayBlock(stored, replay)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("replay block %d: %w", height, err)
 		}
 		commit = &stored.Commit
 	}
-	if commit == nil {
-		return nil, nil
+	if replay != nil {
+		if err := replay.Finish(); err != nil {
+			return nil, fmt.Errorf("%w: %w", errResultsUnusable, err)
+		}
 	}
-	return new(commit.Header.GetCommit(commit.Certificate)), nil
+	return commit, nil
 }
 
 func (r *Replica) loadEpochs() (err error) {
@@ -127,8 +149,15 @@ func (r *Replica) loadSnapshot(height types.Height) (*store.Commit, error) {
 	return commit, nil
 }
 
-// replayBlock executes a block that was verified before it was stored.
-func (r *Replica) replayBlock(stored *store.Committed) error {
+// replayBlock applies a block that was verified before it was stored. It executes the block if replay is nil.
+func (r *Replica) replayBlock(stored *store.Committed, replay *chain.Replay) error {
+	if replay != nil {
+		result, err := replay.ApplyBlock(stored.Block, stored.Results, stored.NextContext)
+		if err != nil {
+			return fmt.Errorf("%w: %w", errResultsUnusable, err)
+		}
+		return r.recordEpoch(result, stored.Certificate)
+	}
 	result, err := r.State.ExecuteBlock(stored.Block)
 	if err != nil {
 		return fmt.Errorf("the data directory belongs to another genesis, or: %w", err)

@@ -1,0 +1,61 @@
+package chain_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+func replayResult(replay *chain.Replay, result *chain.Result) error {
+	_, err := replay.ApplyBlock(result.Block, result.Results.Encode(), result.NextView.Context)
+	return err
+}
+
+// randomReplayer follows a chain by replays of random lengths, each of which precedes one executed block.
+type randomReplayer struct {
+	state      *chain.State
+	random     *rand.Rand
+	replay     *chain.Replay
+	isFinished bool
+}
+
+// applyResult applies the next block, and reports whether that finished a replay.
+func (r *randomReplayer) applyResult(t *testing.T, result *chain.Result) bool {
+	t.Helper()
+	if r.isFinished {
+		requireEqual(t, "context after a replay", chaintest.CommitBlock(r.state, result.Block).NextView.Context, result.NextView.Context)
+		r.replay, r.isFinished = nil, false
+		return false
+	}
+	if r.replay == nil {
+		r.replay = r.state.BeginReplay()
+	}
+	requireNoError(t, replayResult(r.replay, result))
+	if r.isFinished = r.random.IntN(8) == 0; r.isFinished {
+		requireNoError(t, r.replay.Finish())
+	}
+	return r.isFinished
+}
+
+func TestReplayRefusesWrongResults(t *testing.T) {
+	fixture := chaintest.NewFixture(chaintest.Options{})
+	commitTransfer := func(credit types.AccountID, amount types.Amount) *chain.Result {
+		return chaintest.CommitBatches(fixture.NewState(), fixture.SignTransfers(0, 0, chaintest.NewTransfer(0, credit, amount, "reference")))
+	}
+	settled, overdrawn, unknown := commitTransfer(1, 1), commitTransfer(1, types.MaxAmount), commitTransfer(1<<40, 1)
+	for name, pair := range map[string][2]*chain.Result{
+		"settled as failed": {settled, overdrawn}, "overdrawn as settled": {overdrawn, settled}, "unknown account as settled": {unknown, settled},
+	} {
+		replay := fixture.NewState().BeginReplay()
+		if _, err := replay.ApplyBlock(pair[0].Block, pair[1].Results.Encode(), pair[0].NextView.Context); errors.Join(err, replay.Finish()) == nil {
+			t.Errorf("%s: the replay succeeded", name)
+		}
+	}
+	if _, err := fixture.NewState().BeginReplay().ApplyBlock(settled.Block, settled.Results.Encode(), unknown.NextView.Context); err == nil {
+		t.Error("the replay accepted the next context of another block")
+	}
+}
