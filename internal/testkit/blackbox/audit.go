@@ -14,6 +14,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
 // Audit describes the disks of the stopped validators of one machine.
@@ -30,6 +31,8 @@ type Disk struct {
 	Validator string
 	Blocks    []StoredBlock
 	Starts    []ProcessStart
+	// Offenses is empty for an honest validator.
+	Offenses []SentOffense
 }
 
 // StoredBlock is a committed height whose body, results and commit certificate the audit read and verified.
@@ -39,18 +42,23 @@ type StoredBlock struct {
 	NextContextHash types.Hash
 	// ExecutedCount is the number of outcomes that use a reference.
 	ExecutedCount int
-	EvidenceCount int
+	// Evidence holds, for each entry of the block, the offenses that it proves.
+	Evidence [][]Offense
 }
 
 // AuditDisks reads the data directories and logs of the named validators, which must be stopped. It
 // changes no file.
 func AuditDisks(cluster *devnet.Devnet, label string, names []string) (*Audit, error) {
 	audit := &Audit{ChainID: cluster.Genesis.GetChainID(), Label: label, StartTime: time.Now(), Disks: make([]Disk, len(names))}
+	anchor, err := verify.NewGenesisAnchor(cluster.Genesis, types.BLSScheme{})
+	if err != nil {
+		return nil, err
+	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index, name := range names {
 		group.Go(func() (err error) {
-			if audit.Disks[index], err = auditValidator(cluster, name); err != nil {
+			if audit.Disks[index], err = auditValidator(cluster, anchor, name); err != nil {
 				return fmt.Errorf("audit %s: %w", name, err)
 			}
 			return nil
@@ -59,7 +67,7 @@ func AuditDisks(cluster *devnet.Devnet, label string, names []string) (*Audit, e
 	return audit, group.Wait()
 }
 
-func auditValidator(cluster *devnet.Devnet, name string) (Disk, error) {
+func auditValidator(cluster *devnet.Devnet, anchor *verify.Anchor, name string) (Disk, error) {
 	disk, errRunning := Disk{Validator: name}, errors.New("it is running, and may have repaired its disk")
 	if cluster.GetPID(name) != 0 {
 		return disk, errRunning
@@ -68,7 +76,10 @@ func auditValidator(cluster *devnet.Devnet, name string) (Disk, error) {
 	if err != nil {
 		return disk, err
 	}
-	if disk.Blocks, err = readStoredBlocks(readOnlyFS{}, home.Config.DataDirectory, cluster.Genesis); err != nil {
+	if disk.Blocks, err = readStoredBlocks(readOnlyFS{}, home.Config.DataDirectory, anchor, cluster.Genesis.Validators); err != nil {
+		return disk, err
+	}
+	if disk.Offenses, err = readOffenses(home.Directory); err != nil {
 		return disk, err
 	}
 	if disk.Starts, err = readProcessStarts(cluster.GetLogPath(name)); err == nil && cluster.GetPID(name) != 0 {
@@ -78,13 +89,12 @@ func auditValidator(cluster *devnet.Devnet, name string) (Disk, error) {
 }
 
 // readStoredBlocks omits missing and damaged heights. An intact record that does not verify is an error.
-func readStoredBlocks(fileSystem vfs.FS, dataDirectory string, genesis *types.Genesis) (blocks []StoredBlock, err error) {
+func readStoredBlocks(fileSystem vfs.FS, dataDirectory string, anchor *verify.Anchor, validators *types.ValidatorSet) (blocks []StoredBlock, err error) {
 	log, err := store.Open(fileSystem, dataDirectory, store.Options{})
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
-	chainID := genesis.GetChainID()
 	for _, heights := range log.GetRanges() {
 		for height := heights.First; height <= heights.Last; height++ {
 			committed, err := log.ReadCommitted(height)
@@ -94,7 +104,7 @@ func readStoredBlocks(fileSystem vfs.FS, dataDirectory string, genesis *types.Ge
 			if err != nil {
 				return nil, err
 			}
-			block, err := verifyStoredBlock(committed, chainID, genesis.Validators)
+			block, err := verifyStoredBlock(committed, anchor, validators)
 			if err != nil {
 				return nil, fmt.Errorf("height %d: %w", height, err)
 			}
@@ -104,7 +114,7 @@ func readStoredBlocks(fileSystem vfs.FS, dataDirectory string, genesis *types.Ge
 	return blocks, nil
 }
 
-func verifyStoredBlock(committed *store.Committed, chainID types.Hash, validators *types.ValidatorSet) (stored StoredBlock, err error) {
+func verifyStoredBlock(committed *store.Committed, anchor *verify.Anchor, validators *types.ValidatorSet) (stored StoredBlock, err error) {
 	block, err := types.DecodeBlock(committed.Block.AppendTo(nil)) // Hashes the body again.
 	if err != nil {
 		return stored, err
@@ -117,10 +127,17 @@ func verifyStoredBlock(committed *store.Committed, chainID types.Hash, validator
 	if next.ParentHash != block.Header.GetHash() || next.ResultsRoot != results.GetRoot() {
 		return stored, errors.New("the block or its results do not match the next context")
 	}
-	if err := commit.VerifyQuorum(types.BLSScheme{}, chainID, validators); err != nil {
+	if err := commit.VerifyQuorum(types.BLSScheme{}, anchor.GetChainID(), validators); err != nil {
 		return stored, fmt.Errorf("commit certificate under the genesis validator set: %w", err)
 	}
-	stored = StoredBlock{Height: block.GetHeight(), NextContextHash: next.GetHash(), EvidenceCount: len(block.Evidence)}
+	stored = StoredBlock{Height: block.GetHeight(), NextContextHash: next.GetHash()}
+	for index := range block.Evidence {
+		offenses, err := listProvedOffenses(anchor, &block.Evidence[index])
+		if err != nil {
+			return stored, err
+		}
+		stored.Evidence = append(stored.Evidence, offenses)
+	}
 	for _, outcome := range results.GetOutcomes() {
 		if outcome.Status.UsesReference() {
 			stored.ExecutedCount++

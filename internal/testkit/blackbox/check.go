@@ -52,9 +52,8 @@ func Check(record *Record, audits []*Audit) (*Report, error) {
 	c.checkReads()
 	c.checkModel()
 	c.checkConservation()
-	c.checkEvidenceLists()
 	c.checkOutages()
-	c.checkDisks(audits)
+	c.checkEvidence(c.checkDisks(audits), audits)
 	c.measureRecovery(audits)
 	if len(c.executions) == 0 || len(record.Reads) == 0 || len(audits) == 0 {
 		c.addViolation(CompleteRecord, "%d executions, %d reads and %d audits, expected some of each", len(c.executions), len(record.Reads), len(audits))
@@ -97,17 +96,4 @@ func (c *checker) sumPower(names map[string]bool) (power types.Power) {
 		power += c.powers[name]
 	}
 	return power
-}
-
-func (c *checker) checkEvidenceLists() {
-	names := map[string]bool{}
-	for _, list := range c.record.EvidenceLists {
-		names[list.Validator] = true
-		for _, description := range list.Cases {
-			c.addViolation(NoEvidence, "%s holds evidence: %s", list.Validator, description)
-		}
-	}
-	if c.Counts["evidence_lists"] = len(names); !c.isQuorum(c.sumPower(names)) {
-		c.addViolation(CompleteRecord, "%d validators listed their evidence, expected a quorum", len(names))
-	}
 }

@@ -3,6 +3,7 @@ package blackbox
 import (
 	"cmp"
 	"maps"
+	"reflect"
 	"slices"
 	"time"
 
@@ -34,8 +35,8 @@ func (c *checker) groupAudits(audits []*Audit) []*clusterAudit {
 }
 
 // checkDisks checks that all disks hold one chain, which is the acknowledged one, and that a quorum
-// stores each acknowledged height. A validator without an audit stores nothing.
-func (c *checker) checkDisks(audits []*Audit) {
+// stores each acknowledged height. A validator without an audit stores nothing. It returns that chain.
+func (c *checker) checkDisks(audits []*Audit) map[types.Height]StoredBlock {
 	chain := map[types.Height]StoredBlock{}
 	for _, audit := range c.groupAudits(audits) {
 		storedPowers := map[types.Height]types.Power{}
@@ -45,7 +46,7 @@ func (c *checker) checkDisks(audits []*Audit) {
 				if !isKnown {
 					chain[block.Height] = block
 					c.checkStoredBlock(block)
-				} else if first != block {
+				} else if !reflect.DeepEqual(first, block) {
 					c.addViolation(OneOrder, "%s stores %+v, another disk %+v", name, block, first)
 				}
 				if acknowledged := c.heights[block.Height]; acknowledged != nil && acknowledged.nextContextHash == block.NextContextHash {
@@ -55,12 +56,10 @@ func (c *checker) checkDisks(audits []*Audit) {
 		}
 		c.checkDurability(audit, storedPowers)
 	}
+	return chain
 }
 
 func (c *checker) checkStoredBlock(block StoredBlock) {
-	if block.EvidenceCount > 0 {
-		c.addViolation(NoEvidence, "block %d holds %d evidence items", block.Height, block.EvidenceCount)
-	}
 	acknowledged := c.heights[block.Height]
 	if acknowledged == nil {
 		if len(c.executions) == 0 || block.Height < c.executions[0].Answers[0].Height || block.Height > c.progress[len(c.progress)-1].height {

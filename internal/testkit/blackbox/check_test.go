@@ -13,6 +13,7 @@ import (
 
 func TestCorrectRecordPasses(t *testing.T) {
 	f := newFixture(t)
+	f.moveEvidence(21)            // The last height within the promise.
 	f.audit.Disks[3].Blocks = nil // Five sixths of the power remain.
 	if err := f.runCheck(t).GetError(); err != nil {
 		t.Fatal(err)
@@ -67,12 +68,19 @@ func TestEveryDoctoredRecordIsCaught(t *testing.T) {
 		"receipt with a wrong signature": {ValidReceipts, "certificates", func(f *fixture) {
 			f.alterLastReceipt(func(file *verify.ProofFile) { file.Receipt.Confirm = file.Commit.Aggregate })
 		}},
-		"height without a receipt":         {ValidReceipts, "height 3", func(f *fixture) { f.Receipts = f.Receipts[:2] }},
-		"row without a receipt":            {ValidReceipts, "6 receipts", func(f *fixture) { f.CheckedReceiptCount-- }},
-		"block on exactly two thirds":      {Durability, "height 3 on 4 of 6", func(f *fixture) { f.audit.Disks[0].Blocks = f.audit.Disks[0].Blocks[:2] }},
-		"one disk is audited twice":        {Durability, "4 of 6", func(f *fixture) { f.audit.Disks[0] = f.audit.Disks[1] }},
-		"pending evidence":                 {NoEvidence, "holds evidence", func(f *fixture) { f.EvidenceLists[2].Cases = []string{"equivocation"} }},
-		"committed evidence":               {NoEvidence, "evidence items", func(f *fixture) { f.alterBlocks(func(block *StoredBlock) { block.EvidenceCount++ }) }},
+		"height without a receipt":                     {ValidReceipts, "height 3", func(f *fixture) { f.Receipts = f.Receipts[:2] }},
+		"row without a receipt":                        {ValidReceipts, "6 receipts", func(f *fixture) { f.CheckedReceiptCount-- }},
+		"block on exactly two thirds":                  {Durability, "height 3 on 4 of 6", func(f *fixture) { f.audit.Disks[0].Blocks = f.audit.Disks[0].Blocks[:2] }},
+		"one disk is audited twice":                    {Durability, "4 of 6", func(f *fixture) { f.audit.Disks[0] = f.audit.Disks[1] }},
+		"listed accusation of an honest validator":     {NoFalseAccusation, "lists", func(f *fixture) { f.EvidenceLists[2].Offenses[0].Validator = f.audit.Disks[0].Validator }},
+		"listed fork report":                           {NoFalseAccusation, "lists", func(f *fixture) { f.EvidenceLists[2].Offenses[0].Validator = "" }},
+		"committed accusation of an honest validator":  {NoFalseAccusation, "block 2", func(f *fixture) { f.audit.Disks[3].Offenses = nil }},
+		"faulty validator is named for another height": {NoFalseAccusation, "block 2", func(f *fixture) { f.audit.Disks[3].Offenses[0].Height++ }},
+		"offense is never committed":                   {OffenseCommitsOnce, "no audited block", func(f *fixture) { f.alterBlocks(func(block *StoredBlock) { block.Evidence = nil }) }},
+		"offense is committed late":                    {OffenseCommitsOnce, "21 heights later", func(f *fixture) { f.moveEvidence(22) }},
+		"offense is committed twice": {OffenseCommitsOnce, "again", func(f *fixture) {
+			f.alterBlocks(func(block *StoredBlock) { block.Evidence = append(block.Evidence, block.Evidence[0]) })
+		}},
 		"acknowledgement within an outage": {QuorumRequired, "reference 6", func(f *fixture) { f.Submissions[lastIndex].End = 9 * time.Second }},
 		"unknown is never resolved":        {CompleteRecord, "no definite outcome", func(f *fixture) { *f.getAnswer(resendIndex) = *f.getAnswer(timedOutIndex) }},
 		"no final balances":                {CompleteRecord, "final balances", func(f *fixture) { f.FinalBalances = nil }},
@@ -100,6 +108,13 @@ func (f *fixture) alterBlocks(alter func(*StoredBlock)) {
 	for _, disk := range f.audit.Disks {
 		alter(&disk.Blocks[1])
 	}
+}
+
+// moveEvidence moves the evidence of height 2 to a new block of height on the first disk.
+func (f *fixture) moveEvidence(height types.Height) {
+	disk := &f.audit.Disks[0]
+	disk.Blocks = append(disk.Blocks, StoredBlock{Height: height, Evidence: disk.Blocks[1].Evidence})
+	f.alterBlocks(func(block *StoredBlock) { block.Evidence = nil })
 }
 
 func TestLaterRepairDoesNotHideALossAtAnEarlierAudit(t *testing.T) {

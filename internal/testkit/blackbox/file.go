@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-const fileVersion = 1
+const fileVersion = 2
 
 func getFileHeader(value any) string { return fmt.Sprintf("%T version %d", value, fileVersion) }
 

@@ -22,7 +22,8 @@ const (
 	lastIndex
 )
 
-// fixture is a correct run on four validators of powers 2, 2, 1 and 1, with real signatures.
+// fixture is a correct run on four validators of powers 2, 2, 1 and 1, with real signatures. The last one
+// sends a double vote at height 1, which height 2 commits.
 type fixture struct {
 	*Record
 	chain *proofchain.Chain
@@ -77,11 +78,14 @@ func newFixture(t testing.TB) *fixture {
 		f.Receipts = append(f.Receipts, Receipt{indexes[0], 0, f.chain.NewReceiptFile(block.GetHeight(), 0).Encode()})
 		blocks = append(blocks, StoredBlock{Height: block.GetHeight(), NextContextHash: block.NextContext.GetHash(), ExecutedCount: len(block.Outcomes)})
 	}
+	offense := Offense{f.chain.Genesis.Validators.GetValidator(3).Name, 1, types.Equivocation.String()}
+	blocks[1].Evidence = [][]Offense{{offense}}
 	f.audit = &Audit{ChainID: f.chain.ID, Label: "last", StartTime: f.StartTime.Add(time.Minute)}
 	for _, validator := range f.chain.Genesis.Validators.GetValidators() {
 		f.audit.Disks = append(f.audit.Disks, Disk{Validator: validator.Name, Blocks: slices.Clone(blocks)})
-		f.EvidenceLists = append(f.EvidenceLists, EvidenceList{Validator: validator.Name})
+		f.EvidenceLists = append(f.EvidenceLists, EvidenceList{validator.Name, []Offense{offense}})
 	}
+	f.audit.Disks[3].Offenses = []SentOffense{{offense, 1}}
 	return f
 }
 

@@ -3,7 +3,6 @@ package blackbox
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -143,7 +142,7 @@ func (r *Recorder) listEvidence(ctx context.Context) {
 			}
 			list := EvidenceList{Validator: node.Name}
 			for _, found := range cases {
-				list.Cases = append(list.Cases, fmt.Sprintf("%s at height %d against %v", found.GetClass(), found.GetHeight(), found.GetCulprits()))
+				list.Offenses = appendListedOffenses(list.Offenses, found)
 			}
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
@@ -152,4 +151,16 @@ func (r *Recorder) listEvidence(ctx context.Context) {
 		})
 	}
 	_ = group.Wait() // Check reports a record with too few lists.
+}
+
+func appendListedOffenses(offenses []Offense, listed *zuvarov1.EvidenceCase) []Offense {
+	offense := Offense{Height: types.Height(listed.GetHeight()), Class: listed.GetClass()}
+	if len(listed.GetCulprits()) == 0 {
+		return append(offenses, offense)
+	}
+	for _, culprit := range listed.GetCulprits() {
+		offense.Validator = culprit.GetValidator()
+		offenses = append(offenses, offense)
+	}
+	return offenses
 }

@@ -1,7 +1,7 @@
 // Package blackbox checks the promises of docs/guarantees.md from outside a running cluster. A Recorder
 // logs what clients send and receive, AuditDisks reads stopped validators' disks, and Check compares
-// both with an independent ledger model. All three assume honest validators, the genesis validator
-// set, and no other writer during the run.
+// both with an independent ledger model. All three assume the genesis validator set, no other writer
+// during the run, and that faulty validators hold under a third of the power and call DeclareOffense.
 package blackbox
 
 import (
@@ -101,10 +101,10 @@ type Receipt struct {
 	File                      []byte
 }
 
-// EvidenceList describes the evidence cases that one validator held at the end of the run.
+// EvidenceList holds the offenses in the evidence, pending or committed, that one validator listed at the end of the run.
 type EvidenceList struct {
 	Validator string
-	Cases     []string
+	Offenses  []Offense
 }
 
 func (r *Record) getReference(number uint32) string {

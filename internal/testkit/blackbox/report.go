@@ -13,18 +13,19 @@ type Promise string
 
 // The checks. A record that breaks CompleteRecord lacks what another check needs.
 const (
-	OneOrder         Promise = "one_order"
-	ExactlyOnce      Promise = "exactly_once"
-	AtomicGroups     Promise = "atomic_groups"
-	ModelAgreement   Promise = "model_agreement"
-	Conservation     Promise = "conservation"
-	CurrentReads     Promise = "current_reads"
-	TimeoutIsUnknown Promise = "timeout_is_unknown"
-	ValidReceipts    Promise = "valid_receipts"
-	Durability       Promise = "durability"
-	NoEvidence       Promise = "no_evidence"
-	QuorumRequired   Promise = "quorum_required"
-	CompleteRecord   Promise = "complete_record"
+	OneOrder           Promise = "one_order"
+	ExactlyOnce        Promise = "exactly_once"
+	AtomicGroups       Promise = "atomic_groups"
+	ModelAgreement     Promise = "model_agreement"
+	Conservation       Promise = "conservation"
+	CurrentReads       Promise = "current_reads"
+	TimeoutIsUnknown   Promise = "timeout_is_unknown"
+	ValidReceipts      Promise = "valid_receipts"
+	Durability         Promise = "durability"
+	NoFalseAccusation  Promise = "no_false_accusation"
+	OffenseCommitsOnce Promise = "offense_commits_once"
+	QuorumRequired     Promise = "quorum_required"
+	CompleteRecord     Promise = "complete_record"
 )
 
 // maxExampleCount bounds the described violations of one promise.
