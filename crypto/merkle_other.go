@@ -1,0 +1,5 @@
+//go:build !linux || !amd64
+
+package crypto
+
+func hashLeadingPairs(_, _ []Hash) int { return 0 }
