@@ -36,6 +36,13 @@ func (h *harness) GetWallTime() types.Time         { return h.view.Context.Paren
 
 // newHarness returns a machine in round 2, the first round above its fence.
 func newHarness(t testing.TB) *harness {
+	h := newFencedHarness(t)
+	h.endRound(1)
+	return h
+}
+
+// newFencedHarness returns a machine whose fence is complete at round 0.
+func newFencedHarness(t testing.TB) *harness {
 	h := &harness{t: t, view: chaintest.NewFixture(chaintest.Options{ValidatorCount: validatorCount}).NewState().GetView()}
 	for slices.Contains([]int{h.view.GetProposer(2), h.view.GetProposer(3), h.view.GetProposer(4)}, h.self) {
 		h.self++
@@ -50,7 +57,7 @@ func newHarness(t testing.TB) *harness {
 	for _, key := range h.getOthers() {
 		h.machine.HandleMessage(h.getPeer(int(key)), &consensus.PositionResponse{Position: record.Position})
 	}
-	h.endRound(1)
+	h.machine.TakeEffects()
 	return h
 }
 
@@ -147,6 +154,18 @@ func TestLockIsSyncedBeforeThePrecommitAndReleasedOnlyByALaterPolka(t *testing.T
 	h.expect(h.propose(second, 4), "timeout")
 	h.expect(h.propose(second, 4, 3), "prevote")
 	h.expect(h.certify(first.Header.GetStatement(types.Precommit, 2)), "commit")
+}
+
+func TestValidatorAbstainsOnlyInAFencedRound(t *testing.T) {
+	h := newFencedHarness(t)
+	reportLock := func(round types.Round) string {
+		admission := chaintest.SignStatement(h.view, types.Statement{Type: types.Timeout, Height: 1, Round: round - 1}, h.getOthers()...)
+		return h.deliver(int(h.getOthers()[0]), &consensus.LockMessage{Position: consensus.Position{Height: 1, Round: round}, Admission: admission})
+	}
+	h.endRound(0)
+	h.expect(reportLock(1), "*consensus.AbstentionMessage")
+	h.endRound(1)
+	h.expect(reportLock(2), "")
 }
 
 func TestPolkaOfAnEarlierRoundDoesNotLock(t *testing.T) {

@@ -51,7 +51,7 @@ func (m *Machine) handleLock(peer transport.PeerID, message *LockMessage) {
 	if message.Position.Height > m.view.GetHeight() {
 		m.deferMessage(peer, Position{Height: message.Position.Height}, message)
 	}
-	m.abstainIfRecovering(peer, message.Position)
+	m.abstainIfFenced(peer, message.Position)
 	index, isValidator := m.view.Validators.FindNodeKey(peer)
 	if m.startProposing(); !isValidator || message.Position != m.GetPosition() || m.round.proposing == nil {
 		return

@@ -181,9 +181,9 @@ func (m *Machine) hasProposerFailed() bool {
 	return !m.isReachable(m.round.proposer) || m.round.abstainers.Contains(m.round.proposer)
 }
 
-// abstainIfRecovering tells a peer that is at this node's position not to wait for it.
-func (m *Machine) abstainIfRecovering(peer transport.PeerID, position Position) {
-	if m.selfIndex >= 0 && !m.IsRecovered() && position == m.GetPosition() {
+// abstainIfFenced tells a peer that is at this node's position not to wait for its proposal or its vote.
+func (m *Machine) abstainIfFenced(peer transport.PeerID, position Position) {
+	if m.selfIndex >= 0 && !m.IsVoting() && position == m.GetPosition() {
 		m.sendToPeer(peer, &AbstentionMessage{Position: position})
 	}
 }

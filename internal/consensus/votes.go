@@ -111,7 +111,7 @@ func (m *Machine) handleCurrentVote(peer transport.PeerID, message *VoteMessage)
 	vote := message.Vote
 	known := m.findCertificate(vote.Statement)
 	if message.IsRetry {
-		m.abstainIfRecovering(peer, Position{vote.Height, vote.Round})
+		m.abstainIfFenced(peer, Position{vote.Height, vote.Round})
 		switch {
 		case known != nil:
 			m.sendToPeer(peer, &CertificateMessage{Certificate: *known})
