@@ -33,9 +33,6 @@ type actionExecution struct {
 }
 
 func (e *Execution) executeAction(batch *types.Batch, outcomeIndex int) types.Status {
-	if !e.references.useKey(new(getReferenceKey(batch.Signers[0].Firm, batch.ActionReference)), outcomeIndex) {
-		return types.StatusDuplicateReference
-	}
 	if refusal := e.newActionExecution(batch, outcomeIndex).executePayload(batch.Action); refusal != nil {
 		return refusal.Status
 	}

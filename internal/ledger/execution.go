@@ -23,11 +23,22 @@ type Execution struct {
 	accounts             accountOverlay
 	references           windowOverlay
 	results              *Results
-	// hashes is scratch space for reference preimages and their digests.
-	hashes []types.Hash
-	scheme types.Scheme
+	buffers              executionBuffers
+	scheme               types.Scheme
 	// signatureActionCounts counts each firm's actions that verify signatures during execution.
 	signatureActionCounts map[types.FirmID]int
+}
+
+// executionBuffers is the memory that each committed execution passes to the next.
+type executionBuffers struct {
+	accountSlots []overlayAccount
+	entries      entryList
+	rankWords    []rankWord
+	changes      []changedAccount
+	// rowIDs, rowAccounts and hashes are scratch space for one run.
+	rowIDs      []types.AccountID
+	rowAccounts []*overlayAccount
+	hashes      []types.Hash
 }
 
 // Begin starts the block that view decides. It does not modify the ledger.
@@ -43,37 +54,64 @@ func (l *Ledger) Begin(view *schedule.View, firstUnexpiredHeight types.Height, s
 
 // ExecuteBatches executes batches in order. Each gets outcomes, so nothing can fail.
 func (e *Execution) ExecuteBatches(batches []*types.Batch) {
-	if len(e.results.batches) == 0 {
-		e.accounts.reserveAccounts(e.ledger.lastChangeCount * 5 / 4)
-		e.references.reserveKeys(e.ledger.lastEntryCount * 5 / 4)
-		e.results.leaves = make([]types.Hash, 0, e.ledger.lastEntryCount*5/4)
+	if len(e.results.batches) == 0 && len(batches) > 0 {
+		e.acquireBuffers()
 	}
 	for len(batches) > 0 {
+		// An action ends a run, because it can open accounts and move the overlay's slots.
 		batchCount, rowCount := 0, 0
-		for ; batchCount < len(batches) && rowCount < prefetchRowCount; batchCount++ {
-			rowCount += len(batches[batchCount].Transfers)
+		for hasAction := false; batchCount < len(batches) && rowCount < prefetchRowCount && !hasAction; batchCount++ {
+			rowCount, hasAction = rowCount+len(batches[batchCount].Transfers), batches[batchCount].Kind == types.ActionBatch
 		}
 		e.executeRun(batches[:batchCount], rowCount)
 		batches = batches[batchCount:]
 	}
 }
 
+// acquireBuffers takes over the memory of the last committed execution, unless another execution has.
+func (e *Execution) acquireBuffers() {
+	if spare := e.ledger.spareBuffers.Swap(nil); spare != nil {
+		e.buffers = *spare
+	}
+	slotCount := 3*e.ledger.lastAccountCount + 8*min(e.ledger.lastEntryCount, prefetchRowCount)
+	e.accounts.slots = resetBuffer(e.buffers.accountSlots, slotCount)[:slotCount]
+	clear(e.accounts.slots)
+	e.references.entries = resetBuffer(e.buffers.entries, e.ledger.lastEntryCount*entrySize)
+}
+
 func (e *Execution) executeRun(batches []*types.Batch, rowCount int) {
+	accounts := e.resolveRowAccounts(batches, rowCount)
 	referenceHashes := e.hashReferences(batches, rowCount)
-	e.accounts.reserveAccounts(2*rowCount + 1)
-	e.references.reserveKeys(rowCount + len(batches))
-	e.prefetchState(batches, referenceHashes)
+	e.references.prefetchKeys(batches, referenceHashes)
 	for _, batch := range batches {
-		e.executeBatch(batch, referenceHashes[:len(batch.Transfers)])
-		referenceHashes = referenceHashes[len(batch.Transfers):]
+		count := len(batch.Transfers)
+		e.executeBatch(batch, referenceHashes[:count], accounts[:2*count])
+		referenceHashes, accounts = referenceHashes[count:], accounts[2*count:]
 	}
 	e.results.hashLeaves()
 }
 
-// hashReferences returns the hash of each row's firm and reference.
+// resolveRowAccounts returns the debit account and the credit account of each row.
+func (e *Execution) resolveRowAccounts(batches []*types.Batch, rowCount int) []*overlayAccount {
+	e.accounts.reserveAccounts(2 * rowCount)
+	ids, accounts := e.buffers.rowIDs[:0], slices.Grow(e.buffers.rowAccounts[:0], 2*rowCount)[:2*rowCount]
+	for _, batch := range batches {
+		for row := range batch.Transfers {
+			ids = append(ids, batch.Transfers[row].Debit, batch.Transfers[row].Credit)
+		}
+	}
+	for first := 0; first < len(ids); first += 2 * prefetchRowCount {
+		end := min(first+2*prefetchRowCount, len(ids))
+		e.accounts.resolveAccounts(accounts[first:end], ids[first:end])
+	}
+	e.buffers.rowIDs, e.buffers.rowAccounts = ids, accounts
+	return accounts
+}
+
+// hashReferences returns the hash of each row's firm and reference, which starts with its windowKey.
 func (e *Execution) hashReferences(batches []*types.Batch, rowCount int) []types.Hash {
-	e.hashes = slices.Grow(e.hashes[:0], 3*rowCount)[:3*rowCount]
-	preimages, digests := e.hashes[:2*rowCount], e.hashes[2*rowCount:]
+	e.buffers.hashes = slices.Grow(e.buffers.hashes[:0], 3*rowCount)[:3*rowCount]
+	preimages, digests := e.buffers.hashes[:2*rowCount], e.buffers.hashes[2*rowCount:]
 	next := 0
 	for _, batch := range batches {
 		for row := range batch.Transfers {
@@ -82,56 +120,62 @@ func (e *Execution) hashReferences(batches []*types.Batch, rowCount int) []types
 		}
 	}
 	crypto.HashPairs(digests, preimages)
+	for index := range digests {
+		getHashKey(&digests[index]).markAsReference()
+	}
 	return digests
 }
 
-// prefetchState brings the buckets, slots and records that the rows need into the cache.
-func (e *Execution) prefetchState(batches []*types.Batch, referenceHashes []types.Hash) {
-	var loaded uint32
-	for index := range referenceHashes {
-		loaded += e.references.loadKey((*windowKey)(referenceHashes[index][:]))
-	}
-	for _, batch := range batches {
-		loaded += e.references.loadKey((*windowKey)(batch.ID[:]))
-	}
-	keepLoaded(loaded)
-	hashes := make([]uint64, 0, 2*prefetchRowCount)
-	for _, batch := range batches {
-		for row := range batch.Transfers {
-			if len(hashes) == cap(hashes) {
-				e.accounts.prefetchAccounts(hashes)
-				hashes = hashes[:0]
-			}
-			hashes = append(hashes, mixBits(uint64(batch.Transfers[row].Debit)), mixBits(uint64(batch.Transfers[row].Credit)))
-		}
-	}
-	e.accounts.prefetchAccounts(hashes)
-}
-
-func (e *Execution) executeBatch(batch *types.Batch, referenceHashes []types.Hash) {
-	e.accounts.reserveAccounts(2 * len(batch.Transfers))
-	e.references.reserveKeys(len(batch.Transfers) + 2)
+func (e *Execution) executeBatch(batch *types.Batch, referenceHashes []types.Hash, accounts []*overlayAccount) {
 	first := e.results.GetOutcomeCount()
 	statuses := e.results.appendBatch(batch)
+	if !e.useKeys(batch, referenceHashes, statuses, first) {
+		return
+	}
+	settleRow := func(row int) types.Status {
+		return e.settleTransfer(&batch.Transfers[row], accounts[2*row], accounts[2*row+1], batch.GetRowFirm(row), false)
+	}
+	switch batch.Kind {
+	case types.ActionBatch:
+		status := e.executeAction(batch, first) // It may append effects, which moves statuses.
+		e.results.statuses[first] = status
+	case types.GroupBatch:
+		e.settleAtomically(batch.Transfers, statuses, settleRow)
+	default:
+		for row, status := range statuses {
+			if status != types.StatusDuplicateReference {
+				statuses[row] = settleRow(row)
+			}
+		}
+	}
+}
+
+// useKeys uses the batch's id and references, and reports whether the batch executes. If not, statuses
+// are final. If so, they mark the rows whose reference was already used.
+func (e *Execution) useKeys(batch *types.Batch, referenceHashes []types.Hash, statuses []types.Status, first int) bool {
+	e.references.lockTable(len(statuses) + 1)
+	defer e.references.unlockTable()
 	// The id is used even by an unauthorized batch, which must not execute once its key gains the role.
 	switch {
 	case !e.references.useKey(new(getBatchKey(&batch.ID)), first):
 		fillStatuses(statuses, types.StatusRepeatedBatch)
+		return false
 	case !e.directory.IsAuthorized(batch):
 		fillStatuses(statuses, types.StatusUnauthorized)
+		return false
 	case batch.Kind == types.ActionBatch:
-		status := e.executeAction(batch, first) // It may append effects, which moves statuses.
-		e.results.statuses[first] = status
+		statuses[0] = types.StatusDuplicateReference
+		return e.references.useKey(new(getReferenceKey(batch.Signers[0].Firm, batch.ActionReference)), first)
 	case batch.Kind == types.GroupBatch:
-		e.executeGroup(batch, referenceHashes, statuses, first)
-	default:
-		for row := range batch.Transfers {
-			statuses[row] = types.StatusDuplicateReference
-			if e.references.useKey(new(truncateReferenceHash(&referenceHashes[row])), first+row) {
-				statuses[row] = e.settleTransfer(&batch.Transfers[row], batch.Signers[0].Firm, false)
-			}
+		return e.useGroupKeys(referenceHashes, statuses, first)
+	}
+	for row := range statuses {
+		statuses[row] = types.StatusDuplicateReference
+		if e.references.useKey(getHashKey(&referenceHashes[row]), first+row) {
+			statuses[row] = types.StatusSettled
 		}
 	}
+	return true
 }
 
 func fillStatuses(statuses []types.Status, status types.Status) {
@@ -140,25 +184,23 @@ func fillStatuses(statuses []types.Status, status types.Status) {
 	}
 }
 
-// executeGroup uses all of the group's references or none, and settles all of its rows or none.
-func (e *Execution) executeGroup(batch *types.Batch, referenceHashes []types.Hash, statuses []types.Status, first int) {
+// useGroupKeys uses all of a group's references or none.
+func (e *Execution) useGroupKeys(referenceHashes []types.Hash, statuses []types.Status, first int) bool {
 	fillStatuses(statuses, types.StatusGroupRefused)
 	var keys [types.MaxGroupTransfers]windowKey
 	for row := range statuses {
-		keys[row] = truncateReferenceHash(&referenceHashes[row])
-		if _, isFree := e.references.findFreeSlot(&keys[row]); !isFree || slices.Contains(keys[:row], keys[row]) {
+		keys[row] = *getHashKey(&referenceHashes[row])
+		if e.references.isUsed(&keys[row]) || slices.Contains(keys[:row], keys[row]) {
 			statuses[row] = types.StatusDuplicateReference
 		}
 	}
 	if slices.Contains(statuses, types.StatusDuplicateReference) {
-		return
+		return false
 	}
 	for row := range statuses {
 		e.references.useKey(&keys[row], first+row)
 	}
-	e.settleAtomically(batch.Transfers, statuses, func(row int) types.Status {
-		return e.settleTransfer(&batch.Transfers[row], batch.GetRowFirm(row), false)
-	})
+	return true
 }
 
 // settleAtomically calls settleRow for each of transfers, and reverses the earlier ones if one fails.
@@ -180,15 +222,14 @@ func (e *Execution) settleAtomically(transfers []types.Transfer, statuses []type
 
 // settleTransfer moves the amount on the authority of firm, or changes nothing and returns the cause.
 // isApproved says that the firm's approval threshold has been met already.
-func (e *Execution) settleTransfer(transfer *types.Transfer, firm types.FirmID, isApproved bool) types.Status {
-	debit, credit := e.accounts.getAccount(transfer.Debit), e.accounts.getAccount(transfer.Credit)
+func (e *Execution) settleTransfer(transfer *types.Transfer, debit, credit *overlayAccount, firm types.FirmID, isApproved bool) types.Status {
 	firms := e.directory.Firms
 	switch {
-	case debit == nil || credit == nil || debit.isClosed || credit.isClosed:
+	case !debit.isOpen() || !credit.isOpen():
 		return types.StatusUnknownAccount
 	case debit.firm != firm:
 		return types.StatusNotAccountOwner
-	case firms[firm].Status == FirmSuspended || (credit.firm != firm && firms[credit.firm].Status != FirmActive):
+	case firms[firm].Status == FirmSuspended || (firms[credit.firm].Status != FirmActive && credit.firm != firm):
 		return types.StatusSuspended
 	case debit.assetIndex != credit.assetIndex || e.directory.Assets[debit.assetIndex].Asset != transfer.Asset:
 		return types.StatusAssetMismatch
@@ -200,6 +241,7 @@ func (e *Execution) settleTransfer(transfer *types.Transfer, firm types.FirmID, 
 	// The supply bounds the sum of both balances, so the credit cannot overflow.
 	debit.balance -= transfer.Amount
 	credit.balance += transfer.Amount
+	debit.state, credit.state = overlayModified, overlayModified
 	return types.StatusSettled
 }
 
@@ -208,11 +250,10 @@ func (e *Execution) Finish() *Update {
 	if e.directory != e.ledger.directory {
 		e.directory.seal()
 	}
-	update := &Update{Results: e.results, Directory: e.directory, ledger: e.ledger}
+	update := &Update{Results: e.results, Directory: e.directory, ledger: e.ledger, references: e.references, readAccountCount: e.accounts.usedCount}
 	hashOutcomes := func() {
 		e.results.GetRoot()
-		update.added = slices.Clone(e.references.entries)
-		block := heightEntries{height: e.view.GetHeight(), entries: update.added, hash: crypto.HashBytes(update.added)}
+		block := newHeightEntries(e.view.GetHeight(), e.references.entries)
 		update.heights = e.ledger.window.getHeightsAfter(block, e.directory.Parameters.ReferenceWindow)
 	}
 	var waitGroup sync.WaitGroup
@@ -221,9 +262,10 @@ func (e *Execution) Finish() *Update {
 	} else {
 		hashOutcomes()
 	}
-	update.changes = e.accounts.sortChanges()
+	update.changes = e.accounts.sortChanges(&e.buffers)
 	update.tree = e.ledger.tree.computeUpdate(update.changes, e.accounts.accountCount, e.directory.Assets)
 	waitGroup.Wait()
-	e.references, e.hashes = windowOverlay{}, nil
+	e.buffers.accountSlots, e.buffers.entries = e.accounts.slots, e.references.entries
+	update.buffers = new(e.buffers)
 	return update
 }

@@ -77,7 +77,7 @@ func (e *actionExecution) openAccounts(accounts []action.NewAccount) *Refusal {
 }
 
 // requireAccount returns the open account with id. With isOwn, it must belong to the acting firm.
-func (e *actionExecution) requireAccount(id types.AccountID, isOwn bool) (*changedAccount, *Refusal) {
+func (e *actionExecution) requireAccount(id types.AccountID, isOwn bool) (*accountRecord, *Refusal) {
 	account := e.accounts.getAccount(id)
 	switch {
 	case account == nil || account.isClosed:
@@ -89,7 +89,7 @@ func (e *actionExecution) requireAccount(id types.AccountID, isOwn bool) (*chang
 }
 
 // requireAssetAccount is requireAccount for an account that must hold asset.
-func (e *actionExecution) requireAssetAccount(id types.AccountID, asset types.Asset, isOwn bool) (*changedAccount, *Refusal) {
+func (e *actionExecution) requireAssetAccount(id types.AccountID, asset types.Asset, isOwn bool) (*accountRecord, *Refusal) {
 	account, refusal := e.requireAccount(id, isOwn)
 	if refusal == nil && e.directory.Assets[account.assetIndex].Asset != asset {
 		return nil, newRefusal(types.StatusAssetMismatch, "account %d does not hold %s", id, asset)

@@ -1,7 +1,7 @@
 // Package ledger executes batches against accounts, the reference window and the directory of firms,
 // assets and validators. It is deterministic and does no I/O of its own.
 //
-// A Ledger does no locking. Any number of readers and executions may run at once, but not during Apply.
+// Any number of readers and executions of a Ledger may run at once, but not during Apply.
 package ledger
 
 import (
@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -22,8 +23,10 @@ type Ledger struct {
 	tree      accountTree
 	window    referenceWindow
 	directory *Directory
-	// The last block's counts size the buffers of the next execution.
-	lastChangeCount, lastEntryCount int
+	// spareBuffers is nil while an execution uses them.
+	spareBuffers atomic.Pointer[executionBuffers]
+	// The counts of the last block with batches size the buffers of the next execution.
+	lastAccountCount, lastEntryCount int
 }
 
 // New returns the ledger of a valid genesis. accountsFile must have the hash that genesis names.
@@ -137,11 +140,13 @@ type Update struct {
 	// Directory is the directory after the block's batches.
 	Directory *Directory
 
-	ledger  *Ledger
-	changes []changedAccount
-	tree    *treeUpdate
-	added   entryList
-	heights []heightEntries
+	ledger           *Ledger
+	changes          []changedAccount
+	tree             *treeUpdate
+	references       windowOverlay
+	buffers          *executionBuffers
+	readAccountCount int
+	heights          []heightEntries
 }
 
 // GetRoots returns the roots after Apply(u, directory).
@@ -154,9 +159,13 @@ func (u *Update) GetRoots(directory *Directory) Roots {
 func (l *Ledger) Apply(update *Update, directory *Directory) {
 	l.applyAccounts(update.changes, update.tree.accountCount)
 	l.tree.applyUpdate(update.tree)
-	l.window.installHeights(update.heights, directory.Parameters.ReferenceWindow)
-	l.directory, l.lastChangeCount, l.lastEntryCount = directory, len(update.changes), update.added.getCount()
-	update.changes, update.added, update.heights = nil, nil, nil
+	l.window.installHeights(update.heights, &update.references)
+	l.directory = directory
+	if entryCount := update.references.entries.getCount(); entryCount > 0 {
+		l.lastAccountCount, l.lastEntryCount = update.readAccountCount, entryCount
+		l.spareBuffers.Store(update.buffers)
+	}
+	update.changes, update.references, update.buffers, update.heights = nil, windowOverlay{}, nil, nil
 }
 
 func (l *Ledger) applyAccounts(changes []changedAccount, accountCount int) {

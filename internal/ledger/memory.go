@@ -51,13 +51,26 @@ func resizeArray[T any](array []T, length int) []T {
 	return resized
 }
 
-// allocateSlots returns an empty hash table that is read before it is written. Writing it first costs
-// one page fault for each fresh page instead of two, the second of which interrupts the other threads.
-func allocateSlots(count int) []uint32 {
-	const slotsPerPage = 1024
-	slots := make([]uint32, count)
-	for index := 0; index < count; index += slotsPerPage {
-		slots[index] = 0
+// resetBuffer returns an empty slice with room for count elements. It reuses buffer unless that is too
+// small or far too large, because the first write to fresh memory costs more than the work on it.
+func resetBuffer[T any](buffer []T, count int) []T {
+	const maxExcessFactor, minExcessCount = 8, 1 << 12
+	if count <= cap(buffer) && cap(buffer) <= maxExcessFactor*count+minExcessCount {
+		return buffer[:0]
 	}
-	return slots
+	return allocateArray[T](0, count+count/2)
+}
+
+// keepLoaded stops the compiler from removing the loads that produced its argument. Go has no
+// prefetch instruction, but the cache misses of a loop of independent loads overlap in the same way.
+//
+//go:noinline
+func keepLoaded(uint32) {}
+
+// toInteger returns 1 for true and 0 for false, without a branch that the processor could mispredict.
+func toInteger(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
 }

@@ -179,7 +179,10 @@ func (e *actionExecution) addApproval(group *PendingGroup) *Refusal {
 	for index, row := range group.Rows {
 		transfers[index] = types.Transfer{Debit: row.Debit, Credit: row.Credit, Amount: row.Amount, Asset: row.Asset, Reference: group.Reference}
 	}
-	e.settleAtomically(transfers, statuses, func(row int) types.Status { return e.settleTransfer(&transfers[row], debitFirms[row], true) })
+	e.settleAtomically(transfers, statuses, func(row int) types.Status {
+		transfer := &transfers[row]
+		return e.settleTransfer(transfer, e.accounts.resolveAccount(transfer.Debit), e.accounts.resolveAccount(transfer.Credit), debitFirms[row], true)
+	})
 	for row, status := range statuses {
 		if status != types.StatusSettled && status != types.StatusGroupFailed {
 			return newRefusal(status, "row %d of the group cannot settle", row+1)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -39,7 +38,7 @@ func (r *Replay) ApplyResults(execution *Execution, results *Results) (*Director
 	if execution.directory != r.ledger.directory {
 		execution.directory.seal()
 	}
-	block := heightEntries{height: execution.view.GetHeight(), entries: slices.Clone(r.entries), hash: crypto.HashBytes(r.entries)}
+	block := newHeightEntries(execution.view.GetHeight(), r.entries)
 	r.ledger.window.heights = r.ledger.window.getHeightsAfter(block, execution.directory.Parameters.ReferenceWindow)
 	return execution.directory, nil
 }
@@ -65,7 +64,7 @@ func (r *Replay) applyBatch(execution *Execution, batch *types.Batch, statuses [
 		referenceHashes := execution.hashReferences([]*types.Batch{batch}, len(statuses))
 		for row, status := range statuses {
 			if status != types.StatusDuplicateReference {
-				r.entries = r.entries.appendEntry(new(truncateReferenceHash(&referenceHashes[row])), first+row)
+				r.entries = r.entries.appendEntry(getHashKey(&referenceHashes[row]), first+row)
 			}
 			if transfer := &batch.Transfers[row]; status == types.StatusSettled {
 				r.ids, r.amounts = append(r.ids, transfer.Debit, transfer.Credit), append(r.amounts, -transfer.Amount, transfer.Amount)
@@ -119,7 +118,7 @@ func (r *Replay) repeatAction(execution *Execution, batch *types.Batch, outcomeI
 	if refusal := execution.newActionExecution(batch, outcomeIndex).executePayload(batch.Action); refusal != nil {
 		return fmt.Errorf("the settled action at index %d is refused: %s", outcomeIndex, refusal.Reason)
 	}
-	r.ledger.applyAccounts(execution.accounts.changes, execution.accounts.accountCount)
+	r.ledger.applyAccounts(execution.accounts.sortChanges(&execution.buffers), execution.accounts.accountCount)
 	return nil
 }
 
@@ -127,7 +126,5 @@ func (r *Replay) repeatAction(execution *Execution, batch *types.Batch, outcomeI
 func (r *Replay) Finish() {
 	l := r.ledger
 	l.tree.buildLevels(l.directory.Assets)
-	heights := l.window.heights
-	l.window = referenceWindow{}
-	initializeWindow(&l.window, heights, len(l.accounts.records))
+	initializeWindow(&l.window, l.window.heights, len(l.accounts.records))
 }

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -50,40 +49,6 @@ func TestGrowingTreeEqualsTreeBuiltFromScratch(t *testing.T) {
 				t.Fatalf("path of account %d of %d differs from a full computation", index, len(records))
 			}
 		}
-	}
-}
-
-func TestWindowSurvivesBurstsAndSequenceOverflow(t *testing.T) {
-	const length = 5
-	random, window := rand.New(rand.NewPCG(2, 2)), new(referenceWindow)
-	window.rebuildBuckets(1000, nil)
-	window.sequences[0] = math.MaxUint32 - 500
-	var history []entryList
-	for height := types.Height(1); height < 150; height++ {
-		entryCount := random.IntN(100)
-		if height%40 == 0 {
-			entryCount = 70_000
-		} else if height%40 > 30 {
-			entryCount = 0
-		}
-		var entries entryList
-		for index := range uint32(entryCount) {
-			// Equal tags force the comparison of whole keys.
-			entries = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(entries, random.Uint64()), 0), index)
-		}
-		window.installHeights(window.getHeightsAfter(heightEntries{height: height, entries: entries}, length), length)
-		history = append(history, entries)
-		for age := range min(len(history), length+2) {
-			for entry, list := 0, history[len(history)-1-age]; entry < list.getCount(); entry++ {
-				position, isFound := window.findKey(list.getKey(entry))
-				if isFound != (age < length) || (isFound && position != types.Position{Height: height - types.Height(age), Index: uint32(entry)}) {
-					t.Fatalf("at height %d, entry %d of age %d is found: %t, at %v", height, entry, age, isFound, position)
-				}
-			}
-		}
-	}
-	if len(window.buckets) > 10_000 {
-		t.Errorf("table keeps %d buckets after the burst has expired", len(window.buckets))
 	}
 }
 

@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -29,25 +31,26 @@ func putReferencePreimage(first, second *types.Hash, firm types.FirmID, referenc
 		first[2], *second = 1, crypto.HashBytes([]byte(reference))
 		return
 	}
-	copy(second[:], reference[copy(first[2:], reference):])
+	if count := copy(first[2:], reference); count < len(reference) {
+		copy(second[:], reference[count:])
+	}
 }
 
-func truncateReferenceHash(hash *types.Hash) windowKey {
-	key := windowKey(hash[:])
-	key[len(key)-1] &^= 1
-	return key
-}
+// getHashKey returns the key in a hash that hashReferences returned.
+func getHashKey(hash *types.Hash) *windowKey { return (*windowKey)(hash[:]) }
+
+func (k *windowKey) markAsReference() { k[len(k)-1] &^= 1 }
 
 func getReferenceKey(firm types.FirmID, reference string) windowKey {
 	var hashes [3]types.Hash
 	putReferencePreimage(&hashes[0], &hashes[1], firm, reference)
 	crypto.HashPairs(hashes[2:], hashes[:2])
-	return truncateReferenceHash(&hashes[2])
+	key := getHashKey(&hashes[2])
+	key.markAsReference()
+	return *key
 }
 
 func (k *windowKey) getTableHash() uint64 { return mixBits(binary.LittleEndian.Uint64(k[:])) }
-
-func (k *windowKey) getTag() uint16 { return binary.LittleEndian.Uint16(k[8:]) }
 
 // entryList is a sequence of entries, each a windowKey and the big-endian index of its outcome. It is
 // hashed and stored in this form.
@@ -58,6 +61,10 @@ const entrySize = len(windowKey{}) + 4
 func (l entryList) getCount() int { return len(l) / entrySize }
 
 func (l entryList) getKey(entry int) *windowKey { return (*windowKey)(l[entry*entrySize:]) }
+
+func (l entryList) hasKeyAt(entry int, key *windowKey) bool {
+	return entry < l.getCount() && *l.getKey(entry) == *key
+}
 
 func (l entryList) getOutcomeIndex(entry int) uint32 {
 	return binary.BigEndian.Uint32(l[entry*entrySize+len(windowKey{}):])
@@ -74,66 +81,91 @@ type heightEntries struct {
 	hash    types.Hash
 }
 
-const (
-	bucketSlotCount    = 10
-	bucketsPerHugePage = 1 << 15
-)
+// newHeightEntries copies entries.
+func newHeightEntries(height types.Height, entries entryList) heightEntries {
+	return heightEntries{height: height, entries: slices.Clone(entries), hash: crypto.HashBytes(entries)}
+}
 
-// windowBucket fills one cache line. A slot names an entry by its sequence number and is free once
-// that entry has expired, so expiry never touches the table.
-type windowBucket struct {
-	tags [bucketSlotCount]uint16
-	// overflowSequence is the newest entry that found the bucket full and moved on to the next one.
-	overflowSequence uint32
-	sequences        [bucketSlotCount]uint32
+func countEntries(heights []heightEntries) (entryCount int) {
+	for index := range heights {
+		entryCount += heights[index].entries.getCount()
+	}
+	return entryCount
 }
 
 // referenceWindow holds the keys used in the last heights, with their positions.
+//
+// An execution inserts each key into the table while its bucket is in the cache, so that a commit inserts
+// nothing. No result depends on the slots of other executions, because every match is compared with an entry.
 type referenceWindow struct {
-	// heights is in ascending order and omits heights without entries. The entries of heights[i] have
-	// the sequence numbers from sequences[i] to sequences[i+1]-1; sequences[0] is at least 1.
-	heights   []heightEntries
+	// heights is in ascending order and omits heights without entries.
+	heights []heightEntries
+
+	// mutex guards the remaining fields, which executions modify.
+	mutex sync.Mutex
+	table windowTable
+	// The entries of heights[i] have the sequence numbers from sequences[i] on, and those of every open
+	// execution from the last element on. sequences[0] is at least 1. The difference of two neighbours is
+	// the number of slots that the height uses, those of abandoned executions included.
 	sequences []uint32
-	buckets   []windowBucket
-	// minCapacity is the number of entries that every rebuild makes room for.
+	// pendingCount is the number of slots that all executions of the next height have used.
+	pendingCount int
+	// generation counts the rebuilds of the table. A rebuild drops the slots of open executions.
+	generation uint64
+	// minCapacity is the number of entries for which the table always has room.
 	minCapacity int
-	// replacement is nil, or the larger or smaller window that is being built.
-	replacement *windowReplacement
 }
 
 // initializeWindow indexes heights. A ledger with many accounts gets a table for 15,000 transfers a
-// height at once, 23 MB, so that it needs no resizing at that rate.
+// height at once, 25 MB, so that it needs no resizing at that rate.
 func initializeWindow(window *referenceWindow, heights []heightEntries, accountCount int) {
 	window.heights, window.minCapacity = heights, min(2*accountCount, 2_000_000)
-	window.rebuildBuckets(countEntries(heights), nil)
+	window.table.maxSegmentLength = segmentBucketCount
+	window.rebuildTable(countEntries(heights))
 }
 
-// loadBucket reads the first bucket that findKey reads for key. Callers use it to prefetch.
-func (w *referenceWindow) loadBucket(key *windowKey) uint32 {
-	return w.buckets[selectSlot(key.getTableHash(), len(w.buckets))].overflowSequence
+// rebuildTable renumbers the entries of heights into a new table with room for capacity entries.
+func (w *referenceWindow) rebuildTable(capacity int) {
+	w.table.allocateSegments(max(capacity, w.minCapacity))
+	w.sequences, w.pendingCount = []uint32{1}, 0
+	w.generation++
+	for index := range w.heights {
+		entries, first := w.heights[index].entries, w.sequences[index]
+		w.table.insertEntries(entries, first, w.sequences[0])
+		w.sequences = append(w.sequences, first+uint32(entries.getCount()))
+	}
 }
 
-// findKey returns the position at which key was used.
+func (w *referenceWindow) getPendingSequence() uint32 { return w.sequences[len(w.heights)] }
+
+// getUsedSlotCount returns an upper bound of the slots that have not expired.
+func (w *referenceWindow) getUsedSlotCount() int {
+	return int(w.getPendingSequence()-w.sequences[0]) + w.pendingCount
+}
+
+// findKey returns the position at which a committed block used key.
 func (w *referenceWindow) findKey(key *windowKey) (types.Position, bool) {
-	index, tag, oldestSequence := selectSlot(key.getTableHash(), len(w.buckets)), key.getTag(), w.sequences[0]
-	for range w.buckets {
-		bucket := &w.buckets[index]
-		for slot := range bucketSlotCount {
-			if bucket.tags[slot] != tag || bucket.sequences[slot] < oldestSequence {
-				continue
-			}
-			sequence := bucket.sequences[slot]
-			offset := sort.Search(len(w.heights), func(offset int) bool { return w.sequences[offset+1] > sequence })
-			if block, entry := &w.heights[offset], int(sequence-w.sequences[offset]); *block.entries.getKey(entry) == *key {
-				return types.Position{Height: block.height, Index: block.entries.getOutcomeIndex(entry)}, true
-			}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for sequence := range w.table.findSequences(key, w.sequences[0]) {
+		if position, isFound := w.matchEntry(key, sequence); isFound {
+			return position, true
 		}
-		if bucket.overflowSequence < oldestSequence {
-			break
-		}
-		index = getNextSlot(index, len(w.buckets))
 	}
 	return types.Position{}, false
+}
+
+// matchEntry returns the position of the committed entry with sequence, if it exists and has key.
+func (w *referenceWindow) matchEntry(key *windowKey, sequence uint32) (types.Position, bool) {
+	offset := sort.Search(len(w.heights), func(offset int) bool { return w.sequences[offset+1] > sequence })
+	if offset == len(w.heights) {
+		return types.Position{}, false
+	}
+	block, entry := &w.heights[offset], int(sequence-w.sequences[offset])
+	if !block.entries.hasKeyAt(entry, key) {
+		return types.Position{}, false
+	}
+	return types.Position{Height: block.height, Index: block.entries.getOutcomeIndex(entry)}, true
 }
 
 // getHeightsAfter returns the window's heights once block is added and all but the last length expire.
@@ -156,55 +188,21 @@ func hashHeights(heights []heightEntries) types.Hash {
 	return crypto.HashTagged("zuvaro/window/v1", data)
 }
 
-// rebuildBuckets renumbers all entries into a new table that expectedCount entries fill to 55%.
-// It writes to the whole table, to take its page faults now, and calls pause after each huge page.
-func (w *referenceWindow) rebuildBuckets(expectedCount int, pause func()) {
-	bucketCount := 2*max(expectedCount, w.minCapacity)/11 + 1
-	w.buckets, w.sequences = allocateArray[windowBucket](bucketCount, bucketCount), []uint32{1}
-	for index := range w.buckets {
-		if w.buckets[index].overflowSequence = 0; pause != nil && index%bucketsPerHugePage == bucketsPerHugePage-1 {
-			pause()
-		}
+// installHeights commits overlay. heights is what getHeightsAfter returned for its entries.
+func (w *referenceWindow) installHeights(heights []heightEntries, overlay *windowOverlay) {
+	overlay.lockTable(0)
+	defer overlay.unlockTable()
+	if len(overlay.entries) > 0 {
+		w.sequences = append(w.sequences, w.getPendingSequence())
 	}
-	for index := range w.heights {
-		w.insertEntries(w.heights[index].entries)
-	}
-}
-
-func (w *referenceWindow) insertEntries(entries entryList) {
-	const prefetchCount = 64
-	firstSequence := w.sequences[len(w.sequences)-1]
-	for first := 0; first < entries.getCount(); first += prefetchCount {
-		end := min(first+prefetchCount, entries.getCount())
-		var loaded uint32
-		for entry := first; entry < end; entry++ {
-			loaded += w.loadBucket(entries.getKey(entry))
+	w.sequences[len(w.sequences)-1] += uint32(w.pendingCount)
+	w.heights, w.sequences, w.pendingCount = heights, w.sequences[len(w.sequences)-len(heights)-1:], 0
+	w.table.shrinkSegments(max(w.getUsedSlotCount()*9/8, w.minCapacity), w.sequences[0])
+	if offset := w.sequences[0] - 1; offset > math.MaxUint32/2 {
+		w.table.lowerSequences(offset)
+		for index := range w.sequences {
+			w.sequences[index] -= offset
 		}
-		keepLoaded(loaded)
-		for entry := first; entry < end; entry++ {
-			w.insertKey(entries.getKey(entry), firstSequence+uint32(entry))
-		}
-	}
-	w.sequences = append(w.sequences, firstSequence+uint32(entries.getCount()))
-}
-
-// keepLoaded stops the compiler from removing the loads that produced its argument. Go has no
-// prefetch instruction, but the cache misses of a loop of independent loads overlap in the same way.
-//
-//go:noinline
-func keepLoaded(uint32) {}
-
-func (w *referenceWindow) insertKey(key *windowKey, sequence uint32) {
-	oldestSequence := w.sequences[0]
-	for index := selectSlot(key.getTableHash(), len(w.buckets)); ; index = getNextSlot(index, len(w.buckets)) {
-		bucket := &w.buckets[index]
-		for slot := range bucketSlotCount {
-			if bucket.sequences[slot] < oldestSequence {
-				bucket.tags[slot], bucket.sequences[slot] = key.getTag(), sequence
-				return
-			}
-		}
-		bucket.overflowSequence = sequence
 	}
 }
 
@@ -212,53 +210,74 @@ func (w *referenceWindow) insertKey(key *windowKey, sequence uint32) {
 type windowOverlay struct {
 	base    *referenceWindow
 	entries entryList
-	slots   slotTable
+	// generation is that of the table in which entries have slots.
+	generation uint64
 }
 
-// reserveKeys makes room for count more keys.
-func (o *windowOverlay) reserveKeys(count int) {
-	if len(o.entries)+count*entrySize <= cap(o.entries) {
-		return
+// lockTable gives the caller the exclusive use of the table, with room for count more keys.
+func (o *windowOverlay) lockTable(count int) {
+	w := o.base
+	w.mutex.Lock()
+	ownCount := o.entries.getCount()
+	usedCount := w.getUsedSlotCount() + count
+	if o.generation != w.generation {
+		usedCount += ownCount
 	}
-	capacity := max(o.entries.getCount()+count, 2*cap(o.entries)/entrySize)
-	o.entries, o.slots = append(make(entryList, 0, capacity*entrySize), o.entries...), allocateSlots(3*capacity)
-	for entry := range o.entries.getCount() {
-		slot, _ := o.findSlot(o.entries.getKey(entry))
-		o.slots.setSlot(slot, o.entries.getKey(entry).getTableHash(), entry)
+	if usedCount > w.table.capacity {
+		switch neededCount := countEntries(w.heights) + ownCount + count; {
+		case !w.table.canSplit():
+			w.rebuildTable(2 * neededCount)
+		case usedCount > 2*neededCount: // Most slots are those of abandoned executions.
+			w.rebuildTable(neededCount)
+		default:
+			w.table.growSegments(usedCount)
+		}
+	}
+	if o.generation != w.generation {
+		w.table.insertEntries(o.entries, w.getPendingSequence(), w.sequences[0])
+		w.pendingCount += ownCount
+		o.generation = w.generation
 	}
 }
 
-// findSlot returns the slot of key and its entry, or the empty slot where it belongs and -1.
-func (o *windowOverlay) findSlot(key *windowKey) (slot, entry int) {
-	hash := key.getTableHash()
-	slot, entry = o.slots.findFirst(hash)
-	for entry >= 0 && *o.entries.getKey(entry) != *key {
-		slot, entry = o.slots.findNext(hash, slot)
+func (o *windowOverlay) unlockTable() { o.base.mutex.Unlock() }
+
+// prefetchKeys brings the buckets of the batches' ids and of referenceHashes into the cache.
+func (o *windowOverlay) prefetchKeys(batches []*types.Batch, referenceHashes []types.Hash) {
+	o.lockTable(0)
+	defer o.unlockTable()
+	hashes := make([]uint64, 0, 2*prefetchRowCount)
+	for _, batch := range batches {
+		hashes = append(hashes, getHashKey(&batch.ID).getTableHash())
 	}
-	return slot, entry
+	for index := range referenceHashes {
+		hashes = append(hashes, getHashKey(&referenceHashes[index]).getTableHash())
+	}
+	o.base.table.prefetchBuckets(hashes, o.base.sequences[0])
 }
 
-// findFreeSlot returns the slot for key, and false if this block or the window has used key.
-func (o *windowOverlay) findFreeSlot(key *windowKey) (int, bool) {
-	slot, entry := o.findSlot(key)
-	if entry >= 0 {
-		return slot, false
+// isUsed reports whether this block or the window has used key. The table must be locked.
+func (o *windowOverlay) isUsed(key *windowKey) bool {
+	w := o.base
+	for sequence := range w.table.findSequences(key, w.sequences[0]) {
+		if first := w.getPendingSequence(); sequence >= first && o.entries.hasKeyAt(int(sequence-first), key) {
+			return true
+		}
+		if _, isFound := w.matchEntry(key, sequence); isFound {
+			return true
+		}
 	}
-	_, isUsed := o.base.findKey(key)
-	return slot, !isUsed
+	return false
 }
 
-// useKey records key at outcomeIndex, and reports false instead if key is already used.
+// useKey records key at outcomeIndex, and reports false instead if key is already used. The table must be locked.
 func (o *windowOverlay) useKey(key *windowKey, outcomeIndex int) bool {
-	slot, isFree := o.findFreeSlot(key)
-	if isFree {
-		o.entries = o.entries.appendEntry(key, outcomeIndex)
-		o.slots.setSlot(slot, key.getTableHash(), o.entries.getCount()-1)
+	if o.isUsed(key) {
+		return false
 	}
-	return isFree
-}
-
-// loadKey reads the first slot and the first bucket that useKey reads. Callers use it to prefetch.
-func (o *windowOverlay) loadKey(key *windowKey) uint32 {
-	return o.slots.loadSlot(key.getTableHash()) + o.base.loadBucket(key)
+	w := o.base
+	w.table.insertKey(key, w.getPendingSequence()+uint32(o.entries.getCount()), w.sequences[0])
+	w.pendingCount++
+	o.entries = o.entries.appendEntry(key, outcomeIndex)
+	return true
 }

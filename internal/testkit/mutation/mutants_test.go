@@ -55,8 +55,8 @@ var mutants = []mutant{
 
 	{"API reads without the barrier", blackBox, []patch{{"internal/api/consistency.go", "_, err := s.waitUntilCurrent(ctx)", "err := ctx.Err()"}}},
 	{"used reference executes again", blackBox, []patch{{
-		"internal/ledger/execution.go", "if e.references.useKey(new(truncateReferenceHash(&referenceHashes[row])), first+row) {",
-		"if e.references.useKey(new(truncateReferenceHash(&referenceHashes[row])), first+row); true {",
+		"internal/ledger/execution.go", "if e.references.useKey(getHashKey(&referenceHashes[row]), first+row) {",
+		"if e.references.useKey(getHashKey(&referenceHashes[row]), first+row); true {",
 	}}},
 
 	{"state sync leaves the node's branch", blockSync, []patch{{"internal/blocksync/catchup.go", "s.catchUp.hasRefusedBlock = true", ""}}},
