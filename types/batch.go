@@ -104,14 +104,15 @@ func (b *BatchBody) Sign(chainID Hash, keys ...*crypto.Ed25519PrivateKey) (*Batc
 	return DecodeBatch(encoded)
 }
 
-// DecodeBatch decodes an encoded body followed by its signatures, and keeps data.
+// DecodeBatch decodes an encoded body followed by its signatures, and keeps data. The caller must
+// never modify data: the references of the rows alias it.
 func DecodeBatch(data []byte) (*Batch, error) {
 	if len(data) > MaxBatchBytes {
 		return nil, fmt.Errorf("%w: batch has %d bytes, the limit is %d", ErrMalformed, len(data), MaxBatchBytes)
 	}
 	reader := codec.NewReader(data)
 	batch := &Batch{Bytes: data}
-	batch.readFields(reader, string(data))
+	batch.readFields(reader)
 	bodySize := reader.GetOffset()
 	reader.ReadFixed(len(batch.Signers) * signatureSize)
 	if err := reader.Finish(); err != nil {
@@ -123,14 +124,14 @@ func DecodeBatch(data []byte) (*Batch, error) {
 
 // DecodeBatchBody decodes an unsigned body, such as one that another firm asks to co-sign.
 func DecodeBatchBody(data []byte) (*BatchBody, error) {
-	return codec.Decode(data, func(reader *codec.Reader) *BatchBody {
+	return codec.Decode(slices.Clone(data), func(reader *codec.Reader) *BatchBody {
 		body := new(BatchBody)
-		body.readFields(reader, "")
+		body.readFields(reader)
 		return body
 	})
 }
 
-func (b *BatchBody) readFields(reader *codec.Reader, text string) {
+func (b *BatchBody) readFields(reader *codec.Reader) {
 	reader.ExpectVersion("batch", batchVersion)
 	b.Kind, b.CheckedHeight = BatchKind(reader.ReadUint8()), ReadHeight(reader)
 	b.Signers = make([]Signer, reader.ReadCount(MaxBatchSigners, signerSize))
@@ -146,9 +147,9 @@ func (b *BatchBody) readFields(reader *codec.Reader, text string) {
 	}
 	switch b.Kind {
 	case TransferBatch:
-		b.readTransfers(reader, text, MaxBatchTransfers)
+		b.readTransfers(reader, MaxBatchTransfers)
 	case GroupBatch:
-		b.readTransfers(reader, text, MaxGroupTransfers)
+		b.readTransfers(reader, MaxGroupTransfers)
 		b.readRowSigners(reader)
 	case ActionBatch:
 		b.ActionReference, b.Action = reader.ReadString(MaxReferenceLength), reader.ReadBytes(MaxActionBytes)
@@ -160,13 +161,13 @@ func (b *BatchBody) readFields(reader *codec.Reader, text string) {
 	}
 }
 
-func (b *BatchBody) readTransfers(reader *codec.Reader, text string, maxCount int) {
+func (b *BatchBody) readTransfers(reader *codec.Reader, maxCount int) {
 	b.Transfers = make([]Transfer, reader.ReadCount(maxCount, minTransferSize))
 	if len(b.Transfers) == 0 {
 		reader.Fail("batch has no transfer")
 	}
 	for index := 0; index < len(b.Transfers) && reader.GetError() == nil; index++ {
-		b.Transfers[index].readFields(reader, text)
+		b.Transfers[index].readFields(reader)
 	}
 }
 

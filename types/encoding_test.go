@@ -95,6 +95,20 @@ func TestEveryAlteredByteOfABatchIsRefused(t *testing.T) {
 	}
 }
 
+func TestDecodedBodyAndOutcomeDoNotAliasTheirInput(t *testing.T) {
+	_, block := newSampleBlock()
+	batch := block.Slices[0].Batches[0]
+	outcome := batch.GetRowOutcome(0)
+	outcome.Status = types.StatusSettled
+	encodedBody, encodedOutcome := batch.Encode(), outcome.AppendTo(nil)
+	body, decoded := chaintest.Must(types.DecodeBatchBody(encodedBody)), chaintest.Must(types.DecodeOutcome(encodedOutcome))
+	clear(encodedBody)
+	clear(encodedOutcome)
+	if expected := batch.Transfers[0]; body.Transfers[0] != expected || decoded.Transfer != expected {
+		t.Errorf("rows are %v and %v after the input was cleared, expected %v", body.Transfers[0], decoded.Transfer, expected)
+	}
+}
+
 func TestLargestBatchFitsASlice(t *testing.T) {
 	fixture, _ := newSampleBlock()
 	rows := make([]types.Transfer, types.MaxBatchTransfers)

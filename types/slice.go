@@ -30,7 +30,7 @@ func NewSlice(batches []*Batch) *Slice {
 	return &Slice{Batches: batches, Bytes: buffer, Hash: crypto.HashBytes(buffer)}
 }
 
-// DecodeSlice decodes a slice and keeps data.
+// DecodeSlice decodes a slice and keeps data, which the caller must never modify.
 func DecodeSlice(data []byte) (*Slice, error) { return DecodeHashedSlice(data, crypto.HashBytes(data)) }
 
 // DecodeHashedSlice is DecodeSlice for a caller that has computed the SHA-256 of data.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+	"unsafe"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
 )
@@ -58,21 +59,18 @@ func (t *Transfer) AppendTo(buffer []byte) []byte {
 
 // ReadTransfer reads a valid transfer.
 func ReadTransfer(reader *codec.Reader) (transfer Transfer) {
-	transfer.readFields(reader, "")
+	transfer.readFields(reader)
+	transfer.Reference = strings.Clone(transfer.Reference)
 	return transfer
 }
 
-// readFields decodes into t. A non-empty text is a copy of the reader's bytes, of which the reference
-// becomes a substring; that saves one allocation a row.
-func (t *Transfer) readFields(reader *codec.Reader, text string) {
+// readFields decodes into t. The reference aliases the reader's bytes.
+func (t *Transfer) readFields(reader *codec.Reader) {
 	t.Debit, t.Credit = AccountID(reader.ReadUvarint()), AccountID(reader.ReadUvarint())
 	t.Amount = Amount(reader.ReadUvarint())
 	t.Asset.read(reader)
-	if reference := reader.ReadBytes(MaxReferenceLength); text == "" {
-		t.Reference = string(reference)
-	} else {
-		t.Reference = text[reader.GetOffset()-len(reference) : reader.GetOffset()]
-	}
+	reference := reader.ReadBytes(MaxReferenceLength)
+	t.Reference = unsafe.String(unsafe.SliceData(reference), len(reference)) //nolint:gosec // A batch's bytes are immutable.
 	if err := t.Validate(); err != nil {
 		reader.Fail("%w", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 )
 
 // ErrMalformed is the cause of every decoding error.
@@ -126,8 +127,26 @@ func (r *Reader) ReadBool() bool {
 
 // ReadUvarint reads a minimally encoded variable-length integer.
 func (r *Reader) ReadUvarint() uint64 {
-	value, length := binary.Uvarint(r.data[r.offset:])
-	if length <= 0 || (length > 1 && r.data[r.offset+length-1] == 0) {
+	rest := r.data[r.offset:]
+	if len(rest) > 0 && rest[0] < 0x80 {
+		r.offset++
+		return uint64(rest[0])
+	}
+	// Up to 8 bytes are decoded as one word, with no branch that depends on the length.
+	if len(rest) >= 8 {
+		word := binary.LittleEndian.Uint64(rest)
+		endBits := ^word & 0x8080808080808080
+		lastIndex := bits.TrailingZeros64(endBits) / 8
+		if lastIndex < 8 && rest[lastIndex] != 0 {
+			r.offset += lastIndex + 1
+			word &= endBits ^ (endBits - 1)
+			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+			return word&0x000000000fffffff | word&0x0fffffff00000000>>4
+		}
+	}
+	value, length := binary.Uvarint(rest)
+	if length <= 0 || rest[length-1] == 0 {
 		r.Fail("variable-length integer is truncated, too large or not minimal")
 		return 0
 	}

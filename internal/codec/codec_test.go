@@ -2,8 +2,10 @@ package codec
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"reflect"
+	"slices"
 	"testing"
 )
 
@@ -62,6 +64,30 @@ func FuzzDecodedBytesEncodeAlike(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := Decode(data, readRecord); err == nil && !bytes.Equal(decoded.encode(), data) {
 			t.Errorf("%x encodes again as %x", data, decoded.encode())
+		}
+	})
+}
+
+func FuzzReadUvarintAcceptsExactlyTheMinimalEncoding(f *testing.F) {
+	for bitCount := range 65 {
+		for _, value := range []uint64{1<<bitCount - 1, 1 << bitCount, 0x9e3779b97f4a7c15 >> bitCount} {
+			minimal := binary.AppendUvarint(nil, value)
+			padded := append(bytes.Clone(minimal), 0)
+			padded[len(minimal)-1] |= 0x80
+			for _, encoded := range [][]byte{minimal, padded, minimal[:len(minimal)-1]} {
+				for _, suffix := range [][]byte{nil, make([]byte, 8), bytes.Repeat([]byte{0xff}, 8)} {
+					f.Add(slices.Concat(encoded, suffix))
+				}
+			}
+		}
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		expected, length := binary.Uvarint(data)
+		isMinimal := length > 0 && length == len(binary.AppendUvarint(nil, expected))
+		reader := NewReader(data)
+		value := reader.ReadUvarint()
+		if isMinimal != (reader.GetError() == nil) || (isMinimal && (value != expected || reader.GetOffset() != length)) {
+			t.Errorf("%x is read as %d in %d bytes with error %v", data, value, reader.GetOffset(), reader.GetError())
 		}
 	})
 }
