@@ -24,7 +24,7 @@ type Snapshot struct {
 	ledger *ledger.Snapshot
 }
 
-// CaptureSnapshot copies the state, at the cost of one memory copy of 24 bytes an account.
+// CaptureSnapshot copies the state, at the cost of one memory copy of 8 bytes an account.
 func (s *State) CaptureSnapshot() *Snapshot {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()

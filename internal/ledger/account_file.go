@@ -60,7 +60,7 @@ func WriteAccountsFile(writer io.Writer, accounts []types.Account, saltSeed cryp
 	hasher := sha256.New()
 	output := bufio.NewWriter(io.MultiWriter(writer, hasher))
 	WriteSection(output, header)
-	writeRecords(output, records)
+	writeRecords(output, len(records), func(index int) accountRecord { return records[index] })
 	if err := output.Flush(); err != nil {
 		return types.Hash{}, fmt.Errorf("write accounts file: %w", err)
 	}
@@ -73,13 +73,15 @@ func ReadAccountsFile(reader io.Reader) ([]types.Account, crypto.Seed, error) {
 	if err != nil {
 		return nil, crypto.Seed{}, err
 	}
-	return listAccounts(file.records, file.assets), file.saltSeed, nil
+	getRecord := func(index int) accountRecord { return file.records[index] }
+	return listAccounts(len(file.records), getRecord, file.assets), file.saltSeed, nil
 }
 
-func listAccounts(records []accountRecord, assets []Asset) []types.Account {
-	accounts := make([]types.Account, len(records))
-	for index := range records {
-		accounts[index] = records[index].toAccount(assets)
+func listAccounts(count int, getRecord func(index int) accountRecord, assets []Asset) []types.Account {
+	accounts := make([]types.Account, count)
+	for index := range accounts {
+		record := getRecord(index)
+		accounts[index] = record.toAccount(assets)
 	}
 	return accounts
 }
@@ -107,11 +109,11 @@ func readAccountsFile(reader io.Reader) (*accountsFile, types.Hash, error) {
 }
 
 // writeRecords writes a count and the records. The caller's Flush reports errors.
-func writeRecords(writer *bufio.Writer, records []accountRecord) {
-	writeLength(writer, len(records))
+func writeRecords(writer *bufio.Writer, count int, getRecord func(index int) accountRecord) {
+	writeLength(writer, count)
 	buffer := make([]byte, 0, accountRecordSize)
-	for index := range records {
-		record := &records[index]
+	for index := range count {
+		record := getRecord(index)
 		buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer[:0], uint64(record.id)), uint64(record.balance))
 		buffer = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(buffer, uint16(record.firm)), record.assetIndex)
 		_, _ = writer.Write(codec.AppendBool(buffer, record.isClosed))

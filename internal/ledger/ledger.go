@@ -48,7 +48,8 @@ func New(genesis *types.Genesis, accountsFile io.Reader) (*Ledger, error) {
 	return assembleLedger(&Snapshot{saltSeed: file.saltSeed, records: file.records, directory: directory.seal()})
 }
 
-// assembleLedger builds the indexes and the tree over content, and keeps its slices.
+// assembleLedger builds the indexes and the tree over content, and keeps its slices. The balances
+// are those in content.records.
 func assembleLedger(content *Snapshot) (*Ledger, error) {
 	ledger := &Ledger{saltSeed: content.saltSeed, directory: content.directory}
 	for index := range content.records {
@@ -172,7 +173,11 @@ func (l *Ledger) applyAccounts(changes []changedAccount, accountCount int) {
 	oldCount := len(l.accounts.records)
 	l.accounts.records = resizeArray(l.accounts.records, accountCount)
 	for index := range changes {
-		l.accounts.records[changes[index].index] = changes[index].accountRecord
+		if change, record := &changes[index], &l.accounts.records[changes[index].index]; int(change.index) < oldCount {
+			record.balance, record.isClosed = change.balance, change.isClosed // A Snapshot may be reading the other fields.
+		} else {
+			*record = change.accountRecord
+		}
 	}
 	if err := l.accounts.indexRecords(oldCount); err != nil {
 		panic(fmt.Sprintf("an execution opened an existing account: %v", err))

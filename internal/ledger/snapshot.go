@@ -16,18 +16,34 @@ import (
 type Snapshot struct {
 	saltSeed  crypto.Seed
 	directory *Directory
-	records   []accountRecord
-	heights   []heightEntries
+	// records shares the memory of a live ledger, whose commits write balance and isClosed. balances has
+	// their captured values, with isClosed as closedBit.
+	records  []accountRecord
+	balances []types.Amount
+	heights  []heightEntries
 }
 
-// CaptureSnapshot copies the account records, 24 bytes each, and shares everything else.
+const closedBit = types.MaxAmount + 1
+
+// CaptureSnapshot copies the balances, 8 bytes each, and shares everything else.
 func (l *Ledger) CaptureSnapshot() *Snapshot {
-	records := append(allocateArray[accountRecord](0, len(l.accounts.records)), l.accounts.records...)
-	return &Snapshot{saltSeed: l.saltSeed, directory: l.directory, records: records, heights: l.window.heights}
+	records := l.accounts.records
+	balances := allocateArray[types.Amount](len(records), len(records))
+	for index := range records {
+		balances[index] = records[index].balance | closedBit*types.Amount(toInteger(records[index].isClosed))
+	}
+	return &Snapshot{saltSeed: l.saltSeed, directory: l.directory, records: records, balances: balances, heights: l.window.heights}
+}
+
+func (s *Snapshot) getRecord(index int) accountRecord {
+	shared, balance := &s.records[index], s.balances[index]
+	return accountRecord{id: shared.id, firm: shared.firm, assetIndex: shared.assetIndex, balance: balance &^ closedBit, isClosed: balance >= closedBit}
 }
 
 // GetAccounts returns all accounts, open and closed, in leaf order.
-func (s *Snapshot) GetAccounts() []types.Account { return listAccounts(s.records, s.directory.Assets) }
+func (s *Snapshot) GetAccounts() []types.Account {
+	return listAccounts(len(s.records), s.getRecord, s.directory.Assets)
+}
 
 // DeriveSaltSeed returns a new secret from the ledger's salt seed and the public value label.
 func (s *Snapshot) DeriveSaltSeed(label types.Hash) crypto.Seed {
@@ -40,7 +56,7 @@ func (s *Snapshot) Write(writer *bufio.Writer) {
 		return binary.BigEndian.AppendUint64(buffer, uint64(block.height))
 	})
 	WriteSection(writer, header)
-	writeRecords(writer, s.records)
+	writeRecords(writer, len(s.records), s.getRecord)
 	for _, block := range s.heights {
 		WriteSection(writer, block.entries)
 	}

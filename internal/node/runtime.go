@@ -3,15 +3,40 @@ package node
 import (
 	"os"
 	"runtime/debug"
+	runtimemetrics "runtime/metrics"
+	"sync"
+	"time"
 )
 
-// gcPercent is low because the heap is mostly pointer-free state: marking it is cheap, while Go's
-// default of 100 would double the resident size.
-const gcPercent = 40
+// The heap is mostly pointer-free state, so a collection costs about the same at any size, and Go's default
+// of 100 percent would double the resident size for nothing. journal/ledger-state.md has the measurements.
+const (
+	minGCPercent, maxGCPercent = 20, 40
+	// gcInterval is the time between collections that the percentage aims for.
+	gcInterval = 3 * time.Second
+)
 
-// tuneRuntime sets the garbage collector's default. The GOGC environment variable overrides it.
-func tuneRuntime() {
+// tuneRuntime makes the garbage collector's headroom follow the allocation rate, for the life of the
+// process. The GOGC environment variable overrides it.
+var tuneRuntime = sync.OnceFunc(func() {
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+		debug.SetGCPercent(maxGCPercent)
+		go adjustGCPercent()
 	}
+})
+
+func adjustGCPercent() {
+	samples := []runtimemetrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	var lastTotalBytes uint64
+	for range time.Tick(gcInterval) {
+		runtimemetrics.Read(samples)
+		totalBytes, liveBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+		debug.SetGCPercent(computeGCPercent(totalBytes-lastTotalBytes, liveBytes))
+		lastTotalBytes = totalBytes
+	}
+}
+
+// computeGCPercent returns the percentage of liveBytes that holds the allocatedBytes of one gcInterval.
+func computeGCPercent(allocatedBytes, liveBytes uint64) int {
+	return int(min(max(100*allocatedBytes/max(liveBytes, 1), minGCPercent), maxGCPercent))
 }
