@@ -3,8 +3,10 @@ package chain_test
 import (
 	"bytes"
 	"slices"
+	"sync"
 	"testing"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
@@ -74,4 +76,25 @@ func FuzzDecodeResults(f *testing.F) {
 			requireError(t, err, types.ErrMalformed)
 		}
 	})
+}
+
+func TestSnapshotIgnoresCommitsWhileItIsWritten(t *testing.T) {
+	c := newConsortium(t)
+	c.expectAction(types.StatusSettled, 1, &action.OpenAccounts{Accounts: []action.NewAccount{{ID: 100, Asset: chaintest.USD}, {ID: 101, Asset: chaintest.USD}}})
+	c.expectAction(types.StatusSettled, 1, &action.CloseAccount{Account: 100})
+	expected, captured := encodeSnapshot(t, c.state), c.state.CaptureSnapshot()
+	checkUnchanged := func() {
+		var buffer bytes.Buffer
+		if _, err := captured.WriteTo(&buffer); err != nil || !bytes.Equal(buffer.Bytes(), expected) {
+			t.Errorf("the captured snapshot has changed, or has the error %v", err)
+		}
+	}
+	var waitGroup sync.WaitGroup
+	waitGroup.Go(checkUnchanged)
+	c.expectAction(types.StatusSettled, 1, &action.CloseAccount{Account: 101})
+	c.expectAction(types.StatusSettled, 1, &action.OpenAccounts{Accounts: []action.NewAccount{{ID: 102, Asset: chaintest.USD}}})
+	c.expectBatch(types.StatusSettled, c.SignTransfers(0, c.state.GetView().GetHeight()-1, chaintest.NewTransfer(0, 1, 5, "a")))
+	waitGroup.Wait()
+	checkUnchanged()
+	restoreSnapshot(t, c.Fixture, c.state)
 }
