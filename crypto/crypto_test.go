@@ -62,6 +62,27 @@ func TestEveryRangeProofLeadsToTheRootAndYieldsLeafProofs(t *testing.T) {
 	}
 }
 
+func TestPrunedMerkleTreeHasTheRootAndProofsOfTheWholeTree(t *testing.T) {
+	for leafCount := range 2*leafRunLength + 10 {
+		leaves := newLeaves(leafCount)
+		var builder MerkleBuilder
+		for _, leaf := range leaves {
+			builder.AddLeaf(leaf)
+		}
+		tree, expected := builder.BuildTree(), NewMerkleTree(leaves)
+		if tree.GetRoot() != expected.GetRoot() {
+			t.Fatalf("root of %d leaves differs", leafCount)
+		}
+		for first := range leafCount {
+			for _, count := range []int{1, min(11, leafCount-first), leafCount - first} {
+				if !slices.Equal(tree.ProveRange(first, count, func(index int) Hash { return leaves[index] }), expected.ProveRange(first, count)) {
+					t.Fatalf("proof of %d leaves from index %d of %d differs", count, first, leafCount)
+				}
+			}
+		}
+	}
+}
+
 func TestEd25519BatchFindsExactlyTheInvalidSignatures(t *testing.T) {
 	checks := make([]Ed25519Check, 50)
 	for index := range checks {

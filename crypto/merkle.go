@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"unsafe"
 
@@ -33,14 +34,12 @@ func viewAsArrays(hashes []Hash) [][HashSize]byte {
 	return unsafe.Slice((*[HashSize]byte)(unsafe.SliceData(hashes)), len(hashes)) //nolint:gosec // Identical layouts.
 }
 
-func hashLevel(children []Hash) []Hash {
-	pairCount := len(children) / 2
-	parents := make([]Hash, len(children)-pairCount)
-	HashPairs(parents[:pairCount], children[:2*pairCount])
-	if len(children)%2 == 1 {
-		parents[pairCount] = children[len(children)-1]
-	}
-	return parents
+// appendParents appends the level above children to nodes.
+func appendParents(nodes, children []Hash) []Hash {
+	first, pairCount := len(nodes), len(children)/2
+	nodes = slices.Grow(nodes, len(children)-pairCount)[:first+pairCount]
+	HashPairs(nodes[first:], children[:2*pairCount])
+	return append(nodes, children[2*pairCount:]...)
 }
 
 // HashMerkleRoot returns the root of a tree of leafCount leaves whose top level, of at most one node, is top.
@@ -56,7 +55,7 @@ func HashMerkleRoot(leafCount int, top []Hash) Hash {
 func NewMerkleTree(leaves []Hash) *MerkleTree {
 	tree := &MerkleTree{levels: [][]Hash{leaves}}
 	for level := leaves; len(level) > 1; {
-		level = hashLevel(level)
+		level = appendParents(nil, level)
 		tree.levels = append(tree.levels, level)
 	}
 	return tree
@@ -66,21 +65,25 @@ func NewMerkleTree(leaves []Hash) *MerkleTree {
 func (t *MerkleTree) GetLeaves() []Hash { return t.levels[0] }
 
 // GetRoot returns the root.
-func (t *MerkleTree) GetRoot() Hash {
-	return HashMerkleRoot(len(t.levels[0]), t.levels[len(t.levels)-1])
-}
+func (t *MerkleTree) GetRoot() Hash { return HashMerkleRoot(len(t.levels[0]), t.getTop()) }
+
+func (t *MerkleTree) getTop() []Hash { return t.levels[len(t.levels)-1] }
 
 // ProveRange returns the proof for count >= 1 leaves from index first: for each level from the
 // leaves up, the left neighbour of the range if it is needed, then the right one.
 func (t *MerkleTree) ProveRange(first, count int) []Hash {
-	proof := make([]Hash, 0, len(t.levels))
+	return proveRange(first, count, len(t.levels[0]), func(depth, index int) Hash { return t.levels[depth][index] })
+}
+
+func proveRange(first, count, leafCount int, getNode func(depth, index int) Hash) []Hash {
+	proof := make([]Hash, 0, bits.Len(uint(leafCount))+1)
 	end := first + count
-	for _, level := range t.levels[:len(t.levels)-1] {
+	for depth, width := 0, leafCount; width > 1; depth, width = depth+1, width-width/2 {
 		if first%2 == 1 {
-			proof = append(proof, level[first-1])
+			proof = append(proof, getNode(depth, first-1))
 		}
-		if end%2 == 1 && end < len(level) {
-			proof = append(proof, level[end])
+		if end%2 == 1 && end < width {
+			proof = append(proof, getNode(depth, end))
 		}
 		first, end = first/2, (end+1)/2
 	}
@@ -116,7 +119,7 @@ func NewMerkleRange(leaves []Hash, first, leafCount int, proof []Hash) (*MerkleR
 		nodes = slices.Concat(proof[:leftCount], nodes, proof[leftCount:leftCount+rightCount])
 		proof, first = proof[leftCount+rightCount:], first-leftCount
 		result.levels, result.offsets = append(result.levels, nodes), append(result.offsets, first)
-		nodes, first = hashLevel(nodes), first/2
+		nodes, first = appendParents(nil, nodes), first/2
 	}
 	if len(proof) > 0 {
 		return nil, fmt.Errorf("%w: %d unused hashes", ErrMerkleProof, len(proof))

@@ -75,6 +75,13 @@ func (b *BatchBody) Encode() []byte {
 	return append(buffer, b.RowSigners...)
 }
 
+// getRowsOffset returns the offset of the first row in the encoding of a transfer batch or a group.
+func (b *BatchBody) getRowsOffset() int {
+	const versionKindAndHeightSize = 10
+	return versionKindAndHeightSize + codec.GetUvarintSize(uint64(len(b.Signers))) + len(b.Signers)*signerSize +
+		codec.GetUvarintSize(uint64(len(b.Transfers)))
+}
+
 // GetRowFirm returns the firm that authorizes the row at index.
 func (b *BatchBody) GetRowFirm(index int) FirmID {
 	if b.Kind == GroupBatch {

@@ -111,6 +111,9 @@ type ActionSummary struct {
 	Hash      Hash   `json:"hash"`
 }
 
+// maxOutcomeSize bounds an encoded outcome.
+const maxOutcomeSize = 144
+
 // Outcome is a leaf of a block's results tree.
 type Outcome struct {
 	Salt   Salt        `json:"salt"`
@@ -135,18 +138,23 @@ func (o *Outcome) GetReference() string {
 
 // AppendTo appends the canonical encoding. Action must be set exactly if Kind is ActionOutcome.
 func (o *Outcome) AppendTo(buffer []byte) []byte {
-	buffer = append(append(buffer, o.Salt[:]...), byte(o.Kind), byte(o.Status))
-	buffer = append(binary.BigEndian.AppendUint16(buffer, uint16(o.Firm)), o.GroupSize, o.GroupIndex)
+	buffer = o.appendHeader(append(buffer, o.Salt[:]...))
 	if o.Action != nil {
 		return append(append(buffer, o.Action.Hash[:]...), o.Action.Reference...)
 	}
 	return o.Transfer.AppendTo(buffer)
 }
 
+// appendHeader appends the fields between the salt and the transfer or action.
+func (o *Outcome) appendHeader(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint16(append(buffer, byte(o.Kind), byte(o.Status)), uint16(o.Firm))
+	return append(buffer, o.GroupSize, o.GroupIndex)
+}
+
 // GetHash returns the leaf hash: the SHA-256 of the encoding. It has no tag, so that most leaves fit
 // one compression; the tree's root fixes the depth at which a hash is a leaf.
 func (o *Outcome) GetHash() Hash {
-	var buffer [144]byte
+	var buffer [maxOutcomeSize]byte
 	return crypto.HashBytes(o.AppendTo(buffer[:0]))
 }
 

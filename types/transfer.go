@@ -57,6 +57,13 @@ func (t *Transfer) AppendTo(buffer []byte) []byte {
 	return codec.AppendBytes(buffer, t.Reference)
 }
 
+// getEncodedSize returns the number of bytes that AppendTo appends.
+func (t *Transfer) getEncodedSize() int {
+	const lengthAndDecimalsSize = 3
+	return codec.GetUvarintSize(uint64(t.Debit)) + codec.GetUvarintSize(uint64(t.Credit)) + codec.GetUvarintSize(uint64(t.Amount)) +
+		int(t.Asset.codeLength) + len(t.Reference) + lengthAndDecimalsSize
+}
+
 // ReadTransfer reads a valid transfer.
 func ReadTransfer(reader *codec.Reader) (transfer Transfer) {
 	transfer.readFields(reader)

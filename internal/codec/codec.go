@@ -17,6 +17,9 @@ func AppendBytes[T ~string | ~[]byte](buffer []byte, data T) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(data))), data...)
 }
 
+// GetUvarintSize returns the length of value as a variable-length integer.
+func GetUvarintSize(value uint64) int { return (bits.Len64(value|1) + 6) / 7 }
+
 // AppendBool appends 1 for true and 0 for false.
 func AppendBool(buffer []byte, value bool) []byte {
 	if value {

@@ -27,11 +27,12 @@ type Results struct {
 	// effects holds, by outcome index, the unsalted outcomes that follow an action's own.
 	effects map[int]*types.Outcome
 
-	leaves     []types.Hash
+	// builder, saltStream and salts exist from the first hashed leaf until tree is set.
+	builder    *crypto.MerkleBuilder
 	saltStream cipher.Stream
 	salts      []byte
 	treeOnce   sync.Once
-	tree       *crypto.MerkleTree
+	tree       *crypto.PrunedMerkleTree
 	indexOnce  sync.Once
 	batchIndex map[types.Hash]int
 }
@@ -57,28 +58,31 @@ func (r *Results) appendEffect(effect types.Outcome) {
 	r.statuses = append(r.statuses, effect.Status)
 }
 
-// hashLeaves hashes the outcomes that have no leaf yet.
+// hashLeaves hashes the outcomes that have no leaf yet. The last batch must have all of its outcomes.
 func (r *Results) hashLeaves() {
-	count := len(r.statuses) - len(r.leaves)
-	if count == 0 {
-		return
+	if r.builder == nil {
+		r.builder, r.saltStream = new(crypto.MerkleBuilder), cipher.NewCTR(r.getSaltCipher(), make([]byte, saltSize))
 	}
-	if r.saltStream == nil {
-		r.saltStream = cipher.NewCTR(r.getSaltCipher(), make([]byte, saltSize))
-	}
-	r.salts = append(r.salts[:0], make([]byte, count*saltSize)...)
-	r.saltStream.XORKeyStream(r.salts, r.salts)
-	salts := r.salts
-	for _, outcome := range r.getOutcomesFrom(len(r.leaves)) {
-		outcome.Salt, salts = types.Salt(salts), salts[saltSize:]
-		r.leaves = append(r.leaves, outcome.GetHash())
+	for batchIndex := r.findBatch(r.builder.GetLeafCount()); r.builder.GetLeafCount() < len(r.statuses); batchIndex++ {
+		first, count := r.GetRangeAt(batchIndex)
+		r.salts = append(r.salts[:0], make([]byte, count*saltSize)...)
+		r.saltStream.XORKeyStream(r.salts, r.salts)
+		if batch := r.batches[batchIndex]; batch.Kind != types.ActionBatch {
+			batch.AddOutcomeLeaves(r.builder, r.statuses[first:], r.salts)
+			continue
+		}
+		for offset := range count {
+			r.builder.AddLeaf(r.hashOutcome(first + offset))
+		}
 	}
 }
 
-func (r *Results) getTree() *crypto.MerkleTree {
+func (r *Results) hashOutcome(index int) types.Hash { return new(r.GetOutcome(index)).GetHash() }
+
+func (r *Results) getTree() *crypto.PrunedMerkleTree {
 	r.treeOnce.Do(func() {
 		r.hashLeaves()
-		r.tree, r.saltStream, r.salts = crypto.NewMerkleTree(r.leaves), nil, nil
+		r.tree, r.builder, r.saltStream, r.salts = r.builder.BuildTree(), nil, nil, nil
 	})
 	return r.tree
 }
@@ -88,7 +92,7 @@ func (r *Results) GetRoot() types.Hash { return r.getTree().GetRoot() }
 
 // ProveRange returns the Merkle proof of count >= 1 outcomes from index first.
 func (r *Results) ProveRange(first, count int) []types.Hash {
-	return r.getTree().ProveRange(first, count)
+	return r.getTree().ProveRange(first, count, r.hashOutcome)
 }
 
 // GetOutcomeCount returns the number of outcomes.
@@ -126,12 +130,10 @@ func (r *Results) GetOutcome(index int) (outcome types.Outcome) {
 }
 
 // GetOutcomes iterates over all outcomes, without salts. Each step overwrites the same Outcome.
-func (r *Results) GetOutcomes() iter.Seq2[int, *types.Outcome] { return r.getOutcomesFrom(0) }
-
-func (r *Results) getOutcomesFrom(first int) iter.Seq2[int, *types.Outcome] {
+func (r *Results) GetOutcomes() iter.Seq2[int, *types.Outcome] {
 	return func(yield func(int, *types.Outcome) bool) {
 		var outcome types.Outcome
-		for index, batchIndex := first, r.findBatch(first); index < len(r.statuses); index++ {
+		for index, batchIndex := 0, 0; index < len(r.statuses); index++ {
 			if batchIndex+1 < len(r.batches) && int(r.firstIndexes[batchIndex+1]) == index {
 				batchIndex++
 			}
