@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"cmp"
 	"math/bits"
+	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -146,6 +148,9 @@ func (o *accountOverlay) openAccount(record *accountRecord) {
 // rankWord has a bit for each of 32 leaves, and counts the set bits of the words before it.
 type rankWord struct{ bits, rank uint32 }
 
+// minWordsToCompare is the number of rankWords for each change from which a comparison sort is faster.
+const minWordsToCompare = 64
+
 // sortChanges returns the modified accounts in leaf order, in buffers, and ends the overlay's use.
 func (o *accountOverlay) sortChanges(buffers *executionBuffers) []changedAccount {
 	modifiedCount := 0
@@ -154,27 +159,35 @@ func (o *accountOverlay) sortChanges(buffers *executionBuffers) []changedAccount
 		o.slots[modifiedCount] = *account
 		modifiedCount += toInteger(account.state == overlayModified)
 	}
-	if modifiedCount == 0 {
-		return nil
+	buffers.changes = resetBuffer(buffers.changes, modifiedCount)[:modifiedCount]
+	modified, changes, wordCount := o.slots[:modifiedCount], buffers.changes, o.accountCount/32+1
+	if modifiedCount <= wordCount/minWordsToCompare {
+		for index := range modified {
+			changes[index] = changedAccount{modified[index].accountRecord, modified[index].index}
+		}
+		slices.SortFunc(changes, func(left, right changedAccount) int { return cmp.Compare(left.index, right.index) })
+		return changes
 	}
-	modified, wordCount := o.slots[:modifiedCount], o.accountCount/32+1
-	words := resetBuffer(buffers.rankWords, wordCount)[:wordCount]
-	clear(words)
+	buffers.rankWords = resetBuffer(buffers.rankWords, wordCount)[:wordCount]
+	rankAccounts(buffers.rankWords, modified)
 	for index := range modified {
-		words[modified[index].index/32].bits |= 1 << (modified[index].index % 32)
+		account := &modified[index]
+		word := buffers.rankWords[account.index/32]
+		change := &changes[int(word.rank)+bits.OnesCount32(word.bits&(1<<(account.index%32)-1))]
+		change.accountRecord, change.index = account.accountRecord, account.index
+	}
+	return changes
+}
+
+// rankAccounts fills words for the leaves of accounts.
+func rankAccounts(words []rankWord, accounts []overlayAccount) {
+	clear(words)
+	for index := range accounts {
+		words[accounts[index].index/32].bits |= 1 << (accounts[index].index % 32)
 	}
 	rank := 0
 	for index := range words {
 		words[index].rank = uint32(rank)
 		rank += bits.OnesCount32(words[index].bits)
 	}
-	changes := resetBuffer(buffers.changes, modifiedCount)[:modifiedCount]
-	for index := range modified {
-		account := &modified[index]
-		word := words[account.index/32]
-		change := &changes[int(word.rank)+bits.OnesCount32(word.bits&(1<<(account.index%32)-1))]
-		change.accountRecord, change.index = account.accountRecord, account.index
-	}
-	buffers.rankWords, buffers.changes = words, changes
-	return changes
 }
