@@ -62,7 +62,7 @@ func (c *consortium) expectBatch(expected types.Status, batch *types.Batch) *cha
 			refusal = &ledger.Refusal{Status: types.StatusSettled}
 		}
 	}
-	replay := restoreSnapshot(c.t, c.Fixture, c.state).BeginReplay()
+	replay := restoreSnapshot(c.t, c.Fixture, c.state).BeginReplay(c.state.GetView().GetHeight())
 	result := chaintest.CommitBatches(c.state, batch)
 	requireNoError(c.t, errors.Join(replayResult(replay, result), replay.Finish()))
 	if status := result.Results.GetOutcome(0).Status; status != expected || (refusal.Status != expected && expected != types.StatusDuplicateReference) {

@@ -146,7 +146,7 @@ func TestExecutionAgreesWithNaiveModel(t *testing.T) {
 		for _, account := range fixture.Accounts {
 			model.accounts[account.ID] = account
 		}
-		replayer := &randomReplayer{state: fixture.NewState(), random: rand.New(rand.NewPCG(seed, 1))}
+		replayer := newRandomReplayer(fixture, seed)
 		var recent []*types.Batch
 		for range 30 {
 			recent = slices.DeleteFunc(recent, func(batch *types.Batch) bool {

@@ -233,7 +233,7 @@ func TestRandomMembershipChangesNeverHaltTheChainOrChangeTheSupply(t *testing.T)
 	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			c := newRandomConsortium(t, seed)
-			replayer := &randomReplayer{state: c.NewState(), random: rand.New(rand.NewPCG(seed, 7))}
+			replayer := newRandomReplayer(c.Fixture, seed)
 			for range 120 {
 				result := c.commitBlock()
 				replayer.applyResult(t, result)

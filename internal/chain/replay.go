@@ -11,12 +11,15 @@ import (
 // stored results. It skips the participation signature and every Merkle root but the last state root,
 // which covers all that the blocks changed. Nothing else may use the State before Finish has succeeded.
 type Replay struct {
-	state  *State
-	ledger *ledger.Replay
+	state      *State
+	ledger     *ledger.Replay
+	lastHeight types.Height
 }
 
-// BeginReplay starts a replay. After any error of it, the state is unusable.
-func (s *State) BeginReplay() *Replay { return &Replay{state: s, ledger: s.ledger.BeginReplay()} }
+// BeginReplay starts a replay that must end at lastHeight. After any error of it, the state is unusable.
+func (s *State) BeginReplay(lastHeight types.Height) *Replay {
+	return &Replay{state: s, ledger: s.ledger.BeginReplay(lastHeight), lastHeight: lastHeight}
+}
 
 // ApplyBlock applies block, given the encoding of its results and the context that followed it. The
 // Result has only Block and View.
@@ -50,9 +53,12 @@ func (r *Replay) ApplyBlock(block *types.Block, encodedResults []byte, nextConte
 
 // Finish computes the state root, and fails unless it is that of the last context given to ApplyBlock.
 func (r *Replay) Finish() error {
-	r.ledger.Finish()
 	current := r.state.head.Load()
 	expected := current.view.Context
+	if expected.Height != r.lastHeight+1 {
+		return fmt.Errorf("replay ended at height %d, expected %d", expected.Height-1, r.lastHeight)
+	}
+	r.ledger.Finish()
 	if current.completeView(r.state.ledger.GetRoots()); current.view.Context != expected {
 		return fmt.Errorf("stored results do not lead to the stored state root of height %d", expected.Height)
 	}

@@ -1,12 +1,14 @@
 package chain_test
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -17,10 +19,16 @@ func replayResult(replay *chain.Replay, result *chain.Result) error {
 
 // randomReplayer follows a chain by replays of random lengths, each of which precedes one executed block.
 type randomReplayer struct {
+	fixture    *chaintest.Fixture
 	state      *chain.State
 	random     *rand.Rand
 	replay     *chain.Replay
+	lastHeight types.Height
 	isFinished bool
+}
+
+func newRandomReplayer(fixture *chaintest.Fixture, seed uint64) *randomReplayer {
+	return &randomReplayer{fixture: fixture, state: fixture.NewState(), random: rand.New(rand.NewPCG(seed, 7))}
 }
 
 // applyResult applies the next block, and reports whether that finished a replay.
@@ -32,10 +40,15 @@ func (r *randomReplayer) applyResult(t *testing.T, result *chain.Result) bool {
 		return false
 	}
 	if r.replay == nil {
-		r.replay = r.state.BeginReplay()
+		r.lastHeight = result.Block.GetHeight() + types.Height(r.random.IntN(1<<r.random.IntN(6)))
+		if r.random.IntN(2) == 0 {
+			snapshot := bytes.NewReader(encodeSnapshot(t, r.state))
+			r.state = chaintest.Must(chain.RestoreReplayBase(r.fixture.Genesis, snapshot, modelscheme.Scheme{}, result.View.Context, r.lastHeight))
+		}
+		r.replay = r.state.BeginReplay(r.lastHeight)
 	}
 	requireNoError(t, replayResult(r.replay, result))
-	if r.isFinished = r.random.IntN(8) == 0; r.isFinished {
+	if r.isFinished = result.Block.GetHeight() == r.lastHeight; r.isFinished {
 		requireNoError(t, r.replay.Finish())
 	}
 	return r.isFinished
@@ -50,12 +63,15 @@ func TestReplayRefusesWrongResults(t *testing.T) {
 	for name, pair := range map[string][2]*chain.Result{
 		"settled as failed": {settled, overdrawn}, "overdrawn as settled": {overdrawn, settled}, "unknown account as settled": {unknown, settled},
 	} {
-		replay := fixture.NewState().BeginReplay()
+		replay := fixture.NewState().BeginReplay(1)
 		if _, err := replay.ApplyBlock(pair[0].Block, pair[1].Results.Encode(), pair[0].NextView.Context); errors.Join(err, replay.Finish()) == nil {
 			t.Errorf("%s: the replay succeeded", name)
 		}
 	}
-	if _, err := fixture.NewState().BeginReplay().ApplyBlock(settled.Block, settled.Results.Encode(), unknown.NextView.Context); err == nil {
+	if early := fixture.NewState().BeginReplay(2); errors.Join(replayResult(early, settled), early.Finish()) == nil {
+		t.Error("the replay ended before its last height")
+	}
+	if _, err := fixture.NewState().BeginReplay(1).ApplyBlock(settled.Block, settled.Results.Encode(), unknown.NextView.Context); err == nil {
 		t.Error("the replay accepted the next context of another block")
 	}
 }

@@ -108,7 +108,13 @@ func readHead(reader *codec.Reader) *head {
 // RestoreState reads a snapshot from any source, and refuses it unless its context is expected, which
 // the caller has from a certificate or from its own log.
 func RestoreState(genesis *types.Genesis, reader io.Reader, scheme types.Scheme, expected types.Context) (*State, error) {
-	state, err := ReadSnapshot(genesis, reader, scheme)
+	return RestoreReplayBase(genesis, reader, scheme, expected, 0)
+}
+
+// RestoreReplayBase is RestoreState for a state that is used only after a Replay to replayHeight, unless
+// that is 0. It makes the same checks, but does not prepare the reference window for lookups.
+func RestoreReplayBase(genesis *types.Genesis, reader io.Reader, scheme types.Scheme, expected types.Context, replayHeight types.Height) (*State, error) {
+	state, err := readSnapshot(genesis.GetChainID(), reader, scheme, replayHeight)
 	if err == nil && state.GetView().Context != expected {
 		return nil, fmt.Errorf("snapshot does not have the certified context of height %d", expected.Height)
 	}
@@ -119,14 +125,15 @@ func RestoreState(genesis *types.Genesis, reader io.Reader, scheme types.Scheme,
 // GetView().Context from it. Every byte affects that context, so the state is authentic exactly if the
 // context is. RestoreState checks that.
 func ReadSnapshot(genesis *types.Genesis, reader io.Reader, scheme types.Scheme) (*State, error) {
-	state, err := readSnapshot(genesis.GetChainID(), reader, scheme)
-	if err != nil {
-		return nil, fmt.Errorf("read snapshot: %w", err)
-	}
-	return state, nil
+	return readSnapshot(genesis.GetChainID(), reader, scheme, 0)
 }
 
-func readSnapshot(chainID types.Hash, reader io.Reader, scheme types.Scheme) (*State, error) {
+func readSnapshot(chainID types.Hash, reader io.Reader, scheme types.Scheme, replayHeight types.Height) (_ *State, err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("read snapshot: %w", err)
+		}
+	}()
 	decoded, err := ledger.DecodeSection(reader, readHead)
 	if err != nil {
 		return nil, err
@@ -134,7 +141,7 @@ func readSnapshot(chainID types.Hash, reader io.Reader, scheme types.Scheme) (*S
 	if decoded.view.ChainID != chainID {
 		return nil, fmt.Errorf("it belongs to chain %s, expected %s", decoded.view.ChainID, chainID)
 	}
-	content, err := ledger.ReadSnapshot(reader)
+	content, err := ledger.ReadSnapshot(reader, replayHeight)
 	if err != nil {
 		return nil, err
 	}

@@ -45,12 +45,12 @@ func New(genesis *types.Genesis, accountsFile io.Reader) (*Ledger, error) {
 	if err := file.bindToGenesis(directory); err != nil {
 		return nil, err
 	}
-	return assembleLedger(&Snapshot{saltSeed: file.saltSeed, records: file.records, directory: directory.seal()})
+	return assembleLedger(&Snapshot{saltSeed: file.saltSeed, records: file.records, directory: directory.seal()}, true)
 }
 
 // assembleLedger builds the indexes and the tree over content, and keeps its slices. The balances
 // are those in content.records.
-func assembleLedger(content *Snapshot) (*Ledger, error) {
+func assembleLedger(content *Snapshot, indexesWindow bool) (*Ledger, error) {
 	ledger := &Ledger{saltSeed: content.saltSeed, directory: content.directory}
 	for index := range content.records {
 		if record := &content.records[index]; int(record.firm) >= len(ledger.directory.Firms) {
@@ -63,7 +63,9 @@ func assembleLedger(content *Snapshot) (*Ledger, error) {
 	}
 	ledger.tree = accountTree{table: &ledger.accounts, saltCipher: newSaltCipher(ledger.deriveSaltKey("zuvaro/account-salts/v1", nil))}
 	ledger.tree.buildLevels(ledger.directory.Assets)
-	initializeWindow(&ledger.window, content.heights, len(content.records))
+	if ledger.window.heights = content.heights; indexesWindow {
+		initializeWindow(&ledger.window, content.heights, len(content.records))
+	}
 	return ledger, nil
 }
 

@@ -11,7 +11,8 @@ import (
 // transfer, and updates neither the account tree nor the window's table until Finish, before which the
 // ledger must not be read. Only the roots after Finish show that the results were right.
 type Replay struct {
-	ledger *Ledger
+	ledger     *Ledger
+	lastHeight types.Height
 	// entries, ids and amounts are scratch space. Each amount is added to the account with the same index in ids.
 	entries entryList
 	ids     []types.AccountID
@@ -19,8 +20,10 @@ type Replay struct {
 	indexes []int
 }
 
-// BeginReplay starts a replay. After any error of it, the ledger is unusable.
-func (l *Ledger) BeginReplay() *Replay { return &Replay{ledger: l} }
+// BeginReplay starts a replay that must end at lastHeight. After any error of it, the ledger is unusable.
+func (l *Ledger) BeginReplay(lastHeight types.Height) *Replay {
+	return &Replay{ledger: l, lastHeight: lastHeight}
+}
 
 // ApplyResults applies the results of the block that execution was begun for, and returns the
 // directory after its batches. The caller passes that, after convictions and cutoff, to SetDirectory.
@@ -28,7 +31,11 @@ func (r *Replay) ApplyResults(execution *Execution, results *Results) (*Director
 	r.entries = r.entries[:0]
 	for batchIndex, batch := range results.GetBatches() {
 		first, count := results.GetRangeAt(batchIndex)
-		if err := r.applyBatch(execution, batch, results.statuses[first:first+count], first); err != nil {
+		statuses := results.statuses[first : first+count]
+		if !hasExpiredAt(r.lastHeight, execution.view.GetHeight(), execution.directory) {
+			r.appendKeys(execution, batch, statuses, first)
+		}
+		if err := r.settleBatch(execution, batch, statuses, first); err != nil {
 			return nil, err
 		}
 	}
@@ -46,10 +53,15 @@ func (r *Replay) ApplyResults(execution *Execution, results *Results) (*Director
 // SetDirectory ends the block.
 func (r *Replay) SetDirectory(directory *Directory) { r.ledger.directory = directory }
 
-// applyBatch has the effects of Execution.executeBatch, given the statuses that it produced.
-func (r *Replay) applyBatch(execution *Execution, batch *types.Batch, statuses []types.Status, first int) error {
+// hasExpiredAt reports whether the keys of height have left the window once lastHeight is committed.
+func hasExpiredAt(lastHeight, height types.Height, directory *Directory) bool {
+	return height+types.Height(directory.Parameters.ReferenceWindow) <= lastHeight
+}
+
+// appendKeys appends the entries that Execution.executeBatch added when it produced statuses.
+func (r *Replay) appendKeys(execution *Execution, batch *types.Batch, statuses []types.Status, first int) {
 	if statuses[0] == types.StatusRepeatedBatch {
-		return nil
+		return
 	}
 	r.entries = r.entries.appendEntry(new(getBatchKey(&batch.ID)), first)
 	switch {
@@ -57,18 +69,24 @@ func (r *Replay) applyBatch(execution *Execution, batch *types.Batch, statuses [
 	case batch.Kind != types.TransferBatch && slices.Contains(statuses, types.StatusDuplicateReference):
 	case batch.Kind == types.ActionBatch:
 		r.entries = r.entries.appendEntry(new(getReferenceKey(batch.Signers[0].Firm, batch.ActionReference)), first)
-		if statuses[0] == types.StatusSettled {
-			return r.repeatAction(execution, batch, first)
-		}
 	default:
 		referenceHashes := execution.hashReferences([]*types.Batch{batch}, len(statuses))
 		for row, status := range statuses {
 			if status != types.StatusDuplicateReference {
 				r.entries = r.entries.appendEntry(getHashKey(&referenceHashes[row]), first+row)
 			}
-			if transfer := &batch.Transfers[row]; status == types.StatusSettled {
-				r.ids, r.amounts = append(r.ids, transfer.Debit, transfer.Credit), append(r.amounts, -transfer.Amount, transfer.Amount)
-			}
+		}
+	}
+}
+
+// settleBatch applies the action or the transfers that statuses show as settled.
+func (r *Replay) settleBatch(execution *Execution, batch *types.Batch, statuses []types.Status, first int) error {
+	if batch.Kind == types.ActionBatch && statuses[0] == types.StatusSettled {
+		return r.repeatAction(execution, batch, first)
+	}
+	for row := range batch.Transfers {
+		if transfer := &batch.Transfers[row]; statuses[row] == types.StatusSettled {
+			r.ids, r.amounts = append(r.ids, transfer.Debit, transfer.Credit), append(r.amounts, -transfer.Amount, transfer.Amount)
 		}
 	}
 	if len(r.ids) < prefetchRowCount {

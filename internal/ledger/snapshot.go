@@ -63,8 +63,9 @@ func (s *Snapshot) Write(writer *bufio.Writer) {
 }
 
 // ReadSnapshot rebuilds a ledger from what Snapshot.Write wrote. Every byte affects GetRoots, which
-// the caller must authenticate before any other use.
-func ReadSnapshot(reader io.Reader) (*Ledger, error) {
+// the caller must authenticate before any other use. Unless replayHeight is 0, the only other use is a
+// Replay to that height: the window has no table, and lacks the keys that will have expired.
+func ReadSnapshot(reader io.Reader, replayHeight types.Height) (*Ledger, error) {
 	content, err := DecodeSection(reader, readSnapshotHeader)
 	if err != nil {
 		return nil, err
@@ -80,9 +81,11 @@ func ReadSnapshot(reader io.Reader) (*Ledger, error) {
 		if len(block.entries) == 0 || len(block.entries)%entrySize != 0 {
 			return nil, fmt.Errorf("%w: references of height %d have %d bytes", types.ErrMalformed, block.height, len(block.entries))
 		}
-		block.hash = crypto.HashBytes(block.entries)
+		if block.hash = crypto.HashBytes(block.entries); replayHeight > 0 && hasExpiredAt(replayHeight, block.height, content.directory) {
+			block.entries = nil
+		}
 	}
-	return assembleLedger(content)
+	return assembleLedger(content, replayHeight == 0)
 }
 
 func readSnapshotHeader(reader *codec.Reader) *Snapshot {

@@ -49,10 +49,10 @@ func (r *Replica) recoverState() (*types.SignedStatement, error) {
 	if err := r.loadEpochs(); err != nil {
 		return nil, err
 	}
-	commit, err := r.rebuildState(true)
+	commit, err := r.rebuildState(r.Store.GetTip())
 	if errors.Is(err, errResultsUnusable) {
-		r.config.Logger.Error("executing the stored blocks again", "cause", err)
-		commit, err = r.rebuildState(false)
+		r.config.Logger.Warn("executing the stored blocks again", "cause", err)
+		commit, err = r.rebuildState(0)
 	}
 	if commit == nil || err != nil {
 		return nil, err
@@ -60,23 +60,23 @@ func (r *Replica) recoverState() (*types.SignedStatement, error) {
 	return new(commit.Header.GetCommit(commit.Certificate)), nil
 }
 
-// rebuildState loads the base state and advances it over the log, from the stored results if usesResults
-// is set, and otherwise by execution. journal/restart-time.md compares the two.
-func (r *Replica) rebuildState(usesResults bool) (*store.Commit, error) {
-	commit, err := r.loadBaseState()
+// rebuildState loads the base state and advances it over the log, from the stored results to replayHeight
+// or, if that is 0, by execution as far as blocks are readable. journal/restart-time.md compares the two.
+func (r *Replica) rebuildState(replayHeight types.Height) (*store.Commit, error) {
+	commit, err := r.loadBaseState(replayHeight)
 	if err != nil {
 		return nil, err
 	}
 	r.baseHeight = r.State.GetView().GetHeight() - 1
 	var replay *chain.Replay
+	if replayHeight > r.baseHeight {
+		replay = r.State.BeginReplay(replayHeight)
+	}
 	for height := r.baseHeight + 1; height <= r.Store.GetTip(); height++ {
 		stored, err := r.Store.ReadCommitted(height)
 		if errors.Is(err, store.ErrNotFound) {
 			r.config.Logger.Warn("replay stopped at a missing block, which peers will supply", "height", height, "error", err)
 			break
-		}
-		if usesResults && replay == nil {
-			replay = r.State.BeginReplay()
 		}
 		if err == nil {
 			err = r.replayBlock(stored, replay)
@@ -109,13 +109,13 @@ func (r *Replica) loadEpochs() (err error) {
 }
 
 // loadBaseState returns the commit that authenticates the loaded snapshot, or nil for the genesis state.
-func (r *Replica) loadBaseState() (*store.Commit, error) {
+func (r *Replica) loadBaseState(replayHeight types.Height) (*store.Commit, error) {
 	heights, err := r.Store.ListSnapshots()
 	if err != nil {
 		return nil, err
 	}
 	for _, height := range slices.Backward(heights) {
-		commit, err := r.loadSnapshot(height)
+		commit, err := r.loadSnapshot(height, replayHeight)
 		if err == nil {
 			return commit, nil
 		}
@@ -132,7 +132,7 @@ func (r *Replica) loadBaseState() (*store.Commit, error) {
 	return nil, errors.Join(err, accountsFile.Close())
 }
 
-func (r *Replica) loadSnapshot(height types.Height) (*store.Commit, error) {
+func (r *Replica) loadSnapshot(height, replayHeight types.Height) (*store.Commit, error) {
 	commit, err := r.Store.ReadCommit(height)
 	if err != nil {
 		return nil, err
@@ -141,7 +141,10 @@ func (r *Replica) loadSnapshot(height types.Height) (*store.Commit, error) {
 	if err != nil {
 		return nil, err
 	}
-	state, err := chain.RestoreState(r.config.Genesis, bufio.NewReader(file), r.config.Scheme, commit.NextContext)
+	if replayHeight <= height {
+		replayHeight = 0
+	}
+	state, err := chain.RestoreReplayBase(r.config.Genesis, bufio.NewReader(file), r.config.Scheme, commit.NextContext, replayHeight)
 	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}
