@@ -20,18 +20,22 @@ func newVoteAudit() voteAudit {
 // signatureHistory is what one node has released over all its processes and disks.
 type signatureHistory struct {
 	statements []types.Statement
-	// highest is the highest position of a proposal, prevote or precommit, and highestBeforeStart that
-	// of the earlier processes.
-	highest, highestBeforeStart consensus.Position
+	// countBeforeStart is the number of statements that earlier processes released.
+	countBeforeStart int
+	// highest is the highest position of a proposal, prevote or precommit, and highestBeforeRollback
+	// its value at the latest rollback.
+	highest, highestBeforeRollback consensus.Position
 	// wipedHeight is the highest height of a vote before the latest wipe, unless a backup was restored since.
 	wipedHeight types.Height
 	// lock is the latest precommit, unless a rollback may have erased it.
 	lock types.Statement
 }
 
-func (h *signatureHistory) handleRestart() { h.highestBeforeStart = h.highest }
+func (h *signatureHistory) handleRestart() { h.countBeforeStart = len(h.statements) }
 
-func (h *signatureHistory) handleRollback() { h.lock, h.wipedHeight = types.Statement{}, 0 }
+func (h *signatureHistory) handleRollback() {
+	h.lock, h.wipedHeight, h.highestBeforeRollback = types.Statement{}, 0, h.highest
+}
 
 func (h *signatureHistory) handleWipe() { h.wipedHeight = h.highest.Height }
 
@@ -96,12 +100,21 @@ func (c *cluster) checkSelfConsistency(signer *node, statement types.Statement) 
 	signer.signatures.statements = append(signer.signatures.statements, statement)
 }
 
-// checkFence catches a vote that the restart fence should have prevented, even if it happens not to conflict.
+// checkFence catches a vote that the restart fence should have prevented, even if it happens not to
+// conflict: one at or below the position of an earlier process's vote. The fence allows one exception.
+// A rollback can erase a commit that no answering peer has seen, so that the validator has voted in
+// round 0 of the next height. It skips that round, but may vote in further rounds of the erased height.
 func (c *cluster) checkFence(signer *node, statement types.Statement) {
 	history, position := &signer.signatures, consensus.Position{Height: statement.Height, Round: statement.Round}
-	if position.Compare(history.highestBeforeStart) <= 0 || position.Height <= history.wipedHeight {
-		c.fail("%v signed %s; before its restart it had signed at %v, and before a wipe at height %d",
-			signer, describeStatement(statement), history.highestBeforeStart, history.wipedHeight)
+	if position.Height <= history.wipedHeight {
+		c.fail("%v signed %s; before a wipe it had signed at height %d", signer, describeStatement(statement), history.wipedHeight)
+	}
+	for _, earlier := range history.statements[:history.countBeforeStart] {
+		signed := consensus.Position{Height: earlier.Height, Round: earlier.Round}
+		followsErasedCommit := signed == history.highestBeforeRollback && signed == consensus.Position{Height: position.Height + 1}
+		if earlier.Type <= types.Precommit && position.Compare(signed) <= 0 && !followsErasedCommit {
+			c.fail("%v signed %s; before its restart it had signed %s", signer, describeStatement(statement), describeStatement(earlier))
+		}
 	}
 	if position.Compare(history.highest) > 0 {
 		history.highest = position

@@ -297,6 +297,34 @@ func TestFenceCoversThePositionThatNoPeerHasReached(t *testing.T) {
 	}
 }
 
+// The only validator that saw the commit certificate proposes at the next height and is then restored
+// from a backup. The others need its vote to decide the erased height again.
+func TestRestoredValidatorVotesAgainAtAHeightWhoseCommitItLost(t *testing.T) {
+	runScript(t, nil, func(s *script) {
+		restored := s.nodes[s.view.PredictNextProposer(0)]
+		backup, others := restored.disk.Clone(), s.listOtherNodes(restored)
+		precommit := s.lockNodes(s.holdPolka(), s.honest...)
+		s.isolateNodes(restored)
+		s.showCertificate(precommit, restored)
+		s.waitUntil(5*time.Second, "a proposal at the next height", func() bool { return restored.signatures.highest.Height > s.height })
+
+		restored.kill()
+		s.healLinks()
+		s.restoreAndStart(restored, backup)
+		s.waitUntil(5*time.Second, "the fence", func() bool { return restored.status.IsRecovered })
+		others[0].kill()
+		s.filterMessage = func(message *simnet.Message) bool {
+			statement, _ := findStatement(message)
+			return statement != precommit
+		}
+		s.awaitCommit(time.Minute, s.height+1, restored)
+		decision := s.commits.proofs[s.height].Header.GetStatement(types.Precommit, 0)
+		s.requireCondition(decision == precommit, "the height was decided again for %s, expected %s", describeStatement(decision), describeStatement(precommit))
+		others[0].start()
+		s.healAndRecover()
+	})
+}
+
 func TestFenceIgnoresAnswersToAnEarlierStart(t *testing.T) {
 	runScript(t, nil, func(s *script) {
 		restored := s.honest[0]
