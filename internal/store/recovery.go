@@ -235,5 +235,10 @@ func (r *recovery) resumeSegment(segment uint32) (err error) {
 	if err := log.syncFile(); err != nil {
 		return err
 	}
-	return log.appendSyncMark(log.size)
+	if err := log.appendSyncMark(log.size); err != nil || len(r.damagedRegions) == 0 {
+		return err
+	}
+	// The mark may be the only proof that the damaged bytes had been synced. Without it, the next Open
+	// would discard them and all later records as a torn tail.
+	return log.syncFile()
 }

@@ -134,6 +134,20 @@ func TestDamageToAnySyncedByteIsReportedAndRepairable(t *testing.T) {
 	}
 }
 
+func TestDamagedSegmentWhoseSuccessorIsTornSurvivesAnotherPowerLoss(t *testing.T) {
+	fileSystem := crashfs.New()
+	store := openStore(t, fileSystem, smallSegmentBytes)
+	damagedOffset := store.log.size + recordHeaderSize
+	requireNoError(t, errors.Join(store.AppendVotingState(make([]byte, smallSegmentBytes)), store.AppendVotingState(getVotingState(1)), store.Sync()))
+	requireNoError(t, errors.Join(fileSystem.SyncDirectory("data/log"), fileSystem.CorruptByte(store.log.getSegmentPath(1), damagedOffset)))
+	for openCount := range 2 {
+		fileSystem = fileSystem.CrashLosingUnsynced()
+		if state := openStore(t, fileSystem, smallSegmentBytes).GetVotingState(); !bytes.Equal(state, getVotingState(1)) {
+			t.Fatalf("voting state is %q after %d earlier recoveries, expected %q", state, openCount, getVotingState(1))
+		}
+	}
+}
+
 func TestMissingOrTruncatedSealedSegmentIsReportedAndRepairable(t *testing.T) {
 	fileSystem := createSyncedLog(t, 12)
 	paths := fileSystem.ListFiles()
