@@ -3,6 +3,7 @@ package simulator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -13,8 +14,15 @@ import (
 	"time"
 )
 
-// maxFailures is the number of failed seeds after which a batch stops.
-const maxFailures = 20
+const (
+	// maxFailures is the number of failed seeds after which a batch stops.
+	maxFailures = 20
+	// seedTimeout bounds the wall time of a seed, which is typically 30 ms. A task that never returns
+	// is beyond the reach of simulated time.
+	seedTimeout = 3 * time.Minute
+)
+
+var errSeedTimeout = fmt.Errorf("still running after %v: a task loops without end", seedTimeout)
 
 // Summary accumulates the results of many seeds.
 type Summary struct {
@@ -26,7 +34,8 @@ type Summary struct {
 }
 
 // RunSeeds runs seedCount seeds from firstSeed on workerCount goroutines. It stops early when ctx is
-// done or maxFailures seeds have failed. onProgress, if not nil, is called serially after each seed.
+// done, maxFailures seeds have failed or one exceeds seedTimeout. onProgress, if not nil, is called
+// serially after each seed.
 func RunSeeds(ctx context.Context, firstSeed, seedCount uint64, workerCount int, onProgress func(*Summary)) *Summary {
 	summary := &Summary{Counts: map[string]int{}}
 	ctx, stop := context.WithCancel(ctx)
@@ -37,9 +46,9 @@ func RunSeeds(ctx context.Context, firstSeed, seedCount uint64, workerCount int,
 	for range workerCount {
 		workers.Go(func() {
 			for count := startedCount.Add(1); count <= seedCount && ctx.Err() == nil; count = startedCount.Add(1) {
-				result := Run(firstSeed+count-1, nil)
+				result := runWithTimeout(firstSeed + count - 1)
 				mutex.Lock()
-				if summary.Add(result); len(summary.Failures) >= maxFailures {
+				if summary.Add(result); len(summary.Failures) >= maxFailures || errors.Is(result.Violation, errSeedTimeout) {
 					stop()
 				}
 				if onProgress != nil {
@@ -52,6 +61,18 @@ func RunSeeds(ctx context.Context, firstSeed, seedCount uint64, workerCount int,
 	workers.Wait()
 	slices.SortFunc(summary.Failures, func(left, right Result) int { return cmp.Compare(left.Seed, right.Seed) })
 	return summary
+}
+
+// runWithTimeout abandons the goroutine of a seed that exceeds seedTimeout.
+func runWithTimeout(seed uint64) Result {
+	results := make(chan Result, 1)
+	go func() { results <- Run(seed, nil) }()
+	select {
+	case result := <-results:
+		return result
+	case <-time.After(seedTimeout):
+		return Result{Seed: seed, Violation: errSeedTimeout}
+	}
 }
 
 // Add counts one result.
