@@ -97,6 +97,14 @@ func (m *Machine) requestBlock(peer transport.PeerID, certificate types.SignedSt
 	}
 }
 
+// requestLockedBlock asks a peer that is locked on a block which the polka's signers have not supplied.
+// They do not store a block that they only prevoted, and the locked peer need not be one of them.
+func (m *Machine) requestLockedBlock(peer transport.PeerID, payloadHash types.Hash) {
+	if block := m.findCandidate(payloadHash); block != nil && block.check == nil && block.requestCount > 0 {
+		m.sendToPeer(peer, &BlockRequest{Height: m.view.GetHeight(), PayloadHash: payloadHash})
+	}
+}
+
 func (m *Machine) retryBlockRequests(now time.Duration) {
 	for _, block := range m.height.candidates {
 		if now < block.requestAt {

@@ -59,6 +59,7 @@ func (m *Machine) handleLock(peer transport.PeerID, message *LockMessage) {
 	m.round.proposing.reportedLocks.Add(index)
 	if message.Lock != nil {
 		m.handleCertificate(peer, *message.Lock)
+		m.requestLockedBlock(peer, message.Lock.ValueHash)
 	}
 }
 

@@ -178,7 +178,10 @@ func (m *Machine) hasProposerFailed() bool {
 		// The prevote rule has run first, so a block in hand without a prevote was refused.
 		return check != nil && m.round.ownVotes[types.Prevote] == nil
 	}
-	return !m.isReachable(m.round.proposer) || m.round.abstainers.Contains(m.round.proposer)
+	// A validator that is a quorum by itself awaits the timer. If it is convicted, it never proposes, and
+	// would otherwise pass through rounds without end while no proposer is reachable.
+	return (!m.isReachable(m.round.proposer) || m.round.abstainers.Contains(m.round.proposer)) &&
+		!m.view.Validators.IsQuorum(m.view.Validators.GetValidator(m.selfIndex).Power)
 }
 
 // abstainIfFenced tells a peer that is at this node's position not to wait for its proposal or its vote.

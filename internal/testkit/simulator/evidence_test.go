@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"testing"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/evidence"
@@ -28,6 +29,19 @@ func TestOffenseShownAtEveryHeightCommitsOnce(t *testing.T) {
 			s.enterHeight(s.height + 1)
 		}
 		s.requireCondition(len(s.offenses.commitHeights) == 1, "committed %d offenses, expected 1", len(s.offenses.commitHeights))
+	})
+}
+
+func TestConvictedValidatorThatIsAQuorumAloneAwaitsItsTimersWhenIsolated(t *testing.T) {
+	runScript(t, func(config *clusterConfig) { config.powers[3] = 7 }, func(s *script) {
+		convicted := s.nodes[3]
+		s.faultyKeys = newKeySet(convicted.identity)
+		s.showEquivocation(s.commits.views[s.height-1])
+		s.waitUntil(time.Minute, "the conviction", func() bool { return convicted.view.Excluded.GetCount() > 0 })
+		s.isolateNodes(convicted)
+		s.runFor(10 * time.Second)
+		s.requireCondition(convicted.status.Position.Round < 10, "reached round %d in 10 s", convicted.status.Position.Round)
+		s.healAndRecover()
 	})
 }
 

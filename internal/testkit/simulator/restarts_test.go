@@ -162,6 +162,31 @@ func TestPolkaWhoseBlockNoDiskHoldsDoesNotStall(t *testing.T) {
 	})
 }
 
+func TestProposerGetsABlockFromTheLockedValidatorThatDidNotSignItsPolka(t *testing.T) {
+	runScript(t, nil, func(s *script) {
+		locked, signers := s.honest[0], s.honest[1:]
+		s.workload.submitTransfers(locked)
+		polka := &consensus.CertificateMessage{Certificate: s.chain.SignStatement(s.holdPolka(), s.view.Validators, newKeySet(1, 2, 3).getKeys()...)}
+		s.deliver(polka, locked)
+		s.awaitVotes(types.Precommit, 0, locked)
+		for _, signer := range signers {
+			signer.stopProcess()
+			signer.disk = signer.disk.CrashLosingUnsynced()
+		}
+		// With one signer down, no other block gets a polka without the locked validator.
+		for _, signer := range signers[:2] {
+			signer.start()
+			s.deliver(polka, signer)
+		}
+		s.filterMessage = func(message *simnet.Message) bool {
+			statement, _ := findStatement(message)
+			return statement.Type != types.Proposal || message.From.Label != locked.label
+		}
+		s.awaitCommit(20*time.Second, s.height, s.honest[:3]...)
+		s.requireCondition(s.getDecision().ValueHash == polka.Certificate.ValueHash, "decided %s, expected the locked block", describeStatement(s.getDecision()))
+	})
+}
+
 // crashAtEveryStep calls arm with each step from 1 on all validators, in a height that needs a second
 // round, until a run passes that height without a crash.
 func crashAtEveryStep(t *testing.T, arm func(target *node, step int)) {
