@@ -130,7 +130,7 @@ func (c *testChain) addToPool(pool *Pool, evidence types.Evidence) bool {
 
 func (c *testChain) propose(pool *Pool) []types.Evidence {
 	pool.Prune(c.beginSection())
-	return pool.FillSection(c.beginSection(), false)
+	return pool.FillSection(c.beginSection(), types.MaxBlockEvidence)
 }
 
 func (c *testChain) checkInclusion(pool *Pool, list []types.Evidence) error {

@@ -18,9 +18,8 @@ const (
 	// maxPendingPerValidator equals the quota, so that a proposer whose pool has no room for an
 	// identity holds enough of that validator's offenses to excuse the omission.
 	maxPendingPerValidator = QuotaCapacity
-	// A paced section takes pacedEntryCount entries, and beyond them only fork reports and what has been
-	// held for pacedHeightCount heights. A backlog above maxPacedBacklog entries needs every height.
-	pacedEntryCount  = 6
+	// An offense is fresh until it has been held for pacedHeightCount heights. A backlog above
+	// maxPacedBacklog entries needs every height.
 	pacedHeightCount = 2
 	maxPacedBacklog  = 64
 )
@@ -169,14 +168,17 @@ func IsInclusionWaived(view *schedule.View, round types.Round) bool {
 	return 3*view.Validators.SumPower(proposers) > view.Validators.GetTotalPower()
 }
 
+// HasBacklog reports whether the pool holds so many entries that each block must take all that it can.
+func (p *Pool) HasBacklog() bool { return len(p.entries) > maxPacedBacklog }
+
 // FillSection adds pending evidence to the empty section, lowest rank first, until it is full or
 // nothing admissible remains, and returns the entries.
 //
-// Every validator verifies a block's evidence before it prevotes. So if isPaced is set and the backlog
-// is small, fresh offenses beyond pacedEntryCount entries wait for the next block, which has other proofs
-// that cover more of them. Without isPaced, any pool that this one was offered accepts the result.
-func (p *Pool) FillSection(section *Section, isPaced bool) []types.Evidence {
-	isPaced = isPaced && len(p.entries) <= maxPacedBacklog
+// Every validator verifies a block's evidence before it prevotes. So unless the pool has a backlog, fresh
+// offenses beyond pacedEntryCount entries wait for the next block, which has other proofs that cover more
+// of them. With types.MaxBlockEvidence for that count, any pool that this one was offered accepts the result.
+func (p *Pool) FillSection(section *Section, pacedEntryCount int) []types.Evidence {
+	isPaced := pacedEntryCount < types.MaxBlockEvidence && !p.HasBacklog()
 	var queue candidateQueue
 	entries := slices.Clone(p.entries)
 	if isPaced {

@@ -166,6 +166,7 @@ func TestWaiverNeedsEarlierProposersWithOverAThird(t *testing.T) {
 }
 
 func TestPacedSectionDelaysOnlyASmallBacklogOfFreshOffenses(t *testing.T) {
+	const pacedEntryCount = 6
 	chain, pool := newTestChain(t, 20), NewPool()
 	addOffenses := func(class types.EvidenceClass, count types.Height) {
 		for height := range count {
@@ -173,7 +174,7 @@ func TestPacedSectionDelaysOnlyASmallBacklogOfFreshOffenses(t *testing.T) {
 		}
 	}
 	expectEntryCount := func(description string, expected int) {
-		if actual := len(pool.FillSection(chain.beginSection(), true)); actual != expected {
+		if actual := len(pool.FillSection(chain.beginSection(), pacedEntryCount)); actual != expected {
 			t.Errorf("%s: got %d entries, expected %d", description, actual, expected)
 		}
 	}

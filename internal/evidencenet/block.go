@@ -13,8 +13,12 @@ import (
 // about the block.
 var ErrStaleView = errors.New("view is not that of the next height")
 
-// proposedEvidenceDelay lets a block commit its evidence before a node takes it into the pool.
-const proposedEvidenceDelay = 3 * time.Second
+const (
+	// proposedEvidenceDelay lets a block commit its evidence before a node takes it into the pool.
+	proposedEvidenceDelay = 3 * time.Second
+	// unpreviewedEntryCount bounds the fresh entries that validators verify between proposal and prevote.
+	unpreviewedEntryCount = 2
+)
 
 func (s *Service) getPositionLocked(view *schedule.View) (chainPosition, error) {
 	position := s.refreshLocked()
@@ -29,11 +33,20 @@ func (s *Service) SelectEvidence(view *schedule.View) []types.Evidence {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	position, err := s.getPositionLocked(view)
-	if err != nil || s.pool.GetIdentityCount() == 0 {
+	if err != nil {
 		return nil
 	}
-	// After a lost round, the cause may be evidence that others have held for longer than this node.
-	return s.pool.FillSection(position.registry.BeginSection(view), s.getRoundLocked(view) == 0)
+	s.current.hasSelected = true
+	switch {
+	case s.pool.GetIdentityCount() == 0:
+		return nil
+	case s.getRoundLocked(view) > 0:
+		// The cause of the lost round may be evidence that others have held for longer than this node.
+		return s.pool.FillSection(position.registry.BeginSection(view), types.MaxBlockEvidence)
+	case len(position.preview) > 0 && !s.pool.HasBacklog():
+		return position.preview
+	}
+	return s.pool.FillSection(position.registry.BeginSection(view), unpreviewedEntryCount)
 }
 
 // VerifyEvidence checks a block's evidence: first its admissibility, and then every signature that
@@ -80,7 +93,7 @@ func (s *Service) CheckInclusion(view *schedule.View, list []types.Evidence) err
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	position, err := s.getPositionLocked(view)
-	if err != nil || s.pool.GetIdentityCount() == 0 {
+	if err != nil || s.pool.CheckInclusion(position.section) == nil {
 		return err
 	}
 	section := position.registry.BeginSection(view)
@@ -93,6 +106,14 @@ func (s *Service) CheckInclusion(view *schedule.View, list []types.Evidence) err
 	return err
 }
 
+// HasOverdueEvidence reports whether the inclusion rule refuses a new block for view that has no evidence.
+func (s *Service) HasOverdueEvidence(view *schedule.View) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	position, err := s.getPositionLocked(view)
+	return err == nil && s.pool.CheckInclusion(position.section) != nil
+}
+
 // HandleRound reports that consensus entered round. Overdue evidence goes to its proposer and, once
 // a round has been lost, to the next one.
 func (s *Service) HandleRound(view *schedule.View, round types.Round) {
@@ -100,6 +121,9 @@ func (s *Service) HandleRound(view *schedule.View, round types.Round) {
 	defer s.mutex.Unlock()
 	if s.roundHeight, s.round = view.GetHeight(), round; s.pool.GetIdentityCount() > 0 {
 		s.config.Loop.TryPost(func() { s.pushOverdue(view, round, round+min(round, 1)) })
+	}
+	if round == 0 && isFirstProposer(view, s.config.Self) {
+		s.config.Loop.PostAfter(view.Parameters.GetBlockInterval()/previewDelayDivisor, func() { s.sendPreview(view) })
 	}
 }
 

@@ -12,13 +12,13 @@ import (
 )
 
 // A flood gives every node other proofs of the same offenses. If all verified theirs at once, the burst
-// would delay a block. So beyond a small budget only the next proposers do, and the others wait until
+// would delay a block. So only the next proposers do. The others have a small budget for lone proofs, and wait until
 // those blocks have made most proofs redundant. journal/detection-cost.md has the measurements.
 const (
 	promptClaimsPerSecond = 1
 	promptClaimBurst      = 2
 	// Each node draws its own delay, in block intervals, so that they do not all start at once.
-	minClaimDelay, maxClaimDelay = 2, 5
+	minClaimDelay, maxClaimDelay = 3, 5
 	maxClaimInterval             = time.Second
 	// maxQueuedClaims bounds the unverified evidence of one peer.
 	maxQueuedClaims = 2048
@@ -48,7 +48,8 @@ func (s *Service) startClaimJob(section *evidence.Section, source *source, now t
 	var claims []*evidence.Claim
 	if isDue {
 		claims = s.takeClaims(section, source, signatureBatchSize/2)
-	} else if prompt := &s.scheduler.promptClaims; prompt.GetRefillTime(now) <= ratelimit.GetCost[float64](promptClaimBurst-1, promptClaimsPerSecond) {
+	} else if prompt := &s.scheduler.promptClaims; len(source.claims) <= promptClaimBurst &&
+		prompt.GetRefillTime(now) <= ratelimit.GetCost[float64](promptClaimBurst-1, promptClaimsPerSecond) {
 		claims = s.takeClaims(section, source, 1)
 		prompt.Spend(now, ratelimit.GetCost(float64(len(claims)), promptClaimsPerSecond))
 	}
@@ -78,11 +79,10 @@ func (s *Service) startClaimJob(section *evidence.Section, source *source, now t
 func (s *Service) takeClaims(section *evidence.Section, source *source, maxCount int) (claims []*evidence.Claim) {
 	isTaken := map[types.Offense]bool{}
 	for len(source.claims) > 0 && len(claims) < maxCount {
-		if claim, err := section.Analyze(source.claims[0].evidence); err != nil || !s.isNew(claim) {
-			s.metrics.redundantEvidence.Inc()
-		} else if slices.ContainsFunc(claim.Identities, func(identity types.Offense) bool { return isTaken[identity] }) {
-			break
-		} else {
+		if claim := s.findNewClaim(section, source.claims[0].evidence); claim != nil {
+			if slices.ContainsFunc(claim.Identities, func(identity types.Offense) bool { return isTaken[identity] }) {
+				break
+			}
 			claims = append(claims, claim)
 			for _, identity := range claim.Identities {
 				isTaken[identity] = true

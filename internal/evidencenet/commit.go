@@ -16,6 +16,9 @@ const (
 	// recoveryHeightCount is how far below the tip a start looks for evidence that a crash kept out
 	// of the committed log.
 	recoveryHeightCount = 256
+	// committedSyncPeriod is the number of heights between syncs of that log. Each node has its own phase,
+	// so that validators which share a disk do not all sync it while they confirm the block.
+	committedSyncPeriod = recoveryHeightCount / 4
 	maxSkippedHeights   = 1024
 )
 
@@ -46,6 +49,9 @@ func (s *Service) applyCommit(commit *appliedBlock) {
 	}
 	s.lastDecision = newDecision(header, &commit.NextContext)
 	s.recordCommittedEvidence(commit.Block, commit.Offenses)
+	if (header.Context.Height+types.Height(s.config.Self[0]))%committedSyncPeriod == 0 {
+		s.reportDiskError("sync committed evidence", s.committed.log.sync())
+	}
 	s.revisitSkippedHeights(section, header.Context.Height)
 	s.checkCatchUp(section.GetView(), header.Payload.Time)
 	s.reportDiskError("remove expired statements", s.statements.removeBelow(section.GetFirstUnexpiredHeight()))
@@ -203,4 +209,5 @@ func (s *Service) recoverCommittedEvidence(tip types.Height) {
 			s.recordCommittedEvidence(committed.Block, nil)
 		}
 	}
+	s.reportDiskError("sync committed evidence", s.committed.log.sync())
 }

@@ -67,7 +67,7 @@ func (l *committedLog) add(height types.Height, list []types.Evidence) error {
 	if offset, isAdded := l.log.add(append(binary.BigEndian.AppendUint64(nil, uint64(height)), types.EncodeEvidenceList(list)...)); isAdded {
 		l.indexBlock(height, offset, list)
 	}
-	return l.log.sync()
+	return l.log.flush()
 }
 
 // findBlock returns the block of the entry with number.

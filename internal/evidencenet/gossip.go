@@ -72,13 +72,14 @@ func (s *Service) processMessage(peer transport.PeerID, payload []byte) {
 	for index := range message.Evidence {
 		s.handleEvidence(section, peer, &message.Evidence[index])
 	}
+	s.handlePreview(section.GetView(), peer, message.Preview)
 	for _, statement := range message.Dissent {
 		s.enqueueObservation(section, &evidence.Observation{EvidenceStatement: statement, Source: peer, IsRelayed: true})
 	}
 	if message.ResyncAge > 0 {
 		s.handleResync(peer, message.ResyncAge)
 	}
-	if len(message.Evidence)+len(message.Dissent) > 0 {
+	if len(message.Evidence)+len(message.Preview)+len(message.Dissent) > 0 {
 		s.startTimer(&s.scheduler.nextRun, 0, s.runScheduler)
 	}
 }
@@ -89,12 +90,9 @@ func (s *Service) handleEvidence(section *evidence.Section, peer transport.PeerI
 	if !s.chargeBytes(peer, identityCostBytes*min(received.First.Signers.GetCount(), received.Second.Signers.GetCount())) {
 		return
 	}
-	claim, err := section.Analyze(received)
-	if err != nil || !s.isNew(claim) {
-		s.metrics.redundantEvidence.Inc()
-		return
+	if s.findNewClaim(section, received) != nil {
+		s.enqueueClaim(section.GetView(), peer, received)
 	}
-	s.enqueueClaim(section.GetView(), peer, received)
 }
 
 // forEachSummary calls visit, under the mutex, with the identities of each summary that peer can pay for.

@@ -137,7 +137,7 @@ func FuzzDecodeMessage(f *testing.F) {
 	f.Add(new(evidencenet.Message).Encode())
 	f.Add((&evidencenet.Message{
 		Announced: summaries, Requested: summaries, Evidence: []types.Evidence{{First: statement, Second: statement}},
-		Dissent: []types.EvidenceStatement{statement}, ResyncAge: time.Second,
+		Preview: []types.Evidence{{First: statement, Second: statement}}, Dissent: []types.EvidenceStatement{statement}, ResyncAge: time.Second,
 	}).Encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if message, err := evidencenet.DecodeMessage(payload); err == nil && !bytes.Equal(message.Encode(), payload) {

@@ -23,6 +23,8 @@ type Message struct {
 	Announced, Requested []evidence.Summary
 	// Evidence is verified evidence: the reply to a request, or a push to a proposer.
 	Evidence []types.Evidence
+	// Preview is the evidence section of the block that the sender is about to propose in round 0.
+	Preview []types.Evidence
 	// Dissent are verified statements that differ from what their height certified.
 	Dissent []types.EvidenceStatement
 	// ResyncAge, unless it is zero, asks for the receiver's pending identities and for the dissent
@@ -30,11 +32,12 @@ type Message struct {
 	ResyncAge time.Duration
 }
 
-// Encode returns the wire encoding. No list may be longer than maxMessageItems.
+// Encode returns the wire encoding. No list may be longer than maxMessageItems, or Preview than maxPreviewEntries.
 func (m *Message) Encode() []byte {
 	buffer := codec.AppendList([]byte{messageVersion}, m.Announced, (*evidence.Summary).AppendTo)
 	buffer = codec.AppendList(buffer, m.Requested, (*evidence.Summary).AppendTo)
 	buffer = codec.AppendList(buffer, m.Evidence, (*types.Evidence).AppendTo)
+	buffer = codec.AppendList(buffer, m.Preview, (*types.Evidence).AppendTo)
 	buffer = codec.AppendList(buffer, m.Dissent, (*types.EvidenceStatement).AppendTo)
 	return binary.AppendUvarint(buffer, uint64(m.ResyncAge.Milliseconds()))
 }
@@ -47,6 +50,7 @@ func DecodeMessage(payload []byte) (*Message, error) {
 			Announced: codec.ReadList(reader, maxMessageItems, evidence.ReadSummary),
 			Requested: codec.ReadList(reader, maxMessageItems, evidence.ReadSummary),
 			Evidence:  codec.ReadList(reader, maxMessageItems, types.ReadEvidence),
+			Preview:   codec.ReadList(reader, maxPreviewEntries, types.ReadEvidence),
 			Dissent:   codec.ReadList(reader, maxMessageItems, types.ReadEvidenceStatement),
 		}
 		ageMs := reader.ReadUvarint()

@@ -46,7 +46,8 @@ func openRecordLog(fileSystem vfs.FS, path string, visit func(offset int64, payl
 	} else if err != nil {
 		return nil, err
 	}
-	log.file = file
+	// An earlier process may have exited before its sync.
+	log.file, log.isEntryUnsynced, log.isContentUnsynced = file, true, true
 	if err := log.recoverRecords(visit); err != nil {
 		return nil, errors.Join(fmt.Errorf("read %s: %w", path, err), file.Close())
 	}

@@ -162,7 +162,7 @@ func (s *Service) runScheduler() {
 	for _, source := range slices.Clone(s.scheduler.active) {
 		hasMore = s.compareObservations(section, source, now) || hasMore
 	}
-	if !s.scheduler.isJobRunning {
+	if !s.scheduler.isJobRunning && !s.startPreviewJob() {
 		s.startJob(section, now)
 	}
 	s.scheduler.active = slices.DeleteFunc(s.scheduler.active, func(source *source) bool {

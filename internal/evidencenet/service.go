@@ -92,6 +92,8 @@ type Service struct {
 	scheduler     scheduler
 	gossip        gossipState
 	dissent       dissentState
+	redundant     redundantOffenses
+	preview       receivedPreview
 	submissions   []*openSubmission
 	flushTimer    timer
 	admittedCount int
@@ -104,6 +106,10 @@ type Service struct {
 type chainPosition struct {
 	registry *evidence.Registry
 	section  *evidence.Section
+	// preview is the evidence that this node has announced for its own block of round 0. Once
+	// hasSelected is set, that block is built.
+	preview     []types.Evidence
+	hasSelected bool
 }
 
 // New opens the service's files and resumes the gossip of pending evidence. State must be at the

@@ -25,6 +25,7 @@ import (
 const (
 	floodHeightCount = 3
 	floodRoundCount  = 4
+	floodFamilyCount = 2 * floodHeightCount * floodRoundCount
 	floodFamilySize  = 256
 	floodValueCount  = 4
 	// floodSignerShare is the chance that a faulty validator is among the signers of one statement.
@@ -236,10 +237,9 @@ type flooder struct {
 func (f *flooder) nextProof() types.Evidence {
 	// An odd multiplier permutes the pairs of a family, so that consecutive proofs share no statement.
 	const multiplier = 40_503
-	familyCount := len(f.statements) / floodFamilySize
 	for {
-		family := f.statements[f.next%familyCount*floodFamilySize:]
-		pair := f.next / familyCount * multiplier % (floodFamilySize * floodFamilySize)
+		family := f.statements[f.next%floodFamilyCount*floodFamilySize:]
+		pair := f.next / floodFamilyCount * multiplier % (floodFamilySize * floodFamilySize)
 		f.next += f.stride
 		if first, second := family[pair/floodFamilySize], family[pair%floodFamilySize]; first.ValueHash != second.ValueHash {
 			return types.Evidence{First: first, Second: second}
@@ -255,7 +255,7 @@ func (p *process) runFlood(ctx context.Context, current *plan) error {
 		return err
 	}
 	rank, faultyCount := slices.Index(current.Faulty, p.self), len(current.Faulty)
-	source := &flooder{next: rank, stride: faultyCount}
+	source := &flooder{next: rank, stride: faultyCount, statements: make([]types.EvidenceStatement, 0, floodFamilyCount*floodFamilySize)}
 	for reader := codec.NewReader(data); reader.GetRemainingCount() > 0; {
 		source.statements = append(source.statements, types.ReadEvidenceStatement(reader))
 	}
@@ -266,10 +266,12 @@ func (p *process) runFlood(ctx context.Context, current *plan) error {
 		}
 	}
 	var result floodResult
+	message := new(evidencenet.Message)
 	messageCount := current.Flood.PermutationCount/faultyCount/floodMessageSize + 1
 	firstInvalid, startTime := messageCount*(faultyCount+2*rank)/(4*faultyCount), time.Now()
 	for number := 0; number < messageCount && ctx.Err() == nil; number++ {
-		message, recipient := new(evidencenet.Message), honest[(rank+number)%len(honest)]
+		recipient := honest[(rank+number)%len(honest)]
+		message.Evidence = message.Evidence[:0]
 		for range floodMessageSize {
 			message.Evidence = append(message.Evidence, source.nextProof())
 		}
