@@ -25,6 +25,7 @@ type EvidenceSource interface {
 	SelectEvidence(view *schedule.View) []types.Evidence
 	VerifyEvidence(view *schedule.View, list []types.Evidence) error
 	CheckInclusion(view *schedule.View, list []types.Evidence) error
+	HasOverdueEvidence(view *schedule.View) bool
 }
 
 // Config holds an assembler's dependencies. The callbacks run on Loop.
@@ -54,6 +55,9 @@ type heightWork struct {
 	parts  map[types.Hash]*part
 	stream *stream
 	loads  []*load
+	// isStreamIgnored is set after a lost round with overdue evidence. The next proposer may be a censor
+	// too, so its slices wait for its proposal.
+	isStreamIgnored bool
 }
 
 // New returns an assembler that needs SetView before any other call.
@@ -74,11 +78,17 @@ func (a *Assembler) postAtHeight(height types.Height, task func(*heightWork)) {
 	})
 }
 
+// RequiresEvidence judges a proposal for view whose header names no evidence. It does not use the loop.
+func (a *Assembler) RequiresEvidence(view *schedule.View) bool {
+	return a.config.Evidence.CheckInclusion(view, nil) != nil
+}
+
 // EnterRound abandons the stream of an earlier round, and forgets droppedBlocks.
 func (a *Assembler) EnterRound(position consensus.Position, droppedBlocks []types.Hash) {
 	a.postAtHeight(position.Height, func(work *heightWork) {
 		if position.Round > work.round {
 			work.round, work.stream = position.Round, newStream()
+			work.isStreamIgnored = a.config.Evidence.HasOverdueEvidence(work.view)
 			work.loads = slices.DeleteFunc(work.loads, func(entry *load) bool { return slices.Contains(droppedBlocks, entry.payloadHash) })
 			work.dropUnusedParts()
 		}
@@ -96,7 +106,7 @@ func (a *Assembler) addPart(origin broadcast.Part, content *part) {
 		if work.parts[content.hash] == nil {
 			work.parts[content.hash] = content
 		}
-		if !origin.IsPulled && origin.Round == work.round && origin.Index < types.MaxBlockSlices {
+		if !origin.IsPulled && !work.isStreamIgnored && origin.Round == work.round && origin.Index < types.MaxBlockSlices {
 			work.stream.addSlice(origin.Index, content.hash)
 			a.prepareSlice(work, work.parts[content.hash])
 		}

@@ -25,6 +25,7 @@ type emptyEvidence struct{}
 
 func (emptyEvidence) SelectEvidence(*schedule.View) []types.Evidence        { return nil }
 func (emptyEvidence) VerifyEvidence(*schedule.View, []types.Evidence) error { return nil }
+func (emptyEvidence) HasOverdueEvidence(*schedule.View) bool                { return false }
 func (emptyEvidence) CheckInclusion(*schedule.View, []types.Evidence) error { return nil }
 
 // harness is the assembler of round 0's proposer, without peers.

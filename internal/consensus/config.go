@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -48,6 +49,8 @@ type Config struct {
 	Clock            Clock
 	IsConnected      func(transport.PeerID) bool
 	FindConfirmation func(types.Height) (Confirmation, bool)
+	// RequiresEvidence reports whether a new block without evidence breaks this node's inclusion rule.
+	RequiresEvidence func(*schedule.View) bool
 	Timing           Timing
 }
 

@@ -76,6 +76,8 @@ type roundState struct {
 	admission *types.SignedStatement
 	proposer  int
 	proposal  *ProposalMessage
+	// isProposalRefused says that its header alone breaks the inclusion rule. Its block is loaded only for a certificate.
+	isProposalRefused bool
 	// proposedAt is when proposal arrived. Before that, a streaming proposer can move timeoutAt up to latestTimeoutAt.
 	proposedAt, timeoutAt, latestTimeoutAt time.Duration
 	// ownVotes holds this node's votes by statement type.

@@ -29,6 +29,9 @@ type harness struct {
 	now     time.Duration
 	machine *consensus.Machine
 	alarms  []error
+	// hasOverdueEvidence makes every block, which has no evidence, break the inclusion rule.
+	hasOverdueEvidence bool
+	loadCount          int
 }
 
 func (h *harness) GetMonotonicTime() time.Duration { return h.now }
@@ -52,6 +55,7 @@ func newFencedHarness(t testing.TB) *harness {
 		Self: h.getPeer(h.self), Scheme: modelscheme.Scheme{}, Signer: signer.New(modelscheme.Key(h.self), h.view.ChainID, record), Record: record,
 		Clock: h, Timing: consensus.NewDefaultTiming(), IsConnected: func(transport.PeerID) bool { return true },
 		FindConfirmation: func(types.Height) (consensus.Confirmation, bool) { return consensus.Confirmation{}, false },
+		RequiresEvidence: func(*schedule.View) bool { return h.hasOverdueEvidence },
 	})
 	h.machine.EnterHeight(h.view, nil)
 	for _, key := range h.getOthers() {
@@ -86,7 +90,8 @@ func (h *harness) deliver(sender int, message consensus.Message) string {
 		for _, effect := range effects {
 			switch effect := effect.(type) {
 			case consensus.LoadBlock:
-				h.machine.HandleCheckedBlock(effect.Manifest.Header.Payload.GetHash(), consensus.BlockCheck{})
+				h.loadCount++
+				h.machine.HandleCheckedBlock(effect.Manifest.Header.Payload.GetHash(), consensus.BlockCheck{OmitsEvidence: h.hasOverdueEvidence})
 			case consensus.SaveState:
 				steps = append(steps, "sync")
 			case consensus.Commit:
@@ -247,4 +252,17 @@ func FuzzVotingState(f *testing.F) {
 			t.Fatalf("%x is accepted but is not canonical", data)
 		}
 	})
+}
+
+func TestBlockWithoutOverdueEvidenceIsRefusedUnloadedUnlessItIsCertified(t *testing.T) {
+	h := newHarness(t)
+	h.hasOverdueEvidence = true
+	block := h.newBlock(1, 2)
+	if h.expect(h.propose(block, 2), "timeout"); h.loadCount > 0 {
+		t.Error("the refused block was loaded")
+	}
+	h.expect(h.certify(block.Header.GetStatement(types.Prevote, 2)), "*consensus.BlockRequest")
+	h.expect(h.deliver(h.view.GetProposer(2), &consensus.BlockResponse{Manifest: block.GetManifest()}), "sync, precommit")
+	h.expect(h.endRound(2), "sync, lock true")
+	h.expect(h.propose(block, 3, 2), "prevote")
 }

@@ -72,7 +72,12 @@ func (m *Machine) handleProposal(peer transport.PeerID, message *ProposalMessage
 	m.round.proposal = message
 	m.round.proposedAt = m.getNow()
 	m.round.timeoutAt = m.round.proposedAt + scaleForRound(m.config.Timing.DecisionTimeout, m.round.number) + m.loadDelay
-	m.loadBlock(peer, message.Manifest, message.Polka == nil)
+	// Executing a block only to refuse it would make each round of a run of censors cost a whole backlog.
+	m.round.isProposalRefused = message.Polka == nil && header.Payload.EvidenceRoot.IsZero() &&
+		m.breaksInclusionRule(&BlockCheck{OmitsEvidence: m.config.RequiresEvidence(m.view)})
+	if !m.round.isProposalRefused {
+		m.loadBlock(peer, message.Manifest, message.Polka == nil)
+	}
 }
 
 func (m *Machine) getSignedProposal(message *ProposalMessage) types.SignedStatement {
@@ -173,6 +178,9 @@ func (m *Machine) tryTimeout() bool {
 }
 
 func (m *Machine) hasProposerFailed() bool {
+	if m.round.isProposalRefused {
+		return true
+	}
 	if proposal := m.round.proposal; proposal != nil {
 		check := m.findCandidate(proposal.Manifest.Header.Payload.GetHash()).check
 		// The prevote rule has run first, so a block in hand without a prevote was refused.

@@ -105,6 +105,7 @@ func (r *Replica) buildComponents() error {
 	machineConfig := consensus.Config{
 		Self: r.config.NodeKey.GetPublicKey(), Scheme: r.config.Scheme, Record: record, Nonce: r.deriveSecret("fence"),
 		Clock: r.loop, IsConnected: r.config.Network.IsConnected, FindConfirmation: r.findConfirmation, Timing: r.config.Timing,
+		RequiresEvidence: r.assembler.RequiresEvidence,
 	}
 	if r.config.ValidatorKey != nil {
 		guard := signer.New(r.config.ValidatorKey, r.view.ChainID, record)
