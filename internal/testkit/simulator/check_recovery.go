@@ -16,6 +16,12 @@ const recoveryTimeout = 90 * time.Second
 // a late round whose block died with its proposer waits out a decision timeout of 8 s first.
 const resumptionTimeout = 20 * time.Second
 
+// Runs that exceed resumptionTarget are counted, and do not fail.
+const (
+	resumptionTarget        = 5 * time.Second
+	slowResumptionCountName = "run without a faulty validator whose commits resumed after more than 5 s"
+)
+
 // waitUntil fails the run unless isDone holds within timeout, and reports whether the run goes on.
 func (c *cluster) waitUntil(timeout time.Duration, description string, isDone func() bool) bool {
 	if !c.runUntil(timeout, isDone) {
@@ -44,7 +50,7 @@ func areAllNodes(nodes []*node, predicate func(*node) bool) bool {
 func (c *cluster) checkRecovery() {
 	honest, height := c.getHonestNodes(), c.commits.tip+1
 	// With every validator honest, the time to the first commit depends on no adversary.
-	if c.faultyKeys == 0 && !c.waitUntil(resumptionTimeout, "commits resume", func() bool { return c.commits.tip >= height }) {
+	if c.faultyKeys == 0 && !c.checkCommitsResume(height) {
 		return
 	}
 	if !c.waitUntil(recoveryTimeout, "every honest node recovers and commits a new height", func() bool {
@@ -59,6 +65,16 @@ func (c *cluster) checkRecovery() {
 		c.waitUntil(recoveryTimeout, "a read completes", func() bool { return hasRead }) && c.checkHistoryIsComplete(honest) {
 		c.workload.checkLedger(entry)
 	}
+}
+
+func (c *cluster) checkCommitsResume(height types.Height) bool {
+	healTime := c.GetTime()
+	hasResumed := c.waitUntil(resumptionTimeout, "commits resume", func() bool { return c.commits.tip >= height })
+	c.counts["run without a faulty validator"]++
+	if c.GetTime()-healTime > resumptionTarget {
+		c.counts[slowResumptionCountName]++
+	}
+	return hasResumed
 }
 
 func (c *cluster) checkTransferIsAcknowledged(entry *node) bool {
