@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -46,7 +47,11 @@ type attemptEvent struct {
 // runAttempt sends the batches and reports each message after verifying it. It reads only the
 // immutable parts of batches and entries.
 func (c *Client) runAttempt(ctx context.Context, a *attempt, events chan<- attemptEvent) {
+	releaseSlot := sync.OnceFunc(func() { <-c.admissionSlots })
+	defer releaseSlot()
+	defer time.AfterFunc(time.Until(a.answerTime), releaseSlot).Stop()
 	sendEvent := func(event attemptEvent) {
+		releaseSlot()
 		select {
 		case events <- event:
 		case <-ctx.Done():

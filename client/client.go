@@ -32,6 +32,8 @@ type Client struct {
 	// capacity has one unit for each row that may be pending.
 	capacity        *semaphore.Weighted
 	receiptRequests *semaphore.Weighted
+	// admissionSlots has one element for each submission whose first answer is neither received nor overdue.
+	admissionSlots chan struct{}
 
 	// lifetime ends with ErrClosed or a ForkError as its cause.
 	lifetime      context.Context
@@ -54,6 +56,7 @@ type firm struct {
 	signer types.Signer
 	// trustedNodes are the nodes that may answer its reference checks, in order of preference.
 	trustedNodes []*node
+	checks       checkQueue
 	// earlierReferences were used on the chain's predecessors.
 	earlierReferences referencefile.File
 }
@@ -92,7 +95,7 @@ func New(config Config, options Options) (*Client, error) {
 		genesis: config.Genesis, chainID: lightClient.GetAnchor().GetChainID(), options: options, firms: map[string]*firm{},
 		linger:   newLingerPolicy(options.Linger, options.MaxLinger, parameters.GetBlockInterval()),
 		capacity: semaphore.NewWeighted(int64(options.MaxPending)), forkDirectory: config.ForkDirectory,
-		receiptRequests: semaphore.NewWeighted(maxReceiptRequests),
+		receiptRequests: semaphore.NewWeighted(maxReceiptRequests), admissionSlots: make(chan struct{}, maxUnansweredAttempts),
 	}
 	c.chain = newChainTracker(lightClient, c.stopAtFork)
 	if c.pool, err = newNodePool(config, options.HedgeDelay); err != nil {
@@ -127,8 +130,11 @@ func (c *Client) addKeys(keys []FirmKey) error {
 		if err != nil {
 			return err
 		}
-		c.firms[key.Firm] = &firm{FirmKey: key, signer: signer, trustedNodes: trustedNodes, earlierReferences: earlierReferences}
-		c.readKeys = append(c.readKeys, key)
+		f := &firm{FirmKey: key, signer: signer, trustedNodes: trustedNodes, earlierReferences: earlierReferences}
+		f.checks.lookUp = func(ctx context.Context, references []string, minHeight types.Height) (*indexAnswer, error) {
+			return c.lookUpReferences(ctx, f, references, minHeight)
+		}
+		c.firms[key.Firm], c.readKeys = f, append(c.readKeys, key)
 	}
 	if auditorKey != nil {
 		c.readKeys = []FirmKey{{PrivateKey: auditorKey}}

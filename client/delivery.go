@@ -19,6 +19,9 @@ const (
 	overdueBlockCount = 3
 	// maxAbandonedAttempts stalled requests stay open, in case they answer after all.
 	maxAbandonedAttempts = 2
+	// maxUnansweredAttempts makes a backlog wait in the client. In an entry node's queue it would exceed the
+	// hedge delay and be sent again.
+	maxUnansweredAttempts = 32
 	// signatureCheckTime is the time allowed to an entry node for each batch of a request.
 	signatureCheckTime = 100 * time.Microsecond
 )
@@ -44,8 +47,14 @@ func (r *round) deliverBatches(batches []*outgoingBatch) {
 	d := &delivery{round: r, batches: batches, pendingCount: len(batches), events: make(chan attemptEvent)}
 	ticker := time.NewTicker(reviewInterval)
 	defer ticker.Stop()
-	for d.sendDueBatches(); d.pendingCount > 0; {
+	for due := batches; d.pendingCount > 0; {
+		var admissionSlots chan<- struct{}
+		if len(due) > 0 {
+			admissionSlots = d.admissionSlots
+		}
 		select {
+		case admissionSlots <- struct{}{}:
+			d.sendBatches(due)
 		case event := <-d.events:
 			d.handleEvent(event)
 		case <-ticker.C:
@@ -53,7 +62,7 @@ func (r *round) deliverBatches(batches []*outgoingBatch) {
 		case <-r.ctx.Done():
 			d.failPendingBatches()
 		}
-		d.sendDueBatches()
+		due = d.collectDueBatches()
 		r.checkLater(d.rechecks, 0)
 		d.rechecks = nil
 	}
@@ -63,9 +72,9 @@ func (r *round) deliverBatches(batches []*outgoingBatch) {
 	}
 }
 
-func (d *delivery) sendDueBatches() {
+// collectDueBatches returns the batches to send now, and hands the expired ones to the index.
+func (d *delivery) collectDueBatches() (due []*outgoingBatch) {
 	now, verifiedHeight := time.Now(), d.chain.getHeight()
-	var due []*outgoingBatch
 	for _, batch := range d.batches {
 		if batch.isDone || batch.attempt != nil || now.Before(batch.retryTime) {
 			continue
@@ -76,9 +85,12 @@ func (d *delivery) sendDueBatches() {
 			due = append(due, batch)
 		}
 	}
-	if len(due) == 0 {
-		return
-	}
+	return due
+}
+
+// sendBatches starts an attempt, which releases the admission slot that the caller has taken.
+func (d *delivery) sendBatches(due []*outgoingBatch) {
+	now, verifiedHeight := time.Now(), d.chain.getHeight()
 	if d.counters.submissions.Add(1); len(d.previousNodes) > 0 {
 		d.counters.resends.Add(1)
 	}

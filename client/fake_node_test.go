@@ -33,6 +33,8 @@ type nodeFaults struct {
 	forwardsRefused bool
 	// firstIndexedHeight, if set, leaves a gap at the start of the index.
 	firstIndexedHeight uint64
+	// hidesUses calls every reference unused.
+	hidesUses bool
 	// branch replaces the chain in ChainService.
 	branch *proofchain.Chain
 }
@@ -174,6 +176,9 @@ func (n *fakeNode) CheckReferences(_ context.Context, request *connect.Request[z
 	}
 	covered := &zuvarov1.HeightRange{FirstHeight: max(n.faults.Load().firstIndexedHeight, 1), LastHeight: uint64(view.GetHeight())}
 	response := &zuvarov1.CheckReferencesResponse{CoveredRange: covered}
+	if n.faults.Load().hidesUses {
+		return connect.NewResponse(response), nil
+	}
 	n.update(func() {
 		for index, reference := range request.Msg.GetReferences() {
 			if uses := n.uses[referenceKey{firm, reference}]; len(uses) > 0 && uint64(uses[0].Height) >= covered.GetFirstHeight() && uses[0].Height <= view.GetHeight() {
@@ -210,7 +215,11 @@ func (n *fakeNode) GetAccount(_ context.Context, request *connect.Request[zuvaro
 
 func (n *fakeNode) GetStatus(context.Context, *connect.Request[zuvarov1.GetStatusRequest]) (*connect.Response[zuvarov1.GetStatusResponse], error) {
 	view := n.getView()
-	return connect.NewResponse(&zuvarov1.GetStatusResponse{ChainId: view.ID.String(), Height: uint64(view.GetHeight()), IsReady: true}), nil
+	var firms []string
+	for _, firm := range view.Genesis.Firms {
+		firms = append(firms, firm.Name)
+	}
+	return connect.NewResponse(&zuvarov1.GetStatusResponse{ChainId: view.ID.String(), Height: uint64(view.GetHeight()), IsReady: true, IndexedFirms: firms}), nil
 }
 
 func (n *fakeNode) GetCommit(_ context.Context, request *connect.Request[zuvarov1.GetCommitRequest]) (*connect.Response[zuvarov1.GetCommitResponse], error) {

@@ -17,6 +17,9 @@ const (
 	entryNodeCount = 8
 	// A connection that is silent for connectionTimeout is pinged, and closed after as long again.
 	connectionTimeout = 3 * time.Second
+	// maxNodeConnections bounds the dials to one node. net/http otherwise starts a TLS handshake for every
+	// request that finds no connection, and completes it even if the request is canceled.
+	maxNodeConnections = 2
 	// maxHedgeDelay bounds the adaptive hedge delay.
 	maxHedgeDelay = 2 * time.Second
 )
@@ -42,7 +45,7 @@ func newNodePool(config Config, minHedgeDelay time.Duration) (*nodePool, error) 
 		DialContext:     (&net.Dialer{Timeout: connectionTimeout}).DialContext,
 		TLSClientConfig: &tls.Config{RootCAs: config.RootCAs, MinVersion: tls.VersionTLS13},
 		HTTP2:           &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout, WriteByteTimeout: connectionTimeout},
-		IdleConnTimeout: time.Minute,
+		IdleConnTimeout: time.Minute, MaxConnsPerHost: maxNodeConnections,
 	}}
 	// A redirect would let a node send the client's requests and credentials to any address.
 	httpClient := &http.Client{Transport: pool.transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}

@@ -5,20 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"connectrpc.com/connect"
-
-	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
-	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
-
-// referenceLookupTime is the time allowed to an index for each reference of a check.
-const referenceLookupTime = 20 * time.Microsecond
-
-// getIndexNodes returns the nodes that f trusts, those that keep its index first.
-func (f *firm) getIndexNodes() []*node {
-	return moveToFront(f.trustedNodes, func(n *node) bool { return n.mayIndex(f.Firm) })
-}
 
 // checkEarlierChains fails if the row's firm used its reference on a predecessor of the chain.
 func (r *row) checkEarlierChains() error {
@@ -38,51 +26,21 @@ func (c *Client) getHeightSlack() types.Height {
 }
 
 // checkReferences asks an index that f trusts about rows and sets their firstUse. It returns the last
-// height of the range, from genesis, that the answer covers. That is at least minHeight.
+// height of the range, from genesis, that the answer covers. That is at least minHeight, which must
+// not be above the verified height: other checks of f may share the request.
 func (c *Client) checkReferences(ctx context.Context, f *firm, rows []*row, minHeight types.Height) (types.Height, error) {
-	verifiedHeight := c.chain.getHeight()
-	minHeight = max(minHeight, verifiedHeight-min(verifiedHeight, c.getHeightSlack()))
-	message := &zuvarov1.CheckReferencesRequest{Firm: f.Firm, References: make([]string, len(rows)), MinHeight: uint64(minHeight)}
+	references := make([]string, len(rows))
 	for index, row := range rows {
-		message.References[index] = row.transfer.Reference
+		references[index] = row.transfer.Reference
 	}
-	response, err := request[*zuvarov1.CheckReferencesResponse]{
-		getCandidates: f.getIndexNodes, workTime: time.Duration(len(rows)) * referenceLookupTime,
-		send: func(ctx context.Context, n *node) (*zuvarov1.CheckReferencesResponse, error) {
-			c.counters.referenceChecks.Add(1)
-			call := connect.NewRequest(message)
-			if err := n.addCredentials(call.Header(), c.chainID, f.FirmKey); err != nil {
-				return nil, err
-			}
-			response, err := n.Ledger.CheckReferences(ctx, call)
-			if err != nil {
-				return nil, err
-			}
-			return response.Msg, validateCheckResponse(message, response.Msg)
-		},
-	}.fetchAnswer(ctx, c.pool)
+	answer, err := f.checks.fetchAnswer(ctx, c.lifetime, references, minHeight)
 	if err != nil {
 		return 0, fmt.Errorf("check the references of firm %q, which needs a trusted node that indexes it: %w", f.Firm, err)
 	}
-	for _, row := range rows {
-		row.firstUse = types.Position{}
+	for index, row := range rows {
+		row.firstUse = answer.firstUses[index]
 	}
-	for _, used := range response.GetUsedReferences() {
-		rows[used.GetReferenceIndex()].firstUse = parsePosition(used.GetPosition())
-	}
-	return types.Height(response.GetCoveredRange().GetLastHeight()), nil
-}
-
-func validateCheckResponse(message *zuvarov1.CheckReferencesRequest, response *zuvarov1.CheckReferencesResponse) error {
-	if covered := response.GetCoveredRange(); covered.GetFirstHeight() != 1 || covered.GetLastHeight() < message.GetMinHeight() {
-		return fmt.Errorf("index covers heights %d to %d, expected 1 to at least %d", covered.GetFirstHeight(), covered.GetLastHeight(), message.GetMinHeight())
-	}
-	for _, used := range response.GetUsedReferences() {
-		if int(used.GetReferenceIndex()) >= len(message.GetReferences()) || used.GetPosition().GetHeight() == 0 {
-			return fmt.Errorf("%w: used reference %d of %d has position %v", verify.ErrInvalid, used.GetReferenceIndex(), len(message.GetReferences()), used.GetPosition())
-		}
-	}
-	return nil
+	return answer.coveredHeight, nil
 }
 
 // verifyHeight returns once the client has verified a commit at or above height.

@@ -87,7 +87,7 @@ func (r *round) planChecks(entries []*entry) (checks map[*firm]*firmCheck, unche
 }
 
 // checkEntries runs the firms' reference checks in parallel. Checked entries go on together, so that they
-// share requests, but wait at most one Linger for a slow firm.
+// share requests. They wait for a slow firm for one Linger, or an eighth of the time that they have already taken.
 func (r *round) checkEntries(entries []*entry) {
 	checks, checked := r.planChecks(entries)
 	answers := make(chan *firmCheck, len(checks))
@@ -100,7 +100,7 @@ func (r *round) checkEntries(entries []*entry) {
 	var stragglerTimeout <-chan time.Time
 	for remainingCount := len(checks); remainingCount > 0; {
 		if stragglerTimeout == nil && len(checked) > 0 {
-			stragglerTimeout = time.After(r.options.Linger)
+			stragglerTimeout = time.After(max(r.options.Linger, min(time.Since(r.startTime)/8, maxCheckBackoff)))
 		}
 		select {
 		case check := <-answers:

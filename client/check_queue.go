@@ -1,0 +1,127 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/wait"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// maxCheckWorkers bounds the reference checks of one firm that are in flight.
+	maxCheckWorkers = 8
+	// maxCheckBackoff is the longest delay between the passes of a firm whose checks fail.
+	maxCheckBackoff = 250 * time.Millisecond
+)
+
+// checkQueue merges the reference checks of one firm, so that the number of requests depends on the
+// response time and not on the backlog. While checks fail, one worker retries one call for all of them.
+type checkQueue struct {
+	lookUp func(ctx context.Context, references []string, minHeight types.Height) (*indexAnswer, error)
+
+	mutex       sync.Mutex
+	calls       []*checkCall
+	workerCount int
+	// failureCount consecutive lookups have failed, the latest with lastErr.
+	failureCount int
+	lastErr      error
+}
+
+// checkCall is a queued check. Closing done publishes answer and err.
+type checkCall struct {
+	ctx        context.Context
+	references []string
+	minHeight  types.Height
+
+	done   chan struct{}
+	answer indexAnswer
+	err    error
+}
+
+// fetchAnswer waits until a lookup of references succeeds or is refused for good, or until ctx ends.
+// lifetime bounds the lookups, which serve other callers too.
+func (q *checkQueue) fetchAnswer(ctx, lifetime context.Context, references []string, minHeight types.Height) (*indexAnswer, error) {
+	call := &checkCall{ctx: ctx, references: references, minHeight: minHeight, done: make(chan struct{})}
+	q.mutex.Lock()
+	q.calls = append(q.calls, call)
+	q.startWorker(lifetime)
+	q.mutex.Unlock()
+	select {
+	case <-call.done:
+		return &call.answer, call.err
+	case <-ctx.Done():
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		return nil, joinCause(ctx, q.lastErr)
+	}
+}
+
+// getWorkerLimit and startWorker require the mutex.
+func (q *checkQueue) getWorkerLimit() int {
+	if q.failureCount > 0 {
+		return 1
+	}
+	return maxCheckWorkers
+}
+
+func (q *checkQueue) startWorker(lifetime context.Context) {
+	if q.workerCount < q.getWorkerLimit() {
+		q.workerCount++
+		go func() {
+			for calls := q.takeCalls(lifetime); len(calls) > 0; calls = q.takeCalls(lifetime) {
+				_ = wait.ForDelay(lifetime, q.serveCalls(lifetime, calls)) // takeCalls checks lifetime.
+			}
+		}()
+	}
+}
+
+// takeCalls returns the calls of the worker's next lookup. If it returns none, the worker must exit.
+func (q *checkQueue) takeCalls(lifetime context.Context) (calls []*checkCall) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	mayContinue := q.workerCount <= q.getWorkerLimit() && lifetime.Err() == nil
+	for referenceCount := 0; mayContinue && len(q.calls) > 0; q.calls[0], q.calls = nil, q.calls[1:] {
+		if call := q.calls[0]; call.ctx.Err() == nil {
+			if referenceCount += len(call.references); len(calls) > 0 && (referenceCount > zuvarov1.MaxReferences || q.failureCount > 0) {
+				q.startWorker(lifetime)
+				break
+			}
+			calls = append(calls, call)
+		}
+	}
+	if len(calls) == 0 {
+		q.workerCount--
+	}
+	return calls
+}
+
+// serveCalls answers calls from one lookup, or queues them again and returns the delay before the retry.
+func (q *checkQueue) serveCalls(lifetime context.Context, calls []*checkCall) (retryDelay time.Duration) {
+	var references []string
+	var minHeight types.Height
+	for _, call := range calls {
+		references, minHeight = append(references, call.references...), max(minHeight, call.minHeight)
+	}
+	answer, err := q.lookUp(lifetime, references, minHeight)
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if err != nil && !isPermanent(err) {
+		q.calls, q.lastErr = slices.Concat(calls, q.calls), err
+		q.failureCount++
+		return getRetryDelay(err, min(getBackoff(q.failureCount-1), maxCheckBackoff))
+	}
+	q.failureCount, q.lastErr = 0, nil
+	offset := 0
+	for _, call := range calls {
+		if call.err = err; err == nil {
+			call.answer = indexAnswer{firstUses: answer.firstUses[offset:][:len(call.references)], coveredHeight: answer.coveredHeight}
+		}
+		offset += len(call.references)
+		close(call.done)
+	}
+	return 0
+}

@@ -1,0 +1,57 @@
+package client_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+)
+
+func TestBacklogOfAnOutageSharesItsReferenceChecks(t *testing.T) {
+	const roundCount = 200
+	f := newFixture(t, 120)
+	c := f.openClient(f.newConfig(0), client.Options{Linger: time.Microsecond, MaxLinger: time.Microsecond})
+	usedRows := newRows(0, "used-", roundCount)
+	firstResults := f.settleEach(c, usedRows)
+	f.setFaults(nodeFaults{firstIndexedHeight: 2})
+	startTime, startCount := time.Now(), c.GetStatistics().ReferenceCheckCount
+	var results [][]client.Result
+	for index := range roundCount {
+		results = append(results, f.submitEach(c, []client.Transfer{newRow(0, fmt.Sprint("new-", index), 1), usedRows[index]}))
+		time.Sleep(time.Millisecond)
+	}
+	f.setFaults(nodeFaults{})
+	// Up to 8 passes start before the first fails, and 5 follow before the backoff reaches 250 ms.
+	checkCount := int(c.GetStatistics().ReferenceCheckCount - startCount)
+	if limit := len(f.nodes) * (14 + int(time.Since(startTime)/(250*time.Millisecond))); checkCount > limit {
+		t.Errorf("%d waiting rounds sent %d checks, expected at most %d", roundCount, checkCount, limit)
+	}
+	f.flush(c)
+	for index, pair := range results {
+		f.requireStatus(client.StatusSettled, pair...)
+		if first := firstResults[index]; pair[0].IsRepeat || !pair[1].IsRepeat || pair[1].Height != first.Height || pair[1].Index != first.Index {
+			t.Fatalf("round %d has results %+v, expected a new transfer and a repeat of %+v", index, pair, first)
+		}
+	}
+}
+
+func TestOneForeignIndexCannotHideAUsedReferenceWhileAnotherIsUp(t *testing.T) {
+	const window = 8
+	f := newFixture(t, window)
+	row := newRow(0, "once", 1)
+	first := f.settle(f.newClient(0), row)[0]
+	f.waitUntil(func() bool { return f.nodes[1].getView().GetHeight() > first.Height+window })
+	f.nodes[0].kill()
+	f.nodes[3].kill()
+	f.setFaults(nodeFaults{hidesUses: true}, 1)
+	for range 16 { // Each client orders the other firms' nodes at random.
+		c := f.openClient(f.newConfig(0), client.Options{HedgeDelay: 2 * time.Second})
+		if result := f.settle(c, row)[0]; !result.IsRepeat || result.Height != first.Height || c.GetStatistics().SignatureCount > 0 {
+			t.Fatalf("the rerun has result %+v after %d signatures, expected a repeat of %+v", result, c.GetStatistics().SignatureCount, first)
+		}
+	}
+	f.setFaults(nodeFaults{}, 1)
+	f.nodes[2].kill()
+	f.requireStatus(client.StatusSettled, f.settle(f.newClient(0), newRow(0, "one index", 1))...)
+}
