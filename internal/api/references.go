@@ -5,6 +5,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/index"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -74,7 +75,10 @@ func (s *service) findReferencesUpTo(ctx context.Context, firm types.FirmID, ref
 	if err := s.waitForIndex(ctx, height); err != nil {
 		return nil, covered, err
 	}
-	return s.findReferences(ctx, firm, references)
+	if positions, covered, err = s.findReferences(ctx, firm, references); err == nil && covered.Last < height {
+		err = index.ErrUnavailable // The index was opened again after the wait.
+	}
+	return positions, covered, err
 }
 
 // findReferences returns the position at which firm used each reference, with height 0 for one that

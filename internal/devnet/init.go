@@ -153,15 +153,16 @@ func (f *founding) writeHome(member Node) error {
 }
 
 // listExtraIndexFirms returns the firms that member indexes beyond a node's default. There are none unless
-// some firms have no validator: the default would then leave indexes with fewer than three copies.
+// some firms have no validator: the default would then leave indexes with too few copies.
 func (f *founding) listExtraIndexFirms(member Node) []string {
 	if len(f.firms) == f.validatorFirmCount {
 		return nil
 	}
 	var extraFirms []string
 	ownFirm, _ := f.genesis.FindFirm(member.Firm)
+	indexNode := f.genesis.Validators.GetIndexNode(&types.Validator{Name: member.Name, Firm: member.Firm}, ownFirm)
 	for index, firm := range f.firms {
-		if slices.Contains(types.GetIndexingFirms(types.FirmID(index%f.validatorFirmCount), f.validatorFirmCount), ownFirm) {
+		if indexNode.IsAssigned(types.FirmID(index%f.validatorFirmCount), f.validatorFirmCount) {
 			extraFirms = append(extraFirms, firm)
 		}
 	}

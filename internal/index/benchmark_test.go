@@ -119,7 +119,7 @@ func BenchmarkOverload(b *testing.B) {
 }
 
 func addDrawnHeight(x *Index, height types.Height, count int, drawReference func() string) error {
-	return x.addHeight(&types.Header{Context: types.Context{Height: height}}, func(yield func(int, *types.Outcome) bool) {
+	return x.addHeight(context.Background(), &types.Header{Context: types.Context{Height: height}}, func(yield func(int, *types.Outcome) bool) {
 		outcome := types.Outcome{Kind: types.TransferOutcome, Status: types.StatusSettled}
 		for index := range count {
 			if outcome.Transfer.Reference = drawReference(); !yield(index, &outcome) {

@@ -1,21 +1,21 @@
 package index
 
 import (
-	"bytes"
+	"cmp"
+	"context"
 	"errors"
-	"fmt"
-	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/wait"
 )
 
 // formatVersion must rise with every change of keys or values; an index of another version is rebuilt.
@@ -25,6 +25,8 @@ const formatVersion = 3
 const (
 	// coverageTable has one key, whose value is the identity of the index and its indexed heights.
 	coverageTable = 'c'
+	// scopeTable has one key, whose value is the firms and the earlier firms of the coverage.
+	scopeTable = 's'
 	// referenceTable maps firm || reference to a position.
 	referenceTable = 'r'
 	// entryTable maps account || height to the change of the balance, the block time and the entries.
@@ -41,33 +43,35 @@ const (
 	// maxTableBytesPerCacheByte is the ratio up to which the filters, which are at most a twentieth of
 	// the reference table, leave room in the cache for other blocks.
 	maxTableBytesPerCacheByte = 16
-	// backgroundErrorDelay slows Pebble's retries of a failing flush or compaction.
-	backgroundErrorDelay = 200 * time.Millisecond
+	// The worker waits at maxMemtables memtables or maxSublevels sublevels of L0, and checks again after writeStallDelay.
+	maxMemtables    = 3
+	maxSublevels    = 100
+	writeStallDelay = 10 * time.Millisecond
 )
-
-var errOtherIdentity = errors.New("the index has another format version, chain or scope")
 
 // newDatabaseOptions disables the write-ahead log: the store is that log. Each batch carries the
 // coverage, so after a crash the flushed keys and the flushed coverage agree.
-func (x *Index) newDatabaseOptions() *pebble.Options {
-	logger := databaseLogger{x.config.Logger}
+func (x *Index) newDatabaseOptions(monitor *databaseMonitor) *pebble.Options {
 	options := &pebble.Options{
-		DisableWAL: true, Merger: tableMerger, Logger: logger, MaxOpenFiles: 1000,
+		DisableWAL: true, Merger: tableMerger, Logger: monitor, MaxOpenFiles: 1000,
+		FS: errorfs.Wrap(cmp.Or(x.config.fileSystem, pebblevfs.Default), errorfs.InjectorFunc(monitor.checkOperation)),
 		// The columnar blocks of later formats cost half as much CPU again to compact.
 		FormatMajorVersion: pebble.FormatVirtualSSTables,
 		// Pebble subtracts its memtables from the cache: one mutable, one flushing and one that iterators hold.
 		CacheSize: x.config.CacheBytes + 3*memtableBytes, MemTableSize: memtableBytes,
-		L0CompactionThreshold: 8, L0StopWritesThreshold: 100, LBaseMaxBytes: 256 << 20,
+		L0CompactionThreshold: 8, LBaseMaxBytes: 256 << 20,
+		// waitForWriteCapacity replaces Pebble's write stalls, which no error or cancellation ends.
+		MemTableStopWritesThreshold: 1 << 10, L0StopWritesThreshold: math.MaxInt32,
 		// A lookup checks every sublevel of L0, so a second compaction starts when they accumulate.
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				logger.Errorf("%s", info)
+				monitor.Errorf("%s", info)
 				x.isCorrupt.Store(true)
 			},
 			BackgroundError: func(err error) {
-				logger.Errorf("%v", err)
-				time.Sleep(backgroundErrorDelay)
+				monitor.fail(err)
+				time.Sleep(writeStallDelay) // Pebble retries at once until the worker closes it.
 			},
 		},
 	}
@@ -80,46 +84,89 @@ func (x *Index) newDatabaseOptions() *pebble.Options {
 	return options
 }
 
-func (x *Index) getIdentity() crypto.Hash {
-	chainID := x.config.Genesis.GetChainID()
-	return crypto.HashTagged("zuvaro/index/v1", append(append(codec.AppendBool([]byte{formatVersion}, x.IndexesEntries()), chainID[:]...), x.firms[:]...))
-}
-
-func (x *Index) openOrRecreateDatabase() error {
+func (x *Index) lockAndOpenDatabase() (err error) {
 	if err := (vfs.OS{}).CreateDirectory(x.config.Directory); err != nil {
 		return err
 	}
-	lock, err := vfs.OS{}.Lock(filepath.Join(x.config.Directory, "LOCK"))
-	if err != nil {
+	if x.lock, err = (vfs.OS{}).Lock(filepath.Join(x.config.Directory, "LOCK")); err != nil {
 		return err
 	}
-	x.lock, x.identity = lock, x.getIdentity()
-	if err = x.openDatabase(); err != nil {
-		err = x.recreateDatabase(err)
-	}
-	if err != nil {
-		return errors.Join(err, lock.Close())
+	if err := x.openOrRecreateDatabase(); err != nil {
+		return errors.Join(err, x.lock.Close())
 	}
 	return nil
 }
 
+// openOrRecreateDatabase discards a database that does not open, unless the disk is full.
+func (x *Index) openOrRecreateDatabase() error {
+	err := x.openDatabase()
+	if err == nil || isDiskFull(err) {
+		return err
+	}
+	return x.recreateDatabase(err)
+}
+
 func (x *Index) getDatabasePath() string { return filepath.Join(x.config.Directory, "pebble") }
 
+// removeEmptyLogs deletes the write-ahead logs that Pebble creates although they are disabled. It would
+// replay and flush them in Open, which retries a failing flush without end.
+func (x *Index) removeEmptyLogs() (err error) {
+	files, _ := os.ReadDir(x.getDatabasePath()) // pebble.Open creates a missing directory, and reports other errors.
+	for _, file := range files {
+		if filepath.Ext(file.Name()) == ".log" {
+			err = errors.Join(err, os.Remove(filepath.Join(x.getDatabasePath(), file.Name())))
+		}
+	}
+	return err
+}
+
 func (x *Index) openDatabase() error {
-	database, err := pebble.Open(x.getDatabasePath(), x.newDatabaseOptions())
+	if err := x.removeEmptyLogs(); err != nil {
+		return err
+	}
+	monitor := newDatabaseMonitor(x.config.Logger)
+	database, err := pebble.Open(x.getDatabasePath(), x.newDatabaseOptions(monitor))
 	if err != nil {
 		return err
 	}
-	heights, err := x.readIndexedHeights(database)
+	current, err := x.loadCoverage(database)
 	if err != nil {
 		return errors.Join(err, database.Close())
 	}
 	x.databaseMutex.Lock()
 	defer x.databaseMutex.Unlock()
-	x.database = database
-	x.setIndexedHeights(heights)
+	x.database, x.monitor = database, monitor
+	x.setCoverage(current)
 	x.updateFilterUse()
 	return nil
+}
+
+// repairDatabase replaces a database that is damaged, has failed or is closed.
+func (x *Index) repairDatabase() (isReplaced bool, err error) {
+	switch {
+	case x.isCorrupt.Load():
+		return true, x.recreateDatabase(errors.New("the database is damaged"))
+	case x.database == nil:
+		return true, x.openOrRecreateDatabase()
+	case x.monitor.getFailure() != nil:
+		_ = x.closeDatabase() // Its unflushed heights are indexed again.
+		return false, x.monitor.getFailure()
+	default:
+		return false, nil
+	}
+}
+
+// waitForWriteCapacity waits until flushes and compactions have caught up, or returns why they will not.
+func (x *Index) waitForWriteCapacity(ctx context.Context) error {
+	for {
+		metrics := x.database.Metrics()
+		if metrics.MemTable.Count < maxMemtables && metrics.Levels[0].Sublevels < maxSublevels {
+			return nil
+		}
+		if err := cmp.Or(wait.ForDelay(ctx, writeStallDelay), x.monitor.getFailure()); err != nil {
+			return err
+		}
+	}
 }
 
 // updateFilterUse stops lookups from using the Bloom filters of the last level once they outgrow the
@@ -127,22 +174,6 @@ func (x *Index) openDatabase() error {
 func (x *Index) updateFilterUse() {
 	tableBytes, err := x.database.EstimateDiskUsage([]byte{referenceTable}, []byte{referenceTable + 1})
 	x.usesLastLevelFilters.Store(err == nil && int64(tableBytes) <= maxTableBytesPerCacheByte*x.config.CacheBytes)
-}
-
-func (x *Index) readIndexedHeights(database *pebble.DB) (store.RangeSet, error) {
-	value, closer, err := database.Get([]byte{coverageTable})
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	defer closer.Close()
-	encodedHeights, hasIdentity := bytes.CutPrefix(value, x.identity[:])
-	if !hasIdentity {
-		return nil, errOtherIdentity
-	}
-	return codec.Decode(encodedHeights, store.ReadRangeSet)
 }
 
 func (x *Index) recreateDatabase(cause error) error {
@@ -155,36 +186,33 @@ func (x *Index) recreateDatabase(cause error) error {
 	return x.openDatabase()
 }
 
-func (x *Index) flushDatabase() error {
-	if x.database == nil || x.unflushedHeightCount == 0 {
+// flushAndCloseDatabase only logs a failure of the database, because that loses no more than progress.
+func (x *Index) flushAndCloseDatabase() error {
+	if x.database == nil {
 		return nil
 	}
-	return x.database.Flush()
+	flushed, err := x.database.AsyncFlush()
+	if err == nil {
+		select {
+		case <-flushed:
+		case <-x.monitor.failure.Done():
+		}
+	}
+	err = errors.Join(err, x.closeDatabase())
+	if failure := x.monitor.getFailure(); failure != nil {
+		x.config.Logger.Error("the index could not save its progress", "error", failure)
+		return nil
+	}
+	return err
 }
 
 func (x *Index) closeDatabase() error {
 	x.databaseMutex.Lock()
 	defer x.databaseMutex.Unlock()
-	x.setIndexedHeights(nil)
+	x.setCoverage(new(coverage))
 	database := x.database
 	if x.database = nil; database == nil {
 		return nil
 	}
 	return database.Close()
-}
-
-// databaseLogger adapts slog to pebble.Logger.
-type databaseLogger struct{ logger *slog.Logger }
-
-func (l databaseLogger) Infof(format string, arguments ...any) {
-	l.logger.Debug("index database", "detail", fmt.Sprintf(format, arguments...))
-}
-
-func (l databaseLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error("index database error", "detail", fmt.Sprintf(format, arguments...))
-}
-
-// Fatalf must not return: Pebble calls it when its state on disk is unknown.
-func (l databaseLogger) Fatalf(format string, arguments ...any) {
-	panic("index database: " + fmt.Sprintf(format, arguments...))
 }

@@ -32,7 +32,7 @@ func TestSumOfChangesEqualsAPlainSumAcrossBuckets(t *testing.T) {
 			{Kind: types.TransferOutcome, Status: types.StatusInsufficientFunds, Transfer: chaintest.NewTransfer(1, 2, 5, "failure")},
 		}
 		// The worker is idle, because the store is empty.
-		requireNoError(t, f.index.addHeight(&types.Header{Context: types.Context{Height: height}}, func(yield func(int, *types.Outcome) bool) {
+		requireNoError(t, f.index.addHeight(t.Context(), &types.Header{Context: types.Context{Height: height}}, func(yield func(int, *types.Outcome) bool) {
 			for index := range outcomes {
 				yield(index, &outcomes[index])
 			}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
@@ -24,14 +25,14 @@ import (
 const (
 	// commitQueueLength bounds the blocks that wait in memory. Others are read back from the store.
 	commitQueueLength = 4
-	// closeTimeout bounds the wait for a database whose writes stall, as they do on a full disk.
+	// closeTimeout bounds the wait for a disk that does not respond.
 	closeTimeout = 10 * time.Second
 )
 
 var (
 	// ErrFirmNotIndexed means that the firm is outside the Scope of this index.
 	ErrFirmNotIndexed = errors.New("this node does not index the firm")
-	// ErrUnavailable means that the index is closed or is being recreated.
+	// ErrUnavailable means that the index is closed, has failed or is being recreated.
 	ErrUnavailable = errors.New("the index is unavailable")
 )
 
@@ -41,25 +42,26 @@ type Config struct {
 	Directory string
 	Store     *store.Store
 	Genesis   *types.Genesis
-	// Scope selects the firms. A change of scope rebuilds the index.
+	// Scope selects the firms. An added firm is backfilled while the others stay available.
 	Scope Scope
 	// FindAccount, if set, adds the entries of the accounts of the selected firms, which statements need.
-	// It is chain.State.GetAccount. A change from or to nil rebuilds the index.
+	// It is chain.State.GetAccount. A change from or to nil rebuilds the index, as then does a change of scope.
 	FindAccount func(types.AccountID) (types.Account, bool)
 	// CacheBytes bounds the block cache, which is allocated as it is used. The default is DefaultCacheBytes.
 	CacheBytes int64
 	// Logger may be nil.
 	Logger *slog.Logger
+	// fileSystem, if set, replaces that of the operating system in tests.
+	fileSystem pebblevfs.FS
 }
 
 // Index is an open index. It is safe for concurrent use.
 type Index struct {
 	config Config
-	firms  firmSet
-	// identity is the hash of the format version, the chain ID and firms.
-	identity types.Hash
-	lock     io.Closer
-	commits  chan *chain.Result
+	// firms does not change after Open.
+	firms   *firmSet
+	lock    io.Closer
+	commits chan *chain.Result
 
 	stopWorker context.CancelFunc
 	workerDone chan struct{}
@@ -71,11 +73,12 @@ type Index struct {
 	// databaseMutex is held for reading during a lookup, and for writing to replace the database.
 	databaseMutex        sync.RWMutex
 	database             *pebble.DB
+	monitor              *databaseMonitor
 	usesLastLevelFilters atomic.Bool
 	lookupSlots          chan struct{}
 
 	coverageMutex   sync.Mutex
-	indexedHeights  store.RangeSet
+	coverage        *coverage
 	coverageChanged chan struct{}
 }
 
@@ -86,11 +89,10 @@ func Open(config Config) (*Index, error) {
 	}
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	x := &Index{
-		config: config, firms: config.Scope.getFirmSet(len(config.Genesis.Firms)),
-		lookupSlots: make(chan struct{}, maxConcurrentLookups),
-		commits:     make(chan *chain.Result, commitQueueLength), workerDone: make(chan struct{}), coverageChanged: make(chan struct{}),
+		config: config, lookupSlots: make(chan struct{}, maxConcurrentLookups),
+		commits: make(chan *chain.Result, commitQueueLength), workerDone: make(chan struct{}), coverageChanged: make(chan struct{}),
 	}
-	if err := x.openOrRecreateDatabase(); err != nil {
+	if err := x.lockAndOpenDatabase(); err != nil {
 		return nil, fmt.Errorf("open index %s: %w", config.Directory, err)
 	}
 	ctx, stopWorker := context.WithCancel(context.Background())
@@ -98,7 +100,7 @@ func Open(config Config) (*Index, error) {
 	go func() {
 		defer close(x.workerDone)
 		x.runWorker(ctx)
-		x.closeError = errors.Join(x.flushDatabase(), x.closeDatabase(), x.lock.Close())
+		x.closeError = errors.Join(x.flushAndCloseDatabase(), x.lock.Close())
 	}()
 	return x, nil
 }
@@ -125,15 +127,15 @@ func (x *Index) HandleCommit(result *chain.Result) {
 // IndexesFirm reports whether firm is in the index's scope.
 func (x *Index) IndexesFirm(firm types.FirmID) bool { return x.firms.contains(firm) }
 
-// GetCoverage returns the highest run of consecutive indexed heights, or the zero Range. It starts at
-// height 1 unless the index is being rebuilt or the store is being backfilled.
-func (x *Index) GetCoverage() store.Range { return x.getIndexedHeights().GetLastRange() }
+// GetCoverage returns the highest run of consecutive heights that are indexed for every firm, or the zero
+// Range. It starts at height 1 unless the index is being rebuilt, or the store or a firm is being backfilled.
+func (x *Index) GetCoverage() store.Range { return x.getCoverage().heights.GetLastRange() }
 
 // WaitUntilCovered waits until the coverage ends at height or above, or returns the error of ctx.
 func (x *Index) WaitUntilCovered(ctx context.Context, height types.Height) error {
 	for {
 		x.coverageMutex.Lock()
-		lastHeight, coverageChanged := x.indexedHeights.GetLastRange().Last, x.coverageChanged
+		lastHeight, coverageChanged := x.coverage.heights.GetLastRange().Last, x.coverageChanged
 		x.coverageMutex.Unlock()
 		if lastHeight >= height {
 			return nil
@@ -148,17 +150,16 @@ func (x *Index) WaitUntilCovered(ctx context.Context, height types.Height) error
 	}
 }
 
-// getIndexedHeights returns a set that is never modified.
-func (x *Index) getIndexedHeights() store.RangeSet {
+func (x *Index) getCoverage() *coverage {
 	x.coverageMutex.Lock()
 	defer x.coverageMutex.Unlock()
-	return x.indexedHeights
+	return x.coverage
 }
 
-func (x *Index) setIndexedHeights(heights store.RangeSet) {
+func (x *Index) setCoverage(current *coverage) {
 	x.coverageMutex.Lock()
 	defer x.coverageMutex.Unlock()
-	x.indexedHeights = heights
+	x.coverage = current
 	close(x.coverageChanged)
 	x.coverageChanged = make(chan struct{})
 }
@@ -168,7 +169,7 @@ func (x *Index) readFirm(firm types.FirmID, options *pebble.IterOptions, read fu
 	return x.useDatabase(firm, func() error { return x.readKeys(options, read) })
 }
 
-// useDatabase calls read while the database cannot be replaced, and returns the coverage before the call.
+// useDatabase calls read while the database cannot be replaced, and returns the firm's coverage before the call.
 func (x *Index) useDatabase(firm types.FirmID, read func() error) (store.Range, error) {
 	if !x.IndexesFirm(firm) {
 		return store.Range{}, fmt.Errorf("firm %d: %w", firm, ErrFirmNotIndexed)
@@ -178,11 +179,11 @@ func (x *Index) useDatabase(firm types.FirmID, read func() error) (store.Range, 
 	if x.database == nil {
 		return store.Range{}, ErrUnavailable
 	}
-	coverage := x.GetCoverage()
-	if err := read(); err != nil {
+	covered := x.getCoverage().getFirmHeights(firm).GetLastRange()
+	if err := cmp.Or(read(), x.monitor.getFailure()); err != nil {
 		return store.Range{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
-	return coverage, nil
+	return covered, nil
 }
 
 // readKeys must be called within useDatabase.

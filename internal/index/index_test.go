@@ -166,8 +166,8 @@ func TestCoverageFollowsBackfill(t *testing.T) {
 	f.requireComplete()
 }
 
-func TestChangeOfScopeRebuilds(t *testing.T) {
-	f := newFixture(t, Scope{NodeFirm: new(types.FirmID(2))})
+func TestFirmOutsideTheScopeIsRefusedAndTheDirectoryIsLocked(t *testing.T) {
+	f := newFixture(t, Scope{ExtraFirms: []types.FirmID{0, 2}})
 	f.commitHeights(10)
 	f.requireComplete()
 	if _, _, err := f.index.FindReferences(t.Context(), 3, nil); !errors.Is(err, ErrFirmNotIndexed) || !f.index.IndexesFirm(0) {
@@ -176,8 +176,6 @@ func TestChangeOfScopeRebuilds(t *testing.T) {
 	if _, err := Open(f.config); err == nil {
 		t.Fatal("the directory was opened twice")
 	}
-	f.reopenIndex(func() { f.config.Scope.ExtraFirms = []types.FirmID{3} })
-	f.requireComplete()
 }
 
 func TestDamagedDatabaseIsRebuiltWithoutAWrongAnswer(t *testing.T) {

@@ -83,10 +83,10 @@ type usedReference struct {
 }
 
 // addReferences adds keys in ascending order, so that memtable inserts reuse their skiplist position.
-func (x *Index) addReferences(batch *pebble.Batch, height types.Height, outcomes iter.Seq2[int, *types.Outcome]) error {
+func addReferences(batch *pebble.Batch, height types.Height, outcomes iter.Seq2[int, *types.Outcome], isSelected func(types.FirmID) bool) error {
 	var used []usedReference
 	for index, outcome := range outcomes {
-		if x.firms.contains(outcome.Firm) && outcome.Status.UsesReference() && outcome.GetReference() != "" {
+		if isSelected(outcome.Firm) && outcome.Status.UsesReference() && outcome.GetReference() != "" {
 			used = append(used, usedReference{reference: outcome.GetReference(), index: uint32(index), firm: outcome.Firm})
 		}
 	}

@@ -10,26 +10,51 @@ import (
 // Scope selects the firms that a node indexes.
 type Scope struct {
 	AllFirms bool
-	// NodeFirm, if set, operates the node, which then indexes what types.GetIndexingFirms assigns to it.
-	NodeFirm *types.FirmID
+	// Node, if set, adds the firms that are assigned to it. It also keeps each firm that its database already
+	// has and that is assigned to another node of its operator, because clients may rely on that copy.
+	Node *types.IndexNode
 	// ExtraFirms are indexed in addition.
 	ExtraFirms []types.FirmID
 }
 
-const firmIDCount = math.MaxUint16 + 1
+const (
+	firmIDCount = math.MaxUint16 + 1
+	// A database without a scope record has the firms for which its operator is among the first
+	// legacyIndexingFirmCount of types.GetIndexingFirms.
+	legacyIndexingFirmCount = 3
+)
 
 // firmSet is a bitmap of every possible firm ID, so that the admission of a firm does not change it.
 type firmSet [firmIDCount / 8]byte
 
 func (s *firmSet) contains(firm types.FirmID) bool { return types.Bitmap(s[:]).Contains(int(firm)) }
 
-func (s Scope) getFirmSet(genesisFirmCount int) (firms firmSet) {
+func selectFirms(isSelected func(types.FirmID) bool) (firms firmSet) {
 	for id := range firmIDCount {
-		firm := types.FirmID(id)
-		if s.AllFirms || slices.Contains(s.ExtraFirms, firm) ||
-			(s.NodeFirm != nil && slices.Contains(types.GetIndexingFirms(firm, genesisFirmCount), *s.NodeFirm)) {
+		if isSelected(types.FirmID(id)) {
 			types.Bitmap(firms[:]).Add(id)
 		}
 	}
 	return firms
+}
+
+// getFirmSet returns the firms to index in a database that has storedFirms.
+func (s Scope) getFirmSet(genesisFirmCount int, storedFirms *firmSet) firmSet {
+	return s.addConfiguredFirms(func(firm types.FirmID) bool {
+		return s.Node.IsAssigned(firm, genesisFirmCount) ||
+			(storedFirms.contains(firm) && slices.Contains(types.GetIndexingFirms(firm, genesisFirmCount), s.Node.Firm))
+	})
+}
+
+func (s Scope) getLegacyFirmSet(genesisFirmCount int) firmSet {
+	return s.addConfiguredFirms(func(firm types.FirmID) bool {
+		position := slices.Index(types.GetIndexingFirms(firm, genesisFirmCount), s.Node.Firm)
+		return position >= 0 && position < legacyIndexingFirmCount
+	})
+}
+
+func (s Scope) addConfiguredFirms(isOnNode func(types.FirmID) bool) firmSet {
+	return selectFirms(func(firm types.FirmID) bool {
+		return s.AllFirms || slices.Contains(s.ExtraFirms, firm) || (s.Node != nil && isOnNode(firm))
+	})
 }

@@ -1,11 +1,10 @@
 package index
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,8 +17,12 @@ import (
 const (
 	// idleInterval is the delay before the worker retries after an error or notices a backfilled height.
 	idleInterval = 500 * time.Millisecond
-	// flushIntervalHeights bounds the heights that are indexed again after a crash.
-	flushIntervalHeights     = 256
+	// The flush interval bounds the heights that are indexed again after a crash. Within these limits it is half
+	// of the reference window, so that the state remembers the lost references and checks need not wait.
+	minFlushIntervalHeights = 16
+	maxFlushIntervalHeights = 256
+	// A gap of up to maxAscendingHeights is filled upwards, which keeps the coverage contiguous from height 1.
+	maxAscendingHeights      = 2 * maxFlushIntervalHeights
 	sizeCheckIntervalHeights = 16
 )
 
@@ -43,28 +46,48 @@ func (x *Index) runWorker(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case result := <-x.commits:
-			height := result.Block.GetHeight()
-			err = x.addHeight(&result.Block.Header, result.Results.GetOutcomes())
-			isBehind = x.GetCoverage().First != 1 || x.config.Store.GetTip() > height+1
+			if height := result.Block.GetHeight(); !x.followsShortGap(height) {
+				err = x.addHeight(ctx, &result.Block.Header, result.Results.GetOutcomes())
+			}
+			isBehind = x.findNextHeight() != 0
 		case <-catchUp:
-			isBehind, err = x.addNextStoredHeight()
+			isBehind, err = x.addNextStoredHeight(ctx)
 		}
-		if x.isCorrupt.Load() || x.database == nil {
-			err = x.recreateDatabase(errors.New("the database is damaged"))
-			isBehind = true
+		if isReplaced, repairErr := x.repairDatabase(); isReplaced || repairErr != nil {
+			isBehind, err = true, repairErr
 		}
-		if err != nil {
+		if err != nil && ctx.Err() == nil {
 			isBehind = false
 			x.config.Logger.Error("indexing failed and will be retried", "error", err)
 		}
 	}
 }
 
-// addNextStoredHeight takes the highest height that is stored but not indexed, so that the coverage
-// grows downwards from the tip.
-func (x *Index) addNextStoredHeight() (isAdded bool, err error) {
-	height := x.config.Store.GetFullHistory().GetRanges().Subtract(x.getIndexedHeights()).GetLastRange().Last
-	if height == 0 {
+// findLastGap returns the highest run of heights that the store has and heights lacks, or the zero Range.
+func (x *Index) findLastGap(heights store.RangeSet) store.Range {
+	return x.config.Store.GetFullHistory().GetRanges().Subtract(heights).GetLastRange()
+}
+
+// followsShortGap reports whether indexing height now would split the coverage, as after a crash.
+func (x *Index) followsShortGap(height types.Height) bool {
+	gap := x.findLastGap(x.getCoverage().earlierHeights)
+	return gap.Contains(height-1) && height > 1 && gap.Last-gap.First < maxAscendingHeights
+}
+
+// findNextHeight returns the stored height to index next, or 0. A long gap is filled downwards, so that
+// recent heights come first.
+func (x *Index) findNextHeight() types.Height {
+	current := x.getCoverage()
+	gap := cmp.Or(x.findLastGap(current.earlierHeights), x.findLastGap(current.heights))
+	if gap.Last-gap.First < maxAscendingHeights {
+		return gap.First
+	}
+	return gap.Last
+}
+
+func (x *Index) addNextStoredHeight(ctx context.Context) (isAdded bool, err error) {
+	height := x.findNextHeight()
+	if height == 0 || x.database == nil {
 		return false, nil
 	}
 	committed, err := x.config.Store.GetFullHistory().ReadCommitted(height)
@@ -75,25 +98,30 @@ func (x *Index) addNextStoredHeight() (isAdded bool, err error) {
 	if err != nil {
 		return false, fmt.Errorf("decode results of height %d: %w", height, err)
 	}
-	return true, x.addHeight(&committed.Header, results.GetOutcomes())
+	return true, x.addHeight(ctx, &committed.Header, results.GetOutcomes())
 }
 
 // addHeight writes the keys of one height and the new coverage in one atomic batch.
-func (x *Index) addHeight(header *types.Header, outcomes iter.Seq2[int, *types.Outcome]) error {
-	height := header.Context.Height
-	heights := slices.Clone(x.getIndexedHeights())
-	if x.database == nil || heights.Contains(height) {
+func (x *Index) addHeight(ctx context.Context, header *types.Header, outcomes iter.Seq2[int, *types.Outcome]) error {
+	height, previous := header.Context.Height, x.getCoverage()
+	if x.database == nil || previous.heights.Contains(height) {
 		return nil
 	}
-	heights.AddRange(store.Range{First: height, Last: height})
-	batch := x.database.NewBatch()
+	if err := x.waitForWriteCapacity(ctx); err != nil {
+		return err
+	}
+	lacksFirm := x.firms.contains
+	if previous.earlierHeights.Contains(height) {
+		lacksFirm = func(firm types.FirmID) bool { return x.firms.contains(firm) && !previous.earlierFirms.contains(firm) }
+	}
+	current, batch := previous.withHeight(height), x.database.NewBatch()
 	defer batch.Close()
-	err := x.addReferences(batch, height, outcomes)
+	err := addReferences(batch, height, outcomes, lacksFirm)
 	if err == nil && x.IndexesEntries() {
 		err = x.addEntries(batch, header, outcomes)
 	}
 	if err == nil {
-		err = batch.Set([]byte{coverageTable}, heights.AppendTo(x.identity[:]), nil)
+		err = batch.Set([]byte{coverageTable}, current.encodeHeights(), nil)
 	}
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
@@ -101,11 +129,11 @@ func (x *Index) addHeight(header *types.Header, outcomes iter.Seq2[int, *types.O
 	if err != nil {
 		return fmt.Errorf("index height %d: %w", height, err)
 	}
-	x.setIndexedHeights(heights)
+	x.setCoverage(current)
 	if x.unflushedHeightCount++; x.unflushedHeightCount%sizeCheckIntervalHeights == 0 {
 		x.updateFilterUse()
 	}
-	if x.unflushedHeightCount >= flushIntervalHeights {
+	if x.unflushedHeightCount >= min(max(int(x.config.Genesis.Parameters.ReferenceWindow/2), minFlushIntervalHeights), maxFlushIntervalHeights) {
 		x.unflushedHeightCount = 0
 		_, err = x.database.AsyncFlush()
 	}

@@ -1,0 +1,59 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+var errWritesStopped = errors.New("writes are stopped after an error of the database")
+
+// databaseMonitor is the pebble.Logger of one open database, and records its first failure. From then on it
+// rejects every change of the files, so that they stay as after a crash, and the worker opens them again.
+type databaseMonitor struct {
+	logger *slog.Logger
+	// failure ends with the first error as its cause.
+	failure context.Context
+	fail    context.CancelCauseFunc
+}
+
+func newDatabaseMonitor(logger *slog.Logger) *databaseMonitor {
+	failure, fail := context.WithCancelCause(context.Background())
+	return &databaseMonitor{logger: logger, failure: failure, fail: fail}
+}
+
+func (m *databaseMonitor) getFailure() error { return context.Cause(m.failure) }
+
+// checkOperation lets syncs pass: they change no content, and Pebble panics if that of a directory fails.
+func (m *databaseMonitor) checkOperation(operation errorfs.Op) error {
+	switch operation.Kind {
+	case errorfs.OpFileSync, errorfs.OpFileClose:
+	default:
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && m.getFailure() != nil {
+			return errWritesStopped
+		}
+	}
+	return nil
+}
+
+func (m *databaseMonitor) Infof(format string, arguments ...any) {
+	m.logger.Debug("index database", "detail", fmt.Sprintf(format, arguments...))
+}
+
+func (m *databaseMonitor) Errorf(format string, arguments ...any) {
+	m.logger.Error("index database error", "detail", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf is called when a write of the manifest fails. Pebble then returns the error and leaves its
+// state in memory undefined, which is harmless once nothing reads or writes through it.
+func (m *databaseMonitor) Fatalf(format string, arguments ...any) {
+	m.fail(fmt.Errorf(format, arguments...))
+}
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
