@@ -45,14 +45,25 @@ fourth was caught only by accident. In one script the isolated old set was itsel
 certificates of fence answers turned out to be redundant with catch-up, so its script now observes the message itself. The 300 random
 seeds of `go test` alone miss most fence mutants, which is why the scripts exist.
 
-## An attempt at a million seeds
+## The first million seeds
 
-At commit `3c8846d`, ten processes each took 100,000 of the seeds 1 to 1,000,000. Three finished in 5 to 7 minutes. The other
-seven slowed down tenfold, and their memory grew until several were killed at 32 GB; the cause is not known. About 756,000 seeds
-ran, and three failed.
+At commit `3c8846d`, about 756,000 of the seeds 1 to 1,000,000 ran. Three failed, and seven of ten processes slowed down tenfold
+and grew to 32 GB. The first guess was a leak, but the live heap was 1.7 MB after 100 seeds and after 600. Rerunning 100,001 to
+280,000 in processes of 500 seeds each, with a stack dump of the slow ones, explained all of it. None of the four causes let two
+blocks commit or named an honest validator.
 
-- Seed 700156: a validator that had signed at (4, 0) was rolled back, fenced at (3, 1), and voted at (3, 4). It had never signed
-  there, and the fence permits it. `checkFence` refuses any position below the highest one signed before a restart, which is
-  stricter than the protocol. The check is unchanged, so the seed still fails.
-- One seed from 100,001 to 200,000 and one from 200,001 to about 270,000 failed. Their numbers and messages were not saved, so
-  they are unexplained.
+| Seeds | Cause | Change |
+|---|---|---|
+| 174685, 230298, 270522 never ended | A convicted validator with over 2/3 of the power never proposes. With no proposer reachable it timed out early, its own timeout was a certificate, and one task passed through millions of rounds. The effects filled the memory, and the garbage collector then slowed the other workers | Such a validator awaits the timer. A batch reports a seed that runs for 3 minutes |
+| 185179: no commit in 20 s | After power losses, the only holder of a polka's block was a locked validator with 5% of the power that had not signed the polka. Proposers asked only the signers, then built blocks that the locked validators refused. Only the holder's own turn to propose would have ended it | The proposer also asks those who report the lock, once the signers have been asked |
+| 257890: a position was sent before it was durable | A corrupted record lay among the last of a sealed segment, whose successor was torn. Recovery removed the successor, which was the proof that the segment had been synced, and did not sync its own mark. After one more power loss, the damage would have looked like a torn tail, and the later records, with the signer record, would have been dropped without a report | Recovery syncs the mark if it found damage |
+| 700156: a vote below an earlier one | The check was wrong. The validator alone had seen the commit of height 3, voted at (4, 0), and was rolled back. Its fence at (3, 1) bars (3, 2) and (4, 0), and it voted at (3, 4), as the protocol allows | The check compares with each earlier vote and has exactly this exception. All 11 fence mutants are still caught |
+
+With these changes alone, all six seeds pass. Each cause has a scripted test; the three for the product fail without their fix.
+
+Rejected: asking all validators in turn for a block, which takes minutes with 200; and removing the torn segment only after the
+mark is synced, because a torn mark in a segment that is not the last would count as damage. A power loss between the removal and
+the sync therefore still drops those records. That needs a corrupted disk, and the restart fence treats it as a rollback.
+
+**Cost of a seed.** 33 ms and 11 MB of allocations. Ed25519 takes 22%, allocation 21%, and no other part over 10%, so there is no
+cheap large gain. A model of Ed25519 would need a seam in production code.
