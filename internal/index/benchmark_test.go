@@ -48,7 +48,7 @@ func BenchmarkReferences(b *testing.B) {
 			x := f.index
 			startCPU, _ := getProcessUsage(b)
 			for height := range *referenceCount / referencesPerHeight {
-				requireNoError(b, addDrawnHeight(x, types.Height(height+1), referencesPerHeight, drawReference))
+				requireNoError(b, addDrawnHeight(b.Context(), x, types.Height(height+1), referencesPerHeight, drawReference))
 			}
 			for metrics := x.database.Metrics(); metrics.Compact.NumInProgress+metrics.Flush.NumInProgress > 0; metrics = x.database.Metrics() {
 				time.Sleep(100 * time.Millisecond)
@@ -109,7 +109,7 @@ func BenchmarkOverload(b *testing.B) {
 			missCount.Store(0)
 			startCPU, _ = getProcessUsage(b)
 		}
-		requireNoError(b, addDrawnHeight(x, height+1, referencesPerHeight, drawReference))
+		requireNoError(b, addDrawnHeight(b.Context(), x, height+1, referencesPerHeight, drawReference))
 	}
 	endCPU, maxRSS := getProcessUsage(b)
 	b.ReportMetric(float64(endCPU-startCPU)/float64(missCount.Load()), "cpu-ns/miss")
@@ -118,8 +118,8 @@ func BenchmarkOverload(b *testing.B) {
 	callers.Wait()
 }
 
-func addDrawnHeight(x *Index, height types.Height, count int, drawReference func() string) error {
-	return x.addHeight(context.Background(), &types.Header{Context: types.Context{Height: height}}, func(yield func(int, *types.Outcome) bool) {
+func addDrawnHeight(ctx context.Context, x *Index, height types.Height, count int, drawReference func() string) error {
+	return x.addHeight(ctx, &types.Header{Context: types.Context{Height: height}}, func(yield func(int, *types.Outcome) bool) {
 		outcome := types.Outcome{Kind: types.TransferOutcome, Status: types.StatusSettled}
 		for index := range count {
 			if outcome.Transfer.Reference = drawReference(); !yield(index, &outcome) {

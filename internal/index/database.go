@@ -43,10 +43,11 @@ const (
 	// maxTableBytesPerCacheByte is the ratio up to which the filters, which are at most a twentieth of
 	// the reference table, leave room in the cache for other blocks.
 	maxTableBytesPerCacheByte = 16
-	// The worker waits at maxMemtables memtables or maxSublevels sublevels of L0, and checks again after writeStallDelay.
-	maxMemtables    = 3
-	maxSublevels    = 100
-	writeStallDelay = 10 * time.Millisecond
+	// The worker waits beyond maxMemtableBytes or at maxSublevels sublevels of L0, and checks again after writeStallDelay.
+	// Pebble starts a flush by size, so a limit on the number of memtables could wait for none.
+	maxMemtableBytes = 2 * memtableBytes
+	maxSublevels     = 100
+	writeStallDelay  = 10 * time.Millisecond
 )
 
 // newDatabaseOptions disables the write-ahead log: the store is that log. Each batch carries the
@@ -160,7 +161,7 @@ func (x *Index) repairDatabase() (isReplaced bool, err error) {
 func (x *Index) waitForWriteCapacity(ctx context.Context) error {
 	for {
 		metrics := x.database.Metrics()
-		if metrics.MemTable.Count < maxMemtables && metrics.Levels[0].Sublevels < maxSublevels {
+		if metrics.MemTable.Size <= maxMemtableBytes && metrics.Levels[0].Sublevels < maxSublevels {
 			return nil
 		}
 		if err := cmp.Or(wait.ForDelay(ctx, writeStallDelay), x.monitor.getFailure()); err != nil {

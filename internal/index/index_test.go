@@ -244,3 +244,12 @@ func TestLookupBeyondTheConcurrencyLimitWaitsUntilItIsCanceled(t *testing.T) {
 	f.commitHeights(10)
 	f.requireComplete()
 }
+
+func TestWritesContinueWhileMemtablesGrowAndFlush(t *testing.T) {
+	x, referenceCount := newFixture(t, Scope{AllFirms: true}).index, 0
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for height := range types.Height(10) {
+		requireNoError(t, addDrawnHeight(ctx, x, height+1, 20_000, func() string { referenceCount++; return fmt.Sprintf("%064d", referenceCount) }))
+	}
+}
