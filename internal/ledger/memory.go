@@ -61,8 +61,8 @@ func resetBuffer[T any](buffer []T, count int) []T {
 	return allocateArray[T](0, count+count/2)
 }
 
-// keepLoaded stops the compiler from removing the loads that produced its argument. Go has no
-// prefetch instruction, but the cache misses of a loop of independent loads overlap in the same way.
+// keepLoaded stops the compiler from removing the loads that produced its argument. The cache misses
+// of a loop of independent loads overlap; prefetch instructions were slower (journal/ledger-state.md).
 //
 //go:noinline
 func keepLoaded(uint32) {}

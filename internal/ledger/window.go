@@ -93,6 +93,9 @@ func countEntries(heights []heightEntries) (entryCount int) {
 	return entryCount
 }
 
+// maxPendingSequence is the sequence number above which a commit lowers all of them, before they overflow.
+const maxPendingSequence = math.MaxUint32 / 4 * 3
+
 // referenceWindow holds the keys used in the last heights, with their positions.
 //
 // An execution inserts each key into the table while its bucket is in the cache, so that a commit inserts
@@ -198,7 +201,7 @@ func (w *referenceWindow) installHeights(heights []heightEntries, overlay *windo
 	w.sequences[len(w.sequences)-1] += uint32(w.pendingCount)
 	w.heights, w.sequences, w.pendingCount = heights, w.sequences[len(w.sequences)-len(heights)-1:], 0
 	w.table.shrinkSegments(max(w.getUsedSlotCount()*9/8, w.minCapacity), w.sequences[0])
-	if offset := w.sequences[0] - 1; offset > math.MaxUint32/2 {
+	if offset := w.sequences[0] - 1; w.getPendingSequence() > maxPendingSequence {
 		w.table.lowerSequences(offset)
 		for index := range w.sequences {
 			w.sequences[index] -= offset
@@ -212,6 +215,8 @@ type windowOverlay struct {
 	entries entryList
 	// generation is that of the table in which entries have slots.
 	generation uint64
+	// hashes is scratch space for prefetchKeys.
+	hashes []uint64
 }
 
 // lockTable gives the caller the exclusive use of the table, with room for count more keys.
@@ -246,7 +251,7 @@ func (o *windowOverlay) unlockTable() { o.base.mutex.Unlock() }
 func (o *windowOverlay) prefetchKeys(batches []*types.Batch, referenceHashes []types.Hash) {
 	o.lockTable(0)
 	defer o.unlockTable()
-	hashes := make([]uint64, 0, 2*prefetchRowCount)
+	hashes := o.hashes[:0]
 	for _, batch := range batches {
 		hashes = append(hashes, getHashKey(&batch.ID).getTableHash())
 	}
@@ -254,6 +259,7 @@ func (o *windowOverlay) prefetchKeys(batches []*types.Batch, referenceHashes []t
 		hashes = append(hashes, getHashKey(&referenceHashes[index]).getTableHash())
 	}
 	o.base.table.prefetchBuckets(hashes, o.base.sequences[0])
+	o.hashes = hashes
 }
 
 // isUsed reports whether this block or the window has used key. The table must be locked.

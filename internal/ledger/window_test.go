@@ -57,7 +57,7 @@ func TestWindowSurvivesBurstsRivalExecutionsAndSequenceOverflow(t *testing.T) {
 			keyCount = 0
 		}
 		if height == 140 { // The table has many segments, and its next sequence numbers cross the limit for lowering them.
-			raiseSequences(window, math.MaxUint32/2-window.sequences[0])
+			raiseSequences(window, maxPendingSequence-window.getPendingSequence())
 		}
 		keys, rivalKeys := drawKeys(random, keyCount), drawKeys(random, random.IntN(200))
 		overlay, rival := &windowOverlay{base: window}, &windowOverlay{base: window}
