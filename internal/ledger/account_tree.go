@@ -84,7 +84,7 @@ func acquireTreeWorker() *treeWorker {
 }
 
 func releaseTreeWorker(worker *treeWorker) {
-	worker.indexes, worker.hashes, worker.levels = worker.indexes[:0], worker.hashes[:0], slices.Delete(worker.levels, 0, len(worker.levels))
+	worker.levels = slices.Delete(worker.levels, 0, len(worker.levels))
 	select {
 	case idleTreeWorkers <- worker:
 	default:
@@ -113,6 +113,7 @@ func (t *accountTree) computeUpdate(changes []changedAccount, accountCount int, 
 	var waitGroup sync.WaitGroup
 	for partIndex, part := range parts {
 		worker := acquireTreeWorker()
+		worker.reserveNodes(part, splitLevel)
 		update.workers = append(update.workers, worker)
 		hashPart := func() { update.hashLevels(worker, update.hashLeaves(worker, part), splitLevel) }
 		if partIndex < len(parts)-1 {
@@ -151,12 +152,18 @@ func splitChanges(changes []changedAccount, splitLevel int) (parts [][]changedAc
 	return parts
 }
 
-// allocateNodes returns empty nodes with room for capacity. Earlier nodes stay valid.
-func (w *treeWorker) allocateNodes(level, capacity int) changedNodes {
-	if capacity > cap(w.hashes)-len(w.hashes) {
-		size := 2*cap(w.hashes) + capacity
-		w.indexes, w.hashes = make([]uint32, 0, size), make([]types.Hash, 0, size)
+// reserveNodes empties the buffers, with room for the ancestors of changes up to splitLevel and for all
+// changed nodes above it, of which there are at most 127 and one more for each level.
+func (w *treeWorker) reserveNodes(changes []changedAccount, splitLevel int) {
+	count := 127 + 32
+	for level := range splitLevel + 1 {
+		count += min(len(changes), int(changes[len(changes)-1].index>>(level+1)-changes[0].index>>(level+1))+1)
 	}
+	w.indexes, w.hashes = resetBuffer(w.indexes, count), resetBuffer(w.hashes, count)
+}
+
+// startNodes returns empty nodes in the unused part of the buffers.
+func (w *treeWorker) startNodes(level int) changedNodes {
 	return changedNodes{level: level, indexes: w.indexes[len(w.indexes):], hashes: w.hashes[len(w.hashes):]}
 }
 
@@ -178,7 +185,7 @@ func (n *changedNodes) hashRun(children []types.Hash, childWidth int) {
 
 // hashLeaves computes the changed nodes of level 0.
 func (u *treeUpdate) hashLeaves(worker *treeWorker, changes []changedAccount) changedNodes {
-	nodes := worker.allocateNodes(0, len(changes))
+	nodes := worker.startNodes(0)
 	records := u.tree.table.records
 	for len(changes) > 0 {
 		var loaded uint32
@@ -220,7 +227,7 @@ func (u *treeUpdate) hashLevels(worker *treeWorker, children changedNodes, lastL
 		if children.level < len(u.tree.levels) {
 			stored = u.tree.levels[children.level]
 		}
-		parents := worker.allocateNodes(children.level+1, len(children.indexes))
+		parents := worker.startNodes(children.level + 1)
 		for next := 0; next < len(children.indexes); {
 			prefetchSiblings(stored, children.indexes[next:min(next+hashRunLength, len(children.indexes))])
 			for count := 0; count < 2*hashRunLength && next < len(children.indexes); count += 2 {
