@@ -10,10 +10,13 @@ const (
 	bucketSlotCount = 10
 	// segmentBucketCount makes a segment 12 MiB, most of which is aligned for huge pages.
 	segmentBucketCount = 3 << 16
-	// A doubling of the table starts when minSplitPercent of the slots are used. It ends before
-	// maxSplitPercent of the slots of any segment are.
-	minSplitPercent, maxSplitPercent = 55, 75
+	// A doubling of the table starts at a load of splitPercent, and ends before the load of any segment
+	// has risen by splitSpanPercent more.
+	minSplitPercent, maxSplitPercent, splitSpanPercent = 52, 64, 16
 )
+
+// splitPercent differs between processes, so that validators do not take their page faults at the same height.
+var splitPercent = minSplitPercent + int(tableSeeds[0]%(maxSplitPercent-minSplitPercent+1))
 
 // windowBucket fills one cache line. A slot names an entry by its sequence number and is free once
 // that entry has expired, so expiry never touches the table.
@@ -133,7 +136,7 @@ func (t *windowTable) insertEntries(entries entryList, firstSequence, oldestSequ
 // computeCapacity returns the capacity of segmentCount segments of segmentLength buckets.
 func computeCapacity(segmentCount, segmentLength int) int {
 	base := roundDownToPowerOfTwo(segmentCount)
-	return segmentLength * bucketSlotCount * (base*minSplitPercent + (segmentCount-base)*(maxSplitPercent-minSplitPercent)) / 100
+	return segmentLength * bucketSlotCount * (base*splitPercent + (segmentCount-base)*splitSpanPercent) / 100
 }
 
 func (t *windowTable) setSegments(segments [][]windowBucket) {
