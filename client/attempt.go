@@ -74,9 +74,13 @@ func (c *Client) receiveResults(ctx context.Context, a *attempt, report func([]b
 		return err
 	}
 	defer stream.Close()
-	blocks := confirmedBlocks{}
+	// A result refers to its batch's block, and to the block of each row's first use.
+	blocks, maxBlockCount := confirmedBlocks{}, 0
+	for _, batch := range a.batches {
+		maxBlockCount += 1 + batch.rowCount
+	}
 	for messageCount := 0; stream.Receive(); messageCount++ {
-		if messageCount > len(a.batches)+1 || len(blocks)+len(stream.Msg().GetBlocks()) > 2*len(a.batches) {
+		if messageCount > len(a.batches)+1 || len(blocks)+len(stream.Msg().GetBlocks()) > maxBlockCount {
 			return fmt.Errorf("%w: more messages or blocks than %d batches need", verify.ErrInvalid, len(a.batches))
 		}
 		if err := blocks.addBlocks(ctx, c.chain, a.node, stream.Msg().GetBlocks()); err != nil {

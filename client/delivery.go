@@ -22,6 +22,8 @@ const (
 	// maxUnansweredAttempts makes a backlog wait in the client. In an entry node's queue it would exceed the
 	// hedge delay and be sent again.
 	maxUnansweredAttempts = 32
+	// maxAnswerDelay bounds the wait for a first answer, which the stalls of an outage would otherwise raise to a minute.
+	maxAnswerDelay = 2 * maxHedgeDelay
 	// signatureCheckTime is the time allowed to an entry node for each batch of a request.
 	signatureCheckTime = 100 * time.Microsecond
 )
@@ -36,9 +38,10 @@ type delivery struct {
 	events       chan attemptEvent
 	// previousNodes holds each node that has had an attempt once, the latest last.
 	previousNodes []*node
-	// stallCount makes each further attempt wait longer, so that resends do not feed an overload.
-	stallCount int
-	lastErr    error
+	// stallCount makes each further attempt wait longer for an answer, so that resends do not feed an overload.
+	// overdueCount of the stalls were blocks without the batches, and do the same for the wait in blocks.
+	stallCount, overdueCount int
+	lastErr                  error
 	// rechecks collects entries for another reference check.
 	rechecks []*entry
 }
@@ -96,15 +99,11 @@ func (d *delivery) sendBatches(due []*outgoingBatch) {
 	}
 	entryNode := d.pool.selectEntryNode(d.previousNodes)
 	d.recordLatestNode(entryNode)
-	// The first resend is not slowed down: two nodes of one machine fail together.
-	slowdown := min(max(d.stallCount-1, 0), 5)
+	answerDelay := (d.pool.getHedgeDelay() + time.Duration(len(due))*signatureCheckTime) << getSlowdown(d.stallCount)
 	ctx, cancel := context.WithCancel(d.lifetime)
-	a := &attempt{
-		node: entryNode, batches: due, cancel: cancel, startTime: now,
-		answerTime: now.Add((d.pool.getHedgeDelay() + time.Duration(len(due))*signatureCheckTime) << slowdown),
-	}
+	a := &attempt{node: entryNode, batches: due, cancel: cancel, startTime: now, answerTime: now.Add(min(answerDelay, max(maxAnswerDelay, d.options.HedgeDelay)))}
 	if verifiedHeight > 0 {
-		a.overdueHeight = verifiedHeight + overdueBlockCount<<slowdown
+		a.overdueHeight = verifiedHeight + overdueBlockCount<<getSlowdown(d.overdueCount)
 	}
 	for _, batch := range due {
 		batch.attempt = a
@@ -112,6 +111,9 @@ func (d *delivery) sendBatches(due []*outgoingBatch) {
 	d.attempts = append(d.attempts, a)
 	go d.runAttempt(ctx, a, d.events)
 }
+
+// getSlowdown returns how often a wait is doubled. The first resend is not slowed down: two nodes of one machine fail together.
+func getSlowdown(stallCount int) int { return min(max(stallCount-1, 0), 5) }
 
 func (d *delivery) recordLatestNode(n *node) {
 	d.previousNodes = append(excludeNodes(d.previousNodes, []*node{n}), n)
@@ -229,7 +231,9 @@ func (d *delivery) abandonStalledAttempts() {
 		// Leaving a node that is down helps only if another one is up.
 		isDown := !a.isAbandoned && !a.node.isHealthy() && (isDue || d.stallCount == 0) && len(d.pool.getEntryNodes()) > 0
 		if !a.isAbandoned && (isOverdue || isSilent || isDown) {
-			d.abandonAttempt(a, isSilent)
+			if d.abandonAttempt(a, isSilent); isOverdue {
+				d.overdueCount++
+			}
 		}
 	}
 	for d.countAbandonedAttempts() > maxAbandonedAttempts {

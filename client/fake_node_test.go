@@ -147,6 +147,10 @@ func (n *fakeNode) takeResults(pending map[uint32]*types.Batch) *zuvarov1.Submit
 			response.Blocks = append(response.Blocks, newConfirmedBlock(block))
 			result.Outcomes = &zuvarov1.BatchOutcomes{FirstPosition: newPosition(position), Proof: proveRange(block, position.Index, rowCount)}
 			for _, leaf := range block.Outcomes[position.Index:][:rowCount] {
+				if leaf.Status == types.StatusDuplicateReference {
+					n.update(func() { position = n.uses[getReferenceKey(leaf)][0] })
+					response.Blocks = append(response.Blocks, newConfirmedBlock(view.Blocks[position.Height-1]))
+				}
 				if n.faults.Load().falsifiesStatuses {
 					leaf.Status = types.StatusSettled
 				}

@@ -55,3 +55,22 @@ func TestOneForeignIndexCannotHideAUsedReferenceWhileAnotherIsUp(t *testing.T) {
 	f.nodes[2].kill()
 	f.requireStatus(client.StatusSettled, f.settle(f.newClient(0), newRow(0, "one index", 1))...)
 }
+
+func TestBatchWhoseDuplicatesWereFirstUsedInManyBlocksIsAnsweredAtOnce(t *testing.T) {
+	f := newFixture(t, 100_000)
+	c := f.openClient(f.newConfig(0), client.Options{Linger: 50 * time.Millisecond, Timeout: 10 * time.Second})
+	rows := newRows(0, "duplicate-", 5)
+	for index := range rows {
+		rows[index].IsNew = true
+		if index > 0 {
+			f.settle(c, rows[index])
+		}
+	}
+	results := f.settleEach(c, rows)
+	f.requireStatus(client.StatusSettled, results...)
+	for index, result := range results {
+		if result.IsRepeat != (index > 0) {
+			t.Errorf("row %d has IsRepeat %v", index, result.IsRepeat)
+		}
+	}
+}
