@@ -35,6 +35,15 @@ that branch and confirmed heights for which it had signed other contexts, which 
 | Confirm a backfilled block only if its time is above the block before the gap | Built, then dropped: two snapshots in a row merge their gaps and hide the second junction |
 | Confirm only blocks that were executed here or are linked to the older history; refuse state sync after a foreign block; never join two branches in backfill | Chosen |
 
+**A forged cutoff header.** The light client kept the first proof of each epoch, so a faulty quorum's proof blocked catch-up
+until an operator removed it. Now the node's own committed cutoff replaces it. Two things had to change with that:
+
+- The set check asked the light client when a block was applied. After a replacement it would have passed a block that was
+  verified earlier under the forged set. A proof now records the set that verified it.
+- Wrong guess: a lagging node reaches its own cutoff anyway. Honest tips and later epoch proofs fail under the forged set, which
+  put every honest peer into a 30 s backoff and left the target at 0. While the last proof is above the node's tip, such a
+  failure is now a dispute: the peer still serves blocks, and the proof's height becomes the target.
+
 **Peers of an empty node.** It dialed only the validators of its own state, which is genesis. Review found that after enough
 rotations it would have no peer. It now also dials the latest set that the light client has verified, and configured bootstrap peers.
 

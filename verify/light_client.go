@@ -13,6 +13,9 @@ import (
 type LightClient struct {
 	anchor *Anchor
 
+	// insertionMutex keeps the set that verifies a proof from being replaced before the proof is inserted.
+	insertionMutex sync.Mutex
+
 	mutex sync.RWMutex
 	// sets[i] is the set of epoch anchor.GetEpoch()+i, and proofs[i] leads from it to sets[i+1].
 	sets   []*types.ValidatorSet
@@ -127,19 +130,38 @@ func (c *LightClient) GetCheckpoint() *Checkpoint {
 // earlier epoch changes nothing; if it certifies another header, the error is ErrConflictingEpochProof.
 // A proof that skips an epoch fails with ErrUntrusted.
 func (c *LightClient) AddEpochProof(proof *types.EpochProof) error {
+	conflicting, err := c.insertEpochProof(proof, false)
+	if conflicting != nil {
+		return fmt.Errorf("%w at height %d", ErrConflictingEpochProof, proof.Header.Context.Height)
+	}
+	return err
+}
+
+// ReplaceEpochProof is AddEpochProof for a node that has executed the block of proof, and so knows its
+// branch. It drops a known proof of another header and all later ones, and returns that proof.
+func (c *LightClient) ReplaceEpochProof(proof *types.EpochProof) (replaced *types.EpochProof, err error) {
+	return c.insertEpochProof(proof, true)
+}
+
+func (c *LightClient) insertEpochProof(proof *types.EpochProof, shouldReplace bool) (conflicting *types.EpochProof, err error) {
+	c.insertionMutex.Lock()
+	defer c.insertionMutex.Unlock()
 	next, err := c.verifyEpochProof(proof)
 	if err != nil {
-		return fmt.Errorf("epoch proof of height %d: %w", proof.Header.Context.Height, err)
+		return nil, fmt.Errorf("epoch proof of height %d: %w", proof.Header.Context.Height, err)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	index := c.anchor.GetEpochLength().GetEpoch(proof.Header.Context.Height) - c.anchor.GetEpoch()
-	if index == types.Epoch(len(c.proofs)) {
-		c.sets, c.proofs = append(c.sets, next), append(c.proofs, proof)
-	} else if c.proofs[index].Header != proof.Header {
-		return fmt.Errorf("%w at height %d", ErrConflictingEpochProof, proof.Header.Context.Height)
+	index := int(c.anchor.GetEpochLength().GetEpoch(proof.Header.Context.Height) - c.anchor.GetEpoch())
+	if index < len(c.proofs) && c.proofs[index].Header != proof.Header {
+		if conflicting = c.proofs[index]; shouldReplace {
+			c.sets, c.proofs = c.sets[:index+1], slices.Clip(c.proofs[:index]) // Callers of GetEpochProofs share the array.
+		}
 	}
-	return nil
+	if index == len(c.proofs) {
+		c.sets, c.proofs = append(c.sets, next), append(c.proofs, proof)
+	}
+	return conflicting, nil
 }
 
 func (c *LightClient) verifyEpochProof(proof *types.EpochProof) (next *types.ValidatorSet, err error) {

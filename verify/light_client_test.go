@@ -76,6 +76,26 @@ func TestLightClientKeepsItsBranchAtAConflictingCutoff(t *testing.T) {
 	}
 }
 
+func TestReplacedEpochProofTakesTheLaterOnesWithIt(t *testing.T) {
+	chain, client := newShortEpochChain(t)
+	fork := chain.Clone()
+	fork.NextValidators = proofchain.NewValidatorSet(7, 1)
+	chain.AppendEmptyBlocks(3)
+	fork.AppendEmptyBlocks(8)
+	if err := errors.Join(client.AddEpochProof(fork.EpochProofs[0]), client.AddEpochProof(fork.EpochProofs[1])); err != nil {
+		t.Fatal(err)
+	}
+	earlierProofs := client.GetEpochProofs()
+	for _, expected := range []*types.EpochProof{fork.EpochProofs[0], nil} {
+		if replaced, err := client.ReplaceEpochProof(chain.EpochProofs[0]); replaced != expected || err != nil {
+			t.Errorf("replaced %v with error %v, expected %v", replaced, err, expected)
+		}
+	}
+	if validators, _ := client.GetValidators(6); validators != chain.Genesis.Validators || client.GetLastEpoch() != 1 || !slices.Equal(earlierProofs, fork.EpochProofs) {
+		t.Errorf("the client knows epoch %d, expected epoch 1 with the genesis set and an unchanged earlier result", client.GetLastEpoch())
+	}
+}
+
 func TestGenesisKeyWithoutProofOfPossessionIsRefused(t *testing.T) {
 	chain, _ := newShortEpochChain(t)
 	validators := slices.Clone(chain.Genesis.Validators.GetValidators())

@@ -116,7 +116,7 @@ func (s *Syncer) verifyHistory(chunks [][]byte, nextContext *types.Context) (*st
 	if proven.commit.NextContext != *nextContext {
 		return nil, fmt.Errorf("block %d is not the parent of this node's block", proven.getHeight())
 	}
-	if err := s.checkValidatorSet(&proven.commit.Header.Context); err != nil {
+	if err := proven.checkValidatorSet(&proven.commit.Header.Context); err != nil {
 		return nil, err
 	}
 	results, err := ledger.DecodeResults(proven.block, proven.commit.Results)

@@ -115,7 +115,7 @@ func (s *Syncer) applyNextBlock(ownContext *types.Context) {
 	}
 	s.catchUp.isApplying = true
 	finish := func(err error) { s.config.Loop.Post(func() { s.finishBlock(slot, err) }) }
-	if err := s.checkValidatorSet(ownContext); err != nil {
+	if err := slot.proven.checkValidatorSet(ownContext); err != nil {
 		finish(err)
 		return
 	}

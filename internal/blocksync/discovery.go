@@ -86,7 +86,7 @@ func (s *Syncer) handleStatus(sender *peer, status *statusResponse) {
 // epoch that the light client lacks stays unverified until the epoch proofs have arrived.
 func (s *Syncer) verifyTip(source *peer) {
 	claim := source.unverifiedTip
-	if claim == nil || source.isVerifyingTip || source.backoffEnd > s.config.Loop.GetMonotonicTime()+maxBackoff {
+	if claim == nil || source.isVerifyingTip || max(source.backoffEnd, source.disputeEnd) > s.config.Loop.GetMonotonicTime()+maxBackoff {
 		return
 	}
 	if claim.Height <= max(s.getTip(), s.GetTarget()) {
@@ -100,12 +100,17 @@ func (s *Syncer) verifyTip(source *peer) {
 	source.unverifiedTip, source.isVerifyingTip = nil, true
 	s.config.Loop.RunInBackground(func() { err = claim.VerifyQuorum(s.config.Scheme, s.chainID, validators) }, func() {
 		source.isVerifyingTip = false
-		if err != nil {
+		switch current, _ := s.config.LightClient.GetValidators(claim.Height); {
+		case current != validators: // The epoch proof was replaced during the check.
+		case err == nil:
+			s.raiseTarget(claim.Height)
+		case s.hasPeersEpochProof():
+			s.handleDispute(source)
+		default:
 			source.claimedTip, source.unverifiedTip = 0, nil
 			s.recordFailure(source, err)
 			return
 		}
-		s.raiseTarget(claim.Height)
 		s.verifyTip(source)
 		s.advanceSync()
 	})

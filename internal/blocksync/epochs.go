@@ -22,6 +22,38 @@ func (s *Syncer) lacksOwnEpochProofs() bool {
 	return s.config.LightClient.GetLastEpoch() < s.config.Genesis.Parameters.EpochLength.GetEpoch(s.config.GetView().GetHeight())
 }
 
+// getLastCutoffHeight returns the height of the light client's last epoch proof, or 0.
+func (s *Syncer) getLastCutoffHeight() types.Height {
+	if proofs := s.config.LightClient.GetEpochProofs(); len(proofs) > 0 {
+		return proofs[len(proofs)-1].Header.Context.Height
+	}
+	return 0
+}
+
+// hasPeersEpochProof reports whether the light client rests on a cutoff header above this node's tip. A
+// faulty quorum may have forged it, which the node learns only by committing its own.
+func (s *Syncer) hasPeersEpochProof() bool { return s.getLastCutoffHeight() > s.getTip() }
+
+// handleDispute keeps source for the blocks up to such a header, although its tip or its epoch proofs do
+// not verify under the set that the header names.
+func (s *Syncer) handleDispute(source *peer) {
+	source.disputeEnd = s.config.Loop.GetMonotonicTime() + invalidDataBackoff
+	s.raiseTarget(s.getLastCutoffHeight())
+}
+
+// HandleReplacedEpochProof reports that the light client had followed another branch than the node's.
+// The target, and the failures of peers on the node's own branch, may rest on that branch's validators.
+func (s *Syncer) HandleReplacedEpochProof() {
+	s.config.Loop.Post(func() {
+		s.target.Store(0)
+		s.catchUp.hasRefusedBlock = true
+		for _, entry := range s.peers.list {
+			entry.backoffEnd, entry.disputeEnd, entry.failureCount = 0, 0, 0
+		}
+		s.probePeers(wideProbeFanout)
+	})
+}
+
 // advanceEpochProofs fetches epoch proofs from peers whose tip the light client cannot verify yet.
 func (s *Syncer) advanceEpochProofs() {
 	if s.catchUp.epochDownloadCount >= maxEpochDownloads {
@@ -29,17 +61,26 @@ func (s *Syncer) advanceEpochProofs() {
 	}
 	epoch := s.config.LightClient.GetLastEpoch()
 	lastHeight := s.config.Genesis.Parameters.EpochLength.GetLastHeight(epoch)
-	source := s.selectPeer(func(candidate *peer) bool { return candidate.claimedTip > lastHeight && candidate.downloadCount == 0 })
+	now := s.config.Loop.GetMonotonicTime()
+	source := s.selectPeer(func(candidate *peer) bool {
+		return candidate.claimedTip > lastHeight && candidate.downloadCount == 0 && candidate.disputeEnd <= now
+	})
 	if source == nil {
 		return
 	}
 	s.catchUp.epochDownloadCount++
 	var added []*types.EpochProof
+	var isDisputed bool
 	s.fetchVerified(source, objectKey{epochProofsObject, uint64(epoch)}, maxEpochProofsBytes, func(chunks [][]byte) (err error) {
 		added, err = s.addEpochProofs(epoch, slices.Concat(chunks...))
+		if isDisputed = err != nil && s.hasPeersEpochProof(); isDisputed {
+			return fmt.Errorf("%w on this branch: %w", errUnavailable, err)
+		}
 		return err
 	}, func(bool) {
-		s.catchUp.epochDownloadCount--
+		if s.catchUp.epochDownloadCount--; isDisputed {
+			s.handleDispute(source)
+		}
 		for _, proof := range added {
 			if s.config.OnEpochProof != nil {
 				s.config.OnEpochProof(proof)

@@ -41,8 +41,10 @@ type peer struct {
 	// unverifiedTip is the peer's tip certificate while that is above the target.
 	unverifiedTip  *types.SignedStatement
 	isVerifyingTip bool
-	hintedTip      types.Height
-	isHintPending  bool
+	// disputeEnd ends the time in which the peer's tip and epoch proofs are not checked; see handleDispute.
+	disputeEnd    time.Duration
+	hintedTip     types.Height
+	isHintPending bool
 
 	downloadCount int
 	failureCount  int

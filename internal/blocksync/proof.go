@@ -29,6 +29,8 @@ type commitProof struct {
 	confirm *types.Aggregate
 	// successor is the commit certificate of the next height, or nil. Only a commitObject has one.
 	successor *types.SignedStatement
+	// validatorsHash names the set under which the certificates of the height were verified. It is not encoded.
+	validatorsHash types.Hash
 }
 
 func (p *commitProof) getHeight() types.Height { return p.commit.GetHeight() }
@@ -67,19 +69,17 @@ func getMaxBlockObjectBytes(maxBlockBytes uint64) int64 {
 	return 2*int64(maxBlockBytes) + maxEvidenceSectionBytes
 }
 
-// checkValidatorSet refuses a context whose certificates the light client verifies under another set than
-// the one that it names. The node reads a certificate's signers from the set of the context, so after a
-// faulty quorum has led the light client to a forged set, it would attribute them to honest keys.
-func (s *Syncer) checkValidatorSet(context *types.Context) error {
-	_, err := s.config.LightClient.GetContextValidators(context)
-	return err
+// checkValidatorSet refuses a proof that was verified under another set than the one that context names.
+// The node reads a certificate's signers from the set of the context, so after a faulty quorum has led the
+// light client to a forged set, it would attribute them to honest keys.
+func (p *commitProof) checkValidatorSet(context *types.Context) error {
+	if p.validatorsHash != context.ValidatorsHash {
+		return fmt.Errorf("height %d names validator set %s, but its epoch has set %s", context.Height, context.ValidatorsHash, p.validatorsHash)
+	}
+	return nil
 }
 
-func (s *Syncer) verifyCertificate(certificate types.SignedStatement) error {
-	validators, err := s.config.LightClient.GetValidators(certificate.Height)
-	if err != nil {
-		return err
-	}
+func (s *Syncer) verifyCertificate(certificate types.SignedStatement, validators *types.ValidatorSet) error {
 	return certificate.VerifyQuorum(s.config.Scheme, s.chainID, validators)
 }
 
@@ -93,6 +93,11 @@ func (s *Syncer) verifyCommitProof(proof *commitProof, height types.Height) erro
 	if nextContext.Height != height+1 || nextContext.ParentHash != header.GetHash() {
 		return fmt.Errorf("next context does not follow the header of height %d", height)
 	}
+	validators, err := s.config.LightClient.GetValidators(height)
+	if err != nil {
+		return err
+	}
+	proof.validatorsHash = validators.GetHash()
 	certificates := []types.SignedStatement{header.GetCommit(proof.commit.Certificate)}
 	if proof.confirm != nil {
 		certificates = append(certificates, types.SignedStatement{Statement: header.Context.GetConfirmStatement(nextContext), Aggregate: *proof.confirm})
@@ -104,7 +109,12 @@ func (s *Syncer) verifyCommitProof(proof *commitProof, height types.Height) erro
 		certificates = append(certificates, *successor)
 	}
 	for _, certificate := range certificates {
-		if err := s.verifyCertificate(certificate); err != nil {
+		if certificate.Height != height {
+			if validators, err = s.config.LightClient.GetValidators(certificate.Height); err != nil {
+				return err
+			}
+		}
+		if err := s.verifyCertificate(certificate, validators); err != nil {
 			return err
 		}
 	}

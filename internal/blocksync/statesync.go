@@ -99,7 +99,10 @@ func (s *Syncer) fetchSnapshotCommit(source *peer, height types.Height, snapshot
 		if len(proof.commit.Results) > 0 || (proof.confirm == nil && proof.successor == nil) {
 			return errors.New("commit has results, or no certificate for its next context")
 		}
-		return errors.Join(s.verifyCommitProof(proof, height), s.checkValidatorSet(&proof.commit.Header.Context))
+		if err := s.verifyCommitProof(proof, height); err != nil {
+			return err
+		}
+		return proof.checkValidatorSet(&proof.commit.Header.Context)
 	}, func(isValid bool) {
 		if !isValid {
 			s.finishStateSync(source, false)

@@ -147,11 +147,15 @@ func (s *Syncer) verifyPendingConfirms() {
 
 func (s *Syncer) verifyAnnouncedConfirm(announcement *confirmAnnouncement) error {
 	commit, err := s.config.Store.ReadCommit(announcement.height)
-	if err != nil || s.checkValidatorSet(&commit.Header.Context) != nil {
+	var validators *types.ValidatorSet
+	if err == nil {
+		validators, err = s.config.LightClient.GetContextValidators(&commit.Header.Context)
+	}
+	if err != nil {
 		return nil //nolint:nilerr // The height or its validator set is missing here, which is not the publisher's fault.
 	}
 	statement := commit.Header.Context.GetConfirmStatement(&commit.NextContext)
-	if err := s.verifyCertificate(types.SignedStatement{Statement: statement, Aggregate: announcement.confirm}); err != nil {
+	if err := s.verifyCertificate(types.SignedStatement{Statement: statement, Aggregate: announcement.confirm}, validators); err != nil {
 		return err
 	}
 	s.subscription.confirmedHeight = announcement.height

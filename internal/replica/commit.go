@@ -17,6 +17,7 @@ var ErrStateDiverged = errors.New("this node's state differs from the chain's")
 func (r *Replica) enterHeight(parentCommit *types.SignedStatement) {
 	waiters := r.height.waiters
 	r.view = r.State.GetView()
+	r.reportForeignCutoff()
 	r.height = heightState{blocks: map[types.Hash]*types.Block{}, results: map[types.Hash]*chain.Result{}}
 	r.assembler.SetView(r.view)
 	r.Broadcast.SetView(r.view)
@@ -80,7 +81,6 @@ func (r *Replica) tryCommit() {
 	r.State.Commit(result)
 	r.rememberCommit(result)
 	r.Evidence.HandleCommit(result, decision.Certificate)
-	r.observeForeignCutoff(&block.Header)
 	r.enterHeight(new(block.Header.GetCommit(decision.Certificate)))
 	if r.isHalted() {
 		return
@@ -107,8 +107,10 @@ func (r *Replica) recordEpoch(result *chain.Result, certificate types.Certificat
 	if view.NextValidators.GetHash() != view.Validators.GetHash() {
 		proof.NextValidators = view.NextValidators
 	}
-	if err := r.LightClient.AddEpochProof(proof); err != nil {
+	if replaced, err := r.LightClient.ReplaceEpochProof(proof); err != nil {
 		r.config.Logger.Error("epoch proof does not extend the stored ones", "height", view.GetHeight(), "error", err)
+	} else if replaced != nil {
+		r.foreignCutoff = replaced
 	}
-	return r.Store.AppendEpochProof(proof)
+	return r.Store.ReplaceEpochProof(proof)
 }

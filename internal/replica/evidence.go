@@ -6,7 +6,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/evidencenet"
-	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func (r *Replica) openEvidence() (*evidencenet.Service, error) {
@@ -22,14 +21,12 @@ func (r *Replica) observeStatement(effect consensus.Observe) {
 	r.Evidence.Observe(effect.Peer, effect.Statement, effect.IsVerified)
 }
 
-// observeForeignCutoff shows the evidence layer the light client's cutoff commit of the height of own, if
-// a peer supplied it before this node got there and it certifies another header.
-func (r *Replica) observeForeignCutoff(own *types.Header) {
-	proofs, epoch := r.LightClient.GetEpochProofs(), r.view.Parameters.EpochLength.GetEpoch(own.Context.Height)
-	if epoch >= types.Epoch(len(proofs)) {
-		return
-	}
-	if known := proofs[epoch]; known.Header.Context.Height == own.Context.Height && known.Header != *own {
-		r.observeStatement(consensus.Observe{Peer: r.config.NodeKey.GetPublicKey(), Statement: known.Header.GetCommit(known.Commit)})
+// reportForeignCutoff shows the evidence layer the cutoff commit of another branch that recordEpoch has
+// replaced, if any, and makes the syncer forget what it derived from it.
+func (r *Replica) reportForeignCutoff() {
+	if proof := r.foreignCutoff; proof != nil {
+		r.foreignCutoff = nil
+		r.observeStatement(consensus.Observe{Peer: r.config.NodeKey.GetPublicKey(), Statement: proof.Header.GetCommit(proof.Commit)})
+		r.Syncer.HandleReplacedEpochProof()
 	}
 }

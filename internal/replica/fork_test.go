@@ -11,14 +11,17 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
 // serveForgedBranch starts a peer whose branch leaves the chain at the first cutoff. Validators 1 to 3
 // certify a set of new keys there, whose positions 0 to 2 certify a block at forgedHeight.
-func (c *testCluster) serveForgedBranch(peerIndex int, forgedHeight types.Height) transport.PeerID {
+// If ancestors, in descending order, are given, that block follows the first one and the peer serves them.
+func (c *testCluster) serveForgedBranch(peerIndex int, forgedHeight types.Height, ancestors ...*store.Committed) transport.PeerID {
 	genesis := c.fixture.Genesis
 	var validators []types.Validator
 	for index := range genesis.Validators.GetCount() {
@@ -38,7 +41,11 @@ func (c *testCluster) serveForgedBranch(peerIndex int, forgedHeight types.Height
 		c.t.Fatal(err)
 	}
 
-	block := types.NewBlock(types.Context{Height: forgedHeight, ValidatorsHash: forgedSet.GetHash()}, 1, 0, nil, nil, nil)
+	context := types.Context{Height: forgedHeight, ValidatorsHash: forgedSet.GetHash()}
+	if len(ancestors) > 0 {
+		context = ancestors[0].NextContext
+	}
+	block := types.NewBlock(context, context.ParentTime+1, 0, nil, nil, nil)
 	commit := store.Commit{
 		Header: block.Header, Certificate: certify(&block.Header, forgedSet, 10, 11, 12),
 		NextContext: types.Context{Height: forgedHeight + 1, ParentHash: block.Header.GetHash()},
@@ -47,8 +54,10 @@ func (c *testCluster) serveForgedBranch(peerIndex int, forgedHeight types.Height
 	if err := blockStore.ResetTip(commit); err != nil {
 		c.t.Fatal(err)
 	}
-	if err := blockStore.Backfill(&store.Committed{Commit: commit, Block: block}); err != nil {
-		c.t.Fatal(err)
+	for _, committed := range append([]*store.Committed{{Commit: commit, Block: block}}, ancestors...) {
+		if err := blockStore.Backfill(committed); err != nil {
+			c.t.Fatal(err)
+		}
 	}
 
 	process, id := c.scheduler.NewProcess(), validators[peerIndex].NodeKey
@@ -91,10 +100,10 @@ func TestCertificateOfAForgedValidatorSetNamesNoHonestValidator(t *testing.T) {
 			named, len(honest.Evidence.ListForkProofs()))
 	}
 
-	// Without the forged epoch proof, the validator catches up on its own branch again.
+	// The validator has set the forged epoch proof aside, so it catches up on its own branch.
 	cluster.cutPower(0)
-	if err := cluster.nodes[0].disk.Remove("data/epochs/0000000000000004.proof"); err != nil {
-		t.Fatal(err)
+	if _, err := vfs.ReadFile(cluster.nodes[0].disk, "data/epochs/0000000000000004.proof.foreign"); err != nil {
+		t.Error(err)
 	}
 	cluster.scheduler.RunFor(10 * time.Second)
 	cluster.start(0)
@@ -102,5 +111,52 @@ func TestCertificateOfAForgedValidatorSetNamesNoHonestValidator(t *testing.T) {
 	waitForHeight(types.Height(len(cluster.blocks)) + 2)
 	if _, err := honest.LightClient.GetContextValidators(&honest.State.GetView().Context); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestLaggingNodeCatchesUpPastAForgedCutoffHeader(t *testing.T) {
+	t.Run("holding a forged block", func(t *testing.T) { checkCatchUpPastForgedCutoff(t, false) })
+	t.Run("with no tip that verifies", func(t *testing.T) { checkCatchUpPastForgedCutoff(t, true) })
+}
+
+// checkCatchUpPastForgedCutoff leads validator 0 to a forged set while it is cut off at height 1. If
+// isRestarted is set, it then keeps only the stored epoch proof, and the forger is silent.
+func checkCatchUpPastForgedCutoff(t *testing.T, isRestarted bool) {
+	const forgedHeight, tip = 7, 20
+	cluster := newTestCluster(t, 4)
+	lagging := cluster.nodes[0].replica
+	findValidator := func(endpoint *simnet.Endpoint) (int, bool) {
+		return cluster.fixture.Genesis.Validators.FindNodeKey(endpoint.ID)
+	}
+	cluster.network.Intercept = func(message *simnet.Message) bool {
+		sender, isFromValidator := findValidator(message.From)
+		recipient, isToValidator := findValidator(message.To)
+		return !isFromValidator || !isToValidator || (sender != 0 && recipient != 0)
+	}
+	cluster.waitUntil(time.Minute, "the others do not commit", func() bool { return len(cluster.blocks) >= tip })
+
+	// Without block 1 the node applies nothing, so it holds the forged block, verified, when it replaces the forged set.
+	var ancestors []*store.Committed
+	for height := types.Height(forgedHeight - 1); height > 1; height-- {
+		ancestors = append(ancestors, chaintest.Must(cluster.nodes[1].replica.Store.ReadCommitted(height)))
+	}
+	lagging.Syncer.ReportPeerTip(cluster.serveForgedBranch(0, forgedHeight, ancestors...), forgedHeight)
+	cluster.scheduler.RunFor(20 * time.Second)
+	if target := lagging.Syncer.GetTarget(); target != forgedHeight {
+		t.Fatalf("target is %d, expected the forged height %d", target, forgedHeight)
+	}
+
+	if cluster.network.Intercept = nil; isRestarted {
+		cluster.network.Intercept = func(message *simnet.Message) bool {
+			_, isFromValidator := findValidator(message.From)
+			return isFromValidator
+		}
+		cluster.cutPower(0)
+		cluster.start(0)
+		lagging = cluster.nodes[0].replica
+	}
+	cluster.waitUntil(20*time.Second, "the node does not catch up", func() bool { return int(lagging.GetStatus().Position.Height) > len(cluster.blocks) })
+	if len(lagging.Evidence.ListForkProofs()) == 0 {
+		t.Error("the two cutoff headers are not reported as a fork")
 	}
 }

@@ -56,6 +56,8 @@ type Replica struct {
 	cancelTimer func()
 	// baseHeight is that of the snapshot from which the state was executed, or 0.
 	baseHeight types.Height
+	// foreignCutoff is the epoch proof that recordEpoch has replaced, until it is reported.
+	foreignCutoff *types.EpochProof
 	// isSavingSnapshot keeps a slow disk from accumulating snapshots in memory.
 	isSavingSnapshot bool
 }

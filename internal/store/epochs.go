@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/vfs"
@@ -16,12 +17,38 @@ const (
 	epochDirectoryName = "epochs"
 	epochProofSuffix   = ".proof"
 	epochProofVersion  = 1
+	// foreignProofSuffix marks a proof of another branch. It is kept for an auditor, and never read.
+	foreignProofSuffix = ".foreign"
 )
 
 // AppendEpochProof durably stores proof. Proofs may arrive in any order, and repeatedly.
 func (s *Store) AppendEpochProof(proof *types.EpochProof) error {
 	s.epochMutex.Lock()
 	defer s.epochMutex.Unlock()
+	return s.writeEpochProof(proof)
+}
+
+// ReplaceEpochProof is AppendEpochProof for a block that this node has executed. A stored proof of another
+// header of that height, and all later proofs, are renamed with foreignProofSuffix.
+func (s *Store) ReplaceEpochProof(proof *types.EpochProof) error {
+	s.epochMutex.Lock()
+	defer s.epochMutex.Unlock()
+	firstHeight := proof.Header.Context.Height
+	if stored, err := s.readEpochProof(firstHeight); err == nil && stored.Header != proof.Header {
+		heights, err := s.listHeights(epochDirectoryName, epochProofSuffix)
+		for _, height := range slices.Backward(heights) {
+			if path := s.getHeightPath(epochDirectoryName, height, epochProofSuffix); height >= firstHeight && err == nil {
+				err = s.fileSystem.Rename(path, path+foreignProofSuffix)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return s.writeEpochProof(proof)
+}
+
+func (s *Store) writeEpochProof(proof *types.EpochProof) error {
 	height := proof.Header.Context.Height
 	if _, err := s.readEpochProof(height); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrDamaged) {
 		return err

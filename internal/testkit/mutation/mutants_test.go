@@ -60,6 +60,7 @@ var mutants = []mutant{
 	}}},
 
 	{"state sync leaves the node's branch", blockSync, []patch{{"internal/blocksync/catchup.go", "s.catchUp.hasRefusedBlock = true", ""}}},
+	{"certificate of a forged set is applied", "./internal/replica", []patch{{"internal/blocksync/proof.go", "p.validatorsHash != context.ValidatorsHash", "false"}}},
 	{"damaged epoch proofs are not fetched", simulator, []patch{{"internal/blocksync/discovery.go", " || s.lacksOwnEpochProofs()", ""}}},
 	{"unlinked backfilled blocks are confirmed", simulator, []patch{{"internal/replica/confirms.go", " && r.isOnOwnBranch(height)", ""}}},
 	{"read barrier does not ask the next set", simulator, []patch{{"internal/blocksync/barrier.go", "sets = append(sets, next)", ""}}},
