@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"context"
+	"errors"
 	"net"
 	"time"
 
@@ -30,6 +31,8 @@ type peerState struct {
 	hasFailed  bool // The next dial is charged to the shared budget.
 	isDialing  bool
 	lastLinkID uint64
+	// cancelConnect abandons the TCP connect of the latest dial. It has no effect once that has ended.
+	cancelConnect context.CancelFunc
 }
 
 // scheduleDial requests one dial at dialTime, outside the shared budget.
@@ -103,36 +106,46 @@ func (n *Network) startDial(ctx context.Context, id transport.PeerID, state *pee
 	state.isDialing = true
 	address, isRedial := state.address, state.hasFailed
 	n.counters.dials.Add(1)
+	connectContext, cancelConnect := context.WithCancel(ctx)
+	state.cancelConnect = cancelConnect
 	n.linkWorkers.Go(func() {
+		defer cancelConnect()
 		dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
-		connection, err := dialer.DialContext(ctx, "tcp", address)
+		connection, err := dialer.DialContext(connectContext, "tcp", address)
 		if err == nil {
 			err = n.establishLink(ctx, connection, &id)
 		}
 		if err != nil && !isRedial && !n.IsConnected(id) {
 			n.config.Logger.Debug("cannot connect to peer", "peer", id, "address", address, "error", err)
 		}
-		n.finishDial(state, address, isRedial, err)
+		n.finishDial(state, address, err)
 	})
 }
 
-func (n *Network) finishDial(state *peerState, address string, isRedial bool, err error) {
+func (n *Network) finishDial(state *peerState, address string, err error) {
 	defer n.wakeDialer()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	now := time.Now()
 	state.isDialing = false
-	if err != nil && state.address == address {
-		state.dialTime, state.hasFailed = now.Add(redialDelay), true
+	if err != nil && state.address == address && !errors.Is(err, context.Canceled) {
+		state.dialTime, state.hasFailed = time.Now().Add(redialDelay), true
 	}
-	// A redial that succeeds indicates a healed partition, so the other failed peers get one
-	// immediate attempt each.
-	if err == nil && isRedial && now.Sub(n.lastRedialBurst) >= minBurstInterval {
-		n.lastRedialBurst = now
-		for _, other := range n.peers {
-			if other.hasFailed {
-				other.scheduleDial(now)
-			}
+}
+
+// startDialBurst gives every failed peer one immediate attempt. A connect in progress is replaced,
+// because it waits for a retransmission. It requires n.mutex.
+func (n *Network) startDialBurst(now time.Time) {
+	if now.Sub(n.lastRedialBurst) < minBurstInterval {
+		return
+	}
+	n.lastRedialBurst = now
+	for _, state := range n.peers {
+		if !state.hasFailed {
+			continue
+		}
+		if state.scheduleDial(now); state.isDialing {
+			state.cancelConnect()
 		}
 	}
+	n.wakeDialer()
 }

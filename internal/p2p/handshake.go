@@ -202,7 +202,10 @@ func (n *Network) installLink(link *link, isArbiter bool, lostLinkID uint64) err
 		previous.close(errReplacedLink)
 	}
 	if state != nil {
-		state.lastLinkID = link.id
+		// A link to a peer that had failed, whichever side dialed, indicates a healed partition.
+		if state.lastLinkID = link.id; state.hasFailed {
+			n.startDialBurst(time.Now())
+		}
 	}
 	n.links[link.peer] = link
 	n.counters.establishedLinks.Add(1)

@@ -411,3 +411,18 @@ func TestRedialsShareOneBudgetUntilOneSucceeds(t *testing.T) {
 		t.Errorf("healing took %v, as long as without a burst", elapsed)
 	}
 }
+
+func TestInboundLinkOfAFailedPeerStartsADialBurst(t *testing.T) {
+	dialer, returning := startNode(t, 0), startNode(t, 1)
+	dialer.SetPeers([]Peer{{ID: returning.peer.ID, Address: startNode(t, 2).peer.Address}})
+	checkLocked := func(condition func() bool) func() bool {
+		return func() bool {
+			dialer.mutex.RLock()
+			defer dialer.mutex.RUnlock()
+			return condition()
+		}
+	}
+	waitUntil(t, "the dial has failed", checkLocked(func() bool { return dialer.peers[returning.peer.ID].hasFailed }))
+	returning.SetPeers([]Peer{dialer.peer})
+	waitUntil(t, "a burst has started", checkLocked(func() bool { return !dialer.lastRedialBurst.IsZero() }))
+}
