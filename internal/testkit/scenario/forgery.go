@@ -52,13 +52,12 @@ func (r *run) startForgery(height types.Height) (*verify.ProofFile, error) {
 	return r.getCommitProof(r.getWitness(), tip+2)
 }
 
-// showForkWhileStalled is showFork on the witness while the faulty validators are frozen.
-func (r *run) showForkWhileStalled(name string, class types.EvidenceClass, proofs ...*verify.ProofFile) (verify.Verdict, error) {
+// runWhileStalled calls step while the faulty validators are frozen.
+func (r *run) runWhileStalled(step func() error) error {
 	if err := cmp.Or(r.cluster.Pause(r.getNames(r.faulty)...), r.waitUntilStalled(r.getWitness())); err != nil {
-		return verify.Verdict{}, err
+		return err
 	}
-	verdict, err := r.showFork(name, r.getWitness(), class, proofs...)
-	return verdict, cmp.Or(err, r.cluster.Resume(r.getNames(r.faulty)...))
+	return cmp.Or(step(), r.cluster.Resume(r.getNames(r.faulty)...))
 }
 
 func (r *run) runLunatic() error {
@@ -74,8 +73,13 @@ func (r *run) runLunatic() error {
 	if err := cmp.Or(r.saveProof("commit-a", genuine), r.saveProof("commit-b", falseState), r.saveProof("commit-forged-set", forgedSet)); err != nil {
 		return err
 	}
-	verdict, err := r.showForkWhileStalled("false_state", types.Lunatic, genuine, falseState)
-	if err != nil {
+	var verdict verify.Verdict
+	if err := r.runWhileStalled(func() (err error) {
+		if verdict, err = r.showFork("false_state", r.getWitness(), types.Lunatic, genuine, falseState); err == nil {
+			_, err = r.showFork("stalled_forged_validator_set", r.branches[0][len(r.branches[0])-1], types.Lunatic, genuine, forgedSet)
+		}
+		return err
+	}); err != nil {
 		return err
 	}
 	tip, err := r.getHeight(r.getWitness())
@@ -178,8 +182,10 @@ func (r *run) runForwardLunatic() error {
 	if err := cmp.Or(r.saveProof("commit-a", genuine), r.saveProof("commit-b", outdated)); err != nil {
 		return err
 	}
-	_, err = r.showForkWhileStalled("stalled_node", types.ForwardLunatic, genuine, outdated)
-	return err
+	return r.runWhileStalled(func() error {
+		_, err := r.showFork("stalled_node", r.getWitness(), types.ForwardLunatic, genuine, outdated)
+		return err
+	})
 }
 
 // checkDeferredForgery waits for the witness to prove a fork by itself.
