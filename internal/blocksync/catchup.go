@@ -38,6 +38,9 @@ func (s *Syncer) advanceCatchUp() {
 	view := s.config.GetView()
 	tip := view.GetHeight() - 1
 	s.clearSlots(tip)
+	if s.isCatchUpSuspended() {
+		return
+	}
 	s.applyNextBlock(&view.Context)
 	window := min(maxCatchUpWindow, 2+maxCatchUpBytes/(1+s.catchUp.recentBlockBytes))
 	for height := tip + 1; height <= min(s.GetTarget(), tip+types.Height(window)); height++ {

@@ -18,14 +18,29 @@ const (
 	// maxBlockFailures failed downloads of the next block make any newer snapshot acceptable: the
 	// peers may have pruned the block.
 	maxBlockFailures = 4
+	// maxCatchUpSuspension bounds the delay that a slow source of a snapshot causes to catch-up.
+	maxCatchUpSuspension = 10 * time.Second
 )
 
-// stateSyncState tracks the download of a snapshot. Catch-up continues meanwhile, so a false offer
-// cannot stall the node.
+// stateSyncState tracks the download of a snapshot.
 type stateSyncState struct {
 	isActive          bool
 	hasFailed         bool
 	collectionEndTime time.Duration
+	// startTip and startTime are those of the active download.
+	startTip  types.Height
+	startTime time.Duration
+}
+
+// isCatchUpSuspended leaves the processor and the network to a snapshot, which will replace the state. One
+// block is still applied, because it shows a fork. After a failure, no further offer can stall catch-up.
+func (s *Syncer) isCatchUpSuspended() bool {
+	state := &s.stateSync
+	return state.isActive && !state.hasFailed && s.getTip() > state.startTip && s.config.Loop.GetMonotonicTime() < state.startTime+maxCatchUpSuspension
+}
+
+func (s *Syncer) beginStateSync() {
+	s.stateSync.isActive, s.stateSync.startTip, s.stateSync.startTime = true, s.getTip(), s.config.Loop.GetMonotonicTime()
 }
 
 func (s *Syncer) collectSnapshotOffers() {
@@ -43,7 +58,7 @@ func (s *Syncer) advanceStateSync() {
 		return
 	}
 	if source := s.selectSnapshotSource(minHeight); source != nil {
-		s.stateSync.isActive = true
+		s.beginStateSync()
 		s.fetchSnapshotCommit(source, source.snapshotHeight, source.snapshotBytes)
 	}
 }

@@ -166,6 +166,16 @@ func TestStateSyncThenBackfill(t *testing.T) {
 	node.requireCompleteHistory()
 }
 
+func TestSnapshotDownloadSuspendsCatchUpForABoundedTime(t *testing.T) {
+	cluster := startSnapshotCluster(t, 1, 10)
+	node := cluster.startNode(3, nil)
+	node.beginStateSync()
+	if cluster.RunFor(maxCatchUpSuspension - time.Second); node.getTip() != 1 {
+		t.Fatalf("tip is %d during the download, expected 1", node.getTip())
+	}
+	cluster.waitUntil(10*time.Second, "catch-up beside a download that never ends", node.isAtTip)
+}
+
 func TestAlteredSnapshotsAndHistoryAreRefused(t *testing.T) {
 	for seed := range uint64(6) {
 		cluster := startSnapshotCluster(t, seed, 20)
