@@ -64,7 +64,24 @@ func (s *Store) recoverLog() error {
 		}
 	}
 	r.reportMissingSegments()
-	return r.resumeSegment(segments[len(segments)-1])
+	if err := r.resumeSegment(segments[len(segments)-1]); err != nil {
+		return err
+	}
+	return s.dropDamagedCandidates(segments[startIndex])
+}
+
+// dropDamagedCandidates reads the candidates that have bytes before firstReplayedSegment. AppendBlock does
+// not write a candidate again, so a new lock or a commit would otherwise rely on a damaged copy.
+func (s *Store) dropDamagedCandidates(firstReplayedSegment uint32) error {
+	for _, stored := range slices.Clone(s.state.candidates) {
+		if stored.firstSegment >= firstReplayedSegment {
+			continue
+		}
+		if _, err := s.ReadCandidate(stored.hash); err != nil && !errors.Is(err, ErrDamaged) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *Store) createLog(segment uint32) error {

@@ -148,6 +148,18 @@ func TestDamagedSegmentWhoseSuccessorIsTornSurvivesAnotherPowerLoss(t *testing.T
 	}
 }
 
+func TestCandidateThatWasDamagedInASealedSegmentIsWrittenAgain(t *testing.T) {
+	fileSystem, block := crashfs.New(), getTestChain()[1].Block
+	store := openStore(t, fileSystem, 1)
+	damagedOffset := store.log.size + recordHeaderSize
+	requireNoError(t, errors.Join(store.AppendBlock(block), store.Close()))
+	requireNoError(t, errors.Join(fileSystem.SyncDirectory("data/log"), fileSystem.CorruptByte(store.log.getSegmentPath(1), damagedOffset)))
+	store = openStore(t, fileSystem, 1)
+	requireNoError(t, errors.Join(store.AppendBlock(block), store.Sync()))
+	_, err := openStore(t, fileSystem.CrashLosingUnsynced(), 1).ReadCandidate(block.Header.GetHash())
+	requireNoError(t, err)
+}
+
 func TestMissingOrTruncatedSealedSegmentIsReportedAndRepairable(t *testing.T) {
 	fileSystem := createSyncedLog(t, 12)
 	paths := fileSystem.ListFiles()
