@@ -37,11 +37,8 @@ func newRecordCommand() *cobra.Command {
 			load, cancel := context.WithTimeout(command.Context(), duration)
 			defer cancel()
 			record, err := recorder.Run(context.WithoutCancel(command.Context()), load.Done())
-			if writeErr := blackbox.WriteFile(outputPath, record); writeErr != nil {
-				return errors.Join(err, writeErr)
-			}
-			command.PrintErrf("recorded %d submissions and %d reads\n", len(record.Submissions), len(record.Reads))
-			return err
+			command.PrintErrf("recorded %d submissions and %d reads; writing %s\n", len(record.Submissions), len(record.Reads), outputPath)
+			return errors.Join(err, blackbox.WriteFile(outputPath, record))
 		},
 	}
 	flags := command.Flags()

@@ -55,7 +55,7 @@ func AuditDisks(cluster *devnet.Devnet, label string, names []string) (*Audit, e
 		return nil, err
 	}
 	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.SetLimit(2 * runtime.GOMAXPROCS(0)) // A few disks more than cores take no second turn.
 	for index, name := range names {
 		group.Go(func() (err error) {
 			if audit.Disks[index], err = auditValidator(cluster, anchor, name); err != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,7 +21,6 @@ const (
 	readTimeout    = 3 * time.Second
 	// maxReadDelay bounds a reader's wait for the acknowledgement of a new height.
 	maxReadDelay     = 250 * time.Millisecond
-	readPollInterval = time.Millisecond
 	evidenceTimeout  = 20 * time.Second
 	evidenceRequests = 8
 )
@@ -44,13 +42,15 @@ func (r *Recorder) runReader(ctx context.Context, readerIndex int) error {
 		if err != nil {
 			return err
 		}
-		for range readsPerClient {
-			height, deadline := r.GetAcknowledgedHeight(), time.Now().Add(maxReadDelay)
-			for r.GetAcknowledgedHeight() == height && time.Now().Before(deadline) && ctx.Err() == nil {
-				time.Sleep(readPollInterval)
+		// A node may refuse or ignore a read; only answers can break a promise. One that refuses at once is
+		// asked again, or else an outage would cost a new client for each read.
+		for readCount, startTime := 0, time.Now(); readCount < readsPerClient && ctx.Err() == nil; readCount++ {
+			select {
+			case <-*r.heightAcknowledged.Load():
+			case <-time.After(maxReadDelay):
 			}
-			if r.readOnce(ctx, c, node, random) != nil {
-				break // A node may refuse or ignore a read; only answers can break a promise.
+			if r.readOnce(ctx, c, node, random) != nil && time.Since(startTime) >= readTimeout {
+				break
 			}
 		}
 		if err := c.Close(); err != nil {
@@ -71,8 +71,9 @@ func (r *Recorder) readOnce(ctx context.Context, c *client.Client, node devnet.N
 	defer cancel()
 	genesis, row := r.cluster.Genesis, target.Rows[0]
 	nodeFirm, _ := genesis.FindFirm(node.Firm)
+	indexNode := genesis.Validators.GetIndexNode(&types.Validator{Name: node.Name, Firm: node.Firm}, nodeFirm)
 	read := Read{Validator: node.Name, Interval: Interval{Start: r.GetOffset()}}
-	if slices.Contains(types.GetIndexingFirms(row.Firm, len(genesis.Firms)), nodeFirm) && random.IntN(2) == 0 {
+	if indexNode.IsAssigned(row.Firm, len(genesis.Firms)) && random.IntN(2) == 0 {
 		var result client.Result
 		result, err = c.GetTransfer(ctx, genesis.Firms[row.Firm].Name, r.record.getReference(row.ReferenceNumber))
 		if read.ReferenceNumber, read.Answer = row.ReferenceNumber, newAnswer(&result); errors.Is(err, client.ErrNotFound) {

@@ -49,6 +49,8 @@ type Recorder struct {
 	// lastSubmitted and lastAcknowledged give the readers their targets.
 	lastSubmitted, lastAcknowledged atomic.Pointer[Submission]
 	acknowledgedHeight              atomic.Uint64
+	// heightAcknowledged is closed and replaced whenever acknowledgedHeight rises.
+	heightAcknowledged atomic.Pointer[chan struct{}]
 
 	// mutex guards the fields below, and the record's Reads and Outages.
 	mutex        sync.Mutex
@@ -65,6 +67,7 @@ func NewRecorder(ctx context.Context, cluster *devnet.Devnet, options RecordOpti
 	}
 	now := time.Now()
 	r := &Recorder{cluster: cluster, options: options, record: &Record{StartTime: now, ReferencePrefix: strconv.FormatInt(now.UnixMilli(), 36) + "-"}}
+	r.heightAcknowledged.Store(new(make(chan struct{})))
 	if err := r.loadGenesis(); err != nil {
 		return nil, err
 	}

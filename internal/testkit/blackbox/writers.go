@@ -131,6 +131,7 @@ func (r *Recorder) recordAnswers(submission *Submission, results []client.Result
 	if results[0].Height > r.GetAcknowledgedHeight() {
 		r.lastAcknowledged.Store(submission)
 		r.acknowledgedHeight.Store(uint64(results[0].Height))
+		close(*r.heightAcknowledged.Swap(new(make(chan struct{}))))
 	}
 }
 
