@@ -87,12 +87,18 @@ func (c *consortium) waitForConsortium(pattern string) {
 // submitProposal proposes changeFlags, has voters sign, and returns the output of the submission.
 func (c *consortium) submitProposal(expectedExitCode int, changeFlags string, voters ...string) string {
 	c.t.Helper()
+	return c.runOnline(expectedExitCode, "governance submit %s --firm firm00", c.signProposal(changeFlags, voters...))
+}
+
+// signProposal returns the path of a proposal of changeFlags that voters have signed.
+func (c *consortium) signProposal(changeFlags string, voters ...string) string {
+	c.t.Helper()
 	path := filepath.Join(c.t.TempDir(), "proposal.json")
 	runCommand(c.t, 0, "governance propose --genesis %s --title test --out %s "+changeFlags, c.getGenesisPath(), path)
 	for _, firm := range voters {
 		runCommand(c.t, 0, "governance sign %s --firm %s --key %s", path, firm, c.getKeyPath(firm))
 	}
-	return c.runOnline(expectedExitCode, "governance submit %s --firm firm00", path)
+	return path
 }
 
 // writeFirmConfig returns the path of a client config with only the key of firm.
@@ -161,12 +167,30 @@ func TestRotatedKeyIsConvictedAndItsBondForfeited(t *testing.T) {
 	expectText(t, runCommand(t, 0, "verify --genesis %s %s --json", c.getGenesisPath(), evidence[0]), "culprits_named", `"v003"`, `"firm03"`)
 }
 
+// scheduleStop returns the height of a stop that the firms have enacted. On a busy machine the chain can
+// reach that height before the proposal, which then expires and is repeated with a later height.
+func (c *consortium) scheduleStop(upgrade string) int {
+	for heightCount := 50; ; heightCount *= 2 {
+		stopHeight := getAccount(c.t, c.Directory, "101").Height + heightCount
+		path := c.signProposal(fmt.Sprintf("--stop-for-upgrade %s=%d", upgrade, stopHeight), "firm00", "firm01", "firm02")
+		output, err := devnettest.NewCommand(c.t, "governance", "submit", path, "--firm", "firm00", "--devnet", c.Directory).CombinedOutput()
+		if err == nil {
+			return stopHeight
+		}
+		if !strings.Contains(string(output), fmt.Sprintf("height %d has been reached", stopHeight)) {
+			c.t.Fatalf("governance submit: %v\n%s", err, output)
+		}
+	}
+}
+
 func TestChainStopsForAnUpgradeAndResumes(t *testing.T) {
 	c := startConsortium(t)
-	stopHeight := getAccount(t, c.Directory, "101").Height + 50
-	c.submitProposal(0, fmt.Sprint("--stop-for-upgrade v2=", stopHeight), "firm00", "firm01", "firm02")
+	stopHeight := c.scheduleStop("v2")
 	waitUntil(t, "the last height is committed", func() bool { return getAccount(t, c.Directory, "101").Height >= stopHeight-1 })
-	expectText(t, c.runOnline(1, "account open 900=USD --firm firm00 --reference a --timeout 2s"), "unknown")
+	// The timeout also bounds the reads before the submission, so an attempt can fail before it submits.
+	waitUntil(t, "a submitted action has an unknown outcome", func() bool {
+		return strings.Contains(c.runOnline(1, "account open 900=USD --firm firm00 --reference a --timeout 2s"), "unknown")
+	})
 	if height := getAccount(t, c.Directory, "101").Height; height != stopHeight-1 {
 		t.Errorf("the chain is at height %d, expected a stop before %d", height, stopHeight)
 	}

@@ -80,14 +80,14 @@ func TestSubmitRefusesOrReportsEveryRow(t *testing.T) {
 	}
 	expectText(t, submit(2, "101,201,1,USD,a,\n101,201,-1,USD,b,\n").Stderr, "line 3", "negative", "nothing was sent")
 	expectText(t, submit(2, "101,201,1,USD,a,\n102,201,1,USD,a,\n").Stderr, "line 3", "repeated from line 2")
-	submit(2, "101,201,1,USD,a,\n", "--out", filepath.Join(writeTemporaryFile(t, "not-a-directory", ""), "results.csv"))
+	expectText(t, submit(2, "101,201,1,USD,a,\n", "--out", filepath.Join(writeTemporaryFile(t, "file", ""), "results.csv")).Stderr, "not a directory")
 	expectText(t, submit(0, "101,201,92233720368547758.07,USD,a,\n101,201,92233720368547758.07,usd,b,\n101,201,1,USD,c,\n", "--dry-run").Stdout,
 		"184467440737095517.14", "Nothing was sent")
 	payments := writeTemporaryFile(t, "payments.csv", paymentHeader+"101,201,1,USD,a,\n")
 	devnettest.Run(t, 2, "transfer", "submit", payments, "--devnet", cluster.Directory, "--out", payments)
 	expectBalance(t, cluster.Directory, "101", "1000000.00")
 
-	results, receipts := filepath.Join(t.TempDir(), "results.csv"), t.TempDir()
+	results, receipts := filepath.Join(t.TempDir(), "absent", "results.csv"), t.TempDir()
 	submit(1, "101,201,1,USD,=1+1,\n301,201,1,USD,=1+1,\n999,201,1,USD,c,\n101,203,1,USD,d,\n101,201,1,USD,e,g\n201,101,5000000,USD,f,g\n",
 		"--out", results, "--receipts", receipts)
 	rows := readRows(t, results)

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
@@ -195,7 +196,10 @@ func TestRunbookRestartAfterAFork(t *testing.T) {
 	restoreThird()
 	c.startBranch("200.00", "v001", "v002", "v003")
 	second := c.finishBranch(proofHeight)
-	expectText(t, runCommand(t, 0, "verify --genesis %s %s %s --json", c.getGenesisPath(), first, second), "culprits_named", "firm02", "firm03")
+	verdict := runCommand(t, 0, "verify --genesis %s %s %s --json", c.getGenesisPath(), first, second)
+	if expectText(t, verdict, "culprits_named", "firm02", "firm03"); strings.Contains(verdict, "firm00") || strings.Contains(verdict, "firm01") {
+		t.Errorf("the verdict names a firm that signed only one branch:\n%s", verdict)
+	}
 
 	_, configPath := c.foundSuccessor("--forfeit firm02=900 --forfeit firm03=900 --height " + strconv.Itoa(commonHeight))
 	expectText(t, runCommand(t, 0, "account get 201 --config %s", configPath), "1000005.00")

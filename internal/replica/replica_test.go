@@ -24,6 +24,7 @@ type testNode struct {
 	process   *simnet.Process
 	replica   *replica.Replica
 	confirmed types.Height
+	scheme    countingScheme
 }
 
 type testCluster struct {
@@ -62,7 +63,7 @@ func (c *testCluster) start(index int) {
 	c.startCount++
 	var err error
 	node.replica, err = replica.Open(replica.Config{
-		Genesis: c.fixture.Genesis, Scheme: modelscheme.Scheme{}, NodeKey: nodeKey, ValidatorKey: modelscheme.Key(index),
+		Genesis: c.fixture.Genesis, Scheme: &node.scheme, NodeKey: nodeKey, ValidatorKey: modelscheme.Key(index),
 		OpenAccountsFile: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(c.fixture.AccountsFile)), nil },
 		FS:               node.disk, DataDirectory: "data", Network: endpoint, NewLoop: node.process.NewLoop,
 		Seed: crypto.Seed{byte(c.startCount)}, Store: store.Options{LogID: 1}, SnapshotInterval: 5,
