@@ -19,7 +19,8 @@ one core a node and an overloaded machine, three wipes took 8 to 10 s.
 **One source for a snapshot.** Considered, not built: chunks from several peers, each with a Merkle proof. That needs
 snapshots of one height on many nodes, so all validators would pay for one at the same moment, and a chunk tree in the
 certified state. Instead, heights are staggered and one peer sends the whole snapshot, which is checked at the end. A liar
-costs one download, bounded by the median offer, while catch-up goes on.
+costs one download, bounded by the median offer, during which catch-up is
+suspended for at most 10 s ([restart-time.md](restart-time.md)).
 
 **Choosing sources.** First version: any peer that is not in backoff. With six faulty peers of seven, one of the first 13 seeds needed
 over 15 s for 45 blocks, because silent peers left their short backoff and took the head of the window again. Now a busy

@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -22,6 +23,9 @@ const (
 	// a restarted peer dials by itself, and a healed partition triggers a burst.
 	budgetedDialInterval = 100 * time.Millisecond
 	minBurstInterval     = time.Second
+	// After a start, the second dialer of a pair waits at least minDialDeferral and at most maxDialDeferral.
+	minDialDeferral = 100 * time.Millisecond
+	maxDialDeferral = 2 * time.Second
 )
 
 // peerState is the dial schedule of a listed peer. It is guarded by Network.mutex.
@@ -49,6 +53,7 @@ func (n *Network) wakeDialer() {
 
 // dialPeers runs until ctx is cancelled. It sets no timer while every peer is connected.
 func (n *Network) dialPeers(ctx context.Context) {
+	n.startTime = time.Now()
 	for {
 		var timer <-chan time.Time
 		if wakeTime, isPending := n.startDueDials(ctx, time.Now()); isPending {
@@ -84,6 +89,8 @@ func (n *Network) startDueDials(ctx context.Context, now time.Time) (wakeTime ti
 			}
 		case state.dialTime.After(now):
 			wakeAt(state.dialTime)
+		case n.isDialDeferred(id, now):
+			wakeAt(now.Add(minDialDeferral))
 		default:
 			n.startDial(ctx, id, state)
 		}
@@ -100,6 +107,18 @@ func (n *Network) startDueDials(ctx context.Context, now time.Time) (wakeTime ti
 		wakeAt(n.nextBudgetedDial)
 	}
 	return wakeTime, isPending
+}
+
+// isFirstDialer is true for exactly one node of each pair, and for about half of the peers of each node.
+func isFirstDialer(self, peer transport.PeerID) bool {
+	return (bytes.Compare(self[:], peer[:]) < 0) == ((self[0]^peer[0])&1 == 0)
+}
+
+// isDialDeferred leaves a pair's first dial to one side while the mesh is forming. Otherwise nodes that start
+// together make two handshakes for each link; journal/restart-time.md has the cost.
+func (n *Network) isDialDeferred(peer transport.PeerID, now time.Time) bool {
+	age := now.Sub(n.startTime)
+	return !isFirstDialer(n.self, peer) && (age < minDialDeferral || (age < maxDialDeferral && n.handshakeCount.Load() > 0))
 }
 
 func (n *Network) startDial(ctx context.Context, id transport.PeerID, state *peerState) {

@@ -105,7 +105,9 @@ func (h *handshaker) newTLSConfig(checkPeer func(transport.PeerID) error) *tls.C
 // for an inbound connection.
 func (n *Network) establishLink(ctx context.Context, connection net.Conn, dialedPeer *transport.PeerID) (err error) {
 	stopCancellation := context.AfterFunc(ctx, func() { _ = connection.Close() })
+	n.handshakeCount.Add(1)
 	defer func() {
+		n.handshakeCount.Add(-1)
 		stopCancellation()
 		if err != nil {
 			_ = connection.Close()

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
@@ -67,6 +68,10 @@ type Network struct {
 	counters    counters
 	dialerWake  chan struct{}
 	linkWorkers sync.WaitGroup
+	// handshakeCount is the number of connections that are not links yet.
+	handshakeCount atomic.Int64
+	// startTime belongs to the goroutine of Run.
+	startTime time.Time
 
 	mutex            sync.RWMutex
 	peers            map[transport.PeerID]*peerState

@@ -185,6 +185,7 @@ func TestSimultaneousDialsKeepOneStableLinkForEachPair(t *testing.T) {
 	for number := range 12 {
 		nodes = append(nodes, startNode(t, number))
 	}
+	time.Sleep(maxDialDeferral) // From then on, both sides of a pair dial at once.
 	connectMesh(t, nodes...)
 	for _, sender := range nodes {
 		for _, receiver := range nodes {
@@ -197,6 +198,25 @@ func TestSimultaneousDialsKeepOneStableLinkForEachPair(t *testing.T) {
 		if up, down := node.upCount.Load(), node.downCount.Load(); up != int64(len(nodes)-1) || down != 0 {
 			t.Errorf("node %d reported %d links up and %d down", number, up, down)
 		}
+	}
+}
+
+func TestSecondDialerWaitsForOtherHandshakesForABoundedTime(t *testing.T) {
+	startTime, first, second := time.Now(), startNode(t, 0), startNode(t, 1)
+	if !isFirstDialer(first.peer.ID, second.peer.ID) {
+		first, second = second, first
+	}
+	stalled, err := new(net.Dialer).DialContext(t.Context(), "tcp", second.peer.Address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = stalled.Close() }()
+	waitUntil(t, "the stalled handshake has begun", func() bool { return second.handshakeCount.Load() == 1 })
+	first.SetPeers([]Peer{{ID: second.peer.ID}})
+	second.SetPeers([]Peer{first.peer})
+	waitForLink(t, first, second)
+	if elapsed := time.Since(startTime); elapsed < maxDialDeferral || second.handshakeCount.Load() == 0 {
+		t.Errorf("linked after %v, expected after %v and before the stalled handshake ends", elapsed, maxDialDeferral)
 	}
 }
 

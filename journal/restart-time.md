@@ -1,0 +1,90 @@
+# Restart time
+
+**Problem.** In the [fault run](fault-runs.md) a restarted validator needed up to 14.6 s to vote (target 10 s), and commits
+resumed 9 s after a total power loss (target 5 s). A start executed up to 200 blocks again, at 50 ms each.
+
+All figures are from one 32-core machine that other work kept overloaded (load average 60 to 120).
+
+## Rebuilding the state
+
+| Option | Result |
+|---|---|
+| A snapshot every 50 heights | Not built. 200 validators on one disk would write 232 MB a second instead of 58 |
+| Checkpoints of balances and new references only | Not built. Every 50 heights they add about as many bytes as a whole snapshot every 130, and a second format |
+| Snapshots by work done | Not built. At 150,000 transfers a second a snapshot has 380 MB, so more of them cost most where the processor is scarcest |
+| Execution without Merkle roots | Not built. Lookups, execution and decoding are still about half of a block's cost |
+| **Stored statuses; one tree at the end** | Chosen. It writes nothing more and changes no format |
+
+The log already holds each block's statuses. A start adds the settled amounts in place, collects the window's keys and
+executes only the settled actions. The snapshot is still checked by itself first, so no rule runs on unverified bytes. The
+last state root covers everything that the blocks changed; if it differs, the node executes them as before. In 1,500
+simulator seeds, that happened only where a block was unreadable.
+
+The data: 20 validators, a million accounts, a snapshot with a full window and 3.0 million later transfers on every node,
+which is the worst phase for all at once. One start on one core, with the files in the page cache, three runs each:
+
+| Step | Before | After |
+|---|---|---|
+| Account lookups in loops without branches, so that their cache misses overlap | 2.7 to 3.3 s | 2.1 to 2.2 s |
+| No keys for heights that expire before the tip, and no table for the snapshot's window | 1.6 to 2.3 s | 1.3 to 1.4 s |
+
+All 20 started together with a cold page cache, five on each four cores, old and new alternately. The load generator did not run.
+
+| | Execution | Stored statuses |
+|---|---|---|
+| State rebuilt, median node | 9.1, 8.0, 8.4 s | 3.1, 2.9, 2.9 s |
+| First commit, median node | 9.5, 9.0, 8.9 s | 3.4, 3.1, 3.4 s |
+| Last node votes | 11.2, 10.4, 10.5 s | 4.5, 3.8, 4.4 s |
+| Largest user time; largest resident size | 7.1 s; 240 MB | 2.0 s; 190 MB |
+
+What remains is flat: decoding, account lookups, hashing and two builds of the tree. The time still grows with the
+transfers since the snapshot, so a start at 150,000 a second should take up to ten times as long; that was not measured.
+
+## From the start to the first commit
+
+**Duplicate handshakes.** Wrong guess: links cost little beside replay. Nodes that start together dialed each other, so every
+link took two TLS handshakes, which were 61% of the processor time until the first commit. Now one side of each pair dials
+first. 100 idle validators, five a core, medians of three runs:
+
+| | Both sides dial | One side first |
+|---|---|---|
+| Processor time of a node, from its recovered state to the first commit | 0.28, 0.29, 0.26 s | 0.17, 0.17, 0.17 s |
+| Wall time of the same | 1.5, 1.7, 1.6 s | 1.0, 1.0, 0.9 s |
+
+Linking during the replay was not built: a proposer that is linked but silent costs a proposal timeout, an unlinked one nothing.
+
+**A fenced proposer.** A validator that finishes its fence after the others is fenced in the rounds in which they can vote
+again. As their proposer, it made them wait for the timeout. It now abstains. In 40 simulated restarts of 30 validators
+40 ms apart, the slowest first commit after the quorum's return fell from 2.37 to 0.69 s; the median stayed at 0.32 s.
+
+The fence's grace period is unchanged. It delays only a start at which the quorum needs the node's own power.
+
+## A healed partition
+
+20 nodes of `internal/p2p` in a network namespace whose routes dropped all packets. Seconds until all links were up again,
+one run each. A connect that began during the outage never seemed to succeed there, which overstates the first row.
+
+| Outage, s | 6 | 7.5 | 9 | 10.5 | 12 | 13.5 | 15 | 16.5 |
+|---|---|---|---|---|---|---|---|---|
+| A burst skips connects in progress | 2.2 | 0.8 | 3.3 | 2.5 | 3.4 | 3.1 | 3.2 | 3.1 |
+| It replaces them | 2.1 | 0.8 | 0.3 | 1.0 | 0.5 | 2.2 | 1.6 | 2.3 |
+| **An inbound link also starts one** | 2.1 | 0.6 | 0.2 | 1.0 | 0.2 | 1.3 | 0.1 | 0.2 |
+
+With whole nodes at 15,000 transfers a second, the first commit came 0.8 to 3.0 s after the heal with the first row and 0.9 to
+1.9 s with the second, which is within the noise. Up to 1.3 s of it is the first block, which can hold the whole backlog.
+
+## A wiped validator
+
+Catch-up went on during a snapshot's download, and executed blocks that the snapshot then replaced. Five wiped validators on
+four cores, a snapshot of 21 MB and blocks of 13,000 transfers from height 1, three runs each:
+
+| Catch-up during the download | Last one votes | Processor time of each |
+|---|---|---|
+| Continues | 4.1, 3.6, 3.6 s | 3.2, 2.8, 2.8 s |
+| Starts no download, but applies the 16 blocks in hand | 2.6, 3.4, 2.8 s, against 3.9, 2.6, 3.2 s in that series | 2.0 to 2.6 s |
+| **Suspended after one block** | 2.1, 2.4, 2.1 s | 1.4, 1.5, 1.4 s |
+
+## Log and links at a high rate
+
+With seven validators at 120,000 transfers a second, `internal/store` took 1.0% of a node's processor time and `internal/p2p`
+1.6%, system calls included. Neither was changed.
