@@ -42,6 +42,7 @@ No processor without ADX was available, so that path has not been run.
 | reedsolomon 1.14.2 | Above 256 shards it changes the code; a header allows 128, and no empty shard. Reconstruction detects no wrong shard, so the part's hash is compared | `broadcast.TestInconsistentShardsDeliverNothing` |
 | Pebble 2.1.7 | Without a write-ahead log, a crash loses whole batches, newest first, and `Close` does not flush. Its docs call the option untested | `index.TestCrashLosesKeysAndTheirCoverageTogether` |
 | | A merge operator must be associative and copy its operands; the minimum and the sum are and do | `index.TestFirstUseOfAReferenceWinsInAnyIndexingOrder` |
+| | After `Fatalf` for a failed manifest write it returns the error, and `Close` still ends. `Open` flushes only if it finds a log file | `index.TestFullDiskStopsOnlyTheIndexUntilSpaceReturns` |
 | Connect 1.21.1 | The read limit applies to each message and to error bodies. Unary interceptors do not see streams. The server's `ReadTimeout` does not cancel a call whose body has been read | Reading; `api.TestSubmitEnforcesRequestLimits` |
 | minio-go 7.4.1 | An upload takes `io.ErrUnexpectedEOF` for the end of its content, so the writer sends another error | `archive.TestS3WriteOfSeveralPartsIsAtomic` |
 | Linux | `fdatasync` covers the length, and `sync_file_range` without a wait flag consumes no error. After a failed sync the pages count as clean, so recovery writes the tail again | Reading; `store.TestCrashAtEveryWriteLosesNothingSynced` on a simulated disk |

@@ -50,9 +50,7 @@ func BenchmarkReferences(b *testing.B) {
 			for height := range *referenceCount / referencesPerHeight {
 				requireNoError(b, addDrawnHeight(b.Context(), x, types.Height(height+1), referencesPerHeight, drawReference))
 			}
-			for metrics := x.database.Metrics(); metrics.Compact.NumInProgress+metrics.Flush.NumInProgress > 0; metrics = x.database.Metrics() {
-				time.Sleep(100 * time.Millisecond)
-			}
+			waitUntilIdle(x)
 			endCPU, _ := getProcessUsage(b)
 			b.ReportMetric(float64(endCPU-startCPU)/float64(*referenceCount), "cpu-ns/insert")
 			b.ReportMetric(float64(x.database.Metrics().Table.Local.LiveSize)/float64(*referenceCount), "disk-B/reference")
@@ -61,6 +59,43 @@ func BenchmarkReferences(b *testing.B) {
 			b.ReportMetric(measureMisses(b, x, 50, drawReference), "ns/miss-of-50")
 			b.ReportMetric(measureMisses(b, x, 5000, drawReference), "ns/miss-of-5000")
 			_, maxRSS := getProcessUsage(b)
+			b.ReportMetric(float64(maxRSS)/1024, "max-RSS-MB")
+		})
+	}
+}
+
+func waitUntilIdle(x *Index) {
+	for metrics := x.database.Metrics(); metrics.Compact.NumInProgress+metrics.Flush.NumInProgress > 0; metrics = x.database.Metrics() {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// BenchmarkLargestFirm indexes 35,000 random references of 16 bytes a height, as the largest firm sends them at
+// 150,000 transfers a second. One of its index nodes also answers the checks. Run it with -benchtime 1x.
+func BenchmarkLargestFirm(b *testing.B) {
+	const referencesPerHeight, callSize = 35_000, 500
+	drawReference := func() string { return strconv.FormatUint(rand.Uint64(), 16) }
+	for name, callCount := range map[string]int{"inserts": 0, "checks": referencesPerHeight / callSize} {
+		b.Run(name, func(b *testing.B) {
+			f := newFixture(b, Scope{AllFirms: true})
+			f.reopenIndex(func() { f.config.CacheBytes, f.config.Genesis.Parameters.ReferenceWindow = *cacheBytes, 120 })
+			references := make([]string, callSize)
+			startCPU, _ := getProcessUsage(b)
+			for height := range *referenceCount / referencesPerHeight {
+				for range callCount {
+					for index := range references {
+						references[index] = drawReference()
+					}
+					_, _, err := f.index.FindReferences(b.Context(), 0, references)
+					requireNoError(b, err)
+				}
+				requireNoError(b, addDrawnHeight(b.Context(), f.index, types.Height(height+1), referencesPerHeight, drawReference))
+				waitUntilIdle(f.index)
+			}
+			endCPU, maxRSS := getProcessUsage(b)
+			total := f.index.database.Metrics().Total()
+			b.ReportMetric(float64(endCPU-startCPU)/float64(*referenceCount), "cpu-ns/reference")
+			b.ReportMetric(float64(total.TableBytesFlushed+total.TableBytesCompacted)/float64(*referenceCount), "written-B/reference")
 			b.ReportMetric(float64(maxRSS)/1024, "max-RSS-MB")
 		})
 	}

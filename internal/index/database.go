@@ -38,8 +38,8 @@ const (
 // journal/reference-index.md has the measurements behind these values.
 const (
 	memtableBytes = 16 << 20
-	// DefaultCacheBytes holds the Bloom filters of about 25 million references.
-	DefaultCacheBytes = 64 << 20
+	// DefaultCacheBytes holds the Bloom filters of about 12 million references.
+	DefaultCacheBytes = 32 << 20
 	// maxTableBytesPerCacheByte is the ratio up to which the filters, which are at most a twentieth of
 	// the reference table, leave room in the cache for other blocks.
 	maxTableBytesPerCacheByte = 16
@@ -60,7 +60,7 @@ func (x *Index) newDatabaseOptions(monitor *databaseMonitor) *pebble.Options {
 		FormatMajorVersion: pebble.FormatVirtualSSTables,
 		// Pebble subtracts its memtables from the cache: one mutable, one flushing and one that iterators hold.
 		CacheSize: x.config.CacheBytes + 3*memtableBytes, MemTableSize: memtableBytes,
-		L0CompactionThreshold: 8, LBaseMaxBytes: 256 << 20,
+		L0CompactionThreshold: 16, LBaseMaxBytes: 256 << 20,
 		// waitForWriteCapacity replaces Pebble's write stalls, which no error or cancellation ends.
 		MemTableStopWritesThreshold: 1 << 10, L0StopWritesThreshold: math.MaxInt32,
 		// A lookup checks every sublevel of L0, so a second compaction starts when they accumulate.

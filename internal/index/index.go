@@ -67,7 +67,8 @@ type Index struct {
 	workerDone chan struct{}
 	closeError error
 	isCorrupt  atomic.Bool
-	// unflushedHeightCount belongs to the worker.
+	// unflushedHeightCount and referenceWriter belong to the worker.
+	referenceWriter      referenceWriter
 	unflushedHeightCount int
 
 	// databaseMutex is held for reading during a lookup, and for writing to replace the database.

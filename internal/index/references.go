@@ -6,9 +6,9 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
-	"iter"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -76,37 +76,6 @@ func (x *Index) seekReferences(firm types.FirmID, references []string, indexes [
 	})
 }
 
-type usedReference struct {
-	reference string
-	index     uint32
-	firm      types.FirmID
-}
-
-// addReferences adds keys in ascending order, so that memtable inserts reuse their skiplist position.
-func addReferences(batch *pebble.Batch, height types.Height, outcomes iter.Seq2[int, *types.Outcome], isSelected func(types.FirmID) bool) error {
-	var used []usedReference
-	for index, outcome := range outcomes {
-		if isSelected(outcome.Firm) && outcome.Status.UsesReference() && outcome.GetReference() != "" {
-			used = append(used, usedReference{reference: outcome.GetReference(), index: uint32(index), firm: outcome.Firm})
-		}
-	}
-	slices.SortFunc(used, func(left, right usedReference) int {
-		if left.firm != right.firm {
-			return cmp.Compare(left.firm, right.firm)
-		}
-		return strings.Compare(left.reference, right.reference)
-	})
-	var key, value []byte
-	for _, entry := range used {
-		key = appendReferenceKey(key[:0], entry.firm, entry.reference)
-		value = appendPosition(value[:0], types.Position{Height: height, Index: entry.index})
-		if err := batch.Merge(key, value, nil); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func appendReferenceKey(buffer []byte, firm types.FirmID, reference string) []byte {
 	return append(binary.BigEndian.AppendUint16(append(buffer, referenceTable), uint16(firm)), reference...)
 }
@@ -128,11 +97,14 @@ var tableMerger = &pebble.Merger{
 		if key[0] == changeTable {
 			return new(changeSum(readChange(value))), nil
 		}
-		first := new(firstPosition)
+		first := firstPositionPool.Get().(*firstPosition)
 		first.value = append(first.buffer[:0], value...)
 		return first, nil
 	},
 }
+
+// firstPositionPool saves an allocation for every key of every flush and compaction.
+var firstPositionPool = sync.Pool{New: func() any { return new(firstPosition) }}
 
 type firstPosition struct {
 	value  []byte
@@ -148,4 +120,10 @@ func (f *firstPosition) MergeNewer(value []byte) error {
 
 func (f *firstPosition) MergeOlder(value []byte) error { return f.MergeNewer(value) }
 
-func (f *firstPosition) Finish(bool) ([]byte, io.Closer, error) { return f.value, nil, nil }
+func (f *firstPosition) Finish(bool) ([]byte, io.Closer, error) { return f.value, f, nil }
+
+// Close is called by Pebble once it no longer uses the value of Finish.
+func (f *firstPosition) Close() error {
+	firstPositionPool.Put(f)
+	return nil
+}

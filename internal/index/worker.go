@@ -116,7 +116,7 @@ func (x *Index) addHeight(ctx context.Context, header *types.Header, outcomes it
 	}
 	current, batch := previous.withHeight(height), x.database.NewBatch()
 	defer batch.Close()
-	err := addReferences(batch, height, outcomes, lacksFirm)
+	err := x.referenceWriter.addReferences(batch, height, outcomes, lacksFirm)
 	if err == nil && x.IndexesEntries() {
 		err = x.addEntries(batch, header, outcomes)
 	}

@@ -1,0 +1,19 @@
+package index
+
+// Pebble takes its cache and memtables from malloc, on whichever thread runs the goroutine. glibc gives
+// each thread an arena of its own, and memory that is free in one is of no use to the others. One arena saves
+// about 50 MB; see journal/reference-index.md. The limit must be set before the runtime starts its threads.
+
+/*
+#include <malloc.h>
+#include <stdlib.h>
+
+__attribute__((constructor)) static void limitArenas(void) {
+#ifdef M_ARENA_MAX
+	if (getenv("MALLOC_ARENA_MAX") == NULL) {
+		mallopt(M_ARENA_MAX, 1);
+	}
+#endif
+}
+*/
+import "C"
