@@ -85,7 +85,7 @@ func (c *Client) fetchReceipts(ctx context.Context, f *firm, rows []*row) ([]Res
 		references[index] = row.transfer.Reference
 	}
 	return request[[]Result]{
-		getCandidates: func() []*node { return moveToFront(c.pool.nodes, func(n *node) bool { return n.isTrustedBy(f.Firm) }) },
+		getCandidates: func() []*node { return c.getReceiptNodes(f, rows[0].firstUse.Height) },
 		workTime:      receiptReadTime * time.Duration(len(rows)) / maxReceiptRequestRows,
 		send: func(ctx context.Context, n *node) ([]Result, error) {
 			call := connect.NewRequest(message)
@@ -99,6 +99,14 @@ func (c *Client) fetchReceipts(ctx context.Context, f *firm, rows []*row) ([]Res
 			return c.verifyReceipts(ctx, n, response.Msg, f.signer.Firm, references)
 		},
 	}.fetchAnswer(ctx, c.pool)
+}
+
+// getReceiptNodes returns the nodes that f trusts, and then the others. Each height starts at another
+// trusted node, so that one node decodes and caches its block, and the entry node does not decode them all.
+func (c *Client) getReceiptNodes(f *firm, height types.Height) []*node {
+	nodes := moveToFront(c.pool.nodes, func(n *node) bool { return n.isTrustedBy(f.Firm) })
+	first, trustedCount := int(height%types.Height(len(f.trustedNodes))), len(f.trustedNodes)
+	return slices.Concat(nodes[first:trustedCount], nodes[:first], nodes[trustedCount:])
 }
 
 // verifyReceipts checks that response proves, for each of references, the one outcome that uses it.
