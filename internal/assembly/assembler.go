@@ -46,6 +46,8 @@ type Config struct {
 type Assembler struct {
 	config Config
 	work   *heightWork
+	// jobCount is the number of running background jobs that prepare slices.
+	jobCount int
 }
 
 // heightWork is discarded at the next height.
@@ -58,6 +60,13 @@ type heightWork struct {
 	// isStreamIgnored is set after a lost round with overdue evidence. The next proposer may be a censor
 	// too, so its slices wait for its proposal.
 	isStreamIgnored bool
+	// queue holds the parts that wait to be prepared.
+	queue []*part
+	// earlyParts were streamed for the next height, which inherits them. Those in earlyQueue are verified
+	// once isExecuted says that this height only waits for votes.
+	earlyParts map[types.Hash]*part
+	earlyQueue []*part
+	isExecuted bool
 }
 
 // New returns an assembler that needs SetView before any other call.
@@ -65,7 +74,13 @@ func New(config Config) *Assembler { return &Assembler{config: config} }
 
 // SetView moves to the height of view.
 func (a *Assembler) SetView(view *schedule.View) {
-	a.config.Loop.Post(func() { a.work = &heightWork{view: view, parts: map[types.Hash]*part{}, stream: newStream()} })
+	a.config.Loop.Post(func() {
+		parts := map[types.Hash]*part{}
+		if a.work != nil {
+			parts = a.work.earlyParts
+		}
+		a.work = &heightWork{view: view, parts: parts, stream: newStream(), earlyParts: map[types.Hash]*part{}}
+	})
 }
 
 // postAtHeight runs task on the loop if height is still the current one.
@@ -100,6 +115,16 @@ func (a *Assembler) HandlePart(received broadcast.Part) {
 	a.addPart(received, &part{hash: received.Hash, data: received.Data})
 }
 
+// HandleEarlyPart receives a part of the next height. Its verification needs no state, so it overlaps the votes.
+func (a *Assembler) HandleEarlyPart(received broadcast.Part) {
+	a.postAtHeight(received.Height-1, func(work *heightWork) {
+		if work.earlyParts[received.Hash] == nil && received.Index < types.MaxBlockSlices {
+			work.earlyParts[received.Hash] = &part{hash: received.Hash, data: received.Data}
+			work.earlyQueue = append(work.earlyQueue, work.earlyParts[received.Hash])
+		}
+	})
+}
+
 // addPart keeps content, and starts to prepare it if origin places it in the current round's stream.
 func (a *Assembler) addPart(origin broadcast.Part, content *part) {
 	a.postAtHeight(origin.Height, func(work *heightWork) {
@@ -108,7 +133,7 @@ func (a *Assembler) addPart(origin broadcast.Part, content *part) {
 		}
 		if !origin.IsPulled && !work.isStreamIgnored && origin.Round == work.round && origin.Index < types.MaxBlockSlices {
 			work.stream.addSlice(origin.Index, content.hash)
-			a.prepareSlice(work, work.parts[content.hash])
+			work.queuePart(work.parts[content.hash])
 		}
 	})
 }
@@ -149,6 +174,7 @@ func (a *Assembler) Execute(height types.Height, payloadHash types.Hash) {
 		if entry := work.findLoad(payloadHash); entry != nil && entry.check != nil && entry.check.Err == nil {
 			// A checked block fails only if its execution is stale, and then the height is over.
 			if result, err := entry.run.execution.Finish(entry.block); err == nil {
+				work.isExecuted = true
 				a.config.OnExecuted(result)
 			}
 		}
@@ -160,4 +186,5 @@ func (a *Assembler) advanceWork() {
 	for _, entry := range a.work.loads {
 		a.advanceLoad(a.work, entry)
 	}
+	a.startJobs(a.work)
 }

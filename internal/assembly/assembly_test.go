@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,6 +32,7 @@ func (emptyEvidence) CheckInclusion(*schedule.View, []types.Evidence) error { re
 // harness is the assembler of round 0's proposer, without peers.
 type harness struct {
 	fixture   *chaintest.Fixture
+	state     *chain.State
 	view      *schedule.View
 	scheduler *simnet.Scheduler
 	process   *simnet.Process
@@ -43,7 +45,7 @@ type harness struct {
 func newHarness() *harness {
 	h := &harness{fixture: chaintest.NewFixture(chaintest.Options{}), scheduler: simnet.NewScheduler(1)}
 	state := h.fixture.NewState()
-	h.view, h.process = state.GetView(), h.scheduler.NewProcess()
+	h.state, h.view, h.process = state, state.GetView(), h.scheduler.NewProcess()
 	nodeKey := chaintest.GetNodeKey(modelscheme.Key(h.view.GetProposer(0)))
 	network := h.scheduler.NewNetwork().Attach(h.process, nodeKey.GetPublicKey())
 	service := broadcast.New(broadcast.Config{
@@ -67,6 +69,12 @@ func (h *harness) newSlice(reference string, amount types.Amount) *types.Slice {
 	return types.NewSlice([]*types.Batch{h.fixture.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, amount, reference))})
 }
 
+func (h *harness) newForgedSlice(reference string) *types.Slice {
+	data := bytes.Clone(h.newSlice(reference, 1).Bytes)
+	data[len(data)-40]++
+	return chaintest.Must(types.DecodeSlice(data))
+}
+
 func (h *harness) stream(index uint32, slice *types.Slice) {
 	h.assembler.HandlePart(broadcast.Part{Height: 1, Index: index, Hash: slice.Hash, Data: slice.Bytes})
 	h.scheduler.RunFor(10 * time.Millisecond)
@@ -79,6 +87,20 @@ func (h *harness) load(slices ...*types.Slice) *types.Block {
 	return block
 }
 
+func (h *harness) executeBlock(slices ...*types.Slice) *types.Block {
+	block := h.load(slices...)
+	h.assembler.Execute(block.GetHeight(), block.Header.Payload.GetHash())
+	h.scheduler.RunFor(10 * time.Millisecond)
+	return block
+}
+
+func (h *harness) commitResult(result *chain.Result) {
+	h.state.Commit(result)
+	h.view, h.checks = h.state.GetView(), nil
+	h.assembler.SetView(h.view)
+	h.mempool.HandleCommit(result.Block)
+}
+
 func TestResultFollowsTheManifestWhateverWasStreamed(t *testing.T) {
 	// Each transfer takes most of the balance, so the order decides which one settles.
 	for _, streamOrder := range [][]int{{0, 1}, {1, 0}, {0, 2, 1}, {0, 1, 2}} {
@@ -87,9 +109,7 @@ func TestResultFollowsTheManifestWhateverWasStreamed(t *testing.T) {
 		for index, slice := range streamOrder {
 			h.stream(uint32(index), slices[slice])
 		}
-		block := h.load(slices[:2]...)
-		h.assembler.Execute(1, block.Header.Payload.GetHash())
-		h.scheduler.RunFor(10 * time.Millisecond)
+		block := h.executeBlock(slices[:2]...)
 		expected := chaintest.Must(h.fixture.NewState().ExecuteBlock(block))
 		if len(h.results) != 1 || h.results[0].NextView.Context != expected.NextView.Context {
 			t.Errorf("stream order %v gives %d results, or another state", streamOrder, len(h.results))
@@ -100,9 +120,7 @@ func TestResultFollowsTheManifestWhateverWasStreamed(t *testing.T) {
 func TestVerdictWaitsForEveryPartAndNamesAnInvalidSignature(t *testing.T) {
 	h := newHarness()
 	valid := h.newSlice("a", 1)
-	data := bytes.Clone(h.newSlice("b", 1).Bytes)
-	data[len(data)-40]++
-	forged := chaintest.Must(types.DecodeSlice(data))
+	forged := h.newForgedSlice("b")
 	h.stream(0, valid)
 	if h.load(valid, forged); len(h.checks) != 0 {
 		t.Fatalf("a block with a missing part has the verdict %+v", h.checks[0])
@@ -130,5 +148,67 @@ func TestBuilderTakesBatchesUntilTheDueTime(t *testing.T) {
 	}
 	if len(built) != 3 || builtAt < dueAt || builtAt > dueAt+5*time.Millisecond {
 		t.Fatalf("%d slices were built at %s, expected 3 at %s", len(built), builtAt, dueAt)
+	}
+}
+
+func TestInvalidSignatureFailsOnlyItsOwnSlice(t *testing.T) {
+	for _, isEarly := range []bool{false, true} {
+		h := newHarness()
+		parts := []*types.Slice{h.newSlice("a", 1), h.newSlice("b", 1), h.newSlice("c", 1), h.newForgedSlice("d"), h.newSlice("e", 1)}
+		deliverParts := func(handlePart func(broadcast.Part)) {
+			for index, slice := range parts {
+				handlePart(broadcast.Part{Height: 2, Index: uint32(index), Hash: slice.Hash, Data: slice.Bytes})
+			}
+		}
+		if isEarly {
+			deliverParts(h.assembler.HandleEarlyPart)
+		}
+		h.executeBlock()
+		if h.commitResult(h.results[0]); !isEarly {
+			deliverParts(h.assembler.HandlePart)
+		}
+		h.load(parts[4], parts[2])
+		h.load(parts[3])
+		if len(h.checks) != 2 || h.checks[0].Err != nil || !errors.Is(h.checks[1].Err, types.ErrInvalidSignature) {
+			t.Errorf("isEarly=%t: verdicts are %+v", isEarly, h.checks)
+		}
+	}
+}
+
+func TestEarlySlicesOmitTheParentsBatchesAndBeginTheNextBlock(t *testing.T) {
+	for _, isParentReplaced := range []bool{false, true} {
+		h := newHarness()
+		var built []*types.Slice
+		loop := h.process.NewLoop()
+		builder := assembly.NewBuilder(loop, h.assembler, 100*time.Millisecond, func(_ consensus.Position, slices []*types.Slice, _ []types.Evidence) { built = slices })
+		submitBatch := func(slice *types.Slice) {
+			if err := h.mempool.Submit(slice.Batches[0]); err != nil {
+				t.Fatal(err)
+			}
+		}
+		inParent, early, late := h.newSlice("a", 1), h.newSlice("b", 1), h.newSlice("c", 1)
+		submitBatch(inParent)
+		submitBatch(early)
+		h.stream(0, inParent)
+		h.executeBlock(inParent)
+		builder.BuildEarly(h.view, h.results[0].Block)
+		h.scheduler.RunFor(150 * time.Millisecond)
+		builder.Cancel()
+		submitBatch(late)
+		expected := []*types.Slice{early, late}
+		if isParentReplaced {
+			h.executeBlock()
+			expected[1] = types.NewSlice(slices.Concat(inParent.Batches, late.Batches))
+		}
+		h.scheduler.RunFor(time.Second)
+		h.commitResult(h.results[len(h.results)-1])
+		builder.Build(h.view, 0, loop.GetMonotonicTime())
+		h.scheduler.RunFor(10 * time.Millisecond)
+		if !slices.EqualFunc(built, expected, func(left, right *types.Slice) bool { return left.Hash == right.Hash }) {
+			t.Fatalf("isParentReplaced=%t: the %d built slices are not the %d expected ones", isParentReplaced, len(built), len(expected))
+		}
+		if h.load(built...); len(h.checks) != 1 || h.checks[0].Err != nil {
+			t.Errorf("isParentReplaced=%t: verdicts are %+v", isParentReplaced, h.checks)
+		}
 	}
 }

@@ -44,7 +44,7 @@ func (a *Assembler) advanceLoad(work *heightWork, entry *load) {
 	hashes, header := entry.manifest.SliceHashes, &entry.manifest.Header
 	for _, hash := range hashes[len(entry.run.slices):] {
 		if received := work.parts[hash]; received != nil {
-			a.prepareSlice(work, received)
+			work.queuePart(received)
 		}
 	}
 	for len(entry.run.slices) < len(hashes) {

@@ -1,7 +1,6 @@
 package assembly
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 
@@ -14,10 +13,10 @@ type part struct {
 	hash types.Hash
 	data []byte
 	// slice and err are the result of reading data as a slice. They are final once isPrepared is set.
-	slice                   *types.Slice
-	err                     error
-	isPreparing, isPrepared bool
-	// isVerified marks this node's own slice, whose signatures its mempool has verified.
+	slice                         *types.Slice
+	err                           error
+	isQueued, isInJob, isPrepared bool
+	// isVerified marks valid signatures. The mempool has verified those of this node's own slices.
 	isVerified bool
 }
 
@@ -37,39 +36,7 @@ func (w *heightWork) dropUnusedParts() {
 		}
 	}
 	maps.DeleteFunc(w.parts, func(hash types.Hash, _ *part) bool { return !isUsed[hash] })
-}
-
-// prepareSlice decodes a part and verifies its signatures in the background, once.
-func (a *Assembler) prepareSlice(work *heightWork, entry *part) {
-	if entry.isPreparing || entry.isPrepared {
-		return
-	}
-	entry.isPreparing = true
-	slice, view := entry.slice, work.view
-	var err error
-	a.config.Loop.RunInBackground(func() {
-		if slice == nil {
-			if slice, err = types.DecodeHashedSlice(entry.data, entry.hash); err != nil {
-				return
-			}
-		}
-		a.announceSlice(view.GetHeight(), slice)
-		if entry.isVerified {
-			return
-		}
-		if invalid := types.VerifyBatches(view.ChainID, slice.Batches); invalid != nil {
-			err = fmt.Errorf("batch %s: %w", slice.Batches[invalid[0]].ID, types.ErrInvalidSignature)
-		}
-	}, func() {
-		entry.slice, entry.err, entry.isPrepared = slice, err, true
-		a.advanceWork()
-	})
-}
-
-func (a *Assembler) announceSlice(height types.Height, slice *types.Slice) {
-	a.config.Mempool.MarkIncluded(height, slice)
-	// Writing ahead shortens the lock's sync. A write error is sticky, so that sync reports it.
-	_ = a.config.Store.AppendSlice(height, slice)
+	w.queue = slices.DeleteFunc(w.queue, func(entry *part) bool { return !isUsed[entry.hash] })
 }
 
 // run is an execution with the slices that it has consumed.
