@@ -57,16 +57,11 @@ type heightWork struct {
 	parts  map[types.Hash]*part
 	stream *stream
 	loads  []*load
+	// queue holds the parts that wait to be prepared.
+	queue []*part
 	// isStreamIgnored is set after a lost round with overdue evidence. The next proposer may be a censor
 	// too, so its slices wait for its proposal.
 	isStreamIgnored bool
-	// queue holds the parts that wait to be prepared.
-	queue []*part
-	// earlyParts were streamed for the next height, which inherits them. Those in earlyQueue are verified
-	// once isExecuted says that this height only waits for votes.
-	earlyParts map[types.Hash]*part
-	earlyQueue []*part
-	isExecuted bool
 }
 
 // New returns an assembler that needs SetView before any other call.
@@ -74,13 +69,7 @@ func New(config Config) *Assembler { return &Assembler{config: config} }
 
 // SetView moves to the height of view.
 func (a *Assembler) SetView(view *schedule.View) {
-	a.config.Loop.Post(func() {
-		parts := map[types.Hash]*part{}
-		if a.work != nil {
-			parts = a.work.earlyParts
-		}
-		a.work = &heightWork{view: view, parts: parts, stream: newStream(), earlyParts: map[types.Hash]*part{}}
-	})
+	a.config.Loop.Post(func() { a.work = &heightWork{view: view, parts: map[types.Hash]*part{}, stream: newStream()} })
 }
 
 // postAtHeight runs task on the loop if height is still the current one.
@@ -113,16 +102,6 @@ func (a *Assembler) EnterRound(position consensus.Position, droppedBlocks []type
 // HandlePart receives a part from the broadcast service.
 func (a *Assembler) HandlePart(received broadcast.Part) {
 	a.addPart(received, &part{hash: received.Hash, data: received.Data})
-}
-
-// HandleEarlyPart receives a part of the next height. Its verification needs no state, so it overlaps the votes.
-func (a *Assembler) HandleEarlyPart(received broadcast.Part) {
-	a.postAtHeight(received.Height-1, func(work *heightWork) {
-		if work.earlyParts[received.Hash] == nil && received.Index < types.MaxBlockSlices {
-			work.earlyParts[received.Hash] = &part{hash: received.Hash, data: received.Data}
-			work.earlyQueue = append(work.earlyQueue, work.earlyParts[received.Hash])
-		}
-	})
 }
 
 // addPart keeps content, and starts to prepare it if origin places it in the current round's stream.
@@ -174,7 +153,6 @@ func (a *Assembler) Execute(height types.Height, payloadHash types.Hash) {
 		if entry := work.findLoad(payloadHash); entry != nil && entry.check != nil && entry.check.Err == nil {
 			// A checked block fails only if its execution is stale, and then the height is over.
 			if result, err := entry.run.execution.Finish(entry.block); err == nil {
-				work.isExecuted = true
 				a.config.OnExecuted(result)
 			}
 		}

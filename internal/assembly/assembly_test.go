@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/assembly"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
@@ -32,7 +32,6 @@ func (emptyEvidence) CheckInclusion(*schedule.View, []types.Evidence) error { re
 // harness is the assembler of round 0's proposer, without peers.
 type harness struct {
 	fixture   *chaintest.Fixture
-	state     *chain.State
 	view      *schedule.View
 	scheduler *simnet.Scheduler
 	process   *simnet.Process
@@ -45,7 +44,7 @@ type harness struct {
 func newHarness() *harness {
 	h := &harness{fixture: chaintest.NewFixture(chaintest.Options{}), scheduler: simnet.NewScheduler(1)}
 	state := h.fixture.NewState()
-	h.state, h.view, h.process = state, state.GetView(), h.scheduler.NewProcess()
+	h.view, h.process = state.GetView(), h.scheduler.NewProcess()
 	nodeKey := chaintest.GetNodeKey(modelscheme.Key(h.view.GetProposer(0)))
 	network := h.scheduler.NewNetwork().Attach(h.process, nodeKey.GetPublicKey())
 	service := broadcast.New(broadcast.Config{
@@ -92,13 +91,6 @@ func (h *harness) executeBlock(slices ...*types.Slice) *types.Block {
 	h.assembler.Execute(block.GetHeight(), block.Header.Payload.GetHash())
 	h.scheduler.RunFor(10 * time.Millisecond)
 	return block
-}
-
-func (h *harness) commitResult(result *chain.Result) {
-	h.state.Commit(result)
-	h.view, h.checks = h.state.GetView(), nil
-	h.assembler.SetView(h.view)
-	h.mempool.HandleCommit(result.Block)
 }
 
 func TestResultFollowsTheManifestWhateverWasStreamed(t *testing.T) {
@@ -151,64 +143,18 @@ func TestBuilderTakesBatchesUntilTheDueTime(t *testing.T) {
 	}
 }
 
-func TestInvalidSignatureFailsOnlyItsOwnSlice(t *testing.T) {
-	for _, isEarly := range []bool{false, true} {
-		h := newHarness()
-		parts := []*types.Slice{h.newSlice("a", 1), h.newSlice("b", 1), h.newSlice("c", 1), h.newForgedSlice("d"), h.newSlice("e", 1)}
-		deliverParts := func(handlePart func(broadcast.Part)) {
-			for index, slice := range parts {
-				handlePart(broadcast.Part{Height: 2, Index: uint32(index), Hash: slice.Hash, Data: slice.Bytes})
-			}
-		}
-		if isEarly {
-			deliverParts(h.assembler.HandleEarlyPart)
-		}
-		h.executeBlock()
-		if h.commitResult(h.results[0]); !isEarly {
-			deliverParts(h.assembler.HandlePart)
-		}
-		h.load(parts[4], parts[2])
-		h.load(parts[3])
-		if len(h.checks) != 2 || h.checks[0].Err != nil || !errors.Is(h.checks[1].Err, types.ErrInvalidSignature) {
-			t.Errorf("isEarly=%t: verdicts are %+v", isEarly, h.checks)
-		}
+func TestInvalidPartFailsNoOtherSliceOfItsJob(t *testing.T) {
+	h := newHarness()
+	malformed := &types.Slice{Bytes: []byte{0}, Hash: crypto.HashBytes([]byte{0})}
+	// The first two parts occupy both jobs, so the others share the third.
+	parts := []*types.Slice{h.newSlice("a", 1), h.newSlice("b", 1), h.newSlice("c", 1), malformed, h.newForgedSlice("d"), h.newSlice("e", 1)}
+	for index, slice := range parts {
+		h.assembler.HandlePart(broadcast.Part{Height: 1, Index: uint32(index), Hash: slice.Hash, Data: slice.Bytes})
 	}
-}
-
-func TestEarlySlicesOmitTheParentsBatchesAndBeginTheNextBlock(t *testing.T) {
-	for _, isParentReplaced := range []bool{false, true} {
-		h := newHarness()
-		var built []*types.Slice
-		loop := h.process.NewLoop()
-		builder := assembly.NewBuilder(loop, h.assembler, 100*time.Millisecond, func(_ consensus.Position, slices []*types.Slice, _ []types.Evidence) { built = slices })
-		submitBatch := func(slice *types.Slice) {
-			if err := h.mempool.Submit(slice.Batches[0]); err != nil {
-				t.Fatal(err)
-			}
-		}
-		inParent, early, late := h.newSlice("a", 1), h.newSlice("b", 1), h.newSlice("c", 1)
-		submitBatch(inParent)
-		submitBatch(early)
-		h.stream(0, inParent)
-		h.executeBlock(inParent)
-		builder.BuildEarly(h.view, h.results[0].Block)
-		h.scheduler.RunFor(150 * time.Millisecond)
-		builder.Cancel()
-		submitBatch(late)
-		expected := []*types.Slice{early, late}
-		if isParentReplaced {
-			h.executeBlock()
-			expected[1] = types.NewSlice(slices.Concat(inParent.Batches, late.Batches))
-		}
-		h.scheduler.RunFor(time.Second)
-		h.commitResult(h.results[len(h.results)-1])
-		builder.Build(h.view, 0, loop.GetMonotonicTime())
-		h.scheduler.RunFor(10 * time.Millisecond)
-		if !slices.EqualFunc(built, expected, func(left, right *types.Slice) bool { return left.Hash == right.Hash }) {
-			t.Fatalf("isParentReplaced=%t: the %d built slices are not the %d expected ones", isParentReplaced, len(built), len(expected))
-		}
-		if h.load(built...); len(h.checks) != 1 || h.checks[0].Err != nil {
-			t.Errorf("isParentReplaced=%t: verdicts are %+v", isParentReplaced, h.checks)
-		}
+	h.load(parts[5], parts[2])
+	h.load(parts[3])
+	h.load(parts[4])
+	if len(h.checks) != 3 || h.checks[0].Err != nil || h.checks[1].Err == nil || !errors.Is(h.checks[2].Err, types.ErrInvalidSignature) {
+		t.Errorf("verdicts are %+v", h.checks)
 	}
 }

@@ -2,6 +2,7 @@ package assembly
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
@@ -37,23 +38,16 @@ type Builder struct {
 	assembler     *Assembler
 	sliceInterval time.Duration
 	onBuilt       func(position consensus.Position, slices []*types.Slice, evidence []types.Evidence)
-	// current is the draft of the current round, and early the one that BuildEarly began for the next height.
-	current, early *draft
+	current       *draft
 }
 
 // draft is the block being streamed.
 type draft struct {
-	// view is that of height or, in an early draft, of its parent.
 	view                      *schedule.View
-	height                    types.Height
 	round                     types.Round
 	startedAt, dueAt          time.Duration
 	slices                    []*types.Slice
 	byteCount, signatureCount int
-	// earlyShare is the share of the block's limits that was used before the parent committed.
-	earlyShare float64
-	// remainingEarlyCuts is the number of cuts that may still precede the parent's commit.
-	remainingEarlyCuts int
 }
 
 // NewBuilder returns a builder that cuts a slice every sliceInterval, hands its parts to assembler,
@@ -64,30 +58,23 @@ func NewBuilder(loop eventloop.Loop, assembler *Assembler, sliceInterval time.Du
 	return &Builder{loop: loop, assembler: assembler, sliceInterval: sliceInterval, onBuilt: onBuilt}
 }
 
-// Build streams slices until monotonic time dueAt, after those of BuildEarly.
+// Build streams slices until monotonic time dueAt.
 func (b *Builder) Build(view *schedule.View, round types.Round, dueAt time.Duration) {
 	b.loop.Post(func() {
-		b.current = &draft{view: view, height: view.GetHeight(), round: round, startedAt: b.loop.GetMonotonicTime(), dueAt: dueAt}
-		b.adoptEarlyDraft(b.current)
+		b.current = &draft{view: view, round: round, startedAt: b.loop.GetMonotonicTime(), dueAt: dueAt}
 		b.continueDraft(b.current)
 	})
 }
 
-// Cancel abandons the unfinished block of the current height, and ends the cuts of BuildEarly.
-func (b *Builder) Cancel() {
-	b.loop.Post(func() {
-		if b.current = nil; b.early != nil {
-			b.early.remainingEarlyCuts = 0
-		}
-	})
-}
+// Cancel abandons the unfinished block, if there is one.
+func (b *Builder) Cancel() { b.loop.Post(func() { b.current = nil }) }
 
 func (b *Builder) continueDraft(current *draft) {
 	if b.current != current {
 		return
 	}
 	now, interval := b.loop.GetMonotonicTime(), current.view.Parameters.GetBlockInterval()
-	hasBacklog := b.cutSlices(current, current.getBudgetShare(now), b.newDeadlineFilter(current))
+	hasBacklog := b.cutSlices(current, current.getBudgetShare(now))
 	if now >= current.dueAt {
 		// The next block is a whole interval away, so a late start must not leave this one nearly empty.
 		if hasBacklog && now < current.startedAt+maxOvertime {
@@ -112,25 +99,25 @@ func (b *Builder) continueDraft(current *draft) {
 func (d *draft) getBudgetShare(now time.Duration) float64 {
 	streamedShare := float64(now-d.startedAt) / float64(minStreamDuration)
 	elapsedShare := 1 - float64(d.dueAt-now)/float64(d.view.Parameters.GetBlockInterval())
-	initialShare := d.earlyShare + (1-d.earlyShare)*initialBudgetShare
-	return initialShare + (1-initialShare)*max(min(streamedShare, elapsedShare, 1), 0)
+	return initialBudgetShare + (1-initialBudgetShare)*max(min(streamedShare, elapsedShare, 1), 0)
 }
 
 // cutSlices publishes the waiting batches that fit budgetShare of the block's limits, and reports whether they used it up.
-func (b *Builder) cutSlices(current *draft, budgetShare float64, isEligible func(*types.Batch) bool) bool {
+func (b *Builder) cutSlices(current *draft, budgetShare float64) bool {
 	parameters := &current.view.Parameters
 	maxBytes, maxSignatures := int(budgetShare*float64(parameters.MaxBlockBytes)), int(budgetShare*float64(parameters.MaxBlockSignatures))
 	// However small the limits are, the largest batch must be able to enter a block.
 	maxBytes, maxSignatures = max(maxBytes, types.MaxSliceBytes), max(maxSignatures, types.MaxBatchSigners)
 	for len(current.slices) < types.MaxBlockSlices && current.byteCount < maxBytes && current.signatureCount < maxSignatures {
-		batches := b.assembler.config.Mempool.TakeBatches(current.height, current.round,
-			min(types.MaxSliceBytes, maxBytes-current.byteCount), maxSignatures-current.signatureCount, isEligible)
+		batches := b.assembler.config.Mempool.TakeBatches(current.view.GetHeight(), current.round,
+			min(types.MaxSliceBytes, maxBytes-current.byteCount), maxSignatures-current.signatureCount)
+		batches = b.omitExpiringActions(current, batches)
 		previousByteCount := current.byteCount
 		for len(batches) > 0 && len(current.slices) < types.MaxBlockSlices {
 			batchCount := countSliceBatches(batches)
 			slice := types.NewSlice(batches[:batchCount:batchCount])
 			if batches = batches[batchCount:]; current.byteCount+len(slice.Bytes) <= int(parameters.MaxBlockBytes) {
-				b.publishPart(current, uint32(len(current.slices)), newOwnPart(slice))
+				b.publishPart(current, uint32(len(current.slices)), &part{hash: slice.Hash, data: slice.Bytes, slice: slice, isVerified: true})
 				current.slices = append(current.slices, slice)
 				current.byteCount += len(slice.Bytes)
 				current.signatureCount += slice.GetSignatureCount()
@@ -143,16 +130,16 @@ func (b *Builder) cutSlices(current *draft, budgetShare float64, isEligible func
 	return 10*current.byteCount > 9*maxBytes || 10*current.signatureCount > 9*maxSignatures
 }
 
-// newDeadlineFilter refuses each action whose deadline falls between the parent's time and this block's.
+// omitExpiringActions removes each action whose deadline falls between the parent's time and this block's.
 // Execution knows only the parent's time, which after a stall is long past. A later block takes the
 // action, and refuses it as expired.
-func (b *Builder) newDeadlineFilter(current *draft) func(*types.Batch) bool {
+func (b *Builder) omitExpiringActions(current *draft, batches []*types.Batch) []*types.Batch {
 	directory, _ := b.assembler.config.State.GetDirectory()
 	blockTime := b.loop.GetWallTime() + types.Time(max(0, current.dueAt-b.loop.GetMonotonicTime()).Milliseconds())
-	return func(batch *types.Batch) bool {
+	return slices.DeleteFunc(batches, func(batch *types.Batch) bool {
 		deadline, isFound := directory.FindDeadline(batch)
-		return !isFound || deadline <= current.view.Context.ParentTime || blockTime < deadline
-	}
+		return isFound && current.view.Context.ParentTime < deadline && deadline <= blockTime
+	})
 }
 
 // countSliceBatches returns the length of the longest non-empty prefix of batches that travels as one
@@ -167,15 +154,10 @@ func countSliceBatches(batches []*types.Batch) int {
 	return len(batches)
 }
 
-func newOwnPart(slice *types.Slice) *part {
-	return &part{hash: slice.Hash, data: slice.Bytes, slice: slice, isVerified: true}
-}
-
 func (b *Builder) publishPart(current *draft, index uint32, own *part) {
-	b.assembler.config.Broadcast.Publish(current.height, current.round, index, own.data)
-	if current != b.early {
-		b.assembler.addPart(broadcast.Part{Height: current.height, Round: current.round, Index: index}, own)
-	}
+	height := current.view.GetHeight()
+	b.assembler.config.Broadcast.Publish(height, current.round, index, own.data)
+	b.assembler.addPart(broadcast.Part{Height: height, Round: current.round, Index: index}, own)
 }
 
 func (b *Builder) finishDraft(current *draft) {
@@ -185,5 +167,5 @@ func (b *Builder) finishDraft(current *draft) {
 		section := types.EncodeEvidenceList(evidence)
 		b.publishPart(current, evidencePartIndex, &part{hash: crypto.HashBytes(section), data: section})
 	}
-	b.onBuilt(consensus.Position{Height: current.height, Round: current.round}, current.slices, evidence)
+	b.onBuilt(consensus.Position{Height: current.view.GetHeight(), Round: current.round}, current.slices, evidence)
 }

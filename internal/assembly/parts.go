@@ -13,10 +13,10 @@ type part struct {
 	hash types.Hash
 	data []byte
 	// slice and err are the result of reading data as a slice. They are final once isPrepared is set.
-	slice                         *types.Slice
-	err                           error
-	isQueued, isInJob, isPrepared bool
-	// isVerified marks valid signatures. The mempool has verified those of this node's own slices.
+	slice                *types.Slice
+	err                  error
+	isQueued, isPrepared bool
+	// isVerified marks this node's own slice, whose signatures its mempool has verified.
 	isVerified bool
 }
 

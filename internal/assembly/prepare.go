@@ -21,51 +21,40 @@ func (w *heightWork) queuePart(entry *part) {
 	}
 }
 
-// startJobs prepares the queued parts in the background, and those of the next height if nothing else is left.
+// startJobs prepares the queued parts in the background. A job owns their slice and err until it ends.
 func (a *Assembler) startJobs(work *heightWork) {
-	for a.jobCount < maxJobCount {
-		queue, isEarly := &work.queue, len(work.queue) == 0 && work.isExecuted
-		if isEarly {
-			queue = &work.earlyQueue
-		}
+	for ; a.jobCount < maxJobCount && len(work.queue) > 0; a.jobCount++ {
 		var entries []*part
-		for byteCount := 0; byteCount < targetJobBytes && len(*queue) > 0 && !(*queue)[0].isInJob; *queue = (*queue)[1:] {
-			entries, byteCount = append(entries, (*queue)[0]), byteCount+len((*queue)[0].data)
+		for byteCount := 0; byteCount < targetJobBytes && len(work.queue) > 0; work.queue = work.queue[1:] {
+			entries, byteCount = append(entries, work.queue[0]), byteCount+len(work.queue[0].data)
 		}
-		if len(entries) == 0 {
-			return
-		}
-		a.startJob(work, entries, isEarly)
+		a.config.Loop.RunInBackground(func() {
+			a.decodeSlices(work.view.GetHeight(), entries)
+			verifySlices(work.view.ChainID, entries)
+		}, func() {
+			a.jobCount--
+			for _, entry := range entries {
+				entry.isPrepared = true
+			}
+			a.advanceWork()
+		})
 	}
 }
 
-// startJob owns the slice, err and isVerified of entries until it ends. An early job does not announce its
-// slices, because the parent's syncs would have to write them; the job that follows at their height does.
-func (a *Assembler) startJob(work *heightWork, entries []*part, isEarly bool) {
-	a.jobCount++
+func (a *Assembler) decodeSlices(height types.Height, entries []*part) {
 	for _, entry := range entries {
-		entry.isInJob = true
+		if entry.slice == nil {
+			entry.slice, entry.err = types.DecodeHashedSlice(entry.data, entry.hash)
+		}
+		if entry.err == nil {
+			a.config.Mempool.MarkIncluded(height, entry.slice)
+			// Writing ahead shortens the lock's sync. A write error is sticky, so that sync reports it.
+			_ = a.config.Store.AppendSlice(height, entry.slice)
+		}
 	}
-	a.config.Loop.RunInBackground(func() {
-		for _, entry := range entries {
-			if entry.slice == nil && entry.err == nil {
-				entry.slice, entry.err = types.DecodeHashedSlice(entry.data, entry.hash)
-			}
-			if entry.err == nil && !isEarly {
-				a.announceSlice(work.view.GetHeight(), entry.slice)
-			}
-		}
-		verifySlices(work.view.ChainID, entries)
-	}, func() {
-		a.jobCount--
-		for _, entry := range entries {
-			entry.isInJob, entry.isPrepared = false, !isEarly
-		}
-		a.advanceWork()
-	})
 }
 
-// verifySlices checks the unverified signatures of entries together, and sets err or isVerified.
+// verifySlices checks the unverified signatures of entries together, and sets the err of each part with an invalid one.
 func verifySlices(chainID types.Hash, entries []*part) {
 	var batches []*types.Batch
 	var owners []*part
@@ -79,13 +68,4 @@ func verifySlices(chainID types.Hash, entries []*part) {
 	for _, index := range types.VerifyBatches(chainID, batches) {
 		owners[index].err = fmt.Errorf("batch %s: %w", batches[index].ID, types.ErrInvalidSignature)
 	}
-	for _, entry := range entries {
-		entry.isVerified = entry.err == nil
-	}
-}
-
-func (a *Assembler) announceSlice(height types.Height, slice *types.Slice) {
-	a.config.Mempool.MarkIncluded(height, slice)
-	// Writing ahead shortens the lock's sync. A write error is sticky, so that sync reports it.
-	_ = a.config.Store.AppendSlice(height, slice)
 }

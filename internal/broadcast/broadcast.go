@@ -48,9 +48,6 @@ type Config struct {
 	// OnPart runs on Loop for each part of the current height up to the current round, in any order.
 	// It is not called for the node's own Publish. One hash can be delivered more than once.
 	OnPart func(Part)
-	// OnEarlyPart, if set, runs on Loop for each part that the view's early proposer streams for the next
-	// height. OnPart receives the part again at that height if that validator is then the proposer.
-	OnEarlyPart func(Part)
 
 	// Mode selects how this node publishes. The default is DefaultMode.
 	Mode Mode
@@ -112,10 +109,7 @@ func (s *Service) SetView(view *schedule.View) {
 			return
 		}
 		s.view, s.round = view, 0
-		if early := s.streams[s.getPosition()]; early != nil && early.proposer != view.GetProposer(0) {
-			delete(s.streams, s.getPosition())
-		}
-		s.finishPullsBelow(view.GetHeight())
+		s.puller.reset()
 		s.enterPosition()
 	})
 }
@@ -127,18 +121,23 @@ func (s *Service) SetRound(round types.Round) {
 			return
 		}
 		s.round = round
+		if current := s.streams[streamKey{s.getHeight(), round}]; current != nil {
+			for _, part := range current.undelivered {
+				s.config.OnPart(part)
+			}
+			current.undelivered = nil
+		}
 		s.enterPosition()
 	})
 }
 
-// Publish sends data, of 1 to MaxPartBytes bytes, to every validator. It does nothing unless this
-// node is the proposer of round at the current height, or the early proposer of the next. Receivers infer
-// losses from gaps among the indexes below types.MaxBlockSlices, so those must be consecutive from 0.
+// Publish sends data, of 1 to MaxPartBytes bytes, to every validator. Only the proposer of round at
+// the current height may call it. Receivers infer losses from gaps among the indexes below
+// types.MaxBlockSlices, so those must be consecutive from 0.
 func (s *Service) Publish(height types.Height, round types.Round, index uint32, data []byte) {
 	s.config.Loop.Post(func() {
-		key := streamKey{height, round}
-		if proposer := s.findProposer(key); proposer >= 0 && s.getPeer(proposer) == s.self && len(data) > 0 && len(data) <= MaxPartBytes {
-			s.publishPart(key, index, data)
+		if s.view != nil && height == s.getHeight() && len(data) > 0 && len(data) <= MaxPartBytes {
+			s.publishPart(round, index, data)
 		}
 	})
 }
@@ -209,17 +208,8 @@ func (s *Service) getHeight() types.Height {
 	return s.view.GetHeight()
 }
 
-func (s *Service) getPosition() streamKey { return streamKey{s.getHeight(), s.round} }
-
-// enterPosition delivers the parts of the new height or round, discards what it makes obsolete, and
-// replays the buffered shards.
+// enterPosition discards what the new height or round makes obsolete, and replays the buffered shards.
 func (s *Service) enterPosition() {
-	if current := s.streams[s.getPosition()]; current != nil {
-		for _, part := range current.undelivered {
-			s.config.OnPart(part)
-		}
-		current.undelivered = nil
-	}
 	height := s.getHeight()
 	isOldRound := func(key streamKey) bool { return key.height == height && s.isPastRound(key.round) }
 	maps.DeleteFunc(s.streams, func(key streamKey, _ *stream) bool { return key.height+1 < height || isOldRound(key) })

@@ -270,7 +270,7 @@ func TestAlteredShardIsNotStoredRelayedOrMarkedAsReceived(t *testing.T) {
 
 func TestPartOfAnotherSignerIsRefused(t *testing.T) {
 	cluster := newCluster(t, 5, Config{})
-	cluster.getReceiver(1).publishPart(streamKey{height: 1}, 0, []byte("not from the proposer"))
+	cluster.getReceiver(1).Publish(1, 0, 0, []byte("not from the proposer"))
 	cluster.scheduler.RunFor(time.Second)
 	if receiver := cluster.getReceiver(2); len(receiver.parts) > 0 || receiver.counters.invalidMessages.Load() != 1 {
 		t.Fatal("the part was not refused")
@@ -321,7 +321,7 @@ func TestMemoryAndServingAreBounded(t *testing.T) {
 		receiver.HandleMessage(transport.PeerID{1}, (&requestMessage{key: pullKey{isByHash: true, hash: receiver.parts[0].Hash}}).encode())
 	}
 	proposer.SetView(cluster.newView(2, nil))
-	payloads := cluster.captureShards(func() { proposer.publishPart(streamKey{height: 2, round: 1}, 0, make([]byte, MaxStripeBytes)) })
+	payloads := cluster.captureShards(func() { proposer.Publish(2, 0, 0, make([]byte, MaxStripeBytes)) })
 	for range 200 {
 		receiver.HandleMessage(proposer.self, payloads[0])
 	}

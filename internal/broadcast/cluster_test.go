@@ -21,8 +21,6 @@ type testNode struct {
 	process  *simnet.Process
 	endpoint *simnet.Endpoint
 	parts    []Part
-	// earlyParts holds the deliveries to OnEarlyPart.
-	earlyParts []Part
 	// arrivalTimes holds the time of the first delivery of each hash at the current height.
 	arrivalTimes map[types.Hash]time.Duration
 }
@@ -57,7 +55,6 @@ func newCluster(t testing.TB, validatorCount int, config Config) *testCluster {
 				node.arrivalTimes[part.Hash] = cluster.scheduler.GetTime()
 			}
 		}
-		config.OnEarlyPart = func(part Part) { node.earlyParts = append(node.earlyParts, part) }
 		node.Service = New(config)
 		node.endpoint.Label, node.endpoint.Handlers[transport.Broadcast] = index, node.HandleMessage
 		cluster.nodes = append(cluster.nodes, node)

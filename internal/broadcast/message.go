@@ -2,7 +2,6 @@ package broadcast
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
@@ -23,15 +22,11 @@ const (
 	// MaxExpansion bounds the ratio of all shards to data shards.
 	MaxExpansion = 4
 
-	maxProofLength     = 7 // log2(MaxShardCount)
-	proposerIndexBytes = 2
+	maxProofLength = 7 // log2(MaxShardCount)
 )
 
 // header describes a part and its route. The proposer signs it with its node key.
 type header struct {
-	// proposer is the index of the signer. It is not signed. It distinguishes a forged header from one
-	// that an honest peer relayed for an early proposer that did not become the proposer.
-	proposer int
 	streamKey
 	index uint32
 	size  int
@@ -60,12 +55,12 @@ func (h *header) sign(chainID types.Hash, key *crypto.Ed25519PrivateKey) {
 	}
 	buffer = codec.AppendBytes(buffer, h.skipped)
 	signature := key.Sign(getSigningBytes(chainID, buffer))
-	h.encoded = slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(h.proposer)), buffer, signature[:])
+	h.encoded = append(buffer, signature[:]...)
 }
 
 func (h *header) isSignedBy(chainID types.Hash, key crypto.Ed25519PublicKey) bool {
-	bodyEnd := len(h.encoded) - len(crypto.Ed25519Signature{})
-	return key.Verify(getSigningBytes(chainID, h.encoded[proposerIndexBytes:bodyEnd]), crypto.Ed25519Signature(h.encoded[bodyEnd:]))
+	bodySize := len(h.encoded) - len(crypto.Ed25519Signature{})
+	return key.Verify(getSigningBytes(chainID, h.encoded[:bodySize]), crypto.Ed25519Signature(h.encoded[bodySize:]))
 }
 
 func getSigningBytes(chainID types.Hash, body []byte) []byte {
@@ -77,7 +72,7 @@ func (h *header) getShardSize() int { return divideRoundingUp(h.size, h.dataShar
 // readHeader reads from reader, whose input is payload.
 func readHeader(reader *codec.Reader, payload []byte) *header {
 	start := reader.GetOffset()
-	h := &header{proposer: int(reader.ReadUint16()), streamKey: streamKey{types.ReadHeight(reader), types.Round(reader.ReadUint32())}}
+	h := &header{streamKey: streamKey{types.ReadHeight(reader), types.Round(reader.ReadUint32())}}
 	h.index, h.size, h.hash = reader.ReadUint32(), int(reader.ReadUint32()), types.ReadHash(reader)
 	for _, field := range []*int{&h.dataShardCount, &h.parityShardCount, &h.rootFanout, &h.relayFanout} {
 		*field = int(reader.ReadUint16())

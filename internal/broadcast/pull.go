@@ -77,14 +77,14 @@ func newPuller(self transport.PeerID) puller {
 	return puller{pulls: map[pullKey]*pull{}, gapDelay: minGapDelay, random: rand.New(rand.NewChaCha8(self))} // Spreads load; needs no secrecy.
 }
 
-// finishPullsBelow ends all pulls at a new height, except those for the gaps in its early stream.
-func (s *Service) finishPullsBelow(height types.Height) {
-	for key := range s.puller.pulls {
-		if key.stream.height < height {
-			s.finishPull(key)
-		}
+// reset ends all pulls at a new height.
+func (p *puller) reset() {
+	for _, pending := range p.pulls {
+		pending.stopTimer()
 	}
-	s.puller.gapDelay = max(s.puller.gapDelay*9/10, minGapDelay)
+	clear(p.pulls)
+	p.queue, p.activeCount = nil, 0
+	p.gapDelay = max(p.gapDelay*9/10, minGapDelay)
 }
 
 // observePush lengthens gapDelay if a pushed shard of part arrives shortly after the part was
@@ -198,11 +198,11 @@ func (s *Service) retryAfter(active *pull, delay time.Duration) {
 // choosePeer returns a connected peer for the next attempt. The proposer, which every validator
 // would name as a source, is asked only in the last attempt of a cycle or if nobody else is left.
 func (s *Service) choosePeer(next *pull) (transport.PeerID, bool) {
-	position := s.getPosition()
+	round := s.round
 	if !next.key.isByHash {
-		position = next.key.stream
+		round = next.key.stream.round
 	}
-	proposer := s.getPeer(s.findProposer(position))
+	proposer := s.getPeer(s.view.GetProposer(round))
 	var available, all []transport.PeerID
 	for index := range s.view.Validators.GetCount() {
 		all = append(all, s.getPeer(index))
@@ -275,7 +275,7 @@ func (s *Service) handleResponse(peer transport.PeerID, response *responseMessag
 	}
 	if key.isByHash {
 		s.finishPull(key)
-		s.storeContent(hash, response.data, s.getPosition())
+		s.storeContent(hash, response.data, streamKey{s.getHeight(), s.round})
 		s.counters.pulledParts.Add(1)
 		s.deliverFetched(hash, response.data)
 	}

@@ -23,7 +23,7 @@ var (
 type stream struct {
 	proposer int
 	parts    map[uint32]*assembly
-	// undelivered holds the complete parts of a position that this node has not entered yet.
+	// undelivered holds the complete parts of a round that this node has not entered yet.
 	undelivered []Part
 	// nextIndex is one above the highest slice index seen.
 	nextIndex               uint32
@@ -43,31 +43,18 @@ type assembly struct {
 	requestTime time.Duration
 }
 
-// findProposer returns the index of the validator that may publish for key, or -1 if the view does not determine it.
-func (s *Service) findProposer(key streamKey) int {
-	switch {
-	case s.view == nil:
-		return -1
-	case key.height == s.getHeight():
-		return s.view.GetProposer(key.round)
-	case key == streamKey{height: s.getHeight() + 1}:
-		return s.view.GetEarlyProposer()
-	default:
-		return -1
-	}
-}
-
-// getStream returns the stream of a key that has a proposer.
-func (s *Service) getStream(key streamKey) *stream {
+// getStream returns the stream of a round at the current height.
+func (s *Service) getStream(round types.Round) *stream {
+	key := streamKey{s.getHeight(), round}
 	if s.streams[key] == nil {
-		s.streams[key] = &stream{proposer: s.findProposer(key), parts: map[uint32]*assembly{}}
+		s.streams[key] = &stream{proposer: s.view.GetProposer(round), parts: map[uint32]*assembly{}}
 	}
 	return s.streams[key]
 }
 
-func (s *Service) publishPart(key streamKey, index uint32, data []byte) {
-	current, validatorCount := s.getStream(key), s.view.Validators.GetCount()
-	h := &header{proposer: current.proposer, streamKey: key, index: index, size: len(data), hash: crypto.HashBytes(data)}
+func (s *Service) publishPart(round types.Round, index uint32, data []byte) {
+	current, validatorCount := s.getStream(round), s.view.Validators.GetCount()
+	h := &header{streamKey: streamKey{s.getHeight(), round}, index: index, size: len(data), hash: crypto.HashBytes(data)}
 	h.skipped = types.NewBitmap(validatorCount)
 	for validator := range validatorCount {
 		if validator != current.proposer && (!s.view.IsAvailable(validator) || !s.isConnected(validator)) {
@@ -116,14 +103,14 @@ func (s *Service) addAssembly(current *stream, h *header) *assembly {
 	return part
 }
 
-// admitHeader returns the assembly of a header. It returns nil, without an error, for a header that is
-// obsolete, that names another proposer, that exceeds the limits of its stream, or whose index is in
-// use: an honest relay can forward those.
+// admitHeader returns the assembly of a header of the current height. It returns nil, without an
+// error, for a header that is obsolete, that exceeds the limits of its stream, or whose index is in
+// use: an honest relay can forward those from a faulty proposer.
 func (s *Service) admitHeader(h *header) (*assembly, error) {
-	if h.proposer != s.findProposer(h.streamKey) || (h.height == s.getHeight() && (s.isPastRound(h.round) || s.isFutureRound(h.round))) {
+	if h.height != s.getHeight() || s.isPastRound(h.round) || s.isFutureRound(h.round) {
 		return nil, nil
 	}
-	current := s.getStream(h.streamKey)
+	current := s.getStream(h.round)
 	if part := current.parts[h.index]; part != nil {
 		if !bytes.Equal(part.header.encoded, h.encoded) {
 			return nil, nil
@@ -144,8 +131,11 @@ func (s *Service) admitHeader(h *header) (*assembly, error) {
 // handleShard verifies a shard, and only then relays and stores it.
 func (s *Service) handleShard(peer transport.PeerID, message *shardMessage, payload []byte) error {
 	h := message.header
-	if (h.height > s.getHeight() && h.proposer != s.findProposer(h.streamKey)) || (h.height == s.getHeight() && s.isFutureRound(h.round)) {
+	if h.height > s.getHeight() || (h.height == s.getHeight() && s.isFutureRound(h.round)) {
 		s.bufferFutureShard(peer, h.height, payload)
+		return nil
+	}
+	if s.view == nil {
 		return nil
 	}
 	part, err := s.admitHeader(h)
@@ -161,7 +151,7 @@ func (s *Service) handleShard(peer transport.PeerID, message *shardMessage, payl
 		return errInvalidData
 	}
 	part.seenShards.Add(message.shardIndex)
-	current := s.getStream(h.streamKey)
+	current := s.getStream(h.round)
 	if isRelay {
 		s.relayShard(current, part.route.getTargets(message.shardIndex, position, s.isConnected), payload)
 	}
@@ -211,17 +201,13 @@ func (s *Service) completePart(part *assembly, data []byte) {
 		s.puller.observePush(part, s.config.Loop.GetMonotonicTime())
 	}
 	delivered := Part{Height: h.height, Round: h.round, Index: h.index, Hash: h.hash, Data: data}
-	isEarly := h.height > s.getHeight()
-	if isEarly && s.config.OnEarlyPart != nil {
-		s.config.OnEarlyPart(delivered)
-	}
-	if isEarly || h.round > s.round {
-		next := s.getStream(h.streamKey)
+	if h.round > s.round {
+		next := s.getStream(h.round)
 		next.undelivered = append(next.undelivered, delivered)
 	} else {
 		s.config.OnPart(delivered)
 	}
-	if hashPull != nil && h.streamKey != s.getPosition() {
+	if hashPull != nil && h.round != s.round {
 		s.deliverFetched(h.hash, data)
 	}
 }

@@ -129,7 +129,7 @@ func (c *testCluster) commitBlock(batches ...*types.Batch) {
 func (c *testCluster) expectBatches(node int, height types.Height, round types.Round, expected ...*types.Batch) {
 	c.Helper()
 	c.runUntilIdle()
-	taken := c.nodes[node].TakeBatches(height, round, unlimited, unlimited, acceptBatch)
+	taken := c.nodes[node].TakeBatches(height, round, unlimited, unlimited)
 	isMissing := func(batch *types.Batch) bool {
 		return !slices.ContainsFunc(taken, func(other *types.Batch) bool { return bytes.Equal(batch.Bytes, other.Bytes) })
 	}
@@ -137,8 +137,6 @@ func (c *testCluster) expectBatches(node int, height types.Height, round types.R
 		c.Fatalf("node %d took %d batches at (%d, %d) that differ from the %d expected", node, len(taken), height, round, len(expected))
 	}
 }
-
-func acceptBatch(*types.Batch) bool { return true }
 
 func TestBatchesReachOnlyTheProposersInOneMessage(t *testing.T) {
 	cluster, batches := newCluster(t, 4, 0), newBatches(1, 0, 0, 100, 1)
@@ -242,12 +240,12 @@ func TestTakeBatchesSharesItsBudgetBetweenFirms(t *testing.T) {
 	cluster.submitBatches(0, newBatches(1, 0, 0, 20, 1000)...)
 	cluster.submitBatches(0, newBatches(2, 0, 0, 100, 1)...)
 	const maxBytes = 200_000
-	taken := cluster.nodes[0].TakeBatches(1, 0, maxBytes, unlimited, acceptBatch)
+	taken := cluster.nodes[0].TakeBatches(1, 0, maxBytes, unlimited)
 	smallCount := len(slices.DeleteFunc(slices.Clone(taken), func(batch *types.Batch) bool { return batch.Signers[0].Firm != 2 }))
 	if size := len(types.NewSlice(taken).Bytes); size > maxBytes || size < maxBytes*2/3 || smallCount != 100 {
 		t.Errorf("took %d bytes with %d of the 100 small batches", size, smallCount)
 	}
-	if taken := cluster.nodes[0].TakeBatches(1, 1, unlimited, 7, acceptBatch); len(taken) != 7 {
+	if taken := cluster.nodes[0].TakeBatches(1, 1, unlimited, 7); len(taken) != 7 {
 		t.Errorf("took %d batches for 7 signatures", len(taken))
 	}
 }
@@ -286,7 +284,7 @@ func TestOverloadFillsBlocksWithoutDelayingOtherFirms(t *testing.T) {
 			steady := newBatches(10, height-1, number, 1, 10)[0]
 			cluster.submitBatches(0, steady)
 			cluster.scheduler.RunFor(100 * time.Millisecond)
-			slice := types.NewSlice(cluster.nodes[proposer].TakeBatches(height, 0, sliceBytes, unlimited, acceptBatch))
+			slice := types.NewSlice(cluster.nodes[proposer].TakeBatches(height, 0, sliceBytes, unlimited))
 			if !slices.ContainsFunc(slice.Batches, func(batch *types.Batch) bool { return batch.ID == steady.ID }) {
 				t.Fatalf("the steady firm's batch missed the next slice of height %d", height)
 			}
@@ -329,7 +327,7 @@ func FuzzHandleMessage(f *testing.F) {
 		cluster := newCluster(t, 1, 0)
 		cluster.nodes[0].HandleMessage(transport.PeerID{9}, payload)
 		cluster.runUntilIdle()
-		if invalid := types.VerifyBatches(testChainID, cluster.nodes[0].TakeBatches(1, 0, unlimited, unlimited, acceptBatch)); invalid != nil {
+		if invalid := types.VerifyBatches(testChainID, cluster.nodes[0].TakeBatches(1, 0, unlimited, unlimited)); invalid != nil {
 			t.Fatalf("took batches %v with invalid signatures", invalid)
 		}
 	})
@@ -352,7 +350,7 @@ func BenchmarkHeight(b *testing.B) {
 				for offered := range slices.Chunk(batches, len(batches)/10) {
 					cluster.submitBatches(0, offered...)
 					cluster.scheduler.RunFor(100 * time.Millisecond)
-					slice := &types.Slice{Batches: cluster.nodes[1].TakeBatches(1, 0, unlimited, unlimited, acceptBatch)}
+					slice := &types.Slice{Batches: cluster.nodes[1].TakeBatches(1, 0, unlimited, unlimited)}
 					cluster.nodes[0].MarkIncluded(1, slice)
 					block = append(block, slice.Batches...)
 				}

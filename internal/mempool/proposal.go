@@ -19,8 +19,8 @@ type proposalPosition struct {
 // round) returned. They hold at most maxSignatures signatures and encode to a slice of at most
 // maxBytes. The firm with the smallest share of the proposal goes first. A firm whose oldest batch
 // exceeds the remaining budget is passed over, so some calls must offer more than
-// types.MaxBatchBytes. A batch that isEligible refuses is offered again after the next commit.
-func (m *Mempool) TakeBatches(height types.Height, round types.Round, maxBytes, maxSignatures int, isEligible func(*types.Batch) bool) []*types.Batch {
+// types.MaxBatchBytes.
+func (m *Mempool) TakeBatches(height types.Height, round types.Round, maxBytes, maxSignatures int) []*types.Batch {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.proposal.height != height || m.proposal.round != round {
@@ -33,7 +33,7 @@ func (m *Mempool) TakeBatches(height types.Height, round types.Round, maxBytes, 
 	maxBytes -= binary.MaxVarintLen32
 	for active := slices.Clone(m.firmQueues); len(active) > 0; {
 		queue := slices.MinFunc(active, func(left, right *firmQueue) int { return cmp.Compare(left.takenBytes, right.takenBytes) })
-		next := m.findTakeCandidate(queue, isEligible)
+		next := m.findTakeCandidate(queue)
 		if next == nil || getEncodedSize(next.batch) > maxBytes || len(next.batch.Signers) > maxSignatures {
 			active = slices.DeleteFunc(active, func(other *firmQueue) bool { return other == queue })
 			continue
@@ -51,10 +51,10 @@ func (m *Mempool) TakeBatches(height types.Height, round types.Round, maxBytes, 
 }
 
 // findTakeCandidate advances the cursor of queue to its oldest entry that the proposal may include.
-func (m *Mempool) findTakeCandidate(queue *firmQueue, isEligible func(*types.Batch) bool) *entry {
+func (m *Mempool) findTakeCandidate(queue *firmQueue) *entry {
 	for ; queue.takeIndex < len(queue.all); queue.takeIndex++ {
 		candidate := queue.all[queue.takeIndex]
-		if candidate.takeGeneration != m.proposal.generation && candidate.batch.CheckedHeight < m.proposal.height && isEligible(candidate.batch) {
+		if candidate.takeGeneration != m.proposal.generation && candidate.batch.CheckedHeight < m.proposal.height {
 			return candidate
 		}
 	}

@@ -51,16 +51,7 @@ func (r *Replica) handleChecked(header *types.Header, block *types.Block, check 
 		r.runEffects()
 		r.assembler.Execute(header.Context.Height, payloadHash)
 		r.forwardBatchesTo(header.Context.Height+1, r.view.PredictNextProposer(0), r.view.PredictNextProposer(1))
-		if r.height.decision == nil && r.isEarlyProposerAfter(block) {
-			r.builder.BuildEarly(r.view, block)
-		}
 	})
-}
-
-// isEarlyProposerAfter reports whether this node may stream the next height early, and block does not mark it absent.
-func (r *Replica) isEarlyProposerAfter(block *types.Block) bool {
-	self, isValidator := r.view.Validators.FindNodeKey(r.config.NodeKey.GetPublicKey())
-	return isValidator && self == r.view.GetEarlyProposer() && (block.Participation == nil || block.Participation.Signers.Contains(self))
 }
 
 func (r *Replica) handleExecuted(result *chain.Result) {

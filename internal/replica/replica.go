@@ -134,7 +134,6 @@ func (r *Replica) buildServices() (err error) {
 	broadcastConfig.Loop, broadcastConfig.Network = r.config.NewLoop(), r.config.Network
 	broadcastConfig.ChainID, broadcastConfig.NodeKey = chainID, r.config.NodeKey
 	broadcastConfig.OnPart = r.handlePart
-	broadcastConfig.OnEarlyPart = func(part broadcast.Part) { r.assembler.HandleEarlyPart(part) }
 	r.Broadcast = broadcast.New(broadcastConfig)
 	if r.Evidence, err = r.openEvidence(); err != nil {
 		return err

@@ -67,15 +67,6 @@ func (v *View) PredictNextProposer(round types.Round) int {
 	return v.drawProposer(v.GetHeight()+1, round)
 }
 
-// GetEarlyProposer returns the validator that may stream round 0 of the next height before this height
-// commits, or -1 if the next height begins an epoch and can have another set.
-func (v *View) GetEarlyProposer() int {
-	if v.Parameters.EpochLength.IsFirstHeight(v.GetHeight() + 1) {
-		return -1
-	}
-	return v.PredictNextProposer(0)
-}
-
 func getPoint(height types.Height, round types.Round) uint64 {
 	return uint64(height)*heightStep + uint64(round)*roundStep
 }
