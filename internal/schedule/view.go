@@ -59,22 +59,34 @@ func (v *View) GetValidatorsOfNextHeight() *types.ValidatorSet {
 }
 
 // GetProposer returns the index of the proposer of round.
-func (v *View) GetProposer(round types.Round) int { return v.drawProposer(v.GetHeight(), round) }
+func (v *View) GetProposer(round types.Round) int {
+	return v.drawProposer(v.GetHeight(), round, v.IsAvailable)
+}
 
 // PredictNextProposer returns the proposer of round at the next height, provided that this height's
 // block changes neither the set, nor who is absent or excluded.
 func (v *View) PredictNextProposer(round types.Round) int {
-	return v.drawProposer(v.GetHeight()+1, round)
+	return v.PredictProposerAfter(nil, round)
+}
+
+// PredictProposerAfter is PredictNextProposer for a block with participation data, which may be nil. That
+// data decides who is absent next, and under load it differs from block to block.
+func (v *View) PredictProposerAfter(participation *types.Aggregate, round types.Round) int {
+	isAvailable := v.IsAvailable
+	if participation != nil {
+		isAvailable = func(index int) bool { return participation.Signers.Contains(index) && !v.Excluded.Contains(index) }
+	}
+	return v.drawProposer(v.GetHeight()+1, round, isAvailable)
 }
 
 func getPoint(height types.Height, round types.Round) uint64 {
 	return uint64(height)*heightStep + uint64(round)*roundStep
 }
 
-func (v *View) drawProposer(height types.Height, round types.Round) int {
+func (v *View) drawProposer(height types.Height, round types.Round, isAvailable func(int) bool) int {
 	point := getPoint(height, round)
 	if round < firstUnfilteredRound {
-		if index, isFound := v.drawValidator(point, v.IsAvailable); isFound {
+		if index, isFound := v.drawValidator(point, isAvailable); isFound {
 			return index
 		}
 	}
