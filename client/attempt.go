@@ -65,7 +65,8 @@ func (c *Client) runAttempt(ctx context.Context, a *attempt, events chan<- attem
 
 // receiveResults returns the cause of the stream's end, which is never nil.
 func (c *Client) receiveResults(ctx context.Context, a *attempt, report func([]batchResult)) error {
-	message := &zuvarov1.SubmitBatchesRequest{Batches: make([][]byte, len(a.batches))}
+	// Only a trusted index decides about a used reference, so the proofs of an entry node would be discarded.
+	message := &zuvarov1.SubmitBatchesRequest{Batches: make([][]byte, len(a.batches)), OmitFirstOutcomeProofs: true}
 	for index, batch := range a.batches {
 		message.Batches[index] = batch.data
 	}
@@ -74,7 +75,7 @@ func (c *Client) receiveResults(ctx context.Context, a *attempt, report func([]b
 		return err
 	}
 	defer stream.Close()
-	// A result refers to its batch's block, and to the block of each row's first use.
+	// A result refers to its batch's block, and from an older node also to the block of each row's first use.
 	blocks, maxBlockCount := confirmedBlocks{}, 0
 	for _, batch := range a.batches {
 		maxBlockCount += 1 + batch.rowCount

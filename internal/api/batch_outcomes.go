@@ -82,7 +82,7 @@ func (s *service) findFirstUses(ctx context.Context, batch *types.Batch, isSelec
 // equals the row, which the caller therefore knows, or that the caller's credential entitles it to.
 func (c *submission) proveFirstUses(ctx context.Context, batch *submittedBatch, uses []firstUse) {
 	var block *history.Block
-	for index := 0; index < len(uses) && c.firstOutcomeProofCount < maxFirstOutcomeProofs; index++ {
+	for index := 0; index < len(uses) && c.remainingProofCount > 0; index++ {
 		use := &uses[index]
 		if index == 0 || use.position.Height != uses[index-1].position.Height {
 			block = nil // Without the block, the position lets the caller ask another node.
@@ -94,7 +94,7 @@ func (c *submission) proveFirstUses(ctx context.Context, batch *submittedBatch, 
 			continue
 		}
 		outcome := proveOutcome(block, use.position.Index)
-		c.firstOutcomeProofCount++
+		c.remainingProofCount--
 		if batch.GetRowOutcome(use.row).FindDifferingField(&outcome.Outcome) == "" || c.canReadOutcome(c.caller, &outcome.Outcome) {
 			use.outcome = outcome
 			c.addReceiptBlock(batch, block)

@@ -52,20 +52,24 @@ type submission struct {
 	startTime time.Time
 	open      []*submittedBatch
 	// blocks holds the blocks that results refer to.
-	blocks                 map[types.Height]*receiptBlock
-	firstOutcomeProofCount int
+	blocks map[types.Height]*receiptBlock
+	// remainingProofCount further first outcomes get a proof.
+	remainingProofCount int
 }
 
-// runSubmission submits encodedBatches and passes each to emit exactly once, when its result is
+// runSubmission submits the batches of request and passes each to emit exactly once, when its result is
 // final. The first call of emit follows admission and may be empty.
-func (s *service) runSubmission(ctx context.Context, caller *caller, encodedBatches [][]byte, timeoutMs uint32,
+func (s *service) runSubmission(ctx context.Context, caller *caller, request *zuvarov1.SubmitBatchesRequest,
 	emit func([]*submittedBatch, map[types.Height]*receiptBlock) error,
 ) error {
-	timeout := min(cmp.Or(time.Duration(timeoutMs)*time.Millisecond, zuvarov1.DefaultSubmitTimeout), zuvarov1.MaxSubmitTimeout)
+	timeout := min(cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, zuvarov1.DefaultSubmitTimeout), zuvarov1.MaxSubmitTimeout)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	call := &submission{service: s, caller: caller, startTime: time.Now(), blocks: map[types.Height]*receiptBlock{}}
-	call.decodeBatches(encodedBatches)
+	if !request.OmitFirstOutcomeProofs {
+		call.remainingProofCount = maxFirstOutcomeProofs
+	}
+	call.decodeBatches(request.Batches)
 	if call.verifySignatures(ctx) != nil {
 		return newError(codeOverloaded, "signature verification did not start within the timeout of %v", timeout)
 	}

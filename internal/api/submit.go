@@ -25,7 +25,7 @@ func (s *service) SubmitBatches(ctx context.Context, request *connect.Request[zu
 		return err
 	}
 	isSent := map[types.Height]bool{}
-	return s.runSubmission(ctx, caller, request.Msg.Batches, request.Msg.TimeoutMs,
+	return s.runSubmission(ctx, caller, request.Msg,
 		func(batches []*submittedBatch, blocks map[types.Height]*receiptBlock) error {
 			response := &zuvarov1.SubmitBatchesResponse{Results: make([]*zuvarov1.BatchResult, len(batches))}
 			for index, batch := range batches {
@@ -75,7 +75,7 @@ func (s *service) SubmitBatch(ctx context.Context, request *connect.Request[zuva
 		}
 	}
 	response := new(zuvarov1.SubmitBatchResponse)
-	err = s.runSubmission(ctx, caller, [][]byte{request.Msg.Batch}, request.Msg.TimeoutMs,
+	err = s.runSubmission(ctx, caller, &zuvarov1.SubmitBatchesRequest{Batches: [][]byte{request.Msg.Batch}, TimeoutMs: request.Msg.TimeoutMs},
 		func(batches []*submittedBatch, blocks map[types.Height]*receiptBlock) (err error) {
 			for _, batch := range batches {
 				// A refused batch all of whose references are used has a definite result in every row.

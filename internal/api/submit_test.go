@@ -411,3 +411,17 @@ func TestProofsOfFirstOutcomesAreBounded(t *testing.T) {
 		t.Errorf("%d positions and %d proofs, expected every position and %d proofs", positionCount, proofCount, maxFirstOutcomeProofs)
 	}
 }
+
+func TestProofsOfFirstOutcomesAreOmittedOnRequest(t *testing.T) {
+	node := startTestNode(t)
+	original := node.signBatches(1, 3)[0]
+	node.commitBatches(original)
+	request := newSubmitRequest(node.SignTransfers(0, 1, original.Transfers...))
+	request.OmitFirstOutcomeProofs = true
+	stream := node.openStream(request)
+	firstOutcomes := stream.receiveResults(1)[0].FirstOutcomes
+	if len(firstOutcomes) != 3 || len(stream.blocks) > 0 ||
+		slices.ContainsFunc(firstOutcomes, func(first *zuvarov1.FirstOutcome) bool { return first.Proof != nil || first.Position.GetHeight() != 1 }) {
+		t.Errorf("first outcomes are %v with %d blocks, expected 3 positions at height 1 and no proof", firstOutcomes, len(stream.blocks))
+	}
+}

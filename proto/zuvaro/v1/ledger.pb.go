@@ -26,9 +26,11 @@ type SubmitBatchesRequest struct {
 	// Canonical signed batches.
 	Batches [][]byte `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
 	// The time after which undecided batches get ERROR_CODE_OUTCOME_UNKNOWN; 0 selects the default.
-	TimeoutMs     uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeoutMs uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// Leaves only the position in each first outcome, so that the results wait for no read of an old block.
+	OmitFirstOutcomeProofs bool `protobuf:"varint,3,opt,name=omit_first_outcome_proofs,json=omitFirstOutcomeProofs,proto3" json:"omit_first_outcome_proofs,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *SubmitBatchesRequest) Reset() {
@@ -73,6 +75,13 @@ func (x *SubmitBatchesRequest) GetTimeoutMs() uint32 {
 		return x.TimeoutMs
 	}
 	return 0
+}
+
+func (x *SubmitBatchesRequest) GetOmitFirstOutcomeProofs() bool {
+	if x != nil {
+		return x.OmitFirstOutcomeProofs
+	}
+	return false
 }
 
 type SubmitBatchesResponse struct {
@@ -1613,11 +1622,12 @@ var File_zuvaro_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16zuvaro/v1/ledger.proto\x12\tzuvaro.v1\x1a\x16zuvaro/v1/common.proto\"O\n" +
+	"\x16zuvaro/v1/ledger.proto\x12\tzuvaro.v1\x1a\x16zuvaro/v1/common.proto\"\x8a\x01\n" +
 	"\x14SubmitBatchesRequest\x12\x18\n" +
 	"\abatches\x18\x01 \x03(\fR\abatches\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\"|\n" +
+	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x129\n" +
+	"\x19omit_first_outcome_proofs\x18\x03 \x01(\bR\x16omitFirstOutcomeProofs\"|\n" +
 	"\x15SubmitBatchesResponse\x121\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x19.zuvaro.v1.ConfirmedBlockR\x06blocks\x120\n" +
 	"\aresults\x18\x02 \x03(\v2\x16.zuvaro.v1.BatchResultR\aresults\"\xcc\x01\n" +
