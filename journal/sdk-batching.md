@@ -61,3 +61,34 @@ got a verified receipt.
 | 30,000 a second, one a signature (the same) | 40 | 4.4 s | 29 |
 
 With 40 validators the machine was saturated: they used 382 and 240 CPU seconds.
+
+## After an outage
+
+In a fault run, clients saw no new height for 36.9 s after all validators had returned. It reproduces with 80 validators of 40
+firms and TLS on one shared machine, `bench run` at 15,000 transfers a second confined to two cores, and all validators killed for
+25 s. One run each:
+
+| Client | After the restart |
+|---|---|
+| Before | 12,542 of about 580,000 waiting rows were answered when the run was stopped, about 50 s later |
+| Now | The first receipts within a second of the first commit, and all rows after 16 s |
+| The same with a window of 12 heights, on a less busy machine | Normal latency after 10 s |
+
+The validators' CPU then limits the drain; the client averaged 0.5 to 0.65 cores. The first four causes below were fixed together, and not
+measured apart.
+
+| Cause | Fix |
+|---|---|
+| Each of hundreds of waiting rounds retried a check for each firm, every second, against every trusted node | One queue for each firm. While it fails, one call is retried, on the nodes that list the firm and three others |
+| net/http dialed, and finished a TLS handshake, for every request without a connection | Two connections a node |
+| After a crash the index lacked up to 256 heights and filled them downwards. Its answers were rejected until the end, and each marked the node down | See [the index](reference-index.md#other-choices). A gap no longer marks a node down |
+| A backlog sent at once exceeded the hedge delay, and was sent again | At most 32 unanswered submissions |
+| The client allowed two blocks a batch, but a node sends one for each duplicate's first use. Every node was penalized for a correct answer, and the rows waited for the window's end | The limit counts rows, and the client asks for no such proofs |
+| Stalls during the outage raised the wait for the next node to 64 s and 96 heights | At most 4 s; only blocks without the batch raise the wait in heights |
+| Every `GetReceipts` went to one node, which decoded the same large blocks again and again | The height selects the node. With the recorder, all rows were answered 30 s after the restart, instead of not within 74 s |
+
+The recorder's repeats exposed the last three; `bench run` sends none.
+
+**Still open.** A node that is busy for longer than the hedge delay looks silent, and its batches are sent again: about 5% of them
+at 150,000 a second on a shared machine, and 60% with validators limited to 0.75 cores. A hedge delay that learns from such false
+alarms was not tried, because it would slow the failover after a real fault.
