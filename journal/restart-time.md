@@ -21,7 +21,8 @@ last state root covers everything that the blocks changed; if it differs, the no
 simulator seeds, that happened only where a block was unreadable.
 
 The data: 20 validators, a million accounts, a snapshot with a full window and 3.0 million later transfers on every node,
-which is the worst phase for all at once. One start on one core, with the files in the page cache, three runs each:
+which is the worst phase for all at once. One start on one core, with the files in the page cache, three runs each
+(only those of the second row alternated):
 
 | Step | Before | After |
 |---|---|---|
@@ -83,6 +84,17 @@ four cores, a snapshot of 21 MB and blocks of 13,000 transfers from height 1, th
 | Continues | 4.1, 3.6, 3.6 s | 3.2, 2.8, 2.8 s |
 | Starts no download, but applies the 16 blocks in hand | 2.6, 3.4, 2.8 s, against 3.9, 2.6, 3.2 s in that series | 2.0 to 2.6 s |
 | **Suspended after one block** | 2.1, 2.4, 2.1 s | 1.4, 1.5, 1.4 s |
+
+## All changes, under load
+
+One `zuvaro bench run` with faults: 20 validators and the load generator on 17 cores, a million accounts, 15,000 transfers a
+second, a warm page cache. Every transfer got a receipt, and the model check passed. Times are from the start of the processes.
+
+| Fault | Result |
+|---|---|
+| Three killed near height 153 | They vote after 2.8 to 3.8 s |
+| Five wiped near height 167 | They vote after 6.4 to 6.7 s |
+| All killed at height 197 | The first commit after 3.1 s, receipts within 4 s, the last first vote after 4.9 s |
 
 ## Log and links at a high rate
 
