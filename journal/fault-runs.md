@@ -1,9 +1,13 @@
 # Fault runs on separate machines
 
 An independent check of the [guarantees](../docs/guarantees.md), by a model that wrote none of the code. The method is in
-[fault-testing.md](../docs/fault-testing.md). There was one run, on commit `c9bf05a`. **It was not repeated on later code.**
+[fault-testing.md](../docs/fault-testing.md).
 
-## Setup
+## The first run
+
+It ran on commit `c9bf05a`.
+
+### Setup
 
 200 validators on 40 four-core virtual machines in four sites 40 ms apart, a million accounts, and 15,000 transfers a
 second for 480 s from an eight-core machine. The recorder saturated that machine after the longest outage. The machines'
@@ -20,7 +24,7 @@ processors differ, and their network costs CPU.
 | Faulty validators | Seven test kit processes with 9.2% of the power. They omitted evidence, flooded permutations of 42 offenses with forged accusations, and each was given one double vote to send. An uncommitted program wrote their plan |
 | Twinned keys | One of those seven and one further validator also ran on a second machine |
 
-## Results
+### Results
 
 | Promise | Result |
 |---|---|
@@ -33,7 +37,7 @@ processors differ, and their network costs CPU.
 | `no_evidence` | Fails, so `check` exits with 1. It assumes that all validators are honest; the first row replaces it here |
 | Conflicting commits yield evidence | Not exercised: faulty power was under a third |
 
-## Times
+### Times
 
 From the end of the partition, or from the start of the process.
 
@@ -52,5 +56,46 @@ times as often, and leaves a peer 50 to 100 heights to download one. Neither its
 so the default is unchanged and the misses stand.
 
 **Unexplained.** Soon after that recovery, clients learned of no height above 187 for 36.9 s, while the validators' logs show
-a block every second. The saturated load machine, with its backlog of resends, is the likely cause, but that was not
-established. The SDK or the API may be at fault.
+a block every second. The next section has the probable causes.
+
+## The clients' stall after an outage
+
+The guess was that the recorder had saturated its machine with receipt checks. A profile refuted it. The setup was 40
+validators on one busy machine, 15,000 rows a second for 40 s, and all validators killed from second 10 to 25. Each figure
+is one run, and the machine's other load varied.
+
+| Code | Recorder's CPU, seconds 5 to 40 | Last answer |
+|---|---|---|
+| As in the first run | 179 s, of which 18 s for receipts | At 162 s |
+| SDK faults 1 and 2 fixed | 62 s | None by 100 s |
+| Fault 3 fixed too, two runs | 64 s in the second | At 56 s and 64 s |
+| The same, with priority on 24 cores | 127 s | At 44 s |
+
+1. The SDK allowed two blocks for each batch in an answer. A batch whose duplicate rows were first used at two other heights
+   needs three, so every node's correct answer counted as an invalid proof, until the reference window ended.
+2. While the nodes were down, each reference check retried and dialed by itself, up to the limit of 20,000 open files.
+3. Every receipt of an old block came from one node, which was also the entry node, and each request decoded a block.
+
+The recorder's own waste was a new client after each failed read, which costs 140 ms at 200 validators. It now keeps a
+client for 3 s. Every row's receipt file is still checked.
+
+## Faulty validators
+
+The first run's faulty validators were judged by comparing names. They now declare each offense on their disks, and `check`
+compares validator, height and class, so it also fails if a faulty validator is named for something that it did not do. The
+20 heights count from the sender's height, which is no later than the moment at which an honest node sees the offense.
+
+A rehearsal of every fault of the first run, without twinned keys, kept every promise: 45 validators on nine one-core machines,
+300 rows a second, ten faulty validators. Each of 35 offenses was committed once, within 3 heights, among them one that was
+sent without a quorum and one that was sent a second before all machines lost power.
+
+## Review of changed tests
+
+| Test | Change | Finding |
+|---|---|---|
+| `TestScenariosKeepThePromises` | The twins get their transfer earlier; the crash scenarios are skipped | The staging is sound. But no test then ran the audit of signed statements; `TestRestoredAndWipedValidatorsSignNoConflictingStatements` does |
+| `TestRunbookRestartAfterAFork` | The proofs' height follows the first branch's payment | As strict. It now also requires that the honest firms are not named |
+| `TestStateSyncedNodeJudgesOldEvidenceAsOthersDo` | Offers are collected for 20 ms | Hides no fault: replay may overtake a snapshot. An earlier change had dropped the check that the node never executed the evidence; it is back |
+| `TestSubmitRefusesOrReportsEveryRow` | Another unwritable path | As strict. It now checks the cause, and that a missing directory is created |
+| The simulator's `checkFence` | Allows a vote at height h after one at (h+1, 0), if a rollback erased the commit of h | Sound: the vote must be above all earlier ones of h, and the checks for conflicting statements and agreement are unchanged |
+| `TestChainStopsForAnUpgradeAndResumes` | | It assumed that five commands take under 5 s, and two reads under 2 s; it now retries both. The reported failure did not recur in 50 runs under load, so the cause is inferred |

@@ -28,12 +28,13 @@ func (r *Recorder) submitLoad(ctx context.Context, load *workload, stop <-chan s
 	ticker := time.NewTicker(submitInterval)
 	defer ticker.Stop()
 	for startTime := time.Now(); ; {
+		<-ticker.C // Not a case below: with a backlog a tick is always ready, and would compete with stop.
 		select {
 		case <-stop:
 			return nil
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-ticker.C:
+		default:
 		}
 		for dueCount := r.options.Rate * time.Since(startTime).Seconds(); float64(load.lastReferenceNumber) < dueCount; {
 			if err := r.submitOperation(ctx, load); err != nil {
