@@ -76,7 +76,7 @@ is one run, and the machine's other load varied.
 2. While the nodes were down, each reference check retried and dialed by itself, up to the limit of 20,000 open files.
 3. Every receipt of an old block came from one node, which was also the entry node, and each request decoded a block.
 
-The recorder's own waste was a new client after each failed read, which costs 140 ms at 200 validators. It now keeps a
+[sdk-batching.md](sdk-batching.md#after-an-outage) has the fixes. The recorder's own waste was a new client after each failed read, which costs 140 ms at 200 validators. It now keeps a
 client for 3 s. Every row's receipt file is still checked.
 
 ## Faulty validators
