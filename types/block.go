@@ -2,6 +2,7 @@ package types
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
@@ -60,6 +61,11 @@ func (b *Block) GetManifest() *Manifest {
 func (b *Block) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendOptional(b.Header.AppendTo(append(buffer, blockVersion)), b.Participation)
 	buffer = binary.AppendUvarint(append(buffer, EncodeEvidenceList(b.Evidence)...), uint64(len(b.Slices)))
+	size := 0
+	for _, slice := range b.Slices {
+		size += binary.MaxVarintLen32 + len(slice.Bytes)
+	}
+	buffer = slices.Grow(buffer, size)
 	for _, slice := range b.Slices {
 		buffer = codec.AppendBytes(buffer, slice.Bytes)
 	}
