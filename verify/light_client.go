@@ -130,7 +130,7 @@ func (c *LightClient) GetCheckpoint() *Checkpoint {
 // earlier epoch changes nothing; if it certifies another header, the error is ErrConflictingEpochProof.
 // A proof that skips an epoch fails with ErrUntrusted.
 func (c *LightClient) AddEpochProof(proof *types.EpochProof) error {
-	conflicting, err := c.insertEpochProof(proof, false)
+	conflicting, err := c.insertEpochProof(proof, insertNew)
 	if conflicting != nil {
 		return fmt.Errorf("%w at height %d", ErrConflictingEpochProof, proof.Header.Context.Height)
 	}
@@ -140,13 +140,37 @@ func (c *LightClient) AddEpochProof(proof *types.EpochProof) error {
 // ReplaceEpochProof is AddEpochProof for a node that has executed the block of proof, and so knows its
 // branch. It drops a known proof of another header and all later ones, and returns that proof.
 func (c *LightClient) ReplaceEpochProof(proof *types.EpochProof) (replaced *types.EpochProof, err error) {
-	return c.insertEpochProof(proof, true)
+	return c.insertEpochProof(proof, insertReplacing)
 }
 
-func (c *LightClient) insertEpochProof(proof *types.EpochProof, shouldReplace bool) (conflicting *types.EpochProof, err error) {
+// RestoreEpochProofs adds the consecutive proofs that the caller verified earlier and kept in its own storage,
+// up to the first that fails. Never pass proofs from another party: it checks the signatures of only the first,
+// which binds them to the chain, and of any that does not name the set before it.
+func (c *LightClient) RestoreEpochProofs(proofs []*types.EpochProof) error {
+	for _, proof := range proofs {
+		mode := insertNew
+		if _, err := c.GetContextValidators(&proof.Header.Context); err == nil && proof != proofs[0] {
+			mode = insertVerified
+		}
+		if _, err := c.insertEpochProof(proof, mode); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type insertionMode int
+
+const (
+	insertNew insertionMode = iota
+	insertReplacing
+	insertVerified
+)
+
+func (c *LightClient) insertEpochProof(proof *types.EpochProof, mode insertionMode) (conflicting *types.EpochProof, err error) {
 	c.insertionMutex.Lock()
 	defer c.insertionMutex.Unlock()
-	next, err := c.verifyEpochProof(proof)
+	next, err := c.verifyEpochProof(proof, mode != insertVerified)
 	if err != nil {
 		return nil, fmt.Errorf("epoch proof of height %d: %w", proof.Header.Context.Height, err)
 	}
@@ -154,7 +178,7 @@ func (c *LightClient) insertEpochProof(proof *types.EpochProof, shouldReplace bo
 	defer c.mutex.Unlock()
 	index := int(c.anchor.GetEpochLength().GetEpoch(proof.Header.Context.Height) - c.anchor.GetEpoch())
 	if index < len(c.proofs) && c.proofs[index].Header != proof.Header {
-		if conflicting = c.proofs[index]; shouldReplace {
+		if conflicting = c.proofs[index]; mode == insertReplacing {
 			c.sets, c.proofs = c.sets[:index+1], slices.Clip(c.proofs[:index]) // Callers of GetEpochProofs share the array.
 		}
 	}
@@ -164,7 +188,7 @@ func (c *LightClient) insertEpochProof(proof *types.EpochProof, shouldReplace bo
 	return conflicting, nil
 }
 
-func (c *LightClient) verifyEpochProof(proof *types.EpochProof) (next *types.ValidatorSet, err error) {
+func (c *LightClient) verifyEpochProof(proof *types.EpochProof, checksSignatures bool) (next *types.ValidatorSet, err error) {
 	context, epochLength := &proof.Header.Context, c.anchor.GetEpochLength()
 	current, err := c.GetValidators(context.Height)
 	if err != nil {
@@ -178,6 +202,9 @@ func (c *LightClient) verifyEpochProof(proof *types.EpochProof) (next *types.Val
 	}
 	if next.GetHash() != context.NextValidatorsHash {
 		return nil, newInvalidError("the next validators have hash %s, the header names %s", next.GetHash(), context.NextValidatorsHash)
+	}
+	if !checksSignatures {
+		return next, nil
 	}
 	if err := c.VerifyCommit(&proof.Header, proof.Commit); err != nil {
 		return nil, err

@@ -59,6 +59,47 @@ func TestLightClientFollowsEpochsConcurrentlyAndPinsACheckpoint(t *testing.T) {
 	}
 }
 
+type countingScheme struct {
+	types.BLSScheme
+	checkCount *int
+}
+
+func (s countingScheme) Verify(checks ...types.SignatureCheck) bool {
+	*s.checkCount += len(checks)
+	return s.BLSScheme.Verify(checks...)
+}
+
+func TestRestoredEpochProofsCostOneSignatureCheckAndStayLinked(t *testing.T) {
+	chain, _ := newShortEpochChain(t)
+	fork := chain.Clone()
+	for epoch := range 4 {
+		chain.NextValidators, fork.NextValidators = proofchain.NewValidatorSet(epoch+1, 3, 2, 1), proofchain.NewValidatorSet(epoch+20, 1)
+		chain.AppendEmptyBlocks(types.Height(5*epoch + 6))
+		fork.AppendEmptyBlocks(types.Height(5*epoch + 6))
+	}
+	proofs, unsigned := chain.EpochProofs, *chain.EpochProofs[0]
+	unsigned.Commit = proofs[1].Commit
+	for name, test := range map[string]struct {
+		proofs        []*types.EpochProof
+		expectedEpoch types.Epoch
+	}{
+		"all":                   {proofs, 4},
+		"gap":                   {[]*types.EpochProof{proofs[0], proofs[1], proofs[3]}, 2},
+		"another branch":        {[]*types.EpochProof{proofs[0], fork.EpochProofs[1], fork.EpochProofs[2]}, 1},
+		"first without a proof": {[]*types.EpochProof{&unsigned, proofs[1]}, 0},
+	} {
+		checkCount := 0
+		client, err := verify.NewLightClient(chain.Genesis, countingScheme{checkCount: &checkCount})
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = client.RestoreEpochProofs(test.proofs)
+		if client.GetLastEpoch() != test.expectedEpoch || (err == nil) != (name == "all") || (err == nil && checkCount != 1) {
+			t.Errorf("%s: epoch %d after %d signature checks, expected %d (error: %v)", name, client.GetLastEpoch(), checkCount, test.expectedEpoch, err)
+		}
+	}
+}
+
 func TestLightClientKeepsItsBranchAtAConflictingCutoff(t *testing.T) {
 	chain, client := newShortEpochChain(t)
 	fork := chain.Clone()

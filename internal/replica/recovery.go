@@ -99,11 +99,8 @@ func (r *Replica) loadEpochs() (err error) {
 		return err
 	}
 	proofs, err := r.Store.GetEpochProofs()
-	for _, proof := range proofs {
-		if err := r.LightClient.AddEpochProof(proof); err != nil {
-			r.config.Logger.Warn("stored epoch proofs have a gap, which peers will fill", "height", proof.Header.Context.Height, "error", err)
-			break
-		}
+	if err := r.LightClient.RestoreEpochProofs(proofs); err != nil {
+		r.config.Logger.Warn("stored epoch proofs have a gap, which peers will fill", "error", err)
 	}
 	return err
 }
