@@ -34,6 +34,7 @@ type Client struct {
 	receiptRequests *semaphore.Weighted
 	// admissionSlots has one element for each submission whose first answer is neither received nor overdue.
 	admissionSlots chan struct{}
+	resendBudget   resendBudget
 
 	// lifetime ends with ErrClosed or a ForkError as its cause.
 	lifetime      context.Context

@@ -21,9 +21,11 @@ const (
 	maxAbandonedAttempts = 2
 	// maxUnansweredAttempts makes a backlog wait in the client. In an entry node's queue it would exceed the
 	// hedge delay and be sent again.
-	maxUnansweredAttempts = 32
+	maxUnansweredAttempts = 256
 	// maxAnswerDelay bounds the wait for a first answer, which the stalls of an outage would otherwise raise to a minute.
 	maxAnswerDelay = 2 * maxHedgeDelay
+	// maxBudgetDelay is the age from which a stalled attempt is abandoned even if the resend budget is empty.
+	maxBudgetDelay = 8 * time.Second
 	// signatureCheckTime is the time allowed to an entry node for each batch of a request.
 	signatureCheckTime = 100 * time.Microsecond
 )
@@ -96,6 +98,8 @@ func (d *delivery) sendBatches(due []*outgoingBatch) {
 	now, verifiedHeight := time.Now(), d.chain.getHeight()
 	if d.counters.submissions.Add(1); len(d.previousNodes) > 0 {
 		d.counters.resends.Add(1)
+	} else {
+		d.resendBudget.recordSubmission()
 	}
 	entryNode := d.pool.selectEntryNode(d.previousNodes)
 	d.recordLatestNode(entryNode)
@@ -230,7 +234,7 @@ func (d *delivery) abandonStalledAttempts() {
 		isSilent := !a.hasAnswered && isDue
 		// Leaving a node that is down helps only if another one is up.
 		isDown := !a.isAbandoned && !a.node.isHealthy() && (isDue || d.stallCount == 0) && len(d.pool.getEntryNodes()) > 0
-		if !a.isAbandoned && (isOverdue || isSilent || isDown) {
+		if !a.isAbandoned && (isOverdue || isSilent || isDown) && d.mayResend(a, now) {
 			if d.abandonAttempt(a, isSilent); isOverdue {
 				d.overdueCount++
 			}
@@ -239,6 +243,11 @@ func (d *delivery) abandonStalledAttempts() {
 	for d.countAbandonedAttempts() > maxAbandonedAttempts {
 		d.closeAttempt(d.attempts[slices.IndexFunc(d.attempts, func(a *attempt) bool { return a.isAbandoned })])
 	}
+}
+
+// mayResend charges the resend of a stalled attempt to the budget, unless the stall is too long for a false alarm.
+func (d *delivery) mayResend(a *attempt, now time.Time) bool {
+	return a.node.isStopped.Load() || now.Sub(a.startTime) >= maxBudgetDelay || d.resendBudget.takeResend()
 }
 
 func (d *delivery) abandonAttempt(a *attempt, isSilent bool) {

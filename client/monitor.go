@@ -71,6 +71,7 @@ func (c *Client) startProbes(probes map[*node]*probe, answers chan<- probeAnswer
 		case !probe.startTime.IsZero():
 			if time.Since(probe.startTime) >= hedgeDelay-probeInterval/10 {
 				n.markDown(0)
+				n.isStopped.CompareAndSwap(false, time.Since(probe.startTime) >= stoppedDelay)
 			}
 		case !probe.hasStarted || slices.Contains(entryNodes, n) || ((includesDownNodes || len(entryNodes) < 2) && !n.isHealthy()):
 			probe.startTime = time.Now()
@@ -88,6 +89,7 @@ func (c *Client) probeNode(n *node, previousClaim types.Height) types.Height {
 	response, err := n.Chain.GetStatus(ctx, connect.NewRequest(&zuvarov1.GetStatusRequest{}))
 	if err != nil || response.Msg.GetChainId() != c.chainID.String() {
 		n.markDown(failurePenalty)
+		n.isStopped.Store(true)
 		return 0
 	}
 	n.recordStatus(response.Msg, verifiedHeight, c.pool.getHedgeDelay()-probeInterval/10)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -26,6 +27,8 @@ const (
 	// A node that failed, or sent an invalid proof, is avoided for at least this long.
 	failurePenalty      = time.Second
 	invalidProofPenalty = time.Minute
+	// stoppedDelay is longer than the stalls of a node that is only busy.
+	stoppedDelay = time.Second
 	// entryPenalty applies to a node that answers, but refuses or withholds batches.
 	entryPenalty = 30 * time.Second
 )
@@ -92,6 +95,8 @@ type node struct {
 	Endpoint
 	Services
 	audience string
+	// isStopped says that the latest probe failed, or showed silence or lag for stoppedDelay.
+	isStopped atomic.Bool
 
 	mutex sync.Mutex
 	// isDown holds from a failure until the first good probe after avoidUntil.
@@ -237,5 +242,6 @@ func (n *node) recordStatus(status *zuvarov1.GetStatusResponse, verifiedHeight t
 		n.lagTarget, n.lagStart = verifiedHeight, now
 	}
 	isLagging := height < n.lagTarget && now.Sub(n.lagStart) >= maxLag
+	n.isStopped.Store(isLagging && now.Sub(n.lagStart) >= stoppedDelay)
 	n.isDown = !status.GetIsReady() || isLagging || now.Before(n.avoidUntil)
 }

@@ -82,13 +82,28 @@ measured apart.
 | Each of hundreds of waiting rounds retried a check for each firm, every second, against every trusted node | One queue for each firm. While it fails, one call is retried, on the nodes that list the firm and three others |
 | net/http dialed, and finished a TLS handshake, for every request without a connection | Two connections a node |
 | After a crash the index lacked up to 256 heights and filled them downwards. Its answers were rejected until the end, and each marked the node down | See [the index](reference-index.md#other-choices). A gap no longer marks a node down |
-| A backlog sent at once exceeded the hedge delay, and was sent again | At most 32 unanswered submissions |
+| A backlog sent at once exceeded the hedge delay, and was sent again | A limit on unanswered submissions: first 32, now 256 |
 | The client allowed two blocks a batch, but a node sends one for each duplicate's first use. Every node was penalized for a correct answer, and the rows waited for the window's end | The limit counts rows, and the client asks for no such proofs |
 | Stalls during the outage raised the wait for the next node to 64 s and 96 heights | At most 4 s; only blocks without the batch raise the wait in heights |
 | Every `GetReceipts` went to one node, which decoded the same large blocks again and again | The height selects the node. With the recorder, all rows were answered 30 s after the restart, instead of not within 74 s |
 
 The recorder's repeats exposed the last three; `bench run` sends none.
 
-**Still open.** A node that is busy for longer than the hedge delay looks silent, and its batches are sent again: about 5% of them
-at 150,000 a second on a shared machine, and 60% with validators limited to 0.75 cores. A hedge delay that learns from such false
-alarms was not tried, because it would slow the failover after a real fault.
+## Resends under overload
+
+A node that is busy for longer than the hedge delay looks silent or lagging, and its batches were sent again. On real machines at
+150,000 a second the client submitted every batch twice on average. Resends that no error caused now have a budget.
+
+20 validators, five on each pair of cores, at 90,000 a second for 15 s. The two runs of a row ran side by side on a shared machine:
+
+| With the budget: limit of unanswered submissions | Resends / first submissions | p99, ms | Without: limit | Resends / first submissions | p99, ms |
+|---|---|---|---|---|---|
+| 256 | 200 / 1,645 | 1,447 | 32 | 938 / 1,942 | 1,617 |
+| 256 | 441 / 2,107 | 2,243 | 32 | 1,886 / 2,568 | 2,745 |
+| 32 | 395 / 2,003 | 1,928 | 256 | 3,290 / 2,445 | 4,309 |
+
+The limit of 32 was itself a queue: at 129,000 a second, beyond the capacity of that setup, a request waited 610 ms for it on average.
+
+The cost: a fault that comes while the budget is empty is noticed after about 1 s, or 2 s for a node that is cut off, instead of 0.1 s. That
+exemption for stopped nodes was added after these runs. A hedge delay that grows with false alarms was not tried, because it would
+also tolerate a single slow node.

@@ -1,0 +1,31 @@
+package client
+
+import (
+	"testing"
+	"time"
+)
+
+func TestResendsBeyondTheBudgetNeedAStoppedNodeOrAnOldAttempt(t *testing.T) {
+	d, now := &delivery{round: &round{Client: new(Client)}}, time.Now()
+	a := &attempt{node: new(node), startTime: now}
+	for _, step := range []struct{ submissionCount, expectedCount int }{
+		{0, maxSavedResends}, {3 * submissionsPerResend, 3}, {2 * maxSavedResends * submissionsPerResend, maxSavedResends},
+	} {
+		for range step.submissionCount {
+			d.resendBudget.recordSubmission()
+		}
+		resendCount := 0
+		for resendCount <= maxSavedResends && d.mayResend(a, now) {
+			resendCount++
+		}
+		if resendCount != step.expectedCount {
+			t.Errorf("%d resends are allowed after %d submissions, expected %d", resendCount, step.submissionCount, step.expectedCount)
+		}
+	}
+	if !d.mayResend(a, now.Add(maxBudgetDelay)) {
+		t.Error("an attempt of age maxBudgetDelay may not be resent")
+	}
+	if a.node.isStopped.Store(true); !d.mayResend(a, now) {
+		t.Error("an attempt on a stopped node may not be resent")
+	}
+}
