@@ -7,9 +7,10 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// Replay advances a State over blocks that the node itself has verified, executed and stored, from their
-// stored results. It skips the participation signature and every Merkle root but the last state root,
-// which covers all that the blocks changed. Nothing else may use the State before Finish has succeeded.
+// Replay advances a State over stored blocks from their stored results, which the node has either computed
+// or checked against a certified context. It skips the participation signature and every Merkle root but the
+// last state root, which covers all that the blocks changed. Nothing else may use the State before Finish
+// has succeeded.
 type Replay struct {
 	state      *State
 	ledger     *ledger.Replay
@@ -58,7 +59,9 @@ func (r *Replay) Finish() error {
 	if expected.Height != r.lastHeight+1 {
 		return fmt.Errorf("replay ended at height %d, expected %d", expected.Height-1, r.lastHeight)
 	}
-	r.ledger.Finish()
+	if err := r.ledger.Finish(); err != nil {
+		return err
+	}
 	if current.completeView(r.state.ledger.GetRoots()); current.view.Context != expected {
 		return fmt.Errorf("stored results do not lead to the stored state root of height %d", expected.Height)
 	}

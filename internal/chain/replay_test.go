@@ -75,3 +75,15 @@ func TestReplayRefusesWrongResults(t *testing.T) {
 		t.Error("the replay accepted the next context of another block")
 	}
 }
+
+func TestReplayRefusesABaseThatLacksUnexpiredReferences(t *testing.T) {
+	fixture := chaintest.NewFixture(chaintest.Options{})
+	state := fixture.NewState()
+	chaintest.CommitBatches(state, fixture.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, 1, "reference")))
+	snapshot, expiryHeight := bytes.NewReader(encodeSnapshot(t, state)), types.Height(1+fixture.Genesis.Parameters.ReferenceWindow)
+	replay := chaintest.Must(chain.RestoreReplayBase(fixture.Genesis, snapshot, modelscheme.Scheme{}, state.GetView().Context, expiryHeight)).BeginReplay(2)
+	requireNoError(t, replayResult(replay, chaintest.CommitBatches(state)))
+	if replay.Finish() == nil {
+		t.Error("the replay ended at height 2 without the reference of height 1")
+	}
+}

@@ -141,8 +141,14 @@ func (r *Replay) repeatAction(execution *Execution, batch *types.Batch, outcomeI
 }
 
 // Finish rebuilds the account tree and the window's table.
-func (r *Replay) Finish() {
+func (r *Replay) Finish() error {
 	l := r.ledger
+	for _, block := range l.window.heights {
+		if len(block.entries) == 0 { // ReadSnapshot kept their hash, so the roots would not show this.
+			return fmt.Errorf("the keys of height %d were not loaded, and have not expired at height %d", block.height, r.lastHeight)
+		}
+	}
 	l.tree.buildLevels(l.directory.Assets)
 	initializeWindow(&l.window, l.window.heights, len(l.accounts.records))
+	return nil
 }
