@@ -98,10 +98,10 @@ func (x *Index) lockAndOpenDatabase() (err error) {
 	return nil
 }
 
-// openOrRecreateDatabase discards a database that does not open, unless the disk is full.
+// openOrRecreateDatabase discards a database that does not open, unless a resource is exhausted.
 func (x *Index) openOrRecreateDatabase() error {
 	err := x.openDatabase()
-	if err == nil || isDiskFull(err) {
+	if err == nil || isResourceExhausted(err) {
 		return err
 	}
 	return x.recreateDatabase(err)

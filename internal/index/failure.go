@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -54,6 +55,8 @@ func (m *databaseMonitor) Fatalf(format string, arguments ...any) {
 	m.fail(fmt.Errorf(format, arguments...))
 }
 
-func isDiskFull(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+// isResourceExhausted reports whether err is a lack of space, file descriptors or memory, which says nothing about the files.
+func isResourceExhausted(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return slices.Contains([]syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}, errno)
 }

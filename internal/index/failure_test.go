@@ -3,6 +3,8 @@ package index
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -11,6 +13,9 @@ import (
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // fullDisk fails the creation and the writes of the files whose path contains pattern, while isFull is set.
@@ -67,5 +72,64 @@ func TestFullDiskStopsOnlyTheIndexUntilSpaceReturns(t *testing.T) {
 				f.requireComplete()
 			})
 		}
+	}
+}
+
+func TestLackOfFileDescriptorsDoesNotDiscardTheIndex(t *testing.T) {
+	f := newFixture(t, Scope{AllFirms: true})
+	f.commitHeights(5)
+	f.requireComplete()
+	f.reopenWithoutHistory(f.config.Scope)
+	requireNoError(t, f.index.Close())
+	exhausted := f.config
+	exhausted.fileSystem = errorfs.Wrap(pebblevfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate {
+			return syscall.EMFILE
+		}
+		return nil
+	}))
+	if _, err := Open(exhausted); !errors.Is(err, syscall.EMFILE) {
+		t.Fatalf("Open returned %v, expected EMFILE", err)
+	}
+	f.reopenIndex(func() {})
+	f.requireLastHeights(map[types.FirmID]types.Height{0: 5})
+}
+
+func TestCoverageIsTrueUnderRandomWriteErrorsAndChangesOfScope(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f, random := newFixture(t, Scope{}), rand.New(rand.NewPCG(seed, 0))
+			// The write that takes remainingWriteCount to zero fails.
+			var remainingWriteCount atomic.Int64
+			f.config.fileSystem = errorfs.Wrap(pebblevfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				isWrite := slices.Contains([]errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileSyncData}, operation.Kind)
+				if isWrite && remainingWriteCount.Add(-1) == 0 {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+			reopenIndex := func() {
+				if err := f.index.Close(); !errors.Is(err, syscall.ENOSPC) {
+					requireNoError(t, err)
+				}
+				remainingWriteCount.Store(0)
+				f.index = chaintest.Must(Open(f.config))
+			}
+			for range 12 {
+				f.config.Scope.ExtraFirms = slices.DeleteFunc([]types.FirmID{0, 1, 2, 3}, func(types.FirmID) bool { return random.IntN(3) == 0 })
+				reopenIndex()
+				remainingWriteCount.Store(random.Int64N(16))
+				for range random.IntN(4) {
+					f.commitHeights(random.IntN(8))
+					if err := f.compareReferences(); !errors.Is(err, ErrUnavailable) {
+						requireNoError(t, err)
+					}
+				}
+			}
+			reopenIndex()
+			f.commitHeights(1)
+			f.requireComplete()
+		})
 	}
 }
