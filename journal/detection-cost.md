@@ -46,3 +46,40 @@ cost is that the offenses commit in 4 heights instead of 0 or 1.
 These runs shared the machine with other work, which moved p99 by more than the flood did, so they do not show
 that the target is met. They did show a mistake in the method: a cluster's first replay is slower than later ones,
 which hid the rise until a warm-up went before the baseline. The flooders' own CPU time is on the same machine.
+
+## The flood on an idle machine
+
+Each row is one run of `benchmarks/one-machine.sh evidence-flood SEED` on an idle 32-core virtual machine. "Fresh" is
+the first run after its start, which touches the memory for the first time. No run lost a round. The versions were not
+run alternately, because a machine is fresh only once.
+
+| Version | Seed | Machine | p99 before and during the flood, ms | Rise |
+|---|---|---|---|---|
+| Paced (e8c8109) | 1 | Fresh | 1,323 and 1,640 | 24.0% |
+| | 2 | Used | 1,292 and 1,351 | 4.6% |
+| With the changes below (17966e0, before a rebase) | 1 | Fresh, on a contended host | 1,547 and 3,122 | 101.8% |
+| | 3 | Used | 1,310 and 1,403 | 7.1% |
+| And a reference table that grows at different heights (9caf2fa), among other speed work | 1 | Fresh | 1,333 and 1,336 | 0.2% |
+| | 2 | Fresh | 1,418 and 1,449 | 2.2% |
+| | 3 | Fresh | 1,408 and 1,398 | -0.7% |
+| | 1 | Used | 1,332 and 1,362 | 2.2% |
+
+The changes were measured only together:
+
+- The proposer previews its evidence, so the pairings left the path from proposal to prevote. A block takes 16 entries
+  instead of 6, and two or three blocks commit the offenses instead of five.
+- A node that receives a burst verifies none of it at once, and waits at least three intervals. Honest and faulty nodes
+  together admitted 260 to 1,580 entries, against 1,930 and 2,060.
+- A permutation of known offenses is refused by a bitmap comparison, without deriving its identities.
+- The copy of the committed evidence is synced once in 64 heights, at a different height on each node.
+- A flooder reuses its buffers. It sends the same messages.
+
+**Wrong guess:** that the flood caused the large rises. A trace of the machine's anonymous memory showed 2.5 GB taken in
+one second, 9 s into the flood and after its offenses were committed. Every validator grew its reference table at the
+same height, about a million transfers after the start, which falls in the scenario's third replay.
+
+Not built: merging the checks of equal messages in a batch. The flood has 96 messages and a block 32 statements, so few
+are equal, and a batch already shares its final exponentiation.
+
+`partition-return` rose by -2.6% and 5.0% on used machines, and by 7.9% on a fresh one on a contended host (seeds 1, 3 and 2).
+The probable cause is that every validator verifies the forwarded votes and syncs the evidence that it derives from them.

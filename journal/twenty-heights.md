@@ -30,3 +30,19 @@ instead: an update hashes one path, and the offender cannot unbalance it.
 refused, and the evidence was committed 6 heights after it was seen. The refused rounds stalled the ledger for
 about half a minute (p99 32 s). Only the offender is convicted, because an omission is not provable. The run
 needed 24 chosen validators with 21.7% of the power.
+
+Each refused round took 1.3 s on an idle machine, and up to 7 s on a busy one, because every validator verified and executed
+the growing backlog before it looked at the evidence. Now a header without evidence is refused at once, and after a lost
+round with overdue evidence, slices wait for their proposal. The two were measured together, on an idle machine:
+
+| Seed | The 19 refused rounds | p99 of the load |
+|---|---|---|
+| 1 | about 5.3 s | 8.7 s |
+| 2 | about 5.1 s | 8.0 s |
+
+A round still grows from 0.15 to 0.5 s, probably because each proposer receives and streams the backlog. A censor that adds
+other evidence to its block still has it executed; that was left, because a silent proposer costs a longer timeout anyway.
+
+**Bursts.** Only proposers verify a burst at once, so under censorship each hop of its gossip waits three to five intervals.
+With 200 simulated validators, five offenses that one node saw were committed after 9 heights. A longer delay would save
+more pairings in a flood, but three hops and the inclusion delay must fit in 20 heights.

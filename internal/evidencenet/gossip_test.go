@@ -9,6 +9,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/evidence"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/evidencenet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -112,6 +113,25 @@ func TestCensoredEvidenceIsCommittedThroughTheInclusionRule(t *testing.T) {
 	if height := cluster.commitHeights[offense]; height != 6+evidence.InclusionDelay+1 || cluster.readCommit(height).Certificate.Round == 0 {
 		t.Errorf("committed at height %d, expected a later round of the first overdue height", height)
 	}
+}
+
+// Only proposers verify a burst at once, so here every hop of the gossip waits for its delay.
+func TestCensoredBurstSpreadsInTimeAmongTwoHundredValidators(t *testing.T) {
+	skipIfShort(t)
+	cluster := newTestCluster(t, 200, defaults, 199)
+	cluster.isCensor = func(index int, view *schedule.View) bool { return index == view.GetProposer(0) }
+	var offenses []types.Offense
+	for height := types.Height(1); height <= 5; height++ {
+		doubleVote := cluster.newDoubleVote(height, 199)
+		cluster.observe(1, 199, doubleVote.First.SignedStatement, doubleVote.Second.SignedStatement)
+		offenses = append(offenses, newOffense(199, height, types.Equivocation))
+	}
+	// Forwarded votes would let every node derive the evidence by itself.
+	cluster.network.Intercept = func(message *simnet.Message) bool {
+		return message.Channel != transport.Evidence || len(modelchain.Must(evidencenet.DecodeMessage(message.Payload)).Dissent) == 0
+	}
+	cluster.expectCommit(offenses...)
+	t.Logf("seen at height 6 and committed at height %d", cluster.commitHeights[offenses[4]])
 }
 
 func TestInclusionRuleDoesNotStallAChainWithoutGossip(t *testing.T) {
