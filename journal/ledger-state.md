@@ -45,8 +45,8 @@ index has ten slots in a cache line; a slot holds a sequence number, and is free
 expiry writes nothing. The map was not measured.
 
 Failure: growing the index inside a commit. The slowest commit of 150 took 17 to 91 ms, at the same height on every
-validator. Sizing the index at start for 15,000 transfers a block made it 3 ms. Higher rates build a larger one in the
-background.
+validator. Sizing the index at start for 15,000 transfers a block made it 3 ms. Higher rates then built a larger one in the
+background, which [linear hashing](#fewer-misses-in-real-nodes) replaced.
 
 ## Cache misses
 
@@ -64,7 +64,7 @@ Huge pages showed no gain above the noise. They stay because they are one system
 probes a table and loads the record prefetches well. Its mispredicted branches serialize the misses, which the last row
 removes.
 
-## Result
+## First result
 
 | Accounts | Transfers a block | Slices | `Finish` | `Commit` | Total | Live memory |
 |---|---|---|---|---|---|---|
@@ -75,3 +75,82 @@ removes.
 At 15,000 a block this misses the 1 us budget. The tree is the largest part: few changed accounts share a lower node.
 `BenchmarkStart` gives 0.34 s for a state of a million accounts, 0.40 s to read its snapshot with a full window, 5 ms to
 capture one, and 20 us for a state of 16 accounts.
+
+## Fewer misses in real nodes
+
+**Problem.** At 150,000 transfers/s, lookups, execution and commit took about a quarter of a validator's CPU, and every
+validator rebuilt its window table at about the same height.
+
+**Roofline.** A block of that rate names 0.5 distinct accounts a transfer (0.77 at 15,000/s). Each needs its slot, its record
+(1.25 lines), an overlay line and a write at the commit; each reference needs 1.2 buckets. That is 3.3 misses and, with the
+row and its entry, about 290 bytes. In a loop of independent loads a miss cost 15 to 17 ns with huge pages, and 24 to 29 ns on
+the busy machine. With one hash of the reference the floor is about 115 ns, before any other instruction. The old code took
+2.5 misses more: the overlay's own key table, the same bucket again at the commit, and a second table for accounts.
+
+**Method.** `zuvaro bench run` with 8 validators at 150,000/s for 15 s, `GOMAXPROCS=2`, and `perf record -g` on all nodes. The
+binaries alternated, and differ only in this work. Nanoseconds a transfer, three runs:
+
+| | Before | After |
+|---|---|---|
+| Execution, without outcome leaves | 565, 513, 545 | 406, 408, 389 |
+| Building a larger table in the background | 74, 11, 135 | 0; the splits are 14 of the row above |
+| Sorting the changes | 24, 21, 23 | 15, 14, 14 |
+| Commit | 107, 90, 105 | 26, 24, 24 |
+| **Sum** | **770, 635, 808** | **447, 446, 427** |
+| Collector's marking and sweeping, whole node | 283, 264, 278 | 262, 248, 235 |
+
+At 15,000/s (4 validators, both clusters at once, one minute with a full window) the sum fell from 810 to 493, with the faster
+hashing included. `BenchmarkBlock` at 300,000 transfers a block gave a slowest commit of 141 to 189 ms before and 10 to
+11 ms after. The changes were made together; this is the profile's attribution in one pair of runs:
+
+| Change | Before | After |
+|---|---|---|
+| An execution inserts each key into the window's table while the bucket is cached. It has no key table of its own, and a commit inserts nothing | 261 | 109 |
+| The table grows and shrinks by one segment of 12 MiB (linear hashing). A split reads only tags | 144 | 14 |
+| The overlay holds the accounts in its slots, each row's accounts are resolved once, and only modified ones reach the tree | 227 | 164 |
+| Changes are ordered by their rank in a bitmap instead of a radix sort | 25 | 14 |
+
+Each committed execution also passes its buffers to the next. They had been 10% of all allocated bytes.
+
+The price of the first row: executions and readers share a mutex, held for one batch at a time, and an abandoned execution leaves
+slots until they expire. Those never give a wrong answer, because a slot only names an entry to compare. When they are the
+majority, the table is rebuilt instead of grown. The load at which it splits differs between processes, so that validators on
+one host do not take their page faults together.
+
+| Tried, and not kept | Result |
+|---|---|
+| `PREFETCHT0` from assembly, 16 to 32 rows ahead | Hid the miss in a synthetic loop with huge pages (4 ns against 16), but cost 200 ns with small pages. In `BenchmarkBlock` slices took 834 and 890 ns against 588 and 694 |
+| Comparing a bucket's tags in three words, and an unrolled search for a free slot | 534 and 580 ns against 572 and 557 |
+| An overlay of 2.25 instead of 3 slots an account | 664 and 652 ns against 572 and 557 |
+| Up to 100% of GC headroom for an allocation rate that lasts 12 s (commit `a445413`) | Collector 144 ns against 177 at 150,000/s for 30 s, but 117 MB more. At 3 ms a MB, the page faults cancel the gain for about a minute |
+
+Not built: one table for each generation of heights, which needs a miss in each; and reusing decoded blocks, which the API, the
+index and the history hold for an unknown time.
+
+## Resident memory
+
+**Problem.** A validator with a million accounts reached 440 MB in 30 minutes at 15,000/s. The live ledger is 132 MB.
+
+Four local validators that index every firm reproduced it: peaks of 407 to 423 MB after 12 minutes. The live Go heap stayed at
+149 to 158 MiB from the moment the window was full, so nothing leaks there. What kept rising was Pebble's memory from `malloc`:
+first its cache, then free blocks in glibc's arenas ([reference-index.md](reference-index.md)). MB on one node:
+
+| | Before, 8 min | After, 6 min | After, 16 min |
+|---|---|---|---|
+| Go: live heap, headroom, idle spans, runtime | 255 | 195 | 200 |
+| `malloc`: Pebble's cache and memtables, and free blocks | 105 | 85 | 127 |
+| The executable, shared between processes | 36 | 37 | 37 |
+| Peak resident size of the four nodes | 392 to 403 | 317 to 320 | 356 to 363 |
+
+"After" has the changes below, a cache of 32 MiB and one arena. At 17 minutes `malloc_stats` showed 87 MB in use, which is
+Pebble's configured limit, and 34 MB free between them. So the last rise is fragmentation. The goal of 330 MB is met only until
+then.
+
+| Change | Gain |
+|---|---|
+| The GC headroom is what 3 s allocate, between 20 and 40% of the live heap | 27 MB against `GOGC=40` in the same binary, for a collection every 2.6 s instead of 4.9 s |
+| A snapshot copies only balances, and shares the immutable fields of the records | 16 MB of each snapshot's peak, by counting |
+| Less allocation in execution, decoding and the index | Collections are 3.4 s apart again, against 3.7 s at first; the collector takes 185 ns a transfer against 196 |
+
+With 10 million accounts the peak was 1,214 MB in 330 s at 15,000/s, through a snapshot. Not built: state arrays outside the Go
+heap. That would lower the headroom in the same way and at the same cost in collections, but needs manual lifetimes.
