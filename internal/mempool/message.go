@@ -12,7 +12,7 @@ import (
 const (
 	messageVersion     = 1
 	messageHeaderBytes = 9
-	// targetMessageBytes keeps the verification of one message, about 400 signatures, near 6 ms.
+	// targetMessageBytes is the unit in which peers take turns at a proposer.
 	// Only a message of a single batch is larger.
 	targetMessageBytes = 64 << 10
 	// maxLengthPrefixBytes is the length of types.MaxBatchBytes as a variable-length integer.
@@ -33,6 +33,11 @@ func encodeForwardMessage(height types.Height, batches []*types.Batch) (payload 
 		payload = codec.AppendBytes(payload, batch.Bytes)
 	}
 	return payload, batches[count:]
+}
+
+// isForwardedForCommitted reports, without decoding a batch, whether payload names a height up to committedHeight.
+func isForwardedForCommitted(payload []byte, committedHeight types.Height) bool {
+	return len(payload) >= messageHeaderBytes && payload[0] == messageVersion && types.Height(binary.BigEndian.Uint64(payload[1:])) <= committedHeight
 }
 
 type forwardMessage struct {

@@ -9,6 +9,9 @@ import (
 
 const (
 	maxVerificationJobs = 2
+	// targetJobBytes is about one time slice of the Go scheduler. On a busy proposer every job waits for a
+	// time slice of block execution, so shorter jobs leave the inbox unverified when the block is cut.
+	targetJobBytes = 512 << 10
 	// maxHeightsAhead is how far above its last commit a proposer accepts forwarded batches.
 	maxHeightsAhead = 4
 	// messageOverheadBytes bounds the number of queued messages.
@@ -112,7 +115,7 @@ func (m *Mempool) startVerification() {
 		return
 	}
 	var messages []inboundMessage
-	for jobBytes := 0; jobBytes < targetMessageBytes && len(m.inbox.ready) > 0; {
+	for jobBytes := 0; jobBytes < targetJobBytes && len(m.inbox.ready) > 0; {
 		sender := m.inbox.ready[0]
 		payload := sender.messages[0]
 		sender.messages[0] = nil
@@ -121,7 +124,7 @@ func (m *Mempool) startVerification() {
 		if len(sender.messages) > 0 {
 			m.inbox.ready = append(m.inbox.ready, sender)
 		}
-		if !sender.isFaulty {
+		if !sender.isFaulty && !isForwardedForCommitted(payload, m.committedHeight) {
 			messages = append(messages, inboundMessage{peer: sender.id, payload: payload})
 			jobBytes += len(payload)
 		}
