@@ -2,6 +2,7 @@ package blocksync
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -11,6 +12,10 @@ const (
 	// many of the recent size would exceed maxCatchUpBytes.
 	maxCatchUpWindow = 16
 	maxCatchUpBytes  = 32 << 20
+	// A node that is at most maxStreamedLag heights behind has been streamed their slices. If it has the
+	// next proposal, consensus gets consensusGracePeriod to commit it before a block is downloaded.
+	maxStreamedLag       = 2
+	consensusGracePeriod = time.Second
 )
 
 type catchUpState struct {
@@ -25,6 +30,9 @@ type catchUpState struct {
 	// hasRefusedBlock says that a certified block did not follow this node's chain. That rules out state
 	// sync, because the node must stay on its own branch of a fork.
 	hasRefusedBlock bool
+	// graceEndTime ends the consensusGracePeriod of graceHeight.
+	graceHeight  types.Height
+	graceEndTime time.Duration
 }
 
 // blockSlot is one height of the window. Its proven is nil until the block has been verified.
@@ -42,6 +50,9 @@ func (s *Syncer) advanceCatchUp() {
 		return
 	}
 	s.applyNextBlock(&view.Context)
+	if s.waitForConsensus(tip) {
+		return
+	}
 	window := min(maxCatchUpWindow, 2+maxCatchUpBytes/(1+s.catchUp.recentBlockBytes))
 	for height := tip + 1; height <= min(s.GetTarget(), tip+types.Height(window)); height++ {
 		if s.catchUp.slots[height] != nil {
@@ -57,6 +68,20 @@ func (s *Syncer) advanceCatchUp() {
 		}
 		s.fetchBlock(source, height, maxBytes)
 	}
+}
+
+// waitForConsensus reports whether downloads are postponed, and then schedules their start. A validator
+// that is only slow would otherwise receive and decode its blocks twice, and fall further behind.
+func (s *Syncer) waitForConsensus(tip types.Height) bool {
+	if target := s.GetTarget(); target <= tip || target > tip+maxStreamedLag || s.config.HasProposal == nil || !s.config.HasProposal(tip+1) {
+		return false
+	}
+	state, now := &s.catchUp, s.config.Loop.GetMonotonicTime()
+	if state.graceHeight != tip+1 {
+		state.graceHeight, state.graceEndTime = tip+1, now+consensusGracePeriod
+		s.config.Loop.PostAfter(consensusGracePeriod, s.advanceSync)
+	}
+	return now < state.graceEndTime
 }
 
 // selectBlockSource waits for a busy source rather than use one that failed recently, because one late

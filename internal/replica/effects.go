@@ -50,6 +50,7 @@ func (r *Replica) runEffect(effect consensus.Effect) {
 		r.builder.Build(r.view, effect.Round, effect.DueAt)
 	case consensus.LoadBlock:
 		r.reportStage(StageProposal, effect.Manifest.Header.Payload.Time)
+		r.proposalHeight.Store(uint64(effect.Manifest.Header.Context.Height))
 		r.assembler.Load(effect.Manifest, effect.Sources, effect.IsStreamed)
 	case consensus.Commit:
 		r.reportStage(StageDecided, r.height.blocks[effect.PayloadHash].Header.Payload.Time)
