@@ -16,8 +16,6 @@ const minWindowBytes = 512 << 10
 type forwarder struct {
 	height    types.Height
 	proposers []transport.PeerID
-	// lastHeight is the height up to which the proposers keep the batches.
-	lastHeight types.Height
 	// generation counts the changes of height and proposers. Each change forwards all batches again.
 	generation   uint64
 	isScheduled  bool
@@ -28,20 +26,15 @@ type forwarder struct {
 // a slice is forwarded again. A change of the first proposer without a higher height is a round
 // change, which also forgets the slices of that height.
 func (m *Mempool) SetProposers(height types.Height, proposers []transport.PeerID) {
-	m.SetProposersThrough(height, height, proposers)
-}
-
-// SetProposersThrough is SetProposers for peers that keep the batches until lastHeight commits.
-func (m *Mempool) SetProposersThrough(height, lastHeight types.Height, proposers []transport.PeerID) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	current := &m.forwarder
-	if height == current.height && lastHeight == current.lastHeight && slices.Equal(proposers, current.proposers) {
+	if height == current.height && slices.Equal(proposers, current.proposers) {
 		return
 	}
 	hasSameLeader := len(proposers) > 0 && len(current.proposers) > 0 && proposers[0] == current.proposers[0]
 	isRoundChange := height < current.height || (height == current.height && !hasSameLeader)
-	current.height, current.lastHeight, current.proposers = height, lastHeight, slices.Clone(proposers)
+	current.height, current.proposers = height, slices.Clone(proposers)
 	current.generation++
 	// Forwarding runs at most two heights ahead. This bound matters before the first commit.
 	m.committedHeight = max(m.committedHeight, max(height, 2)-2)
@@ -94,7 +87,7 @@ func (q *firmQueue) canForward() bool {
 func (m *Mempool) forwardBatches() {
 	m.mutex.Lock()
 	m.forwarder.isScheduled = false
-	height, proposers, batches := m.forwarder.lastHeight, m.forwarder.proposers, m.selectForwardBatches()
+	height, proposers, batches := m.forwarder.height, m.forwarder.proposers, m.selectForwardBatches()
 	if len(batches) > 0 {
 		m.forwarder.nextPassTime = m.config.Loop.GetMonotonicTime() + m.config.ForwardInterval
 		m.statistics.ForwardedBatches += uint64(len(batches))

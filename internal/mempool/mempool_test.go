@@ -362,15 +362,3 @@ func BenchmarkHeight(b *testing.B) {
 		})
 	}
 }
-
-func TestLaggingEntryNodeReachesTheProposerOfTheFollowingHeight(t *testing.T) {
-	cluster, batches := newCluster(t, 2, 0), newBatches(1, 0, 0, 2, 1)
-	cluster.nodes[0].SetProposersThrough(1, 2, []transport.PeerID{cluster.nodes[1].endpoint.ID})
-	cluster.submitBatches(0, batches[0])
-	cluster.runUntilIdle()
-	cluster.nodes[1].commitBlock()
-	cluster.submitBatches(0, batches[1])
-	cluster.expectBatches(1, 2, 0, batches...)
-	cluster.nodes[1].commitBlock()
-	cluster.expectBatches(1, 3, 0)
-}

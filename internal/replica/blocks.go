@@ -50,7 +50,7 @@ func (r *Replica) handleChecked(header *types.Header, block *types.Block, check 
 		// The prevote leaves first; the Merkle roots are computed while the votes travel.
 		r.runEffects()
 		r.assembler.Execute(header.Context.Height, payloadHash)
-		r.forwardBatchesTo(consensus.Position{Height: header.Context.Height + 1}, header.Payload.Time, block.Participation)
+		r.forwardBatchesTo(header.Context.Height+1, r.view.PredictProposerAfter(block.Participation, 0), r.view.PredictProposerAfter(block.Participation, 1))
 	})
 }
 

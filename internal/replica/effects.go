@@ -107,18 +107,12 @@ func (r *Replica) enterRound(effect consensus.EnterRound) {
 	r.builder.Cancel()
 	r.Broadcast.SetRound(position.Round)
 	r.Evidence.HandleRound(r.view, position.Round)
-	r.forwardBatchesTo(position, r.view.Context.ParentTime, nil)
+	r.forwardBatchesTo(position.Height, r.view.GetProposer(position.Round), r.view.GetProposer(position.Round+1))
 }
 
-// forwardBatchesTo points the mempool at the proposer of position, and at its successor in case it fails.
-// participation is that of the parent, if the view does not reflect it yet.
-func (r *Replica) forwardBatchesTo(position consensus.Position, parentTime types.Time, participation *types.Aggregate) {
-	height, lastHeight := position.Height, position.Height
-	indexes := []int{r.view.PredictProposerAfter(participation, height, position.Round), r.view.PredictProposerAfter(participation, height, position.Round+1)}
-	if position.Round == 0 && r.loop.GetWallTime() > parentTime+types.Time(r.view.Parameters.BlockIntervalMs) {
-		// The block is overdue and may be built already. A node that stays this far behind would miss every block.
-		lastHeight, indexes[1] = height+1, r.view.PredictProposerAfter(participation, height+1, 0)
-	}
+// forwardBatchesTo points the mempool at a proposer, and at its successor in case it fails.
+func (r *Replica) forwardBatchesTo(height types.Height, proposer, successor int) {
+	indexes := []int{proposer, successor}
 	if _, isValidator := r.view.Validators.FindNodeKey(r.config.NodeKey.GetPublicKey()); !isValidator {
 		// A follower learns of a commit so late that this height's block may be built already.
 		height, indexes = r.view.GetHeight()+1, []int{r.view.PredictNextProposer(0), r.view.PredictNextProposer(1), r.view.GetProposer(0)}
@@ -129,7 +123,7 @@ func (r *Replica) forwardBatchesTo(position consensus.Position, parentTime types
 			peers = append(peers, peer)
 		}
 	}
-	r.Mempool.SetProposersThrough(height, max(height, lastHeight), peers)
+	r.Mempool.SetProposers(height, peers)
 }
 
 func (r *Replica) raiseAlarm(alarm consensus.Alarm) {

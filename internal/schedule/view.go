@@ -66,17 +66,17 @@ func (v *View) GetProposer(round types.Round) int {
 // PredictNextProposer returns the proposer of round at the next height, provided that this height's
 // block changes neither the set, nor who is absent or excluded.
 func (v *View) PredictNextProposer(round types.Round) int {
-	return v.PredictProposerAfter(nil, v.GetHeight()+1, round)
+	return v.PredictProposerAfter(nil, round)
 }
 
-// PredictProposerAfter predicts the proposer of a later height, given a block with participation data, which may be nil. That
+// PredictProposerAfter is PredictNextProposer for a block with participation data, which may be nil. That
 // data decides who is absent next, and under load it differs from block to block.
-func (v *View) PredictProposerAfter(participation *types.Aggregate, height types.Height, round types.Round) int {
+func (v *View) PredictProposerAfter(participation *types.Aggregate, round types.Round) int {
 	isAvailable := v.IsAvailable
 	if participation != nil {
 		isAvailable = func(index int) bool { return participation.Signers.Contains(index) && !v.Excluded.Contains(index) }
 	}
-	return v.drawProposer(height, round, isAvailable)
+	return v.drawProposer(v.GetHeight()+1, round, isAvailable)
 }
 
 func getPoint(height types.Height, round types.Round) uint64 {

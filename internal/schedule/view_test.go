@@ -85,7 +85,7 @@ func TestPredictionFollowsTheBlocksParticipationData(t *testing.T) {
 		view := &schedule.View{Context: types.Context{Height: height}, Validators: validators, Absent: types.NewBitmap(validatorCount, 49), Excluded: excluded}
 		next := &schedule.View{Context: types.Context{Height: height + 1}, Validators: validators, Absent: absent, Excluded: excluded}
 		for round := range types.Round(2) {
-			if predicted := view.PredictProposerAfter(&types.Aggregate{Signers: signers}, height+1, round); predicted != next.GetProposer(round) {
+			if predicted := view.PredictProposerAfter(&types.Aggregate{Signers: signers}, round); predicted != next.GetProposer(round) {
 				t.Fatalf("height %d, round %d: predicted %d, expected %d", height+1, round, predicted, next.GetProposer(round))
 			} else if predicted != view.PredictNextProposer(round) {
 				changeCount++
