@@ -86,9 +86,8 @@ The network tunnel takes about 0.6 of a machine's 4 cores, so 0.68 cores remain 
 cost if the processors were never idle. Two things keep the measured rate below that:
 
 1. Streaming for a height starts only after its parent commits, so the processors are mostly idle for the 250 to 400 ms
-   from a polka to the next first slice. The next design to try is to let the predicted next proposer stream during the
-   votes, since transfer, decoding and signature checks need no state. It touches the broadcast service, the mempool and the
-   assembler, and has not been built.
+   from a polka to the next first slice. Letting the predicted next proposer stream during the votes gained nothing
+   on one machine; see [saturation-scheduling.md](saturation-scheduling.md).
 2. The three machines that index the largest firm (23% of the traffic) each do so five times, which adds about 0.5 cores.
    They lag first, and they hold the most power. Ingesting sorted tables instead of memtable writes was estimated to save
    40% of that, and has not been built.

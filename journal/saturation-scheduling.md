@@ -1,0 +1,76 @@
+# Scheduling near saturation, and the slowest requests
+
+**Problem.** At 150,000/s the processors looked idle between a polka and the next first slice, and a backlog gave a p99 of
+several seconds. See [block-streaming.md](block-streaming.md).
+
+**Result.** No scheduling change lowered the p99 by more than the noise. The local clusters already used 88 to 95% of their
+cores at saturation, so there was little idle time to fill. Four changes that remove measured waste were kept.
+
+**Method.** Two clusters of 20 validators ran the same `zuvaro bench run` workload at once on interleaved cores, and swapped
+cores between runs. Five validators shared two cores, with `GOMAXPROCS=2` and `index.all_firms=false`. Other work loaded the machine,
+and one binary's p99 varied by up to a factor of two, so compare only within a pair. Each validator here does ten times the
+entry work of one among 200. Every run passed the model check. "Burst" is 110,000/s for 14 s with 190,000/s for 3 s.
+
+| Change | Workload | p99 of each pair without and with it, s | Kept |
+|---|---|---|---|
+| Streaming during the votes | 125,000/s, 12 s | 5.6 / 7.7, 6.6 / 7.7 | No |
+| The same, 25 ms added to every message | 125,000/s | 6.3 / 6.1, 6.3 / 6.1, 8.3 / 7.0 | |
+| The same, 25 ms added | 100,000/s | 2.3 / 1.8, 2.7 / 2.2, 1.9 / 3.1 | |
+| Two jobs prepare the waiting slices | 115,000/s, 12 s | 3.7 / 4.3, 5.3 / 3.7, 3.7 / 3.7 | Yes |
+| `max_block_bytes` of 5 MiB instead of 16 | Burst | 9.4 / 13.1, 8.5 / 13.7, 14.6 / 11.9 | No |
+| Mempool jobs of 512 KiB instead of 64, and stale messages dropped undecoded | Burst | 10.4 / 9.7, 7.7 / 10.3, 8.9 / 11.2 | Yes |
+| A lagging entry node also forwards to the following height's proposer | Burst | 12.6 / 14.2, 12.4 / 11.5, 12.9 / 12.1 | No |
+| Catch-up waits 1 s for consensus (both sides with the row above) | Burst | 9.3 / 11.4, 14.2 / 14.2, 14.1 / 9.3 | Yes |
+
+## Streaming during the votes
+
+Commit `3a7ab4d`, removed by `e8aace7`. The predicted next proposer streams up to a third of a block from its check of the parent
+on. Validators relay those parts at once, verify them after executing the parent, and use them if the prediction holds.
+A part must then name its proposer, or honest relays of a wrong prediction would be muted.
+
+It won five of six pairs with a round trip of 50 ms, and lost both without one. Below saturation (40 validators, 110,000/s, run in
+turn) it delayed the confirm certificate from 249, 310 and 283 ms to 277, 343 and 333 ms: the early work competes with the
+parent's. A first version started only after the proposer had executed the parent, and gained nothing (12 validators).
+It has not run on separate machines, and is worth another trial for sites that are far apart.
+
+## Smaller blocks under a backlog
+
+With 5 MiB, blocks were confirmed after 436 to 513 ms instead of 764 to 973 ms, but the queue moved into the mempools. Blocks are
+shared equally between firms, so the largest firm takes the wait: in one run its p99 was 12.8 s and the smallest firm's 5.3 s. A shorter
+interval under a backlog was not built, because an overdue block is already proposed within 200 ms of its parent's commit.
+
+## What the kept changes remove
+
+| Change | Measured |
+|---|---|
+| Two jobs of up to 512 KiB prepare slices, instead of a goroutine for each | Checking a waiting block of 115,000 transfers on one core, best of 45, against one slice a job: 107 to 95 ms with 45 signatures a slice, and 103 to 99 ms with 175 |
+| Mempool jobs of 512 KiB (`27a41f8`) | Over 1 MB was unverified at the proposer's cut in 22 of 33 blocks before, and in 9 of 33 after. A 64 KiB job took about 1 ms and probably waited for a 10 ms time slice of execution. Wrong guess: that this backlog was the p99 |
+| The next proposer is predicted from the block's participation data | 3 wrong predictions in 149 heights before, none after. Batches for the wrong proposer miss an overdue block |
+| Catch-up waits 1 s if the node has the proposal and is at most two heights behind | Sync traffic fell from 514, 538 and 566 kB a validator a height to 54, 2 and 55 kB. A node that lacks a part which no peer serves any more catches up 1 s later |
+
+## What remains in a backlog
+
+The slowest validators committed 1 to 2 s after the fastest, and batches waited up to seven heights in entry nodes. Forwarding
+one height further ahead (`1ad21d8`, removed by the next commit) did not help. The SDK also resends to other entry nodes, so each batch was
+submitted about twice, and forwarded to two proposers at every height.
+
+## Paused validators
+
+40 validators on 24 cores, 50,000/s, one run, with pauses of 3 s in `faults.csv`. Without a pause the p99 of a second was 1.13 to 1.31 s.
+Any paused group holds relays, and probably collectors; the two were not measured apart.
+
+| Paused | Share of the power | Lost rounds | Worst p99 of a second |
+|---|---|---|---|
+| The largest firm's only validator, and entry node | 11% | 0 | 1.23 s |
+| 12 small validators | 21% | 0 | 1.40 s |
+| 4 large ones, with a proposer | 25% | 1 | 1.96 s |
+| 8 others, with a proposer | 25% | 1 | 2.09 s |
+| The 3 largest, with a proposer | 26% | 1 | 2.00 s |
+
+The run's p99 was 1.86 s and its slowest transfer 2.10 s. A paused proposer costs about 0.8 s, half of it `proposal_timeout`.
+Not tried: ending a round before its due time if the proposer streams nothing although batches were forwarded to it.
+
+## A large file beside steady traffic
+
+The same cluster at 15,000/s for 20 s, one run. One firm ran `transfer submit` three times, with 150,000 new rows each; they took 1.8,
+1.1 and 1.0 s. The steady traffic's p99 was 1.23 s. Its worst second had 1.30 s, against 1.07 to 1.13 s after the last file.
