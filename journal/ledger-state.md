@@ -143,8 +143,9 @@ first its cache, then free blocks in glibc's arenas ([reference-index.md](refere
 | Peak resident size of the four nodes | 392 to 403 | 317 to 320 | 356 to 363 |
 
 "After" has the changes below, a cache of 32 MiB and one arena. At 17 minutes `malloc_stats` showed 87 MB in use, which is
-Pebble's configured limit, and 34 MB free between them. So the last rise is fragmentation. The goal of 330 MB is met only until
-then.
+Pebble's configured limit, and 34 MB free between them. So the last rise is fragmentation. A fixed mmap threshold of 256 KiB in
+glibc removes it, probably by keeping memtables out of the heap. In one pair of single validators at up to 100,000/s, `malloc`
+held 85 MB after 14 million references with `MALLOC_MMAP_THRESHOLD_=262144`, and 131 MB after 13 million without, at the same CPU.
 
 | Change | Gain |
 |---|---|
