@@ -37,8 +37,10 @@ Time from the end of all faults to the first commit, in the seeds without a faul
 | A recovering validator answers a retried vote with an abstention | 0 of 8,000 | 20 of 6,788 |
 | Also: it abstains as a proposer, and refusing a proposal sends the timeout at once | Not measured | 3 of 12,000 |
 
-So the target of 5 s is still missed in about one such run of 1,200. One known cause is a late round whose block died with its
-proposer. Timing out as soon as that proposer disconnects would also end rounds whose parts are merely in flight, so it was not done.
+The summary of a batch now counts these runs. None of 193,993 took over 5 s in the sweep described below. No single change explains
+the gain: commit `3c8846d` already had none in 7,842, though 49 of those took over 3 s. A late round whose block died with its
+proposer can still take longer. Timing out as soon as that proposer disconnects would also end rounds whose parts are merely in
+flight, so it was not done.
 
 **Mutants.** Scripts that passed at once were not all effective: in the first mutation check, three of 26 mutants survived and a
 fourth was caught only by accident. In one script the isolated old set was itself a quorum and simply committed. Forwarding the
@@ -64,6 +66,13 @@ With these changes alone, all six seeds pass. Each cause has a scripted test; th
 Rejected: asking all validators in turn for a block, which takes minutes with 200; and removing the torn segment only after the
 mark is synced, because a torn mark in a segment that is not the last would count as damage. A power loss between the removal and
 the sync therefore still drops those records. That needs a corrupted disk, and the restart fence treats it as a rollback.
+
+**After the fixes,** seeds 1 to 825,000 passed, each once, on the changing head from `076eac5` to `ae31751`.
+
+**Denser faults.** A temporary variant had a fault every 0.1 to 0.3 s, more corruption and power losses, and disk audits of 10 to 30%.
+Seed 911 of its first 10,426 failed: a validator locked again on a block whose stored copy, in a sealed segment, had been corrupted
+while it was down, and the store did not write the block a second time. The store now reads such candidates when it opens. Another
+100,000 seeds of the variant passed.
 
 **Cost of a seed.** 33 ms and 11 MB of allocations. Ed25519 takes 22%, allocation 21%, and no other part over 10%, so there is no
 cheap large gain. A model of Ed25519 would need a seam in production code.
