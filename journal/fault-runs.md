@@ -89,6 +89,61 @@ A rehearsal of every fault of the first run, without twinned keys, kept every pr
 300 rows a second, ten faulty validators. Each of 35 offenses was committed once, within 3 heights, among them one that was
 sent without a quorum and one that was sent a second before all machines lost power.
 
+## The second run
+
+It ran once, on commit `8c499a4`. `check` exited with 0: no promise is broken.
+
+### Setup
+
+200 validators on 40 four-core virtual machines, a million accounts, and 15,000 transfers a second for about 245 s from an
+eight-core machine. Unlike the first run, it had no added network delay and no twinned keys, so the times are not directly
+comparable. The machines' processors differ, and their network costs CPU.
+
+| Fault | Extent |
+|---|---|
+| Faulty validators | Ten, with 8.8% of the power, omitted evidence throughout. Five flooded permutations of 30 offenses, with a limit of a million; four sent five double votes; one never offended |
+| Overlapping, seconds 10 to 48 | Slow disks on 25% of the power (100 operations and 10 MiB a second), a partition of 10% for 30 s, the flood, a pause of 8% for 12 s, a power loss and a double vote |
+| Partition without a quorum | 44% against 56% for 12 s, with a double vote inside it |
+| Power loss of one server | Five times, up to 11.3% of the power |
+| Lost disks | Five wiped validators, and one replaced machine with five, during a second period of slow disks. Two caught up from the genesis and eight from a snapshot |
+| Power loss of all servers | At height 185, a second after a double vote. Every validator was frozen within 0.32 s, unsynced writes were dropped, all disks were audited, and their logs were evicted from the page cache |
+
+### Results
+
+| Promise | Result |
+|---|---|
+| `one_order`, `exactly_once`, `atomic_groups`, `model_agreement`, `conservation`, `timeout_is_unknown`, `valid_receipts`, `complete_record` | Kept: 3,694,591 acknowledged rows, 103,636 repeats, 70,813 groups and a million final balances. All 200 disks end with the same 227 blocks |
+| `current_reads` | Kept: 5,092 balance reads, but only 124 lookups |
+| `durability` | Kept: after the power loss, each of 178 acknowledged heights was on at least 99.1% of the power; at the end, each of 211 on all disks. The missing 0.93% is a validator of the replaced machine that had not finished its backfill |
+| `quorum_required` | Kept: none of the 327,933 rows first sent without a quorum was acknowledged within its outage |
+| `no_false_accusation` | Kept, in the blocks and in the lists of all 200 validators. Only the five flooders were muted |
+| `offense_commits_once` | Kept: 35 of 35 offenses, each within one height of its sending |
+| Conflicting commits yield evidence; a validator returns with 25,000 old votes | Not exercised |
+
+### Times
+
+| Measure | Result | Target |
+|---|---|---|
+| Commits resume after the partition, from just before the heal | The chain 4.6 s, the clients 4.9 s | 5 s |
+| Commits resume after the power loss of all, from the first process start | The chain and the clients 4.8 s; the clients 4.6 s from the start that completed a quorum | 5 s |
+| A restarted validator votes, 25 starts after one server's power loss | 3.3 to 6.7 s | 10 s |
+| The same after the power loss of all | Median 4.0 s, at most 9.4 s | 10 s |
+| A wiped validator votes | 7.2 to 7.3 s from the genesis, 4.1 to 4.7 s from a snapshot, and 7.8 to 10.4 s for five at once on the replaced machine | 30 s |
+
+Every target is met, but three by at most 6%, each in one sample. Network delay or a slower machine could turn them into misses.
+The clients saw no other stall of 3 s, so the first run's stall of 36.9 s did not recur.
+
+- **After the partition**, round 1 began within 0.3 s. It ended after 2.0 s without a commit, although most validators had
+  checked its block, and round 2 took 2.4 s. The logs do not say why round 1 failed. The probable cause is that a block with the
+  backlog had to spread while links were still reconnecting. The result is worse than the first run's 4.0 s.
+- **After the power loss of all**, two thirds of the validators had rebuilt their state after 3.6 s. Linking and the fence took
+  0.5 s more, and round 3 took 0.7 s. The slowest validator needed 5.9 s for its state, and then 3.6 s to link, catch up and pass
+  its fence while the chain worked off the backlog.
+- **The recorder** used about 5.7 cores instead of 4.2 for 38 s after the partition, and from the restart to the end of the load.
+  The check does not measure latency, so it does not show when the clients' latency returned to normal.
+- **A misleading log line.** A start that restores its evidence list from stored blocks logs `evidence committed` again, with
+  `identity_count=0`: 273 lines in this run. No offense was committed twice.
+
 ## Review of changed tests
 
 | Test | Change | Finding |
