@@ -197,7 +197,9 @@ func (s *Service) recordCommittedEvidence(block *types.Block, offenses []types.O
 	for index := range block.Evidence {
 		s.checkFork(&block.Evidence[index])
 	}
-	s.logger.Warn("evidence committed", "height", block.GetHeight(), "entry_count", len(block.Evidence), "identity_count", len(offenses))
+	if len(offenses) > 0 { // A start passes none for a block that was committed and logged earlier.
+		s.logger.Warn("evidence committed", "height", block.GetHeight(), "entry_count", len(block.Evidence), "identity_count", len(offenses))
+	}
 }
 
 func (s *Service) recoverCommittedEvidence(tip types.Height) {
