@@ -30,8 +30,8 @@ type Submission struct {
 
 // SubmitResult is what a submission revealed.
 type SubmitResult struct {
-	// Cases starts with the strongest evidence between the proof files, and between each of them and
-	// the node's chain. Each case has its File.
+	// Cases has the forks first, starting with the strongest evidence between the proof files, and between
+	// each of them and the node's chain. Each case has its File.
 	Cases []Case
 	// DeferredCount is the number of proofs and votes above the node's tip. It compares them again
 	// when it commits their heights.
@@ -256,7 +256,16 @@ func (s *Service) answerSubmission(open *openSubmission) {
 			open.addCase(s.describeOwnEvidence(found), file)
 		}
 	}
+	slices.SortStableFunc(open.result.Cases, func(left, right Case) int { return cmp.Compare(getAnswerRank(left), getAnswerRank(right)) })
 	close(open.done)
+}
+
+// getAnswerRank keeps a lesser offense that involves the same certificates from preceding a fork.
+func getAnswerRank(described Case) int {
+	if described.Verdict.IsFork {
+		return 0
+	}
+	return 1
 }
 
 func (o *openSubmission) addCase(described Case, file *verify.EvidenceFile) {

@@ -42,6 +42,13 @@ func TestForkAlarmSurvivesARestartAndTheNodeStaysOnItsBranch(t *testing.T) {
 	}
 }
 
+func TestForkIsTheFirstCaseOfAnAnswer(t *testing.T) {
+	cluster := newTestCluster(t, 4, defaults, 1, 2, 3)
+	doubleVote := modelchain.Must(cluster.nodes[0].LightClient.NewEvidenceFile(new(cluster.newDoubleVote(2, 3))))
+	found := cluster.submitProofs(0, doubleVote, cluster.forgeCommit(4, 5, func(header *types.Header) { header.Payload.Time++ }))
+	expectCase(t, found, types.Amnesia, 4, evidencenet.Pending)
+}
+
 func TestBrokenParentLinkIsReportedAtOnceAndAttributedLater(t *testing.T) {
 	cluster := newTestCluster(t, 4, defaults, 1, 2, 3)
 	// The node has just committed its tip, and has no confirm certificate for it yet.
