@@ -54,7 +54,8 @@ func (s *Syncer) HandleReplacedEpochProof() {
 	})
 }
 
-// advanceEpochProofs fetches epoch proofs from peers whose tip the light client cannot verify yet.
+// advanceEpochProofs fetches epoch proofs from peers whose tip the light client cannot verify yet, or whose
+// snapshot needs one.
 func (s *Syncer) advanceEpochProofs() {
 	if s.catchUp.epochDownloadCount >= maxEpochDownloads {
 		return
@@ -63,7 +64,8 @@ func (s *Syncer) advanceEpochProofs() {
 	lastHeight := s.config.Genesis.Parameters.EpochLength.GetLastHeight(epoch)
 	now := s.config.Loop.GetMonotonicTime()
 	source := s.selectPeer(func(candidate *peer) bool {
-		return candidate.claimedTip > lastHeight && candidate.downloadCount == 0 && candidate.disputeEnd <= now
+		isNeededForSnapshot := candidate.snapshotHeight >= s.getMinSnapshotHeight() && s.lacksEpochProofOfSnapshot(candidate)
+		return (candidate.claimedTip > lastHeight || isNeededForSnapshot) && candidate.downloadCount == 0 && candidate.disputeEnd <= now
 	})
 	if source == nil {
 		return

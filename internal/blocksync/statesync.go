@@ -48,11 +48,21 @@ func (s *Syncer) collectSnapshotOffers() {
 	s.config.Loop.PostAfter(s.config.OfferCollectionTime, s.advanceSync)
 }
 
-func (s *Syncer) advanceStateSync() {
-	minHeight := s.getTip() + s.config.StateSyncLag
+func (s *Syncer) getMinSnapshotHeight() types.Height {
 	if s.catchUp.failureCount >= maxBlockFailures {
-		minHeight = s.getTip() + 1
+		return s.getTip() + 1
 	}
+	return s.getTip() + s.config.StateSyncLag
+}
+
+// lacksEpochProofOfSnapshot reports whether source's snapshot is at or above a cutoff whose proof the light client
+// lacks. The node would never execute that block, so it could verify nothing of the next epoch.
+func (s *Syncer) lacksEpochProofOfSnapshot(source *peer) bool {
+	return source.snapshotHeight >= s.config.Genesis.Parameters.EpochLength.GetCutoffHeight(s.config.LightClient.GetLastEpoch())
+}
+
+func (s *Syncer) advanceStateSync() {
+	minHeight := s.getMinSnapshotHeight()
 	if s.stateSync.isActive || s.catchUp.hasRefusedBlock || s.GetTarget() < minHeight ||
 		s.config.Loop.GetMonotonicTime() < s.stateSync.collectionEndTime {
 		return
@@ -73,7 +83,8 @@ func (s *Syncer) selectSnapshotSource(minHeight types.Height) *peer {
 	var best *peer
 	for range sampleCount {
 		sample := s.selectPeer(func(candidate *peer) bool {
-			return candidate.snapshotHeight >= minHeight && candidate.snapshotHeight < s.GetTarget() && candidate.snapshotBytes <= maxBytes
+			return candidate.snapshotHeight >= minHeight && candidate.snapshotHeight < s.GetTarget() && candidate.snapshotBytes <= maxBytes &&
+				!s.lacksEpochProofOfSnapshot(candidate)
 		})
 		if sample == nil {
 			break

@@ -384,3 +384,24 @@ func FuzzReadProvenBlock(f *testing.F) {
 		}
 	})
 }
+
+func TestStateSyncKeepsTheProofOfEveryCutoffThatItSkips(t *testing.T) {
+	for snapshotHeight := 30*testEpochLength - 3; snapshotHeight <= 30*testEpochLength; snapshotHeight++ {
+		cluster := newTestCluster(t, 1, 4, 16)
+		servers := cluster.startNodes(3)
+		cluster.extendChain(snapshotHeight, servers...)
+		for _, server := range servers {
+			server.saveSnapshot()
+		}
+		cluster.extendChain(1, servers...)
+		node := cluster.startNode(3, func(config *Config) {
+			config.StateSyncLag, config.OfferCollectionTime = 2, time.Millisecond
+			// With these, a tip in the snapshot's epoch verifies, and is no reason to fetch a proof.
+			cluster.requireNoError(config.LightClient.RestoreEpochProofs(servers[0].config.LightClient.GetEpochProofs()[:29]))
+		})
+		cluster.waitUntil(2*time.Second, "state sync", node.isAtTip)
+		if epoch := node.config.LightClient.GetLastEpoch(); node.installCount != 1 || epoch != 30 {
+			t.Errorf("snapshot of height %d: %d installed and the last epoch is %d, expected 1 and 30", snapshotHeight, node.installCount, epoch)
+		}
+	}
+}
