@@ -144,6 +144,38 @@ The clients saw no other stall of 3 s, so the first run's stall of 36.9 s did no
 - **A misleading log line.** A start that restores its evidence list from stored blocks logs `evidence committed` again, with
   `identity_count=0`: 273 lines in this run. No offense was committed twice.
 
+## The third run
+
+It ran once, on commit `1502cd4`, after two changes: a start no longer logs stored evidence again, and the answer to a
+submission lists forks first. `check` exited with 0: no promise is broken.
+
+It had the second run's faults, rate and accounts, but 45 validators on nine four-core machines, so the times are not
+directly comparable. One machine is a larger share of the power: slow disks on 31%, single power losses of up to 21%, a replaced
+machine with 12%, faulty validators with 10%, and a partition of 63% against 37%.
+
+| Promise | Result |
+|---|---|
+| `one_order`, `exactly_once`, `atomic_groups`, `model_agreement`, `conservation`, `timeout_is_unknown`, `valid_receipts`, `complete_record` | Kept: 3,607,593 acknowledged rows, 109,503 repeats, 69,282 groups and a million final balances |
+| `current_reads` | Kept: 4,959 balance reads and 543 lookups |
+| `durability` | Kept: each of 168 acknowledged heights was on all 45 disks after the power loss, and each of 198 at the end |
+| `quorum_required` | Kept: none of the 296,614 rows first sent without a quorum was acknowledged within its outage |
+| `no_false_accusation`, `offense_commits_once` | Kept: 35 of 35 offenses, each within one height, and no other in the blocks or the 45 lists |
+| Conflicting commits yield evidence; a validator returns with 25,000 old votes | Not exercised, so only tests cover the order of forks in an answer |
+
+| Measure | Result | Target |
+|---|---|---|
+| Clients see a new height after the partition, from just before the heal | 2.4 s | 5 s |
+| Commits resume after the power loss of all | The chain 5.2 s from the first process start; the clients 5.06 s from the start that completed a quorum | 5 s, **missed** |
+| A restarted validator votes, 25 starts after one server's power loss | 2.7 to 5.4 s | 10 s |
+| The same after the power loss of all | Median 3.9 s; one of 45 took 10.03 s | 10 s, **missed** |
+| A wiped validator votes | 6.1 to 8.7 s | 30 s |
+
+- **The two misses** are by 4% or less, where the second run met the same targets by 6% or less. Neither target is met reliably.
+- **Two further stalls** of the clients, of 4.2 s and 8.3 s, fell in the two periods of slow disks, while a quorum needed the
+  slow machine. No round changed during the longer one. Its probable cause is a snapshot write that delayed that machine's fsyncs:
+  63 MB take 6 s at 10 MiB a second. The logs do not confirm it.
+- **The misleading log line** is gone: none of 295 `evidence committed` lines has `identity_count=0`.
+
 ## Review of changed tests
 
 | Test | Change | Finding |
