@@ -22,7 +22,7 @@ The baseline already met the target of 2 s. Since then CPU fell by 10% and the s
 and memory rose by 4%. The gain in p99, 2%, is no larger than the baseline's own range. One second of the p99 is
 the block interval.
 
-## The burst misses its target
+## The burst missed its target up to 457e48c
 
 Case `burst` sends 50,000 a second from 20 s to 30 s. The target is a p99 of 3 s. "Fresh" marks a run that
 was probably the first to touch much of the virtual machine's memory.
@@ -53,7 +53,7 @@ writes new memory.
 Wrong guess: the step from 49.1 s to 2.5 s looked like the effect of the single thread. The pair with seed 2
 shows that it was not; the slow run had probably touched the memory for the fast one.
 
-Not tried: merging the scalars of equal public keys in a batch verification, which would halve its
+Not tried by then: merging the scalars of equal public keys in a batch verification, which would halve its
 multiplication (13% of the profile); reusing the buffers of decoded blocks and overlays; and limiting a block to
 what the validators recently executed in one interval.
 
@@ -66,3 +66,71 @@ what the validators recently executed in one interval.
 | 457e48c | One thread, used machine | 6.4% and 5.8% |
 
 No run lost a round. The remaining rise is in the flood's first 4 s, while the offenses are verified and committed.
+
+## The burst after the CPU work
+
+Case `burst`, seeds 1 to 3, the two commits alternating. No run lost a round. A signature covered 23 transfers on
+average, and during the burst the machine spent 86% in user time and 10% in system time.
+
+| Commit | p99 with seed 1, ms | Seed 2 | Seed 3 |
+|---|---|---|---|
+| e8c8109 | 12,021 (fresh) | 4,509 | 5,749 |
+| 550e5c4 | 3,385 | 3,063 | 3,981 |
+
+## 8c499a4 against the baseline
+
+All 15 runs, in the order run on one machine. No transfer was refused or unanswered. Latencies are in ms.
+
+| Seed | Commit | Case | p50 | p99 | Slowest | Cores a validator | Largest RSS, MB | Transfers a signature | Lost rounds |
+|---|---|---|---|---|---|---|---|---|---|
+| 11 | baseline | `steady`, fresh | 1,059 | 4,477 | 5,569 | 0.109 | 265 | 17.7 | 3 |
+| 11 | 8c499a4 | `steady` | 906 | 1,425 | 1,535 | 0.083 | 216 | 19.1 | 0 |
+| 11 | 8c499a4 | `faults` | 882 | 1,413 | 1,737 | 0.084 | 236 | 19.1 | 1 |
+| 11 | 8c499a4 | `burst --max-batch 90` | 1,060 | 2,115 | 2,406 | 0.088 | 287 | 26.7 | 0 |
+| 11 | 8c499a4 | `burst` | 1,080 | 2,712 | 3,149 | 0.087 | 269 | 22.7 | 0 |
+| 12 | baseline | `steady` | 854 | 1,364 | 1,686 | 0.090 | 256 | 16.4 | 0 |
+| 12 | 8c499a4 | `steady` | 871 | 1,395 | 1,500 | 0.079 | 219 | 18.8 | 0 |
+| 12 | 8c499a4 | `faults` | 842 | 1,355 | 1,537 | 0.079 | 233 | 18.6 | 0 |
+| 12 | 8c499a4 | `burst --max-batch 90` | 1,064 | 2,143 | 2,645 | 0.086 | 261 | 26.5 | 0 |
+| 12 | 8c499a4 | `burst` | 1,070 | 2,168 | 2,545 | 0.089 | 274 | 22.7 | 0 |
+| 13 | baseline | `steady` | 867 | 1,373 | 1,638 | 0.092 | 256 | 16.8 | 0 |
+| 13 | 8c499a4 | `steady` | 849 | 1,350 | 1,541 | 0.076 | 215 | 18.8 | 0 |
+| 13 | 8c499a4 | `faults` | 848 | 1,352 | 1,587 | 0.080 | 231 | 19.0 | 1 |
+| 13 | 8c499a4 | `burst --max-batch 90` | 1,044 | 2,223 | 2,756 | 0.086 | 266 | 27.1 | 0 |
+| 13 | 8c499a4 | `burst` | 1,141 | 3,655 | 4,587 | 0.090 | 282 | 22.3 | 0 |
+
+- **Steady.** With seeds 12 and 13, CPU fell by 12 and 17% and memory by 14 and 16%; p99 is unchanged. The pair
+  with seed 11 shows no gain of the code: only the baseline ran on a fresh machine, and its virtual CPUs waited
+  109 s for the host, against 2 to 3 s in its other runs.
+- **Burst.** With `--max-batch 90` all three runs meet the 3 s. With the default of 50 two do, and seed 13 misses.
+  The target allows an average of 50 transfers a signature; the averages above are over the whole run, and the
+  average within the 10 s of the burst was not measured. No burst ran on a fresh machine.
+- **Faults.** The 20 restarted validators voted after 3.8 to 4.7 s, 3.6 to 3.7 s and 3.6 to 3.8 s, and the wiped one
+  after 5.2, 4.4 and 4.6 s.
+
+## Scenarios at 8c499a4
+
+All 12 runs passed with `--enforce-targets`, on a second machine whose first run was `equivocation`.
+
+| Scenario | Seed | p99 before, ms | p99 with the fault, ms | Rise | Lost rounds | Offenses committed | Within, heights |
+|---|---|---|---|---|---|---|---|
+| `evidence-flood` | 11 | 1,324 | 1,319 | -0.4% | 0 | 373 | 2 |
+| `evidence-flood` | 12 | 1,292 | 1,296 | 0.3% | 0 | 337 | 3 |
+| `evidence-flood` | 13 | 1,306 | 1,265 | -3.2% | 0 | 439 | 2 |
+| `partition-return` | 11 | 1,307 | 1,274 | -2.5% | 0 | 23 | 4 |
+| `partition-return` | 12 | 1,284 | 1,271 | -1.0% | 0 | 20 | 3 |
+| `partition-return` | 13 | 1,265 | 1,311 | 3.6% | 0 | 22 | 3 |
+
+A flood of a million permutations cost a node at most 147 signature checks, 29 kB stored, 1.7 MB sent and 4.1 MB
+received. The conflicts among 25,160 to 25,166 old votes were proved 3.6, 3.6 and 2.7 s after the return.
+
+The other six ran once each. Their p99 includes the staged fault and has no target.
+
+| Scenario | Seed | Faulty validators | Result | p99, ms |
+|---|---|---|---|---|
+| `equivocation` | 11 | 92 | 40% of the power named, in 16 ms by a stalled node and 61 ms by a running one; two receipts name 39% | 6,306 |
+| `amnesia` | 11 | 92 | An unattributed fork in 14 and 8 ms; two receipts name 37% | 2,007 |
+| `lunatic` | 12 | 126 | 45 to 47% named in 14 to 101 ms and committed within 2 heights; 126 validators removed | 3,343 |
+| `forward-lunatic` | 12 | 126 | 43 to 46% named, in 12 ms by a stalled node; the deferred evidence committed within 1 height | 2,929 |
+| `fork-descendants` | 13 | 102 | 578 pairs of commits name only faulty validators; 1,669,048 pairs of honest statements name no honest one | 3,892 |
+| `evidence-censorship` | 13 | 24 | 25 omissions, 19 blocks refused; committed after 6 heights | 7,065 |
