@@ -98,3 +98,27 @@ On a third allocation a fresh cluster at 120,000/s had a p99 of 3,544 ms, all fr
 took about 200 MB of page faults for the new table. Limiting a resize to three times the table, pausing 100 ms for each 2 MB
 and starting at a different height on each validator gave 1,376 to 1,473 ms in three runs. Other commits landed between the two
 measurements, one of which also delayed the resize.
+
+## Reaching 150,000/s
+
+The worst p99 fell from 3,458 ms to 1,641 ms, and the CPU from 0.491 to 0.457 cores at the same 33 transfers a signature. The two
+were on different allocations, and the changes were measured singly only on one machine:
+
+| Change | Entry |
+|---|---|
+| Lookups, execution and commit cost 40% less, and the reference table grows in segments instead of being rebuilt | [ledger-state.md](ledger-state.md) |
+| Hashing and decoding cost about a quarter less | [hashing.md](hashing.md) |
+| A node indexes two firms instead of three, and the largest firm's foreign copies are on five machines, one each | [reference-index.md](reference-index.md) |
+| The SDK's resends have a budget; a slow validator no longer fetches blocks that it almost has | [sdk-batching.md](sdk-batching.md), [saturation-scheduling.md](saturation-scheduling.md) |
+
+Before the last row, 40 validators on 8 fresh machines had a p99 of 6.3 s. Clients submitted each batch twice, and 3% of the CPU
+encoded whole blocks for lagging peers. That layout also gives each node five times the API load, so it overstates the gain.
+
+Wrong guess: that the cap of 50 transfers a signature decided the result. A cap of 90 saves about 4% of the CPU, and its p99 is no
+better than the one run with 50. All four runs followed lighter loads on the same chain; a cold start at this rate was not measured.
+
+A validator now spends 2.9 us a transfer, against a roofline of 1.9. In one 10 s profile, execution with the outcome leaves took
+29%, Ed25519 19%, decoding and the log write 16%, the roots 13%, the index 5% and garbage collection 3%. The machines spent a
+quarter of their time in the kernel, for the tunnels and for the first touch of page cache and heap. Dropping the log's pages from
+the cache would save up to 4.5% on a fresh virtual machine. It was not built, because a machine that has run for a while reuses its
+pages anyway, and a restart would have to read them from disk.

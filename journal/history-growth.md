@@ -25,24 +25,30 @@ archive, a directory, it also verifies both certificates.
 
 | | 10.5 million transfers | 100.5 million transfers | 31.5 million heights |
 |---|---|---|---|
-| Opening the store | 31 ms | 29 ms | 362 ms |
-| Memory of the store | 14 KiB | 16 KiB | 3.7 MiB |
-| Start of `zuvaro node`, replaying 100 full blocks (three runs) | 4.0 to 4.5 s | 3.6 to 4.2 s | not measured |
-| Its resident memory | 225 MB | 224 MB | not measured |
-| Lookup in the log: p50 / p99 | 7.8 / 17 ms | 8.2 / 24 ms | 0.03 / 0.4 ms |
-| Lookup in the archive: p50 / p99 | 18 / 31 ms | 23 / 44 ms | 0.3 / 4.4 ms |
-| `archive verify`, transfers a second on 4 cores | 464,000 (343,000 on one core) | 425,000 | |
+| Opening the store | 30 ms | 40 ms | 495 ms |
+| Memory of the store | 14 KiB | 22 KiB | 7.0 MiB |
+| Start of `zuvaro node` (three runs) | 1.14 to 1.16 s | 1.24 to 1.36 s | 1.15 to 1.22 s |
+| Its resident memory | 197 MiB | 197 MiB | 143 MiB |
+| Lookup in the log: p50 / p99 | 6.2 / 9.1 ms | 6.3 / 10.5 ms | 0.03 / 0.5 ms |
+| Lookup in the archive: p50 / p99 | 14 / 21 ms | 15 / 24 ms | 2.2 / 4.7 ms |
+| `archive verify`, transfers a second on 4 cores | 819,000 | 859,000 | |
 
 ```sh
-GOMAXPROCS=4 go test ./internal/archive -run '^$' -timeout 0 -benchtime 1x -bench FullBlocks -transfers 100000000
-GOMAXPROCS=2 go test ./internal/archive -run '^$' -timeout 0 -benchtime 1x -bench EmptyBlocks -heights 31536000
+GOMAXPROCS=4 benchmarks/history.sh transfers 100000000 out/history-transfers
+GOMAXPROCS=2 benchmarks/history.sh heights 31536000 out/history-heights    # 47 minutes
 ```
 
 The first two columns use generated blocks of 15,000 transfers over a million accounts, certified by four validators
-with real BLS. The third uses executed empty blocks with model signatures, so its lookups include no pairing. To bound
-its disk use, 15 of every 16 sealed log files were emptied and not archived; opening reads none of them. Its opening
-time and memory are those of the last log file, which holds up to 96,000 empty heights. What does grow with history is
-32 bytes of memory and one directory entry for each log file, and one epoch proof a day, which every start verifies.
+with real BLS; a start replays 100 of them. When a start still executed those blocks, it took 3.6 to 4.5 s.
+
+The third uses executed empty blocks over a million accounts, with real signatures at every 100th height and at the cutoffs.
+To bound its disk use, 15 of every 16 sealed log files were emptied and not archived; opening reads none of them. Its opening
+time and memory are those of the last log file: 300,000 such heights gave 528 ms, 7.0 MiB and a start in 1.11 to 1.28 s. What does
+grow with history is 32 bytes of memory and one directory entry for each log file, and one epoch proof a day.
+
+**Wrong guess:** that verifying those proofs at each start was negligible. A year's 365 made the start 1.65 to 1.77 s, so ten years
+would have added about 5 s and broken the target for resuming commits. A start now checks the signatures of only the first, which
+binds them to the chain, and links the others by their set hashes. They were verified before they were stored, and have checksums.
 
 | Index of random 32-byte references | 10 million | 100 million | 100 million, 320 MiB cache |
 |---|---|---|---|
