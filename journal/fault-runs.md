@@ -176,6 +176,47 @@ machine with 12%, faulty validators with 10%, and a partition of 63% against 37%
   63 MB take 6 s at 10 MiB a second. The logs do not confirm it.
 - **The misleading log line** is gone: none of 295 `evidence committed` lines has `identity_count=0`.
 
+## The fourth run
+
+It ran once, on the code of commit `50184ae`, which changed state sync at an epoch's cutoff. `check` exited with 0: no promise
+is broken. It had the third run's plan, rate and accounts, but nine three-core machines, so the times are not directly comparable.
+
+| Promise | Result |
+|---|---|
+| `one_order`, `exactly_once`, `atomic_groups`, `model_agreement`, `conservation`, `timeout_is_unknown`, `valid_receipts`, `complete_record` | Kept: 3,609,163 acknowledged rows, 116,748 repeats, 69,435 groups and a million final balances |
+| `current_reads` | Kept: 4,495 balance reads and 565 lookups |
+| `durability` | Kept: each of 165 acknowledged heights was on all 45 disks after the power loss, and each of 192 at the end |
+| `quorum_required` | Kept: none of the 310,974 rows first sent without a quorum was acknowledged within its outage |
+| `no_false_accusation`, `offense_commits_once` | Kept: 35 of 35 offenses, each within one height, and no other in the blocks or the 45 lists |
+| Conflicting commits yield evidence; a validator returns with 25,000 old votes | Not exercised |
+
+| Measure | Result | Target |
+|---|---|---|
+| Clients see a new height after the partition, from just before the heal | 0.7 s | 5 s |
+| Commits resume after the power loss of all | The chain 6.9 s from the first process start; the clients 6.9 s from the start that completed a quorum | 5 s, **missed** |
+| A restarted validator votes, 25 starts after one server's power loss | 3.2 to 7.3 s | 10 s |
+| The same after the power loss of all | Median 4.8 s; 44 within 7.5 s, and one, a faulty validator, in 15.2 s | 10 s, **missed** |
+| A wiped validator votes | 5.9 to 10.8 s | 30 s |
+
+The clients saw four further stalls: 4.0 s, 7.3 s and 3.6 s in the periods of slow disks, and 3.3 s right after the first height
+that followed the power loss of all. Their causes were not investigated.
+
+### State sync at a cutoff
+
+That plan reaches no cutoff, so `bench run` exercised the change on one busy machine: seven validators, 500 rows a second for 70 s,
+`--epoch-length 8 --block-interval 100ms --reference-window 600`, and a `faults.csv` that killed, wiped and restarted one of four
+validators every 1.53 s, 32 times from about height 180.
+
+| Code | `snapshot_interval` | Snapshots installed | Of those, at a cutoff or the two heights above it | Rows with a receipt | Model check | `epoch proof does not extend` |
+|---|---|---|---|---|---|---|
+| `50184ae` | 5 | 32 | 10 | All 35,000 | Passed | 0 lines |
+| `50184ae` | 2 | 32 | 16 | All 35,000 | Passed | 0 lines |
+| `1502cd4`, before the change | 5 | 32 | 10 | All 35,000 | Passed | 0 lines |
+| `1502cd4`, before the change | 2 | 32 | 20 | All 35,000 | Passed | 0 lines |
+
+The old code passes too. So these runs show that state sync works at a cutoff after the change, but they do not reproduce the bug.
+The evidence for the fix itself is `TestStateSyncKeepsTheProofOfEveryCutoffThatItSkips`, which fails on `1502cd4` and passes on `50184ae`.
+
 ## Review of changed tests
 
 | Test | Change | Finding |
