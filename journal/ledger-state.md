@@ -155,3 +155,7 @@ held 85 MB after 14 million references with `MALLOC_MMAP_THRESHOLD_=262144`, and
 
 With 10 million accounts the peak was 1,214 MB in 330 s at 15,000/s, through a snapshot. Not built: state arrays outside the Go
 heap. That would lower the headroom in the same way and at the same cost in collections, but needs manual lifetimes.
+
+**With the fixed mmap threshold as the default,** 8 validators that each index all firms ran for 30 minutes at 15,000/s. The largest
+grew from 320 MB in the first five minutes to 356 MB in the last, so the projection of about 320 MB was too low. What still grows
+was not identified. A validator at 500/s stayed level over 14,000 heights.

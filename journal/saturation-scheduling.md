@@ -74,3 +74,14 @@ Not tried: ending a round before its due time if the proposer streams nothing al
 
 The same cluster at 15,000/s for 20 s, one run. One firm ran `transfer submit` three times, with 150,000 new rows each; they took 1.8,
 1.1 and 1.0 s. The steady traffic's p99 was 1.23 s. Its worst second had 1.30 s, against 1.07 to 1.13 s after the last file.
+
+## Open: a lone entry node does not recover from a backlog
+
+One validator was the only entry node and index of all 40 firms, with 250 ms blocks, on a shared machine. It held 60,000/s for five
+minutes, then fell to about 8,000/s and stayed there for the five minutes until the run was stopped. The fall coincided both with a
+peak of other load and with the index passing 512 MiB, where it stops using last-level filters. That run was not profiled.
+
+A second run offered 200,000/s, and its goodput varied between 5,000 and 195,000/s. It still settled over 50,000/s with an index of
+644 MB, so the filters alone do not explain the fall. Its profile had 29 to 36% in `History.GetBlock`, which loads and rehashes old
+blocks for resent batches and late receipts, and 32 to 42% in index lookups. So a backlog probably sustains itself once it is longer
+than the block cache. Neither run was finished or checked. Not tried: keeping more results trees, and refusing resends before any lookup.
