@@ -76,3 +76,15 @@ while it was down, and the store did not write the block a second time. The stor
 
 **Cost of a seed.** 33 ms and 11 MB of allocations. Ed25519 takes 22%, allocation 21%, and no other part over 10%, so there is no
 cheap large gain. A model of Ed25519 would need a seam in production code.
+
+## A million seeds on one commit
+
+Two more seeds failed on the way, both with a third or more of the power faulty. Neither check was changed.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 614929 at `8c499a4` | One of the two commit files lacked an epoch proof, so the node took its certificate as a vote. It did report the fork, but listed a lesser offense of one validator first | An answer lists its forks first |
+| 955741 at `1502cd4` | A node installed a snapshot just above a cutoff while its peers' tips were in the same epoch, so it never fetched that cutoff's proof. A fork then cut it off before the repair, and it could not verify either commit | A snapshot is accepted only with the proofs of all cutoffs up to it |
+
+At `50184ae`, seeds 1 to 1,000,000 all passed, in 29 minutes on 30 cores of a shared machine. In one run without a faulty validator,
+commits resumed after more than 5 s; it was not examined.
