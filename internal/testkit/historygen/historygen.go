@@ -114,8 +114,8 @@ func (g *Generator) GenerateBatches(batchCount, rowCount int) []*types.Batch {
 }
 
 func (g *Generator) isSigned(view *schedule.View) bool {
-	height, epochLength := view.GetHeight(), view.Parameters.EpochLength
-	return height == 1 || height%g.signingInterval == 0 || height == epochLength.GetCutoffHeight(epochLength.GetEpoch(height))
+	height := view.GetHeight()
+	return height == 1 || height%g.signingInterval == 0 || view.Parameters.EpochLength.IsCutoffHeight(height)
 }
 
 func (g *Generator) signStatement(view *schedule.View, statement types.Statement) types.Aggregate {
