@@ -3,10 +3,20 @@ package replica
 import (
 	"encoding/binary"
 	"errors"
+	"sync"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// snapshotPauseFactor is the ratio of the pause after a chunk to the time of its write, so a snapshot
+	// takes at most a third of the disk's time and of one core. journal/log-sync.md has the measurements.
+	snapshotPauseFactor = 2
+	// maxSnapshotPause applies after a stall of the disk or the process.
+	maxSnapshotPause = 2 * time.Second
 )
 
 // saveSnapshotIfDue saves the state in the background. The node key staggers the heights, so few
@@ -17,12 +27,29 @@ func (r *Replica) saveSnapshotIfDue(height types.Height) {
 		return
 	}
 	r.isSavingSnapshot = true
-	r.loop.RunInBackground(func() {
+	r.writeSnapshotChunks(sync.OnceValue(func() *store.SnapshotWriter {
 		snapshot := r.State.CaptureSnapshot()
-		if err := r.Store.SaveSnapshot(snapshot.GetHeight(), snapshot); err != nil {
-			r.config.Logger.Warn("snapshot was not saved", "height", snapshot.GetHeight(), "error", err)
+		return r.Store.BeginSnapshot(snapshot.GetHeight(), snapshot)
+	}))
+}
+
+// writeSnapshotChunks writes the remaining chunks in the background, with a pause after each.
+func (r *Replica) writeSnapshotChunks(getWriter func() *store.SnapshotWriter) {
+	var hasMore bool
+	var err error
+	var elapsed time.Duration
+	r.loop.RunInBackground(func() {
+		writer := getWriter()
+		startTime := r.loop.GetMonotonicTime()
+		hasMore, err = writer.WriteChunk()
+		elapsed = r.loop.GetMonotonicTime() - startTime
+	}, func() {
+		if r.isSavingSnapshot = hasMore; hasMore {
+			r.loop.PostAfter(min(snapshotPauseFactor*elapsed, maxSnapshotPause), func() { r.writeSnapshotChunks(getWriter) })
+		} else if err != nil {
+			r.config.Logger.Warn("snapshot was not saved", "error", err)
 		}
-	}, func() { r.isSavingSnapshot = false })
+	})
 }
 
 // installSnapshot replaces the state with one that state sync has verified.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -38,19 +39,61 @@ func (s *Store) listHeights(directoryName, suffix string) ([]types.Height, error
 
 // SaveSnapshot durably stores the state after height and removes all but the newest
 // Options.SnapshotCount snapshots. It syncs the log first, so that the commit which authenticates the
-// snapshot is durable. A failure to write the snapshot is not sticky.
+// snapshot is durable. It cancels an incomplete SnapshotWriter. A failure to write the snapshot is not sticky.
 func (s *Store) SaveSnapshot(height types.Height, snapshot io.WriterTo) error {
+	s.snapshotMutex.Lock()
+	defer s.snapshotMutex.Unlock()
+	s.cancelSnapshot()
+	return s.writeSnapshot(height, snapshot, func() error { return nil })
+}
+
+// SnapshotWriter performs a SaveSnapshot in steps, so that its caller sets the pace.
+type SnapshotWriter struct {
+	store  *Store
+	resume func() (struct{}, bool)
+	err    error
+}
+
+// BeginSnapshot returns a writer that has written nothing yet. BeginSnapshot, SaveSnapshot and Close cancel
+// an incomplete writer and remove its file.
+func (s *Store) BeginSnapshot(height types.Height, snapshot io.WriterTo) *SnapshotWriter {
+	s.snapshotMutex.Lock()
+	defer s.snapshotMutex.Unlock()
+	s.cancelSnapshot()
+	writer := &SnapshotWriter{store: s, err: ErrSnapshotCanceled}
+	writer.resume, s.cancelSnapshot = iter.Pull(func(yield func(struct{}) bool) {
+		writer.err = s.writeSnapshot(height, snapshot, func() error {
+			if !yield(struct{}{}) {
+				return ErrSnapshotCanceled
+			}
+			return nil
+		})
+		snapshot = nil // s.cancelSnapshot keeps this closure reachable until the next snapshot.
+	})
+	return writer
+}
+
+// WriteChunk writes and syncs the next vfs.ChunkBytes. Once hasMore is false, err is the result of the save.
+func (w *SnapshotWriter) WriteChunk() (hasMore bool, err error) {
+	w.store.snapshotMutex.Lock()
+	defer w.store.snapshotMutex.Unlock()
+	if _, hasMore = w.resume(); hasMore {
+		return true, nil
+	}
+	return false, w.err
+}
+
+// writeSnapshot requires s.snapshotMutex, except during afterChunk.
+func (s *Store) writeSnapshot(height types.Height, snapshot io.WriterTo, afterChunk func() error) error {
 	if err := s.Sync(); err != nil {
 		return err
 	}
-	s.snapshotMutex.Lock()
-	defer s.snapshotMutex.Unlock()
 	err := s.removeSnapshots(snapshotSuffix+vfs.TemporarySuffix, 0)
 	if err == nil {
-		err = vfs.WriteAtomically(s.fileSystem, s.getHeightPath(snapshotDirectoryName, height, snapshotSuffix), func(writer io.Writer) error {
+		err = vfs.WriteAtomicallyInChunks(s.fileSystem, s.getHeightPath(snapshotDirectoryName, height, snapshotSuffix), func(writer io.Writer) error {
 			_, err := snapshot.WriteTo(writer)
 			return err
-		})
+		}, afterChunk)
 	}
 	if err == nil {
 		err = s.removeSnapshots(snapshotSuffix, s.options.SnapshotCount)

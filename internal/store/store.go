@@ -2,7 +2,7 @@
 // log, so that one sync makes all of them durable. Snapshots and epoch proofs are files beside it.
 //
 // The store checks structure and checksums, never signatures: callers append only what they verified.
-// It starts no goroutine and reads no clock. All methods are safe for concurrent use.
+// It runs nothing concurrently and reads no clock. All methods are safe for concurrent use.
 // docs/storage.md describes the files.
 package store
 
@@ -32,6 +32,8 @@ var (
 	ErrConflict = errors.New("conflicts with the stored commit")
 	// ErrClosed is the error of a write after Close.
 	ErrClosed = errors.New("store is closed")
+	// ErrSnapshotCanceled means that a later snapshot or Close has canceled a SnapshotWriter.
+	ErrSnapshotCanceled = errors.New("canceled by a later snapshot or by closing the store")
 )
 
 // Options configures a store. The zero value is valid.
@@ -56,8 +58,10 @@ type Store struct {
 
 	// syncMutex serializes Sync and is taken before mutex, which is released during the fsync.
 	syncMutex sync.Mutex
-	// snapshotMutex serializes the writers of snapshot files.
+	// snapshotMutex serializes the writers of snapshot files, guards cancelSnapshot, and is taken before syncMutex.
 	snapshotMutex sync.Mutex
+	// cancelSnapshot ends the last SnapshotWriter, unless that is complete.
+	cancelSnapshot func()
 	// epochMutex serializes access to the epoch proof files.
 	epochMutex sync.Mutex
 
@@ -85,7 +89,7 @@ func Open(fileSystem vfs.FS, directory string, options Options) (*Store, error) 
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", directory, err)
 	}
-	store := &Store{fileSystem: fileSystem, directory: directory, options: options, lock: lock, state: newLogState()}
+	store := &Store{fileSystem: fileSystem, directory: directory, options: options, lock: lock, state: newLogState(), cancelSnapshot: func() {}}
 	store.log = &segmentLog{
 		fileSystem: fileSystem, directory: filepath.Join(directory, logDirectoryName), segmentBytes: options.SegmentBytes,
 	}
@@ -97,6 +101,9 @@ func Open(fileSystem vfs.FS, directory string, options Options) (*Store, error) 
 
 // Close syncs the log and releases the directory lock, which it does even after a write error.
 func (s *Store) Close() error {
+	s.snapshotMutex.Lock()
+	defer s.snapshotMutex.Unlock()
+	s.cancelSnapshot()
 	err := s.Sync()
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()

@@ -173,6 +173,46 @@ func TestSnapshotsKeepTheNewestAndSurviveACrashAtEveryWrite(t *testing.T) {
 	}
 }
 
+func TestSnapshotWriterCompletesOrIsCanceled(t *testing.T) {
+	content := bytes.Repeat([]byte("abcdefg"), 3*vfs.ChunkBytes/7)
+	fileSystem := crashfs.New()
+	store := openStore(t, fileSystem, 0)
+	requireChunk := func(writer *SnapshotWriter, expectsMore bool, expectedErr error) {
+		t.Helper()
+		if hasMore, err := writer.WriteChunk(); hasMore != expectsMore || !errors.Is(err, expectedErr) {
+			t.Fatalf("WriteChunk returned %t and %v, expected %t and %v", hasMore, err, expectsMore, expectedErr)
+		}
+	}
+	beginSnapshot := func(height types.Height) *SnapshotWriter {
+		writer := store.BeginSnapshot(height, bytes.NewReader(content))
+		requireChunk(writer, true, nil)
+		return writer
+	}
+	replaced, completed := beginSnapshot(1), beginSnapshot(2)
+	requireChunk(replaced, false, ErrSnapshotCanceled)
+	requireChunk(completed, true, nil)
+	requireChunk(completed, false, nil)
+
+	replaced = beginSnapshot(3)
+	requireNoError(t, store.SaveSnapshot(4, bytes.NewReader(content)))
+	requireChunk(replaced, false, ErrSnapshotCanceled)
+
+	closed := beginSnapshot(5)
+	requireNoError(t, store.Close())
+	requireChunk(closed, false, ErrSnapshotCanceled)
+	if files := fileSystem.ListFiles(); len(files) != 3 {
+		t.Errorf("the files are %v, expected one segment and two snapshots", files)
+	}
+	store = openStore(t, fileSystem.CrashLosingUnsynced(), 0)
+	for _, height := range []types.Height{2, 4} {
+		reader, err := store.OpenSnapshot(height)
+		requireNoError(t, err)
+		if data, err := io.ReadAll(reader); err != nil || !bytes.Equal(data, content) {
+			t.Errorf("snapshot %d has %d bytes that differ from the %d written, error %v", height, len(data), len(content), err)
+		}
+	}
+}
+
 func TestEpochProofsAreOrderedAndRepairable(t *testing.T) {
 	fileSystem := crashfs.New()
 	store := openStore(t, fileSystem, 0)

@@ -53,8 +53,14 @@ func WriteFileAtomically(fileSystem FS, path string, data []byte) error {
 
 // WriteAtomically is WriteFileAtomically for the content that writeContent streams to a buffered writer.
 func WriteAtomically(fileSystem FS, path string, writeContent func(io.Writer) error) error {
+	return WriteAtomicallyInChunks(fileSystem, path, writeContent, func() error { return nil })
+}
+
+// WriteAtomicallyInChunks is WriteAtomically with a call of afterChunk each time that ChunkBytes more are
+// synced. An error of afterChunk fails the write.
+func WriteAtomicallyInChunks(fileSystem FS, path string, writeContent func(io.Writer) error, afterChunk func() error) error {
 	temporaryPath := path + TemporarySuffix
-	err := writeAndSync(fileSystem, temporaryPath, writeContent)
+	err := writeAndSync(fileSystem, temporaryPath, writeContent, afterChunk)
 	if err == nil {
 		err = fileSystem.Rename(temporaryPath, path)
 	}
@@ -72,12 +78,12 @@ func RemoveIfExists(fileSystem FS, path string) error {
 	return nil
 }
 
-func writeAndSync(fileSystem FS, path string, writeContent func(io.Writer) error) error {
+func writeAndSync(fileSystem FS, path string, writeContent func(io.Writer) error, afterChunk func() error) error {
 	file, err := fileSystem.Create(path)
 	if err != nil {
 		return err
 	}
-	writer := bufio.NewWriter(&writebackWriter{file: file})
+	writer := bufio.NewWriter(&chunkWriter{file: file, afterChunk: afterChunk})
 	if err = writeContent(writer); err == nil {
 		err = writer.Flush()
 	}
@@ -87,22 +93,26 @@ func writeAndSync(fileSystem FS, path string, writeContent func(io.Writer) error
 	return errors.Join(err, file.Close())
 }
 
-// writebackInterval is the number of bytes after which a sequential writer starts writeback. A large
-// file that is flushed all at once delays the syncs of the block log on the same disk.
-const writebackInterval = 1 << 20
+// ChunkBytes is the most that WriteAtomically writes between two syncs, and so the most that it queues in front
+// of a sync of a block log on the same disk. journal/log-sync.md has the measurements.
+const ChunkBytes = 1 << 20
 
-type writebackWriter struct {
-	file            File
-	offset          int64
-	writebackOffset int64
+type chunkWriter struct {
+	file       File
+	offset     int64
+	afterChunk func() error
 }
 
-func (w *writebackWriter) Write(data []byte) (int, error) {
-	count, err := w.file.WriteAt(data, w.offset)
-	w.offset += int64(count)
-	if length := w.offset - w.writebackOffset; length >= writebackInterval {
-		w.file.StartWriteback(w.writebackOffset, length)
-		w.writebackOffset = w.offset
+func (w *chunkWriter) Write(data []byte) (writtenCount int, err error) {
+	for err == nil && writtenCount < len(data) {
+		var count int
+		count, err = w.file.WriteAt(data[writtenCount:min(len(data), writtenCount+ChunkBytes-int(w.offset%ChunkBytes))], w.offset)
+		writtenCount, w.offset = writtenCount+count, w.offset+int64(count)
+		if err == nil && w.offset%ChunkBytes == 0 {
+			if err = w.file.Sync(); err == nil {
+				err = w.afterChunk()
+			}
+		}
 	}
-	return count, err
+	return writtenCount, err
 }
