@@ -202,14 +202,15 @@ func (n *node) newLoop() eventloop.Loop {
 	return loop
 }
 
-// findOwnValidator returns this node's entry in the current or the genesis set, or nil.
-func (n *node) findOwnValidator() *types.Validator {
+// findOwnValidator returns this node's entry and its set, which is the current one or else the genesis one.
+// Both are nil if neither set has the node.
+func (n *node) findOwnValidator() (*types.Validator, *types.ValidatorSet) {
 	for _, validators := range []*types.ValidatorSet{n.replica.State.GetView().Validators, n.home.Genesis.Validators} {
 		if index, isFound := validators.FindNodeKey(n.home.NodeKey.GetPublicKey()); isFound {
-			return validators.GetValidator(index)
+			return validators.GetValidator(index), validators
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 func (n *node) handleCommit(result *chain.Result, certificate types.Certificate) {

@@ -51,11 +51,7 @@ func (n *node) openQueries() (err error) {
 
 func (n *node) getIndexScope() (index.Scope, error) {
 	scope := index.Scope{AllFirms: n.home.Config.Index.AllFirms}
-	if validator := n.findOwnValidator(); validator != nil {
-		validators := n.replica.State.GetView().Validators
-		if _, isMember := validators.FindNodeKey(n.home.NodeKey.GetPublicKey()); !isMember {
-			validators = n.home.Genesis.Validators
-		}
+	if validator, validators := n.findOwnValidator(); validator != nil {
 		if firm, isFound := n.replica.State.FindFirm(validator.Firm); isFound {
 			scope.Node = new(validators.GetIndexNode(validator, firm.ID))
 		}

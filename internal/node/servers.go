@@ -38,7 +38,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 			CheckSettling: n.checkSettling, Diagnose: n.buildHealthReport, GetMeanInterval: n.commits.getMeanInterval,
 		},
 	}
-	if validator := n.findOwnValidator(); validator != nil {
+	if validator, _ := n.findOwnValidator(); validator != nil {
 		dependencies.ValidatorName = validator.Name
 	}
 	return api.Serve(ctx, listener, api.NewHandler(dependencies), api.ServerConfig{
