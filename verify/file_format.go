@@ -99,6 +99,9 @@ func decodeCanonicalJSON(data []byte, value any) error {
 	if err != nil {
 		return err
 	}
+	if isSameTextWithoutNull(data, encoded) {
+		return nil
+	}
 	actual, actualErr := parseJSONValue(newNumberDecoder(data))
 	expected, expectedErr := parseJSONValue(newNumberDecoder(encoded))
 	if actualErr != nil {
@@ -108,6 +111,12 @@ func decodeCanonicalJSON(data []byte, value any) error {
 		return errors.New("a member is missing, misspelled or not in canonical form")
 	}
 	return nil
+}
+
+// isSameTextWithoutNull accepts a file as EncodeFile wrote it, in a fraction of the time that parseJSONValue takes.
+func isSameTextWithoutNull(data, encoded []byte) bool {
+	var compacted bytes.Buffer
+	return json.Compact(&compacted, data) == nil && bytes.Equal(compacted.Bytes(), encoded) && !bytes.Contains(encoded, []byte("null"))
 }
 
 func newNumberDecoder(data []byte) *json.Decoder {

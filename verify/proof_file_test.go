@@ -91,7 +91,11 @@ func visitAlterations(path string, value any, replace func(any), check func(path
 }
 
 func TestReceiptWithAnyFieldAlteredOrRemovedIsRefused(t *testing.T) {
-	anchor := readVectorAnchor(t, proofvectors.GenesisName)
+	expectAlterationsRefused(t, readVectorAnchor(t, proofvectors.GenesisName))
+}
+
+func expectAlterationsRefused(t *testing.T, anchor *verify.Anchor) {
+	t.Helper()
 	decoder := json.NewDecoder(bytes.NewReader(readProofVector(t, "valid/receipt-after-three-epochs.json")))
 	decoder.UseNumber()
 	var document any
@@ -115,6 +119,17 @@ func TestReceiptSurvivesByteOrderMarkAndLineEndings(t *testing.T) {
 	data := bytes.ReplaceAll(readProofVector(t, "valid/receipt-settled.json"), []byte("\n"), []byte("\r\n"))
 	if verdict := verify.CheckProofs(readVectorAnchor(t, proofvectors.GenesisName), append([]byte("\uFEFF"), data...)); verdict.Result != verify.Valid {
 		t.Errorf("verdict is %s: %s", verdict.Result, verdict.Reason)
+	}
+}
+
+func TestNullIsRefusedInAFileThatEncodesToItself(t *testing.T) {
+	file, err := verify.DecodeProofFile(readProofVector(t, "valid/receipt-settled.json"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	file.EpochProofs = nil
+	if _, err := verify.DecodeProofFile(file.Encode()); err == nil || !strings.Contains(err.Error(), "null") {
+		t.Errorf("error is %v, expected a refusal of null", err)
 	}
 }
 

@@ -15,17 +15,25 @@ func newVerifyCommand() *cobra.Command {
 	var genesisPath string
 	var isJSON bool
 	command := &cobra.Command{
-		Use:   "verify --genesis FILE PROOF [PROOF2]",
+		Use:   "verify --genesis FILE (PROOF [PROOF2] | DIR)",
 		Short: "Check a receipt, a commit proof or evidence, offline",
 		Long: `Checks a receipt, a commit proof, a balance proof or an evidence file against the genesis file alone.
 Given two receipts or commit proofs, it builds and checks the evidence between them.
+Given a directory, it checks each .json file in it, and exits with 0 only if each of them would.
 
 Exit status 0: valid, culprits_named or fork_unattributed.
 Exit status 1: invalid, no_conflict or untrusted.
 Exit status 2: usage error or unreadable file.`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: func(command *cobra.Command, proofPaths []string) error {
-			verdict, err := checkProofFiles(genesisPath, proofPaths)
+			anchor, err := readAnchor(genesisPath)
+			if err != nil {
+				return newUsageError(err)
+			}
+			if info, err := os.Stat(proofPaths[0]); err == nil && info.IsDir() && len(proofPaths) == 1 {
+				return verifyDirectory(command, anchor, proofPaths[0], isJSON)
+			}
+			verdict, err := checkProofFiles(anchor, proofPaths)
 			if err != nil {
 				return newUsageError(err)
 			}
@@ -51,20 +59,26 @@ func printVerdict(command *cobra.Command, verdict verify.Verdict, isJSON bool) (
 	return err
 }
 
-func checkProofFiles(genesisPath string, proofPaths []string) (verify.Verdict, error) {
-	var contents [][]byte
-	for _, path := range append([]string{genesisPath}, proofPaths...) {
-		content, err := readProofFile(path)
-		if err != nil {
-			return verify.Verdict{}, err
-		}
-		contents = append(contents, content)
-	}
-	anchor, err := verify.DecodeAnchor(contents[0], types.BLSScheme{})
+func readAnchor(path string) (*verify.Anchor, error) {
+	content, err := readProofFile(path)
 	if err != nil {
-		return verify.Verdict{}, fmt.Errorf("%s: %w", genesisPath, err)
+		return nil, err
 	}
-	return verify.CheckProofs(anchor, contents[1:]...), nil
+	anchor, err := verify.DecodeAnchor(content, verify.NewCachingScheme(types.BLSScheme{}))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return anchor, nil
+}
+
+func checkProofFiles(anchor *verify.Anchor, paths []string) (verdict verify.Verdict, err error) {
+	contents := make([][]byte, len(paths))
+	for index, path := range paths {
+		if contents[index], err = readProofFile(path); err != nil {
+			return verdict, err
+		}
+	}
+	return verify.CheckProofs(anchor, contents...), nil
 }
 
 // readProofFile reads no more of a file than the verifier accepts.

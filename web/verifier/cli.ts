@@ -1,5 +1,5 @@
 #!/usr/bin/env node
-/** The command. It has the arguments and exit statuses of `zuvaro verify`. */
+/** The command. It has the arguments and exit statuses of `zuvaro verify`, but takes no directory. */
 import { createReadStream } from "node:fs";
 import { buffer } from "node:stream/consumers";
 import { parseArgs } from "node:util";

@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+// maxListedFailures bounds the files that the text report of a directory lists.
+const maxListedFailures = 20
+
+// directoryReport sums the verdicts of the files in one directory.
+type directoryReport struct {
+	FileCount     int                   `json:"file_count"`
+	VerdictCounts map[verify.Result]int `json:"verdict_counts"`
+	// StatusCounts counts the valid receipts by the status that they prove.
+	StatusCounts map[string]int `json:"status_counts"`
+	// Failures are the files that prove nothing, in order of name.
+	Failures []failedProof `json:"failures"`
+
+	mutex sync.Mutex
+}
+
+type failedProof struct {
+	File    string        `json:"file"`
+	Verdict verify.Result `json:"verdict"`
+	Reason  string        `json:"reason"`
+}
+
+// verifyDirectory checks each proof file in directory by itself, and prints one report.
+func verifyDirectory(command *cobra.Command, anchor *verify.Anchor, directory string, isJSON bool) error {
+	names, err := listProofFiles(directory)
+	if err != nil {
+		return newUsageError(err)
+	}
+	var startedCount atomic.Int64
+	stopProgress := trackProgress(command.ErrOrStderr(), "Checked", len(names), func() int64 { return min(startedCount.Load(), int64(len(names))) })
+	report, err := checkDirectory(command.Context(), anchor, directory, names, &startedCount)
+	stopProgress()
+	if err != nil {
+		return newUsageError(err)
+	}
+	if isJSON {
+		err = printJSON(command, report)
+	} else {
+		err = report.writeText(command.OutOrStdout())
+	}
+	if err == nil && len(report.Failures) > 0 {
+		return &exitError{code: 1}
+	}
+	return err
+}
+
+func listProofFiles(directory string) ([]string, error) {
+	file, err := os.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	names, err := file.Readdirnames(0) // os.ReadDir takes three times the memory.
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.EqualFold(filepath.Ext(name), ".json") })
+	if err == nil && len(names) == 0 {
+		err = fmt.Errorf("directory %s has no .json file", directory)
+	}
+	return names, err
+}
+
+// checkDirectory uses every core. It fails at the first file that it cannot read.
+func checkDirectory(ctx context.Context, anchor *verify.Anchor, directory string, names []string, startedCount *atomic.Int64) (*directoryReport, error) {
+	report := &directoryReport{FileCount: len(names), VerdictCounts: map[verify.Result]int{}, StatusCounts: map[string]int{}, Failures: []failedProof{}}
+	workers, ctx := errgroup.WithContext(ctx)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() error {
+			for ctx.Err() == nil {
+				index := int(startedCount.Add(1)) - 1
+				if index >= len(names) {
+					return nil
+				}
+				content, err := readProofFile(filepath.Join(directory, names[index]))
+				if err != nil {
+					return err
+				}
+				report.addVerdict(names[index], verify.CheckProofs(anchor, content))
+			}
+			return ctx.Err()
+		})
+	}
+	err := workers.Wait()
+	slices.SortFunc(report.Failures, func(left, right failedProof) int { return cmp.Compare(left.File, right.File) })
+	return report, err
+}
+
+func (r *directoryReport) addVerdict(name string, verdict verify.Verdict) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.VerdictCounts[verdict.Result]++
+	if verdict.GetExitCode() != 0 {
+		r.Failures = append(r.Failures, failedProof{File: name, Verdict: verdict.Result, Reason: verdict.Reason})
+	} else if verdict.Outcome != nil {
+		r.StatusCounts[verdict.Outcome.Status.String()]++
+	}
+}
+
+func (r *directoryReport) writeText(output io.Writer) error {
+	var text strings.Builder
+	fmt.Fprintf(&text, "Files: %d\n", r.FileCount)
+	for _, result := range slices.Sorted(maps.Keys(r.VerdictCounts)) {
+		fmt.Fprintf(&text, "Verdict %s: %d\n", result, r.VerdictCounts[result])
+	}
+	for _, status := range slices.Sorted(maps.Keys(r.StatusCounts)) {
+		fmt.Fprintf(&text, "Status %s: %d\n", status, r.StatusCounts[status])
+	}
+	for _, failure := range r.Failures[:min(len(r.Failures), maxListedFailures)] {
+		fmt.Fprintf(&text, "%q is %s: %q\n", failure.File, failure.Verdict, failure.Reason)
+	}
+	if len(r.Failures) > maxListedFailures {
+		fmt.Fprintf(&text, "(%d more files prove nothing; --json lists all)\n", len(r.Failures)-maxListedFailures)
+	}
+	_, err := io.WriteString(output, text.String())
+	return err
+}
