@@ -17,7 +17,7 @@ type Replay struct {
 	entries entryList
 	ids     []types.AccountID
 	amounts []types.Amount
-	indexes []int
+	indexes []int32
 }
 
 // BeginReplay starts a replay that must end at lastHeight. After any error of it, the ledger is unusable.
@@ -95,31 +95,14 @@ func (r *Replay) settleBatch(execution *Execution, batch *types.Batch, statuses 
 	return r.addAmounts()
 }
 
-// addAmounts applies the pending amounts. A loop that misses the cache has no branch, so that its misses overlap.
+// addAmounts applies the pending amounts.
 func (r *Replay) addAmounts() error {
 	table := &r.ledger.accounts
-	var loaded uint32
-	r.indexes = r.indexes[:0]
-	for _, id := range r.ids {
-		r.indexes = append(r.indexes, selectSlot(mixBits(uint64(id)), len(table.slots)))
-	}
-	for _, slot := range r.indexes {
-		loaded += table.slots[slot]
-	}
-	for offset, id := range r.ids {
-		if _, r.indexes[offset] = table.slots.findFirst(mixBits(uint64(id))); r.indexes[offset] < 0 {
-			return fmt.Errorf("a settled transfer names the unknown account %d", id)
-		}
-	}
-	for _, index := range r.indexes {
-		loaded += uint32(table.records[index].id)
-	}
-	keepLoaded(loaded)
+	r.indexes = slices.Grow(r.indexes[:0], len(r.ids))[:len(r.ids)]
+	table.findIndexes(r.indexes, r.ids)
 	for offset, index := range r.indexes {
-		if table.records[index].id != r.ids[offset] {
-			if _, index = table.findSlot(r.ids[offset]); index < 0 {
-				return fmt.Errorf("a settled transfer names the unknown account %d", r.ids[offset])
-			}
+		if index < 0 {
+			return fmt.Errorf("a settled transfer names the unknown account %d", r.ids[offset])
 		}
 		table.records[index].balance += r.amounts[offset]
 	}
