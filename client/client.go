@@ -35,6 +35,7 @@ type Client struct {
 	// admissionSlots has one element for each submission whose first answer is neither received nor overdue.
 	admissionSlots chan struct{}
 	resendBudget   resendBudget
+	window         admissionWindow
 
 	// lifetime ends with ErrClosed or a ForkError as its cause.
 	lifetime      context.Context

@@ -43,7 +43,9 @@ type delivery struct {
 	// stallCount makes each further attempt wait longer for an answer, so that resends do not feed an overload.
 	// overdueCount of the stalls were blocks without the batches, and do the same for the wait in blocks.
 	stallCount, overdueCount int
-	lastErr                  error
+	// wasOverdue says that blocks have omitted the batches of an attempt, whether or not they were sent again.
+	wasOverdue bool
+	lastErr    error
 	// rechecks collects entries for another reference check.
 	rechecks []*entry
 }
@@ -62,6 +64,7 @@ func (r *round) deliverBatches(batches []*outgoingBatch) {
 			d.sendBatches(due)
 		case event := <-d.events:
 			d.handleEvent(event)
+			d.updateWindow()
 		case <-ticker.C:
 			d.abandonStalledAttempts()
 		case <-r.ctx.Done():
@@ -91,6 +94,17 @@ func (d *delivery) collectDueBatches() (due []*outgoingBatch) {
 		}
 	}
 	return due
+}
+
+// updateWindow counts the batches that no node has admitted, or that blocks omit, in the admission window.
+// A permanent refusal is no sign of overload, and its retries last for a reference window.
+func (d *delivery) updateWindow() {
+	for _, batch := range d.batches {
+		occupiesWindow := batch.refusal == nil && (d.wasOverdue || batch.attempt == nil || !batch.attempt.hasAnswered)
+		if !batch.isDone && batch.entries[0].occupiesWindow != occupiesWindow {
+			d.setWindowOccupancy(batch.entries, occupiesWindow)
+		}
+	}
 }
 
 // sendBatches starts an attempt, which releases the admission slot that the caller has taken.
@@ -135,10 +149,6 @@ func (d *delivery) handleEvent(event attemptEvent) {
 		}
 		return
 	}
-	if !a.hasAnswered {
-		a.hasAnswered = true
-		d.pool.recordResponseTime(time.Since(a.startTime))
-	}
 	for _, result := range event.results {
 		if result.err != nil {
 			d.handleFailure(a, result.batch, result.err)
@@ -146,6 +156,22 @@ func (d *delivery) handleEvent(event attemptEvent) {
 			d.handleOutcomes(result.batch, result.outcomes)
 		}
 	}
+	if !a.hasAnswered {
+		d.recordFirstAnswer(a)
+	}
+}
+
+// recordFirstAnswer follows the handling of the answer's results: the node has admitted the batches that it did not refuse.
+func (d *delivery) recordFirstAnswer(a *attempt) {
+	a.hasAnswered = true
+	d.pool.recordResponseTime(time.Since(a.startTime))
+	admittedRowCount := 0
+	for _, batch := range a.batches {
+		if batch.attempt == a && !d.wasOverdue {
+			admittedRowCount += batch.rowCount
+		}
+	}
+	d.window.recordAdmission(admittedRowCount)
 }
 
 // handleFailure schedules a retry of batch after attempt a got err for it.
@@ -188,6 +214,7 @@ func (d *delivery) handOverToIndex(batch *outgoingBatch) {
 }
 
 func (d *delivery) markDone(batch *outgoingBatch) {
+	d.setWindowOccupancy(batch.entries, false)
 	batch.isDone = true
 	d.pendingCount--
 }
@@ -231,6 +258,10 @@ func (d *delivery) abandonStalledAttempts() {
 		}
 		isDue := now.After(a.answerTime)
 		isOverdue := a.overdueHeight > 0 && verifiedHeight >= a.overdueHeight && isDue
+		if isOverdue && !d.wasOverdue {
+			d.wasOverdue = true
+			d.updateWindow()
+		}
 		isSilent := !a.hasAnswered && isDue
 		// Leaving a node that is down helps only if another one is up.
 		isDown := !a.isAbandoned && !a.node.isHealthy() && (isDue || d.stallCount == 0) && len(d.pool.getEntryNodes()) > 0
@@ -265,6 +296,7 @@ func (d *delivery) abandonAttempt(a *attempt, isSilent bool) {
 			batch.failureCount++
 		}
 	}
+	d.updateWindow()
 }
 
 func (d *delivery) countAbandonedAttempts() (count int) {

@@ -28,6 +28,8 @@ type entry struct {
 
 	// isNew skips the reference check before the first signing.
 	isNew bool
+	// occupiesWindow says that the rows are checked and count in the admission window.
+	occupiesWindow bool
 	// requiredHeight is 0 before the first signing. Afterwards the index must cover it before an
 	// unused reference proves that the signed batch had no effect and can have none.
 	requiredHeight types.Height
@@ -164,6 +166,27 @@ func (e *entry) newResults() []Result {
 	return make([]Result, len(e.rows))
 }
 
+func countRows(entries []*entry) (rowCount int) {
+	for _, e := range entries {
+		rowCount += len(e.rows)
+	}
+	return rowCount
+}
+
+// setWindowOccupancy adds the rows of entries to the admission window, or releases them. It is idempotent.
+func (c *Client) setWindowOccupancy(entries []*entry, occupiesWindow bool) {
+	rowCount := 0
+	for _, e := range entries {
+		if e.occupiesWindow != occupiesWindow {
+			e.occupiesWindow, rowCount = occupiesWindow, rowCount+len(e.rows)
+		}
+	}
+	if !occupiesWindow {
+		rowCount = -rowCount
+	}
+	c.window.addRows(rowCount)
+}
+
 // finishEntry reports the results and frees the entry's capacity.
 func (c *Client) finishEntry(e *entry, results []Result) {
 	e.done(results)
@@ -172,6 +195,7 @@ func (c *Client) finishEntry(e *entry, results []Result) {
 
 // failEntries ends entries with a status that has no position.
 func (c *Client) failEntries(status string, cause error, entries ...*entry) {
+	c.setWindowOccupancy(entries, false)
 	for _, e := range entries {
 		results := e.newResults()
 		for index := range results {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -11,8 +12,12 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// noHeightLimit is the covered height of an entry that needed no reference check.
-const noHeightLimit types.Height = math.MaxUint64
+const (
+	// noHeightLimit is the covered height of an entry that needed no reference check.
+	noHeightLimit types.Height = math.MaxUint64
+	// maxCheckWindowTime bounds how long unchecked rows occupy the admission window, so that a firm without an index does not block the others.
+	maxCheckWindowTime = time.Second
+)
 
 // round takes the entries of one linger period to their results: check, sign, deliver, and check
 // again whatever did not execute. Each step owns its entries, and finishes them or hands them on.
@@ -22,14 +27,35 @@ type round struct {
 	ctx       context.Context
 	startTime time.Time
 	steps     sync.WaitGroup
+
+	mutex sync.Mutex
+	// uncheckedRowCount rows occupy the admission window until their first check ends.
+	uncheckedRowCount int
 }
 
 func (c *Client) runRound(entries []*entry) {
 	ctx, cancel := context.WithTimeoutCause(c.lifetime, c.options.Timeout, ErrTimeout)
 	defer cancel()
-	r := &round{Client: c, ctx: ctx, startTime: time.Now()}
+	r := &round{Client: c, ctx: ctx, uncheckedRowCount: countRows(entries)}
+	if err := c.window.acquireRows(ctx, r.uncheckedRowCount); err != nil {
+		c.failEntries(StatusUnknown, fmt.Errorf("wait until entry nodes admit earlier rows: %w", err), entries...)
+		return
+	}
+	r.startTime = time.Now()
+	releaseAllRows := func() { r.releaseUncheckedRows(math.MaxInt) }
+	timer := time.AfterFunc(maxCheckWindowTime, releaseAllRows)
 	r.checkEntries(slices.DeleteFunc(entries, r.refuseIfUsedOnEarlierChain))
+	timer.Stop()
+	releaseAllRows()
 	r.steps.Wait()
+}
+
+func (r *round) releaseUncheckedRows(maxRowCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	rowCount := min(maxRowCount, r.uncheckedRowCount)
+	r.uncheckedRowCount -= rowCount
+	r.window.addRows(-rowCount)
 }
 
 // refuseIfUsedOnEarlierChain skips a co-signed batch, which another firm may hold and execute all the same.
@@ -130,6 +156,7 @@ func (f *firmCheck) appendCheckedEntries(checked []*entry) []*entry {
 
 // routeEntries decides what follows from each entry's reference check.
 func (r *round) routeEntries(entries []*entry) {
+	defer r.releaseUncheckedRows(countRows(entries))
 	var used, undecided []*entry
 	unused := entries[:0]
 	for _, e := range entries {
@@ -154,10 +181,12 @@ func (r *round) routeEntries(entries []*entry) {
 		}
 	}
 	if len(used) > 0 {
+		r.window.recordAdmission(countRows(used)) // A repeated file needs a wide window too.
 		r.steps.Go(func() { r.resolveUsedReferences(used) })
 	}
 	r.checkLater(undecided, min(max(time.Since(r.startTime)/8, minRetryDelay), maxBackoff))
 	if len(unused) > 0 {
+		r.setWindowOccupancy(unused, true)
 		r.signAndDeliver(unused)
 	}
 }

@@ -134,7 +134,9 @@ func (c *Client) enqueueEntry(ctx context.Context, e *entry, done func([]Result)
 	if queue.rowCount >= min(maxRoundRows, maxRoundBatches*c.options.MaxBatch) {
 		c.startRound()
 	} else if queue.timer == nil {
-		queue.timer = time.AfterFunc(c.linger.getDelay(time.Now(), c.activeRoundCount.Load(), c.activeRowCount.Load()), c.flushQueue)
+		// Rows that would wait for the admission window anyway fill their batches meanwhile.
+		backlogDelay := min(c.window.getQueueingDelay()/4, maxStalledLinger)
+		queue.timer = time.AfterFunc(max(backlogDelay, c.linger.getDelay(time.Now(), c.activeRoundCount.Load(), c.activeRowCount.Load())), c.flushQueue)
 	}
 	return nil
 }

@@ -1,0 +1,102 @@
+package client
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// minWindowRows is the window of an idle client: one round in its reference check and one in admission.
+	minWindowRows = 2 * maxRoundRows
+	// targetAdmissionTime is the queueing delay that a backlog adds in the nodes, beyond that of minWindowRows.
+	targetAdmissionTime = 500 * time.Millisecond
+)
+
+// admissionWindow keeps a backlog in the client, unchecked and unsigned, where it costs no work and cannot expire.
+// It counts the rows that have started and that no entry node has admitted, and those that blocks omit. A round starts
+// while they are fewer than minWindowRows plus the rows admitted in about the last targetAdmissionTime, so the window
+// doubles with each round trip until the nodes are saturated. See journal/saturation-scheduling.md.
+type admissionWindow struct {
+	mutex    sync.Mutex
+	rowCount int
+	// admittedRowCount decays exponentially, and was last updated at decayTime.
+	admittedRowCount float64
+	decayTime        time.Time
+	waiters          []*windowWaiter
+}
+
+type windowWaiter struct {
+	rowCount  int
+	startTime time.Time
+	acquired  chan struct{}
+}
+
+// acquireRows adds rowCount rows once the window has space, in order of arrival. It adds none if it returns an error.
+func (w *admissionWindow) acquireRows(ctx context.Context, rowCount int) error {
+	waiter := &windowWaiter{rowCount: rowCount, startTime: time.Now(), acquired: make(chan struct{})}
+	w.mutex.Lock()
+	w.waiters = append(w.waiters, waiter)
+	w.wakeWaiters()
+	w.mutex.Unlock()
+	select {
+	case <-waiter.acquired:
+		return nil
+	case <-ctx.Done():
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	index := slices.Index(w.waiters, waiter)
+	if index < 0 {
+		return nil
+	}
+	w.waiters = slices.Delete(w.waiters, index, index+1)
+	return context.Cause(ctx)
+}
+
+// addRows adds rowCount rows without waiting. A negative rowCount releases rows.
+func (w *admissionWindow) addRows(rowCount int) {
+	if rowCount == 0 {
+		return
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.rowCount += rowCount
+	w.wakeWaiters()
+}
+
+// recordAdmission widens the window by rowCount rows that an entry node has admitted.
+func (w *admissionWindow) recordAdmission(rowCount int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.applyDecay()
+	w.admittedRowCount += float64(rowCount)
+}
+
+// getQueueingDelay returns how long the oldest waiting round has waited.
+func (w *admissionWindow) getQueueingDelay() time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(w.waiters) == 0 {
+		return 0
+	}
+	return time.Since(w.waiters[0].startTime)
+}
+
+// applyDecay and wakeWaiters require the mutex.
+func (w *admissionWindow) applyDecay() {
+	now := time.Now()
+	w.admittedRowCount *= math.Exp(-now.Sub(w.decayTime).Seconds() / targetAdmissionTime.Seconds())
+	w.decayTime = now
+}
+
+func (w *admissionWindow) wakeWaiters() {
+	w.applyDecay()
+	for len(w.waiters) > 0 && w.rowCount < minWindowRows+int(w.admittedRowCount) {
+		w.rowCount += w.waiters[0].rowCount
+		close(w.waiters[0].acquired)
+		w.waiters[0], w.waiters = nil, w.waiters[1:]
+	}
+}

@@ -1,0 +1,45 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+)
+
+// The admission window of an idle client holds two rounds.
+const (
+	roundRowCount  = 8192
+	windowRowCount = 2 * roundRowCount
+)
+
+// newFullRoundClient returns a client that starts a round only when it is full, or at Flush.
+func (f *fixture) newFullRoundClient() *client.Client {
+	return f.openClient(f.newConfig(0), client.Options{Linger: time.Hour, Timeout: 2 * time.Minute})
+}
+
+func TestBacklogStaysUnsignedWhileNodesAreOverloaded(t *testing.T) {
+	f := newFixture(t, longWindow)
+	f.setFaults(nodeFaults{refusal: &zuvarov1.Error{Code: zuvarov1.ErrorCode_ERROR_CODE_OVERLOADED, RetryAfterMs: 100}})
+	c := f.newFullRoundClient()
+	firstResults := f.submitEach(c, newRows(0, "first-", windowRowCount))
+	f.waitUntil(func() bool { return c.GetStatistics().SignedRowCount == windowRowCount })
+	laterResults := f.submitEach(c, newRows(0, "later-", roundRowCount))
+	submissionCount := f.getSubmissionCount()
+	f.waitUntil(func() bool { return f.getSubmissionCount() > submissionCount+12 })
+	if signedRowCount := c.GetStatistics().SignedRowCount; signedRowCount != windowRowCount {
+		t.Errorf("%d rows were signed during the overload, expected %d", signedRowCount, windowRowCount)
+	}
+	f.setFaults(nodeFaults{})
+	f.flush(c)
+	f.requireStatus(client.StatusSettled, append(firstResults, laterResults...)...)
+}
+
+func TestPermanentlyRefusedRowsDoNotBlockLaterOnes(t *testing.T) {
+	f := newFixture(t, longWindow)
+	f.setFaults(nodeFaults{refusal: &zuvarov1.Error{Code: zuvarov1.ErrorCode_ERROR_CODE_UNAUTHORIZED_SIGNER, RetryAfterMs: 1000}})
+	c := f.newFullRoundClient()
+	f.submitEach(c, newRows(0, "row-", windowRowCount+roundRowCount))
+	f.waitUntil(func() bool { return c.GetStatistics().SignedRowCount == windowRowCount+roundRowCount })
+}
