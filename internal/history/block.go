@@ -14,8 +14,8 @@ import (
 const (
 	defaultCacheBytes = 32 << 20
 	maxCachedBlocks   = 4096
-	// loadStripeCount bounds concurrent decoding, so that readers of old blocks cannot starve consensus.
-	loadStripeCount = 2
+	// maxConcurrentLoads bounds concurrent decoding, so that readers of old blocks cannot starve consensus.
+	maxConcurrentLoads = 2
 	// A decoded row holds its transfer, a copy of its reference, its salt and two tree nodes.
 	decodedOutcomeBytes = 192
 	decodedBlockBytes   = 2048
@@ -38,40 +38,83 @@ func (b *Block) estimateSize() int {
 	return size
 }
 
-// blockLoader decodes blocks from the store and caches the most recently used ones.
+// blockLoader decodes blocks from the store and caches the most recently used ones. All readers that wait for a height
+// share one load, even if the cache is too small for their heights, so the work for a reader falls as their number grows.
 type blockLoader struct {
-	store    Store
-	maxBytes int
-	// loadStripes are locks by height, so concurrent readers of one block decode it once.
-	loadStripes [loadStripeCount]chan struct{}
+	store     Store
+	maxBytes  int
+	loadSlots chan struct{}
 
 	mutex     sync.Mutex
 	cache     *simplelru.LRU[types.Height, *Block]
 	usedBytes int
+	loads     map[types.Height]*blockLoad
+}
+
+// blockLoad is shared by readerCount readers of one height. Closing done publishes block and err.
+type blockLoad struct {
+	readerCount int
+	// leader has an element while a reader waits for a slot, and from the start of the load on.
+	leader chan struct{}
+	done   chan struct{}
+	block  *Block
+	err    error
 }
 
 func newBlockLoader(store Store, maxBytes int) *blockLoader {
-	loader := &blockLoader{store: store, maxBytes: maxBytes, cache: newLRU[*Block](maxCachedBlocks + 1)}
-	for index := range loader.loadStripes {
-		loader.loadStripes[index] = make(chan struct{}, 1)
+	return &blockLoader{
+		store: store, maxBytes: maxBytes, loadSlots: make(chan struct{}, maxConcurrentLoads),
+		cache: newLRU[*Block](maxCachedBlocks + 1), loads: map[types.Height]*blockLoad{},
 	}
-	return loader
 }
 
 func (l *blockLoader) getBlock(ctx context.Context, height types.Height) (*Block, error) {
-	if block := l.findCachedBlock(height); block != nil {
+	block, load := l.joinLoad(height)
+	if block != nil {
 		return block, nil
 	}
-	stripe := l.loadStripes[height%loadStripeCount]
+	defer l.leaveLoad(height, load)
 	select {
-	case stripe <- struct{}{}:
-		defer func() { <-stripe }()
+	case <-load.done:
+		return load.block, load.err
+	case load.leader <- struct{}{}:
+		select {
+		case l.loadSlots <- struct{}{}:
+			defer func() { <-l.loadSlots }()
+			load.block, load.err = l.readBlock(height)
+			l.finishLoad(height, load)
+			return load.block, load.err
+		case <-ctx.Done():
+			<-load.leader
+		}
 	case <-ctx.Done():
-		return nil, fmt.Errorf("read height %d: %w", height, ctx.Err())
 	}
-	if block := l.findCachedBlock(height); block != nil {
+	return nil, fmt.Errorf("read height %d: %w", height, ctx.Err())
+}
+
+// joinLoad returns either the cached block or a load, which the caller must leave.
+func (l *blockLoader) joinLoad(height types.Height) (*Block, *blockLoad) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if block, isCached := l.cache.Get(height); isCached {
 		return block, nil
 	}
+	if l.loads[height] == nil {
+		l.loads[height] = &blockLoad{leader: make(chan struct{}, 1), done: make(chan struct{})}
+	}
+	l.loads[height].readerCount++
+	return nil, l.loads[height]
+}
+
+func (l *blockLoader) leaveLoad(height types.Height, load *blockLoad) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if load.readerCount--; load.readerCount == 0 && l.loads[height] == load {
+		delete(l.loads, height)
+	}
+}
+
+func (l *blockLoader) readBlock(height types.Height) (*Block, error) {
 	committed, err := l.store.ReadCommitted(height)
 	if err != nil {
 		return nil, convertStoreError(height, err)
@@ -83,23 +126,19 @@ func (l *blockLoader) getBlock(ctx context.Context, height types.Height) (*Block
 	if results.GetRoot() != committed.NextContext.ResultsRoot {
 		return nil, fmt.Errorf("stored results of height %d do not match the results root %s", height, committed.NextContext.ResultsRoot)
 	}
-	block := &Block{Block: committed.Block, Certificate: committed.Certificate, NextContext: committed.NextContext, Results: results}
-	l.addBlock(block)
-	return block, nil
+	return &Block{Block: committed.Block, Certificate: committed.Certificate, NextContext: committed.NextContext, Results: results}, nil
 }
 
-func (l *blockLoader) findCachedBlock(height types.Height) *Block {
+// finishLoad wakes the readers of load and caches its block.
+func (l *blockLoader) finishLoad(height types.Height, load *blockLoad) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	block, _ := l.cache.Get(height)
-	return block
-}
-
-func (l *blockLoader) addBlock(block *Block) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.cache.Add(block.GetHeight(), block)
-	l.usedBytes += block.estimateSize()
+	delete(l.loads, height)
+	if close(load.done); load.err != nil {
+		return
+	}
+	l.cache.Add(height, load.block)
+	l.usedBytes += load.block.estimateSize()
 	for l.cache.Len() > 1 && (l.usedBytes > l.maxBytes || l.cache.Len() > maxCachedBlocks) {
 		_, evicted, _ := l.cache.RemoveOldest()
 		l.usedBytes -= evicted.estimateSize()

@@ -90,10 +90,48 @@ func TestCacheStaysWithinItsBytes(t *testing.T) {
 	history := chain.newHistory(cacheBytes)
 	for height := range types.Height(blockCount) {
 		chaintest.Must(history.GetBlock(t.Context(), height+1))
-		if history.loader.usedBytes > cacheBytes || history.loader.findCachedBlock(height+1) == nil {
+		if history.loader.usedBytes > cacheBytes || !history.loader.cache.Contains(height+1) {
 			t.Fatalf("the cache holds %d bytes in %d blocks after height %d", history.loader.usedBytes, history.loader.cache.Len(), height+1)
 		}
 	}
+}
+
+// slowStore takes a second to read a block.
+type slowStore struct{ Store }
+
+func (s slowStore) ReadCommitted(height types.Height) (*store.Committed, error) {
+	time.Sleep(time.Second)
+	return s.Store.ReadCommitted(height)
+}
+
+func TestWaitingReadersShareOneLoadEvenIfTheCacheHoldsOneBlock(t *testing.T) {
+	const blockCount, readersPerBlock = 8, 10
+	chain := newTestChain(t)
+	for range blockCount {
+		chain.commitBlock(t)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		history := New(Config{Store: slowStore{chain}, Height: blockCount, CacheBytes: 1})
+		var readers sync.WaitGroup
+		for reader := range blockCount * readersPerBlock {
+			// The first reader of each height times out unless its load has started.
+			height, timeout := types.Height(1+reader%blockCount), time.Hour
+			if reader < blockCount {
+				timeout = time.Millisecond
+			}
+			readers.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				if block, err := history.GetBlock(ctx, height); reader >= blockCount && (err != nil || block.GetHeight() != height) {
+					t.Errorf("GetBlock(%d) = %v, %v", height, block, err)
+				}
+			})
+			synctest.Wait()
+		}
+		if readers.Wait(); chain.readCount.Load() != blockCount || len(history.loader.loads) != 0 {
+			t.Errorf("the store was read %d times and %d loads remain, expected %d and 0", chain.readCount.Load(), len(history.loader.loads), blockCount)
+		}
+	})
 }
 
 func TestGapAfterStateSyncIsUnavailableAndTheFutureIsBehind(t *testing.T) {
