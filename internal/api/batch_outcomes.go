@@ -24,11 +24,11 @@ func (c *submission) proveBatch(ctx context.Context, batch *submittedBatch, bloc
 	count := batch.GetRowCount()
 	statuses := block.Results.GetStatuses(first, count)
 	if slices.Contains(statuses, byte(types.StatusDuplicateReference)) {
-		uses, err := c.findFirstUses(ctx, batch.Batch, func(row int) bool { return statuses[row] == byte(types.StatusDuplicateReference) })
+		usesByBatch, err := c.findFirstUses(ctx, func(row int) bool { return statuses[row] == byte(types.StatusDuplicateReference) }, batch.Batch)
 		if err != nil {
 			return err
 		}
-		c.proveFirstUses(ctx, batch, uses)
+		c.proveFirstUses(ctx, batch, usesByBatch[0])
 	}
 	c.addReceiptBlock(batch, block)
 	batch.outcomes = &zuvarov1.BatchOutcomes{
@@ -48,34 +48,48 @@ func (c *submission) addReceiptBlock(batch *submittedBatch, block *history.Block
 	}
 }
 
-// findFirstUses returns, by ascending height, the known uses of the references of the selected rows.
+// findFirstUses returns for each batch, by ascending height, the known uses of the references of the selected rows.
 // A nil isSelected selects all rows.
-func (s *service) findFirstUses(ctx context.Context, batch *types.Batch, isSelected func(row int) bool) ([]firstUse, error) {
-	var uses []firstUse
-	rowCount := batch.GetRowCount()
-	rows, references := make([]int, 0, rowCount), make([]string, 0, rowCount)
-	for signerIndex, signer := range batch.Signers {
-		if slices.ContainsFunc(batch.Signers[:signerIndex], func(earlier types.Signer) bool { return earlier.Firm == signer.Firm }) {
-			continue
-		}
-		rows, references = rows[:0], references[:0]
-		for row := range rowCount {
-			if batch.GetRowFirm(row) == signer.Firm && (isSelected == nil || isSelected(row)) {
-				rows, references = append(rows, row), append(references, batch.GetRowReference(row))
+func (s *service) findFirstUses(ctx context.Context, isSelected func(row int) bool, batches ...*types.Batch) ([][]firstUse, error) {
+	type rowLocation struct{ batchIndex, row int32 }
+	batchIndexesByFirm := map[types.FirmID][]int{}
+	for batchIndex, batch := range batches {
+		for _, signer := range batch.Signers {
+			if indexes := batchIndexesByFirm[signer.Firm]; len(indexes) == 0 || indexes[len(indexes)-1] != batchIndex {
+				batchIndexesByFirm[signer.Firm] = append(indexes, batchIndex)
 			}
 		}
-		positions, _, err := s.findReferences(ctx, signer.Firm, references)
+	}
+	usesByBatch := make([][]firstUse, len(batches))
+	var locations []rowLocation
+	var references []string
+	for firm, batchIndexes := range batchIndexesByFirm {
+		locations, references = locations[:0], references[:0]
+		for _, batchIndex := range batchIndexes {
+			batch := batches[batchIndex]
+			locations, references = slices.Grow(locations, batch.GetRowCount()), slices.Grow(references, batch.GetRowCount())
+			for row := range batch.GetRowCount() {
+				if batch.GetRowFirm(row) == firm && (isSelected == nil || isSelected(row)) {
+					locations, references = append(locations, rowLocation{int32(batchIndex), int32(row)}), append(references, batch.GetRowReference(row))
+				}
+			}
+		}
+		positions, _, err := s.findReferences(ctx, firm, references)
 		if err != nil {
 			return nil, err
 		}
 		for index, position := range positions {
-			if position.Height != 0 {
-				uses = append(uses, firstUse{row: rows[index], position: position})
+			if location := locations[index]; position.Height != 0 {
+				usesByBatch[location.batchIndex] = append(usesByBatch[location.batchIndex], firstUse{row: int(location.row), position: position})
 			}
 		}
 	}
-	slices.SortStableFunc(uses, func(left, right firstUse) int { return cmp.Compare(left.position.Height, right.position.Height) })
-	return uses, nil
+	for _, uses := range usesByBatch {
+		slices.SortFunc(uses, func(left, right firstUse) int {
+			return cmp.Or(cmp.Compare(left.position.Height, right.position.Height), cmp.Compare(left.row, right.row))
+		})
+	}
+	return usesByBatch, nil
 }
 
 // proveFirstUses attaches uses to a batch whose signers are authorized. It adds each outcome that
@@ -106,11 +120,11 @@ func (c *submission) proveFirstUses(ctx context.Context, batch *submittedBatch, 
 // resolveInadmissibleBatch decides a batch that can no longer execute but may have executed before
 // the reference window: its references lead to its block. Otherwise it returns refusal.
 func (c *submission) resolveInadmissibleBatch(ctx context.Context, batch *submittedBatch, refusal error) error {
-	uses, err := c.findFirstUses(ctx, batch.Batch, nil)
+	usesByBatch, err := c.findFirstUses(ctx, nil, batch.Batch)
 	if err != nil {
 		return err
 	}
-	window := c.State.GetView().Parameters.ReferenceWindow
+	uses, window := usesByBatch[0], c.State.GetView().Parameters.ReferenceWindow
 	for index, use := range uses {
 		height := use.position.Height
 		if !batch.IsInWindow(height, window) || (index > 0 && height == uses[index-1].position.Height) {

@@ -69,6 +69,8 @@ type service struct {
 	// verificationSlots leaves at least half of the cores to consensus, whatever callers submit.
 	verificationSlots *semaphore.Weighted
 	evidenceLimiter   *evidenceLimiter
+	// Submissions need no credential, so they have their own queue and cannot displace reference checks.
+	admissionQueue, checkQueue *workQueue
 }
 
 // NewHandler returns the handler of all services. Serve it with Serve.
@@ -83,6 +85,7 @@ func NewHandler(dependencies Dependencies) http.Handler {
 		Dependencies: dependencies, chainID: dependencies.LightClient.GetAnchor().GetChainID(),
 		metrics: newMetrics(dependencies.Registerer), tokens: newTokenCache(), evidenceLimiter: newEvidenceLimiter(),
 		verificationSlots: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
+		admissionQueue:    newWorkQueue("admission"), checkQueue: newWorkQueue("the reference lookup"),
 	}
 	options := connect.WithHandlerOptions(
 		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),

@@ -59,7 +59,7 @@ func (s *service) checkIndexesFirm(firm types.FirmID) error {
 
 // findReferencesUpTo is findReferences with a covered range that reaches height.
 func (s *service) findReferencesUpTo(ctx context.Context, firm types.FirmID, references []string, height types.Height,
-) ([]types.Position, store.Range, error) {
+) (positions []types.Position, covered store.Range, err error) {
 	for _, reference := range references {
 		if err := types.ValidateReference(reference); err != nil {
 			return nil, store.Range{}, newError(codeInvalidRequest, "%v", err)
@@ -68,14 +68,17 @@ func (s *service) findReferencesUpTo(ctx context.Context, firm types.FirmID, ref
 	if err := s.waitForHeight(ctx, height); err != nil {
 		return nil, store.Range{}, err
 	}
-	positions, covered, err := s.findReferences(ctx, firm, references)
-	if err != nil || covered.Last >= height {
+	lookUpReferences := func() (err error) {
+		positions, covered, err = s.findReferences(ctx, firm, references)
+		return err
+	}
+	if err = s.checkQueue.runWork(ctx, lookUpReferences); err != nil || covered.Last >= height {
 		return positions, covered, err
 	}
 	if err := s.waitForIndex(ctx, height); err != nil {
 		return nil, covered, err
 	}
-	if positions, covered, err = s.findReferences(ctx, firm, references); err == nil && covered.Last < height {
+	if err = s.checkQueue.runWork(ctx, lookUpReferences); err == nil && covered.Last < height {
 		err = index.ErrUnavailable // The index was opened again after the wait.
 	}
 	return positions, covered, err

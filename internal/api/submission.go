@@ -8,15 +8,13 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/mempool"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
-	// verificationChunkSize is the number of batches verified at once. It keeps most of the gain of
-	// batch verification, and lets small calls pass between the chunks of a large one.
-	verificationChunkSize = 256
 	// maxAwaitedLag is the number of heights by which a checked height may be ahead of the node before
 	// the batch is refused at once instead of held until the node gets there.
 	maxAwaitedLag = 2
@@ -28,9 +26,13 @@ const (
 type submittedBatch struct {
 	*types.Batch
 	requestIndex int
-	isAdmitted   bool
+	// hasUnusedReferences is set once a lookup at or above the checked height has found no use up to that height.
+	hasUnusedReferences bool
+	isAdmitted          bool
 	// isEarly is set while the node has not committed the batch's checked height.
 	isEarly bool
+	// position is that of the first outcome, once the history has its block.
+	position types.Position
 
 	// The batch is decided once err or outcomes is set.
 	err      error
@@ -69,9 +71,8 @@ func (s *service) runSubmission(ctx context.Context, caller *caller, request *zu
 	if !request.OmitFirstOutcomeProofs {
 		call.remainingProofCount = maxFirstOutcomeProofs
 	}
-	call.decodeBatches(request.Batches)
-	if call.verifySignatures(ctx) != nil {
-		return newError(codeOverloaded, "signature verification did not start within the timeout of %v", timeout)
+	if err := call.prepareBatches(ctx, request.Batches); err != nil {
+		return err
 	}
 	var examinedHeight types.Height
 	for isFirstPass := true; len(call.open) > 0; isFirstPass = false {
@@ -95,48 +96,37 @@ func (s *service) runSubmission(ctx context.Context, caller *caller, request *zu
 	return nil
 }
 
-func (c *submission) decodeBatches(encodedBatches [][]byte) {
-	batches := make([]submittedBatch, len(encodedBatches))
-	for index, encoded := range encodedBatches {
-		batch := &batches[index]
-		batch.requestIndex, c.open = index, append(c.open, batch)
-		var err error
-		if len(encoded) > types.MaxBatchBytes {
-			batch.err = newError(codeLimitExceeded, "batch has %d bytes, the limit is %d", len(encoded), types.MaxBatchBytes)
-		} else if batch.Batch, err = types.DecodeBatch(encoded); err != nil {
-			batch.err = newError(codeMalformedBatch, "%v", err)
-		}
-	}
-}
-
-// verifySignatures also covers committed batches: the signatures are what entitles a caller to the outcomes.
-func (c *submission) verifySignatures(ctx context.Context) error {
-	decoded := slices.DeleteFunc(slices.Clone(c.open), (*submittedBatch).isDecided)
-	for chunk := range slices.Chunk(decoded, verificationChunkSize) {
-		batches := make([]*types.Batch, len(chunk))
-		for index, batch := range chunk {
-			batches[index] = batch.Batch
-		}
-		if err := c.verificationSlots.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		invalidIndexes := types.VerifyBatches(c.chainID, batches)
-		c.verificationSlots.Release(1)
-		for _, index := range invalidIndexes {
-			chunk[index].err = newError(codeInvalidSignature, "a signature of batch %s does not verify for chain %s", chunk[index].ID, c.chainID)
-		}
-	}
-	return nil
-}
-
 // examineBatches advances each undecided batch, given that the history has reached height.
 func (c *submission) examineBatches(ctx context.Context, height types.Height) {
+	c.lookUpAdmissibleBatches(ctx, c.open)
+	var committed []*submittedBatch
 	for _, batch := range c.open {
-		if !batch.isDecided() && ctx.Err() == nil {
-			// An error after the timeout may be caused by it, and the outcome is then unknown.
-			if err := c.examineBatch(ctx, batch, height); ctx.Err() == nil {
-				batch.err = err
+		batch.runStep(ctx, func() error { return c.examineBatch(ctx, batch, height) })
+		if !batch.isDecided() && batch.position.Height != 0 {
+			committed = append(committed, batch)
+		}
+	}
+	// Each block is read once, and the latest first, while it is still in memory.
+	slices.SortFunc(committed, func(left, right *submittedBatch) int { return right.position.Compare(left.position) })
+	var block *history.Block
+	for _, batch := range committed {
+		batch.runStep(ctx, func() (err error) {
+			if block == nil || block.GetHeight() != batch.position.Height {
+				if block, err = c.History.GetBlock(ctx, batch.position.Height); err != nil {
+					return err
+				}
 			}
+			return c.proveBatch(ctx, batch, block, int(batch.position.Index))
+		})
+	}
+}
+
+// runStep decides an undecided batch with the error of step, if there is one.
+func (b *submittedBatch) runStep(ctx context.Context, step func() error) {
+	if !b.isDecided() && ctx.Err() == nil {
+		// An error after the timeout may be caused by it, and the outcome is then unknown.
+		if err := step(); ctx.Err() == nil {
+			b.err = err
 		}
 	}
 }
@@ -152,14 +142,10 @@ func (c *submission) examineBatch(ctx context.Context, batch *submittedBatch, he
 	}
 	// The lookup follows the check, so a batch that commits between the two is found, not refused.
 	if position, isCommitted := c.State.FindBatch(batch.ID); isCommitted {
-		if position.Height > height {
-			return nil
+		if position.Height <= height {
+			batch.position = position
 		}
-		block, err := c.History.GetBlock(ctx, position.Height)
-		if err != nil {
-			return err
-		}
-		return c.proveBatch(ctx, batch, block, int(position.Index))
+		return nil
 	}
 	if overload, isOverloaded := errors.AsType[*mempool.OverloadedError](err); isOverloaded {
 		return &apiError{code: codeOverloaded, message: err.Error(), retryDelay: overload.RetryAfter}
@@ -178,28 +164,6 @@ func (c *submission) examineBatch(ctx context.Context, batch *submittedBatch, he
 
 func (c *submission) newEarlyError(batch *submittedBatch) error {
 	return newError(codeNodeBehind, "checked height %d is above the node's height %d", batch.CheckedHeight, c.History.GetHeight())
-}
-
-// admitBatch hands an admissible batch to the mempool, unless its signers skipped the reference check.
-func (c *submission) admitBatch(ctx context.Context, batch *submittedBatch) error {
-	if err := c.CheckReadiness(); err != nil {
-		return newError(codeNodeBehind, "node is not ready: %v", err)
-	}
-	uses, err := c.findFirstUses(ctx, batch.Batch, nil)
-	if err != nil {
-		return err
-	}
-	// Execution detects a use above the checked height. An earlier use could leave the reference
-	// window before the batch executes, and the transfer would be paid twice.
-	if index := slices.IndexFunc(uses, func(use firstUse) bool { return use.position.Height <= batch.CheckedHeight }); index >= 0 {
-		c.proveFirstUses(ctx, batch, uses)
-		return newError(codeReferenceUsed, "reference %q of row %d was used at height %d, not above the checked height %d; "+
-			"%d of %d rows are affected, and this node submitted none", batch.GetRowReference(uses[index].row), uses[index].row,
-			uses[index].position.Height, batch.CheckedHeight, len(uses), batch.GetRowCount())
-	}
-	err = c.Dependencies.SubmitBatch(batch.Batch)
-	batch.isAdmitted = err == nil
-	return err
 }
 
 // takeFinishedBatches removes the batches whose result can be sent, and returns the delay after which
