@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -106,7 +107,7 @@ func (r request[T]) runPass(ctx context.Context, pool *nodePool) (value T, err e
 			if lacksHistory(err) {
 				err = nil // The silent nodes may have it.
 			}
-			return value, errors.Join(err, context.Cause(ctx))
+			return value, cmp.Or(err, context.Cause(ctx))
 		}
 	}
 	return value, err

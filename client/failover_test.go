@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -84,6 +86,23 @@ func (f *fixture) newBranch(height types.Height) *proofchain.Chain {
 	branch.AppendBlock(proofchain.NewOutcome("forged", 1))
 	branch.AppendEmptyBlocks(height)
 	return branch
+}
+
+func TestTimeoutNamesTheLastAnswerWhileOtherNodesAreSilent(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, longWindow)
+	ctx, cancel := context.WithCancelCause(t.Context())
+	defer cancel(nil)
+	callCount := 0
+	_, err := client.RunRead(ctx, f.openClient(f.newConfig(0), client.Options{HedgeDelay: time.Hour}), func(context.Context, client.Services) (int, error) {
+		if callCount++; callCount > 1 {
+			cancel(client.ErrTimeout)
+		}
+		return 0, &client.NodeError{Code: zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND, Message: "current height 7"}
+	})
+	if !errors.Is(err, client.ErrTimeout) || !strings.Contains(err.Error(), "current height 7") {
+		t.Errorf("error = %v, expected a timeout with the first node's answer", err)
+	}
 }
 
 func TestForkStopsTheClientAndIsSavedAndReported(t *testing.T) {

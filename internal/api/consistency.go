@@ -8,10 +8,15 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
-// waitForHeight waits at most CatchUpTimeout until the node has committed height.
+// waitForHeight waits at most CatchUpTimeout until the node has committed height, and not at all for a height
+// that is more than a reference window away.
 func (s *service) waitForHeight(ctx context.Context, height types.Height) error {
-	if s.History.GetHeight() >= height {
+	currentHeight := s.History.GetHeight()
+	if currentHeight >= height {
 		return nil
+	}
+	if height-currentHeight > types.Height(s.State.GetView().Parameters.ReferenceWindow) {
+		return newError(codeNodeBehind, "height %d is far above the node's current height %d", height, currentHeight)
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.CatchUpTimeout)
 	defer cancel()

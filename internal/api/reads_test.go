@@ -2,6 +2,7 @@ package api
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,6 +63,15 @@ func TestBulkReadReturnsOnlyTheCallersAccounts(t *testing.T) {
 	}
 	_, err := callMethod(node.ledger.GetAccounts, &zuvarov1.GetAccountsRequest{Ids: make([]uint64, zuvarov1.MaxAccounts+1)}, node.signAuditorToken())
 	expectErrorCode(t, err, codeLimitExceeded)
+}
+
+func TestHeightFarAboveTheTipIsRefusedWithoutWaiting(t *testing.T) {
+	node := startTestNode(t, func(_ *testNode, dependencies *Dependencies) { dependencies.CatchUpTimeout = time.Hour })
+	node.commitBatches()
+	_, err := callMethod(node.query.GetBalance, &zuvarov1.GetBalanceRequest{Height: 99_999}, node.signFirmToken(0))
+	if detail := expectErrorCode(t, err, codeNodeBehind); !strings.HasSuffix(detail.Message, "current height 1") {
+		t.Errorf("message = %q, expected the current height 1", detail.Message)
+	}
 }
 
 func TestLaggingNodeStatesItsHeightInsteadOfNotFound(t *testing.T) {
