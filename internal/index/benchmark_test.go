@@ -1,11 +1,14 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
 	"flag"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -19,6 +22,7 @@ import (
 var (
 	referenceCount = flag.Int("references", 1_000_000, "number of references that BenchmarkReferences indexes")
 	cacheBytes     = flag.Int64("cache-bytes", 0, "Config.CacheBytes of BenchmarkReferences")
+	indexDirectory = flag.String("directory", "", "new directory in which BenchmarkReferences keeps its index")
 )
 
 func getProcessUsage(b *testing.B) (cpuTime time.Duration, maxRSS int64) {
@@ -27,10 +31,12 @@ func getProcessUsage(b *testing.B) (cpuTime time.Duration, maxRSS int64) {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), usage.Maxrss
 }
 
-// BenchmarkReferences indexes heights of 100,000 references of 32 bytes, then looks up unused ones. The
-// CPU figures include flushes, compactions and making the references. Run it with -benchtime 1x.
+// BenchmarkReferences indexes heights of 35,000 references of 32 bytes, as the largest firm sends them at 150,000
+// transfers a second. It prints the costs at 1, 20 and 100 million references and at the end. The CPU of an insert is the mean
+// since the start, with flushes, compactions and making the reference. Unused references are looked up between the
+// heights of the last fifth before each size. Run it with -benchtime 1x.
 func BenchmarkReferences(b *testing.B) {
-	const referencesPerHeight = 100_000
+	const referencesPerHeight, missesPerHeight = 35_000, 1000
 	var counter uint64
 	for name, drawNumber := range map[string]func() uint64{
 		"random":     rand.New(rand.NewPCG(1, 1)).Uint64,
@@ -44,24 +50,71 @@ func BenchmarkReferences(b *testing.B) {
 		}
 		b.Run(name, func(b *testing.B) {
 			f := newFixture(b, Scope{AllFirms: true})
-			f.reopenIndex(func() { f.config.CacheBytes = *cacheBytes })
-			x := f.index
-			startCPU, _ := getProcessUsage(b)
-			for height := range *referenceCount / referencesPerHeight {
-				requireNoError(b, addDrawnHeight(b.Context(), x, types.Height(height+1), referencesPerHeight, drawReference))
+			f.reopenIndex(func() {
+				f.config.CacheBytes, f.config.Genesis.Parameters.ReferenceWindow = *cacheBytes, 120
+				f.config.Directory = cmp.Or(*indexDirectory, f.config.Directory)
+			})
+			var insertCPU time.Duration
+			indexedCount := 0
+			for _, size := range slices.Compact([]int{min(1e6, *referenceCount), min(20e6, *referenceCount), min(100e6, *referenceCount), *referenceCount}) {
+				samples := []*missSample{{callSize: 50}, {callSize: 1000}}
+				for ; indexedCount < size; indexedCount += referencesPerHeight {
+					insertCPU += measureCPU(b, func() {
+						requireNoError(b, addDrawnHeight(b.Context(), f.index, types.Height(indexedCount/referencesPerHeight+1), referencesPerHeight, drawReference))
+						waitUntilIdle(f.index)
+					})
+					if indexedCount < size-size/5 {
+						continue
+					}
+					for _, sample := range samples {
+						for range missesPerHeight / sample.callSize {
+							sample.measureCall(b, f.index, drawReference)
+						}
+					}
+				}
+				metrics := f.index.database.Metrics()
+				total := metrics.Total()
+				_, maxRSS := getProcessUsage(b)
+				fmt.Printf("%s, %d references: insert %v; %v; %v; %d B on disk and %d B written a reference; peak RSS %d MB\n",
+					name, size, insertCPU/time.Duration(indexedCount), samples[0], samples[1], int(metrics.Table.Local.LiveSize)/indexedCount,
+					int(total.TableBytesFlushed+total.TableBytesCompacted)/indexedCount, maxRSS/1024)
 			}
-			waitUntilIdle(x)
-			endCPU, _ := getProcessUsage(b)
-			b.ReportMetric(float64(endCPU-startCPU)/float64(*referenceCount), "cpu-ns/insert")
-			b.ReportMetric(float64(x.database.Metrics().Table.Local.LiveSize)/float64(*referenceCount), "disk-B/reference")
-			total := x.database.Metrics().Total()
-			b.ReportMetric(float64(total.TableBytesFlushed+total.TableBytesCompacted)/float64(*referenceCount), "written-B/reference")
-			b.ReportMetric(measureMisses(b, x, 50, drawReference), "ns/miss-of-50")
-			b.ReportMetric(measureMisses(b, x, 5000, drawReference), "ns/miss-of-5000")
-			_, maxRSS := getProcessUsage(b)
-			b.ReportMetric(float64(maxRSS)/1024, "max-RSS-MB")
+			b.Log(f.index.database.Metrics())
 		})
 	}
+}
+
+func measureCPU(b *testing.B, run func()) time.Duration {
+	startCPU, _ := getProcessUsage(b)
+	run()
+	endCPU, _ := getProcessUsage(b)
+	return endCPU - startCPU
+}
+
+// missSample holds the costs of calls that each look up callSize unused references.
+type missSample struct {
+	callSize  int
+	cpuTime   time.Duration
+	latencies []time.Duration
+}
+
+func (s *missSample) measureCall(b *testing.B, x *Index, drawReference func() string) {
+	references := make([]string, s.callSize)
+	for index := range references {
+		references[index] = drawReference()
+	}
+	s.cpuTime += measureCPU(b, func() {
+		start := time.Now()
+		_, _, err := x.FindReferences(b.Context(), 0, references)
+		s.latencies = append(s.latencies, time.Since(start))
+		requireNoError(b, err)
+	})
+}
+
+func (s *missSample) String() string {
+	slices.Sort(s.latencies)
+	return fmt.Sprintf("miss in calls of %d %v, p99 of a call %v", s.callSize,
+		s.cpuTime/time.Duration(s.callSize*len(s.latencies)), s.latencies[len(s.latencies)*99/100].Round(time.Microsecond))
 }
 
 func waitUntilIdle(x *Index) {
@@ -99,19 +152,6 @@ func BenchmarkLargestFirm(b *testing.B) {
 			b.ReportMetric(float64(maxRSS)/1024, "max-RSS-MB")
 		})
 	}
-}
-
-func measureMisses(b *testing.B, x *Index, callSize int, drawReference func() string) (nanosecondsPerMiss float64) {
-	const missCount = 200_000
-	references, start := make([]string, callSize), time.Now()
-	for range missCount / callSize {
-		for index := range references {
-			references[index] = drawReference()
-		}
-		_, _, err := x.FindReferences(b.Context(), 0, references)
-		requireNoError(b, err)
-	}
-	return float64(time.Since(start)) / missCount
 }
 
 // BenchmarkOverload keeps 400 callers looking up 5,000 unused references each, while 10 million references

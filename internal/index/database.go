@@ -7,10 +7,10 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -37,30 +37,41 @@ const (
 
 // journal/reference-index.md has the measurements behind these values.
 const (
-	memtableBytes = 16 << 20
-	// DefaultCacheBytes holds the Bloom filters of about 12 million references.
+	// memtableBytes applies with entries. Otherwise the memtables hold only the coverage.
+	memtableBytes         = 16 << 20
+	coverageMemtableBytes = 256 << 10
+	// DefaultCacheBytes holds the filters of maxSublevels ingested tables, and the top index blocks of the others.
 	DefaultCacheBytes = 32 << 20
-	// maxTableBytesPerCacheByte is the ratio up to which the filters, which are at most a twentieth of
-	// the reference table, leave room in the cache for other blocks.
-	maxTableBytesPerCacheByte = 16
 	// The worker waits beyond maxMemtableBytes or at maxSublevels sublevels of L0, and checks again after writeStallDelay.
 	// Pebble starts a flush by size, so a limit on the number of memtables could wait for none.
 	maxMemtableBytes = 2 * memtableBytes
-	maxSublevels     = 100
+	maxSublevels     = 48
 	writeStallDelay  = 10 * time.Millisecond
 )
 
-// newDatabaseOptions disables the write-ahead log: the store is that log. Each batch carries the
-// coverage, so after a crash the flushed keys and the flushed coverage agree.
-func (x *Index) newDatabaseOptions(monitor *databaseMonitor) *pebble.Options {
+// getMaxOpenFiles bounds the open tables, and separately the open filter files, to an eighth of the process's limit.
+func getMaxOpenFiles() int {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // An error leaves the lower bound.
+	return int(min(max(limit.Cur/8, 128), 8192))
+}
+
+// newDatabaseOptions disables the write-ahead log: the store is that log. After a crash, the flushed
+// coverage has exactly the heights of the flushed entries, and no height whose references are missing.
+func (x *Index) newDatabaseOptions(monitor *databaseMonitor, filters *filterFiles) *pebble.Options {
+	memtableSize := int64(coverageMemtableBytes)
+	if x.IndexesEntries() {
+		memtableSize = memtableBytes
+	}
 	options := &pebble.Options{
-		DisableWAL: true, Merger: tableMerger, Logger: monitor, MaxOpenFiles: 1000,
-		FS: errorfs.Wrap(cmp.Or(x.config.fileSystem, pebblevfs.Default), errorfs.InjectorFunc(monitor.checkOperation)),
+		DisableWAL: true, Merger: tableMerger, Logger: monitor, MaxOpenFiles: getMaxOpenFiles(), FS: filters.fileSystem,
 		// The columnar blocks of later formats cost half as much CPU again to compact.
 		FormatMajorVersion: pebble.FormatVirtualSSTables,
 		// Pebble subtracts its memtables from the cache: one mutable, one flushing and one that iterators hold.
-		CacheSize: x.config.CacheBytes + 3*memtableBytes, MemTableSize: memtableBytes,
+		CacheSize: x.config.CacheBytes + 3*memtableSize, MemTableSize: uint64(memtableSize),
 		L0CompactionThreshold: 16, LBaseMaxBytes: 256 << 20,
+		// A lookup pays for each table that it enters, and far more for one that is not open.
+		TargetFileSizes: [...]int64{16 << 20, 64 << 20, 128 << 20, 128 << 20, 128 << 20, 128 << 20, 128 << 20},
 		// waitForWriteCapacity replaces Pebble's write stalls, which no error or cancellation ends.
 		MemTableStopWritesThreshold: 1 << 10, L0StopWritesThreshold: math.MaxInt32,
 		// A lookup checks every sublevel of L0, so a second compaction starts when they accumulate.
@@ -80,8 +91,9 @@ func (x *Index) newDatabaseOptions(monitor *databaseMonitor) *pebble.Options {
 	options.Experimental.ReadSamplingMultiplier = -1 // Lookups of new references must not start compactions.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	for level := range options.Levels {
-		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+		options.Levels[level].FilterPolicy = filterPolicy{files: filters, writesFiles: level > 0}
 	}
+	options.EnsureDefaults()
 	return options
 }
 
@@ -109,6 +121,8 @@ func (x *Index) openOrRecreateDatabase() error {
 
 func (x *Index) getDatabasePath() string { return filepath.Join(x.config.Directory, "pebble") }
 
+func isTableFile(path string) bool { return filepath.Ext(path) == ".sst" }
+
 // removeEmptyLogs deletes the write-ahead logs that Pebble creates although they are disabled. It would
 // replay and flush them in Open, which retries a failing flush without end.
 func (x *Index) removeEmptyLogs() (err error) {
@@ -126,7 +140,10 @@ func (x *Index) openDatabase() error {
 		return err
 	}
 	monitor := newDatabaseMonitor(x.config.Logger)
-	database, err := pebble.Open(x.getDatabasePath(), x.newDatabaseOptions(monitor))
+	fileSystem := errorfs.Wrap(cmp.Or(x.config.fileSystem, pebblevfs.Default), errorfs.InjectorFunc(monitor.checkOperation))
+	filters := newFilterFiles(x.getDatabasePath(), fileSystem, monitor)
+	options := x.newDatabaseOptions(monitor, filters)
+	database, err := pebble.Open(x.getDatabasePath(), options)
 	if err != nil {
 		return err
 	}
@@ -136,9 +153,8 @@ func (x *Index) openDatabase() error {
 	}
 	x.databaseMutex.Lock()
 	defer x.databaseMutex.Unlock()
-	x.database, x.monitor = database, monitor
+	x.database, x.options, x.monitor, x.closeFilterFiles = database, options, monitor, filters.startCleaner()
 	x.setCoverage(current)
-	x.updateFilterUse()
 	return nil
 }
 
@@ -170,13 +186,6 @@ func (x *Index) waitForWriteCapacity(ctx context.Context) error {
 	}
 }
 
-// updateFilterUse stops lookups from using the Bloom filters of the last level once they outgrow the
-// cache: loading a filter costs far more than reading the one data block that it would save.
-func (x *Index) updateFilterUse() {
-	tableBytes, err := x.database.EstimateDiskUsage([]byte{referenceTable}, []byte{referenceTable + 1})
-	x.usesLastLevelFilters.Store(err == nil && int64(tableBytes) <= maxTableBytesPerCacheByte*x.config.CacheBytes)
-}
-
 func (x *Index) recreateDatabase(cause error) error {
 	x.config.Logger.Warn("rebuilding the index", "directory", x.config.Directory, "cause", cause)
 	_ = x.closeDatabase() // Its content is discarded.
@@ -192,28 +201,31 @@ func (x *Index) flushAndCloseDatabase() error {
 	if x.database == nil {
 		return nil
 	}
-	flushed, err := x.database.AsyncFlush()
-	if err == nil {
+	if flushed, err := x.saveProgress(); err == nil {
 		select {
 		case <-flushed:
 		case <-x.monitor.failure.Done():
 		}
 	}
-	err = errors.Join(err, x.closeDatabase())
 	if failure := x.monitor.getFailure(); failure != nil {
 		x.config.Logger.Error("the index could not save its progress", "error", failure)
-		return nil
 	}
-	return err
+	if err := x.closeDatabase(); x.monitor.getFailure() == nil {
+		return err
+	}
+	return nil
 }
 
 func (x *Index) closeDatabase() error {
 	x.databaseMutex.Lock()
 	defer x.databaseMutex.Unlock()
 	x.setCoverage(new(coverage))
+	x.buffer.clearRecords()
 	database := x.database
 	if x.database = nil; database == nil {
 		return nil
 	}
+	defer x.closeFilterFiles()
+	x.monitor.isClosing.Store(true)
 	return database.Close()
 }

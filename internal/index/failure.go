@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -20,6 +21,8 @@ type databaseMonitor struct {
 	// failure ends with the first error as its cause.
 	failure context.Context
 	fail    context.CancelCauseFunc
+	// isClosing fails the writes of tables, because Pebble's Close waits for compactions, which can exceed closeTimeout.
+	isClosing atomic.Bool
 }
 
 func newDatabaseMonitor(logger *slog.Logger) *databaseMonitor {
@@ -34,7 +37,8 @@ func (m *databaseMonitor) checkOperation(operation errorfs.Op) error {
 	switch operation.Kind {
 	case errorfs.OpFileSync, errorfs.OpFileClose:
 	default:
-		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && m.getFailure() != nil {
+		isAborted := operation.Kind == errorfs.OpFileWrite && m.isClosing.Load() && isTableFile(operation.Path)
+		if isAborted || (operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && m.getFailure() != nil) {
 			return errWritesStopped
 		}
 	}

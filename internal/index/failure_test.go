@@ -133,3 +133,33 @@ func TestCoverageIsTrueUnderRandomWriteErrorsAndChangesOfScope(t *testing.T) {
 		})
 	}
 }
+
+func TestCloseAbortsACompaction(t *testing.T) {
+	f := newFixture(t, Scope{AllFirms: true})
+	var blockedMonitor atomic.Pointer[databaseMonitor]
+	compactionStarted := make(chan struct{})
+	f.config.fileSystem = errorfs.Wrap(pebblevfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind != errorfs.OpFileWrite || !isTableFile(operation.Path) {
+			return nil
+		}
+		if monitor := blockedMonitor.Swap(nil); monitor != nil {
+			for close(compactionStarted); !monitor.isClosing.Load(); {
+				time.Sleep(time.Millisecond)
+			}
+		}
+		return nil
+	}))
+	for range 2 {
+		f.addNumberedHeights(1, 1000)
+		f.reopenIndex(func() {})
+	}
+	blockedMonitor.Store(f.index.monitor)
+	database, compactionErrors := f.index.database, make(chan error, 1)
+	go func() { compactionErrors <- database.Compact(t.Context(), []byte{referenceTable}, sentinelKey, false) }()
+	<-compactionStarted
+	f.reopenIndex(func() {})
+	if err := <-compactionErrors; !errors.Is(err, errWritesStopped) {
+		t.Fatalf("the compaction returned %v, expected %v", err, errWritesStopped)
+	}
+	requireNoError(t, checkNumberedHeights(f.index, 1, 2, 1000))
+}

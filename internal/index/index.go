@@ -67,16 +67,17 @@ type Index struct {
 	workerDone chan struct{}
 	closeError error
 	isCorrupt  atomic.Bool
-	// unflushedHeightCount and referenceWriter belong to the worker.
-	referenceWriter      referenceWriter
+	buffer     referenceBuffer
+	// unflushedHeightCount belongs to the worker.
 	unflushedHeightCount int
 
 	// databaseMutex is held for reading during a lookup, and for writing to replace the database.
-	databaseMutex        sync.RWMutex
-	database             *pebble.DB
-	monitor              *databaseMonitor
-	usesLastLevelFilters atomic.Bool
-	lookupSlots          chan struct{}
+	databaseMutex    sync.RWMutex
+	database         *pebble.DB
+	monitor          *databaseMonitor
+	options          *pebble.Options
+	closeFilterFiles func()
+	lookupSlots      chan struct{}
 
 	coverageMutex   sync.Mutex
 	coverage        *coverage

@@ -35,7 +35,7 @@ func (x *Index) FindReferences(ctx context.Context, firm types.FirmID, reference
 	}
 	// Ascending seeks reuse the iterator's open files and blocks.
 	slices.SortFunc(order, func(left, right int) int { return strings.Compare(references[left], references[right]) })
-	positions := make([]types.Position, len(references))
+	var positions []types.Position
 	covered, err := x.useDatabase(firm, func() error {
 		select {
 		case x.lookupSlots <- struct{}{}:
@@ -43,6 +43,8 @@ func (x *Index) FindReferences(ctx context.Context, firm types.FirmID, reference
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+		// References move from the buffer to the database, so the buffer must be read first.
+		positions = x.buffer.findPositions(firm, references)
 		for chunk := range slices.Chunk(order, referencesPerIterator) {
 			if err := ctx.Err(); err != nil {
 				return err
@@ -59,14 +61,18 @@ func (x *Index) FindReferences(ctx context.Context, firm types.FirmID, reference
 	return positions, covered, nil
 }
 
-// seekReferences fills positions at indexes, which are in the ascending order of their references.
+// seekReferences lowers positions to those of the database, at indexes, which are in the ascending order of their references.
 func (x *Index) seekReferences(firm types.FirmID, references []string, indexes []int, positions []types.Position) error {
-	return x.readKeys(&pebble.IterOptions{UseL6Filters: x.usesLastLevelFilters.Load()}, func(iterator *pebble.Iterator) (err error) {
+	return x.readKeys(&pebble.IterOptions{UseL6Filters: true}, func(iterator *pebble.Iterator) (err error) {
 		var key []byte
 		for _, index := range indexes {
 			key = appendReferenceKey(key[:0], firm, references[index])
 			if iterator.SeekPrefixGE(key) {
-				positions[index], err = codec.Decode(iterator.Value(), readPosition)
+				var stored types.Position
+				stored, err = codec.Decode(iterator.Value(), readPosition)
+				if positions[index].Height == 0 || stored.Compare(positions[index]) < 0 {
+					positions[index] = stored
+				}
 			}
 			if err = cmp.Or(iterator.Error(), err); err != nil {
 				return err
@@ -75,6 +81,11 @@ func (x *Index) seekReferences(firm types.FirmID, references []string, indexes [
 		return nil
 	})
 }
+
+// maxReferenceKeyBytes is the table byte, the firm and the longest reference.
+const maxReferenceKeyBytes = 3 + types.MaxReferenceLength
+
+func isReferenceKey(key []byte) bool { return len(key) > 0 && key[0] == referenceTable }
 
 func appendReferenceKey(buffer []byte, firm types.FirmID, reference string) []byte {
 	return append(binary.BigEndian.AppendUint16(append(buffer, referenceTable), uint16(firm)), reference...)
@@ -87,6 +98,8 @@ func appendPosition(buffer []byte, position types.Position) []byte {
 func readPosition(reader *codec.Reader) types.Position {
 	return types.Position{Height: types.Height(reader.ReadUvarint()), Index: uint32(reader.ReadUvarint())}
 }
+
+func decodePosition(value []byte) types.Position { return readPosition(codec.NewReader(value)) }
 
 // tableMerger sums the values of changeTable, and keeps the lowest position of a reference. A client
 // that skips the history check can use a reference again after the window, and heights are indexed in
@@ -112,7 +125,7 @@ type firstPosition struct {
 }
 
 func (f *firstPosition) MergeNewer(value []byte) error {
-	if readPosition(codec.NewReader(value)).Compare(readPosition(codec.NewReader(f.value))) < 0 {
+	if decodePosition(value).Compare(decodePosition(f.value)) < 0 {
 		f.value = bytes.Clone(value)
 	}
 	return nil

@@ -1,10 +1,10 @@
 package index
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,8 +22,7 @@ const (
 	minFlushIntervalHeights = 16
 	maxFlushIntervalHeights = 256
 	// A gap of up to maxAscendingHeights is filled upwards, which keeps the coverage contiguous from height 1.
-	maxAscendingHeights      = 2 * maxFlushIntervalHeights
-	sizeCheckIntervalHeights = 16
+	maxAscendingHeights = 2 * maxFlushIntervalHeights
 )
 
 // readyChannel is always ready to receive.
@@ -49,7 +48,7 @@ func (x *Index) runWorker(ctx context.Context) {
 			if height := result.Block.GetHeight(); !x.followsShortGap(height) {
 				err = x.addHeight(ctx, &result.Block.Header, result.Results.GetOutcomes())
 			}
-			isBehind = x.findNextHeight() != 0
+			isBehind = true // addNextStoredHeight looks for a gap.
 		case <-catchUp:
 			isBehind, err = x.addNextStoredHeight(ctx)
 		}
@@ -70,15 +69,22 @@ func (x *Index) findLastGap(heights store.RangeSet) store.Range {
 
 // followsShortGap reports whether indexing height now would split the coverage, as after a crash.
 func (x *Index) followsShortGap(height types.Height) bool {
-	gap := x.findLastGap(x.getCoverage().earlierHeights)
-	return gap.Contains(height-1) && height > 1 && gap.Last-gap.First < maxAscendingHeights
+	heights := x.getCoverage().earlierHeights
+	if height == 1 || heights.Contains(height-1) {
+		return false
+	}
+	gap := x.findLastGap(heights)
+	return gap.Contains(height-1) && gap.Last-gap.First < maxAscendingHeights
 }
 
 // findNextHeight returns the stored height to index next, or 0. A long gap is filled downwards, so that
 // recent heights come first.
 func (x *Index) findNextHeight() types.Height {
 	current := x.getCoverage()
-	gap := cmp.Or(x.findLastGap(current.earlierHeights), x.findLastGap(current.heights))
+	gap := x.findLastGap(current.earlierHeights)
+	if gap == (store.Range{}) && !slices.Equal(current.heights, current.earlierHeights) {
+		gap = x.findLastGap(current.heights)
+	}
 	if gap.Last-gap.First < maxAscendingHeights {
 		return gap.First
 	}
@@ -101,7 +107,7 @@ func (x *Index) addNextStoredHeight(ctx context.Context) (isAdded bool, err erro
 	return true, x.addHeight(ctx, &committed.Header, results.GetOutcomes())
 }
 
-// addHeight writes the keys of one height and the new coverage in one atomic batch.
+// addHeight indexes one height, and saves the progress when that is due.
 func (x *Index) addHeight(ctx context.Context, header *types.Header, outcomes iter.Seq2[int, *types.Outcome]) error {
 	height, previous := header.Context.Height, x.getCoverage()
 	if x.database == nil || previous.heights.Contains(height) {
@@ -114,10 +120,30 @@ func (x *Index) addHeight(ctx context.Context, header *types.Header, outcomes it
 	if previous.earlierHeights.Contains(height) {
 		lacksFirm = func(firm types.FirmID) bool { return x.firms.contains(firm) && !previous.earlierFirms.contains(firm) }
 	}
-	current, batch := previous.withHeight(height), x.database.NewBatch()
+	current := previous.withHeight(height)
+	x.buffer.addReferences(height, outcomes, lacksFirm)
+	if x.IndexesEntries() {
+		if err := x.commitBatch(header, outcomes, current); err != nil {
+			return fmt.Errorf("index height %d: %w", height, err)
+		}
+	}
+	x.setCoverage(current)
+	flushInterval := min(max(int(x.config.Genesis.Parameters.ReferenceWindow/2), minFlushIntervalHeights), maxFlushIntervalHeights)
+	if x.unflushedHeightCount++; x.unflushedHeightCount < flushInterval && !x.buffer.isFull() {
+		return nil
+	}
+	_, err := x.saveProgress()
+	return err
+}
+
+// commitBatch writes the entries of one height, its buffered references and the new coverage atomically.
+// Entries are summed, so they must never be flushed without their coverage, nor that without the references.
+func (x *Index) commitBatch(header *types.Header, outcomes iter.Seq2[int, *types.Outcome], current *coverage) error {
+	batch := x.database.NewBatch()
 	defer batch.Close()
-	err := x.referenceWriter.addReferences(batch, height, outcomes, lacksFirm)
-	if err == nil && x.IndexesEntries() {
+	defer x.buffer.clearRecords()
+	err := x.buffer.visitSorted(func(key, value []byte) error { return batch.Merge(key, value, nil) })
+	if err == nil {
 		err = x.addEntries(batch, header, outcomes)
 	}
 	if err == nil {
@@ -125,17 +151,6 @@ func (x *Index) addHeight(ctx context.Context, header *types.Header, outcomes it
 	}
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
-	}
-	if err != nil {
-		return fmt.Errorf("index height %d: %w", height, err)
-	}
-	x.setCoverage(current)
-	if x.unflushedHeightCount++; x.unflushedHeightCount%sizeCheckIntervalHeights == 0 {
-		x.updateFilterUse()
-	}
-	if x.unflushedHeightCount >= min(max(int(x.config.Genesis.Parameters.ReferenceWindow/2), minFlushIntervalHeights), maxFlushIntervalHeights) {
-		x.unflushedHeightCount = 0
-		_, err = x.database.AsyncFlush()
 	}
 	return err
 }

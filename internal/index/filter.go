@@ -1,0 +1,169 @@
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"sort"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A table's filter is a blocked Bloom filter of its reference keys: all bits of a key are in one line. It is built in
+// partitions of consecutive keys, which bounds the writer's memory. The table's filter block is
+//
+//	lines, unless they are in a file || first key of each partition || partition records || partition count (4) || file ID (8)
+//
+// A partition record is the start and the end of its first key in the block, its first line and its line count, of 4 bytes each.
+// The file ID is 0 if the lines are in the block. An empty block excludes no key.
+const (
+	// filterPolicyName must change with any change of the encoding, the hash or the probes. Pebble ignores filters of other names.
+	filterPolicyName = "zuvaro.references.v1"
+	// A line is lineBitmapBytes of bits, and a checksum if it is in a file.
+	lineBytes       = 64
+	lineBitmapBytes = 60
+	// These give 1.6 bytes a key and 0.5% false positives.
+	keysPerLine = 40
+	probeCount  = 6
+
+	keysPerPartition     = 1 << 17
+	partitionRecordBytes = 16
+	filterTrailerBytes   = 12
+)
+
+// filterPolicy is a pebble.FilterPolicy. Pebble loads a filter block whole, which costs far more than it saves
+// once the filters outgrow the cache. So the lines of large levels are in files, from which a lookup reads only one.
+type filterPolicy struct {
+	files *filterFiles
+	// writesFiles selects where the lines of new filters go. Either value reads both kinds.
+	writesFiles bool
+}
+
+func (filterPolicy) Name() string { return filterPolicyName }
+
+func (p filterPolicy) NewWriter(pebble.FilterType) pebble.FilterWriter {
+	return &filterWriter{policy: p}
+}
+
+// MayContain returns false only if an intact line excludes key. Pebble has verified the checksum of block.
+func (p filterPolicy) MayContain(_ pebble.FilterType, block, key []byte) bool {
+	if len(block) == 0 || !isReferenceKey(key) {
+		return true
+	}
+	firstLine, lineCount := findPartition(block, key)
+	hash := xxhash.Sum64(key)
+	lineIndex := firstLine + selectLine(hash, lineCount)
+	var line [lineBytes]byte
+	if fileID := getFilterFileID(block); fileID == 0 {
+		line = [lineBytes]byte(block[lineIndex*lineBytes:])
+	} else if !p.files.readLine(fileID, lineIndex, &line) {
+		return true
+	}
+	for range probeCount {
+		if index, mask := selectNextBit(&hash); line[index]&mask == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func getFilterFileID(block []byte) filterFileID {
+	if len(block) == 0 {
+		return 0
+	}
+	return filterFileID(binary.BigEndian.Uint64(block[len(block)-8:]))
+}
+
+// findPartition returns the lines of the last partition whose first key is at most key, or else of the first partition.
+func findPartition(block, key []byte) (firstLine, lineCount int) {
+	readField := func(offset int) int { return int(binary.BigEndian.Uint32(block[offset:])) }
+	partitionCount := readField(len(block) - filterTrailerBytes)
+	start := len(block) - filterTrailerBytes - partitionCount*partitionRecordBytes
+	offset := start + partitionRecordBytes*sort.Search(partitionCount-1, func(index int) bool {
+		nextOffset := start + (index+1)*partitionRecordBytes
+		return bytes.Compare(block[readField(nextOffset):readField(nextOffset+4)], key) > 0
+	})
+	return readField(offset + 8), readField(offset + 12)
+}
+
+func selectLine(hash uint64, lineCount int) int { return int((hash >> 32) * uint64(lineCount) >> 32) }
+
+// selectNextBit advances state, which starts as the hash of a key, and returns a bit of a line.
+func selectNextBit(state *uint64) (byteIndex uint64, mask byte) {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	*state *= goldenRatio
+	bit := (*state >> 32) * (8 * lineBitmapBytes) >> 32
+	return bit / 8, 1 << (bit % 8)
+}
+
+// filterWriter builds the filter of one table from its keys, which Pebble adds in ascending order.
+type filterWriter struct {
+	policy     filterPolicy
+	partitions []filterPartition
+	// hashes are those of the keys of the last partition, until its lines are built.
+	hashes    []uint64
+	lines     []byte
+	lineCount int
+	file      *filterFileWriter
+}
+
+type filterPartition struct {
+	firstKey             []byte
+	firstLine, lineCount int
+}
+
+func (w *filterWriter) AddKey(key []byte) {
+	if !isReferenceKey(key) {
+		return
+	}
+	if len(w.hashes) == keysPerPartition {
+		w.finishPartition()
+	}
+	if len(w.hashes) == 0 {
+		w.partitions = append(w.partitions, filterPartition{firstKey: bytes.Clone(key), firstLine: w.lineCount})
+	}
+	w.hashes = append(w.hashes, xxhash.Sum64(key))
+}
+
+func (w *filterWriter) finishPartition() {
+	start, lineCount := len(w.lines), (len(w.hashes)+keysPerLine-1)/keysPerLine
+	w.lines = append(w.lines, make([]byte, lineCount*lineBytes)...)
+	for _, hash := range w.hashes {
+		line := w.lines[start+selectLine(hash, lineCount)*lineBytes:]
+		for range probeCount {
+			index, mask := selectNextBit(&hash)
+			line[index] |= mask
+		}
+	}
+	if w.policy.writesFiles {
+		if w.file == nil {
+			w.file = w.policy.files.createFile()
+		}
+		w.file.writeLines(w.lineCount, w.lines)
+		w.lines = w.lines[:0]
+	}
+	w.partitions[len(w.partitions)-1].lineCount = lineCount
+	w.hashes, w.lineCount = w.hashes[:0], w.lineCount+lineCount
+}
+
+func (w *filterWriter) Finish(buffer []byte) []byte {
+	defer func() { *w = filterWriter{policy: w.policy} }()
+	if len(w.partitions) == 0 {
+		return buffer
+	}
+	w.finishPartition()
+	var fileID filterFileID
+	if w.file != nil {
+		fileID = w.file.finishFile()
+	}
+	block, records := w.lines, []byte(nil)
+	for _, partition := range w.partitions {
+		for _, field := range []int{len(block), len(block) + len(partition.firstKey), partition.firstLine, partition.lineCount} {
+			records = binary.BigEndian.AppendUint32(records, uint32(field))
+		}
+		block = append(block, partition.firstKey...)
+	}
+	records = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(records, uint32(len(w.partitions))), uint64(fileID))
+	return slices.Concat(buffer, block, records)
+}
