@@ -93,7 +93,7 @@ func (r *Replica) tryCommit() {
 	if block.Participation != nil {
 		r.recordConfirm(block.GetHeight()-1, *block.Participation)
 	}
-	r.saveSnapshotIfDue(block.GetHeight())
+	r.saveSnapshotIfDue(block)
 	r.config.Logger.Debug("committed", "height", block.GetHeight(), "round", decision.Certificate.Round, "outcomes", result.Results.GetOutcomeCount())
 }
 

@@ -85,6 +85,7 @@ func (r *Replica) rebuildState(replayHeight types.Height) (*store.Commit, error)
 			return nil, fmt.Errorf("replay block %d: %w", height, err)
 		}
 		commit = &stored.Commit
+		r.snapshots.addBlock(stored.Block)
 	}
 	if replay != nil {
 		if err := replay.Finish(); err != nil {
@@ -107,7 +108,7 @@ func (r *Replica) loadEpochs() (err error) {
 
 // loadBaseState returns the commit that authenticates the loaded snapshot, or nil for the genesis state.
 func (r *Replica) loadBaseState(replayHeight types.Height) (*store.Commit, error) {
-	heights, err := r.Store.ListSnapshots()
+	heights, err := r.Store.ListAllSnapshots()
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +146,7 @@ func (r *Replica) loadSnapshot(height, replayHeight types.Height) (*store.Commit
 	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}
-	r.State = state
+	r.State, r.snapshots = state, snapshotSchedule{snapshotBytes: file.Size()}
 	return commit, nil
 }
 

@@ -60,8 +60,7 @@ type Replica struct {
 	baseHeight types.Height
 	// foreignCutoff is the epoch proof that recordEpoch has replaced, until it is reported.
 	foreignCutoff *types.EpochProof
-	// isSavingSnapshot keeps a slow disk from accumulating snapshots in memory.
-	isSavingSnapshot bool
+	snapshots     snapshotSchedule
 }
 
 // heightState is discarded on a commit. Its maps are keyed by payload hash.

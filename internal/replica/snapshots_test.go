@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
@@ -69,23 +71,23 @@ func (f *throttledFile) Sync() error {
 }
 
 // startSnapshot starts the background save of byteCount bytes in a new store.
-func startSnapshot(t *testing.T, disk vfs.FS, byteCount int) *store.Store {
+func startSnapshot(t *testing.T, disk vfs.FS, kind store.SnapshotKind, byteCount int) *store.Store {
 	blockStore, loop := chaintest.Must(store.Open(disk, "data", store.Options{})), eventloop.NewRunner()
 	loop.Start()
 	t.Cleanup(func() {
 		loop.Stop()
 		chaintest.Must(0, blockStore.Close())
 	})
-	writer := blockStore.BeginSnapshot(1, bytes.NewReader(make([]byte, byteCount)))
+	writer := blockStore.BeginSnapshot(kind, 1, bytes.NewReader(make([]byte, byteCount)))
 	replica := &Replica{Store: blockStore, loop: loop, config: Config{Logger: slog.New(slog.DiscardHandler)}}
-	replica.writeSnapshotChunks(func() *store.SnapshotWriter { return writer })
+	replica.writeSnapshotChunks(&snapshotSave{kind: kind, writer: writer})
 	return blockStore
 }
 
 func TestLogSyncWaitsForAtMostOneSnapshotChunk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := &throttledFS{FS: crashfs.New()}
-		blockStore := startSnapshot(t, disk, 12*vfs.ChunkBytes+1)
+		blockStore := startSnapshot(t, disk, store.RegularSnapshot, 12*vfs.ChunkBytes+1)
 		logFile := chaintest.Must(disk.Create("data/other-log"))
 		var delays []time.Duration
 		for len(chaintest.Must(blockStore.ListSnapshots())) == 0 {
@@ -102,4 +104,41 @@ func TestLogSyncWaitsForAtMostOneSnapshotChunk(t *testing.T) {
 			t.Errorf("the snapshot delayed the log's syncs by %v, expected a median of 0 and at most %v", delays, chunkTime)
 		}
 	})
+}
+
+func TestRestartSnapshotIsCanceledOnlyOnASlowDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for expectedCount, disk := range []vfs.FS{&throttledFS{FS: crashfs.New()}, crashfs.New()} {
+			startSnapshot(t, disk, store.RestartSnapshot, 12*vfs.ChunkBytes)
+			time.Sleep(2 * time.Second)
+			if names := chaintest.Must(disk.ListDirectory("data/snapshots")); len(names) != expectedCount {
+				t.Errorf("%T has the snapshot files %v, expected %d", disk, names, expectedCount)
+			}
+		}
+	})
+}
+
+func TestSnapshotScheduleFollowsTheBytesToReplay(t *testing.T) {
+	const interval = 200
+	for name, test := range map[string]struct {
+		blockBytes, snapshotBytes int64
+		savingHeights             types.Height
+		expected                  string
+	}{
+		"small blocks":   {50 << 10, 1 << 20, 1, " 200.snapshot"},
+		"large blocks":   {600 << 10, 58 << 20, 1, " 50.restart 100.restart 150.restart 200.snapshot"},
+		"large snapshot": {600 << 10, 246 << 20, 1, " 150.restart 200.snapshot"},
+		"slow save":      {600 << 10, 58 << 20, 60, " 50.restart 150.restart 210.snapshot"},
+	} {
+		schedule, actual, endHeight := snapshotSchedule{snapshotBytes: test.snapshotBytes}, "", types.Height(0)
+		for height := types.Height(1); height < 250; height++ {
+			schedule.replayBytes, schedule.isSaving = schedule.replayBytes+test.blockBytes, height < endHeight
+			if kind, isDue := schedule.beginDueSnapshot(height%interval, interval); isDue {
+				actual, endHeight = fmt.Sprintf("%s %d%s", actual, height, kind), height+test.savingHeights
+			}
+		}
+		if actual != test.expected {
+			t.Errorf("%s: the snapshots are%s, expected%s", name, actual, test.expected)
+		}
+	}
 }

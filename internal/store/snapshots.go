@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"iter"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -14,9 +14,16 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+const snapshotDirectoryName = "snapshots"
+
+// SnapshotKind is the suffix of a snapshot's file name. All kinds have the same format.
+type SnapshotKind string
+
 const (
-	snapshotDirectoryName = "snapshots"
-	snapshotSuffix        = ".snapshot"
+	// RegularSnapshot is kept long enough for peers, the archive and queries to use it.
+	RegularSnapshot SnapshotKind = ".snapshot"
+	// RestartSnapshot only shortens the next start. Any later snapshot replaces it.
+	RestartSnapshot SnapshotKind = ".restart"
 )
 
 // getHeightPath names a file after a height, padded so that names sort by height.
@@ -37,66 +44,32 @@ func (s *Store) listHeights(directoryName, suffix string) ([]types.Height, error
 	return heights, err
 }
 
-// SaveSnapshot durably stores the state after height and removes all but the newest
+// SaveSnapshot durably stores the state after height as a RegularSnapshot and removes all but the newest
 // Options.SnapshotCount snapshots. It syncs the log first, so that the commit which authenticates the
 // snapshot is durable. It cancels an incomplete SnapshotWriter. A failure to write the snapshot is not sticky.
 func (s *Store) SaveSnapshot(height types.Height, snapshot io.WriterTo) error {
 	s.snapshotMutex.Lock()
 	defer s.snapshotMutex.Unlock()
 	s.cancelSnapshot()
-	return s.writeSnapshot(height, snapshot, func() error { return nil })
-}
-
-// SnapshotWriter performs a SaveSnapshot in steps, so that its caller sets the pace.
-type SnapshotWriter struct {
-	store  *Store
-	resume func() (struct{}, bool)
-	err    error
-}
-
-// BeginSnapshot returns a writer that has written nothing yet. BeginSnapshot, SaveSnapshot and Close cancel
-// an incomplete writer and remove its file.
-func (s *Store) BeginSnapshot(height types.Height, snapshot io.WriterTo) *SnapshotWriter {
-	s.snapshotMutex.Lock()
-	defer s.snapshotMutex.Unlock()
-	s.cancelSnapshot()
-	writer := &SnapshotWriter{store: s, err: ErrSnapshotCanceled}
-	writer.resume, s.cancelSnapshot = iter.Pull(func(yield func(struct{}) bool) {
-		writer.err = s.writeSnapshot(height, snapshot, func() error {
-			if !yield(struct{}{}) {
-				return ErrSnapshotCanceled
-			}
-			return nil
-		})
-		snapshot = nil // s.cancelSnapshot keeps this closure reachable until the next snapshot.
-	})
-	return writer
-}
-
-// WriteChunk writes and syncs the next vfs.ChunkBytes. Once hasMore is false, err is the result of the save.
-func (w *SnapshotWriter) WriteChunk() (hasMore bool, err error) {
-	w.store.snapshotMutex.Lock()
-	defer w.store.snapshotMutex.Unlock()
-	if _, hasMore = w.resume(); hasMore {
-		return true, nil
-	}
-	return false, w.err
+	return s.writeSnapshot(RegularSnapshot, height, snapshot, func() error { return nil })
 }
 
 // writeSnapshot requires s.snapshotMutex, except during afterChunk.
-func (s *Store) writeSnapshot(height types.Height, snapshot io.WriterTo, afterChunk func() error) error {
+func (s *Store) writeSnapshot(kind SnapshotKind, height types.Height, snapshot io.WriterTo, afterChunk func() error) error {
 	if err := s.Sync(); err != nil {
 		return err
 	}
-	err := s.removeSnapshots(snapshotSuffix+vfs.TemporarySuffix, 0)
+	err := errors.Join(s.removeSnapshots(RegularSnapshot+vfs.TemporarySuffix, 0), s.removeSnapshots(RestartSnapshot+vfs.TemporarySuffix, 0))
 	if err == nil {
-		err = vfs.WriteAtomicallyInChunks(s.fileSystem, s.getHeightPath(snapshotDirectoryName, height, snapshotSuffix), func(writer io.Writer) error {
+		err = vfs.WriteAtomicallyInChunks(s.fileSystem, s.getSnapshotPath(kind, height), func(writer io.Writer) error {
 			_, err := snapshot.WriteTo(writer)
 			return err
 		}, afterChunk)
 	}
-	if err == nil {
-		err = s.removeSnapshots(snapshotSuffix, s.options.SnapshotCount)
+	if err == nil && kind == RestartSnapshot {
+		err = s.removeSnapshots(RestartSnapshot, 1)
+	} else if err == nil {
+		err = errors.Join(s.removeSnapshots(RegularSnapshot, s.options.SnapshotCount), s.removeSnapshots(RestartSnapshot, 0))
 	}
 	if err != nil {
 		return fmt.Errorf("save snapshot of height %d: %w", height, err)
@@ -104,10 +77,14 @@ func (s *Store) writeSnapshot(height types.Height, snapshot io.WriterTo, afterCh
 	return nil
 }
 
-func (s *Store) removeSnapshots(suffix string, keptCount int) error {
-	heights, err := s.listHeights(snapshotDirectoryName, suffix)
+func (s *Store) getSnapshotPath(kind SnapshotKind, height types.Height) string {
+	return s.getHeightPath(snapshotDirectoryName, height, string(kind))
+}
+
+func (s *Store) removeSnapshots(suffix SnapshotKind, keptCount int) error {
+	heights, err := s.listHeights(snapshotDirectoryName, string(suffix))
 	for _, height := range heights[:max(0, len(heights)-keptCount)] {
-		err = errors.Join(err, vfs.RemoveIfExists(s.fileSystem, s.getHeightPath(snapshotDirectoryName, height, suffix)))
+		err = errors.Join(err, vfs.RemoveIfExists(s.fileSystem, s.getSnapshotPath(suffix, height)))
 	}
 	if err == nil && len(heights) > keptCount {
 		err = s.fileSystem.SyncDirectory(filepath.Join(s.directory, snapshotDirectoryName))
@@ -115,22 +92,35 @@ func (s *Store) removeSnapshots(suffix string, keptCount int) error {
 	return err
 }
 
-// ListSnapshots returns the ascending heights of the stored snapshots.
+// ListSnapshots returns the ascending heights of the regular snapshots.
 func (s *Store) ListSnapshots() ([]types.Height, error) {
-	return s.listHeights(snapshotDirectoryName, snapshotSuffix)
+	return s.listHeights(snapshotDirectoryName, string(RegularSnapshot))
 }
 
-// OpenSnapshot opens the snapshot of height, or returns ErrNotFound. The reader stays valid when the
-// snapshot is removed. A snapshot has no checksum: the caller compares the state with a commit's context.
+// ListAllSnapshots returns the ascending heights of the snapshots of both kinds.
+func (s *Store) ListAllSnapshots() ([]types.Height, error) {
+	regularHeights, regularErr := s.ListSnapshots()
+	heights, err := s.listHeights(snapshotDirectoryName, string(RestartSnapshot))
+	heights = append(heights, regularHeights...)
+	slices.Sort(heights)
+	return heights, errors.Join(regularErr, err)
+}
+
+// OpenSnapshot opens the snapshot of height, of either kind, or returns ErrNotFound. The reader stays valid when
+// the snapshot is removed. A snapshot has no checksum: the caller compares the state with a commit's context.
 func (s *Store) OpenSnapshot(height types.Height) (*vfs.Reader, error) {
-	reader, err := vfs.OpenReader(s.fileSystem, s.getHeightPath(snapshotDirectoryName, height, snapshotSuffix))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("snapshot of height %d is %w", height, ErrNotFound)
+	for _, kind := range []SnapshotKind{RegularSnapshot, RestartSnapshot} {
+		if reader, err := vfs.OpenReader(s.fileSystem, s.getSnapshotPath(kind, height)); !errors.Is(err, fs.ErrNotExist) {
+			return reader, err
+		}
 	}
-	return reader, err
+	return nil, fmt.Errorf("snapshot of height %d is %w", height, ErrNotFound)
 }
 
-// RemoveSnapshot removes the snapshot of height, for example because it failed verification.
+// RemoveSnapshot removes the snapshot that OpenSnapshot opens for height, for example because it failed verification.
 func (s *Store) RemoveSnapshot(height types.Height) error {
-	return vfs.RemoveIfExists(s.fileSystem, s.getHeightPath(snapshotDirectoryName, height, snapshotSuffix))
+	if err := s.fileSystem.Remove(s.getSnapshotPath(RegularSnapshot, height)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return vfs.RemoveIfExists(s.fileSystem, s.getSnapshotPath(RestartSnapshot, height))
 }

@@ -32,8 +32,8 @@ var (
 	ErrConflict = errors.New("conflicts with the stored commit")
 	// ErrClosed is the error of a write after Close.
 	ErrClosed = errors.New("store is closed")
-	// ErrSnapshotCanceled means that a later snapshot or Close has canceled a SnapshotWriter.
-	ErrSnapshotCanceled = errors.New("canceled by a later snapshot or by closing the store")
+	// ErrSnapshotCanceled is the result of a SnapshotWriter that was canceled.
+	ErrSnapshotCanceled = errors.New("snapshot was canceled")
 )
 
 // Options configures a store. The zero value is valid.

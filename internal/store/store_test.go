@@ -184,7 +184,7 @@ func TestSnapshotWriterCompletesOrIsCanceled(t *testing.T) {
 		}
 	}
 	beginSnapshot := func(height types.Height) *SnapshotWriter {
-		writer := store.BeginSnapshot(height, bytes.NewReader(content))
+		writer := store.BeginSnapshot(RegularSnapshot, height, bytes.NewReader(content))
 		requireChunk(writer, true, nil)
 		return writer
 	}
@@ -211,6 +211,28 @@ func TestSnapshotWriterCompletesOrIsCanceled(t *testing.T) {
 			t.Errorf("snapshot %d has %d bytes that differ from the %d written, error %v", height, len(data), len(content), err)
 		}
 	}
+}
+
+func TestRestartSnapshotIsReplacedByAnyLaterOneAndEvictsNoRegularOne(t *testing.T) {
+	store := openStore(t, crashfs.New(), 0)
+	requireHeights := func(list func() ([]types.Height, error), expected ...types.Height) {
+		t.Helper()
+		if heights, err := list(); err != nil || !slices.Equal(heights, expected) {
+			t.Fatalf("the heights are %v with error %v, expected %v", heights, err, expected)
+		}
+	}
+	saveSnapshots := func(kind SnapshotKind, heights ...types.Height) {
+		for _, height := range heights {
+			_, err := store.BeginSnapshot(kind, height, strings.NewReader("a")).WriteChunk()
+			requireNoError(t, err)
+		}
+	}
+	saveSnapshots(RegularSnapshot, 1, 2)
+	saveSnapshots(RestartSnapshot, 3, 4)
+	requireHeights(store.ListSnapshots, 1, 2)
+	requireHeights(store.ListAllSnapshots, 1, 2, 4)
+	saveSnapshots(RegularSnapshot, 5)
+	requireHeights(store.ListAllSnapshots, 2, 5)
 }
 
 func TestEpochProofsAreOrderedAndRepairable(t *testing.T) {
