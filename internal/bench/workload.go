@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,6 +13,9 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tablefile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
+
+// shortRowBytes is below the mean length of a generated row; it estimates the row count from the file size.
+const shortRowBytes = 32
 
 // workload holds its rows without pointers, so that tens of millions of them cost the garbage
 // collector nothing during a run.
@@ -41,8 +45,15 @@ func loadWorkload(directory string, assets []types.Asset, referencePrefix string
 	if err != nil {
 		return nil, err
 	}
-	w := &workload{accounts: accounts}
+	transfersPath := filepath.Join(directory, TransfersFileName)
+	info, err := os.Stat(transfersPath)
+	if err != nil {
+		return nil, err
+	}
+	// Growing by append took two thirds of the time for 33 million rows. Unused capacity is never touched.
+	w := &workload{accounts: accounts, rows: make([]row, 0, info.Size()/shortRowBytes)}
 	var references strings.Builder
+	references.Grow(int(info.Size() / 2))
 	addRow := func(source tablefile.TransferRow) error {
 		assetIndex := slices.Index(w.assets, source.Asset)
 		if assetIndex < 0 {
@@ -62,7 +73,7 @@ func loadWorkload(directory string, assets []types.Asset, referencePrefix string
 		references.WriteString(reference)
 		return types.ValidateReference(reference)
 	}
-	_, err = tablefile.ReadFile(filepath.Join(directory, TransfersFileName), options,
+	_, err = tablefile.ReadFile(transfersPath, options,
 		func(input io.Reader, options tablefile.Options) (tablefile.Layout, error) {
 			return tablefile.ScanTransfers(input, options, addRow)
 		})
