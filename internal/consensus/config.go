@@ -58,7 +58,8 @@ type Config struct {
 type Timing struct {
 	// CollectorCount is the number of validators to which a vote is sent first.
 	CollectorCount int
-	// ProposalTimeout is how long after a block is due round 0 waits for its proposal.
+	// ProposalTimeout is how long after a block is due round 0 waits for its proposal. It also bounds the wait
+	// for the answer to a proposerProbe.
 	ProposalTimeout time.Duration
 	// DecisionTimeout is how long after its proposal round 0 waits for a commit.
 	DecisionTimeout time.Duration
