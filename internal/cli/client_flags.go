@@ -18,6 +18,8 @@ type clientFlags struct {
 	devnetDirectory string
 	configPath      string
 	timeout         time.Duration
+	// maxPending is client.Options.MaxPending. It has no flag.
+	maxPending int
 }
 
 // addClientFlags defines --config, --devnet and --timeout. A defaultTimeout of 0 selects the SDK's.
@@ -47,6 +49,6 @@ func (f *clientFlags) openClient() (*client.Client, client.Config, error) {
 	if err != nil {
 		return nil, clientConfig, err
 	}
-	c, err := client.New(clientConfig, client.Options{Timeout: f.timeout})
+	c, err := client.New(clientConfig, client.Options{Timeout: f.timeout, MaxPending: f.maxPending})
 	return c, clientConfig, newUsageError(err)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,6 +22,8 @@ const (
 	contactTimeout = 15 * time.Second
 	// dryRunTimeout is the same for a dry run, which also works without a node.
 	dryRunTimeout = 2 * time.Second
+	// submitGCPercent replaces Go's 100, which doubles the memory of the rows; journal/memory.md has the measurements.
+	submitGCPercent = 50
 )
 
 func newTransferCommand() *cobra.Command {
@@ -57,6 +60,7 @@ Exit status 2: the file or the arguments were refused, and nothing was sent.`,
 		RunE:              func(_ *cobra.Command, arguments []string) error { return s.submitFile(arguments[0]) },
 	}
 	s.clientFlags = addClientFlags(s.command, 0)
+	s.clientFlags.maxPending = payment.MaxPendingRows
 	addFileFlag(s.command, &s.resultsPath, "out", "csv", "write each row's result to this `CSV`")
 	addDirectoryFlag(s.command, &s.receiptsDirectory, "receipts", "write each row's receipt to this `DIR`")
 	s.command.Flags().BoolVar(&s.isDryRun, "dry-run", false, "show how the file is read and its totals, and send nothing")
@@ -65,6 +69,9 @@ Exit status 2: the file or the arguments were refused, and nothing was sent.`,
 }
 
 func (s *transferSubmission) submitFile(path string) error {
+	if os.Getenv("GOGC") == "" {
+		defer debug.SetGCPercent(debug.SetGCPercent(submitGCPercent))
+	}
 	c, clientConfig, err := s.clientFlags.openClient()
 	if err != nil {
 		return err
@@ -123,15 +130,10 @@ func (s *transferSubmission) settleFile(c *client.Client, file *payment.File) er
 	if err != nil {
 		return newUsageError(err)
 	}
-	settlement, rowCount := &payment.Settlement{File: file}, len(file.Rows)
+	settlement, rowCount := &payment.Settlement{File: file, ReceiptsDirectory: s.receiptsDirectory}, len(file.Rows)
 	stopProgress := trackProgress(s.command.ErrOrStderr(), "Answered", rowCount, settlement.ResultCount.Load)
-	settlement.Run(s.command.Context(), c)
+	err = settlement.Run(s.command.Context(), c)
 	stopProgress()
-	if s.receiptsDirectory != "" {
-		stopProgress = trackProgress(s.command.ErrOrStderr(), "Receipts", rowCount, settlement.ReceiptCount.Load)
-		err = settlement.WriteReceipts(s.receiptsDirectory)
-		stopProgress()
-	}
 	if resultsFile != nil {
 		err = errors.Join(err, settlement.WriteResults(resultsFile), resultsFile.Close())
 	}

@@ -77,19 +77,21 @@ func (f *File) writeTotals(table io.Writer, getLabel func(index int) string) {
 func (s *Settlement) WriteSummary(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "STATUS\tASSET\tROWS\tTOTAL")
-	s.File.writeTotals(table, func(index int) string { return s.Results[index].Status + "\t" + s.File.Rows[index].Asset.GetCode() })
+	s.File.writeTotals(table, func(index int) string {
+		return s.results[index].getStatus() + "\t" + s.File.Rows[index].Asset.GetCode()
+	})
 	repeatCount, unsettledCount := 0, 0
-	for index := range s.Results {
-		result := &s.Results[index]
-		if result.IsRepeat {
+	for index := range s.results {
+		result := &s.results[index]
+		if result.isRepeat {
 			repeatCount++
 		}
-		if result.Status == client.StatusSettled {
+		if result.getStatus() == client.StatusSettled {
 			continue
 		}
 		if unsettledCount++; unsettledCount <= maxListedRows {
 			row := &s.File.Rows[index]
-			fmt.Fprintln(table, strings.TrimSuffix(fmt.Sprintf("line %d (%s): %s: %s", row.Line, row.Reference, result.Status, getDetail(result)), ": "))
+			fmt.Fprintln(table, strings.TrimSuffix(fmt.Sprintf("line %d (%s): %s: %s", row.Line, row.Reference, result.getStatus(), result.getDetail()), ": "))
 		}
 	}
 	if unsettledCount > maxListedRows {
@@ -97,7 +99,7 @@ func (s *Settlement) WriteSummary(output io.Writer) error {
 	}
 	if repeatCount > 0 {
 		fmt.Fprintf(table, "%d of %d rows were executed by an earlier submission. They show that outcome, and nothing was paid again.\n",
-			repeatCount, len(s.Results))
+			repeatCount, len(s.results))
 	}
 	return table.Flush()
 }
@@ -105,22 +107,18 @@ func (s *Settlement) WriteSummary(output io.Writer) error {
 // WriteResults writes one CSV row for each row of the file.
 func (s *Settlement) WriteResults(output io.Writer) error {
 	writer := tablefile.NewWriter(output, "row", "status", "height", "index", "latency_ms", "line", "reference", "repeat", "receipt", "detail")
-	for index := range s.Results {
-		result, row := &s.Results[index], &s.File.Rows[index]
-		var height, position, latency string
-		if result.HasReceipt() {
-			height, position = strconv.FormatUint(uint64(result.Height), 10), strconv.FormatUint(uint64(result.Index), 10)
-			latency = strconv.FormatInt(s.latencies[index].Milliseconds(), 10)
+	for index := range s.results {
+		result, row := &s.results[index], &s.File.Rows[index]
+		var height, position, latency, receiptPath string
+		if result.position.Height != 0 {
+			height, position = strconv.FormatUint(uint64(result.position.Height), 10), strconv.FormatUint(uint64(result.position.Index), 10)
+			latency = strconv.FormatUint(uint64(result.latencyMilliseconds), 10)
+			if s.ReceiptsDirectory != "" {
+				receiptPath = getReceiptPath(s.ReceiptsDirectory, result.position)
+			}
 		}
-		writer.WriteRow(strconv.Itoa(index+1), result.Status, height, position, latency, strconv.Itoa(row.Line), row.Reference,
-			strconv.FormatBool(result.IsRepeat), s.GetReceiptPath(index), getDetail(result))
+		writer.WriteRow(strconv.Itoa(index+1), result.getStatus(), height, position, latency, strconv.Itoa(row.Line), row.Reference,
+			strconv.FormatBool(result.isRepeat), receiptPath, result.getDetail())
 	}
 	return writer.Flush()
-}
-
-func getDetail(result *client.Result) string {
-	if result.Err == nil {
-		return ""
-	}
-	return result.Err.Error()
 }

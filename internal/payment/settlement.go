@@ -3,48 +3,78 @@ package payment
 import (
 	"context"
 	"fmt"
-	"os"
-	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
+	"unique"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
+
+// MaxPendingRows bounds the rows that wait for their result or for their receipt file. Each takes up to
+// 1 kB. It is the client.Options.MaxPending for a Settlement; journal/memory.md has the measurements.
+const MaxPendingRows = 1 << 18
 
 // Settlement is one submission of a file.
 type Settlement struct {
 	File *File
-	// Results has one entry for each row once Run has returned.
-	Results []client.Result
-	// ResultCount and ReceiptCount count the rows that Run and WriteReceipts have finished.
-	ResultCount, ReceiptCount atomic.Int64
+	// ReceiptsDirectory, if set, is an existing directory that gets one file for each receipt.
+	ReceiptsDirectory string
+	// ResultCount counts the rows that have their result.
+	ResultCount atomic.Int64
 
-	latencies         []time.Duration
-	receiptsDirectory string
+	results []rowResult
+}
+
+// rowResult is what the reports need of a client.Result, whose proof is up to 25 times as large.
+type rowResult struct {
+	text unique.Handle[resultText]
+	// position is zero without a receipt.
+	position            types.Position
+	latencyMilliseconds uint32
+	isRepeat            bool
+}
+
+type resultText struct{ status, detail string }
+
+func newRowResult(result *client.Result, latency time.Duration) rowResult {
+	text := resultText{status: result.Status}
+	if result.Err != nil {
+		text.detail = result.Err.Error()
+	}
+	return rowResult{text: unique.Make(text), position: getPosition(result), latencyMilliseconds: uint32(latency.Milliseconds()), isRepeat: result.IsRepeat}
+}
+
+func (r *rowResult) getStatus() string { return r.text.Value().status }
+
+func (r *rowResult) getDetail() string { return r.text.Value().detail }
+
+func getPosition(result *client.Result) types.Position {
+	return types.Position{Height: result.Height, Index: result.Index}
 }
 
 // Run submits every row and waits for all results. If ctx ends first it closes c, and the rows that were
-// under way are unknown.
-func (s *Settlement) Run(ctx context.Context, c *client.Client) {
+// under way are unknown. An error means that receipt files are missing; every row has its result even then.
+func (s *Settlement) Run(ctx context.Context, c *client.Client) error {
 	rows := s.File.Rows
-	s.Results, s.latencies = make([]client.Result, len(rows)), make([]time.Duration, len(rows))
+	s.results = make([]rowResult, len(rows))
 	defer context.AfterFunc(ctx, func() { _ = c.Close() })() // The caller's own Close reports a fork.
+	receipts := startReceiptWriter(s.ReceiptsDirectory, min(len(rows), MaxPendingRows))
 	var pending sync.WaitGroup
 	var group []client.Transfer
 	for index := range rows {
+		receipts.reserveSlot()
 		group = append(group, client.Transfer{Firm: s.File.getSigner(rows[index].Debit), Transfer: rows[index].Transfer})
 		if index+1 < len(rows) && rows[index+1].ContinuesGroup {
 			continue
 		}
 		first, startTime := index+1-len(group), time.Now()
 		recordResults := func(results []client.Result) {
-			for offset, result := range results {
-				s.Results[first+offset], s.latencies[first+offset] = result, time.Since(startTime)
+			for offset := range results {
+				s.results[first+offset] = newRowResult(&results[offset], time.Since(startTime))
+				receipts.enqueueResult(results[offset])
 			}
 			s.ResultCount.Add(int64(len(results)))
 			pending.Done()
@@ -57,52 +87,13 @@ func (s *Settlement) Run(ctx context.Context, c *client.Client) {
 		group = group[:0]
 	}
 	pending.Wait()
-}
-
-// WriteReceipts writes each receipt to directory as HEIGHT-INDEX.json, so that the receipts of different
-// files never replace each other.
-func (s *Settlement) WriteReceipts(directory string) error {
-	s.receiptsDirectory = directory
-	var workers errgroup.Group
-	workerCount := min(runtime.GOMAXPROCS(0), 8)
-	for worker := range workerCount {
-		workers.Go(func() error {
-			for index := worker; index < len(s.Results); index += workerCount {
-				if err := s.writeReceipt(index); err != nil {
-					return err
-				}
-				s.ReceiptCount.Add(1)
-			}
-			return nil
-		})
-	}
-	return workers.Wait()
-}
-
-func (s *Settlement) writeReceipt(index int) error {
-	if !s.Results[index].HasReceipt() {
-		return nil
-	}
-	receipt, err := s.Results[index].BuildReceiptFile()
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(s.GetReceiptPath(index), receipt, 0o600)
-}
-
-// GetReceiptPath returns the file that WriteReceipts wrote for a row, or "".
-func (s *Settlement) GetReceiptPath(index int) string {
-	result := &s.Results[index]
-	if s.receiptsDirectory == "" || !result.HasReceipt() {
-		return ""
-	}
-	return filepath.Join(s.receiptsDirectory, fmt.Sprintf("%d-%d.json", result.Height, result.Index))
+	return receipts.waitForFiles()
 }
 
 // CountStatus returns the number of rows with status.
 func (s *Settlement) CountStatus(status string) (rowCount int) {
-	for index := range s.Results {
-		if s.Results[index].Status == status {
+	for index := range s.results {
+		if s.results[index].getStatus() == status {
 			rowCount++
 		}
 	}

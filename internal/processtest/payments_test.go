@@ -99,6 +99,11 @@ func TestSubmitRefusesOrReportsEveryRow(t *testing.T) {
 	if rows[0]["reference"] != "'=1+1" {
 		t.Errorf("the exported reference %q can run as a formula", rows[0]["reference"])
 	}
+	// A receipt file that cannot be written is reported, and every row still gets its result.
+	requireNoError(t, os.Remove(rows[0]["receipt"]))
+	requireNoError(t, os.Mkdir(rows[0]["receipt"], 0o700))
+	output := submit(1, "101,201,1,USD,=1+1,\n301,201,1,USD,=1+1,\n", "--receipts", receipts)
+	expectText(t, output.Stderr+output.Stdout, "is a directory", "Run the same command again", "2 of 2 rows were executed")
 	expectText(t, submit(1, "101,201,2,USD,=1+1,\n").Stdout, "refused", "different amount")
 	expectBalance(t, cluster.Directory, "201", "1000002.00")
 	expectText(t, devnettest.Run(t, 1, "account", "get", "999", "--devnet", cluster.Directory).Stderr, "does not exist")

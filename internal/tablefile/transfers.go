@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -95,10 +96,13 @@ func ScanTransfers(input io.Reader, options Options, handleRow func(TransferRow)
 // ReadPayments reads a whole payment file. Beyond ScanTransfers, it refuses a group whose rows are not
 // adjacent, because sorting a file would otherwise remove atomicity silently.
 func ReadPayments(input io.Reader, options Options) ([]TransferRow, Layout, error) {
-	var rows []TransferRow
+	// One growing slice would allocate five times its final size.
+	const chunkRowCount = 1024
+	var chunks [][]TransferRow
+	rowCount := 0
 	groupLines := map[string]int{}
 	layout, err := ScanTransfers(input, options, func(row TransferRow) error {
-		if len(rows) == MaxPaymentRowCount {
+		if rowCount == MaxPaymentRowCount {
 			return fmt.Errorf("the file has more than %d rows; split it", MaxPaymentRowCount)
 		}
 		if row.Group != "" && !row.ContinuesGroup {
@@ -107,10 +111,14 @@ func ReadPayments(input io.Reader, options Options) ([]TransferRow, Layout, erro
 			}
 			groupLines[row.Group] = row.Line
 		}
-		rows = append(rows, row)
+		if rowCount%chunkRowCount == 0 {
+			chunks = append(chunks, make([]TransferRow, 0, chunkRowCount))
+		}
+		chunks[len(chunks)-1] = append(chunks[len(chunks)-1], row)
+		rowCount++
 		return nil
 	})
-	return rows, layout, err
+	return slices.Concat(chunks...), layout, err
 }
 
 // CheckRepeatedReferences refuses rows that one firm would sign with the same reference.
