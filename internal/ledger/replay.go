@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -18,11 +19,13 @@ type Replay struct {
 	ids     []types.AccountID
 	amounts []types.Amount
 	indexes []int32
+	// changedAccounts has a bit for each record index, which is set if the replay has written that record.
+	changedAccounts []uint64
 }
 
 // BeginReplay starts a replay that must end at lastHeight. After any error of it, the ledger is unusable.
 func (l *Ledger) BeginReplay(lastHeight types.Height) *Replay {
-	return &Replay{ledger: l, lastHeight: lastHeight}
+	return &Replay{ledger: l, lastHeight: lastHeight, changedAccounts: make([]uint64, len(l.accounts.records)/64+1)}
 }
 
 // ApplyResults applies the results of the block that execution was begun for, and returns the
@@ -105,6 +108,7 @@ func (r *Replay) addAmounts() error {
 			return fmt.Errorf("a settled transfer names the unknown account %d", r.ids[offset])
 		}
 		table.records[index].balance += r.amounts[offset]
+		r.markChanged(uint32(index))
 	}
 	r.ids, r.amounts = r.ids[:0], r.amounts[:0]
 	return nil
@@ -119,11 +123,35 @@ func (r *Replay) repeatAction(execution *Execution, batch *types.Batch, outcomeI
 	if refusal := execution.newActionExecution(batch, outcomeIndex).executePayload(batch.Action); refusal != nil {
 		return fmt.Errorf("the settled action at index %d is refused: %s", outcomeIndex, refusal.Reason)
 	}
-	r.ledger.applyAccounts(execution.accounts.sortChanges(&execution.buffers), execution.accounts.accountCount)
+	changes := execution.accounts.sortChanges(&execution.buffers)
+	r.ledger.applyAccounts(changes, execution.accounts.accountCount)
+	r.changedAccounts = resizeArray(r.changedAccounts, execution.accounts.accountCount/64+1)
+	for index := range changes {
+		r.markChanged(changes[index].index)
+	}
 	return nil
 }
 
-// Finish rebuilds the account tree and the window's table.
+func (r *Replay) markChanged(index uint32) { r.changedAccounts[index/64] |= 1 << (index % 64) }
+
+// updateTree hashes the nodes above the changed records, as a series of updates of bounded size.
+func (r *Replay) updateTree() {
+	tree, records := &r.ledger.tree, r.ledger.accounts.records
+	var changes []changedAccount
+	for wordIndex, word := range r.changedAccounts {
+		for ; word != 0; word &= word - 1 {
+			index := 64*wordIndex + bits.TrailingZeros64(word)
+			changes = append(changes, changedAccount{records[index], uint32(index)})
+		}
+		if len(changes) >= maxTreeWorkers*minWorkerChanges || (len(changes) > 0 && wordIndex == len(r.changedAccounts)-1) {
+			tree.resizeLevels(len(records))
+			tree.applyUpdate(tree.computeUpdate(changes, len(records), r.ledger.directory.Assets))
+			changes = changes[:0]
+		}
+	}
+}
+
+// Finish updates the account tree and builds the window's table.
 func (r *Replay) Finish() error {
 	l := r.ledger
 	for _, block := range l.window.heights {
@@ -131,7 +159,7 @@ func (r *Replay) Finish() error {
 			return fmt.Errorf("the keys of height %d were not loaded, and have not expired at height %d", block.height, r.lastHeight)
 		}
 	}
-	l.tree.buildLevels(l.directory.Assets)
+	r.updateTree()
 	initializeWindow(&l.window, l.window.heights, len(l.accounts.records))
 	return nil
 }
