@@ -110,6 +110,7 @@ func (w *chunkWriter) Write(data []byte) (writtenCount int, err error) {
 		writtenCount, w.offset = writtenCount+count, w.offset+int64(count)
 		if err == nil && w.offset%ChunkBytes == 0 {
 			if err = w.file.Sync(); err == nil {
+				evictFromPageCache(w.file, w.offset-ChunkBytes, ChunkBytes)
 				err = w.afterChunk()
 			}
 		}
