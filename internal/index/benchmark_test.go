@@ -21,8 +21,9 @@ import (
 
 var (
 	referenceCount = flag.Int("references", 1_000_000, "number of references that BenchmarkReferences indexes")
-	cacheBytes     = flag.Int64("cache-bytes", 0, "Config.CacheBytes of BenchmarkReferences")
-	indexDirectory = flag.String("directory", "", "new directory in which BenchmarkReferences keeps its index")
+	cacheBytes     = flag.Int64("cache-bytes", 0, "Config.CacheBytes of BenchmarkReferences and BenchmarkLargestFirm")
+	indexDirectory = flag.String("directory", "", "directory in which BenchmarkReferences creates its index, and BenchmarkLargestFirm continues it")
+	secondCount    = flag.Int("seconds", 10, "duration of BenchmarkLargestFirm")
 )
 
 func getProcessUsage(b *testing.B) (cpuTime time.Duration, maxRSS int64) {
@@ -31,10 +32,22 @@ func getProcessUsage(b *testing.B) (cpuTime time.Duration, maxRSS int64) {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), usage.Maxrss
 }
 
+func drawHexReference(drawNumber func() uint64) string {
+	var data [16]byte
+	binary.BigEndian.PutUint64(data[:], drawNumber())
+	binary.BigEndian.PutUint64(data[8:], drawNumber())
+	return hex.EncodeToString(data[:])
+}
+
+func (f *fixture) applyBenchmarkFlags() {
+	f.config.CacheBytes, f.config.Directory = *cacheBytes, cmp.Or(*indexDirectory, f.config.Directory)
+	f.config.Genesis.Parameters.ReferenceWindow = types.NewDefaultParameters().ReferenceWindow
+}
+
 // BenchmarkReferences indexes heights of 35,000 references of 32 bytes, as the largest firm sends them at 150,000
 // transfers a second. It prints the costs at 1, 20 and 100 million references and at the end. The CPU of an insert is the mean
 // since the start, with flushes, compactions and making the reference. Unused references are looked up between the
-// heights of the last fifth before each size. Run it with -benchtime 1x.
+// heights of the last fifth before each size. Compactions are not paced. Run it with -benchtime 1x.
 func BenchmarkReferences(b *testing.B) {
 	const referencesPerHeight, missesPerHeight = 35_000, 1000
 	var counter uint64
@@ -42,18 +55,11 @@ func BenchmarkReferences(b *testing.B) {
 		"random":     rand.New(rand.NewPCG(1, 1)).Uint64,
 		"sequential": func() uint64 { counter++; return counter },
 	} {
-		drawReference := func() string {
-			var data [16]byte
-			binary.BigEndian.PutUint64(data[:], drawNumber())
-			binary.BigEndian.PutUint64(data[8:], drawNumber())
-			return hex.EncodeToString(data[:])
-		}
+		drawReference := func() string { return drawHexReference(drawNumber) }
 		b.Run(name, func(b *testing.B) {
 			f := newFixture(b, Scope{AllFirms: true})
-			f.reopenIndex(func() {
-				f.config.CacheBytes, f.config.Genesis.Parameters.ReferenceWindow = *cacheBytes, 120
-				f.config.Directory = cmp.Or(*indexDirectory, f.config.Directory)
-			})
+			f.config.sleep = func(time.Duration) {}
+			f.reopenIndex(f.applyBenchmarkFlags)
 			var insertCPU time.Duration
 			indexedCount := 0
 			for _, size := range slices.Compact([]int{min(1e6, *referenceCount), min(20e6, *referenceCount), min(100e6, *referenceCount), *referenceCount}) {
@@ -123,35 +129,49 @@ func waitUntilIdle(x *Index) {
 	}
 }
 
-// BenchmarkLargestFirm indexes 35,000 random references of 16 bytes a height, as the largest firm sends them at
-// 150,000 transfers a second. One of its index nodes also answers the checks. Run it with -benchtime 1x.
+// BenchmarkLargestFirm runs in real time, open loop. Each second it indexes 35,000 random references of 32 bytes, and looks
+// up as many unused ones in calls of 50. A latency starts at the call's scheduled time. Run it with -benchtime 1x.
 func BenchmarkLargestFirm(b *testing.B) {
-	const referencesPerHeight, callSize = 35_000, 500
-	drawReference := func() string { return strconv.FormatUint(rand.Uint64(), 16) }
-	for name, callCount := range map[string]int{"inserts": 0, "checks": referencesPerHeight / callSize} {
-		b.Run(name, func(b *testing.B) {
-			f := newFixture(b, Scope{AllFirms: true})
-			f.reopenIndex(func() { f.config.CacheBytes, f.config.Genesis.Parameters.ReferenceWindow = *cacheBytes, 120 })
-			references := make([]string, callSize)
-			startCPU, _ := getProcessUsage(b)
-			for height := range *referenceCount / referencesPerHeight {
-				for range callCount {
-					for index := range references {
-						references[index] = drawReference()
-					}
-					_, _, err := f.index.FindReferences(b.Context(), 0, references)
-					requireNoError(b, err)
-				}
-				requireNoError(b, addDrawnHeight(b.Context(), f.index, types.Height(height+1), referencesPerHeight, drawReference))
-				waitUntilIdle(f.index)
+	const referencesPerSecond, callSize, callsPerTick = 35_000, 50, 7
+	const ticksPerSecond = referencesPerSecond / callSize / callsPerTick
+	drawReference := func() string { return drawHexReference(rand.Uint64) }
+	f := newFixture(b, Scope{AllFirms: true})
+	f.reopenIndex(f.applyBenchmarkFlags)
+	var latencies, cpuTimes []time.Duration
+	var caller sync.WaitGroup
+	start := time.Now()
+	caller.Go(func() {
+		references := make([]string, callSize)
+		for call := range *secondCount * ticksPerSecond * callsPerTick {
+			for index := range references {
+				references[index] = drawReference()
 			}
-			endCPU, maxRSS := getProcessUsage(b)
-			total := f.index.database.Metrics().Total()
-			b.ReportMetric(float64(endCPU-startCPU)/float64(*referenceCount), "cpu-ns/reference")
-			b.ReportMetric(float64(total.TableBytesFlushed+total.TableBytesCompacted)/float64(*referenceCount), "written-B/reference")
-			b.ReportMetric(float64(maxRSS)/1024, "max-RSS-MB")
-		})
+			scheduledTime := start.Add(time.Duration(call/callsPerTick) * time.Second / ticksPerSecond)
+			time.Sleep(time.Until(scheduledTime))
+			if _, _, err := f.index.FindReferences(b.Context(), 0, references); err != nil {
+				b.Error(err)
+			}
+			latencies = append(latencies, time.Since(scheduledTime))
+		}
+	})
+	for second := range *secondCount {
+		cpuTimes = append(cpuTimes, measureCPU(b, func() {
+			requireNoError(b, addDrawnHeight(b.Context(), f.index, f.index.GetCoverage().Last+1, referencesPerSecond, drawReference))
+			time.Sleep(time.Until(start.Add(time.Duration(second+1) * time.Second)))
+		}))
 	}
+	caller.Wait()
+	slices.Sort(latencies)
+	var totalCPU time.Duration
+	for _, cpuTime := range cpuTimes {
+		totalCPU += cpuTime
+	}
+	_, maxRSS := getProcessUsage(b)
+	b.ReportMetric(totalCPU.Seconds()/float64(*secondCount), "cores")
+	b.ReportMetric(slices.Max(cpuTimes).Seconds(), "cores/worst-second")
+	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, "p50-ms")
+	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "p99-ms")
+	b.ReportMetric(float64(maxRSS)/1024, "max-RSS-MB")
 }
 
 // BenchmarkOverload keeps 400 callers looking up 5,000 unused references each, while 10 million references

@@ -40,6 +40,7 @@ const (
 	// memtableBytes applies with entries. Otherwise the memtables hold only the coverage.
 	memtableBytes         = 16 << 20
 	coverageMemtableBytes = 256 << 10
+	l0CompactionThreshold = 16
 	// DefaultCacheBytes holds the filters of maxSublevels ingested tables, and the top index blocks of the others.
 	DefaultCacheBytes = 32 << 20
 	// The worker waits beyond maxMemtableBytes or at maxSublevels sublevels of L0, and checks again after writeStallDelay.
@@ -69,7 +70,7 @@ func (x *Index) newDatabaseOptions(monitor *databaseMonitor, filters *filterFile
 		FormatMajorVersion: pebble.FormatVirtualSSTables,
 		// Pebble subtracts its memtables from the cache: one mutable, one flushing and one that iterators hold.
 		CacheSize: x.config.CacheBytes + 3*memtableSize, MemTableSize: uint64(memtableSize),
-		L0CompactionThreshold: 16, LBaseMaxBytes: 256 << 20,
+		L0CompactionThreshold: l0CompactionThreshold, LBaseMaxBytes: 256 << 20,
 		// A lookup pays for each table that it enters, and far more for one that is not open.
 		TargetFileSizes: [...]int64{16 << 20, 64 << 20, 128 << 20, 128 << 20, 128 << 20, 128 << 20, 128 << 20},
 		// waitForWriteCapacity replaces Pebble's write stalls, which no error or cancellation ends.
@@ -140,7 +141,7 @@ func (x *Index) openDatabase() error {
 		return err
 	}
 	monitor := newDatabaseMonitor(x.config.Logger)
-	fileSystem := errorfs.Wrap(cmp.Or(x.config.fileSystem, pebblevfs.Default), errorfs.InjectorFunc(monitor.checkOperation))
+	fileSystem := errorfs.Wrap(x.fileSystem, errorfs.InjectorFunc(monitor.checkOperation))
 	filters := newFilterFiles(x.getDatabasePath(), fileSystem, monitor)
 	options := x.newDatabaseOptions(monitor, filters)
 	database, err := pebble.Open(x.getDatabasePath(), options)
@@ -164,6 +165,9 @@ func (x *Index) repairDatabase() (isReplaced bool, err error) {
 	case x.isCorrupt.Load():
 		return true, x.recreateDatabase(errors.New("the database is damaged"))
 	case x.database == nil:
+		if err := x.probeDiskSpace(); isResourceExhausted(err) {
+			return false, err
+		}
 		return true, x.openOrRecreateDatabase()
 	case x.monitor.getFailure() != nil:
 		_ = x.closeDatabase() // Its unflushed heights are indexed again.
@@ -173,10 +177,24 @@ func (x *Index) repairDatabase() (isReplaced bool, err error) {
 	}
 }
 
+// probeDiskSpace writes and deletes a small file. A pebble.Open that fails on a write leaks a goroutine
+// with a ticker, so it must not be retried at every commit while the disk is full.
+func (x *Index) probeDiskSpace() error {
+	const probeBytes = 64 << 10
+	path := filepath.Join(x.config.Directory, "probe")
+	file, err := x.fileSystem.Create(path, pebblevfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(make([]byte, probeBytes))
+	return errors.Join(err, file.Close(), x.fileSystem.Remove(path))
+}
+
 // waitForWriteCapacity waits until flushes and compactions have caught up, or returns why they will not.
 func (x *Index) waitForWriteCapacity(ctx context.Context) error {
 	for {
 		metrics := x.database.Metrics()
+		x.fileSystem.sublevelCount.Store(metrics.Levels[0].Sublevels)
 		if metrics.MemTable.Size <= maxMemtableBytes && metrics.Levels[0].Sublevels < maxSublevels {
 			return nil
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -162,4 +163,23 @@ func TestCloseAbortsACompaction(t *testing.T) {
 		t.Fatalf("the compaction returned %v, expected %v", err, errWritesStopped)
 	}
 	requireNoError(t, checkNumberedHeights(f.index, 1, 2, 1000))
+}
+
+func TestRetriesOnAFullDiskLeakNoGoroutines(t *testing.T) {
+	const retryCount = 40
+	f, disk := newFixture(t, Scope{AllFirms: true}), new(fullDisk)
+	f.reopenIndex(func() {
+		f.config.fileSystem = errorfs.Wrap(pebblevfs.Default, errorfs.InjectorFunc(disk.checkOperation))
+	})
+	requireNoError(t, f.index.Close())
+	disk.isFull.Store(true)
+	goroutineCount := runtime.NumGoroutine()
+	for range retryCount {
+		if _, err := f.index.repairDatabase(); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("repairDatabase returned %v, expected ENOSPC", err)
+		}
+	}
+	if leakedCount := runtime.NumGoroutine() - goroutineCount; leakedCount > retryCount/2 {
+		t.Fatalf("%d retries left %d goroutines", retryCount, leakedCount)
+	}
 }

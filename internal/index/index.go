@@ -53,15 +53,18 @@ type Config struct {
 	Logger *slog.Logger
 	// fileSystem, if set, replaces that of the operating system in tests.
 	fileSystem pebblevfs.FS
+	// sleep, if set, replaces time.Sleep for the pacing of compactions in tests.
+	sleep func(time.Duration)
 }
 
 // Index is an open index. It is safe for concurrent use.
 type Index struct {
 	config Config
 	// firms does not change after Open.
-	firms   *firmSet
-	lock    io.Closer
-	commits chan *chain.Result
+	firms      *firmSet
+	lock       io.Closer
+	fileSystem *pacedFileSystem
+	commits    chan *chain.Result
 
 	stopWorker context.CancelFunc
 	workerDone chan struct{}
@@ -90,8 +93,12 @@ func Open(config Config) (*Index, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
+	if config.sleep == nil {
+		config.sleep = time.Sleep
+	}
 	x := &Index{
-		config: config, lookupSlots: make(chan struct{}, maxConcurrentLookups),
+		fileSystem: &pacedFileSystem{FS: cmp.Or(config.fileSystem, pebblevfs.Default), sleep: config.sleep},
+		config:     config, lookupSlots: make(chan struct{}, maxConcurrentLookups),
 		commits: make(chan *chain.Result, commitQueueLength), workerDone: make(chan struct{}), coverageChanged: make(chan struct{}),
 	}
 	if err := x.lockAndOpenDatabase(); err != nil {

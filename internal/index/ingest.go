@@ -17,7 +17,7 @@ import (
 const ingestFileName = "references.ingest"
 
 // sentinelKey is above every reference key, because a reference is UTF-8. It ends each ingested table, so that the tables
-// overlap and are compacted. Otherwise ascending references would leave one small file for each flush interval forever.
+// overlap and are compacted. Otherwise ascending references could leave one small file for each flush interval.
 var sentinelKey = []byte{referenceTable, 0xff, 0xff, 0xff}
 
 // saveProgress moves the buffered references into the database, and starts to flush the coverage. The references are

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -92,12 +93,16 @@ func TestLowestPositionWinsBetweenTheBufferAndTheDatabase(t *testing.T) {
 }
 
 func TestSmallTablesOfAscendingReferencesAreCompacted(t *testing.T) {
-	const saveCount = 24
+	const ingestCount = minFlushIntervalHeights - 1 // A flushed coverage would overlap the tables too.
 	f := newFixture(t, Scope{AllFirms: true})
-	f.addNumberedHeights(saveCount*minFlushIntervalHeights, 1)
-	waitUntilIdle(f.index)
-	if tableCount := f.index.database.Metrics().Total().TablesCount; tableCount >= saveCount {
-		t.Fatalf("%d tables remain after %d saves, expected fewer", tableCount, saveCount)
+	for range ingestCount {
+		f.addNumberedHeights(1, 1)
+		requireNoError(t, f.index.ingestReferences())
+	}
+	for deadline := time.Now().Add(30 * time.Second); f.index.database.Metrics().Total().TablesCount >= ingestCount; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("all %d ingested tables remain, expected a compaction", ingestCount)
+		}
 	}
 }
 
