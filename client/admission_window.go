@@ -16,7 +16,7 @@ const (
 )
 
 // admissionWindow keeps a backlog in the client, unchecked and unsigned, where it costs no work and cannot expire.
-// It counts the rows that have started and that no entry node has admitted, and those that blocks omit. A round starts
+// It counts the rows that have started and that no entry node has admitted, and those with late receipts. A round starts
 // while they are fewer than minWindowRows plus the rows admitted in about the last targetAdmissionTime, so the window
 // doubles with each round trip until the nodes are saturated. See journal/saturation-scheduling.md.
 type admissionWindow struct {

@@ -43,9 +43,9 @@ type delivery struct {
 	// stallCount makes each further attempt wait longer for an answer, so that resends do not feed an overload.
 	// overdueCount of the stalls were blocks without the batches, and do the same for the wait in blocks.
 	stallCount, overdueCount int
-	// wasOverdue says that blocks have omitted the batches of an attempt, whether or not they were sent again.
-	wasOverdue bool
-	lastErr    error
+	// wasLate says that an attempt was overdue or older than getReceiptTimeout, whether or not it was abandoned.
+	wasLate bool
+	lastErr error
 	// rechecks collects entries for another reference check.
 	rechecks []*entry
 }
@@ -96,11 +96,11 @@ func (d *delivery) collectDueBatches() (due []*outgoingBatch) {
 	return due
 }
 
-// updateWindow counts the batches that no node has admitted, or that blocks omit, in the admission window.
+// updateWindow counts the batches that no node has admitted, or whose receipts are late, in the admission window.
 // A permanent refusal is no sign of overload, and its retries last for a reference window.
 func (d *delivery) updateWindow() {
 	for _, batch := range d.batches {
-		occupiesWindow := batch.refusal == nil && (d.wasOverdue || batch.attempt == nil || !batch.attempt.hasAnswered)
+		occupiesWindow := batch.refusal == nil && (d.wasLate || batch.attempt == nil || !batch.attempt.hasAnswered)
 		if !batch.isDone && batch.entries[0].occupiesWindow != occupiesWindow {
 			d.setWindowOccupancy(batch.entries, occupiesWindow)
 		}
@@ -167,7 +167,7 @@ func (d *delivery) recordFirstAnswer(a *attempt) {
 	d.pool.recordResponseTime(time.Since(a.startTime))
 	admittedRowCount := 0
 	for _, batch := range a.batches {
-		if batch.attempt == a && !d.wasOverdue {
+		if batch.attempt == a && !d.wasLate {
 			admittedRowCount += batch.rowCount
 		}
 	}
@@ -258,8 +258,8 @@ func (d *delivery) abandonStalledAttempts() {
 		}
 		isDue := now.After(a.answerTime)
 		isOverdue := a.overdueHeight > 0 && verifiedHeight >= a.overdueHeight && isDue
-		if isOverdue && !d.wasOverdue {
-			d.wasOverdue = true
+		if !d.wasLate && (isOverdue || now.Sub(a.startTime) > d.getReceiptTimeout()) {
+			d.wasLate = true
 			d.updateWindow()
 		}
 		isSilent := !a.hasAnswered && isDue
@@ -274,6 +274,11 @@ func (d *delivery) abandonStalledAttempts() {
 	for d.countAbandonedAttempts() > maxAbandonedAttempts {
 		d.closeAttempt(d.attempts[slices.IndexFunc(d.attempts, func(a *attempt) bool { return a.isAbandoned })])
 	}
+}
+
+// getReceiptTimeout allows a batch to miss one block. An overloaded chain makes few, large blocks, so heights show a backlog too late.
+func (c *Client) getReceiptTimeout() time.Duration {
+	return 2*c.genesis.Parameters.GetBlockInterval() + targetAdmissionTime
 }
 
 // mayResend charges the resend of a stalled attempt to the budget, unless the stall is too long for a false alarm.
