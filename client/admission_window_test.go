@@ -7,7 +7,44 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
+
+func TestAdmittedRowsOccupyTheWindowAgainWhenTheirReceiptsAreLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &Client{genesis: &types.Genesis{Parameters: types.NewDefaultParameters()}, chain: newChainTracker(nil, nil)}
+		batch := &outgoingBatch{entries: []*entry{{rows: make([]row, 3)}}, rowCount: 3}
+		batch.attempt = &attempt{node: new(node), batches: []*outgoingBatch{batch}, startTime: time.Now(), hasAnswered: true}
+		d := &delivery{round: &round{Client: c}, batches: batch.attempt.batches, attempts: []*attempt{batch.attempt}}
+		for _, expected := range []int{0, 3} {
+			time.Sleep(c.getReceiptTimeout())
+			if d.abandonStalledAttempts(); c.window.rowCount != expected {
+				t.Errorf("the window holds %d rows, expected %d", c.window.rowCount, expected)
+			}
+		}
+		if d.markDone(batch); c.window.rowCount != 0 {
+			t.Errorf("the window holds %d rows after the receipt, expected 0", c.window.rowCount)
+		}
+	})
+}
+
+func TestOnlyABusyClientLingersForSlowResponses(t *testing.T) {
+	for _, test := range []struct {
+		rowCount               int64
+		responseTime, expected time.Duration
+	}{
+		{minBusyRows, maxUnsaturatedResponseTime, 0},
+		{minBusyRows, maxUnsaturatedResponseTime + time.Second, time.Second / 2},
+		{minBusyRows - 1, maxHedgeDelay, 0},
+	} {
+		c := &Client{pool: new(nodePool)}
+		c.activeRowCount.Store(test.rowCount)
+		if c.pool.meanResponseTime.Store(int64(test.responseTime)); c.getBacklogLinger() != test.expected {
+			t.Errorf("linger = %v for %+v", c.getBacklogLinger(), test)
+		}
+	}
+}
 
 func TestAdmissionWindowFollowsTheAdmissionRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
