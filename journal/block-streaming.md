@@ -34,6 +34,7 @@ Wrong guess: that direct sending would be far slower here. Once the block is str
 over the interval and fits this network. It does not at ten times the rate, or on a 1 Gbit/s link.
 
 About 55 ms of the p99 lie outside consensus: the linger, the reference check, forwarding, and verifying the receipt.
+[critical-path.md](critical-path.md) has the roofline of each step, and later changes.
 
 ## Saturation at 150,000/s
 
