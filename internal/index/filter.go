@@ -11,15 +11,17 @@ import (
 )
 
 // A table's filter is a blocked Bloom filter of its reference keys: all bits of a key are in one line. It is built in
-// partitions of consecutive keys, which bounds the writer's memory. The table's filter block is
+// partitions of consecutive keys of one firm. They bound the writer's memory, and their key ranges exclude the next
+// references of a firm that numbers them in ascending order. The table's filter block is
 //
-//	lines, unless they are in a file || first key of each partition || partition records || partition count (4) || file ID (8)
+//	lines, unless they are in a file || first and last key of each partition || partition records || partition count (4) || file ID (8)
 //
-// A partition record is the start and the end of its first key in the block, its first line and its line count, of 4 bytes each.
+// A partition record is the offsets in the block of its first key, its last key and the end of that, then its first line
+// and its line count, of 4 bytes each.
 // The file ID is 0 if the lines are in the block. An empty block excludes no key.
 const (
 	// filterPolicyName must change with any change of the encoding, the hash or the probes. Pebble ignores filters of other names.
-	filterPolicyName = "zuvaro.references.v1"
+	filterPolicyName = "zuvaro.references.v2"
 	// A line is lineBitmapBytes of bits, and a checksum if it is in a file.
 	lineBytes       = 64
 	lineBitmapBytes = 60
@@ -28,8 +30,17 @@ const (
 	probeCount  = 6
 
 	keysPerPartition     = 1 << 17
-	partitionRecordBytes = 16
+	partitionRecordBytes = 20
 	filterTrailerBytes   = 12
+)
+
+// The fields of a partition record.
+const (
+	firstKeyField = iota
+	lastKeyField
+	keysEndField
+	firstLineField
+	lineCountField
 )
 
 // filterPolicy is a pebble.FilterPolicy. Pebble loads a filter block whole, which costs far more than it saves
@@ -46,12 +57,15 @@ func (p filterPolicy) NewWriter(pebble.FilterType) pebble.FilterWriter {
 	return &filterWriter{policy: p}
 }
 
-// MayContain returns false only if an intact line excludes key. Pebble has verified the checksum of block.
+// MayContain returns false only if the key ranges or an intact line exclude key. Pebble has verified the checksum of block.
 func (p filterPolicy) MayContain(_ pebble.FilterType, block, key []byte) bool {
 	if len(block) == 0 || !isReferenceKey(key) {
 		return true
 	}
 	firstLine, lineCount := findPartition(block, key)
+	if lineCount == 0 {
+		return false
+	}
 	hash := xxhash.Sum64(key)
 	lineIndex := firstLine + selectLine(hash, lineCount)
 	var line [lineBytes]byte
@@ -75,16 +89,21 @@ func getFilterFileID(block []byte) filterFileID {
 	return filterFileID(binary.BigEndian.Uint64(block[len(block)-8:]))
 }
 
-// findPartition returns the lines of the last partition whose first key is at most key, or else of the first partition.
+// findPartition returns the lines of the first partition whose key range includes key, or no lines.
 func findPartition(block, key []byte) (firstLine, lineCount int) {
-	readField := func(offset int) int { return int(binary.BigEndian.Uint32(block[offset:])) }
-	partitionCount := readField(len(block) - filterTrailerBytes)
-	start := len(block) - filterTrailerBytes - partitionCount*partitionRecordBytes
-	offset := start + partitionRecordBytes*sort.Search(partitionCount-1, func(index int) bool {
-		nextOffset := start + (index+1)*partitionRecordBytes
-		return bytes.Compare(block[readField(nextOffset):readField(nextOffset+4)], key) > 0
+	recordsEnd := len(block) - filterTrailerBytes
+	partitionCount := int(binary.BigEndian.Uint32(block[recordsEnd:]))
+	records := block[recordsEnd-partitionCount*partitionRecordBytes:]
+	readField := func(index, field int) int {
+		return int(binary.BigEndian.Uint32(records[index*partitionRecordBytes+4*field:]))
+	}
+	index := sort.Search(partitionCount, func(index int) bool {
+		return bytes.Compare(key, block[readField(index, lastKeyField):readField(index, keysEndField)]) <= 0
 	})
-	return readField(offset + 8), readField(offset + 12)
+	if index == partitionCount || bytes.Compare(key, block[readField(index, firstKeyField):readField(index, lastKeyField)]) < 0 {
+		return 0, 0
+	}
+	return readField(index, firstLineField), readField(index, lineCountField)
 }
 
 func selectLine(hash uint64, lineCount int) int { return int((hash >> 32) * uint64(lineCount) >> 32) }
@@ -109,7 +128,7 @@ type filterWriter struct {
 }
 
 type filterPartition struct {
-	firstKey             []byte
+	firstKey, lastKey    []byte
 	firstLine, lineCount int
 }
 
@@ -117,14 +136,18 @@ func (w *filterWriter) AddKey(key []byte) {
 	if !isReferenceKey(key) {
 		return
 	}
-	if len(w.hashes) == keysPerPartition {
+	if len(w.hashes) == keysPerPartition || (len(w.hashes) > 0 && !bytes.HasPrefix(key, w.getLastPartition().firstKey[:referencePrefixBytes])) {
 		w.finishPartition()
 	}
 	if len(w.hashes) == 0 {
 		w.partitions = append(w.partitions, filterPartition{firstKey: bytes.Clone(key), firstLine: w.lineCount})
 	}
 	w.hashes = append(w.hashes, xxhash.Sum64(key))
+	partition := w.getLastPartition()
+	partition.lastKey = append(partition.lastKey[:0], key...)
 }
+
+func (w *filterWriter) getLastPartition() *filterPartition { return &w.partitions[len(w.partitions)-1] }
 
 func (w *filterWriter) finishPartition() {
 	start, lineCount := len(w.lines), (len(w.hashes)+keysPerLine-1)/keysPerLine
@@ -143,7 +166,7 @@ func (w *filterWriter) finishPartition() {
 		w.file.writeLines(w.lineCount, w.lines)
 		w.lines = w.lines[:0]
 	}
-	w.partitions[len(w.partitions)-1].lineCount = lineCount
+	w.getLastPartition().lineCount = lineCount
 	w.hashes, w.lineCount = w.hashes[:0], w.lineCount+lineCount
 }
 
@@ -159,10 +182,11 @@ func (w *filterWriter) Finish(buffer []byte) []byte {
 	}
 	block, records := w.lines, []byte(nil)
 	for _, partition := range w.partitions {
-		for _, field := range []int{len(block), len(block) + len(partition.firstKey), partition.firstLine, partition.lineCount} {
+		start := len(block)
+		block = append(append(block, partition.firstKey...), partition.lastKey...)
+		for _, field := range []int{start, start + len(partition.firstKey), len(block), partition.firstLine, partition.lineCount} {
 			records = binary.BigEndian.AppendUint32(records, uint32(field))
 		}
-		block = append(block, partition.firstKey...)
 	}
 	records = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(records, uint32(len(w.partitions))), uint64(fileID))
 	return slices.Concat(buffer, block, records)

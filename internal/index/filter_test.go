@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func TestFilterContainsEveryKeyAndFewOthers(t *testing.T) {
@@ -48,13 +49,35 @@ func TestFilterContainsEveryKeyAndFewOthers(t *testing.T) {
 	}
 }
 
+func TestKeyRangesExcludeTheNextAscendingReferencesOfEachFirm(t *testing.T) {
+	const firmCount, referenceCount = 5, 1000
+	var policy filterPolicy
+	writer := policy.NewWriter(pebble.TableFilter)
+	for firm := types.FirmID(1); firm < firmCount; firm += 2 {
+		for index := range referenceCount {
+			writer.AddKey(appendReferenceKey(nil, firm, formatNumberedReference(1, index)))
+		}
+	}
+	block := writer.Finish(nil)
+	for firm := range types.FirmID(firmCount) {
+		for height := range types.Height(3) {
+			for index := range referenceCount {
+				key := appendReferenceKey(nil, firm, formatNumberedReference(height, index))
+				if expected := firm%2 == 1 && height == 1; policy.MayContain(pebble.TableFilter, block, key) != expected {
+					t.Fatalf("MayContain(%q) returned %t, expected %t", key, !expected, expected)
+				}
+			}
+		}
+	}
+}
+
 // A stored filter that is read with another hash or layout excludes used references.
 func TestFilterEncodingMatchesItsPolicyName(t *testing.T) {
 	writer := filterPolicy{}.NewWriter(pebble.TableFilter)
 	for index := range 1000 {
 		writer.AddKey(appendReferenceKey(nil, 1, formatNumberedReference(1, index)))
 	}
-	const expected = "zuvaro.references.v1 853d8719bf791e35"
+	const expected = "zuvaro.references.v2 223ef71c1bc1536b"
 	if actual := fmt.Sprintf("%s %016x", filterPolicyName, xxhash.Sum64(writer.Finish(nil))); actual != expected {
 		t.Fatalf("the name and the hash of the filter are %q, expected %q; a new encoding needs a new filterPolicyName", actual, expected)
 	}
@@ -95,7 +118,7 @@ func TestLookupsOfUnusedReferencesLoadNeitherFiltersNorDataIntoTheCache(t *testi
 	f := newFixture(t, Scope{AllFirms: true})
 	f.addCompactedHeights()
 	_, err := f.index.readFirm(0, &pebble.IterOptions{UseL6Filters: true}, func(iterator *pebble.Iterator) error {
-		iterator.SeekPrefixGE(appendReferenceKey(nil, 0, formatNumberedReference(1, 1000)))
+		iterator.SeekPrefixGE(appendReferenceKey(nil, 0, formatNumberedReference(1, 500)+"-unused"))
 		if blockBytes := iterator.Stats().InternalStats.BlockBytes; blockBytes > 1000 {
 			return fmt.Errorf("the lookup loaded %d bytes of blocks, expected at most 1000", blockBytes)
 		}

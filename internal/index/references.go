@@ -82,10 +82,15 @@ func (x *Index) seekReferences(firm types.FirmID, references []string, indexes [
 	})
 }
 
-// maxReferenceKeyBytes is the table byte, the firm and the longest reference.
-const maxReferenceKeyBytes = 3 + types.MaxReferenceLength
+const (
+	// referencePrefixBytes is the table byte and the firm.
+	referencePrefixBytes = 3
+	maxReferenceKeyBytes = referencePrefixBytes + types.MaxReferenceLength
+)
 
-func isReferenceKey(key []byte) bool { return len(key) > 0 && key[0] == referenceTable }
+func isReferenceKey(key []byte) bool {
+	return len(key) >= referencePrefixBytes && key[0] == referenceTable
+}
 
 func appendReferenceKey(buffer []byte, firm types.FirmID, reference string) []byte {
 	return append(binary.BigEndian.AppendUint16(append(buffer, referenceTable), uint16(firm)), reference...)
