@@ -15,29 +15,30 @@ import (
 // maxReceiptWorkers is low because file creation takes the lock of the directory.
 const maxReceiptWorkers = 8
 
-// receiptWriter writes receipts as they arrive, so that no proof stays in memory. A nil writer drops them.
+// receiptWriter writes receipts as they arrive, and then drops their proofs. A nil writer writes none.
 type receiptWriter struct {
 	directory string
-	// slots has one element for each row that was submitted and is not written. So queue, which has the
-	// same capacity, never blocks a callback of the client.
-	slots   chan struct{}
+	// slots has one element for each row without a result, and for each repeat in queue: a repeat has a proof
+	// of its own, of 800 bytes. Other results share the proof of their batch, and delay no payment.
+	slots chan struct{}
+	// queue has room for every row, so it never blocks a callback of the client.
 	queue   chan client.Result
 	workers errgroup.Group
 }
 
 // startReceiptWriter returns nil if directory is "".
-func startReceiptWriter(directory string, slotCount int) *receiptWriter {
+func startReceiptWriter(directory string, rowCount, slotCount int) *receiptWriter {
 	if directory == "" {
 		return nil
 	}
-	w := &receiptWriter{directory: directory, slots: make(chan struct{}, slotCount), queue: make(chan client.Result, slotCount)}
+	w := &receiptWriter{directory: directory, slots: make(chan struct{}, slotCount), queue: make(chan client.Result, rowCount)}
 	for range min(runtime.GOMAXPROCS(0), maxReceiptWorkers) {
 		w.workers.Go(w.drainQueue)
 	}
 	return w
 }
 
-// reserveSlot blocks until the queue has room for the result of one more row.
+// reserveSlot blocks until one more row may be submitted.
 func (w *receiptWriter) reserveSlot() {
 	if w != nil {
 		w.slots <- struct{}{}
@@ -46,8 +47,11 @@ func (w *receiptWriter) reserveSlot() {
 
 // enqueueResult uses a reserved slot, and does not block.
 func (w *receiptWriter) enqueueResult(result client.Result) {
-	if w != nil {
-		w.queue <- result
+	if w == nil {
+		return
+	}
+	if w.queue <- result; !result.IsRepeat {
+		<-w.slots
 	}
 }
 
@@ -66,7 +70,9 @@ func (w *receiptWriter) drainQueue() (err error) {
 		if err == nil && result.HasReceipt() {
 			err = w.writeReceipt(&result)
 		}
-		<-w.slots
+		if result.IsRepeat {
+			<-w.slots
+		}
 	}
 	return err
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// MaxPendingRows bounds the rows that wait for their result or for their receipt file. Each takes up to
-// 1 kB. It is the client.Options.MaxPending for a Settlement; journal/memory.md has the measurements.
+// MaxPendingRows bounds the rows without a result, each of which takes up to 1 kB. It is the
+// client.Options.MaxPending for a Settlement; journal/memory.md has the measurements.
 const MaxPendingRows = 1 << 18
 
 // Settlement is one submission of a file.
@@ -61,7 +61,7 @@ func (s *Settlement) Run(ctx context.Context, c *client.Client) error {
 	rows := s.File.Rows
 	s.results = make([]rowResult, len(rows))
 	defer context.AfterFunc(ctx, func() { _ = c.Close() })() // The caller's own Close reports a fork.
-	receipts := startReceiptWriter(s.ReceiptsDirectory, min(len(rows), MaxPendingRows))
+	receipts := startReceiptWriter(s.ReceiptsDirectory, len(rows), MaxPendingRows)
 	var pending sync.WaitGroup
 	var group []client.Transfer
 	for index := range rows {
