@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
-	"sync"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -160,9 +159,7 @@ func (r *Replay) Finish() error {
 			return fmt.Errorf("the keys of height %d were not loaded, and have not expired at height %d", block.height, r.lastHeight)
 		}
 	}
-	var waitGroup sync.WaitGroup
-	waitGroup.Go(r.updateTree)
+	r.updateTree()
 	initializeWindow(&l.window, l.window.heights, len(l.accounts.records))
-	waitGroup.Wait()
 	return nil
 }
