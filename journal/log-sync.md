@@ -42,6 +42,41 @@ Zero-filling is about 3 ms faster still, but writes every byte twice, and the ta
 nothing and would need aligned records and a read cache. Preallocation that changes the file's length is within the
 noise of the chosen kind, and recovery would have to search the zeros.
 
+## Snapshots on the same disk
+
+**Problem.** In the [fault runs](fault-runs.md), clients stalled for up to 8.3 s while the quorum needed five validators on a disk of
+10 MiB a second. A snapshot started the writeback of each MiB without waiting for it, so all of it was queued at once.
+
+A mock confirmed that this suffices: one FIFO queue in virtual time, 10 MiB a second and 30 ms a sync (`throttledFS` in the tests of
+`internal/replica`). Five logs write 0.7 MB and sync twice a height, beside snapshots of 63 MB. The pause is a multiple of the
+last chunk's time. The real throttled disk was not used for these figures.
+
+| Snapshot writer | Slowest two syncs of a height, s | With three snapshots at once | Time of one snapshot, s |
+|---|---|---|---|
+| No snapshot | 0.37 | | |
+| Writeback without waiting | 6.04 | 18.1 | 6 |
+| A sync each MiB, no pause | 0.66 | 1.31 | 16 |
+| The same, pause 1 | 0.56 | 0.94 | 23 |
+| **The same, pause 2** | 0.50 | 0.85 | 34 |
+| The same, pause 4 | 0.50 | 0.69 | 58 |
+| A sync each 256 KiB, pause 2 | 0.47 | 0.64 | 77 |
+| A sync each 4 MiB, pause 2 | 0.73 | 1.73 | 20 |
+
+A slower snapshot keeps expired references in memory for longer, and lengthens the next replay. On this machine's disk a
+chunk takes 3 to 14 ms. The pauses are timers of the consensus loop, so a shutdown waits for one chunk at most.
+
+**Processor time.** Wrong guess: encoding dominates. In profiles of the 40-machine cluster at 150,000 transfers a second, snapshots took
+2.6% of the validators' time, nearly all of it in system calls. The probable cause is the first use of page cache memory, which is slow
+in a virtual machine. Each synced chunk is now evicted, so that the next one can reuse its pages. Four files of 380 MB each, alternately:
+
+| | System time, s | Wall time, s |
+|---|---|---|
+| Pages stay cached | 0.34, 1.13, 1.79, 1.83 | 0.71, 1.51, 2.33, 2.18 |
+| **Evicted** | 0.30, 0.33, 0.28, 0.36 | 0.69, 0.74, 0.65, 0.70 |
+
+The cost is that a restart or a peer reads the snapshot from the disk. Log appends took 6.4% in the same profiles; evicting old
+parts of the log was not tried.
+
 ## Torn tail or damage
 
 "Cut at the first bad record" silently drops synced data after a flipped bit. "Any valid record after a bad one means

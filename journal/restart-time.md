@@ -9,7 +9,7 @@ All figures are from one 32-core machine that other work kept overloaded (load a
 
 | Option | Result |
 |---|---|
-| A snapshot every 50 heights | Not built. 200 validators on one disk would write 232 MB a second instead of 58 |
+| A snapshot every 50 heights | Not built at first; see [Restart snapshots](#restart-snapshots). 200 validators on one disk would write 232 MB a second instead of 58 |
 | Checkpoints of balances and new references only | Not built. Every 50 heights they add about as many bytes as a whole snapshot every 130, and a second format |
 | Snapshots by work done | Not built. At 150,000 transfers a second a snapshot has 380 MB, so more of them cost most where the processor is scarcest |
 | Execution without Merkle roots | Not built. Lookups, execution and decoding are still about half of a block's cost |
@@ -38,8 +38,57 @@ All 20 started together with a cold page cache, five on each four cores, old and
 | Last node votes | 11.2, 10.4, 10.5 s | 4.5, 3.8, 4.4 s |
 | Largest user time; largest resident size | 7.1 s; 240 MB | 2.0 s; 190 MB |
 
-What remains is flat: decoding, account lookups, hashing and two builds of the tree. The time still grows with the
-transfers since the snapshot, so a start at 150,000 a second should take up to ten times as long; that was not measured.
+## Restart snapshots
+
+**Problem.** After a power loss on all machines, commits still took 4.8 to 6.9 s to resume. Five validators on three or four cores
+are bound by the processor, so only less work helps. The profile of a start with 2.8 million transfers to replay was flat:
+
+| Step | Share |
+|---|---|
+| Reading and decoding the blocks | 30% |
+| Applying their results | 32% |
+| Loading and checking the snapshot | 17% |
+| The second tree, and the window's table | 17% |
+
+**Roofline**, estimated for a million accounts and 1.8 million references: reading 58 MB takes 0.02 s, hashing the window 0.03 s, two
+million tree nodes 0.12 s and 2.8 million table insertions 0.06 s. That is about 0.25 s with no block to replay, against 1.4 to 2.2 s measured.
+
+| Option | Result |
+|---|---|
+| **A snapshot for restarts at each quarter of the interval** | Chosen, now that a snapshot [no longer stalls the log](log-sync.md#snapshots-on-the-same-disk). It has the same format and the same checks |
+| A default interval of 50 | Not built. Peers and queries would lose each snapshot four times as early, and idle chains and slow disks would pay too |
+| Storing each height's references once | Not built. By estimate it saves a fifth of the snapshot writes at 15,000 transfers a second and most at 150,000, but needs a second file layout |
+| **Rehashing only the changed accounts** | Chosen |
+| Skipping the snapshot's own tree | Not built. It would save 17% of what remains, but rules would run on unverified bytes |
+| Reading the next block on a second goroutine | Dropped. At 150,000 a second on four cores: 3.8 and 5.1 s against 4.0 and 5.3 s, for a quarter more processor time |
+| Updating the tree beside the window's table (commit `fe94e6e`) | Reverted. That step took 145 to 393 ms against 160 to 385 ms |
+
+Each change by itself. The time is that of `replica.Open` with a cold page cache, three alternating runs on the same data.
+
+| Case | Before | Restart snapshots | And only changed accounts |
+|---|---|---|---|
+| Five validators at once on three cores, 15,000 a second, 71 to 181 blocks after their regular snapshots: the slowest | 3.0, 2.8, 3.0 s | 1.5, 2.2, 1.6 s | 1.5, 1.9, 1.4 s |
+| The same: user time of all five | 7.4, 6.5, 7.3 s | 3.4, 3.9, 3.4 s | 2.8, 3.2, 2.8 s |
+| One on four cores, 199 generated blocks of 150,000 transfers | 14.8, 12.4, 15.0 s | Not measured | 5.3, 5.4, 5.3 s |
+| One on four cores, 10 million accounts, 48 blocks after a regular snapshot | 4.4, 4.6, 3.1 s | 3.9, 4.6, 2.5 s; none was due | 2.6, 3.0, 2.1 s |
+
+Under load: five validators on three cores, a million accounts and 15,000 transfers a second. All were killed three times in a run, kept down
+for 12 s, and restarted with a cold page cache. One run for each build, with the same client; both passed the model check.
+
+| From the first process start | Before | After |
+|---|---|---|
+| First commit | 4.9, 2.6, 4.7 s | 2.8, 2.4, 2.3 s |
+| Last validator votes | 4.9, 2.4, 4.8 s | 2.6, 2.1, 2.1 s |
+
+**The cost** is up to four times the snapshot writes: 1.2 MB a second at 15,000 transfers a second and 7.6 MB at 150,000, and one more
+snapshot on the disk. A restart snapshot is therefore skipped while few blocks have accumulated, and canceled when its chunks are slow.
+
+**A late starter.** Wrong guess: its downloads time out while its peers work off the backlog. With four validators on two cores at
+30,000 transfers a second, one started 4 s after the others, three times. It voted 1.4 to 2.1 s after it had rebuilt its state, so
+catch-up was not changed. The 15.2 s of the fourth fault run did not recur, and remain unexplained.
+
+**Catch-up.** A wiped validator on four cores fetched 300 blocks of 15,000 transfers from three idle peers at 565,000, 545,000 and 581,000
+transfers a second. The code before these changes reached 625,000, 564,000 and 543,000.
 
 ## From the start to the first commit
 
