@@ -26,8 +26,9 @@ const (
 
 // lingerPolicy decides how long queued rows wait. A row's latency depends only on which block it
 // reaches, so waiting is free until shortly before a block's deadline: the last moment at which a round
-// can start and still be included. The policy learns that deadline from receipts, and waits for half of
-// the distance to the nearest one. See journal/sdk-batching.md.
+// can start and still be included. The policy learns that deadline from receipts. It waits for half of
+// the time until the next one or twice the time since the last, whichever is shorter, but at least for half of
+// the usual prediction error, within which shorter rounds only add signatures. See journal/sdk-batching.md.
 type lingerPolicy struct {
 	minimum, maximum, interval time.Duration
 
@@ -39,6 +40,10 @@ type lingerPolicy struct {
 	lastRoundStart time.Time
 	// offsets holds lastRoundStart - blockTime of earlier blocks. It absorbs any offset between the clocks.
 	offsets []time.Duration
+	// predictionErrors holds the distances of those blocks' lastRoundStart from a whole number of intervals
+	// after previousDeadline, the lastRoundStart of the block before.
+	predictionErrors []time.Duration
+	previousDeadline time.Time
 }
 
 func newLingerPolicy(minimum, maximum, interval time.Duration) *lingerPolicy {
@@ -52,11 +57,7 @@ func (p *lingerPolicy) recordInclusion(header *types.Header, roundStart time.Tim
 	if height := header.Context.Height; height < p.height {
 		return
 	} else if height > p.height {
-		if p.rowCount < minBusyRows {
-			p.offsets = nil
-		} else {
-			p.offsets = append(p.offsets[max(0, len(p.offsets)+1-lingerSampleCount):], p.lastRoundStart.Sub(p.blockTime))
-		}
+		p.recordDeadline()
 		p.height, p.blockTime, p.rowCount, p.lastRoundStart = height, header.Payload.Time.ToTime(), 0, roundStart
 	}
 	p.rowCount += rowCount
@@ -65,29 +66,52 @@ func (p *lingerPolicy) recordInclusion(header *types.Header, roundStart time.Tim
 	}
 }
 
+// recordDeadline takes the samples of the latest block, once a later one has receipts.
+func (p *lingerPolicy) recordDeadline() {
+	if p.rowCount < minBusyRows {
+		p.offsets, p.predictionErrors = nil, nil
+		return
+	}
+	var predictionError time.Duration
+	if len(p.offsets) > 0 {
+		elapsed := p.lastRoundStart.Sub(p.previousDeadline)
+		predictionError = (elapsed - elapsed.Round(p.interval)).Abs()
+	}
+	p.offsets = appendSample(p.offsets, p.lastRoundStart.Sub(p.blockTime))
+	p.predictionErrors, p.previousDeadline = appendSample(p.predictionErrors, predictionError), p.lastRoundStart
+}
+
+// appendSample keeps the last lingerSampleCount samples.
+func appendSample(samples []time.Duration, sample time.Duration) []time.Duration {
+	return append(samples[max(0, len(samples)+1-lingerSampleCount):], sample)
+}
+
+func computeMedian(samples []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(samples))[len(samples)/2]
+}
+
 // getDelay returns the linger of a round whose first row arrives at now, while roundCount earlier
 // rounds with rowCount rows are unfinished.
 func (p *lingerPolicy) getDelay(now time.Time, roundCount, rowCount int64) time.Duration {
-	delay, isPredicted := p.getDeadlineDistance(now)
-	if delay /= 2; !isPredicted && rowCount >= minBusyRows {
+	delay, isPredicted := p.predictDelay(now)
+	if !isPredicted && rowCount >= minBusyRows {
 		delay = time.Duration(roundCount) * lingerPerRound
 	}
 	stalledDelay := min(time.Duration(roundCount-maxFastRounds)*lingerPerRound, maxStalledLinger)
 	return max(min(delay, p.maximum), p.minimum, stalledDelay)
 }
 
-// getDeadlineDistance returns the time between now and the nearest deadline, or 0 and false.
-func (p *lingerPolicy) getDeadlineDistance(now time.Time) (distance time.Duration, isPredicted bool) {
+// predictDelay returns the linger that the predicted deadlines allow at now, or 0 and false.
+func (p *lingerPolicy) predictDelay(now time.Time) (delay time.Duration, isPredicted bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.offsets) == 0 {
 		return 0, false
 	}
-	medianOffset := slices.Sorted(slices.Values(p.offsets))[len(p.offsets)/2]
-	sinceDeadline := now.Sub(p.blockTime.Add(medianOffset))
+	sinceDeadline := now.Sub(p.blockTime.Add(computeMedian(p.offsets)))
 	if sinceDeadline < 0 || sinceDeadline > maxPredictedBlocks*p.interval {
 		return 0, false
 	}
 	phase := sinceDeadline % p.interval
-	return min(phase, p.interval-phase), true
+	return max(min(2*phase, (p.interval-phase)/2), computeMedian(p.predictionErrors)/2), true
 }
