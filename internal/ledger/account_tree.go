@@ -3,6 +3,7 @@ package ledger
 import (
 	"crypto/cipher"
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"runtime"
 	"slices"
@@ -55,20 +56,40 @@ func (t *accountTree) getLeafPreimage(record *accountRecord, index int, assets [
 	return preimage
 }
 
-// changedNodes are new nodes of one level, in ascending order of index.
-type changedNodes struct {
-	level   int
-	indexes []uint32
-	hashes  []types.Hash
+// nodeRun holds count new nodes of one level, in ascending order of index.
+type nodeRun struct {
+	hashes       [hashRunLength]types.Hash
+	indexes      [hashRunLength]uint32
+	level, count int
 }
 
-// treeWorker computes changed nodes. Its buffers hold them until the update is applied.
+// hashChildren computes the run's hashes. If the last node has no right child, as childWidth shows, its
+// left child moves up unchanged.
+func (r *nodeRun) hashChildren(children []types.Hash, childWidth int) {
+	crypto.HashPairs(r.hashes[:r.count], children[:2*r.count])
+	if last := r.count - 1; 2*int(r.indexes[last])+1 == childWidth {
+		r.hashes[last] = children[2*last]
+	}
+}
+
+// treeWorker computes changed nodes. The first usedCount of its runs hold them until the update is applied.
+// Runs are allocated singly, so a block that is larger than the last touches fresh memory only for the difference.
 type treeWorker struct {
-	indexes []uint32
-	hashes  []types.Hash
-	levels  []changedNodes
-	scratch [4 * hashRunLength]types.Hash
-	leaves  [2 * hashRunLength]types.Hash
+	runs      []*nodeRun
+	usedCount int
+	scratch   *[4 * hashRunLength]types.Hash
+	leaves    *[2 * hashRunLength]types.Hash
+}
+
+// startRun returns an empty run of level.
+func (w *treeWorker) startRun(level int) *nodeRun {
+	if w.usedCount == len(w.runs) {
+		w.runs = append(w.runs, new(nodeRun))
+	}
+	run := w.runs[w.usedCount]
+	run.level, run.count = level, 0
+	w.usedCount++
+	return run
 }
 
 // idleTreeWorkers keeps buffers between blocks. A sync.Pool would drop them at every second collection.
@@ -79,12 +100,14 @@ func acquireTreeWorker() *treeWorker {
 	case worker := <-idleTreeWorkers:
 		return worker
 	default:
-		return new(treeWorker)
+		return &treeWorker{scratch: new([4 * hashRunLength]types.Hash), leaves: new([2 * hashRunLength]types.Hash)}
 	}
 }
 
 func releaseTreeWorker(worker *treeWorker) {
-	worker.levels = slices.Delete(worker.levels, 0, len(worker.levels))
+	// An eighth of the unused runs is freed with each block, so one small block does not discard them all.
+	keptCount := worker.usedCount + (len(worker.runs)-worker.usedCount)*7/8
+	worker.runs, worker.usedCount = slices.Delete(worker.runs, keptCount, len(worker.runs)), 0
 	select {
 	case idleTreeWorkers <- worker:
 	default:
@@ -110,12 +133,12 @@ func (t *accountTree) computeUpdate(changes []changedAccount, accountCount int, 
 	// Workers own disjoint subtrees up to splitLevel, where the changes span at most 128 nodes.
 	splitLevel := max(bits.Len32(changes[0].index^changes[len(changes)-1].index)-8, 0)
 	parts := splitChanges(changes, splitLevel)
+	partRuns := make([][]*nodeRun, len(parts))
 	var waitGroup sync.WaitGroup
 	for partIndex, part := range parts {
 		worker := acquireTreeWorker()
-		worker.reserveNodes(part, splitLevel)
 		update.workers = append(update.workers, worker)
-		hashPart := func() { update.hashLevels(worker, update.hashLeaves(worker, part), splitLevel) }
+		hashPart := func() { partRuns[partIndex] = update.hashLevels(worker, update.hashLeaves(worker, part), splitLevel) }
 		if partIndex < len(parts)-1 {
 			waitGroup.Go(hashPart)
 		} else {
@@ -123,13 +146,8 @@ func (t *accountTree) computeUpdate(changes []changedAccount, accountCount int, 
 		}
 	}
 	waitGroup.Wait()
-	merged := changedNodes{level: splitLevel}
-	for _, worker := range update.workers {
-		nodes := worker.levels[len(worker.levels)-1]
-		merged.indexes, merged.hashes = append(merged.indexes, nodes.indexes...), append(merged.hashes, nodes.hashes...)
-	}
-	top := update.hashLevels(update.workers[0], merged, getLevelCount(accountCount)-1)
-	update.root = crypto.HashMerkleRoot(accountCount, top.hashes)
+	top := update.hashLevels(update.workers[0], slices.Concat(partRuns...), getLevelCount(accountCount)-1)
+	update.root = crypto.HashMerkleRoot(accountCount, top[0].hashes[:1])
 	return update
 }
 
@@ -152,40 +170,8 @@ func splitChanges(changes []changedAccount, splitLevel int) (parts [][]changedAc
 	return parts
 }
 
-// reserveNodes empties the buffers, with room for the ancestors of changes up to splitLevel and for all
-// changed nodes above it, of which there are at most 127 and one more for each level.
-func (w *treeWorker) reserveNodes(changes []changedAccount, splitLevel int) {
-	count := 127 + 32
-	for level := range splitLevel + 1 {
-		count += min(len(changes), int(changes[len(changes)-1].index>>(level+1)-changes[0].index>>(level+1))+1)
-	}
-	w.indexes, w.hashes = resetBuffer(w.indexes, count), resetBuffer(w.hashes, count)
-}
-
-// startNodes returns empty nodes in the unused part of the buffers.
-func (w *treeWorker) startNodes(level int) changedNodes {
-	return changedNodes{level: level, indexes: w.indexes[len(w.indexes):], hashes: w.hashes[len(w.hashes):]}
-}
-
-func (w *treeWorker) keepNodes(nodes changedNodes) {
-	w.indexes, w.hashes = w.indexes[:len(w.indexes)+len(nodes.indexes)], w.hashes[:len(w.hashes)+len(nodes.hashes)]
-	w.levels = append(w.levels, nodes)
-}
-
-// hashRun hashes children into the nodes whose indexes were appended since the last run. If the last
-// of them has no right child, as childWidth shows, its left child moves up unchanged.
-func (n *changedNodes) hashRun(children []types.Hash, childWidth int) {
-	first, end := len(n.hashes), len(n.indexes)
-	n.hashes = n.hashes[:end]
-	crypto.HashPairs(n.hashes[first:], children[:2*(end-first)])
-	if 2*int(n.indexes[end-1])+1 == childWidth {
-		n.hashes[end-1] = children[2*(end-1-first)]
-	}
-}
-
 // hashLeaves computes the changed nodes of level 0.
-func (u *treeUpdate) hashLeaves(worker *treeWorker, changes []changedAccount) changedNodes {
-	nodes := worker.startNodes(0)
+func (u *treeUpdate) hashLeaves(worker *treeWorker, changes []changedAccount) []*nodeRun {
 	records := u.tree.table.records
 	for len(changes) > 0 {
 		var loaded uint32
@@ -195,59 +181,69 @@ func (u *treeUpdate) hashLeaves(worker *treeWorker, changes []changedAccount) ch
 			}
 		}
 		keepLoaded(loaded)
-		var run [2 * hashRunLength]accountRecord
-		leafCount := 0
-		for ; leafCount < len(run) && len(changes) > 0; leafCount += 2 {
+		var leafRecords [2 * hashRunLength]accountRecord
+		run := worker.startRun(0)
+		for ; run.count < hashRunLength && len(changes) > 0; run.count++ {
 			parent := changes[0].index / 2
-			nodes.indexes = append(nodes.indexes, parent)
+			run.indexes[run.count] = parent
 			if sibling := int(changes[0].index ^ 1); sibling < len(records) {
-				run[leafCount+sibling%2] = records[sibling]
+				leafRecords[2*run.count+sibling%2] = records[sibling]
 			}
 			for ; len(changes) > 0 && changes[0].index/2 == parent; changes = changes[1:] {
-				run[leafCount+int(changes[0].index%2)] = changes[0].accountRecord
+				leafRecords[2*run.count+int(changes[0].index%2)] = changes[0].accountRecord
 			}
 		}
+		leafCount := 2 * run.count
 		for leaf := range leafCount {
-			putPlainLeaf(worker.scratch[2*leaf:], &run[leaf], 2*int(nodes.indexes[len(nodes.hashes)+leaf/2])+leaf%2, u.assets)
+			putPlainLeaf(worker.scratch[2*leaf:], &leafRecords[leaf], 2*int(run.indexes[leaf/2])+leaf%2, u.assets)
 		}
 		for leaf := range leafCount {
 			u.tree.encryptSalt(&worker.scratch[2*leaf])
 		}
 		crypto.HashPairs(worker.leaves[:leafCount], worker.scratch[:2*leafCount])
-		nodes.hashRun(worker.leaves[:], u.accountCount)
+		run.hashChildren(worker.leaves[:], u.accountCount)
 	}
-	worker.keepNodes(nodes)
-	return nodes
+	return worker.runs[:worker.usedCount]
 }
 
 // hashLevels computes the ancestors of children up to lastLevel, and returns those of lastLevel.
-func (u *treeUpdate) hashLevels(worker *treeWorker, children changedNodes, lastLevel int) changedNodes {
-	for children.level < lastLevel {
-		var stored []types.Hash
-		if children.level < len(u.tree.levels) {
-			stored = u.tree.levels[children.level]
-		}
-		parents := worker.startNodes(children.level + 1)
-		for next := 0; next < len(children.indexes); {
-			prefetchSiblings(stored, children.indexes[next:min(next+hashRunLength, len(children.indexes))])
-			for count := 0; count < 2*hashRunLength && next < len(children.indexes); count += 2 {
-				child := int(children.indexes[next])
-				parents.indexes = append(parents.indexes, uint32(child/2))
-				worker.scratch[count+child&1] = children.hashes[next]
-				next++
-				if next < len(children.indexes) && int(children.indexes[next]) == child^1 {
-					worker.scratch[count+1] = children.hashes[next]
-					next++
-				} else if child^1 < len(stored) {
-					worker.scratch[count+(child^1)&1] = stored[child^1]
-				}
-			}
-			parents.hashRun(worker.scratch[:], getLevelWidth(u.accountCount, children.level))
-		}
-		worker.keepNodes(parents)
-		children = parents
+func (u *treeUpdate) hashLevels(worker *treeWorker, children []*nodeRun, lastLevel int) []*nodeRun {
+	for children[0].level < lastLevel {
+		children = u.hashParents(worker, children)
 	}
 	return children
+}
+
+// hashParents computes the parents of children, which are all changed nodes of one level in a subtree.
+func (u *treeUpdate) hashParents(worker *treeWorker, children []*nodeRun) []*nodeRun {
+	level, firstRun, pairs := children[0].level, worker.usedCount, worker.scratch
+	var stored []types.Hash
+	if level < len(u.tree.levels) {
+		stored = u.tree.levels[level]
+	}
+	childWidth := getLevelWidth(u.accountCount, level)
+	run, count, lastParent := worker.startRun(level+1), 0, uint32(math.MaxUint32)
+	for _, childRun := range children {
+		prefetchSiblings(stored, childRun.indexes[:childRun.count])
+		for offset, child := range childRun.indexes[:childRun.count] {
+			if child/2 != lastParent {
+				if count == hashRunLength {
+					run.count = count
+					run.hashChildren(pairs[:], childWidth)
+					run, count = worker.startRun(level+1), 0
+				}
+				if sibling := int(child ^ 1); sibling < len(stored) {
+					pairs[2*count+sibling&1] = stored[sibling]
+				}
+				run.indexes[count], lastParent = child/2, child/2
+				count++
+			}
+			pairs[2*count-2+int(child&1)] = childRun.hashes[offset]
+		}
+	}
+	run.count = count
+	run.hashChildren(pairs[:], childWidth)
+	return worker.runs[firstRun:worker.usedCount]
 }
 
 func prefetchSiblings(stored []types.Hash, indexes []uint32) {
@@ -274,10 +270,10 @@ func (t *accountTree) resizeLevels(accountCount int) {
 func (t *accountTree) applyUpdate(update *treeUpdate) {
 	for _, worker := range update.workers {
 		t.resizeLevels(update.accountCount)
-		for _, nodes := range worker.levels {
-			stored := t.levels[nodes.level]
-			for offset, index := range nodes.indexes {
-				stored[index] = nodes.hashes[offset]
+		for _, run := range worker.runs[:worker.usedCount] {
+			stored := t.levels[run.level]
+			for offset, index := range run.indexes[:run.count] {
+				stored[index] = run.hashes[offset]
 			}
 		}
 		releaseTreeWorker(worker)
