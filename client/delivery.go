@@ -222,7 +222,7 @@ func (d *delivery) markDone(batch *outgoingBatch) {
 func (d *delivery) handleOutcomes(batch *outgoingBatch, outcomes *verify.OutcomeRange) {
 	d.markDone(batch)
 	header := &outcomes.Confirmation.Header
-	d.linger.recordInclusion(header, d.startTime, batch.rowCount)
+	d.linger.recordInclusion(header, d.startTime, time.Now(), batch.rowCount)
 	offset := 0
 	for _, e := range batch.entries {
 		leaves := outcomes.Outcomes[offset : offset+len(e.rows)]

@@ -22,6 +22,9 @@ const (
 	// maxStalledLinger. It bounds goroutines and open requests while the chain is stalled.
 	maxFastRounds    = 256
 	maxStalledLinger = time.Second
+	// A chain whose receipts take saturationDelay longer than at best is saturated. A busy client then
+	// lingers at least for half of the further delay, because fewer signatures shorten the queue by more.
+	saturationDelay = 200 * time.Millisecond
 )
 
 // lingerPolicy decides how long queued rows wait. A row's latency depends only on which block it
@@ -38,20 +41,25 @@ type lingerPolicy struct {
 	blockTime      time.Time
 	rowCount       int
 	lastRoundStart time.Time
+	// firstReceiptTime is when the first of those receipts arrived.
+	firstReceiptTime time.Time
 	// offsets holds lastRoundStart - blockTime of earlier blocks. It absorbs any offset between the clocks.
 	offsets []time.Duration
 	// predictionErrors holds the distances of those blocks' lastRoundStart from a whole number of intervals
 	// after previousDeadline, the lastRoundStart of the block before.
 	predictionErrors []time.Duration
 	previousDeadline time.Time
+	// minReceiptDelay is the least firstReceiptTime - lastRoundStart of any busy block.
+	minReceiptDelay time.Duration
 }
 
 func newLingerPolicy(minimum, maximum, interval time.Duration) *lingerPolicy {
-	return &lingerPolicy{minimum: minimum, maximum: maximum, interval: interval}
+	return &lingerPolicy{minimum: minimum, maximum: maximum, interval: interval, minReceiptDelay: time.Hour}
 }
 
 // recordInclusion notes that the block of header holds rowCount rows of the round that began at roundStart.
-func (p *lingerPolicy) recordInclusion(header *types.Header, roundStart time.Time, rowCount int) {
+// Their receipts arrived at now.
+func (p *lingerPolicy) recordInclusion(header *types.Header, roundStart, now time.Time, rowCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if height := header.Context.Height; height < p.height {
@@ -59,6 +67,7 @@ func (p *lingerPolicy) recordInclusion(header *types.Header, roundStart time.Tim
 	} else if height > p.height {
 		p.recordDeadline()
 		p.height, p.blockTime, p.rowCount, p.lastRoundStart = height, header.Payload.Time.ToTime(), 0, roundStart
+		p.firstReceiptTime = now
 	}
 	p.rowCount += rowCount
 	if roundStart.After(p.lastRoundStart) {
@@ -72,6 +81,7 @@ func (p *lingerPolicy) recordDeadline() {
 		p.offsets, p.predictionErrors = nil, nil
 		return
 	}
+	p.minReceiptDelay = min(p.minReceiptDelay, p.firstReceiptTime.Sub(p.lastRoundStart))
 	var predictionError time.Duration
 	if len(p.offsets) > 0 {
 		elapsed := p.lastRoundStart.Sub(p.previousDeadline)
@@ -93,18 +103,21 @@ func computeMedian(samples []time.Duration) time.Duration {
 // getDelay returns the linger of a round whose first row arrives at now, while roundCount earlier
 // rounds with rowCount rows are unfinished.
 func (p *lingerPolicy) getDelay(now time.Time, roundCount, rowCount int64) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	delay, isPredicted := p.predictDelay(now)
-	if !isPredicted && rowCount >= minBusyRows {
-		delay = time.Duration(roundCount) * lingerPerRound
+	if rowCount >= minBusyRows {
+		if !isPredicted {
+			delay = time.Duration(roundCount) * lingerPerRound
+		}
+		delay = max(delay, (p.firstReceiptTime.Sub(p.lastRoundStart)-p.minReceiptDelay-saturationDelay)/2)
 	}
 	stalledDelay := min(time.Duration(roundCount-maxFastRounds)*lingerPerRound, maxStalledLinger)
 	return max(min(delay, p.maximum), p.minimum, stalledDelay)
 }
 
-// predictDelay returns the linger that the predicted deadlines allow at now, or 0 and false.
+// predictDelay returns the linger that the predicted deadlines allow at now, or 0 and false. The caller holds the mutex.
 func (p *lingerPolicy) predictDelay(now time.Time) (delay time.Duration, isPredicted bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	if len(p.offsets) == 0 {
 		return 0, false
 	}

@@ -26,7 +26,7 @@ func simulateLinger(policy *lingerPolicy, lead time.Duration) (roundCount int, w
 			isConfirmed := now.Sub(getBlockTime(height)) >= confirmationTime
 			if isConfirmed {
 				header := types.Header{Context: types.Context{Height: height}, Payload: types.Payload{Time: types.NewTime(getBlockTime(height).Add(time.Hour))}}
-				policy.recordInclusion(&header, roundStart, 100)
+				policy.recordInclusion(&header, roundStart, getBlockTime(height).Add(confirmationTime), 100)
 			}
 			return isConfirmed
 		})
@@ -54,7 +54,7 @@ func TestLingerWithoutAPredictionFollowsTheBacklog(t *testing.T) {
 	policy, origin := newLingerPolicy(time.Millisecond, 200*time.Millisecond, time.Second), time.Unix(1_800_000_000, 0)
 	recordBlock := func(height types.Height, rowCount int) time.Time {
 		blockTime := origin.Add(time.Duration(height) * time.Second)
-		policy.recordInclusion(&types.Header{Context: types.Context{Height: height}, Payload: types.Payload{Time: types.NewTime(blockTime)}}, blockTime, rowCount)
+		policy.recordInclusion(&types.Header{Context: types.Context{Height: height}, Payload: types.Payload{Time: types.NewTime(blockTime)}}, blockTime, blockTime, rowCount)
 		return blockTime.Add(500 * time.Millisecond)
 	}
 	recordBlock(1, minBusyRows)
@@ -70,4 +70,27 @@ func TestLingerWithoutAPredictionFollowsTheBacklog(t *testing.T) {
 	requireDelay("falling behind", midInterval.Add(time.Minute), 60, 10_000, 60*time.Millisecond)
 	requireDelay("stalled", midInterval.Add(time.Minute), 5000, 10_000, time.Second)
 	requireDelay("lightly loaded", recordBlock(4, 1), 100, 100, time.Millisecond)
+}
+
+// recordBusyBlock records a block whose last round started at its time, and returns the linger at the next deadline.
+func recordBusyBlock(policy *lingerPolicy, height types.Height, lateness, confirmationTime time.Duration) time.Duration {
+	blockTime := time.Unix(1_800_000_000+int64(height), 0).Add(lateness)
+	header := types.Header{Context: types.Context{Height: height}, Payload: types.Payload{Time: types.NewTime(blockTime)}}
+	policy.recordInclusion(&header, blockTime, blockTime.Add(confirmationTime), minBusyRows)
+	return policy.getDelay(blockTime.Add(time.Second), 1, minBusyRows)
+}
+
+func TestLingerAtADeadlineFollowsPredictionErrorAndConfirmationTime(t *testing.T) {
+	for _, test := range []struct{ jitterMs, confirmationMs, expectedMs time.Duration }{
+		{0, 100, 5}, {60, 100, 30}, {0, 300, 5}, {0, 500, 100}, {0, 2000, 200},
+	} {
+		policy := newLingerPolicy(5*time.Millisecond, 200*time.Millisecond, time.Second)
+		actual := recordBusyBlock(policy, 1, 0, 100*time.Millisecond)
+		for height := range types.Height(2 * lingerSampleCount) {
+			actual = recordBusyBlock(policy, height+2, time.Duration(height%2)*test.jitterMs*time.Millisecond, test.confirmationMs*time.Millisecond)
+		}
+		if actual != test.expectedMs*time.Millisecond {
+			t.Errorf("jitter %d ms, confirmation %d ms: linger is %s, expected %d ms", test.jitterMs, test.confirmationMs, actual, test.expectedMs)
+		}
+	}
 }
