@@ -79,41 +79,25 @@ func (o *accountOverlay) resolveAccounts(accounts []*overlayAccount, ids []types
 	}
 	keepLoaded(loaded)
 	var added [2 * prefetchRowCount]*overlayAccount
+	var addedIDs [2 * prefetchRowCount]types.AccountID
 	addedCount := 0
 	for offset, id := range ids {
 		account := o.findSlot(id)
-		accounts[offset], added[addedCount] = account, account
+		accounts[offset], added[addedCount], addedIDs[addedCount] = account, account, id
 		addedCount += toInteger(account.state == overlayEmpty)
 		account.id, account.state = id, account.state+overlayState(toInteger(account.state == overlayEmpty))
 	}
 	o.usedCount += addedCount
-	o.loadAccounts(added[:addedCount])
+	o.loadAccounts(added[:addedCount], addedIDs[:addedCount])
 }
 
-// loadAccounts copies the committed records, where they exist, into slots that have only an id.
-func (o *accountOverlay) loadAccounts(accounts []*overlayAccount) {
-	var loaded uint32
-	for _, account := range accounts {
-		loaded += o.base.slots.loadSlot(mixBits(uint64(account.id)))
-	}
-	for _, account := range accounts {
-		_, index := o.base.slots.findFirst(mixBits(uint64(account.id)))
-		account.index = uint32(index)
-	}
-	records := o.base.records
-	for _, account := range accounts {
-		if account.index < uint32(len(records)) { // A record can span two cache lines.
-			loaded += uint32(records[account.index].id) + uint32(records[account.index].assetIndex)
-		}
-	}
-	keepLoaded(loaded)
-	for _, account := range accounts {
-		index := int(int32(account.index))
-		if index >= 0 && records[index].id != account.id {
-			_, index = o.base.findSlot(account.id)
-		}
-		if index >= 0 {
-			account.accountRecord, account.index, account.state = records[index], uint32(index), overlayRead
+// loadAccounts copies the committed records of ids, where they exist, into their new slots, accounts.
+func (o *accountOverlay) loadAccounts(accounts []*overlayAccount, ids []types.AccountID) {
+	var indexes [2 * prefetchRowCount]int32
+	o.base.findIndexes(indexes[:], ids)
+	for offset, account := range accounts {
+		if index := indexes[offset]; index >= 0 {
+			account.accountRecord, account.index, account.state = o.base.records[index], uint32(index), overlayRead
 		}
 	}
 }
@@ -124,7 +108,7 @@ func (o *accountOverlay) resolveAccount(id types.AccountID) *overlayAccount {
 	if account.state == overlayEmpty {
 		account.id, account.state = id, overlayUnknown
 		o.usedCount++
-		o.loadAccounts([]*overlayAccount{account})
+		o.loadAccounts([]*overlayAccount{account}, []types.AccountID{id})
 	}
 	return account
 }
