@@ -49,7 +49,7 @@ func (o *accountOverlay) reserveAccounts(count int) {
 		return
 	}
 	oldSlots, slotCount := o.slots, 4*o.usedCount+2*count
-	o.slots = allocateArray[overlayAccount](slotCount, slotCount)
+	o.slots = make([]overlayAccount, slotCount)
 	clear(o.slots) // A page that is read before it is written takes two page faults.
 	for index := range oldSlots {
 		if account := &oldSlots[index]; account.state != overlayEmpty {

@@ -52,13 +52,14 @@ func resizeArray[T any](array []T, length int) []T {
 }
 
 // resetBuffer returns an empty slice with room for count elements. It reuses buffer unless that is too
-// small or far too large, because the first write to fresh memory costs more than the work on it.
+// small or far too large, because the first write to fresh memory costs more than the work on it. It asks
+// for no huge pages, whose faults would also touch the spare capacity while a block waits.
 func resetBuffer[T any](buffer []T, count int) []T {
 	const maxExcessFactor, minExcessCount = 8, 1 << 12
 	if count <= cap(buffer) && cap(buffer) <= maxExcessFactor*count+minExcessCount {
 		return buffer[:0]
 	}
-	return allocateArray[T](0, count+count/2)
+	return make([]T, 0, count+count/2)
 }
 
 // keepLoaded stops the compiler from removing the loads that produced its argument. The cache misses
