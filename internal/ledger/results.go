@@ -131,15 +131,24 @@ func (r *Results) GetOutcome(index int) (outcome types.Outcome) {
 
 // GetOutcomes iterates over all outcomes, without salts. Each step overwrites the same Outcome.
 func (r *Results) GetOutcomes() iter.Seq2[int, *types.Outcome] {
+	return r.GetFirmOutcomes(func(types.FirmID) bool { return true })
+}
+
+// GetFirmOutcomes is GetOutcomes for those whose Firm is selected. It reads no row of another firm's transfer batch.
+func (r *Results) GetFirmOutcomes(isSelected func(types.FirmID) bool) iter.Seq2[int, *types.Outcome] {
 	return func(yield func(int, *types.Outcome) bool) {
 		var outcome types.Outcome
-		for index, batchIndex := 0, 0; index < len(r.statuses); index++ {
-			if batchIndex+1 < len(r.batches) && int(r.firstIndexes[batchIndex+1]) == index {
-				batchIndex++
+		for batchIndex, batch := range r.batches {
+			hasOneFirm := batch.Kind == types.TransferBatch
+			if hasOneFirm && !isSelected(batch.Signers[0].Firm) {
+				continue
 			}
-			r.fillOutcome(&outcome, batchIndex, index)
-			if !yield(index, &outcome) {
-				return
+			first, count := r.GetRangeAt(batchIndex)
+			for index := first; index < first+count; index++ {
+				r.fillOutcome(&outcome, batchIndex, index)
+				if (hasOneFirm || isSelected(outcome.Firm)) && !yield(index, &outcome) {
+					return
+				}
 			}
 		}
 	}
