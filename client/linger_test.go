@@ -81,16 +81,17 @@ func recordBusyBlock(policy *lingerPolicy, height types.Height, lateness, confir
 }
 
 func TestLingerAtADeadlineFollowsPredictionErrorAndConfirmationTime(t *testing.T) {
-	for _, test := range []struct{ jitterMs, confirmationMs, expectedMs time.Duration }{
-		{0, 100, 5}, {60, 100, 30}, {0, 300, 5}, {0, 500, 100}, {0, 2000, 200},
+	const ms = time.Millisecond
+	for _, test := range []struct{ jitter, confirmationTime, expected time.Duration }{
+		{0, 100 * ms, 5 * ms}, {60 * ms, 100 * ms, 30 * ms}, {0, 300 * ms, 5 * ms}, {0, 500 * ms, 100 * ms}, {0, 2000 * ms, 200 * ms},
 	} {
 		policy := newLingerPolicy(5*time.Millisecond, 200*time.Millisecond, time.Second)
 		actual := recordBusyBlock(policy, 1, 0, 100*time.Millisecond)
 		for height := range types.Height(2 * lingerSampleCount) {
-			actual = recordBusyBlock(policy, height+2, time.Duration(height%2)*test.jitterMs*time.Millisecond, test.confirmationMs*time.Millisecond)
+			actual = recordBusyBlock(policy, height+2, time.Duration(height%2)*test.jitter, test.confirmationTime)
 		}
-		if actual != test.expectedMs*time.Millisecond {
-			t.Errorf("jitter %d ms, confirmation %d ms: linger is %s, expected %d ms", test.jitterMs, test.confirmationMs, actual, test.expectedMs)
+		if actual != test.expected {
+			t.Errorf("jitter %s, confirmation time %s: linger is %s, expected %s", test.jitter, test.confirmationTime, actual, test.expected)
 		}
 	}
 }

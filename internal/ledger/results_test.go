@@ -77,6 +77,27 @@ func TestResultsTreeEqualsTheMerkleTreeOfTheOutcomes(t *testing.T) {
 	}
 }
 
+func TestGetFirmOutcomesYieldsExactlyThoseOfTheSelectedFirms(t *testing.T) {
+	random, results := rand.New(rand.NewPCG(1, 2)), newResults(saltKey{})
+	for range 100 {
+		appendRandomBatch(t, results, random)
+	}
+	isSelected := func(firm types.FirmID) bool { return firm%2 == 0 }
+	var expected, actual []types.Hash
+	for index := range results.GetOutcomeCount() {
+		if outcome := results.GetOutcome(index); isSelected(outcome.Firm) {
+			expected = append(expected, outcome.GetHash())
+		}
+	}
+	for index, outcome := range results.GetFirmOutcomes(isSelected) {
+		outcome.Salt = types.Salt(results.GetSalts(index, 1))
+		actual = append(actual, outcome.GetHash())
+	}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("the %d yielded outcomes differ from the %d of the selected firms", len(actual), len(expected))
+	}
+}
+
 // BenchmarkResults has rows like those of `zuvaro bench generate`, whose leaves take two compressions.
 func BenchmarkResults(b *testing.B) {
 	const batchCount, rowCount = 1000, 36
