@@ -105,10 +105,10 @@ func NewMerkleRange(leaves []Hash, first, leafCount int, proof []Hash) (*MerkleR
 	if len(leaves) == 0 || first < 0 || leafCount < len(leaves) || first > leafCount-len(leaves) {
 		return nil, fmt.Errorf("%w: %d leaves from index %d in a tree of %d", ErrMerkleProof, len(leaves), first, leafCount)
 	}
-	result := &MerkleRange{leafCount: leafCount}
-	nodes := leaves
+	depth := bits.Len(uint(leafCount - 1))
+	result := &MerkleRange{leafCount: leafCount, levels: make([][]Hash, 0, depth), offsets: make([]int, 0, depth)}
+	nodes, end := make([]Hash, 0, 2*len(leaves)+max(depth, min(len(proof), 2*depth))*2), first+len(leaves) // All levels share nodes.
 	for width := leafCount; width > 1; width -= width / 2 {
-		end := first + len(nodes)
 		leftCount, rightCount := first%2, 0
 		if end < width {
 			rightCount = end % 2
@@ -116,16 +116,26 @@ func NewMerkleRange(leaves []Hash, first, leafCount int, proof []Hash) (*MerkleR
 		if len(proof) < leftCount+rightCount {
 			return nil, fmt.Errorf("%w: too few hashes", ErrMerkleProof)
 		}
-		nodes = slices.Concat(proof[:leftCount], nodes, proof[leftCount:leftCount+rightCount])
+		start := len(nodes)
+		nodes = result.appendNextLevel(append(nodes, proof[:leftCount]...), leaves)
+		nodes = append(nodes, proof[leftCount:leftCount+rightCount]...)
 		proof, first = proof[leftCount+rightCount:], first-leftCount
-		result.levels, result.offsets = append(result.levels, nodes), append(result.offsets, first)
-		nodes, first = appendParents(nil, nodes), first/2
+		result.levels, result.offsets = append(result.levels, nodes[start:]), append(result.offsets, first)
+		first, end = first/2, end-end/2
 	}
 	if len(proof) > 0 {
 		return nil, fmt.Errorf("%w: %d unused hashes", ErrMerkleProof, len(proof))
 	}
-	result.top = nodes
+	result.top = result.appendNextLevel(nodes[len(nodes):], leaves)
 	return result, nil
+}
+
+// appendNextLevel appends the parents of the last level to nodes, or leaves if there is no level yet.
+func (r *MerkleRange) appendNextLevel(nodes, leaves []Hash) []Hash {
+	if len(r.levels) == 0 {
+		return append(nodes, leaves...)
+	}
+	return appendParents(nodes, r.levels[len(r.levels)-1])
 }
 
 // GetRoot returns the root that the range and its proof imply.
