@@ -1,7 +1,7 @@
 # Block dissemination
 
 **Chosen:** one relay tree for each part, with pulls for losses. `direct` and `erasure` stay behind
-`peer.broadcast_mode`.
+`peer.broadcast_mode`. Spreading batches ahead of time, with only digests in the slices, is commit `b290e7f`.
 
 ## The problem
 
@@ -45,8 +45,9 @@ uplink column is the largest upload of one validator in one block. `erasure 32x2
 
 The messages of `direct` above 10 are pull requests by validators that still wait for the proposer's uplink.
 
-"Entry nodes" is the design in which batches are spread ahead of time and the proposal lists digests. It is only a
-model of its traffic, not an implementation: every 100 ms each entry node sends its new batches to everyone, and one
+"Entry nodes" is the design in which batches are spread ahead of time and the proposal lists digests. These rows
+model only its traffic ([the implementation](#batches-ahead-of-time-digests-in-the-slices) is below):
+every 100 ms each entry node sends its new batches to everyone, and one
 firm's five nodes carry half of the traffic. That firm's uplinks become the limit, so it would need relay trees as
 well. It would save the forwarding hop, which these times leave out. In the three implemented modes the skew between
 firms changes nothing, because only the proposer publishes.
@@ -95,6 +96,45 @@ the proposer can serve the part. A tree degrades gradually, because the validato
 | direct | 6.2, 6.3, 5.7 | 35, 30, 24 |
 | **tree** | 11.5, 6.0, 6.1 | 17, 10, 10 |
 | erasure 32x2 | 26.0, 26.4, 27.9 | 20, 41, 26 |
+
+## Batches ahead of time, digests in the slices
+
+In commit `b290e7f` an entry node sends each new batch directly to every validator, which verifies and stores it. The
+proposer streams only each slice's hash and batch IDs down the relay tree. A validator rebuilds the slice from its
+mempool, pulls batches that are missing after 30 ms from the proposer, and as a last resort pulls the whole slice.
+Blocks and stored formats are unchanged. It passes 1,000 simulator seeds. The baseline is `e43b544`, and
+[votes.md](votes.md#method-of-the-experiments) has the method.
+
+One run each with 200 validators on 40 machines at 15,000 transfers/s. Counts are for one validator and height.
+
+| | Relay tree (chosen) | Digests |
+|---|---|---|
+| Broadcast received | 9.7 messages, 624 kB | 9.2 messages, 30 kB |
+| Batches received from entry nodes and pulls | 0.6 messages, 6 kB | 66.5 messages, 627 kB |
+| Upload of the busiest validator | At most 1.6 MB | 18.9 MB |
+| Batches pulled, of 913 | | 3.6 |
+| Cores | **0.105** | 0.121 |
+| Block checked after | 22 ms | 21 ms |
+| Confirmed after | **85 ms** | 96 ms |
+| p50, p99 | 639 ms, 1,112 ms | 622 ms, 1,128 ms |
+
+Three alternating local runs, with 24 validators unless stated:
+
+| Case | Relay tree, p99, ms | Digests, p99, ms | Relay tree, cores | Digests, cores |
+|---|---|---|---|---|
+| Steady | 1,304; 1,220; 1,295 | 1,326; 1,236; 1,303 | 0.052; 0.042; 0.055 | 0.058; 0.049; 0.056 |
+| One firm sends half | 1,263; 1,419; 1,234 | 1,213; 1,230; 1,288 | 0.050; 0.037; 0.046 | 0.045; 0.048; 0.052 |
+| A third killed | 1,201; 1,532; 1,211 | 1,197; 1,221; 1,484 | 0.061; 0.060; 0.064 | 0.060; 0.068; 0.065 |
+| A third paused | 1,264; 1,386; 1,280 | 1,573; 1,284; 1,319 | 0.050; 0.051; 0.048 | 0.059; 0.052; 0.054 |
+| 100 validators | 5,114; 4,831; 4,817 | 4,963; 5,125; 4,663 | 0.017; 0.014; 0.014 | 0.018; 0.017; 0.015 |
+
+Digests shrink the proposer's stream twentyfold, yet the block is checked only 1 ms sooner: streaming already leaves
+just the last 25 ms of batches on the critical path. They cost 15% more CPU on the cluster, with seven times as many
+messages for the same bytes. Locally the latencies are within the noise, with or without faults.
+
+The busiest entry node uploads 150 Mbit/s while the largest firm sends 23% of the traffic. By extrapolation it fills
+1 Gbit/s at 100,000 transfers/s, or at 45,000 if that firm sends half. Relay trees for the batches would remove this
+limit, but not the extra messages; they were not built. Validators that vote but withhold were not run against this design.
 
 ## Why the tree
 
