@@ -68,20 +68,60 @@ Any paused group holds relays, and probably collectors; the two were not measure
 | The 3 largest, with a proposer | 26% | 1 | 2.00 s |
 
 The run's p99 was 1.86 s and its slowest transfer 2.10 s. A paused proposer costs about 0.8 s, half of it `proposal_timeout`.
-Not tried: ending a round before its due time if the proposer streams nothing although batches were forwarded to it.
+A probe now ends most such rounds before the due time; see [critical-path.md](critical-path.md#a-paused-proposer).
 
 ## A large file beside steady traffic
 
 The same cluster at 15,000/s for 20 s, one run. One firm ran `transfer submit` three times, with 150,000 new rows each; they took 1.8,
 1.1 and 1.0 s. The steady traffic's p99 was 1.23 s. Its worst second had 1.30 s, against 1.07 to 1.13 s after the last file.
 
-## Open: a lone entry node does not recover from a backlog
+## A backlog that sustained itself
 
-One validator was the only entry node and index of all 40 firms, with 250 ms blocks, on a shared machine. It held 60,000/s for five
-minutes, then fell to about 8,000/s and stayed there for the five minutes until the run was stopped. The fall coincided both with a
-peak of other load and with the index passing 512 MiB, where it stops using last-level filters. That run was not profiled.
+**Problem.** One validator was the only entry node and index of all 40 firms, with 250 ms blocks. It held 60,000/s for five minutes,
+then fell to about 8,000/s and stayed there. At 200,000/s offered, 29 to 36% of its CPU was in `History.GetBlock` and 32 to 42% in
+index lookups. On one core, a burst of 10 s reproduces the fall.
 
-A second run offered 200,000/s, and its goodput varied between 5,000 and 195,000/s. It still settled over 50,000/s with an index of
-644 MB, so the filters alone do not explain the fall. Its profile had 29 to 36% in `History.GetBlock`, which loads and rehashes old
-blocks for resent batches and late receipts, and 32 to 42% in index lookups. So a backlog probably sustains itself once it is longer
-than the block cache. Neither run was finished or checked. Not tried: keeping more results trees, and refusing resends before any lookup.
+| Cause | Fix |
+|---|---|
+| The SDK checked, signed and sent all of up to a million pending rows. In two runs 19,000 and 30,000 batches were in calls that it canceled, and 6,500 and 10,000 expired, against 53,000 executed | An admission window: a round starts only while few rows wait for admission or for a late receipt. The backlog stays unchecked and unsigned |
+| All open calls shared the index batch by batch, so every first answer was late, and a call's first batches left the two recent blocks before its last was admitted | A few calls run at a time, in order of arrival, and look up each firm once before any batch enters the mempool. A call that waits for 1 s is refused |
+| The block cache holds 32 MiB, which is one large block. Readers of different heights evicted each other's, also within one call | All waiting readers of a height share one load, and a call proves its batches in order of height |
+| After the backlog, small reference checks alone kept the node saturated at a fifth of its capacity | A busy client lingers for half of the mean response time beyond 100 ms |
+
+The window is 16,384 rows plus those admitted in the last 500 ms. A window over all rows without a receipt was rejected by reasoning:
+it learns only once a block, so it would either delay the first seconds of a high rate or be far too large for a small node.
+
+**Method.** `zuvaro bench run` against a devnet, with a burst from second 4 to 14. "After" is commit `e43b544` with only these changes.
+Clusters ran side by side and swapped cores between runs. Other work kept the machine's load near 60. Each client had one core.
+Every finished run passed the model check. The p99 includes the wait in the client, so it measures how fast the backlog drains.
+
+| Validators and load | p99 before, s | p99 after, s | Largest validator before / after, MB |
+|---|---|---|---|
+| 1 on one core, 40 firms, 250 ms blocks; 8,000/s for 70 s, burst 150,000/s | Unfinished twice (55 and 65% answered after 80 s, at about 10,000/s), 58 | 21, 22, 20 | 316 to 340 / 241 to 261 |
+| 4 on two cores; 15,000/s for 50 s, burst 270,000/s | Unfinished twice (73% answered after 90 s), 71 | 37, 39, 37 | 881 (the finished run) / 364 to 378 |
+| 10 on two cores; 5,000/s for 55 s, burst 150,000/s | 65, 37, 31 | 28, 24, 23 | 552 to 668 / 270 to 358 |
+
+The lone validator drained at about 50,000/s, and the p99 of a second then returned to 0.3 to 0.4 s. Ten validators returned
+to 1.2 s. Four drained only after the workload's end; with the later index, one run had a p99 of 15 s and returned to 1.1 s.
+
+| Part | Measured |
+|---|---|
+| The node's changes with the old SDK | Lone validator: finished, p99 67 s, with 7,200 expired batches. One run |
+| The window with the old node | 34, 33 s |
+| Both, without the longer linger | 24, 27, 24 s. In two runs the p99 of a second then stayed above 1 s for 12 s or more |
+| Counting rows without a receipt after two block intervals and 500 ms, and not only after three blocks | 4 validators, without / with: p99 23 / 18, 22 / 24, 25 / 21, 22 / 19 s; median 12.5 / 9.5, 11.1 / 10.4, 12.4 / 10.2, 11.8 / 10.0 s |
+
+The node's two changes were not measured apart. A pause of 35 s, longer than the reference window, of the lone validator or of the client
+at 20,000/s also drained, in three runs. With blocks limited to 256 signatures, four validators held 13,000/s in a backlog, against 6,000/s before.
+
+**Not kept: a smaller forwarding window.** An entry node forwards up to 512 KiB of each firm beyond what blocks include, to two
+proposers at every height. Sharing one such window among the firms whose oldest batch has missed two blocks cut the batches that one validator
+received from 62,000 to 41,000, for 6,400 proposed (10 validators, 40 firms, 256 signatures a block, one run). Goodput and CPU did not change, and
+it would slow an entry node that is only lagging. With default block limits, a batch was forwarded 1.3 to 2.3 times in the runs above, against 1.9 to 4.4 before.
+
+**Not built.** The second proposer and the entry nodes verify some signatures twice, in the mempool and in the slice. In profiles of 200
+validators at 150,000/s, a proposer's or successor's mempool verification took about 0.17 s a height, on two validators of the 200.
+The SDK used 1.3 cores there, spread over many goroutines, so it was left alone.
+
+**What remains.** On a saturated core the index fell up to 83 heights behind. Beyond the reference window, checks wait until it
+has nearly caught up, so goodput is then uneven. A client's window is shared by all of its firms.

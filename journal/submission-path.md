@@ -7,6 +7,7 @@ to 750 batches a block. The time from the confirm certificate to the response co
 looks its batches up in the state's reference window, and builds their range proofs while the confirm
 round is still running. After the certificate, only encoding and sending remain. The consensus loop only
 closes one channel, so its cost does not depend on the callers.
+[saturation-scheduling.md](saturation-scheduling.md#a-backlog-that-sustained-itself) covers admission under overload.
 
 **Measured** with `go test ./internal/api -run '^$' -bench EntryNode -cpu 4 -benchtime 20x -count 3`, on
 a shared 32-core AMD EPYC. Client and server share the four cores. Each cell is the range of three
