@@ -114,6 +114,9 @@ to 1.2 s. Four drained only after the workload's end; with the later index, one 
 The node's two changes were not measured apart. A pause of 35 s, longer than the reference window, of the lone validator or of the client
 at 20,000/s also drained, in three runs. With blocks limited to 256 signatures, four validators held 13,000/s in a backlog, against 6,000/s before.
 
+**Cost without overload.** Ten validators at 15,000/s had a p99 of 1,221, 1,193 and 1,179 ms before, and 1,203, 1,185 and 1,179 ms after.
+A file of 500,000 rows took 4.0, 2.9 and 4.2 s with the old SDK, and 4.0, 3.6 and 4.2 s with the window.
+
 **Not kept: a smaller forwarding window.** An entry node forwards up to 512 KiB of each firm beyond what blocks include, to two
 proposers at every height. Sharing one such window among the firms whose oldest batch has missed two blocks cut the batches that one validator
 received from 62,000 to 41,000, for 6,400 proposed (10 validators, 40 firms, 256 signatures a block, one run). Goodput and CPU did not change, and
