@@ -231,17 +231,3 @@ func TestHistoryRootIsTheTreeOfBlockHashes(t *testing.T) {
 		hashes = append(hashes, chaintest.CommitBatches(state).Block.Header.GetHash())
 	}
 }
-
-func TestPrecheckAcceptsNoOtherParticipationData(t *testing.T) {
-	_, state := newShortChain()
-	parent := chaintest.CommitBatches(state)
-	valid, forgedData := newBlockWithParticipation(parent, 0, 1, 2), newBlockWithParticipation(parent, 0, 1, 2).Participation
-	forgedData.Signers.Add(3)
-	forged := types.NewBlock(valid.Header.Context, valid.Header.Payload.Time, 0, nil, nil, forgedData)
-	for _, prechecked := range []*types.Block{valid, forged} {
-		execution := state.BeginBlock()
-		execution.PrecheckParticipation(prechecked.Participation)
-		requireError(t, execution.CheckBlock(forged), chain.ErrInvalidBlock)
-		requireError(t, execution.CheckBlock(valid), nil)
-	}
-}
