@@ -30,6 +30,30 @@ Go execution traces of four validators on the faster allocation show where the r
 
 Wrong guess: that tree hashing delayed the votes. In those traces it had usually ended long before the polka.
 
+## Changes
+
+200 validators on 40 machines, one run of 20 s each, in this order on one allocation. Each row adds to the row above. Times are means
+from the block's time, in ms. The p99 of so short a run varies by more than any of these changes.
+
+| Change | Commit | Proposal | Checked | Polka | Commit synced | Confirmed | p99 | Kept |
+|---|---|---|---|---|---|---|---|---|
+| None | | 11.3 | 22.3 | 43.7 | 67.5 | 85.0 | 1,112 | |
+| The first slice is cut 175 ms after the parent's last; participation data is checked while the last slice arrives | `dd33e42` | 12.3 | 24.5 | 43.3 | 68.2 | 81.7 | 1,106 | The first |
+| A slice is written after its verification; the consensus loop yields after a send | `5f569ec` | 12.2 | 23.6 | 43.2 | 68.3 | 81.9 | 1,099 | No |
+| One more slice, so that the last covers 14 ms instead of 25 | `fc5ec7d` | 11.5 | 20.2 | 40.5 | 65.7 | 79.8 | 1,120 | No |
+| Validators outside the largest 5/6 of the power hold their votes for 40 ms | `950774c` | 12.0 | 19.9 | 43.2 | 68.1 | 83.9 | 1,117 | No |
+
+- The later first slice shortens the confirm step from 17.5 ms to 13.5 ms, and 13.6 and 14.2 ms in the next two rows. It changes
+  nothing under a load at which the parent commits later than 175 ms.
+- The early participation check and the later write can only move "Checked", and did not. Wrong guess: that work which a trace shows
+  in series is time to be gained. Five validators share four cores at that moment, so reordering their work probably frees none.
+- The shorter last slice gains 2 to 3 ms of the means, but both runs with it had a higher p99. It deserves longer runs.
+- Holding votes removes 40% of a collector's messages, and lost 4 ms: the quorum then needs the slower of the large validators.
+- Tree hashing with a long kernel time slice, so that votes preempt it, was run only with 6 validators on 5 shared cores. Blocks were
+  confirmed after 49.8 and 57.2 ms, against 48.8 and 56.7 ms without it.
+
+Not tried: more collectors between distant sites. A vote step takes one long hop instead of two at a site that has a collector.
+
 ## Rejected by reasoning
 
 | Option | Why not |
