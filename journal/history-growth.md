@@ -50,15 +50,4 @@ grow with history is 32 bytes of memory and one directory entry for each log fil
 would have added about 5 s and broken the target for resuming commits. A start now checks the signatures of only the first, which
 binds them to the chain, and links the others by their set hashes. They were verified before they were stored, and have checksums.
 
-| Index of random 32-byte references | 10 million | 100 million | 100 million, 320 MiB cache |
-|---|---|---|---|
-| CPU an insert, with compactions | 2.9 µs | 4.7 µs | 4.7 µs |
-| Lookup of an unused reference, in calls of 5,000 / 50 | 4.1 / 7.0 µs | 12 / 24 µs | 3.5 / 6.9 µs |
-| Peak resident memory | 95 MB | 194 MB | 260 MB |
-
-Ascending references cost 0.8 µs an insert and 0.2 µs a lookup at 100 million. These lookups follow the inserts; during
-300,000 inserts a second, one costs 9 to 15 µs of CPU (`BenchmarkOverload`).
-
-```sh
-go test ./internal/index -run '^$' -timeout 0 -benchtime 1x -bench References -references 100000000
-```
+The cost of a growing index is in [reference-index.md](reference-index.md#an-index-that-outgrows-the-cache).

@@ -25,8 +25,8 @@ Insert CPU includes flushes and compactions.
 **Wrong guesses.** That the newest table format is the cheapest: most of the CPU is the cost a key of compaction, and
 columnar blocks raise it by half. And that last-level filters are never worth their memory: they make a miss four times
 cheaper, and lower the resident size, because data blocks no longer fill the cache. Pebble loads a file's filter whole,
-so lookups stop using those filters once the table exceeds 16 times the cache. That limit is computed from the filter
-size, not tuned.
+so lookups stopped using those filters once the table exceeded 16 times the cache. That limit was computed from the filter
+size, and [later removed](#an-index-that-outgrows-the-cache).
 
 At 100 million random references a miss costs 12 to 24 µs with the default cache and 4 to 7 µs with 320 MiB. The default
 stays small because of the 400 MB memory target. A firm that sustains 100,000 random references a second costs each of
@@ -59,7 +59,7 @@ The index took 8% of the mean validator at 150,000 transfers a second, and the l
 that indexes the largest firm, compactions took 16% of the CPU, lookups 16%, memtable inserts with their sort 5% and flushes 4%.
 So ingesting sorted tables, which saves only the inserts, was not built.
 
-`BenchmarkLargestFirm` with 4.2 million references, on one core of a busy shared machine. CPU a reference, in µs:
+`BenchmarkLargestFirm`, then unpaced, with 4.2 million references of 16 bytes, on one core of a busy shared machine. CPU a reference, in µs:
 
 | Change, each on top of the last | Inserts | Inserts and checks | Bytes written |
 |---|---|---|---|
@@ -85,6 +85,66 @@ Peak resident size with 8.4 million references and checks, two runs each:
 **Wrong guess:** that the cache size alone decides. Freed blocks stayed in the arenas of other threads. The CPU was the same in
 the last three rows. The smaller cache halves the table size at which last-level filters are dropped, to 512 MiB.
 
+## An index that outgrows the cache
+
+**Problem.** The runs above were short. At 35,000 references a second, the largest firm has 100 million after 48 minutes.
+The filters filled the cache from about 12 million, and compactions rewrote each reference ten times.
+
+`BenchmarkReferences` with 32-byte references, on two cores of an overloaded shared machine, with a warm page cache. CPU in µs, one
+value a run; old and new ran side by side. An insert is the mean since the start, with compactions. A miss is in calls of 50 / 1,000.
+
+| Random references | Insert before | After | Miss before | After | Peak RSS before, MB | After |
+|---|---|---|---|---|---|---|
+| 1 million | 1.6, 1.4 | 0.9, 0.8, 1.1 | 9.3 / 8.3, 6.9 | 4.2, 2.0, 3.2 / 2.1, 1.5, 2.6 | 56, 57 | 81, 76, 65 |
+| 20 million | 5.1, 4.3 | 2.6, 2.4, 2.9 | 30 / 22, 19 | 8.5, 7.2, 9.5 / 7.3, 6.1, 7.6 | 116, 110 | 85, 86, 85 |
+| 100 million | 7.4, 7.4 | 4.1, 4.3, 4.2 | 55 / 31, 33 | 14, 12, 11 / 10, 9.6, 8.8 | 151, 126 | 112, 101, 99 |
+
+Only the third run after is of the final code. The bytes written for a reference fell from 490 to 295. A used reference costs 22 µs.
+Ascending references got worse, because every table of L0 now spans them. One run each, a miss in calls of 50:
+
+| Ascending references | Insert before | After | Miss before | After |
+|---|---|---|---|---|
+| 1 million | 0.6 | 0.5 | 1.1 | 1.4 |
+| 20 million | 0.9 | 2.0 | 0.9 | 2.2 |
+| 100 million | 1.8 | 2.0 | 0.6 | 2.2 |
+
+`BenchmarkLargestFirm` continues that index in real time: 35,000 inserts and 35,000 misses a second, with seven calls of 50 every 10 ms.
+The earlier code fell behind by 31 s in a run of 60 s, and by 40 s in one of 30 s. Three consecutive runs of 100 s now gave a p99 of
+10, 29 and 60 ms, a median of 4 ms, 0.77, 0.84 and 0.93 cores, and at most 113 MB.
+
+```sh
+go test ./internal/index -run '^$' -timeout 0 -benchtime 1x -bench References/random -references 100000000 -directory "$PWD/out/index"
+go test ./internal/index -run '^$' -timeout 0 -benchtime 1x -bench LargestFirm -seconds 100 -directory "$PWD/out/index"
+```
+
+**Roofline, and the miss.** A random 64-byte read from the page cache took 1.0 µs in a loop, and a miss of the CPU caches is about 0.25 µs in the profiles.
+Three levels, four tables of L0 and the buffer give 4.3 µs a miss. Pebble takes about 0.6 µs to rewrite a key, in a flat profile, and
+6.4 writes give 3.8 µs an insert. Inserts are there. Misses are at two to three times theirs, and in real time at four: with cold CPU
+caches a read took 2.3 µs. A node that answers all of that firm's checks has 0.25 cores to spare, which is 7 µs for both, so it
+still needs more CPU than the others. One that only inserts needs about 0.15 cores.
+
+| Change | Evidence. The first three were not measured apart |
+|---|---|
+| Filters below L0 are files, read by the line | A miss reads no index or data block, so the page cache needs 1.6 bytes a reference instead of 44. Each line has a checksum, and a bad one excludes nothing. Pebble still decides which tables are asked |
+| A hash table, ingested as a sorted table, replaces the memtable | It is most of the row of 1 million, where the new code has not compacted yet. Statement nodes keep the memtable, because their entries must be flushed with the coverage |
+| Tables of 64 and 128 MiB | 60 tables instead of 766 at 100 million, where the limit of 1,000 open ones was near. `Close` aborts a compaction, since one can now exceed its timeout |
+| Key ranges for each firm in the filter | An ascending miss at 100 million fell from 5.5 to 2.2 µs |
+| Paced compactions | In a 10 s profile at 150,000/s, compactions were 33% of the CPU of the largest firm's five validators, which share a machine and index the same references. Pacing cut the benchmark's worst second from 1.91 to 1.39 cores. It raised the mean from 0.86 to 0.92 and the p99 of a check from 30 to 42 ms, because L0 stays deeper. One run of 130 s each |
+
+| Rejected | Why |
+|---|---|
+| Mapping the filter files | 0.79 and 1.09 cores against 1.28 and 1.19 in runs of 12 s with a deep L0, but 278 MB resident instead of 114, growing with the index |
+| 16 KiB blocks, for fewer system calls | 3.0 µs an insert against 2.9 at 20 million |
+| One filter of all references in memory | Not built: 32 MiB give about 28% false positives at 100 million |
+| Sorted runs of hashes instead of Pebble | Not built. An insert might cost 0.5 µs, but every index would be rebuilt, and ascending references would become random |
+
+**Wrong guesses.** That ingestion saves only the inserts: it also takes the skiplist out of every lookup. And that ascending
+references would not notice the change.
+
+Keys and values are unchanged, and each version ignores the other's filters. On an old index of 100 million, a miss in calls of 50 cost
+35 µs with the old code, 87 µs with the new one, and 31 to 47 µs from its first compaction on. The old code then opened that index
+again and found all 735,000 references that it was asked for.
+
 ## Placement
 
 Each index was on all five nodes of three firms: 15 copies, but only three machines in the reference layout. A run that killed
@@ -109,14 +169,15 @@ Pebble calls `Fatalf` when a write of its manifest fails, and that panicked. Now
 calls. A file system wrapper rejects all later changes, so the files are as after a crash, and the worker opens them again. Two
 waits in Pebble never end on a full disk, and had to go: its write stall, and the flush of its empty write-ahead log in `Open`. A failed
 fsync of the directory still panics inside Pebble. The first replacement of the write stall counted memtables and waited forever,
-because Pebble flushes by size; only the benchmark wrote enough to show it.
+because Pebble flushes by size; only the benchmark wrote enough to show it. Each `Open` that failed on a write leaked a goroutine
+with a ticker, so the worker now writes a probe file before it tries again.
 
 ## Other choices
 
 - **Raw references, not hashes, as keys.** They are exact, and ascending ones barely need compaction. Hashes would make
   every firm the worst case. Not measured against each other.
-- **No write-ahead log.** The block log is that log. The covered heights are written in the same batch as the keys, so
-  they agree after a crash, and a flush every half window bounds what is indexed again. Those heights are indexed upwards, so the
+- **No write-ahead log.** The block log is that log. The covered heights never become durable before their keys, so
+  they are true after a crash, and a flush every half window bounds what is indexed again. Those heights are indexed upwards, so the
   state's window closes the gap at once. Downwards, after up to 256 heights, every check failed until the last one was done.
 - **A merge operator keeps the lowest position.** Backfill runs downwards, and a client that skips the history check can
   use a reference again after the window. A read before each write would add the cost of a miss to every insert.

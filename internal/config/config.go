@@ -80,7 +80,7 @@ type IndexConfig struct {
 	// writes and lets a caller load a second copy of the state. Turn it on where no follower serves the
 	// firm. journal/queries.md has the costs.
 	Statements bool  `toml:"statements" comment:"Serves statements and past balances of the indexed firms. Always on for a follower."`
-	CacheBytes int64 `toml:"cache_bytes" comment:"Memory for lookups. Unused references are fastest with 3 bytes for each indexed reference."`
+	CacheBytes int64 `toml:"cache_bytes" comment:"Memory for lookups. It need not grow with the index; less than the default can slow a busy one."`
 }
 
 // LogConfig configures structured logging to standard error.
