@@ -134,6 +134,7 @@ still needs more CPU than the others. One that only inserts needs about 0.15 cor
 | Rejected | Why |
 |---|---|
 | Mapping the filter files | 0.79 and 1.09 cores against 1.28 and 1.19 in runs of 12 s with a deep L0, but 278 MB resident instead of 114, growing with the index |
+| Pacing from 16 MiB/s instead of 8 | 0.91 cores and a p99 of 51 ms against 0.89 and 25 ms, side by side for 270 s. Both cleared a backlog of 22 sublevels within 30 s, and then had 3 to 12 and 3 to 15 |
 | 16 KiB blocks, for fewer system calls | 3.0 µs an insert against 2.9 at 20 million |
 | One filter of all references in memory | Not built: 32 MiB give about 28% false positives at 100 million |
 | Sorted runs of hashes instead of Pebble | Not built. An insert might cost 0.5 µs, but every index would be rebuilt, and ascending references would become random |
