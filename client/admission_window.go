@@ -34,6 +34,17 @@ type windowWaiter struct {
 	acquired  chan struct{}
 }
 
+// tryAcquireRows adds rowCount rows if that needs no wait.
+func (w *admissionWindow) tryAcquireRows(rowCount int) (isAcquired bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.wakeWaiters()
+	if isAcquired = w.hasSpace(); isAcquired {
+		w.rowCount += rowCount
+	}
+	return isAcquired
+}
+
 // acquireRows adds rowCount rows once the window has space, in order of arrival. It adds none if it returns an error.
 func (w *admissionWindow) acquireRows(ctx context.Context, rowCount int) error {
 	waiter := &windowWaiter{rowCount: rowCount, startTime: time.Now(), acquired: make(chan struct{})}
@@ -85,7 +96,9 @@ func (w *admissionWindow) getQueueingDelay() time.Duration {
 	return time.Since(w.waiters[0].startTime)
 }
 
-// applyDecay and wakeWaiters require the mutex.
+// hasSpace, applyDecay and wakeWaiters require the mutex.
+func (w *admissionWindow) hasSpace() bool { return w.rowCount < minWindowRows+int(w.admittedRowCount) }
+
 func (w *admissionWindow) applyDecay() {
 	now := time.Now()
 	w.admittedRowCount *= math.Exp(-now.Sub(w.decayTime).Seconds() / targetAdmissionTime.Seconds())
@@ -94,7 +107,7 @@ func (w *admissionWindow) applyDecay() {
 
 func (w *admissionWindow) wakeWaiters() {
 	w.applyDecay()
-	for len(w.waiters) > 0 && w.rowCount < minWindowRows+int(w.admittedRowCount) {
+	for len(w.waiters) > 0 && w.hasSpace() {
 		w.rowCount += w.waiters[0].rowCount
 		close(w.waiters[0].acquired)
 		w.waiters[0], w.waiters = nil, w.waiters[1:]

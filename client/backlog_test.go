@@ -6,6 +6,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // The admission window of an idle client holds two rounds.
@@ -16,7 +17,7 @@ const (
 
 // newFullRoundClient returns a client that starts a round only when it is full, or at Flush.
 func (f *fixture) newFullRoundClient() *client.Client {
-	return f.openClient(f.newConfig(0), client.Options{Linger: time.Hour, Timeout: 2 * time.Minute})
+	return f.openClient(f.newConfig(0, 1), client.Options{Linger: time.Hour, Timeout: 2 * time.Minute})
 }
 
 func TestBacklogStaysUnsignedWhileNodesAreOverloaded(t *testing.T) {
@@ -42,4 +43,18 @@ func TestPermanentlyRefusedRowsDoNotBlockLaterOnes(t *testing.T) {
 	c := f.newFullRoundClient()
 	f.submitEach(c, newRows(0, "row-", windowRowCount+roundRowCount))
 	f.waitUntil(func() bool { return c.GetStatistics().SignedRowCount == windowRowCount+roundRowCount })
+}
+
+func TestBacklogOfOneFirmDoesNotBlockAnother(t *testing.T) {
+	f := newFixture(t, longWindow)
+	overload := &zuvarov1.Error{Code: zuvarov1.ErrorCode_ERROR_CODE_OVERLOADED, RetryAfterMs: 1000}
+	f.setFaults(nodeFaults{refusal: overload, refusedFirm: new(types.FirmID(0))})
+	c := f.newFullRoundClient()
+	f.submitEach(c, newRows(0, "first-", windowRowCount))
+	f.waitUntil(func() bool { return c.GetStatistics().SignedRowCount == windowRowCount })
+	f.submitEach(c, newRows(0, "later-", roundRowCount-1))
+	f.requireStatus(client.StatusSettled, f.settle(c, newRow(1, "other", 1))...)
+	if signedRowCount := c.GetStatistics().SignedRowCount; signedRowCount != windowRowCount+1 {
+		t.Errorf("%d rows were signed, expected %d", signedRowCount, windowRowCount+1)
+	}
 }

@@ -59,6 +59,8 @@ type firm struct {
 	// trustedNodes are the nodes that may answer its reference checks, in order of preference.
 	trustedNodes []*node
 	checks       checkQueue
+	// pendingRowCount counts the firm's rows without a result.
+	pendingRowCount atomic.Int64
 	// earlierReferences were used on the chain's predecessors.
 	earlierReferences referencefile.File
 }

@@ -187,8 +187,18 @@ func (c *Client) setWindowOccupancy(entries []*entry, occupiesWindow bool) {
 	c.window.addRows(rowCount)
 }
 
+// addToPendingRowCounts adds delta to the count of each row's firm.
+func (e *entry) addToPendingRowCounts(delta int64) {
+	for index := range e.rows {
+		if f := e.rows[index].firm; f != nil {
+			f.pendingRowCount.Add(delta)
+		}
+	}
+}
+
 // finishEntry reports the results and frees the entry's capacity.
 func (c *Client) finishEntry(e *entry, results []Result) {
+	e.addToPendingRowCounts(-1)
 	e.done(results)
 	c.capacity.Release(int64(len(e.rows)))
 }

@@ -31,6 +31,8 @@ type nodeFaults struct {
 	// refusal answers every batch; if forwardsRefused is set, the node forwards it all the same.
 	refusal         *zuvarov1.Error
 	forwardsRefused bool
+	// refusedFirm, if set, limits refusal to that firm's batches.
+	refusedFirm *types.FirmID
 	// firstIndexedHeight, if set, leaves a gap at the start of the index.
 	firstIndexedHeight uint64
 	// hidesUses calls every reference unused.
@@ -115,12 +117,13 @@ func (n *fakeNode) SubmitBatches(ctx context.Context, request *connect.Request[z
 		if err != nil || types.VerifyBatches(n.chain.ID, []*types.Batch{batch}) != nil {
 			return newCallError(zuvarov1.ErrorCode_ERROR_CODE_INVALID_SIGNATURE)
 		}
-		if faults.refusal != nil {
+		isRefused := faults.refusal != nil && (faults.refusedFirm == nil || *faults.refusedFirm == batch.Signers[0].Firm)
+		if isRefused {
 			response.Results = append(response.Results, &zuvarov1.BatchResult{BatchIndex: uint32(index), Error: faults.refusal})
 		} else {
 			pending[uint32(index)] = batch
 		}
-		if (faults.refusal == nil || faults.forwardsRefused) && !faults.dropsBatches && faults.frozenHeight == 0 {
+		if (!isRefused || faults.forwardsRefused) && !faults.dropsBatches && faults.frozenHeight == 0 {
 			n.update(func() { n.pool = append(n.pool, batch) })
 		}
 	}

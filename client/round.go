@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -36,12 +38,50 @@ type round struct {
 func (c *Client) runRound(entries []*entry) {
 	ctx, cancel := context.WithTimeoutCause(c.lifetime, c.options.Timeout, ErrTimeout)
 	defer cancel()
-	r := &round{Client: c, ctx: ctx, uncheckedRowCount: countRows(entries)}
-	if err := c.window.acquireRows(ctx, r.uncheckedRowCount); err != nil {
-		c.failEntries(StatusUnknown, fmt.Errorf("wait until entry nodes admit earlier rows: %w", err), entries...)
+	if c.window.tryAcquireRows(countRows(entries)) {
+		c.settleEntries(ctx, entries)
 		return
 	}
-	r.startTime = time.Now()
+	var group sync.WaitGroup
+	defer group.Wait()
+	exempt, backlog := c.splitBacklog(entries)
+	c.window.addRows(countRows(exempt))
+	group.Go(func() { c.settleEntries(ctx, exempt) })
+	if len(backlog) == 0 {
+		return
+	}
+	if err := c.window.acquireRows(ctx, countRows(backlog)); err != nil {
+		c.failEntries(StatusUnknown, fmt.Errorf("wait until entry nodes admit earlier rows: %w", err), backlog...)
+		return
+	}
+	c.settleEntries(ctx, backlog)
+}
+
+// splitBacklog exempts from the wait for a full window the firms with the fewest pending rows, as many as have at most
+// minWindowRows together. So the backlog of one firm does not starve the others.
+func (c *Client) splitBacklog(entries []*entry) (exempt, backlog []*entry) {
+	rowCounts := make(map[*firm]int64, len(c.firms))
+	for _, f := range c.firms {
+		rowCounts[f] = f.pendingRowCount.Load()
+	}
+	hasBacklog, totalRowCount := map[*firm]bool{}, int64(0)
+	for _, f := range slices.SortedFunc(maps.Keys(rowCounts), func(left, right *firm) int { return cmp.Compare(rowCounts[left], rowCounts[right]) }) {
+		totalRowCount += rowCounts[f]
+		hasBacklog[f] = totalRowCount > minWindowRows
+	}
+	for _, e := range entries {
+		if slices.ContainsFunc(e.rows, func(r row) bool { return hasBacklog[r.firm] }) {
+			backlog = append(backlog, e)
+		} else {
+			exempt = append(exempt, e)
+		}
+	}
+	return exempt, backlog
+}
+
+// settleEntries returns once each of entries has its results. The caller has added their rows to the admission window.
+func (c *Client) settleEntries(ctx context.Context, entries []*entry) {
+	r := &round{Client: c, ctx: ctx, startTime: time.Now(), uncheckedRowCount: countRows(entries)}
 	releaseAllRows := func() { r.releaseUncheckedRows(math.MaxInt) }
 	timer := time.AfterFunc(maxCheckWindowTime, releaseAllRows)
 	r.checkEntries(slices.DeleteFunc(entries, r.refuseIfUsedOnEarlierChain))

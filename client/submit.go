@@ -132,6 +132,7 @@ func (c *Client) enqueueEntry(ctx context.Context, e *entry, done func([]Result)
 		c.capacity.Release(int64(len(e.rows)))
 		return context.Cause(c.lifetime)
 	}
+	e.addToPendingRowCounts(1)
 	queue.entries, queue.rowCount = append(queue.entries, e), queue.rowCount+len(e.rows)
 	if queue.rowCount >= min(maxRoundRows, maxRoundBatches*c.options.MaxBatch) {
 		c.startRound()

@@ -126,5 +126,9 @@ it would slow an entry node that is only lagging. With default block limits, a b
 validators at 150,000/s, a proposer's or successor's mempool verification took about 0.17 s a height, on two validators of the 200.
 The SDK used 1.3 cores there, spread over many goroutines, so it was left alone.
 
+**Several firms in one client.** With one queue, a firm whose 16,384 rows the nodes refused as overloaded blocked the client's other
+firms until the timeout. Now the firms with the fewest pending rows, up to 16,384 together, skip the wait. A window for each firm was not
+built: it would split every round into one request for each firm. Firms above that bound still share the queue.
+
 **What remains.** On a saturated core the index fell up to 83 heights behind. Beyond the reference window, checks wait until it
-has nearly caught up, so goodput is then uneven. A client's window is shared by all of its firms.
+has nearly caught up, so goodput is then uneven.
