@@ -185,6 +185,10 @@ func (d *Devnet) Start(ctx context.Context, names ...string) error {
 		}
 		threadCount := getThreadCount(runtime.GOMAXPROCS(0), len(d.ListNames(node.Host)))
 		command.Env = slices.Concat(os.Environ(), []string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}, d.options.Environment)
+		if threadCount == 1 { // The machine is crowded; see journal/baseline.md.
+			restoreScheduling := setBatchScheduling()
+			defer restoreScheduling()
+		}
 		return p.start(ctx, command, d.options.IsDetached)
 	})
 }
