@@ -134,3 +134,63 @@ The other six ran once each. Their p99 includes the staged fault and has no targ
 | `forward-lunatic` | 12 | 126 | 43 to 46% named, in 12 ms by a stalled node; the deferred evidence committed within 1 height | 2,929 |
 | `fork-descendants` | 13 | 102 | 578 pairs of commits name only faulty validators; 1,669,048 pairs of honest statements name no honest one | 3,892 |
 | `evidence-censorship` | 13 | 24 | 25 omissions, 19 blocks refused; committed after 6 heights | 7,065 |
+
+## The burst at 6b722fe
+
+Case `burst` with default flags. The two builds of a machine alternated, the left one first. Each cell is the p99 in ms,
+and in parentheses the seconds that the virtual CPUs waited for the host during the run. Every row got a receipt, and
+the ledger model agreed.
+
+| Machine | Seed | e43b544 | With timer slack, fewer small rounds and node runs |
+|---|---|---|---|
+| A | 11 | 6,967 (11), fresh | 2,459 (3) |
+| A | 12 | 2,209 (4) | 3,121 (9) |
+| A | 13 | 4,160 (7) | 4,029 (16) |
+
+| Machine | Seed | Without `SCHED_BATCH` | With it |
+|---|---|---|---|
+| B | 11 | 123,452 (2,900) | 12,126 (916) |
+| B | 12 | 13,913 (896) | 6,676 (655) |
+| B | 13 | 3,905 (47) | 2,152 (1) |
+| C | 10 | 8,251 (22), fresh | **1,980** (9) |
+| C | 11 | 1,777 (8) | **1,781** (7) |
+| C | 12 | 2,618 (17) | **2,246** (23) |
+| C | 13 | 3,299 (76) | **2,460** (14) |
+
+Machine C ran cdd7455, without and with the change of 6b722fe. That commit also has work on the index, the API and consensus,
+so the step from A to C has many causes. Machine B ran an intermediate build with `chrt`. Its host took up to two thirds of
+the CPU, and less with each run, so its pairs compare nothing.
+
+**The target is met on a used machine with a quiet host, and missed on a fresh one,** where the burst spent 23 to 47% in
+system time. No run with `SCHED_BATCH` was fresh. The burst still leaves only 2 to 21% of the machine idle.
+
+### Each change by itself
+
+Two clusters ran one workload at the same time on a shared machine. Figures are the validators' CPU seconds, without / with the
+change. "Burst" is 8 validators a cluster, both on the same four cores, for 3 s at 15,000/s and 7 s at 50,000/s.
+
+| Change | Workload | Pairs | Kept |
+|---|---|---|---|
+| Timer slack of 1 ms | 4 validators, 200/s, 100 ms blocks | 7.0 / 5.8, 6.5 / 5.5, 6.2 / 5.4, 6.3 / 4.7 | Yes |
+| The same | 10 validators, 5,000/s, 200 ms blocks | 15.9 / 15.1, 17.2 / 16.1 | |
+| The same for the monitor thread only | The same | 16.8 / 14.7, 17.4 / 15.8; against the whole process 15.8 / 16.3, 15.3 / 15.3 | No; it needs a privilege |
+| 3 ms instead of 1 ms | Burst | 12.2 / 12.3 | No |
+| [Fewer small rounds](sdk-batching.md#fewer-small-rounds) | 8 validators, 40 firms, 15,000/s | 23.6 / 20.8, 19.7 / 18.3, 24.0 / 22.6 | Yes |
+| [Changed tree nodes in runs](ledger-state.md#buffers-in-a-burst) | Burst | 14.2 / 14.1, 12.9 / 13.5, 13.0 / 12.4 | Yes, for memory |
+| [Small pages for an execution's buffers](ledger-state.md#buffers-in-a-burst) | Burst | 16.4 / 15.2, 15.3 / 15.4, 15.3 / 14.3, 13.3 / 12.7 | Yes |
+| Profile-guided optimization | Burst | 17.3 / 17.4, 15.6 / 15.9, 16.0 / 14.9, 15.1 / 14.8, 15.1 / 15.5, 15.6 / 14.9 | No |
+| `GOGC=80` | Burst | 13.1 / 13.2, 12.9 / 13.5, and 25 MB more | No |
+
+- **Timer slack.** `perf` showed 6% in the Go runtime's monitor thread, which sleeps 20 us 50 times after each wake-up.
+  With 20 validators at 15,000/s, run in turn, the slack lowered the cores a validator from 0.098 and 0.092 to 0.087 and 0.082 with one
+  thread, and from 0.099 and 0.110 to 0.086 and 0.091 with two. On machine A, context switches outside the burst fell from 145,000 to
+  62,000 a second. Its price is that a timer, or the handover of a processor whose thread blocks, can be 1 to 2 ms later; p50 still fell
+  in every pair. Wrong guess: that it would cure the burst. A saturated validator rarely goes idle.
+- **`SCHED_BATCH`** stops a waking thread from preempting another validator. Context switches in the burst fell from about 85,000 to
+  51,000 a second, and the mean time to the confirm certificate from 272, 298 and 347 ms to 242, 290 and 282 ms. The gain in p99 is within
+  the range of the runs without it. Only a devnet with more than four nodes a core uses it.
+- **Profile-guided optimization** used 30 s of 10 validators and the SDK, half of it at 50,000/s. It gained 1% on average, probably because over a
+  third of the time is in assembly and much of the rest in cache misses. It recompiles every dependency, which took 350 CPU seconds.
+
+What remains in a burst, without API and index work: Ed25519 of slices 21%, execution 26% (outcome leaves 9%), the accounts tree 15%,
+page faults 8% before the small pages, decoding 5%, writing slices 4%, the collector 3%.

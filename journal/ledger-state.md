@@ -159,3 +159,16 @@ heap. That would lower the headroom in the same way and at the same cost in coll
 **With the fixed mmap threshold as the default,** 8 validators that each index all firms ran for 30 minutes at 15,000/s. The largest
 grew from 320 MB in the first five minutes to 356 MB in the last, so the projection of about 320 MB was too low. What still grows
 was not identified. A validator at 500/s stayed level over 14,000 heights.
+
+## Buffers in a burst
+
+**Problem.** In the 10 s of a burst to 50,000/s, huge page faults in the overlay and in the tree's changed nodes took 4.7% of a validator's
+CPU outside the API and the index. Both buffers were allocated again, with 50% of spare capacity, whenever a block outgrew them.
+
+| Change | Result | Kept |
+|---|---|---|
+| Changed nodes are held in runs of 128, so a larger block allocates only the difference | 214 MB live instead of 219 at 50,000 a block. No time is gained in `BenchmarkBlock`, and a commit takes about 14% longer | Yes |
+| The other buffers of an execution use small pages | 4% less CPU on average in [four pairs](baseline.md#each-change-by-itself). Not measured at a sustained 150,000/s | Yes |
+| A dense array of the overlay's accounts, with a table of 4-byte slots | Slices took 525 to 654 ns a transfer against 507 to 663; relative to `Finish` in the same run, 7% more | No |
+| The overlay uses the staged lookup that the replay has | No difference | Yes |
+| The index skips the batches of firms that it does not keep | The scan was 1 to 2% of the profile. Not measured by itself | Yes |

@@ -107,3 +107,24 @@ The limit of 32 was itself a queue: at 129,000 a second, beyond the capacity of 
 The cost: a fault that comes while the budget is empty is noticed after about 1 s, or 2 s for a node that is cut off, instead of 0.1 s. That
 exemption for stopped nodes was added after these runs. A hedge delay that grows with false alarms was not tried, because it would
 also tolerate a single slow node.
+
+## Fewer small rounds
+
+With 40 firms, even a round of 5 ms costs about 25 reference checks and signatures, and by counting, 11 of an interval's 18 rounds came just after
+the deadline. Now the wait after a deadline is twice the time since it, instead of half. It is also at least half of the median prediction
+error, because a shorter round cannot be aimed at a block anyway.
+
+8 validators, 40 firms, 15,000 transfers a second for 20 s. The two clusters of a pair ran at once on the same four cores:
+
+| | Before | After |
+|---|---|---|
+| Transfers a signature | 17.6, 16.8, 19.4 | 21.1, 19.4, 20.8 |
+| Validator CPU (s) | 23.6, 19.7, 24.0 | 20.8, 18.3, 22.6 |
+| Client CPU (s) | 8.5, 7.0, 8.4 | 7.1, 6.1, 7.7 |
+| p99 (ms) | 1,381, 1,170, 1,437 | 1,390, 1,149, 1,411 |
+
+A busy client also lingers once receipts take 200 ms longer than at their best: for half of the further delay, up to `MaxLinger`. That rule was
+not measured by itself. A fixed threshold of 400 ms failed in the test of the policy: a distant client of an idle chain lost 197 ms.
+
+**Roofline.** At a cap of 50 the benchmark allows about 38 transfers a signature, because 1% of its rows are in groups of about three rows and two
+signatures. Rounds of at most 8,192 rows leave a partial batch for each of 40 firms, which makes it 35. Larger rounds were not tried.
