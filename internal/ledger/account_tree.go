@@ -281,17 +281,25 @@ func (t *accountTree) applyUpdate(update *treeUpdate) {
 	update.workers = nil
 }
 
-// buildLevels computes the tree from the table, as a series of updates of bounded size.
+// buildLevels computes the tree from the table.
 func (t *accountTree) buildLevels(assets []Asset) {
+	t.rehashAccounts(slices.Repeat([]uint64{math.MaxUint64}, len(t.table.records)/64+1), assets)
+}
+
+// rehashAccounts hashes the nodes above the table's records whose bits are set in changedAccounts, as a series of
+// updates of bounded size. Every record that the tree does not have yet must be among them.
+func (t *accountTree) rehashAccounts(changedAccounts []uint64, assets []Asset) {
+	const updateLength = maxTreeWorkers * minWorkerChanges
 	records := t.table.records
-	if len(records) == 0 {
-		return
-	}
-	t.resizeLevels(len(records))
-	changes := make([]changedAccount, 0, min(len(records), maxTreeWorkers*minWorkerChanges))
-	for index := range records {
-		changes = append(changes, changedAccount{records[index], uint32(index)})
-		if len(changes) == cap(changes) || index == len(records)-1 {
+	changes := make([]changedAccount, 0, min(len(records), updateLength+64))
+	for wordIndex, word := range changedAccounts {
+		for ; word != 0; word &= word - 1 {
+			if index := 64*wordIndex + bits.TrailingZeros64(word); index < len(records) {
+				changes = append(changes, changedAccount{records[index], uint32(index)})
+			}
+		}
+		if len(changes) >= updateLength || (len(changes) > 0 && wordIndex == len(changedAccounts)-1) {
+			t.resizeLevels(len(records))
 			t.applyUpdate(t.computeUpdate(changes, len(records), assets))
 			changes = changes[:0]
 		}

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"math/bits"
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -134,23 +133,6 @@ func (r *Replay) repeatAction(execution *Execution, batch *types.Batch, outcomeI
 
 func (r *Replay) markChanged(index uint32) { r.changedAccounts[index/64] |= 1 << (index % 64) }
 
-// updateTree hashes the nodes above the changed records, as a series of updates of bounded size.
-func (r *Replay) updateTree() {
-	tree, records := &r.ledger.tree, r.ledger.accounts.records
-	var changes []changedAccount
-	for wordIndex, word := range r.changedAccounts {
-		for ; word != 0; word &= word - 1 {
-			index := 64*wordIndex + bits.TrailingZeros64(word)
-			changes = append(changes, changedAccount{records[index], uint32(index)})
-		}
-		if len(changes) >= maxTreeWorkers*minWorkerChanges || (len(changes) > 0 && wordIndex == len(r.changedAccounts)-1) {
-			tree.resizeLevels(len(records))
-			tree.applyUpdate(tree.computeUpdate(changes, len(records), r.ledger.directory.Assets))
-			changes = changes[:0]
-		}
-	}
-}
-
 // Finish updates the account tree and builds the window's table.
 func (r *Replay) Finish() error {
 	l := r.ledger
@@ -159,7 +141,7 @@ func (r *Replay) Finish() error {
 			return fmt.Errorf("the keys of height %d were not loaded, and have not expired at height %d", block.height, r.lastHeight)
 		}
 	}
-	r.updateTree()
+	l.tree.rehashAccounts(r.changedAccounts, l.directory.Assets)
 	initializeWindow(&l.window, l.window.heights, len(l.accounts.records))
 	return nil
 }

@@ -52,6 +52,30 @@ func TestGrowingTreeEqualsTreeBuiltFromScratch(t *testing.T) {
 	}
 }
 
+// The sizes need several runs, workers and updates, and add several levels at once.
+func TestRehashedTreeEqualsTreeBuiltFromScratch(t *testing.T) {
+	random, assets := rand.New(rand.NewPCG(1, 1)), []Asset{{Asset: newTestAsset(t)}}
+	tree := &accountTree{table: new(accountTable), saltCipher: newSaltCipher(saltKey{1})}
+	for _, step := range []struct{ accountCount, changePeriod int }{
+		{0, 1}, {1, 1}, {1024, 1 << 30}, {65_536, 1 << 30}, {65_537, 1 << 30}, {100_001, 2}, {100_001, 3}, {100_001, 300}, {140_000, 7},
+	} {
+		oldCount := len(tree.table.records)
+		tree.table.records = resizeArray(tree.table.records, step.accountCount)
+		leaves, changedAccounts := make([]types.Hash, step.accountCount), make([]uint64, step.accountCount/64+1)
+		for index := range leaves {
+			if index >= oldCount || random.IntN(step.changePeriod) == 0 {
+				tree.table.records[index].balance++
+				changedAccounts[index/64] |= 1 << (index % 64)
+			}
+			crypto.HashPairs(leaves[index:index+1], tree.getLeafPreimage(&tree.table.records[index], index, assets))
+		}
+		tree.rehashAccounts(changedAccounts, assets)
+		if tree.getRoot() != crypto.NewMerkleTree(leaves).GetRoot() {
+			t.Fatalf("root after step %+v differs from a full computation", step)
+		}
+	}
+}
+
 func TestAccountsFileIsIndependentOfOrder(t *testing.T) {
 	asset := newTestAsset(t)
 	accounts := []types.Account{{ID: 3, Asset: asset, Balance: 7}, {ID: math.MaxUint64, Firm: 2, Asset: asset, IsClosed: true}}
