@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 )
 
 func TestRoundEndsEarlyOnlyIfItsProposerAnswersNoProbe(t *testing.T) {
@@ -45,5 +46,30 @@ func TestRoundEndsEarlyOnlyIfItsProposerAnswersNoProbe(t *testing.T) {
 					interval, lostRoundCount, test.maxBlockInterval, test.expectedLostRoundCount)
 			}
 		})
+	}
+}
+
+func TestProbeEndsNoRoundWhileRoundTripsAreBelowTheProposalTimeout(t *testing.T) {
+	for _, delay := range []time.Duration{25 * time.Millisecond, 75 * time.Millisecond, 190 * time.Millisecond} {
+		// One distant validator is the harder case, because the others decide quickly and so do not lengthen their timers.
+		for _, isOneDistant := range []bool{false, true} {
+			cluster := newTestCluster(t, 7)
+			cluster.waitUntil(10*time.Second, "no height 6", func() bool { return len(cluster.blocks) >= 6 })
+			distantPeer := chaintest.GetNodeKey(6).GetPublicKey()
+			cluster.network.Intercept = func(message *simnet.Message) bool {
+				if isOneDistant && message.From.ID != distantPeer && message.To.ID != distantPeer {
+					return true
+				}
+				cluster.network.Deliver(*message, delay)
+				return false
+			}
+			initialLostRoundCount := cluster.nodes[0].replica.GetStatus().LostRoundCount
+			for range 30 {
+				cluster.settleTransfer(0, 10*time.Second)
+			}
+			if count := cluster.nodes[0].replica.GetStatus().LostRoundCount - initialLostRoundCount; count > 0 {
+				t.Errorf("%d rounds were lost with a one-way delay of %s, for one validator only: %t", count, delay, isOneDistant)
+			}
+		}
 	}
 }
