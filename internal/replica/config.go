@@ -58,6 +58,8 @@ type Config struct {
 	Timing           consensus.Timing
 	SliceInterval    time.Duration
 	SnapshotInterval types.Height
+	// IgnoresReplayBytes saves restart snapshots however small the blocks are, so that simulated chains have them.
+	IgnoresReplayBytes bool
 	// Store, Broadcast and Sync give the options of those components; Open sets their dependencies.
 	Store     store.Options
 	Broadcast broadcast.Config

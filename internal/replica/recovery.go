@@ -146,7 +146,7 @@ func (r *Replica) loadSnapshot(height, replayHeight types.Height) (*store.Commit
 	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}
-	r.State, r.snapshots = state, snapshotSchedule{snapshotBytes: file.Size()}
+	r.State, r.snapshots.replayBytes, r.snapshots.snapshotBytes = state, 0, file.Size()
 	return commit, nil
 }
 

@@ -84,6 +84,7 @@ func Open(config Config) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{config: config, Store: log, recent: map[types.Height]*recentCommit{}, inbox: inbox{queues: map[transport.PeerID]*peerQueue{}}}
+	r.snapshots.ignoresReplayBytes = config.IgnoresReplayBytes
 	if err := r.buildComponents(); err != nil {
 		return nil, errors.Join(err, log.Close())
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"time"
@@ -36,6 +37,7 @@ type snapshotSchedule struct {
 	isSaving, isRegularDue bool
 	// replayBytes is the size of the blocks since the last snapshot was begun, and snapshotBytes that of the last complete one.
 	replayBytes, snapshotBytes int64
+	ignoresReplayBytes         bool
 }
 
 func (s *snapshotSchedule) addBlock(block *types.Block) {
@@ -48,7 +50,7 @@ func (s *snapshotSchedule) addBlock(block *types.Block) {
 func (s *snapshotSchedule) beginDueSnapshot(phase, interval types.Height) (kind store.SnapshotKind, isDue bool) {
 	s.isRegularDue = s.isRegularDue || phase == 0
 	isRestartDue := phase*restartSnapshotDivisor%interval < restartSnapshotDivisor &&
-		s.replayBytes >= max(minReplayBytes, s.snapshotBytes/maxWriteAmplification)
+		(s.ignoresReplayBytes || s.replayBytes >= max(minReplayBytes, s.snapshotBytes/maxWriteAmplification))
 	if s.isSaving || (!s.isRegularDue && !isRestartDue) {
 		return "", false
 	}
@@ -100,7 +102,7 @@ func (r *Replica) writeSnapshotChunks(save *snapshotSave) {
 			r.loop.PostAfter(min(snapshotPauseFactor*elapsed, maxSnapshotPause), func() { r.writeSnapshotChunks(save) })
 			return
 		case err == nil:
-			r.snapshots.snapshotBytes = save.chunkCount * vfs.ChunkBytes
+			r.snapshots.snapshotBytes = save.chunkCount * cmp.Or(r.config.Store.SnapshotChunkBytes, vfs.ChunkBytes)
 		case !errors.Is(err, store.ErrSnapshotCanceled):
 			r.config.Logger.Warn("snapshot was not saved", "error", err)
 		}

@@ -36,7 +36,7 @@ func (s *Store) BeginSnapshot(kind SnapshotKind, height types.Height, snapshot i
 	return writer
 }
 
-// WriteChunk writes and syncs the next vfs.ChunkBytes. Once hasMore is false, err is the result of the save.
+// WriteChunk writes and syncs the next Options.SnapshotChunkBytes. Once hasMore is false, err is the result of the save.
 func (w *SnapshotWriter) WriteChunk() (hasMore bool, err error) {
 	w.store.snapshotMutex.Lock()
 	defer w.store.snapshotMutex.Unlock()

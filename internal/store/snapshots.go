@@ -64,7 +64,7 @@ func (s *Store) writeSnapshot(kind SnapshotKind, height types.Height, snapshot i
 		err = vfs.WriteAtomicallyInChunks(s.fileSystem, s.getSnapshotPath(kind, height), func(writer io.Writer) error {
 			_, err := snapshot.WriteTo(writer)
 			return err
-		}, afterChunk)
+		}, s.options.SnapshotChunkBytes, afterChunk)
 	}
 	if err == nil && kind == RestartSnapshot {
 		err = s.removeSnapshots(RestartSnapshot, 1)

@@ -40,8 +40,10 @@ var (
 type Options struct {
 	// SegmentBytes is the size from which Sync seals a segment. The default is DefaultSegmentBytes.
 	SegmentBytes int64
-	// SnapshotCount is the number of newest snapshots to keep. The default is 2.
+	// SnapshotCount is the number of newest regular snapshots to keep. The default is 2.
 	SnapshotCount int
+	// SnapshotChunkBytes is the size of a snapshot's writes between two syncs. The default is vfs.ChunkBytes.
+	SnapshotChunkBytes int64
 	// LogID identifies a new log and marks its records. It must be unknown to peers and clients, so
 	// the default is random; deterministic tests set it.
 	LogID uint64
@@ -77,6 +79,7 @@ type Store struct {
 func Open(fileSystem vfs.FS, directory string, options Options) (*Store, error) {
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, DefaultSegmentBytes)
 	options.SnapshotCount = cmp.Or(options.SnapshotCount, 2)
+	options.SnapshotChunkBytes = cmp.Or(options.SnapshotChunkBytes, vfs.ChunkBytes)
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}

@@ -53,14 +53,14 @@ func WriteFileAtomically(fileSystem FS, path string, data []byte) error {
 
 // WriteAtomically is WriteFileAtomically for the content that writeContent streams to a buffered writer.
 func WriteAtomically(fileSystem FS, path string, writeContent func(io.Writer) error) error {
-	return WriteAtomicallyInChunks(fileSystem, path, writeContent, func() error { return nil })
+	return WriteAtomicallyInChunks(fileSystem, path, writeContent, ChunkBytes, func() error { return nil })
 }
 
-// WriteAtomicallyInChunks is WriteAtomically with a call of afterChunk each time that ChunkBytes more are
+// WriteAtomicallyInChunks is WriteAtomically with a call of afterChunk each time that chunkBytes more are
 // synced. An error of afterChunk fails the write.
-func WriteAtomicallyInChunks(fileSystem FS, path string, writeContent func(io.Writer) error, afterChunk func() error) error {
+func WriteAtomicallyInChunks(fileSystem FS, path string, writeContent func(io.Writer) error, chunkBytes int64, afterChunk func() error) error {
 	temporaryPath := path + TemporarySuffix
-	err := writeAndSync(fileSystem, temporaryPath, writeContent, afterChunk)
+	err := writeAndSync(fileSystem, temporaryPath, writeContent, chunkBytes, afterChunk)
 	if err == nil {
 		err = fileSystem.Rename(temporaryPath, path)
 	}
@@ -78,12 +78,12 @@ func RemoveIfExists(fileSystem FS, path string) error {
 	return nil
 }
 
-func writeAndSync(fileSystem FS, path string, writeContent func(io.Writer) error, afterChunk func() error) error {
+func writeAndSync(fileSystem FS, path string, writeContent func(io.Writer) error, chunkBytes int64, afterChunk func() error) error {
 	file, err := fileSystem.Create(path)
 	if err != nil {
 		return err
 	}
-	writer := bufio.NewWriter(&chunkWriter{file: file, afterChunk: afterChunk})
+	writer := bufio.NewWriter(&chunkWriter{file: file, chunkBytes: chunkBytes, afterChunk: afterChunk})
 	if err = writeContent(writer); err == nil {
 		err = writer.Flush()
 	}
@@ -100,17 +100,18 @@ const ChunkBytes = 1 << 20
 type chunkWriter struct {
 	file       File
 	offset     int64
+	chunkBytes int64
 	afterChunk func() error
 }
 
 func (w *chunkWriter) Write(data []byte) (writtenCount int, err error) {
 	for err == nil && writtenCount < len(data) {
 		var count int
-		count, err = w.file.WriteAt(data[writtenCount:min(len(data), writtenCount+ChunkBytes-int(w.offset%ChunkBytes))], w.offset)
+		count, err = w.file.WriteAt(data[writtenCount:min(len(data), writtenCount+int(w.chunkBytes-w.offset%w.chunkBytes))], w.offset)
 		writtenCount, w.offset = writtenCount+count, w.offset+int64(count)
-		if err == nil && w.offset%ChunkBytes == 0 {
+		if err == nil && w.offset%w.chunkBytes == 0 {
 			if err = w.file.Sync(); err == nil {
-				evictFromPageCache(w.file, w.offset-ChunkBytes, ChunkBytes)
+				evictFromPageCache(w.file, w.offset-w.chunkBytes, w.chunkBytes)
 				err = w.afterChunk()
 			}
 		}

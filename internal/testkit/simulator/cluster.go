@@ -28,11 +28,12 @@ type clusterConfig struct {
 	// byzantine lists the identities that the adversary operates, and twinned those that run two replicas.
 	byzantine, twinned []int
 	// candidateCount identities have a consensus key but no seat at genesis; followerCount have no key.
-	candidateCount, followerCount int
-	parameters                    types.Parameters
-	snapshotInterval              types.Height
-	stateSyncLag                  types.Height
-	segmentBytes                  int64
+	candidateCount, followerCount    int
+	parameters                       types.Parameters
+	snapshotInterval                 types.Height
+	stateSyncLag                     types.Height
+	segmentBytes, snapshotChunkBytes int64
+	hasRestartSnapshots              bool
 	// diskAuditRate is the share of votes and acknowledgements for which the disks are inspected.
 	diskAuditRate float64
 }
@@ -86,6 +87,8 @@ type cluster struct {
 	links       [][]linkState
 	// filterMessage, if set, drops the messages for which it returns false.
 	filterMessage func(*simnet.Message) bool
+	// beforeStart, if set, runs before a node opens its disk.
+	beforeStart func(*node)
 
 	adversary *adversary
 	workload  *workload

@@ -88,7 +88,7 @@ func (n *node) isRunning() bool { return n.process != nil }
 func (n *node) getTip() types.Height { return max(n.status.Position.Height, 1) - 1 }
 
 func (n *node) getStoreOptions() store.Options {
-	return store.Options{LogID: n.cluster.Random.Uint64() | 1, SegmentBytes: n.cluster.config.segmentBytes}
+	return store.Options{LogID: n.cluster.Random.Uint64() | 1, SegmentBytes: n.cluster.config.segmentBytes, SnapshotChunkBytes: n.cluster.config.snapshotChunkBytes}
 }
 
 // start starts a process on the node's disk, unless one is running.
@@ -98,6 +98,9 @@ func (n *node) start() {
 	}
 	c := n.cluster
 	c.tracef("%v starts", n)
+	if c.beforeStart != nil {
+		c.beforeStart(n)
+	}
 	n.process = c.NewProcess()
 	n.process.ClockOffset, n.process.MaxBackgroundDelay = n.clockOffset, n.diskDelay
 	n.endpoint = c.network.Attach(n.process, n.peerID)
@@ -135,7 +138,7 @@ func (n *node) newReplicaConfig() replica.Config {
 		Genesis: c.chain.Genesis, Scheme: n.scheme, NodeKey: modelchain.GetNodeKey(n.identity),
 		OpenAccountsFile: func() (io.ReadCloser, error) { return io.NopCloser(c.chain.OpenAccountsFile()), nil },
 		FS:               n.disk, DataDirectory: dataDirectory, Network: auditedNetwork{n.endpoint, n, process}, NewLoop: process.NewLoop,
-		Logger: c.newLogger(n), SnapshotInterval: c.config.snapshotInterval,
+		Logger: c.newLogger(n), SnapshotInterval: c.config.snapshotInterval, IgnoresReplayBytes: c.config.hasRestartSnapshots,
 		// Simulated chains are so short that catch-up would end during the default wait for offers.
 		Sync: blocksync.Config{StateSyncLag: c.config.stateSyncLag, OfferCollectionTime: time.Microsecond}, Store: n.getStoreOptions(),
 	}

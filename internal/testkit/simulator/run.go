@@ -25,9 +25,13 @@ type Result struct {
 
 // Run simulates the deployment and the faults that seed selects, heals the faults, and requires full
 // recovery. If trace is not nil, it receives every message, fault and log line.
-func Run(seed uint64, trace io.Writer) (result Result) {
+func Run(seed uint64, trace io.Writer) Result {
 	scheduler := simnet.NewScheduler(seed)
-	c := newCluster(scheduler, drawConfig(scheduler), trace)
+	return newCluster(scheduler, drawConfig(scheduler), trace).runRandomFaults(seed)
+}
+
+// runRandomFaults is Run for a new cluster whose scheduler has seed.
+func (c *cluster) runRandomFaults(seed uint64) (result Result) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			c.fail("panic: %v\n%s", cause, debug.Stack())
@@ -36,7 +40,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		result = Result{Seed: seed, Violation: c.violation, Digest: c.digest, Counts: c.counts, SimulatedTime: c.GetTime()}
 	}()
 	injector := drawInjector(c)
-	c.adversary.strategy = drawStrategy(scheduler)
+	c.adversary.strategy = drawStrategy(c.Scheduler)
 	c.tracef("%+v\n%+v", c.config, c.adversary.strategy)
 	c.startAll()
 	injector.start()
