@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func TestRoundEndsEarlyOnlyIfItsProposerAnswersNoProbe(t *testing.T) {
@@ -49,26 +52,30 @@ func TestRoundEndsEarlyOnlyIfItsProposerAnswersNoProbe(t *testing.T) {
 	}
 }
 
-func TestProbeEndsNoRoundWhileRoundTripsAreBelowTheProposalTimeout(t *testing.T) {
+func TestNobodyTimesOutWhileRoundTripsAreBelowTheProposalTimeout(t *testing.T) {
+	distantPeer := chaintest.GetNodeKey(6).GetPublicKey()
 	for _, delay := range []time.Duration{25 * time.Millisecond, 75 * time.Millisecond, 190 * time.Millisecond} {
-		// One distant validator is the harder case, because the others decide quickly and so do not lengthen their timers.
+		// One distant validator is the harder case, because decisions are quick and so do not lengthen the timers.
 		for _, isOneDistant := range []bool{false, true} {
-			cluster := newTestCluster(t, 7)
+			cluster, timeoutCount := newTestCluster(t, 7), 0
 			cluster.waitUntil(10*time.Second, "no height 6", func() bool { return len(cluster.blocks) >= 6 })
-			distantPeer := chaintest.GetNodeKey(6).GetPublicKey()
 			cluster.network.Intercept = func(message *simnet.Message) bool {
+				if message.Channel == transport.Consensus {
+					if vote, isVote := chaintest.Must(consensus.DecodeMessage(message.Payload)).(*consensus.VoteMessage); isVote && vote.Vote.Type == types.Timeout {
+						timeoutCount++
+					}
+				}
 				if isOneDistant && message.From.ID != distantPeer && message.To.ID != distantPeer {
 					return true
 				}
 				cluster.network.Deliver(*message, delay)
 				return false
 			}
-			initialLostRoundCount := cluster.nodes[0].replica.GetStatus().LostRoundCount
-			for range 30 {
+			for range 15 {
 				cluster.settleTransfer(0, 10*time.Second)
 			}
-			if count := cluster.nodes[0].replica.GetStatus().LostRoundCount - initialLostRoundCount; count > 0 {
-				t.Errorf("%d rounds were lost with a one-way delay of %s, for one validator only: %t", count, delay, isOneDistant)
+			if timeoutCount > 0 {
+				t.Errorf("%d timeouts were sent with a one-way delay of %s, for one validator only: %t", timeoutCount, delay, isOneDistant)
 			}
 		}
 	}
