@@ -43,8 +43,10 @@ type Machine struct {
 	// loadDelay is how long the parent took from its proposal to its commit. It lengthens the timers,
 	// because under load validators finish a height further apart.
 	loadDelay time.Duration
-	height    heightState
-	round     roundState
+	// hasParentSlices says that the parent's proposal had slices, so this height's proposer probably streams some too.
+	hasParentSlices bool
+	height          heightState
+	round           roundState
 
 	confirms       map[types.Height]*confirmCollection
 	confirmBudgets map[transport.PeerID]ratelimit.Bucket
@@ -80,6 +82,7 @@ type roundState struct {
 	isProposalRefused bool
 	// proposedAt is when proposal arrived. Before that, a streaming proposer can move timeoutAt up to latestTimeoutAt.
 	proposedAt, timeoutAt, latestTimeoutAt time.Duration
+	probe                                  proposerProbe
 	// ownVotes holds this node's votes by statement type.
 	ownVotes  [types.Timeout + 1]*ownVote
 	proposing *proposerState
@@ -119,6 +122,7 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 	if m.loadDelay = 0; m.round.proposal != nil {
 		m.loadDelay = min(m.getNow()-m.round.proposedAt, m.config.Timing.DecisionTimeout)
 	}
+	m.hasParentSlices = m.round.proposal != nil && len(m.round.proposal.Manifest.SliceHashes) > 0
 	m.height = heightState{contextHash: view.Context.GetHash(), tallies: map[tallyKey]*tally{}}
 	m.dueAt = m.getNow() + m.getTimeUntilDue()
 	m.recreateRecordIfDue()
@@ -144,6 +148,7 @@ func (m *Machine) HandleMessage(peer transport.PeerID, message Message) {
 	if m.getNow() < m.distrustedUntil[peer] {
 		return
 	}
+	m.recordProbeAnswer(peer)
 	m.observeUnverified(peer, message)
 	m.dispatchMessage(peer, message)
 	m.applyRules()
@@ -183,14 +188,15 @@ func (m *Machine) HandleTick() {
 	m.retryVotes(now)
 	m.retryBlockRequests(now)
 	m.checkLag(now)
+	m.sendProbeIfDue(now)
 	m.applyRules()
 }
 
 // GetDeadline returns the monotonic time of the next timer, and false if none is set.
 func (m *Machine) GetDeadline() (time.Duration, bool) {
-	deadline := min(m.lagCheckAt, m.fence.retryAt, m.getVoteRetryDeadline(), m.getBlockRequestDeadline(), m.getProposerDeadline())
+	deadline := min(m.lagCheckAt, m.fence.retryAt, m.round.probe.sendAt, m.getVoteRetryDeadline(), m.getBlockRequestDeadline(), m.getProposerDeadline())
 	if m.canTimeOut() {
-		deadline = min(deadline, m.round.timeoutAt)
+		deadline = min(deadline, m.getRoundDeadline())
 	}
 	return deadline, deadline != never
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/evidence"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
@@ -13,6 +14,7 @@ func (m *Machine) enterRound(number types.Round, admission *types.SignedStatemen
 	m.round = roundState{number: number, admission: admission, proposer: m.view.GetProposer(number)}
 	m.round.timeoutAt = max(m.getNow(), m.dueAt) + m.getProposalTimeout() + m.loadDelay/2
 	m.round.latestTimeoutAt = m.round.timeoutAt + m.config.Timing.ProposalTimeout
+	m.scheduleProbe()
 	m.dropOldTallies()
 	m.saveState(types.Hash{})
 	m.emitEffect(EnterRound{Position: m.GetPosition(), DroppedBlocks: m.dropOldCandidates()})
@@ -43,6 +45,7 @@ func (m *Machine) isActive() bool {
 func (m *Machine) HandleStreamedPart(position Position) {
 	if position == m.GetPosition() && m.round.proposal == nil {
 		m.round.timeoutAt = min(max(m.round.timeoutAt, m.getNow()+m.config.Timing.ProposalTimeout), m.round.latestTimeoutAt)
+		m.scheduleProbe()
 	}
 }
 
@@ -166,11 +169,15 @@ func (m *Machine) tryCommit() bool {
 
 func (m *Machine) canTimeOut() bool { return m.isActive() && m.round.ownVotes[types.Timeout] == nil }
 
+func (m *Machine) getRoundDeadline() time.Duration {
+	return min(m.round.timeoutAt, m.round.probe.timeoutAt)
+}
+
 // tryTimeout implements rule 6. An early timeout is always safe, so the timer is not awaited in a
 // fenced round, after a refused proposal, if the proposer is disconnected or abstains, or if no
 // quorum is left.
 func (m *Machine) tryTimeout() bool {
-	if !m.canTimeOut() || (m.getNow() < m.round.timeoutAt && m.canVote() && !m.hasProposerFailed() && m.isQuorumLeft()) {
+	if !m.canTimeOut() || (m.getNow() < m.getRoundDeadline() && m.canVote() && !m.hasProposerFailed() && m.isQuorumLeft()) {
 		return false
 	}
 	m.castVote(types.Statement{Type: types.Timeout, Height: m.view.GetHeight(), Round: m.round.number})
