@@ -82,7 +82,8 @@ func (a *Assembler) postAtHeight(height types.Height, task func(*heightWork)) {
 	})
 }
 
-// RequiresEvidence judges a proposal for view whose header names no evidence. It does not use the loop.
+// RequiresEvidence judges a proposal for view whose header names no evidence. Unlike HasOverdueEvidence,
+// it counts a refusal in the evidence layer's metrics. It does not use the loop.
 func (a *Assembler) RequiresEvidence(view *schedule.View) bool {
 	return a.config.Evidence.CheckInclusion(view, nil) != nil
 }
