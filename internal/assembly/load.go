@@ -31,7 +31,10 @@ func (a *Assembler) startLoad(work *heightWork, manifest *types.Manifest) {
 	payloadHash := manifest.Header.Payload.GetHash()
 	switch entry := work.findLoad(payloadHash); {
 	case entry == nil:
-		work.loads = append(work.loads, &load{manifest: manifest, payloadHash: payloadHash, run: a.claimRun(work, manifest.SliceHashes)})
+		entry = &load{manifest: manifest, payloadHash: payloadHash, run: a.claimRun(work, manifest.SliceHashes)}
+		work.loads = append(work.loads, entry)
+		// The last slice is usually still in transit or being verified.
+		entry.run.execution.PrecheckParticipation(manifest.Participation)
 	case entry.check != nil:
 		a.config.OnChecked(&manifest.Header, entry.block, *entry.check)
 	}

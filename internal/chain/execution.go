@@ -36,6 +36,8 @@ type Execution struct {
 	signatureCount uint64
 	// checked is the last block that passed the checks.
 	checked *checkedBlock
+	// participationHash is that of the last participation data that passed its check.
+	participationHash types.Hash
 }
 
 type checkedBlock struct {
@@ -169,8 +171,17 @@ func (e *Execution) checkHeader(header *types.Header) error {
 	return nil
 }
 
+// PrecheckParticipation runs the pairing check of CheckBlock ahead of the slices. CheckBlock skips the
+// check for the same data if it passed, and otherwise reports the error.
+func (e *Execution) PrecheckParticipation(participation *types.Aggregate) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	_ = e.checkParticipation(participation)
+}
+
 func (e *Execution) checkParticipation(participation *types.Aggregate) error {
-	if participation == nil {
+	hash := types.HashParticipation(participation)
+	if participation == nil || hash == e.participationHash {
 		return nil
 	}
 	view := e.parent.view
@@ -178,7 +189,11 @@ func (e *Execution) checkParticipation(participation *types.Aggregate) error {
 		return fmt.Errorf("height %d is the first of its epoch", view.GetHeight())
 	}
 	confirm := types.SignedStatement{Statement: e.parent.parentContext.GetConfirmStatement(&view.Context), Aggregate: *participation}
-	return confirm.VerifyQuorum(e.state.scheme, view.ChainID, view.Validators)
+	if err := confirm.VerifyQuorum(e.state.scheme, view.ChainID, view.Validators); err != nil {
+		return err
+	}
+	e.participationHash = hash
+	return nil
 }
 
 // Finish runs CheckBlock and computes the Merkle roots. It may be called again, with any block that
