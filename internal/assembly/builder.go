@@ -23,6 +23,9 @@ const (
 	minStreamDuration = 600 * time.Millisecond
 	// maxOvertime is how long a proposer that started late keeps streaming its backlog after the due time.
 	maxOvertime = 200 * time.Millisecond
+	// firstCutDelay is the time from the parent's last cut to this block's first. An earlier slice would
+	// compete with the parent's confirms, which this node collects.
+	firstCutDelay = 175 * time.Millisecond
 	// lastSlicePeriod is about the time that the slice before the last needs to arrive and execute.
 	lastSlicePeriod = 25 * time.Millisecond
 	// minSlicesPerInterval shortens the slice interval when blocks are frequent.
@@ -61,8 +64,11 @@ func NewBuilder(loop eventloop.Loop, assembler *Assembler, sliceInterval time.Du
 // Build streams slices until monotonic time dueAt.
 func (b *Builder) Build(view *schedule.View, round types.Round, dueAt time.Duration) {
 	b.loop.Post(func() {
-		b.current = &draft{view: view, round: round, startedAt: b.loop.GetMonotonicTime(), dueAt: dueAt}
-		b.continueDraft(b.current)
+		current := &draft{view: view, round: round, startedAt: b.loop.GetMonotonicTime(), dueAt: dueAt}
+		b.current = current
+		interval := view.Parameters.GetBlockInterval()
+		firstCutAt := dueAt - interval + min(firstCutDelay, interval/minSlicesPerInterval)
+		b.loop.PostAfter(max(firstCutAt-current.startedAt, 0), func() { b.continueDraft(current) })
 	})
 }
 
