@@ -21,7 +21,7 @@ func (w *heightWork) queuePart(entry *part) {
 	}
 }
 
-// startJobs prepares the queued parts in the background. A job owns their slice and err until it ends.
+// startJobs prepares the queued parts in the background. A job owns their slice and err until isPrepared is set.
 func (a *Assembler) startJobs(work *heightWork) {
 	for ; a.jobCount < maxJobCount && len(work.queue) > 0; a.jobCount++ {
 		var entries []*part
@@ -31,13 +31,26 @@ func (a *Assembler) startJobs(work *heightWork) {
 		a.config.Loop.RunInBackground(func() {
 			a.decodeSlices(work.view.GetHeight(), entries)
 			verifySlices(work.view.ChainID, entries)
+			a.config.Loop.Post(func() {
+				for _, entry := range entries {
+					entry.isPrepared = true
+				}
+				a.advanceWork()
+			})
+			a.writeSlices(work.view.GetHeight(), entries)
 		}, func() {
 			a.jobCount--
-			for _, entry := range entries {
-				entry.isPrepared = true
-			}
-			a.advanceWork()
+			a.startJobs(a.work)
 		})
+	}
+}
+
+// writeSlices shortens the lock's sync, which appends any slice that is still missing. The prevote does not wait for it.
+func (a *Assembler) writeSlices(height types.Height, entries []*part) {
+	for _, entry := range entries {
+		if entry.err == nil {
+			_ = a.config.Store.AppendSlice(height, entry.slice) // A write error is sticky, so that sync reports it.
+		}
 	}
 }
 
@@ -48,8 +61,6 @@ func (a *Assembler) decodeSlices(height types.Height, entries []*part) {
 		}
 		if entry.err == nil {
 			a.config.Mempool.MarkIncluded(height, entry.slice)
-			// Writing ahead shortens the lock's sync. A write error is sticky, so that sync reports it.
-			_ = a.config.Store.AppendSlice(height, entry.slice)
 		}
 	}
 }
