@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
@@ -42,6 +43,8 @@ func (r *Replica) runEffect(effect consensus.Effect) {
 		for _, peer := range effect.Peers {
 			r.config.Network.Send(peer, transport.Consensus, payload)
 		}
+		// The links' writers are queued on this thread, and would wait for the sync or the hashing that follows.
+		runtime.Gosched()
 	case consensus.SaveState:
 		r.haltOnError(r.saveState(effect))
 	case consensus.EnterRound:
