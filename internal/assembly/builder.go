@@ -25,7 +25,7 @@ const (
 	maxOvertime = 200 * time.Millisecond
 	// firstCutDelay is the time from the parent's last cut to this block's first. An earlier slice would
 	// compete with the parent's confirms, which this node collects.
-	firstCutDelay = 175 * time.Millisecond
+	firstCutDelay = 150 * time.Millisecond
 	// lastSlicePeriod is about the time that the slice before the last needs to arrive and execute.
 	lastSlicePeriod = 25 * time.Millisecond
 	// minSlicesPerInterval shortens the slice interval when blocks are frequent.
@@ -93,8 +93,10 @@ func (b *Builder) continueDraft(current *draft) {
 	// Cuts are aligned to the due time. Only the last slice is on the critical path, so it covers little time.
 	period := max(min(b.sliceInterval, interval/minSlicesPerInterval), interval/maxSlicesPerInterval)
 	nextCutAt := current.dueAt
-	if lastCutAt := current.dueAt - min(lastSlicePeriod, period); now < lastCutAt {
+	if lastCutAt := current.dueAt - min(2*lastSlicePeriod, period); now < lastCutAt {
 		nextCutAt = lastCutAt - (lastCutAt - now - 1).Truncate(period)
+	} else if shortCutAt := current.dueAt - 14*time.Millisecond; now < shortCutAt && period > 2*lastSlicePeriod {
+		nextCutAt = shortCutAt
 	}
 	b.loop.PostAfter(nextCutAt-b.loop.GetMonotonicTime(), func() { b.continueDraft(current) })
 }
