@@ -155,3 +155,22 @@ func (m *Machine) publishCertificate(certificate types.SignedStatement, votes *t
 func (m *Machine) dropOldTallies() {
 	maps.DeleteFunc(m.height.tallies, func(key tallyKey, _ *tally) bool { return key.round+1 < m.round.number })
 }
+
+// IsSmallValidator reports whether the available validators before this one in peersByPower hold 83% of the power.
+func (m *Machine) IsSmallValidator() bool {
+	var power types.Power
+	for _, peer := range m.peersByPower {
+		if peer == m.config.Self {
+			break
+		}
+		if index, isFound := m.view.Validators.FindNodeKey(peer); isFound && m.view.IsAvailable(index) {
+			power += m.view.Validators.GetValidator(index).Power
+		}
+	}
+	return 6*power > 5*m.view.Validators.GetTotalPower()
+}
+
+// IsVoteNeeded reports whether a delayed vote is still of use.
+func (m *Machine) IsVoteNeeded(statement types.Statement) bool {
+	return statement.Type == types.Confirm || (statement.Height == m.view.GetHeight() && m.findCertificate(statement) == nil)
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
@@ -40,11 +41,21 @@ func (r *Replica) runEffect(effect consensus.Effect) {
 	switch effect := effect.(type) {
 	case consensus.Send:
 		payload := effect.Message.Encode()
-		for _, peer := range effect.Peers {
-			r.config.Network.Send(peer, transport.Consensus, payload)
+		send := func() {
+			for _, peer := range effect.Peers {
+				r.config.Network.Send(peer, transport.Consensus, payload)
+			}
 		}
-		// The links' writers are queued on this thread, and would wait for the sync or the hashing that follows.
-		runtime.Gosched()
+		if vote, isVote := effect.Message.(*consensus.VoteMessage); isVote && !vote.IsRetry && vote.Vote.Type != types.Timeout && r.machine.IsSmallValidator() {
+			r.loop.PostAfter(40*time.Millisecond, func() {
+				if !r.isHalted() && r.machine.IsVoteNeeded(vote.Vote.Statement) {
+					send()
+				}
+			})
+		} else {
+			send()
+			runtime.Gosched()
+		}
 	case consensus.SaveState:
 		r.haltOnError(r.saveState(effect))
 	case consensus.EnterRound:
