@@ -59,6 +59,8 @@ type heightWork struct {
 	loads  []*load
 	// queue holds the parts that wait to be prepared.
 	queue []*part
+	// digestLists holds the streamed slices that wait for batches.
+	digestLists []*digestList
 	// isStreamIgnored is set after a lost round with overdue evidence. The next proposer may be a censor
 	// too, so its slices wait for its proposal.
 	isStreamIgnored bool
@@ -94,6 +96,7 @@ func (a *Assembler) EnterRound(position consensus.Position, droppedBlocks []type
 			work.round, work.stream = position.Round, newStream()
 			work.isStreamIgnored = a.config.Evidence.HasOverdueEvidence(work.view)
 			work.loads = slices.DeleteFunc(work.loads, func(entry *load) bool { return slices.Contains(droppedBlocks, entry.payloadHash) })
+			work.digestLists = nil
 			work.dropUnusedParts()
 		}
 	})
@@ -101,6 +104,10 @@ func (a *Assembler) EnterRound(position consensus.Position, droppedBlocks []type
 
 // HandlePart receives a part from the broadcast service.
 func (a *Assembler) HandlePart(received broadcast.Part) {
+	if !received.IsPulled && received.Index < types.MaxBlockSlices {
+		a.postAtHeight(received.Height, func(work *heightWork) { a.addDigestList(work, received) })
+		return
+	}
 	a.addPart(received, &part{hash: received.Hash, data: received.Data})
 }
 

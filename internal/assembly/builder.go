@@ -156,7 +156,11 @@ func countSliceBatches(batches []*types.Batch) int {
 
 func (b *Builder) publishPart(current *draft, index uint32, own *part) {
 	height := current.view.GetHeight()
-	b.assembler.config.Broadcast.Publish(height, current.round, index, own.data)
+	data := own.data
+	if own.slice != nil {
+		data = encodeDigestList(own.slice)
+	}
+	b.assembler.config.Broadcast.Publish(height, current.round, index, data)
 	b.assembler.addPart(broadcast.Part{Height: height, Round: current.round, Index: index}, own)
 }
 

@@ -16,7 +16,7 @@ type part struct {
 	slice                *types.Slice
 	err                  error
 	isQueued, isPrepared bool
-	// isVerified marks this node's own slice, whose signatures its mempool has verified.
+	// isVerified marks a slice whose signatures this node's mempool has verified.
 	isVerified bool
 }
 

@@ -144,7 +144,12 @@ func (s *Service) Publish(height types.Height, round types.Round, index uint32, 
 
 // Retain serves data, whose SHA-256 is hash, to peers until the height after height is decided.
 func (s *Service) Retain(height types.Height, hash types.Hash, data []byte) {
-	s.config.Loop.Post(func() { s.storeContent(hash, data, streamKey{height: height}).isRetained = true })
+	s.config.Loop.Post(func() {
+		s.storeContent(hash, data, streamKey{height: height}).isRetained = true
+		if height == s.getHeight() && s.finishPull(pullKey{isByHash: true, hash: hash}) != nil {
+			s.deliverFetched(hash, data)
+		}
+	})
 }
 
 // Fetch delivers the parts with hashes. It pulls those that have not arrived after delay, from

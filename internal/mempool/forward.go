@@ -20,6 +20,9 @@ type forwarder struct {
 	generation   uint64
 	isScheduled  bool
 	nextPassTime time.Duration
+	// unspread holds the submitted batches that the next pass sends to all validators.
+	unspread   []*types.Batch
+	validators *types.ValidatorSet
 }
 
 // SetProposers selects the peers to forward to for height. If that changes, every batch not seen in
@@ -69,7 +72,8 @@ func (m *Mempool) MarkIncluded(height types.Height, slice *types.Slice) {
 // scheduleForwarding starts a pass at once after an idle period, and otherwise coalesces the
 // batches of ForwardInterval.
 func (m *Mempool) scheduleForwarding() {
-	if m.forwarder.isScheduled || m.forwarder.height <= m.committedHeight || !slices.ContainsFunc(m.firmQueues, (*firmQueue).canForward) {
+	if m.forwarder.isScheduled || m.forwarder.height <= m.committedHeight ||
+		(len(m.forwarder.unspread) == 0 && !slices.ContainsFunc(m.firmQueues, (*firmQueue).canForward)) {
 		return
 	}
 	m.forwarder.isScheduled = true
@@ -88,18 +92,30 @@ func (m *Mempool) forwardBatches() {
 	m.mutex.Lock()
 	m.forwarder.isScheduled = false
 	height, proposers, batches := m.forwarder.height, m.forwarder.proposers, m.selectForwardBatches()
-	if len(batches) > 0 {
+	unspread, validators := m.forwarder.unspread, m.forwarder.validators
+	m.forwarder.unspread = nil
+	if len(batches)+len(unspread) > 0 {
 		m.forwarder.nextPassTime = m.config.Loop.GetMonotonicTime() + m.config.ForwardInterval
 		m.statistics.ForwardedBatches += uint64(len(batches))
 	}
 	m.mutex.Unlock()
 
+	if len(unspread) > 0 {
+		// Receivers keep these for one more height, in case they miss the block of height.
+		m.sendBatches(m.listSpreadPeers(proposers, validators), height+1, unspread)
+	}
+	m.sendBatches(proposers, height, slices.DeleteFunc(batches, func(batch *types.Batch) bool { return slices.Contains(unspread, batch) }))
+}
+
+func (m *Mempool) sendBatches(peers []transport.PeerID, height types.Height, batches []*types.Batch) {
 	for len(batches) > 0 {
 		var payload []byte
 		payload, batches = encodeForwardMessage(height, batches)
-		for index, proposer := range proposers {
-			if proposer != m.config.Self && !slices.Contains(proposers[:index], proposer) {
-				m.config.Network.Send(proposer, transport.Mempool, payload)
+		isSent := map[transport.PeerID]bool{m.config.Self: true}
+		for _, peer := range peers {
+			if !isSent[peer] {
+				isSent[peer] = true
+				m.config.Network.Send(peer, transport.Mempool, payload)
 			}
 		}
 	}

@@ -79,6 +79,8 @@ type Mempool struct {
 	forwarder  forwarder
 	inbox      inbox
 	statistics Statistics
+	// onAdmitted is the pending callback of FindBatches, or nil.
+	onAdmitted func()
 }
 
 // New returns an empty Mempool.
@@ -127,6 +129,9 @@ func (m *Mempool) Submit(batch *types.Batch) error {
 	queue.submittedBytes += cost
 	m.submittedBytes += cost
 	m.statistics.SubmittedBatches++
+	if m.forwarder.validators != nil {
+		m.forwarder.unspread = append(m.forwarder.unspread, batch)
+	}
 	m.scheduleForwarding()
 	return nil
 }

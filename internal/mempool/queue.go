@@ -90,6 +90,10 @@ func (m *Mempool) addEntry(queue *firmQueue, batch *types.Batch) *entry {
 	added := &entry{batch: batch, queue: queue}
 	m.entries[batch.ID] = added
 	queue.all = append(queue.all, added)
+	if m.onAdmitted != nil {
+		m.onAdmitted()
+		m.onAdmitted = nil
+	}
 	return added
 }
 

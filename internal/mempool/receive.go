@@ -86,6 +86,10 @@ func (i *inbox) takeDeferred() []receivedBatch {
 // HandleMessage queues a forward message for verification in the background. It drops the message
 // if the share of peer is full; the entry node forwards those batches again at the next height.
 func (m *Mempool) HandleMessage(peer transport.PeerID, payload []byte) {
+	if len(payload) >= messageHeaderBytes && payload[0] == pullRequestKind {
+		m.config.Loop.TryPost(func() { m.answerPullRequest(peer, payload) })
+		return
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if len(payload) > maxMessageBytes {

@@ -21,6 +21,7 @@ func (r *Replica) enterHeight(parentCommit *types.SignedStatement) {
 	r.height = heightState{blocks: map[types.Hash]*types.Block{}, results: map[types.Hash]*chain.Result{}}
 	r.assembler.SetView(r.view)
 	r.Broadcast.SetView(r.view)
+	r.Mempool.SetValidators(r.view.Validators)
 	if r.config.Hooks.OnView != nil {
 		r.config.Hooks.OnView(r.view)
 	}
