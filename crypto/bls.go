@@ -9,8 +9,8 @@ import (
 	blst "github.com/supranational/blst/bindings/go"
 )
 
-// BLSSignature is an uncompressed point of G1. Uncompressed points aggregate without a square root each.
-type BLSSignature [96]byte
+// BLSSignature is a compressed point of G1. Aggregation costs one square root for each point.
+type BLSSignature [48]byte
 
 // BLSPublicKey is a compressed point of G2.
 type BLSPublicKey [96]byte
@@ -46,12 +46,12 @@ func (k *BLSPrivateKey) GetPublicKey() BLSPublicKey { return k.publicKey }
 
 // Sign signs message.
 func (k *BLSPrivateKey) Sign(message []byte) BLSSignature {
-	return BLSSignature(new(blst.P1Affine).Sign(k.scalar, message, signatureDomain).Serialize())
+	return BLSSignature(new(blst.P1Affine).Sign(k.scalar, message, signatureDomain).Compress())
 }
 
 // ProvePossession signs the key's own public key under the proof-of-possession tag.
 func (k *BLSPrivateKey) ProvePossession() BLSSignature {
-	return BLSSignature(new(blst.P1Affine).Sign(k.scalar, k.publicKey[:], possessionDomain).Serialize())
+	return BLSSignature(new(blst.P1Affine).Sign(k.scalar, k.publicKey[:], possessionDomain).Compress())
 }
 
 // String keeps the secret out of logs.
@@ -66,13 +66,13 @@ func (k BLSPublicKey) Decompress() (BLSVerificationKey, error) {
 	return BLSVerificationKey{point: point}, nil
 }
 
-// parsePoint returns nil unless the bytes are the uncompressed encoding of a finite point on the curve.
+// parsePoint returns nil unless the bytes are the compressed encoding of a finite point on the curve.
 func (s *BLSSignature) parsePoint() *blst.P1Affine {
-	const flagBits = 0xe0
-	if s[0]&flagBits != 0 {
+	const infinityFlag = 0x40
+	if s[0]&infinityFlag != 0 {
 		return nil
 	}
-	return new(blst.P1Affine).Deserialize(s[:])
+	return new(blst.P1Affine).Uncompress(s[:])
 }
 
 // AggregateBLS adds signatures. It checks that each is on the curve; verification checks the subgroup of the sum.
@@ -88,7 +88,7 @@ func AggregateBLS(signatures []BLSSignature) (BLSSignature, error) {
 		}
 		points[index] = *point
 	}
-	return BLSSignature(points.Add().ToAffine().Serialize()), nil
+	return BLSSignature(points.Add().ToAffine().Compress()), nil
 }
 
 // BLSCheck is one aggregate signature of Keys over Message. Every key needs a verified proof of possession.

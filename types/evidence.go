@@ -67,7 +67,7 @@ func EncodeEvidenceList(list []Evidence) []byte {
 
 // ReadEvidenceList reads the evidence section of a block.
 func ReadEvidenceList(reader *codec.Reader) []Evidence {
-	const minEvidenceSize = 256
+	const minEvidenceSize = 160
 	var list []Evidence
 	for range reader.ReadCount(MaxBlockEvidence, minEvidenceSize) {
 		list = append(list, ReadEvidence(reader))
