@@ -9,11 +9,11 @@ import (
 	blst "github.com/supranational/blst/bindings/go"
 )
 
-// BLSSignature is an uncompressed point of G1. Uncompressed points aggregate without a square root each.
+// BLSSignature is a compressed point of G2. Aggregation costs one square root for each point.
 type BLSSignature [96]byte
 
-// BLSPublicKey is a compressed point of G2.
-type BLSPublicKey [96]byte
+// BLSPublicKey is a compressed point of G1.
+type BLSPublicKey [48]byte
 
 // BLSPrivateKey is a consensus key.
 type BLSPrivateKey struct {
@@ -23,13 +23,13 @@ type BLSPrivateKey struct {
 
 // BLSVerificationKey is a decompressed public key that lies in the subgroup and is not infinity.
 type BLSVerificationKey struct {
-	point *blst.P2Affine
+	point *blst.P1Affine
 }
 
-// The domain separation tags of the minimal-signature-size ciphersuite with proof of possession.
+// The domain separation tags of the minimal-public-key-size ciphersuite with proof of possession.
 var (
-	signatureDomain  = []byte("BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_")
-	possessionDomain = []byte("BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_")
+	signatureDomain  = []byte("BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_")
+	possessionDomain = []byte("BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_")
 )
 
 // randomWeightBits is the length of the weights that keep invalid signatures of a batch from cancelling.
@@ -38,7 +38,7 @@ const randomWeightBits = 64
 // NewBLSPrivateKey derives a key from seed.
 func NewBLSPrivateKey(seed Seed) *BLSPrivateKey {
 	scalar := blst.KeyGen(seed[:])
-	return &BLSPrivateKey{scalar: scalar, publicKey: BLSPublicKey(new(blst.P2Affine).From(scalar).Compress())}
+	return &BLSPrivateKey{scalar: scalar, publicKey: BLSPublicKey(new(blst.P1Affine).From(scalar).Compress())}
 }
 
 // GetPublicKey returns the public key.
@@ -46,12 +46,12 @@ func (k *BLSPrivateKey) GetPublicKey() BLSPublicKey { return k.publicKey }
 
 // Sign signs message.
 func (k *BLSPrivateKey) Sign(message []byte) BLSSignature {
-	return BLSSignature(new(blst.P1Affine).Sign(k.scalar, message, signatureDomain).Serialize())
+	return BLSSignature(new(blst.P2Affine).Sign(k.scalar, message, signatureDomain).Compress())
 }
 
 // ProvePossession signs the key's own public key under the proof-of-possession tag.
 func (k *BLSPrivateKey) ProvePossession() BLSSignature {
-	return BLSSignature(new(blst.P1Affine).Sign(k.scalar, k.publicKey[:], possessionDomain).Serialize())
+	return BLSSignature(new(blst.P2Affine).Sign(k.scalar, k.publicKey[:], possessionDomain).Compress())
 }
 
 // String keeps the secret out of logs.
@@ -59,20 +59,20 @@ func (k *BLSPrivateKey) String() string { return "BLSPrivateKey(" + k.publicKey.
 
 // Decompress returns the key's point. It refuses infinity and points outside the subgroup.
 func (k BLSPublicKey) Decompress() (BLSVerificationKey, error) {
-	point := new(blst.P2Affine).Uncompress(k[:])
+	point := new(blst.P1Affine).Uncompress(k[:])
 	if point == nil || !point.KeyValidate() {
 		return BLSVerificationKey{}, fmt.Errorf("BLS public key %s is not a point of the subgroup other than infinity", k)
 	}
 	return BLSVerificationKey{point: point}, nil
 }
 
-// parsePoint returns nil unless the bytes are the uncompressed encoding of a finite point on the curve.
-func (s *BLSSignature) parsePoint() *blst.P1Affine {
-	const flagBits = 0xe0
-	if s[0]&flagBits != 0 {
+// parsePoint returns nil unless the bytes are the compressed encoding of a finite point on the curve.
+func (s *BLSSignature) parsePoint() *blst.P2Affine {
+	const infinityFlag = 0x40
+	if s[0]&infinityFlag != 0 {
 		return nil
 	}
-	return new(blst.P1Affine).Deserialize(s[:])
+	return new(blst.P2Affine).Uncompress(s[:])
 }
 
 // AggregateBLS adds signatures. It checks that each is on the curve; verification checks the subgroup of the sum.
@@ -80,7 +80,7 @@ func AggregateBLS(signatures []BLSSignature) (BLSSignature, error) {
 	if len(signatures) == 0 {
 		return BLSSignature{}, errors.New("no BLS signature to aggregate")
 	}
-	points := make(blst.P1Affines, len(signatures))
+	points := make(blst.P2Affines, len(signatures))
 	for index := range signatures {
 		point := signatures[index].parsePoint()
 		if point == nil {
@@ -88,7 +88,7 @@ func AggregateBLS(signatures []BLSSignature) (BLSSignature, error) {
 		}
 		points[index] = *point
 	}
-	return BLSSignature(points.Add().ToAffine().Serialize()), nil
+	return BLSSignature(points.Add().ToAffine().Compress()), nil
 }
 
 // BLSCheck is one aggregate signature of Keys over Message. Every key needs a verified proof of possession.
@@ -125,9 +125,9 @@ func verifyInDomain(domain []byte, checks []BLSCheck) bool {
 		// Both calls check the signature's subgroup and refuse a key sum of infinity.
 		var status int
 		if len(checks) == 1 {
-			status = blst.PairingAggregatePkInG2(pairing, sumKeys(check.Keys), false, signature, true, check.Message)
+			status = blst.PairingAggregatePkInG1(pairing, sumKeys(check.Keys), false, signature, true, check.Message)
 		} else {
-			status = blst.PairingMulNAggregatePkInG2(pairing, sumKeys(check.Keys), false, signature, true,
+			status = blst.PairingMulNAggregatePkInG1(pairing, sumKeys(check.Keys), false, signature, true,
 				generateWeight(), randomWeightBits, check.Message)
 		}
 		if status != success {
@@ -138,11 +138,11 @@ func verifyInDomain(domain []byte, checks []BLSCheck) bool {
 	return blst.PairingFinalVerify(pairing)
 }
 
-func sumKeys(keys []BLSVerificationKey) *blst.P2Affine {
+func sumKeys(keys []BLSVerificationKey) *blst.P1Affine {
 	if len(keys) == 1 {
 		return keys[0].point
 	}
-	points := make(blst.P2Affines, len(keys))
+	points := make(blst.P1Affines, len(keys))
 	for index, key := range keys {
 		points[index] = *key.point
 	}

@@ -174,7 +174,7 @@ func TestBLSKeysOutsideTheSubgroupAreRefused(t *testing.T) {
 	}
 	onCurveCount := 0
 	for value := range byte(20) {
-		key := BLSPublicKey{0: 0x80, 95: value}
+		key := BLSPublicKey{0: 0x80, 47: value}
 		if new(blst.P2Affine).Uncompress(key[:]) != nil {
 			onCurveCount++
 		}

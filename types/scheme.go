@@ -37,7 +37,7 @@ type Scheme interface {
 	VerifyPossession(validators []Validator) error
 }
 
-// BLSScheme is BLS12-381 with signatures in G1 and proof of possession.
+// BLSScheme is BLS12-381 with signatures in G2 and proof of possession.
 type BLSScheme struct{}
 
 // Verify implements Scheme.

@@ -178,7 +178,7 @@ func (s *ValidatorSet) AppendTo(buffer []byte) []byte {
 
 // ReadValidatorSet reads a structurally valid set, or returns nil and fails the reader.
 func ReadValidatorSet(reader *codec.Reader) *ValidatorSet {
-	const minValidatorSize = 300
+	const minValidatorSize = 252
 	validators := make([]Validator, reader.ReadCount(MaxValidators, minValidatorSize))
 	for index := range validators {
 		validators[index] = ReadValidator(reader)

@@ -66,8 +66,8 @@ func (g *generator) addCertificateCases() {
 			f.Commit.Aggregate = types.Aggregate{Signers: types.Bitmap{0}, Signature: crypto.BLSSignature{0x40}}
 		}},
 		alteration{"commit-signature-at-infinity", "The signature is the point at infinity.", func(f *verify.ProofFile) { f.Commit.Signature = crypto.BLSSignature{0x40} }},
-		alteration{"commit-signature-off-curve", "The signature is not on the curve.", func(f *verify.ProofFile) { f.Commit.Signature[95] ^= 1 }},
-		alteration{"commit-signature-outside-subgroup", "The signature is the point (0, 2), of order 3.", func(f *verify.ProofFile) { f.Commit.Signature = crypto.BLSSignature{95: 2} }},
+		alteration{"commit-signature-off-curve", "The signature is not on the curve.", func(f *verify.ProofFile) { f.Commit.Signature[47] ^= 1 }},
+		alteration{"commit-signature-outside-subgroup", "The signature is the point (0, 2), of order 3.", func(f *verify.ProofFile) { f.Commit.Signature = crypto.BLSSignature{47: 2} }},
 		alteration{"commit-repeated-signer", "Validator 0's signature is added twice.", func(f *verify.ProofFile) {
 			f.Commit.Signature, _ = crypto.AggregateBLS([]crypto.BLSSignature{f.Commit.Signature, chain.SignCommit(&f.Header, validators, 0).Signature})
 		}},
@@ -189,7 +189,7 @@ func (g *generator) addEpochCases() {
 			v.PublicKey, v.ProofOfPossession = crypto.BLSPublicKey{0xc0}, crypto.BLSSignature{0x40}
 		}))
 	g.addFile(verify.Invalid, "epoch-key-outside-subgroup", "A quorum certified the curve point with x = 2, which is outside the subgroup.",
-		newCommitUnderSet(func(v *types.Validator) { v.PublicKey = crypto.BLSPublicKey{0: 0x80, 95: 2} }))
+		newCommitUnderSet(func(v *types.Validator) { v.PublicKey = crypto.BLSPublicKey{0: 0x80, 47: 2} }))
 }
 
 func (g *generator) addSyntaxCases() {

@@ -26,8 +26,8 @@ func (g *evidenceGenerator) addAlteredCases() {
 		{"bitmap-too-long", "The bitmap has a trailing zero byte.", func(_, second *side) { second.Signers = append(second.Signers, 0) }},
 		{"no-signers", "No signer, and the point at infinity.", func(_, second *side) { second.Signers, second.Signature = types.Bitmap{0}, crypto.BLSSignature{0x40} }},
 		{"signature-at-infinity", "The signature is the point at infinity.", func(_, second *side) { second.Signature = crypto.BLSSignature{0x40} }},
-		{"signature-off-curve", "The signature is not on the curve.", func(first, _ *side) { first.Signature[95] ^= 1 }},
-		{"signature-outside-subgroup", "The signature is a point of order 3.", func(first, _ *side) { first.Signature = crypto.BLSSignature{95: 2} }},
+		{"signature-off-curve", "The signature is not on the curve.", func(first, _ *side) { first.Signature[47] ^= 1 }},
+		{"signature-outside-subgroup", "The signature is a point of order 3.", func(first, _ *side) { first.Signature = crypto.BLSSignature{47: 2} }},
 		{"signatures-swapped", "The errors cancel in an unweighted batch.", func(first, second *side) { first.Signature, second.Signature = second.Signature, first.Signature }},
 		{"signature-reused", "The second side repeats the first aggregate.", func(first, second *side) { second.Aggregate = first.Aggregate }},
 		{"signer-counted-twice", "One signature is added twice.", func(_, second *side) {
@@ -149,7 +149,7 @@ func (g *evidenceGenerator) addForgedSetCases() {
 }
 
 func subtractKey(minuend, subtrahend crypto.BLSPublicKey) crypto.BLSPublicKey {
-	var difference blst.P2
-	difference.FromAffine(new(blst.P2Affine).Uncompress(minuend[:]))
-	return crypto.BLSPublicKey(difference.SubAssign(new(blst.P2Affine).Uncompress(subtrahend[:])).Compress())
+	var difference blst.P1
+	difference.FromAffine(new(blst.P1Affine).Uncompress(minuend[:]))
+	return crypto.BLSPublicKey(difference.SubAssign(new(blst.P1Affine).Uncompress(subtrahend[:])).Compress())
 }
