@@ -65,6 +65,7 @@ func (m *Machine) applyCertificate(peer transport.PeerID, certificate types.Sign
 		m.emitEffect(ReportPeerTip{Peer: peer, Height: certificate.Height})
 		return
 	}
+	m.relayCertificate(certificate)
 	m.checkOwnSignature(certificate)
 	if certificate.Type == types.Precommit {
 		m.height.commit = &certificate
@@ -136,6 +137,8 @@ func (m *Machine) observeUnverified(peer transport.PeerID, message Message) {
 	var statement types.SignedStatement
 	switch message := message.(type) {
 	case *VoteMessage:
+		statement = message.Vote
+	case *TreeVoteMessage:
 		statement = message.Vote
 	case *CertificateMessage:
 		statement = message.Certificate

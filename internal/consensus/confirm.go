@@ -53,7 +53,8 @@ func (m *Machine) openCollection(height types.Height) *confirmCollection {
 
 // confirmParent implements rule 5. It follows the SaveState that synced the parent and its certificate.
 func (m *Machine) confirmParent() {
-	height := m.view.GetHeight() - 1
+	height, hasRetriedVote := m.view.GetHeight()-1, m.hasRetriedVote
+	m.hasRetriedVote = false
 	delete(m.confirms, height-recentConfirmHeights)
 	collection := m.openCollection(height)
 	if collection == nil {
@@ -62,10 +63,13 @@ func (m *Machine) confirmParent() {
 	collectors := m.view.GetParentConfirmCollectors(m.config.Timing.CollectorCount)
 	collection.publisherRank = slices.Index(collectors, m.selfIndex)
 	// A proposer turns the confirm into a record of presence, which a fenced validator must not have yet.
-	if (Position{Height: m.view.GetHeight()}).IsFencedBy(m.fence.position) {
+	isFenced := Position{Height: m.view.GetHeight()}.IsFencedBy(m.fence.position)
+	if isFenced {
 		collectors = slices.DeleteFunc(collectors, func(index int) bool { return index == m.view.GetProposer(0) || index == m.view.GetProposer(1) })
 	}
-	if vote, isSigned := m.signConfirm(collection.Confirmation); isSigned {
+	if vote, isSigned := m.signConfirm(collection.Confirmation); isSigned && !isFenced && !hasRetriedVote && m.usesTree(collection) {
+		m.sendToSubCollector(vote)
+	} else if isSigned {
 		m.sendToIndexes(collectors, &VoteMessage{Vote: vote})
 		m.handleConfirmVote(m.config.Self, &VoteMessage{Vote: vote})
 	}
@@ -96,21 +100,28 @@ func (m *Machine) handleConfirmVote(peer transport.PeerID, message *VoteMessage)
 	if !isVoter {
 		return
 	}
+	m.countConfirms(collection, func(votes *tally) { votes.addVote(index, message.Vote) })
+}
+
+// countConfirms applies addVotes to the tally of collection, and publishes a new certificate.
+func (m *Machine) countConfirms(collection *confirmCollection, addVotes func(*tally)) {
 	// Votes after the quorum are kept, because participation data lists every signer. A validator far
 	// behind the quorum stays absent: as a proposer or relay it would delay everyone.
 	if collection.Certificate != nil && m.getNow() > collection.certifiedAt+maxParticipationLag {
 		return
 	}
-	collection.votes.addVote(index, message.Vote)
+	addVotes(collection.votes)
 	if collection.Certificate != nil {
 		// With every expected signer in, the participation data is built now instead of when the block is due.
-		if m.round.proposing != nil && collection.votes.voters.GetCount() >= collection.Validators.GetCount()-m.view.Absent.GetCount() {
+		if m.round.proposing != nil && collection.votes.getGroup(collection.Statement).signers.GetCount() >= collection.Validators.GetCount()-m.view.Absent.GetCount() {
 			m.GetParticipation()
 		}
 		return
 	}
 	if certificate := collection.votes.buildCertificate(collection.Statement); certificate != nil {
-		if collection.publisherRank >= 0 {
+		if collection.publisherRank >= 0 && m.usesTree(collection) {
+			m.sendDownTree(*certificate, collection.votes, collection.publisherRank)
+		} else if collection.publisherRank >= 0 {
 			m.sendAsCollector(&CertificateMessage{Certificate: *certificate}, collection.publisherRank)
 		}
 		m.observeVerified(m.config.Self, *certificate)
@@ -128,6 +139,9 @@ func (m *Machine) handleConfirmCertificate(peer transport.PeerID, certificate ty
 
 func (m *Machine) recordConfirm(collection *confirmCollection, certificate types.Aggregate) {
 	collection.Certificate, collection.certifiedAt = &certificate, m.getNow()
+	if m.usesTree(collection) {
+		m.relayCertificate(types.SignedStatement{Statement: collection.Statement, Aggregate: certificate})
+	}
 	m.emitEffect(Confirmed{Height: collection.Statement.Height, Certificate: certificate})
 }
 

@@ -45,6 +45,9 @@ type Machine struct {
 	loadDelay time.Duration
 	height    heightState
 	round     roundState
+	// hasRetriedVote makes the next confirm bypass the tree, so that participation data can mark silent
+	// sub-collectors absent.
+	hasRetriedVote bool
 
 	confirms       map[types.Height]*confirmCollection
 	confirmBudgets map[transport.PeerID]ratelimit.Bucket
@@ -68,6 +71,8 @@ type heightState struct {
 	candidates   []*candidate
 	tallies      map[tallyKey]*tally
 	hasAlarmed   bool
+	// subCollections holds the steps in which this node is a sub-collector.
+	subCollections []*subCollection
 }
 
 // roundState is discarded on a round change.
@@ -155,6 +160,8 @@ func (m *Machine) dispatchMessage(peer transport.PeerID, message Message) {
 		m.handleProposal(peer, message)
 	case *VoteMessage:
 		m.handleVote(peer, message)
+	case *TreeVoteMessage:
+		m.handleTreeVote(peer, message)
 	case *CertificateMessage:
 		m.handleCertificate(peer, message.Certificate)
 	case *LockMessage:
@@ -180,6 +187,7 @@ func (m *Machine) dispatchMessage(peer transport.PeerID, message Message) {
 func (m *Machine) HandleTick() {
 	now := m.getNow()
 	m.retryFence(now)
+	m.flushDuePartials(now)
 	m.retryVotes(now)
 	m.retryBlockRequests(now)
 	m.checkLag(now)
@@ -188,7 +196,7 @@ func (m *Machine) HandleTick() {
 
 // GetDeadline returns the monotonic time of the next timer, and false if none is set.
 func (m *Machine) GetDeadline() (time.Duration, bool) {
-	deadline := min(m.lagCheckAt, m.fence.retryAt, m.getVoteRetryDeadline(), m.getBlockRequestDeadline(), m.getProposerDeadline())
+	deadline := min(m.lagCheckAt, m.fence.retryAt, m.getVoteRetryDeadline(), m.getBlockRequestDeadline(), m.getProposerDeadline(), m.getPartialFlushDeadline())
 	if m.canTimeOut() {
 		deadline = min(deadline, m.round.timeoutAt)
 	}

@@ -25,6 +25,7 @@ const (
 	positionRequestKind
 	positionResponseKind
 	abstentionKind
+	treeVoteKind
 )
 
 // ProposalMessage is a round's proposal. The signed statement is computed from the manifest's header.
@@ -41,6 +42,17 @@ type VoteMessage struct {
 	Vote types.SignedStatement
 	// IsRetry says that the sender is stuck and expects to be sent what it lacks.
 	IsRetry bool
+}
+
+// TreeVoteMessage is a validator's vote for its sub-collector, or a sub-collector's partial aggregate.
+type TreeVoteMessage struct {
+	Vote      types.SignedStatement
+	IsPartial bool
+}
+
+// Encode implements Message.
+func (m *TreeVoteMessage) Encode() []byte {
+	return codec.AppendBool(m.Vote.AppendTo([]byte{treeVoteKind}), m.IsPartial)
 }
 
 // CertificateMessage is a quorum's signed statement.
@@ -152,6 +164,8 @@ func readMessage(reader *codec.Reader) Message {
 		return message
 	case voteKind:
 		return &VoteMessage{Vote: types.ReadSignedStatement(reader), IsRetry: reader.ReadBool()}
+	case treeVoteKind:
+		return &TreeVoteMessage{Vote: types.ReadSignedStatement(reader), IsPartial: reader.ReadBool()}
 	case certificateKind:
 		return &CertificateMessage{Certificate: types.ReadSignedStatement(reader)}
 	case lockKind:

@@ -13,21 +13,26 @@ type tally struct {
 	validators *types.ValidatorSet
 	voters     types.Bitmap
 	groups     map[types.Statement]*voteGroup
+	// partialCounts is the number of partial aggregates received from each sub-collector.
+	partialCounts map[int]int
 	// onInvalidVote is called with the index of a validator whose signature is invalid.
 	onInvalidVote func(index int)
 }
 
 // voteGroup is the votes for one statement.
 type voteGroup struct {
-	votes []talliedVote
-	power types.Power
+	votes   []talliedVote
+	power   types.Power
+	signers types.Bitmap
 	// certificate is the verified aggregate of the first certifiedCount votes.
 	certificate    *types.SignedStatement
 	certifiedCount int
 }
 
 type talliedVote struct {
+	// index is the sender: the only signer, or a sub-collector.
 	index     int
+	signers   types.Bitmap
 	signature crypto.BLSSignature
 }
 
@@ -35,6 +40,7 @@ func (m *Machine) newTally(validators *types.ValidatorSet) *tally {
 	return &tally{
 		chainID: m.view.ChainID, scheme: m.config.Scheme, validators: validators,
 		voters: types.NewBitmap(validators.GetCount()), groups: map[types.Statement]*voteGroup{},
+		partialCounts: map[int]int{},
 		onInvalidVote: func(index int) { m.distrustPeer(validators.GetValidator(index).NodeKey) },
 	}
 }
@@ -45,13 +51,37 @@ func (t *tally) addVote(index int, vote types.SignedStatement) {
 		return
 	}
 	t.voters.Add(index)
-	group := t.groups[vote.Statement]
-	if group == nil {
-		group = new(voteGroup)
-		t.groups[vote.Statement] = group
+	t.addDisjoint(index, vote)
+}
+
+// addPartial counts a partial aggregate, unless sender has sent maxCount of them.
+func (t *tally) addPartial(sender int, partial types.SignedStatement, maxCount int) {
+	if t.partialCounts[sender] < maxCount {
+		t.partialCounts[sender]++
+		t.addDisjoint(sender, partial)
 	}
-	group.votes = append(group.votes, talliedVote{index: index, signature: vote.Signature})
-	group.power += t.validators.GetValidator(index).Power
+}
+
+func (t *tally) getGroup(statement types.Statement) *voteGroup {
+	if t.groups[statement] == nil {
+		t.groups[statement] = &voteGroup{signers: types.NewBitmap(t.validators.GetCount())}
+	}
+	return t.groups[statement]
+}
+
+// addDisjoint drops vote if one of its signers is counted already. The other signers then retry directly.
+func (t *tally) addDisjoint(sender int, vote types.SignedStatement) {
+	group := t.getGroup(vote.Statement)
+	for index := range vote.Signers.GetIndexes() {
+		if group.signers.Contains(index) {
+			return
+		}
+	}
+	for index := range vote.Signers.GetIndexes() {
+		group.signers.Add(index)
+	}
+	group.votes = append(group.votes, talliedVote{index: sender, signers: vote.Signers, signature: vote.Signature})
+	group.power += t.validators.SumPower(vote.Signers)
 }
 
 // buildCertificate returns the verified aggregate of all valid votes for statement, or nil if they
@@ -80,7 +110,9 @@ func (t *tally) buildCertificate(statement types.Statement) *types.SignedStateme
 func (t *tally) aggregateVotes(statement types.Statement, votes []talliedVote) *types.SignedStatement {
 	signers, signatures := types.NewBitmap(t.validators.GetCount()), make([]crypto.BLSSignature, len(votes))
 	for offset, vote := range votes {
-		signers.Add(vote.index)
+		for index := range vote.signers.GetIndexes() {
+			signers.Add(index)
+		}
 		signatures[offset] = vote.signature
 	}
 	signature, err := t.scheme.Aggregate(signatures)
@@ -99,7 +131,14 @@ func (t *tally) removeInvalidVotes(statement types.Statement, group *voteGroup, 
 		case len(half) == 0 || t.aggregateVotes(statement, half) != nil:
 			validVotes = append(validVotes, half...)
 		case len(half) == 1:
-			group.power -= t.validators.GetValidator(half[0].index).Power
+			group.power -= t.validators.SumPower(half[0].signers)
+			// An invalid partial aggregate must not mask the retries of the validators that it names.
+			for index := range half[0].signers.GetIndexes() {
+				if index != half[0].index {
+					group.signers.Remove(index)
+					t.voters.Remove(index)
+				}
+			}
 			t.onInvalidVote(half[0].index)
 		default:
 			validVotes = append(validVotes, t.removeInvalidVotes(statement, group, half)...)

@@ -42,6 +42,10 @@ func (m *Machine) castVote(statement types.Statement) {
 	}
 	m.round.ownVotes[statement.Type] = own
 	m.observeVerified(m.config.Self, vote)
+	if statement.Type != types.Timeout {
+		m.sendToSubCollector(vote)
+		return
+	}
 	m.sendToIndexes(m.view.GetCollectors(statement.Round, own.collectorCount), &VoteMessage{Vote: vote})
 	m.handleVote(m.config.Self, &VoteMessage{Vote: vote})
 }
@@ -63,12 +67,13 @@ func (m *Machine) retryVotes(now time.Duration) {
 		if now < own.retryAt {
 			continue
 		}
-		own.retryAt = now + m.config.Timing.RetryDelay
+		own.retryAt, m.hasRetriedVote = now+m.config.Timing.RetryDelay, true
 		if own.collectorCount >= m.view.Validators.GetCount() {
 			own.retryAt = now + maxRetryDelay
 		}
 		own.collectorCount = min(own.collectorCount*collectorGrowthFactor, m.view.Validators.GetCount())
 		m.sendToIndexes(m.view.GetCollectors(m.round.number, own.collectorCount), &VoteMessage{Vote: own.vote, IsRetry: true})
+		m.handleVote(m.config.Self, &VoteMessage{Vote: own.vote})
 	}
 }
 
@@ -125,16 +130,21 @@ func (m *Machine) handleCurrentVote(peer transport.PeerID, message *VoteMessage)
 	if known != nil || !isVoter || vote.Round+1 < m.round.number {
 		return
 	}
-	key := tallyKey{vote.Type, vote.Round}
+	m.countVotes(vote.Statement, func(votes *tally) { votes.addVote(index, vote) })
+}
+
+// countVotes applies addVotes to the tally of statement, and publishes a new certificate.
+func (m *Machine) countVotes(statement types.Statement, addVotes func(*tally)) {
+	key := tallyKey{statement.Type, statement.Round}
 	if m.height.tallies[key] == nil {
 		m.height.tallies[key] = m.newTally(m.view.Validators)
 	}
 	votes := m.height.tallies[key]
-	votes.addVote(index, vote)
-	if !m.isCertificateNew(vote.Statement) {
+	addVotes(votes)
+	if !m.isCertificateNew(statement) {
 		return
 	}
-	if certificate := votes.buildCertificate(vote.Statement); certificate != nil {
+	if certificate := votes.buildCertificate(statement); certificate != nil {
 		m.publishCertificate(*certificate, votes)
 		m.applyCertificate(m.config.Self, *certificate)
 	}
@@ -144,7 +154,9 @@ func (m *Machine) handleCurrentVote(peer transport.PeerID, message *VoteMessage)
 // the validators that turned to it.
 func (m *Machine) publishCertificate(certificate types.SignedStatement, votes *tally) {
 	message := &CertificateMessage{Certificate: certificate}
-	if rank := slices.Index(m.view.GetCollectors(certificate.Round, m.config.Timing.CollectorCount), m.selfIndex); rank >= 0 {
+	if rank := slices.Index(m.view.GetCollectors(certificate.Round, m.config.Timing.CollectorCount), m.selfIndex); rank >= 0 && certificate.Type != types.Timeout {
+		m.sendDownTree(certificate, votes, rank)
+	} else if rank >= 0 {
 		m.sendAsCollector(message, rank)
 	} else {
 		m.sendToIndexes(slices.Collect(votes.voters.GetIndexes()), message)

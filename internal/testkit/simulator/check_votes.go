@@ -53,6 +53,13 @@ func (c *cluster) checkMessage(sender *node, message consensus.Message) {
 		c.checkStatement(sender, typed.Manifest.Header.GetStatement(types.Proposal, typed.Round))
 	case *consensus.VoteMessage:
 		c.checkStatement(sender, typed.Vote.Statement)
+	case *consensus.TreeVoteMessage:
+		// A sub-collector releases its own vote as part of a partial aggregate.
+		if validators := c.findValidators(typed.Vote.Statement); validators != nil {
+			if index, isMember := validators.FindNodeKey(sender.peerID); isMember && typed.Vote.Signers.Contains(index) {
+				c.checkStatement(sender, typed.Vote.Statement)
+			}
+		}
 	case *consensus.PositionResponse:
 		c.checkDurablePosition(sender, typed.Position)
 	}

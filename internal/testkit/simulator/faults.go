@@ -338,6 +338,8 @@ func findStatement(message *simnet.Message) (statement types.Statement, isVote b
 		return typed.Manifest.Header.GetStatement(types.Proposal, typed.Round), false
 	case *consensus.VoteMessage:
 		return typed.Vote.Statement, true
+	case *consensus.TreeVoteMessage:
+		return typed.Vote.Statement, true
 	case *consensus.CertificateMessage:
 		return typed.Certificate.Statement, false
 	default:
