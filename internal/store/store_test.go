@@ -173,6 +173,41 @@ func TestSnapshotsKeepTheNewestAndSurviveACrashAtEveryWrite(t *testing.T) {
 	}
 }
 
+func TestChunkedSnapshotSurvivesACrashAtEveryWrite(t *testing.T) {
+	const content = "abcdefghij"
+	saveInChunks := func(store *Store, kind SnapshotKind, height types.Height) (err error) {
+		writer := store.BeginSnapshot(kind, height, strings.NewReader(content))
+		for hasMore := true; hasMore; {
+			hasMore, err = writer.WriteChunk()
+		}
+		return err
+	}
+	for _, kind := range []SnapshotKind{RegularSnapshot, RestartSnapshot} {
+		for crashIndex, isComplete := 1, false; !isComplete; crashIndex++ {
+			fileSystem := crashfs.New()
+			store := openStore(t, fileSystem, 0)
+			store.options.SnapshotChunkBytes = 4
+			requireNoError(t, errors.Join(saveInChunks(store, RegularSnapshot, 1), saveInChunks(store, RestartSnapshot, 2)))
+			fileSystem.CrashAtWrite(crashIndex)
+			isComplete = saveInChunks(store, kind, 3) == nil
+			for seed := range uint64(8) {
+				store = openStore(t, fileSystem.Crash(seed), 0)
+				heights, err := store.ListAllSnapshots()
+				if err != nil || len(heights) < 2 || heights[0] != 1 || (isComplete && !slices.Equal(heights, []types.Height{1, 3})) {
+					t.Fatalf("crash at write %d of a %s file left the heights %v, error %v", crashIndex, kind, heights, err)
+				}
+				for _, height := range heights {
+					reader, err := store.OpenSnapshot(height)
+					requireNoError(t, err)
+					if data, err := io.ReadAll(reader); err != nil || string(data) != content {
+						t.Fatalf("crash at write %d of a %s file: snapshot %d holds %q, error %v", crashIndex, kind, height, data, err)
+					}
+				}
+			}
+		}
+	}
+}
+
 func TestSnapshotWriterCompletesOrIsCanceled(t *testing.T) {
 	content := bytes.Repeat([]byte("abcdefg"), 3*vfs.ChunkBytes/7)
 	fileSystem := crashfs.New()
