@@ -25,6 +25,8 @@ const (
 	// A chain whose receipts take saturationDelay longer than at best is saturated. A busy client then
 	// lingers at least for half of the further delay, because fewer signatures shorten the queue by more.
 	saturationDelay = 200 * time.Millisecond
+	// A mean response time above maxUnsaturatedResponseTime means that requests queue in the nodes.
+	maxUnsaturatedResponseTime = 100 * time.Millisecond
 )
 
 // lingerPolicy decides how long queued rows wait. A row's latency depends only on which block it
@@ -127,4 +129,14 @@ func (p *lingerPolicy) predictDelay(now time.Time) (delay time.Duration, isPredi
 	}
 	phase := sinceDeadline % p.interval
 	return max(min(2*phase, (p.interval-phase)/2), computeMedian(p.predictionErrors)/2), true
+}
+
+// getBacklogLinger lets rows that would queue anyway fill their requests and batches meanwhile. Small requests
+// alone can keep a node saturated at a fraction of its capacity.
+func (c *Client) getBacklogLinger() time.Duration {
+	if c.activeRowCount.Load() < minBusyRows {
+		return 0
+	}
+	excessResponseTime := time.Duration(c.pool.meanResponseTime.Load()) - maxUnsaturatedResponseTime
+	return min(max(c.window.getQueueingDelay()/4, excessResponseTime/2), maxStalledLinger)
 }

@@ -14,8 +14,6 @@ const (
 	maxRoundRows = 8192
 	// maxRoundBatches does the same once a small Options.MaxBatch leaves nothing to gain by waiting.
 	maxRoundBatches = 1024
-	// A mean response time above maxUnsaturatedResponseTime means that requests queue in the nodes.
-	maxUnsaturatedResponseTime = 100 * time.Millisecond
 )
 
 // Transfer is one row to settle.
@@ -140,16 +138,6 @@ func (c *Client) enqueueEntry(ctx context.Context, e *entry, done func([]Result)
 		queue.timer = time.AfterFunc(max(c.getBacklogLinger(), c.linger.getDelay(time.Now(), c.activeRoundCount.Load(), c.activeRowCount.Load())), c.flushQueue)
 	}
 	return nil
-}
-
-// getBacklogLinger lets rows that would queue anyway fill their requests and batches meanwhile. Small requests
-// alone can keep a node saturated at a fraction of its capacity.
-func (c *Client) getBacklogLinger() time.Duration {
-	if c.activeRowCount.Load() < minBusyRows {
-		return 0
-	}
-	excessResponseTime := time.Duration(c.pool.meanResponseTime.Load()) - maxUnsaturatedResponseTime
-	return min(max(c.window.getQueueingDelay()/4, excessResponseTime/2), maxStalledLinger)
 }
 
 func (c *Client) flushQueue() {

@@ -129,6 +129,8 @@ The SDK used 1.3 cores there, spread over many goroutines, so it was left alone.
 **Several firms in one client.** With one queue, a firm whose 16,384 rows the nodes refused as overloaded blocked the client's other
 firms until the timeout. Now the firms with the fewest pending rows, up to 16,384 together, skip the wait. A window for each firm was not
 built: it would split every round into one request for each firm. Firms above that bound still share the queue.
+Ten validators and the client on three cores, with a burst of 150,000/s for 4 s, had a p99 of 10.3, 10.3 and 10.6 s before this change, and
+9.9, 10.4 and 10.2 s after, at 36 transfers a signature in all runs.
 
 **What remains.** On a saturated core the index fell up to 83 heights behind. Beyond the reference window, checks wait until it
 has nearly caught up, so goodput is then uneven.
