@@ -34,7 +34,6 @@ Wrong guess: that tree hashing delayed the votes. In those traces it had usually
 
 200 validators on 40 machines, one run of 20 s each, in this order on one allocation. Each row adds to the row above. Times are means
 from the block's time, in ms. The p99 of so short a run varies by more than any of these changes.
-The commits are on the branch `exp-critical-path`.
 
 | Change | Commit | Proposal | Checked | Polka | Commit synced | Confirmed | p99 | Kept |
 |---|---|---|---|---|---|---|---|---|

@@ -57,3 +57,4 @@ one run each. An earlier pair of runs gave the same status and position for ever
 | Rerun, with a verified receipt for each row | 19.6 s | 2.2 GB |
 
 The rerun fetches one Merkle path for each row. Range proofs for neighbouring rows were not tried.
+The command [no longer keeps the proofs](memory.md#transfer-submit), so both runs now need about 0.6 GB.

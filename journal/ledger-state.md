@@ -60,7 +60,8 @@ Nanoseconds a transfer, three runs. Each row changes one thing.
 | Load siblings ahead, and encrypt salts in a pass of their own | `Finish` | 746, 856, 787 | 676, 734, 738 |
 | Hash bits in the overlay's slots; loops that only compute addresses or only load (100 blocks, busier machine) | Slices | 898, 1055, 1026 | 602, 704, 749 |
 
-Huge pages showed no gain above the noise. They stay because they are one system call. Wrong guess: that a loop which
+Huge pages showed no gain above the noise. They stay because they are one system call, but
+[only for long-lived arrays](#buffers-in-a-burst). Wrong guess: that a loop which
 probes a table and loads the record prefetches well. Its mispredicted branches serialize the misses, which the last row
 removes.
 
@@ -157,8 +158,8 @@ With 10 million accounts the peak was 1,214 MB in 330 s at 15,000/s, through a s
 heap. That would lower the headroom in the same way and at the same cost in collections, but needs manual lifetimes.
 
 **With the fixed mmap threshold as the default,** 8 validators that each index all firms ran for 30 minutes at 15,000/s. The largest
-grew from 320 MB in the first five minutes to 356 MB in the last, so the projection of about 320 MB was too low. What still grows
-was not identified. A validator at 500/s stayed level over 14,000 heights.
+grew from 320 MB in the first five minutes to 356 MB in the last, so the projection of about 320 MB was too low. A validator at
+500/s stayed level over 14,000 heights. [memory.md](memory.md#a-validators-resident-size-kept-rising) has the causes of the rise.
 
 ## Buffers in a burst
 

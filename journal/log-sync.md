@@ -62,7 +62,7 @@ last chunk's time. The real throttled disk was not used for these figures.
 | A sync each 256 KiB, pause 2 | 0.47 | 0.64 | 77 |
 | A sync each 4 MiB, pause 2 | 0.73 | 1.73 | 20 |
 
-A slower snapshot keeps expired references in memory for longer, and lengthens the next replay. On this machine's disk a
+A slower snapshot keeps expired references in memory for longer, and lengthens the next replay. On an unthrottled virtual disk a
 chunk takes 3 to 14 ms. The pauses are timers of the consensus loop, so a shutdown waits for one chunk at most.
 
 **Processor time.** Wrong guess: encoding dominates. In profiles of the 40-machine cluster at 150,000 transfers a second, snapshots took

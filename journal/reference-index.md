@@ -28,8 +28,8 @@ cheaper, and lower the resident size, because data blocks no longer fill the cac
 so lookups stopped using those filters once the table exceeded 16 times the cache. That limit was computed from the filter
 size, and [later removed](#an-index-that-outgrows-the-cache).
 
-At 100 million random references a miss costs 12 to 24 µs with the default cache and 4 to 7 µs with 320 MiB. The default
-stays small because of the 400 MB memory target. A firm that sustains 100,000 random references a second costs each of
+At 100 million random references a miss then cost 12 to 24 µs with the default cache and 4 to 7 µs with 320 MiB. The default
+stayed small because of the 400 MB memory target. A firm that sustained 100,000 random references a second cost each of
 its index nodes 0.3 to 0.5 cores for inserts alone. Ascending references cost a fifth of that.
 
 ## A collapse that the benchmark missed
@@ -57,7 +57,7 @@ At 100 million references the CPU of an insert is unchanged, and the bytes writt
 
 The index took 8% of the mean validator at 150,000 transfers a second, and the largest validator reached 440 MB. On a node
 that indexes the largest firm, compactions took 16% of the CPU, lookups 16%, memtable inserts with their sort 5% and flushes 4%.
-So ingesting sorted tables, which saves only the inserts, was not built.
+Ingesting sorted tables seemed to save only the inserts, so it was [built only later](#an-index-that-outgrows-the-cache).
 
 `BenchmarkLargestFirm`, then unpaced, with 4.2 million references of 16 bytes, on one core of a busy shared machine. CPU a reference, in µs:
 

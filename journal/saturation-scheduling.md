@@ -52,7 +52,8 @@ interval under a backlog was not built, because an overdue block is already prop
 
 The slowest validators committed 1 to 2 s after the fastest, and batches waited up to seven heights in entry nodes. Forwarding
 one height further ahead (`1ad21d8`, removed by the next commit) did not help. The SDK also resends to other entry nodes, so each batch was
-submitted about twice, and forwarded to two proposers at every height.
+submitted about twice, and forwarded to two proposers at every height. A [budget](sdk-batching.md#resends-under-overload) now limits
+those resends, and the backlog [waits in the client](#a-backlog-that-sustained-itself).
 
 ## Paused validators
 

@@ -12,6 +12,7 @@ A row's latency depends only on which block it reaches, so waiting is free excep
 deadline. The adaptive policy learns the deadline from receipts: the start of the last round that each
 block included, relative to the block's time. That needs no synchronized clock and no estimate of the
 network delay. It then waits half of the distance to the nearest deadline, between 5 and 200 ms.
+[Later changes](#fewer-small-rounds) lengthened the waits around a deadline.
 
 16 validators of 16 firms, 15,000 transfers a second for 15 s, at most 50 a signature, 1 s blocks, on a
 32-core machine that other work kept at a load of 20 to 33. Three alternating runs of
