@@ -217,6 +217,72 @@ validators every 1.53 s, 32 times from about height 180.
 The old code passes too. So these runs show that state sync works at a cutoff after the change, but they do not reproduce the bug.
 The evidence for the fix itself is `TestStateSyncKeepsTheProofOfEveryCutoffThatItSkips`, which fails on `1502cd4` and passes on `50184ae`.
 
+## The fifth run
+
+It ran once, on commit `c398037`, which has paced snapshot writes, restart snapshots, the probe of a silent proposer and the SDK's
+admission window. `check` exited with 0: no promise is broken. A rehearsal of the plan, with 55 validators on one-core machines at
+500 rows a second on commit `60d5a57`, also broke none.
+
+### Setup
+
+The second run's machines, validators, accounts and rate, for 277 s. The faults are harsher: the quorum needed every slow disk for
+35 s, and each start after a power loss had an empty page cache, the binary included.
+
+| Fault | Extent |
+|---|---|
+| Faulty validators | As in the second run: ten, with 8.8% of the power, 30 flooded offenses and five double votes |
+| Overlapping, seconds 4 to 43 | Slow disks on four machines with 27% of the power (100 operations and 10 MiB a second), a partition of 11% for 31 s, the flood, a pause of 8% for 12 s, two power losses and a double vote |
+| Partition without a quorum | 47% against 53% for 13 s, with a double vote inside it |
+| Slow disks again, for 108 s | For 35 s of them, 30% of the power was partitioned off, so the quorum needed each of the four slow machines |
+| Power loss of one server | Six times, up to 11.3% of the power. Two hit a slow disk during a snapshot write, and one hit the flooders |
+| Lost disks | Five wiped validators, and one replaced machine with five. Two caught up from the genesis and eight from a snapshot |
+| Power loss of all servers | At height 217, half a second after a double vote and 17 s after the slow disks ended. Every validator was frozen within 0.45 s, unsynced writes were dropped, and all disks were audited |
+
+At the power loss of all, the newest snapshot was a restart snapshot on 140 disks and a regular one on 60, and seven disks held a
+partial snapshot. The validators had a median of 27 blocks to replay, and at most 172.
+
+### Results
+
+| Promise | Result |
+|---|---|
+| `one_order`, `exactly_once`, `atomic_groups`, `model_agreement`, `conservation`, `timeout_is_unknown`, `valid_receipts`, `complete_record` | Kept: 4,210,220 acknowledged rows, 115,683 repeats, 80,434 groups and a million final balances. All 200 disks end with the same 258 blocks |
+| `current_reads` | Kept: 5,954 balance reads, but only 138 lookups |
+| `durability` | Kept: after the power loss, each of 210 acknowledged heights was on at least 96.9% of the power; at the end, each of 241 on all disks. The missing 3.1% is the replaced machine, which had not finished its backfill |
+| `quorum_required` | Kept: none of the 401,642 rows first sent without a quorum was acknowledged within its outage |
+| `no_false_accusation` | Kept, in the blocks and in the lists of all 200 validators |
+| `offense_commits_once` | Kept: 35 of 35 offenses, each within one height of its sending |
+| Conflicting commits yield evidence; a validator returns with 25,000 old votes | Not exercised. Nor were network delay, restored backups, twinned keys or an epoch change |
+
+### Times
+
+| Measure | Result | Target |
+|---|---|---|
+| Clients see a new height after the partition, from just before the heal | 1.3 s | 5 s |
+| Commits resume after the power loss of all | 5.5 s from the first process start; the clients 5.3 s from the start that completed a quorum | 5 s, **missed** |
+| A restarted validator votes, 25 starts after one server's power loss | 3.3 to 6.2 s | 10 s |
+| The same, five starts on a disk that was slow for their first 5 s | 9.6 to 9.9 s. `devnet up` took 4.8 s more before their first log line | 10 s |
+| The same after the power loss of all | Median 3.3 s; 197 within 7.4 s, and three in 10.0 to 10.3 s | 10 s, **missed** |
+| A wiped validator votes | 4.4 to 5.3 s; 6.5 to 8.9 s for five at once on the replaced machine | 30 s |
+
+Outside the two outages, clients waited at most 2.6 s for a new height. Latency below runs from a row's first submission to its first
+definite answer, and the p99 is that of the rows of each 2 s.
+
+| Period | p99 |
+|---|---|
+| The overlapping faults | 1.5 to 2.1 s |
+| The quorum needs every slow disk | 1.7 to 3.9 s |
+| Single power losses, wipes, the replaced machine, and slow disks that the quorum does not need | 1.1 to 1.4 s |
+| After the partition; after the first process start that followed the power loss of all | At most 1.3 s from 4 s on; from 9 s on |
+
+- **The resume after the power loss of all.** Two thirds of the validators had rebuilt their state after 2.5 s, and validators with
+  67.9% of the power had passed their fence after 3.7 s. Round 2, which began after 3.4 s, took 2.0 s for a block of 91,000 rows,
+  where the second run's deciding round took 0.7 s. The logs do not say whether the block's size or the bare quorum caused that.
+  The next block had 192,000 rows and took 2.6 s.
+- **The three late validators** were on machines whose disks had been slow. A slow disk cancels restart snapshots, so they had 130 to
+  172 blocks to replay, which took 4.4 to 6.8 s. They then needed 3.2 to 6.0 s to catch up with the two large blocks and vote.
+- **Slow disks caused no stall**, unlike the third run's 8.3 s. While the quorum needed all four machines, two regular snapshots began, and
+  the p99 stayed at about 2 s. But they overlapped that period by only 10 s and 6 s. One regular snapshot on a slow disk took 53 s.
+
 ## Review of changed tests
 
 | Test | Change | Finding |
