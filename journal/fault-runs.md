@@ -261,7 +261,7 @@ partial snapshot. The validators had a median of 27 blocks to replay, and at mos
 | Commits resume after the power loss of all | 5.5 s from the first process start; the clients 5.3 s from the start that completed a quorum | 5 s, **missed** |
 | A restarted validator votes, 25 starts after one server's power loss | 3.3 to 6.2 s | 10 s |
 | The same, five starts on a disk that was slow for their first 5 s | 9.6 to 9.9 s. `devnet up` took 4.8 s more before their first log line | 10 s |
-| The same after the power loss of all | Median 3.3 s; 197 within 7.4 s, and three in 10.0 to 10.3 s | 10 s, **missed** |
+| The same after the power loss of all | Median 3.3 s; 197 within 7.4 s, one in 9.95 s and two in 10.3 s | 10 s, **missed** |
 | A wiped validator votes | 4.4 to 5.3 s; 6.5 to 8.9 s for five at once on the replaced machine | 30 s |
 
 Outside the two outages, clients waited at most 2.6 s for a new height. Latency below runs from a row's first submission to its first
