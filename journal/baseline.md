@@ -194,3 +194,61 @@ change. "Burst" is 8 validators a cluster, both on the same four cores, for 3 s 
 
 What remains in a burst, without API and index work: Ed25519 of slices 21%, execution 26% (outcome leaves 9%), the accounts tree 15%,
 page faults 8% before the small pages, decoding 5%, writing slices 4%, the collector 3%.
+
+## c398037 against the baseline
+
+All 14 runs with default flags, in the order run; none was repeated. The last row is the first run of a second machine.
+The two fresh runs were declared as warm-ups beforehand. No transfer was refused or unanswered, and the ledger model
+agreed. Latencies are in ms. Steal time is the sum that the 32 virtual CPUs waited for the host during a run of about 90 s.
+
+| Seed | Commit | Case | p50 | p99 | Slowest | Cores a validator | Largest RSS, MB | Transfers a signature | Lost rounds | Steal time, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 40 | c398037 | `burst`, fresh | 1,797 | 11,203 | 12,138 | 0.096 | 289 | 28.0 | 0 | 317 |
+| 41 | baseline | `steady` | 1,040 | 2,070 | 2,682 | 0.098 | 299 | 16.8 | 0 | 313 |
+| 41 | c398037 | `steady` | 794 | 1,322 | 1,474 | 0.067 | 226 | 21.5 | 0 | 59 |
+| 41 | c398037 | `faults` | 809 | 1,331 | 1,502 | 0.073 | 232 | 21.5 | 0 | 43 |
+| 41 | c398037 | `burst` | 1,156 | 3,248 | 3,622 | 0.084 | 289 | 25.7 | 0 | 117 |
+| 42 | baseline | `steady` | 895 | 1,422 | 1,758 | 0.095 | 253 | 16.7 | 0 | 72 |
+| 42 | c398037 | `steady` | 810 | 1,326 | 1,426 | 0.069 | 226 | 21.3 | 0 | 60 |
+| 42 | c398037 | `faults` | 774 | 1,769 | 2,181 | 0.067 | 245 | 21.5 | 1 | 9 |
+| 42 | c398037 | `burst` | 1,019 | 2,362 | 2,590 | 0.079 | 292 | 25.8 | 0 | 6 |
+| 43 | baseline | `steady` | 1,102 | 1,824 | 2,138 | 0.101 | 264 | 17.2 | 0 | 425 |
+| 43 | c398037 | `steady` | 853 | 1,356 | 1,475 | 0.070 | 226 | 21.5 | 0 | 141 |
+| 43 | c398037 | `faults` | 869 | 1,438 | 1,782 | 0.074 | 248 | 22.0 | 0 | 186 |
+| 43 | c398037 | `burst` | 1,278 | 5,154 | 5,814 | 0.087 | 295 | 26.7 | 0 | 207 |
+| 44 | c398037 | `burst`, fresh | 1,298 | 8,152 | 8,866 | 0.096 | 313 | 26.4 | 0 | 92 |
+
+- **Steady.** All three runs are below 1.4 s. Only the pair with seed 42 had similar steal time: there p99 fell by 7%, CPU by
+  27% and memory by 11%. In the other two pairs the baseline had three to five times the steal time, so they overstate the gain.
+- **Burst. The target of 3 s is missed in two of three runs on a used machine, and in both fresh runs.** On the used machine
+  p99 rose with the steal time, and the only run on a quiet host met the target. Each fresh run spent 426 s in system time,
+  against 126 to 166 s for the other bursts.
+- **Faults.** All three runs meet the 3 s. The 20 restarted validators voted after 3.4 to 4.2 s, 2.5 to 3.6 s and 4.3 to 5.8 s,
+  and the wiped one after 4.9, 3.8 and 6.9 s.
+
+## Scenarios at c398037
+
+All 12 runs passed with `--enforce-targets`, on the second machine after its burst. Scenarios use 10,000 accounts.
+
+| Scenario | Seed | p99 before, ms | p99 with the fault, ms | Rise | Lost rounds | Offenses committed | Within, heights | Steal time, s |
+|---|---|---|---|---|---|---|---|---|
+| `evidence-flood` | 41 | 1,283 | 1,292 | 0.7% | 0 | 403 | 2 | 140 |
+| `evidence-flood` | 42 | 1,246 | 1,227 | -1.6% | 0 | 385 | 2 | 4 |
+| `evidence-flood` | 43 | 1,222 | 1,214 | -0.7% | 0 | 373 | 2 | 2 |
+| `partition-return` | 41 | 1,231 | 1,219 | -1.0% | 0 | 17 | 3 | 10 |
+| `partition-return` | 42 | 1,222 | 1,255 | 2.6% | 0 | 23 | 3 | 4 |
+| `partition-return` | 43 | 1,217 | 1,240 | 1.9% | 0 | 21 | 3 | 7 |
+
+A flood of a million permutations cost a node at most 137 signature checks, 30 kB stored, 1.7 MB sent and 4.1 MB
+received. The conflicts among 25,160 to 25,172 old votes were proved 3.7, 3.8 and 3.6 s after the return.
+
+The other six ran once each. Their p99 includes the staged fault and has no target.
+
+| Scenario | Seed | Faulty validators | Result | p99, ms | Steal time, s |
+|---|---|---|---|---|---|
+| `equivocation` | 41 | 109 | 39% of the power named, in 9 ms by a stalled node and 10 ms by a running one; two receipts name 40% | 3,252 | 1 |
+| `amnesia` | 41 | 109 | An unattributed fork in 7 and 45 ms; two receipts name 35% | 1,661 | 1 |
+| `lunatic` | 42 | 123 | 49% named in 13 to 243 ms and committed within 2 heights; 123 validators removed | 3,855 | 1 |
+| `forward-lunatic` | 42 | 123 | 47 to 48% named, in 9 ms by a stalled node; the deferred evidence committed within 1 height | 3,465 | 0 |
+| `fork-descendants` | 43 | 96 | 40% named in 11 ms; 618 pairs of commits name only faulty validators; 1,797,499 pairs of honest statements name no honest one | 2,891 | 3 |
+| `evidence-censorship` | 43 | 23 | 25 omissions, 19 blocks refused; committed after 6 heights | 6,219 | 33 |
