@@ -19,7 +19,8 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Check a receipt, a commit proof or evidence, offline",
 		Long: `Checks a receipt, a commit proof, a balance proof or an evidence file against the genesis file alone.
 Given two receipts or commit proofs, it builds and checks the evidence between them.
-Given a directory, it checks each .json file in it, and exits with 0 only if each of them would.
+Given a directory, it checks each .json file in it, and exits with 0 only if each of them would
+and no two prove different blocks at one height.
 
 Exit status 0: valid, culprits_named or fork_unattributed.
 Exit status 1: invalid, no_conflict or untrusted.

@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
@@ -31,8 +32,21 @@ type directoryReport struct {
 	StatusCounts map[string]int `json:"status_counts"`
 	// Failures are the files that prove nothing, in order of name.
 	Failures []failedProof `json:"failures"`
+	// Fork is set for the lowest height at which two valid files prove different blocks.
+	Fork *conflictingFiles `json:"fork,omitempty"`
 
-	mutex sync.Mutex
+	mutex       sync.Mutex
+	firstProofs map[types.Height]blockProof
+}
+
+type conflictingFiles struct {
+	Height types.Height `json:"height"`
+	Files  [2]string    `json:"files"`
+}
+
+type blockProof struct {
+	fileName  string
+	blockHash types.Hash
 }
 
 type failedProof struct {
@@ -41,7 +55,7 @@ type failedProof struct {
 	Reason  string        `json:"reason"`
 }
 
-// verifyDirectory checks each proof file in directory by itself, and prints one report.
+// verifyDirectory checks each proof file in directory, compares their blocks, and prints one report.
 func verifyDirectory(command *cobra.Command, anchor *verify.Anchor, directory string, isJSON bool) error {
 	names, err := listProofFiles(directory)
 	if err != nil {
@@ -59,7 +73,7 @@ func verifyDirectory(command *cobra.Command, anchor *verify.Anchor, directory st
 	} else {
 		err = report.writeText(command.OutOrStdout())
 	}
-	if err == nil && len(report.Failures) > 0 {
+	if err == nil && (len(report.Failures) > 0 || report.Fork != nil) {
 		return &exitError{code: 1}
 	}
 	return err
@@ -81,7 +95,10 @@ func listProofFiles(directory string) ([]string, error) {
 
 // checkDirectory uses every core. It fails at the first file that it cannot read.
 func checkDirectory(ctx context.Context, anchor *verify.Anchor, directory string, names []string, startedCount *atomic.Int64) (*directoryReport, error) {
-	report := &directoryReport{FileCount: len(names), VerdictCounts: map[verify.Result]int{}, StatusCounts: map[string]int{}, Failures: []failedProof{}}
+	report := &directoryReport{
+		FileCount: len(names), VerdictCounts: map[verify.Result]int{}, StatusCounts: map[string]int{}, Failures: []failedProof{},
+		firstProofs: map[types.Height]blockProof{},
+	}
 	workers, ctx := errgroup.WithContext(ctx)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() error {
@@ -113,6 +130,18 @@ func (r *directoryReport) addVerdict(name string, verdict verify.Verdict) {
 	} else if verdict.Outcome != nil {
 		r.StatusCounts[verdict.Outcome.Status.String()]++
 	}
+	if verdict.Result == verify.Valid && verdict.Block != nil {
+		r.compareBlock(verdict.Height, blockProof{fileName: name, blockHash: verdict.Block.Hash})
+	}
+}
+
+// compareBlock requires the mutex.
+func (r *directoryReport) compareBlock(height types.Height, proof blockProof) {
+	if first, isKnown := r.firstProofs[height]; !isKnown {
+		r.firstProofs[height] = proof
+	} else if first.blockHash != proof.blockHash && (r.Fork == nil || height < r.Fork.Height) {
+		r.Fork = &conflictingFiles{Height: height, Files: [2]string{min(first.fileName, proof.fileName), max(first.fileName, proof.fileName)}}
+	}
 }
 
 func (r *directoryReport) writeText(output io.Writer) error {
@@ -129,6 +158,10 @@ func (r *directoryReport) writeText(output io.Writer) error {
 	}
 	if len(r.Failures) > maxListedFailures {
 		fmt.Fprintf(&text, "(%d more files prove nothing; --json lists all)\n", len(r.Failures)-maxListedFailures)
+	}
+	if fork := r.Fork; fork != nil {
+		fmt.Fprintf(&text, "FORK: %q and %q prove different blocks at height %d; verify the two together for the evidence\n",
+			fork.Files[0], fork.Files[1], fork.Height)
 	}
 	_, err := io.WriteString(output, text.String())
 	return err

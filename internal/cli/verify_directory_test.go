@@ -36,3 +36,25 @@ func TestVerifyDirectoryCountsStatusesAndNamesFailures(t *testing.T) {
 	expectReport(1, "Status settled: 1\n\"receipt-altered-amount.json\" is invalid")
 	expectReport(1, `"file": "receipt-altered-amount.json"`, "--json")
 }
+
+func TestVerifyDirectoryReportsAForkBetweenValidFiles(t *testing.T) {
+	const vectorDirectory = "../../vectors/evidence"
+	for pair, isFork := range map[string]bool{"culprits_named/receipts-after-amnesia": true, "no_conflict/commits-of-one-chain": false} {
+		directory := t.TempDir()
+		for _, suffix := range []string{".first.json", ".second.json"} {
+			path, err := filepath.Abs(filepath.Join(vectorDirectory, pair+suffix))
+			if err == nil {
+				err = os.Symlink(path, filepath.Join(directory, suffix[1:]))
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		var output bytes.Buffer
+		exitCode := Run(t.Context(), []string{"verify", "--genesis", vectorDirectory + "/genesis.json", directory}, &output, &output)
+		reportsFork := strings.Contains(output.String(), `FORK: "first.json" and "second.json"`)
+		if !strings.Contains(output.String(), "Verdict valid: 2") || reportsFork != isFork || (exitCode == 1) != isFork {
+			t.Errorf("%s: exit code %d with %q, expected two valid files and a fork: %v", pair, exitCode, output.String(), isFork)
+		}
+	}
+}
