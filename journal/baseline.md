@@ -252,3 +252,11 @@ The other six ran once each. Their p99 includes the staged fault and has no targ
 | `forward-lunatic` | 42 | 123 | 47 to 48% named, in 9 ms by a stalled node; the deferred evidence committed within 1 height | 3,465 | 0 |
 | `fork-descendants` | 43 | 96 | 40% named in 11 ms; 618 pairs of commits name only faulty validators; 1,797,499 pairs of honest statements name no honest one | 2,891 | 3 |
 | `evidence-censorship` | 43 | 23 | 25 omissions, 19 blocks refused; committed after 6 heights | 6,219 | 33 |
+
+## A profile of the burst at c398037
+
+Seed 45, on a third machine that had run other work for two hours, but no cluster of 200: p99 11,155 ms and two lost rounds, with 20
+validators profiled. So a machine need not be new to be slow. During the burst it spent 57% in user time, 33% in the kernel and 7% stolen,
+and wrote 337 MB a second. A validator used 0.134 cores: execution 28%, Ed25519 21%, decoding and the log 14%, the roots 12%, garbage collection 3%.
+The kernel's share is probably the first touch of heap and page cache; that was not traced. Not tried: reusing the buffers of decoded blocks,
+and evicting the log's synced pages.

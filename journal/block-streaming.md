@@ -91,7 +91,7 @@ cost if the processors were never idle. Two things keep the measured rate below 
    on one machine; see [saturation-scheduling.md](saturation-scheduling.md).
 2. The three machines that index the largest firm (23% of the traffic) each do so five times, which adds about 0.5 cores.
    They lag first, and they hold the most power. Ingesting sorted tables instead of memtable writes was estimated to save
-   40% of that, and has not been built.
+   40% of that; it was [built later](reference-index.md#an-index-that-outgrows-the-cache).
 
 ## Growing the reference table in steps
 
@@ -123,3 +123,25 @@ A validator now spends 2.9 us a transfer, against a roofline of 1.9. In one 10 s
 quarter of their time in the kernel, for the tunnels and for the first touch of page cache and heap. Dropping the log's pages from
 the cache would save up to 4.5% on a fresh virtual machine. It was not built, because a machine that has run for a while reuses its
 pages anyway, and a restart would have to read them from disk.
+
+## Above 150,000/s
+
+On 40 machines, each row on another allocation. The data directories were on the root disk; earlier runs used a loop device.
+
+| Commit | Run | p99, ms | Cores | Largest RSS, MB |
+|---|---|---|---|---|
+| `e43b544` | 150,000/s for 220 s | 1,764 | 0.428 | 1,243 |
+| `291c8e3` | 200,000/s for 30 s; 181,000/s executed | 7,002 | 0.500 | 807 |
+| `c398037` | 150,000/s for 60 s on new chains | 1,402, 1,531, 1,532 | 0.397 to 0.402 | 712 |
+
+In the first run all 33 million rows got a verified receipt, but the servers were removed before the final balances were read, so it has no
+model check. Its worst seconds were 4 to 7 (3.2 s) and 128 to 129 (2.0 s). Three runs at 175,000/s on `c398037` have no result: their files
+were lost with the load machines, as were the message counts of the 1,000 validators.
+
+At 200,000/s the largest firm's machine was 2% idle, and seven others 13 to 42%. Its five validators each index that firm and serve its API
+calls, and they hold 11% of the power, so blocks came every 1,170 ms. The machines spent 19 to 30% of their time in the kernel. Not tried:
+indexing a firm on fewer of its own nodes, which would cost availability.
+
+**A slow load machine.** One of three clusters at `c398037` had a median 90 to 280 ms higher, with the baseline too. The first guess was a
+clock offset. But its validators confirmed blocks as early as the others' (83 ms against 88 and 92), and its load machine showed 1,655 s of
+steal time against 92 and 164. Driven from another load machine, its run with one signature a transfer had a p99 of 1,258 ms instead of 2,692.

@@ -53,7 +53,7 @@ From the end of the partition, or from the start of the process.
 validators on four cores, and a start with nothing to replay 1.3 s. `BenchmarkBlock` gives 29 ms for execution alone, so
 faster reading cannot close the gap. An interval of 50 should bound the start at about 4 s, but writes a 58 MB snapshot four
 times as often, and leaves a peer 50 to 100 heights to download one. Neither its gain nor its cost in latency was measured,
-so the default is unchanged and the misses stand.
+so the default is unchanged and the misses stand. [Restart snapshots](restart-time.md#restart-snapshots) came later.
 
 **Unexplained.** Soon after that recovery, clients learned of no height above 187 for 36.9 s, while the validators' logs show
 a block every second. The next section has the probable causes.
@@ -173,7 +173,7 @@ machine with 12%, faulty validators with 10%, and a partition of 63% against 37%
 - **The two misses** are by 4% or less, where the second run met the same targets by 6% or less. Neither target is met reliably.
 - **Two further stalls** of the clients, of 4.2 s and 8.3 s, fell in the two periods of slow disks, while a quorum needed the
   slow machine. No round changed during the longer one. Its probable cause is a snapshot write that delayed that machine's fsyncs:
-  63 MB take 6 s at 10 MiB a second. The logs do not confirm it.
+  63 MB take 6 s at 10 MiB a second. The logs do not confirm it; [a mock disk later did](log-sync.md#snapshots-on-the-same-disk).
 - **The misleading log line** is gone: none of 295 `evidence committed` lines has `identity_count=0`.
 
 ## The fourth run

@@ -88,3 +88,5 @@ Two more seeds failed on the way, both with a third or more of the power faulty.
 
 At `50184ae`, seeds 1 to 1,000,000 all passed, in 29 minutes on 30 cores of a shared machine. In one run without a faulty validator,
 commits resumed after more than 5 s; it was not examined.
+
+The same seeds all passed at `c398037`, which added the proposer probe and chunked snapshots.
