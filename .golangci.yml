@@ -43,11 +43,11 @@ linters:
         public-packages-stand-alone:
           files: ["**/client/*.go", "**/verify/*.go", "**/types/*.go", "**/crypto/*.go", "!$test"]
           deny:
-            - pkg: github.com/zuvaro-exchange-union/zuvaro/internal/node
+            - pkg: github.com/zuvaro-exchange-union/zuvaro/internal/node/node
               desc: public packages pull in no node code
-            - pkg: github.com/zuvaro-exchange-union/zuvaro/internal/store
+            - pkg: github.com/zuvaro-exchange-union/zuvaro/internal/storage/store
               desc: public packages pull in no storage code
-            - pkg: github.com/zuvaro-exchange-union/zuvaro/internal/index
+            - pkg: github.com/zuvaro-exchange-union/zuvaro/internal/storage/index
               desc: public packages pull in no storage code
   exclusions:
     presets: [std-error-handling]

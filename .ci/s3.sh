@@ -41,5 +41,5 @@ until is_port_open $((base_port + 6)); do
   sleep 0.5
 done
 
-[[ $# -gt 0 ]] || set -- go test -count 1 -v -run '^TestS3' ./internal/archive
+[[ $# -gt 0 ]] || set -- go test -count 1 -v -run '^TestS3' ./internal/storage/archive
 "$@"

@@ -7,7 +7,7 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 

@@ -12,7 +12,7 @@ unit=${1:?$usage} count=${2:?$usage} directory=$(realpath "${3:?$usage}")
 zuvaro=${BIN_DIRECTORY:-bin}/zuvaro
 declare -A benchmarks=([transfers]=FullBlocks [heights]=EmptyBlocks)
 mkdir "$directory"
-go test ./internal/archive -run '^$' -timeout 0 -benchtime 1x -bench "${benchmarks[$unit]}" "-$unit" "$count" -directory "$directory"
+go test ./internal/storage/archive -run '^$' -timeout 0 -benchtime 1x -bench "${benchmarks[$unit]}" "-$unit" "$count" -directory "$directory"
 
 "$zuvaro" follower init --home "$directory/home" --genesis "$directory/genesis.json" --accounts-file "$directory/accounts.bin" \
   --base-port "${BASE_PORT:-7400}" --set "data_directory=$directory/data" >/dev/null

@@ -11,8 +11,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/keyfile"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/referencefile"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/keyfile"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/keyfile"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/keyfile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/wait"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 

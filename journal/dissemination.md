@@ -11,7 +11,7 @@ costs 88 to 446 us of CPU and a MB 6.1 ms, so the number of messages matters as 
 
 ## Simulated comparison
 
-    go test ./internal/broadcast -run '^$' -bench . -benchtime 1x -timeout 1h
+    go test ./internal/network/broadcast -run '^$' -bench . -benchtime 1x -timeout 1h
 
 The production code runs on simulated time. Each validator has one FIFO uplink of 1 Gbit/s that also spends 100 us
 a message. One-way latency is 0.85 ms, or 20 ms between sites. **Receiving is free in this model**, which flatters

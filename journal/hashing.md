@@ -52,7 +52,7 @@ The benchmark's outcomes have about 59 bytes, four more than fit one compression
 minio's AVX-512 server takes a channel round trip for each message, over 3 us. We found no maintained Go library that exports
 multi-buffer hashing of other lengths than 64. A future format should make the leaf's preimage exactly 64 bytes: 27 ns.
 
-`go test ./internal/ledger -bench Results`, with AVX-512 nodes in every row. Each row adds one change; medians of 200 runs.
+`go test ./internal/core/ledger -bench Results`, with AVX-512 nodes in every row. Each row adds one change; medians of 200 runs.
 
 | Change | Nanoseconds a transfer | Stored bytes an outcome |
 |---|---|---|

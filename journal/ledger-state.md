@@ -8,7 +8,7 @@ of the same binary differ by up to 30%. Comparisons alternated the binaries.
 
 ## The accounts tree
 
-`go test ./internal/ledger -run '^$' -cpu 1 -bench TreeLayouts -benchtime 20x -count 3`: 2^20 accounts, Zipf transfers
+`go test ./internal/core/ledger -run '^$' -cpu 1 -bench TreeLayouts -benchtime 20x -count 3`: 2^20 accounts, Zipf transfers
 (s = 1.1, v = 20) with the popular accounts spread over the tree. Milliseconds a block, three runs.
 
 | Layout | 15,000 transfers | 300,000 transfers | Nodes stored an account |
@@ -50,7 +50,7 @@ background, which [linear hashing](#fewer-misses-in-real-nodes) replaced.
 
 ## Cache misses
 
-`go test ./internal/chain -run '^$' -cpu 1 -bench 'Block/accounts=1000000$/transfers=15000$' -benchtime 150x`.
+`go test ./internal/core/chain -run '^$' -cpu 1 -bench 'Block/accounts=1000000$/transfers=15000$' -benchtime 150x`.
 Nanoseconds a transfer, three runs. Each row changes one thing.
 
 | Change | Phase | Without | With |

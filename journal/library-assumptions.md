@@ -13,7 +13,7 @@ each call against the source of the version in `go.mod`. The tests named without
 | `crypto/tls` | The same, for node keys | Go's Ed25519 accepts them too. An auditor key of zeros would have admitted anyone as a follower | The handshake refuses them. `p2p.TestHandshakeRefusesAListedKeyOfSmallOrder` |
 | blst | `go build` is portable | On x86-64 the bindings define `__ADX__`. Without ADX the binary exits at start with a message | The documented installation and CI set `__BLST_PORTABLE__`. See below |
 | minio-go | `NoSuchKey` from `StatObject` means that the bucket exists | Any 404 without a body becomes `NoSuchKey`, so a mistyped bucket was an "invalid" archive | `BucketExists` decides. `archive.TestMissingS3BucketIsNotAMissingObject` |
-| Linux | `fsync` of a new file makes it durable | Its name needs a sync of the directory. Key files and the SDK's fork evidence had none; `config.toml` and devnet TLS files had no sync at all | `internal/privatefile`, and an atomic write of the config. No test cuts the power under these files |
+| Linux | `fsync` of a new file makes it durable | Its name needs a sync of the directory. Key files and the SDK's fork evidence had none; `config.toml` and devnet TLS files had no sync at all | `internal/base/privatefile`, and an atomic write of the config. No test cuts the power under these files |
 | `net/http` | The operator listener is bounded | A server has no connection limit and, by default, no idle timeout | 128 connections and 30 s |
 
 ### The portable build

@@ -11,7 +11,7 @@ second, and need an order between the two. That option was not built.
 
 ## Write strategy
 
-`go run ./internal/vfs/syncbench STRATEGY...` runs 200 writers in one process, each with its own file. A writer writes
+`go run ./internal/base/vfs/syncbench STRATEGY...` runs 200 writers in one process, each with its own file. A writer writes
 696 kB and syncs, then writes 12 kB and syncs. `stream` writes nine tenths of the block in slices during the
 preceding 600 ms. Three alternating runs of five heights, on a virtual disk with ext4 and no journal; the machine was
 shared but lightly loaded. p67 is when a quorum has synced.
@@ -48,7 +48,7 @@ noise of the chosen kind, and recovery would have to search the zeros.
 10 MiB a second. A snapshot started the writeback of each MiB without waiting for it, so all of it was queued at once.
 
 A mock confirmed that this suffices: one FIFO queue in virtual time, 10 MiB a second and 30 ms a sync (`throttledFS` in the tests of
-`internal/replica`). Five logs write 0.7 MB and sync twice a height, beside snapshots of 63 MB. The pause is a multiple of the
+`internal/node/replica`). Five logs write 0.7 MB and sync twice a height, beside snapshots of 63 MB. The pause is a multiple of the
 last chunk's time. The real throttled disk was not used for these figures.
 
 | Snapshot writer | Slowest two syncs of a height, s | With three snapshots at once | Time of one snapshot, s |

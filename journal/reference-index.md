@@ -113,8 +113,8 @@ The earlier code fell behind by 31 s in a run of 60 s, and by 40 s in one of 30 
 10, 29 and 60 ms, a median of 4 ms, 0.77, 0.84 and 0.93 cores, and at most 113 MB.
 
 ```sh
-go test ./internal/index -run '^$' -timeout 0 -benchtime 1x -bench References/random -references 100000000 -directory "$PWD/out/index"
-go test ./internal/index -run '^$' -timeout 0 -benchtime 1x -bench LargestFirm -seconds 100 -directory "$PWD/out/index"
+go test ./internal/storage/index -run '^$' -timeout 0 -benchtime 1x -bench References/random -references 100000000 -directory "$PWD/out/index"
+go test ./internal/storage/index -run '^$' -timeout 0 -benchtime 1x -bench LargestFirm -seconds 100 -directory "$PWD/out/index"
 ```
 
 **Roofline, and the miss.** A random 64-byte read from the page cache took 1.0 µs in a loop, and a miss of the CPU caches is about 0.25 µs in the profiles.

@@ -111,7 +111,7 @@ The fence's grace period is unchanged. It delays only a start at which the quoru
 
 ## A healed partition
 
-20 nodes of `internal/p2p` in a network namespace whose routes dropped all packets. Seconds until all links were up again,
+20 nodes of `internal/network/p2p` in a network namespace whose routes dropped all packets. Seconds until all links were up again,
 one run each. A connect that began during the outage never seemed to succeed there, which overstates the first row.
 
 | Outage, s | 6 | 7.5 | 9 | 10.5 | 12 | 13.5 | 15 | 16.5 |
@@ -147,5 +147,5 @@ second, a warm page cache. Every transfer got a receipt, and the model check pas
 
 ## Log and links at a high rate
 
-With seven validators at 120,000 transfers a second, `internal/store` took 1.0% of a node's processor time and `internal/p2p`
+With seven validators at 120,000 transfers a second, `internal/storage/store` took 1.0% of a node's processor time and `internal/network/p2p`
 1.6%, system calls included. Neither was changed.

@@ -9,7 +9,7 @@ round is still running. After the certificate, only encoding and sending remain.
 closes one channel, so its cost does not depend on the callers.
 [saturation-scheduling.md](saturation-scheduling.md#a-backlog-that-sustained-itself) covers admission under overload.
 
-**Measured** with `go test ./internal/api -run '^$' -bench EntryNode -cpu 4 -benchtime 20x -count 3`, on
+**Measured** with `go test ./internal/node/api -run '^$' -bench EntryNode -cpu 4 -benchtime 20x -count 3`, on
 a shared 32-core AMD EPYC. Client and server share the four cores. Each cell is the range of three
 medians, in ms from the certificate to the last decoded response.
 

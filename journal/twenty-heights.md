@@ -3,7 +3,7 @@
 **Problem.** Twenty faulty proposers in a row are possible far below a third of the power, so rotating
 proposers do not give an honest one in time. And a faulty key can sign more offenses than any chain can hold.
 
-The options in this table were decided by reasoning, and the tests in `internal/evidence` replay them.
+The options in this table were decided by reasoning, and the tests in `internal/core/evidence` replay them.
 
 | Option | Result |
 |---|---|

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 )
 
 // Limits of an asset.

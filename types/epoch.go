@@ -1,6 +1,6 @@
 package types
 
-import "github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+import "github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 
 // EpochLength is the number of heights in each epoch. Epoch e holds heights e*length+1 to (e+1)*length.
 type EpochLength uint64

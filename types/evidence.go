@@ -2,7 +2,7 @@ package types
 
 import (
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 )
 
 // EvidenceClass is the rule that a pair of statements breaks.

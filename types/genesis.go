@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 )
 
 // GenesisVersion is the version of the genesis format.

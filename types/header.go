@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 )
 
 // Context is the part of a header that the committed prefix determines.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 )
 
 // Slice is an immutable, non-empty run of batches: the unit in which a proposer streams its block.

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 )
 
 // StatementType is the protocol step that a statement belongs to.

@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)

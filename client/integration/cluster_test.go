@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/cli"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/devnet"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/tablefile"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/cli"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 

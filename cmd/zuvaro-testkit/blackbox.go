@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/devnet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/blackbox"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 )
 
 func newRecordCommand() *cobra.Command {

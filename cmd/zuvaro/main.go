@@ -7,7 +7,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/cli"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/cli"
 )
 
 func main() {

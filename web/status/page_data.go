@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/health"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/health"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 )
 

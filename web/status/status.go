@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/health"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/health"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )

@@ -12,7 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/health"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/health"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 )
 

@@ -8,11 +8,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/config"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/devnet"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/ledger"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )

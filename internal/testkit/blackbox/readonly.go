@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 )
 
 // readOnlyFS discards every write, so that the store's recovery repairs nothing on an audited disk.

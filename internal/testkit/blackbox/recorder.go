@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/config"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/devnet"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 

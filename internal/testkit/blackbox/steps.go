@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/wait"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 )
 
 const (

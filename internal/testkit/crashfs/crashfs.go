@@ -12,7 +12,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 )
 
 // FS is an in-memory file system. It is safe for concurrent use.

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/devnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 

@@ -15,14 +15,14 @@ const module = "github.com/zuvaro-exchange-union/zuvaro/"
 var layers = [][]string{
 	{"cmd"},
 	{"internal/testkit"},
-	{"internal/cli", "internal/bench", "internal/devnet", "internal/payment", "internal/founding"},
-	{"internal/node", "internal/config", "internal/api"},
-	{"internal/replica", "internal/assembly"},
+	{"internal/tools/cli", "internal/tools/bench", "internal/tools/devnet", "internal/tools/payment", "internal/tools/founding"},
+	{"internal/node/node", "internal/node/config", "internal/node/api"},
+	{"internal/node/replica", "internal/node/assembly"},
 	{
-		"internal/p2p", "internal/broadcast", "internal/mempool", "internal/blocksync", "internal/evidencenet",
-		"internal/history", "internal/index", "internal/archive", "internal/store", "internal/signer",
+		"internal/network/p2p", "internal/network/broadcast", "internal/network/mempool", "internal/network/blocksync", "internal/network/evidencenet",
+		"internal/storage/history", "internal/storage/index", "internal/storage/archive", "internal/storage/store", "internal/core/signer",
 	},
-	{"internal/consensus", "internal/chain", "internal/ledger", "internal/evidence", "internal/schedule"},
+	{"internal/core/consensus", "internal/core/chain", "internal/core/ledger", "internal/core/evidence", "internal/core/schedule"},
 	{"client"},
 	{"verify"},
 }

@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/broadcast"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/eventloop"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/p2p"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/schedule"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/p2p"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 

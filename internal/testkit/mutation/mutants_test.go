@@ -2,14 +2,14 @@ package mutation
 
 const (
 	simulator = "./internal/testkit/simulator"
-	blockSync = "./internal/blocksync"
+	blockSync = "./internal/network/blocksync"
 	blackBox  = "./internal/testkit/blackbox"
 
-	fenceFile    = "internal/consensus/fence.go"
-	machineFile  = "internal/consensus/machine.go"
-	proposerFile = "internal/consensus/proposer.go"
-	roundFile    = "internal/consensus/round.go"
-	stateFile    = "internal/consensus/state.go"
+	fenceFile    = "internal/core/consensus/fence.go"
+	machineFile  = "internal/core/consensus/machine.go"
+	proposerFile = "internal/core/consensus/proposer.go"
+	roundFile    = "internal/core/consensus/round.go"
+	stateFile    = "internal/core/consensus/state.go"
 )
 
 var mutants = []mutant{
@@ -19,7 +19,7 @@ var mutants = []mutant{
 	{"lock is not stored before the precommit", simulator, []patch{{roundFile, "m.saveState(polka.ValueHash)", ""}}},
 	{"two thirds is a quorum", simulator, []patch{{"types/validator.go", "3*power > 2*s.totalPower", "3*power >= 2*s.totalPower"}}},
 	{"certificates need no quorum", simulator, []patch{{"types/scheme.go", "!validators.IsQuorum(power)", "power == 0"}}},
-	{"log is not synced before sending", simulator, []patch{{"internal/replica/effects.go", "err = r.Store.Sync()", ""}}},
+	{"log is not synced before sending", simulator, []patch{{"internal/node/replica/effects.go", "err = r.Store.Sync()", ""}}},
 	{"position is stored without its certificate", simulator, []patch{{machineFile, "Admission: m.round.admission, ", ""}}},
 	{"block time has no upper bound", simulator, []patch{{roundFile, "payload.Time <= latestTime", "latestTime > 0"}}},
 
@@ -43,33 +43,33 @@ var mutants = []mutant{
 	{"empty disk votes one height early", simulator, []patch{{fenceFile, "m.fence.position.Height+1 {", "m.fence.position.Height {"}}},
 
 	{"late polka changes the lock", simulator, []patch{{
-		"internal/consensus/certificates.go", "m.height.polkas = slices.Insert(m.height.polkas, index, polka)",
+		"internal/core/consensus/certificates.go", "m.height.polkas = slices.Insert(m.height.polkas, index, polka)",
 		"m.height.polkas = slices.Insert(m.height.polkas, index, polka)\nif m.height.lock == nil || polka.Round > m.height.lock.Round {\nm.height.lock = &polka\n}",
 	}}},
 	{"proposer does not send the admitting certificate", simulator, []patch{
 		{proposerFile, "m.sendToAll(&CertificateMessage{Certificate: *m.round.admission})", ""},
 	}},
 
-	{"committed offenses are admitted again", simulator, []patch{{"internal/evidence/section.go", "getHeightBits(key)&heightBit != 0", "getHeightBits(key)&heightBit != 0 && false"}}},
+	{"committed offenses are admitted again", simulator, []patch{{"internal/core/evidence/section.go", "getHeightBits(key)&heightBit != 0", "getHeightBits(key)&heightBit != 0 && false"}}},
 	{"inclusion rule is not applied", simulator, []patch{{roundFile, "return check.OmitsEvidence &&", "return false &&"}}},
 
-	{"API reads without the barrier", blackBox, []patch{{"internal/api/consistency.go", "_, err := s.waitUntilCurrent(ctx)", "err := ctx.Err()"}}},
+	{"API reads without the barrier", blackBox, []patch{{"internal/node/api/consistency.go", "_, err := s.waitUntilCurrent(ctx)", "err := ctx.Err()"}}},
 	{"used reference executes again", blackBox, []patch{{
-		"internal/ledger/execution.go", "if e.references.useKey(getHashKey(&referenceHashes[row]), first+row) {",
+		"internal/core/ledger/execution.go", "if e.references.useKey(getHashKey(&referenceHashes[row]), first+row) {",
 		"if e.references.useKey(getHashKey(&referenceHashes[row]), first+row); true {",
 	}}},
 
-	{"state sync leaves the node's branch", blockSync, []patch{{"internal/blocksync/catchup.go", "s.catchUp.hasRefusedBlock = true", ""}}},
-	{"certificate of a forged set is applied", "./internal/replica", []patch{{"internal/blocksync/proof.go", "p.validatorsHash != context.ValidatorsHash", "false"}}},
-	{"damaged epoch proofs are not fetched", simulator, []patch{{"internal/blocksync/discovery.go", " || s.lacksOwnEpochProofs()", ""}}},
-	{"unlinked backfilled blocks are confirmed", simulator, []patch{{"internal/replica/confirms.go", " && r.isOnOwnBranch(height)", ""}}},
-	{"read barrier does not ask the next set", simulator, []patch{{"internal/blocksync/barrier.go", "sets = append(sets, next)", ""}}},
-	{"read barrier asks nobody", simulator, []patch{{"internal/blocksync/barrier.go", "if !validators.IsQuorum(power) {", "if false {"}}},
-	{"unrecovered node answers the read barrier", blockSync, []patch{{"internal/blocksync/barrier.go", " && s.config.IsRecovered()", ""}}},
+	{"state sync leaves the node's branch", blockSync, []patch{{"internal/network/blocksync/catchup.go", "s.catchUp.hasRefusedBlock = true", ""}}},
+	{"certificate of a forged set is applied", "./internal/node/replica", []patch{{"internal/network/blocksync/proof.go", "p.validatorsHash != context.ValidatorsHash", "false"}}},
+	{"damaged epoch proofs are not fetched", simulator, []patch{{"internal/network/blocksync/discovery.go", " || s.lacksOwnEpochProofs()", ""}}},
+	{"unlinked backfilled blocks are confirmed", simulator, []patch{{"internal/node/replica/confirms.go", " && r.isOnOwnBranch(height)", ""}}},
+	{"read barrier does not ask the next set", simulator, []patch{{"internal/network/blocksync/barrier.go", "sets = append(sets, next)", ""}}},
+	{"read barrier asks nobody", simulator, []patch{{"internal/network/blocksync/barrier.go", "if !validators.IsQuorum(power) {", "if false {"}}},
+	{"unrecovered node answers the read barrier", blockSync, []patch{{"internal/network/blocksync/barrier.go", " && s.config.IsRecovered()", ""}}},
 	{"unproven tip moves the target", blockSync, []patch{
-		{"internal/blocksync/discovery.go", "err = claim.VerifyQuorum(s.config.Scheme, s.chainID, validators)", "_ = validators"},
+		{"internal/network/blocksync/discovery.go", "err = claim.VerifyQuorum(s.config.Scheme, s.chainID, validators)", "_ = validators"},
 	}},
 	{"snapshot is not compared with its context", blockSync, []patch{
-		{"internal/chain/snapshot.go", "state.GetView().Context != expected", "false"},
+		{"internal/core/chain/snapshot.go", "state.GetView().Context != expected", "false"},
 	}},
 }

@@ -7,8 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/devnet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/blackbox"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 )
 
 // faultIntervals is the duration of each fault of a black-box scenario, in block intervals.

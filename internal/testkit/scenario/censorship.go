@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/assembly"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/evidence"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/assembly"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 

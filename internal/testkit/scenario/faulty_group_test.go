@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/devnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/blackbox"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/wait"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 )
 
 func TestRecordedRunComparesAccusationsWithTheDeclaredOffenses(t *testing.T) {

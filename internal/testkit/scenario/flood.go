@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/evidencenet"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/evidencenet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 

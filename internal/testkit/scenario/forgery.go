@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/devnet"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/wait"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )

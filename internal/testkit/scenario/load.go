@@ -9,8 +9,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/bench"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/devnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/bench"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 )
 
 // The directories under the work directory.

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 

@@ -12,12 +12,12 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/assembly"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/config"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/node"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/replica"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/assembly"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/node"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/replica"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 

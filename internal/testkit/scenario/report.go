@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/bench"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/bench"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )

@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/bench"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/devnet"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/tablefile"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/wait"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/bench"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/eventloop"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/node"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/replica"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/node"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/replica"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 

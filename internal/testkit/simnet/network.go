@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 )
 
 // Message is one payload on its way between two endpoints.

@@ -3,7 +3,7 @@ package simnet
 import (
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/eventloop"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 

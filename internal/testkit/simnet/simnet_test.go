@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 )
 
 func TestEventsRunInOrderOfTime(t *testing.T) {

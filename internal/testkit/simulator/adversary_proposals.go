@@ -3,8 +3,8 @@ package simulator
 import (
 	"slices"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"

@@ -1,8 +1,8 @@
 package simulator
 
 import (
-	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/types"

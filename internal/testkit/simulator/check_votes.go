@@ -1,7 +1,7 @@
 package simulator
 
 import (
-	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 

@@ -5,7 +5,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"

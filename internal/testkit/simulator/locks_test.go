@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"

@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/replica"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/replica"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 

@@ -4,11 +4,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/chain"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/store"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 

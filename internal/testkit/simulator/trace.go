@@ -5,9 +5,9 @@ import (
 	"log/slog"
 	"strings"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 

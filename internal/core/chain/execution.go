@@ -1,0 +1,206 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// Errors of an Execution.
+var (
+	// ErrInvalidBlock is the cause of every broken validity rule.
+	ErrInvalidBlock = errors.New("invalid block")
+	// ErrStaleExecution means that the state has changed since BeginBlock.
+	ErrStaleExecution = errors.New("execution is stale")
+	// ErrSliceMismatch means that the added slices are not those of the block, or that a slice was
+	// added after Finish. It says nothing about the block.
+	ErrSliceMismatch = errors.New("executed slices are not those of the block")
+)
+
+// Execution speculatively executes one sequence of slices. It never modifies the State, and it is
+// safe for concurrent use.
+type Execution struct {
+	state  *State
+	parent *head
+
+	mutex          sync.Mutex
+	batches        *ledger.Execution
+	update         *ledger.Update
+	sliceHashes    []types.Hash
+	byteCount      uint64
+	signatureCount uint64
+	// checked is the last block that passed the checks.
+	checked *checkedBlock
+}
+
+type checkedBlock struct {
+	header   types.Header
+	registry *evidence.Registry
+	offenses []types.Offense
+}
+
+// Result is a valid block with its effects, ready for State.Commit.
+type Result struct {
+	Block *types.Block
+	// View is the view under which Block was decided, and NextView the one that follows it.
+	View, NextView *schedule.View
+	Results        *ledger.Results
+	// Offenses are the identities that Block commits, fork reports included.
+	Offenses []types.Offense
+	// Registry and Directory are those after Block.
+	Registry  *evidence.Registry
+	Directory *ledger.Directory
+
+	parent, next *head
+	update       *ledger.Update
+}
+
+// BeginBlock starts an execution for the next height. Several may be open at once.
+func (s *State) BeginBlock() *Execution {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	parent := s.head.Load()
+	return &Execution{state: s, parent: parent, batches: s.ledger.Begin(parent.view, parent.registry.GetFirstUnexpiredHeight(), s.scheme)}
+}
+
+// ExecuteBlock runs BeginBlock, AddSlice for each slice of block, and Finish.
+func (s *State) ExecuteBlock(block *types.Block) (*Result, error) {
+	execution := s.BeginBlock()
+	for _, slice := range block.Slices {
+		if err := execution.AddSlice(slice); err != nil {
+			return nil, err
+		}
+	}
+	return execution.Finish(block)
+}
+
+// GetView returns the view of the height that the execution is for.
+func (e *Execution) GetView() *schedule.View { return e.parent.view }
+
+// readLedger runs read while the ledger is still the one that the execution began on.
+func (e *Execution) readLedger(read func()) error {
+	e.state.mutex.RLock()
+	defer e.state.mutex.RUnlock()
+	if e.state.head.Load() != e.parent {
+		return ErrStaleExecution
+	}
+	read()
+	return nil
+}
+
+// AddSlice executes the next slice. It checks no signature. After an error nothing has changed.
+func (e *Execution) AddSlice(slice *types.Slice) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.update != nil {
+		return fmt.Errorf("%w: the execution is finished", ErrSliceMismatch)
+	}
+	if e.state.head.Load() != e.parent {
+		return ErrStaleExecution
+	}
+	height, parameters := e.parent.view.GetHeight(), &e.parent.view.Parameters
+	byteCount, signatureCount := e.byteCount+uint64(len(slice.Bytes)), e.signatureCount+uint64(slice.GetSignatureCount())
+	if len(e.sliceHashes) == types.MaxBlockSlices || byteCount > parameters.MaxBlockBytes || signatureCount > parameters.MaxBlockSignatures {
+		return fmt.Errorf("%w: %d slices, %d bytes or %d signatures exceed the limits %d, %d and %d", ErrInvalidBlock,
+			len(e.sliceHashes)+1, byteCount, signatureCount, types.MaxBlockSlices, parameters.MaxBlockBytes, parameters.MaxBlockSignatures)
+	}
+	for _, batch := range slice.Batches {
+		if !batch.IsInWindow(height, parameters.ReferenceWindow) {
+			return fmt.Errorf("%w: height %d is outside the window of batch %s with checked height %d", ErrInvalidBlock, height, batch.ID, batch.CheckedHeight)
+		}
+	}
+	return e.readLedger(func() {
+		e.batches.ExecuteBatches(slice.Batches)
+		e.sliceHashes, e.byteCount, e.signatureCount = append(e.sliceHashes, slice.Hash), byteCount, signatureCount
+	})
+}
+
+// CheckBlock checks every validity rule of block, all of whose slices were added, except batch and
+// evidence signatures. It costs one pairing check, which Finish does not repeat. A block that passes
+// cannot fail Finish, so a validator may prevote while Finish runs.
+func (e *Execution) CheckBlock(block *types.Block) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.checkBlock(block)
+}
+
+func (e *Execution) checkBlock(block *types.Block) error {
+	if e.state.head.Load() != e.parent {
+		return ErrStaleExecution
+	}
+	if block.Header.Payload.TransactionRoot != types.HashSliceList(e.sliceHashes) {
+		return fmt.Errorf("%w: %d were added, and the block has %d", ErrSliceMismatch, len(e.sliceHashes), len(block.Slices))
+	}
+	if e.checked != nil && e.checked.header == block.Header {
+		return nil
+	}
+	if err := e.checkHeader(&block.Header); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidBlock, err)
+	}
+	if err := e.checkParticipation(block.Participation); err != nil {
+		return fmt.Errorf("%w: participation data: %w", ErrInvalidBlock, err)
+	}
+	registry, offenses, err := e.parent.registry.Apply(e.parent.view, block.Evidence)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidBlock, err)
+	}
+	e.checked = &checkedBlock{header: block.Header, registry: registry, offenses: offenses}
+	return nil
+}
+
+func (e *Execution) checkHeader(header *types.Header) error {
+	switch view, payload := e.parent.view, &header.Payload; {
+	case header.Context != view.Context:
+		return fmt.Errorf("context %s of height %d is not this chain's context %s of height %d",
+			header.Context.GetHash(), header.Context.Height, view.Context.GetHash(), view.GetHeight())
+	case view.IsStopped:
+		return fmt.Errorf("governance stopped the chain before height %d; install upgrade %q and list it in completed_upgrades",
+			view.GetHeight(), e.parent.directory.Stop.Upgrade)
+	case payload.Time <= view.Context.ParentTime || payload.Time > types.MaxExactInteger:
+		return fmt.Errorf("time %d is not above the parent's time %d, or exceeds 2^53-1", payload.Time, view.Context.ParentTime)
+	case int(payload.Proposer) >= view.Validators.GetCount():
+		return fmt.Errorf("proposer %d is not among the %d validators", payload.Proposer, view.Validators.GetCount())
+	}
+	return nil
+}
+
+func (e *Execution) checkParticipation(participation *types.Aggregate) error {
+	if participation == nil {
+		return nil
+	}
+	view := e.parent.view
+	if view.Parameters.EpochLength.IsFirstHeight(view.GetHeight()) {
+		return fmt.Errorf("height %d is the first of its epoch", view.GetHeight())
+	}
+	confirm := types.SignedStatement{Statement: e.parent.parentContext.GetConfirmStatement(&view.Context), Aggregate: *participation}
+	return confirm.VerifyQuorum(e.state.scheme, view.ChainID, view.Validators)
+}
+
+// Finish runs CheckBlock and computes the Merkle roots. It may be called again, with any block that
+// has the same slices.
+func (e *Execution) Finish(block *types.Block) (*Result, error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if err := e.checkBlock(block); err != nil {
+		return nil, err
+	}
+	var next *head
+	err := e.readLedger(func() {
+		if e.update == nil {
+			e.update, e.batches = e.batches.Finish(), nil
+		}
+		next = e.parent.getSuccessor(block, e.update, e.checked.registry, e.checked.offenses)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Result{
+		Block: block, View: e.parent.view, NextView: next.view, Results: e.update.Results, Offenses: e.checked.offenses,
+		Registry: next.registry, Directory: next.directory, parent: e.parent, next: next, update: e.update,
+	}, nil
+}

@@ -1,0 +1,110 @@
+package chain
+
+import (
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// head is the immutable part of the state between two blocks.
+type head struct {
+	view      *schedule.View
+	directory *ledger.Directory
+	registry  *evidence.Registry
+	history   historyAccumulator
+	// parentContext is zero at height 1. Participation data signs its confirm statement.
+	parentContext types.Context
+	remainderHash types.Hash
+	stopPolicy    stopPolicy
+}
+
+// stopPolicy is a node's own setting, and no part of the replicated state.
+type stopPolicy struct {
+	isEnforced        bool
+	completedUpgrades []string
+}
+
+// completeView derives the remaining fields of the view from the other parts of the state. The
+// context then covers all of them.
+func (h *head) completeView(roots ledger.Roots) {
+	view, context := h.view, &h.view.Context
+	view.Parameters, view.Excluded = h.directory.Parameters, h.directory.GetConvicted(view.Validators)
+	view.IsStopped = h.isStopped()
+	registryHash := h.registry.GetHash()
+	remainder := codec.AppendBytes(h.parentContext.AppendTo(slices.Concat(roots.Remainder[:], registryHash[:])), view.Absent)
+	h.remainderHash = crypto.HashTagged("zuvaro/chain/v1", remainder)
+	context.StateRoot = types.HashState(roots.Accounts, h.remainderHash)
+	context.HistoryRoot = h.history.getRoot()
+	context.ValidatorsHash, context.ParametersHash = view.Validators.GetHash(), view.Parameters.GetHash()
+	if view.NextValidators != nil {
+		context.NextValidatorsHash = view.NextValidators.GetHash()
+	}
+}
+
+func (h *head) isStopped() bool {
+	stop := h.directory.Stop
+	return h.stopPolicy.isEnforced && h.view.GetHeight() == stop.Height && !slices.Contains(h.stopPolicy.completedUpgrades, stop.Upgrade)
+}
+
+// withStopPolicy returns a copy of the head with policy.
+func (h *head) withStopPolicy(policy stopPolicy) *head {
+	copied, view := *h, h.view
+	copied.stopPolicy = policy
+	copied.view = &schedule.View{
+		ChainID: view.ChainID, Context: view.Context, Parameters: view.Parameters, Validators: view.Validators,
+		NextValidators: view.NextValidators, Absent: view.Absent, Excluded: view.Excluded, IsStopped: copied.isStopped(),
+	}
+	return &copied
+}
+
+// getSuccessor returns the head after block, whose batches gave update and whose evidence gave
+// registry and offenses.
+func (h *head) getSuccessor(block *types.Block, update *ledger.Update, registry *evidence.Registry, offenses []types.Offense) *head {
+	next := h.deriveSuccessor(block, update.Directory, update.Results.GetRoot(), registry, offenses)
+	next.completeView(update.GetRoots(next.directory))
+	return next
+}
+
+// deriveSuccessor is getSuccessor before completeView.
+func (h *head) deriveSuccessor(block *types.Block, directory *ledger.Directory, resultsRoot types.Hash, registry *evidence.Registry, offenses []types.Offense) *head {
+	blockHash, height := block.Header.GetHash(), h.view.GetHeight()+1
+	view := &schedule.View{
+		ChainID: h.view.ChainID, Validators: h.view.Validators, NextValidators: h.view.NextValidators, Absent: h.view.Absent,
+		Context: types.Context{Height: height, ParentHash: blockHash, ParentTime: block.Header.Payload.Time, ResultsRoot: resultsRoot},
+	}
+	next := &head{
+		view: view, directory: directory.Convict(offenses), registry: registry,
+		history: h.history.addBlock(blockHash), parentContext: h.view.Context, stopPolicy: h.stopPolicy,
+	}
+	if block.Participation != nil {
+		view.Absent = getComplement(block.Participation.Signers, view.Validators.GetCount())
+	}
+	length := h.view.Parameters.EpochLength
+	switch epoch := length.GetEpoch(height); height {
+	case length.GetFirstHeight(epoch):
+		view.Validators, view.NextValidators, view.Absent = view.NextValidators, nil, nil
+	case length.GetCutoffHeight(epoch):
+		next.directory, view.NextValidators = next.directory.FixNextValidators(
+			view.Validators, length.GetLastHeight(epoch), registry.GetFirstUnexpiredHeight())
+	}
+	return next
+}
+
+// getComplement returns the validators that are not in signers, or nil if there is none.
+func getComplement(signers types.Bitmap, validatorCount int) types.Bitmap {
+	if signers.GetCount() == validatorCount {
+		return nil
+	}
+	complement := types.NewBitmap(validatorCount)
+	for index := range validatorCount {
+		if !signers.Contains(index) {
+			complement.Add(index)
+		}
+	}
+	return complement
+}

@@ -1,0 +1,100 @@
+package chain_test
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// newPopulatedChain returns a state in which every part of a snapshot is present, and its results.
+func newPopulatedChain() (*chaintest.Fixture, *chain.State, *chain.Result) {
+	fixture, state := newShortChain()
+	first := commitEvidence(state, chaintest.NewEquivocation(state.GetView(), 1))
+	chaintest.CommitBlock(state, newBlockWithParticipation(first, 0, 1, 2))
+	transfers := fixture.SignTransfers(0, 2, chaintest.NewTransfer(0, 1, 5, "a"), chaintest.NewTransfer(0, 99, 5, "b"))
+	return fixture, state, chaintest.CommitBatches(state, transfers)
+}
+
+func TestEverySnapshotByteIsAuthenticated(t *testing.T) {
+	fixture, state, _ := newPopulatedChain()
+	snapshot := encodeSnapshot(t, state)
+	checkRefused := func(description string, index int, data []byte) {
+		restored, err := chain.ReadSnapshot(fixture.Genesis, bytes.NewReader(data), modelscheme.Scheme{})
+		if err == nil && restored.GetView().Context == state.GetView().Context {
+			t.Fatalf("snapshot %s at byte %d of %d gives the true context", description, index, len(snapshot))
+		}
+	}
+	for index := range snapshot {
+		altered := slices.Clone(snapshot)
+		altered[index] ^= 1 << (index % 8)
+		checkRefused("altered", index, altered)
+		checkRefused("truncated", index, snapshot[:index])
+	}
+	checkRefused("extended", len(snapshot), append(snapshot, 0))
+}
+
+func TestRestoredStateContinuesIdentically(t *testing.T) {
+	fixture, state, last := newPopulatedChain()
+	restored := restoreSnapshot(t, fixture, state)
+	requireEqual(t, "equality of the snapshots", bytes.Equal(encodeSnapshot(t, restored), encodeSnapshot(t, state)), true)
+	requireError(t, restored.CheckBatch(last.Block.Slices[0].Batches[0]), chain.ErrBatchCommitted)
+	_, err := restored.ExecuteBlock(chaintest.NewBlock(state.GetView(), nil, chaintest.NewEquivocation(fixture.NewState().GetView(), 1)))
+	requireError(t, err, chain.ErrInvalidBlock)
+	for block := newBlockWithParticipation(last, 0, 2, 3); block.GetHeight() < 10_000; block = chaintest.NewBlock(state.GetView(), nil) {
+		requireEqual(t, "proposer", restored.GetView().GetProposer(0), state.GetView().GetProposer(0))
+		requireEqual(t, "context", chaintest.CommitBlock(restored, block).NextView.Context, chaintest.CommitBlock(state, block).NextView.Context)
+	}
+}
+
+func FuzzReadSnapshot(f *testing.F) {
+	fixture, state, _ := newPopulatedChain()
+	f.Add(encodeSnapshot(f, state))
+	f.Add(encodeSnapshot(f, fixture.NewState()))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if restored, err := chain.ReadSnapshot(fixture.Genesis, bytes.NewReader(data), modelscheme.Scheme{}); err == nil {
+			requireEqual(t, "equality of the snapshots", bytes.Equal(encodeSnapshot(t, restored), data), true)
+		}
+	})
+}
+
+func FuzzDecodeResults(f *testing.F) {
+	_, _, result := newPopulatedChain()
+	f.Add(result.Results.Encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if decoded, err := ledger.DecodeResults(result.Block, data); err == nil {
+			requireEqual(t, "equality of the encodings", bytes.Equal(decoded.Encode(), data), true)
+			requireEqual(t, "equality of the roots", decoded.GetRoot() == result.Results.GetRoot(), bytes.Equal(result.Results.Encode(), data))
+		} else {
+			requireError(t, err, types.ErrMalformed)
+		}
+	})
+}
+
+func TestSnapshotIgnoresCommitsWhileItIsWritten(t *testing.T) {
+	c := newConsortium(t)
+	c.expectAction(types.StatusSettled, 1, &action.OpenAccounts{Accounts: []action.NewAccount{{ID: 100, Asset: chaintest.USD}, {ID: 101, Asset: chaintest.USD}}})
+	c.expectAction(types.StatusSettled, 1, &action.CloseAccount{Account: 100})
+	expected, captured := encodeSnapshot(t, c.state), c.state.CaptureSnapshot()
+	checkUnchanged := func() {
+		var buffer bytes.Buffer
+		if _, err := captured.WriteTo(&buffer); err != nil || !bytes.Equal(buffer.Bytes(), expected) {
+			t.Errorf("the captured snapshot has changed, or has the error %v", err)
+		}
+	}
+	var waitGroup sync.WaitGroup
+	waitGroup.Go(checkUnchanged)
+	c.expectAction(types.StatusSettled, 1, &action.CloseAccount{Account: 101})
+	c.expectAction(types.StatusSettled, 1, &action.OpenAccounts{Accounts: []action.NewAccount{{ID: 102, Asset: chaintest.USD}}})
+	c.expectBatch(types.StatusSettled, c.SignTransfers(0, c.state.GetView().GetHeight()-1, chaintest.NewTransfer(0, 1, 5, "a")))
+	waitGroup.Wait()
+	checkUnchanged()
+	restoreSnapshot(t, c.Fixture, c.state)
+}

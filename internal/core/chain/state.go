@@ -1,0 +1,209 @@
+// Package chain is the replicated state machine: the ledger, the evidence registry, epochs, absence
+// and the history accumulator. It derives the context of each height from the committed blocks.
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// Causes for which CheckBatch refuses a batch.
+var (
+	// ErrBatchExpired means that no later block can include the batch.
+	ErrBatchExpired = errors.New("batch has expired")
+	// ErrBatchEarly means that this state has not committed the batch's checked height yet.
+	ErrBatchEarly = errors.New("checked height of the batch is not committed")
+	// ErrUnauthorized means that a signer is not a key of its firm with the needed role.
+	ErrUnauthorized = errors.New("batch is not authorized")
+	// ErrBatchCommitted means that FindBatch finds the batch.
+	ErrBatchCommitted = errors.New("batch is already committed")
+)
+
+// State is the state after the last committed block. All methods are safe for concurrent use.
+type State struct {
+	scheme types.Scheme
+	// mutex guards ledger. head is replaced only under the write lock, and may be read without it.
+	mutex  sync.RWMutex
+	ledger *ledger.Ledger
+	head   atomic.Pointer[head]
+}
+
+// NewState returns the state before the first block. It checks genesis, including the proofs of
+// possession, and that accountsFile is the file that genesis names.
+func NewState(genesis *types.Genesis, accountsFile io.Reader, scheme types.Scheme) (*State, error) {
+	if err := genesis.Validate(); err != nil {
+		return nil, fmt.Errorf("invalid genesis: %w", err)
+	}
+	if err := scheme.VerifyPossession(genesis.Validators.GetValidators()); err != nil {
+		return nil, fmt.Errorf("invalid genesis: %w", err)
+	}
+	genesisLedger, err := ledger.New(genesis, accountsFile)
+	if err != nil {
+		return nil, err
+	}
+	chainID := genesis.GetChainID()
+	first := &head{directory: genesisLedger.GetDirectory(), registry: evidence.NewRegistry(), view: &schedule.View{
+		ChainID: chainID, Validators: genesis.Validators,
+		Context: types.Context{Height: 1, ParentHash: chainID, ParentTime: genesis.Time, ResultsRoot: crypto.HashMerkleRoot(0, nil)},
+	}}
+	return assembleState(genesisLedger, first, scheme), nil
+}
+
+func assembleState(content *ledger.Ledger, current *head, scheme types.Scheme) *State {
+	current.completeView(content.GetRoots())
+	state := &State{scheme: scheme, ledger: content}
+	state.head.Store(current)
+	return state
+}
+
+// Commit applies result and makes every open execution stale. It panics unless result was computed
+// on the current state.
+func (s *State) Commit(result *Result) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if result.parent != s.head.Load() {
+		panic(fmt.Sprintf("result of height %d was not computed on the state that decides height %d", result.Block.GetHeight(), s.GetView().GetHeight()))
+	}
+	s.ledger.Apply(result.update, result.next.directory)
+	s.head.Store(result.next)
+}
+
+// Replace installs the content of other, which must not be used afterwards, and makes every open
+// execution stale.
+func (s *State) Replace(other *State) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.ledger = other.ledger
+	s.head.Store(other.head.Load().withStopPolicy(s.head.Load().stopPolicy))
+}
+
+// EnforceStops makes the state refuse the block at a scheduled stop, unless completedUpgrades names its
+// upgrade. A node calls it once before it takes new blocks; a replay of stored blocks does not.
+func (s *State) EnforceStops(completedUpgrades []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.head.Store(s.head.Load().withStopPolicy(stopPolicy{isEnforced: true, completedUpgrades: completedUpgrades}))
+}
+
+// PreviewAction is ledger.Execution.PreviewAction at the start of the next block, whose view it returns.
+func (s *State) PreviewAction(signer types.Signer, reference string, payload []byte) (*ledger.Preview, *schedule.View) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	current := s.head.Load()
+	execution := s.ledger.Begin(current.view, current.registry.GetFirstUnexpiredHeight(), s.scheme)
+	return execution.PreviewAction(signer, reference, payload), current.view
+}
+
+// GetView returns the view of the next height to decide.
+func (s *State) GetView() *schedule.View { return s.head.Load().view }
+
+// GetEvidenceRegistry returns the registry after the last committed block.
+func (s *State) GetEvidenceRegistry() *evidence.Registry { return s.head.Load().registry }
+
+// GetDirectory returns the immutable directory, and the view of the height that starts from it.
+func (s *State) GetDirectory() (*ledger.Directory, *schedule.View) {
+	current := s.head.Load()
+	return current.directory, current.view
+}
+
+// GetFirms returns all firms, indexed by id. The caller must not modify them.
+func (s *State) GetFirms() []ledger.Firm { return s.head.Load().directory.Firms }
+
+// GetAssets returns all assets. The caller must not modify them.
+func (s *State) GetAssets() []ledger.Asset { return s.head.Load().directory.Assets }
+
+// FindFirm returns the firm with name.
+func (s *State) FindFirm(name string) (ledger.Firm, bool) {
+	firm, isFound := s.head.Load().directory.FindFirm(name)
+	if !isFound {
+		return ledger.Firm{}, false
+	}
+	return *firm, true
+}
+
+// GetKeyRoles returns the roles that key has in firm, which are none if either is unknown.
+func (s *State) GetKeyRoles(firm types.FirmID, key crypto.Ed25519PublicKey) types.Roles {
+	return s.head.Load().directory.GetKeyRoles(firm, key)
+}
+
+// IsAuditor reports whether key may read every account and transfer.
+func (s *State) IsAuditor(key crypto.Ed25519PublicKey) bool {
+	return slices.Contains(s.head.Load().directory.Auditors, key)
+}
+
+// GetAccount returns the account with id, open or closed.
+func (s *State) GetAccount(id types.AccountID) (types.Account, bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.ledger.GetAccount(id)
+}
+
+// GetAccounts returns those accounts of ids that exist, in order, all at the returned committed height.
+func (s *State) GetAccounts(ids []types.AccountID) ([]types.Account, types.Height) {
+	accounts := make([]types.Account, 0, len(ids))
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, id := range ids {
+		if account, isFound := s.ledger.GetAccount(id); isFound {
+			accounts = append(accounts, account)
+		}
+	}
+	return accounts, s.GetView().GetHeight() - 1
+}
+
+// ProveAccount returns the proof of the account with id, and the context whose state root it leads to.
+func (s *State) ProveAccount(id types.AccountID) (*types.AccountProof, types.Context, bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	current := s.head.Load()
+	proof, isFound := s.ledger.ProveAccount(id)
+	if isFound {
+		proof.RemainderHash = current.remainderHash
+	}
+	return proof, current.view.Context, isFound
+}
+
+// FindBatch returns the position of the first outcome of the batch with id, if it is in the window.
+func (s *State) FindBatch(id types.Hash) (types.Position, bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.ledger.FindBatch(id)
+}
+
+// FindReference returns the position of the outcome that used reference, if it is in the window.
+func (s *State) FindReference(firm types.FirmID, reference string) (types.Position, bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.ledger.FindReference(firm, reference)
+}
+
+// CheckBatch reports why the next block should not include batch. It checks no signature. Of several
+// causes it returns the first of ErrBatchCommitted, ErrBatchExpired, ErrUnauthorized and ErrBatchEarly.
+func (s *State) CheckBatch(batch *types.Batch) error {
+	s.mutex.RLock()
+	position, isCommitted := s.ledger.FindBatch(batch.ID)
+	current := s.head.Load()
+	s.mutex.RUnlock()
+	height, window := current.view.GetHeight(), current.view.Parameters.ReferenceWindow
+	switch {
+	case isCommitted:
+		return fmt.Errorf("%w at height %d", ErrBatchCommitted, position.Height)
+	case batch.CheckedHeight < height && !batch.IsInWindow(height, window):
+		return fmt.Errorf("%w: checked height %d is more than %d below height %d", ErrBatchExpired, batch.CheckedHeight, window, height)
+	case !current.directory.IsAuthorized(batch):
+		return fmt.Errorf("%w: a signer is not a key of its firm with the needed role", ErrUnauthorized)
+	case batch.CheckedHeight >= height:
+		return fmt.Errorf("%w: it is %d, and the last committed height is %d", ErrBatchEarly, batch.CheckedHeight, height-1)
+	}
+	return nil
+}

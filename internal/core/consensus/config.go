@@ -1,0 +1,101 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// Clock gives the machine its times.
+type Clock interface {
+	GetMonotonicTime() time.Duration
+	GetWallTime() types.Time
+}
+
+// Signer guards the consensus key.
+type Signer interface {
+	// FindSelf returns the index in validators of the key that Sign uses with that set, or -1.
+	FindSelf(validators *types.ValidatorSet) int
+	// Advance moves the signer to a position of the committed chain.
+	Advance(context *types.Context, round types.Round) error
+	// Enable allows signing, above fence.
+	Enable(fence Position)
+	Sign(statement types.Statement, validators *types.ValidatorSet) (crypto.BLSSignature, error)
+}
+
+// Confirmation is what the committed chain says about the confirms of one height.
+type Confirmation struct {
+	Statement  types.Statement
+	Validators *types.ValidatorSet
+	// Certificate is nil if none is stored.
+	Certificate *types.Aggregate
+	// IsBlockStored says that the block and its commit certificate are on this node's disk.
+	IsBlockStored bool
+}
+
+// Config holds a machine's dependencies. All of them are read-only oracles, except Signer.
+type Config struct {
+	Self   transport.PeerID
+	Scheme types.Scheme
+	// Signer is nil in a follower.
+	Signer Signer
+	// Record is the stored signer record, or nil on an empty disk.
+	Record *VotingState
+	// Nonce is random and different at every start.
+	Nonce            types.Hash
+	Clock            Clock
+	IsConnected      func(transport.PeerID) bool
+	FindConfirmation func(types.Height) (Confirmation, bool)
+	// RequiresEvidence reports whether a new block without evidence breaks this node's inclusion rule.
+	RequiresEvidence func(*schedule.View) bool
+	Timing           Timing
+}
+
+// Timing affects only liveness and speed, so validators need not agree on it.
+type Timing struct {
+	// CollectorCount is the number of validators to which a vote is sent first.
+	CollectorCount int
+	// ProposalTimeout is how long after a block is due round 0 waits for its proposal. It also bounds the wait
+	// for the answer to a proposerProbe.
+	ProposalTimeout time.Duration
+	// DecisionTimeout is how long after its proposal round 0 waits for a commit.
+	DecisionTimeout time.Duration
+	// RetryDelay is the time without a certificate after which a vote goes to more collectors.
+	RetryDelay time.Duration
+	// LockWait is how long the proposer of round 1 waits for locks.
+	LockWait time.Duration
+	// FenceGracePeriod is the time after which a restarting validator counts its own record.
+	FenceGracePeriod time.Duration
+}
+
+// NewDefaultTiming returns the timing for round trips of up to about 100 ms. Longer ones cost rounds.
+func NewDefaultTiming() Timing {
+	return Timing{
+		CollectorCount: 3, ProposalTimeout: 400 * time.Millisecond, DecisionTimeout: 2 * time.Second,
+		RetryDelay: 400 * time.Millisecond, LockWait: 80 * time.Millisecond, FenceGracePeriod: time.Second,
+	}
+}
+
+const (
+	// maxRetryDelay is the period at which a stalled validator resends its votes to everyone.
+	maxRetryDelay = 2 * time.Second
+	// lagDelay is how long a message of the next position waits before its sender is asked for help.
+	lagDelay = 150 * time.Millisecond
+	// distrustPeriod is how long a peer that sent an invalid signature is ignored. It bounds the
+	// pairings that a faulty peer can cause to one a period.
+	distrustPeriod = 30 * time.Second
+	// maxDeferredPerPeer holds one message of every kind that a peer sends for one position.
+	maxDeferredPerPeer = 8
+	// fastGrowthRounds is the round after which timeouts, by then four times their base, grow slowly.
+	// They stay unbounded, which termination needs, yet short after a long outage.
+	fastGrowthRounds = 6
+)
+
+// scaleForRound returns the value of a round-0 timeout in round.
+func scaleForRound(base time.Duration, round types.Round) time.Duration {
+	fastRounds := min(round, fastGrowthRounds)
+	return base + base/2*time.Duration(fastRounds) + base/512*time.Duration(round-fastRounds)
+}

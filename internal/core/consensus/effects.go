@@ -1,0 +1,88 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// Effect is an instruction to the machine's caller, which carries effects out in order and completes
+// each SaveState before it starts the next effect. That order is the rule "sync, then send".
+type Effect interface{ isEffect() }
+
+// Send sends Message to Peers.
+type Send struct {
+	Peers   []transport.PeerID
+	Message Message
+}
+
+// SaveState appends the block with payload hash LockedBlock unless that is zero, then State unless
+// that is nil, and syncs the log.
+type SaveState struct {
+	State       *VotingState
+	LockedBlock types.Hash
+}
+
+// EnterRound announces a new position. A block still being built for an earlier one is obsolete.
+type EnterRound struct {
+	Position Position
+	// DroppedBlocks are the payload hashes of loaded blocks that are no longer needed.
+	DroppedBlocks []types.Hash
+}
+
+// BuildBlock asks for a new block at monotonic time DueAt, to be passed to HandleBuiltBlock.
+type BuildBlock struct {
+	Round types.Round
+	DueAt time.Duration
+}
+
+// LoadBlock asks to collect the manifest's parts and validate the block, for HandleCheckedBlock.
+type LoadBlock struct {
+	Manifest *types.Manifest
+	Sources  []transport.PeerID
+	// IsStreamed says that the parts are being pushed, so pulling them at once would be wasteful.
+	IsStreamed bool
+}
+
+// Commit asks to store and execute a checked block, and then to call EnterHeight.
+type Commit struct {
+	PayloadHash types.Hash
+	Certificate types.Certificate
+}
+
+// Confirmed reports a verified confirm certificate of a committed height.
+type Confirmed struct {
+	Height      types.Height
+	Certificate types.Aggregate
+}
+
+// Observe passes a signed statement to the evidence layer.
+type Observe struct {
+	Peer       transport.PeerID
+	Statement  types.SignedStatement
+	IsVerified bool
+}
+
+// ReportPeerTip is an unproven hint that Peer has committed Height.
+type ReportPeerTip struct {
+	Peer   transport.PeerID
+	Height types.Height
+}
+
+// Alarm reports a condition that needs an operator. After one with IsFatal the node must stop.
+type Alarm struct {
+	Cause   error
+	IsFatal bool
+}
+
+func (Send) isEffect()          {}
+func (SaveState) isEffect()     {}
+func (EnterRound) isEffect()    {}
+func (BuildBlock) isEffect()    {}
+func (LoadBlock) isEffect()     {}
+func (Commit) isEffect()        {}
+func (Confirmed) isEffect()     {}
+func (Observe) isEffect()       {}
+func (ReportPeerTip) isEffect() {}
+func (Alarm) isEffect()         {}

@@ -1,0 +1,167 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// signingPhase is the progress of the restart fence.
+type signingPhase uint8
+
+const (
+	// phaseAsking collects the peers' durable positions.
+	phaseAsking signingPhase = iota
+	// phaseRebuilding is a node without a signer record that waits to commit the height after its fence.
+	phaseRebuilding
+	phaseSigning
+	phaseFollowing
+	phaseStopped
+)
+
+// fenceRetryDelay is the period at which peers that have not answered are asked again.
+const fenceRetryDelay = 500 * time.Millisecond
+
+type fenceState struct {
+	phase signingPhase
+	// position is the fence, from phaseRebuilding on.
+	position Position
+	// answers holds each peer's first answer to this start's nonce.
+	answers map[transport.PeerID]Position
+	// unapplied holds the answers above this node's position whose certificate it cannot check yet.
+	unapplied   []peerAnswer
+	selfCountAt time.Duration
+	retryAt     time.Duration
+}
+
+type peerAnswer struct {
+	peer      transport.PeerID
+	admission types.SignedStatement
+}
+
+func newFenceState(config Config) fenceState {
+	if config.Signer == nil {
+		return fenceState{phase: phaseFollowing, retryAt: never}
+	}
+	now := config.Clock.GetMonotonicTime()
+	return fenceState{answers: map[transport.PeerID]Position{}, selfCountAt: now + config.Timing.FenceGracePeriod, retryAt: now}
+}
+
+// IsRecovered reports whether this node is known to have caught up with what it may have signed before its start.
+func (m *Machine) IsRecovered() bool {
+	return m.fence.phase == phaseSigning || m.fence.phase == phaseFollowing
+}
+
+// IsVoting reports whether this node is a validator that may vote at the current position.
+func (m *Machine) IsVoting() bool {
+	return m.fence.phase == phaseSigning && m.selfIndex >= 0 && !m.GetPosition().IsFencedBy(m.fence.position)
+}
+
+func (m *Machine) retryFence(now time.Duration) {
+	if now < m.fence.retryAt {
+		return
+	}
+	m.fence.retryAt = now + fenceRetryDelay
+	peers := slices.DeleteFunc(m.getAllPeers(), func(peer transport.PeerID) bool {
+		_, hasAnswered := m.fence.answers[peer]
+		return hasAnswered
+	})
+	m.sendToPeers(peers, &PositionRequest{Nonce: m.config.Nonce})
+	// A peer whose answer is still ahead is asked for what this node lacks.
+	for _, peer := range m.getAllPeers() {
+		if m.fence.answers[peer].Compare(m.GetPosition()) > 0 {
+			m.handleStatus(peer, m.fence.answers[peer])
+		}
+	}
+}
+
+// handlePositionRequest answers with the stored record. A node without one may have forgotten a
+// higher position, so it stays silent.
+func (m *Machine) handlePositionRequest(peer transport.PeerID, nonce types.Hash) {
+	if m.record != nil {
+		m.sendToPeer(peer, &PositionResponse{Nonce: nonce, Position: m.record.Position, Admission: m.record.Admission})
+	}
+}
+
+func (m *Machine) handlePositionResponse(peer transport.PeerID, response *PositionResponse) {
+	if _, hasAnswered := m.fence.answers[peer]; hasAnswered || m.fence.phase != phaseAsking || response.Nonce != m.config.Nonce {
+		return
+	}
+	m.fence.answers[peer] = response.Position
+	if response.Position.Height > m.view.GetHeight() {
+		m.emitEffect(ReportPeerTip{Peer: peer, Height: response.Position.Height - 1})
+	}
+	if response.Admission != nil && response.Position.Compare(m.GetPosition()) > 0 {
+		m.fence.unapplied = append(m.fence.unapplied, peerAnswer{peer: peer, admission: *response.Admission})
+	}
+}
+
+// applyAnswers follows the certificates of the answers at the current height, and forwards each that
+// is new, because no other honest node may hold it.
+func (m *Machine) applyAnswers() {
+	answers := m.fence.unapplied
+	m.fence.unapplied = nil
+	for _, answer := range answers {
+		if answer.admission.Height > m.view.GetHeight() {
+			m.fence.unapplied = append(m.fence.unapplied, answer)
+		} else if m.handleCertificate(answer.peer, answer.admission) {
+			m.sendToAll(&CertificateMessage{Certificate: answer.admission})
+		}
+	}
+}
+
+// tryCompleteFence sets the fence at the current position once a quorum of this height's set and one
+// of the next height's have answered with positions at or below it. This node reaches a position only
+// through verified certificates, so an unproven claim neither counts nor delays it.
+//
+// To have signed above the fence, this validator saw a quorum at a position above the current one, in
+// one of these two sets. That quorum and the answering one share an honest validator.
+func (m *Machine) tryCompleteFence() bool {
+	if m.fence.phase != phaseAsking {
+		return false
+	}
+	before := m.GetPosition()
+	if m.applyAnswers(); m.GetPosition() != before {
+		return true
+	}
+	if m.record != nil && m.GetPosition().Compare(m.record.Position) < 0 {
+		return false
+	}
+	if !m.hasAnsweringQuorum(m.view.Validators) || !m.hasAnsweringQuorum(m.view.GetValidatorsOfNextHeight()) {
+		return false
+	}
+	m.fence = fenceState{phase: phaseRebuilding, position: m.GetPosition(), retryAt: never}
+	if m.record != nil {
+		m.enableSigning()
+	}
+	return true
+}
+
+func (m *Machine) hasAnsweringQuorum(validators *types.ValidatorSet) bool {
+	var power types.Power
+	for index := range validators.GetCount() {
+		validator := validators.GetValidator(index)
+		answer, hasAnswered := m.fence.answers[validator.NodeKey]
+		isSelf := validator.NodeKey == m.config.Self
+		if (hasAnswered && answer.Compare(m.GetPosition()) <= 0) || (isSelf && m.record != nil && m.getNow() >= m.fence.selfCountAt) {
+			power += validator.Power
+		}
+	}
+	return validators.IsQuorum(power)
+}
+
+// recreateRecordIfDue ends an empty-disk start once the height after the fence is committed. Until
+// then a forgotten lock could still matter.
+func (m *Machine) recreateRecordIfDue() {
+	if m.fence.phase == phaseRebuilding && m.view.GetHeight() > m.fence.position.Height+1 {
+		m.record = NewVotingState()
+		m.enableSigning()
+	}
+}
+
+func (m *Machine) enableSigning() {
+	m.fence.phase = phaseSigning
+	m.config.Signer.Enable(m.fence.position)
+}

@@ -1,0 +1,255 @@
+// Package consensus is Tendermint's locked rounds with vote collectors, timeout certificates, a
+// confirm step and a restart fence, as a deterministic state machine: events in, effects out.
+// Comments cite the rules of docs/protocol.md.
+package consensus
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// Causes of alarms.
+var (
+	ErrInvalidCertifiedBlock = errors.New("a quorum certified an invalid block")
+	ErrForeignContext        = errors.New("a quorum certified another context for this height")
+	ErrKeyInUse              = errors.New("another process signs with this consensus key")
+)
+
+// never is the deadline of a timer that is not set.
+const never = time.Duration(math.MaxInt64)
+
+// Machine is one node's consensus state. It is not thread-safe. After each call the caller carries
+// out TakeEffects, and it calls HandleTick at GetDeadline.
+type Machine struct {
+	config  Config
+	effects []Effect
+	// record is the latest signer record given to SaveState, or nil while there is none.
+	record *VotingState
+	fence  fenceState
+
+	view         *schedule.View
+	parentCommit *types.SignedStatement
+	// selfIndex is this node's index in the view's validators, or -1.
+	selfIndex int
+	// dueAt is when this height's block is due.
+	dueAt time.Duration
+	// loadDelay is how long the parent took from its proposal to its commit. It lengthens the timers,
+	// because under load validators finish a height further apart.
+	loadDelay time.Duration
+	// hasParentSlices says that the parent's proposal had slices, so this height's proposer probably streams some too.
+	hasParentSlices bool
+	height          heightState
+	round           roundState
+
+	confirms       map[types.Height]*confirmCollection
+	confirmBudgets map[transport.PeerID]ratelimit.Bucket
+	// peersByPower lists the view's validators by descending power, then those that are about to join.
+	peersByPower    []transport.PeerID
+	deferred        []deferredMessage
+	deferredCounts  map[transport.PeerID]int
+	lagCheckAt      time.Duration
+	distrustedUntil map[transport.PeerID]time.Duration
+}
+
+// heightState is discarded on a commit.
+type heightState struct {
+	contextHash types.Hash
+	lock        *types.SignedStatement
+	// polkas holds one verified polka a round, in ascending order.
+	polkas []types.SignedStatement
+	// commit is a verified commit certificate, whose block may still be missing.
+	commit       *types.SignedStatement
+	isCommitting bool
+	candidates   []*candidate
+	tallies      map[tallyKey]*tally
+	hasAlarmed   bool
+}
+
+// roundState is discarded on a round change.
+type roundState struct {
+	number    types.Round
+	admission *types.SignedStatement
+	proposer  int
+	proposal  *ProposalMessage
+	// isProposalRefused says that its header alone breaks the inclusion rule. Its block is loaded only for a certificate.
+	isProposalRefused bool
+	// proposedAt is when proposal arrived. Before that, a streaming proposer can move timeoutAt up to latestTimeoutAt.
+	proposedAt, timeoutAt, latestTimeoutAt time.Duration
+	probe                                  proposerProbe
+	// ownVotes holds this node's votes by statement type.
+	ownVotes  [types.Timeout + 1]*ownVote
+	proposing *proposerState
+	// abstainers is nil until a validator has said that it cannot vote in this round.
+	abstainers types.Bitmap
+	// hasReplayed says that the messages deferred until this position have been dispatched.
+	hasReplayed bool
+}
+
+// NewMachine returns a machine that does nothing until the first EnterHeight.
+func NewMachine(config Config) *Machine {
+	return &Machine{
+		config: config, record: config.Record, fence: newFenceState(config), lagCheckAt: never,
+		confirms:       map[types.Height]*confirmCollection{},
+		confirmBudgets: map[transport.PeerID]ratelimit.Bucket{},
+		deferredCounts: map[transport.PeerID]int{}, distrustedUntil: map[transport.PeerID]time.Duration{},
+	}
+}
+
+// TakeEffects returns and clears the effects of the calls so far.
+func (m *Machine) TakeEffects() []Effect {
+	effects := m.effects
+	m.effects = nil
+	return effects
+}
+
+// GetPosition returns the current height and round.
+func (m *Machine) GetPosition() Position { return Position{m.view.GetHeight(), m.round.number} }
+
+// EnterHeight starts deciding view's height. The parent block and parentCommit, which is nil at height
+// 1, must have been appended to the log; the first effect syncs them.
+func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedStatement) {
+	if m.view == nil || m.view.Context.ValidatorsHash != view.Context.ValidatorsHash || m.view.Context.NextValidatorsHash != view.Context.NextValidatorsHash {
+		m.peersByPower = listPeersByPower(view)
+	}
+	m.view, m.parentCommit, m.selfIndex = view, parentCommit, m.findSelf(view.Validators)
+	if m.loadDelay = 0; m.round.proposal != nil {
+		m.loadDelay = min(m.getNow()-m.round.proposedAt, m.config.Timing.DecisionTimeout)
+	}
+	m.hasParentSlices = m.round.proposal != nil && len(m.round.proposal.Manifest.SliceHashes) > 0
+	m.height = heightState{contextHash: view.Context.GetHash(), tallies: map[tallyKey]*tally{}}
+	m.dueAt = m.getNow() + m.getTimeUntilDue()
+	m.recreateRecordIfDue()
+	if m.record != nil && m.record.Position.Height == view.GetHeight() {
+		m.restoreLock()
+		m.enterRound(m.record.Position.Round, cmp.Or(m.record.Admission, parentCommit))
+	} else {
+		m.enterRound(0, parentCommit)
+	}
+	m.confirmParent()
+	m.applyRules()
+}
+
+// getTimeUntilDue paces blocks from the parent's time, and never waits more than one interval.
+func (m *Machine) getTimeUntilDue() time.Duration {
+	interval := int64(m.view.Parameters.BlockIntervalMs)
+	remaining := int64(m.view.Context.ParentTime) + interval - int64(m.config.Clock.GetWallTime())
+	return time.Duration(min(max(remaining, 0), interval)) * time.Millisecond
+}
+
+// HandleMessage processes a message that peer sent over an authenticated link.
+func (m *Machine) HandleMessage(peer transport.PeerID, message Message) {
+	if m.getNow() < m.distrustedUntil[peer] {
+		return
+	}
+	m.recordProbeAnswer(peer)
+	m.observeUnverified(peer, message)
+	m.dispatchMessage(peer, message)
+	m.applyRules()
+}
+
+func (m *Machine) dispatchMessage(peer transport.PeerID, message Message) {
+	switch message := message.(type) {
+	case *ProposalMessage:
+		m.handleProposal(peer, message)
+	case *VoteMessage:
+		m.handleVote(peer, message)
+	case *CertificateMessage:
+		m.handleCertificate(peer, message.Certificate)
+	case *LockMessage:
+		m.handleLock(peer, message)
+	case *StatusMessage:
+		m.handleStatus(peer, message.Position)
+	case *AbstentionMessage:
+		m.handleAbstention(peer, message.Position)
+	case *BlockRequest:
+		m.handleBlockRequest(peer, message)
+	case *BlockResponse:
+		m.handleBlockResponse(peer, message.Manifest)
+	case *ConfirmRequest:
+		m.handleConfirmRequest(peer, message.Height)
+	case *PositionRequest:
+		m.handlePositionRequest(peer, message.Nonce)
+	case *PositionResponse:
+		m.handlePositionResponse(peer, message)
+	}
+}
+
+// HandleTick fires the timers that are due.
+func (m *Machine) HandleTick() {
+	now := m.getNow()
+	m.retryFence(now)
+	m.retryVotes(now)
+	m.retryBlockRequests(now)
+	m.checkLag(now)
+	m.sendProbeIfDue(now)
+	m.applyRules()
+}
+
+// GetDeadline returns the monotonic time of the next timer, and false if none is set.
+func (m *Machine) GetDeadline() (time.Duration, bool) {
+	deadline := min(m.lagCheckAt, m.fence.retryAt, m.round.probe.sendAt, m.getVoteRetryDeadline(), m.getBlockRequestDeadline(), m.getProposerDeadline())
+	if m.canTimeOut() {
+		deadline = min(deadline, m.getRoundDeadline())
+	}
+	return deadline, deadline != never
+}
+
+// applyRules applies every rule whose condition holds, until none does.
+func (m *Machine) applyRules() {
+	for m.replayDeferred() || m.tryCompleteFence() || m.tryCommit() || m.tryPropose() ||
+		m.tryPrevote() || m.tryPrecommit() || m.tryTimeout() {
+	}
+}
+
+func (m *Machine) emitEffect(effect Effect) { m.effects = append(m.effects, effect) }
+
+func (m *Machine) getNow() time.Duration { return m.config.Clock.GetMonotonicTime() }
+
+func (m *Machine) findSelf(validators *types.ValidatorSet) int {
+	if m.config.Signer != nil {
+		return m.config.Signer.FindSelf(validators)
+	}
+	return -1
+}
+
+// saveState implements rule 7: it precedes every message of a new position or lock.
+func (m *Machine) saveState(lockedBlock types.Hash) {
+	// A record above the chain's tip, left by damage to the block log, stays until the tip reaches it.
+	if m.record == nil || m.GetPosition().Compare(m.record.Position) < 0 {
+		m.emitEffect(SaveState{})
+		return
+	}
+	if m.config.Signer != nil {
+		if err := m.config.Signer.Advance(&m.view.Context, m.round.number); err != nil {
+			m.stopSigning(err)
+			return
+		}
+	}
+	m.record = &VotingState{
+		Position: m.GetPosition(), ContextHash: m.height.contextHash, ParentTime: m.view.Context.ParentTime,
+		Admission: m.round.admission, Lock: m.height.lock,
+	}
+	m.emitEffect(SaveState{State: m.record, LockedBlock: lockedBlock})
+}
+
+// signStatement returns this node's vote as the validator at index of validators.
+func (m *Machine) signStatement(statement types.Statement, validators *types.ValidatorSet, index int) (types.SignedStatement, bool) {
+	signature, err := m.config.Signer.Sign(statement, validators)
+	if err != nil {
+		m.stopSigning(err)
+	}
+	aggregate := types.Aggregate{Signers: types.NewBitmap(validators.GetCount(), index), Signature: signature}
+	return types.SignedStatement{Statement: statement, Aggregate: aggregate}, err == nil
+}
+
+func (m *Machine) stopSigning(cause error) {
+	m.fence.phase, m.fence.retryAt = phaseStopped, never
+	m.emitEffect(Alarm{Cause: cause, IsFatal: true})
+}

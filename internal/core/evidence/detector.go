@@ -1,0 +1,385 @@
+package evidence
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+const (
+	// futureAllowance bounds, for each signer, the verified statements beyond the next height. A
+	// validator that is cut off for 30 heights meets about 120 from each signer.
+	futureAllowance = 256
+	// maxCachedHeights bounds the committed heights in memory that hold no unverified observation.
+	maxCachedHeights = 128
+)
+
+// Decision is what the node's own chain certified at one height.
+type Decision struct {
+	// Confirm is the confirm statement of the height, and Value its payload hash.
+	Confirm types.Statement
+	Value   types.Hash
+}
+
+// signerTimeline holds what a forward lunatic statement of one signer is compared with, apart from
+// the adjacent heights.
+type signerTimeline struct {
+	// latest is the verified observation with the greatest height that is not beyond the next one.
+	latest *Observation
+	// future holds the verified observations beyond the next height.
+	future []*Observation
+}
+
+// Detector indexes observations so that every pair that is evidence is found when its second member
+// arrives. Only verified observations count against a signer's steps and allowances, so a forged one
+// displaces nothing. It is not safe for concurrent use.
+type Detector struct {
+	nextHeight types.Height
+	records    map[types.Height]*heightRecord
+	// cachedHeights lists the committed heights of records, least recently loaded first.
+	cachedHeights []types.Height
+	timelines     map[crypto.BLSPublicKey]*signerTimeline
+	loadHeight    func(types.Height) (Decision, []*Observation)
+}
+
+// NewDetector returns a detector of a chain whose first undecided height is nextHeight. loadHeight
+// returns the stored decision, or zero, and the verified and dormant observations of a height up to nextHeight.
+func NewDetector(nextHeight types.Height, loadHeight func(types.Height) (Decision, []*Observation)) *Detector {
+	detector := &Detector{
+		nextHeight: nextHeight, records: map[types.Height]*heightRecord{},
+		timelines: map[crypto.BLSPublicKey]*signerTimeline{}, loadHeight: loadHeight,
+	}
+	detector.loadRecord(nextHeight - 1)
+	detector.loadRecord(nextHeight)
+	return detector
+}
+
+// IsFuture reports whether height is beyond the next height.
+func (d *Detector) IsFuture(height types.Height) bool { return height > d.nextHeight }
+
+// IsCached reports whether an observation of height is handled without a load.
+func (d *Detector) IsCached(height types.Height) bool {
+	return height >= d.nextHeight || (d.records[height] != nil && d.records[height+1] != nil && (height == 1 || d.records[height-1] != nil))
+}
+
+// findRecord returns the record of height, loaded if necessary, or nil for a future height without one.
+func (d *Detector) findRecord(height types.Height) *heightRecord {
+	if record := d.records[height]; record != nil || d.IsFuture(height) {
+		return record
+	}
+	return d.loadRecord(height)
+}
+
+func (d *Detector) loadRecord(height types.Height) *heightRecord {
+	if height < 1 {
+		return nil
+	}
+	decision, observations := d.loadHeight(height)
+	record := &heightRecord{confirm: decision.Confirm, value: decision.Value}
+	d.records[height] = record
+	if height < d.nextHeight {
+		d.cachedHeights = append(d.cachedHeights, height)
+	}
+	for _, observation := range observations {
+		if group := record.findGroup(observation); group == nil || !group.covers(observation) {
+			observation.isForwarded = height < d.nextHeight
+			d.Insert(observation)
+		}
+	}
+	return record
+}
+
+// IsRedundant reports whether verified observations cover observation, or its source has supplied
+// the same unverified observation before.
+func (d *Detector) IsRedundant(observation *Observation) bool {
+	record := d.findRecord(observation.Height)
+	if record == nil {
+		return false
+	}
+	group := record.findGroup(observation)
+	if group == nil {
+		return false
+	}
+	// A faulty peer must not suppress the forwarding of a vote by sending it as a forward first.
+	group.isSeenDirectly = group.isSeenDirectly || !observation.IsRelayed
+	return group.covers(observation) || (!observation.IsVerified && slices.ContainsFunc(group.observations, func(other *Observation) bool {
+		return other.Source == observation.Source && other.Signature == observation.Signature && bytes.Equal(other.Signers, observation.Signers)
+	}))
+}
+
+// FindConflicts returns the stored observations that form evidence with observation, if both are
+// valid. Verified ones come first, and among them those with more signers.
+func (d *Detector) FindConflicts(observation *Observation) []*Observation {
+	var conflicts []*Observation
+	for height := observation.Height - 1; height <= observation.Height+1; height++ {
+		if record := d.findRecord(height); record != nil {
+			conflicts = record.appendConflicts(conflicts, observation)
+		}
+	}
+	isListed := map[*Observation]bool{}
+	compare := func(other *Observation) {
+		if other == nil || (other.Height+1 >= observation.Height && other.Height <= observation.Height+1) || isListed[other] {
+			return
+		}
+		if _, isConflict := verify.ClassifyStatements(observation.Statement, other.Statement); isConflict {
+			conflicts, isListed[other] = append(conflicts, other), true
+		}
+	}
+	for index := range observation.Signers.GetIndexes() {
+		if timeline := d.timelines[observation.Validators.GetValidator(index).PublicKey]; timeline != nil {
+			compare(timeline.latest)
+			for _, other := range timeline.future {
+				compare(other)
+			}
+		}
+	}
+	slices.SortStableFunc(conflicts, func(left, right *Observation) int { return cmp.Compare(right.getStrength(), left.getStrength()) })
+	return conflicts
+}
+
+func (o *Observation) getStrength() int {
+	if !o.IsVerified {
+		return 0
+	}
+	return o.Signers.GetCount()
+}
+
+// HasRoom reports whether observation, if valid, is worth storing: one of its signers has no verified
+// statement for its step and is within the allowances, or it is a further certificate.
+func (d *Detector) HasRoom(observation *Observation) bool {
+	record := d.findRecord(observation.Height)
+	if record == nil {
+		record = new(heightRecord)
+	}
+	if !d.IsFuture(observation.Height) {
+		return record.hasRoomForCertificate(observation) || len(record.getUsefulSigners(observation)) > 0
+	}
+	signers := record.getUsefulSigners(observation)
+	if record.hasRoomForCertificate(observation) {
+		signers = slices.Collect(observation.Signers.GetIndexes())
+	}
+	return slices.ContainsFunc(signers, func(index int) bool {
+		timeline := d.timelines[observation.Validators.GetValidator(index).PublicKey]
+		return timeline == nil || len(timeline.future) < futureAllowance
+	})
+}
+
+// GetUnverifiedCount returns the number of unverified observations that source has at height.
+func (d *Detector) GetUnverifiedCount(source transport.PeerID, height types.Height) int {
+	if record := d.records[height]; record != nil {
+		return record.unverifiedCounts[source]
+	}
+	return 0
+}
+
+// Insert stores observation. A verified one removes the unverified ones that it covers.
+func (d *Detector) Insert(observation *Observation) {
+	record := d.findRecord(observation.Height)
+	if record == nil {
+		record = new(heightRecord)
+		d.records[observation.Height] = record
+	}
+	record.insert(observation)
+	if observation.IsVerified {
+		d.indexSigners(observation)
+	}
+}
+
+func (d *Detector) indexSigners(observation *Observation) {
+	for index := range observation.Signers.GetIndexes() {
+		key := observation.Validators.GetValidator(index).PublicKey
+		timeline := d.timelines[key]
+		if timeline == nil {
+			timeline = new(signerTimeline)
+			d.timelines[key] = timeline
+		}
+		switch {
+		case !d.IsFuture(observation.Height):
+			timeline.raiseLatest(observation)
+		case len(timeline.future) < futureAllowance:
+			timeline.future = append(timeline.future, observation)
+		}
+	}
+}
+
+// raiseLatest prefers the greater height, and then the later step, whose certificate proves a fork.
+func (t *signerTimeline) raiseLatest(observation *Observation) {
+	if t.latest == nil || observation.Height > t.latest.Height || (observation.Height == t.latest.Height && observation.Type > t.latest.Type) {
+		t.latest = observation
+	}
+}
+
+// TryMakeDormant makes a stored unverified observation dormant if a certificate for its statement is
+// known. So a height at which nobody cheats costs no signature check. Each source has one dormant vote
+// and one dormant certificate for each statement, so a forged one displaces no other source's.
+func (d *Detector) TryMakeDormant(observation *Observation) bool {
+	group := observation.group
+	isSameSlot := func(other *Observation) bool {
+		return other.IsDormant && other.Source == observation.Source && other.IsQuorum() == observation.IsQuorum()
+	}
+	if observation.IsUrgent || !group.hasCertificate || d.IsFuture(observation.Height) ||
+		d.records[observation.Height].isDissent(group.statement) || slices.ContainsFunc(group.observations, isSameSlot) {
+		return false
+	}
+	d.records[observation.Height].countUnverified(observation, -1)
+	observation.IsDormant = true
+	return true
+}
+
+// GetUnverifiedGroup returns the stored unverified observations of the same statement as observation,
+// which must be stored.
+func (d *Detector) GetUnverifiedGroup(observation *Observation) []*Observation {
+	return slices.DeleteFunc(slices.Clone(observation.group.observations), func(other *Observation) bool { return other.IsVerified })
+}
+
+// RemoveUnverified removes those of observations, all of one statement, that are still stored.
+func (d *Detector) RemoveUnverified(observations []*Observation) {
+	isRemoved := make(map[*Observation]bool, len(observations))
+	var group *statementGroup
+	for _, observation := range observations {
+		isRemoved[observation], group = true, cmp.Or(observation.group, group)
+	}
+	if group == nil {
+		return
+	}
+	height := group.statement.Height
+	record := d.findRecord(height)
+	record.removeUnverified(group, func(observation *Observation) bool { return isRemoved[observation] })
+	if len(record.groups) == 0 && d.IsFuture(height) {
+		delete(d.records, height)
+	}
+}
+
+// Decide records what a committed height certified. It returns the dormant observations that differ
+// from that. They wait for verification again, because only verified dissent is forwarded.
+func (d *Detector) Decide(decision Decision) (woken []*Observation) {
+	record := d.findRecord(decision.Confirm.Height)
+	if record == nil {
+		return nil
+	}
+	record.confirm, record.value = decision.Confirm, decision.Value
+	for _, group := range record.groups {
+		for _, observation := range group.observations {
+			if observation.IsDormant && record.isDissent(group.statement) {
+				observation.IsDormant, woken = false, append(woken, observation)
+				record.countUnverified(observation, 1)
+			}
+		}
+	}
+	return woken
+}
+
+// IsDecided reports whether the decision of a committed height is known.
+func (d *Detector) IsDecided(height types.Height) bool {
+	record := d.findRecord(height)
+	return record != nil && record.confirm.Height != 0
+}
+
+// Advance raises the next height. It returns the verified observations that are no longer in the
+// future, in order of height, for the caller to store.
+func (d *Detector) Advance(nextHeight types.Height) []*Observation {
+	if nextHeight <= d.nextHeight {
+		return nil
+	}
+	reachedHeights := []types.Height{nextHeight}
+	if nextHeight > d.nextHeight+1 {
+		reachedHeights = d.listHeights(func(height types.Height) bool { return height > d.nextHeight && height <= nextHeight })
+	}
+	if d.records[d.nextHeight] != nil {
+		d.cachedHeights = append(d.cachedHeights, d.nextHeight)
+	}
+	d.nextHeight = nextHeight
+	var released []*Observation
+	for _, height := range reachedHeights {
+		if d.records[height] == nil {
+			continue
+		}
+		if height < nextHeight {
+			d.cachedHeights = append(d.cachedHeights, height)
+		}
+		released = d.records[height].appendVerified(released)
+	}
+	for _, observation := range released {
+		for index := range observation.Signers.GetIndexes() {
+			timeline := d.timelines[observation.Validators.GetValidator(index).PublicKey]
+			timeline.future = slices.DeleteFunc(timeline.future, func(other *Observation) bool { return other == observation })
+			timeline.raiseLatest(observation)
+		}
+	}
+	return released
+}
+
+func (r *heightRecord) appendVerified(observations []*Observation) []*Observation {
+	for _, group := range r.groups {
+		for _, observation := range group.observations {
+			if observation.IsVerified {
+				observations = append(observations, observation)
+			}
+		}
+	}
+	return observations
+}
+
+func (d *Detector) listHeights(isMatch func(types.Height) bool) []types.Height {
+	var heights []types.Height
+	for height := range d.records {
+		if isMatch(height) {
+			heights = append(heights, height)
+		}
+	}
+	slices.Sort(heights)
+	return heights
+}
+
+// ListFuture returns the verified observations beyond the next height, in order of height.
+func (d *Detector) ListFuture() []*Observation {
+	var observations []*Observation
+	for _, height := range d.listHeights(d.IsFuture) {
+		observations = d.records[height].appendVerified(observations)
+	}
+	return observations
+}
+
+// TakeDissent returns, once each, the verified observations of a committed height that this node saw
+// directly and that differ from what the height certified.
+func (d *Detector) TakeDissent(height types.Height) []*Observation {
+	record := d.records[height]
+	if record == nil {
+		return nil
+	}
+	var dissent []*Observation
+	for _, group := range record.groups {
+		if !group.isSeenDirectly || !record.isDissent(group.statement) {
+			continue
+		}
+		for _, observation := range group.observations {
+			if observation.IsVerified && !observation.isForwarded {
+				dissent, observation.isForwarded = append(dissent, observation), true
+			}
+		}
+	}
+	return dissent
+}
+
+// TrimCache drops the least recently loaded committed heights beyond the limit. The caller must have
+// stored every verified observation of a committed height. It keeps undecidedHeights, because a load
+// takes the stored observations as compared and forwarded.
+func (d *Detector) TrimCache(undecidedHeights []types.Height) {
+	excessCount := len(d.cachedHeights) - maxCachedHeights
+	if excessCount <= 0 {
+		return
+	}
+	d.cachedHeights = slices.DeleteFunc(d.cachedHeights, func(height types.Height) bool {
+		if excessCount == 0 || height+2 >= d.nextHeight || d.records[height].hasWaitingObservation() || slices.Contains(undecidedHeights, height) {
+			return false
+		}
+		excessCount--
+		delete(d.records, height)
+		return true
+	})
+}

@@ -1,0 +1,119 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// seal computes the hash, in which the roster and each group stand for their own hashes. The directory
+// must not change afterwards.
+func (d *Directory) seal() *Directory {
+	rosterHash := d.Roster.GetHash()
+	fields := d.appendFields(nil, func(group **PendingGroup, buffer []byte) []byte { return append(buffer, (*group).hash[:]...) })
+	d.hash = crypto.HashTagged("zuvaro/directory/v1", append(fields, rosterHash[:]...))
+	return d
+}
+
+// AppendTo appends the canonical encoding.
+func (d *Directory) AppendTo(buffer []byte) []byte {
+	return d.Roster.AppendTo(d.appendFields(buffer, func(group **PendingGroup, buffer []byte) []byte { return (*group).appendTo(buffer) }))
+}
+
+func (d *Directory) appendFields(buffer []byte, appendGroup func(**PendingGroup, []byte) []byte) []byte {
+	buffer = codec.AppendList(d.BondAsset.AppendTo(d.Parameters.AppendTo(buffer)), d.Firms, func(firm *Firm, buffer []byte) []byte {
+		return codec.AppendList(firm.appendTo(buffer), firm.Groups, appendGroup)
+	})
+	buffer = codec.AppendList(codec.AppendList(buffer, d.Assets, (*Asset).appendTo), d.Tenures, (*Tenure).appendTo)
+	buffer = codec.AppendList(codec.AppendList(buffer, d.Auditors, types.AppendPublicKey), d.Enacted, (*EnactedProposal).appendTo)
+	return codec.AppendBytes(binary.BigEndian.AppendUint64(buffer, uint64(d.Stop.Height)), d.Stop.Upgrade)
+}
+
+// ReadDirectory reads what AppendTo wrote. Only its hash shows that the content is consistent.
+func ReadDirectory(reader *codec.Reader) *Directory {
+	directory := &Directory{
+		Parameters: types.ReadParameters(reader), BondAsset: types.ReadAsset(reader),
+		Firms: codec.ReadList(reader, maxFirms, readFirm), Assets: codec.ReadList(reader, MaxAssets, readAsset),
+		Tenures: codec.ReadList(reader, math.MaxInt32, readTenure), Auditors: codec.ReadList(reader, math.MaxInt32, types.ReadPublicKey),
+		Enacted: codec.ReadList(reader, math.MaxInt32, readEnactedProposal),
+		Stop:    action.ScheduleStop{Height: types.ReadHeight(reader), Upgrade: reader.ReadString(types.MaxNameLength)},
+		Roster:  types.ReadValidatorSet(reader),
+	}
+	if reader.GetError() != nil {
+		return nil
+	}
+	for index := range directory.Firms {
+		directory.Firms[index].ID = types.FirmID(index)
+	}
+	return directory.seal()
+}
+
+// appendTo appends all fields before Groups.
+func (f *Firm) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendList(append(codec.AppendBytes(buffer, f.Name), byte(f.Status)), f.Keys, (*types.FirmKey).AppendTo)
+	buffer = codec.AppendBool(binary.BigEndian.AppendUint64(buffer, uint64(f.Bond)), f.IsBondFrozen)
+	return codec.AppendList(binary.BigEndian.AppendUint64(buffer, f.AccountAllowance), f.Thresholds, (*ApprovalThreshold).appendTo)
+}
+
+func readFirm(reader *codec.Reader) Firm {
+	firm := Firm{
+		Name: reader.ReadString(types.MaxNameLength), Status: FirmStatus(reader.ReadUint8()),
+		Keys: codec.ReadList(reader, math.MaxInt32, types.ReadFirmKey), Bond: types.Amount(reader.ReadUint64()), IsBondFrozen: reader.ReadBool(),
+		AccountAllowance: reader.ReadUint64(), Thresholds: codec.ReadList(reader, MaxAssets, readApprovalThreshold),
+		Groups: codec.ReadList(reader, MaxFirmGroups, readPendingGroup),
+	}
+	if firm.Status > FirmRemoved {
+		reader.Fail("firm %q has status %d", firm.Name, uint8(firm.Status))
+	}
+	return firm
+}
+
+func (a *Asset) appendTo(buffer []byte) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(a.Asset.AppendTo(buffer), uint16(a.Issuer)), uint64(a.Supply))
+}
+
+func readAsset(reader *codec.Reader) Asset {
+	return Asset{Asset: types.ReadAsset(reader), Issuer: types.FirmID(reader.ReadUint16()), Supply: types.Amount(reader.ReadUint64())}
+}
+
+func (t *ApprovalThreshold) appendTo(buffer []byte) []byte {
+	return binary.BigEndian.AppendUint64(t.Asset.AppendTo(buffer), uint64(t.Amount))
+}
+
+func readApprovalThreshold(reader *codec.Reader) ApprovalThreshold {
+	return ApprovalThreshold{Asset: types.ReadAsset(reader), Amount: types.Amount(reader.ReadUint64())}
+}
+
+func (p *EnactedProposal) appendTo(buffer []byte) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, p.Hash[:]...), uint64(p.Deadline))
+}
+
+func readEnactedProposal(reader *codec.Reader) EnactedProposal {
+	return EnactedProposal{Hash: types.ReadHash(reader), Deadline: types.ReadTime(reader)}
+}
+
+func (g *PendingGroup) appendTo(buffer []byte) []byte {
+	buffer = g.AppendTo(codec.AppendBytes(append(buffer, g.ID[:]...), g.Reference))
+	buffer = codec.AppendList(buffer, g.Approvals, func(signer *types.Signer, buffer []byte) []byte {
+		return types.AppendPublicKey(&signer.Key, binary.BigEndian.AppendUint16(buffer, uint16(signer.Firm)))
+	})
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(append(buffer, byte(g.state)), uint64(g.End.Height)), g.End.Index)
+}
+
+func readPendingGroup(reader *codec.Reader) *PendingGroup {
+	group := &PendingGroup{
+		ID: action.GroupID(types.ReadHash(reader)), Reference: reader.ReadString(types.MaxReferenceLength), PostGroup: action.ReadPostGroup(reader),
+		Approvals: codec.ReadList(reader, math.MaxInt32, func(reader *codec.Reader) types.Signer {
+			return types.Signer{Firm: types.FirmID(reader.ReadUint16()), Key: types.ReadPublicKey(reader)}
+		}),
+		state: GroupState(reader.ReadUint8()), End: types.Position{Height: types.ReadHeight(reader), Index: reader.ReadUint32()},
+	}
+	if group.state >= GroupExpired {
+		reader.Fail("group %s has state %d", group.ID, uint8(group.state))
+	}
+	return group.seal()
+}

@@ -1,0 +1,271 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// prefetchRowCount is the number of rows whose hashes and cache misses are taken together.
+const prefetchRowCount = 256
+
+// Execution runs the batches of one block on private copies of what they change.
+type Execution struct {
+	ledger *Ledger
+	view   *schedule.View
+	// firstUnexpiredHeight is the lowest height for which evidence can still be committed.
+	firstUnexpiredHeight types.Height
+	directory            *Directory
+	accounts             accountOverlay
+	references           windowOverlay
+	results              *Results
+	buffers              executionBuffers
+	scheme               types.Scheme
+	// signatureActionCounts counts each firm's actions that verify signatures during execution.
+	signatureActionCounts map[types.FirmID]int
+}
+
+// executionBuffers is the memory that each committed execution passes to the next.
+type executionBuffers struct {
+	accountSlots []overlayAccount
+	entries      entryList
+	rankWords    []rankWord
+	changes      []changedAccount
+	// rowIDs, rowAccounts and hashes are scratch space for one run.
+	rowIDs      []types.AccountID
+	rowAccounts []*overlayAccount
+	hashes      []types.Hash
+}
+
+// Begin starts the block that view decides. It does not modify the ledger.
+func (l *Ledger) Begin(view *schedule.View, firstUnexpiredHeight types.Height, scheme types.Scheme) *Execution {
+	key := l.deriveSaltKey("zuvaro/outcome-salts/v1", binary.BigEndian.AppendUint64(nil, uint64(view.GetHeight())))
+	return &Execution{
+		ledger: l, view: view, firstUnexpiredHeight: firstUnexpiredHeight, directory: l.directory, scheme: scheme,
+		accounts:   accountOverlay{base: &l.accounts, accountCount: len(l.accounts.records)},
+		references: windowOverlay{base: &l.window},
+		results:    newResults(key),
+	}
+}
+
+// ExecuteBatches executes batches in order. Each gets outcomes, so nothing can fail.
+func (e *Execution) ExecuteBatches(batches []*types.Batch) {
+	if len(e.results.batches) == 0 && len(batches) > 0 {
+		e.acquireBuffers()
+	}
+	for len(batches) > 0 {
+		// An action ends a run, because it can open accounts and move the overlay's slots.
+		batchCount, rowCount := 0, 0
+		for hasAction := false; batchCount < len(batches) && rowCount < prefetchRowCount && !hasAction; batchCount++ {
+			rowCount, hasAction = rowCount+len(batches[batchCount].Transfers), batches[batchCount].Kind == types.ActionBatch
+		}
+		e.executeRun(batches[:batchCount], rowCount)
+		batches = batches[batchCount:]
+	}
+}
+
+// acquireBuffers takes over the memory of the last committed execution, unless another execution has.
+func (e *Execution) acquireBuffers() {
+	if spare := e.ledger.spareBuffers.Swap(nil); spare != nil {
+		e.buffers = *spare
+	}
+	slotCount := 3*e.ledger.lastAccountCount + 8*min(e.ledger.lastEntryCount, prefetchRowCount)
+	e.accounts.slots = resetBuffer(e.buffers.accountSlots, slotCount)[:slotCount]
+	clear(e.accounts.slots)
+	e.references.entries = resetBuffer(e.buffers.entries, e.ledger.lastEntryCount*entrySize)
+}
+
+func (e *Execution) executeRun(batches []*types.Batch, rowCount int) {
+	accounts := e.resolveRowAccounts(batches, rowCount)
+	referenceHashes := e.hashReferences(batches, rowCount)
+	e.references.prefetchKeys(batches, referenceHashes)
+	for _, batch := range batches {
+		count := len(batch.Transfers)
+		e.executeBatch(batch, referenceHashes[:count], accounts[:2*count])
+		referenceHashes, accounts = referenceHashes[count:], accounts[2*count:]
+	}
+	e.results.hashLeaves()
+}
+
+// resolveRowAccounts returns the debit account and the credit account of each row.
+func (e *Execution) resolveRowAccounts(batches []*types.Batch, rowCount int) []*overlayAccount {
+	e.accounts.reserveAccounts(2 * rowCount)
+	ids, accounts := e.buffers.rowIDs[:0], slices.Grow(e.buffers.rowAccounts[:0], 2*rowCount)[:2*rowCount]
+	for _, batch := range batches {
+		for row := range batch.Transfers {
+			ids = append(ids, batch.Transfers[row].Debit, batch.Transfers[row].Credit)
+		}
+	}
+	for first := 0; first < len(ids); first += 2 * prefetchRowCount {
+		end := min(first+2*prefetchRowCount, len(ids))
+		e.accounts.resolveAccounts(accounts[first:end], ids[first:end])
+	}
+	e.buffers.rowIDs, e.buffers.rowAccounts = ids, accounts
+	return accounts
+}
+
+// hashReferences returns the hash of each row's firm and reference, which starts with its windowKey.
+func (e *Execution) hashReferences(batches []*types.Batch, rowCount int) []types.Hash {
+	e.buffers.hashes = slices.Grow(e.buffers.hashes[:0], 3*rowCount)[:3*rowCount]
+	preimages, digests := e.buffers.hashes[:2*rowCount], e.buffers.hashes[2*rowCount:]
+	next := 0
+	for _, batch := range batches {
+		for row := range batch.Transfers {
+			putReferencePreimage(&preimages[next], &preimages[next+1], batch.GetRowFirm(row), batch.Transfers[row].Reference)
+			next += 2
+		}
+	}
+	crypto.HashPairs(digests, preimages)
+	for index := range digests {
+		getHashKey(&digests[index]).markAsReference()
+	}
+	return digests
+}
+
+func (e *Execution) executeBatch(batch *types.Batch, referenceHashes []types.Hash, accounts []*overlayAccount) {
+	first := e.results.GetOutcomeCount()
+	statuses := e.results.appendBatch(batch)
+	if !e.useKeys(batch, referenceHashes, statuses, first) {
+		return
+	}
+	settleRow := func(row int) types.Status {
+		return e.settleTransfer(&batch.Transfers[row], accounts[2*row], accounts[2*row+1], batch.GetRowFirm(row), false)
+	}
+	switch batch.Kind {
+	case types.ActionBatch:
+		status := e.executeAction(batch, first) // It may append effects, which moves statuses.
+		e.results.statuses[first] = status
+	case types.GroupBatch:
+		e.settleAtomically(batch.Transfers, statuses, settleRow)
+	default:
+		for row, status := range statuses {
+			if status != types.StatusDuplicateReference {
+				statuses[row] = settleRow(row)
+			}
+		}
+	}
+}
+
+// useKeys uses the batch's id and references, and reports whether the batch executes. If not, statuses
+// are final. If so, they mark the rows whose reference was already used.
+func (e *Execution) useKeys(batch *types.Batch, referenceHashes []types.Hash, statuses []types.Status, first int) bool {
+	e.references.lockTable(len(statuses) + 1)
+	defer e.references.unlockTable()
+	// The id is used even by an unauthorized batch, which must not execute once its key gains the role.
+	switch {
+	case !e.references.useKey(new(getBatchKey(&batch.ID)), first):
+		fillStatuses(statuses, types.StatusRepeatedBatch)
+		return false
+	case !e.directory.IsAuthorized(batch):
+		fillStatuses(statuses, types.StatusUnauthorized)
+		return false
+	case batch.Kind == types.ActionBatch:
+		statuses[0] = types.StatusDuplicateReference
+		return e.references.useKey(new(getReferenceKey(batch.Signers[0].Firm, batch.ActionReference)), first)
+	case batch.Kind == types.GroupBatch:
+		return e.useGroupKeys(referenceHashes, statuses, first)
+	}
+	for row := range statuses {
+		statuses[row] = types.StatusDuplicateReference
+		if e.references.useKey(getHashKey(&referenceHashes[row]), first+row) {
+			statuses[row] = types.StatusSettled
+		}
+	}
+	return true
+}
+
+func fillStatuses(statuses []types.Status, status types.Status) {
+	for index := range statuses {
+		statuses[index] = status
+	}
+}
+
+// useGroupKeys uses all of a group's references or none.
+func (e *Execution) useGroupKeys(referenceHashes []types.Hash, statuses []types.Status, first int) bool {
+	fillStatuses(statuses, types.StatusGroupRefused)
+	var keys [types.MaxGroupTransfers]windowKey
+	for row := range statuses {
+		keys[row] = *getHashKey(&referenceHashes[row])
+		if e.references.isUsed(&keys[row]) || slices.Contains(keys[:row], keys[row]) {
+			statuses[row] = types.StatusDuplicateReference
+		}
+	}
+	if slices.Contains(statuses, types.StatusDuplicateReference) {
+		return false
+	}
+	for row := range statuses {
+		e.references.useKey(&keys[row], first+row)
+	}
+	return true
+}
+
+// settleAtomically calls settleRow for each of transfers, and reverses the earlier ones if one fails.
+func (e *Execution) settleAtomically(transfers []types.Transfer, statuses []types.Status, settleRow func(row int) types.Status) {
+	for row := range transfers {
+		if statuses[row] = settleRow(row); statuses[row] == types.StatusSettled {
+			continue
+		}
+		for _, transfer := range transfers[:row] {
+			// The order does not matter: intermediate values may wrap, and the final ones are exact.
+			e.accounts.getAccount(transfer.Credit).balance -= transfer.Amount
+			e.accounts.getAccount(transfer.Debit).balance += transfer.Amount
+		}
+		fillStatuses(statuses[:row], types.StatusGroupFailed)
+		fillStatuses(statuses[row+1:], types.StatusGroupFailed)
+		return
+	}
+}
+
+// settleTransfer moves the amount on the authority of firm, or changes nothing and returns the cause.
+// isApproved says that the firm's approval threshold has been met already.
+func (e *Execution) settleTransfer(transfer *types.Transfer, debit, credit *overlayAccount, firm types.FirmID, isApproved bool) types.Status {
+	firms := e.directory.Firms
+	switch {
+	case !debit.isOpen() || !credit.isOpen():
+		return types.StatusUnknownAccount
+	case debit.firm != firm:
+		return types.StatusNotAccountOwner
+	case firms[firm].Status == FirmSuspended || (firms[credit.firm].Status != FirmActive && credit.firm != firm):
+		return types.StatusSuspended
+	case debit.assetIndex != credit.assetIndex || e.directory.Assets[debit.assetIndex].Asset != transfer.Asset:
+		return types.StatusAssetMismatch
+	case !isApproved && firms[firm].IsAboveThreshold(transfer.Asset, transfer.Amount):
+		return types.StatusApprovalRequired
+	case debit.balance < transfer.Amount:
+		return types.StatusInsufficientFunds
+	}
+	// The supply bounds the sum of both balances, so the credit cannot overflow.
+	debit.balance -= transfer.Amount
+	credit.balance += transfer.Amount
+	debit.state, credit.state = overlayModified, overlayModified
+	return types.StatusSettled
+}
+
+// Finish computes the Merkle trees and ends the execution.
+func (e *Execution) Finish() *Update {
+	if e.directory != e.ledger.directory {
+		e.directory.seal()
+	}
+	update := &Update{Results: e.results, Directory: e.directory, ledger: e.ledger, references: e.references, readAccountCount: e.accounts.usedCount}
+	hashOutcomes := func() {
+		e.results.GetRoot()
+		block := newHeightEntries(e.view.GetHeight(), e.references.entries)
+		update.heights = e.ledger.window.getHeightsAfter(block, e.directory.Parameters.ReferenceWindow)
+	}
+	var waitGroup sync.WaitGroup
+	if e.results.GetOutcomeCount() >= minWorkerChanges && getWorkerLimit() > 1 {
+		waitGroup.Go(hashOutcomes)
+	} else {
+		hashOutcomes()
+	}
+	update.changes = e.accounts.sortChanges(&e.buffers)
+	update.tree = e.ledger.tree.computeUpdate(update.changes, e.accounts.accountCount, e.directory.Assets)
+	waitGroup.Wait()
+	e.buffers.accountSlots, e.buffers.entries = e.accounts.slots, e.references.entries
+	update.buffers = new(e.buffers)
+	return update
+}

@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const resultsVersion = 1
+
+// Encode returns what DecodeResults needs besides the block: the salt key, the effects of each action,
+// and each status other than settled with the number of settled outcomes before it.
+func (r *Results) Encode() []byte {
+	buffer := append([]byte{resultsVersion}, r.saltKey[:]...)
+	for batchIndex, batch := range r.batches {
+		if batch.Kind != types.ActionBatch {
+			continue
+		}
+		first, count := r.GetRangeAt(batchIndex)
+		buffer = binary.AppendUvarint(buffer, uint64(count-1))
+		for index := first + 1; index < first+count; index++ {
+			effect := r.effects[index]
+			buffer = binary.BigEndian.AppendUint16(append(buffer, byte(effect.Kind), effect.GroupSize, effect.GroupIndex), uint16(effect.Firm))
+			buffer = effect.Transfer.AppendTo(buffer)
+		}
+	}
+	next := 0
+	for index, status := range r.statuses {
+		if status != types.StatusSettled {
+			buffer, next = append(binary.AppendUvarint(buffer, uint64(index-next)), byte(status)), index+1
+		}
+	}
+	return buffer
+}
+
+// DecodeResults rebuilds the results of block from what Encode returned. Data from a peer is
+// authentic only if GetRoot equals the ResultsRoot of the next context.
+func DecodeResults(block *types.Block, data []byte) (*Results, error) {
+	results, err := codec.Decode(data, func(reader *codec.Reader) *Results {
+		reader.ExpectVersion("results", resultsVersion)
+		var key saltKey
+		reader.ReadInto(key[:])
+		results := newResults(key)
+		for _, slice := range block.Slices {
+			for _, batch := range slice.Batches {
+				fillStatuses(results.appendBatch(batch), types.StatusSettled)
+				if batch.Kind != types.ActionBatch {
+					continue
+				}
+				for _, effect := range codec.ReadList(reader, types.MaxGroupTransfers, readEffect) {
+					results.appendEffect(effect)
+				}
+			}
+		}
+		results.readStatuses(reader)
+		return results
+	})
+	if err != nil {
+		return nil, fmt.Errorf("decode results of height %d: %w", block.GetHeight(), err)
+	}
+	return results, nil
+}
+
+func readEffect(reader *codec.Reader) types.Outcome {
+	effect := types.Outcome{
+		Kind: types.OutcomeKind(reader.ReadUint8()), GroupSize: reader.ReadUint8(), GroupIndex: reader.ReadUint8(),
+		Firm: types.FirmID(reader.ReadUint16()), Transfer: types.ReadTransfer(reader), Status: types.StatusSettled,
+	}
+	if effect.Kind != types.TransferOutcome && effect.Kind != types.CreditOutcome && effect.Kind != types.DebitOutcome {
+		reader.Fail("effect has kind %d", uint8(effect.Kind))
+	}
+	return effect
+}
+
+func (r *Results) readStatuses(reader *codec.Reader) {
+	for next := 0; reader.GetRemainingCount() > 0; next++ {
+		settledCount, status := reader.ReadUvarint(), types.Status(reader.ReadUint8())
+		if settledCount >= uint64(len(r.statuses)-next) || !status.IsValid() || status == types.StatusSettled {
+			reader.Fail("status %d follows %d settled outcomes from index %d of %d", uint8(status), settledCount, next, len(r.statuses))
+			return
+		}
+		next += int(settledCount)
+		r.statuses[next] = status
+		if effect := r.effects[next]; effect != nil {
+			effect.Status = status
+		}
+	}
+}

@@ -1,0 +1,130 @@
+package blocksync
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// backfillRetryInterval is the period of checks for missing heights, which make no disk access.
+	backfillRetryInterval = time.Second
+	// maxBackfillFailures consecutive failures move on to the next gap, so that history which no peer
+	// holds does not block the repair of other heights.
+	maxBackfillFailures = 8
+)
+
+// backfillState tracks the download of missing and damaged heights. Each gap is filled downwards, one
+// block at a time, so that every block is checked against the context that this node holds above it.
+type backfillState struct {
+	// gapOffset counts the gaps that were given up; it selects among the gaps, from the highest.
+	gapOffset    int
+	failureCount int
+	// lastSource served the previous block, and so probably holds the next.
+	lastSource *peer
+}
+
+func (s *Syncer) scheduleBackfill(delay time.Duration) { s.config.Loop.PostAfter(delay, s.runBackfill) }
+
+func (s *Syncer) runBackfill() {
+	gaps := s.config.Store.GetMissingHeights()
+	if len(gaps) == 0 || s.GetTarget() > s.getTip()+1 || s.lacksOwnEpochProofs() {
+		s.scheduleBackfill(backfillRetryInterval)
+		return
+	}
+	height := gaps[len(gaps)-1-s.backfill.gapOffset%len(gaps)].Last
+	source := s.backfill.lastSource
+	if source == nil || s.random.IntN(16) == 0 {
+		source = s.selectPeer((*peer).canDownload)
+	}
+	nextContext, isKnown := s.findContext(height + 1)
+	if source == nil || !isKnown {
+		s.backfill.gapOffset++
+		s.scheduleBackfill(backfillRetryInterval)
+		return
+	}
+	maxBytes := getMaxBlockObjectBytes(s.config.GetView().Parameters.MaxBlockBytes)
+	if s.backfill.failureCount >= maxBackfillFailures {
+		// The limit may have been higher at that height, or the results are large.
+		maxBytes = largestBlockObjectBytes
+	}
+	var active *download
+	var commit types.SignedStatement
+	var storeErr error
+	active = s.fetchVerified(source, objectKey{blockObject, uint64(height)}, maxBytes, func(chunks [][]byte) error {
+		committed, err := s.verifyHistory(chunks, &nextContext)
+		if err == nil {
+			commit, storeErr = committed.Header.GetCommit(committed.Certificate), s.storeHistory(committed)
+		}
+		return err
+	}, func(isValid bool) {
+		if storeErr != nil {
+			s.config.Logger.Error("cannot store backfilled block", "height", height, "error", storeErr)
+		}
+		if errors.Is(storeErr, store.ErrConflict) && s.config.OnForeignCommit != nil {
+			s.config.OnForeignCommit(source.id, commit)
+		}
+		s.finishBackfill(active, isValid && storeErr == nil)
+	})
+}
+
+// storeHistory refuses to close a gap whose two ends are on different branches.
+func (s *Syncer) storeHistory(committed *store.Committed) error {
+	if parent, err := s.config.Store.ReadCommit(committed.GetHeight() - 1); err == nil && parent.NextContext != committed.Header.Context {
+		return fmt.Errorf("block %d %w of its parent", committed.GetHeight(), store.ErrConflict)
+	}
+	return s.config.Store.Backfill(committed)
+}
+
+func (s *Syncer) finishBackfill(finished *download, isStored bool) {
+	state := &s.backfill
+	if isStored {
+		state.lastSource, state.failureCount = finished.source, 0
+		s.scheduleBackfill(ratelimit.GetCost(finished.objectBytes, s.config.BackfillBytesPerSecond))
+		return
+	}
+	state.lastSource = nil
+	if state.failureCount++; state.failureCount >= maxBackfillFailures {
+		state.gapOffset++
+	}
+	s.scheduleBackfill(min(backfillRetryInterval, time.Duration(state.failureCount)*50*time.Millisecond))
+}
+
+// findContext returns this node's own context of height.
+func (s *Syncer) findContext(height types.Height) (types.Context, bool) {
+	if view := s.config.GetView(); view.GetHeight() == height {
+		return view.Context, true
+	}
+	commit, err := s.config.Store.ReadCommit(height)
+	if err != nil {
+		return types.Context{}, false
+	}
+	return commit.Header.Context, true
+}
+
+// verifyHistory checks that a blockObject holds the block and the results that led to nextContext.
+func (s *Syncer) verifyHistory(chunks [][]byte, nextContext *types.Context) (*store.Committed, error) {
+	proven, err := s.verifyBlockObject(chunks, nextContext.Height-1)
+	if err != nil {
+		return nil, err
+	}
+	if proven.commit.NextContext != *nextContext {
+		return nil, fmt.Errorf("block %d is not the parent of this node's block", proven.getHeight())
+	}
+	if err := proven.checkValidatorSet(&proven.commit.Header.Context); err != nil {
+		return nil, err
+	}
+	results, err := ledger.DecodeResults(proven.block, proven.commit.Results)
+	if err != nil {
+		return nil, err
+	}
+	if results.GetRoot() != nextContext.ResultsRoot {
+		return nil, fmt.Errorf("results of block %d do not have the certified root", proven.getHeight())
+	}
+	return &store.Committed{Commit: proven.commit, Block: proven.block, Confirm: proven.confirm}, nil
+}

@@ -1,0 +1,152 @@
+package blocksync
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
+)
+
+const (
+	// maxPeerDownloads downloads of maxChunksInFlight chunks fill a client's request queue at a server.
+	maxPeerDownloads  = 2
+	maxChunksInFlight = 8
+	// A source has responseTimeout for its first chunk, and then earns time at minBytesPerSecond, of
+	// which it may save up maxSavedTime. Each timeout doubles the source's times, up to
+	// maxTimeoutDoublings times, so that a slow link completes and a slow faulty peer loses its turn.
+	responseTimeout     = 500 * time.Millisecond
+	maxSavedTime        = 1500 * time.Millisecond
+	minBytesPerSecond   = 8 << 20
+	maxTimeoutDoublings = 6
+)
+
+// download fetches one object from one source, because sources encode an object differently.
+type download struct {
+	id       uint32
+	source   *peer
+	key      objectKey
+	maxBytes int64
+	done     func(chunks [][]byte, err error)
+
+	// objectBytes is 0 until the first chunk has arrived. chunks has an entry for each chunk requested.
+	objectBytes   int64
+	chunks        [][]byte
+	receivedCount int
+	startTime     time.Duration
+	deadline      time.Duration
+	cancelTimer   func()
+}
+
+// startDownload fetches an object of at most maxBytes. Unless the download is stopped, done is called
+// later, on the loop, with the chunks or an error. The caller records the outcome against the source.
+func (s *Syncer) startDownload(source *peer, key objectKey, maxBytes int64, done func([][]byte, error)) *download {
+	s.lastDownload++
+	started := &download{id: s.lastDownload, source: source, key: key, maxBytes: maxBytes, done: done}
+	started.startTime = s.config.Loop.GetMonotonicTime()
+	started.deadline = started.startTime + source.scaleTimeout(responseTimeout)
+	s.downloads[started.id] = started
+	source.downloadCount++
+	s.requestNextChunk(started)
+	s.checkDeadline(started)
+	return started
+}
+
+func (p *peer) scaleTimeout(timeout time.Duration) time.Duration { return timeout << p.timeoutCount }
+
+func (p *peer) canDownload() bool { return p.downloadCount < maxPeerDownloads }
+
+func (s *Syncer) requestNextChunk(active *download) {
+	s.sendMessage(active.source, &chunkRequest{downloadID: active.id, key: active.key, chunkIndex: uint32(len(active.chunks))})
+	active.chunks = append(active.chunks, nil)
+}
+
+func (s *Syncer) checkDeadline(active *download) {
+	if remaining := active.deadline - s.config.Loop.GetMonotonicTime(); remaining > 0 {
+		active.cancelTimer = s.config.Loop.PostAfter(remaining, func() { s.checkDeadline(active) })
+		return
+	}
+	// Only a source that was sending gets much more time; one that is silent is merely unreachable.
+	if active.receivedCount > 0 || active.source.timeoutCount < 2 {
+		active.source.timeoutCount = min(active.source.timeoutCount+1, maxTimeoutDoublings)
+	}
+	s.finishDownload(active, errTimeout)
+}
+
+// stopDownload abandons a download, which may be nil or finished, without calling done.
+func (s *Syncer) stopDownload(active *download) {
+	if active != nil && s.downloads[active.id] == active {
+		delete(s.downloads, active.id)
+		active.source.downloadCount--
+		active.cancelTimer()
+	}
+}
+
+func (s *Syncer) finishDownload(active *download, err error) {
+	s.stopDownload(active)
+	if err == nil {
+		active.source.failureCount = 0
+		if s.config.Loop.GetMonotonicTime()-active.startTime < responseTimeout {
+			active.source.timeoutCount = max(0, active.source.timeoutCount-1)
+		}
+	}
+	active.done(active.chunks, err)
+}
+
+func (s *Syncer) handleChunk(sender *peer, chunk *chunkResponse) {
+	active := s.downloads[chunk.downloadID]
+	if active == nil || active.source != sender || int64(chunk.chunkIndex) >= int64(len(active.chunks)) || active.chunks[chunk.chunkIndex] != nil {
+		return
+	}
+	if err := active.checkChunk(chunk); err != nil {
+		s.finishDownload(active, err)
+		return
+	}
+	active.objectBytes, active.chunks[chunk.chunkIndex] = chunk.objectBytes, chunk.data
+	active.receivedCount++
+	chunkCount := int((active.objectBytes + chunkBytes - 1) / chunkBytes)
+	if active.receivedCount == chunkCount {
+		s.finishDownload(active, nil)
+		return
+	}
+	earnedTime := sender.scaleTimeout(ratelimit.GetCost(chunkBytes, minBytesPerSecond))
+	if chunk.chunkIndex == 0 {
+		earnedTime += sender.scaleTimeout(responseTimeout)
+	}
+	active.deadline = min(active.deadline+earnedTime, s.config.Loop.GetMonotonicTime()+sender.scaleTimeout(maxSavedTime))
+	for len(active.chunks) < min(chunkCount, active.receivedCount+maxChunksInFlight) {
+		s.requestNextChunk(active)
+	}
+}
+
+func (d *download) checkChunk(chunk *chunkResponse) error {
+	expectedBytes := min(chunkBytes, chunk.objectBytes-int64(chunk.chunkIndex)*chunkBytes)
+	switch {
+	case chunk.objectBytes == 0, d.objectBytes != 0 && chunk.objectBytes != d.objectBytes:
+		// An honest source's block object grows when the confirm certificate arrives.
+		return errUnavailable
+	case chunk.objectBytes > d.maxBytes:
+		// The block may be valid under parameters that this node has not reached.
+		return fmt.Errorf("%w: it has %d bytes, the limit is %d", errUnavailable, chunk.objectBytes, d.maxBytes)
+	case int64(len(chunk.data)) != expectedBytes:
+		return fmt.Errorf("chunk %d has %d bytes, expected %d", chunk.chunkIndex, len(chunk.data), expectedBytes)
+	}
+	return nil
+}
+
+// fetchVerified downloads an object and runs verifyObject on it off the loop. It records a failure of
+// either against the source, and then calls done on the loop with whether both succeeded.
+func (s *Syncer) fetchVerified(source *peer, key objectKey, maxBytes int64, verifyObject func([][]byte) error, done func(isValid bool)) *download {
+	return s.startDownload(source, key, maxBytes, func(chunks [][]byte, err error) {
+		finish := func() {
+			if err != nil {
+				s.recordFailure(source, fmt.Errorf("object of kind %d, index %d: %w", key.kind, key.index, err))
+			}
+			done(err == nil)
+		}
+		if err != nil {
+			finish()
+			return
+		}
+		s.config.Loop.RunInBackground(func() { err = verifyObject(chunks) }, finish)
+	})
+}

@@ -1,0 +1,198 @@
+package blocksync
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// maxQueuedRequests holds all the chunk requests that an honest client has in flight, for its
+	// blocks, a snapshot and backfill. Further ones are dropped.
+	maxQueuedRequests = (maxPeerDownloads + 2) * maxChunksInFlight
+	// serveBurst is how far ahead of its rate a budget may be spent.
+	serveBurst = 100 * time.Millisecond
+	// minRequestBytes is what a request costs at least, for the disk access that it may cause.
+	minRequestBytes = 64 << 10
+	// The object cache holds encoded blocks between the requests for their chunks.
+	maxCachedObjects = 8
+	maxCachedBytes   = 32 << 20
+)
+
+type serverState struct {
+	totalBudget ratelimit.Bucket
+	cache       objectCache
+	// status is the response for the current tip.
+	status *statusResponse
+}
+
+func (s *Syncer) handleStatusRequest(client *peer, request *statusRequest) {
+	if !s.admitMessage(client) {
+		return
+	}
+	if request.isSubscription && !s.addSubscriber(client) {
+		return
+	}
+	s.sendMessage(client, s.getStatus())
+}
+
+func (s *Syncer) getStatus() *statusResponse {
+	tip := s.config.Store.GetTip()
+	if cached := s.server.status; cached != nil && cached.tipCommit != nil && cached.tipCommit.Height == tip {
+		return cached
+	}
+	status := &statusResponse{tipCommit: s.readCommitCertificate(tip)}
+	heights, _ := s.config.Store.ListSnapshots() // Without a list, no snapshot is offered.
+	// Only a snapshot below the tip is offered, because the next commit certifies its context.
+	if count, _ := slices.BinarySearch(heights, tip); count > 0 {
+		if _, size, err := s.readSnapshotChunk(heights[count-1], 0, 0); err == nil {
+			status.snapshotHeight, status.snapshotBytes = heights[count-1], size
+		}
+	}
+	s.server.status = status
+	return status
+}
+
+// readCommitCertificate returns the commit certificate of height, or nil if it cannot be read. The
+// loop calls it only for the tip, which is never in the archive alone.
+func (s *Syncer) readCommitCertificate(height types.Height) *types.SignedStatement {
+	commit, err := s.config.Store.GetFullHistory().ReadCommit(height)
+	if err != nil {
+		return nil
+	}
+	return new(commit.Header.GetCommit(commit.Certificate))
+}
+
+func (s *Syncer) handleChunkRequest(client *peer, request *chunkRequest) {
+	if len(client.requests) >= maxQueuedRequests {
+		return
+	}
+	client.requests = append(client.requests, request)
+	if !client.isBeingServed {
+		s.serveNextRequest(client)
+	}
+}
+
+// serveNextRequest serves a client's requests one at a time. A client that has overdrawn its own or
+// the total budget waits for its turn, so that clients share the total rate equally.
+func (s *Syncer) serveNextRequest(client *peer) {
+	if client.isBeingServed = len(client.requests) > 0; !client.isBeingServed {
+		return
+	}
+	request := client.requests[0]
+	client.requests = slices.Delete(client.requests, 0, 1)
+	var response *chunkResponse
+	var readBytes int64
+	s.config.Loop.RunInBackground(func() { response, readBytes = s.readChunk(request) }, func() {
+		s.sendMessage(client, response)
+		now, cost := s.config.Loop.GetMonotonicTime(), max(readBytes, minRequestBytes)
+		client.byteBudget.Spend(now, ratelimit.GetCost(cost, s.config.PeerBytesPerSecond))
+		s.server.totalBudget.Spend(now, ratelimit.GetCost(cost, s.config.TotalBytesPerSecond))
+		if delay := max(client.byteBudget.GetDelay(now, serveBurst), s.server.totalBudget.GetDelay(now, serveBurst)); delay > 0 {
+			s.config.Loop.PostAfter(delay, func() { s.serveNextRequest(client) })
+		} else {
+			s.serveNextRequest(client)
+		}
+	})
+}
+
+// readChunk returns the response to request, and the number of bytes to charge for it, which includes
+// a share of the whole object if that had to be read.
+func (s *Syncer) readChunk(request *chunkRequest) (*chunkResponse, int64) {
+	response := &chunkResponse{downloadID: request.downloadID, chunkIndex: request.chunkIndex}
+	offset := int64(request.chunkIndex) * chunkBytes
+	if request.key.kind == snapshotObject {
+		var err error
+		if response.data, response.objectBytes, err = s.readSnapshotChunk(types.Height(request.key.index), offset, chunkBytes); err != nil {
+			s.config.Logger.Debug("cannot serve snapshot", "height", request.key.index, "error", err)
+			response.data, response.objectBytes = nil, 0
+		}
+		return response, int64(len(response.data))
+	}
+	object, readBytes := s.server.cache.getObject(request.key), int64(0)
+	if object == nil {
+		object = s.encodeObject(request.key)
+		readBytes = int64(len(object))
+		if len(object) > chunkBytes {
+			s.server.cache.addObject(request.key, object)
+		}
+	}
+	if size := int64(len(object)); offset < size {
+		response.data, response.objectBytes = object[offset:min(size, offset+chunkBytes)], size
+	}
+	// Reading is several times cheaper than sending.
+	return response, int64(len(response.data)) + readBytes/4
+}
+
+// readSnapshotChunk returns up to maxBytes from offset, and the size of the snapshot.
+func (s *Syncer) readSnapshotChunk(height types.Height, offset, maxBytes int64) ([]byte, int64, error) {
+	snapshot, err := s.config.Store.OpenSnapshot(height)
+	if err != nil {
+		return nil, 0, err
+	}
+	if offset >= snapshot.Size() {
+		return nil, 0, errors.Join(fmt.Errorf("offset %d is beyond the %d bytes", offset, snapshot.Size()), snapshot.Close())
+	}
+	data := make([]byte, min(maxBytes, snapshot.Size()-offset))
+	_, err = snapshot.ReadAt(data, offset)
+	return data, snapshot.Size(), errors.Join(err, snapshot.Close())
+}
+
+// encodeObject returns the object with key, or nil if this node cannot provide it.
+func (s *Syncer) encodeObject(key objectKey) []byte {
+	height := types.Height(key.index)
+	switch key.kind {
+	case blockObject:
+		if committed, err := s.config.Store.GetFullHistory().ReadCommitted(height); err == nil {
+			return committed.Block.AppendTo((&commitProof{commit: committed.Commit, confirm: committed.Confirm}).appendTo(nil))
+		}
+	case commitObject:
+		if commit, err := s.config.Store.GetFullHistory().ReadCommit(height); err == nil {
+			proof := &commitProof{commit: *commit, successor: s.readCommitCertificate(height + 1)}
+			if proof.commit.Results = nil; proof.successor != nil {
+				return proof.appendTo(nil)
+			}
+		}
+	case epochProofsObject:
+		return s.encodeEpochProofs(key.index)
+	case snapshotObject:
+	}
+	return nil
+}
+
+// objectCache is a thread-safe list of recently encoded objects, oldest first.
+type objectCache struct {
+	mutex     sync.Mutex
+	entries   []cachedObject
+	byteCount int
+}
+
+type cachedObject struct {
+	key  objectKey
+	data []byte
+}
+
+func (c *objectCache) getObject(key objectKey) []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if index := slices.IndexFunc(c.entries, func(entry cachedObject) bool { return entry.key == key }); index >= 0 {
+		return c.entries[index].data
+	}
+	return nil
+}
+
+// addObject evicts the oldest entries beyond the limits, but keeps one client's concurrent downloads.
+func (c *objectCache) addObject(key objectKey, data []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.entries, c.byteCount = append(c.entries, cachedObject{key, data}), c.byteCount+len(data)
+	for len(c.entries) > maxCachedObjects || (c.byteCount > maxCachedBytes && len(c.entries) > maxPeerDownloads) {
+		c.byteCount -= len(c.entries[0].data)
+		c.entries = slices.Delete(c.entries, 0, 1)
+	}
+}

@@ -1,0 +1,167 @@
+package blocksync
+
+import (
+	"cmp"
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// snapshotSampleCount offers are drawn and the most recent is taken, which shortens the replay.
+	snapshotSampleCount = 6
+	// maxBlockFailures failed downloads of the next block make any newer snapshot acceptable: the
+	// peers may have pruned the block.
+	maxBlockFailures = 4
+	// maxCatchUpSuspension bounds the delay that a slow source of a snapshot causes to catch-up.
+	maxCatchUpSuspension = 10 * time.Second
+)
+
+// stateSyncState tracks the download of a snapshot.
+type stateSyncState struct {
+	isActive          bool
+	hasFailed         bool
+	collectionEndTime time.Duration
+	// startTip and startTime are those of the active download.
+	startTip  types.Height
+	startTime time.Duration
+}
+
+// isCatchUpSuspended leaves the processor and the network to a snapshot, which will replace the state. One
+// block is still applied, because it shows a fork. After a failure, no further offer can stall catch-up.
+func (s *Syncer) isCatchUpSuspended() bool {
+	state := &s.stateSync
+	return state.isActive && !state.hasFailed && s.getTip() > state.startTip && s.config.Loop.GetMonotonicTime() < state.startTime+maxCatchUpSuspension
+}
+
+func (s *Syncer) beginStateSync() {
+	s.stateSync.isActive, s.stateSync.startTip, s.stateSync.startTime = true, s.getTip(), s.config.Loop.GetMonotonicTime()
+}
+
+func (s *Syncer) collectSnapshotOffers() {
+	s.stateSync.collectionEndTime = s.config.Loop.GetMonotonicTime() + s.config.OfferCollectionTime
+	s.config.Loop.PostAfter(s.config.OfferCollectionTime, s.advanceSync)
+}
+
+func (s *Syncer) getMinSnapshotHeight() types.Height {
+	if s.catchUp.failureCount >= maxBlockFailures {
+		return s.getTip() + 1
+	}
+	return s.getTip() + s.config.StateSyncLag
+}
+
+// lacksEpochProofOfSnapshot reports whether source's snapshot is at or above a cutoff whose proof the light client
+// lacks. The node would never execute that block, so it could verify nothing of the next epoch.
+func (s *Syncer) lacksEpochProofOfSnapshot(source *peer) bool {
+	return source.snapshotHeight >= s.config.Genesis.Parameters.EpochLength.GetCutoffHeight(s.config.LightClient.GetLastEpoch())
+}
+
+func (s *Syncer) advanceStateSync() {
+	minHeight := s.getMinSnapshotHeight()
+	if s.stateSync.isActive || s.catchUp.hasRefusedBlock || s.GetTarget() < minHeight ||
+		s.config.Loop.GetMonotonicTime() < s.stateSync.collectionEndTime {
+		return
+	}
+	if source := s.selectSnapshotSource(minHeight); source != nil {
+		s.beginStateSync()
+		s.fetchSnapshotCommit(source, source.snapshotHeight, source.snapshotBytes)
+	}
+}
+
+// selectSnapshotSource prefers a recent snapshot. Faulty peers can always claim the most recent one,
+// so after a failure the choice is by power alone.
+func (s *Syncer) selectSnapshotSource(minHeight types.Height) *peer {
+	maxBytes, sampleCount := s.getMaxSnapshotBytes(), snapshotSampleCount
+	if s.stateSync.hasFailed {
+		sampleCount = 1
+	}
+	var best *peer
+	for range sampleCount {
+		sample := s.selectPeer(func(candidate *peer) bool {
+			return candidate.snapshotHeight >= minHeight && candidate.snapshotHeight < s.GetTarget() && candidate.snapshotBytes <= maxBytes &&
+				!s.lacksEpochProofOfSnapshot(candidate)
+		})
+		if sample == nil {
+			break
+		}
+		if best == nil || sample.snapshotHeight > best.snapshotHeight {
+			best = sample
+		}
+	}
+	return best
+}
+
+// getMaxSnapshotBytes bounds the memory that a false offer can fill, by the median size among the
+// offers, weighted by power.
+func (s *Syncer) getMaxSnapshotBytes() int64 {
+	const slackBytes = 64 << 20
+	var offers []*peer
+	var totalWeight, weight types.Power
+	for _, entry := range s.peers.list {
+		if entry.snapshotHeight > 0 {
+			offers, totalWeight = append(offers, entry), totalWeight+entry.power
+		}
+	}
+	slices.SortStableFunc(offers, func(left, right *peer) int { return cmp.Compare(left.snapshotBytes, right.snapshotBytes) })
+	for _, offer := range offers {
+		if weight += offer.power; 2*weight > totalWeight {
+			return min(s.config.MaxSnapshotBytes, 2*offer.snapshotBytes+slackBytes)
+		}
+	}
+	return s.config.MaxSnapshotBytes
+}
+
+func (s *Syncer) fetchSnapshotCommit(source *peer, height types.Height, snapshotBytes int64) {
+	var proof *commitProof
+	s.fetchVerified(source, objectKey{commitObject, uint64(height)}, maxCommitObjectBytes, func(chunks [][]byte) (err error) {
+		if proof, err = codec.Decode(slices.Concat(chunks...), readCommitProof); err != nil {
+			return err
+		}
+		if len(proof.commit.Results) > 0 || (proof.confirm == nil && proof.successor == nil) {
+			return errors.New("commit has results, or no certificate for its next context")
+		}
+		if err := s.verifyCommitProof(proof, height); err != nil {
+			return err
+		}
+		return proof.checkValidatorSet(&proof.commit.Header.Context)
+	}, func(isValid bool) {
+		if !isValid {
+			s.finishStateSync(source, false)
+			return
+		}
+		s.config.Logger.Info("downloading snapshot", "height", height, "bytes", snapshotBytes, "peer", source.id)
+		s.fetchSnapshot(source, proof, snapshotBytes)
+	})
+}
+
+func (s *Syncer) fetchSnapshot(source *peer, proof *commitProof, snapshotBytes int64) {
+	var state *chain.State
+	s.fetchVerified(source, objectKey{snapshotObject, uint64(proof.getHeight())}, snapshotBytes, func(chunks [][]byte) (err error) {
+		// net.Buffers reads the chunks without joining them, and releases each one once it is read.
+		state, err = chain.RestoreState(s.config.Genesis, new(net.Buffers(chunks)), s.config.Scheme, proof.commit.NextContext)
+		return err
+	}, func(isValid bool) {
+		if !isValid || proof.getHeight() <= s.getTip() || s.catchUp.hasRefusedBlock {
+			s.finishStateSync(source, isValid)
+			return
+		}
+		s.config.InstallSnapshot(state, proof.commit, func(err error) {
+			s.config.Loop.Post(func() {
+				if err != nil {
+					s.config.Logger.Warn("cannot install snapshot", "height", proof.getHeight(), "error", err)
+				}
+				s.finishStateSync(source, err == nil)
+			})
+		})
+	})
+}
+
+func (s *Syncer) finishStateSync(source *peer, isSuccessful bool) {
+	s.stateSync.isActive, s.stateSync.hasFailed, source.snapshotHeight = false, !isSuccessful, 0
+	s.advanceSync()
+}

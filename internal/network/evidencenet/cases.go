@@ -1,0 +1,220 @@
+package evidencenet
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+// Errors of the calls that the API exposes.
+var (
+	ErrCaseNotFound      = errors.New("no evidence has this id")
+	ErrInvalidSubmission = errors.New("invalid evidence submission")
+	ErrOverloaded        = errors.New("evidence queue is full")
+)
+
+// MaxListedCases bounds the cases of one result.
+const MaxListedCases = 256
+
+// CaseState is where evidence is in its life cycle.
+type CaseState string
+
+// The states of a case.
+const (
+	// Pending evidence has an identity that waits for a block.
+	Pending CaseState = "pending"
+	// Committed evidence is in a block, or all its identities were committed through other evidence.
+	Committed CaseState = "committed"
+	// Throttled evidence was not kept: its offenders have a full quota of offenses pending already.
+	Throttled CaseState = "throttled"
+	// Expired evidence is too old for a block. It still verifies offline.
+	Expired CaseState = "expired"
+	// Reported evidence cannot enter a block: a broken parent link, or statements under a validator set
+	// of another branch. It verifies offline.
+	Reported CaseState = "reported"
+)
+
+// Case is one piece of evidence as users see it.
+type Case struct {
+	ID      string
+	Verdict verify.Verdict
+	State   CaseState
+	// CommittedHeight is the height of the block that holds this very evidence, or 0.
+	CommittedHeight types.Height
+	// File is nil in the result of ListCases.
+	File *verify.EvidenceFile
+}
+
+type caseID [16]byte
+
+func newCaseID(pair *types.Evidence) caseID {
+	hash := crypto.HashTagged("zuvaro/evidence-id/v1", pair.AppendTo(nil))
+	return caseID(hash[:len(caseID{})])
+}
+
+// Status counts what the node holds.
+type Status struct {
+	// PendingCount is the number of identities in the pool.
+	PendingCount int
+	// ForkCount is the number of stored fork proofs. The fork alarm is raised if it is not 0.
+	ForkCount int
+}
+
+// GetStatus returns the current counts without waiting for the loop.
+func (s *Service) GetStatus() (status Status) {
+	s.withPool(func(pool *evidence.Pool, _ *evidence.Section) { status.PendingCount = pool.GetIdentityCount() })
+	status.ForkCount = len(s.forks.list())
+	return status
+}
+
+// callOnLoop runs function on the loop, and waits for its result or the end of ctx.
+func callOnLoop[T any](ctx context.Context, s *Service, function func() (T, error)) (T, error) {
+	var value, zero T
+	done := make(chan error, 1)
+	if !s.config.Loop.TryPost(func() {
+		var err error
+		value, err = function()
+		done <- err
+	}) {
+		return zero, ErrOverloaded
+	}
+	select {
+	case err := <-done:
+		return value, err
+	case <-ctx.Done():
+		return zero, ctx.Err()
+	}
+}
+
+// CaseList is one page of the cases that a node holds.
+type CaseList struct {
+	Cases      []Case
+	TotalCount int
+}
+
+// ListCases returns up to MaxListedCases cases after the first offset. Committed evidence comes first,
+// in order of commit, then pending evidence, and then the other stored fork proofs.
+func (s *Service) ListCases(ctx context.Context, offset int) (CaseList, error) {
+	return callOnLoop(ctx, s, func() (CaseList, error) { return s.listCases(max(offset, 0)) })
+}
+
+func (s *Service) listCases(offset int) (CaseList, error) {
+	entries, isPending := s.listPoolEntries(), map[caseID]bool{}
+	for _, entry := range entries {
+		isPending[newCaseID(&entry.Claim.Evidence)] = true
+	}
+	forks := slices.DeleteFunc(slices.Clone(s.forks.list()), func(proof *verifiedFile) bool {
+		_, isCommitted := s.committed.numberByID[proof.id]
+		return isCommitted || isPending[proof.id]
+	})
+	firstFork := s.committed.entryCount + len(entries)
+	list := CaseList{TotalCount: firstFork + len(forks)}
+	for number := offset; number < list.TotalCount && len(list.Cases) < MaxListedCases; number++ {
+		switch {
+		case number < s.committed.entryCount:
+			committed, err := s.committed.read(number)
+			if err != nil {
+				return CaseList{}, err
+			}
+			list.Cases = append(list.Cases, s.describeOwnEvidence(committed))
+		case number < firstFork:
+			list.Cases = append(list.Cases, s.describeOwnEvidence(&entries[number-s.committed.entryCount].Claim.Evidence))
+		default:
+			proof := forks[number-firstFork]
+			list.Cases = append(list.Cases, s.newCase(new(proof.file.GetEvidence()), proof.verdict))
+		}
+	}
+	return list, nil
+}
+
+// ExportCase returns the self-contained file of the case with id.
+func (s *Service) ExportCase(ctx context.Context, id string) (*verify.EvidenceFile, error) {
+	var key caseID
+	if err := crypto.DecodeHex(key[:], []byte(id)); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCaseNotFound, err)
+	}
+	return callOnLoop(ctx, s, func() (*verify.EvidenceFile, error) { return s.exportCase(key) })
+}
+
+func (s *Service) exportCase(id caseID) (*verify.EvidenceFile, error) {
+	for _, proof := range s.forks.list() {
+		if proof.id == id {
+			return proof.file, nil
+		}
+	}
+	if number, isFound := s.committed.numberByID[id]; isFound {
+		committed, err := s.committed.read(number)
+		if err != nil {
+			return nil, err
+		}
+		return s.config.LightClient.NewEvidenceFile(committed)
+	}
+	for _, entry := range s.listPoolEntries() {
+		if newCaseID(&entry.Claim.Evidence) == id {
+			return s.config.LightClient.NewEvidenceFile(&entry.Claim.Evidence)
+		}
+	}
+	return nil, fmt.Errorf("%w: %x", ErrCaseNotFound, id)
+}
+
+// describeOwnEvidence returns the case of verified evidence under sets of the node's own chain.
+func (s *Service) describeOwnEvidence(verified *types.Evidence) Case {
+	return s.newCase(verified, s.config.LightClient.DescribeEvidence(verified))
+}
+
+func (s *Service) newCase(verified *types.Evidence, verdict verify.Verdict) Case {
+	id := newCaseID(verified)
+	described := Case{ID: hex.EncodeToString(id[:]), Verdict: verdict, State: Committed}
+	if number, isCommitted := s.committed.numberByID[id]; isCommitted {
+		described.CommittedHeight = s.committed.findBlock(number).height
+		return described
+	}
+	s.withPool(func(pool *evidence.Pool, section *evidence.Section) {
+		described.State = getState(pool, section, verified, verdict.Height)
+	})
+	return described
+}
+
+func getState(pool *evidence.Pool, section *evidence.Section, verified *types.Evidence, height types.Height) CaseState {
+	if height < section.GetFirstUnexpiredHeight() {
+		return Expired
+	}
+	claim, err := section.Analyze(verified)
+	if err != nil {
+		return Reported
+	}
+	state := Committed
+	for _, identity := range claim.Identities {
+		if err := pool.CheckIdentity(section, identity); errors.Is(err, evidence.ErrPending) {
+			return Pending
+		} else if !errors.Is(err, evidence.ErrCommitted) {
+			state = Throttled
+		}
+	}
+	return state
+}
+
+// ListPending returns the identities that wait for a block, in order of arrival.
+func (s *Service) ListPending() (identities []types.Offense) {
+	s.withPool(func(pool *evidence.Pool, _ *evidence.Section) {
+		for _, entry := range pool.GetEntries() {
+			identities = append(identities, entry.Identities...)
+		}
+	})
+	return identities
+}
+
+// ListForkProofs returns the stored fork proofs.
+func (s *Service) ListForkProofs() (files []*verify.EvidenceFile) {
+	for _, proof := range s.forks.list() {
+		files = append(files, proof.file)
+	}
+	return files
+}

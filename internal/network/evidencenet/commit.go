@@ -1,0 +1,215 @@
+package evidencenet
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// flushDelay batches the writes of statement records, which are never synced.
+	flushDelay = time.Second
+	// recoveryHeightCount is how far below the tip a start looks for evidence that a crash kept out
+	// of the committed log.
+	recoveryHeightCount = 256
+	// committedSyncPeriod is the number of heights between syncs of that log. Each node has its own phase,
+	// so that validators which share a disk do not all sync it while they confirm the block.
+	committedSyncPeriod = recoveryHeightCount / 4
+	maxSkippedHeights   = 1024
+)
+
+// appliedBlock is what the service needs of a commit, so that a backlog holds no block bodies.
+type appliedBlock struct {
+	Block       *types.Block
+	Certificate types.Certificate
+	NextContext types.Context
+	Offenses    []types.Offense
+}
+
+// HandleCommit takes each committed block, in order, after State has applied it. The service follows a
+// state sync by itself.
+func (s *Service) HandleCommit(result *chain.Result, certificate types.Certificate) {
+	commit := &appliedBlock{
+		Block:       &types.Block{Header: result.Block.Header, Evidence: result.Block.Evidence, Participation: result.Block.Participation},
+		Certificate: certificate, NextContext: result.NextView.Context, Offenses: result.Offenses,
+	}
+	s.config.Loop.Post(func() { s.applyCommit(commit) })
+}
+
+func (s *Service) applyCommit(commit *appliedBlock) {
+	header, section := &commit.Block.Header, s.getSection()
+	s.followChain(section)
+	s.applyDecision(section, newDecision(header, &commit.NextContext), header.GetCommit(commit.Certificate))
+	if participation, parent := commit.Block.Participation, s.lastDecision; participation != nil && parent.Confirm.Height+1 == header.Context.Height {
+		s.observeOwnCertificate(section, types.SignedStatement{Statement: parent.Confirm, Aggregate: *participation})
+	}
+	s.lastDecision = newDecision(header, &commit.NextContext)
+	s.recordCommittedEvidence(commit.Block, commit.Offenses)
+	if (header.Context.Height+types.Height(s.config.Self[0]))%committedSyncPeriod == 0 {
+		s.reportDiskError("sync committed evidence", s.committed.log.sync())
+	}
+	s.revisitSkippedHeights(section, header.Context.Height)
+	s.checkCatchUp(section.GetView(), header.Payload.Time)
+	s.reportDiskError("remove expired statements", s.statements.removeBelow(section.GetFirstUnexpiredHeight()))
+	s.compactPending()
+	s.updateGauges()
+	s.runScheduler()
+}
+
+// applyDecision compares what a height certified with the statements that are held for it.
+func (s *Service) applyDecision(section *evidence.Section, decision evidence.Decision, certificates ...types.SignedStatement) {
+	for _, observation := range s.detector.Decide(decision) {
+		s.scheduleLazyCheck(observation)
+	}
+	for _, certificate := range certificates {
+		s.observeOwnCertificate(section, certificate)
+	}
+	s.queueDissent(decision.Confirm.Height)
+}
+
+// noteSkippedHeight remembers a height below the tip for which a statement is held but no decision. A
+// state sync leaves such heights, until backfill has put their commits into the store.
+func (s *Service) noteSkippedHeight(height types.Height) {
+	if len(s.skippedHeights) < maxSkippedHeights && !s.detector.IsFuture(height+1) && !s.detector.IsDecided(height) && !slices.Contains(s.skippedHeights, height) {
+		s.skippedHeights = append(s.skippedHeights, height)
+	}
+}
+
+// revisitSkippedHeights applies the decisions that backfill has supplied for heights up to appliedHeight.
+func (s *Service) revisitSkippedHeights(section *evidence.Section, appliedHeight types.Height) {
+	heights := s.skippedHeights
+	s.skippedHeights = nil
+	for _, height := range heights {
+		if height < section.GetFirstUnexpiredHeight() || height == appliedHeight {
+			continue
+		}
+		if commit, certificates := s.readOwnCertificates(height); commit != nil && height < appliedHeight {
+			s.applyDecision(section, newDecision(&commit.Header, &commit.NextContext), certificates...)
+		} else {
+			s.skippedHeights = append(s.skippedHeights, height)
+		}
+	}
+}
+
+func newDecision(header *types.Header, next *types.Context) evidence.Decision {
+	return evidence.Decision{Confirm: header.Context.GetConfirmStatement(next), Value: header.Payload.GetHash()}
+}
+
+// followChain moves the detector to the state's next height, also after a state sync.
+func (s *Service) followChain(section *evidence.Section) {
+	for _, observation := range s.detector.Advance(section.GetView().GetHeight()) {
+		s.storeStatement(observation)
+	}
+	s.detector.TrimCache(s.skippedHeights)
+}
+
+func (s *Service) observeOwnCertificate(section *evidence.Section, certificate types.SignedStatement) {
+	if observation := newOwnObservation(section, certificate); observation != nil {
+		s.handleObservation(section, observation)
+	}
+}
+
+// newOwnObservation returns a certificate of the node's own chain, or nil if its height has expired.
+func newOwnObservation(section *evidence.Section, certificate types.SignedStatement) *evidence.Observation {
+	validators := section.GetValidators(certificate.Height)
+	if validators == nil {
+		return nil
+	}
+	return &evidence.Observation{
+		EvidenceStatement: types.EvidenceStatement{SignedStatement: certificate, ValidatorsHash: validators.GetHash()},
+		Validators:        validators, IsVerified: true,
+	}
+}
+
+// loadHeight reads the statement records of height. The block store adds the certificates of a height
+// whose records a crash lost, or that the node obtained by backfill.
+func (s *Service) loadHeight(height types.Height) (evidence.Decision, []*evidence.Observation) {
+	section := s.getSection()
+	statements, err := s.statements.read(height)
+	s.reportDiskError("read statements", err)
+	var observations []*evidence.Observation
+	for _, stored := range statements {
+		if check, err := section.NewCheck(&stored.EvidenceStatement); err == nil {
+			observations = append(observations, &evidence.Observation{
+				EvidenceStatement: stored.EvidenceStatement, Validators: check.Validators,
+				IsVerified: stored.isVerified, IsDormant: !stored.isVerified, Source: stored.source,
+			})
+		}
+	}
+	if height >= section.GetView().GetHeight() {
+		return evidence.Decision{}, observations
+	}
+	commit, certificates := s.readOwnCertificates(height)
+	if commit == nil {
+		return evidence.Decision{}, observations
+	}
+	for _, certificate := range certificates {
+		if observation := newOwnObservation(section, certificate); observation != nil {
+			observations = append(observations, observation)
+		}
+	}
+	return newDecision(&commit.Header, &commit.NextContext), observations
+}
+
+// readOwnCertificates returns the commit of height with its commit certificate and, if the store has
+// one, its confirm certificate. The commit is nil if the store lacks it. It is safe for concurrent use.
+func (s *Service) readOwnCertificates(height types.Height) (*store.Commit, []types.SignedStatement) {
+	commit, err := s.config.Store.ReadCommit(height)
+	if err != nil {
+		return nil, nil
+	}
+	certificates := []types.SignedStatement{commit.Header.GetCommit(commit.Certificate)}
+	if confirm, err := s.config.Store.ReadConfirm(height); err == nil && confirm != nil {
+		statement := commit.Header.Context.GetConfirmStatement(&commit.NextContext)
+		certificates = append(certificates, types.SignedStatement{Statement: statement, Aggregate: *confirm})
+	}
+	return commit, certificates
+}
+
+// storeStatement queues a verified or dormant observation for the disk.
+func (s *Service) storeStatement(observation *evidence.Observation) {
+	if s.detector.IsFuture(observation.Height) {
+		s.pending.addStatement(&observation.EvidenceStatement)
+	} else {
+		s.noteSkippedHeight(observation.Height)
+		s.reportDiskError("append statement", s.statements.add(storedStatement{observation.EvidenceStatement, observation.IsVerified, observation.Source}))
+	}
+	s.startTimer(&s.flushTimer, flushDelay, func() {
+		s.reportDiskError("write statements", s.statements.flush())
+		s.reportDiskError("write future statements", s.pending.log.flush())
+	})
+}
+
+func (s *Service) recordCommittedEvidence(block *types.Block, offenses []types.Offense) {
+	if len(block.Evidence) == 0 || block.GetHeight() <= s.committed.getLastHeight() {
+		return
+	}
+	s.reportDiskError("append committed evidence", s.committed.add(block.GetHeight(), block.Evidence))
+	for _, offense := range offenses {
+		if !evidence.IsForkReport(offense) {
+			s.metrics.committedOffenses.WithLabelValues(offense.Class.String()).Inc()
+		}
+	}
+	for index := range block.Evidence {
+		s.checkFork(&block.Evidence[index])
+	}
+	if len(offenses) > 0 { // A start passes none for a block that was committed and logged earlier.
+		s.logger.Warn("evidence committed", "height", block.GetHeight(), "entry_count", len(block.Evidence), "identity_count", len(offenses))
+	}
+}
+
+func (s *Service) recoverCommittedEvidence(tip types.Height) {
+	for height := max(s.committed.getLastHeight(), max(tip, recoveryHeightCount)-recoveryHeightCount) + 1; height <= tip; height++ {
+		if commit, err := s.config.Store.ReadCommit(height); err != nil || commit.Header.Payload.EvidenceRoot.IsZero() {
+			continue
+		}
+		if committed, err := s.config.Store.ReadCommitted(height); err == nil {
+			s.recordCommittedEvidence(committed.Block, nil)
+		}
+	}
+	s.reportDiskError("sync committed evidence", s.committed.log.sync())
+}

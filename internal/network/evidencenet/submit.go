@@ -1,0 +1,276 @@
+package evidencenet
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+// Limits of one submission.
+const (
+	MaxSubmittedFiles = 8
+	MaxSubmittedVotes = 32_768
+	// maxOpenSubmissions bounds the submissions that wait for signature checks.
+	maxOpenSubmissions = 64
+)
+
+// Submission is what anyone may show to a node.
+type Submission struct {
+	// ProofFiles are the JSON texts of commit proofs, receipts or evidence files.
+	ProofFiles [][]byte
+	// Votes are single votes or aggregates whose bitmaps index the validator set of their height, or
+	// the latest set if that is not fixed yet. Those with an invalid signature are ignored.
+	Votes []types.SignedStatement
+}
+
+// SubmitResult is what a submission revealed.
+type SubmitResult struct {
+	// Cases has the forks first, starting with the strongest evidence between the proof files, and between
+	// each of them and the node's chain. Each case has its File.
+	Cases []Case
+	// DeferredCount is the number of proofs and votes above the node's tip. It compares them again
+	// when it commits their heights.
+	DeferredCount int
+}
+
+// openSubmission collects the evidence that involves its statements until their conflicts are verified.
+type openSubmission struct {
+	// proofs is the evidence that was built or verified off the loop.
+	proofs       []*verifiedFile
+	certificates []types.EvidenceStatement
+	votes        []types.SignedStatement
+	hasVotes     bool
+	// invalidErr is why a proof file does not verify. Its certificates may still be evidence.
+	invalidErr error
+
+	statements map[types.Statement]bool
+	found      []*types.Evidence
+	result     SubmitResult
+	done       chan struct{}
+}
+
+// Submit compares proofs and votes with each other and with what the node has seen, and waits for
+// the evidence that results. It verifies proof files on the calling goroutine, so the caller bounds
+// the concurrent calls. It fails with ErrInvalidSubmission or ErrOverloaded.
+func (s *Service) Submit(ctx context.Context, submission Submission) (SubmitResult, error) {
+	open, err := s.prepareSubmission(submission)
+	if err != nil {
+		return SubmitResult{}, err
+	}
+	if _, err := callOnLoop(ctx, s, func() (struct{}, error) { return struct{}{}, s.startSubmission(open) }); err != nil {
+		return SubmitResult{}, err
+	}
+	select {
+	case <-open.done:
+	case <-ctx.Done():
+		return SubmitResult{}, ctx.Err()
+	}
+	return open.getResult()
+}
+
+func (o *openSubmission) getResult() (SubmitResult, error) {
+	if o.invalidErr != nil && len(o.result.Cases) == 0 {
+		return SubmitResult{}, o.invalidErr
+	}
+	return o.result, nil
+}
+
+func (s *Service) prepareSubmission(submission Submission) (*openSubmission, error) {
+	fileCount, voteCount := len(submission.ProofFiles), len(submission.Votes)
+	if fileCount > MaxSubmittedFiles || voteCount > MaxSubmittedVotes || fileCount+voteCount == 0 {
+		return nil, fmt.Errorf("%w: it has %d files and %d votes, expected at most %d and %d, and at least one of either",
+			ErrInvalidSubmission, fileCount, voteCount, MaxSubmittedFiles, MaxSubmittedVotes)
+	}
+	section := s.getSection()
+	open := &openSubmission{votes: slices.Clip(submission.Votes), done: make(chan struct{})}
+	for index, vote := range submission.Votes {
+		if vote.Type == types.Timeout {
+			return nil, fmt.Errorf("%w: vote %d is a timeout, which is never evidence", ErrInvalidSubmission, index+1)
+		}
+		if _, err := vote.NewCheck(section.GetView().ChainID, getVoteValidators(section, vote.Height)); err != nil && vote.Height >= section.GetFirstUnexpiredHeight() {
+			return nil, fmt.Errorf("%w: vote %d: %w", ErrInvalidSubmission, index+1, err)
+		}
+		open.countDeferred(section, vote.Height)
+	}
+	var branches []*verify.Branch
+	for index, data := range submission.ProofFiles {
+		branch, err := s.verifyFile(open, data)
+		if err != nil {
+			open.invalidErr = fmt.Errorf("%w: file %d: %w", ErrInvalidSubmission, index+1, err)
+		} else if branch != nil {
+			branches = append(branches, branch)
+		}
+	}
+	s.compareBranches(section, open, branches)
+	open.hasVotes = len(open.votes) > 0
+	return open, nil
+}
+
+func getVoteValidators(section *evidence.Section, height types.Height) *types.ValidatorSet {
+	return cmp.Or(section.GetValidators(height), section.GetView().NextValidators, section.GetView().Validators)
+}
+
+func (o *openSubmission) countDeferred(section *evidence.Section, height types.Height) {
+	if height >= section.GetView().GetHeight() {
+		o.result.DeferredCount++
+	}
+}
+
+// verifyFile adds an evidence file to open, or returns the branch of a commit proof or receipt.
+func (s *Service) verifyFile(open *openSubmission, data []byte) (*verify.Branch, error) {
+	anchor := s.config.LightClient.GetAnchor()
+	if envelope, err := verify.DecodeEnvelope(data); err == nil && envelope.Kind == verify.EvidenceKind {
+		file, err := verify.DecodeEvidenceFile(data)
+		if err != nil {
+			return nil, err
+		}
+		verdict := file.Check(anchor)
+		if verdict.GetExitCode() != 0 {
+			return nil, fmt.Errorf("verdict is %s: %s", verdict.Result, verdict.Reason)
+		}
+		open.proofs = append(open.proofs, newVerifiedFile(file, verdict))
+		open.certificates = append(open.certificates, file.First.Statement, file.Second.Statement)
+		return nil, nil
+	}
+	file, err := verify.DecodeProofFile(data)
+	if err != nil {
+		return nil, err
+	}
+	branch, err := file.VerifyBranch(anchor)
+	if err != nil && file.ChainID == anchor.GetChainID() {
+		s.salvageCertificates(open, file)
+	}
+	return branch, err
+}
+
+// salvageCertificates takes as unverified votes the certificates of an invalid file that can still be
+// evidence: a cutoff header that names a set with a rogue key is signed by a real quorum.
+func (s *Service) salvageCertificates(open *openSubmission, file *verify.ProofFile) {
+	own := s.config.LightClient.GetEpochProofs()
+	for index, proof := range file.EpochProofs {
+		if index >= len(own) || own[index].Header != proof.Header {
+			open.votes = append(open.votes, proof.Header.GetCommit(proof.Commit))
+			break
+		}
+	}
+	open.votes = append(open.votes, file.GetStatements()...)
+}
+
+// compareBranches compares each branch with the others, and with the node's chain at its height or the tip.
+func (s *Service) compareBranches(section *evidence.Section, open *openSubmission, branches []*verify.Branch) {
+	compare := func(first, second *verify.Branch) {
+		if file, verdict := verify.CompareBranches(first, second); file != nil {
+			open.proofs = append(open.proofs, newVerifiedFile(file, verdict))
+		}
+	}
+	for index, branch := range branches {
+		for _, earlier := range branches[:index] {
+			compare(earlier, branch)
+		}
+	}
+	tip := section.GetView().GetHeight() - 1
+	for _, branch := range branches {
+		open.countDeferred(section, branch.GetHeight())
+		open.certificates = append(open.certificates, branch.GetCertificates()...)
+		if commit, certificates := s.readOwnCertificates(min(branch.GetHeight(), tip)); commit != nil {
+			if own, err := s.config.LightClient.NewBranch(&commit.Header.Context, certificates...); err == nil {
+				compare(own, branch)
+			}
+		}
+	}
+}
+
+func (s *Service) startSubmission(open *openSubmission) error {
+	if free := s.getSource(submissionSource).getFreeCount(); open.hasVotes && (len(open.votes) > free || len(s.submissions) >= maxOpenSubmissions) {
+		return fmt.Errorf("%w: %d submissions wait, and there is room for %d votes", ErrOverloaded, len(s.submissions), free)
+	}
+	section := s.getSection()
+	s.followChain(section)
+	for _, proof := range open.proofs {
+		if proof.verdict.IsFork {
+			s.raiseForkAlarm(proof)
+		}
+		if claim, err := section.Analyze(new(proof.file.GetEvidence())); err == nil {
+			s.admitClaim(claim)
+		}
+	}
+	open.statements, s.submissions = map[types.Statement]bool{}, append(s.submissions, open)
+	for _, certificate := range open.certificates {
+		open.statements[certificate.Statement] = true
+		s.enqueueObservation(section, &evidence.Observation{EvidenceStatement: certificate, Source: submissionSource, IsVerified: true})
+	}
+	// In order of height, each old height is read from the disk once.
+	open.votes = slices.Clone(open.votes)
+	slices.SortStableFunc(open.votes, func(left, right types.SignedStatement) int { return cmp.Compare(left.Height, right.Height) })
+	for _, vote := range open.votes {
+		open.statements[vote.Statement] = true
+		s.enqueueObservation(section, &evidence.Observation{EvidenceStatement: types.EvidenceStatement{SignedStatement: vote}, Source: submissionSource})
+	}
+	open.votes = nil
+	s.runScheduler()
+	return nil
+}
+
+// reportToSubmissions adds verified evidence to the open submissions that hold one of its statements.
+// Evidence without a new identity is reported only as the answer to a submission that has no other.
+func (s *Service) reportToSubmissions(claim *evidence.Claim, isNew bool) {
+	for _, open := range s.submissions {
+		isInvolved := open.statements[claim.Evidence.First.Statement] || open.statements[claim.Evidence.Second.Statement]
+		caseCount := len(open.proofs) + len(open.found)
+		if isInvolved && caseCount < MaxListedCases && (isNew || caseCount == 0) {
+			open.found = append(open.found, &claim.Evidence)
+		}
+	}
+}
+
+// completeSubmissions answers the submissions with votes once no submitted vote can complete evidence
+// soon. One with only proofs is answered at once, so a flood of votes cannot delay the proof of a fork.
+func (s *Service) completeSubmissions() {
+	if len(s.submissions) == 0 {
+		return
+	}
+	source := s.getSource(submissionSource)
+	areVotesWaiting := len(source.uncompared)+len(source.urgent) > 0 || s.scheduler.isSubmissionJobRunning
+	s.submissions = slices.DeleteFunc(s.submissions, func(open *openSubmission) bool {
+		if open.hasVotes && areVotesWaiting {
+			return false
+		}
+		s.answerSubmission(open)
+		return true
+	})
+}
+
+func (s *Service) answerSubmission(open *openSubmission) {
+	// Pending evidence and deferred proofs must survive a crash once their submitter has an answer.
+	s.reportDiskError("sync submitted evidence", s.pending.log.sync())
+	for _, proof := range open.proofs {
+		open.addCase(s.newCase(new(proof.file.GetEvidence()), proof.verdict), proof.file)
+	}
+	for _, found := range open.found {
+		if file, err := s.config.LightClient.NewEvidenceFile(found); err == nil {
+			open.addCase(s.describeOwnEvidence(found), file)
+		}
+	}
+	slices.SortStableFunc(open.result.Cases, func(left, right Case) int { return cmp.Compare(getAnswerRank(left), getAnswerRank(right)) })
+	close(open.done)
+}
+
+// getAnswerRank keeps a lesser offense that involves the same certificates from preceding a fork.
+func getAnswerRank(described Case) int {
+	if described.Verdict.IsFork {
+		return 0
+	}
+	return 1
+}
+
+func (o *openSubmission) addCase(described Case, file *verify.EvidenceFile) {
+	if !slices.ContainsFunc(o.result.Cases, func(other Case) bool { return other.ID == described.ID }) {
+		described.File = file
+		o.result.Cases = append(o.result.Cases, described)
+	}
+}

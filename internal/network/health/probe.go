@@ -1,0 +1,140 @@
+// Package health tells an operator whether the ledger is settling and, if not, whether the cause is the
+// own node or the network. Peers' answers are unsigned claims, which only ever reach a report.
+package health
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	messageVersion = 1
+	// probeTimeout is how long a peer has to answer, and how long the answers are reused.
+	probeTimeout = time.Second
+)
+
+// State is what a node says about itself.
+type State struct {
+	Height types.Height
+	// CanVote is false while the node is a follower, has no signer record, or has not completed its restart fence.
+	CanVote bool
+}
+
+// Answer is a peer's State with the difference between the own clock and the peer's.
+type Answer struct {
+	State
+	ClockOffset time.Duration
+}
+
+// message is a question or, with isAnswer, the answer to the question with the same nonce.
+type message struct {
+	nonce    uint64
+	isAnswer bool
+	state    State
+	time     types.Time
+}
+
+func (m message) encode() []byte {
+	buffer := codec.AppendBool(binary.BigEndian.AppendUint64([]byte{messageVersion}, m.nonce), m.isAnswer)
+	buffer = codec.AppendBool(binary.BigEndian.AppendUint64(buffer, uint64(m.state.Height)), m.state.CanVote)
+	return binary.BigEndian.AppendUint64(buffer, uint64(m.time))
+}
+
+func decodeMessage(payload []byte) (message, error) {
+	return codec.Decode(payload, func(reader *codec.Reader) message {
+		reader.ExpectVersion("health message", messageVersion)
+		return message{reader.ReadUint64(), reader.ReadBool(), State{types.ReadHeight(reader), reader.ReadBool()}, types.ReadTime(reader)}
+	})
+}
+
+// Prober asks peers for their State on demand. An open link is no sign of life: a paused or cut-off peer
+// keeps it for minutes, and links carry no heartbeat.
+type Prober struct {
+	network  transport.Network
+	getState func() State
+
+	// probeMutex serializes Probe, and guards its last result.
+	probeMutex  sync.Mutex
+	lastAnswers map[transport.PeerID]Answer
+	lastEndTime time.Time
+
+	mutex   sync.Mutex
+	current *probe
+}
+
+type probe struct {
+	nonce     uint64
+	startTime time.Time
+	pending   map[transport.PeerID]bool
+	answers   map[transport.PeerID]Answer
+	complete  chan struct{}
+}
+
+// NewProber returns a prober that answers with getState, which must not block.
+func NewProber(network transport.Network, getState func() State) *Prober {
+	return &Prober{network: network, getState: getState}
+}
+
+// HandleMessage handles a message of transport.Health. The channel's rate limit bounds the answers.
+func (p *Prober) HandleMessage(peer transport.PeerID, payload []byte) {
+	received, err := decodeMessage(payload)
+	if err != nil {
+		return
+	}
+	if !received.isAnswer {
+		p.network.Send(peer, transport.Health, message{received.nonce, true, p.getState(), types.NewTime(time.Now())}.encode())
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	current := p.current
+	if current == nil || received.nonce != current.nonce || !current.pending[peer] {
+		return
+	}
+	midpoint := current.startTime.Add(time.Since(current.startTime) / 2)
+	current.answers[peer] = Answer{received.state, midpoint.Sub(received.time.ToTime())}
+	if delete(current.pending, peer); len(current.pending) == 0 {
+		close(current.complete)
+	}
+}
+
+// Probe returns the answers that the validators give within a second. The caller must not modify them.
+func (p *Prober) Probe(validators *types.ValidatorSet) map[transport.PeerID]Answer {
+	p.probeMutex.Lock()
+	defer p.probeMutex.Unlock()
+	if time.Since(p.lastEndTime) < probeTimeout {
+		return p.lastAnswers
+	}
+	current := &probe{rand.Uint64(), time.Now(), map[transport.PeerID]bool{}, map[transport.PeerID]Answer{}, make(chan struct{})}
+	var peers []transport.PeerID
+	for _, validator := range validators.GetValidators() {
+		if p.network.IsConnected(validator.NodeKey) {
+			peers, current.pending[validator.NodeKey] = append(peers, validator.NodeKey), true
+		}
+	}
+	p.setCurrent(current)
+	for _, peer := range peers {
+		p.network.Send(peer, transport.Health, message{nonce: current.nonce}.encode())
+	}
+	if len(peers) > 0 {
+		select {
+		case <-current.complete:
+		case <-time.After(probeTimeout):
+		}
+	}
+	p.setCurrent(nil)
+	p.lastAnswers, p.lastEndTime = current.answers, time.Now()
+	return p.lastAnswers
+}
+
+func (p *Prober) setCurrent(current *probe) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.current = current
+}

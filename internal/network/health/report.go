@@ -1,0 +1,198 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// Verdict says whether blocks are committed and, if not, where the cause is.
+type Verdict string
+
+// The verdicts.
+const (
+	Settling       Verdict = "settling"
+	NodeProblem    Verdict = "node_problem"
+	NetworkStalled Verdict = "network_stalled"
+)
+
+const (
+	// MaxLag is the number of heights by which a healthy node may trail another.
+	MaxLag = 3
+	// lowDiskShare and maxClockOffset are also the thresholds of the shipped alert rules.
+	lowDiskShare   = 0.1
+	maxClockOffset = time.Second
+)
+
+// Report is one node's view of itself and of the validators.
+type Report struct {
+	Verdict     Verdict `json:"verdict"`
+	Explanation string  `json:"explanation"`
+	// Alarms need an operator whatever the verdict is.
+	Alarms []string `json:"alarms"`
+
+	Node   string       `json:"node"`
+	Height types.Height `json:"height"`
+	Round  types.Round  `json:"round"`
+	// BlockAgeMs is the node's clock minus the time of its last block.
+	BlockAgeMs int64 `json:"block_age_ms"`
+	// ClockOffsetMs is the node's clock minus the power-weighted median of the answering validators' clocks.
+	ClockOffsetMs      int64  `json:"clock_offset_ms"`
+	DiskAvailableBytes uint64 `json:"disk_available_bytes"`
+
+	// AnsweringPower includes the node's own. VotingPower is the part of it that is current and can vote.
+	AnsweringPower types.Power   `json:"answering_power"`
+	VotingPower    types.Power   `json:"voting_power"`
+	TotalPower     types.Power   `json:"total_power"`
+	MissingFirms   []MissingFirm `json:"missing_firms"`
+	// VotingValidators holds the names of the validators in VotingPower.
+	VotingValidators map[string]bool `json:"-"`
+}
+
+// MissingFirm is a firm with validators that contribute nothing to VotingPower.
+type MissingFirm struct {
+	Firm         string      `json:"firm"`
+	MissingPower types.Power `json:"missing_power"`
+	// Validators holds each name with its cause, such as "v003 (no answer)".
+	Validators []string `json:"validators"`
+}
+
+// Observation is the input of Diagnose.
+type Observation struct {
+	Name     string
+	Self     transport.PeerID
+	State    State
+	Round    types.Round
+	BlockAge time.Duration
+	// IsStalled says that the node has committed no block for several block intervals.
+	IsStalled bool
+	// IsStopped says that governance has stopped the chain for an upgrade that this binary lacks.
+	IsStopped  bool
+	Validators *types.ValidatorSet
+	Answers    map[transport.PeerID]Answer
+
+	HasSeenFork, IsNamed, HasSeenForeignContext bool
+	DiskAvailableBytes, DiskSizeBytes           uint64
+}
+
+// Diagnose builds the report for an observation.
+func Diagnose(observation Observation) *Report {
+	o := &observation
+	members := o.listAnsweringMembers()
+	// One faulty peer can claim any height or time, so both need the backing of a share of the power.
+	networkHeight := selectByPower(members, o.Validators.GetTotalPower()/3, func(m member) types.Height { return m.Height })
+	report := &Report{
+		Node: o.Name, Height: o.State.Height, Round: o.Round, BlockAgeMs: o.BlockAge.Milliseconds(),
+		DiskAvailableBytes: o.DiskAvailableBytes, TotalPower: o.Validators.GetTotalPower(), Alarms: []string{}, MissingFirms: []MissingFirm{},
+	}
+	for _, m := range members {
+		report.AnsweringPower += m.power
+	}
+	report.ClockOffsetMs = selectByPower(members, report.AnsweringPower/2, func(m member) int64 { return m.ClockOffset.Milliseconds() })
+	report.countVotingPower(o, networkHeight)
+	report.Verdict, report.Explanation = report.explainVerdict(o, networkHeight)
+	report.addAlarms(o)
+	return report
+}
+
+type member struct {
+	Answer
+	power types.Power
+}
+
+func (o *Observation) findAnswer(validator *types.Validator) (Answer, bool) {
+	if validator.NodeKey == o.Self {
+		return Answer{State: o.State}, true
+	}
+	answer, hasAnswered := o.Answers[validator.NodeKey]
+	return answer, hasAnswered
+}
+
+func (o *Observation) listAnsweringMembers() (members []member) {
+	for _, validator := range o.Validators.GetValidators() {
+		if answer, hasAnswered := o.findAnswer(&validator); hasAnswered {
+			members = append(members, member{answer, validator.Power})
+		}
+	}
+	return members
+}
+
+// selectByPower returns the highest value that members with more than threshold power reach, or zero.
+func selectByPower[T cmp.Ordered](members []member, threshold types.Power, getValue func(member) T) (value T) {
+	slices.SortFunc(members, func(a, b member) int { return cmp.Compare(getValue(b), getValue(a)) })
+	var power types.Power
+	for _, m := range members {
+		if power += m.power; power > threshold {
+			return getValue(m)
+		}
+	}
+	return value
+}
+
+func (r *Report) countVotingPower(o *Observation, networkHeight types.Height) {
+	r.VotingValidators = map[string]bool{}
+	for _, validator := range o.Validators.GetValidators() {
+		var cause string
+		switch answer, hasAnswered := o.findAnswer(&validator); {
+		case !hasAnswered:
+			cause = "no answer"
+		case answer.Height+MaxLag < networkHeight:
+			cause = fmt.Sprintf("behind at height %d", answer.Height)
+		case !answer.CanVote:
+			cause = "not voting"
+		default:
+			r.VotingPower += validator.Power
+			r.VotingValidators[validator.Name] = true
+			continue
+		}
+		index := slices.IndexFunc(r.MissingFirms, func(firm MissingFirm) bool { return firm.Firm == validator.Firm })
+		if index < 0 {
+			index, r.MissingFirms = len(r.MissingFirms), append(r.MissingFirms, MissingFirm{Firm: validator.Firm})
+		}
+		firm := &r.MissingFirms[index]
+		firm.MissingPower += validator.Power
+		firm.Validators = append(firm.Validators, fmt.Sprintf("%s (%s)", validator.Name, cause))
+	}
+	slices.SortStableFunc(r.MissingFirms, func(a, b MissingFirm) int { return cmp.Compare(b.MissingPower, a.MissingPower) })
+}
+
+func (r *Report) explainVerdict(o *Observation, networkHeight types.Height) (Verdict, string) {
+	switch {
+	case o.State.Height+MaxLag < networkHeight:
+		return NodeProblem, fmt.Sprintf("This node is behind: the network is at height %d. It catches up by itself; if its height does not rise, read its log.", networkHeight)
+	case o.IsStopped:
+		return NodeProblem, "The firms voted to stop the chain at this height for an upgrade. Install the new version and restart this node."
+	case !o.IsStalled:
+		return Settling, "Blocks are being committed."
+	case 3*r.AnsweringPower < r.TotalPower || len(o.Answers) == 0:
+		return NodeProblem, "This node is cut off: it hears too few validators to know the state of the network. " +
+			"Check its links and firewall. If other firms' nodes say the same, most of the network is down."
+	case !o.Validators.IsQuorum(r.AnsweringPower):
+		return NetworkStalled, "There is no quorum: the firms below are down or cut off. Settlement resumes by itself when they return."
+	case !o.Validators.IsQuorum(r.VotingPower):
+		return NetworkStalled, "A quorum answers, but too few of them vote. They are recovering or, if this lasts, have lost their signer records."
+	default:
+		return NetworkStalled, "A quorum answers and can vote, but commits nothing. Check the validators' clocks, disks and load."
+	}
+}
+
+func (r *Report) addAlarms(o *Observation) {
+	for _, alarm := range []struct {
+		isRaised bool
+		text     string
+	}{
+		{o.HasSeenFork, "This node holds proof of a fork."},
+		{o.IsNamed, "Committed evidence names this validator."},
+		{o.HasSeenForeignContext, "A quorum certified a state that differs from this node's."},
+		{float64(o.DiskAvailableBytes) < lowDiskShare*float64(o.DiskSizeBytes), "The data disk is more than 90% full."},
+		{max(r.ClockOffsetMs, -r.ClockOffsetMs) > maxClockOffset.Milliseconds(), "This node's clock differs from the other validators'."},
+	} {
+		if alarm.isRaised {
+			r.Alarms = append(r.Alarms, alarm.text)
+		}
+	}
+}

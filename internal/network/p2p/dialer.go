@@ -1,0 +1,170 @@
+package p2p
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+)
+
+const (
+	connectTimeout = 3 * time.Second
+	// reconnectDelay separates the loss of a link from the first dial.
+	reconnectDelay = 50 * time.Millisecond
+	// minStableLinkAge is the age below which the loss of a link counts as a failed dial.
+	minStableLinkAge = time.Second
+	// redialDelay separates a failed dial from the next one to the same peer.
+	redialDelay = 400 * time.Millisecond
+	// budgetedDialInterval separates the redials of all failed peers together, so that their cost
+	// does not grow with the number of dead peers. Reconnection does not depend on this budget:
+	// a restarted peer dials by itself, and a healed partition triggers a burst.
+	budgetedDialInterval = 100 * time.Millisecond
+	minBurstInterval     = time.Second
+	// After a start, the second dialer of a pair waits at least minDialDeferral and at most maxDialDeferral.
+	minDialDeferral = 100 * time.Millisecond
+	maxDialDeferral = 2 * time.Second
+)
+
+// peerState is the dial schedule of a listed peer. It is guarded by Network.mutex.
+type peerState struct {
+	address    string
+	dialTime   time.Time
+	hasFailed  bool // The next dial is charged to the shared budget.
+	isDialing  bool
+	lastLinkID uint64
+	// cancelConnect abandons the TCP connect of the latest dial. It has no effect once that has ended.
+	cancelConnect context.CancelFunc
+}
+
+// scheduleDial requests one dial at dialTime, outside the shared budget.
+func (s *peerState) scheduleDial(dialTime time.Time) {
+	s.dialTime, s.hasFailed = dialTime, false
+}
+
+func (n *Network) wakeDialer() {
+	select {
+	case n.dialerWake <- struct{}{}:
+	default:
+	}
+}
+
+// dialPeers runs until ctx is cancelled. It sets no timer while every peer is connected.
+func (n *Network) dialPeers(ctx context.Context) {
+	n.startTime = time.Now()
+	for {
+		var timer <-chan time.Time
+		if wakeTime, isPending := n.startDueDials(ctx, time.Now()); isPending {
+			timer = time.After(time.Until(wakeTime))
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.dialerWake:
+		case <-timer:
+		}
+	}
+}
+
+// startDueDials starts every due dial outside the budget and, if the budget allows, the redial that
+// has waited longest. It returns the time of the next dial, if one is pending.
+func (n *Network) startDueDials(ctx context.Context, now time.Time) (wakeTime time.Time, isPending bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	wakeAt := func(candidate time.Time) {
+		if !isPending || candidate.Before(wakeTime) {
+			wakeTime, isPending = candidate, true
+		}
+	}
+	var oldestFailed *peerState
+	var oldestFailedID transport.PeerID
+	for id, state := range n.peers {
+		switch {
+		case state.address == "" || state.isDialing || n.links[id] != nil:
+		case state.hasFailed:
+			if oldestFailed == nil || state.dialTime.Before(oldestFailed.dialTime) {
+				oldestFailed, oldestFailedID = state, id
+			}
+		case state.dialTime.After(now):
+			wakeAt(state.dialTime)
+		case n.isDialDeferred(id, now):
+			wakeAt(now.Add(minDialDeferral))
+		default:
+			n.startDial(ctx, id, state)
+		}
+	}
+	if oldestFailed != nil {
+		if oldestFailed.dialTime.After(now) {
+			wakeAt(oldestFailed.dialTime)
+			return wakeTime, isPending
+		}
+		if !n.nextBudgetedDial.After(now) {
+			n.startDial(ctx, oldestFailedID, oldestFailed)
+			n.nextBudgetedDial = now.Add(budgetedDialInterval)
+		}
+		wakeAt(n.nextBudgetedDial)
+	}
+	return wakeTime, isPending
+}
+
+// isFirstDialer is true for exactly one node of each pair, and for about half of the peers of each node.
+func isFirstDialer(self, peer transport.PeerID) bool {
+	return (bytes.Compare(self[:], peer[:]) < 0) == ((self[0]^peer[0])&1 == 0)
+}
+
+// isDialDeferred leaves a pair's first dial to one side while the mesh is forming. Otherwise nodes that start
+// together make two handshakes for each link; journal/restart-time.md has the cost.
+func (n *Network) isDialDeferred(peer transport.PeerID, now time.Time) bool {
+	age := now.Sub(n.startTime)
+	return !isFirstDialer(n.self, peer) && (age < minDialDeferral || (age < maxDialDeferral && n.handshakeCount.Load() > 0))
+}
+
+func (n *Network) startDial(ctx context.Context, id transport.PeerID, state *peerState) {
+	state.isDialing = true
+	address, isRedial := state.address, state.hasFailed
+	n.counters.dials.Add(1)
+	connectContext, cancelConnect := context.WithCancel(ctx)
+	state.cancelConnect = cancelConnect
+	n.linkWorkers.Go(func() {
+		defer cancelConnect()
+		dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
+		connection, err := dialer.DialContext(connectContext, "tcp", address)
+		if err == nil {
+			err = n.establishLink(ctx, connection, &id)
+		}
+		if err != nil && !isRedial && !n.IsConnected(id) {
+			n.config.Logger.Debug("cannot connect to peer", "peer", id, "address", address, "error", err)
+		}
+		n.finishDial(state, address, err)
+	})
+}
+
+func (n *Network) finishDial(state *peerState, address string, err error) {
+	defer n.wakeDialer()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	state.isDialing = false
+	if err != nil && state.address == address && !errors.Is(err, context.Canceled) {
+		state.dialTime, state.hasFailed = time.Now().Add(redialDelay), true
+	}
+}
+
+// startDialBurst gives every failed peer one immediate attempt. A connect in progress is replaced,
+// because it waits for a retransmission. It requires n.mutex.
+func (n *Network) startDialBurst(now time.Time) {
+	if now.Sub(n.lastRedialBurst) < minBurstInterval {
+		return
+	}
+	n.lastRedialBurst = now
+	for _, state := range n.peers {
+		if !state.hasFailed {
+			continue
+		}
+		if state.scheduleDial(now); state.isDialing {
+			state.cancelConnect()
+		}
+	}
+	n.wakeDialer()
+}

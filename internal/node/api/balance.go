@@ -1,0 +1,126 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+// replayTimeout bounds the replay within one call. The next call continues it.
+const replayTimeout = 10 * time.Second
+
+// GetBalance implements zuvarov1connect.QueryServiceHandler.
+func (s *service) GetBalance(ctx context.Context, request *connect.Request[zuvarov1.GetBalanceRequest]) (*connect.Response[zuvarov1.GetBalanceResponse], error) {
+	height := types.Height(request.Msg.Height)
+	account, currentHeight, err := s.readAccountFrom(ctx, request.Header(), types.AccountID(request.Msg.Id), height)
+	if err != nil {
+		return nil, err
+	}
+	response := new(zuvarov1.GetBalanceResponse)
+	switch {
+	case request.Msg.IncludeProof:
+		file, err := s.proveAccount(ctx, account.ID, height)
+		if err != nil {
+			return nil, err
+		}
+		account, height, response.ProofFile = file.Proof.Account, file.GetHeight(), string(file.Encode())
+	case height == 0 || height == currentHeight:
+		height = currentHeight
+	default:
+		if account, err = s.rewindAccount(ctx, account, currentHeight, height); err != nil {
+			return nil, err
+		}
+	}
+	response.Height, response.Account = uint64(height), convertAccount(&account, s.getFirmName(account.Firm))
+	return connect.NewResponse(response), nil
+}
+
+// readAccountFrom authorizes the caller and reads an account at minHeight or later. A minHeight of 0
+// makes the read linearizable.
+func (s *service) readAccountFrom(ctx context.Context, header http.Header, id types.AccountID, minHeight types.Height) (types.Account, types.Height, error) {
+	caller, err := s.requireCaller(ctx, header)
+	if err != nil {
+		return types.Account{}, 0, err
+	}
+	var consistency *zuvarov1.ReadConsistency
+	if minHeight != 0 {
+		consistency = &zuvarov1.ReadConsistency{MinHeight: uint64(minHeight)}
+	}
+	return s.readAccount(ctx, caller, id, consistency)
+}
+
+// proveAccount proves an existing account after the committed block of height, or now for height 0.
+func (s *service) proveAccount(ctx context.Context, id types.AccountID, height types.Height) (*verify.AccountFile, error) {
+	if err := s.waitForHeight(ctx, 1); err != nil { // No certificate covers the genesis state.
+		return nil, err
+	}
+	proof, current, _ := s.State.ProveAccount(id)
+	if height == 0 {
+		height = current.Height - 1
+	}
+	if height != current.Height-1 {
+		if s.Replayer == nil {
+			return nil, newError(codeHistoryUnavailable, "this node proves only current balances; %s", enableStatementsHint)
+		}
+		replayContext, cancel := context.WithTimeout(ctx, replayTimeout)
+		defer cancel()
+		var err error
+		if proof, err = s.Replayer.ProveAccount(replayContext, id, height); err != nil {
+			return nil, err
+		}
+	}
+	if proof == nil {
+		return nil, newError(codeNotFound, "account %d did not exist at height %d", id, height)
+	}
+	confirmation, err := s.waitForConfirmation(ctx, height)
+	if err != nil {
+		return nil, err
+	}
+	return s.LightClient.NewAccountFile(confirmation, proof), nil
+}
+
+// rewindAccount takes an account as of currentHeight back to height, by undoing its indexed entries.
+// The balance of an account that was opened later is 0.
+func (s *service) rewindAccount(ctx context.Context, account types.Account, currentHeight, height types.Height) (types.Account, error) {
+	if height >= currentHeight {
+		return account, nil
+	}
+	undone := store.Range{First: height + 1, Last: currentHeight}
+	if err := s.waitForEntries(ctx, account.Firm, undone.Last); err != nil {
+		return account, err
+	}
+	change, covered, err := s.Index.SumChanges(&account, undone)
+	if err != nil {
+		return account, err
+	}
+	account.Balance -= types.Amount(change)
+	return account, checkCoverage(covered, undone)
+}
+
+const enableStatementsHint = "ask a follower, or a validator with index.statements = true"
+
+// waitForEntries waits until the entries of firm are indexed up to height.
+func (s *service) waitForEntries(ctx context.Context, firm types.FirmID, height types.Height) error {
+	if s.Index == nil || !s.Index.IndexesEntries() {
+		return newError(codeHistoryUnavailable, "this node does not index account entries; %s", enableStatementsHint)
+	}
+	if err := s.checkIndexesFirm(firm); err != nil {
+		return err
+	}
+	return s.waitForIndex(ctx, height)
+}
+
+// checkCoverage refuses an answer that was computed from an index without all the required heights.
+func checkCoverage(covered, required store.Range) error {
+	if covered.Contains(required.First) && covered.Contains(required.Last) {
+		return nil
+	}
+	return newError(codeHistoryUnavailable, "the index covers heights %d to %d, the request needs %d to %d", covered.First, covered.Last, required.First, required.Last)
+}

@@ -1,0 +1,119 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"connectrpc.com/connect"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/evidencenet"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// SubmitEvidence implements zuvarov1connect.EvidenceServiceHandler.
+func (s *service) SubmitEvidence(ctx context.Context, request *connect.Request[zuvarov1.SubmitEvidenceRequest],
+) (*connect.Response[zuvarov1.SubmitEvidenceResponse], error) {
+	submission, err := decodeEvidenceSubmission(request.Msg)
+	if err != nil {
+		return nil, err
+	}
+	var result evidencenet.SubmitResult
+	submit := func() (err error) {
+		result, err = s.Evidence.Submit(ctx, submission)
+		return convertEvidenceError(err)
+	}
+	if len(submission.ProofFiles) > 0 {
+		err = s.evidenceLimiter.runMetered(ctx, request.Peer().Addr, submit)
+	} else if err = s.evidenceLimiter.admitCall(request.Peer().Addr); err == nil {
+		err = submit() // The evidence service checks votes within a CPU budget of its own.
+	}
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&zuvarov1.SubmitEvidenceResponse{Cases: convertCases(result.Cases), DeferredCount: uint32(result.DeferredCount)}), nil
+}
+
+func decodeEvidenceSubmission(request *zuvarov1.SubmitEvidenceRequest) (submission evidencenet.Submission, err error) {
+	if err := checkCount("proof_files", len(request.ProofFiles), zuvarov1.MaxEvidenceFiles); err != nil {
+		return submission, err
+	}
+	if err := checkCount("votes", len(request.Votes), zuvarov1.MaxEvidenceVotes); err != nil {
+		return submission, err
+	}
+	for _, text := range request.ProofFiles {
+		submission.ProofFiles = append(submission.ProofFiles, []byte(text))
+	}
+	submission.Votes = make([]types.SignedStatement, len(request.Votes))
+	for index, encoded := range request.Votes {
+		if submission.Votes[index], err = codec.Decode(encoded, types.ReadSignedStatement); err != nil {
+			return submission, newError(codeInvalidEvidence, "vote %d: %v", index+1, err)
+		}
+	}
+	return submission, nil
+}
+
+// ListEvidence implements zuvarov1connect.EvidenceServiceHandler.
+func (s *service) ListEvidence(ctx context.Context, request *connect.Request[zuvarov1.ListEvidenceRequest],
+) (*connect.Response[zuvarov1.ListEvidenceResponse], error) {
+	var list evidencenet.CaseList
+	err := s.evidenceLimiter.runMetered(ctx, request.Peer().Addr, func() (err error) {
+		list, err = s.Evidence.ListCases(ctx, int(min(request.Msg.Offset, math.MaxInt32)))
+		return convertEvidenceError(err)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&zuvarov1.ListEvidenceResponse{Cases: convertCases(list.Cases), TotalCount: uint32(list.TotalCount)}), nil
+}
+
+// ExportEvidence implements zuvarov1connect.EvidenceServiceHandler.
+func (s *service) ExportEvidence(ctx context.Context, request *connect.Request[zuvarov1.ExportEvidenceRequest],
+) (*connect.Response[zuvarov1.ExportEvidenceResponse], error) {
+	response := new(zuvarov1.ExportEvidenceResponse)
+	err := s.evidenceLimiter.runMetered(ctx, request.Peer().Addr, func() error {
+		file, err := s.Evidence.ExportCase(ctx, request.Msg.Id)
+		if err == nil {
+			response.ProofFile = string(file.Encode())
+		}
+		return convertEvidenceError(err)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(response), nil
+}
+
+func convertEvidenceError(err error) error {
+	switch {
+	case errors.Is(err, evidencenet.ErrInvalidSubmission):
+		return newError(codeInvalidEvidence, "%v", err)
+	case errors.Is(err, evidencenet.ErrOverloaded):
+		return newError(codeOverloaded, "%v", err)
+	case errors.Is(err, evidencenet.ErrCaseNotFound):
+		return newError(codeNotFound, "on this node, %.200v", err)
+	default:
+		return err
+	}
+}
+
+func convertCases(cases []evidencenet.Case) []*zuvarov1.EvidenceCase {
+	messages := make([]*zuvarov1.EvidenceCase, len(cases))
+	for index := range cases {
+		described, verdict := &cases[index], &cases[index].Verdict
+		message := &zuvarov1.EvidenceCase{
+			Id: described.ID, Class: verdict.Class, Height: uint64(verdict.Height), CulpritPower: uint64(verdict.CulpritPower),
+			TotalPower: uint64(verdict.TotalPower), State: string(described.State), CommittedHeight: uint64(described.CommittedHeight),
+		}
+		for _, culprit := range verdict.Culprits {
+			message.Culprits = append(message.Culprits, &zuvarov1.Culprit{Validator: culprit.Validator, Firm: culprit.Firm, Power: uint64(culprit.Power)})
+		}
+		if described.File != nil {
+			message.ProofFile = string(described.File.Encode())
+		}
+		messages[index] = message
+	}
+	return messages
+}

@@ -1,0 +1,298 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/zuvaro-exchange-union/zuvaro/credential"
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+// In the test chain, account i belongs to firm i%4; accounts 0 to 7 hold 1000 cents of USD.
+const (
+	testReferenceWindow = 4
+	testEpochLength     = 6
+	auditorKeyNumber    = 100
+	// submitOnlyKeyNumber is a key of firm 0 that has only the submit role.
+	submitOnlyKeyNumber = 101
+	testCatchUpTimeout  = 300 * time.Millisecond
+)
+
+var (
+	newTransfer = chaintest.NewTransfer
+	quorumKeys  = []modelscheme.Key{0, 1, 2}
+)
+
+func newTestFixture() *chaintest.Fixture {
+	parameters := types.NewDefaultParameters()
+	parameters.ReferenceWindow, parameters.EpochLength = testReferenceWindow, testEpochLength
+	fixture := chaintest.NewFixture(chaintest.Options{Parameters: parameters})
+	genesis := fixture.Genesis
+	genesis.Auditors = []crypto.Ed25519PublicKey{chaintest.GetKey(auditorKeyNumber).GetPublicKey()}
+	genesis.Firms[0].Keys = append(genesis.Firms[0].Keys, types.FirmKey{PublicKey: chaintest.GetKey(submitOnlyKeyNumber).GetPublicKey(), Roles: types.RoleSubmit})
+	fixture.ChainID = genesis.GetChainID()
+	return fixture
+}
+
+// testNode serves the API over the production state, store, index and history. The test takes the
+// place of consensus: it decides when a block commits and when its confirm certificate arrives.
+type testNode struct {
+	*chaintest.Fixture
+	t            testing.TB
+	dependencies Dependencies
+	store        *store.Store
+	url          string
+	httpClient   *http.Client
+	ledger       zuvarov1connect.LedgerServiceClient
+	chain        zuvarov1connect.ChainServiceClient
+	query        zuvarov1connect.QueryServiceClient
+
+	// isCutOff makes the read barrier wait forever.
+	isCutOff        atomic.Bool
+	confirmRequests chan types.Height
+
+	mutex    sync.Mutex
+	admitted []*types.Batch
+	confirms map[types.Height]types.Aggregate
+}
+
+// startTestNode starts a node that indexes firms 0 to 2. configure may change its dependencies.
+func startTestNode(t testing.TB, configure ...func(*testNode, *Dependencies)) *testNode {
+	t.Helper()
+	node := &testNode{Fixture: newTestFixture(), t: t, confirmRequests: make(chan types.Height, 64), confirms: map[types.Height]types.Aggregate{}}
+	node.store = chaintest.Must(store.Open(crashfs.New(), "store", store.Options{}))
+	state := node.NewState()
+	referenceIndex := chaintest.Must(index.Open(index.Config{
+		Directory: t.TempDir(), Store: node.store, Genesis: node.Genesis, Scope: index.Scope{ExtraFirms: []types.FirmID{0, 1, 2}},
+		FindAccount: state.GetAccount,
+	}))
+	t.Cleanup(func() { node.check(errors.Join(referenceIndex.Close(), node.store.Close())) })
+	node.dependencies = Dependencies{
+		State: state, Index: referenceIndex, LightClient: chaintest.Must(verify.NewLightClient(node.Genesis, modelscheme.Scheme{})),
+		History:     history.New(history.Config{Store: node.store, RequestConfirm: node.requestConfirm, ConfirmRetryInterval: 50 * time.Millisecond}),
+		SubmitBatch: node.admitBatch, WaitUntilCurrent: node.waitUntilCurrent, CheckReadiness: func() error { return nil },
+		ValidatorName: "v000", CatchUpTimeout: testCatchUpTimeout,
+	}
+	node.dependencies.Replayer = history.NewReplayer(node.dependencies.History, history.ReplayConfig{
+		Genesis: node.Genesis, Scheme: modelscheme.Scheme{},
+		OpenAccountsFile: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(node.AccountsFile)), nil },
+		Snapshots:        []history.SnapshotSource{history.StoredSnapshots{Store: node.store, Genesis: node.Genesis, Scheme: modelscheme.Scheme{}}},
+	})
+	for _, change := range configure {
+		change(node, &node.dependencies)
+	}
+	node.url = "http://" + startServer(t, NewHandler(node.dependencies), ServerConfig{})
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	t.Cleanup(transport.CloseIdleConnections)
+	node.httpClient = &http.Client{Transport: transport}
+	node.ledger = zuvarov1connect.NewLedgerServiceClient(node.httpClient, node.url, connect.WithGRPC())
+	node.chain = zuvarov1connect.NewChainServiceClient(node.httpClient, node.url)
+	node.query = zuvarov1connect.NewQueryServiceClient(node.httpClient, node.url)
+	return node
+}
+
+// startServer serves handler on a free loopback port until the test ends, and returns the address.
+func startServer(t testing.TB, handler http.Handler, config ServerConfig) string {
+	listener := chaintest.Must(net.Listen("tcp", "127.0.0.1:0"))
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan error)
+	go func() { stopped <- Serve(ctx, listener, handler, config) }()
+	t.Cleanup(func() {
+		cancel()
+		if err := <-stopped; err != nil {
+			t.Errorf("Serve: %v", err)
+		}
+	})
+	return listener.Addr().String()
+}
+
+func (n *testNode) check(err error) {
+	n.t.Helper()
+	if err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+func (n *testNode) requestConfirm(height types.Height) {
+	select {
+	case n.confirmRequests <- height:
+	default:
+	}
+}
+
+func (n *testNode) admitBatch(batch *types.Batch) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.admitted = append(n.admitted, batch)
+	return nil
+}
+
+func (n *testNode) getAdmittedCount() int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return len(n.admitted)
+}
+
+func (n *testNode) waitUntilCurrent(done func(types.Height)) func() {
+	if !n.isCutOff.Load() {
+		done(n.dependencies.History.GetHeight())
+	}
+	return func() {}
+}
+
+// commitUnconfirmed commits the next block with batches and withholds its confirm certificate.
+func (n *testNode) commitUnconfirmed(batches ...*types.Batch) *chain.Result {
+	return n.commitBlock(chaintest.NewBlock(n.dependencies.State.GetView(), batches))
+}
+
+func (n *testNode) commitBlock(block *types.Block) *chain.Result {
+	result := chaintest.CommitBlock(n.dependencies.State, block)
+	view, height := result.View, block.GetHeight()
+	certificate := chaintest.SignStatement(view, block.Header.GetStatement(types.Precommit, 0), quorumKeys...).GetCertificate()
+	n.check(n.store.AppendBlock(block))
+	n.check(n.store.AppendCommit(store.Commit{Header: block.Header, Certificate: certificate, NextContext: result.NextView.Context, Results: result.Results.Encode()}))
+	if view.Parameters.EpochLength.IsCutoffHeight(height) {
+		n.check(n.dependencies.LightClient.AddEpochProof(&types.EpochProof{Header: block.Header, Commit: certificate}))
+	}
+	n.mutex.Lock()
+	n.confirms[height] = chaintest.SignStatement(view, view.Context.GetConfirmStatement(&result.NextView.Context), quorumKeys...).Aggregate
+	n.mutex.Unlock()
+	if n.dependencies.Index != nil {
+		n.dependencies.Index.HandleCommit(result)
+	}
+	n.dependencies.History.HandleCommit(result, certificate)
+	return result
+}
+
+func (n *testNode) confirmHeight(height types.Height) {
+	n.mutex.Lock()
+	confirm := n.confirms[height]
+	n.mutex.Unlock()
+	n.check(n.store.AppendConfirm(height, confirm))
+	n.dependencies.History.HandleConfirm(height, confirm)
+}
+
+// commitBatches commits and confirms the next block, and waits until it is indexed.
+func (n *testNode) commitBatches(batches ...*types.Batch) *chain.Result {
+	result := n.commitUnconfirmed(batches...)
+	n.confirmHeight(result.Block.GetHeight())
+	if n.dependencies.Index != nil {
+		n.check(n.dependencies.Index.WaitUntilCovered(n.t.Context(), result.Block.GetHeight()))
+	}
+	return result
+}
+
+// takeAdmitted waits until count batches are admitted, and removes them.
+func (n *testNode) takeAdmitted(count int) []*types.Batch {
+	n.t.Helper()
+	for deadline := time.Now().Add(10 * time.Second); n.getAdmittedCount() < count; time.Sleep(100 * time.Microsecond) {
+		if time.Now().After(deadline) {
+			n.t.Fatalf("%d batches were admitted, expected %d", n.getAdmittedCount(), count)
+		}
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	batches := slices.Clone(n.admitted[:count])
+	n.admitted = n.admitted[count:]
+	return batches
+}
+
+// passReferenceWindow commits empty blocks until the state has forgotten every reference.
+func (n *testNode) passReferenceWindow() {
+	for range testReferenceWindow + 1 {
+		n.commitBatches()
+	}
+}
+
+func (n *testNode) getClaims(firmName string) credential.Claims {
+	audience := chaintest.Must(credential.GetAudience(n.url))
+	return credential.Claims{ChainID: n.ChainID, Firm: firmName, Audience: audience, ExpiresAt: time.Now().Add(credential.RecommendedLifetime)}
+}
+
+func signToken(keyNumber uint64, claims credential.Claims) string {
+	return chaintest.Must(credential.SignToken(chaintest.GetKey(keyNumber), claims))
+}
+
+func (n *testNode) signFirmToken(firm types.FirmID) string {
+	return signToken(uint64(firm), n.getClaims(chaintest.GetFirmName(firm)))
+}
+
+func (n *testNode) signAuditorToken() string { return signToken(auditorKeyNumber, n.getClaims("")) }
+
+// callMethod calls a unary method with tokens as its credential.
+func callMethod[Request, Response any](method func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
+	message *Request, tokens ...string,
+) (*Response, error) {
+	request := connect.NewRequest(message)
+	if len(tokens) > 0 {
+		request.Header().Set("Authorization", credential.FormatHeader(tokens...))
+	}
+	response, err := method(context.Background(), request)
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg, nil
+}
+
+// expectErrorCode returns the Error detail of err, which must have the expected code.
+func expectErrorCode(t testing.TB, err error, expected zuvarov1.ErrorCode) *zuvarov1.Error {
+	t.Helper()
+	connectError, isConnectError := errors.AsType[*connect.Error](err)
+	if !isConnectError || len(connectError.Details()) != 1 {
+		t.Fatalf("error = %v, expected one with the code %v", err, expected)
+	}
+	detail := chaintest.Must(connectError.Details()[0].Value()).(*zuvarov1.Error)
+	if detail.Code != expected || connectError.Meta().Get(zuvarov1.ErrorCodeHeader) != expected.String() {
+		t.Fatalf("error = %v with header %q, expected the code %v", detail, connectError.Meta().Get(zuvarov1.ErrorCodeHeader), expected)
+	}
+	return detail
+}
+
+// verifyOutcomes checks outcomes as a client does, from the genesis.
+func (n *testNode) verifyOutcomes(blocks []*zuvarov1.ConfirmedBlock, first *zuvarov1.Position, outcomes []types.Outcome, proof []byte) {
+	n.t.Helper()
+	blockIndex := slices.IndexFunc(blocks, func(block *zuvarov1.ConfirmedBlock) bool { return block.Height == first.Height })
+	if blockIndex < 0 {
+		n.t.Fatalf("the response lacks block %d", first.Height)
+	}
+	confirmation := chaintest.Must(verify.DecodeConfirmation(blocks[blockIndex].Confirmation))
+	n.check(n.dependencies.LightClient.VerifyConfirmation(confirmation))
+	_, err := confirmation.VerifyOutcomes(outcomes, verify.RangeProof{
+		FirstIndex: first.Index, OutcomeCount: blocks[blockIndex].OutcomeCount, Hashes: chaintest.Must(verify.DecodeHashes(proof)),
+	})
+	n.check(err)
+}
+
+func (n *testNode) verifyOutcomeProof(blocks []*zuvarov1.ConfirmedBlock, proof *zuvarov1.OutcomeProof) types.Outcome {
+	n.t.Helper()
+	outcome := chaintest.Must(types.DecodeOutcome(proof.GetOutcome()))
+	n.verifyOutcomes(blocks, proof.Position, []types.Outcome{outcome}, proof.Proof)
+	return outcome
+}
+
+func (n *testNode) checkProofFile(text string) verify.Verdict {
+	return verify.CheckProofs(chaintest.Must(verify.NewGenesisAnchor(n.Genesis, modelscheme.Scheme{})), []byte(text))
+}

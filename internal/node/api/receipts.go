@@ -1,0 +1,161 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// GetReceipts implements zuvarov1connect.LedgerServiceHandler.
+func (s *service) GetReceipts(ctx context.Context, request *connect.Request[zuvarov1.GetReceiptsRequest],
+) (*connect.Response[zuvarov1.GetReceiptsResponse], error) {
+	if err := checkCount("positions", len(request.Msg.Positions), zuvarov1.MaxReceiptPositions); err != nil {
+		return nil, err
+	}
+	caller, err := s.requireCaller(ctx, request.Header())
+	if err != nil {
+		return nil, err
+	}
+	positions := make([]types.Position, len(request.Msg.Positions))
+	for index, position := range request.Msg.Positions {
+		if positions[index], err = parsePosition(position); err != nil {
+			return nil, err
+		}
+	}
+	response := &zuvarov1.GetReceiptsResponse{Proofs: make([]*zuvarov1.OutcomeProof, len(positions))}
+	var block *history.Block
+	for _, index := range orderByHeight(positions) {
+		if height := positions[index].Height; block == nil || block.GetHeight() != height {
+			var confirmed *receiptBlock
+			if block, confirmed, err = s.readConfirmedBlock(ctx, height); err != nil {
+				return nil, err
+			}
+			response.Blocks = append(response.Blocks, confirmed.toMessage())
+		}
+		outcome, err := s.proveOutcomeTo(caller, block, positions[index].Index)
+		if err != nil {
+			return nil, err
+		}
+		response.Proofs[index] = outcome.toMessage()
+	}
+	return connect.NewResponse(response), nil
+}
+
+// GetTransfer implements zuvarov1connect.LedgerServiceHandler.
+func (s *service) GetTransfer(ctx context.Context, request *connect.Request[zuvarov1.GetTransferRequest],
+) (*connect.Response[zuvarov1.GetTransferResponse], error) {
+	caller, err := s.requireCaller(ctx, request.Header())
+	if err != nil {
+		return nil, err
+	}
+	position, err := s.locateTransfer(ctx, caller, request.Msg)
+	if err != nil {
+		return nil, err
+	}
+	block, confirmed, err := s.readConfirmedBlock(ctx, position.Height)
+	if err != nil {
+		return nil, err
+	}
+	outcome, err := s.proveOutcomeTo(caller, block, position.Index)
+	if err != nil {
+		return nil, err
+	}
+	transfer := &outcome.Transfer
+	response := &zuvarov1.GetTransferResponse{
+		Transfer: &zuvarov1.Transfer{
+			Position: convertPosition(position), Firm: s.getFirmName(outcome.Firm), Reference: outcome.GetReference(),
+			DebitAccount: uint64(transfer.Debit), CreditAccount: uint64(transfer.Credit), Amount: uint64(transfer.Amount),
+			Asset: transfer.Asset.GetCode(), Status: outcome.Status.String(),
+		},
+		Block: confirmed.toMessage(), Proof: outcome.toMessage(),
+	}
+	if request.Msg.IncludeReceiptFile {
+		response.ReceiptFile = s.encodeReceiptFile(confirmed, outcome)
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s *service) locateTransfer(ctx context.Context, caller *caller, request *zuvarov1.GetTransferRequest) (types.Position, error) {
+	if (request.Position != nil) == (request.Firm != "" || request.Reference != "") {
+		return types.Position{}, newError(codeInvalidRequest, "set either position, or firm and reference")
+	}
+	if request.Position != nil {
+		return parsePosition(request.Position)
+	}
+	firm, err := s.findFirm(request.Firm)
+	if err != nil {
+		return types.Position{}, err
+	}
+	if !caller.canReadReferences(firm) {
+		return types.Position{}, newError(codePermissionDenied, "only firm %q and auditors can look up its references", request.Firm)
+	}
+	references := []string{request.Reference}
+	positions, _, err := s.findReferencesUpTo(ctx, firm, references, 0)
+	if err != nil {
+		return types.Position{}, err
+	}
+	if positions[0].Height != 0 {
+		return positions[0], nil
+	}
+	// The reference is absent only if the node is current and its index has no gap.
+	if err := s.checkIndexesFirm(firm); err != nil {
+		return types.Position{}, err
+	}
+	height, err := s.waitUntilCurrent(ctx)
+	if err != nil {
+		return types.Position{}, err
+	}
+	positions, covered, err := s.findReferencesUpTo(ctx, firm, references, height)
+	switch {
+	case err != nil:
+		return types.Position{}, err
+	case positions[0].Height != 0:
+		return positions[0], nil
+	case covered.First > 1:
+		return types.Position{}, newError(codeHistoryUnavailable, "reference %q is not in heights %d to %d, and this node has not indexed earlier ones",
+			request.Reference, covered.First, covered.Last)
+	default:
+		return types.Position{}, newError(codeNotFound, "firm %q has not used reference %q up to height %d", request.Firm, request.Reference, covered.Last)
+	}
+}
+
+// readConfirmedBlock returns a block with both of its certificates.
+func (s *service) readConfirmedBlock(ctx context.Context, height types.Height) (*history.Block, *receiptBlock, error) {
+	confirmation, err := s.waitForConfirmation(ctx, height)
+	if err != nil {
+		return nil, nil, err
+	}
+	block, err := s.History.GetBlock(ctx, height)
+	if err != nil {
+		return nil, nil, err
+	}
+	return block, &receiptBlock{*confirmation, uint32(block.Results.GetOutcomeCount())}, nil
+}
+
+// proveOutcomeTo returns the outcome at index if the caller is party to it.
+func (s *service) proveOutcomeTo(caller *caller, block *history.Block, index uint32) (*provenOutcome, error) {
+	if count := block.Results.GetOutcomeCount(); int(index) >= count {
+		return nil, newError(codeNotFound, "height %d has %d outcomes, so none has index %d", block.GetHeight(), count, index)
+	}
+	outcome := proveOutcome(block, index)
+	if !s.canReadOutcome(caller, &outcome.Outcome) {
+		return nil, newError(codePermissionDenied, "the caller is not party to the outcome at height %d, index %d", block.GetHeight(), index)
+	}
+	return outcome, nil
+}
+
+// orderByHeight returns the indexes of positions by ascending height, so that each block is read once.
+func orderByHeight(positions []types.Position) []int {
+	indexes := make([]int, len(positions))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortStableFunc(indexes, func(left, right int) int { return cmp.Compare(positions[left].Height, positions[right].Height) })
+	return indexes
+}

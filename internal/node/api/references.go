@@ -1,0 +1,116 @@
+package api
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// CheckReferences implements zuvarov1connect.LedgerServiceHandler.
+func (s *service) CheckReferences(ctx context.Context, request *connect.Request[zuvarov1.CheckReferencesRequest],
+) (*connect.Response[zuvarov1.CheckReferencesResponse], error) {
+	message := request.Msg
+	if err := checkCount("references", len(message.References), zuvarov1.MaxReferences); err != nil {
+		return nil, err
+	}
+	caller, err := s.requireCaller(ctx, request.Header())
+	if err != nil {
+		return nil, err
+	}
+	firm, err := s.findFirm(message.Firm)
+	if err != nil {
+		return nil, err
+	}
+	if !caller.canReadReferences(firm) {
+		return nil, newError(codePermissionDenied, "the credential is not one of firm %q or of an auditor", message.Firm)
+	}
+	if err := s.checkIndexesFirm(firm); err != nil {
+		return nil, err
+	}
+	positions, covered, err := s.findReferencesUpTo(ctx, firm, message.References, types.Height(message.MinHeight))
+	if err != nil {
+		return nil, err
+	}
+	response := &zuvarov1.CheckReferencesResponse{CoveredRange: convertRange(covered)}
+	for index, position := range positions {
+		if position.Height != 0 {
+			response.UsedReferences = append(response.UsedReferences,
+				&zuvarov1.UsedReference{ReferenceIndex: uint32(index), Position: convertPosition(position)})
+		}
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s *service) indexesFirm(firm types.FirmID) bool {
+	return s.Index != nil && s.Index.IndexesFirm(firm)
+}
+
+func (s *service) checkIndexesFirm(firm types.FirmID) error {
+	if !s.indexesFirm(firm) {
+		return newError(codeHistoryUnavailable, "this node does not index firm %q; GetStatus lists the firms that it indexes", s.getFirmName(firm))
+	}
+	return nil
+}
+
+// findReferencesUpTo is findReferences with a covered range that reaches height.
+func (s *service) findReferencesUpTo(ctx context.Context, firm types.FirmID, references []string, height types.Height,
+) (positions []types.Position, covered store.Range, err error) {
+	for _, reference := range references {
+		if err := types.ValidateReference(reference); err != nil {
+			return nil, store.Range{}, newError(codeInvalidRequest, "%v", err)
+		}
+	}
+	if err := s.waitForHeight(ctx, height); err != nil {
+		return nil, store.Range{}, err
+	}
+	lookUpReferences := func() (err error) {
+		positions, covered, err = s.findReferences(ctx, firm, references)
+		return err
+	}
+	if err = s.checkQueue.runWork(ctx, lookUpReferences); err != nil || covered.Last >= height {
+		return positions, covered, err
+	}
+	if err := s.waitForIndex(ctx, height); err != nil {
+		return nil, covered, err
+	}
+	if err = s.checkQueue.runWork(ctx, lookUpReferences); err == nil && covered.Last < height {
+		err = index.ErrUnavailable // The index was opened again after the wait.
+	}
+	return positions, covered, err
+}
+
+// findReferences returns the position at which firm used each reference, with height 0 for one that
+// is unused in the covered range. The reference window of the state extends the range of the index,
+// so an index that is a few blocks behind delays nobody.
+func (s *service) findReferences(ctx context.Context, firm types.FirmID, references []string) (positions []types.Position, covered store.Range, err error) {
+	heightBefore := s.State.GetView().GetHeight() - 1
+	if !s.indexesFirm(firm) {
+		positions = make([]types.Position, len(references))
+	} else if positions, covered, err = s.Index.FindReferences(ctx, firm, references); err != nil {
+		return nil, covered, err
+	}
+	covered.First = max(covered.First, 1)
+	if covered.Last >= heightBefore {
+		return positions, covered, nil
+	}
+	for index, reference := range references {
+		if positions[index].Height == 0 {
+			if position, isUsed := s.State.FindReference(firm, reference); isUsed {
+				positions[index] = position
+			}
+		}
+	}
+	// The window may have moved during the lookups, so its start is taken afterwards. To judge a
+	// batch at height h, the state remembers at least the heights above h - ReferenceWindow.
+	view := s.State.GetView()
+	window := types.Height(view.Parameters.ReferenceWindow)
+	if windowFirst := max(view.GetHeight(), window) - window + 1; covered.Last+1 >= windowFirst {
+		covered.Last = heightBefore
+	}
+	return positions, covered, nil
+}

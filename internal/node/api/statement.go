@@ -1,0 +1,156 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// GetStatement implements zuvarov1connect.QueryServiceHandler.
+func (s *service) GetStatement(ctx context.Context, request *connect.Request[zuvarov1.GetStatementRequest],
+) (*connect.Response[zuvarov1.GetStatementResponse], error) {
+	message := request.Msg
+	if cursor := message.Cursor; cursor != nil {
+		message = &zuvarov1.GetStatementRequest{FirstHeight: cursor.Range.GetFirstHeight(), LastHeight: cursor.Range.GetLastHeight()}
+	}
+	pageSize, err := parsePageSize(request.Msg.PageSize)
+	if err = cmp.Or(err, checkStatementBounds(message)); err != nil {
+		return nil, err
+	}
+	account, currentHeight, err := s.readAccountFrom(ctx, request.Header(), types.AccountID(request.Msg.Id), types.Height(message.LastHeight))
+	if err != nil {
+		return nil, err
+	}
+	// The state commits a block just before the history and the index publish it.
+	if err := cmp.Or(s.waitForEntries(ctx, account.Firm, currentHeight), s.waitForHeight(ctx, currentHeight)); err != nil {
+		return nil, err
+	}
+	heights, err := s.resolveStatementRange(message, currentHeight)
+	if err != nil {
+		return nil, err
+	}
+	first := types.Position{Height: heights.First}
+	if cursor := request.Msg.Cursor; cursor != nil {
+		if first, err = parsePosition(cursor.Position); err != nil || !heights.Contains(first.Height) {
+			return nil, newError(codeInvalidRequest, "the cursor has a position outside its range")
+		}
+	}
+	closing, err := s.rewindAccount(ctx, account, currentHeight, heights.Last)
+	if err != nil {
+		return nil, err
+	}
+	opening, err := s.rewindAccount(ctx, closing, heights.Last, heights.First-1)
+	if err != nil {
+		return nil, err
+	}
+	firmName := s.getFirmName(account.Firm)
+	response := &zuvarov1.GetStatementResponse{Range: convertRange(heights), Opening: convertAccount(&opening, firmName), Closing: convertAccount(&closing, firmName)}
+	if heights.First <= heights.Last {
+		if err := s.addStatementEntries(response, &account, first, pageSize); err != nil {
+			return nil, err
+		}
+	}
+	return connect.NewResponse(response), nil
+}
+
+func parsePageSize(requested uint32) (int, error) {
+	if requested > zuvarov1.MaxPageSize {
+		return 0, newError(codeLimitExceeded, "page_size is %d, the limit is %d", requested, zuvarov1.MaxPageSize)
+	}
+	return cmp.Or(int(requested), zuvarov1.MaxPageSize), nil
+}
+
+func checkStatementBounds(request *zuvarov1.GetStatementRequest) error {
+	switch {
+	case (request.FirstHeight != 0 && request.StartTimeMs != 0) || (request.LastHeight != 0 && request.EndTimeMs != 0):
+		return newError(codeInvalidRequest, "bound each end of the statement by a height or by a time, not by both")
+	case request.LastHeight != 0 && request.FirstHeight > request.LastHeight:
+		return newError(codeInvalidRequest, "first_height %d is above last_height %d", request.FirstHeight, request.LastHeight)
+	case request.StartTimeMs < 0 || request.EndTimeMs < 0 || (request.EndTimeMs != 0 && request.StartTimeMs > request.EndTimeMs):
+		return newError(codeInvalidRequest, "start_time_ms %d is negative or after end_time_ms %d", request.StartTimeMs, request.EndTimeMs)
+	}
+	return nil
+}
+
+// resolveStatementRange returns the heights of a request up to currentHeight. An empty range has
+// First equal to Last+1.
+func (s *service) resolveStatementRange(request *zuvarov1.GetStatementRequest, currentHeight types.Height) (store.Range, error) {
+	heights := store.Range{First: max(types.Height(request.FirstHeight), 1), Last: cmp.Or(types.Height(request.LastHeight), currentHeight)}
+	if request.EndTimeMs != 0 {
+		end, err := s.findFirstHeightAt(types.Time(request.EndTimeMs), currentHeight)
+		if err != nil {
+			return heights, err
+		}
+		heights.Last = end - 1
+	}
+	var err error
+	if request.StartTimeMs != 0 {
+		heights.First, err = s.findFirstHeightAt(types.Time(request.StartTimeMs), heights.Last)
+	}
+	heights.First = min(heights.First, heights.Last+1)
+	return heights, err
+}
+
+// findFirstHeightAt returns the lowest height up to lastHeight whose block time is at least time, or
+// lastHeight+1. Block times rise strictly.
+func (s *service) findFirstHeightAt(time types.Time, lastHeight types.Height) (types.Height, error) {
+	var unavailable error
+	low, high := types.Height(1), lastHeight+1
+	for low < high {
+		middle := low + (high-low)/2
+		commit, _, err := s.History.GetCommit(middle)
+		switch {
+		case errors.Is(err, history.ErrUnavailable):
+			// A node lacks old heights, so the search goes on above. It fails if it ends at this bound.
+			low, unavailable = middle+1, err
+		case err != nil:
+			return 0, err
+		case commit.Header.Payload.Time < time:
+			low, unavailable = middle+1, nil
+		default:
+			high = middle
+		}
+	}
+	return low, unavailable
+}
+
+// addStatementEntries adds the entries from position first. The caller has waited for their index.
+func (s *service) addStatementEntries(response *zuvarov1.GetStatementResponse, account *types.Account, first types.Position, pageSize int) error {
+	lastHeight := types.Height(response.Range.LastHeight)
+	var previous types.Position
+	covered, err := s.Index.VisitEntries(account, first, lastHeight, func(entry index.AccountEntry) bool {
+		if entry.Position != previous {
+			if pageSize == 0 {
+				response.NextCursor = &zuvarov1.StatementCursor{Range: response.Range, Position: convertPosition(entry.Position)}
+				return false
+			}
+			previous, pageSize = entry.Position, pageSize-1
+		}
+		response.Entries = append(response.Entries, s.convertEntry(&entry))
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	return checkCoverage(covered, store.Range{First: first.Height, Last: lastHeight})
+}
+
+func (s *service) convertEntry(entry *index.AccountEntry) *zuvarov1.Entry {
+	message := &zuvarov1.Entry{
+		Position: convertPosition(entry.Position), TimeMs: int64(entry.Time), Account: uint64(entry.Account), Direction: entry.GetDirection(),
+		Amount: entry.Asset.FormatAmount(entry.Amount), AmountMinorUnits: uint64(entry.Amount),
+		Asset: entry.Asset.GetCode(), Decimals: uint32(entry.Asset.GetDecimals()), Firm: s.getFirmName(entry.Firm), Reference: entry.Reference,
+	}
+	if entry.HasCounterparty {
+		message.CounterpartyAccount = new(uint64(entry.Counterparty))
+	}
+	return message
+}

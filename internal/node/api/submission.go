@@ -1,0 +1,210 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/mempool"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// maxAwaitedLag is the number of heights by which a checked height may be ahead of the node before
+	// the batch is refused at once instead of held until the node gets there.
+	maxAwaitedLag = 2
+	// maxFirstOutcomeProofs bounds a call's responses: a proof is up to 100 times the size of its row.
+	maxFirstOutcomeProofs = 16_384
+)
+
+// submittedBatch is one batch of a call on its way to a result.
+type submittedBatch struct {
+	*types.Batch
+	requestIndex int
+	// hasUnusedReferences is set once a lookup at or above the checked height has found no use up to that height.
+	hasUnusedReferences bool
+	isAdmitted          bool
+	// isEarly is set while the node has not committed the batch's checked height.
+	isEarly bool
+	// position is that of the first outcome, once the history has its block.
+	position types.Position
+
+	// The batch is decided once err or outcomes is set.
+	err      error
+	outcomes *zuvarov1.BatchOutcomes
+	// firstUses holds the rows whose reference was used before.
+	firstUses []firstUse
+	// receiptHeights are the heights whose confirm certificates must precede the result.
+	receiptHeights []types.Height
+}
+
+func (b *submittedBatch) isDecided() bool { return b.err != nil || b.outcomes != nil }
+
+// submission follows the batches of one call from admission to their results. It runs on the call's
+// goroutine and registers nothing, so a commit costs the node the same with any number of callers.
+// Proofs are built at the commit; after the confirm certificate only sending remains.
+type submission struct {
+	*service
+	caller    *caller
+	startTime time.Time
+	open      []*submittedBatch
+	// blocks holds the blocks that results refer to.
+	blocks map[types.Height]*receiptBlock
+	// remainingProofCount further first outcomes get a proof.
+	remainingProofCount int
+}
+
+// runSubmission submits the batches of request and passes each to emit exactly once, when its result is
+// final. The first call of emit follows admission and may be empty.
+func (s *service) runSubmission(ctx context.Context, caller *caller, request *zuvarov1.SubmitBatchesRequest,
+	emit func([]*submittedBatch, map[types.Height]*receiptBlock) error,
+) error {
+	timeout := min(cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, zuvarov1.DefaultSubmitTimeout), zuvarov1.MaxSubmitTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	call := &submission{service: s, caller: caller, startTime: time.Now(), blocks: map[types.Height]*receiptBlock{}}
+	if !request.OmitFirstOutcomeProofs {
+		call.remainingProofCount = maxFirstOutcomeProofs
+	}
+	if err := call.prepareBatches(ctx, request.Batches); err != nil {
+		return err
+	}
+	var examinedHeight types.Height
+	for isFirstPass := true; len(call.open) > 0; isFirstPass = false {
+		height, changed := s.History.WatchChanges()
+		if isFirstPass || height != examinedHeight {
+			examinedHeight = height
+			call.examineBatches(ctx, height)
+		}
+		finished, wakeDelay := call.takeFinishedBatches(ctx)
+		if isFirstPass || len(finished) > 0 {
+			if err := emit(finished, call.blocks); err != nil || len(call.open) == 0 {
+				return err
+			}
+		}
+		select {
+		case <-changed:
+		case <-time.After(wakeDelay):
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// examineBatches advances each undecided batch, given that the history has reached height.
+func (c *submission) examineBatches(ctx context.Context, height types.Height) {
+	c.lookUpAdmissibleBatches(ctx, c.open)
+	var committed []*submittedBatch
+	for _, batch := range c.open {
+		batch.runStep(ctx, func() error { return c.examineBatch(ctx, batch, height) })
+		if !batch.isDecided() && batch.position.Height != 0 {
+			committed = append(committed, batch)
+		}
+	}
+	// Each block is read once, and the latest first, while it is still in memory.
+	slices.SortFunc(committed, func(left, right *submittedBatch) int { return right.position.Compare(left.position) })
+	var block *history.Block
+	for _, batch := range committed {
+		batch.runStep(ctx, func() (err error) {
+			if block == nil || block.GetHeight() != batch.position.Height {
+				if block, err = c.History.GetBlock(ctx, batch.position.Height); err != nil {
+					return err
+				}
+			}
+			return c.proveBatch(ctx, batch, block, int(batch.position.Index))
+		})
+	}
+}
+
+// runStep decides an undecided batch with the error of step, if there is one.
+func (b *submittedBatch) runStep(ctx context.Context, step func() error) {
+	if !b.isDecided() && ctx.Err() == nil {
+		// An error after the timeout may be caused by it, and the outcome is then unknown.
+		if err := step(); ctx.Err() == nil {
+			b.err = err
+		}
+	}
+}
+
+func (c *submission) examineBatch(ctx context.Context, batch *submittedBatch, height types.Height) error {
+	err := c.State.CheckBatch(batch.Batch)
+	if err == nil && !batch.isAdmitted {
+		err = c.admitBatch(ctx, batch)
+	}
+	batch.isEarly = errors.Is(err, chain.ErrBatchEarly)
+	if err == nil || (batch.isEarly && batch.CheckedHeight <= height+maxAwaitedLag) {
+		return nil
+	}
+	// The lookup follows the check, so a batch that commits between the two is found, not refused.
+	if position, isCommitted := c.State.FindBatch(batch.ID); isCommitted {
+		if position.Height <= height {
+			batch.position = position
+		}
+		return nil
+	}
+	if overload, isOverloaded := errors.AsType[*mempool.OverloadedError](err); isOverloaded {
+		return &apiError{code: codeOverloaded, message: err.Error(), retryDelay: overload.RetryAfter}
+	}
+	switch {
+	case batch.isEarly:
+		return c.newEarlyError(batch)
+	case errors.Is(err, chain.ErrBatchExpired):
+		return c.resolveInadmissibleBatch(ctx, batch, newError(codeBatchExpired, "%v", err))
+	case errors.Is(err, chain.ErrUnauthorized):
+		return c.resolveInadmissibleBatch(ctx, batch, newError(codeUnauthorizedSigner, "%v", err))
+	default:
+		return err
+	}
+}
+
+func (c *submission) newEarlyError(batch *submittedBatch) error {
+	return newError(codeNodeBehind, "checked height %d is above the node's height %d", batch.CheckedHeight, c.History.GetHeight())
+}
+
+// takeFinishedBatches removes the batches whose result can be sent, and returns the delay after which
+// to call again even if the history does not change.
+func (c *submission) takeFinishedBatches(ctx context.Context) (finished []*submittedBatch, wakeDelay time.Duration) {
+	wakeDelay = zuvarov1.MaxSubmitTimeout
+	for height, block := range c.blocks {
+		if block.isConfirmed() {
+			continue
+		}
+		if confirm, retryDelay := c.History.FindConfirm(height); confirm != nil {
+			block.Confirm = *confirm
+		} else {
+			wakeDelay = min(wakeDelay, retryDelay)
+		}
+	}
+	elapsed, isTimedOut := time.Since(c.startTime), ctx.Err() != nil
+	c.open = slices.DeleteFunc(c.open, func(batch *submittedBatch) bool {
+		switch {
+		case batch.isDecided() && !slices.ContainsFunc(batch.receiptHeights, c.isUnconfirmed):
+		case isTimedOut:
+			*batch = submittedBatch{Batch: batch.Batch, requestIndex: batch.requestIndex, err: errOutcomeUnknown}
+		case batch.isEarly && elapsed >= c.CatchUpTimeout:
+			batch.err = c.newEarlyError(batch)
+		case batch.isEarly:
+			wakeDelay = min(wakeDelay, c.CatchUpTimeout-elapsed)
+			return false
+		default:
+			return false
+		}
+		if batch.err == nil {
+			c.metrics.outcomeCount.Add(float64(len(batch.outcomes.Statuses)))
+			c.metrics.receiptLatency.Observe(elapsed.Seconds())
+		}
+		finished = append(finished, batch)
+		return true
+	})
+	return finished, wakeDelay
+}
+
+func (c *submission) isUnconfirmed(height types.Height) bool { return !c.blocks[height].isConfirmed() }
+
+var errOutcomeUnknown = newError(codeOutcomeUnknown,
+	"no receipt before the timeout or shutdown; the batch may still execute, so send the same bytes again to any node")

@@ -1,0 +1,99 @@
+package assembly
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// load is a manifest on its way to a checked block.
+type load struct {
+	manifest    *types.Manifest
+	payloadHash types.Hash
+	run         *run
+	// block is set once all parts are decoded, and check once the verdict is reported.
+	block *types.Block
+	check *consensus.BlockCheck
+}
+
+func (w *heightWork) findLoad(payloadHash types.Hash) *load {
+	if index := slices.IndexFunc(w.loads, func(entry *load) bool { return entry.payloadHash == payloadHash }); index >= 0 {
+		return w.loads[index]
+	}
+	return nil
+}
+
+func (a *Assembler) startLoad(work *heightWork, manifest *types.Manifest) {
+	payloadHash := manifest.Header.Payload.GetHash()
+	switch entry := work.findLoad(payloadHash); {
+	case entry == nil:
+		work.loads = append(work.loads, &load{manifest: manifest, payloadHash: payloadHash, run: a.claimRun(work, manifest.SliceHashes)})
+	case entry.check != nil:
+		a.config.OnChecked(&manifest.Header, entry.block, *entry.check)
+	}
+}
+
+func (a *Assembler) advanceLoad(work *heightWork, entry *load) {
+	if entry.block != nil || entry.check != nil {
+		return
+	}
+	hashes, header := entry.manifest.SliceHashes, &entry.manifest.Header
+	for _, hash := range hashes[len(entry.run.slices):] {
+		if received := work.parts[hash]; received != nil {
+			work.queuePart(received)
+		}
+	}
+	for len(entry.run.slices) < len(hashes) {
+		if !a.extendRun(work, entry.run, hashes[len(entry.run.slices)]) {
+			if entry.run.err != nil {
+				a.reportCheck(work, entry, entry.run.err)
+			}
+			return
+		}
+	}
+	block := &types.Block{Header: *header, Slices: entry.run.slices, Participation: entry.manifest.Participation}
+	if header.Payload.EvidenceRoot.IsZero() {
+		entry.block = block
+		a.reportCheck(work, entry, entry.run.execution.CheckBlock(block))
+	} else if section := work.parts[header.Payload.EvidenceRoot]; section != nil {
+		a.checkWithEvidence(work, entry, block, section.data)
+	}
+}
+
+func (a *Assembler) checkWithEvidence(work *heightWork, entry *load, block *types.Block, section []byte) {
+	var err error
+	if block.Evidence, err = codec.Decode(section, types.ReadEvidenceList); err == nil && len(block.Evidence) == 0 {
+		err = errors.New("evidence root is not zero, but the evidence list is empty")
+	}
+	if err != nil {
+		a.reportCheck(work, entry, err)
+		return
+	}
+	entry.block = block
+	a.config.Loop.RunInBackground(func() {
+		if err = entry.run.execution.CheckBlock(block); err == nil {
+			err = a.config.Evidence.VerifyEvidence(work.view, block.Evidence)
+		}
+	}, func() { a.reportCheck(work, entry, err) })
+}
+
+func (a *Assembler) reportCheck(work *heightWork, entry *load, err error) {
+	// Once the state has moved on, an error says nothing about the block.
+	if errors.Is(err, chain.ErrStaleExecution) || a.config.State.GetView() != work.view {
+		return
+	}
+	entry.check = &consensus.BlockCheck{Err: err}
+	if err == nil {
+		entry.check.OmitsEvidence = a.config.Evidence.CheckInclusion(work.view, entry.block.Evidence) != nil
+		for _, hash := range getPartHashes(entry.manifest) {
+			if held := work.parts[hash]; held != nil {
+				a.config.Broadcast.Retain(work.view.GetHeight(), hash, held.data)
+			}
+		}
+	}
+	a.config.OnChecked(&entry.manifest.Header, entry.block, *entry.check)
+}

@@ -1,0 +1,106 @@
+package assembly
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// part is content-addressed bytes of a block.
+type part struct {
+	hash types.Hash
+	data []byte
+	// slice and err are the result of reading data as a slice. They are final once isPrepared is set.
+	slice                *types.Slice
+	err                  error
+	isQueued, isPrepared bool
+	// isVerified marks this node's own slice, whose signatures its mempool has verified.
+	isVerified bool
+}
+
+func getPartHashes(manifest *types.Manifest) []types.Hash {
+	hashes := slices.Clone(manifest.SliceHashes)
+	if root := manifest.Header.Payload.EvidenceRoot; !root.IsZero() {
+		hashes = append(hashes, root)
+	}
+	return hashes
+}
+
+func (w *heightWork) dropUnusedParts() {
+	isUsed := map[types.Hash]bool{}
+	for _, entry := range w.loads {
+		for _, hash := range getPartHashes(entry.manifest) {
+			isUsed[hash] = true
+		}
+	}
+	maps.DeleteFunc(w.parts, func(hash types.Hash, _ *part) bool { return !isUsed[hash] })
+	w.queue = slices.DeleteFunc(w.queue, func(entry *part) bool { return !isUsed[entry.hash] })
+}
+
+// run is an execution with the slices that it has consumed.
+type run struct {
+	execution *chain.Execution
+	slices    []*types.Slice
+	err       error
+}
+
+// extendRun executes the slice with hash if it is ready, and reports whether it did. An invalid slice sets err.
+func (a *Assembler) extendRun(work *heightWork, target *run, hash types.Hash) bool {
+	entry := work.parts[hash]
+	if entry == nil || !entry.isPrepared || target.err != nil {
+		return false
+	}
+	if target.err = entry.err; target.err == nil {
+		target.err = target.execution.AddSlice(entry.slice)
+	}
+	if target.err == nil {
+		target.slices = append(target.slices, entry.slice)
+	}
+	return target.err == nil
+}
+
+// stream is the slices that the current round's proposer has sent ahead of its proposal.
+type stream struct {
+	hashes map[uint32]types.Hash
+	run    *run
+	// isClaimed says that a load has taken over the run.
+	isClaimed bool
+}
+
+func newStream() *stream { return &stream{hashes: map[uint32]types.Hash{}} }
+
+func (s *stream) addSlice(index uint32, hash types.Hash) {
+	if _, isKnown := s.hashes[index]; !isKnown {
+		s.hashes[index] = hash
+	}
+}
+
+func (a *Assembler) advanceStream(work *heightWork) {
+	current := work.stream
+	if current.isClaimed || len(current.hashes) == 0 {
+		return
+	}
+	if current.run == nil {
+		current.run = &run{execution: a.config.State.BeginBlock()}
+	}
+	for {
+		hash, isKnown := current.hashes[uint32(len(current.run.slices))]
+		if !isKnown || !a.extendRun(work, current.run, hash) {
+			return
+		}
+	}
+}
+
+// claimRun returns the stream's run if it has executed a prefix of hashes, and otherwise a new run.
+func (a *Assembler) claimRun(work *heightWork, hashes []types.Hash) *run {
+	current := work.stream
+	if streamed := current.run; !current.isClaimed && streamed != nil && streamed.err == nil && len(streamed.slices) <= len(hashes) &&
+		slices.EqualFunc(streamed.slices, hashes[:len(streamed.slices)], func(slice *types.Slice, hash types.Hash) bool { return slice.Hash == hash }) {
+		current.isClaimed = true
+		return streamed
+	}
+	current.isClaimed = current.isClaimed || current.run == nil
+	return &run{execution: a.config.State.BeginBlock()}
+}

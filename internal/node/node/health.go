@@ -1,0 +1,136 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"syscall"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/health"
+)
+
+const (
+	// A node is stalled after stallIntervalCount block intervals without a commit, and at least minStallTime.
+	stallIntervalCount = 4
+	minStallTime       = 3 * time.Second
+	// livenessTimeout is how long an event loop may be blocked.
+	livenessTimeout = 20 * time.Second
+)
+
+// isStalled uses the monotonic clock, so a wrong wall clock does not look like a stall.
+func (n *node) isStalled() bool {
+	commitTime, _ := n.commits.getLastCommit()
+	return time.Since(commitTime) > max(minStallTime, stallIntervalCount*n.replica.State.GetView().Parameters.GetBlockInterval())
+}
+
+// checkReadiness returns why this node cannot settle a batch soon, or nil.
+func (n *node) checkReadiness() error {
+	status := n.replica.GetStatus()
+	switch target := n.replica.Syncer.GetTarget(); {
+	case status.HaltCause != nil:
+		return status.HaltCause
+	case target >= status.Position.Height+health.MaxLag:
+		return fmt.Errorf("catching up: height %d of %d", status.Position.Height-1, target)
+	case !status.IsRecovered:
+		return errors.New("recovering: the restart fence is not complete")
+	default:
+		return nil
+	}
+}
+
+// checkSettling is checkReadiness for a load balancer, which should also avoid a node that is cut off.
+// The API keeps admitting batches in a stall, so that they settle when it ends.
+func (n *node) checkSettling() error {
+	if err := n.checkReadiness(); err != nil || !n.isStalled() {
+		return err
+	}
+	return errors.New("stalled: no recent block; see zuvaro status")
+}
+
+// checkLiveness fails only if a restart could help: the node has halted, or an event loop is stuck.
+func (n *node) checkLiveness() error {
+	replies := make(chan struct{}, len(n.loops))
+	pendingCount := 0
+	for _, loop := range n.loops {
+		// A full queue is overload, which a restart would make worse.
+		if loop.TryPost(func() { replies <- struct{}{} }) {
+			pendingCount++
+		}
+	}
+	for timeout := time.After(livenessTimeout); pendingCount > 0; pendingCount-- {
+		select {
+		case <-replies:
+		case <-timeout:
+			return fmt.Errorf("an event loop has been blocked for %v", livenessTimeout)
+		}
+	}
+	return n.replica.GetStatus().HaltCause
+}
+
+func (n *node) getHealthState() health.State {
+	status := n.replica.GetStatus()
+	return health.State{
+		Height:  n.replica.State.GetView().GetHeight() - 1,
+		CanVote: n.home.ValidatorKey != nil && status.HasSignerRecord && status.IsRecovered,
+	}
+}
+
+// isNamed reports whether committed evidence has taken this validator's roles.
+func (n *node) isNamed() bool {
+	view := n.replica.State.GetView()
+	index, isMember := view.Validators.FindNodeKey(n.home.NodeKey.GetPublicKey())
+	return isMember && view.Excluded.Contains(index)
+}
+
+// getDiskSpace returns zeros if the data directory's file system cannot be queried.
+func (n *node) getDiskSpace() (availableBytes, sizeBytes uint64) {
+	var fileSystem syscall.Statfs_t
+	if syscall.Statfs(n.home.Config.DataDirectory, &fileSystem) != nil {
+		return 0, 0
+	}
+	return fileSystem.Bavail * uint64(fileSystem.Bsize), fileSystem.Blocks * uint64(fileSystem.Bsize)
+}
+
+// buildHealthReport probes the validators, which takes up to a second.
+func (n *node) buildHealthReport() *health.Report {
+	answers := n.prober.Probe(n.replica.State.GetView().Validators)
+	view, status := n.replica.State.GetView(), n.replica.GetStatus()
+	observation := health.Observation{
+		Name: n.home.Config.Name, Self: n.home.NodeKey.GetPublicKey(), State: n.getHealthState(), Round: status.Position.Round,
+		BlockAge: time.Since(view.Context.ParentTime.ToTime()), IsStalled: n.isStalled(), IsStopped: view.IsStopped,
+		Validators: view.Validators, Answers: answers,
+		HasSeenFork: n.replica.Evidence.GetStatus().ForkCount > 0, IsNamed: n.isNamed(), HasSeenForeignContext: status.HasSeenForeignContext,
+	}
+	observation.DiskAvailableBytes, observation.DiskSizeBytes = n.getDiskSpace()
+	return health.Diagnose(observation)
+}
+
+// getPresentPowerRatio reads the chain while it advances, and probes the validators only in a stall.
+func (n *node) getPresentPowerRatio() float64 {
+	if _, participation := n.commits.getLastCommit(); participation > 0 && !n.isStalled() {
+		return participation
+	}
+	report := n.buildHealthReport()
+	return float64(report.VotingPower) / float64(report.TotalPower)
+}
+
+func (n *node) registerHealthHandlers(mux *http.ServeMux) {
+	mux.Handle("GET /livez", newHealthHandler(n.checkLiveness))
+	mux.Handle("GET /readyz", newHealthHandler(n.checkSettling))
+	mux.HandleFunc("GET /statusz", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(writer).Encode(n.buildHealthReport()) // Fails only if the client has gone.
+	})
+}
+
+func newHealthHandler(check func() error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = fmt.Fprintln(writer, "ok")
+	}
+}

@@ -1,0 +1,143 @@
+package node
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/replica"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+type metrics struct {
+	registry        *prometheus.Registry
+	stages          *prometheus.HistogramVec
+	blocks          prometheus.Counter
+	blockBytes      prometheus.Counter
+	outcomes        prometheus.Counter
+	batchSignatures prometheus.Counter
+	signatureChecks prometheus.Counter
+}
+
+func newMetrics() *metrics {
+	registry := prometheus.NewRegistry()
+	factory := promauto.With(registry)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	return &metrics{
+		registry: registry,
+		stages: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "zuvaro_block_stage_seconds", Help: "Time from a block's own time to the end of a stage on this node.",
+			Buckets: prometheus.ExponentialBuckets(0.005, 1.5, 18),
+		}, []string{"stage"}),
+		blocks:          newCounter("zuvaro_blocks_total", "Blocks committed since the start."),
+		blockBytes:      newCounter("zuvaro_block_bytes_total", "Bytes of the slices of committed blocks."),
+		outcomes:        newCounter("zuvaro_outcomes_total", "Transfers and actions executed."),
+		batchSignatures: newCounter("zuvaro_batch_signatures_total", "Ed25519 signatures in committed blocks."),
+		signatureChecks: newCounter("zuvaro_bls_checks_total", "BLS aggregate signatures verified."),
+	}
+}
+
+func (m *metrics) observeStage(stage replica.Stage, elapsed time.Duration) {
+	m.stages.WithLabelValues(string(stage)).Observe(elapsed.Seconds())
+}
+
+func (m *metrics) observeCommit(result *chain.Result) {
+	m.blocks.Inc()
+	m.outcomes.Add(float64(result.Results.GetOutcomeCount()))
+	for _, slice := range result.Block.Slices {
+		m.blockBytes.Add(float64(len(slice.Bytes)))
+		m.batchSignatures.Add(float64(slice.GetSignatureCount()))
+	}
+}
+
+// registerCollectors adds the metrics that are read from the components at each scrape.
+func (n *node) registerCollectors() {
+	n.metrics.registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector(),
+		n.network, n.replica.Mempool, n.replica.Broadcast)
+	n.registerStorageMetrics()
+	factory, getStatus := promauto.With(n.metrics.registry), n.replica.GetStatus
+	addGauge := func(name, help string, getValue func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)
+	}
+	addCounter := func(name, help string, getValue func() float64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, getValue)
+	}
+	n.registerHealthGauges(addGauge)
+	addGauge("zuvaro_height", "Last committed height.", func() float64 { return float64(getStatus().Position.Height - 1) })
+	addGauge("zuvaro_round", "Round of the height being decided.", func() float64 { return float64(getStatus().Position.Round) })
+	addGauge("zuvaro_block_time_seconds", "Unix time of the last committed block.",
+		func() float64 { return float64(n.replica.State.GetView().Context.ParentTime) / 1000 })
+	addGauge("zuvaro_voting", "1 if this node is a validator above its restart fence.", func() float64 { return convertFlag(getStatus().IsVoting) })
+	addGauge("zuvaro_signer_record", "1 if this node has a signer record.", func() float64 { return convertFlag(getStatus().HasSignerRecord) })
+	addGauge("zuvaro_foreign_context_seen", "1 if a quorum certified a state other than this node's.",
+		func() float64 { return convertFlag(getStatus().HasSeenForeignContext) })
+	addCounter("zuvaro_lost_rounds_total", "Rounds above 0 entered.", func() float64 { return float64(getStatus().LostRoundCount) })
+	addCounter("zuvaro_log_syncs_total", "Syncs of the block log by consensus.", func() float64 { return float64(getStatus().SyncCount) })
+}
+
+func convertFlag(isSet bool) float64 {
+	if isSet {
+		return 1
+	}
+	return 0
+}
+
+// countingScheme counts the checks of a scheme.
+type countingScheme struct {
+	types.Scheme
+	checkCount prometheus.Counter
+}
+
+func (s countingScheme) Verify(checks ...types.SignatureCheck) bool {
+	s.checkCount.Add(float64(len(checks)))
+	return s.Scheme.Verify(checks...)
+}
+
+// registerHealthGauges adds the metrics behind the shipped alert rules.
+func (n *node) registerHealthGauges(addGauge func(name, help string, getValue func() float64)) {
+	addGauge("zuvaro_stalled", "1 if this node has committed no block for several block intervals.", func() float64 { return convertFlag(n.isStalled()) })
+	addGauge("zuvaro_present_power_ratio", "Share of the power that confirmed the last block or, in a stall, that answers and can vote.", n.getPresentPowerRatio)
+	addGauge("zuvaro_validator_named", "1 if committed evidence names this validator.", func() float64 { return convertFlag(n.isNamed()) })
+	addGauge("zuvaro_clock_offset_seconds", "Median of this node's clock minus the block time, at recent commits.",
+		func() float64 { return n.commits.getClockOffset().Seconds() })
+	addGauge("zuvaro_disk_available_bytes", "Free space of the data directory's file system.", func() float64 {
+		availableBytes, _ := n.getDiskSpace()
+		return float64(availableBytes)
+	})
+	addGauge("zuvaro_disk_size_bytes", "Size of the data directory's file system.", func() float64 {
+		_, sizeBytes := n.getDiskSpace()
+		return float64(sizeBytes)
+	})
+	addGauge("zuvaro_proposing", "1 if this node is the proposer of the current round.", func() float64 {
+		view := n.replica.State.GetView()
+		return convertFlag(view.Validators.GetValidator(view.GetProposer(n.replica.GetStatus().Position.Round)).NodeKey == n.home.NodeKey.GetPublicKey())
+	})
+}
+
+func (n *node) registerStorageMetrics() {
+	factory, blockStore := promauto.With(n.metrics.registry), n.replica.Store
+	addGauge := func(name, help string, getHeight func() types.Height) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getHeight()) })
+	}
+	addGauge("zuvaro_pruned_height", "Height up to which history is only in the archive.", blockStore.GetPrunedHeight)
+	addGauge("zuvaro_missing_heights", "Heights up to the tip that wait for backfill.", func() (count types.Height) {
+		for _, missing := range blockStore.GetMissingHeights() {
+			count += missing.Last - missing.First + 1
+		}
+		return count
+	})
+	addGauge("zuvaro_index_first_height", "First height that the index covers.", func() types.Height { return n.index.GetCoverage().First })
+	addGauge("zuvaro_index_last_height", "Last height that the index covers.", func() types.Height { return n.index.GetCoverage().Last })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "zuvaro_store_damage_total", Help: "Times that stored data was found damaged."},
+		func() float64 { return float64(blockStore.GetDamageCount()) })
+	if n.archiver != nil {
+		addGauge("zuvaro_archived_height", "Last height that was archived and verified.", n.archiver.GetArchivedHeight)
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: "zuvaro_archive_failures_total", Help: "Failed attempts to archive or prune."},
+			func() float64 { return float64(n.archiver.GetFailureCount()) })
+	}
+}

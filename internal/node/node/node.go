@@ -1,0 +1,221 @@
+// Package node is the runtime of a validator or follower: it gives a replica its goroutines, clocks,
+// sockets and disk, and serves the API and the metrics.
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"maps"
+	"net"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/health"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/p2p"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/assembly"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/replica"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/archive"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// fullDiskRetryDelay is how long a node with a full disk waits before it starts again.
+const fullDiskRetryDelay = 2 * time.Second
+
+// Options are the settings of Run that are not in the configuration file. All are optional.
+type Options struct {
+	Logger *slog.Logger
+	// WrapNetwork and WrapEvidence decorate what the replica sends and how it treats evidence.
+	WrapNetwork  func(transport.Network) transport.Network
+	WrapEvidence func(assembly.EvidenceSource) assembly.EvidenceSource
+	// InterceptMessage sees each received message first. If it returns true, the replica does not get it.
+	InterceptMessage func(peer transport.PeerID, channel transport.Channel, payload []byte) bool
+	// OnStart receives the replica once it is open.
+	OnStart func(*replica.Replica)
+}
+
+// node is one run from recovery to shutdown.
+type node struct {
+	home    *config.Home
+	options Options
+	logger  *slog.Logger
+	loops   []*eventloop.Runner
+	network *p2p.Network
+	replica *replica.Replica
+	history *history.History
+	index   *index.Index
+	// archiver is nil without an archive.
+	archiver      *archive.Archiver
+	archiveSource archive.Source
+	metrics       *metrics
+	prober        *health.Prober
+	commits       commitTracker
+	// peerSets holds the hashes of the validator sets behind the current peer list.
+	peerSets [3]types.Hash
+	// bootstrapPeers are listed while the node is at bootstrapHeight, the height at which it started.
+	bootstrapPeers  map[transport.PeerID]string
+	bootstrapHeight types.Height
+	// peerDirectory is the directory under which the followers were last checked.
+	peerDirectory *ledger.Directory
+}
+
+// CreateSignerRecord creates the signer record of a new key in dataDirectory.
+func CreateSignerRecord(dataDirectory string) error {
+	return replica.CreateSignerRecord(vfs.OS{}, dataDirectory, store.Options{})
+}
+
+// HasUnusedSignerRecord reports whether dataDirectory holds a record as CreateSignerRecord left it, and no block.
+func HasUnusedSignerRecord(dataDirectory string) bool {
+	if _, err := os.Stat(dataDirectory); err != nil {
+		return false // store.Open would create it.
+	}
+	log, err := store.Open(vfs.OS{}, dataDirectory, store.Options{})
+	if err != nil {
+		return false
+	}
+	isUnused := log.GetTip() == 0 && bytes.Equal(log.GetVotingState(), consensus.NewVotingState().Encode())
+	return log.Close() == nil && isUnused
+}
+
+// Run runs the node of home until ctx ends, which is not an error, or until the node halts. A full
+// disk stops signing only until space returns.
+func Run(ctx context.Context, home *config.Home, options Options) error {
+	logger := cmp.Or(options.Logger, slog.Default())
+	logger.Info("starting", "data_directory", home.Config.DataDirectory)
+	tuneRuntime()
+	for {
+		n := &node{home: home, options: options, logger: logger, metrics: newMetrics()}
+		err := n.runUntilHalt(ctx)
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+			return err
+		}
+		logger.Error("the disk is full: signing is stopped until space returns", "error", err)
+		if wait.ForDelay(ctx, fullDiskRetryDelay) != nil {
+			return nil
+		}
+	}
+}
+
+func (n *node) runUntilHalt(parent context.Context) (err error) {
+	ctx, halt := context.WithCancelCause(parent)
+	defer halt(nil)
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", n.home.Config.Peer.ListenAddress)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = listener.Close() }() // The network has closed it, unless start-up failed.
+	if err := n.openNetwork(listener); err != nil {
+		return err
+	}
+	if err := n.openReplica(halt); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.replica.Close()) }()
+	if err := n.openArchive(ctx); err != nil {
+		return err
+	}
+	if err := n.openQueries(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.index.Close()) }()
+
+	n.updatePeers(n.replica.State.GetView())
+	for _, loop := range n.loops {
+		loop.Start()
+		defer loop.Stop()
+	}
+	if n.options.OnStart != nil {
+		n.options.OnStart(n.replica)
+	}
+	n.logger.Info("started", "height", n.replica.State.GetView().GetHeight(), "chain_id", n.replica.State.GetView().ChainID)
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { n.network.Run(groupContext); return nil })
+	group.Go(func() error {
+		runScrubber(groupContext, n.replica.Store, n.home.Config.Storage.ScrubBytesPerSecond)
+		return nil
+	})
+	group.Go(func() error { n.runArchiver(groupContext); return nil })
+	group.Go(func() error { return n.serveAPI(groupContext) })
+	group.Go(func() error { return n.serveMetrics(groupContext) })
+	return errors.Join(group.Wait(), n.replica.GetStatus().HaltCause)
+}
+
+func (n *node) openReplica(halt func(error)) (err error) {
+	settings := &n.home.Config
+	replicaConfig := replica.Config{
+		Genesis: n.home.Genesis, Scheme: types.BLSScheme{}, NodeKey: n.home.NodeKey,
+		OpenAccountsFile: func() (io.ReadCloser, error) { return os.Open(settings.AccountsFile) },
+		FS:               vfs.OS{}, DataDirectory: settings.DataDirectory, Network: n.network, NewLoop: n.newLoop,
+		Seed: crypto.GenerateSeed(), Logger: n.logger, WrapEvidence: n.options.WrapEvidence, Metrics: n.metrics.registry,
+		Timing: settings.Consensus.GetTiming(), SliceInterval: settings.Consensus.SliceInterval.Duration,
+		SnapshotInterval: types.Height(settings.Consensus.SnapshotInterval), Store: settings.Storage.GetStoreOptions(),
+		Hooks: replica.Hooks{
+			OnView: n.updatePeers, OnNewValidators: n.updatePeers, OnCommit: n.handleCommit, OnStage: n.metrics.observeStage, OnHalt: halt,
+			OnSnapshot: func(height types.Height) { n.history.HandleSnapshot(height) },
+			OnConfirm:  func(height types.Height, certificate types.Aggregate) { n.history.HandleConfirm(height, certificate) },
+		},
+	}
+	if replicaConfig.Broadcast, err = settings.Peer.GetBroadcastConfig(); err != nil {
+		return err
+	}
+	if n.bootstrapPeers, err = settings.Peer.GetBootstrapPeers(); err != nil {
+		return err
+	}
+	replicaConfig.Sync.Peers = slices.Collect(maps.Keys(n.bootstrapPeers))
+	if n.home.ValidatorKey != nil {
+		replicaConfig.ValidatorKey = n.home.ValidatorKey
+	}
+	if n.home.NextValidatorKey != nil {
+		replicaConfig.NextValidatorKey = n.home.NextValidatorKey
+	}
+	replicaConfig.CompletedUpgrades = settings.CompletedUpgrades
+	if n.options.WrapNetwork != nil {
+		replicaConfig.Network = n.options.WrapNetwork(n.network)
+	}
+	replicaConfig.Scheme = countingScheme{Scheme: replicaConfig.Scheme, checkCount: n.metrics.signatureChecks}
+	n.replica, err = replica.Open(replicaConfig)
+	return err
+}
+
+func (n *node) newLoop() eventloop.Loop {
+	loop := eventloop.NewRunner()
+	n.loops = append(n.loops, loop)
+	return loop
+}
+
+// findOwnValidator returns this node's entry and its set, which is the current one or else the genesis one.
+// Both are nil if neither set has the node.
+func (n *node) findOwnValidator() (*types.Validator, *types.ValidatorSet) {
+	for _, validators := range []*types.ValidatorSet{n.replica.State.GetView().Validators, n.home.Genesis.Validators} {
+		if index, isFound := validators.FindNodeKey(n.home.NodeKey.GetPublicKey()); isFound {
+			return validators.GetValidator(index), validators
+		}
+	}
+	return nil, nil
+}
+
+func (n *node) handleCommit(result *chain.Result, certificate types.Certificate) {
+	n.history.HandleCommit(result, certificate)
+	n.index.HandleCommit(result)
+	n.metrics.observeCommit(result)
+	n.commits.observeCommit(result)
+}

@@ -1,0 +1,85 @@
+package node
+
+import (
+	"cmp"
+	"net"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/health"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/p2p"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+func (n *node) openNetwork(listener net.Listener) (err error) {
+	n.network, err = p2p.New(p2p.Config{
+		ChainID: n.home.Genesis.GetChainID(), NodeKey: n.home.NodeKey, Listener: listener, Logger: n.logger,
+		OnMessage: func(peer transport.PeerID, channel transport.Channel, payload []byte) {
+			if channel == transport.Health {
+				n.prober.HandleMessage(peer, payload)
+			} else if intercept := n.options.InterceptMessage; intercept == nil || !intercept(peer, channel, payload) {
+				n.replica.HandleMessage(peer, channel, payload)
+			}
+		},
+		OnLinkChange:  func(peer transport.PeerID, isUp bool) { n.replica.HandleLinkChange(peer, isUp) },
+		AdmitFollower: n.admitFollower,
+	})
+	n.prober = health.NewProber(n.network, n.getHealthState)
+	return err
+}
+
+// admitFollower reports whether the chain entitles a node key to see every transfer: an auditor's key,
+// the key of a validator that waits for its first epoch, or a key with the follow role in a firm that
+// runs a validator and so sees every transfer already.
+func (n *node) admitFollower(key transport.PeerID) bool {
+	directory, _ := n.replica.State.GetDirectory()
+	if _, isOnRoster := directory.Roster.FindNodeKey(key); isOnRoster || slices.Contains(directory.Auditors, key) {
+		return true
+	}
+	return slices.ContainsFunc(n.replica.State.GetView().Validators.GetValidators(), func(validator types.Validator) bool {
+		firm, isFound := directory.FindFirm(validator.Firm)
+		return isFound && firm.Status == ledger.FirmActive && directory.GetKeyRoles(firm.ID, key)&types.RoleFollow != 0
+	})
+}
+
+// updatePeers links this node with the validators of the previous, the current and the next epoch,
+// and with the latest that the light client knows. The previous ones still owe the confirms of their
+// last height, and the latest are the sources of a node that is far behind. A change of the directory
+// makes the network check its followers again, so a revoked key is disconnected.
+func (n *node) updatePeers(view *schedule.View) {
+	latest := n.replica.LightClient.GetCheckpoint().Validators
+	peerSets := [3]types.Hash{view.Context.ValidatorsHash, view.Context.NextValidatorsHash, latest.GetHash()}
+	directory, _ := n.replica.State.GetDirectory()
+	if peerSets == n.peerSets && directory == n.peerDirectory && len(n.bootstrapPeers) == 0 {
+		return
+	}
+	n.peerSets, n.peerDirectory = peerSets, directory
+	// A commit shows that the light client has reached the live validators. A listed peer can read
+	// every transfer, so the chain alone decides that from then on.
+	if n.bootstrapHeight = cmp.Or(n.bootstrapHeight, view.GetHeight()); view.GetHeight() > n.bootstrapHeight {
+		n.bootstrapPeers = nil
+	}
+	length := view.Parameters.EpochLength
+	previous, _ := n.replica.LightClient.GetValidators(max(length.GetFirstHeight(length.GetEpoch(view.GetHeight()))-1, 1))
+	n.network.SetPeers(listPeers(n.home.Config.Peer.AddressOverrides, n.bootstrapPeers, previous, view.Validators, view.NextValidators, latest))
+}
+
+// listPeers lists the validators of sets, which may be nil, and then bootstrapPeers. Of two entries
+// for one key, the network uses the later.
+func listPeers(addressOverrides map[string]string, bootstrapPeers map[transport.PeerID]string, sets ...*types.ValidatorSet) []p2p.Peer {
+	var peers []p2p.Peer
+	for _, validators := range sets {
+		if validators == nil {
+			continue
+		}
+		for _, validator := range validators.GetValidators() {
+			peers = append(peers, p2p.Peer{ID: validator.NodeKey, Address: cmp.Or(addressOverrides[validator.Name], validator.Address)})
+		}
+	}
+	for id, address := range bootstrapPeers {
+		peers = append(peers, p2p.Peer{ID: id, Address: address})
+	}
+	return peers
+}

@@ -1,0 +1,67 @@
+package node
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// servesStatements reports whether the node indexes account entries and replays past states.
+func (n *node) servesStatements() bool {
+	return n.home.Config.Index.Statements || n.home.ValidatorKey == nil
+}
+
+// newReplayer returns nil unless the node serves statements.
+func (n *node) newReplayer() *history.Replayer {
+	if !n.servesStatements() {
+		return nil
+	}
+	snapshots := []history.SnapshotSource{history.StoredSnapshots{Store: n.replica.Store, Genesis: n.home.Genesis, Scheme: types.BLSScheme{}}}
+	if n.archiver != nil {
+		snapshots = append(snapshots, n.archiveSource)
+	}
+	return history.NewReplayer(n.history, history.ReplayConfig{
+		Genesis: n.home.Genesis, Scheme: types.BLSScheme{}, Snapshots: snapshots,
+		OpenAccountsFile: func() (io.ReadCloser, error) { return os.Open(n.home.Config.AccountsFile) },
+	})
+}
+
+// openQueries opens what the API reads besides the state.
+func (n *node) openQueries() (err error) {
+	n.history = history.New(history.Config{Store: n.replica.Store.GetFullHistory(), Height: n.replica.State.GetView().GetHeight() - 1, RequestConfirm: n.replica.RequestConfirm})
+	scope, err := n.getIndexScope()
+	if err != nil {
+		return err
+	}
+	indexConfig := index.Config{
+		Directory: filepath.Join(n.home.Config.DataDirectory, "index"), Store: n.replica.Store, Genesis: n.home.Genesis, Scope: scope,
+		CacheBytes: n.home.Config.Index.CacheBytes, Logger: n.logger,
+	}
+	if n.servesStatements() {
+		indexConfig.FindAccount = n.replica.State.GetAccount
+	}
+	n.index, err = index.Open(indexConfig)
+	return err
+}
+
+func (n *node) getIndexScope() (index.Scope, error) {
+	scope := index.Scope{AllFirms: n.home.Config.Index.AllFirms}
+	if validator, validators := n.findOwnValidator(); validator != nil {
+		if firm, isFound := n.replica.State.FindFirm(validator.Firm); isFound {
+			scope.Node = new(validators.GetIndexNode(validator, firm.ID))
+		}
+	}
+	for _, name := range n.home.Config.Index.Firms {
+		firm, isFound := n.replica.State.FindFirm(name)
+		if !isFound {
+			return scope, &config.KeyError{Key: "index.firms", Problem: "names the unknown firm " + name, Fix: "remove it until this node has committed the firm's admission"}
+		}
+		scope.ExtraFirms = append(scope.ExtraFirms, firm.ID)
+	}
+	return scope, nil
+}

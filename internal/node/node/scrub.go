@@ -1,0 +1,38 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+)
+
+const (
+	// scrubPassInterval precedes every pass, so a start-up competes with none.
+	scrubPassInterval = 6 * time.Hour
+	// minScrubCostBytes charges a small height for its system calls.
+	minScrubCostBytes = 16 << 10
+)
+
+// runScrubber reads the whole log repeatedly until ctx ends. Damage that it finds makes heights missing,
+// and backfill repairs them while peers still have copies. A bytesPerSecond of 0 disables it.
+func runScrubber(ctx context.Context, blockStore *store.Store, bytesPerSecond int64) {
+	for bytesPerSecond > 0 && wait.ForDelay(ctx, scrubPassInterval) == nil {
+		first, last := blockStore.GetPrunedHeight()+1, blockStore.GetTip()
+		if first > last {
+			continue
+		}
+		// A random start lets a node that restarts more often than it completes a pass cover every height.
+		heightCount := last - first + 1
+		start := rand.N(heightCount)
+		for step := range heightCount {
+			byteCount, _ := blockStore.CheckHeight(first + (start+step)%heightCount) // The store reports damage.
+			if wait.ForDelay(ctx, ratelimit.GetCost(max(byteCount, minScrubCostBytes), bytesPerSecond)) != nil {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/api"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
+)
+
+// The operator listener has no authentication. These limits keep its clients from taking the node's descriptors.
+const (
+	maxOperatorConnections = 128
+	// operatorTimeout also closes idle connections. net/http/pprof extends it for a profile.
+	operatorTimeout = 30 * time.Second
+)
+
+func (n *node) serveAPI(ctx context.Context) error {
+	settings := n.home.Config.API
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.ListenAddress)
+	if err != nil {
+		return err
+	}
+	dependencies := api.Dependencies{
+		State: n.replica.State, History: n.history, LightClient: n.replica.LightClient, Index: n.index, Replayer: n.newReplayer(),
+		SubmitBatch: n.replica.Mempool.Submit, Evidence: n.replica.Evidence,
+		WaitUntilCurrent: n.replica.Syncer.WaitUntilCurrent, CheckReadiness: n.checkReadiness,
+		Logger: n.logger, Registerer: n.metrics.registry,
+		StatusPage: &api.StatusPage{
+			ChainName: n.home.Genesis.Name, NodeName: n.home.Config.Name,
+			CheckSettling: n.checkSettling, Diagnose: n.buildHealthReport, GetMeanInterval: n.commits.getMeanInterval,
+		},
+	}
+	if validator, _ := n.findOwnValidator(); validator != nil {
+		dependencies.ValidatorName = validator.Name
+	}
+	return api.Serve(ctx, listener, api.NewHandler(dependencies), api.ServerConfig{
+		TLSCertificateFile: settings.TLSCertificateFile, TLSKeyFile: settings.TLSKeyFile, PublicAddresses: settings.PublicAddresses, Logger: n.logger,
+	})
+}
+
+func (n *node) serveMetrics(ctx context.Context) error {
+	settings := n.home.Config.Metrics
+	if settings.ListenAddress == "" {
+		return nil
+	}
+	n.registerCollectors()
+	mux := http.NewServeMux()
+	mux.Handle("/metrics", promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}))
+	n.registerHealthHandlers(mux)
+	if settings.EnableProfiling {
+		registerProfileHandlers(mux)
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.ListenAddress)
+	if err != nil {
+		return err
+	}
+	server := &http.Server{Handler: mux, ReadTimeout: operatorTimeout, WriteTimeout: operatorTimeout}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(netutil.LimitListener(listener, maxOperatorConnections)); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// registerProfileHandlers serves net/http/pprof to loopback clients only: a profile slows the node, and
+// goroutine dumps show the values of arguments.
+func registerProfileHandlers(mux *http.ServeMux) {
+	for path, handler := range map[string]http.HandlerFunc{
+		"/debug/pprof/": pprof.Index, "/debug/pprof/profile": pprof.Profile, "/debug/pprof/trace": pprof.Trace,
+	} {
+		mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
+			if !config.IsLoopbackAddress(request.RemoteAddr) {
+				http.Error(writer, "profiles are served only to clients on loopback", http.StatusForbidden)
+				return
+			}
+			handler(writer, request)
+		})
+	}
+}

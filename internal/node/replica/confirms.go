@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// recentCommitCount is the number of heights whose confirmation is answered without reading the disk.
+const recentCommitCount = 8
+
+type recentCommit struct {
+	consensus.Confirmation
+	blockTime types.Time
+}
+
+func (r *Replica) rememberCommit(result *chain.Result) {
+	height := result.Block.GetHeight()
+	delete(r.recent, height-recentCommitCount)
+	r.recent[height] = &recentCommit{blockTime: result.Block.Header.Payload.Time, Confirmation: consensus.Confirmation{
+		Statement:  result.View.Context.GetConfirmStatement(&result.NextView.Context),
+		Validators: result.View.Validators, IsBlockStored: true,
+	}}
+}
+
+// findConfirmation is the machine's view of the committed chain.
+func (r *Replica) findConfirmation(height types.Height) (consensus.Confirmation, bool) {
+	if recent := r.recent[height]; recent != nil {
+		return recent.Confirmation, true
+	}
+	commit, err := r.Store.ReadCommit(height)
+	if err != nil {
+		return consensus.Confirmation{}, false
+	}
+	validators, err := r.LightClient.GetContextValidators(&commit.Header.Context)
+	if err != nil {
+		return consensus.Confirmation{}, false
+	}
+	confirmation := consensus.Confirmation{Statement: commit.Header.Context.GetConfirmStatement(&commit.NextContext), Validators: validators}
+	if confirmation.Certificate, _ = r.Store.ReadConfirm(height); confirmation.Certificate == nil {
+		// A backfilled block may not be synced yet.
+		confirmation.IsBlockStored = r.Store.GetRanges().Contains(height) && r.isOnOwnBranch(height) && r.Store.Sync() == nil
+	}
+	return confirmation, true
+}
+
+// isOnOwnBranch reports whether the stored block of height was executed here, or is linked to genesis.
+// A backfilled block above a gap may be neither: after a fork, a snapshot can come from another branch,
+// and a confirm for that block could contradict what this validator signed before the gap.
+func (r *Replica) isOnOwnBranch(height types.Height) bool {
+	gaps := r.Store.GetMissingHeights()
+	return height > r.baseHeight || len(gaps) == 0 || gaps[0].First > height
+}
+
+// recordConfirm stores and publishes a verified confirm certificate. It needs no sync of its own,
+// because a lost one can be collected again.
+func (r *Replica) recordConfirm(height types.Height, certificate types.Aggregate) {
+	if recent := r.recent[height]; recent != nil {
+		if recent.Certificate != nil {
+			return
+		}
+		recent.Certificate = &certificate
+		r.reportStage(StageConfirmed, recent.blockTime)
+	}
+	if r.config.Hooks.OnConfirm != nil {
+		r.config.Hooks.OnConfirm(height, certificate)
+	}
+	r.Syncer.HandleConfirm(height, certificate)
+	r.haltOnError(r.Store.AppendConfirm(height, certificate))
+}

@@ -1,0 +1,215 @@
+// Package replica composes one node's deterministic components: consensus, signer, block assembly,
+// mempool, broadcast, catch-up, evidence, state and store. It starts no goroutine and reads no clock
+// of its own, so the node runtime and the simulator run the same code.
+package replica
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/signer"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/blocksync"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/evidencenet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/mempool"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/assembly"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+// Replica is one validator or follower. Its exported fields and methods are thread-safe.
+type Replica struct {
+	State       *chain.State
+	Store       *store.Store
+	LightClient *verify.LightClient
+	Mempool     *mempool.Mempool
+	Broadcast   *broadcast.Service
+	Syncer      *blocksync.Syncer
+	Evidence    *evidencenet.Service
+
+	config    Config
+	assembler *assembly.Assembler
+	builder   *assembly.Builder
+	status    atomic.Pointer[Status]
+	inbox     inbox
+	// proposalHeight is the height of the last block that consensus asked to load.
+	proposalHeight atomic.Uint64
+
+	// The remaining fields belong to the consensus loop.
+	loop        eventloop.Loop
+	machine     *consensus.Machine
+	view        *schedule.View
+	height      heightState
+	recent      map[types.Height]*recentCommit
+	counters    Status
+	timerAt     time.Duration
+	cancelTimer func()
+	// baseHeight is that of the snapshot from which the state was executed, or 0.
+	baseHeight types.Height
+	// foreignCutoff is the epoch proof that recordEpoch has replaced, until it is reported.
+	foreignCutoff *types.EpochProof
+	snapshots     snapshotSchedule
+}
+
+// heightState is discarded on a commit. Its maps are keyed by payload hash.
+type heightState struct {
+	blocks  map[types.Hash]*types.Block
+	results map[types.Hash]*chain.Result
+	// decision is the commit that waits for its block's result, and waiters the catch-up calls that wait for it.
+	decision *consensus.Commit
+	waiters  []func(error)
+}
+
+// Open recovers the data directory and queues the start on the loops.
+func Open(config Config) (*Replica, error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Timing = cmp.Or(config.Timing, consensus.NewDefaultTiming())
+	config.SliceInterval = cmp.Or(config.SliceInterval, DefaultSliceInterval)
+	config.SnapshotInterval = cmp.Or(config.SnapshotInterval, DefaultSnapshotInterval)
+	config.Store.Logger = config.Logger
+	log, err := store.Open(config.FS, config.DataDirectory, config.Store)
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{config: config, Store: log, recent: map[types.Height]*recentCommit{}, inbox: inbox{queues: map[transport.PeerID]*peerQueue{}}}
+	r.snapshots.ignoresReplayBytes = config.IgnoresReplayBytes
+	if err := r.buildComponents(); err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	return r, nil
+}
+
+func (r *Replica) buildComponents() error {
+	record, err := r.readRecord()
+	if err != nil {
+		return err
+	}
+	parentCommit, err := r.recoverState()
+	if err != nil {
+		return err
+	}
+	r.State.EnforceStops(r.config.CompletedUpgrades)
+	r.loop, r.view = r.config.NewLoop(), r.State.GetView()
+	r.status.Store(&Status{Position: consensus.Position{Height: r.view.GetHeight()}, HasSignerRecord: record != nil})
+	if err := r.buildServices(); err != nil {
+		return err
+	}
+	machineConfig := consensus.Config{
+		Self: r.config.NodeKey.GetPublicKey(), Scheme: r.config.Scheme, Record: record, Nonce: r.deriveSecret("fence"),
+		Clock: r.loop, IsConnected: r.config.Network.IsConnected, FindConfirmation: r.findConfirmation, Timing: r.config.Timing,
+		RequiresEvidence: r.assembler.RequiresEvidence,
+	}
+	if r.config.ValidatorKey != nil {
+		guard := signer.New(r.config.ValidatorKey, r.view.ChainID, record)
+		if r.config.NextValidatorKey != nil {
+			guard.AddKey(r.config.NextValidatorKey)
+		}
+		machineConfig.Signer = guard
+	}
+	r.machine = consensus.NewMachine(machineConfig)
+	r.postStep(func() {
+		r.enterHeight(parentCommit)
+		r.restoreLockedBlock(record)
+		r.Syncer.Start()
+	})
+	return nil
+}
+
+func (r *Replica) buildServices() (err error) {
+	self, chainID := r.config.NodeKey.GetPublicKey(), r.view.ChainID
+	r.Mempool = mempool.New(mempool.Config{
+		Loop: r.config.NewLoop(), Network: r.config.Network, Self: self, ChainID: chainID, CheckBatch: r.State.CheckBatch,
+	})
+	broadcastConfig := r.config.Broadcast
+	broadcastConfig.Loop, broadcastConfig.Network = r.config.NewLoop(), r.config.Network
+	broadcastConfig.ChainID, broadcastConfig.NodeKey = chainID, r.config.NodeKey
+	broadcastConfig.OnPart = r.handlePart
+	r.Broadcast = broadcast.New(broadcastConfig)
+	if r.Evidence, err = r.openEvidence(); err != nil {
+		return err
+	}
+	var evidence assembly.EvidenceSource = r.Evidence
+	if r.config.WrapEvidence != nil {
+		evidence = r.config.WrapEvidence(evidence)
+	}
+	r.assembler = assembly.New(assembly.Config{
+		Loop: r.config.NewLoop(), State: r.State, Store: r.Store, Broadcast: r.Broadcast, Mempool: r.Mempool, Evidence: evidence,
+		OnChecked: r.handleChecked, OnExecuted: r.handleExecuted,
+	})
+	r.builder = assembly.NewBuilder(r.config.NewLoop(), r.assembler, r.config.SliceInterval, r.handleBuilt)
+	r.Syncer = r.newSyncer()
+	return nil
+}
+
+func (r *Replica) newSyncer() *blocksync.Syncer {
+	config, seed := r.config.Sync, r.deriveSecret("sync")
+	config.Loop, config.Network, config.Logger = r.config.NewLoop(), r.config.Network, r.config.Logger
+	config.Store, config.Genesis, config.Scheme, config.LightClient = r.Store, r.config.Genesis, r.config.Scheme, r.LightClient
+	config.Self, config.Seed = r.config.NodeKey.GetPublicKey(), binary.BigEndian.Uint64(seed[:])
+	config.GetView, config.IsRecovered = r.State.GetView, func() bool { return r.GetStatus().IsRecovered }
+	config.ApplyBlock = func(block *types.Block, certificate types.Certificate, done func(error)) {
+		r.postStep(func() { r.applyBlock(block, certificate, done) })
+	}
+	config.OnForeignCommit = func(peer transport.PeerID, commit types.SignedStatement) {
+		r.postStep(func() {
+			r.observeStatement(consensus.Observe{Peer: peer, Statement: commit})
+			r.raiseAlarm(consensus.Alarm{Cause: fmt.Errorf("%w: backfilled height %d", consensus.ErrForeignContext, commit.Height)})
+		})
+	}
+	config.HasProposal = func(height types.Height) bool { return r.proposalHeight.Load() == uint64(height) }
+	config.InstallSnapshot = r.installSnapshot
+	config.OnConfirm = func(height types.Height, certificate types.Aggregate) {
+		r.postStep(func() { r.recordConfirm(height, certificate) })
+	}
+	config.OnEpochProof = func(proof *types.EpochProof) {
+		if proof.NextValidators != nil && r.config.Hooks.OnNewValidators != nil {
+			r.postStep(func() { r.config.Hooks.OnNewValidators(r.view) })
+		}
+	}
+	return blocksync.New(config)
+}
+
+func (r *Replica) deriveSecret(purpose string) types.Hash {
+	return crypto.HashTagged("zuvaro/replica/"+purpose, r.config.Seed[:])
+}
+
+// Close closes the data directory. The loops must have stopped.
+func (r *Replica) Close() error { return errors.Join(r.Evidence.Close(), r.Store.Close()) }
+
+// HandleMessage routes a peer's message to its component. It never blocks.
+func (r *Replica) HandleMessage(peer transport.PeerID, channel transport.Channel, payload []byte) {
+	switch channel {
+	case transport.Consensus:
+		r.handleConsensusMessage(peer, payload)
+	case transport.Broadcast:
+		r.Broadcast.HandleMessage(peer, payload)
+	case transport.Mempool:
+		r.Mempool.HandleMessage(peer, payload)
+	case transport.Sync:
+		r.Syncer.HandleMessage(peer, payload)
+	default:
+		r.Evidence.HandleMessage(peer, payload)
+	}
+}
+
+// HandleLinkChange reports that the link to peer went up or down.
+func (r *Replica) HandleLinkChange(peer transport.PeerID, isUp bool) {
+	r.loop.TryPost(func() { r.runStep(func() { r.machine.HandleLinkChange(peer, isUp) }) })
+}
+
+// RequestConfirm collects the missing confirm certificate of a committed height, for Hooks.OnConfirm.
+func (r *Replica) RequestConfirm(height types.Height) {
+	r.loop.TryPost(func() { r.runStep(func() { r.machine.RequestConfirm(height) }) })
+}

@@ -1,0 +1,114 @@
+// Package archive copies sealed history to a directory or an S3 bucket, serves it back, verifies it and
+// restores a node from it. An archive is not trusted: everything that is read from it is checked against
+// the genesis. docs/storage.md describes the objects.
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+)
+
+// ErrInvalid is the cause of every error for an object that is missing, damaged or not authentic. Other
+// errors mean that the storage is unavailable.
+var ErrInvalid = errors.New("invalid archive")
+
+var errMissingObject = fmt.Errorf("%w: the object is missing", ErrInvalid)
+
+func newInvalidError(cause error) error {
+	if cause == nil || errors.Is(cause, ErrInvalid) {
+		return cause
+	}
+	return fmt.Errorf("%w: %w", ErrInvalid, cause)
+}
+
+// Bucket stores named objects. Names use forward slashes.
+type Bucket interface {
+	// WriteObject atomically and durably replaces the object with what writeContent writes. If that
+	// fails, the object is unchanged.
+	WriteObject(ctx context.Context, name string, writeContent func(io.Writer) error) error
+	// OpenObject opens an object; the error matches fs.ErrNotExist if there is none. Reads use ctx.
+	OpenObject(ctx context.Context, name string) (*vfs.Reader, error)
+}
+
+// DirectoryBucket is a Bucket of files below Path.
+type DirectoryBucket struct {
+	FileSystem vfs.FS
+	Path       string
+}
+
+// WriteObject implements Bucket.
+func (b DirectoryBucket) WriteObject(_ context.Context, name string, writeContent func(io.Writer) error) error {
+	path := filepath.Join(b.Path, filepath.FromSlash(name))
+	if err := b.FileSystem.CreateDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return vfs.WriteAtomically(b.FileSystem, path, writeContent)
+}
+
+// OpenObject implements Bucket.
+func (b DirectoryBucket) OpenObject(_ context.Context, name string) (*vfs.Reader, error) {
+	return vfs.OpenReader(b.FileSystem, filepath.Join(b.Path, filepath.FromSlash(name)))
+}
+
+func openObject(ctx context.Context, bucket Bucket, name string) (*vfs.Reader, error) {
+	object, err := bucket.OpenObject(ctx, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, errMissingObject
+	}
+	return object, err
+}
+
+// maxSmallObjectBytes bounds the objects that are read whole: the manifest and the epoch proofs.
+const maxSmallObjectBytes = 64 << 20
+
+func readSmallObject(ctx context.Context, bucket Bucket, name string) ([]byte, error) {
+	object, err := openObject(ctx, bucket, name)
+	if err != nil {
+		return nil, err
+	}
+	defer object.Close()
+	if object.Size() > maxSmallObjectBytes {
+		return nil, fmt.Errorf("%w: the object has %d bytes, the limit is %d", ErrInvalid, object.Size(), maxSmallObjectBytes)
+	}
+	return readRange(object, 0, object.Size())
+}
+
+func readRange(object *vfs.Reader, offset, length int64) ([]byte, error) {
+	data := make([]byte, length)
+	_, err := io.ReadFull(io.NewSectionReader(object, offset, length), data)
+	return data, err
+}
+
+func writeSmallObject(ctx context.Context, bucket Bucket, name string, data []byte) error {
+	return bucket.WriteObject(ctx, name, func(writer io.Writer) error {
+		_, err := writer.Write(data)
+		return err
+	})
+}
+
+// ensureObject calls check, and if the object is invalid, replaces it with write and checks it again.
+// It never replaces an object that it could not read.
+func ensureObject(name string, check, write func() error) error {
+	err := check()
+	if errors.Is(err, ErrInvalid) {
+		if writeErr := write(); writeErr != nil {
+			return fmt.Errorf("write %s: %w (reading it gave: %s)", name, writeErr, err.Error())
+		}
+		err = check()
+	}
+	return err
+}
+
+// describeObject adds the name of an object to a non-nil err.
+func describeObject(name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", name, err)
+}

@@ -1,0 +1,94 @@
+package archive
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// formatVersion is the version of the manifest and of every object.
+const formatVersion = 1
+
+const (
+	manifestName = "archive.json"
+	genesisName  = "genesis.json"
+	accountsName = "accounts.zst"
+)
+
+// Manifest lists what has been written to an archive and read back. It is the only object that changes.
+type Manifest struct {
+	Version uint8      `json:"version"`
+	ChainID types.Hash `json:"chain_id"`
+	// SegmentHeights is the number of heights in every segment, so a height determines its object's name.
+	SegmentHeights uint64 `json:"segment_heights"`
+	// LastHeight ends the last segment. Every height from 1 to it is archived.
+	LastHeight types.Height `json:"last_height"`
+	// AccountsObjectHash is the SHA-256 of the compressed accounts file.
+	AccountsObjectHash types.Hash `json:"accounts_object_hash"`
+	// Snapshots is ascending. The last may be above LastHeight, and is then not usable yet.
+	Snapshots []SnapshotInfo `json:"snapshots"`
+	Checksum  types.Hash     `json:"checksum"`
+}
+
+// SnapshotInfo names the snapshot of the state after Height.
+type SnapshotInfo struct {
+	Height     types.Height `json:"height"`
+	ObjectHash types.Hash   `json:"object_hash"`
+}
+
+func (m *Manifest) computeChecksum() types.Hash {
+	buffer := binary.BigEndian.AppendUint64(append([]byte{m.Version}, m.ChainID[:]...), m.SegmentHeights)
+	buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(m.LastHeight)), m.AccountsObjectHash[:]...)
+	for _, snapshot := range m.Snapshots {
+		buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(snapshot.Height)), snapshot.ObjectHash[:]...)
+	}
+	return crypto.HashTagged("zuvaro/archive-manifest/v1", buffer)
+}
+
+// getSegmentRange returns the heights of the segment that holds height >= 1.
+func (m *Manifest) getSegmentRange(height types.Height) store.Range {
+	first := height - (height-1)%types.Height(m.SegmentHeights)
+	return store.Range{First: first, Last: first + types.Height(m.SegmentHeights) - 1}
+}
+
+// ReadManifest reads the manifest of the archive of the chain with chainID.
+func ReadManifest(ctx context.Context, bucket Bucket, chainID types.Hash) (*Manifest, error) {
+	data, err := readSmallObject(ctx, bucket, manifestName)
+	if err != nil {
+		return nil, describeObject(manifestName, err)
+	}
+	manifest, err := decodeManifest(data, chainID)
+	return manifest, describeObject(manifestName, newInvalidError(err))
+}
+
+func decodeManifest(data []byte, chainID types.Hash) (*Manifest, error) {
+	manifest := new(Manifest)
+	switch err := types.DecodeJSON(data, manifest); {
+	case err != nil:
+		return nil, err
+	case manifest.Version != formatVersion:
+		return nil, fmt.Errorf("format version is %d, expected %d", manifest.Version, formatVersion)
+	case manifest.Checksum != manifest.computeChecksum():
+		return nil, errChecksum
+	case manifest.ChainID != chainID:
+		return nil, fmt.Errorf("it belongs to chain %s, expected %s", manifest.ChainID, chainID)
+	case manifest.SegmentHeights < 1 || manifest.SegmentHeights > MaxSegmentHeights ||
+		manifest.LastHeight > types.MaxExactInteger || uint64(manifest.LastHeight)%manifest.SegmentHeights != 0:
+		return nil, fmt.Errorf("segment_heights %d or last_height %d is out of range", manifest.SegmentHeights, manifest.LastHeight)
+	}
+	return manifest, nil
+}
+
+func writeManifest(ctx context.Context, bucket Bucket, manifest Manifest) error {
+	manifest.Checksum = manifest.computeChecksum()
+	data, err := json.MarshalIndent(manifest, "", "  ")
+	if err == nil {
+		err = writeSmallObject(ctx, bucket, manifestName, append(data, '\n'))
+	}
+	return describeObject(manifestName, err)
+}

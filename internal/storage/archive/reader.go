@@ -1,0 +1,132 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+// Reader serves authenticated heights from an archive. It implements store.Archive, and is safe for
+// concurrent use.
+type Reader struct {
+	ctx         context.Context
+	bucket      Bucket
+	chainID     types.Hash
+	lightClient *verify.LightClient
+	// manifest is read on first use, so that a node starts while its archive is unavailable. Only its
+	// SegmentHeights is used, which never changes.
+	manifest atomic.Pointer[Manifest]
+	// lastFrame serves consecutive heights, and the commit and block of one height, with one read.
+	lastFrame atomic.Pointer[cachedFrame]
+}
+
+type cachedFrame struct {
+	segment, heights store.Range
+	entries          []*entry
+}
+
+var _ store.Archive = (*Reader)(nil)
+
+// NewReader returns a reader whose requests end with ctx. The light client must know the epochs of the
+// heights that are read.
+func NewReader(ctx context.Context, bucket Bucket, chainID types.Hash, lightClient *verify.LightClient) *Reader {
+	return &Reader{ctx: ctx, bucket: bucket, chainID: chainID, lightClient: lightClient}
+}
+
+// ReadCommit implements store.Archive. Results is nil, because only the block can authenticate it.
+func (r *Reader) ReadCommit(height types.Height) (commit *store.Commit, err error) {
+	err = r.checkEntry(height, func(archived *entry) error {
+		commit = &store.Commit{Header: archived.Header, Certificate: archived.Certificate, NextContext: archived.NextContext}
+		return archived.verifyCertificates(r.lightClient)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return commit, nil
+}
+
+// ReadConfirm implements store.Archive.
+func (r *Reader) ReadConfirm(height types.Height) (confirm *types.Aggregate, err error) {
+	err = r.checkEntry(height, func(archived *entry) error {
+		confirm = archived.confirm
+		return archived.verifyCertificates(r.lightClient)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return confirm, nil
+}
+
+// ReadCommitted implements store.Archive.
+func (r *Reader) ReadCommitted(height types.Height) (committed *store.Committed, err error) {
+	err = r.checkEntry(height, func(archived *entry) (err error) {
+		committed, err = archived.verifyContent(r.lightClient)
+		return err
+	})
+	return committed, err
+}
+
+func (r *Reader) checkEntry(height types.Height, check func(*entry) error) (err error) {
+	frame := r.lastFrame.Load()
+	if frame == nil || !frame.heights.Contains(height) {
+		if frame, err = r.readFrame(height); err != nil {
+			return err
+		}
+		r.lastFrame.Store(frame)
+	}
+	if err := check(frame.entries[height-frame.heights.First]); err != nil {
+		r.lastFrame.Store(nil) // The object may be repaired.
+		return newSegmentError(frame.segment, height, newInvalidError(err))
+	}
+	return nil
+}
+
+func (r *Reader) readFrame(height types.Height) (_ *cachedFrame, err error) {
+	manifest := r.manifest.Load()
+	if manifest == nil {
+		if manifest, err = ReadManifest(r.ctx, r.bucket, r.chainID); err != nil {
+			return nil, err
+		}
+		r.manifest.Store(manifest)
+	}
+	segment, err := openSegment(r.ctx, r.bucket, manifest.getSegmentRange(height))
+	if err != nil {
+		return nil, err
+	}
+	defer segment.Close()
+	frame := segment.frames[segment.findFrame(height)]
+	entries, err := segment.readFrame(frame)
+	return &cachedFrame{segment: segment.heights, heights: frame.heights, entries: entries}, err
+}
+
+// visitHeights calls visit with the authenticated heights of segment from firstHeight on, in order.
+func visitHeights(
+	ctx context.Context, bucket Bucket, lightClient *verify.LightClient,
+	segmentHeights store.Range, firstHeight types.Height, visit func(*store.Committed) error,
+) error {
+	segment, err := openSegment(ctx, bucket, segmentHeights)
+	if err != nil {
+		return err
+	}
+	defer segment.Close()
+	for _, frame := range segment.frames[segment.findFrame(firstHeight):] {
+		entries, err := segment.readFrame(frame)
+		if err != nil {
+			return err
+		}
+		for _, archived := range entries[max(firstHeight, frame.heights.First)-frame.heights.First:] {
+			committed, err := archived.verifyContent(lightClient)
+			if err != nil {
+				return newSegmentError(segmentHeights, archived.GetHeight(), newInvalidError(err))
+			}
+			if err := errors.Join(ctx.Err(), visit(committed)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// RestoreReport describes a restored store.
+type RestoreReport struct {
+	// FirstHeight to LastHeight are on the local disk. Lower heights are read from the archive.
+	FirstHeight types.Height `json:"first_height"`
+	LastHeight  types.Height `json:"last_height"`
+	// SnapshotHeight is 0 if the node replays from the genesis.
+	SnapshotHeight types.Height `json:"snapshot_height"`
+}
+
+// CopyAccountsFile writes the archived accounts file to writer. After an error the output is invalid.
+func CopyAccountsFile(ctx context.Context, source Source, writer io.Writer) error {
+	_, err := copyAccountsFile(ctx, source.Bucket, source.Genesis, types.Hash{}, writer)
+	return err
+}
+
+// Restore fills the store of a stopped node from the archive alone: the epoch proofs, the newest valid
+// snapshot, and the heights above the store's tip. With a retainHeights above 0, an empty store gets
+// only the heights that pruning would keep. Restore never writes a voting state, so a validator rejoins
+// as after the loss of its disk. Calling it again continues an interrupted restore.
+func Restore(ctx context.Context, source Source, blockStore *store.Store, retainHeights uint64, logger *slog.Logger) (RestoreReport, error) {
+	opened, err := source.openArchive(ctx)
+	if err != nil {
+		return RestoreReport{}, err
+	}
+	lastHeight := opened.manifest.LastHeight
+	if err := opened.addEpochProofsUpTo(ctx, lastHeight); err != nil {
+		return RestoreReport{}, err
+	}
+	for _, proof := range opened.lightClient.GetEpochProofs() {
+		if err := blockStore.AppendEpochProof(proof); err != nil {
+			return RestoreReport{}, err
+		}
+	}
+	state, err := opened.loadNewestSnapshot(ctx, logger)
+	if err != nil {
+		return RestoreReport{}, err
+	}
+	var report RestoreReport
+	firstHeight := types.Height(1)
+	if state != nil {
+		report.SnapshotHeight = state.GetView().GetHeight() - 1
+		if retainHeights > 0 {
+			firstHeight = getFirstNeededHeight(state, retainHeights)
+		}
+	}
+	if err := opened.importHeights(ctx, blockStore, firstHeight); err != nil {
+		return RestoreReport{}, err
+	}
+	if state != nil {
+		err = blockStore.SaveSnapshot(report.SnapshotHeight, state.CaptureSnapshot())
+	}
+	report.FirstHeight, report.LastHeight = blockStore.GetPrunedHeight()+1, blockStore.GetTip()
+	return report, errors.Join(err, blockStore.Sync())
+}
+
+// loadNewestSnapshot returns nil if the archive has no valid snapshot of an archived height.
+func (a *openArchive) loadNewestSnapshot(ctx context.Context, logger *slog.Logger) (*chain.State, error) {
+	for _, info := range slices.Backward(a.manifest.Snapshots) {
+		if info.Height > a.manifest.LastHeight {
+			continue
+		}
+		state, err := a.loadSnapshot(ctx, info)
+		if !errors.Is(err, ErrInvalid) {
+			return state, err
+		}
+		logger.Warn("skipping an invalid snapshot", "error", err)
+	}
+	return nil, nil
+}
+
+// importHeights stores the archived heights from firstHeight on that the store lacks.
+func (a *openArchive) importHeights(ctx context.Context, blockStore *store.Store, firstHeight types.Height) error {
+	if len(blockStore.GetRanges()) == 0 && firstHeight > blockStore.GetPrunedHeight()+1 {
+		first, err := NewReader(ctx, a.Bucket, a.manifest.ChainID, a.lightClient).ReadCommitted(firstHeight)
+		if err == nil {
+			err = blockStore.ResetTip(first.Commit)
+		}
+		if err == nil {
+			err = blockStore.Prune(firstHeight - 1) // The store holds no block, so this deletes none.
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if blockStore.GetPrunedHeight() >= a.manifest.LastHeight {
+		return nil
+	}
+	archived := store.RangeSet{{First: blockStore.GetPrunedHeight() + 1, Last: a.manifest.LastHeight}}
+	for _, absent := range archived.Subtract(blockStore.GetRanges()) {
+		for height := absent.First; height <= absent.Last; {
+			segment := a.manifest.getSegmentRange(height)
+			err := visitHeights(ctx, a.Bucket, a.lightClient, segment, height, func(committed *store.Committed) error {
+				return importHeight(blockStore, committed)
+			})
+			if err := errors.Join(err, blockStore.Sync()); err != nil {
+				return err
+			}
+			height = segment.Last + 1
+		}
+	}
+	return nil
+}
+
+func importHeight(blockStore *store.Store, committed *store.Committed) error {
+	if committed.GetHeight() <= blockStore.GetTip() {
+		return blockStore.Backfill(committed)
+	}
+	err := errors.Join(blockStore.AppendBlock(committed.Block), blockStore.AppendCommit(committed.Commit))
+	if err == nil && committed.Confirm != nil {
+		err = blockStore.AppendConfirm(committed.GetHeight(), *committed.Confirm)
+	}
+	return err
+}

@@ -1,0 +1,131 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"os"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+)
+
+const (
+	// s3PartBytes is the upload buffer. With the 10,000 parts of S3 it allows objects of 156 GiB.
+	s3PartBytes    = 16 << 20
+	s3ReadTimeout  = time.Minute
+	s3WriteTimeout = 6 * time.Hour
+	s3AttemptCount = 3
+)
+
+// OpenBucket returns the bucket of a validated configuration. It makes no request.
+func OpenBucket(settings Settings) (Bucket, error) {
+	location, isS3 := strings.CutPrefix(settings.Location, S3Scheme)
+	if !isS3 {
+		return DirectoryBucket{FileSystem: vfs.OS{}, Path: settings.Location}, nil
+	}
+	endpoint, err := url.Parse(settings.S3Endpoint)
+	if err != nil {
+		return nil, err
+	}
+	accessKey, secretKey := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	if accessKey == "" || secretKey == "" {
+		return nil, fmt.Errorf("archive %s needs the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", settings.Location)
+	}
+	// With fixed keys and a fixed region the client looks neither up, so it never contacts an instance
+	// metadata service.
+	client, err := minio.New(endpoint.Host, &minio.Options{
+		Creds:  credentials.NewStaticV4(accessKey, secretKey, os.Getenv("AWS_SESSION_TOKEN")),
+		Secure: endpoint.Scheme == "https", Region: cmp.Or(settings.S3Region, "us-east-1"), MaxRetries: s3AttemptCount,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("S3 endpoint %s: %w", settings.S3Endpoint, err)
+	}
+	bucketName, prefix, _ := strings.Cut(location, "/")
+	return &s3Bucket{client: minio.Core{Client: client}, name: bucketName, prefix: prefix}, nil
+}
+
+type s3Bucket struct {
+	client       minio.Core
+	name, prefix string
+}
+
+var errMissingBucket = errors.New("the bucket does not exist")
+
+// errIncompleteContent hides the cause from the client, which takes io.ErrUnexpectedEOF for the end.
+var errIncompleteContent = errors.New("the content of the object is incomplete")
+
+func (b *s3Bucket) WriteObject(ctx context.Context, name string, writeContent func(io.Writer) error) error {
+	ctx, cancel := context.WithTimeout(ctx, s3WriteTimeout)
+	defer cancel()
+	reader, writer := io.Pipe()
+	uploadResult := make(chan error, 1)
+	go func() {
+		_, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), reader, -1, minio.PutObjectOptions{PartSize: s3PartBytes})
+		reader.CloseWithError(err)
+		uploadResult <- err
+	}()
+	err := writeContent(writer)
+	if err != nil {
+		writer.CloseWithError(errIncompleteContent)
+	}
+	writer.Close()
+	return cmp.Or(err, <-uploadResult)
+}
+
+func (b *s3Bucket) OpenObject(ctx context.Context, name string) (*vfs.Reader, error) {
+	statContext, cancel := context.WithTimeout(ctx, s3ReadTimeout)
+	defer cancel()
+	key := path.Join(b.prefix, name)
+	info, err := b.client.StatObject(statContext, b.name, key, minio.StatObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		// A HEAD response has no body, so the client reports NoSuchKey for a missing bucket too.
+		var hasBucket bool
+		if hasBucket, err = b.client.BucketExists(statContext, b.name); hasBucket {
+			return nil, fs.ErrNotExist
+		}
+		err = cmp.Or(err, errMissingBucket)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("S3 bucket %s: %w", b.name, err)
+	}
+	object := &s3Object{ctx: ctx, bucket: b, key: key}
+	return &vfs.Reader{SectionReader: io.NewSectionReader(object, 0, info.Size), Closer: io.NopCloser(nil)}, nil
+}
+
+// s3Object makes one range request for each read.
+type s3Object struct {
+	ctx    context.Context
+	bucket *s3Bucket
+	key    string
+}
+
+func (o *s3Object) ReadAt(buffer []byte, offset int64) (int, error) {
+	if len(buffer) == 0 {
+		return 0, nil
+	}
+	ctx, cancel := context.WithTimeout(o.ctx, s3ReadTimeout)
+	defer cancel()
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+int64(len(buffer))-1); err != nil {
+		return 0, err
+	}
+	body, _, _, err := o.bucket.client.GetObject(ctx, o.bucket.name, o.key, options)
+	if err == nil {
+		defer body.Close()
+		_, err = io.ReadFull(body, buffer)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("S3 bucket %s: %w", o.bucket.name, err)
+	}
+	return len(buffer), nil
+}

@@ -1,0 +1,282 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+// maxPendingFrames bounds the frames that are decoded ahead of execution.
+const maxPendingFrames = 8
+
+// Source is an archive with the trusted genesis of its chain.
+type Source struct {
+	Bucket  Bucket
+	Genesis *types.Genesis
+	Scheme  types.Scheme
+}
+
+// openArchive is a Source with its manifest, and a light client that learns from the archive alone.
+type openArchive struct {
+	Source
+	manifest    *Manifest
+	lightClient *verify.LightClient
+}
+
+func (s Source) openArchive(ctx context.Context) (*openArchive, error) {
+	lightClient, err := verify.NewLightClient(s.Genesis, s.Scheme)
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := ReadManifest(ctx, s.Bucket, s.Genesis.GetChainID())
+	return &openArchive{Source: s, manifest: manifest, lightClient: lightClient}, err
+}
+
+func (a *openArchive) addEpochProofsUpTo(ctx context.Context, lastHeight types.Height) error {
+	return addEpochProofsUpTo(ctx, a.Bucket, a.lightClient, a.Genesis.Parameters.EpochLength, lastHeight)
+}
+
+// loadSnapshot returns the state of an archived snapshot, authenticated by the certificates of its height.
+func (a *openArchive) loadSnapshot(ctx context.Context, info SnapshotInfo) (*chain.State, error) {
+	if err := a.addEpochProofsUpTo(ctx, info.Height); err != nil {
+		return nil, err
+	}
+	commit, err := NewReader(ctx, a.Bucket, a.manifest.ChainID, a.lightClient).ReadCommit(info.Height)
+	if err != nil {
+		return nil, err
+	}
+	state, _, err := readSnapshot(ctx, a.Bucket, a.Genesis, a.Scheme, info, commit.NextContext)
+	return state, err
+}
+
+// VerifyOptions select the heights to verify. The zero value selects all.
+type VerifyOptions struct {
+	// FromHeight starts the replay at the newest snapshot below it, or else at the genesis.
+	FromHeight types.Height
+	// ToHeight ends the replay there. It is an error if the archive ends earlier.
+	ToHeight types.Height
+	// ReportProgress, if set, is called after each height.
+	ReportProgress func(Report)
+}
+
+// Report describes a verification. After an error it covers the heights before it.
+type Report struct {
+	// FirstHeight to LastHeight were replayed, of the heights up to TargetHeight.
+	FirstHeight   types.Height `json:"first_height"`
+	LastHeight    types.Height `json:"last_height"`
+	TargetHeight  types.Height `json:"target_height"`
+	TransferCount uint64       `json:"transfer_count"`
+	SnapshotCount int          `json:"snapshot_count"`
+	// LastBlockHash identifies the verified branch.
+	LastBlockHash types.Hash `json:"last_block_hash"`
+}
+
+// Verify checks every certificate and batch signature, executes every block, and compares the results
+// and the snapshots. An error that concerns a height is a *HeightError for the first bad one.
+func Verify(ctx context.Context, source Source, options VerifyOptions) (Report, error) {
+	opened, err := source.openArchive(ctx)
+	if err != nil {
+		return Report{}, err
+	}
+	v := &verifier{openArchive: opened, options: options, report: Report{TargetHeight: opened.manifest.LastHeight}}
+	if required := max(options.FromHeight, options.ToHeight); required > opened.manifest.LastHeight {
+		return v.report, &HeightError{
+			Height: opened.manifest.LastHeight + 1, Object: manifestName, Cause: fmt.Errorf("%w: it ends before height %d", ErrInvalid, required),
+		}
+	}
+	if options.ToHeight > 0 {
+		v.report.TargetHeight = options.ToHeight
+	}
+	if err := v.loadFirstState(ctx); err != nil {
+		return v.report, err
+	}
+	if err := v.replayFrames(ctx); err != nil {
+		return v.report, err
+	}
+	if options.ToHeight > 0 {
+		return v.report, nil
+	}
+	return v.report, v.checkPendingSnapshots(ctx)
+}
+
+type verifier struct {
+	*openArchive
+	options VerifyOptions
+	state   *chain.State
+	report  Report
+}
+
+func (v *verifier) loadFirstState(ctx context.Context) (err error) {
+	for _, info := range slices.Backward(v.manifest.Snapshots) {
+		if info.Height < v.options.FromHeight {
+			v.report.FirstHeight, v.report.LastHeight = info.Height+1, info.Height
+			v.state, err = v.loadSnapshot(ctx, info)
+			return err
+		}
+	}
+	v.report.FirstHeight = 1
+	if err := checkGenesisObject(ctx, v.Bucket, v.manifest.ChainID); err != nil {
+		return err
+	}
+	_, err = readCompressedObject(ctx, v.Bucket, accountsName, v.manifest.AccountsObjectHash, func(content io.Reader) (err error) {
+		v.state, err = chain.NewState(v.Genesis, content, v.Scheme)
+		return err
+	})
+	return describeObject(accountsName, err)
+}
+
+// checkedFrame holds the heights of a frame that passed every check but execution, then the error, if any.
+type checkedFrame struct {
+	segment store.Range
+	heights []*store.Committed
+	err     error
+}
+
+// replayFrames executes frames in order, while other goroutines decode later ones and check their signatures.
+func (v *verifier) replayFrames(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	pending := make(chan chan checkedFrame, min(maxPendingFrames, runtime.GOMAXPROCS(0)))
+	heights := store.Range{First: v.report.FirstHeight, Last: v.report.TargetHeight}
+	go func() {
+		defer close(pending)
+		for height := heights.First; height <= heights.Last; {
+			segment := v.manifest.getSegmentRange(height)
+			if err := v.queueFrames(ctx, segment, heights, pending); err != nil {
+				failure := make(chan checkedFrame, 1)
+				failure <- checkedFrame{err: err}
+				pending <- failure
+				return
+			}
+			height = segment.Last + 1
+		}
+	}()
+	defer func() {
+		cancel()
+		for range pending { // The producer ends once it can send.
+		}
+	}()
+	for result := range pending {
+		frame := <-result
+		for _, committed := range frame.heights {
+			if err := v.executeHeight(ctx, frame.segment, committed); err != nil {
+				return err
+			}
+		}
+		if frame.err != nil {
+			return frame.err
+		}
+	}
+	return nil
+}
+
+func (v *verifier) queueFrames(ctx context.Context, segmentHeights, heights store.Range, pending chan<- chan checkedFrame) error {
+	segment, err := openSegment(ctx, v.Bucket, segmentHeights)
+	if err != nil {
+		return err
+	}
+	defer segment.Close()
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	for _, frame := range segment.frames[segment.findFrame(heights.First):] {
+		if frame.heights.First > heights.Last {
+			break
+		}
+		selected := store.Range{First: max(heights.First, frame.heights.First), Last: min(heights.Last, frame.heights.Last)}
+		proofErr := v.addEpochProofsUpTo(ctx, selected.Last)
+		if failure, isHeightError := errors.AsType[*HeightError](proofErr); isHeightError {
+			selected.Last = failure.Height - 1
+		}
+		result := make(chan checkedFrame, 1)
+		workers.Go(func() { result <- v.checkFrame(segment, frame, selected) })
+		pending <- result
+		if err := errors.Join(proofErr, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (v *verifier) checkFrame(segment *segmentReader, frame frameInfo, selected store.Range) checkedFrame {
+	entries, err := segment.readFrame(frame)
+	checked := checkedFrame{segment: segment.heights, err: err}
+	for _, archived := range entries {
+		if !selected.Contains(archived.GetHeight()) {
+			continue
+		}
+		block, err := v.checkSignatures(archived)
+		if err != nil {
+			checked.err = newSegmentError(segment.heights, archived.GetHeight(), newInvalidError(err))
+			break
+		}
+		checked.heights = append(checked.heights, &store.Committed{Commit: archived.Commit, Block: block})
+	}
+	return checked
+}
+
+func (v *verifier) checkSignatures(archived *entry) (*types.Block, error) {
+	if err := archived.verifyCertificates(v.lightClient); err != nil {
+		return nil, err
+	}
+	block, err := archived.decodeBlock()
+	if err != nil {
+		return nil, err
+	}
+	var batches []*types.Batch
+	for _, slice := range block.Slices {
+		batches = append(batches, slice.Batches...)
+	}
+	if invalidIndexes := types.VerifyBatches(v.manifest.ChainID, batches); len(invalidIndexes) > 0 {
+		return nil, fmt.Errorf("batch %s has an invalid signature", batches[invalidIndexes[0]].ID)
+	}
+	return block, nil
+}
+
+func (v *verifier) executeHeight(ctx context.Context, segment store.Range, committed *store.Committed) error {
+	height := committed.GetHeight()
+	result, err := v.state.ExecuteBlock(committed.Block)
+	if err == nil && (result.NextView.Context != committed.NextContext || !bytes.Equal(result.Results.Encode(), committed.Results)) {
+		err = errors.New("execution gives another state or other results than the archive holds")
+	}
+	if err != nil {
+		return newSegmentError(segment, height, newInvalidError(err))
+	}
+	v.state.Commit(result)
+	if index := slices.IndexFunc(v.manifest.Snapshots, func(info SnapshotInfo) bool { return info.Height == height }); index >= 0 {
+		if _, _, err := readSnapshot(ctx, v.Bucket, v.Genesis, v.Scheme, v.manifest.Snapshots[index], committed.NextContext); err != nil {
+			return err
+		}
+		v.report.SnapshotCount++
+	}
+	for _, batch := range result.Results.GetBatches() {
+		v.report.TransferCount += uint64(len(batch.Transfers))
+	}
+	v.report.LastHeight, v.report.LastBlockHash = height, committed.NextContext.ParentHash
+	if v.options.ReportProgress != nil {
+		v.options.ReportProgress(v.report)
+	}
+	return nil
+}
+
+// checkPendingSnapshots checks the hashes of the snapshots whose heights are not archived yet.
+func (v *verifier) checkPendingSnapshots(ctx context.Context) error {
+	for _, info := range v.manifest.Snapshots {
+		if info.Height <= v.manifest.LastHeight {
+			continue
+		}
+		name := getSnapshotName(info.Height)
+		if _, err := readCompressedObject(ctx, v.Bucket, name, info.ObjectHash, func(io.Reader) error { return nil }); err != nil {
+			return &HeightError{Height: info.Height, Object: name, Cause: err}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,197 @@
+package archive
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/historygen"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+func TestVerifySelectsHeights(t *testing.T) {
+	n := createArchivedNode(t, nil)
+	for _, test := range []struct {
+		from, to, expectedFirst, expectedLast types.Height
+		expectedSnapshotCount                 int
+	}{{0, 0, 1, 40, 2}, {15, 15, 1, 15, 1}, {16, 0, 16, 40, 1}, {40, 40, 28, 40, 0}} {
+		report, err := Verify(t.Context(), n.getSource(), VerifyOptions{FromHeight: test.from, ToHeight: test.to})
+		requireNoError(t, err)
+		expected := Report{
+			FirstHeight: test.expectedFirst, LastHeight: test.expectedLast, TargetHeight: test.expectedLast,
+			SnapshotCount: test.expectedSnapshotCount, LastBlockHash: n.heights[test.expectedLast].Header.GetHash(),
+		}
+		for height := test.expectedFirst; height <= test.expectedLast; height++ {
+			expected.TransferCount += uint64(height % 3 * 3)
+		}
+		if report != expected {
+			t.Errorf("report is %+v, expected %+v", report, expected)
+		}
+	}
+	_, err := Verify(t.Context(), n.getSource(), VerifyOptions{ToHeight: 41})
+	requireInvalidHeight(t, err, 41)
+}
+
+func TestVerifyNamesEveryMissingOrChangedObject(t *testing.T) {
+	n := createArchivedNode(t, nil)
+	stride := 13
+	if testing.Short() {
+		stride = 211
+	}
+	for _, path := range n.fileSystem.ListFiles() {
+		name, isObject := strings.CutPrefix(path, "archive/")
+		if !isObject {
+			continue
+		}
+		requireNamed := func(description string) {
+			t.Helper()
+			if _, err := Verify(t.Context(), n.getSource(), VerifyOptions{}); !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), name) {
+				t.Fatalf("%s of %s gave %v", description, name, err)
+			}
+		}
+		data := chaintest.Must(vfs.ReadFile(n.fileSystem, path))
+		for offset := int64(len(data) - 1); offset >= 0; offset -= int64(stride) {
+			requireNoError(t, n.fileSystem.CorruptByte(path, offset))
+			requireNamed("a flipped byte")
+			requireNoError(t, n.fileSystem.CorruptByte(path, offset))
+		}
+		for _, content := range [][]byte{nil, data[:len(data)/2], append([]byte{0}, data...), append(bytes.Clone(data), 0)} {
+			requireNoError(t, vfs.WriteFileAtomically(n.fileSystem, path, content))
+			requireNamed("a change of length")
+		}
+		requireNoError(t, n.fileSystem.Remove(path))
+		requireNamed("the removal")
+		requireNoError(t, vfs.WriteFileAtomically(n.fileSystem, path, data))
+	}
+	requireNoError(t, n.fileSystem.Remove("archive/"+getSegmentName(store.Range{First: 31, Last: 40})))
+	_, err := Verify(t.Context(), n.getSource(), VerifyOptions{})
+	requireInvalidHeight(t, err, 31)
+}
+
+func TestForgedEntryWithValidChecksumsIsNeitherVerifiedNorServed(t *testing.T) {
+	source := getTestChain().openNode(t, crashfs.New(), nil, testSettings).appendHeights(testTip)
+	heights := store.Range{First: 11, Last: 20}
+	for name, forge := range map[string]func(*entry){
+		"header":       func(e *entry) { e.Header.Payload.Time++ },
+		"round":        func(e *entry) { e.Certificate.Round++ },
+		"next context": func(e *entry) { e.NextContext.StateRoot[0]++ },
+		"body":         func(e *entry) { e.encodedBlock[len(e.encodedBlock)-70]++ },
+		"other block":  func(e *entry) { e.encodedBlock = source.heights[1].Block.AppendTo(nil) },
+		"status":       func(e *entry) { e.Results = append(e.Results, 0, byte(types.StatusInsufficientFunds)) },
+		"certificate": func(e *entry) {
+			if e.confirm != nil {
+				e.confirm.Signers.Add(3)
+			} else {
+				e.successor.Commit.Round++
+			}
+		},
+	} {
+		for _, forgedHeight := range []types.Height{14, unconfirmedHeight} {
+			t.Run(name, func(t *testing.T) {
+				n := createArchivedNode(t, nil)
+				requireNoError(t, n.bucket.WriteObject(t.Context(), getSegmentName(heights), func(writer io.Writer) error {
+					return writeSegment(writer, heights, func(height types.Height) (*entry, error) {
+						archived, err := readStoredEntry(source.store, height)
+						if height == forgedHeight {
+							forge(archived)
+						}
+						return archived, err
+					})
+				}))
+				report, err := Verify(t.Context(), n.getSource(), VerifyOptions{})
+				if requireInvalidHeight(t, err, forgedHeight); report.LastHeight != forgedHeight-1 {
+					t.Fatalf("report is %+v", report)
+				}
+				_, err = n.store.GetFullHistory().ReadCommitted(forgedHeight)
+				requireInvalidHeight(t, err, forgedHeight)
+			})
+		}
+	}
+}
+
+// archiveHeights archives generated, which starts at height 1, as one segment without its last height.
+func archiveHeights(t *testing.T, generator *historygen.Generator, generated ...*historygen.Height) *testNode {
+	settings := testSettings
+	settings.SegmentHeights = uint64(len(generated) - 1)
+	chain := &testChain{Generator: generator, heights: append([]*historygen.Height{nil}, generated...)}
+	n := chain.openNode(t, crashfs.New(), nil, settings).appendHeights(types.Height(len(generated)))
+	requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
+	return n
+}
+
+func TestVerifyRefusesWhatAFaultyQuorumCertified(t *testing.T) {
+	t.Run("batch signature", func(t *testing.T) {
+		generator := historygen.New(historygen.Options{})
+		data := generator.GenerateBatches(1, 1)[0].Bytes
+		data[len(data)-40]++
+		n := archiveHeights(t, generator, generator.CommitBatches(), generator.CommitBatches(chaintest.Must(types.DecodeBatch(data))), generator.CommitBatches())
+		_, err := Verify(t.Context(), n.getSource(), VerifyOptions{})
+		requireInvalidHeight(t, err, 2)
+	})
+	t.Run("state root", func(t *testing.T) {
+		generator := historygen.New(historygen.Options{})
+		first := generator.CommitBatches()
+		first.NextContext.StateRoot[0]++
+		statement := first.Header.Context.GetConfirmStatement(&first.NextContext)
+		first.Confirm = new(chaintest.SignStatement(first.Result.View, statement, 0, 1, 2).Aggregate)
+		_, err := Verify(t.Context(), archiveHeights(t, generator, first, generator.CommitBatches()).getSource(), VerifyOptions{})
+		requireInvalidHeight(t, err, 1)
+	})
+}
+
+func TestSegmentOfSeveralFramesWithRealSignatures(t *testing.T) {
+	generator := historygen.New(historygen.Options{UsesBLS: true})
+	var generated []*historygen.Height
+	for range 9 {
+		generated = append(generated, generator.CommitBatches(generator.GenerateBatches(3, 500)...))
+	}
+	n := archiveHeights(t, generator, generated...)
+	report, err := Verify(t.Context(), n.getSource(), VerifyOptions{})
+	if requireNoError(t, err); report.TransferCount != 8*1500 {
+		t.Fatalf("report is %+v", report)
+	}
+	heights := store.Range{First: 1, Last: 8}
+	frame := chaintest.Must(openSegment(t.Context(), n.bucket, heights)).frames[2]
+	requireNoError(t, n.fileSystem.CorruptByte("archive/"+getSegmentName(heights), frame.offset+10))
+	_, err = Verify(t.Context(), n.getSource(), VerifyOptions{})
+	requireInvalidHeight(t, err, 5)
+	reader := NewReader(t.Context(), n.bucket, n.ChainID, n.LightClient)
+	for height := heights.First; height <= heights.Last; height++ {
+		if _, err := reader.ReadCommitted(height); (err != nil) != frame.heights.Contains(height) {
+			t.Fatalf("reading height %d returned %v", height, err)
+		}
+	}
+}
+
+func FuzzDecodeObjects(f *testing.F) {
+	n := createArchivedNode(f, nil)
+	heights := store.Range{First: 21, Last: 30}
+	f.Add(chaintest.Must(readSmallObject(f.Context(), n.bucket, manifestName)))
+	f.Add(chaintest.Must(readSmallObject(f.Context(), n.bucket, getSegmentName(heights))))
+	f.Add(chaintest.Must(readStoredEntry(n.store, 23)).appendTo(nil))
+	f.Add(append([]byte{formatVersion, 0, 0, 0, 0, 0, 0, 0, 21, 0, 0, 0, 10}, make([]byte, 36)...))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _ = decodeManifest(data, n.ChainID)
+		if decoded, err := codec.Decode(data, readEntry); err == nil {
+			if !bytes.Equal(decoded.appendTo(nil), data) {
+				t.Fatal("an entry has two encodings")
+			}
+			_, _ = decoded.verifyContent(n.LightClient)
+		}
+		for _, content := range [][]byte{data, appendTrailer(bytes.Clone(data))} {
+			segment := &segmentReader{Reader: &vfs.Reader{SectionReader: io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))}, heights: heights}
+			if segment.readTable() == nil {
+				_, _ = segment.readFrame(segment.frames[segment.findFrame(25)])
+			}
+		}
+		_, _ = decodeFrame(data, frameInfo{heights: heights, hash: crypto.HashBytes(data)})
+	})
+}

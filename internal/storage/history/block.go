@@ -1,0 +1,146 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	defaultCacheBytes = 32 << 20
+	maxCachedBlocks   = 4096
+	// maxConcurrentLoads bounds concurrent decoding, so that readers of old blocks cannot starve consensus.
+	maxConcurrentLoads = 2
+	// A decoded row holds its transfer, a copy of its reference, its salt and two tree nodes.
+	decodedOutcomeBytes = 192
+	decodedBlockBytes   = 2048
+)
+
+// Block is an immutable committed block with the results of executing it.
+type Block struct {
+	*types.Block
+	Certificate types.Certificate
+	NextContext types.Context
+	Results     *ledger.Results
+}
+
+// estimateSize returns the approximate bytes of memory that the block holds.
+func (b *Block) estimateSize() int {
+	size := decodedBlockBytes + b.Results.GetOutcomeCount()*decodedOutcomeBytes
+	for _, slice := range b.Slices {
+		size += 2 * len(slice.Bytes)
+	}
+	return size
+}
+
+// blockLoader decodes blocks from the store and caches the most recently used ones. All readers that wait for a height
+// share one load, even if the cache is too small for their heights, so the work for a reader falls as their number grows.
+type blockLoader struct {
+	store     Store
+	maxBytes  int
+	loadSlots chan struct{}
+
+	mutex     sync.Mutex
+	cache     *simplelru.LRU[types.Height, *Block]
+	usedBytes int
+	loads     map[types.Height]*blockLoad
+}
+
+// blockLoad is shared by readerCount readers of one height. Closing done publishes block and err.
+type blockLoad struct {
+	readerCount int
+	// leader has an element while a reader waits for a slot, and from the start of the load on.
+	leader chan struct{}
+	done   chan struct{}
+	block  *Block
+	err    error
+}
+
+func newBlockLoader(store Store, maxBytes int) *blockLoader {
+	return &blockLoader{
+		store: store, maxBytes: maxBytes, loadSlots: make(chan struct{}, maxConcurrentLoads),
+		cache: newLRU[*Block](maxCachedBlocks + 1), loads: map[types.Height]*blockLoad{},
+	}
+}
+
+func (l *blockLoader) getBlock(ctx context.Context, height types.Height) (*Block, error) {
+	block, load := l.joinLoad(height)
+	if block != nil {
+		return block, nil
+	}
+	defer l.leaveLoad(height, load)
+	select {
+	case <-load.done:
+		return load.block, load.err
+	case load.leader <- struct{}{}:
+		select {
+		case l.loadSlots <- struct{}{}:
+			defer func() { <-l.loadSlots }()
+			load.block, load.err = l.readBlock(height)
+			l.finishLoad(height, load)
+			return load.block, load.err
+		case <-ctx.Done():
+			<-load.leader
+		}
+	case <-ctx.Done():
+	}
+	return nil, fmt.Errorf("read height %d: %w", height, ctx.Err())
+}
+
+// joinLoad returns either the cached block or a load, which the caller must leave.
+func (l *blockLoader) joinLoad(height types.Height) (*Block, *blockLoad) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if block, isCached := l.cache.Get(height); isCached {
+		return block, nil
+	}
+	if l.loads[height] == nil {
+		l.loads[height] = &blockLoad{leader: make(chan struct{}, 1), done: make(chan struct{})}
+	}
+	l.loads[height].readerCount++
+	return nil, l.loads[height]
+}
+
+func (l *blockLoader) leaveLoad(height types.Height, load *blockLoad) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if load.readerCount--; load.readerCount == 0 && l.loads[height] == load {
+		delete(l.loads, height)
+	}
+}
+
+func (l *blockLoader) readBlock(height types.Height) (*Block, error) {
+	committed, err := l.store.ReadCommitted(height)
+	if err != nil {
+		return nil, convertStoreError(height, err)
+	}
+	results, err := ledger.DecodeResults(committed.Block, committed.Results)
+	if err != nil {
+		return nil, fmt.Errorf("decode results of height %d: %w", height, err)
+	}
+	if results.GetRoot() != committed.NextContext.ResultsRoot {
+		return nil, fmt.Errorf("stored results of height %d do not match the results root %s", height, committed.NextContext.ResultsRoot)
+	}
+	return &Block{Block: committed.Block, Certificate: committed.Certificate, NextContext: committed.NextContext, Results: results}, nil
+}
+
+// finishLoad wakes the readers of load and caches its block.
+func (l *blockLoader) finishLoad(height types.Height, load *blockLoad) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.loads, height)
+	if close(load.done); load.err != nil {
+		return
+	}
+	l.cache.Add(height, load.block)
+	l.usedBytes += load.block.estimateSize()
+	for l.cache.Len() > 1 && (l.usedBytes > l.maxBytes || l.cache.Len() > maxCachedBlocks) {
+		_, evicted, _ := l.cache.RemoveOldest()
+		l.usedBytes -= evicted.estimateSize()
+	}
+}

@@ -1,0 +1,249 @@
+package index
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
+)
+
+// formatVersion must rise with every change of keys or values; an index of another version is rebuilt.
+const formatVersion = 3
+
+// The first byte of a key names its table.
+const (
+	// coverageTable has one key, whose value is the identity of the index and its indexed heights.
+	coverageTable = 'c'
+	// scopeTable has one key, whose value is the firms and the earlier firms of the coverage.
+	scopeTable = 's'
+	// referenceTable maps firm || reference to a position.
+	referenceTable = 'r'
+	// entryTable maps account || height to the change of the balance, the block time and the entries.
+	entryTable = 'e'
+	// changeTable maps account || height/bucketHeights to the change of the balance.
+	changeTable = 'n'
+)
+
+// journal/reference-index.md has the measurements behind these values.
+const (
+	// memtableBytes applies with entries. Otherwise the memtables hold only the coverage.
+	memtableBytes         = 16 << 20
+	coverageMemtableBytes = 256 << 10
+	l0CompactionThreshold = 16
+	// DefaultCacheBytes holds the filters of maxSublevels ingested tables, and the top index blocks of the others.
+	DefaultCacheBytes = 32 << 20
+	// The worker waits beyond maxMemtableBytes or at maxSublevels sublevels of L0, and checks again after writeStallDelay.
+	// Pebble starts a flush by size, so a limit on the number of memtables could wait for none.
+	maxMemtableBytes = 2 * memtableBytes
+	maxSublevels     = 48
+	writeStallDelay  = 10 * time.Millisecond
+)
+
+// getMaxOpenFiles bounds the open tables, and separately the open filter files, to an eighth of the process's limit.
+func getMaxOpenFiles() int {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // An error leaves the lower bound.
+	return int(min(max(limit.Cur/8, 128), 8192))
+}
+
+// newDatabaseOptions disables the write-ahead log: the store is that log. After a crash, the flushed
+// coverage has exactly the heights of the flushed entries, and no height whose references are missing.
+func (x *Index) newDatabaseOptions(monitor *databaseMonitor, filters *filterFiles) *pebble.Options {
+	memtableSize := int64(coverageMemtableBytes)
+	if x.IndexesEntries() {
+		memtableSize = memtableBytes
+	}
+	options := &pebble.Options{
+		DisableWAL: true, Merger: tableMerger, Logger: monitor, MaxOpenFiles: getMaxOpenFiles(), FS: filters.fileSystem,
+		// The columnar blocks of later formats cost half as much CPU again to compact.
+		FormatMajorVersion: pebble.FormatVirtualSSTables,
+		// Pebble subtracts its memtables from the cache: one mutable, one flushing and one that iterators hold.
+		CacheSize: x.config.CacheBytes + 3*memtableSize, MemTableSize: uint64(memtableSize),
+		L0CompactionThreshold: l0CompactionThreshold, LBaseMaxBytes: 256 << 20,
+		// A lookup pays for each table that it enters, and far more for one that is not open.
+		TargetFileSizes: [...]int64{16 << 20, 64 << 20, 128 << 20, 128 << 20, 128 << 20, 128 << 20, 128 << 20},
+		// waitForWriteCapacity replaces Pebble's write stalls, which no error or cancellation ends.
+		MemTableStopWritesThreshold: 1 << 10, L0StopWritesThreshold: math.MaxInt32,
+		// A lookup checks every sublevel of L0, so a second compaction starts when they accumulate.
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				monitor.Errorf("%s", info)
+				x.isCorrupt.Store(true)
+			},
+			BackgroundError: func(err error) {
+				monitor.fail(err)
+				time.Sleep(writeStallDelay) // Pebble retries at once until the worker closes it.
+			},
+		},
+	}
+	options.Experimental.FileCacheShards = 1
+	options.Experimental.ReadSamplingMultiplier = -1 // Lookups of new references must not start compactions.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	for level := range options.Levels {
+		options.Levels[level].FilterPolicy = filterPolicy{files: filters, writesFiles: level > 0}
+	}
+	options.EnsureDefaults()
+	return options
+}
+
+func (x *Index) lockAndOpenDatabase() (err error) {
+	if err := (vfs.OS{}).CreateDirectory(x.config.Directory); err != nil {
+		return err
+	}
+	if x.lock, err = (vfs.OS{}).Lock(filepath.Join(x.config.Directory, "LOCK")); err != nil {
+		return err
+	}
+	if err := x.openOrRecreateDatabase(); err != nil {
+		return errors.Join(err, x.lock.Close())
+	}
+	return nil
+}
+
+// openOrRecreateDatabase discards a database that does not open, unless a resource is exhausted.
+func (x *Index) openOrRecreateDatabase() error {
+	err := x.openDatabase()
+	if err == nil || isResourceExhausted(err) {
+		return err
+	}
+	return x.recreateDatabase(err)
+}
+
+func (x *Index) getDatabasePath() string { return filepath.Join(x.config.Directory, "pebble") }
+
+func isTableFile(path string) bool { return filepath.Ext(path) == ".sst" }
+
+// removeEmptyLogs deletes the write-ahead logs that Pebble creates although they are disabled. It would
+// replay and flush them in Open, which retries a failing flush without end.
+func (x *Index) removeEmptyLogs() (err error) {
+	files, _ := os.ReadDir(x.getDatabasePath()) // pebble.Open creates a missing directory, and reports other errors.
+	for _, file := range files {
+		if filepath.Ext(file.Name()) == ".log" {
+			err = errors.Join(err, os.Remove(filepath.Join(x.getDatabasePath(), file.Name())))
+		}
+	}
+	return err
+}
+
+func (x *Index) openDatabase() error {
+	if err := x.removeEmptyLogs(); err != nil {
+		return err
+	}
+	monitor := newDatabaseMonitor(x.config.Logger)
+	fileSystem := errorfs.Wrap(x.fileSystem, errorfs.InjectorFunc(monitor.checkOperation))
+	filters := newFilterFiles(x.getDatabasePath(), fileSystem, monitor)
+	options := x.newDatabaseOptions(monitor, filters)
+	database, err := pebble.Open(x.getDatabasePath(), options)
+	if err != nil {
+		return err
+	}
+	current, err := x.loadCoverage(database)
+	if err != nil {
+		return errors.Join(err, database.Close())
+	}
+	x.databaseMutex.Lock()
+	defer x.databaseMutex.Unlock()
+	x.database, x.options, x.monitor, x.closeFilterFiles = database, options, monitor, filters.startCleaner()
+	x.setCoverage(current)
+	return nil
+}
+
+// repairDatabase replaces a database that is damaged, has failed or is closed.
+func (x *Index) repairDatabase() (isReplaced bool, err error) {
+	switch {
+	case x.isCorrupt.Load():
+		return true, x.recreateDatabase(errors.New("the database is damaged"))
+	case x.database == nil:
+		if err := x.probeDiskSpace(); isResourceExhausted(err) {
+			return false, err
+		}
+		return true, x.openOrRecreateDatabase()
+	case x.monitor.getFailure() != nil:
+		_ = x.closeDatabase() // Its unflushed heights are indexed again.
+		return false, x.monitor.getFailure()
+	default:
+		return false, nil
+	}
+}
+
+// probeDiskSpace writes and deletes a small file. A pebble.Open that fails on a write leaks a goroutine
+// with a ticker, so it must not be retried at every commit while the disk is full.
+func (x *Index) probeDiskSpace() error {
+	const probeBytes = 64 << 10
+	path := filepath.Join(x.config.Directory, "probe")
+	file, err := x.fileSystem.Create(path, pebblevfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(make([]byte, probeBytes))
+	return errors.Join(err, file.Close(), x.fileSystem.Remove(path))
+}
+
+// waitForWriteCapacity waits until flushes and compactions have caught up, or returns why they will not.
+func (x *Index) waitForWriteCapacity(ctx context.Context) error {
+	for {
+		metrics := x.database.Metrics()
+		x.fileSystem.sublevelCount.Store(metrics.Levels[0].Sublevels)
+		if metrics.MemTable.Size <= maxMemtableBytes && metrics.Levels[0].Sublevels < maxSublevels {
+			return nil
+		}
+		if err := cmp.Or(wait.ForDelay(ctx, writeStallDelay), x.monitor.getFailure()); err != nil {
+			return err
+		}
+	}
+}
+
+func (x *Index) recreateDatabase(cause error) error {
+	x.config.Logger.Warn("rebuilding the index", "directory", x.config.Directory, "cause", cause)
+	_ = x.closeDatabase() // Its content is discarded.
+	if err := os.RemoveAll(x.getDatabasePath()); err != nil {
+		return err
+	}
+	x.isCorrupt.Store(false)
+	return x.openDatabase()
+}
+
+// flushAndCloseDatabase only logs a failure of the database, because that loses no more than progress.
+func (x *Index) flushAndCloseDatabase() error {
+	if x.database == nil {
+		return nil
+	}
+	if flushed, err := x.saveProgress(); err == nil {
+		select {
+		case <-flushed:
+		case <-x.monitor.failure.Done():
+		}
+	}
+	if failure := x.monitor.getFailure(); failure != nil {
+		x.config.Logger.Error("the index could not save its progress", "error", failure)
+	}
+	if err := x.closeDatabase(); x.monitor.getFailure() == nil {
+		return err
+	}
+	return nil
+}
+
+func (x *Index) closeDatabase() error {
+	x.databaseMutex.Lock()
+	defer x.databaseMutex.Unlock()
+	x.setCoverage(new(coverage))
+	x.buffer.clearRecords()
+	database := x.database
+	if x.database = nil; database == nil {
+		return nil
+	}
+	defer x.closeFilterFiles()
+	x.monitor.isClosing.Store(true)
+	return database.Close()
+}

@@ -1,0 +1,164 @@
+package index
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// idleInterval is the delay before the worker retries after an error or notices a backfilled height.
+	idleInterval = 500 * time.Millisecond
+	// The flush interval bounds the heights that are indexed again after a crash. Within these limits it is half
+	// of the reference window, so that the state remembers the lost references and checks need not wait.
+	minFlushIntervalHeights = 16
+	maxFlushIntervalHeights = 256
+	// A gap of up to maxAscendingHeights is filled upwards, which keeps the coverage contiguous from height 1.
+	maxAscendingHeights = 2 * maxFlushIntervalHeights
+)
+
+// readyChannel is always ready to receive.
+var readyChannel = func() chan time.Time {
+	channel := make(chan time.Time)
+	close(channel)
+	return channel
+}()
+
+// runWorker indexes new commits first, and otherwise the heights of the store that the index lacks.
+func (x *Index) runWorker(ctx context.Context) {
+	ticker := time.NewTicker(idleInterval)
+	defer ticker.Stop()
+	for isBehind := true; ctx.Err() == nil; {
+		catchUp := ticker.C
+		if isBehind && len(x.commits) == 0 {
+			catchUp = readyChannel
+		}
+		var err error
+		select {
+		case <-ctx.Done():
+		case result := <-x.commits:
+			if height := result.Block.GetHeight(); !x.followsShortGap(height) {
+				err = x.addHeight(ctx, &result.Block.Header, x.selectOutcomes(result.Results))
+			}
+			isBehind = true // addNextStoredHeight looks for a gap.
+		case <-catchUp:
+			isBehind, err = x.addNextStoredHeight(ctx)
+		}
+		if isReplaced, repairErr := x.repairDatabase(); isReplaced || repairErr != nil {
+			isBehind, err = true, repairErr
+		}
+		if err != nil && ctx.Err() == nil {
+			isBehind = false
+			x.config.Logger.Error("indexing failed and will be retried", "error", err)
+		}
+	}
+}
+
+// findLastGap returns the highest run of heights that the store has and heights lacks, or the zero Range.
+func (x *Index) findLastGap(heights store.RangeSet) store.Range {
+	return x.config.Store.GetFullHistory().GetRanges().Subtract(heights).GetLastRange()
+}
+
+// followsShortGap reports whether indexing height now would split the coverage, as after a crash.
+func (x *Index) followsShortGap(height types.Height) bool {
+	heights := x.getCoverage().earlierHeights
+	if height == 1 || heights.Contains(height-1) {
+		return false
+	}
+	gap := x.findLastGap(heights)
+	return gap.Contains(height-1) && gap.Last-gap.First < maxAscendingHeights
+}
+
+// findNextHeight returns the stored height to index next, or 0. A long gap is filled downwards, so that
+// recent heights come first.
+func (x *Index) findNextHeight() types.Height {
+	current := x.getCoverage()
+	gap := x.findLastGap(current.earlierHeights)
+	if gap == (store.Range{}) && !slices.Equal(current.heights, current.earlierHeights) {
+		gap = x.findLastGap(current.heights)
+	}
+	if gap.Last-gap.First < maxAscendingHeights {
+		return gap.First
+	}
+	return gap.Last
+}
+
+func (x *Index) addNextStoredHeight(ctx context.Context) (isAdded bool, err error) {
+	height := x.findNextHeight()
+	if height == 0 || x.database == nil {
+		return false, nil
+	}
+	committed, err := x.config.Store.GetFullHistory().ReadCommitted(height)
+	if err != nil {
+		return false, err
+	}
+	results, err := ledger.DecodeResults(committed.Block, committed.Results)
+	if err != nil {
+		return false, fmt.Errorf("decode results of height %d: %w", height, err)
+	}
+	return true, x.addHeight(ctx, &committed.Header, x.selectOutcomes(results))
+}
+
+// selectOutcomes skips the outcomes of other firms, unless they can have entries for the accounts of indexed firms.
+func (x *Index) selectOutcomes(results *ledger.Results) iter.Seq2[int, *types.Outcome] {
+	if x.IndexesEntries() {
+		return results.GetOutcomes()
+	}
+	return results.GetFirmOutcomes(x.firms.contains)
+}
+
+// addHeight indexes one height, and saves the progress when that is due.
+func (x *Index) addHeight(ctx context.Context, header *types.Header, outcomes iter.Seq2[int, *types.Outcome]) error {
+	height, previous := header.Context.Height, x.getCoverage()
+	if x.database == nil || previous.heights.Contains(height) {
+		return nil
+	}
+	if err := x.waitForWriteCapacity(ctx); err != nil {
+		return err
+	}
+	lacksFirm := x.firms.contains
+	if previous.earlierHeights.Contains(height) {
+		lacksFirm = func(firm types.FirmID) bool { return x.firms.contains(firm) && !previous.earlierFirms.contains(firm) }
+	}
+	current := previous.withHeight(height)
+	x.buffer.addReferences(height, outcomes, lacksFirm)
+	if x.IndexesEntries() {
+		if err := x.commitBatch(header, outcomes, current); err != nil {
+			return fmt.Errorf("index height %d: %w", height, err)
+		}
+	}
+	x.setCoverage(current)
+	flushInterval := min(max(int(x.config.Genesis.Parameters.ReferenceWindow/2), minFlushIntervalHeights), maxFlushIntervalHeights)
+	if x.unflushedHeightCount++; x.unflushedHeightCount < flushInterval && !x.buffer.isFull() {
+		return nil
+	}
+	_, err := x.saveProgress()
+	return err
+}
+
+// commitBatch writes the entries of one height, its buffered references and the new coverage atomically.
+// Entries are summed, so they must never be flushed without their coverage, nor that without the references.
+func (x *Index) commitBatch(header *types.Header, outcomes iter.Seq2[int, *types.Outcome], current *coverage) error {
+	batch := x.database.NewBatch()
+	defer batch.Close()
+	defer x.buffer.clearRecords()
+	err := x.buffer.visitSorted(func(key, value []byte) error { return batch.Merge(key, value, nil) })
+	if err == nil {
+		err = x.addEntries(batch, header, outcomes)
+	}
+	if err == nil {
+		err = batch.Set([]byte{coverageTable}, current.encodeHeights(), nil)
+	}
+	if err == nil {
+		err = batch.Commit(pebble.NoSync)
+	}
+	return err
+}

@@ -1,0 +1,261 @@
+package store
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// recovery replays the log from the newest intact checkpoint, which is normally in the last segment.
+type recovery struct {
+	*Store
+	segments []uint32
+	// droppedExtents holds the extents whose segment no longer exists.
+	droppedExtents []extent
+	// damagedRegions holds the invalid bytes that were found in synced data.
+	damagedRegions []damagedRegion
+	// validSize, syncedSize and checkpointSize describe the segment that was replayed last.
+	validSize, syncedSize, checkpointSize int64
+	lastRecordKind                        recordKind
+}
+
+type damagedRegion struct {
+	segment    uint32
+	start, end int64
+}
+
+func (s *Store) recoverLog() error {
+	segments, logID, err := s.log.listSegments()
+	if err != nil {
+		return err
+	}
+	if len(segments) == 0 {
+		return s.createLog(1)
+	}
+	s.log.id = logID
+	startIndex, err := s.findLastCheckpoint(segments)
+	if err != nil {
+		return err
+	}
+	r := &recovery{Store: s, segments: segments}
+	var previous recovery
+	for index := startIndex; index < len(segments); index++ {
+		if index > startIndex && segments[index] != segments[index-1]+1 {
+			s.state.votingState = nil
+			s.reportDamage(fmt.Errorf("segment %s is missing", s.log.getSegmentPath(segments[index]-1)))
+		}
+		previous = *r
+		if err := r.replaySegment(segments[index], index == len(segments)-1); err != nil {
+			return err
+		}
+	}
+	if r.validSize == 0 { // The last segment was created, but its checkpoint never became durable.
+		tornSegment := segments[len(segments)-1]
+		if err := s.fileSystem.Remove(s.log.getSegmentPath(tornSegment)); err != nil {
+			return err
+		}
+		if segments, r = segments[:len(segments)-1], &previous; len(segments) == 0 {
+			return s.createLog(tornSegment)
+		}
+	}
+	r.reportMissingSegments()
+	if err := r.resumeSegment(segments[len(segments)-1]); err != nil {
+		return err
+	}
+	return s.dropDamagedCandidates(segments[startIndex])
+}
+
+// dropDamagedCandidates reads the candidates that have bytes before firstReplayedSegment. AppendBlock does
+// not write a candidate again, so a new lock or a commit would otherwise rely on a damaged copy.
+func (s *Store) dropDamagedCandidates(firstReplayedSegment uint32) error {
+	for _, stored := range slices.Clone(s.state.candidates) {
+		if stored.firstSegment >= firstReplayedSegment {
+			continue
+		}
+		if _, err := s.ReadCandidate(stored.hash); err != nil && !errors.Is(err, ErrDamaged) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) createLog(segment uint32) error {
+	for s.log.id == 0 {
+		if s.log.id = s.options.LogID; s.log.id == 0 {
+			var random [8]byte
+			_, _ = rand.Read(random[:]) // It never fails.
+			s.log.id = binary.BigEndian.Uint64(random[:])
+		}
+	}
+	if err := s.log.createSegment(segment); err != nil {
+		return err
+	}
+	_, err := s.log.appendRecord(checkpointRecord, s.state.encodeCheckpoint())
+	return err
+}
+
+// findLastCheckpoint returns the index of the last segment with an intact checkpoint, or else 0.
+func (s *Store) findLastCheckpoint(segments []uint32) (int, error) {
+	for index := len(segments) - 1; index > 0; index-- {
+		scanner, err := s.log.openScanner(segments[index])
+		if err != nil {
+			return 0, err
+		}
+		header, isValid := scanner.readHeader(0)
+		if isValid {
+			_, isValid = scanner.readPayload(header)
+		}
+		if err := errors.Join(scanner.err, scanner.file.Close()); err != nil || isValid {
+			return index, err
+		}
+	}
+	return 0, nil
+}
+
+func (r *recovery) replaySegment(segment uint32, isLast bool) (err error) {
+	scanner, err := r.log.openScanner(segment)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, scanner.err, scanner.file.Close()) }()
+	r.validSize, r.syncedSize, r.checkpointSize, r.lastRecordKind = 0, 0, 0, 0
+	for r.validSize < scanner.file.Size() && scanner.err == nil {
+		header, isHeaderValid := scanner.readHeader(r.validSize)
+		if payload, isPayloadValid := scanner.readPayload(header); isHeaderValid && isPayloadValid {
+			if err := r.applyRecord(header, payload); err != nil {
+				return fmt.Errorf("%s at byte %d: %w", r.log.getSegmentPath(segment), header.offset, err)
+			}
+			r.validSize, r.syncedSize = header.getEndOffset(), header.syncedSize
+			continue
+		}
+		if isLast && !scanner.isProvenSynced(r.validSize) {
+			return nil // A torn tail: nothing from here on was reported as durable.
+		}
+		end := scanner.file.Size()
+		if next, isFound := scanner.findHeader(r.validSize + 1); isFound {
+			end = next.offset
+		}
+		isOtherRecord := isHeaderValid && header.kind != votingStateRecord && header.getEndOffset() == end
+		if isSyncMark := end-r.validSize == recordHeaderSize; !isOtherRecord && !isSyncMark {
+			r.state.votingState = nil
+		}
+		r.reportDamage(newDamageError(r.log.getSegmentPath(segment), r.validSize))
+		r.damagedRegions = append(r.damagedRegions, damagedRegion{segment: segment, start: r.validSize, end: end})
+		r.validSize = end
+	}
+	if !isLast && r.lastRecordKind != indexRecord {
+		r.state.votingState = nil // The end of a sealed segment is lost.
+	}
+	return nil
+}
+
+func (r *recovery) isDamaged(at location) bool {
+	return slices.ContainsFunc(r.damagedRegions, func(region damagedRegion) bool {
+		return region.segment == at.segment && region.start <= at.offset && at.offset < region.end
+	})
+}
+
+func (r *recovery) applyRecord(header recordHeader, payload []byte) error {
+	r.lastRecordKind = header.kind
+	switch header.kind {
+	case checkpointRecord:
+		r.checkpointSize = header.getEndOffset()
+		return applyDecoded(payload, readCheckpoint, r.loadCheckpoint)
+	case votingStateRecord:
+		r.state.votingState = append([]byte(nil), payload...)
+	case blockRecord:
+		return applyDecoded(payload, readStoredBlock, func(block *storedBlock) {
+			if !slices.ContainsFunc(block.sliceLocations, r.isDamaged) {
+				r.state.addCandidate(&block.manifest.Header, header.location, block.sliceLocations)
+			}
+		})
+	case commitRecord:
+		return applyDecoded(payload, readStoredCommit, func(commit *storedCommit) {
+			body, _ := r.state.findCandidate(commit.Header.GetHash())
+			if body.block != commit.block {
+				body = candidate{}
+			}
+			r.state.addCommit(commit.GetHeight(), header.location, body)
+		})
+	case confirmRecord:
+		confirm, err := codec.Decode(payload, readStoredConfirm)
+		if err != nil {
+			return err
+		}
+		return r.addConfirm(confirm.height, header.location)
+	case pruneRecord:
+		return applyDecoded(payload, types.ReadHeight, func(height types.Height) { r.state.pruneHeights(height) })
+	case indexRecord, syncMarkRecord, sliceRecord:
+	default:
+		return fmt.Errorf("unknown record kind %d", header.kind)
+	}
+	return nil
+}
+
+func applyDecoded[T any](payload []byte, read func(*codec.Reader) T, apply func(T)) error {
+	value, err := codec.Decode(payload, read)
+	if err == nil {
+		apply(value)
+	}
+	return err
+}
+
+// loadCheckpoint installs state, in which the heights of sealed segments that no longer exist are missing.
+func (r *recovery) loadCheckpoint(state *logState) {
+	r.state = state
+	state.index.extents = slices.DeleteFunc(state.index.extents, func(sealed extent) bool {
+		if _, exists := slices.BinarySearch(r.segments, sealed.segment); exists {
+			return false
+		}
+		state.storedHeights.RemoveRange(sealed.Range)
+		r.droppedExtents = append(r.droppedExtents, sealed)
+		return true
+	})
+}
+
+// reportMissingSegments omits the segments that a later record pruned or that were backfilled.
+func (r *recovery) reportMissingSegments() {
+	for _, sealed := range r.droppedExtents {
+		if sealed.Last > r.state.prunedHeight && !r.state.storedHeights.Contains(sealed.Last) {
+			r.reportDamage(fmt.Errorf("segment %s with heights %d to %d is missing", r.log.getSegmentPath(sealed.segment), sealed.First, sealed.Last))
+		}
+	}
+}
+
+// resumeSegment cuts the torn tail of segment and makes the rest durable.
+func (r *recovery) resumeSegment(segment uint32) (err error) {
+	log := r.log
+	if log.file, err = r.fileSystem.OpenForWriting(log.getSegmentPath(segment)); err != nil {
+		return err
+	}
+	log.segment, log.size, log.checkpointSize = segment, r.validSize, r.checkpointSize
+	if err := log.file.Truncate(log.size); err != nil {
+		return err
+	}
+	// After a failed fsync, Linux serves the unwritten pages from its cache and never retries them.
+	// Writing them again makes the following sync cover them.
+	buffer := make([]byte, min(log.size-r.syncedSize, scanWindowBytes))
+	for offset := r.syncedSize; offset < log.size; offset += scanWindowBytes {
+		chunk := buffer[:min(log.size-offset, scanWindowBytes)]
+		if _, err := log.file.ReadAt(chunk, offset); err != nil {
+			return err
+		}
+		if _, err := log.file.WriteAt(chunk, offset); err != nil {
+			return err
+		}
+	}
+	if err := log.syncFile(); err != nil {
+		return err
+	}
+	if err := log.appendSyncMark(log.size); err != nil || len(r.damagedRegions) == 0 {
+		return err
+	}
+	// The mark may be the only proof that the damaged bytes had been synced. Without it, the next Open
+	// would discard them and all later records as a torn tail.
+	return log.syncFile()
+}

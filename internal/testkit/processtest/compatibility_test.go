@@ -1,0 +1,173 @@
+package processtest
+
+import (
+	"flag"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
+)
+
+// Each directory in fixturesDirectory holds the files of one release. They are never regenerated: a later
+// version must open all of them. Their keys are test keys.
+const fixturesDirectory = "testdata/formats"
+
+var newFixtureName = flag.String("write-format-fixture", "", "add a directory of this name to "+fixturesDirectory)
+
+const (
+	fixturePayments = paymentHeader + "101,201,12.50,USD,single,\n101,201,1.00,USD,leg-1,pair\n201,101,2.00,USD,leg-2,pair\n" +
+		"101,201,9999999.00,USD,too-large,\n"
+	fixtureExport = "founding export --home %s --name second --founders firm00 --out %s"
+)
+
+func TestWriteFormatFixture(t *testing.T) {
+	if *newFixtureName == "" {
+		t.Skip("adds a fixture only with -write-format-fixture NAME")
+	}
+	directory := filepath.Join(fixturesDirectory, *newFixtureName)
+	requireNoError(t, os.MkdirAll(fixturesDirectory, 0o750))
+	requireNoError(t, os.Mkdir(directory, 0o750))
+	getPath := func(name string) string { return filepath.Join(directory, name) }
+
+	// The first validator is a quorum by itself, so that its data directory can serve reads alone.
+	options := devnettest.NewInitOptions(t, 2)
+	options.Validators[0].Power, options.Validators[1].Power = 10, 1
+	options.Parameters.BlockIntervalMs, options.Parameters.EpochLength = 300, 10
+	options.Overrides = append(options.Overrides, "consensus.snapshot_interval=10", "storage.log_segment_bytes=16384", "index.statements=true",
+		"archive.location=archive", "archive.segment_heights=10", "archive.snapshot_interval_heights=10")
+	c := &consortium{Devnet: devnettest.Start(t, options), t: t}
+	c.runOnline(0, "evidence submit --votes %s --out %s", c.writeConflictingVotes(1), getPath("evidence"))
+	requireNoError(t, os.WriteFile(getPath("payments.csv"), []byte(fixturePayments), 0o600))
+	c.runOnline(1, "transfer submit %s --out %s", getPath("payments.csv"), getPath("results.csv"))
+	c.runOnline(0, "group post 201:101:3.00:USD --deadline 2100-01-01T00:00:00Z --reference pending --firm firm00")
+	c.submitProposal(0, "--register-asset GILT/0=firm00", "firm00")
+	c.runOnline(0, "transfer get --firm firm00 --reference single --receipt %s", getPath("receipt.json"))
+	c.runOnline(0, "account get 101 --proof %s", getPath("balance.json"))
+	c.waitForConsortium(`^firm01 .* frozen`)
+	waitForHeights(t, c.Devnet, 22)
+	c.stopNodes(c.ListNames("")...)
+
+	requireNoError(t, os.CopyFS(getPath("home"), os.DirFS(c.GetHomeDirectory("v000"))))
+	requireNoError(t, os.CopyFS(getPath("keys"), os.DirFS(filepath.Join(c.Directory, "keys"))))
+	for _, name := range []string{"node.log", "node.pid"} {
+		requireNoError(t, os.RemoveAll(filepath.Join(getPath("home"), name)))
+	}
+	runCommand(t, 0, fixtureExport, c.GetHomeDirectory("v000"), getPath("export"))
+}
+
+func TestFilesOfEveryReleaseStillOpen(t *testing.T) {
+	releases, err := os.ReadDir(fixturesDirectory)
+	if requireNoError(t, err); len(releases) == 0 {
+		t.Fatalf("%s is empty", fixturesDirectory)
+	}
+	for _, release := range releases {
+		t.Run(release.Name(), func(t *testing.T) {
+			f := formatFixture{t: t, directory: t.TempDir()}
+			requireNoError(t, os.CopyFS(f.directory, os.DirFS(filepath.Join(fixturesDirectory, release.Name()))))
+			for _, path := range f.listFiles("*/*.key") {
+				requireNoError(t, os.Chmod(path, 0o600))
+			}
+			f.checkOfflineFiles()
+			f.checkExport()
+			f.checkRunningNode()
+		})
+	}
+}
+
+// formatFixture is a temporary copy of the files of one release.
+type formatFixture struct {
+	t         *testing.T
+	directory string
+}
+
+func (f formatFixture) getPath(name string) string { return filepath.Join(f.directory, name) }
+
+func (f formatFixture) listFiles(pattern string) []string {
+	paths, err := filepath.Glob(f.getPath(pattern))
+	if requireNoError(f.t, err); len(paths) == 0 {
+		f.t.Fatalf("the fixture has no %s", pattern)
+	}
+	return paths
+}
+
+func (f formatFixture) readFile(path string) string {
+	data, err := os.ReadFile(path)
+	requireNoError(f.t, err)
+	return string(data)
+}
+
+func (f formatFixture) checkOfflineFiles() {
+	genesisPath := f.getPath("home/genesis.json")
+	for path, expectedParts := range map[string][]string{
+		f.getPath("receipt.json"):         {`"valid"`, `"single"`, `"1250"`},
+		f.getPath("balance.json"):         {`"valid"`, `"99998850"`},
+		f.listFiles("evidence/*.json")[0]: {"culprits_named", `"v001"`, `"firm01"`},
+	} {
+		expectText(f.t, runCommand(f.t, 0, "verify --genesis %s %s --json", genesisPath, path), expectedParts...)
+	}
+	report := runCommand(f.t, 0, "archive verify --genesis %s %s --to-height 20", genesisPath, f.getPath("home/archive"))
+	findText(f.t, `valid: heights 1 to 20, 4 transfers, ([1-9]) snapshot`, report)
+}
+
+// checkExport reads every height of the log and the newest snapshot.
+func (f formatFixture) checkExport() {
+	runCommand(f.t, 0, fixtureExport, f.getPath("home"), f.getPath("new-export"))
+	for _, path := range f.listFiles("export/*") {
+		if name := filepath.Base(path); f.readFile(path) != f.readFile(f.getPath("new-export/"+name)) {
+			f.t.Errorf("the export of the same state has another %s", name)
+		}
+	}
+}
+
+// checkRunningNode needs no new block, so it passes also with a clock that is before the fixture's last one.
+func (f formatFixture) checkRunningNode() {
+	t := f.t
+	// The other validator's registered address may belong to anyone now.
+	absentPeer, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	defer absentPeer.Close()
+	port, err := devnet.ReservePorts(1)
+	requireNoError(t, err)
+	apiAddress := "127.0.0.1:" + strconv.Itoa(port)
+	log, err := os.Create(f.getPath("node.log"))
+	requireNoError(t, err)
+	defer log.Close()
+	command := devnettest.NewCommand(t, "node", "--home", f.getPath("home"), "--set", "api.listen_address="+apiAddress,
+		"--set", "peer.listen_address=127.0.0.1:0", "--set", `metrics.listen_address=""`, "--set", "peer.address_overrides.v001="+absentPeer.Addr().String())
+	command.Stderr = log
+	requireNoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context kills it.
+
+	configPath := f.getPath("client.toml")
+	requireNoError(t, client.ConfigFile{
+		GenesisPath: "home/genesis.json", Endpoints: []client.Endpoint{{URL: "http://" + apiAddress, TrustedBy: []string{client.AnyFirm}}},
+		Keys: []client.KeyFile{{Firm: "firm00", Path: "keys/firm00.key"}, {Firm: "firm01", Path: "keys/firm01.key"}},
+	}.Save(configPath))
+	expectText(t, runCommand(t, 0, "account statement 101 --config %s", configPath), "single", "leg-2", "999988.50")
+	expectText(t, runCommand(t, 0, "group list --config %s", configPath), "pending")
+	expectText(t, runCommand(t, 0, "governance status --config %s", configPath), "GILT", "frozen")
+	caseID := findText(t, `"id": "(\w+)"`, runCommand(t, 0, "evidence list --json --config %s", configPath))
+	runCommand(t, 0, "evidence export %s --out %s --config %s", caseID, f.getPath("new-evidence.json"), configPath)
+	expectText(t, runCommand(t, 0, "verify --genesis %s %s", f.getPath("home/genesis.json"), f.getPath("new-evidence.json")), "v001")
+
+	runCommand(t, 1, "transfer submit %s --out %s --config %s", f.getPath("payments.csv"), f.getPath("new-results.csv"), configPath)
+	repeats := readRows(t, f.getPath("new-results.csv"))
+	for index, first := range readRows(t, f.getPath("results.csv")) {
+		if repeat := repeats[index]; repeat["repeat"] != "true" || repeat["height"] != first["height"] || repeat["index"] != first["index"] {
+			t.Errorf("row %d has the result %v, expected a repeat of %v", index+1, repeat, first)
+		}
+	}
+	// A node replaces what it cannot read, so only its log tells that it did read everything.
+	logText := f.readFile(log.Name())
+	for _, warning := range []string{"no signer record", "unusable snapshot", "rebuilding the index", "missing block", "have a gap", "level=ERROR"} {
+		if strings.Contains(logText, warning) {
+			t.Errorf("the log has %q:\n%s", warning, logText)
+		}
+	}
+}

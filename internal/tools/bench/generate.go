@@ -1,0 +1,193 @@
+// Package bench generates workloads, replays them open loop through the SDK, and checks the results
+// against an independent ledger model.
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// The files of a workload directory.
+const (
+	ValidatorsFileName = "validators.csv"
+	AccountsFileName   = "accounts.csv"
+	TransfersFileName  = "transfers.csv"
+	FaultsFileName     = "faults.csv"
+)
+
+const (
+	maxGeneratedAccountCount = 100_000_000
+	maxGeneratedDuration     = 24 * time.Hour
+	// overdraftAmount exceeds every balance that a generated workload can reach.
+	overdraftAmount = 1e17
+)
+
+// GenerateOptions describes a workload. The validators and accounts depend only on Seed, ValidatorCount
+// and AccountCount, so workloads that differ in the rest can run on one devnet.
+type GenerateOptions struct {
+	ValidatorCount int
+	AccountCount   int
+	Seed           uint64
+	// Rate is the mean number of rows a second outside the burst.
+	Rate     float64
+	Duration time.Duration
+	// GroupShare is the share of rows that are in atomic groups.
+	GroupShare float64
+	// FailureShare is the share of rows that are made to fail.
+	FailureShare float64
+	// TopFirmShare is the first firm's share of the rows; 0 leaves it to the Zipf law.
+	TopFirmShare float64
+	// BurstRate, if not 0, replaces Rate for BurstDuration from BurstStart.
+	BurstRate     float64
+	BurstStart    time.Duration
+	BurstDuration time.Duration
+}
+
+// NewGenerateOptions returns the reference workload.
+func NewGenerateOptions() GenerateOptions {
+	return GenerateOptions{
+		ValidatorCount: 200, AccountCount: 1_000_000, Seed: 1, Rate: 15_000, Duration: time.Minute,
+		GroupShare: 0.01, FailureShare: 0.01, BurstStart: 20 * time.Second, BurstDuration: 5 * time.Second,
+	}
+}
+
+// Validate checks the range of every option.
+func (o *GenerateOptions) Validate() error {
+	isShare := func(value float64) bool { return value >= 0 && value < 1 }
+	isRate := func(value float64) bool { return value >= 0 && value <= 1e7 }
+	switch firmCount := min(o.ValidatorCount, devnet.MaxGeneratedFirmCount); {
+	case o.ValidatorCount < 1 || o.ValidatorCount > types.MaxValidators:
+		return fmt.Errorf("validator count is %d, expected 1 to %d", o.ValidatorCount, types.MaxValidators)
+	case o.AccountCount < firmCount || o.AccountCount > maxGeneratedAccountCount:
+		return fmt.Errorf("account count is %d, expected %d (one for each firm) to %d", o.AccountCount, firmCount, maxGeneratedAccountCount)
+	case o.Duration < time.Millisecond || o.Duration > maxGeneratedDuration:
+		return fmt.Errorf("duration is %v, expected 1ms to %v", o.Duration, maxGeneratedDuration)
+	case !isRate(o.Rate) || !isRate(o.BurstRate) || o.Rate*o.Duration.Seconds() < 1:
+		return fmt.Errorf("rate %v and burst rate %v must be at most 10,000,000 and give at least one row in %v", o.Rate, o.BurstRate, o.Duration)
+	case !isShare(o.GroupShare) || !isShare(o.FailureShare) || !isShare(o.TopFirmShare):
+		return errors.New("the group, failure and top firm shares must be at least 0 and below 1")
+	case o.BurstRate > 0 && (o.BurstStart < 0 || o.BurstDuration <= 0 || o.BurstStart+o.BurstDuration > o.Duration):
+		return fmt.Errorf("the burst from %v for %v is not within the duration %v", o.BurstStart, o.BurstDuration, o.Duration)
+	}
+	return nil
+}
+
+// Generate writes a workload to outputDirectory and returns its row count.
+func Generate(outputDirectory string, options GenerateOptions) (rowCount int, err error) {
+	validators, err := devnet.GenerateValidators(options.ValidatorCount, options.Seed)
+	if err != nil {
+		return 0, err
+	}
+	if err := options.Validate(); err != nil {
+		return 0, err
+	}
+	if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
+		return 0, err
+	}
+	population := newPopulation(validators, options)
+	generator := &rowGenerator{options: options, population: population, random: rand.New(rand.NewPCG(options.Seed, 2))}
+	err = errors.Join(
+		tablefile.WriteFile(filepath.Join(outputDirectory, ValidatorsFileName), []string{"validator", "firm", "power"},
+			func(writer *tablefile.Writer) {
+				for _, validator := range validators {
+					writer.WriteRow(validator.Name, validator.Firm, formatUint(validator.Power))
+				}
+			}),
+		tablefile.WriteFile(filepath.Join(outputDirectory, AccountsFileName), []string{"account", "firm", "asset", "balance"},
+			population.writeAccounts),
+		tablefile.WriteFile(filepath.Join(outputDirectory, TransfersFileName),
+			[]string{"debit_account", "credit_account", "amount", "asset", "reference", "group", "offset_ms"}, generator.writeRows),
+	)
+	return generator.rowCount, err
+}
+
+type rowGenerator struct {
+	options    GenerateOptions
+	population *population
+	random     *rand.Rand
+	rowCount   int
+}
+
+func (g *rowGenerator) writeRows(writer *tablefile.Writer) {
+	const meanGroupSize = 3
+	share := g.options.GroupShare
+	groupProbability := share / (meanGroupSize - (meanGroupSize-1)*share)
+	dueCounts := computeDueCounts(g.options, g.random)
+	totalCount := dueCounts[len(dueCounts)-1]
+	for millisecond, dueCount := range dueCounts {
+		offset := strconv.Itoa(millisecond)
+		for g.rowCount < dueCount {
+			size, group := 1, ""
+			if totalCount-g.rowCount >= 2 && g.random.Float64() < groupProbability {
+				size = min(2+int(g.random.ExpFloat64()*1.44), types.MaxGroupTransfers, totalCount-g.rowCount)
+				group = "g" + strconv.Itoa(g.rowCount+1)
+			}
+			// The rows of a group alternate in direction between two firms, as in delivery versus payment.
+			firms := [2]int{g.population.drawFirm(g.random), g.population.drawFirm(g.random)}
+			for index := range size {
+				row := g.drawTransfer(firms[index%2], firms[1-index%2])
+				writer.WriteRow(formatUint(row.Debit), formatUint(row.Credit), row.Asset.FormatAmount(row.Amount),
+					row.Asset.GetCode(), row.Reference, group, offset)
+				g.rowCount++
+			}
+		}
+	}
+}
+
+func (g *rowGenerator) drawTransfer(debitFirm, creditFirm int) types.Transfer {
+	population := g.population
+	asset := population.drawAsset(g.random)
+	transfer := types.Transfer{
+		Debit:  population.drawAccount(debitFirm, asset),
+		Credit: population.drawAccount(creditFirm, asset),
+		// Log-normal with a median of 200.00.
+		Amount:    1 + types.Amount(20_000*math.Exp(1.5*g.random.NormFloat64())),
+		Asset:     population.assets[asset],
+		Reference: fmt.Sprintf("%016X", permuteBits(g.options.Seed<<40+uint64(g.rowCount), 64)),
+	}
+	switch failure := g.random.Float64() / g.options.FailureShare; {
+	case failure < 0.2:
+		transfer.Credit = getAccountID(g.options.AccountCount + g.random.IntN(1000))
+	case failure < 0.4:
+		transfer.Credit = population.drawAccount(creditFirm, (asset+1)%len(population.assets))
+	case failure < 1:
+		transfer.Amount += overdraftAmount
+	}
+	return transfer
+}
+
+// computeDueCounts returns, for each millisecond, the number of rows scheduled up to it. The rate swings
+// by 15% over 20 s, with log-normal noise every 100 ms and exponential noise every millisecond.
+func computeDueCounts(options GenerateOptions, random *rand.Rand) []int {
+	weights := make([]float64, options.Duration.Milliseconds())
+	totalWeight, noise := 0.0, 0.0
+	for millisecond := range weights {
+		if millisecond%100 == 0 {
+			noise = math.Exp(0.25 * random.NormFloat64())
+		}
+		weights[millisecond] = (1 + 0.15*math.Sin(2*math.Pi*float64(millisecond)/20_000)) * noise * random.ExpFloat64()
+		totalWeight += weights[millisecond]
+	}
+	dueCounts, dueCount := make([]int, len(weights)), 0.0
+	for millisecond, weight := range weights {
+		rate, sinceBurst := options.Rate, time.Duration(millisecond)*time.Millisecond-options.BurstStart
+		if options.BurstRate > 0 && sinceBurst >= 0 && sinceBurst < options.BurstDuration {
+			rate = options.BurstRate
+		}
+		dueCount += weight / totalWeight * rate * options.Duration.Seconds()
+		dueCounts[millisecond] = int(math.Round(dueCount))
+	}
+	return dueCounts
+}
+
+func formatUint[T ~uint32 | ~uint64](value T) string { return strconv.FormatUint(uint64(value), 10) }

@@ -1,0 +1,114 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+	"unique"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// replay submits a workload open loop: a row's latency runs from its scheduled time, however late it was sent.
+type replay struct {
+	workload *workload
+	// starts holds the first row of each group or single transfer, in order of scheduled time.
+	starts []int
+	// firms names the signing firms, and signers indexes it for each row.
+	firms   []string
+	signers []types.FirmID
+	results []result
+	// resultCount is the number of rows that have their result.
+	resultCount atomic.Int64
+	// firstError is the cause of the first row without a receipt.
+	firstError atomic.Pointer[error]
+}
+
+func newReplay(w *workload) *replay {
+	r := &replay{workload: w, starts: w.listGroupStarts(), signers: make([]types.FirmID, len(w.rows)), results: make([]result, len(w.rows))}
+	compareOffsets := func(a, b int) int { return cmp.Compare(w.rows[a].offset, w.rows[b].offset) }
+	if !slices.IsSortedFunc(r.starts, compareOffsets) {
+		slices.SortStableFunc(r.starts, compareOffsets)
+	}
+	return r
+}
+
+// assignSigners makes the owner of each debit account its signer. The first firm signs for an unknown account.
+func (r *replay) assignSigners(genesis *types.Genesis) error {
+	names := tablefile.FirmNames{}
+	for _, firm := range genesis.Firms {
+		names.Add(firm.Name)
+		r.firms = append(r.firms, firm.Name)
+	}
+	firmIDs, owners := map[string]types.FirmID{}, make(map[types.AccountID]types.FirmID, len(r.workload.accounts))
+	for _, account := range r.workload.accounts {
+		firmID, isKnown := firmIDs[account.Firm]
+		if !isKnown {
+			name, _ := names.Add(account.Firm)
+			if firmID, isKnown = genesis.FindFirm(name); !isKnown {
+				return fmt.Errorf("firm %s of account %d is not in the devnet's genesis", account.Firm, account.ID)
+			}
+			firmIDs[account.Firm] = firmID
+		}
+		owners[account.ID] = firmID
+	}
+	for index := range r.signers {
+		r.signers[index] = owners[r.workload.rows[index].debit]
+	}
+	return nil
+}
+
+// getDuration returns the scheduled time of the last row.
+func (r *replay) getDuration() time.Duration {
+	return r.workload.rows[r.starts[len(r.starts)-1]].offset
+}
+
+// submitRows submits every row at its time after startTime.
+func (r *replay) submitRows(ctx context.Context, c *client.Client, startTime time.Time) error {
+	var elapsed time.Duration
+	rows := make([]client.Transfer, 0, types.MaxGroupTransfers)
+	for _, first := range r.starts {
+		offset := r.workload.rows[first].offset
+		if offset > elapsed {
+			if err := sleepUntil(ctx, startTime.Add(offset)); err != nil {
+				return err
+			}
+			elapsed = time.Since(startTime)
+		}
+		rows = rows[:0]
+		for index, end := first, r.workload.getGroupEnd(first); index < end; index++ {
+			rows = append(rows, client.Transfer{Firm: r.firms[r.signers[index]], Transfer: r.workload.getTransfer(index)})
+		}
+		if err := c.Submit(ctx, rows, func(answers []client.Result) { r.recordResults(first, answers, time.Since(startTime)) }); err != nil {
+			return fmt.Errorf("submit row %d: %w", first+1, err)
+		}
+	}
+	return nil
+}
+
+func (r *replay) recordResults(first int, answers []client.Result, elapsed time.Duration) {
+	latencyMs := float32((elapsed - r.workload.rows[first].offset).Seconds() * 1000)
+	for offset := range answers {
+		answer := &answers[offset]
+		r.results[first+offset] = result{unique.Make(answer.Status), answer.Height, answer.Index, latencyMs}
+		if (answer.Err != nil || answer.IsRepeat) && r.firstError.Load() == nil {
+			cause := fmt.Errorf("row %d: %w", first+offset+1, cmp.Or(answer.Err, errRepeat))
+			r.firstError.CompareAndSwap(nil, &cause)
+		}
+	}
+	r.resultCount.Add(int64(len(answers)))
+}
+
+func sleepUntil(ctx context.Context, deadline time.Time) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(time.Until(deadline)):
+		return nil
+	}
+}

@@ -1,0 +1,126 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"strconv"
+	"unique"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// The files of an output directory.
+const (
+	ResultsFileName  = "results.csv"
+	BalancesFileName = "balances.csv"
+	SummaryFileName  = "summary.json"
+	TimelineFileName = "timeline.csv"
+	// OpeningBalancesFileName holds the balances that an existing devnet had before the run.
+	OpeningBalancesFileName = "opening_balances.csv"
+)
+
+const statusUnknown = "unknown"
+
+var (
+	resultColumns  = []string{"row", "status", "height", "index", "latency_ms"}
+	balanceColumns = []string{"account", "balance"}
+)
+
+// result is the answer for one row. The zero value is a row without an answer.
+type result struct {
+	status unique.Handle[string]
+	// height is 0 if the row has no position.
+	height    types.Height
+	index     uint32
+	latencyMs float32
+}
+
+func (r *result) getStatus() string {
+	if r.status == (unique.Handle[string]{}) {
+		return statusUnknown
+	}
+	return r.status.Value()
+}
+
+func (r *result) getPosition() types.Position {
+	return types.Position{Height: r.height, Index: r.index}
+}
+
+// getLatencyMs is infinite for a row without a receipt.
+func (r *result) getLatencyMs() float32 {
+	if r.height == 0 {
+		return float32(math.Inf(1))
+	}
+	return r.latencyMs
+}
+
+func writeResults(path string, results []result) error {
+	return tablefile.WriteFile(path, resultColumns, func(writer *tablefile.Writer) {
+		for index := range results {
+			r := &results[index]
+			if r.height == 0 {
+				writer.WriteRow(strconv.Itoa(index+1), r.getStatus(), "", "", "")
+			} else {
+				writer.WriteRow(strconv.Itoa(index+1), r.getStatus(), formatUint(r.height), formatUint(r.index), formatMilliseconds(r.latencyMs))
+			}
+		}
+	})
+}
+
+// readResults reads statuses and positions, one for each row in row order.
+func readResults(input io.Reader, _ tablefile.Options) ([]result, error) {
+	var results []result
+	err := tablefile.ScanRows(input, resultColumns[:4], func(cells []string) error {
+		results = append(results, result{status: unique.Make(cells[1])})
+		if cells[0] != strconv.Itoa(len(results)) {
+			return fmt.Errorf("row is %q, expected %d", cells[0], len(results))
+		}
+		if cells[2] == "" && cells[3] == "" {
+			return nil
+		}
+		height, heightErr := strconv.ParseUint(cells[2], 10, 64)
+		index, indexErr := strconv.ParseUint(cells[3], 10, 32)
+		if heightErr != nil || indexErr != nil {
+			return fmt.Errorf("height %q and index %q are not a position", cells[2], cells[3])
+		}
+		results[len(results)-1].height, results[len(results)-1].index = types.Height(height), uint32(index)
+		return nil
+	})
+	return results, err
+}
+
+// writeBalances writes balances, which parallels accounts.
+func writeBalances(path string, accounts []tablefile.Account, balances []types.Amount) error {
+	return tablefile.WriteFile(path, balanceColumns, func(writer *tablefile.Writer) {
+		for index, account := range accounts {
+			writer.WriteRow(formatUint(account.ID), account.Asset.FormatAmount(balances[index]))
+		}
+	})
+}
+
+// readBalances reads what writeBalances wrote for accounts.
+func readBalances(path string, accounts []tablefile.Account) ([]types.Amount, error) {
+	return tablefile.ReadFile(path, tablefile.Options{}, func(input io.Reader, _ tablefile.Options) ([]types.Amount, error) {
+		var balances []types.Amount
+		err := tablefile.ScanRows(input, balanceColumns, func(cells []string) error {
+			index := len(balances)
+			balances = append(balances, 0)
+			if index >= len(accounts) || cells[0] != formatUint(accounts[index].ID) {
+				return fmt.Errorf("account %q is not data row %d of %s", cells[0], index+1, AccountsFileName)
+			}
+			var err error
+			balances[index], err = accounts[index].Asset.ParseAmount(cells[1])
+			return err
+		})
+		if err == nil && len(balances) != len(accounts) {
+			err = fmt.Errorf("has %d accounts, expected %d", len(balances), len(accounts))
+		}
+		return balances, err
+	})
+}
+
+func formatMilliseconds(value float32) string {
+	return strconv.FormatFloat(float64(value), 'f', 1, 32)
+}

@@ -1,0 +1,152 @@
+package bench
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
+)
+
+// Milliseconds is a latency. It is infinite, and null in JSON, if it falls on a row without a receipt.
+type Milliseconds float32
+
+// MarshalJSON implements json.Marshaler.
+func (m Milliseconds) MarshalJSON() ([]byte, error) {
+	if math.IsInf(float64(m), 0) {
+		return []byte("null"), nil
+	}
+	return []byte(formatMilliseconds(float32(m))), nil
+}
+
+// Summary is the content of summary.json.
+type Summary struct {
+	TransferCount int `json:"transfer_count"`
+	// ExecutedPerSecond divides the rows with a receipt by the time from the start to the last receipt.
+	ExecutedPerSecond     float64      `json:"executed_per_second"`
+	P50Ms                 Milliseconds `json:"p50_ms"`
+	P99Ms                 Milliseconds `json:"p99_ms"`
+	P999Ms                Milliseconds `json:"p999_ms"`
+	MaxMs                 Milliseconds `json:"max_ms"`
+	RefusedCount          int          `json:"refused_count"`
+	UnknownCount          int          `json:"unknown_count"`
+	TransfersPerSignature float64      `json:"transfers_per_signature"`
+	// BlockIntervalMs is the measured mean.
+	BlockIntervalMs float64 `json:"block_interval_ms"`
+	// ValidatorCPUSeconds is the sum over all validators during the replay.
+	ValidatorCPUSeconds  float64 `json:"validator_cpu_seconds"`
+	MaxValidatorRSSBytes uint64  `json:"max_validator_rss_bytes"`
+
+	ValidatorCount int `json:"validator_count"`
+	// MeasuredValidatorCount is the number of validators whose metrics were read at least twice.
+	MeasuredValidatorCount int            `json:"measured_validator_count"`
+	ElapsedSeconds         float64        `json:"elapsed_seconds"`
+	CoresPerValidator      float64        `json:"cores_per_validator"`
+	LoadCPUSeconds         float64        `json:"load_cpu_seconds"`
+	StatusCounts           map[string]int `json:"status_counts"`
+	// ModelCheck is "passed", or the first disagreement with the ledger model.
+	ModelCheck string `json:"model_check"`
+}
+
+func summarizeResults(w *workload, results []result) *Summary {
+	summary := &Summary{TransferCount: len(results), StatusCounts: map[string]int{}}
+	latencies := make([]float32, len(results))
+	executedCount, lastReceipt := 0, time.Duration(0)
+	for index := range results {
+		latencies[index] = results[index].getLatencyMs()
+		summary.StatusCounts[results[index].getStatus()]++
+		if results[index].height != 0 {
+			executedCount++
+			lastReceipt = max(lastReceipt, getReceiptOffset(w, results, index))
+		}
+	}
+	slices.Sort(latencies)
+	summary.P50Ms, summary.P99Ms = getQuantile(latencies, 500), getQuantile(latencies, 990)
+	summary.P999Ms, summary.MaxMs = getQuantile(latencies, 999), getQuantile(latencies, 1000)
+	summary.UnknownCount = summary.StatusCounts[statusUnknown]
+	summary.RefusedCount = len(results) - executedCount - summary.UnknownCount
+	summary.ExecutedPerSecond = computeRatio(float64(executedCount), lastReceipt.Seconds())
+	return summary
+}
+
+// getQuantile returns the nearest-rank quantile of sorted latencies, which is not empty.
+func getQuantile(sorted []float32, permille int) Milliseconds {
+	return Milliseconds(sorted[(len(sorted)*permille+999)/1000-1])
+}
+
+func getReceiptOffset(w *workload, results []result, index int) time.Duration {
+	return w.rows[index].offset + time.Duration(float64(results[index].latencyMs)*float64(time.Millisecond))
+}
+
+// computeRatio rounds to three decimal places, and gives 0 for a divisor of 0.
+func computeRatio(dividend, divisor float64) float64 {
+	if divisor == 0 {
+		return 0
+	}
+	return math.Round(dividend/divisor*1000) / 1000
+}
+
+func (s *Summary) writeFile(path string) error {
+	text, err := json.MarshalIndent(s, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o644)
+}
+
+// WriteText writes the summary for a terminal.
+func (s *Summary) WriteText(output io.Writer) {
+	fmt.Fprintf(output, "Transfers    %d (%d refused, %d unknown), %.0f executed a second, %.1f a signature\n",
+		s.TransferCount, s.RefusedCount, s.UnknownCount, s.ExecutedPerSecond, s.TransfersPerSignature)
+	fmt.Fprintf(output, "Latency      p50 %.0f ms, p99 %.0f ms, p99.9 %.0f ms, max %.0f ms\n", s.P50Ms, s.P99Ms, s.P999Ms, s.MaxMs)
+	fmt.Fprintf(output, "Blocks       one every %.0f ms\n", s.BlockIntervalMs)
+	fmt.Fprintf(output, "Validators   %d (%d measured), %.3f cores each, at most %d MB resident\n",
+		s.ValidatorCount, s.MeasuredValidatorCount, s.CoresPerValidator, s.MaxValidatorRSSBytes/1e6)
+	fmt.Fprintf(output, "Load         %.2f cores\n", computeRatio(s.LoadCPUSeconds, s.ElapsedSeconds))
+	fmt.Fprintf(output, "Model check  %s\n", s.ModelCheck)
+}
+
+// writeTimeline writes, for each second, the latencies of the rows scheduled in it and the receipts that arrived in it.
+func writeTimeline(path string, w *workload, results []result) error {
+	type second struct {
+		latencies    []float32
+		receiptCount int
+	}
+	var seconds []second
+	getSecond := func(offset time.Duration) *second {
+		for len(seconds) <= int(offset/time.Second) {
+			seconds = append(seconds, second{})
+		}
+		return &seconds[offset/time.Second]
+	}
+	for index := range results {
+		scheduled := getSecond(w.rows[index].offset)
+		scheduled.latencies = append(scheduled.latencies, results[index].getLatencyMs())
+		if results[index].height != 0 {
+			getSecond(getReceiptOffset(w, results, index)).receiptCount++
+		}
+	}
+	columns := []string{"second", "scheduled_count", "receipt_count", "p50_ms", "p99_ms", "max_ms"}
+	return tablefile.WriteFile(path, columns, func(writer *tablefile.Writer) {
+		for index, entry := range seconds {
+			slices.Sort(entry.latencies)
+			cells := []string{strconv.Itoa(index), strconv.Itoa(len(entry.latencies)), strconv.Itoa(entry.receiptCount)}
+			for _, permille := range []int{500, 990, 1000} {
+				switch {
+				case len(entry.latencies) == 0:
+					cells = append(cells, "")
+				case math.IsInf(float64(getQuantile(entry.latencies, permille)), 0):
+					cells = append(cells, "inf")
+				default:
+					cells = append(cells, formatMilliseconds(float32(getQuantile(entry.latencies, permille))))
+				}
+			}
+			writer.WriteRow(cells...)
+		}
+	})
+}

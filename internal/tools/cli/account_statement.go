@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+func newAccountStatementCommand() *cobra.Command {
+	var bounds client.StatementRange
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "statement ID",
+		Short: "Print an account's opening balance, entries and closing balance as CSV or JSON",
+		Long: `Prints the statement of an account over a range of heights or of block times. Without bounds it
+covers the whole chain. A time is RFC 3339, such as 2027-01-31T17:00:00+01:00, or a date, which
+means 00:00 UTC. The closing balance comes last, and only if the entries add up to it.`,
+		Args: cobra.ExactArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	flags, timeLayouts := addClientFlags(command, defaultReadTimeout), []string{time.RFC3339, time.DateOnly}
+	command.Flags().Uint64Var((*uint64)(&bounds.FirstHeight), "first-height", 0, "first `HEIGHT` to include")
+	command.Flags().Uint64Var((*uint64)(&bounds.LastHeight), "last-height", 0, "last `HEIGHT` to include")
+	command.Flags().TimeVar(&bounds.StartTime, "start", time.Time{}, timeLayouts, "include the blocks from this `TIME`")
+	command.Flags().TimeVar(&bounds.EndTime, "end", time.Time{}, timeLayouts, "include the blocks before this `TIME`")
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON instead of CSV")
+	command.MarkFlagsMutuallyExclusive("first-height", "start")
+	command.MarkFlagsMutuallyExclusive("last-height", "end")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		id, err := parseAccountID(arguments[0])
+		if err != nil {
+			return err
+		}
+		if command.Flags().Changed("last-height") && bounds.LastHeight == 0 {
+			return newUsageError(errors.New("--last-height is 0; heights start at 1"))
+		}
+		c, _, err := flags.openClient()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		statement, err := c.GetStatement(command.Context(), id, bounds, 0)
+		if err != nil {
+			return err
+		}
+		if isJSON {
+			return writeStatementJSON(command.Context(), command.OutOrStdout(), statement)
+		}
+		return writeStatementCSV(command.Context(), command.OutOrStdout(), statement)
+	}
+	return command
+}
+
+// writeStatementCSV writes the balances as rows whose direction is opening and closing.
+func writeStatementCSV(ctx context.Context, output io.Writer, statement *client.Statement) error {
+	writer, asset := tablefile.NewWriter(output, append(slices.Clone(entryColumns), "balance")...), statement.Opening.Asset
+	writeBalance := func(name string, account *client.Account) {
+		writer.WriteRow(fmt.Sprint(account.Height), "", "", fmt.Sprint(account.ID), name, "", asset.GetCode(), "", "", "", asset.FormatAmount(account.Balance))
+	}
+	writeBalance("opening", &statement.Opening)
+	for line, err := range statement.ReadLines(ctx) {
+		if err != nil {
+			return errors.Join(err, writer.Flush())
+		}
+		report := newEntryReport(&line.Entry)
+		writer.WriteRow(append(report.getCells(), asset.FormatAmount(line.Balance))...)
+	}
+	writeBalance("closing", &statement.Closing)
+	return writer.Flush()
+}
+
+// writeStatementJSON streams one object, so that memory does not grow with the entries.
+func writeStatementJSON(ctx context.Context, output io.Writer, statement *client.Statement) error {
+	opening, asset := &statement.Opening, statement.Opening.Asset
+	head, err := json.Marshal(struct {
+		Account        types.AccountID `json:"account,string"`
+		Firm           string          `json:"firm"`
+		Asset          string          `json:"asset"`
+		FirstHeight    types.Height    `json:"first_height"`
+		LastHeight     types.Height    `json:"last_height"`
+		OpeningBalance string          `json:"opening_balance"`
+	}{opening.ID, opening.Firm, asset.GetCode(), statement.FirstHeight, statement.LastHeight, asset.FormatAmount(opening.Balance)})
+	if err != nil {
+		return err
+	}
+	writer, separator := bufio.NewWriter(output), ""
+	fmt.Fprintf(writer, `%s,"entries":[`, head[:len(head)-1])
+	for line, err := range statement.ReadLines(ctx) {
+		if err != nil {
+			return errors.Join(err, writer.Flush())
+		}
+		report := newEntryReport(&line.Entry)
+		report.Balance = asset.FormatAmount(line.Balance)
+		text, err := json.Marshal(report)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(writer, "%s\n%s", separator, text)
+		separator = ","
+	}
+	fmt.Fprintf(writer, "\n],\"closing_balance\":%q}\n", asset.FormatAmount(statement.Closing.Balance))
+	return writer.Flush()
+}

@@ -1,0 +1,227 @@
+package cli
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/keyfile"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// actionRun is one run of a command that submits an action.
+type actionRun struct {
+	command                               *cobra.Command
+	clientFlags                           *clientFlags
+	firm, keyPath, reference, receiptPath string
+	isDryRun, isJSON                      bool
+
+	client *client.Client
+	key    client.FirmKey
+	assets []types.Asset
+}
+
+// actionReport is the output of an action command with --json.
+type actionReport struct {
+	Action    string `json:"action"`
+	Reference string `json:"reference"`
+	Status    string `json:"status"`
+	// Reason is a node's explanation of a refusal on its present state. Unlike Status, it has no proof.
+	Reason   string          `json:"reason,omitempty"`
+	IsDryRun bool            `json:"is_dry_run,omitempty"`
+	Position types.Position  `json:"position,omitzero"`
+	IsRepeat bool            `json:"is_repeat,omitempty"`
+	Group    *action.GroupID `json:"group,omitempty"`
+}
+
+// newActionCommand returns a command that submits what build returns. An error of build is a usage error.
+func newActionCommand(use, summary string, arguments cobra.PositionalArgs, build func(*actionRun, []string) (action.Action, error)) *cobra.Command {
+	r := &actionRun{command: &cobra.Command{Use: use, Short: summary, Args: arguments}}
+	r.clientFlags = addClientFlags(r.command, 0)
+	flags := r.command.Flags()
+	flags.StringVar(&r.firm, "firm", "", "`NAME` of the acting firm (default: the only firm of the config)")
+	addFileFlag(r.command, &r.keyPath, "key", "key", "sign with the key in this `FILE` instead of the firm's key in the config")
+	flags.StringVar(&r.reference, "reference", "", "the firm's reference, as `TEXT`; a rerun with the same one executes nothing twice")
+	addFileFlag(r.command, &r.receiptPath, "receipt", "json", "write the receipt to this `FILE`")
+	flags.BoolVar(&r.isDryRun, "dry-run", false, "show what would happen, and submit nothing")
+	flags.BoolVar(&r.isJSON, "json", false, "print the result as JSON")
+	r.command.RunE = func(_ *cobra.Command, arguments []string) error {
+		if err := r.openClient(); err != nil {
+			return newUsageError(err)
+		}
+		defer r.client.Close()
+		var err error
+		if r.assets, err = r.client.ListAssets(r.command.Context()); err != nil {
+			return err
+		}
+		value, err := build(r, arguments)
+		if err == nil {
+			_, err = action.Encode(value)
+		}
+		if err != nil {
+			return newUsageError(err)
+		}
+		return r.executeAction(value)
+	}
+	return r.command
+}
+
+// requireReference makes --reference mandatory, for an action that would move money again if repeated.
+func requireReference(command *cobra.Command) *cobra.Command {
+	requireFlags(command, "reference")
+	return command
+}
+
+// openClient opens a client that holds only the acting key, which therefore also authorizes its reads.
+func (r *actionRun) openClient() error {
+	config, err := r.clientFlags.loadConfig()
+	if err != nil {
+		return err
+	}
+	keys := slices.DeleteFunc(config.Keys, func(key client.FirmKey) bool { return key.Firm == "" || (r.firm != "" && key.Firm != r.firm) })
+	if len(keys) > 1 && r.firm == "" {
+		return fmt.Errorf("the config has %d firm keys; select the acting firm, such as --firm %s", len(keys), keys[0].Firm)
+	}
+	if len(keys) != 1 {
+		return fmt.Errorf("the config has %d keys for --firm %q, expected 1", len(keys), r.firm)
+	}
+	if r.key = keys[0]; r.keyPath != "" {
+		if r.key.PrivateKey, err = keyfile.ReadEd25519(r.keyPath); err != nil {
+			return err
+		}
+	}
+	if r.reference == "" {
+		r.reference = "action-" + rand.Text()
+	}
+	if err := types.ValidateReference(r.reference); err != nil {
+		return err
+	}
+	config.Keys = []client.FirmKey{r.key}
+	r.client, err = client.New(config, client.Options{Timeout: r.clientFlags.timeout})
+	return err
+}
+
+func (r *actionRun) executeAction(value action.Action) error {
+	ctx := r.command.Context()
+	report := actionReport{Action: value.String(), Reference: r.reference, IsDryRun: r.isDryRun}
+	if post, isPost := value.(*action.PostGroup); isPost {
+		signer, _ := r.client.GetSigner(r.key.Firm) // The client has this key.
+		report.Group = new(post.GetID(signer.Firm, r.reference))
+	}
+	// Other refusals of the preview may be those of a rerun, whose first result is the answer. The SDK
+	// would report a missing role only after the whole reference window.
+	preview, err := r.client.PreviewAction(ctx, r.key.Firm, r.reference, value)
+	if err != nil {
+		return fmt.Errorf("nothing was submitted: %w", err)
+	}
+	if r.isDryRun || preview.GetStatus() == types.StatusUnauthorized.String() {
+		if preview.GetTally() != nil && !r.isJSON {
+			printProposalPreview(r.command, preview)
+		}
+		report.Status, report.Reason = preview.GetStatus(), preview.GetReason()
+		return r.printReport(report)
+	}
+	result, err := r.client.ExecuteAction(ctx, r.key.Firm, r.reference, value)
+	if err != nil {
+		return fmt.Errorf("%w; to learn the outcome, rerun with --reference %s", err, r.reference)
+	}
+	report.Status, report.Position, report.IsRepeat = result.Status, types.Position{Height: result.Height, Index: result.Index}, result.IsRepeat
+	report.Reason = r.explainResult(value, &result)
+	return errors.Join(r.printReport(report), r.writeReceipt(&result))
+}
+
+// explainResult returns why the action did not settle, if that is known.
+func (r *actionRun) explainResult(value action.Action, result *client.Result) string {
+	switch result.Status {
+	case client.StatusSettled:
+		return ""
+	case client.StatusUnknown:
+		return fmt.Sprintf("%v; to learn the outcome, rerun with --reference %s", result.Err, r.reference)
+	}
+	// An error leaves the preview nil, and the result stands without a reason.
+	preview, _ := r.client.PreviewAction(r.command.Context(), r.key.Firm, r.reference, value)
+	if preview.GetStatus() == result.Status {
+		return preview.GetReason()
+	}
+	if result.Err != nil {
+		return result.Err.Error()
+	}
+	return ""
+}
+
+func (r *actionRun) writeReceipt(result *client.Result) error {
+	if r.receiptPath == "" || !result.HasReceipt() {
+		return nil
+	}
+	receipt, err := result.BuildReceiptFile()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(r.receiptPath, receipt, 0o600)
+}
+
+// printReport returns an error with exitFailure unless the action settled.
+func (r *actionRun) printReport(report actionReport) (err error) {
+	if r.isJSON {
+		err = printJSON(r.command, report)
+	} else {
+		status := report.Status
+		switch {
+		case report.IsDryRun:
+			status = "would be " + status
+		case report.IsRepeat:
+			status += fmt.Sprintf(" at %d:%d, by an earlier run", report.Position.Height, report.Position.Index)
+		case report.Position.Height != 0:
+			status += fmt.Sprintf(" at %d:%d", report.Position.Height, report.Position.Index)
+		}
+		output := r.command.OutOrStdout()
+		fmt.Fprintf(output, "Action:    %s\nReference: %s\nStatus:    %s\n", report.Action, report.Reference, status)
+		if report.Reason != "" {
+			fmt.Fprintf(output, "Reason:    %s\n", report.Reason)
+		}
+		if report.Group != nil && report.Status == client.StatusSettled {
+			fmt.Fprintf(output, "Group:     %s\n", report.Group)
+		}
+	}
+	if err == nil && report.Status != client.StatusSettled {
+		return &exitError{code: exitFailure}
+	}
+	return err
+}
+
+// findAsset returns the chain's asset with code, in any letter case.
+func (r *actionRun) findAsset(code string) (types.Asset, error) {
+	index := slices.IndexFunc(r.assets, func(asset types.Asset) bool { return strings.EqualFold(asset.GetCode(), code) })
+	if index < 0 {
+		return types.Asset{}, fmt.Errorf("asset %q is not registered on this chain", code)
+	}
+	return r.assets[index], nil
+}
+
+// parseMovement parses an amount in major units, an asset code and an account.
+func (r *actionRun) parseMovement(amount, code, account string) (movement action.Movement, err error) {
+	if movement.Asset, err = r.findAsset(code); err != nil {
+		return movement, err
+	}
+	if movement.Amount, err = movement.Asset.ParseAmount(amount); err != nil {
+		return movement, err
+	}
+	movement.Account, err = parseAccountID(account)
+	return movement, err
+}
+
+func printProposalPreview(command *cobra.Command, preview *zuvarov1.PreviewActionResponse) {
+	output, tally := command.OutOrStdout(), preview.GetTally()
+	fmt.Fprintf(output, "Votes: %d of %d eligible power (%s); %d are needed.\n\nAfter the proposal:\n\n",
+		tally.GetVotedPower(), tally.GetEligiblePower(), strings.Join(tally.GetVoters(), ", "), 2*tally.GetEligiblePower()/3+1)
+	printConsortium(output, preview.GetConsortium())
+	fmt.Fprintln(output)
+}

@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
+)
+
+// defaultReadTimeout is the default of --timeout for a command that only reads.
+const defaultReadTimeout = 30 * time.Second
+
+// clientFlags select the endpoints, the genesis and the keys of a command that calls the API.
+type clientFlags struct {
+	devnetDirectory string
+	configPath      string
+	timeout         time.Duration
+	// maxPending is client.Options.MaxPending. It has no flag.
+	maxPending int
+}
+
+// addClientFlags defines --config, --devnet and --timeout. A defaultTimeout of 0 selects the SDK's.
+func addClientFlags(command *cobra.Command, defaultTimeout time.Duration) *clientFlags {
+	f := new(clientFlags)
+	addFileFlag(command, &f.configPath, "config", "toml", "client config `FILE` with endpoints, genesis and keys")
+	addDirectoryFlag(command, &f.devnetDirectory, "devnet", "use the client config of the devnet in `DIR`")
+	command.Flags().DurationVar(&f.timeout, "timeout", defaultTimeout, "longest wait for one answer")
+	command.MarkFlagsOneRequired("config", "devnet")
+	command.MarkFlagsMutuallyExclusive("config", "devnet")
+	return f
+}
+
+// loadConfig returns a usage error for an unreadable or invalid config.
+func (f *clientFlags) loadConfig() (client.Config, error) {
+	path := f.configPath
+	if f.devnetDirectory != "" {
+		path = filepath.Join(f.devnetDirectory, devnet.ClientConfigFileName)
+	}
+	clientConfig, err := client.LoadConfig(path)
+	return clientConfig, newUsageError(err)
+}
+
+// openClient returns a client, which the caller must close, and its config.
+func (f *clientFlags) openClient() (*client.Client, client.Config, error) {
+	clientConfig, err := f.loadConfig()
+	if err != nil {
+		return nil, clientConfig, err
+	}
+	c, err := client.New(clientConfig, client.Options{Timeout: f.timeout, MaxPending: f.maxPending})
+	return c, clientConfig, newUsageError(err)
+}

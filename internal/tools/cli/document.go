@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// maxDocumentBytes bounds a JSON file that firms exchange. A registration of 4,096 validators has 4 MB.
+const maxDocumentBytes = 16 << 20
+
+func readDocumentBytes(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, maxDocumentBytes+1))
+	if len(data) > maxDocumentBytes {
+		return nil, fmt.Errorf("%s has more than %d bytes", path, maxDocumentBytes)
+	}
+	return bytes.TrimPrefix(data, []byte("\uFEFF")), err
+}
+
+// readDocument decodes the JSON file at path, and refuses unknown fields.
+func readDocument[T any](path string) (*T, error) {
+	data, err := readDocumentBytes(path)
+	if err != nil {
+		return nil, err
+	}
+	document := new(T)
+	if err := types.DecodeJSON(data, document); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return document, nil
+}
+
+func readDocuments[T any](paths []string) (documents []*T, err error) {
+	documents = make([]*T, len(paths))
+	for index := 0; index < len(paths) && err == nil; index++ {
+		documents[index], err = readDocument[T](paths[index])
+	}
+	return documents, err
+}
+
+func writeDocument(path string, document any) error {
+	data, err := json.MarshalIndent(document, "", "  ")
+	if err != nil {
+		return err
+	}
+	return replaceFile(path, append(data, '\n'))
+}
+
+// replaceFile writes data to path atomically, readable by the owner only.
+func replaceFile(path string, data []byte) error {
+	return vfs.WriteFileAtomically(vfs.OS{}, path, data)
+}
+
+// runOffline returns the RunE of a command that works only on files, so that every error is a refusal of its input.
+func runOffline(run func(command *cobra.Command, arguments []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error { return newUsageError(run(command, arguments)) }
+}
+
+// parseDeadline parses an RFC 3339 time, or a positive duration from now.
+func parseDeadline(text string) (types.Time, error) {
+	if duration, err := time.ParseDuration(text); err == nil && duration > 0 {
+		return types.NewTime(time.Now().Add(duration)), nil
+	}
+	deadline, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return 0, fmt.Errorf("--deadline %q is neither a time such as 2030-01-31T16:00:00Z nor a duration such as 72h", text)
+	}
+	return types.NewTime(deadline), nil
+}

@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
+)
+
+const cursorFormat = "zuvaro/feed-cursor/v1"
+
+// feedReader is one run of feed.
+type feedReader struct {
+	clientFlags    *clientFlags
+	firm           string
+	cursor         positionFlag
+	cursorPath     string
+	follow, isJSON bool
+	// cursorPrefix is what precedes the position in the cursor file.
+	cursorPrefix string
+}
+
+func newFeedCommand() *cobra.Command {
+	f := new(feedReader)
+	command := &cobra.Command{
+		Use:   "feed --firm NAME",
+		Short: "Print a firm's debits and credits in order, from a cursor",
+		Long: `Prints every debit and credit of a firm's accounts, each verified against its receipt, as CSV or as
+JSON lines. It stops at the current end of the chain unless --follow is set.
+
+--cursor-file is updated after each page is written, so the next run continues with no gap. Only a
+crash between the two repeats that page; height, index and direction identify an entry.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return f.readFeed(command) },
+	}
+	f.clientFlags = addClientFlags(command, defaultReadTimeout)
+	command.Flags().StringVar(&f.firm, "firm", "", "`NAME` of the firm that owns the accounts")
+	command.Flags().Var(&f.cursor, "cursor", "first position to read (default: the start of the chain)")
+	command.Flags().StringVar(&f.cursorPath, "cursor-file", "", "resume from this `FILE` if it exists, and keep it up to date")
+	command.Flags().BoolVar(&f.follow, "follow", false, "keep printing new entries, also through outages, until interrupted")
+	command.Flags().BoolVar(&f.isJSON, "json", false, "print one JSON object a line instead of CSV")
+	requireFlags(command, "firm")
+	return command
+}
+
+func (f *feedReader) readFeed(command *cobra.Command) error {
+	c, clientConfig, err := f.clientFlags.openClient()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	f.cursorPrefix = fmt.Sprintf("%s %s %s ", cursorFormat, clientConfig.Genesis.GetChainID(), f.firm)
+	if err := f.loadCursor(); err != nil {
+		return newUsageError(fmt.Errorf("--cursor-file %s: %w", f.cursorPath, err))
+	}
+	ctx, writeEntries := command.Context(), f.newEntryWriter(command.OutOrStdout())
+	defer func() {
+		if f.cursor.Height != 0 {
+			command.PrintErrf("Next cursor: %s\n", f.cursor.String())
+		}
+	}()
+	for {
+		page, err := c.ReadFeed(ctx, client.FeedRequest{Firm: f.firm, Cursor: f.cursor.Position, Follow: f.follow})
+		switch {
+		case f.follow && ctx.Err() != nil:
+			return nil
+		case f.follow && errors.Is(err, client.ErrTimeout):
+			command.PrintErrf("Still trying: %v\n", err)
+			continue
+		case err != nil:
+			return err
+		}
+		if err := writeEntries(page.Entries); err != nil {
+			return err
+		}
+		f.cursor.Position = page.NextCursor
+		if err := f.saveCursor(); err != nil || (page.IsCurrent && !f.follow) {
+			return err
+		}
+	}
+}
+
+// newEntryWriter returns a function that writes and flushes entries.
+func (f *feedReader) newEntryWriter(output io.Writer) func([]client.FeedEntry) error {
+	if f.isJSON {
+		writer := bufio.NewWriter(output)
+		return func(entries []client.FeedEntry) error {
+			for index := range entries {
+				if err := json.NewEncoder(writer).Encode(newEntryReport(&entries[index].Entry)); err != nil {
+					return err
+				}
+			}
+			return writer.Flush()
+		}
+	}
+	writer := tablefile.NewWriter(output, entryColumns...)
+	return func(entries []client.FeedEntry) error {
+		for index := range entries {
+			report := newEntryReport(&entries[index].Entry)
+			writer.WriteRow(report.getCells()...)
+		}
+		return writer.Flush()
+	}
+}
+
+// loadCursor reads a file of the form "FORMAT CHAIN_ID FIRM HEIGHT:INDEX". The cursor of another firm, or of
+// the chain's predecessor, would skip entries.
+func (f *feedReader) loadCursor() error {
+	if f.cursorPath == "" {
+		return nil
+	}
+	text, err := os.ReadFile(f.cursorPath)
+	if errors.Is(err, os.ErrNotExist) {
+		f.cursor.Height = max(f.cursor.Height, 1)
+		return f.saveCursor() // An unwritable path fails before any entry is printed.
+	}
+	if err != nil {
+		return err
+	}
+	position, hasPrefix := strings.CutPrefix(strings.TrimSpace(string(text)), f.cursorPrefix)
+	if !hasPrefix {
+		return fmt.Errorf("it is for another chain or firm: it has %.180q, expected the prefix %q", text, f.cursorPrefix)
+	}
+	return f.cursor.Set(position)
+}
+
+func (f *feedReader) saveCursor() error {
+	if f.cursorPath == "" {
+		return nil
+	}
+	return vfs.WriteFileAtomically(vfs.OS{}, f.cursorPath, []byte(f.cursorPrefix+f.cursor.String()+"\n"))
+}

@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/node"
+)
+
+func newNodeCommand() *cobra.Command {
+	var homeDirectory string
+	var overrides []string
+	command := &cobra.Command{
+		Use:   "node --home DIR",
+		Short: "Run one validator or follower",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			home, err := config.LoadHome(homeDirectory, overrides...)
+			if err != nil {
+				return newUsageError(err)
+			}
+			options := &slog.HandlerOptions{Level: home.Config.Log.GetLevel()}
+			var handler slog.Handler = slog.NewTextHandler(command.ErrOrStderr(), options)
+			if home.Config.Log.Format == "json" {
+				handler = slog.NewJSONHandler(command.ErrOrStderr(), options)
+			}
+			return node.Run(command.Context(), home, node.Options{Logger: slog.New(handler).With("node", home.Config.Name)})
+		},
+	}
+	addDirectoryFlag(command, &homeDirectory, "home", "`DIR` that holds config.toml")
+	command.Flags().StringArrayVar(&overrides, "set", nil, "override a key of config.toml, as `KEY=VALUE` (repeatable)")
+	requireFlags(command, "home")
+	command.AddCommand(newRecreateSignerRecordCommand())
+	return command
+}

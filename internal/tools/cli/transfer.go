@@ -1,0 +1,170 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/payment"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
+)
+
+const (
+	// contactTimeout bounds the wait for the first answer of any node.
+	contactTimeout = 15 * time.Second
+	// dryRunTimeout is the same for a dry run, which also works without a node.
+	dryRunTimeout = 2 * time.Second
+	// submitGCPercent replaces Go's 100, which doubles the memory of the rows; journal/memory.md has the measurements.
+	submitGCPercent = 50
+)
+
+func newTransferCommand() *cobra.Command {
+	return newCommandGroup("transfer", "Settle transfers and fetch their receipts",
+		newTransferGetCommand(),
+		newTransferSubmitCommand(),
+	)
+}
+
+// transferSubmission is one run of transfer submit.
+type transferSubmission struct {
+	command           *cobra.Command
+	clientFlags       *clientFlags
+	resultsPath       string
+	receiptsDirectory string
+	decimalSeparator  string
+	isDryRun          bool
+}
+
+func newTransferSubmitCommand() *cobra.Command {
+	s := new(transferSubmission)
+	s.command = &cobra.Command{
+		Use:   "submit CSV",
+		Short: "Validate a payment file, then settle it; a rerun pays nothing twice",
+		Long: `Validates a whole payment file, then settles it. The file has the columns debit_account,
+credit_account, amount, asset and reference, and optionally group. A row whose reference was
+executed before returns that first outcome, so after any interruption, run the same file again.
+
+Exit status 0: every row settled, now or earlier.
+Exit status 1: some rows did not settle, or their outcome is unknown.
+Exit status 2: the file or the arguments were refused, and nothing was sent.`,
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: cobra.FixedCompletions([]string{"csv", "tsv", "txt"}, cobra.ShellCompDirectiveFilterFileExt),
+		RunE:              func(_ *cobra.Command, arguments []string) error { return s.submitFile(arguments[0]) },
+	}
+	s.clientFlags = addClientFlags(s.command, 0)
+	s.clientFlags.maxPending = payment.MaxPendingRows
+	addFileFlag(s.command, &s.resultsPath, "out", "csv", "write each row's result to this `CSV`")
+	addDirectoryFlag(s.command, &s.receiptsDirectory, "receipts", "write each row's receipt to this `DIR`")
+	s.command.Flags().BoolVar(&s.isDryRun, "dry-run", false, "show how the file is read and its totals, and send nothing")
+	registerDecimalSeparatorFlag(s.command.Flags(), &s.decimalSeparator)
+	return s.command
+}
+
+func (s *transferSubmission) submitFile(path string) error {
+	if os.Getenv("GOGC") == "" {
+		defer debug.SetGCPercent(debug.SetGCPercent(submitGCPercent))
+	}
+	c, clientConfig, err := s.clientFlags.openClient()
+	if err != nil {
+		return err
+	}
+	file, err := s.validateFile(c, clientConfig, path)
+	if err == nil && s.isDryRun {
+		err = file.WritePreview(s.command.OutOrStdout())
+		fmt.Fprintln(s.command.OutOrStdout(), "\nThe file is valid. Nothing was sent.")
+	} else if err == nil {
+		err = s.settleFile(c, file)
+	}
+	return errors.Join(err, c.Close())
+}
+
+// validateFile reports a fault in the file before it reports that no node answers.
+func (s *transferSubmission) validateFile(c *client.Client, clientConfig client.Config, path string) (*payment.File, error) {
+	decimalSeparator, err := parseDecimalSeparator(s.decimalSeparator)
+	if err != nil {
+		return nil, newUsageError(err)
+	}
+	timeout := contactTimeout
+	if s.isDryRun {
+		timeout = dryRunTimeout
+	}
+	ctx, cancel := context.WithTimeout(s.command.Context(), timeout)
+	defer cancel()
+	assets, networkErr := c.ListAssets(ctx)
+	if networkErr != nil {
+		assets = devnet.ListAssets(clientConfig.Genesis)
+	}
+	file, err := payment.ReadFile(path, tablefile.Options{DecimalSeparator: decimalSeparator, Assets: assets}, clientConfig.Keys)
+	if err != nil {
+		return nil, newUsageError(fmt.Errorf("the file was refused, and nothing was sent:\n%w", err))
+	}
+	if networkErr == nil {
+		networkErr = file.FindOwners(s.command.Context(), c)
+	}
+	if networkErr != nil && !s.isDryRun {
+		return nil, fmt.Errorf("the ledger does not answer, and nothing was sent: %w", networkErr)
+	}
+	if err := file.CheckSigners(); err != nil {
+		return nil, newUsageError(fmt.Errorf("the file was refused, and nothing was sent:\n%w", err))
+	}
+	warnings := file.ListWarnings()
+	if networkErr != nil {
+		warnings = append(warnings, "no node answered, so the debit accounts were not checked")
+	}
+	for _, warning := range warnings {
+		fmt.Fprintf(s.command.ErrOrStderr(), "Warning: %s\n", warning)
+	}
+	return file, nil
+}
+
+func (s *transferSubmission) settleFile(c *client.Client, file *payment.File) error {
+	resultsFile, err := s.createOutputs(file.Path)
+	if err != nil {
+		return newUsageError(err)
+	}
+	settlement, rowCount := &payment.Settlement{File: file, ReceiptsDirectory: s.receiptsDirectory}, len(file.Rows)
+	stopProgress := trackProgress(s.command.ErrOrStderr(), "Answered", rowCount, settlement.ResultCount.Load)
+	err = settlement.Run(s.command.Context(), c)
+	stopProgress()
+	if resultsFile != nil {
+		err = errors.Join(err, settlement.WriteResults(resultsFile), resultsFile.Close())
+	}
+	if err = errors.Join(err, settlement.WriteSummary(s.command.OutOrStdout())); err != nil {
+		return fmt.Errorf("%w\nRun the same command again to write the results; it pays nothing twice", err)
+	}
+	if unknownCount := settlement.CountStatus(client.StatusUnknown); unknownCount > 0 {
+		return fmt.Errorf("the outcome of %d rows is unknown, and they may still settle; run the same file again, which pays nothing twice", unknownCount)
+	}
+	if unsettledCount := rowCount - settlement.CountStatus(client.StatusSettled); unsettledCount > 0 {
+		return fmt.Errorf("%d of %d rows did not settle; a new reference makes a new payment, so give one only to a row whose reference has not paid", unsettledCount, rowCount)
+	}
+	return nil
+}
+
+// createOutputs runs before anything is sent, so that a wrong path costs nothing. It returns nil without --out.
+func (s *transferSubmission) createOutputs(inputPath string) (*os.File, error) {
+	if s.receiptsDirectory != "" {
+		if err := os.MkdirAll(s.receiptsDirectory, 0o700); err != nil {
+			return nil, err
+		}
+	}
+	if s.resultsPath == "" {
+		return nil, nil
+	}
+	inputInfo, inputErr := os.Stat(inputPath)
+	if outputInfo, err := os.Stat(s.resultsPath); err == nil && inputErr == nil && os.SameFile(inputInfo, outputInfo) {
+		return nil, fmt.Errorf("--out %s is the payment file itself; choose another name", s.resultsPath)
+	}
+	if err := os.MkdirAll(filepath.Dir(s.resultsPath), 0o700); err != nil {
+		return nil, err
+	}
+	return os.OpenFile(s.resultsPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+}

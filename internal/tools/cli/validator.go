@@ -1,0 +1,165 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/founding"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// validatorFileName is the public description of a validator in its home directory.
+const validatorFileName = "validator.json"
+
+// validatorFile is what an operator hands to the holder of the firm's admin key.
+type validatorFile struct {
+	Version int `json:"version"`
+	types.Validator
+}
+
+func readValidatorFile(path string) (*types.Validator, error) {
+	file, err := readDocument[validatorFile](path)
+	if err != nil {
+		return nil, err
+	}
+	if file.Version != founding.FormatVersion {
+		return nil, fmt.Errorf("%s has version %d, expected %d", path, file.Version, founding.FormatVersion)
+	}
+	if err := cmp.Or(founding.ValidateValidator(&file.Validator), types.BLSScheme{}.VerifyPossession([]types.Validator{file.Validator})); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return &file.Validator, nil
+}
+
+func writeValidatorFile(command *cobra.Command, path string, validator *types.Validator) error {
+	if err := writeDocument(path, validatorFile{Version: founding.FormatVersion, Validator: *validator}); err != nil {
+		return err
+	}
+	fmt.Fprintf(command.OutOrStdout(), "Wrote %s: validator %s of firm %s, consensus key %.16s. It holds no secret.\n",
+		path, validator.Name, validator.Firm, validator.PublicKey)
+	return nil
+}
+
+func newValidatorCommand() *cobra.Command {
+	retire := newActionCommand("retire NAME", "Take one of the firm's validators out of the set", cobra.ExactArgs(1),
+		func(_ *actionRun, arguments []string) (action.Action, error) {
+			return &action.RetireValidator{Validator: arguments[0]}, nil
+		})
+	return newCommandGroup("validator", "Create, register, rotate and retire validators",
+		newValidatorInitCommand(), newValidatorSignCommand(), newValidatorNewKeyCommand(), newValidatorSetAddressCommand(),
+		newValidatorRotateCommand(), retire)
+}
+
+func newValidatorInitCommand() *cobra.Command {
+	var homeDirectory string
+	var overrides []string
+	var validator types.Validator
+	command := &cobra.Command{
+		Use:   "init --home DIR --name NAME --firm NAME --power N --address HOST:PORT",
+		Short: "Create a validator's home directory, with new keys and " + validatorFileName,
+		Args:  cobra.NoArgs,
+		RunE: runOffline(func(command *cobra.Command, _ []string) error {
+			if err := founding.CreateHome(homeDirectory, &validator, overrides); err != nil {
+				return err
+			}
+			return writeValidatorFile(command, filepath.Join(homeDirectory, validatorFileName), &validator)
+		}),
+	}
+	addDirectoryFlag(command, &homeDirectory, "home", "`DIR` to create")
+	command.Flags().StringVar(&validator.Name, "name", "", "`NAME` of the validator, unique in the consortium")
+	command.Flags().StringVar(&validator.Firm, "firm", "", "`NAME` of its firm")
+	command.Flags().Uint64Var((*uint64)(&validator.Power), "power", 0, "its voting power")
+	command.Flags().StringVar(&validator.Address, "address", "", "`HOST:PORT` at which the other validators reach it")
+	command.Flags().StringArrayVar(&overrides, "set", nil, "set a key of config.toml, as `KEY=VALUE` (repeatable)")
+	requireFlags(command, "home", "name", "firm", "power", "address")
+	return command
+}
+
+func newValidatorSignCommand() *cobra.Command {
+	command := &cobra.Command{Use: "sign FILE --key FILE", Short: "Sign a " + validatorFileName + " for a proposal to add it, offline", Args: cobra.ExactArgs(1)}
+	readKey := addAdminKeyFlag(command)
+	command.RunE = runOffline(func(command *cobra.Command, paths []string) error {
+		validator, err := readValidatorFile(paths[0])
+		if err != nil {
+			return err
+		}
+		key, err := readKey()
+		if err != nil {
+			return err
+		}
+		founding.RegisterValidator(validator, key)
+		return writeValidatorFile(command, paths[0], validator)
+	})
+	return command
+}
+
+// newValidatorUpdateCommand returns a command that rewrites the validator file of a home directory.
+func newValidatorUpdateCommand(use, summary string, update func(*config.Home, *types.Validator) error) *cobra.Command {
+	var homeDirectory string
+	command := &cobra.Command{Use: use, Short: summary, Args: cobra.NoArgs}
+	addDirectoryFlag(command, &homeDirectory, "home", "the validator's home `DIR`")
+	requireFlags(command, "home")
+	command.RunE = runOffline(func(command *cobra.Command, _ []string) error {
+		home, err := config.LoadHome(homeDirectory)
+		if err != nil {
+			return err
+		}
+		path := filepath.Join(homeDirectory, validatorFileName)
+		validator, err := readValidatorFile(path)
+		if index, isFounder := home.Genesis.Validators.FindNodeKey(home.NodeKey.GetPublicKey()); isFounder && errors.Is(err, os.ErrNotExist) {
+			validator, err = new(*home.Genesis.Validators.GetValidator(index)), nil // A devnet's home has no such file.
+		}
+		if err != nil {
+			return err
+		}
+		if err := update(home, validator); err != nil {
+			return err
+		}
+		return writeValidatorFile(command, path, validator)
+	})
+	return command
+}
+
+func newValidatorNewKeyCommand() *cobra.Command {
+	command := newValidatorUpdateCommand("new-key --home DIR", "Create a validator's next consensus key, and put it in "+validatorFileName,
+		func(home *config.Home, validator *types.Validator) error {
+			if home.ValidatorKey == nil || home.NextValidatorKey != nil {
+				return fmt.Errorf("the home has no validator key, or has %s already; once that key is current, rename it to %s",
+					home.Config.NextValidatorKeyFile, home.Config.ValidatorKeyFile)
+			}
+			return founding.CreateConsensusKey(home.Config.NextValidatorKeyFile, validator)
+		})
+	command.Long = "Creates the file that next_validator_key_file names. Restart the node, so that it holds both keys, then run validator rotate."
+	return command
+}
+
+func newValidatorSetAddressCommand() *cobra.Command {
+	var address string
+	command := newValidatorUpdateCommand("set-address --home DIR --address HOST:PORT", "Put a new address in "+validatorFileName+", for validator rotate",
+		func(_ *config.Home, validator *types.Validator) error {
+			validator.Address = address
+			return founding.ValidateValidator(validator)
+		})
+	command.Flags().StringVar(&address, "address", "", "`HOST:PORT` at which the other validators will reach it")
+	requireFlags(command, "address")
+	return command
+}
+
+func newValidatorRotateCommand() *cobra.Command {
+	return newActionCommand("rotate FILE", "Give a validator the keys and the address of a "+validatorFileName+" from the next epoch", cobra.ExactArgs(1),
+		func(r *actionRun, paths []string) (action.Action, error) {
+			validator, err := readValidatorFile(paths[0])
+			if err != nil {
+				return nil, err
+			}
+			founding.RegisterValidator(validator, r.key.PrivateKey)
+			return &action.RotateValidator{Validator: *validator}, nil
+		})
+}

@@ -1,0 +1,98 @@
+// Package payment settles a desk's payment file: it validates the whole file, submits it through the SDK,
+// and writes the results and the receipts.
+package payment
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// File is a payment file that has been read.
+type File struct {
+	Path   string
+	Rows   []tablefile.TransferRow
+	Layout tablefile.Layout
+
+	declaredAssets []types.Asset
+	// owners holds the debit accounts that exist; it is nil before FindOwners.
+	owners map[types.AccountID]string
+	// firms are the firms that can sign. The first signs for a debit account that does not exist.
+	firms []string
+}
+
+// ReadFile reads and validates a payment file, to be signed with keys.
+func ReadFile(path string, options tablefile.Options, keys []client.FirmKey) (*File, error) {
+	file := &File{Path: path, declaredAssets: options.Assets}
+	for _, key := range keys {
+		if key.Firm != "" {
+			file.firms = append(file.firms, key.Firm)
+		}
+	}
+	if len(file.firms) == 0 {
+		return nil, errors.New("the client config has no firm key to sign with")
+	}
+	return tablefile.ReadFile(path, options, func(input io.Reader, options tablefile.Options) (_ *File, err error) {
+		file.Rows, file.Layout, err = tablefile.ReadPayments(input, options)
+		return file, err
+	})
+}
+
+// FindOwners asks the ledger which firm owns, and so signs for, each debit account.
+func (f *File) FindOwners(ctx context.Context, c *client.Client) error {
+	ids := make([]types.AccountID, len(f.Rows))
+	for index := range f.Rows {
+		ids[index] = f.Rows[index].Debit
+	}
+	slices.Sort(ids)
+	accounts, err := c.GetAccounts(ctx, slices.Compact(ids))
+	if err != nil {
+		return fmt.Errorf("read the debit accounts: %w", err)
+	}
+	f.owners = make(map[types.AccountID]string, len(accounts))
+	for _, account := range accounts {
+		f.owners[account.ID] = account.Firm
+	}
+	return nil
+}
+
+func (f *File) getSigner(debit types.AccountID) string {
+	if owner, isKnown := f.owners[debit]; isKnown {
+		return owner
+	}
+	return f.firms[0]
+}
+
+// CheckSigners refuses a row whose owner's key is missing, and a reference that one firm would sign twice.
+// Before FindOwners, all rows count as one firm's.
+func (f *File) CheckSigners() error {
+	for index := range f.Rows {
+		if row := &f.Rows[index]; !slices.Contains(f.firms, f.getSigner(row.Debit)) {
+			return tablefile.AddPath(f.Path, &tablefile.LineError{Line: row.Line, Cause: fmt.Errorf(
+				"debit_account %d belongs to %s, whose key is not in the client config", row.Debit, f.getSigner(row.Debit))})
+		}
+	}
+	return tablefile.AddPath(f.Path, tablefile.CheckRepeatedReferences(f.Rows, f.getSigner))
+}
+
+// ListWarnings describes what is valid in the file but probably not intended.
+func (f *File) ListWarnings() []string {
+	var warnings []string
+	if len(f.Layout.IgnoredColumns) > 0 {
+		warnings = append(warnings, fmt.Sprintf("the columns %q are ignored", f.Layout.IgnoredColumns))
+	}
+	if index := slices.IndexFunc(f.Rows, func(row tablefile.TransferRow) bool { return !slices.Contains(f.declaredAssets, row.Asset) }); index >= 0 {
+		warnings = append(warnings, fmt.Sprintf("line %d: the ledger has no asset %s, so its rows cannot settle", f.Rows[index].Line, f.Rows[index].Asset.GetCode()))
+	}
+	if index := slices.IndexFunc(f.Rows, func(row tablefile.TransferRow) bool { return f.owners[row.Debit] == "" }); f.owners != nil && index >= 0 {
+		warnings = append(warnings, fmt.Sprintf("line %d: debit_account %d does not exist or is another firm's, so its rows cannot settle",
+			f.Rows[index].Line, f.Rows[index].Debit))
+	}
+	return warnings
+}

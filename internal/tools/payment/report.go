@@ -1,0 +1,124 @@
+package payment
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"math/big"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// maxListedRows bounds the rows that a report lists one by one.
+const maxListedRows = 20
+
+// WritePreview shows how the file was read: its layout, its first rows and its totals by asset.
+func (f *File) WritePreview(output io.Writer) error {
+	groupCount := 0
+	for index := range f.Rows {
+		if f.Rows[index].Group != "" && !f.Rows[index].ContinuesGroup {
+			groupCount++
+		}
+	}
+	separator := map[rune]string{',': "commas", ';': "semicolons", '\t': "tabs"}[f.Layout.Separator]
+	if separator == "" {
+		separator = strconv.QuoteRune(f.Layout.Separator)
+	}
+	decimals := map[byte]string{0: "whole amounts", '.': "a decimal point", ',': "a decimal comma"}[f.Layout.DecimalSeparator]
+	fmt.Fprintf(output, "Read with the header on line %d, %s between cells and %s.\nRows: %d. Atomic groups: %d.\n\n",
+		f.Layout.HeaderLine, separator, decimals, len(f.Rows), groupCount)
+
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "ROW\tDEBIT\tCREDIT\tAMOUNT\tASSET\tREFERENCE\tGROUP")
+	for index, row := range f.Rows[:min(len(f.Rows), maxListedRows)] {
+		fmt.Fprintf(table, "%d\t%d\t%d\t%s\t%s\t%s\t%s\n", index+1, row.Debit, row.Credit, row.Asset.FormatAmount(row.Amount),
+			row.Asset.GetCode(), row.Reference, strings.Trim(strconv.Quote(row.Group), `"`))
+	}
+	if len(f.Rows) > maxListedRows {
+		fmt.Fprintf(table, "(%d more rows)\n", len(f.Rows)-maxListedRows)
+	}
+	fmt.Fprintln(table, "\nASSET\tROWS\tTOTAL")
+	f.writeTotals(table, func(index int) string { return f.Rows[index].Asset.GetCode() })
+	return table.Flush()
+}
+
+// writeTotals writes one line with row count and sum for each label. Rows with one label have one asset.
+func (f *File) writeTotals(table io.Writer, getLabel func(index int) string) {
+	type total struct {
+		asset    types.Asset
+		rowCount int
+		sum      big.Int // A sum of amounts can exceed 64 bits.
+	}
+	totals, amount := map[string]*total{}, new(big.Int)
+	for index := range f.Rows {
+		label := getLabel(index)
+		if totals[label] == nil {
+			totals[label] = &total{asset: f.Rows[index].Asset}
+		}
+		entry := totals[label]
+		entry.rowCount++
+		entry.sum.Add(&entry.sum, amount.SetUint64(uint64(f.Rows[index].Amount)))
+	}
+	for _, label := range slices.Sorted(maps.Keys(totals)) {
+		entry := totals[label]
+		decimals := int(entry.asset.GetDecimals())
+		scale := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(decimals)), nil)
+		fmt.Fprintf(table, "%s\t%d\t%s\n", label, entry.rowCount, new(big.Rat).SetFrac(&entry.sum, scale).FloatString(decimals))
+	}
+}
+
+// WriteSummary writes the totals by status and asset, and the first rows that did not settle.
+func (s *Settlement) WriteSummary(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "STATUS\tASSET\tROWS\tTOTAL")
+	s.File.writeTotals(table, func(index int) string {
+		return s.results[index].getStatus() + "\t" + s.File.Rows[index].Asset.GetCode()
+	})
+	repeatCount, unsettledCount := 0, 0
+	for index := range s.results {
+		result := &s.results[index]
+		if result.isRepeat {
+			repeatCount++
+		}
+		if result.getStatus() == client.StatusSettled {
+			continue
+		}
+		if unsettledCount++; unsettledCount <= maxListedRows {
+			row := &s.File.Rows[index]
+			fmt.Fprintln(table, strings.TrimSuffix(fmt.Sprintf("line %d (%s): %s: %s", row.Line, row.Reference, result.getStatus(), result.getDetail()), ": "))
+		}
+	}
+	if unsettledCount > maxListedRows {
+		fmt.Fprintf(table, "(%d more rows did not settle; --out lists all)\n", unsettledCount-maxListedRows)
+	}
+	if repeatCount > 0 {
+		fmt.Fprintf(table, "%d of %d rows were executed by an earlier submission. They show that outcome, and nothing was paid again.\n",
+			repeatCount, len(s.results))
+	}
+	return table.Flush()
+}
+
+// WriteResults writes one CSV row for each row of the file.
+func (s *Settlement) WriteResults(output io.Writer) error {
+	writer := tablefile.NewWriter(output, "row", "status", "height", "index", "latency_ms", "line", "reference", "repeat", "receipt", "detail")
+	for index := range s.results {
+		result, row := &s.results[index], &s.File.Rows[index]
+		var height, position, latency, receiptPath string
+		if result.position.Height != 0 {
+			height, position = strconv.FormatUint(uint64(result.position.Height), 10), strconv.FormatUint(uint64(result.position.Index), 10)
+			latency = strconv.FormatUint(uint64(result.latencyMilliseconds), 10)
+			if s.ReceiptsDirectory != "" {
+				receiptPath = getReceiptPath(s.ReceiptsDirectory, result.position)
+			}
+		}
+		writer.WriteRow(strconv.Itoa(index+1), result.getStatus(), height, position, latency, strconv.Itoa(row.Line), row.Reference,
+			strconv.FormatBool(result.isRepeat), receiptPath, result.getDetail())
+	}
+	return writer.Flush()
+}
