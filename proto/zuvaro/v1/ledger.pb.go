@@ -29,8 +29,11 @@ type SubmitBatchesRequest struct {
 	TimeoutMs uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Leaves only the position in each first outcome, so that the results wait for no read of an old block.
 	OmitFirstOutcomeProofs bool `protobuf:"varint,3,opt,name=omit_first_outcome_proofs,json=omitFirstOutcomeProofs,proto3" json:"omit_first_outcome_proofs,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// States that the signers found every reference unused up to its batch's checked height, on this
+	// chain and on its predecessors. Otherwise a node that does not index the firm asks nodes that do.
+	ReferencesChecked bool `protobuf:"varint,4,opt,name=references_checked,json=referencesChecked,proto3" json:"references_checked,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SubmitBatchesRequest) Reset() {
@@ -80,6 +83,13 @@ func (x *SubmitBatchesRequest) GetTimeoutMs() uint32 {
 func (x *SubmitBatchesRequest) GetOmitFirstOutcomeProofs() bool {
 	if x != nil {
 		return x.OmitFirstOutcomeProofs
+	}
+	return false
+}
+
+func (x *SubmitBatchesRequest) GetReferencesChecked() bool {
+	if x != nil {
+		return x.ReferencesChecked
 	}
 	return false
 }
@@ -355,8 +365,10 @@ type SubmitBatchRequest struct {
 	TimeoutMs uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Adds a self-contained receipt file to each row.
 	IncludeReceiptFiles bool `protobuf:"varint,3,opt,name=include_receipt_files,json=includeReceiptFiles,proto3" json:"include_receipt_files,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// As in SubmitBatchesRequest.
+	ReferencesChecked bool `protobuf:"varint,4,opt,name=references_checked,json=referencesChecked,proto3" json:"references_checked,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SubmitBatchRequest) Reset() {
@@ -406,6 +418,13 @@ func (x *SubmitBatchRequest) GetTimeoutMs() uint32 {
 func (x *SubmitBatchRequest) GetIncludeReceiptFiles() bool {
 	if x != nil {
 		return x.IncludeReceiptFiles
+	}
+	return false
+}
+
+func (x *SubmitBatchRequest) GetReferencesChecked() bool {
+	if x != nil {
+		return x.ReferencesChecked
 	}
 	return false
 }
@@ -1622,12 +1641,13 @@ var File_zuvaro_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16zuvaro/v1/ledger.proto\x12\tzuvaro.v1\x1a\x16zuvaro/v1/common.proto\"\x8a\x01\n" +
+	"\x16zuvaro/v1/ledger.proto\x12\tzuvaro.v1\x1a\x16zuvaro/v1/common.proto\"\xb9\x01\n" +
 	"\x14SubmitBatchesRequest\x12\x18\n" +
 	"\abatches\x18\x01 \x03(\fR\abatches\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x129\n" +
-	"\x19omit_first_outcome_proofs\x18\x03 \x01(\bR\x16omitFirstOutcomeProofs\"|\n" +
+	"\x19omit_first_outcome_proofs\x18\x03 \x01(\bR\x16omitFirstOutcomeProofs\x12-\n" +
+	"\x12references_checked\x18\x04 \x01(\bR\x11referencesChecked\"|\n" +
 	"\x15SubmitBatchesResponse\x121\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x19.zuvaro.v1.ConfirmedBlockR\x06blocks\x120\n" +
 	"\aresults\x18\x02 \x03(\v2\x16.zuvaro.v1.BatchResultR\aresults\"\xcc\x01\n" +
@@ -1645,12 +1665,13 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\fFirstOutcome\x12\x1b\n" +
 	"\trow_index\x18\x01 \x01(\rR\browIndex\x12/\n" +
 	"\bposition\x18\x02 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\x12-\n" +
-	"\x05proof\x18\x03 \x01(\v2\x17.zuvaro.v1.OutcomeProofR\x05proof\"}\n" +
+	"\x05proof\x18\x03 \x01(\v2\x17.zuvaro.v1.OutcomeProofR\x05proof\"\xac\x01\n" +
 	"\x12SubmitBatchRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x122\n" +
-	"\x15include_receipt_files\x18\x03 \x01(\bR\x13includeReceiptFiles\"\xa2\x01\n" +
+	"\x15include_receipt_files\x18\x03 \x01(\bR\x13includeReceiptFiles\x12-\n" +
+	"\x12references_checked\x18\x04 \x01(\bR\x11referencesChecked\"\xa2\x01\n" +
 	"\x13SubmitBatchResponse\x12(\n" +
 	"\x04rows\x18\x01 \x03(\v2\x14.zuvaro.v1.RowResultR\x04rows\x121\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x19.zuvaro.v1.ConfirmedBlockR\x06blocks\x12.\n" +
