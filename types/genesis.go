@@ -11,8 +11,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 )
 
-// GenesisVersion is the version of the genesis format.
-const GenesisVersion = 1
+// GenesisVersion is the version of a new genesis. A chain starts with the protocol of its genesis's version.
+const GenesisVersion = uint8(Protocol2)
 
 // GenesisFirm is a founding firm. Its FirmID is its index in Genesis.Firms.
 type GenesisFirm struct {
@@ -58,6 +58,14 @@ func DecodeGenesis(data []byte) (*Genesis, error) {
 	return genesis, nil
 }
 
+// GetContextVersion returns the version of the context of height 1.
+func (g *Genesis) GetContextVersion() ContextVersion {
+	if g.Version == uint8(Protocol1) {
+		return ContextVersion1
+	}
+	return ContextVersion2
+}
+
 // FindFirm returns the id of the founding firm with name.
 func (g *Genesis) FindFirm(name string) (FirmID, bool) {
 	index := slices.IndexFunc(g.Firms, func(firm GenesisFirm) bool { return firm.Name == name })
@@ -66,8 +74,8 @@ func (g *Genesis) FindFirm(name string) (FirmID, bool) {
 
 // Validate checks the structure: ranges, distinct names and keys, and that every name resolves.
 func (g *Genesis) Validate() error {
-	if g.Version != GenesisVersion {
-		return fmt.Errorf("version is %d, expected %d", g.Version, GenesisVersion)
+	if g.Version < uint8(Protocol1) || g.Version > GenesisVersion {
+		return fmt.Errorf("version is %d, expected 1 to %d", g.Version, GenesisVersion)
 	}
 	if g.Time > MaxExactInteger || g.Validators == nil || len(g.Firms) > math.MaxUint16 {
 		return errors.New("time exceeds 2^53-1, validators are missing, or there are more than 65535 firms")

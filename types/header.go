@@ -9,7 +9,9 @@ import (
 
 // Context is the part of a header that the committed prefix determines.
 type Context struct {
-	Height Height `json:"height"`
+	// Version selects the encoding of the context, and of the state that StateRoot covers.
+	Version ContextVersion `json:"version,omitzero"`
+	Height  Height         `json:"height"`
 	// ParentHash is the parent's block hash; at height 1 it is the chain id.
 	ParentHash Hash `json:"parent_hash"`
 	// ParentTime is the parent's block time; at height 1 it is the genesis time.
@@ -25,8 +27,11 @@ type Context struct {
 	ParametersHash     Hash `json:"parameters_hash"`
 }
 
-// AppendTo appends the canonical encoding.
+// AppendTo appends the canonical encoding. That of version 1 starts with the top byte of the height, which is 0.
 func (c *Context) AppendTo(buffer []byte) []byte {
+	if c.Version != ContextVersion1 {
+		buffer = append(buffer, byte(c.Version))
+	}
 	buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(c.Height)), c.ParentHash[:]...)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(c.ParentTime))
 	return appendHashes(buffer, c.StateRoot, c.ResultsRoot, c.HistoryRoot, c.ValidatorsHash, c.NextValidatorsHash, c.ParametersHash)
@@ -34,8 +39,12 @@ func (c *Context) AppendTo(buffer []byte) []byte {
 
 // ReadContext reads a context.
 func ReadContext(reader *codec.Reader) Context {
+	version := ContextVersion1
+	if reader.SkipPrefix(byte(ContextVersion2)) {
+		version = ContextVersion2
+	}
 	return Context{
-		Height: ReadHeight(reader), ParentHash: ReadHash(reader), ParentTime: ReadTime(reader),
+		Version: version, Height: ReadHeight(reader), ParentHash: ReadHash(reader), ParentTime: ReadTime(reader),
 		StateRoot: ReadHash(reader), ResultsRoot: ReadHash(reader), HistoryRoot: ReadHash(reader),
 		ValidatorsHash: ReadHash(reader), NextValidatorsHash: ReadHash(reader), ParametersHash: ReadHash(reader),
 	}
@@ -43,7 +52,11 @@ func ReadContext(reader *codec.Reader) Context {
 
 // GetHash returns the context hash.
 func (c *Context) GetHash() Hash {
-	return crypto.HashTagged("zuvaro/context/v1", c.AppendTo(make([]byte, 0, 240)))
+	tag := "zuvaro/context/v2"
+	if c.Version == ContextVersion1 {
+		tag = "zuvaro/context/v1"
+	}
+	return crypto.HashTagged(tag, c.AppendTo(make([]byte, 0, 256)))
 }
 
 // Payload is the part of a header that the proposer chooses.

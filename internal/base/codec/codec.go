@@ -180,3 +180,12 @@ func (r *Reader) ExpectVersion(format string, version uint8) {
 		r.Fail("%s has format version %d, expected %d", format, actual, version)
 	}
 }
+
+// SkipPrefix consumes the next byte if it is prefix, and reports whether it did.
+func (r *Reader) SkipPrefix(prefix byte) bool {
+	if r.err != nil || r.GetRemainingCount() == 0 || r.data[r.offset] != prefix {
+		return false
+	}
+	r.offset++
+	return true
+}

@@ -34,6 +34,7 @@ type stopPolicy struct {
 func (h *head) completeView(roots ledger.Roots) {
 	view, context := h.view, &h.view.Context
 	view.Parameters, view.Excluded = h.directory.Parameters, h.directory.GetConvicted(view.Validators)
+	view.Protocol = h.getProtocol()
 	view.IsStopped = h.isStopped()
 	registryHash := h.registry.GetHash()
 	remainder := codec.AppendBytes(h.parentContext.AppendTo(slices.Concat(roots.Remainder[:], registryHash[:])), view.Absent)
@@ -46,9 +47,20 @@ func (h *head) completeView(roots ledger.Roots) {
 	}
 }
 
+// getProtocol returns the version of the rules of the next block. The context of the stop height was confirmed
+// under version 1 and keeps that version, so the rules change one height before the contexts do.
+func (h *head) getProtocol() types.ProtocolVersion {
+	stop := h.directory.Stop
+	if h.view.Context.Version == types.ContextVersion2 || (stop.Upgrade == types.Protocol2Upgrade && h.view.GetHeight() == stop.Height) {
+		return types.Protocol2
+	}
+	return types.Protocol1
+}
+
 func (h *head) isStopped() bool {
 	stop := h.directory.Stop
-	return h.stopPolicy.isEnforced && h.view.GetHeight() == stop.Height && !slices.Contains(h.stopPolicy.completedUpgrades, stop.Upgrade)
+	return h.stopPolicy.isEnforced && h.view.GetHeight() == stop.Height && stop.Upgrade != types.Protocol2Upgrade &&
+		!slices.Contains(h.stopPolicy.completedUpgrades, stop.Upgrade)
 }
 
 // withStopPolicy returns a copy of the head with policy.
@@ -56,7 +68,7 @@ func (h *head) withStopPolicy(policy stopPolicy) *head {
 	copied, view := *h, h.view
 	copied.stopPolicy = policy
 	copied.view = &schedule.View{
-		ChainID: view.ChainID, Context: view.Context, Parameters: view.Parameters, Validators: view.Validators,
+		ChainID: view.ChainID, Protocol: view.Protocol, Context: view.Context, Parameters: view.Parameters, Validators: view.Validators,
 		NextValidators: view.NextValidators, Absent: view.Absent, Excluded: view.Excluded, IsStopped: copied.isStopped(),
 	}
 	return &copied
@@ -76,6 +88,9 @@ func (h *head) deriveSuccessor(block *types.Block, directory *ledger.Directory, 
 	view := &schedule.View{
 		ChainID: h.view.ChainID, Validators: h.view.Validators, NextValidators: h.view.NextValidators, Absent: h.view.Absent,
 		Context: types.Context{Height: height, ParentHash: blockHash, ParentTime: block.Header.Payload.Time, ResultsRoot: resultsRoot},
+	}
+	if h.view.Protocol == types.Protocol2 {
+		view.Context.Version = types.ContextVersion2
 	}
 	next := &head{
 		view: view, directory: directory.Convict(offenses), registry: registry,

@@ -54,7 +54,9 @@ func NewState(genesis *types.Genesis, accountsFile io.Reader, scheme types.Schem
 	chainID := genesis.GetChainID()
 	first := &head{directory: genesisLedger.GetDirectory(), registry: evidence.NewRegistry(), view: &schedule.View{
 		ChainID: chainID, Validators: genesis.Validators,
-		Context: types.Context{Height: 1, ParentHash: chainID, ParentTime: genesis.Time, ResultsRoot: crypto.HashMerkleRoot(0, nil)},
+		Context: types.Context{
+			Version: genesis.GetContextVersion(), Height: 1, ParentHash: chainID, ParentTime: genesis.Time, ResultsRoot: crypto.HashMerkleRoot(0, nil),
+		},
 	}}
 	return assembleState(genesisLedger, first, scheme), nil
 }

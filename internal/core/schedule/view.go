@@ -14,7 +14,9 @@ import (
 // View is everything that the committed chain fixes for deciding Context.Height. It is immutable
 // once shared, and is passed by pointer.
 type View struct {
-	ChainID    types.Hash
+	ChainID types.Hash
+	// Protocol is the version of the rules by which this height's block is built, validated and executed.
+	Protocol   types.ProtocolVersion
 	Context    types.Context
 	Parameters types.Parameters
 	Validators *types.ValidatorSet

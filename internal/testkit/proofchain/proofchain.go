@@ -95,7 +95,7 @@ type Chain struct {
 // New returns a chain without blocks whose genesis has one validator for each of powers.
 func New(parameters types.Parameters, powers ...types.Power) *Chain {
 	genesis := &types.Genesis{
-		Version: types.GenesisVersion, Name: "proofchain", Time: 1_800_000_000_000, Parameters: parameters,
+		Version: uint8(types.Protocol1), Name: "proofchain", Time: 1_800_000_000_000, Parameters: parameters,
 		Assets: []types.GenesisAsset{{Asset: USD, Issuer: GetFirmName(0)}}, BondAsset: USD, Auditors: []crypto.Ed25519PublicKey{},
 		Validators: NewValidatorSet(0, powers...), AccountsHash: deriveHash("accounts", 0),
 	}
