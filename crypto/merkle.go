@@ -72,10 +72,11 @@ func (t *MerkleTree) getTop() []Hash { return t.levels[len(t.levels)-1] }
 // ProveRange returns the proof for count >= 1 leaves from index first: for each level from the
 // leaves up, the left neighbour of the range if it is needed, then the right one.
 func (t *MerkleTree) ProveRange(first, count int) []Hash {
-	return proveRange(first, count, len(t.levels[0]), func(depth, index int) Hash { return t.levels[depth][index] })
+	return ProveMerkleRange(first, count, len(t.levels[0]), func(depth, index int) Hash { return t.levels[depth][index] })
 }
 
-func proveRange(first, count, leafCount int, getNode func(depth, index int) Hash) []Hash {
+// ProveMerkleRange is ProveRange for a tree of leafCount leaves whose nodes getNode returns. Leaves have depth 0.
+func ProveMerkleRange(first, count, leafCount int, getNode func(depth, index int) Hash) []Hash {
 	proof := make([]Hash, 0, bits.Len(uint(leafCount))+1)
 	end := first + count
 	for depth, width := 0, leafCount; width > 1; depth, width = depth+1, width-width/2 {

@@ -60,7 +60,7 @@ func (t *PrunedMerkleTree) GetRoot() Hash { return HashMerkleRoot(t.leafCount, t
 
 // ProveRange is MerkleTree.ProveRange. getLeaf returns the leaf that was added at index.
 func (t *PrunedMerkleTree) ProveRange(first, count int, getLeaf func(index int) Hash) []Hash {
-	return proveRange(first, count, t.leafCount, func(depth, index int) Hash {
+	return ProveMerkleRange(first, count, t.leafCount, func(depth, index int) Hash {
 		if depth >= prunedLevelCount {
 			return t.upper.levels[depth-prunedLevelCount][index]
 		}

@@ -42,6 +42,22 @@ type AccountProof struct {
 	RemainderHash Hash `json:"remainder_hash"`
 }
 
+// AccountsProof links many accounts to a state root.
+type AccountsProof struct {
+	AccountCount  uint32
+	RemainderHash Hash
+	Ranges        []AccountRange
+}
+
+// AccountRange holds consecutive leaves of the accounts tree, from FirstIndex, with their range proof.
+type AccountRange struct {
+	FirstIndex uint32
+	Accounts   []Account
+	// Salts has one element for each account.
+	Salts []Salt
+	Path  []Hash
+}
+
 // HashState returns the state root for the root of the accounts tree and the hash of all other state.
 func HashState(accountsRoot, remainderHash Hash) Hash {
 	return crypto.HashTagged("zuvaro/state/v1", appendHashes(make([]byte, 0, 64), accountsRoot, remainderHash))

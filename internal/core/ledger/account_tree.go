@@ -315,17 +315,25 @@ func (t *accountTree) getRoot() types.Hash {
 
 // proveAccount returns the proof of the account at index, without its RemainderHash.
 func (t *accountTree) proveAccount(index int, assets []Asset) *types.AccountProof {
+	leaf := t.proveRange(index, 1, assets)
+	return &types.AccountProof{Account: leaf.Accounts[0], Salt: leaf.Salts[0], Index: uint32(index), AccountCount: uint32(len(t.table.records)), Path: leaf.Path}
+}
+
+// proveRange returns count >= 1 accounts from index first, with their proof.
+func (t *accountTree) proveRange(first, count int, assets []Asset) types.AccountRange {
 	records := t.table.records
-	proof := &types.AccountProof{Account: records[index].toAccount(assets), Index: uint32(index), AccountCount: uint32(len(records))}
-	proof.Salt = types.Salt(t.getLeafPreimage(&records[index], index, assets)[0][:])
-	if sibling := index ^ 1; sibling < len(records) {
-		proof.Path = make([]types.Hash, 1, len(t.levels))
-		crypto.HashPairs(proof.Path, t.getLeafPreimage(&records[sibling], sibling, assets))
+	proven := types.AccountRange{FirstIndex: uint32(first), Accounts: make([]types.Account, count), Salts: make([]types.Salt, count)}
+	for offset := range count {
+		record := &records[first+offset]
+		proven.Accounts[offset], proven.Salts[offset] = record.toAccount(assets), types.Salt(t.getLeafPreimage(record, first+offset, assets)[0][:])
 	}
-	for _, nodes := range t.levels {
-		if index /= 2; index^1 < len(nodes) {
-			proof.Path = append(proof.Path, nodes[index^1])
+	proven.Path = crypto.ProveMerkleRange(first, count, len(records), func(depth, index int) types.Hash {
+		if depth > 0 {
+			return t.levels[depth-1][index]
 		}
-	}
-	return proof
+		var leaf [1]types.Hash
+		crypto.HashPairs(leaf[:], t.getLeafPreimage(&records[index], index, assets))
+		return leaf[0]
+	})
+	return proven
 }

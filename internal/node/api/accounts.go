@@ -54,6 +54,9 @@ func (s *service) GetAccounts(ctx context.Context, request *connect.Request[zuva
 	for index, id := range request.Msg.Ids {
 		ids[index] = types.AccountID(id)
 	}
+	if request.Msg.IncludeProof {
+		return s.proveAccounts(ctx, caller, ids, request.Msg.Consistency)
+	}
 	accounts, height, err := s.readAccounts(ctx, ids, request.Msg.Consistency)
 	if err != nil {
 		return nil, err
@@ -64,6 +67,40 @@ func (s *service) GetAccounts(ctx context.Context, request *connect.Request[zuva
 		if account := &accounts[index]; caller.canReadAccounts(account.Firm) {
 			response.Accounts = append(response.Accounts, convertAccount(account, firms[account.Firm].Name))
 		}
+	}
+	return connect.NewResponse(response), nil
+}
+
+// proveAccounts is GetAccounts with a proof.
+func (s *service) proveAccounts(ctx context.Context, caller *caller, ids []types.AccountID, consistency *zuvarov1.ReadConsistency,
+) (*connect.Response[zuvarov1.GetAccountsResponse], error) {
+	if err := s.waitForHeight(ctx, 1); err != nil { // No certificate covers the genesis state.
+		return nil, err
+	}
+	var proof *types.AccountsProof
+	var height types.Height
+	if err := s.readState(ctx, consistency, func() types.Height {
+		proof, height = s.State.ProveAccounts(ids, caller.canReadAccounts)
+		return height
+	}); err != nil {
+		return nil, err
+	}
+	confirmation, err := s.waitForConfirmation(ctx, height)
+	if err != nil {
+		return nil, err
+	}
+	firms := s.State.GetFirms()
+	response := &zuvarov1.GetAccountsResponse{Height: uint64(height), Proof: &zuvarov1.AccountsProof{
+		Confirmation: confirmation.AppendTo(nil), AccountCount: proof.AccountCount, RemainderHash: proof.RemainderHash[:],
+	}}
+	for _, proven := range proof.Ranges {
+		message := &zuvarov1.AccountRange{FirstIndex: proven.FirstIndex, Proof: concatenateHashes(proven.Path)}
+		for index := range proven.Accounts {
+			account := &proven.Accounts[index]
+			message.FirmIds, message.Salts = append(message.FirmIds, uint32(account.Firm)), append(message.Salts, proven.Salts[index][:]...)
+			response.Accounts = append(response.Accounts, convertAccount(account, firms[account.Firm].Name))
+		}
+		response.Proof.Ranges = append(response.Proof.Ranges, message)
 	}
 	return connect.NewResponse(response), nil
 }

@@ -1234,9 +1234,11 @@ func (x *GetAccountResponse) GetAccount() *Account {
 }
 
 type GetAccountsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []uint64               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
-	Consistency   *ReadConsistency       `protobuf:"bytes,2,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Ids         []uint64               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Consistency *ReadConsistency       `protobuf:"bytes,2,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	// Adds the proof, and lists each account once, in the order of its ranges.
+	IncludeProof  bool `protobuf:"varint,3,opt,name=include_proof,json=includeProof,proto3" json:"include_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1285,12 +1287,20 @@ func (x *GetAccountsRequest) GetConsistency() *ReadConsistency {
 	return nil
 }
 
+func (x *GetAccountsRequest) GetIncludeProof() bool {
+	if x != nil {
+		return x.IncludeProof
+	}
+	return false
+}
+
 type GetAccountsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// In request order. An account is left out if it does not exist at height, or if the caller is
 	// not entitled to it.
-	Accounts      []*Account `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Accounts      []*Account     `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Proof         *AccountsProof `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1339,6 +1349,157 @@ func (x *GetAccountsResponse) GetAccounts() []*Account {
 	return nil
 }
 
+func (x *GetAccountsResponse) GetProof() *AccountsProof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+// AccountsProof proves a list of accounts against the state root after one block.
+type AccountsProof struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ConfirmedBlock.
+	Confirmation []byte `protobuf:"bytes,1,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	// The number of leaves of the accounts tree.
+	AccountCount uint32 `protobuf:"varint,2,opt,name=account_count,json=accountCount,proto3" json:"account_count,omitempty"`
+	// The hash of all state other than the accounts.
+	RemainderHash []byte          `protobuf:"bytes,3,opt,name=remainder_hash,json=remainderHash,proto3" json:"remainder_hash,omitempty"`
+	Ranges        []*AccountRange `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountsProof) Reset() {
+	*x = AccountsProof{}
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountsProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountsProof) ProtoMessage() {}
+
+func (x *AccountsProof) ProtoReflect() protoreflect.Message {
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountsProof.ProtoReflect.Descriptor instead.
+func (*AccountsProof) Descriptor() ([]byte, []int) {
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *AccountsProof) GetConfirmation() []byte {
+	if x != nil {
+		return x.Confirmation
+	}
+	return nil
+}
+
+func (x *AccountsProof) GetAccountCount() uint32 {
+	if x != nil {
+		return x.AccountCount
+	}
+	return 0
+}
+
+func (x *AccountsProof) GetRemainderHash() []byte {
+	if x != nil {
+		return x.RemainderHash
+	}
+	return nil
+}
+
+func (x *AccountsProof) GetRanges() []*AccountRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+// AccountRange proves the next accounts of the list, which are consecutive leaves of the accounts tree.
+type AccountRange struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FirstIndex uint32                 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// The id of each account's owner.
+	FirmIds []uint32 `protobuf:"varint,2,rep,packed,name=firm_ids,json=firmIds,proto3" json:"firm_ids,omitempty"`
+	// The concatenated salts of the accounts.
+	Salts []byte `protobuf:"bytes,3,opt,name=salts,proto3" json:"salts,omitempty"`
+	// The concatenated 32-byte hashes of the Merkle range proof.
+	Proof         []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountRange) Reset() {
+	*x = AccountRange{}
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountRange) ProtoMessage() {}
+
+func (x *AccountRange) ProtoReflect() protoreflect.Message {
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountRange.ProtoReflect.Descriptor instead.
+func (*AccountRange) Descriptor() ([]byte, []int) {
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *AccountRange) GetFirstIndex() uint32 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *AccountRange) GetFirmIds() []uint32 {
+	if x != nil {
+		return x.FirmIds
+	}
+	return nil
+}
+
+func (x *AccountRange) GetSalts() []byte {
+	if x != nil {
+		return x.Salts
+	}
+	return nil
+}
+
+func (x *AccountRange) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 type ListAssetsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1347,7 +1508,7 @@ type ListAssetsRequest struct {
 
 func (x *ListAssetsRequest) Reset() {
 	*x = ListAssetsRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[21]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1520,7 @@ func (x *ListAssetsRequest) String() string {
 func (*ListAssetsRequest) ProtoMessage() {}
 
 func (x *ListAssetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[21]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1533,7 @@ func (x *ListAssetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAssetsRequest.ProtoReflect.Descriptor instead.
 func (*ListAssetsRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 type ListAssetsResponse struct {
@@ -1385,7 +1546,7 @@ type ListAssetsResponse struct {
 
 func (x *ListAssetsResponse) Reset() {
 	*x = ListAssetsResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[22]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1558,7 @@ func (x *ListAssetsResponse) String() string {
 func (*ListAssetsResponse) ProtoMessage() {}
 
 func (x *ListAssetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[22]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1571,7 @@ func (x *ListAssetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAssetsResponse.ProtoReflect.Descriptor instead.
 func (*ListAssetsResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListAssetsResponse) GetHeight() uint64 {
@@ -1439,7 +1600,7 @@ type Asset struct {
 
 func (x *Asset) Reset() {
 	*x = Asset{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[23]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1612,7 @@ func (x *Asset) String() string {
 func (*Asset) ProtoMessage() {}
 
 func (x *Asset) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[23]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1625,7 @@ func (x *Asset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asset.ProtoReflect.Descriptor instead.
 func (*Asset) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Asset) GetCode() string {
@@ -1496,7 +1657,7 @@ type ListFirmsRequest struct {
 
 func (x *ListFirmsRequest) Reset() {
 	*x = ListFirmsRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[24]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1669,7 @@ func (x *ListFirmsRequest) String() string {
 func (*ListFirmsRequest) ProtoMessage() {}
 
 func (x *ListFirmsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[24]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1682,7 @@ func (x *ListFirmsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFirmsRequest.ProtoReflect.Descriptor instead.
 func (*ListFirmsRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 type ListFirmsResponse struct {
@@ -1534,7 +1695,7 @@ type ListFirmsResponse struct {
 
 func (x *ListFirmsResponse) Reset() {
 	*x = ListFirmsResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[25]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1707,7 @@ func (x *ListFirmsResponse) String() string {
 func (*ListFirmsResponse) ProtoMessage() {}
 
 func (x *ListFirmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[25]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1720,7 @@ func (x *ListFirmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFirmsResponse.ProtoReflect.Descriptor instead.
 func (*ListFirmsResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListFirmsResponse) GetHeight() uint64 {
@@ -1588,7 +1749,7 @@ type Firm struct {
 
 func (x *Firm) Reset() {
 	*x = Firm{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[26]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1761,7 @@ func (x *Firm) String() string {
 func (*Firm) ProtoMessage() {}
 
 func (x *Firm) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[26]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1774,7 @@ func (x *Firm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Firm.ProtoReflect.Descriptor instead.
 func (*Firm) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Firm) GetId() uint32 {
@@ -1727,13 +1888,26 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\vconsistency\x18\x02 \x01(\v2\x1a.zuvaro.v1.ReadConsistencyR\vconsistency\"Z\n" +
 	"\x12GetAccountResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12,\n" +
-	"\aaccount\x18\x02 \x01(\v2\x12.zuvaro.v1.AccountR\aaccount\"d\n" +
+	"\aaccount\x18\x02 \x01(\v2\x12.zuvaro.v1.AccountR\aaccount\"\x89\x01\n" +
 	"\x12GetAccountsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12<\n" +
-	"\vconsistency\x18\x02 \x01(\v2\x1a.zuvaro.v1.ReadConsistencyR\vconsistency\"]\n" +
+	"\vconsistency\x18\x02 \x01(\v2\x1a.zuvaro.v1.ReadConsistencyR\vconsistency\x12#\n" +
+	"\rinclude_proof\x18\x03 \x01(\bR\fincludeProof\"\x8d\x01\n" +
 	"\x13GetAccountsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12.\n" +
-	"\baccounts\x18\x02 \x03(\v2\x12.zuvaro.v1.AccountR\baccounts\"\x13\n" +
+	"\baccounts\x18\x02 \x03(\v2\x12.zuvaro.v1.AccountR\baccounts\x12.\n" +
+	"\x05proof\x18\x03 \x01(\v2\x18.zuvaro.v1.AccountsProofR\x05proof\"\xb0\x01\n" +
+	"\rAccountsProof\x12\"\n" +
+	"\fconfirmation\x18\x01 \x01(\fR\fconfirmation\x12#\n" +
+	"\raccount_count\x18\x02 \x01(\rR\faccountCount\x12%\n" +
+	"\x0eremainder_hash\x18\x03 \x01(\fR\rremainderHash\x12/\n" +
+	"\x06ranges\x18\x04 \x03(\v2\x17.zuvaro.v1.AccountRangeR\x06ranges\"v\n" +
+	"\fAccountRange\x12\x1f\n" +
+	"\vfirst_index\x18\x01 \x01(\rR\n" +
+	"firstIndex\x12\x19\n" +
+	"\bfirm_ids\x18\x02 \x03(\rR\afirmIds\x12\x14\n" +
+	"\x05salts\x18\x03 \x01(\fR\x05salts\x12\x14\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\"\x13\n" +
 	"\x11ListAssetsRequest\"V\n" +
 	"\x12ListAssetsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12(\n" +
@@ -1775,7 +1949,7 @@ func file_zuvaro_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_zuvaro_v1_ledger_proto_rawDescData
 }
 
-var file_zuvaro_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_zuvaro_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_zuvaro_v1_ledger_proto_goTypes = []any{
 	(*SubmitBatchesRequest)(nil),    // 0: zuvaro.v1.SubmitBatchesRequest
 	(*SubmitBatchesResponse)(nil),   // 1: zuvaro.v1.SubmitBatchesResponse
@@ -1798,71 +1972,75 @@ var file_zuvaro_v1_ledger_proto_goTypes = []any{
 	(*GetAccountResponse)(nil),      // 18: zuvaro.v1.GetAccountResponse
 	(*GetAccountsRequest)(nil),      // 19: zuvaro.v1.GetAccountsRequest
 	(*GetAccountsResponse)(nil),     // 20: zuvaro.v1.GetAccountsResponse
-	(*ListAssetsRequest)(nil),       // 21: zuvaro.v1.ListAssetsRequest
-	(*ListAssetsResponse)(nil),      // 22: zuvaro.v1.ListAssetsResponse
-	(*Asset)(nil),                   // 23: zuvaro.v1.Asset
-	(*ListFirmsRequest)(nil),        // 24: zuvaro.v1.ListFirmsRequest
-	(*ListFirmsResponse)(nil),       // 25: zuvaro.v1.ListFirmsResponse
-	(*Firm)(nil),                    // 26: zuvaro.v1.Firm
-	(*ConfirmedBlock)(nil),          // 27: zuvaro.v1.ConfirmedBlock
-	(*Error)(nil),                   // 28: zuvaro.v1.Error
-	(*Position)(nil),                // 29: zuvaro.v1.Position
-	(*OutcomeProof)(nil),            // 30: zuvaro.v1.OutcomeProof
-	(*HeightRange)(nil),             // 31: zuvaro.v1.HeightRange
-	(*Transfer)(nil),                // 32: zuvaro.v1.Transfer
+	(*AccountsProof)(nil),           // 21: zuvaro.v1.AccountsProof
+	(*AccountRange)(nil),            // 22: zuvaro.v1.AccountRange
+	(*ListAssetsRequest)(nil),       // 23: zuvaro.v1.ListAssetsRequest
+	(*ListAssetsResponse)(nil),      // 24: zuvaro.v1.ListAssetsResponse
+	(*Asset)(nil),                   // 25: zuvaro.v1.Asset
+	(*ListFirmsRequest)(nil),        // 26: zuvaro.v1.ListFirmsRequest
+	(*ListFirmsResponse)(nil),       // 27: zuvaro.v1.ListFirmsResponse
+	(*Firm)(nil),                    // 28: zuvaro.v1.Firm
+	(*ConfirmedBlock)(nil),          // 29: zuvaro.v1.ConfirmedBlock
+	(*Error)(nil),                   // 30: zuvaro.v1.Error
+	(*Position)(nil),                // 31: zuvaro.v1.Position
+	(*OutcomeProof)(nil),            // 32: zuvaro.v1.OutcomeProof
+	(*HeightRange)(nil),             // 33: zuvaro.v1.HeightRange
+	(*Transfer)(nil),                // 34: zuvaro.v1.Transfer
 }
 var file_zuvaro_v1_ledger_proto_depIdxs = []int32{
-	27, // 0: zuvaro.v1.SubmitBatchesResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
+	29, // 0: zuvaro.v1.SubmitBatchesResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
 	2,  // 1: zuvaro.v1.SubmitBatchesResponse.results:type_name -> zuvaro.v1.BatchResult
 	3,  // 2: zuvaro.v1.BatchResult.outcomes:type_name -> zuvaro.v1.BatchOutcomes
-	28, // 3: zuvaro.v1.BatchResult.error:type_name -> zuvaro.v1.Error
+	30, // 3: zuvaro.v1.BatchResult.error:type_name -> zuvaro.v1.Error
 	4,  // 4: zuvaro.v1.BatchResult.first_outcomes:type_name -> zuvaro.v1.FirstOutcome
-	29, // 5: zuvaro.v1.BatchOutcomes.first_position:type_name -> zuvaro.v1.Position
-	29, // 6: zuvaro.v1.FirstOutcome.position:type_name -> zuvaro.v1.Position
-	30, // 7: zuvaro.v1.FirstOutcome.proof:type_name -> zuvaro.v1.OutcomeProof
+	31, // 5: zuvaro.v1.BatchOutcomes.first_position:type_name -> zuvaro.v1.Position
+	31, // 6: zuvaro.v1.FirstOutcome.position:type_name -> zuvaro.v1.Position
+	32, // 7: zuvaro.v1.FirstOutcome.proof:type_name -> zuvaro.v1.OutcomeProof
 	7,  // 8: zuvaro.v1.SubmitBatchResponse.rows:type_name -> zuvaro.v1.RowResult
-	27, // 9: zuvaro.v1.SubmitBatchResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
+	29, // 9: zuvaro.v1.SubmitBatchResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
 	2,  // 10: zuvaro.v1.SubmitBatchResponse.result:type_name -> zuvaro.v1.BatchResult
-	29, // 11: zuvaro.v1.RowResult.position:type_name -> zuvaro.v1.Position
-	31, // 12: zuvaro.v1.CheckReferencesResponse.covered_range:type_name -> zuvaro.v1.HeightRange
+	31, // 11: zuvaro.v1.RowResult.position:type_name -> zuvaro.v1.Position
+	33, // 12: zuvaro.v1.CheckReferencesResponse.covered_range:type_name -> zuvaro.v1.HeightRange
 	10, // 13: zuvaro.v1.CheckReferencesResponse.used_references:type_name -> zuvaro.v1.UsedReference
-	29, // 14: zuvaro.v1.UsedReference.position:type_name -> zuvaro.v1.Position
-	29, // 15: zuvaro.v1.GetReceiptsRequest.positions:type_name -> zuvaro.v1.Position
-	27, // 16: zuvaro.v1.GetReceiptsResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
-	30, // 17: zuvaro.v1.GetReceiptsResponse.proofs:type_name -> zuvaro.v1.OutcomeProof
-	29, // 18: zuvaro.v1.GetTransferRequest.position:type_name -> zuvaro.v1.Position
-	32, // 19: zuvaro.v1.GetTransferResponse.transfer:type_name -> zuvaro.v1.Transfer
-	27, // 20: zuvaro.v1.GetTransferResponse.block:type_name -> zuvaro.v1.ConfirmedBlock
-	30, // 21: zuvaro.v1.GetTransferResponse.proof:type_name -> zuvaro.v1.OutcomeProof
+	31, // 14: zuvaro.v1.UsedReference.position:type_name -> zuvaro.v1.Position
+	31, // 15: zuvaro.v1.GetReceiptsRequest.positions:type_name -> zuvaro.v1.Position
+	29, // 16: zuvaro.v1.GetReceiptsResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
+	32, // 17: zuvaro.v1.GetReceiptsResponse.proofs:type_name -> zuvaro.v1.OutcomeProof
+	31, // 18: zuvaro.v1.GetTransferRequest.position:type_name -> zuvaro.v1.Position
+	34, // 19: zuvaro.v1.GetTransferResponse.transfer:type_name -> zuvaro.v1.Transfer
+	29, // 20: zuvaro.v1.GetTransferResponse.block:type_name -> zuvaro.v1.ConfirmedBlock
+	32, // 21: zuvaro.v1.GetTransferResponse.proof:type_name -> zuvaro.v1.OutcomeProof
 	15, // 22: zuvaro.v1.GetAccountRequest.consistency:type_name -> zuvaro.v1.ReadConsistency
 	16, // 23: zuvaro.v1.GetAccountResponse.account:type_name -> zuvaro.v1.Account
 	15, // 24: zuvaro.v1.GetAccountsRequest.consistency:type_name -> zuvaro.v1.ReadConsistency
 	16, // 25: zuvaro.v1.GetAccountsResponse.accounts:type_name -> zuvaro.v1.Account
-	23, // 26: zuvaro.v1.ListAssetsResponse.assets:type_name -> zuvaro.v1.Asset
-	26, // 27: zuvaro.v1.ListFirmsResponse.firms:type_name -> zuvaro.v1.Firm
-	0,  // 28: zuvaro.v1.LedgerService.SubmitBatches:input_type -> zuvaro.v1.SubmitBatchesRequest
-	5,  // 29: zuvaro.v1.LedgerService.SubmitBatch:input_type -> zuvaro.v1.SubmitBatchRequest
-	8,  // 30: zuvaro.v1.LedgerService.CheckReferences:input_type -> zuvaro.v1.CheckReferencesRequest
-	11, // 31: zuvaro.v1.LedgerService.GetReceipts:input_type -> zuvaro.v1.GetReceiptsRequest
-	13, // 32: zuvaro.v1.LedgerService.GetTransfer:input_type -> zuvaro.v1.GetTransferRequest
-	17, // 33: zuvaro.v1.LedgerService.GetAccount:input_type -> zuvaro.v1.GetAccountRequest
-	19, // 34: zuvaro.v1.LedgerService.GetAccounts:input_type -> zuvaro.v1.GetAccountsRequest
-	21, // 35: zuvaro.v1.LedgerService.ListAssets:input_type -> zuvaro.v1.ListAssetsRequest
-	24, // 36: zuvaro.v1.LedgerService.ListFirms:input_type -> zuvaro.v1.ListFirmsRequest
-	1,  // 37: zuvaro.v1.LedgerService.SubmitBatches:output_type -> zuvaro.v1.SubmitBatchesResponse
-	6,  // 38: zuvaro.v1.LedgerService.SubmitBatch:output_type -> zuvaro.v1.SubmitBatchResponse
-	9,  // 39: zuvaro.v1.LedgerService.CheckReferences:output_type -> zuvaro.v1.CheckReferencesResponse
-	12, // 40: zuvaro.v1.LedgerService.GetReceipts:output_type -> zuvaro.v1.GetReceiptsResponse
-	14, // 41: zuvaro.v1.LedgerService.GetTransfer:output_type -> zuvaro.v1.GetTransferResponse
-	18, // 42: zuvaro.v1.LedgerService.GetAccount:output_type -> zuvaro.v1.GetAccountResponse
-	20, // 43: zuvaro.v1.LedgerService.GetAccounts:output_type -> zuvaro.v1.GetAccountsResponse
-	22, // 44: zuvaro.v1.LedgerService.ListAssets:output_type -> zuvaro.v1.ListAssetsResponse
-	25, // 45: zuvaro.v1.LedgerService.ListFirms:output_type -> zuvaro.v1.ListFirmsResponse
-	37, // [37:46] is the sub-list for method output_type
-	28, // [28:37] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	21, // 26: zuvaro.v1.GetAccountsResponse.proof:type_name -> zuvaro.v1.AccountsProof
+	22, // 27: zuvaro.v1.AccountsProof.ranges:type_name -> zuvaro.v1.AccountRange
+	25, // 28: zuvaro.v1.ListAssetsResponse.assets:type_name -> zuvaro.v1.Asset
+	28, // 29: zuvaro.v1.ListFirmsResponse.firms:type_name -> zuvaro.v1.Firm
+	0,  // 30: zuvaro.v1.LedgerService.SubmitBatches:input_type -> zuvaro.v1.SubmitBatchesRequest
+	5,  // 31: zuvaro.v1.LedgerService.SubmitBatch:input_type -> zuvaro.v1.SubmitBatchRequest
+	8,  // 32: zuvaro.v1.LedgerService.CheckReferences:input_type -> zuvaro.v1.CheckReferencesRequest
+	11, // 33: zuvaro.v1.LedgerService.GetReceipts:input_type -> zuvaro.v1.GetReceiptsRequest
+	13, // 34: zuvaro.v1.LedgerService.GetTransfer:input_type -> zuvaro.v1.GetTransferRequest
+	17, // 35: zuvaro.v1.LedgerService.GetAccount:input_type -> zuvaro.v1.GetAccountRequest
+	19, // 36: zuvaro.v1.LedgerService.GetAccounts:input_type -> zuvaro.v1.GetAccountsRequest
+	23, // 37: zuvaro.v1.LedgerService.ListAssets:input_type -> zuvaro.v1.ListAssetsRequest
+	26, // 38: zuvaro.v1.LedgerService.ListFirms:input_type -> zuvaro.v1.ListFirmsRequest
+	1,  // 39: zuvaro.v1.LedgerService.SubmitBatches:output_type -> zuvaro.v1.SubmitBatchesResponse
+	6,  // 40: zuvaro.v1.LedgerService.SubmitBatch:output_type -> zuvaro.v1.SubmitBatchResponse
+	9,  // 41: zuvaro.v1.LedgerService.CheckReferences:output_type -> zuvaro.v1.CheckReferencesResponse
+	12, // 42: zuvaro.v1.LedgerService.GetReceipts:output_type -> zuvaro.v1.GetReceiptsResponse
+	14, // 43: zuvaro.v1.LedgerService.GetTransfer:output_type -> zuvaro.v1.GetTransferResponse
+	18, // 44: zuvaro.v1.LedgerService.GetAccount:output_type -> zuvaro.v1.GetAccountResponse
+	20, // 45: zuvaro.v1.LedgerService.GetAccounts:output_type -> zuvaro.v1.GetAccountsResponse
+	24, // 46: zuvaro.v1.LedgerService.ListAssets:output_type -> zuvaro.v1.ListAssetsResponse
+	27, // 47: zuvaro.v1.LedgerService.ListFirms:output_type -> zuvaro.v1.ListFirmsResponse
+	39, // [39:48] is the sub-list for method output_type
+	30, // [30:39] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_zuvaro_v1_ledger_proto_init() }
@@ -1877,7 +2055,7 @@ func file_zuvaro_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zuvaro_v1_ledger_proto_rawDesc), len(file_zuvaro_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
