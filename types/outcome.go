@@ -41,19 +41,36 @@ const (
 	StatusNoQuorum
 	StatusInsufficientBond
 	StatusBondLocked
+	// StatusPending: the group is posted and has moved nothing. It is interim; see IsInterim.
+	StatusPending
+	// StatusApproved: the approval is recorded, and the group still lacks another.
+	StatusApproved
+	// StatusWithdrawn: the group ended without settlement. The withdrawal and each row have it.
+	StatusWithdrawn
+	// StatusApplied is in no block; see Outcome.GetReportedStatus.
+	StatusApplied
 )
 
 var statusNames = []string{
 	"", "settled", "unknown_account", "asset_mismatch", "insufficient_funds", "group_failed", "not_account_owner",
 	"suspended", "duplicate_reference", "repeated_batch", "unauthorized", "group_refused", "approval_required",
 	"invalid_action", "not_found", "already_exists", "not_permitted", "limit_exceeded", "expired", "no_quorum",
-	"insufficient_bond", "bond_locked",
+	"insufficient_bond", "bond_locked", "pending", "approved", "withdrawn", "applied",
 }
 
 // IsValid reports whether s is a defined status.
 func (s Status) IsValid() bool { return s >= StatusSettled && int(s) < len(statusNames) }
 
-// UsesReference reports whether an outcome with this status is the one outcome of its reference.
+// IsInterim reports whether a later outcome with the same firm and reference, its resolution, can
+// supersede an outcome with this status.
+func (s Status) IsInterim() bool { return s == StatusPending }
+
+// IsAccepted reports whether an action with this status took effect.
+func (s Status) IsAccepted() bool {
+	return s == StatusSettled || (s >= StatusPending && s <= StatusApplied)
+}
+
+// UsesReference reports whether an outcome with this status takes its reference for good.
 // The other statuses change nothing and give the transfer no position.
 func (s Status) UsesReference() bool { return s < StatusDuplicateReference || s > StatusGroupRefused }
 
@@ -134,6 +151,16 @@ func (o *Outcome) GetReference() string {
 		return o.Action.Reference
 	}
 	return o.Transfer.Reference
+}
+
+// GetReportedStatus returns the status to show to a reader who does not know what was submitted. An
+// action's leaf names no account or amount, and in protocol 1 that of a group which is only posted has
+// StatusSettled. So a settled action is reported as StatusApplied, and StatusSettled always moved money.
+func (o *Outcome) GetReportedStatus() Status {
+	if o.Kind == ActionOutcome && o.Status == StatusSettled {
+		return StatusApplied
+	}
+	return o.Status
 }
 
 // AppendTo appends the canonical encoding. Action must be set exactly if Kind is ActionOutcome.

@@ -43,6 +43,10 @@ export const OUTCOME_STATUSES = [
   "no_quorum",
   "insufficient_bond",
   "bond_locked",
+  "pending",
+  "approved",
+  "withdrawn",
+  "applied",
 ] as const;
 
 const u8 = createIntegerDecoder(8);
