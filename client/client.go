@@ -3,6 +3,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ type Client struct {
 	chainID types.Hash
 	options Options
 	firms   map[string]*firm
+	// minOtherFirms is Config.MinOtherFirms with its default.
+	minOtherFirms int
 	// readKeys are presented with balance reads.
 	readKeys []FirmKey
 	pool     *nodePool
@@ -87,6 +90,10 @@ func New(config Config, options Options) (*Client, error) {
 	if config.Genesis == nil || len(config.Endpoints) == 0 {
 		return nil, errors.New("client config needs a genesis and at least one endpoint")
 	}
+	minOtherFirms := cmp.Or(config.MinOtherFirms, DefaultMinOtherFirms)
+	if minOtherFirms < DefaultMinOtherFirms {
+		return nil, fmt.Errorf("client config has min_other_firms = %d, expected at least %d", minOtherFirms, DefaultMinOtherFirms)
+	}
 	parameters := &config.Genesis.Parameters
 	if err := options.applyDefaults(parameters); err != nil {
 		return nil, err
@@ -96,7 +103,7 @@ func New(config Config, options Options) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{
-		genesis: config.Genesis, chainID: lightClient.GetAnchor().GetChainID(), options: options, firms: map[string]*firm{},
+		genesis: config.Genesis, chainID: lightClient.GetAnchor().GetChainID(), options: options, firms: map[string]*firm{}, minOtherFirms: minOtherFirms,
 		linger:   newLingerPolicy(options.Linger, options.MaxLinger, parameters.GetBlockInterval()),
 		capacity: semaphore.NewWeighted(int64(options.MaxPending)), forkDirectory: config.ForkDirectory,
 		receiptRequests: semaphore.NewWeighted(maxReceiptRequests), admissionSlots: make(chan struct{}, maxUnansweredAttempts),

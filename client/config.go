@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -23,13 +24,17 @@ const ConfigVersion = 1
 const AnyFirm = "*"
 
 // Endpoint is the API of one node. Any endpoint may receive batches and serve receipts, which the
-// client verifies. Only a trusted one answers reference checks and balance reads, which have no proof.
+// client verifies. Only trusted ones give answers that have no proof, such as "this reference is unused":
+// one of the own firm, or those of Config.MinOtherFirms other firms together.
 type Endpoint struct {
 	URL string `toml:"url"`
-	// Firm operates the node, and trusts it.
+	// Firm operates the node, and trusts it. Without it, the node's answers count only with a proof.
 	Firm string `toml:"firm,omitempty"`
 	// TrustedBy lists further firms that trust the node.
 	TrustedBy []string `toml:"trusted_by,omitempty"`
+	// IsOwn says that the holder of the config operates the node, as an auditor does its follower. It is then an
+	// own node for every key of the config.
+	IsOwn bool `toml:"own,omitempty"`
 }
 
 // FirmKey is a private key of a firm.
@@ -50,6 +55,9 @@ type Config struct {
 	Endpoints []Endpoint
 	// Keys holds at most one key for each firm, with the submit and read roles, and at most one auditor key.
 	Keys []FirmKey
+	// MinOtherFirms is how many other firms must agree on an answer that has no proof and is not the own
+	// firm's. 0 selects DefaultMinOtherFirms.
+	MinOtherFirms int
 	// RootCAs verifies https endpoints; nil selects the system's roots.
 	RootCAs *x509.CertPool
 	// ForkDirectory receives the proof of a fork. If it is empty, only ForkError holds the proof.
@@ -71,6 +79,7 @@ type ConfigFile struct {
 	CAPath string `toml:"ca_file,omitempty"`
 	// ForkDirectory defaults to "forks".
 	ForkDirectory string     `toml:"fork_directory,omitempty"`
+	MinOtherFirms int        `toml:"min_other_firms,omitempty"`
 	Endpoints     []Endpoint `toml:"endpoints"`
 	Keys          []KeyFile  `toml:"keys,omitempty"`
 }
@@ -129,7 +138,7 @@ func (f *ConfigFile) loadFiles(directory string) (Config, error) {
 		}
 		return filepath.Join(directory, path)
 	}
-	config := Config{Endpoints: f.Endpoints, ForkDirectory: resolvePath(f.ForkDirectory)}
+	config := Config{Endpoints: f.Endpoints, MinOtherFirms: f.MinOtherFirms, ForkDirectory: resolvePath(f.ForkDirectory)}
 	data, err := os.ReadFile(resolvePath(f.GenesisPath))
 	if err != nil {
 		return Config{}, err
@@ -157,6 +166,14 @@ func (f *ConfigFile) loadFiles(directory string) (Config, error) {
 		config.Keys = append(config.Keys, FirmKey{Firm: key.Firm, FirmID: key.FirmID, PrivateKey: privateKey, UsedReferences: usedReferences})
 	}
 	return config, nil
+}
+
+// hasSingleOperator reports whether one firm operates every validator of the genesis and every endpoint, as on a
+// devnet with one validator. That firm can sign any proof, and no second firm exists to ask.
+func (c Config) hasSingleOperator() bool {
+	operator := c.Endpoints[0].Firm
+	return !slices.ContainsFunc(c.Endpoints, func(endpoint Endpoint) bool { return endpoint.Firm != operator }) &&
+		!slices.ContainsFunc(c.Genesis.Validators.GetValidators(), func(validator types.Validator) bool { return validator.Firm != operator })
 }
 
 // getGenesisFirm returns the zero value for a firm that joined after genesis.

@@ -5,9 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
 const (
@@ -43,10 +46,14 @@ func getBackoff(failureCount int) time.Duration {
 }
 
 // fetchAnswer returns the first successful answer. It retries until ctx ends or the nodes refuse the request for good.
-func (r request[T]) fetchAnswer(ctx context.Context, pool *nodePool) (value T, err error) {
+func (r request[T]) fetchAnswer(ctx context.Context, pool *nodePool) (T, error) {
+	return r.retryPasses(ctx, func() (T, error) { return r.runPass(ctx, pool) })
+}
+
+func (r request[T]) retryPasses(ctx context.Context, runPass func() (T, error)) (value T, err error) {
 	for passCount := 0; ctx.Err() == nil; passCount++ {
 		var passErr error
-		if value, passErr = r.runPass(ctx, pool); passErr == nil || isPermanent(passErr) || (r.failsWithoutHistory && lacksHistory(passErr)) {
+		if value, passErr = runPass(); passErr == nil || isPermanent(passErr) || (r.failsWithoutHistory && lacksHistory(passErr)) {
 			return value, passErr
 		}
 		if ctx.Err() == nil || err == nil {
@@ -65,52 +72,95 @@ func joinCause(ctx context.Context, lastErr error) error {
 	return fmt.Errorf("%w; last error: %s", context.Cause(ctx), lastErr.Error())
 }
 
-// runPass asks each candidate at most once, healthy ones first. An error moves on to the next at once;
-// silence for the hedge delay doubles the number of nodes that are asked.
+// runPass returns the first successful answer of one pass over the candidates.
 func (r request[T]) runPass(ctx context.Context, pool *nodePool) (value T, err error) {
+	refusalCount := 0
+	timeoutErr := r.askCandidates(ctx, pool, func(pendingNodes []*node) bool { return len(pendingNodes) == 0 }, func(answer answer[T]) passAction {
+		if answer.err == nil || errors.Is(answer.err, ErrNotFound) {
+			value, err = answer.value, answer.err
+			return acceptAnswer
+		}
+		if isPermanent(answer.err) {
+			refusalCount++
+		}
+		if isPermanent(answer.err) || (refusalCount == 0 && (err == nil || !lacksHistory(answer.err))) {
+			err = answer.err
+		}
+		if refusalCount == maxRefusalCount {
+			return abortPass
+		}
+		return askNextNode
+	})
+	if timeoutErr != nil && lacksHistory(err) {
+		err = nil // The silent nodes may have it.
+	}
+	return value, cmp.Or(err, timeoutErr)
+}
+
+// passAction is what a pass does after an answer.
+type passAction int
+
+const (
+	askNextNode passAction = iota
+	awaitPendingNodes
+	acceptAnswer
+	abortPass
+)
+
+// askCandidates makes one pass: it asks the candidates, healthy ones first, and a further one whenever needsMoreNodes
+// says so. Silence for the hedge delay doubles the number of nodes that are asked. While a silent node keeps the
+// pass open, those with a transient error are asked again every maxBackoff. It fails only if the pass times out.
+func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMoreNodes func(pendingNodes []*node) bool, handleAnswer func(answer[T]) passAction) error {
 	ctx, cancel := context.WithTimeout(ctx, passTimeout+r.workTime)
 	defer cancel()
 	candidates := moveToFront(r.getCandidates(), (*node).isHealthy)
 	answers := make(chan answer[T])
 	startTimes := map[*node]time.Time{}
-	askNodes := func(count int) {
-		for ; count > 0 && len(candidates) > 0; count, candidates = count-1, candidates[1:] {
+	askNodes := func(minCount int) {
+		for ; len(candidates) > 0 && (minCount > 0 || needsMoreNodes(slices.Collect(maps.Keys(startTimes)))); minCount, candidates = minCount-1, candidates[1:] {
 			startTimes[candidates[0]] = time.Now()
 			go r.askNode(ctx, candidates[0], answers)
 		}
 	}
 	hedgeDelay := pool.getHedgeDelay() + r.workTime
-	hedge := time.NewTicker(hedgeDelay)
+	hedge, retry := time.NewTicker(hedgeDelay), time.NewTicker(maxBackoff)
 	defer hedge.Stop()
-	refusalCount, hedgeCount := 0, 0
-	for askNodes(1); len(startTimes) > 0 && refusalCount < maxRefusalCount; {
+	defer retry.Stop()
+	var failedNodes []*node
+	hedgeCount := 0
+	for askNodes(1); len(startTimes) > 0; {
 		select {
 		case <-hedge.C:
 			hedgeCount++
 			askNodes(1 << min(hedgeCount, 3))
+		case <-retry.C:
+			if len(candidates) == 0 {
+				candidates, failedNodes = failedNodes, nil
+				askNodes(len(candidates))
+			}
 		case answer := <-answers:
 			responseTime := time.Since(startTimes[answer.node])
 			delete(startTimes, answer.node)
-			if answer.err == nil || errors.Is(answer.err, ErrNotFound) {
+			if answer.err != nil && !isPermanent(answer.err) && !lacksHistory(answer.err) && !errors.Is(answer.err, verify.ErrInvalid) {
+				failedNodes = append(failedNodes, answer.node)
+			}
+			switch handleAnswer(answer) {
+			case acceptAnswer:
 				pool.recordResponseTime(max(responseTime-r.workTime, 0))
 				markSilentNodes(startTimes, max(hedgeDelay, 2*responseTime))
-				return answer.value, answer.err
+				return nil
+			case abortPass:
+				return nil
+			case askNextNode:
+				askNodes(1)
+			case awaitPendingNodes:
+				askNodes(0)
 			}
-			if isPermanent(answer.err) {
-				refusalCount++
-			}
-			if isPermanent(answer.err) || (refusalCount == 0 && (err == nil || !lacksHistory(answer.err))) {
-				err = answer.err
-			}
-			askNodes(1)
 		case <-ctx.Done():
-			if lacksHistory(err) {
-				err = nil // The silent nodes may have it.
-			}
-			return value, cmp.Or(err, context.Cause(ctx))
+			return context.Cause(ctx)
 		}
 	}
-	return value, err
+	return nil
 }
 
 func (r request[T]) askNode(ctx context.Context, n *node, answers chan<- answer[T]) {

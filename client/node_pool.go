@@ -49,7 +49,9 @@ func newNodePool(config Config, minHedgeDelay time.Duration) (*nodePool, error) 
 	}}
 	// A redirect would let a node send the client's requests and credentials to any address.
 	httpClient := &http.Client{Transport: pool.transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	hasSingleOperator := config.hasSingleOperator()
 	for _, endpoint := range config.Endpoints {
+		endpoint.IsOwn = endpoint.IsOwn || hasSingleOperator
 		if pool.findNode(endpoint.URL) != nil {
 			return nil, fmt.Errorf("endpoint %s is listed twice", endpoint.URL)
 		}
@@ -61,7 +63,7 @@ func newNodePool(config Config, minHedgeDelay time.Duration) (*nodePool, error) 
 	}
 	rand.Shuffle(len(pool.nodes), func(i, j int) { pool.nodes[i], pool.nodes[j] = pool.nodes[j], pool.nodes[i] })
 	pool.nodes = moveToFront(pool.nodes, func(n *node) bool {
-		return n.Firm != "" && slices.ContainsFunc(config.Keys, func(key FirmKey) bool { return key.Firm == n.Firm })
+		return n.IsOwn || slices.ContainsFunc(config.Keys, func(key FirmKey) bool { return n.isOwnedBy(key.Firm) })
 	})
 	return pool, nil
 }
@@ -86,8 +88,11 @@ func (p *nodePool) findNode(url string) *node {
 	return nil
 }
 
+// isOwnedBy reports whether the node is an own node of firm, which is empty for an auditor.
+func (n *node) isOwnedBy(firm string) bool { return n.IsOwn || (n.Firm != "" && n.Firm == firm) }
+
 func (n *node) isTrustedBy(firm string) bool {
-	return n.Firm == firm || slices.Contains(n.TrustedBy, firm) || slices.Contains(n.TrustedBy, AnyFirm)
+	return n.isOwnedBy(firm) || slices.Contains(n.TrustedBy, firm) || slices.Contains(n.TrustedBy, AnyFirm)
 }
 
 // getTrustedNodes returns the nodes that firm trusts, one of its own first. Operators alternate,
@@ -95,7 +100,7 @@ func (n *node) isTrustedBy(firm string) bool {
 func (p *nodePool) getTrustedNodes(firm string) []*node {
 	var nodes []*node
 	ranks, countByOperator := map[*node]int{}, map[string]int{}
-	for _, n := range moveToFront(p.nodes, func(n *node) bool { return n.Firm == firm }) {
+	for _, n := range moveToFront(p.nodes, func(n *node) bool { return n.isOwnedBy(firm) }) {
 		if n.isTrustedBy(firm) {
 			nodes, ranks[n] = append(nodes, n), countByOperator[n.Firm]
 			countByOperator[n.Firm]++
