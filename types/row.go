@@ -29,10 +29,12 @@ func (b *BatchBody) GetRowOutcome(index int) Outcome {
 	return outcome
 }
 
-// FindDifferingField names the first signed field in which two outcomes of one reference differ, or
+// FindDifferingField names the first signed field in which two outcomes of one reference, or of lookalikes, differ, or
 // returns "" if one repeats the other.
 func (o Outcome) FindDifferingField(other *Outcome) string {
 	switch {
+	case o.GetReference() != other.GetReference():
+		return "reference"
 	case o.Kind != other.Kind:
 		return "kind"
 	case o.Action != nil && *o.Action != *other.Action:

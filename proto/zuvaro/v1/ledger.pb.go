@@ -588,7 +588,10 @@ type CheckReferencesRequest struct {
 	Firm       string                 `protobuf:"bytes,1,opt,name=firm,proto3" json:"firm,omitempty"`
 	References []string               `protobuf:"bytes,2,rep,name=references,proto3" json:"references,omitempty"`
 	// The node waits briefly until its index covers this height.
-	MinHeight     uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	MinHeight uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	// Empty, or the terms of each reference's row; docs/references.md defines them. With terms, a reference
+	// also counts as used if a lookalike of it was used with the same terms.
+	Terms         []uint64 `protobuf:"fixed64,4,rep,packed,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -642,6 +645,13 @@ func (x *CheckReferencesRequest) GetMinHeight() uint64 {
 		return x.MinHeight
 	}
 	return 0
+}
+
+func (x *CheckReferencesRequest) GetTerms() []uint64 {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
 }
 
 type CheckReferencesResponse struct {
@@ -1843,14 +1853,15 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\x12\x1b\n" +
 	"\tis_repeat\x18\x04 \x01(\bR\bisRepeat\x12'\n" +
 	"\x0fdiffering_field\x18\x05 \x01(\tR\x0edifferingField\x12!\n" +
-	"\freceipt_file\x18\x06 \x01(\tR\vreceiptFile\"k\n" +
+	"\freceipt_file\x18\x06 \x01(\tR\vreceiptFile\"\x81\x01\n" +
 	"\x16CheckReferencesRequest\x12\x12\n" +
 	"\x04firm\x18\x01 \x01(\tR\x04firm\x12\x1e\n" +
 	"\n" +
 	"references\x18\x02 \x03(\tR\n" +
 	"references\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x03 \x01(\x04R\tminHeight\"\x99\x01\n" +
+	"min_height\x18\x03 \x01(\x04R\tminHeight\x12\x14\n" +
+	"\x05terms\x18\x04 \x03(\x06R\x05terms\"\x99\x01\n" +
 	"\x17CheckReferencesResponse\x12;\n" +
 	"\rcovered_range\x18\x01 \x01(\v2\x16.zuvaro.v1.HeightRangeR\fcoveredRange\x12A\n" +
 	"\x0fused_references\x18\x02 \x03(\v2\x18.zuvaro.v1.UsedReferenceR\x0eusedReferences\"i\n" +

@@ -1,0 +1,144 @@
+// Package lookalike maps the spellings of a text that a person or a spreadsheet treats as one to the same bytes.
+//
+// The mapping is a consensus rule and part of stored formats. It reads only its own table, so it is the same with
+// every version of Go and Unicode, and any change of it needs a new protocol version.
+package lookalike
+
+//go:generate go run generate.go
+
+import (
+	"bytes"
+	"crypto/sha256"
+	_ "embed"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+	"unicode/utf8"
+)
+
+// MaxFoldedLength bounds a result. A longer one is replaced by the byte 1 and its SHA-256.
+const MaxFoldedLength = 62
+
+// tableText has one line for each non-ASCII code point that changes: its number, then those of its replacement.
+//
+//go:embed table.txt
+var tableText string
+
+var getReplacements = sync.OnceValue(func() map[rune]string {
+	replacements := map[rune]string{}
+	for line := range strings.Lines(tableText) {
+		var characters []rune
+		for field := range strings.FieldsSeq(line) {
+			number, err := strconv.ParseInt(field, 16, 32)
+			if err != nil {
+				panic(fmt.Sprintf("table.txt has the invalid line %q", line))
+			}
+			characters = append(characters, rune(number))
+		}
+		replacements[characters[0]] = string(characters[1:])
+	}
+	return replacements
+})
+
+// Fold returns the folded form of text; see AppendFolded.
+func Fold(text string) string { return string(AppendFolded(nil, text)) }
+
+// AppendFolded appends text without letter case, spaces, invisible characters, accents, compatibility forms and a
+// spreadsheet's text marker. A text that is one decimal number also loses its plus sign and insignificant zeros.
+func AppendFolded(buffer []byte, text string) []byte {
+	start := len(buffer)
+	buffer = append(buffer, text...)
+	if !lowerVisibleASCII(buffer[start:]) {
+		buffer = appendReplacements(buffer[:start], text)
+	}
+	folded := buffer[start:]
+	if len(folded) > 0 && (folded[0] < 'a' || folded[len(folded)-1] < '0') {
+		folded = trimNumber(bytes.TrimRight(bytes.TrimLeft(folded, `='"`), `'"`))
+		buffer = append(buffer[:start], folded...)
+	}
+	if len(folded) > MaxFoldedLength {
+		hash := sha256.Sum256(buffer[start:])
+		return append(append(buffer[:start], 1), hash[:]...)
+	}
+	return buffer
+}
+
+// lowerVisibleASCII converts text to lower case in place, and reports false at a space or a byte above ASCII.
+func lowerVisibleASCII(text []byte) bool {
+	for index, character := range text {
+		if character-'!' > '~'-'!' {
+			return false
+		}
+		text[index] = lowerCaseASCII[character]
+	}
+	return true
+}
+
+// lowerCaseASCII avoids a branch that references with letters and digits would mispredict.
+var lowerCaseASCII = func() (table [256]byte) {
+	for index := range table {
+		if table[index] = byte(index); 'A' <= index && index <= 'Z' {
+			table[index] += 'a' - 'A'
+		}
+	}
+	return table
+}()
+
+func appendReplacements(buffer []byte, text string) []byte {
+	for _, character := range text {
+		switch {
+		case character <= ' ':
+		case character < utf8.RuneSelf:
+			buffer = append(buffer, lowerCaseASCII[character])
+		case firstSyllable <= character && character <= lastSyllable:
+			buffer = appendJamo(buffer, character)
+		default:
+			if replacement, isListed := getReplacements()[character]; isListed {
+				buffer = append(buffer, replacement...)
+			} else {
+				buffer = utf8.AppendRune(buffer, character)
+			}
+		}
+	}
+	return buffer
+}
+
+// The Hangul syllables decompose arithmetically, which keeps 11,172 lines out of the table.
+const firstSyllable, lastSyllable = 0xAC00, 0xD7A3
+
+func appendJamo(buffer []byte, syllable rune) []byte {
+	const leadingBase, vowelBase, trailingBase, vowelCount, trailingCount = 0x1100, 0x1161, 0x11A7, 21, 28
+	index := syllable - firstSyllable
+	buffer = utf8.AppendRune(buffer, leadingBase+index/(vowelCount*trailingCount))
+	buffer = utf8.AppendRune(buffer, vowelBase+index/trailingCount%vowelCount)
+	if trailing := index % trailingCount; trailing > 0 {
+		buffer = utf8.AppendRune(buffer, trailingBase+trailing)
+	}
+	return buffer
+}
+
+// trimNumber rewrites a decimal number in place: "+007,50" becomes "7.5". It returns any other text unchanged.
+func trimNumber(text []byte) []byte {
+	signLength := 0
+	if len(text) > 0 && (text[0] == '+' || text[0] == '-') {
+		signLength = 1
+	}
+	digits, separatorIndex := text[signLength:], -1
+	for index, character := range digits {
+		if (character == '.' || character == ',') && separatorIndex < 0 {
+			separatorIndex = index
+		} else if character-'0' > 9 {
+			return text
+		}
+	}
+	if separatorIndex >= 0 {
+		digits[separatorIndex] = '.'
+		digits = bytes.TrimSuffix(bytes.TrimRight(digits, "0"), []byte{'.'})
+	}
+	digits = bytes.TrimLeft(digits, "0")
+	if signLength == 1 && text[0] == '-' {
+		return append(text[:1], digits...)
+	}
+	return digits
+}

@@ -1,0 +1,86 @@
+package types
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
+)
+
+// ActionTerms are the terms of every action, so an action is a duplicate of any action with a lookalike reference.
+const ActionTerms = 1
+
+// ReferenceQuery asks for the outcome of which a firm's row would be a duplicate: one with the identical
+// reference, or else one with a lookalike reference and the same terms.
+type ReferenceQuery struct {
+	Reference string
+	// Terms is Transfer.GetTerms or ActionTerms. Zero asks only for the identical reference.
+	Terms uint64
+}
+
+// GetTerms returns the XXH64 of the debit account, the credit account and the amount, each as 8 big-endian bytes,
+// with bit 1 set. A transfer without an amount stands for an action, and has ActionTerms.
+func (t *Transfer) GetTerms() uint64 {
+	if t.Amount == 0 {
+		return ActionTerms
+	}
+	var data [24]byte
+	binary.BigEndian.PutUint64(data[:], uint64(t.Debit))
+	binary.BigEndian.PutUint64(data[8:], uint64(t.Credit))
+	binary.BigEndian.PutUint64(data[16:], uint64(t.Amount))
+	return xxhash.Sum64(data[:]) | 2
+}
+
+// GetReferenceQuery returns the query for t.
+func (t *Transfer) GetReferenceQuery() ReferenceQuery {
+	return ReferenceQuery{Reference: t.Reference, Terms: t.GetTerms()}
+}
+
+// GetRowQuery returns the query for the row at index, which belongs to GetRowFirm(index).
+func (b *BatchBody) GetRowQuery(index int) ReferenceQuery {
+	if b.Kind == ActionBatch {
+		return ReferenceQuery{Reference: b.ActionReference, Terms: ActionTerms}
+	}
+	return b.Transfers[index].GetReferenceQuery()
+}
+
+// GetReferenceQuery returns the query for the transfer or action.
+func (o *Outcome) GetReferenceQuery() ReferenceQuery {
+	return ReferenceQuery{Reference: o.GetReference(), Terms: o.Transfer.GetTerms()}
+}
+
+// IsDuplicateOf reports whether at most one of the rows of q and other can execute, if one firm signs both.
+func (q ReferenceQuery) IsDuplicateOf(other ReferenceQuery) bool {
+	return q.Reference == other.Reference ||
+		(q.Terms != 0 && q.Terms == other.Terms && lookalike.Fold(q.Reference) == lookalike.Fold(other.Reference))
+}
+
+// IsUsedBy reports whether outcome answers q. The caller compares the firm.
+func (q ReferenceQuery) IsUsedBy(outcome *Outcome) bool {
+	return outcome.Status.UsesReference() && q.IsDuplicateOf(outcome.GetReferenceQuery())
+}
+
+// SplitQueries returns the references and the terms of queries, as a CheckReferences request has them.
+func SplitQueries(queries []ReferenceQuery) (references []string, terms []uint64) {
+	references, terms = make([]string, len(queries)), make([]uint64, len(queries))
+	for index, query := range queries {
+		references[index], terms[index] = query.Reference, query.Terms
+	}
+	return references, terms
+}
+
+// JoinQueries reverses SplitQueries. Without terms, the queries ask only for identical references.
+func JoinQueries(references []string, terms []uint64) ([]ReferenceQuery, error) {
+	if len(terms) != 0 && len(terms) != len(references) {
+		return nil, fmt.Errorf("terms has %d elements, expected none or one for each of the %d references", len(terms), len(references))
+	}
+	queries := make([]ReferenceQuery, len(references))
+	for index, reference := range references {
+		if queries[index].Reference = reference; len(terms) != 0 {
+			queries[index].Terms = terms[index]
+		}
+	}
+	return queries, nil
+}

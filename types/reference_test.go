@@ -1,0 +1,40 @@
+package types
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestLookalikeIsADuplicateOnlyWithTheSameTerms(t *testing.T) {
+	first := Transfer{Debit: 1, Credit: 2, Amount: 3, Reference: "000123"}
+	for transfer, expected := range map[Transfer]bool{
+		{Debit: 9, Credit: 9, Amount: 9, Reference: "000123"}: true,
+		{Debit: 1, Credit: 2, Amount: 3, Reference: "123"}:    true,
+		{Debit: 9, Credit: 2, Amount: 3, Reference: "123"}:    false,
+		{Debit: 1, Credit: 9, Amount: 3, Reference: "123"}:    false,
+		{Debit: 1, Credit: 2, Amount: 9, Reference: "123"}:    false,
+		{Debit: 1, Credit: 2, Amount: 3, Reference: "1230"}:   false,
+		{Reference: "123"}: false,
+	} {
+		if actual := transfer.GetReferenceQuery().IsUsedBy(&Outcome{Status: StatusSettled, Transfer: first}); actual != expected {
+			t.Errorf("%v is a duplicate of %v: %t, expected %t", transfer, first, actual, expected)
+		}
+	}
+	action := &Outcome{Status: StatusSettled, Action: &ActionSummary{Reference: "DVP-1"}}
+	if !(ReferenceQuery{"dvp-1", ActionTerms}).IsUsedBy(action) || (ReferenceQuery{Reference: "dvp-1"}).IsUsedBy(action) {
+		t.Error("expected that a lookalike action answers a query with ActionTerms, and none without terms")
+	}
+	if field := (Outcome{Transfer: Transfer{Debit: 1, Credit: 2, Amount: 3, Reference: "123"}}).FindDifferingField(&Outcome{Transfer: first}); field != "reference" {
+		t.Errorf("differing field = %q, expected reference", field)
+	}
+}
+
+func TestQueriesSurviveSplittingAndJoining(t *testing.T) {
+	queries := []ReferenceQuery{{"a", 7}, {"b", 0}}
+	if joined, err := JoinQueries(SplitQueries(queries)); err != nil || !slices.Equal(joined, queries) {
+		t.Errorf("queries = %v, error = %v, expected %v", joined, err, queries)
+	}
+	if _, err := JoinQueries([]string{"a", "b"}, []uint64{7}); err == nil {
+		t.Error("two references with one element of terms are accepted")
+	}
+}
