@@ -40,6 +40,10 @@ type Machine struct {
 	selfIndex int
 	// dueAt is when this height's block is due.
 	dueAt time.Duration
+	// timerStartAt is the earliest start of a round's timer. A backdated parent does not advance it, so that its
+	// proposer cannot shorten the next proposer's time.
+	timerStartAt time.Duration
+	pacer        pacer
 	// loadDelay is how long the parent took from its proposal to its commit. It lengthens the timers,
 	// because under load validators finish a height further apart.
 	loadDelay time.Duration
@@ -80,7 +84,10 @@ type roundState struct {
 	proposal  *ProposalMessage
 	// isProposalRefused says that its header alone breaks the inclusion rule. Its block is loaded only for a certificate.
 	isProposalRefused bool
-	// proposedAt is when proposal arrived. Before that, a streaming proposer can move timeoutAt up to latestTimeoutAt.
+	// isPrevoteDelayed says that proposal is acceptable, and that its prevote waits for the pacer's token.
+	isPrevoteDelayed bool
+	// proposedAt is when proposal arrived, or when the pacer's token does if that is later. Before the proposal, a
+	// streaming proposer can move timeoutAt up to latestTimeoutAt.
 	proposedAt, timeoutAt, latestTimeoutAt time.Duration
 	probe                                  proposerProbe
 	// ownVotes holds this node's votes by statement type.
@@ -118,13 +125,19 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 	if m.view == nil || m.view.Context.ValidatorsHash != view.Context.ValidatorsHash || m.view.Context.NextValidatorsHash != view.Context.NextValidatorsHash {
 		m.peersByPower = listPeersByPower(view)
 	}
+	now, interval := m.getNow(), view.Parameters.GetBlockInterval()
+	if m.view != nil {
+		m.pacer.spendToken(now, interval)
+	}
 	m.view, m.parentCommit, m.selfIndex = view, parentCommit, m.findSelf(view.Validators)
-	if m.loadDelay = 0; m.round.proposal != nil {
-		m.loadDelay = min(m.getNow()-m.round.proposedAt, m.config.Timing.DecisionTimeout)
+	m.dueAt = max(now+m.getTimeUntilDue(), m.pacer.tokenAt)
+	if m.loadDelay, m.timerStartAt = 0, m.dueAt; m.round.proposal != nil {
+		decisionTime := max(now-m.round.proposedAt, 0)
+		m.loadDelay = min(decisionTime, m.config.Timing.DecisionTimeout)
+		m.timerStartAt = max(m.dueAt, now-decisionTime+interval)
 	}
 	m.hasParentSlices = m.round.proposal != nil && len(m.round.proposal.Manifest.SliceHashes) > 0
 	m.height = heightState{contextHash: view.Context.GetHash(), tallies: map[tallyKey]*tally{}}
-	m.dueAt = m.getNow() + m.getTimeUntilDue()
 	m.recreateRecordIfDue()
 	if m.record != nil && m.record.Position.Height == view.GetHeight() {
 		m.restoreLock()
@@ -195,6 +208,9 @@ func (m *Machine) HandleTick() {
 // GetDeadline returns the monotonic time of the next timer, and false if none is set.
 func (m *Machine) GetDeadline() (time.Duration, bool) {
 	deadline := min(m.lagCheckAt, m.fence.retryAt, m.round.probe.sendAt, m.getVoteRetryDeadline(), m.getBlockRequestDeadline(), m.getProposerDeadline())
+	if m.round.isPrevoteDelayed {
+		deadline = min(deadline, m.pacer.tokenAt)
+	}
 	if m.canTimeOut() {
 		deadline = min(deadline, m.getRoundDeadline())
 	}

@@ -12,7 +12,7 @@ import (
 // enterRound moves to a round that admission justifies (rules 1, 6 and 7).
 func (m *Machine) enterRound(number types.Round, admission *types.SignedStatement) {
 	m.round = roundState{number: number, admission: admission, proposer: m.view.GetProposer(number)}
-	m.round.timeoutAt = max(m.getNow(), m.dueAt) + m.getProposalTimeout() + m.loadDelay/2
+	m.round.timeoutAt = max(m.getNow(), m.timerStartAt) + m.getProposalTimeout() + m.loadDelay/2
 	m.round.latestTimeoutAt = m.round.timeoutAt + m.config.Timing.ProposalTimeout
 	m.scheduleProbe()
 	m.dropOldTallies()
@@ -73,7 +73,7 @@ func (m *Machine) handleProposal(peer transport.PeerID, message *ProposalMessage
 	}
 	m.emitEffect(Observe{Peer: peer, Statement: proposal, IsVerified: true})
 	m.round.proposal = message
-	m.round.proposedAt = m.getNow()
+	m.round.proposedAt = max(m.getNow(), m.pacer.tokenAt)
 	m.round.timeoutAt = m.round.proposedAt + scaleForRound(m.config.Timing.DecisionTimeout, m.round.number) + m.loadDelay
 	// Executing a block only to refuse it would make each round of a run of censors cost a whole backlog.
 	m.round.isProposalRefused = message.Polka == nil && header.Payload.EvidenceRoot.IsZero() &&
@@ -106,13 +106,16 @@ func (m *Machine) checkAttachedPolka(peer transport.PeerID, header *types.Header
 // tryPrevote implements rule 2.
 func (m *Machine) tryPrevote() bool {
 	proposal := m.round.proposal
-	if proposal == nil || m.round.ownVotes[types.Prevote] != nil || !m.canVote() {
+	if m.round.isPrevoteDelayed = false; proposal == nil || m.round.ownVotes[types.Prevote] != nil || !m.canVote() {
 		return false
 	}
 	statement := proposal.Manifest.Header.GetStatement(types.Prevote, m.round.number)
 	block := m.findCandidate(statement.ValueHash)
 	if !block.isValid() || !m.isAllowedByLock(statement.ValueHash, proposal.Polka) ||
 		(proposal.Polka == nil && !m.isAcceptableNewBlock(block)) {
+		return false
+	}
+	if m.round.isPrevoteDelayed = m.isWaitingForToken(); m.round.isPrevoteDelayed {
 		return false
 	}
 	m.castVote(statement)
@@ -190,8 +193,8 @@ func (m *Machine) hasProposerFailed() bool {
 	}
 	if proposal := m.round.proposal; proposal != nil {
 		check := m.findCandidate(proposal.Manifest.Header.Payload.GetHash()).check
-		// The prevote rule has run first, so a block in hand without a prevote was refused.
-		return check != nil && m.round.ownVotes[types.Prevote] == nil
+		// The prevote rule has run first, so a block in hand without a prevote was refused, unless the prevote is delayed.
+		return check != nil && m.round.ownVotes[types.Prevote] == nil && !m.round.isPrevoteDelayed
 	}
 	// A validator that is a quorum by itself awaits the timer. If it is convicted, it never proposes, and
 	// would otherwise pass through rounds without end while no proposer is reachable.

@@ -1,0 +1,37 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
+)
+
+const (
+	// paceBurst is the number of heights that may pass without a wait.
+	paceBurst = 3
+	// paceRatePercent is the refill rate, in percent of a token a block interval. The surplus over 100 covers
+	// clock rate differences, and refills the bucket after catch-up.
+	paceRatePercent = 105
+)
+
+// pacer is a token bucket that bounds the rate of heights. It reads only the monotonic clock, so no proposer
+// can influence it. See journal/pace.md.
+type pacer struct {
+	bucket ratelimit.Bucket
+	// tokenAt is when the bucket has the token of the current height.
+	tokenAt time.Duration
+}
+
+// spendToken charges a committed height. The bucket never goes into debt, so a node that has just caught up
+// waits less than one interval.
+func (p *pacer) spendToken(now, interval time.Duration) {
+	cost := interval * 100 / paceRatePercent
+	p.bucket.Spend(now, min(cost, paceBurst*cost-p.bucket.GetRefillTime(now)))
+	p.tokenAt = now + p.bucket.GetDelay(now, (paceBurst-1)*cost)
+}
+
+// isWaitingForToken reports whether it is too early to prevote. A polka or a commit certificate of the height
+// proves that honest validators had their token, and so ends the wait.
+func (m *Machine) isWaitingForToken() bool {
+	return m.getNow() < m.pacer.tokenAt && len(m.height.polkas) == 0 && m.height.commit == nil
+}
