@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"testing"
@@ -58,9 +59,7 @@ func (c *consortium) expectBatch(expected types.Status, batch *types.Batch) *cha
 	refusal := &ledger.Refusal{Status: expected}
 	if batch.Kind == types.ActionBatch {
 		preview, _ := c.state.PreviewAction(batch.Signers[0], batch.ActionReference, batch.Action)
-		if refusal = preview.Refusal; refusal == nil {
-			refusal = &ledger.Refusal{Status: types.StatusSettled}
-		}
+		refusal = cmp.Or(preview.Refusal, &ledger.Refusal{Status: preview.Status})
 	}
 	replay := restoreSnapshot(c.t, c.Fixture, c.state).BeginReplay(c.state.GetView().GetHeight())
 	result := chaintest.CommitBatches(c.state, batch)
@@ -68,7 +67,7 @@ func (c *consortium) expectBatch(expected types.Status, batch *types.Batch) *cha
 	if status := result.Results.GetOutcome(0).Status; status != expected || (refusal.Status != expected && expected != types.StatusDuplicateReference) {
 		c.t.Fatalf("status is %s and the preview gave %v, expected %s", status, refusal, expected)
 	}
-	if expected != types.StatusSettled {
+	if !expected.IsAccepted() {
 		requireEqual(c.t, "outcome count", result.Results.GetOutcomeCount(), batch.GetRowCount())
 		requireEqual(c.t, "directory", string(result.Directory.AppendTo(nil)) == string(emptyResult.Directory.AppendTo(nil)), true)
 		requireEqual(c.t, "accounts", fmt.Sprint(c.state.CaptureSnapshot().GetAccounts()), fmt.Sprint(accountsBefore))

@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
@@ -18,14 +19,14 @@ func newExchange(deadline types.Time) *action.PostGroup {
 
 func (c *consortium) postGroup(firm types.FirmID, post *action.PostGroup) action.GroupID {
 	c.t.Helper()
-	return post.GetID(firm, c.expectAction(types.StatusSettled, firm, post).Block.Slices[0].Batches[0].ActionReference)
+	return post.GetID(firm, c.expectAction(types.StatusPending, firm, post).Block.Slices[0].Batches[0].ActionReference)
 }
 
 func TestPendingGroupEndsInExactlyOneWay(t *testing.T) {
 	for _, ending := range []ledger.GroupState{ledger.GroupSettled, ledger.GroupWithdrawn, ledger.GroupExpired} {
 		c := newConsortium(t)
 		id := c.postGroup(0, newExchange(c.Genesis.Time+5000))
-		c.expectAction(types.StatusSettled, 0, &action.ApproveGroup{Group: id})
+		c.expectAction(types.StatusApproved, 0, &action.ApproveGroup{Group: id})
 		c.expectAction(types.StatusNotAccountOwner, 2, &action.ApproveGroup{Group: id})
 		c.expectAction(types.StatusNotAccountOwner, 2, &action.WithdrawGroup{Group: id})
 		c.state = restoreSnapshot(t, c.Fixture, c.state)
@@ -38,7 +39,11 @@ func TestPendingGroupEndsInExactlyOneWay(t *testing.T) {
 			requireEqual(t, "last row", decoded.GetOutcome(2).Transfer, types.Transfer{Debit: 9, Credit: 8, Amount: 900, Asset: chaintest.EUR, Reference: "r1"})
 			paidAmount = 100
 		case ledger.GroupWithdrawn:
-			c.expectAction(types.StatusSettled, 1, &action.WithdrawGroup{Group: id})
+			result := c.expectAction(types.StatusWithdrawn, 1, &action.WithdrawGroup{Group: id})
+			decoded := chaintest.Must(ledger.DecodeResults(result.Block, result.Results.Encode()))
+			requireEqual(t, "decoded root", decoded.GetRoot(), result.NextView.Context.ResultsRoot)
+			row := decoded.GetOutcome(2)
+			requireEqual(t, "last row", fmt.Sprint(row.Status, row.Firm, row.Transfer.Amount, " ", row.GetReference()), "withdrawn 0 900 r1")
 		default:
 			advanceTo(c.state, 6)
 			laterStatus = types.StatusExpired
@@ -48,6 +53,23 @@ func TestPendingGroupEndsInExactlyOneWay(t *testing.T) {
 		c.expectBalance(1, chaintest.OpeningBalance+paidAmount)
 		c.expectBalance(8, chaintest.OpeningBalance+9*paidAmount)
 		requireEqual(t, "state", c.state.GetFirms()[0].Groups[0].GetState(c.state.GetView().Context.ParentTime), ending)
+	}
+}
+
+func TestGroupThatNeedsNoOtherApprovalSettlesWhenPosted(t *testing.T) {
+	c := newConsortium(t)
+	c.expectAction(types.StatusSettled, 0, &action.PostGroup{Deadline: types.MaxExactInteger, Rows: newExchange(1).Rows[:1]})
+	c.expectBalance(1, 1100)
+}
+
+func TestProtocol1GroupActionsKeepTheirResults(t *testing.T) {
+	c := newConsortium(t)
+	c.Genesis.Version = 1
+	c.ChainID, c.state = c.Genesis.GetChainID(), c.NewState()
+	post := newExchange(types.MaxExactInteger)
+	id := post.GetID(0, "r1")
+	for _, value := range []action.Action{post, &action.ApproveGroup{Group: id}, &action.WithdrawGroup{Group: id}} {
+		requireEqual(t, "outcome count", c.expectAction(types.StatusSettled, 0, value).Results.GetOutcomeCount(), 1)
 	}
 }
 
@@ -61,7 +83,7 @@ func TestLastApprovalFailsWhileAnAccountIsShort(t *testing.T) {
 	setEUR(types.StatusSettled, 9, 13)
 	c.expectAction(types.StatusInsufficientFunds, 0, &action.ApproveGroup{Group: id})
 	setEUR(types.StatusSettled, 13, 9)
-	c.expectAction(types.StatusSettled, 1, &action.ApproveGroup{Group: id})
+	c.expectAction(types.StatusApproved, 1, &action.ApproveGroup{Group: id})
 	c.expectBalance(1, 1000) // The failed approval was not recorded.
 	c.expectAction(types.StatusSettled, 0, &action.ApproveGroup{Group: id})
 	c.expectBalance(1, 1100)
@@ -95,8 +117,8 @@ func TestPostedGroupsAreBounded(t *testing.T) {
 
 func TestDebitAboveTheThresholdNeedsTwoCurrentKeys(t *testing.T) {
 	c := newConsortium(t)
-	approveWith := func(keyNumber uint64, id action.GroupID) {
-		c.expectBatch(types.StatusSettled, c.signAction(chaintest.Signer{KeyNumber: keyNumber}, &action.ApproveGroup{Group: id}))
+	approveWith := func(expected types.Status, keyNumber uint64, id action.GroupID) {
+		c.expectBatch(expected, c.signAction(chaintest.Signer{KeyNumber: keyNumber}, &action.ApproveGroup{Group: id}))
 	}
 	c.expectAction(types.StatusSettled, 0, &action.SetKeys{Keys: []types.FirmKey{newFirmKey(50, types.RoleApprove), newFirmKey(51, types.RoleApprove)}})
 	c.expectAction(types.StatusSettled, 0, &action.SetApprovalThreshold{Amount: 99, Asset: chaintest.USD})
@@ -106,17 +128,17 @@ func TestDebitAboveTheThresholdNeedsTwoCurrentKeys(t *testing.T) {
 	c.expectBatch(types.StatusApprovalRequired, c.SignBody(group, getSigner(0)))
 
 	id := c.postGroup(0, &action.PostGroup{Deadline: types.MaxExactInteger, Rows: newExchange(1).Rows[:1]})
-	approveWith(0, id)
+	approveWith(types.StatusApproved, 0, id)
 	c.expectBalance(1, 1000)
-	approveWith(50, id)
+	approveWith(types.StatusSettled, 50, id)
 	c.expectBalance(1, 1100)
 
 	id = c.postGroup(1, newExchange(types.MaxExactInteger))
-	approveWith(50, id)
+	approveWith(types.StatusApproved, 50, id)
 	c.expectAction(types.StatusSettled, 0, &action.SetKeys{Keys: []types.FirmKey{newFirmKey(50, 0)}})
-	approveWith(51, id)
+	approveWith(types.StatusApproved, 51, id)
 	c.expectBalance(1, 1100)
-	approveWith(0, id)
+	approveWith(types.StatusSettled, 0, id)
 	c.expectBalance(1, 1200)
 
 	c.expectAction(types.StatusSettled, 0, &action.SetApprovalThreshold{Amount: types.MaxAmount, Asset: chaintest.USD})

@@ -28,27 +28,32 @@ type actionExecution struct {
 	reference string
 	// position is that of the action's own outcome.
 	position types.Position
+	// status is that of the action if it is not refused.
+	status types.Status
 	// preview is set in a dry run, which applies a proposal even without enough votes.
 	preview *Preview
 }
 
 func (e *Execution) executeAction(batch *types.Batch, outcomeIndex int) types.Status {
-	if refusal := e.newActionExecution(batch, outcomeIndex).executePayload(batch.Action); refusal != nil {
+	execution := e.newActionExecution(batch, outcomeIndex)
+	if refusal := execution.executePayload(batch.Action); refusal != nil {
 		return refusal.Status
 	}
-	return types.StatusSettled
+	return execution.status
 }
 
 func (e *Execution) newActionExecution(batch *types.Batch, outcomeIndex int) *actionExecution {
 	return &actionExecution{
-		Execution: e, signer: batch.Signers[0], reference: batch.ActionReference,
+		Execution: e, signer: batch.Signers[0], reference: batch.ActionReference, status: types.StatusSettled,
 		position: types.Position{Height: e.view.GetHeight(), Index: uint32(outcomeIndex)},
 	}
 }
 
 // Preview is what an action would do.
 type Preview struct {
-	// Refusal is nil if the action would settle.
+	// Status is what the action's outcome would have.
+	Status types.Status
+	// Refusal is nil if the action would take effect.
 	Refusal *Refusal
 	// Tally is set for a proposal whose changes are valid, with or without a quorum.
 	Tally *Tally
@@ -59,12 +64,15 @@ type Preview struct {
 // PreviewAction runs payload as an action of signer, and ends the execution. It does not check reference.
 func (e *Execution) PreviewAction(signer types.Signer, reference string, payload []byte) *Preview {
 	preview := &Preview{Directory: e.directory}
+	execution := &actionExecution{Execution: e, signer: signer, reference: reference, status: types.StatusSettled, preview: preview}
 	if roles := action.GetRoles(payload); e.directory.GetKeyRoles(signer.Firm, signer.Key)&roles == 0 {
 		preview.Refusal = newRefusal(types.StatusUnauthorized, "key %s needs one of the roles %s", signer.Key, action.FormatRoles(roles))
-		return preview
+	} else {
+		preview.Refusal = execution.executePayload(payload)
 	}
-	preview.Refusal = (&actionExecution{Execution: e, signer: signer, reference: reference, preview: preview}).executePayload(payload)
-	preview.Directory = e.directory
+	if preview.Status, preview.Directory = execution.status, e.directory; preview.Refusal != nil {
+		preview.Status = preview.Refusal.Status
+	}
 	return preview
 }
 

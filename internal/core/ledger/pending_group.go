@@ -34,7 +34,8 @@ type PendingGroup struct {
 	action.PostGroup
 	// Approvals holds at most two keys of each debited firm.
 	Approvals []types.Signer
-	// End is the position of the action that settled or withdrew the group. Settled rows follow it.
+	// End is the position of the action that settled or withdrew the group. The outcomes of its rows follow it,
+	// except after a withdrawal of protocol 1.
 	End types.Position
 
 	// state is never GroupExpired, which follows from the time alone.
@@ -122,7 +123,7 @@ func (e *actionExecution) postGroup(post *action.PostGroup) *Refusal {
 		}
 		groups = slices.Delete(groups, index, index+1)
 	}
-	refusal := e.addApproval(group)
+	refusal := e.addApproval(group, types.StatusPending)
 	if refusal == nil {
 		firm.Groups = append(groups, group.seal())
 	}
@@ -153,18 +154,23 @@ func (e *actionExecution) updateGroup(id action.GroupID, isPosterAllowed bool, u
 }
 
 func (e *actionExecution) approveGroup(id action.GroupID) *Refusal {
-	return e.updateGroup(id, false, e.addApproval)
+	return e.updateGroup(id, false, func(group *PendingGroup) *Refusal { return e.addApproval(group, types.StatusApproved) })
 }
 
 func (e *actionExecution) withdrawGroup(id action.GroupID) *Refusal {
 	return e.updateGroup(id, true, func(group *PendingGroup) *Refusal {
 		group.state, group.End = GroupWithdrawn, e.position
+		if e.view.Protocol >= types.Protocol2 {
+			e.status = types.StatusWithdrawn
+			e.appendGroupRows(group, types.StatusWithdrawn)
+		}
 		return nil
 	})
 }
 
 // addApproval records the signer's approval in group, and settles the group if none is missing.
-func (e *actionExecution) addApproval(group *PendingGroup) *Refusal {
+// Otherwise the action gets unsettledStatus.
+func (e *actionExecution) addApproval(group *PendingGroup, unsettledStatus types.Status) *Refusal {
 	debitFirms := e.getDebitFirms(group.Rows)
 	group.Approvals = slices.DeleteFunc(slices.Clone(group.Approvals), func(signer types.Signer) bool {
 		return signer == e.signer || !e.directory.canApprove(signer)
@@ -173,12 +179,12 @@ func (e *actionExecution) addApproval(group *PendingGroup) *Refusal {
 		group.Approvals = append(group.Approvals, e.signer)
 	}
 	if len(e.directory.GetMissingFirms(group, debitFirms)) > 0 {
+		if e.view.Protocol >= types.Protocol2 {
+			e.status = unsettledStatus
+		}
 		return nil
 	}
-	transfers, statuses := make([]types.Transfer, len(group.Rows)), make([]types.Status, len(group.Rows))
-	for index, row := range group.Rows {
-		transfers[index] = types.Transfer{Debit: row.Debit, Credit: row.Credit, Amount: row.Amount, Asset: row.Asset, Reference: group.Reference}
-	}
+	transfers, statuses := group.getTransfers(), make([]types.Status, len(group.Rows))
 	e.settleAtomically(transfers, statuses, func(row int) types.Status {
 		transfer := &transfers[row]
 		return e.settleTransfer(transfer, e.accounts.resolveAccount(transfer.Debit), e.accounts.resolveAccount(transfer.Credit), debitFirms[row], true)
@@ -188,12 +194,25 @@ func (e *actionExecution) addApproval(group *PendingGroup) *Refusal {
 			return newRefusal(status, "row %d of the group cannot settle", row+1)
 		}
 	}
-	for row, transfer := range transfers {
-		e.results.appendEffect(types.Outcome{
-			Kind: types.TransferOutcome, Status: types.StatusSettled, Firm: group.ID.GetPoster(),
-			GroupSize: uint8(len(transfers)), GroupIndex: uint8(row), Transfer: transfer,
-		})
-	}
+	e.appendGroupRows(group, types.StatusSettled)
 	group.state, group.End = GroupSettled, e.position
 	return nil
+}
+
+func (g *PendingGroup) getTransfers() []types.Transfer {
+	transfers := make([]types.Transfer, len(g.Rows))
+	for index, row := range g.Rows {
+		transfers[index] = types.Transfer{Debit: row.Debit, Credit: row.Credit, Amount: row.Amount, Asset: row.Asset, Reference: g.Reference}
+	}
+	return transfers
+}
+
+// appendGroupRows adds the final outcome of each row, under the poster's firm and reference.
+func (e *actionExecution) appendGroupRows(group *PendingGroup, status types.Status) {
+	for row, transfer := range group.getTransfers() {
+		e.results.appendEffect(types.Outcome{
+			Kind: types.TransferOutcome, Status: status, Firm: group.ID.GetPoster(),
+			GroupSize: uint8(len(group.Rows)), GroupIndex: uint8(row), Transfer: transfer,
+		})
+	}
 }

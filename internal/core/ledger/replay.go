@@ -83,7 +83,7 @@ func (r *Replay) appendKeys(execution *Execution, batch *types.Batch, statuses [
 
 // settleBatch applies the action or the transfers that statuses show as settled.
 func (r *Replay) settleBatch(execution *Execution, batch *types.Batch, statuses []types.Status, first int) error {
-	if batch.Kind == types.ActionBatch && statuses[0] == types.StatusSettled {
+	if batch.Kind == types.ActionBatch && statuses[0].IsAccepted() {
 		return r.repeatAction(execution, batch, first)
 	}
 	for row := range batch.Transfers {

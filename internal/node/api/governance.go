@@ -71,10 +71,10 @@ func (s *governanceService) PreviewAction(ctx context.Context, request *connect.
 	preview, view := s.State.PreviewAction(signer, request.Msg.Reference, request.Msg.Payload)
 	time.AfterFunc(previewIdleFactor*time.Since(start), func() { s.previewSlot.Release(1) })
 	response := &zuvarov1.PreviewActionResponse{
-		Height: uint64(view.GetHeight() - 1), Status: types.StatusSettled.String(), Consortium: s.convertDirectory(caller, preview.Directory, view),
+		Height: uint64(view.GetHeight() - 1), Status: preview.Status.String(), Consortium: s.convertDirectory(caller, preview.Directory, view),
 	}
 	if refusal := preview.Refusal; refusal != nil {
-		response.Status, response.Reason = refusal.Status.String(), refusal.Reason
+		response.Reason = refusal.Reason
 	}
 	if tally := preview.Tally; tally != nil {
 		response.Tally = &zuvarov1.Tally{Voters: tally.Voters, VotedPower: uint64(tally.VotedPower), EligiblePower: uint64(tally.EligiblePower)}

@@ -55,6 +55,9 @@ func (s *service) GetTransfer(ctx context.Context, request *connect.Request[zuva
 		return nil, err
 	}
 	position, err := s.locateTransfer(ctx, caller, request.Msg)
+	if err == nil && request.Msg.Position == nil {
+		position, err = s.locateLatestOutcome(ctx, position)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +74,7 @@ func (s *service) GetTransfer(ctx context.Context, request *connect.Request[zuva
 		Transfer: &zuvarov1.Transfer{
 			Position: convertPosition(position), Firm: s.getFirmName(outcome.Firm), Reference: outcome.GetReference(),
 			DebitAccount: uint64(transfer.Debit), CreditAccount: uint64(transfer.Credit), Amount: uint64(transfer.Amount),
-			Asset: transfer.Asset.GetCode(), Status: outcome.Status.String(),
+			Asset: transfer.Asset.GetCode(), Status: outcome.GetReportedStatus().String(),
 		},
 		Block: confirmed.toMessage(), Proof: outcome.toMessage(),
 	}

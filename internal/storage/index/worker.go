@@ -46,7 +46,7 @@ func (x *Index) runWorker(ctx context.Context) {
 		case <-ctx.Done():
 		case result := <-x.commits:
 			if height := result.Block.GetHeight(); !x.followsShortGap(height) {
-				err = x.addHeight(ctx, &result.Block.Header, x.selectOutcomes(result.Results))
+				err = x.addBlock(ctx, &result.Block.Header, result.Results)
 			}
 			isBehind = true // addNextStoredHeight looks for a gap.
 		case <-catchUp:
@@ -104,7 +104,7 @@ func (x *Index) addNextStoredHeight(ctx context.Context) (isAdded bool, err erro
 	if err != nil {
 		return false, fmt.Errorf("decode results of height %d: %w", height, err)
 	}
-	return true, x.addHeight(ctx, &committed.Header, x.selectOutcomes(results))
+	return true, x.addBlock(ctx, &committed.Header, results)
 }
 
 // selectOutcomes skips the outcomes of other firms, unless they can have entries for the accounts of indexed firms.

@@ -236,3 +236,22 @@ func TestSecondPersonApprovesAndOnlyPartiesSeeTheGroup(t *testing.T) {
 	position := strings.Split(findText(t, `settled at (\d+:\d+)`, runCommand(t, 0, "group list %s --config %s", id, payee)), ":")
 	expectText(t, runCommand(t, 0, "transfer get --position %s:1 --config %s", position[0], payee), "500.01", "large-2")
 }
+
+func TestTradeReadsAsPaidOnlyOnceItHasSettled(t *testing.T) {
+	c := startConsortium(t)
+	receipt := filepath.Join(t.TempDir(), "receipt.json")
+	postTrade := func(reference string) string {
+		output := c.runOnline(0, "group post 101:201:5.00:USD 201:301:7.00:USD 301:101:9.00:USD --deadline 1h --reference %s --firm firm00", reference)
+		return findText(t, `Status: +pending .*\nGroup: +(\w+)`, output)
+	}
+	id := postTrade("trade")
+	findText(t, `Status: +(approved)`, c.runOnline(0, "group approve %s --firm firm01", id))
+	findText(t, `(?s)Status: +pending.*(waiting for firm02)`, c.runOnline(0, "transfer get --firm firm00 --reference trade --receipt %s", receipt))
+	expectText(t, runCommand(t, 0, "verify --genesis %s %s --json", c.getGenesisPath(), receipt), `"status": "pending"`)
+	findText(t, `Status: +(settled)`, c.runOnline(0, "group approve %s --firm firm02", id))
+	expectText(t, c.runOnline(0, "transfer get --firm firm00 --reference trade --receipt %s", receipt), "5.00 USD", "7.00 USD", "9.00 USD")
+	expectText(t, runCommand(t, 0, "verify --genesis %s %s --json", c.getGenesisPath(), receipt), `"status": "settled"`, `"kind": "transfer"`)
+
+	findText(t, `Status: +(withdrawn)`, c.runOnline(0, "group withdraw %s --firm firm01", postTrade("cancelled")))
+	findText(t, `Status: +(withdrawn)`, c.runOnline(0, "transfer get --firm firm00 --reference cancelled"))
+}

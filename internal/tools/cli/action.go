@@ -138,12 +138,18 @@ func (r *actionRun) executeAction(value action.Action) error {
 	return errors.Join(r.printReport(report), r.writeReceipt(&result))
 }
 
-// explainResult returns why the action did not settle, if that is known.
+// isAcceptedStatus reports whether an action with the status of this name took effect.
+func isAcceptedStatus(name string) bool {
+	var status types.Status
+	return status.UnmarshalText([]byte(name)) == nil && status.IsAccepted()
+}
+
+// explainResult returns why the action did not take effect, if that is known.
 func (r *actionRun) explainResult(value action.Action, result *client.Result) string {
-	switch result.Status {
-	case client.StatusSettled:
+	switch {
+	case isAcceptedStatus(result.Status):
 		return ""
-	case client.StatusUnknown:
+	case result.Status == client.StatusUnknown:
 		return fmt.Sprintf("%v; to learn the outcome, rerun with --reference %s", result.Err, r.reference)
 	}
 	// An error leaves the preview nil, and the result stands without a reason.
@@ -168,7 +174,7 @@ func (r *actionRun) writeReceipt(result *client.Result) error {
 	return os.WriteFile(r.receiptPath, receipt, 0o600)
 }
 
-// printReport returns an error with exitFailure unless the action settled.
+// printReport returns an error with exitFailure unless the action took effect.
 func (r *actionRun) printReport(report actionReport) (err error) {
 	if r.isJSON {
 		err = printJSON(r.command, report)
@@ -187,11 +193,14 @@ func (r *actionRun) printReport(report actionReport) (err error) {
 		if report.Reason != "" {
 			fmt.Fprintf(output, "Reason:    %s\n", report.Reason)
 		}
-		if report.Group != nil && report.Status == client.StatusSettled {
+		if report.Group != nil && isAcceptedStatus(report.Status) {
 			fmt.Fprintf(output, "Group:     %s\n", report.Group)
 		}
+		if note := groupNotes[report.Status]; note != "" {
+			fmt.Fprintf(output, "Note:      %s\n", note)
+		}
 	}
-	if err == nil && report.Status != client.StatusSettled {
+	if err == nil && !isAcceptedStatus(report.Status) {
 		return &exitError{code: exitFailure}
 	}
 	return err

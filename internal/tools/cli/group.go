@@ -12,6 +12,14 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// groupNotes explains, by status, the accepted group actions that are no payment.
+var groupNotes = map[string]string{
+	types.StatusPending.String():   "posting moved no money; transfer get with this reference shows the rows once the group has ended",
+	types.StatusApproved.String():  "this approval moved no money, because another was still missing; see group list",
+	types.StatusWithdrawn.String(): "the group has ended, and moved no money",
+	types.StatusApplied.String():   "this receipt does not show whether the group has ended; see group list --all",
+}
+
 func newGroupCommand() *cobra.Command {
 	newGroupActionCommand := func(name, summary string, build func(action.GroupID) action.Action) *cobra.Command {
 		return newActionCommand(name+" GROUP_ID", summary, cobra.ExactArgs(1), func(_ *actionRun, arguments []string) (action.Action, error) {

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -25,6 +26,7 @@ func newTransferGetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "get {--firm NAME --reference TEXT | --position HEIGHT:INDEX}",
 		Short: "Fetch and verify the receipt of a transfer",
+		Long:  "The reference of a posted group gives its rows once it has settled or been withdrawn. --receipt and --json give the first row.",
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return l.printTransfer(command) },
 	}
@@ -55,12 +57,23 @@ func (l *transferLookup) printTransfer(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	if err := printReceipt(command, c, &result, l.receiptPath, l.isJSON); err != nil || l.isJSON || l.position.Height != 0 {
+		return err
+	}
+	if result.GetOutcome().Status.IsInterim() {
+		return l.printPostedGroup(command, c)
+	}
+	return printFurtherRows(command, c, &result)
+}
+
+// printReceipt prints the verdict on the receipt of result, and writes the receipt to path unless that is empty.
+func printReceipt(command *cobra.Command, c *client.Client, result *client.Result, path string, isJSON bool) error {
 	receipt, err := result.BuildReceiptFile()
 	if err != nil {
 		return err
 	}
-	if l.receiptPath != "" {
-		if err := os.WriteFile(l.receiptPath, receipt, 0o600); err != nil {
+	if path != "" {
+		if err := os.WriteFile(path, receipt, 0o600); err != nil {
 			return fmt.Errorf("write the receipt: %w", err)
 		}
 	}
@@ -68,5 +81,40 @@ func (l *transferLookup) printTransfer(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	return printVerdict(command, verify.CheckProofs(anchor, receipt), l.isJSON)
+	return printVerdict(command, verify.CheckProofs(anchor, receipt), isJSON)
+}
+
+// printPostedGroup prints the present state of the group, which has no outcome if the group has expired.
+func (l *transferLookup) printPostedGroup(command *cobra.Command, c *client.Client) error {
+	response, err := c.ListGroups(command.Context(), &zuvarov1.ListGroupsRequest{IncludeEnded: true})
+	if err != nil {
+		return fmt.Errorf("read the state of the posted group: %w", err)
+	}
+	for _, group := range response.GetGroups() {
+		if group.GetPoster() == l.firm && group.GetReference() == l.reference {
+			printGroup(command, group)
+		}
+	}
+	return nil
+}
+
+// printFurtherRows prints the other rows of a posted group, which share the reference of first.
+func printFurtherRows(command *cobra.Command, c *client.Client, first *client.Result) error {
+	outcome := first.GetOutcome()
+	for row := uint32(1); outcome.GroupIndex == 0 && row < uint32(outcome.GroupSize); row++ {
+		result, err := c.GetTransferAt(command.Context(), types.Position{Height: first.Height, Index: first.Index + row})
+		// Each row of a co-signed group has its own reference, and may be another firm's to read.
+		if err != nil {
+			fmt.Fprintf(command.ErrOrStderr(), "Row %d of the group, at %d:%d, was not read: %v\n", row+1, first.Height, first.Index+row, err)
+			return nil
+		}
+		if other := result.GetOutcome(); other.Firm != outcome.Firm || other.GetReference() != outcome.GetReference() {
+			return nil
+		}
+		fmt.Fprintln(command.OutOrStdout())
+		if err := printReceipt(command, c, &result, "", false); err != nil {
+			return err
+		}
+	}
+	return nil
 }

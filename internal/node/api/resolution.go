@@ -1,0 +1,58 @@
+package api
+
+import (
+	"context"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// locateLatestOutcome returns the position of the resolution of the outcome at first, or first if it has none.
+func (s *service) locateLatestOutcome(ctx context.Context, first types.Position) (types.Position, error) {
+	block, _, err := s.readConfirmedBlock(ctx, first.Height)
+	if err != nil {
+		return first, err
+	}
+	if int(first.Index) >= block.Results.GetOutcomeCount() || !block.Results.IsResolvable(int(first.Index)) {
+		return first, nil
+	}
+	outcome := block.Results.GetOutcome(int(first.Index))
+	// Like the absence of a reference, that of a resolution holds only on a node that is current.
+	height, err := s.waitUntilCurrent(ctx)
+	if err != nil {
+		return first, err
+	}
+	// The state knows every pending group, and the latest that have ended.
+	for _, group := range s.State.GetFirms()[outcome.Firm].Groups {
+		if group.Reference != outcome.GetReference() {
+			continue
+		}
+		if group.End.Height == 0 {
+			return first, nil
+		}
+		// A withdrawal of protocol 1 is followed by no row.
+		if group.GetState(0) == ledger.GroupSettled || outcome.Status.IsInterim() {
+			return types.Position{Height: group.End.Height, Index: group.End.Index + 1}, nil
+		}
+	}
+	return s.findIndexedResolution(ctx, &outcome, first, height)
+}
+
+func (s *service) findIndexedResolution(ctx context.Context, outcome *types.Outcome, first types.Position, height types.Height) (types.Position, error) {
+	if err := s.checkIndexesFirm(outcome.Firm); err != nil {
+		return first, err
+	}
+	// The group may have been evicted after height.
+	if err := s.waitForIndex(ctx, max(height, s.State.GetView().GetHeight()-1)); err != nil {
+		return first, err
+	}
+	position, covered, err := s.Index.FindResolution(outcome.Firm, outcome.GetReference())
+	switch {
+	case err != nil || position.Height != 0:
+		return position, err
+	case !covered.Contains(first.Height) || covered.Last < height:
+		return first, newError(codeHistoryUnavailable, "the group of reference %q was posted at height %d, and this node has indexed heights %d to %d",
+			outcome.GetReference(), first.Height, covered.First, covered.Last)
+	}
+	return first, nil
+}

@@ -1,0 +1,69 @@
+package api
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// trade debits firms 0 and 1.
+var trade = &action.PostGroup{Deadline: types.MaxExactInteger, Rows: []action.GroupRow{
+	{Debit: 0, Credit: 1, Amount: 100, Asset: chaintest.USD}, {Debit: 9, Credit: 8, Amount: 900, Asset: chaintest.EUR},
+}}
+
+func (n *testNode) signAction(firm types.FirmID, reference string, value action.Action) *types.Batch {
+	return n.SignAction(chaintest.GetSigners(firm)[0], n.dependencies.History.GetHeight(), reference, value)
+}
+
+func (n *testNode) getTransfer(reference string) (*zuvarov1.GetTransferResponse, error) {
+	return callMethod(n.ledger.GetTransfer, &zuvarov1.GetTransferRequest{Firm: "firm00", Reference: reference, IncludeReceiptFile: true}, n.signFirmToken(0))
+}
+
+func (n *testNode) expectTransfer(reference, status string, amount uint64) {
+	n.t.Helper()
+	response, err := n.getTransfer(reference)
+	n.check(err)
+	if transfer := response.Transfer; transfer.Status != status || transfer.Amount != amount || transfer.Reference != reference {
+		n.t.Errorf("transfer = %v, expected reference %q with status %s and amount %d", transfer, reference, status, amount)
+	}
+	n.verifyOutcomeProof([]*zuvarov1.ConfirmedBlock{response.Block}, response.Proof)
+}
+
+func TestReferenceOfAPostedGroupLeadsToItsRows(t *testing.T) {
+	node := startTestNode(t)
+	node.commitBatches(node.signAction(0, "settles", trade), node.signAction(0, "ends", trade), node.signAction(0, "waits", trade),
+		node.signAction(0, "at once", &action.PostGroup{Deadline: trade.Deadline, Rows: trade.Rows[:1]}),
+		node.signAction(0, "threshold", &action.SetApprovalThreshold{Amount: 500, Asset: chaintest.USD}))
+	node.expectTransfer("settles", "pending", 0)
+	node.expectTransfer("threshold", "applied", 0)
+	if outcome := node.checkProofFile(chaintest.Must(node.getTransfer("settles")).ReceiptFile).Outcome; outcome.Status != types.StatusPending {
+		t.Errorf("the receipt of a posted group has status %s, expected pending", outcome.Status)
+	}
+	node.commitBatches(node.signAction(1, "a", &action.ApproveGroup{Group: trade.GetID(0, "settles")}),
+		node.signAction(1, "w", &action.WithdrawGroup{Group: trade.GetID(0, "ends")}))
+	expectOutcomes := func() {
+		t.Helper()
+		node.expectTransfer("settles", "settled", 100)
+		node.expectTransfer("at once", "settled", 100)
+		node.expectTransfer("ends", "withdrawn", 100)
+		node.expectTransfer("waits", "pending", 0)
+	}
+	expectOutcomes()
+
+	evicting := make([]*types.Batch, ledger.MaxFirmGroups-1)
+	for index := range evicting {
+		evicting[index] = node.signAction(0, fmt.Sprint("later-", index), trade)
+	}
+	node.commitBatches(evicting...)
+	node.passReferenceWindow()
+	expectOutcomes()
+
+	node.isCutOff.Store(true)
+	_, err := node.getTransfer("waits")
+	expectErrorCode(t, err, codeNodeBehind)
+}
