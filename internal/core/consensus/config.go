@@ -19,8 +19,9 @@ type Clock interface {
 type Signer interface {
 	// FindSelf returns the index in validators of the key that Sign uses with that set, or -1.
 	FindSelf(validators *types.ValidatorSet) int
-	// Advance moves the signer to a position of the committed chain.
-	Advance(context *types.Context, round types.Round) error
+	// Advance moves the signer to a position of the committed chain, and returns the jumps for its record.
+	// parentCommit is nil at height 1.
+	Advance(context *types.Context, round types.Round, parentCommit *types.SignedStatement) ([]Jump, error)
 	// Enable allows signing, above fence.
 	Enable(fence Position)
 	Sign(statement types.Statement, validators *types.ValidatorSet) (crypto.BLSSignature, error)

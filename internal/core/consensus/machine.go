@@ -242,15 +242,17 @@ func (m *Machine) saveState(lockedBlock types.Hash) {
 		m.emitEffect(SaveState{})
 		return
 	}
+	jumps := m.record.Jumps
 	if m.config.Signer != nil {
-		if err := m.config.Signer.Advance(&m.view.Context, m.round.number); err != nil {
+		var err error
+		if jumps, err = m.config.Signer.Advance(&m.view.Context, m.round.number, m.parentCommit); err != nil {
 			m.stopSigning(err)
 			return
 		}
 	}
 	m.record = &VotingState{
 		Position: m.GetPosition(), ContextHash: m.height.contextHash, ParentTime: m.view.Context.ParentTime,
-		Admission: m.round.admission, Lock: m.height.lock,
+		Admission: m.round.admission, Lock: m.height.lock, Jumps: jumps,
 	}
 	m.emitEffect(SaveState{State: m.record, LockedBlock: lockedBlock})
 }
@@ -258,7 +260,8 @@ func (m *Machine) saveState(lockedBlock types.Hash) {
 // signStatement returns this node's vote as the validator at index of validators.
 func (m *Machine) signStatement(statement types.Statement, validators *types.ValidatorSet, index int) (types.SignedStatement, bool) {
 	signature, err := m.config.Signer.Sign(statement, validators)
-	if err != nil {
+	// The signer refuses the confirm of a height that it cannot yet link to its position. That is no fault of this node.
+	if err != nil && statement.Type != types.Confirm {
 		m.stopSigning(err)
 	}
 	aggregate := types.Aggregate{Signers: types.NewBitmap(validators.GetCount(), index), Signature: signature}

@@ -8,7 +8,14 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-const votingStateVersion = 1
+// A record without Jumps is written as version 1.
+const (
+	votingStateVersion1 = 1
+	votingStateVersion2 = 2
+)
+
+// MaxJumps bounds VotingState.Jumps.
+const MaxJumps = 16
 
 // Position is a height and a round.
 type Position struct {
@@ -47,6 +54,25 @@ type VotingState struct {
 	Admission *types.SignedStatement
 	// Lock is the polka of the locked block, or nil.
 	Lock *types.SignedStatement
+	// Jumps lists the latest points at which the signer skipped heights, in ascending order.
+	Jumps []Jump
+}
+
+// Jump is the last context that a signer held before it moved to one that is not its child, as after a state
+// sync. Everything that it had signed until then has at most this height and this parent time.
+type Jump struct {
+	Height      types.Height
+	ContextHash types.Hash
+	ParentTime  types.Time
+}
+
+func (j *Jump) appendTo(buffer []byte) []byte {
+	buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(j.Height)), j.ContextHash[:]...)
+	return binary.BigEndian.AppendUint64(buffer, uint64(j.ParentTime))
+}
+
+func readJump(reader *codec.Reader) Jump {
+	return Jump{Height: types.ReadHeight(reader), ContextHash: types.ReadHash(reader), ParentTime: types.ReadTime(reader)}
 }
 
 // NewVotingState returns the record that is created together with a key.
@@ -54,18 +80,30 @@ func NewVotingState() *VotingState { return &VotingState{Position: Position{Heig
 
 // Encode returns the stored form.
 func (s *VotingState) Encode() []byte {
-	buffer := append(s.Position.appendTo([]byte{votingStateVersion}), s.ContextHash[:]...)
+	buffer := append(s.Position.appendTo([]byte{votingStateVersion1}), s.ContextHash[:]...)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(s.ParentTime))
-	return codec.AppendOptional(codec.AppendOptional(buffer, s.Admission), s.Lock)
+	buffer = codec.AppendOptional(codec.AppendOptional(buffer, s.Admission), s.Lock)
+	if len(s.Jumps) > 0 {
+		buffer = codec.AppendList(buffer, s.Jumps, (*Jump).appendTo)
+		buffer[0] = votingStateVersion2
+	}
+	return buffer
 }
 
 // DecodeVotingState decodes the stored form.
 func DecodeVotingState(data []byte) (*VotingState, error) {
 	return codec.Decode(data, func(reader *codec.Reader) *VotingState {
-		reader.ExpectVersion("signer record", votingStateVersion)
-		return &VotingState{
+		hasJumps := reader.SkipPrefix(votingStateVersion2)
+		if !hasJumps {
+			reader.ExpectVersion("signer record", votingStateVersion1)
+		}
+		state := &VotingState{
 			Position: readPosition(reader), ContextHash: types.ReadHash(reader), ParentTime: types.ReadTime(reader),
 			Admission: codec.ReadOptional(reader, types.ReadSignedStatement), Lock: codec.ReadOptional(reader, types.ReadSignedStatement),
 		}
+		if hasJumps {
+			state.Jumps = codec.ReadList(reader, MaxJumps, readJump)
+		}
+		return state
 	})
 }

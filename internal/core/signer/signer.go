@@ -4,6 +4,7 @@ package signer
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
@@ -14,6 +15,15 @@ import (
 // ErrRefused is the cause of every refusal.
 var ErrRefused = errors.New("signer refused")
 
+// Branch is the stored chain below the signer's position. Of two adjacent stored heights, the upper is always
+// the child of the lower, and has a later parent time.
+type Branch interface {
+	// IsStored reports whether every height from first to last is stored.
+	IsStored(first, last types.Height) bool
+	// FindContextHash returns the hash of the context of a stored height.
+	FindContextHash(height types.Height) (types.Hash, bool)
+}
+
 // Signer signs at most one proposal, prevote and precommit at each position, all with the context of
 // one chain. Only the position is stored: after a restart the fence treats it as fully used, which
 // saves a sync for each signature. It is thread-safe.
@@ -22,10 +32,12 @@ type Signer struct {
 	// keys has a second entry around a rotation. One record and one fence cover both.
 	keys    []types.SigningKey
 	chainID types.Hash
+	branch  Branch
 
 	position    consensus.Position
 	contextHash types.Hash
 	parentTime  types.Time
+	jumps       []consensus.Jump
 	isEnabled   bool
 	fence       consensus.Position
 	// signed holds the statements signed at position, by type.
@@ -33,11 +45,11 @@ type Signer struct {
 }
 
 // New returns a signer that signs nothing until Enable. record is nil on an empty disk.
-func New(key types.SigningKey, chainID types.Hash, record *consensus.VotingState) *Signer {
-	signer := &Signer{keys: []types.SigningKey{key}, chainID: chainID}
+func New(key types.SigningKey, chainID types.Hash, record *consensus.VotingState, branch Branch) *Signer {
+	signer := &Signer{keys: []types.SigningKey{key}, chainID: chainID, branch: branch}
 	if record != nil {
 		signer.position, signer.contextHash, signer.parentTime = record.Position, record.ContextHash, record.ParentTime
-		signer.fence = record.Position
+		signer.fence, signer.jumps = record.Position, record.Jumps
 	}
 	return signer
 }
@@ -70,25 +82,28 @@ func (s *Signer) Enable(fence consensus.Position) {
 }
 
 // Advance moves to a position. It refuses a regression, a second context for one height, and a
-// parent time that does not rise with the height.
-func (s *Signer) Advance(context *types.Context, round types.Round) error {
+// parent time that does not rise with the height. It returns the jumps, which the record must hold.
+func (s *Signer) Advance(context *types.Context, round types.Round, parentCommit *types.SignedStatement) ([]consensus.Jump, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	position, contextHash := consensus.Position{Height: context.Height, Round: round}, context.GetHash()
 	switch {
 	case position.Compare(s.position) < 0:
-		return fmt.Errorf("%w: position %v is below %v", ErrRefused, position, s.position)
+		return nil, fmt.Errorf("%w: position %v is below %v", ErrRefused, position, s.position)
 	case s.contextHash.IsZero():
 	case position.Height == s.position.Height && contextHash != s.contextHash:
-		return fmt.Errorf("%w: height %d has context %s, but the record has %s", ErrRefused, position.Height, contextHash, s.contextHash)
+		return nil, fmt.Errorf("%w: height %d has context %s, but the record has %s", ErrRefused, position.Height, contextHash, s.contextHash)
 	case position.Height > s.position.Height && context.ParentTime <= s.parentTime:
-		return fmt.Errorf("%w: parent time %d of height %d is not above %d", ErrRefused, context.ParentTime, position.Height, s.parentTime)
+		return nil, fmt.Errorf("%w: parent time %d of height %d is not above %d", ErrRefused, context.ParentTime, position.Height, s.parentTime)
+	case position.Height > s.position.Height && (parentCommit == nil || parentCommit.ContextHash != s.contextHash):
+		kept := s.jumps[max(len(s.jumps)+1-consensus.MaxJumps, 0):]
+		s.jumps = append(slices.Clone(kept), consensus.Jump{Height: s.position.Height, ContextHash: s.contextHash, ParentTime: s.parentTime})
 	}
 	if position != s.position {
 		clear(s.signed[:])
 	}
 	s.position, s.contextHash, s.parentTime = position, contextHash, context.ParentTime
-	return nil
+	return s.jumps, nil
 }
 
 // Sign signs statement with the key that is in validators, or repeats an identical signature.
@@ -115,10 +130,7 @@ func (s *Signer) findRefusalReason(statement types.Statement) string {
 	case statement.Validate() != nil:
 		return "is malformed"
 	case statement.Type == types.Confirm:
-		if statement.Height >= s.position.Height || statement.ParentTime >= s.parentTime ||
-			(statement.Height+1 == s.position.Height && statement.ValueHash != s.contextHash) {
-			return "does not lead to the signer's context"
-		}
+		return s.findConfirmRefusalReason(statement)
 	case s.position != consensus.Position{Height: statement.Height, Round: statement.Round}:
 		return "is not at the signer's position"
 	case statement.Type == types.Timeout:
@@ -128,6 +140,29 @@ func (s *Signer) findRefusalReason(statement types.Statement) string {
 		return "has another context"
 	case s.signed[statement.Type] != nil && *s.signed[statement.Type] != statement:
 		return "conflicts with an earlier signature"
+	}
+	return ""
+}
+
+// findConfirmRefusalReason ties the confirm of a stored height to all that the key has signed. A run of heights
+// between two jumps is one chain with rising times. So if the stored chain leads from the height to the position,
+// the confirm can contradict only a run that ended in a jump, and then it contradicts that jump's context too.
+func (s *Signer) findConfirmRefusalReason(confirm types.Statement) string {
+	if confirm.Height >= s.position.Height || confirm.ParentTime >= s.parentTime ||
+		(confirm.Height+1 == s.position.Height && confirm.ValueHash != s.contextHash) || !s.branch.IsStored(confirm.Height, s.position.Height-1) {
+		return "does not lead to the signer's context"
+	}
+	if len(s.jumps) == consensus.MaxJumps && confirm.Height <= s.jumps[0].Height {
+		return "precedes the jumps that the record holds"
+	}
+	for _, jump := range s.jumps {
+		if jump.Height < confirm.Height {
+			if confirm.ParentTime <= jump.ParentTime {
+				return fmt.Sprintf("has a parent time that is not above that of height %d", jump.Height)
+			}
+		} else if contextHash, _ := s.branch.FindContextHash(jump.Height); contextHash != jump.ContextHash {
+			return fmt.Sprintf("is on a branch with another context of height %d", jump.Height)
+		}
 	}
 	return ""
 }

@@ -1,6 +1,7 @@
 package signer_test
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -24,10 +25,35 @@ func getPrevote(height types.Height, round types.Round, value byte) types.Statem
 	return header.GetStatement(types.Prevote, round)
 }
 
+// branch stores the heights from first on. Its contexts are those of getContext, unless replaced holds another.
+type branch struct {
+	first    types.Height
+	replaced map[types.Height]*types.Context
+}
+
+func (b *branch) IsStored(first, _ types.Height) bool { return first >= b.first }
+
+func (b *branch) getContext(height types.Height) *types.Context {
+	return cmp.Or(b.replaced[height], getContext(height))
+}
+
+func (b *branch) FindContextHash(height types.Height) (types.Hash, bool) {
+	return b.getContext(height).GetHash(), true
+}
+
+func getParentCommit(height types.Height) *types.SignedStatement {
+	return &types.SignedStatement{Statement: types.Statement{ContextHash: getContext(height - 1).GetHash()}}
+}
+
+func advanceSigner(guard *signer.Signer, context *types.Context, round types.Round) error {
+	_, err := guard.Advance(context, round, getParentCommit(context.Height))
+	return err
+}
+
 func newEnabledSigner(t *testing.T, height types.Height) *signer.Signer {
-	guard := signer.New(modelscheme.Key(0), types.Hash{}, consensus.NewVotingState())
+	guard := signer.New(modelscheme.Key(0), types.Hash{}, consensus.NewVotingState(), &branch{first: 1})
 	guard.Enable(consensus.Position{Height: 1})
-	if err := guard.Advance(getContext(height), 0); err != nil {
+	if err := advanceSigner(guard, getContext(height), 0); err != nil {
 		t.Fatal(err)
 	}
 	return guard
@@ -61,9 +87,9 @@ func TestSignerRefusesEveryClassOfEvidence(t *testing.T) {
 		return err
 	}
 	for name, err := range map[string]error{
-		"lower height":               guard.Advance(getContext(4), 9),
-		"second context":             guard.Advance(otherContext, 1),
-		"time that does not rise":    guard.Advance(&types.Context{Height: 6, ParentTime: 5000}, 0),
+		"lower height":               advanceSigner(guard, getContext(4), 9),
+		"second context":             advanceSigner(guard, otherContext, 1),
+		"time that does not rise":    advanceSigner(guard, &types.Context{Height: 6, ParentTime: 5000}, 0),
 		"vote with another context":  sign((&types.Header{Context: *otherContext}).GetStatement(types.Precommit, 0)),
 		"vote in an unsaved round":   sign(getPrevote(5, 1, 0)),
 		"confirm of another context": sign(getContext(4).GetConfirmStatement(otherContext)),
@@ -80,7 +106,7 @@ func TestSignerRefusesEveryClassOfEvidence(t *testing.T) {
 
 func TestRestartedSignerStaysAboveItsRecord(t *testing.T) {
 	record := &consensus.VotingState{Position: consensus.Position{Height: 5, Round: 2}, ContextHash: getContext(5).GetHash(), ParentTime: 5000}
-	guard := signer.New(modelscheme.Key(0), types.Hash{}, record)
+	guard := signer.New(modelscheme.Key(0), types.Hash{}, record, &branch{first: 1})
 	if _, err := guard.Sign(types.Statement{Type: types.Timeout, Height: 5, Round: 2}, validators); err == nil {
 		t.Error("signer signs before Enable")
 	}
@@ -90,7 +116,7 @@ func TestRestartedSignerStaysAboveItsRecord(t *testing.T) {
 		round     types.Round
 		isAllowed bool
 	}{{5, 2, false}, {5, 3, false}, {5, 4, true}, {6, 0, false}, {6, 1, true}, {7, 0, true}} {
-		if err := guard.Advance(getContext(step.height), step.round); err != nil {
+		if err := advanceSigner(guard, getContext(step.height), step.round); err != nil {
 			t.Fatal(err)
 		}
 		if _, err := guard.Sign(getPrevote(step.height, step.round, 0), validators); (err == nil) != step.isAllowed {
@@ -109,6 +135,56 @@ func TestSignerUsesTheKeyThatIsInTheSet(t *testing.T) {
 	for key, set := range map[modelscheme.Key]*types.ValidatorSet{0: validators, 9: rotated} {
 		if signature, err := guard.Sign(statement, set); err != nil || signature != key.Sign(statement.GetSigningBytes(types.Hash{})) {
 			t.Errorf("the signature for the set of key %d is another key's, or failed: %v", key, err)
+		}
+	}
+}
+
+// restartSigner advances a new signer through heights, and returns one that starts from its stored record.
+func restartSigner(stored *branch, heights ...types.Height) *signer.Signer {
+	guard, record := signer.New(modelscheme.Key(0), types.Hash{}, consensus.NewVotingState(), stored), new(consensus.VotingState)
+	for _, height := range heights {
+		context := getContext(height)
+		jumps := chaintest.Must(guard.Advance(context, 0, getParentCommit(height)))
+		record = &consensus.VotingState{Position: consensus.Position{Height: height}, ContextHash: context.GetHash(), ParentTime: context.ParentTime, Jumps: jumps}
+	}
+	guard = signer.New(modelscheme.Key(0), types.Hash{}, chaintest.Must(consensus.DecodeVotingState(record.Encode())), stored)
+	guard.Enable(record.Position)
+	return guard
+}
+
+func TestConfirmOfASkippedHeightCannotContradictEarlierVotes(t *testing.T) {
+	backdated := map[types.Height]*types.Context{7: {Height: 7, ParentTime: 5000}}
+	forked := map[types.Height]*types.Context{5: {Height: 5, ParentTime: 5001}}
+	for name, test := range map[string]struct {
+		stored    branch
+		height    types.Height
+		isAllowed bool
+	}{
+		"backfilled height":                       {branch{first: 7}, 7, true},
+		"own height below a closed gap":           {branch{first: 1}, 4, true},
+		"height below a gap":                      {branch{first: 8}, 7, false},
+		"time below that of an earlier vote":      {branch{first: 7, replaced: backdated}, 7, false},
+		"other context of a signed height":        {branch{first: 5, replaced: forked}, 5, false},
+		"parent of another signed context":        {branch{first: 4, replaced: forked}, 4, false},
+		"later height of the branch after a fork": {branch{first: 5, replaced: forked}, 7, true},
+	} {
+		guard := restartSigner(&test.stored, 4, 5, 20, 21, 40, 41)
+		_, err := guard.Sign(test.stored.getContext(test.height).GetConfirmStatement(test.stored.getContext(test.height+1)), validators)
+		if (err == nil) != test.isAllowed {
+			t.Errorf("%s gives %v", name, err)
+		}
+	}
+}
+
+func TestSignerConfirmsNothingBelowTheJumpsThatItHolds(t *testing.T) {
+	var heights []types.Height
+	for index := range types.Height(consensus.MaxJumps + 2) {
+		heights = append(heights, 10*(index+1))
+	}
+	guard := restartSigner(&branch{first: 1}, heights...)
+	for height, isAllowed := range map[types.Height]bool{15: false, 20: false, 21: true} {
+		if _, err := guard.Sign(getContext(height).GetConfirmStatement(getContext(height+1)), validators); (err == nil) != isAllowed {
+			t.Errorf("height %d gives %v", height, err)
 		}
 	}
 }

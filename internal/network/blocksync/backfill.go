@@ -73,8 +73,12 @@ func (s *Syncer) runBackfill() {
 	})
 }
 
-// storeHistory refuses to close a gap whose two ends are on different branches.
+// storeHistory keeps the stored heights one chain with rising times, on which the signer relies. It refuses a block whose
+// time does not rise, which only a faulty quorum certifies, and to close a gap whose two ends are on different branches.
 func (s *Syncer) storeHistory(committed *store.Committed) error {
+	if header := &committed.Header; header.Payload.Time <= header.Context.ParentTime || header.Payload.Time != committed.NextContext.ParentTime {
+		return fmt.Errorf("time %d of block %d %w of its parent or its child", header.Payload.Time, committed.GetHeight(), store.ErrConflict)
+	}
 	if parent, err := s.config.Store.ReadCommit(committed.GetHeight() - 1); err == nil && parent.NextContext != committed.Header.Context {
 		return fmt.Errorf("block %d %w of its parent", committed.GetHeight(), store.ErrConflict)
 	}

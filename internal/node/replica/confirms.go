@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -44,9 +45,23 @@ func (r *Replica) findConfirmation(height types.Height) (consensus.Confirmation,
 	return confirmation, true
 }
 
+// storedBranch is the signer's view of the block log.
+type storedBranch struct{ store *store.Store }
+
+func (b storedBranch) IsStored(first, last types.Height) bool {
+	return len(store.RangeSet{{First: first, Last: last}}.Subtract(b.store.GetRanges())) == 0
+}
+
+func (b storedBranch) FindContextHash(height types.Height) (types.Hash, bool) {
+	commit, err := b.store.ReadCommit(height)
+	if err != nil {
+		return types.Hash{}, false
+	}
+	return commit.Header.Context.GetHash(), true
+}
+
 // isOnOwnBranch reports whether the stored block of height was executed here, or is linked to genesis.
-// A backfilled block above a gap may be neither: after a fork, a snapshot can come from another branch,
-// and a confirm for that block could contradict what this validator signed before the gap.
+// A backfilled block above a gap may be neither: after a fork, a snapshot can come from another branch.
 func (r *Replica) isOnOwnBranch(height types.Height) bool {
 	gaps := r.Store.GetMissingHeights()
 	return height > r.baseHeight || len(gaps) == 0 || gaps[0].First > height

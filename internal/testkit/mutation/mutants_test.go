@@ -5,6 +5,9 @@ const (
 	blockSync = "./internal/network/blocksync"
 	blackBox  = "./internal/testkit/blackbox"
 
+	signer = "./internal/core/signer"
+
+	signerFile   = "internal/core/signer/signer.go"
 	fenceFile    = "internal/core/consensus/fence.go"
 	machineFile  = "internal/core/consensus/machine.go"
 	proposerFile = "internal/core/consensus/proposer.go"
@@ -63,6 +66,10 @@ var mutants = []mutant{
 	{"certificate of a forged set is applied", "./internal/node/replica", []patch{{"internal/network/blocksync/proof.go", "p.validatorsHash != context.ValidatorsHash", "false"}}},
 	{"damaged epoch proofs are not fetched", simulator, []patch{{"internal/network/blocksync/discovery.go", " || s.lacksOwnEpochProofs()", ""}}},
 	{"unlinked backfilled blocks are confirmed", simulator, []patch{{"internal/node/replica/confirms.go", " && r.isOnOwnBranch(height)", ""}}},
+	{"heights below a gap are confirmed", signer, []patch{{signerFile, " || !s.branch.IsStored(confirm.Height, s.position.Height-1)", ""}}},
+	{"confirm ignores the time of earlier votes", signer, []patch{{signerFile, "confirm.ParentTime <= jump.ParentTime", "false"}}},
+	{"confirm ignores the context of earlier votes", signer, []patch{{signerFile, "contextHash != jump.ContextHash", "contextHash.IsZero()"}}},
+	{"backfill does not check times", simulator, []patch{{"internal/network/blocksync/backfill.go", "header.Payload.Time <= header.Context.ParentTime || ", ""}}},
 	{"read barrier does not ask the next set", simulator, []patch{{"internal/network/blocksync/barrier.go", "sets = append(sets, next)", ""}}},
 	{"read barrier asks nobody", simulator, []patch{{"internal/network/blocksync/barrier.go", "if !validators.IsQuorum(power) {", "if false {"}}},
 	{"unrecovered node answers the read barrier", blockSync, []patch{{"internal/network/blocksync/barrier.go", " && s.config.IsRecovered()", ""}}},
