@@ -108,12 +108,14 @@ func (b *BatchBody) Sign(chainID Hash, keys ...*crypto.Ed25519PrivateKey) (*Batc
 		signature := key.Sign(message)
 		encoded = append(encoded, signature[:]...)
 	}
-	return DecodeBatch(encoded)
+	return decodeBatchInPlace(encoded)
 }
 
-// DecodeBatch decodes an encoded body followed by its signatures, and keeps data. The caller must
-// never modify data: the references of the rows alias it.
-func DecodeBatch(data []byte) (*Batch, error) {
+// DecodeBatch decodes an encoded body followed by its signatures.
+func DecodeBatch(data []byte) (*Batch, error) { return decodeBatchInPlace(slices.Clone(data)) }
+
+// decodeBatchInPlace keeps data, which the references of the rows alias.
+func decodeBatchInPlace(data []byte) (*Batch, error) {
 	if len(data) > MaxBatchBytes {
 		return nil, fmt.Errorf("%w: batch has %d bytes, the limit is %d", ErrMalformed, len(data), MaxBatchBytes)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -33,7 +34,7 @@ func BenchmarkDecodeSlice(b *testing.B) {
 	slice := types.NewSlice(newBenchmarkBatches(450))
 	b.ReportAllocs()
 	for b.Loop() {
-		chaintest.Must(types.DecodeHashedSlice(slice.Bytes, slice.Hash))
+		chaintest.Must(types.ReadSlice(codec.NewReader(slice.Bytes), slice.Hash))
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(slice.Batches)*benchmarkRowCount), "ns/transfer")
 }

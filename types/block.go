@@ -79,7 +79,8 @@ func ReadBlock(reader *codec.Reader) *Block {
 	slices := make([]*Slice, reader.ReadCount(MaxBlockSlices, 1))
 	for index := range slices {
 		var err error
-		if slices[index], err = DecodeSlice(reader.ReadBytes(MaxSliceBytes)); err != nil {
+		data := reader.ReadBytes(MaxSliceBytes)
+		if slices[index], err = ReadSlice(codec.NewReader(data), crypto.HashBytes(data)); err != nil {
 			reader.Fail("slice %d: %w", index, err)
 			return nil
 		}
@@ -91,8 +92,8 @@ func ReadBlock(reader *codec.Reader) *Block {
 	return block
 }
 
-// DecodeBlock decodes a block whose body matches its header, and keeps data.
-func DecodeBlock(data []byte) (*Block, error) { return codec.Decode(data, ReadBlock) }
+// DecodeBlock decodes a block whose body matches its header.
+func DecodeBlock(data []byte) (*Block, error) { return codec.Decode(slices.Clone(data), ReadBlock) }
 
 // Manifest names the parts of a block: its slices by SliceHashes, and its encoded evidence list, if
 // any, by the payload's EvidenceRoot.

@@ -3,6 +3,7 @@ package types
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
@@ -30,11 +31,14 @@ func NewSlice(batches []*Batch) *Slice {
 	return &Slice{Batches: batches, Bytes: buffer, Hash: crypto.HashBytes(buffer)}
 }
 
-// DecodeSlice decodes a slice and keeps data, which the caller must never modify.
-func DecodeSlice(data []byte) (*Slice, error) { return DecodeHashedSlice(data, crypto.HashBytes(data)) }
+// DecodeSlice decodes a slice.
+func DecodeSlice(data []byte) (*Slice, error) {
+	return ReadSlice(codec.NewReader(slices.Clone(data)), crypto.HashBytes(data))
+}
 
-// DecodeHashedSlice is DecodeSlice for a caller that has computed the SHA-256 of data.
-func DecodeHashedSlice(data []byte, hash Hash) (*Slice, error) {
+// ReadSlice reads the rest of outer, whose SHA-256 is hash, as a slice. The slice aliases the reader's bytes.
+func ReadSlice(outer *codec.Reader, hash Hash) (*Slice, error) {
+	data := outer.ReadFixed(outer.GetRemainingCount())
 	if len(data) > MaxSliceBytes {
 		return nil, fmt.Errorf("%w: slice has %d bytes, the limit is %d", ErrMalformed, len(data), MaxSliceBytes)
 	}
@@ -45,7 +49,7 @@ func DecodeHashedSlice(data []byte, hash Hash) (*Slice, error) {
 		}
 		for index := 0; index < len(batches) && reader.GetError() == nil; index++ {
 			var err error
-			if batches[index], err = DecodeBatch(reader.ReadBytes(MaxBatchBytes)); err != nil {
+			if batches[index], err = decodeBatchInPlace(reader.ReadBytes(MaxBatchBytes)); err != nil {
 				reader.Fail("batch %d: %w", index, err)
 			}
 		}

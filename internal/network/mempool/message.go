@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"bytes"
 	"encoding/binary"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
@@ -51,7 +50,7 @@ func decodeForwardMessage(payload []byte) (forwardMessage, error) {
 		reader.ExpectVersion("forward message", messageVersion)
 		message := forwardMessage{height: types.ReadHeight(reader)}
 		for reader.GetRemainingCount() > 0 {
-			batch, err := types.DecodeBatch(bytes.Clone(reader.ReadBytes(types.MaxBatchBytes)))
+			batch, err := types.DecodeBatch(reader.ReadBytes(types.MaxBatchBytes))
 			if err != nil {
 				reader.Fail("batch %d: %w", len(message.batches), err)
 			}

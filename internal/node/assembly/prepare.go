@@ -3,6 +3,7 @@ package assembly
 import (
 	"fmt"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -44,7 +45,7 @@ func (a *Assembler) startJobs(work *heightWork) {
 func (a *Assembler) decodeSlices(height types.Height, entries []*part) {
 	for _, entry := range entries {
 		if entry.slice == nil {
-			entry.slice, entry.err = types.DecodeHashedSlice(entry.data, entry.hash)
+			entry.slice, entry.err = types.ReadSlice(codec.NewReader(entry.data), entry.hash)
 		}
 		if entry.err == nil {
 			a.config.Mempool.MarkIncluded(height, entry.slice)

@@ -183,7 +183,7 @@ func (r *logReader) readBlock(at location) (*types.Block, error) {
 		if err != nil {
 			return nil, err
 		}
-		if block.Slices[index], err = types.DecodeHashedSlice(data, stored.manifest.SliceHashes[index]); err != nil {
+		if block.Slices[index], err = types.ReadSlice(codec.NewReader(data), stored.manifest.SliceHashes[index]); err != nil {
 			return nil, err
 		}
 	}
