@@ -22,7 +22,7 @@ func (n *node) openArchive(ctx context.Context) error {
 	n.replica.Store.SetArchive(archive.NewReader(ctx, bucket, n.replica.State.GetView().ChainID, n.replica.LightClient))
 	n.archiveSource = archive.Source{Bucket: bucket, Genesis: n.home.Genesis, Scheme: types.BLSScheme{}}
 	n.archiver = archive.NewArchiver(archive.ArchiverConfig{
-		Source:   n.archiveSource,
+		Source: n.archiveSource, FileSystem: vfs.OS{}, DataDirectory: settings.DataDirectory,
 		Settings: settings.Archive, Store: n.replica.Store, State: n.replica.State, LightClient: n.replica.LightClient,
 		OpenAccountsFile: func() (*vfs.Reader, error) { return vfs.OpenReader(vfs.OS{}, settings.AccountsFile) },
 		RequestConfirm:   n.replica.RequestConfirm, Logger: n.logger,

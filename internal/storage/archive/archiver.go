@@ -31,10 +31,13 @@ const (
 // ArchiverConfig configures an Archiver.
 type ArchiverConfig struct {
 	Source
-	Settings    Settings
-	Store       *store.Store
-	State       *chain.State
-	LightClient *verify.LightClient
+	Settings Settings
+	// FileSystem and DataDirectory are the node's own.
+	FileSystem    vfs.FS
+	DataDirectory string
+	Store         *store.Store
+	State         *chain.State
+	LightClient   *verify.LightClient
 	// OpenAccountsFile is called when the archive lacks the accounts file.
 	OpenAccountsFile func() (*vfs.Reader, error)
 	// RequestConfirm, which may be nil, starts to collect a confirm certificate that the store lacks.
@@ -43,13 +46,16 @@ type ArchiverConfig struct {
 }
 
 // Archiver writes a node's history to the archive and prunes the store. Each archive has one archiver.
-// It keeps no state of its own on disk: every step can be repeated, and the manifest records only
+// On disk it keeps only the location: every step can be repeated, and the manifest records only
 // objects that were read back and verified.
 type Archiver struct {
 	ArchiverConfig
 	chainID  types.Hash
 	manifest *Manifest
-	throttle throttle
+	// manifestChecksum is that of the manifest that was last read or written, or zero if there was none.
+	manifestChecksum types.Hash
+	isManifestStale  bool
+	throttle         throttle
 
 	archivedHeight atomic.Uint64
 	failureCount   atomic.Uint64
@@ -87,8 +93,12 @@ func (a *Archiver) Run(ctx context.Context) {
 // ArchiveAndPrune archives every complete segment and prunes what the settings allow. It must not run
 // concurrently with itself.
 func (a *Archiver) ArchiveAndPrune(ctx context.Context) error {
-	if a.manifest == nil {
+	if a.manifest == nil || a.isManifestStale {
 		if err := a.loadManifest(ctx); err != nil {
+			return err
+		}
+		if err := a.recordLocation(); err != nil {
+			a.isManifestStale = true
 			return err
 		}
 	}
@@ -108,12 +118,13 @@ func (a *Archiver) ArchiveAndPrune(ctx context.Context) error {
 func (a *Archiver) loadManifest(ctx context.Context) error {
 	manifest, err := ReadManifest(ctx, a.Bucket, a.chainID)
 	if errors.Is(err, errMissingObject) {
-		manifest, err = &Manifest{Version: formatVersion, ChainID: a.chainID, SegmentHeights: a.Settings.SegmentHeights}, nil
+		manifest, err = &Manifest{Version: formatVersion, ChainID: a.chainID, SegmentHeights: a.Settings.SegmentHeights}, a.checkNotUnmounted(ctx)
 	}
 	if err != nil {
 		return err
 	}
 	stored := *manifest
+	a.manifestChecksum = stored.Checksum
 	if manifest.AccountsObjectHash, err = a.ensureGenesisObjects(ctx); err != nil {
 		return err
 	}
@@ -125,13 +136,17 @@ func (a *Archiver) loadManifest(ctx context.Context) error {
 }
 
 func (a *Archiver) setManifest(manifest *Manifest) {
-	a.manifest = manifest
+	a.manifest, a.manifestChecksum, a.isManifestStale = manifest, manifest.computeChecksum(), false
 	a.archivedHeight.Store(uint64(manifest.LastHeight))
 }
 
 func (a *Archiver) saveManifest(ctx context.Context, manifest Manifest) error {
+	if err := a.checkManifestUnchanged(ctx); err != nil {
+		return err
+	}
 	err := writeManifest(ctx, a.Bucket, manifest)
-	if err == nil {
+	// A write that reports an error may have taken effect.
+	if a.isManifestStale = err != nil; err == nil {
 		a.setManifest(&manifest)
 	}
 	return err
@@ -304,6 +319,9 @@ func (a *Archiver) pruneNextSegment(ctx context.Context) (isPruned bool, err err
 		return false, err
 	}
 	if err := a.ensureSegment(ctx, heights); err != nil {
+		return false, err
+	}
+	if err := a.checkManifestUnchanged(ctx); err != nil {
 		return false, err
 	}
 	if err := a.Store.Prune(heights.Last); err != nil {

@@ -161,3 +161,32 @@ func TestRunRetriesAndCollectsMissingConfirms(t *testing.T) {
 		t.Fatalf("height %d has no archived confirm; error %v", unconfirmedHeight, err)
 	}
 }
+
+// mountPoint is a location whose content can be exchanged.
+type mountPoint struct{ Bucket }
+
+func TestLateMountLosesNeitherSnapshotsNorHeights(t *testing.T) {
+	for _, hasArchivedHere := range []bool{false, true} {
+		n := getTestChain().openNode(t, crashfs.New(), nil, testSettings).appendHeights(16)
+		requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
+		if !hasArchivedHere {
+			requireNoError(t, n.fileSystem.Remove("data/"+locationFileName))
+		}
+		mounted, location := n.bucket, &mountPoint{DirectoryBucket{FileSystem: crashfs.New(), Path: "empty"}}
+		n.archiver = NewArchiver(n.archiver.ArchiverConfig)
+		n.archiver.Bucket = location
+		if err := n.archiver.loadManifest(t.Context()); (err != nil) != hasArchivedHere {
+			t.Fatalf("reading the empty mount point returned %v", err)
+		}
+		location.Bucket = mounted
+		if err := n.appendHeights(testTip).archiver.ArchiveAndPrune(t.Context()); err != nil {
+			if !errors.Is(err, errManifestChanged) {
+				t.Fatal(err)
+			}
+			requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
+		}
+		if manifest := chaintest.Must(ReadManifest(t.Context(), mounted, n.ChainID)); len(manifest.Snapshots) != 2 || manifest.LastHeight != 40 {
+			t.Errorf("the manifest is %+v, expected both snapshots and 40 heights", manifest)
+		}
+	}
+}

@@ -116,6 +116,7 @@ func BenchmarkFullBlocks(b *testing.B) {
 	start := time.Now()
 	requireNoError(b, NewArchiver(ArchiverConfig{
 		Source: source, Settings: Settings{SegmentHeights: segmentHeights, SnapshotIntervalHeights: 1},
+		FileSystem: vfs.OS{}, DataDirectory: dataDirectory,
 		Store: blockStore, State: generator.State, LightClient: generator.LightClient, Logger: discardLogger,
 		OpenAccountsFile: func() (*vfs.Reader, error) { return vfs.OpenReader(vfs.OS{}, accountsPath) },
 	}).ArchiveAndPrune(b.Context()))

@@ -94,6 +94,7 @@ func (c *testChain) openNode(t testing.TB, fileSystem *crashfs.FS, bucket Bucket
 	n.store.SetArchive(NewReader(t.Context(), bucket, c.ChainID, c.LightClient))
 	n.archiver = NewArchiver(ArchiverConfig{
 		Source: n.getSource(), Settings: settings, Store: n.store, State: c.State, LightClient: c.LightClient, Logger: discardLogger,
+		FileSystem: fileSystem, DataDirectory: "data",
 		OpenAccountsFile: func() (*vfs.Reader, error) {
 			content := io.NewSectionReader(bytes.NewReader(c.AccountsFile), 0, int64(len(c.AccountsFile)))
 			return &vfs.Reader{SectionReader: content, Closer: io.NopCloser(nil)}, nil

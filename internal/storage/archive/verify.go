@@ -79,6 +79,10 @@ type Report struct {
 	SnapshotCount int          `json:"snapshot_count"`
 	// LastBlockHash identifies the verified branch.
 	LastBlockHash types.Hash `json:"last_block_hash"`
+	// LastBlockTime is the time of block LastHeight. An archive that was rolled back is valid, but old.
+	LastBlockTime types.Time `json:"last_block_time"`
+	// ArchivedHeight is the last height that the manifest lists.
+	ArchivedHeight types.Height `json:"archived_height"`
 }
 
 // Verify checks every certificate and batch signature, executes every block, and compares the results
@@ -88,7 +92,7 @@ func Verify(ctx context.Context, source Source, options VerifyOptions) (Report, 
 	if err != nil {
 		return Report{}, err
 	}
-	v := &verifier{openArchive: opened, options: options, report: Report{TargetHeight: opened.manifest.LastHeight}}
+	v := &verifier{openArchive: opened, options: options, report: Report{TargetHeight: opened.manifest.LastHeight, ArchivedHeight: opened.manifest.LastHeight}}
 	if required := max(options.FromHeight, options.ToHeight); required > opened.manifest.LastHeight {
 		return v.report, &HeightError{
 			Height: opened.manifest.LastHeight + 1, Object: manifestName, Cause: fmt.Errorf("%w: it ends before height %d", ErrInvalid, required),
@@ -260,7 +264,7 @@ func (v *verifier) executeHeight(ctx context.Context, segment store.Range, commi
 	for _, batch := range result.Results.GetBatches() {
 		v.report.TransferCount += uint64(len(batch.Transfers))
 	}
-	v.report.LastHeight, v.report.LastBlockHash = height, committed.NextContext.ParentHash
+	v.report.LastHeight, v.report.LastBlockHash, v.report.LastBlockTime = height, committed.NextContext.ParentHash, committed.Header.Payload.Time
 	if v.options.ReportProgress != nil {
 		v.options.ReportProgress(v.report)
 	}

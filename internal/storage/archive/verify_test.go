@@ -28,6 +28,7 @@ func TestVerifySelectsHeights(t *testing.T) {
 		expected := Report{
 			FirstHeight: test.expectedFirst, LastHeight: test.expectedLast, TargetHeight: test.expectedLast,
 			SnapshotCount: test.expectedSnapshotCount, LastBlockHash: n.heights[test.expectedLast].Header.GetHash(),
+			LastBlockTime: n.heights[test.expectedLast].Header.Payload.Time, ArchivedHeight: 40,
 		}
 		for height := test.expectedFirst; height <= test.expectedLast; height++ {
 			expected.TransferCount += uint64(height % 3 * 3)

@@ -44,6 +44,8 @@ type archiveVerdict struct {
 	// Verdict is valid or invalid.
 	Verdict string `json:"verdict"`
 	archive.Report
+	// AgeSeconds is the time since block LastHeight.
+	AgeSeconds     int64        `json:"age_seconds"`
 	FirstBadHeight types.Height `json:"first_bad_height,omitempty"`
 	Problem        string       `json:"problem,omitempty"`
 }
@@ -52,6 +54,7 @@ func newArchiveVerifyCommand() *cobra.Command {
 	var settings archive.Settings
 	var genesisPath string
 	var fromHeight, toHeight uint64
+	var maxAge time.Duration
 	var isJSON bool
 	command := &cobra.Command{
 		Use:   "verify --genesis FILE LOCATION",
@@ -79,13 +82,14 @@ Exit status 2: usage error, or the storage could not be read.`,
 			if err != nil && !errors.Is(err, archive.ErrInvalid) {
 				return newUsageError(err)
 			}
-			return printArchiveVerdict(command, report, err, isJSON)
+			return printArchiveVerdict(command, report, err, maxAge, isJSON)
 		},
 	}
 	addFileFlag(command, &genesisPath, "genesis", "json", "trusted genesis `FILE`")
 	flags := command.Flags()
 	flags.Uint64Var(&fromHeight, "from-height", 0, "start at the newest archived snapshot below `HEIGHT` instead of the genesis")
 	flags.Uint64Var(&toHeight, "to-height", 0, "stop at `HEIGHT`, which the archive must reach")
+	flags.DurationVar(&maxAge, "max-age", 0, "fail if the last verified block is older than `DURATION`")
 	flags.StringVar(&settings.S3Endpoint, "s3-endpoint", "", "`URL` of the S3 service")
 	flags.StringVar(&settings.S3Region, "s3-region", "", "S3 `REGION` (default us-east-1)")
 	flags.BoolVar(&isJSON, "json", false, "print the verdict as JSON")
@@ -103,12 +107,20 @@ func newArchiveProgress(output io.Writer) func(archive.Report) {
 	}
 }
 
-func printArchiveVerdict(command *cobra.Command, report archive.Report, problem error, isJSON bool) (err error) {
+func printArchiveVerdict(command *cobra.Command, report archive.Report, problem error, maxAge time.Duration, isJSON bool) (err error) {
 	verdict := archiveVerdict{Verdict: "valid", Report: report}
 	text := fmt.Sprintf("valid: heights %d to %d, %d transfers, %d snapshots; the last block is %s",
 		report.FirstHeight, report.LastHeight, report.TransferCount, report.SnapshotCount, report.LastBlockHash)
 	if report.LastHeight == 0 {
 		text = "valid: the archive holds no height yet"
+	} else {
+		blockTime := report.LastBlockTime.ToTime()
+		verdict.AgeSeconds = int64(time.Since(blockTime).Seconds())
+		text += fmt.Sprintf("\nThe archive ends at height %d. Block %d is of %s, %v ago. If the chain is further on, the archive lags or was rolled back.",
+			report.ArchivedHeight, report.LastHeight, blockTime.UTC().Format(time.RFC3339), time.Since(blockTime).Round(time.Second))
+	}
+	if problem == nil && maxAge > 0 && (report.LastHeight == 0 || time.Since(report.LastBlockTime.ToTime()) > maxAge) {
+		problem = fmt.Errorf("the last verified height, %d, is older than --max-age %v", report.LastHeight, maxAge)
 	}
 	if problem != nil {
 		verdict.Verdict, verdict.Problem, text = "invalid", problem.Error(), "invalid: "+problem.Error()

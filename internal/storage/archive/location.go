@@ -1,0 +1,65 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// locationFileName is the file in the data directory that names the location at which the node has found or made an archive.
+const locationFileName = "archive-location"
+
+var errManifestChanged = errors.New("the manifest has changed since this node read it, as after a mount; it will be read again")
+
+func (a *Archiver) getLocationPath() string { return filepath.Join(a.DataDirectory, locationFileName) }
+
+func (a *Archiver) encodeLocation() string { return "1 " + a.Settings.Location + "\n" }
+
+func (a *Archiver) isLocationRecorded() (bool, error) {
+	data, err := vfs.ReadFile(a.FileSystem, a.getLocationPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return string(data) == a.encodeLocation(), err
+}
+
+func (a *Archiver) recordLocation() error {
+	if isRecorded, err := a.isLocationRecorded(); isRecorded || err != nil {
+		return err
+	}
+	return vfs.WriteFileAtomically(a.FileSystem, a.getLocationPath(), []byte(a.encodeLocation()))
+}
+
+// checkNotUnmounted refuses to start a new archive where one has vanished whole. The node would write to the
+// directory under a mount point and prune, and the mount would then hide the only copy.
+func (a *Archiver) checkNotUnmounted(ctx context.Context) error {
+	if isRecorded, err := a.isLocationRecorded(); !isRecorded || err != nil {
+		return err
+	}
+	_, err := readSmallObject(ctx, a.Bucket, genesisName)
+	if errors.Is(err, errMissingObject) {
+		return fmt.Errorf("%s held this node's archive and is now empty; mount it, or delete %s to start a new archive there",
+			a.Settings.Location, a.getLocationPath())
+	}
+	return err
+}
+
+// checkManifestUnchanged precedes every write of the manifest and all pruning, so that neither acts on the
+// content of another archive than the one that is at the location now.
+func (a *Archiver) checkManifestUnchanged(ctx context.Context) error {
+	var checksum types.Hash
+	if stored, err := ReadManifest(ctx, a.Bucket, a.chainID); err == nil {
+		checksum = stored.Checksum
+	} else if !errors.Is(err, errMissingObject) {
+		return err
+	}
+	if a.isManifestStale = checksum != a.manifestChecksum; a.isManifestStale {
+		return errManifestChanged
+	}
+	return nil
+}
