@@ -18,6 +18,8 @@ type Block struct {
 	// Participation is nil or a quorum's confirm of the parent, with every signer that the proposer
 	// heard. It is nil at the first height of an epoch.
 	Participation *Aggregate
+	// Report may be nil, and is nil in protocol version 1.
+	Report *ScheduleReport
 }
 
 // NewBlock builds a block and computes the roots of its payload.
@@ -54,12 +56,12 @@ func (b *Block) getSliceHashes() []Hash {
 
 // GetManifest returns the block without its slices and evidence.
 func (b *Block) GetManifest() *Manifest {
-	return &Manifest{Header: b.Header, SliceHashes: b.getSliceHashes(), Participation: b.Participation}
+	return &Manifest{Header: b.Header, SliceHashes: b.getSliceHashes(), Participation: b.Participation, Report: b.Report}
 }
 
 // AppendTo appends the canonical encoding.
 func (b *Block) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendOptional(b.Header.AppendTo(append(buffer, blockVersion)), b.Participation)
+	buffer = appendScheduleData(b.Header.AppendTo(append(buffer, blockVersion)), b.Report, b.Participation)
 	buffer = binary.AppendUvarint(append(buffer, EncodeEvidenceList(b.Evidence)...), uint64(len(b.Slices)))
 	size := 0
 	for _, slice := range b.Slices {
@@ -75,7 +77,9 @@ func (b *Block) AppendTo(buffer []byte) []byte {
 // ReadBlock reads a block whose body matches its header. The block aliases the reader's bytes.
 func ReadBlock(reader *codec.Reader) *Block {
 	reader.ExpectVersion("block", blockVersion)
-	header, participation, evidence := ReadHeader(reader), codec.ReadOptional(reader, ReadAggregate), ReadEvidenceList(reader)
+	header := ReadHeader(reader)
+	report, participation := readScheduleData(reader)
+	evidence := ReadEvidenceList(reader)
 	slices := make([]*Slice, reader.ReadCount(MaxBlockSlices, 1))
 	for index := range slices {
 		var err error
@@ -85,7 +89,7 @@ func ReadBlock(reader *codec.Reader) *Block {
 			return nil
 		}
 	}
-	block := NewBlock(header.Context, header.Payload.Time, header.Payload.Proposer, slices, evidence, participation)
+	block := NewBlock(header.Context, header.Payload.Time, header.Payload.Proposer, slices, evidence, participation).WithReport(report)
 	if block.Header != header {
 		reader.Fail("body of block %d does not match its payload", header.Context.Height)
 	}
@@ -101,23 +105,25 @@ type Manifest struct {
 	Header        Header
 	SliceHashes   []Hash
 	Participation *Aggregate
+	Report        *ScheduleReport
 }
 
 // AppendTo appends the canonical encoding.
 func (m *Manifest) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendOptional(m.Header.AppendTo(buffer), m.Participation)
+	buffer = appendScheduleData(m.Header.AppendTo(buffer), m.Report, m.Participation)
 	return appendHashes(binary.AppendUvarint(buffer, uint64(len(m.SliceHashes))), m.SliceHashes...)
 }
 
-// ReadManifest reads a manifest whose slice hashes and participation data match its header.
+// ReadManifest reads a manifest whose slice hashes, report and participation data match its header.
 func ReadManifest(reader *codec.Reader) *Manifest {
-	manifest := &Manifest{Header: ReadHeader(reader), Participation: codec.ReadOptional(reader, ReadAggregate)}
+	manifest := &Manifest{Header: ReadHeader(reader)}
+	manifest.Report, manifest.Participation = readScheduleData(reader)
 	manifest.SliceHashes = make([]Hash, reader.ReadCount(MaxBlockSlices, crypto.HashSize))
 	for index := range manifest.SliceHashes {
 		manifest.SliceHashes[index] = ReadHash(reader)
 	}
 	payload := &manifest.Header.Payload
-	if payload.TransactionRoot != HashSliceList(manifest.SliceHashes) || payload.ParticipationHash != HashParticipation(manifest.Participation) {
+	if payload.TransactionRoot != HashSliceList(manifest.SliceHashes) || payload.ParticipationHash != hashScheduleData(manifest.Report, manifest.Participation) {
 		reader.Fail("manifest of block %d does not match its payload", manifest.Header.Context.Height)
 	}
 	return manifest

@@ -3,18 +3,10 @@ package chain_test
 import (
 	"testing"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
-
-// newBlockWithParticipation returns the block after parent, in which keys confirm parent.
-func newBlockWithParticipation(parent *chain.Result, keys ...modelscheme.Key) *types.Block {
-	context := parent.NextView.Context
-	confirm := chaintest.SignStatement(parent.View, parent.View.Context.GetConfirmStatement(&context), keys...)
-	return types.NewBlock(context, context.ParentTime+1, 0, nil, nil, &confirm.Aggregate)
-}
 
 func TestNextValidatorsAreNamedFromTheCutoff(t *testing.T) {
 	_, state := newShortChain()
@@ -25,21 +17,6 @@ func TestNextValidatorsAreNamedFromTheCutoff(t *testing.T) {
 		requireEqual(t, "presence of its hash", view.Context.NextValidatorsHash == view.Validators.GetHash(), isFixed)
 		chaintest.CommitBatches(state)
 	}
-}
-
-func TestAbsenceFollowsParticipationWithinAnEpoch(t *testing.T) {
-	_, state := newShortChain()
-	result := chaintest.CommitBlock(state, newBlockWithParticipation(chaintest.CommitBatches(state), 0, 1, 3))
-	requireEqual(t, "absent bitmap", string(result.NextView.Absent), "\x04")
-	result = chaintest.CommitBatches(state)
-	requireEqual(t, "absent bitmap after a block without participation", string(result.NextView.Absent), "\x04")
-	result = chaintest.CommitBlock(state, newBlockWithParticipation(result, 0, 1, 2, 3))
-	requireEqual(t, "absent count", result.NextView.Absent.GetCount(), 0)
-	result = chaintest.CommitBlock(state, newBlockWithParticipation(result, 1, 2, 3))
-	result = chaintest.CommitBlock(state, newBlockWithParticipation(result, 1, 2, 3))
-	requireEqual(t, "absent count in a new epoch", result.NextView.Absent.GetCount(), 0)
-	_, err := state.ExecuteBlock(newBlockWithParticipation(result, 1, 2, 3))
-	requireError(t, err, chain.ErrInvalidBlock)
 }
 
 func TestConvictedValidatorIsExcludedThenRemoved(t *testing.T) {

@@ -38,6 +38,9 @@ func (h *head) completeView(roots ledger.Roots) {
 	view.IsStopped = h.isStopped()
 	registryHash := h.registry.GetHash()
 	remainder := codec.AppendBytes(h.parentContext.AppendTo(slices.Concat(roots.Remainder[:], registryHash[:])), view.Absent)
+	if context.Version != types.ContextVersion1 {
+		remainder = view.Reports.AppendTo(remainder)
+	}
 	h.remainderHash = crypto.HashTagged("zuvaro/chain/v1", remainder)
 	context.StateRoot = types.HashState(roots.Accounts, h.remainderHash)
 	context.HistoryRoot = h.history.getRoot()
@@ -69,7 +72,7 @@ func (h *head) withStopPolicy(policy stopPolicy) *head {
 	copied.stopPolicy = policy
 	copied.view = &schedule.View{
 		ChainID: view.ChainID, Protocol: view.Protocol, Context: view.Context, Parameters: view.Parameters, Validators: view.Validators,
-		NextValidators: view.NextValidators, Absent: view.Absent, Excluded: view.Excluded, IsStopped: copied.isStopped(),
+		NextValidators: view.NextValidators, Reports: view.Reports, Absent: view.Absent, Excluded: view.Excluded, IsStopped: copied.isStopped(),
 	}
 	return &copied
 }
@@ -86,7 +89,7 @@ func (h *head) getSuccessor(block *types.Block, update *ledger.Update, registry 
 func (h *head) deriveSuccessor(block *types.Block, directory *ledger.Directory, resultsRoot types.Hash, registry *evidence.Registry, offenses []types.Offense) *head {
 	blockHash, height := block.Header.GetHash(), h.view.GetHeight()+1
 	view := &schedule.View{
-		ChainID: h.view.ChainID, Validators: h.view.Validators, NextValidators: h.view.NextValidators, Absent: h.view.Absent,
+		ChainID: h.view.ChainID, Validators: h.view.Validators, NextValidators: h.view.NextValidators,
 		Context: types.Context{Height: height, ParentHash: blockHash, ParentTime: block.Header.Payload.Time, ResultsRoot: resultsRoot},
 	}
 	if h.view.Protocol == types.Protocol2 {
@@ -96,30 +99,14 @@ func (h *head) deriveSuccessor(block *types.Block, directory *ledger.Directory, 
 		view: view, directory: directory.Convict(offenses), registry: registry,
 		history: h.history.addBlock(blockHash), parentContext: h.view.Context, stopPolicy: h.stopPolicy,
 	}
-	if block.Participation != nil {
-		view.Absent = getComplement(block.Participation.Signers, view.Validators.GetCount())
-	}
 	length := h.view.Parameters.EpochLength
 	switch epoch := length.GetEpoch(height); height {
 	case length.GetFirstHeight(epoch):
-		view.Validators, view.NextValidators, view.Absent = view.NextValidators, nil, nil
+		view.Validators, view.NextValidators = view.NextValidators, nil
 	case length.GetCutoffHeight(epoch):
 		next.directory, view.NextValidators = next.directory.FixNextValidators(
 			view.Validators, length.GetLastHeight(epoch), registry.GetFirstUnexpiredHeight())
 	}
+	deriveAbsence(h.view, view, block)
 	return next
-}
-
-// getComplement returns the validators that are not in signers, or nil if there is none.
-func getComplement(signers types.Bitmap, validatorCount int) types.Bitmap {
-	if signers.GetCount() == validatorCount {
-		return nil
-	}
-	complement := types.NewBitmap(validatorCount)
-	for index := range validatorCount {
-		if !signers.Contains(index) {
-			complement.Add(index)
-		}
-	}
-	return complement
 }

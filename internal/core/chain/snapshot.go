@@ -78,7 +78,11 @@ func (h *head) encode() []byte {
 	for _, peak := range h.history.peaks {
 		buffer = append(buffer, peak[:]...)
 	}
-	return codec.AppendBytes(codec.AppendBytes(buffer, view.Absent), h.registry.Encode())
+	buffer = codec.AppendBytes(buffer, view.Absent)
+	if view.Context.Version != types.ContextVersion1 {
+		buffer = view.Reports.AppendTo(buffer)
+	}
+	return codec.AppendBytes(buffer, h.registry.Encode())
 }
 
 func readHead(reader *codec.Reader) *head {
@@ -97,6 +101,9 @@ func readHead(reader *codec.Reader) *head {
 	}
 	if absent := reader.ReadBytes(types.MaxBitmapBytes); len(absent) > 0 {
 		view.Absent = slices.Clone(absent)
+	}
+	if view.Context.Version != types.ContextVersion1 && view.Validators != nil {
+		view.Reports = schedule.ReadReports(reader, view.Validators.GetCount())
 	}
 	var err error
 	if decoded.registry, err = evidence.DecodeRegistry(reader.ReadBytes(math.MaxInt32)); err != nil {

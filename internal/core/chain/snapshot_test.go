@@ -18,7 +18,7 @@ import (
 func newPopulatedChain() (*chaintest.Fixture, *chain.State, *chain.Result) {
 	fixture, state := newShortChain()
 	first := commitEvidence(state, chaintest.NewEquivocation(state.GetView(), 1))
-	chaintest.CommitBlock(state, newBlockWithParticipation(first, 0, 1, 2))
+	chaintest.CommitBlock(state, newBlockWithParticipation(first, 0, 1, 2).WithReport(newReport(3)))
 	transfers := fixture.SignTransfers(0, 2, chaintest.NewTransfer(0, 1, 5, "a"), chaintest.NewTransfer(0, 99, 5, "b"))
 	return fixture, state, chaintest.CommitBatches(state, transfers)
 }

@@ -52,6 +52,7 @@ type Machine struct {
 	height          heightState
 	round           roundState
 
+	presence       presenceState
 	confirms       map[types.Height]*confirmCollection
 	confirmBudgets map[transport.PeerID]ratelimit.Bucket
 	// peersByPower lists the view's validators by descending power, then those that are about to join.
@@ -125,6 +126,9 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 	if m.view == nil || m.view.Context.ValidatorsHash != view.Context.ValidatorsHash || m.view.Context.NextValidatorsHash != view.Context.NextValidatorsHash {
 		m.peersByPower = listPeersByPower(view)
 	}
+	if m.view == nil || m.view.Context.ValidatorsHash != view.Context.ValidatorsHash {
+		m.presence = presenceState{heights: make([]types.Height, view.Validators.GetCount()), polls: map[types.Height]presencePoll{}}
+	}
 	now, interval := m.getNow(), view.Parameters.GetBlockInterval()
 	if m.view != nil {
 		m.pacer.spendToken(now, interval)
@@ -146,6 +150,7 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 		m.enterRound(0, parentCommit)
 	}
 	m.confirmParent()
+	m.announcePresence()
 	m.applyRules()
 }
 
@@ -181,6 +186,8 @@ func (m *Machine) dispatchMessage(peer transport.PeerID, message Message) {
 		m.handleStatus(peer, message.Position)
 	case *AbstentionMessage:
 		m.handleAbstention(peer, message.Position)
+	case *PresenceMessage:
+		m.recordPresence(peer, message.Height)
 	case *BlockRequest:
 		m.handleBlockRequest(peer, message)
 	case *BlockResponse:

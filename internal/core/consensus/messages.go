@@ -25,6 +25,7 @@ const (
 	positionRequestKind
 	positionResponseKind
 	abstentionKind
+	presenceKind
 )
 
 // ProposalMessage is a round's proposal. The signed statement is computed from the manifest's header.
@@ -92,6 +93,16 @@ type PositionResponse struct {
 // signs nothing at Position, not even a timeout.
 type AbstentionMessage struct {
 	Position Position
+}
+
+// PresenceMessage tells a later proposer, for its schedule report, that the sender takes part in Height.
+type PresenceMessage struct {
+	Height types.Height
+}
+
+// Encode implements Message.
+func (m *PresenceMessage) Encode() []byte {
+	return binary.BigEndian.AppendUint64([]byte{presenceKind}, uint64(m.Height))
 }
 
 // Encode implements Message.
@@ -162,6 +173,8 @@ func readMessage(reader *codec.Reader) Message {
 		return &StatusMessage{Position: readPosition(reader)}
 	case abstentionKind:
 		return &AbstentionMessage{Position: readPosition(reader)}
+	case presenceKind:
+		return &PresenceMessage{Height: types.ReadHeight(reader)}
 	case blockRequestKind:
 		return &BlockRequest{Height: types.ReadHeight(reader), PayloadHash: types.ReadHash(reader)}
 	case blockResponseKind:

@@ -93,6 +93,7 @@ func (m *Machine) handleVote(peer transport.PeerID, message *VoteMessage) {
 	switch {
 	case vote.Type == types.Proposal:
 	case vote.Type == types.Confirm:
+		m.recordPresence(peer, vote.Height+1)
 		m.handleConfirmVote(peer, message)
 	case vote.Height > m.view.GetHeight():
 		m.deferMessage(peer, Position{Height: vote.Height}, message)

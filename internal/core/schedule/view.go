@@ -22,8 +22,9 @@ type View struct {
 	Validators *types.ValidatorSet
 	// NextValidators is the next epoch's set from the cutoff height on, and nil before.
 	NextValidators *types.ValidatorSet
-	// Absent holds the validators missing from this epoch's latest participation data. It may be nil.
-	Absent types.Bitmap
+	// Reports are the firms' schedule reports, and Absent the validators that they pass over. Both may be nil.
+	Reports Reports
+	Absent  types.Bitmap
 	// Excluded holds the convicted validators, which have no role. It may be nil.
 	Excluded types.Bitmap
 	// IsStopped is set when governance stopped the chain before this height, for an upgrade.
@@ -39,10 +40,11 @@ type View struct {
 // are the fractional parts of the golden ratio and the square roots of 2, 3 and 7, times 2^64.
 // Multiples of an irrational step are spread evenly, so draws are proportional to power, and as
 // consecutive heights and rounds are more than a third of the circle apart, they change firm.
+// A retry multiplies the point. Adding to it would give all turns of an absent firm to one other arc.
 const (
 	heightStep    = 0x9e3779b97f4a7c15
 	roundStep     = 0x6a09e667f3bcc908
-	retryStep     = 0xbb67ae8584caa73b
+	retryFactor   = 0xbb67ae8584caa73b
 	collectorStep = 0xa54ff53a5f1d36f1
 	maxRetries    = 32
 	// firstUnfilteredRound is the round from which nobody is passed over as absent.
@@ -65,20 +67,21 @@ func (v *View) GetProposer(round types.Round) int {
 	return v.drawProposer(v.GetHeight(), round, v.IsAvailable)
 }
 
-// PredictNextProposer returns the proposer of round at the next height, provided that this height's
-// block changes neither the set, nor who is absent or excluded.
-func (v *View) PredictNextProposer(round types.Round) int {
-	return v.PredictProposerAfter(nil, round)
+// PredictProposer returns the proposer of round at a later height, provided that the blocks until then change
+// neither the set, nor who is absent or excluded.
+func (v *View) PredictProposer(height types.Height, round types.Round) int {
+	return v.drawProposer(height, round, v.IsAvailable)
 }
 
-// PredictProposerAfter is PredictNextProposer for a block with participation data, which may be nil. That
-// data decides who is absent next, and under load it differs from block to block.
-func (v *View) PredictProposerAfter(participation *types.Aggregate, round types.Round) int {
-	isAvailable := v.IsAvailable
-	if participation != nil {
-		isAvailable = func(index int) bool { return participation.Signers.Contains(index) && !v.Excluded.Contains(index) }
-	}
-	return v.drawProposer(v.GetHeight()+1, round, isAvailable)
+// PredictNextProposer is PredictProposer for the next height.
+func (v *View) PredictNextProposer(round types.Round) int {
+	return v.PredictProposer(v.GetHeight()+1, round)
+}
+
+// PredictProposerAfter is PredictNextProposer that follows the changes of absence in block, a valid block of this height.
+func (v *View) PredictProposerAfter(block *types.Block, round types.Round) int {
+	_, absent := v.GetAbsenceAfter(block)
+	return v.drawProposer(v.GetHeight()+1, round, func(index int) bool { return !absent.Contains(index) && !v.Excluded.Contains(index) })
 }
 
 func getPoint(height types.Height, round types.Round) uint64 {
@@ -92,7 +95,7 @@ func (v *View) drawProposer(height types.Height, round types.Round, isAvailable 
 			return index
 		}
 	}
-	// If everyone is excluded, the draw's first candidate keeps the schedule from being empty.
+	// If everyone is excluded, the draw's candidate keeps the schedule from being empty.
 	index, _ := v.drawValidator(point, func(index int) bool { return !v.Excluded.Contains(index) })
 	return index
 }
@@ -141,14 +144,15 @@ func (v *View) extendCollectors(collectors []int, point uint64, count int) []int
 	return collectors
 }
 
-// drawValidator returns the eligible validator for point, or the first candidate and false if none is eligible.
+// drawValidator returns the eligible validator for point, or any candidate and false if none is eligible.
 // A rejected candidate does not move any other point's result.
 func (v *View) drawValidator(point uint64, isEligible func(int) bool) (int, bool) {
 	v.wheelOnce.Do(v.buildWheel)
-	for retry := range uint64(maxRetries) {
-		if index := v.wheel[v.findSlot(point+retry*retryStep)]; isEligible(index) {
+	for range maxRetries {
+		if index := v.wheel[v.findSlot(point)]; isEligible(index) {
 			return index, true
 		}
+		point *= retryFactor
 	}
 	firstSlot := v.findSlot(point)
 	for offset := range v.wheel {

@@ -71,28 +71,3 @@ func TestCollectorsWidenToEveryoneEvenIfAllAreExcluded(t *testing.T) {
 		}
 	}
 }
-
-func TestPredictionFollowsTheBlocksParticipationData(t *testing.T) {
-	validators, changeCount := newValidators(), 0
-	signers, absent := types.NewBitmap(validatorCount), types.NewBitmap(validatorCount, 45, 46, 47)
-	for index := range validatorCount {
-		if !absent.Contains(index) {
-			signers.Add(index)
-		}
-	}
-	excluded := types.NewBitmap(validatorCount, 48)
-	for height := range types.Height(200) {
-		view := &schedule.View{Context: types.Context{Height: height}, Validators: validators, Absent: types.NewBitmap(validatorCount, 49), Excluded: excluded}
-		next := &schedule.View{Context: types.Context{Height: height + 1}, Validators: validators, Absent: absent, Excluded: excluded}
-		for round := range types.Round(2) {
-			if predicted := view.PredictProposerAfter(&types.Aggregate{Signers: signers}, round); predicted != next.GetProposer(round) {
-				t.Fatalf("height %d, round %d: predicted %d, expected %d", height+1, round, predicted, next.GetProposer(round))
-			} else if predicted != view.PredictNextProposer(round) {
-				changeCount++
-			}
-		}
-	}
-	if changeCount == 0 {
-		t.Error("the participation data changed no prediction")
-	}
-}

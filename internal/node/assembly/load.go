@@ -55,7 +55,7 @@ func (a *Assembler) advanceLoad(work *heightWork, entry *load) {
 			return
 		}
 	}
-	block := &types.Block{Header: *header, Slices: entry.run.slices, Participation: entry.manifest.Participation}
+	block := &types.Block{Header: *header, Slices: entry.run.slices, Participation: entry.manifest.Participation, Report: entry.manifest.Report}
 	if header.Payload.EvidenceRoot.IsZero() {
 		entry.block = block
 		a.reportCheck(work, entry, entry.run.execution.CheckBlock(block))

@@ -29,7 +29,7 @@ func (r *Replica) handleBuilt(position consensus.Position, slices []*types.Slice
 	r.postAt(position.Height, func() {
 		blockTime := max(r.loop.GetWallTime(), r.view.Context.ParentTime+1)
 		block := types.NewBlock(r.view.Context, blockTime, uint16(r.view.GetProposer(position.Round)), slices, evidence, r.machine.GetParticipation())
-		r.machine.HandleBuiltBlock(position.Round, block.GetManifest())
+		r.machine.HandleBuiltBlock(position.Round, block.WithReport(r.machine.GetScheduleReport()).GetManifest())
 	})
 }
 
@@ -50,7 +50,7 @@ func (r *Replica) handleChecked(header *types.Header, block *types.Block, check 
 		// The prevote leaves first; the Merkle roots are computed while the votes travel.
 		r.runEffects()
 		r.assembler.Execute(header.Context.Height, payloadHash)
-		r.forwardBatchesTo(header.Context.Height+1, r.view.PredictProposerAfter(block.Participation, 0), r.view.PredictProposerAfter(block.Participation, 1))
+		r.forwardBatchesTo(header.Context.Height+1, r.view.PredictProposerAfter(block, 0), r.view.PredictProposerAfter(block, 1))
 	})
 }
 

@@ -175,7 +175,7 @@ func (r *logReader) readBlock(at location) (*types.Block, error) {
 		return nil, err
 	}
 	block := &types.Block{
-		Header: stored.manifest.Header, Evidence: stored.evidence, Participation: stored.manifest.Participation,
+		Header: stored.manifest.Header, Evidence: stored.evidence, Participation: stored.manifest.Participation, Report: stored.manifest.Report,
 		Slices: make([]*types.Slice, len(stored.sliceLocations)),
 	}
 	for index, sliceLocation := range stored.sliceLocations {

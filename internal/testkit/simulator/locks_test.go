@@ -10,11 +10,22 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// awaitByzantineAbsence advances until the silent validator is absent, so that rounds 0 to 2 have honest proposers.
+// Its step keeps the heights of the four seeds distinct.
+func (s *script) awaitByzantineAbsence() {
+	s.t.Helper()
+	for s.view.Absent == nil {
+		s.requireCondition(s.height < 20, "the silent validator is not absent at height %d", s.height)
+		s.enterHeight(s.height + 4)
+	}
+}
+
 // hideLock locks one validator in round 0 and keeps that from the proposer of round 1, which therefore
 // proposes another block. Only the adversary can complete that block's polka. It returns the locked
 // validator and the prevote of round 1.
 func (s *script) hideLock() (*node, types.Statement) {
 	s.t.Helper()
+	s.awaitByzantineAbsence()
 	locked := s.listOtherNodes(s.findProposer(s.view, 1))[0]
 	s.lockNodes(s.holdPolka(), locked)
 	s.filterMessage = func(message *simnet.Message) bool {
@@ -74,6 +85,7 @@ func TestLockTakenJustAfterATimeoutDoesNotStall(t *testing.T) {
 
 func TestWithheldTimeoutCertificateCannotLockValidatorsLate(t *testing.T) {
 	runScript(t, withByzantine, func(s *script) {
+		s.awaitByzantineAbsence()
 		polka, proposer := s.holdPolka(), s.findProposer(s.view, 1)
 		timeout := s.awaitVotes(types.Timeout, 0, s.honest...)
 		// The adversary is the only collector, and the proposer's own broadcast the only other source.
@@ -133,6 +145,7 @@ func TestLockedValidatorsRefuseAnotherBlock(t *testing.T) {
 
 func TestPolkaOlderThanTheLockDoesNotReleaseIt(t *testing.T) {
 	runScript(t, withByzantine, func(s *script) {
+		s.awaitByzantineAbsence()
 		oldPolka := s.holdPolka()
 		s.dropSteps(types.Prevote, types.Precommit)
 		s.lockNodes(s.awaitVotes(types.Prevote, 1, s.honest...), s.honest...)

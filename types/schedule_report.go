@@ -1,0 +1,46 @@
+package types
+
+import (
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+)
+
+// scheduleReportPrefix precedes a report in a block or a manifest. Protocol version 1 has a bool at that offset.
+const scheduleReportPrefix = 2
+
+// ScheduleReport is what a block's proposer has observed about the other validators. It is an unproven claim that
+// affects only the proposer schedule, and is never evidence.
+type ScheduleReport struct {
+	// Missing holds the validators that have not announced a recent height to the proposer.
+	Missing Bitmap
+}
+
+// WithReport returns a copy of the block that carries report, which may be nil.
+func (b *Block) WithReport(report *ScheduleReport) *Block {
+	copied := *b
+	copied.Report, copied.Header.Payload.ParticipationHash = report, hashScheduleData(report, b.Participation)
+	return &copied
+}
+
+func hashScheduleData(report *ScheduleReport, participation *Aggregate) Hash {
+	if report == nil {
+		return HashParticipation(participation)
+	}
+	return crypto.HashTagged("zuvaro/participation/v2", appendScheduleData(nil, report, participation))
+}
+
+func appendScheduleData(buffer []byte, report *ScheduleReport, participation *Aggregate) []byte {
+	if report != nil {
+		buffer = codec.AppendBytes(append(buffer, scheduleReportPrefix), report.Missing)
+	}
+	return codec.AppendOptional(buffer, participation)
+}
+
+func readScheduleData(reader *codec.Reader) (report *ScheduleReport, participation *Aggregate) {
+	if reader.SkipPrefix(scheduleReportPrefix) {
+		report = &ScheduleReport{Missing: slices.Clone(reader.ReadBytes(MaxBitmapBytes))}
+	}
+	return report, codec.ReadOptional(reader, ReadAggregate)
+}
