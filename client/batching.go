@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -22,7 +23,7 @@ type outgoingBatch struct {
 	// data and lastHeight, the end of the window, are set by signing.
 	data       []byte
 	lastHeight types.Height
-	// wasChecked says that a trusted index found all references unused.
+	// wasChecked says that this client found all references unused.
 	wasChecked bool
 
 	// The remaining fields belong to the delivery loop.
@@ -34,6 +35,8 @@ type outgoingBatch struct {
 	// refusal is the latest permanent error, and refusalCount counts them among the failures.
 	refusal      error
 	refusalCount int
+	// refusingNodes sent those errors, and repeatingNodes the status repeated_batch. Each holds a node once.
+	refusingNodes, repeatingNodes []*node
 }
 
 // packBatches distributes entries over batches, in order of each batch's first entry.
@@ -71,6 +74,13 @@ func (r *round) signAndDeliver(entries []*entry) {
 		return
 	}
 	batches := packBatches(entries, r.options.MaxBatch)
+	// One flag says for all batches of a request whether the node may skip its own reference check.
+	r.startDeliveries(slices.DeleteFunc(slices.Clone(batches), func(batch *outgoingBatch) bool { return batch.wasChecked }), checkedHeight)
+	r.startDeliveries(slices.DeleteFunc(batches, func(batch *outgoingBatch) bool { return !batch.wasChecked }), checkedHeight)
+}
+
+// startDeliveries splits batches into requests, and signs and delivers each on its own goroutine.
+func (r *round) startDeliveries(batches []*outgoingBatch, checkedHeight types.Height) {
 	for len(batches) > 0 {
 		count := 0
 		for rowCount := 0; count < min(len(batches), maxRequestBatches) && rowCount < maxRequestRows; count++ {
@@ -103,8 +113,14 @@ func (c *Client) signBatch(batch *outgoingBatch, checkedHeight types.Height) {
 	batch.data, batch.lastHeight = signed.Bytes, signed.CheckedHeight+types.Height(c.genesis.Parameters.ReferenceWindow)
 	signingHeight := max(signed.CheckedHeight, c.chain.getHeight())
 	for _, e := range batch.entries {
-		e.isNew, e.mayHaveExecuted, e.signingHeight, e.requiredHeight = false, true, signingHeight, batch.lastHeight
-		if e.joint != nil && e.joint.signed != nil {
+		if e.isNew && !e.isCosigned() {
+			e.assumedHeight = signed.CheckedHeight
+		}
+		if !e.maySignEarly {
+			e.signingHeight = signingHeight
+		}
+		e.isNew, e.maySignEarly, e.mayHaveExecuted, e.requiredHeight = false, false, true, max(e.requiredHeight, batch.lastHeight)
+		if e.isCosigned() {
 			e.refusal = fmt.Errorf("%w after height %d; its firms must sign a new draft", ErrExpired, batch.lastHeight)
 		}
 	}

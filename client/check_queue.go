@@ -2,7 +2,7 @@ package client
 
 import (
 	"context"
-	"slices"
+	"errors"
 	"sync"
 	"time"
 
@@ -42,7 +42,7 @@ type checkCall struct {
 	err    error
 }
 
-// fetchAnswer waits until a lookup of references succeeds or is refused for good, or until ctx ends.
+// fetchAnswer waits until a lookup decides at least one of references or fails for good, or until ctx ends.
 // lifetime bounds the lookups, which serve other callers too.
 func (q *checkQueue) fetchAnswer(ctx, lifetime context.Context, references []string, minHeight types.Height) (*indexAnswer, error) {
 	call := &checkCall{ctx: ctx, references: references, minHeight: minHeight, done: make(chan struct{})}
@@ -109,8 +109,9 @@ func (q *checkQueue) serveCalls(lifetime context.Context, calls []*checkCall) (r
 	answer, err := q.lookUp(lifetime, references, minHeight)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if err != nil && !isPermanent(err) {
-		q.calls, q.lastErr = slices.Concat(calls, q.calls), err
+	if err != nil && !isPermanent(err) && !errors.Is(err, errTooFewEndpoints) {
+		// The calls take turns: without a quorum, receipts still decide those with used references.
+		q.calls, q.lastErr = append(q.calls, calls...), err
 		q.failureCount++
 		return getRetryDelay(err, min(getBackoff(q.failureCount-1), maxCheckBackoff))
 	}
@@ -118,10 +119,13 @@ func (q *checkQueue) serveCalls(lifetime context.Context, calls []*checkCall) (r
 	offset := 0
 	for _, call := range calls {
 		if call.err = err; err == nil {
-			call.answer = indexAnswer{firstUses: answer.firstUses[offset:][:len(call.references)], coveredHeight: answer.coveredHeight}
+			call.answer = answer.getRange(offset, len(call.references))
 		}
-		offset += len(call.references)
-		close(call.done)
+		if offset += len(call.references); call.answer.hasDecidedReference() {
+			close(call.done)
+		} else {
+			q.calls = append(q.calls, call)
+		}
 	}
 	return 0
 }

@@ -134,7 +134,11 @@ func (d *delivery) sendBatches(due []*outgoingBatch) {
 func getSlowdown(stallCount int) int { return min(max(stallCount-1, 0), 5) }
 
 func (d *delivery) recordLatestNode(n *node) {
-	d.previousNodes = append(excludeNodes(d.previousNodes, []*node{n}), n)
+	d.previousNodes = appendNodeOnce(d.previousNodes, n)
+}
+
+func appendNodeOnce(nodes []*node, n *node) []*node {
+	return append(excludeNodes(nodes, []*node{n}), n)
 }
 
 func (d *delivery) handleEvent(event attemptEvent) {
@@ -153,7 +157,7 @@ func (d *delivery) handleEvent(event attemptEvent) {
 		if result.err != nil {
 			d.handleFailure(a, result.batch, result.err)
 		} else if !result.batch.isDone && d.fork.Load() == nil {
-			d.handleOutcomes(result.batch, result.outcomes)
+			d.handleOutcomes(a, result.batch, result.outcomes)
 		}
 	}
 	if !a.hasAnswered {
@@ -180,15 +184,19 @@ func (d *delivery) handleFailure(a *attempt, batch *outgoingBatch, err error) {
 		return
 	}
 	d.lastErr, batch.attempt = err, nil
-	if isPermanent(err) {
-		batch.refusal = err
+	if isPermanent(err) || errors.Is(err, ErrUnauthorized) {
+		batch.refusal, batch.refusingNodes = err, appendNodeOnce(batch.refusingNodes, a.node)
 		batch.refusalCount++
 		a.node.avoidAsEntry()
 	}
 	switch code := getErrorCode(err); {
-	case code == zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_USED && !batch.wasChecked:
-		// A node without an index would admit this batch, and pay a falsely declared reference twice.
+	case code == zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_USED && !batch.wasChecked && !batch.entries[0].isCosigned():
+		// A faulty node would admit this batch, and pay a falsely declared reference twice. The claim
+		// may be false too, so the rows that the check finds unused do not wait for the window's end.
 		d.handOverToIndex(batch)
+		for _, e := range batch.entries {
+			e.maySignEarly, e.hasOverlappingBatches = e.refusal == nil, true
+		}
 	case code == zuvarov1.ErrorCode_ERROR_CODE_BATCH_EXPIRED && d.chain.getHeight() >= batch.lastHeight:
 		d.handOverToIndex(batch)
 	default:
@@ -201,13 +209,17 @@ func (d *delivery) handleFailure(a *attempt, batch *outgoingBatch, err error) {
 	}
 }
 
-// handOverToIndex stops sending batch. A node may still hold it, so only a trusted index can tell
-// whether it executed. If not, its entries are signed again, unless most answers were refusals.
+// handOverToIndex stops sending batch. A node may still hold it, so only the reference check can tell whether it
+// executed. If not, its entries are signed again, unless most answers were refusals and a quorum sent them.
 func (d *delivery) handOverToIndex(batch *outgoingBatch) {
 	d.markDone(batch)
-	if batch.refusalCount >= maxRefusalCount && 2*batch.refusalCount > batch.failureCount {
+	if batch.refusalCount >= maxRefusalCount && 2*batch.refusalCount > batch.failureCount && d.getEntryQuorum(batch.entries[0]).isReachedBy(batch.refusingNodes) {
 		for _, e := range batch.entries {
 			e.refusal = batch.refusal
+			if e.coveredHeight != noHeightLimit {
+				// An earlier submission of the row may have signed any height that the check covered.
+				e.requiredHeight = max(e.requiredHeight, max(e.coveredHeight, e.signingHeight)+types.Height(d.genesis.Parameters.ReferenceWindow))
+			}
 		}
 	}
 	d.rechecks = append(d.rechecks, batch.entries...)
@@ -219,15 +231,30 @@ func (d *delivery) markDone(batch *outgoingBatch) {
 	d.pendingCount--
 }
 
-func (d *delivery) handleOutcomes(batch *outgoingBatch, outcomes *verify.OutcomeRange) {
-	d.markDone(batch)
+// handleOutcomes handles the verified leaves that attempt a got for batch. A leaf does not name its batch, and any
+// proposer can produce the statuses unauthorized and repeated_batch for a copy of the rows. So those are only claims.
+func (d *delivery) handleOutcomes(a *attempt, batch *outgoingBatch, outcomes *verify.OutcomeRange) {
 	header := &outcomes.Confirmation.Header
+	switch outcomes.Outcomes[0].Status {
+	case types.StatusUnauthorized:
+		d.handleFailure(a, batch, fmt.Errorf("%w at height %d", ErrUnauthorized, header.Context.Height))
+		return
+	case types.StatusRepeatedBatch:
+		if batch.repeatingNodes = appendNodeOnce(batch.repeatingNodes, a.node); d.getEntryQuorum(batch.entries[0]).isReachedBy(batch.repeatingNodes) {
+			d.handOverToIndex(batch)
+		} else {
+			d.handleFailure(a, batch, fmt.Errorf("node %s answered %s at height %d", a.node.URL, types.StatusRepeatedBatch, header.Context.Height))
+		}
+		return
+	}
+	d.markDone(batch)
 	d.linger.recordInclusion(header, d.startTime, time.Now(), batch.rowCount)
 	offset := 0
 	for _, e := range batch.entries {
 		leaves := outcomes.Outcomes[offset : offset+len(e.rows)]
 		if slices.ContainsFunc(leaves, func(leaf types.Outcome) bool { return !leaf.Status.UsesReference() }) {
-			d.handleIneffectiveOutcome(e, leaves[0].Status, header.Context.Height)
+			// Another batch has used a reference of the entry. The reference check finds that outcome.
+			e.mayHaveExecuted, d.rechecks = e.hasOverlappingBatches, append(d.rechecks, e)
 		} else {
 			results := e.newResults()
 			for index := range results {
@@ -238,16 +265,6 @@ func (d *delivery) handleOutcomes(batch *outgoingBatch, outcomes *verify.Outcome
 		}
 		offset += len(leaves)
 	}
-}
-
-// handleIneffectiveOutcome handles a leaf at height that did not use the entry's references. A leaf
-// does not name its batch, so it cannot prove that this batch will never execute; the index decides.
-func (d *delivery) handleIneffectiveOutcome(e *entry, status types.Status, height types.Height) {
-	if status == types.StatusUnauthorized {
-		e.refusal = fmt.Errorf("%w at height %d", ErrUnauthorized, height)
-	}
-	e.mayHaveExecuted = false
-	d.rechecks = append(d.rechecks, e)
 }
 
 func (d *delivery) abandonStalledAttempts() {

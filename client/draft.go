@@ -70,7 +70,7 @@ func (c *Client) createDraft(ctx context.Context, body *types.BatchBody) (*Draft
 	}
 	ctx, cancel := c.newCallContext(ctx)
 	defer cancel()
-	if err := c.fetchLatestCommit(ctx, c.chain.getHeight()); err != nil {
+	if err := c.fetchCurrentCommit(ctx, c.getEntryQuorum(c.newJointEntry(&jointBatch{body: *draft.body}))); err != nil {
 		return nil, err
 	}
 	draft.body.CheckedHeight = c.chain.getHeight()

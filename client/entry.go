@@ -16,6 +16,8 @@ type row struct {
 	transfer types.Transfer
 	// firstUse is where the latest check found the reference; its Height is 0 if it found none.
 	firstUse types.Position
+	// isUndecided says that the latest check had neither a quorum nor a receipt for the reference.
+	isUndecided bool
 }
 
 // entry is the unit that gets its results together: one transfer, one group or one action. One
@@ -37,6 +39,11 @@ type entry struct {
 	mayHaveExecuted bool
 	// signingHeight is a height that was committed before the latest batch was first sent.
 	signingHeight types.Height
+	// assumedHeight is the checked height of a batch that was signed for Transfer.IsNew, without a check.
+	assumedHeight types.Height
+	// maySignEarly lets a checked batch follow that one within its window, and hasOverlappingBatches stays set
+	// afterwards. The chain executes at most one of the two.
+	maySignEarly, hasOverlappingBatches bool
 	// refusal, if set, ends the entry instead of another signing.
 	refusal error
 	// pendingCheckCount and coveredHeight collect the answers of the firms' reference checks.
@@ -157,6 +164,23 @@ func (e *entry) isRepeat(height types.Height) bool {
 }
 
 func (e *entry) hasUsedReference() bool { return e.getLastUseHeight() > 0 }
+
+func (e *entry) hasUndecidedRow() bool {
+	return slices.ContainsFunc(e.rows, func(r row) bool { return r.isUndecided })
+}
+
+// isCosigned reports whether the entry is a draft, which the client cannot sign again.
+func (e *entry) isCosigned() bool { return e.joint != nil && e.joint.signed != nil }
+
+// getEntryQuorum returns the quorum of the first firm of e whose key the client holds.
+func (c *Client) getEntryQuorum(e *entry) firmQuorum {
+	for index := range e.rows {
+		if f := e.rows[index].firm; f != nil {
+			return c.getQuorum(f.Firm)
+		}
+	}
+	return c.getQuorum("")
+}
 
 // newResults returns one zero result for each row.
 func (e *entry) newResults() []Result {

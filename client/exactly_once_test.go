@@ -80,12 +80,14 @@ func TestGroupThatIsNotTheFirstGroupIsRefusedWhole(t *testing.T) {
 	c := f.newClient(0)
 	f.settle(c, newRow(0, "single", 1))
 	f.settle(c, newRow(0, "a1", 1), newRow(0, "a2", 1))
-	f.settle(c, newRow(0, "b1", 1), newRow(0, "b2", 1))
-	for _, references := range [][2]string{{"single", "unused"}, {"a1", "unused"}, {"a1", "b2"}, {"a2", "a1"}} {
-		results := f.settle(c, newRow(0, references[0], 1), newRow(0, references[1], 1))
-		f.requireStatus(client.StatusRefused, results...)
-		if conflict, _ := errors.AsType[*client.ConflictError](results[1].Err); conflict == nil || conflict.Field != "group" || f.getUseCount() != 5 {
-			t.Errorf("error of group %v is %v", references, results[1].Err)
+	f.settle(c, newRow(0, "b1", 1), newRow(0, "b2", 5000))
+	for _, second := range []client.Transfer{newRow(0, "unused", 1), newRow(0, "b2", 5000)} {
+		for _, reference := range []string{"single", "a1", "a2"} {
+			results := f.settle(c, newRow(0, reference, 1), second)
+			f.requireStatus(client.StatusRefused, results...)
+			if conflict, _ := errors.AsType[*client.ConflictError](results[1].Err); conflict == nil || conflict.Field != "group" || f.getUseCount() != 5 {
+				t.Errorf("error of group %s, %s is %v", reference, second.Transfer.Reference, results[1].Err)
+			}
 		}
 	}
 }
@@ -182,4 +184,21 @@ func TestRowSignedAgainWithIdenticalBytesIsARepeat(t *testing.T) {
 	if f.requireSamePositions(first, second); first[0].IsRepeat || !second[0].IsRepeat {
 		t.Errorf("results are %+v and %+v, expected only the second to be a repeat", first[0], second[0])
 	}
+}
+
+func TestRowOfAGroupThatIsSentAgainAloneIsARepeat(t *testing.T) {
+	f := newFixture(t, longWindow)
+	c, group := f.newClient(0, 1), []client.Transfer{newRow(0, "cash", 1), newRow(1, "bond", 2)}
+	first, repeats := f.settle(c, group...), f.settleEach(c, group)
+	if f.requireSamePositions(first, repeats); !repeats[0].IsRepeat || !repeats[1].IsRepeat {
+		t.Errorf("results are %+v, expected two repeats", repeats)
+	}
+	f.requireStatus(client.StatusRefused, f.settle(c, newRow(0, "cash", 3))...)
+}
+
+func TestGroupWhoseRowsAreAllPaidIsARepeatInAnyGrouping(t *testing.T) {
+	f := newFixture(t, longWindow)
+	c, single, cash, bond := f.newClient(0, 1), newRow(0, "single", 1), newRow(0, "cash", 1), newRow(1, "bond", 2)
+	first := append(f.settle(c, single), f.settle(c, cash, bond)...)
+	f.requireSamePositions([]client.Result{first[2], first[0], first[1]}, f.settle(c, bond, single, cash))
 }

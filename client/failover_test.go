@@ -27,7 +27,9 @@ func TestOneGoodNodeSettlesEverything(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, longWindow)
-			c := f.newClient(0)
+			config := f.newConfig(0)
+			config.Endpoints[3].Firm = config.Endpoints[0].Firm // One other firm alone cannot answer a reference check.
+			c := f.openClient(config, client.Options{})
 			f.settle(c, newRow(0, "before", 1))
 			f.setFaults(faults, 0, 1, 2)
 			for _, node := range f.nodes[:3] {

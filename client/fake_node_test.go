@@ -37,6 +37,12 @@ type nodeFaults struct {
 	firstIndexedHeight uint64
 	// hidesUses calls every reference unused.
 	hidesUses bool
+	// checkDelay precedes each reference check. checkError fails it, and rewriteCheck changes its answer.
+	checkDelay   time.Duration
+	checkError   zuvarov1.ErrorCode
+	rewriteCheck func(*zuvarov1.CheckReferencesResponse)
+	// forgedStatus, if set, drops each batch and answers with a block that has a copy of its rows with that status.
+	forgedStatus types.Status
 	// branch replaces the chain in ChainService.
 	branch *proofchain.Chain
 }
@@ -50,6 +56,7 @@ type fakeNode struct {
 	server                                  *httptest.Server
 	faults                                  atomic.Pointer[nodeFaults]
 	checkCount, submissionCount, proofCount atomic.Int64
+	checkedBatchCount                       atomic.Int64
 }
 
 func newFakeNode(t testing.TB, chain *fakeChain) *fakeNode {
@@ -118,6 +125,13 @@ func (n *fakeNode) SubmitBatches(ctx context.Context, request *connect.Request[z
 			return newCallError(zuvarov1.ErrorCode_ERROR_CODE_INVALID_SIGNATURE)
 		}
 		isRefused := faults.refusal != nil && (faults.refusedFirm == nil || *faults.refusedFirm == batch.Signers[0].Firm)
+		if request.Msg.GetReferencesChecked() {
+			n.checkedBatchCount.Add(1)
+		}
+		if faults.forgedStatus != 0 {
+			pending[uint32(index)] = n.commitForgedCopy(batch, faults.forgedStatus)
+			continue
+		}
 		if isRefused {
 			response.Results = append(response.Results, &zuvarov1.BatchResult{BatchIndex: uint32(index), Error: faults.refusal})
 		} else {
@@ -172,6 +186,10 @@ func (n *fakeNode) takeResults(pending map[uint32]*types.Batch) *zuvarov1.Submit
 
 func (n *fakeNode) CheckReferences(_ context.Context, request *connect.Request[zuvarov1.CheckReferencesRequest]) (*connect.Response[zuvarov1.CheckReferencesResponse], error) {
 	n.checkCount.Add(1)
+	faults := n.faults.Load()
+	if time.Sleep(faults.checkDelay); faults.checkError != 0 {
+		return nil, newCallError(faults.checkError)
+	}
 	view := n.getView()
 	firm, _ := view.Genesis.FindFirm(request.Msg.GetFirm())
 	tokens, _ := credential.ParseHeader(request.Header().Get("Authorization"))
@@ -193,6 +211,9 @@ func (n *fakeNode) CheckReferences(_ context.Context, request *connect.Request[z
 			}
 		}
 	})
+	if faults.rewriteCheck != nil {
+		faults.rewriteCheck(response)
+	}
 	return connect.NewResponse(response), nil
 }
 
@@ -203,6 +224,9 @@ func (n *fakeNode) GetReceipts(_ context.Context, request *connect.Request[zuvar
 			return nil, newCallError(zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND)
 		}
 		block := view.Blocks[position.GetHeight()-1]
+		if int(position.GetIndex()) >= len(block.Outcomes) {
+			return nil, newCallError(zuvarov1.ErrorCode_ERROR_CODE_NOT_FOUND)
+		}
 		response.Blocks = append(response.Blocks, newConfirmedBlock(block))
 		response.Proofs = append(response.Proofs, &zuvarov1.OutcomeProof{
 			Position: position, Outcome: block.Outcomes[position.GetIndex()].AppendTo(nil), Proof: proveRange(block, position.GetIndex(), 1),

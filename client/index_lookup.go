@@ -2,13 +2,16 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -19,18 +22,10 @@ const (
 	referenceLookupTime = 20 * time.Microsecond
 	// A pass also asks maxUnlistedNodes nodes whose status did not list the firm, in case that has changed.
 	maxUnlistedNodes = 3
-	// secondAnswerHedgeCount hedge delays bound the wait for a second operator's answer.
-	secondAnswerHedgeCount = 4
 )
 
-// indexAnswer is what trusted indexes say about a list of references.
-type indexAnswer struct {
-	// firstUses has a zero position for each reference that is unused in heights 1 to coveredHeight.
-	firstUses     []types.Position
-	coveredHeight types.Height
-	// operator is the Endpoint.Firm of the node that answered first.
-	operator string
-}
+// errTooFewEndpoints ends a reference check at once, because no retry can reach a quorum.
+var errTooFewEndpoints = errors.New("the client config lists too few trusted endpoints with a firm")
 
 // getIndexNodes returns the trusted nodes that keep the index of f, and then a few of the others.
 func (f *firm) getIndexNodes() []*node {
@@ -48,8 +43,7 @@ func (f *firm) getIndexNodes() []*node {
 	return append(listed, unlisted...)
 }
 
-// lookUpReferences makes one pass over the index nodes of f. The answer of another firm's node is
-// combined with that of a second operator, if one is up, so that neither alone can hide a used reference.
+// lookUpReferences makes one pass over the index nodes of f. It fails unless it decides at least one reference.
 func (c *Client) lookUpReferences(ctx context.Context, f *firm, references []string, minHeight types.Height) (*indexAnswer, error) {
 	verifiedHeight := c.chain.getHeight()
 	minHeight = max(minHeight, verifiedHeight-min(verifiedHeight, c.getHeightSlack()))
@@ -58,30 +52,60 @@ func (c *Client) lookUpReferences(ctx context.Context, f *firm, references []str
 		getCandidates: f.getIndexNodes, workTime: time.Duration(len(references)) * referenceLookupTime,
 		send: func(ctx context.Context, n *node) (*indexAnswer, error) { return c.askIndex(ctx, n, f, message) },
 	}
-	answer, err := lookup.runPass(ctx, c.pool)
-	if err != nil || answer.operator == f.Firm {
-		return answer, err
-	}
-	lookup.getCandidates = func() []*node {
-		return slices.DeleteFunc(f.getIndexNodes(), func(n *node) bool { return n.Firm == answer.operator || !n.isHealthy() || !n.mayIndex(f.Firm) })
-	}
-	ctx, cancel := context.WithTimeout(ctx, secondAnswerHedgeCount*(c.pool.getHedgeDelay()+lookup.workTime))
+	tally := &referenceTally{quorum: c.getQuorum(f.Firm), referenceCount: len(references), provenUses: map[int]types.Position{}}
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// Without a second answer the first one stands, because the config trusts its node.
-	if second, err := lookup.runPass(ctx, c.pool); err == nil && second != nil {
-		answer.merge(second)
+	var proofs sync.WaitGroup
+	err := lookup.collectAnswers(ctx, c.pool, tally.quorum, func(n *node, claim *indexAnswer) (isComplete bool) {
+		if isComplete = tally.addClaim(n, claim); !isComplete && slices.ContainsFunc(claim.firstUses, isUsedPosition) {
+			// A further index usually decides sooner, and costs less than the receipts.
+			proofs.Go(func() {
+				if wait.ForDelay(ctx, c.pool.getHedgeDelay()) == nil && tally.addProvenUses(c.proveUses(ctx, f, references, claim.firstUses)) {
+					cancel()
+				}
+			})
+		}
+		return isComplete
+	})
+	if err != nil {
+		proofs.Wait()
 	}
-	return answer, nil
+	if answer := tally.getAnswer(); answer.hasDecidedReference() {
+		return answer, nil
+	}
+	if !tally.quorum.isReachedBy(f.trustedNodes) {
+		return nil, fmt.Errorf("%w: %w", errTooFewEndpoints, err)
+	}
+	return nil, err
 }
 
-// merge keeps a reference unused only in the heights for which both answers say so.
-func (a *indexAnswer) merge(other *indexAnswer) {
-	a.coveredHeight = min(a.coveredHeight, other.coveredHeight)
-	for index, position := range other.firstUses {
-		if known := a.firstUses[index]; position.Height != 0 && (known.Height == 0 || position.Compare(known) < 0) {
-			a.firstUses[index] = position
+func isUsedPosition(position types.Position) bool { return position.Height != 0 }
+
+// proveUses returns those of one node's claimedUses that a receipt proves within one pass, by their index.
+func (c *Client) proveUses(ctx context.Context, f *firm, references []string, claimedUses []types.Position) map[int]types.Position {
+	var indexes []int
+	for index, position := range claimedUses {
+		if isUsedPosition(position) {
+			indexes = append(indexes, index)
 		}
 	}
+	provenUses := map[int]types.Position{}
+	for chunk := range slices.Chunk(indexes, maxReceiptRequestRows) {
+		rows := make([]*row, len(chunk))
+		for offset, index := range chunk {
+			rows[offset] = &row{transfer: types.Transfer{Reference: references[index]}, firstUse: claimedUses[index]}
+		}
+		results, err := c.newReceiptRequest(f, rows).runPass(ctx, c.pool)
+		if err != nil {
+			break
+		}
+		for offset, index := range chunk {
+			if results[offset].HasReceipt() {
+				provenUses[index] = claimedUses[index]
+			}
+		}
+	}
+	return provenUses
 }
 
 func (c *Client) askIndex(ctx context.Context, n *node, f *firm, message *zuvarov1.CheckReferencesRequest) (*indexAnswer, error) {
@@ -100,7 +124,7 @@ func (c *Client) askIndex(ctx context.Context, n *node, f *firm, message *zuvaro
 		return nil, &NodeError{URL: n.URL, Code: zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND, Message: fmt.Sprintf(
 			"index covers heights %d to %d, expected 1 to at least %d", covered.GetFirstHeight(), covered.GetLastHeight(), message.GetMinHeight())}
 	}
-	answer := &indexAnswer{firstUses: make([]types.Position, len(message.GetReferences())), coveredHeight: types.Height(covered.GetLastHeight()), operator: n.Firm}
+	answer := &indexAnswer{firstUses: make([]types.Position, len(message.GetReferences())), coveredHeight: types.Height(covered.GetLastHeight())}
 	for _, used := range response.Msg.GetUsedReferences() {
 		if int(used.GetReferenceIndex()) >= len(answer.firstUses) || used.GetPosition().GetHeight() == 0 {
 			return nil, fmt.Errorf("%w: used reference %d of %d has position %v", verify.ErrInvalid, used.GetReferenceIndex(), len(answer.firstUses), used.GetPosition())

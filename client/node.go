@@ -45,9 +45,10 @@ func (e *NodeError) Error() string {
 	return fmt.Sprintf("node %s answered %s: %.300q", e.URL, strings.ToLower(strings.TrimPrefix(e.Code.String(), "ERROR_CODE_")), e.Message)
 }
 
-// Is makes ERROR_CODE_NOT_FOUND match ErrNotFound.
+// Is makes ERROR_CODE_NOT_FOUND match ErrNotFound, and ERROR_CODE_UNAUTHORIZED_SIGNER match ErrUnauthorized.
 func (e *NodeError) Is(target error) bool {
-	return target == ErrNotFound && e.Code == zuvarov1.ErrorCode_ERROR_CODE_NOT_FOUND
+	return (target == ErrNotFound && e.Code == zuvarov1.ErrorCode_ERROR_CODE_NOT_FOUND) ||
+		(target == ErrUnauthorized && e.Code == zuvarov1.ErrorCode_ERROR_CODE_UNAUTHORIZED_SIGNER)
 }
 
 // permanentCodes blame the request, so repeating it cannot help unless the node is wrong.
@@ -225,6 +226,7 @@ func (n *node) markDown(penalty time.Duration) {
 // recordFailure marks the node down unless err is an orderly answer about the request.
 func (n *node) recordFailure(err error) {
 	switch code := getErrorCode(err); {
+	case errors.Is(err, errUnprovenRefusal):
 	case errors.Is(err, verify.ErrInvalid) || errors.Is(err, types.ErrMalformed):
 		n.markDown(invalidProofPenalty)
 	case code == zuvarov1.ErrorCode_ERROR_CODE_UNSPECIFIED || code == zuvarov1.ErrorCode_ERROR_CODE_INTERNAL:

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -25,7 +26,7 @@ func (c *Client) getHeightSlack() types.Height {
 	return types.Height(c.genesis.Parameters.ReferenceWindow / 4)
 }
 
-// checkReferences asks an index that f trusts about rows and sets their firstUse. It returns the last
+// checkReferences asks the indexes that f trusts about rows, and sets firstUse or isUndecided. It returns the last
 // height of the range, from genesis, that the answer covers. That is at least minHeight, which must
 // not be above the verified height: other checks of f may share the request.
 func (c *Client) checkReferences(ctx context.Context, f *firm, rows []*row, minHeight types.Height) (types.Height, error) {
@@ -35,10 +36,10 @@ func (c *Client) checkReferences(ctx context.Context, f *firm, rows []*row, minH
 	}
 	answer, err := f.checks.fetchAnswer(ctx, c.lifetime, references, minHeight)
 	if err != nil {
-		return 0, fmt.Errorf("check the references of firm %q, which needs a trusted node that indexes it: %w", f.Firm, err)
+		return 0, fmt.Errorf("check the references of firm %q, which needs trusted nodes that index it: %w", f.Firm, err)
 	}
 	for index, row := range rows {
-		row.firstUse = answer.firstUses[index]
+		row.firstUse, row.isUndecided = answer.firstUses[index], answer.isUndecided != nil && answer.isUndecided[index]
 	}
 	return answer.coveredHeight, nil
 }
@@ -53,7 +54,27 @@ func (c *Client) verifyHeight(ctx context.Context, height types.Height) error {
 
 // fetchLatestCommit verifies the latest commit of a node that has reached minHeight.
 func (c *Client) fetchLatestCommit(ctx context.Context, minHeight types.Height) error {
-	_, err := request[*provenBlock]{getCandidates: c.pool.getAllNodes, send: func(ctx context.Context, n *node) (*provenBlock, error) {
+	_, err := c.newLatestCommitRequest(minHeight).fetchAnswer(ctx, c.pool)
+	return err
+}
+
+// fetchCurrentCommit verifies the latest commits of a quorum, so that one node cannot make the verified height stale.
+// If a pass ends without a quorum, the commits that it got have to do.
+func (c *Client) fetchCurrentCommit(ctx context.Context, quorum firmQuorum) error {
+	latest := c.newLatestCommitRequest(c.chain.getHeight())
+	var answeredNodes []*node
+	_ = latest.collectAnswers(ctx, c.pool, quorum, func(n *node, _ *provenBlock) bool { // answeredNodes shows a failure.
+		answeredNodes = append(answeredNodes, n)
+		return quorum.isReachedBy(answeredNodes)
+	})
+	if len(answeredNodes) > 0 {
+		return nil
+	}
+	return c.fetchLatestCommit(ctx, c.chain.getHeight())
+}
+
+func (c *Client) newLatestCommitRequest(minHeight types.Height) request[*provenBlock] {
+	return request[*provenBlock]{getCandidates: c.pool.getAllNodes, send: func(ctx context.Context, n *node) (*provenBlock, error) {
 		block, err := c.chain.fetchCommit(ctx, n, 0)
 		if err != nil {
 			return nil, demoteRefusal(n.convertError(err))
@@ -62,14 +83,15 @@ func (c *Client) fetchLatestCommit(ctx context.Context, minHeight types.Height) 
 			return nil, fmt.Errorf("latest commit has height %d, expected at least %d", block.GetHeight(), minHeight)
 		}
 		return block, nil
-	}}.fetchAnswer(ctx, c.pool)
-	return err
+	}}
 }
+
+var errUnprovenRefusal = errors.New("unproven refusal")
 
 // demoteRefusal makes a permanent error retryable. An untrusted node cannot refuse a request for all others.
 func demoteRefusal(err error) error {
 	if isPermanent(err) {
-		return fmt.Errorf("unproven refusal: %s", err.Error())
+		return fmt.Errorf("%w: %s", errUnprovenRefusal, err.Error())
 	}
 	return err
 }

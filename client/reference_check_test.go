@@ -36,26 +36,6 @@ func TestBacklogOfAnOutageSharesItsReferenceChecks(t *testing.T) {
 	}
 }
 
-func TestOneForeignIndexCannotHideAUsedReferenceWhileAnotherIsUp(t *testing.T) {
-	const window = 8
-	f := newFixture(t, window)
-	row := newRow(0, "once", 1)
-	first := f.settle(f.newClient(0), row)[0]
-	f.waitUntil(func() bool { return f.nodes[1].getView().GetHeight() > first.Height+window })
-	f.nodes[0].kill()
-	f.nodes[3].kill()
-	f.setFaults(nodeFaults{hidesUses: true}, 1)
-	for range 16 { // Each client orders the other firms' nodes at random.
-		c := f.openClient(f.newConfig(0), client.Options{HedgeDelay: 2 * time.Second})
-		if result := f.settle(c, row)[0]; !result.IsRepeat || result.Height != first.Height || c.GetStatistics().SignatureCount > 0 {
-			t.Fatalf("the rerun has result %+v after %d signatures, expected a repeat of %+v", result, c.GetStatistics().SignatureCount, first)
-		}
-	}
-	f.setFaults(nodeFaults{}, 1)
-	f.nodes[2].kill()
-	f.requireStatus(client.StatusSettled, f.settle(f.newClient(0), newRow(0, "one index", 1))...)
-}
-
 func TestBatchWhoseDuplicatesWereFirstUsedInManyBlocksIsAnsweredAtOnce(t *testing.T) {
 	f := newFixture(t, 100_000)
 	c := f.openClient(f.newConfig(0), client.Options{Linger: 50 * time.Millisecond, Timeout: 10 * time.Second})

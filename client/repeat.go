@@ -79,10 +79,14 @@ func (c *Client) fetchReceipts(ctx context.Context, f *firm, rows []*row) ([]Res
 		return nil, context.Cause(ctx)
 	}
 	defer c.receiptRequests.Release(1)
-	message, references := &zuvarov1.GetReceiptsRequest{}, make([]string, len(rows))
+	return c.newReceiptRequest(f, rows).fetchAnswer(ctx, c.pool)
+}
+
+func (c *Client) newReceiptRequest(f *firm, rows []*row) request[[]Result] {
+	// A request that has lost a race may outlive the caller's ownership of rows.
+	message, claims := &zuvarov1.GetReceiptsRequest{}, make([]row, len(rows))
 	for index, row := range rows {
-		message.Positions = append(message.Positions, convertPosition(row.firstUse))
-		references[index] = row.transfer.Reference
+		message.Positions, claims[index] = append(message.Positions, convertPosition(row.firstUse)), *row
 	}
 	return request[[]Result]{
 		getCandidates: func() []*node { return c.getReceiptNodes(f, rows[0].firstUse.Height) },
@@ -96,9 +100,9 @@ func (c *Client) fetchReceipts(ctx context.Context, f *firm, rows []*row) ([]Res
 			if err != nil {
 				return nil, demoteRefusal(n.convertError(err))
 			}
-			return c.verifyReceipts(ctx, n, response.Msg, f.signer.Firm, references)
+			return c.verifyReceipts(ctx, n, response.Msg, f.signer.Firm, claims)
 		},
-	}.fetchAnswer(ctx, c.pool)
+	}
 }
 
 // getReceiptNodes returns the nodes that f trusts, and then the others. Each height starts at another
@@ -109,26 +113,33 @@ func (c *Client) getReceiptNodes(f *firm, height types.Height) []*node {
 	return slices.Concat(nodes[first:trustedCount], nodes[:first], nodes[trustedCount:])
 }
 
-// verifyReceipts checks that response proves, for each of references, the one outcome that uses it.
-func (c *Client) verifyReceipts(ctx context.Context, n *node, response *zuvarov1.GetReceiptsResponse, firmID types.FirmID, references []string) ([]Result, error) {
-	if len(response.GetProofs()) != len(references) || len(response.GetBlocks()) > len(references) {
-		return nil, fmt.Errorf("%w: %d proofs and %d blocks for %d positions", verify.ErrInvalid, len(response.GetProofs()), len(response.GetBlocks()), len(references))
+// verifyReceipts returns for each of rows the one outcome that uses its reference. It returns StatusUnknown if
+// response proves that firstUse holds another outcome: that is the fault of an index, and not of n.
+func (c *Client) verifyReceipts(ctx context.Context, n *node, response *zuvarov1.GetReceiptsResponse, firmID types.FirmID, rows []row) ([]Result, error) {
+	if len(response.GetProofs()) != len(rows) || len(response.GetBlocks()) > len(rows) {
+		return nil, fmt.Errorf("%w: %d proofs and %d blocks for %d positions", verify.ErrInvalid, len(response.GetProofs()), len(response.GetBlocks()), len(rows))
 	}
 	results, err := c.verifyResults(ctx, n, response.GetBlocks(), response.GetProofs()...)
-	for index := range results {
-		if outcome := results[index].GetOutcome(); outcome.Firm != firmID || outcome.GetReference() != references[index] || !outcome.Status.UsesReference() {
-			return nil, fmt.Errorf("%w: the outcome at %v does not use reference %q", verify.ErrInvalid, response.GetProofs()[index].GetPosition(), references[index])
+	for index, result := range results {
+		row := &rows[index]
+		if position := (types.Position{Height: result.Height, Index: result.Index}); position != row.firstUse {
+			return nil, fmt.Errorf("%w: got the outcome at %v, expected %v", verify.ErrInvalid, position, row.firstUse)
+		}
+		if outcome := result.GetOutcome(); outcome.Firm != firmID || outcome.GetReference() != row.transfer.Reference || !outcome.Status.UsesReference() {
+			results[index] = Result{Status: StatusUnknown, Err: fmt.Errorf("an index names %v for reference %q, but that outcome does not use it", row.firstUse, row.transfer.Reference)}
 		}
 	}
 	return results, err
 }
 
 // compareWithFirstResults returns the first results if the whole entry repeats them. If any used
-// reference has other content, the entry can never execute, and every row is refused.
+// reference has other content, the entry can never execute, and every row is refused. The grouping is no content
+// for a row that is sent alone, or for a group that is paid in full.
 func (e *entry) compareWithFirstResults(firstResults map[*row]Result) []Result {
 	results := e.newResults()
 	var conflict, failure error
 	var groupStart types.Position
+	ignoresGroup := e.joint == nil || e.isPaidRowByRow(firstResults)
 	for index := range e.rows {
 		row := &e.rows[index]
 		first, isUsed := firstResults[row]
@@ -143,6 +154,9 @@ func (e *entry) compareWithFirstResults(firstResults map[*row]Result) []Result {
 			if field == "" && groupStart.Height != 0 && start != groupStart {
 				field = "group"
 			}
+			if field == "group" && ignoresGroup {
+				field = ""
+			}
 			if first.IsRepeat, groupStart = e.isRepeat(first.Height), start; field != "" {
 				conflict = &ConflictError{Reference: row.transfer.Reference, Field: field, First: first}
 				first = Result{Status: StatusRefused, Err: conflict}
@@ -153,6 +167,9 @@ func (e *entry) compareWithFirstResults(firstResults map[*row]Result) []Result {
 	if conflict == nil && failure == nil {
 		conflict = e.findPartialRepeat(results)
 	}
+	if conflict != nil && e.getLastUseHeight() <= e.assumedHeight {
+		conflict, failure = nil, fmt.Errorf("the row was signed for IsNew without a check, so a faulty node can still execute it: %w", conflict)
+	}
 	for index := range results {
 		if conflict != nil && results[index].Status != StatusRefused {
 			results[index] = Result{Status: StatusRefused, Err: fmt.Errorf("group is refused: %w", conflict)}
@@ -161,6 +178,16 @@ func (e *entry) compareWithFirstResults(firstResults map[*row]Result) []Result {
 		}
 	}
 	return results
+}
+
+// isPaidRowByRow reports whether the transfer of every row has settled, alone or in any group.
+func (e *entry) isPaidRowByRow(firstResults map[*row]Result) bool {
+	for index := range e.rows {
+		if first := firstResults[&e.rows[index]]; first.Status != StatusSettled || first.GetOutcome().Transfer != e.rows[index].transfer {
+			return false
+		}
+	}
+	return true
 }
 
 // findPartialRepeat returns a conflict if some rows repeat a group whose other rows are not this entry's.

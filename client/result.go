@@ -91,7 +91,8 @@ type ConflictError struct {
 }
 
 func (e *ConflictError) Error() string {
-	return fmt.Sprintf("reference %q is already used at height %d, index %d, with a different %s", e.Reference, e.First.Height, e.First.Index, e.Field)
+	return fmt.Sprintf("reference %q is already used at height %d, index %d, with a different %s; that use has the status %s",
+		e.Reference, e.First.Height, e.First.Index, e.Field, e.First.Status)
 }
 
 // Unwrap returns ErrReferenceUsed.

@@ -101,7 +101,7 @@ func (r *round) releaseUncheckedRows(maxRowCount int) {
 // refuseIfUsedOnEarlierChain skips a co-signed batch, which another firm may hold and execute all the same.
 // SignDraft has checked it.
 func (r *round) refuseIfUsedOnEarlierChain(e *entry) (isRefused bool) {
-	if e.joint != nil && e.joint.signed != nil {
+	if e.isCosigned() {
 		return false
 	}
 	for index := range e.rows {
@@ -194,17 +194,19 @@ func (f *firmCheck) appendCheckedEntries(checked []*entry) []*entry {
 	return checked
 }
 
-// routeEntries decides what follows from each entry's reference check.
+// routeEntries decides what follows from each entry's reference check. It refuses an entry only once the index
+// has found its references unused through requiredHeight.
 func (r *round) routeEntries(entries []*entry) {
 	defer r.releaseUncheckedRows(countRows(entries))
 	var used, undecided []*entry
 	unused := entries[:0]
 	for _, e := range entries {
 		switch {
-		case e.checkErr != nil && isPermanent(e.checkErr) && e.requiredHeight == 0:
-			r.failEntries(StatusRefused, e.checkErr, e)
 		case e.checkErr != nil:
+			// An earlier submission of the row may have executed, or may still.
 			r.failEntries(StatusUnknown, e.checkErr, e)
+		case e.hasUndecidedRow():
+			undecided = append(undecided, e)
 		case e.hasUsedReference() && e.coveredHeight < e.getLastUseHeight():
 			// The index of another firm of the group has not reached the block that may hold its rows too.
 			undecided = append(undecided, e)
@@ -212,7 +214,7 @@ func (r *round) routeEntries(entries []*entry) {
 			used = append(used, e)
 		case e.requiredHeight > 0 && e.coveredHeight == noHeightLimit:
 			r.failEntries(StatusUnknown, errNoIndexAccess, e)
-		case e.coveredHeight < e.requiredHeight:
+		case e.coveredHeight < e.requiredHeight && !e.maySignEarly:
 			undecided = append(undecided, e)
 		case e.refusal != nil:
 			r.failEntries(StatusRefused, e.refusal, e)

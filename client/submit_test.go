@@ -114,13 +114,13 @@ func TestSubmitBlocksAtMaxPendingAndCloseAnswersEveryRow(t *testing.T) {
 	}
 }
 
-func TestKeyOfAnotherFirmIsRefusedWithoutSigning(t *testing.T) {
+func TestKeyOfAnotherFirmFailsWithoutSigning(t *testing.T) {
 	f := newFixture(t, longWindow)
 	config := f.newConfig(0)
 	config.Keys[0].PrivateKey = proofchain.GetFirmKey(1)
 	results := f.settle(f.openClient(config, client.Options{}), newRow(0, "a", 1))
-	f.requireStatus(client.StatusRefused, results...)
-	if !strings.Contains(results[0].Err.Error(), "permission_denied") || f.getSubmissionCount() > 0 {
+	f.requireStatus(client.StatusUnknown, results...)
+	if errors.Is(results[0].Err, client.ErrTimeout) || !strings.Contains(results[0].Err.Error(), "permission_denied") || f.getSubmissionCount() > 0 {
 		t.Errorf("error is %v after %d submissions", results[0].Err, f.getSubmissionCount())
 	}
 }

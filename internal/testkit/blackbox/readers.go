@@ -28,7 +28,7 @@ const (
 // newNodeClient returns a client that knows only node and has verified nothing.
 func (r *Recorder) newNodeClient(node devnet.Node) (*client.Client, error) {
 	nodeConfig := r.clientConfig
-	nodeConfig.Endpoints = []client.Endpoint{{URL: node.GetAPIURL(), TrustedBy: []string{client.AnyFirm}}}
+	nodeConfig.Endpoints = []client.Endpoint{{URL: node.GetAPIURL(), IsOwn: true}}
 	return client.New(nodeConfig, client.Options{})
 }
 

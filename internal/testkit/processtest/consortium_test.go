@@ -105,7 +105,7 @@ func (c *consortium) signProposal(changeFlags string, voters ...string) string {
 func (c *consortium) writeFirmConfig(firm, genesisPath string, nodes []devnet.Node) string {
 	file := client.ConfigFile{GenesisPath: genesisPath, Keys: []client.KeyFile{{Firm: firm, Path: c.getKeyPath(firm)}}}
 	for _, node := range nodes {
-		file.Endpoints = append(file.Endpoints, client.Endpoint{URL: node.GetAPIURL(), TrustedBy: []string{client.AnyFirm}})
+		file.Endpoints = append(file.Endpoints, client.Endpoint{URL: node.GetAPIURL(), Firm: node.Firm, TrustedBy: []string{client.AnyFirm}})
 	}
 	path := filepath.Join(c.t.TempDir(), "client.toml")
 	requireNoError(c.t, file.Save(path))
