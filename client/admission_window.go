@@ -9,14 +9,14 @@ import (
 )
 
 const (
-	// minWindowRows is the window of an idle client: one round in its reference check and one in admission.
-	minWindowRows = 2 * maxRoundRows
+	// minWindowRows is the window of an idle client: one job in its reference check and one in admission.
+	minWindowRows = 2 * maxJobRows
 	// targetAdmissionTime is the queueing delay that a backlog adds in the nodes, beyond that of minWindowRows.
 	targetAdmissionTime = 500 * time.Millisecond
 )
 
 // admissionWindow keeps a backlog in the client, unchecked and unsigned, where it costs no work and cannot expire.
-// It counts the rows that have started and that no entry node has admitted, and those with late receipts. A round starts
+// It counts the rows that have started and that no entry node has admitted, and those with late receipts. A job starts
 // while they are fewer than minWindowRows plus the rows admitted in about the last targetAdmissionTime, so the window
 // doubles with each round trip until the nodes are saturated. See journal/saturation-scheduling.md.
 type admissionWindow struct {
@@ -86,7 +86,7 @@ func (w *admissionWindow) recordAdmission(rowCount int) {
 	w.admittedRowCount += float64(rowCount)
 }
 
-// getQueueingDelay returns how long the oldest waiting round has waited.
+// getQueueingDelay returns how long the oldest waiting job has waited.
 func (w *admissionWindow) getQueueingDelay() time.Duration {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -16,7 +16,7 @@ func TestAdmittedRowsOccupyTheWindowAgainWhenTheirReceiptsAreLate(t *testing.T) 
 		c := &Client{genesis: &types.Genesis{Parameters: types.NewDefaultParameters()}, chain: newChainTracker(nil, nil)}
 		batch := &outgoingBatch{entries: []*entry{{rows: make([]row, 3)}}, rowCount: 3}
 		batch.attempt = &attempt{node: new(node), batches: []*outgoingBatch{batch}, startTime: time.Now(), hasAnswered: true}
-		d := &delivery{round: &round{Client: c}, batches: batch.attempt.batches, attempts: []*attempt{batch.attempt}}
+		d := &delivery{job: &job{Client: c}, batches: batch.attempt.batches, attempts: []*attempt{batch.attempt}}
 		for _, expected := range []int{0, 3} {
 			time.Sleep(c.getReceiptTimeout())
 			if d.abandonStalledAttempts(); c.window.rowCount != expected {
@@ -53,7 +53,7 @@ func TestAdmissionWindowFollowsTheAdmissionRate(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		for range 10 {
 			go func() {
-				if err := window.acquireRows(ctx, maxRoundRows); err == nil {
+				if err := window.acquireRows(ctx, maxJobRows); err == nil {
 					startedCount.Add(1)
 				} else if errors.Is(err, context.Canceled) {
 					canceledCount.Add(1)
@@ -63,19 +63,19 @@ func TestAdmissionWindowFollowsTheAdmissionRate(t *testing.T) {
 		expectStartedCount := func(expected int64) {
 			t.Helper()
 			if synctest.Wait(); startedCount.Load() != expected {
-				t.Errorf("%d rounds have started, expected %d", startedCount.Load(), expected)
+				t.Errorf("%d jobs have started, expected %d", startedCount.Load(), expected)
 			}
 		}
 		expectStartedCount(2)
-		window.recordAdmission(2 * maxRoundRows)
-		window.addRows(-2 * maxRoundRows)
+		window.recordAdmission(2 * maxJobRows)
+		window.addRows(-2 * maxJobRows)
 		expectStartedCount(2 + 4)
 		time.Sleep(time.Minute)
-		window.addRows(-4 * maxRoundRows)
+		window.addRows(-4 * maxJobRows)
 		expectStartedCount(2 + 4 + 2)
 		cancel()
-		if synctest.Wait(); canceledCount.Load() != 2 || window.rowCount != 2*maxRoundRows || window.getQueueingDelay() != 0 {
-			t.Errorf("%d rounds were canceled and %d rows remain, expected 2 and %d", canceledCount.Load(), window.rowCount, 2*maxRoundRows)
+		if synctest.Wait(); canceledCount.Load() != 2 || window.rowCount != 2*maxJobRows || window.getQueueingDelay() != 0 {
+			t.Errorf("%d jobs were canceled and %d rows remain, expected 2 and %d", canceledCount.Load(), window.rowCount, 2*maxJobRows)
 		}
 	})
 }

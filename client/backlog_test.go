@@ -9,24 +9,24 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// The admission window of an idle client holds two rounds.
+// The admission window of an idle client holds two jobs.
 const (
-	roundRowCount  = 8192
-	windowRowCount = 2 * roundRowCount
+	jobRowCount    = 8192
+	windowRowCount = 2 * jobRowCount
 )
 
-// newFullRoundClient returns a client that starts a round only when it is full, or at Flush.
-func (f *fixture) newFullRoundClient() *client.Client {
+// newFullJobClient returns a client that starts a job only when it is full, or at Flush.
+func (f *fixture) newFullJobClient() *client.Client {
 	return f.openClient(f.newConfig(0, 1), client.Options{Linger: time.Hour, Timeout: 2 * time.Minute})
 }
 
 func TestBacklogStaysUnsignedWhileNodesAreOverloaded(t *testing.T) {
 	f := newFixture(t, longWindow)
 	f.setFaults(nodeFaults{refusal: &zuvarov1.Error{Code: zuvarov1.ErrorCode_ERROR_CODE_OVERLOADED, RetryAfterMs: 100}})
-	c := f.newFullRoundClient()
+	c := f.newFullJobClient()
 	firstResults := f.submitEach(c, newRows(0, "first-", windowRowCount))
 	f.waitUntil(func() bool { return c.GetStatistics().SignedRowCount == windowRowCount })
-	laterResults := f.submitEach(c, newRows(0, "later-", roundRowCount))
+	laterResults := f.submitEach(c, newRows(0, "later-", jobRowCount))
 	submissionCount := f.getSubmissionCount()
 	f.waitUntil(func() bool { return f.getSubmissionCount() > submissionCount+12 })
 	if signedRowCount := c.GetStatistics().SignedRowCount; signedRowCount != windowRowCount {
@@ -40,19 +40,19 @@ func TestBacklogStaysUnsignedWhileNodesAreOverloaded(t *testing.T) {
 func TestPermanentlyRefusedRowsDoNotBlockLaterOnes(t *testing.T) {
 	f := newFixture(t, longWindow)
 	f.setFaults(nodeFaults{refusal: &zuvarov1.Error{Code: zuvarov1.ErrorCode_ERROR_CODE_UNAUTHORIZED_SIGNER, RetryAfterMs: 1000}})
-	c := f.newFullRoundClient()
-	f.submitEach(c, newRows(0, "row-", windowRowCount+roundRowCount))
-	f.waitUntil(func() bool { return c.GetStatistics().SignedRowCount == windowRowCount+roundRowCount })
+	c := f.newFullJobClient()
+	f.submitEach(c, newRows(0, "row-", windowRowCount+jobRowCount))
+	f.waitUntil(func() bool { return c.GetStatistics().SignedRowCount == windowRowCount+jobRowCount })
 }
 
 func TestBacklogOfOneFirmDoesNotBlockAnother(t *testing.T) {
 	f := newFixture(t, longWindow)
 	overload := &zuvarov1.Error{Code: zuvarov1.ErrorCode_ERROR_CODE_OVERLOADED, RetryAfterMs: 1000}
 	f.setFaults(nodeFaults{refusal: overload, refusedFirm: new(types.FirmID(0))})
-	c := f.newFullRoundClient()
+	c := f.newFullJobClient()
 	f.submitEach(c, newRows(0, "first-", windowRowCount))
 	f.waitUntil(func() bool { return c.GetStatistics().SignedRowCount == windowRowCount })
-	f.submitEach(c, newRows(0, "later-", roundRowCount-1))
+	f.submitEach(c, newRows(0, "later-", jobRowCount-1))
 	f.requireStatus(client.StatusSettled, f.settle(c, newRow(1, "other", 1))...)
 	if signedRowCount := c.GetStatistics().SignedRowCount; signedRowCount != windowRowCount+1 {
 		t.Errorf("%d rows were signed, expected %d", signedRowCount, windowRowCount+1)

@@ -9,7 +9,7 @@ import (
 )
 
 // One request carries at most this many batches, and one more batch once it has this many rows. The
-// limits spread a large round over several entry nodes and cores.
+// limits spread a large job over several entry nodes and cores.
 const (
 	maxRequestBatches = 128
 	maxRequestRows    = 2048
@@ -63,24 +63,24 @@ func packBatches(entries []*entry, maxBatch int) []*outgoingBatch {
 }
 
 // signAndDeliver starts the deliveries of entries whose references are unused.
-func (r *round) signAndDeliver(entries []*entry) {
+func (j *job) signAndDeliver(entries []*entry) {
 	coveredHeight := noHeightLimit
 	for _, e := range entries {
 		coveredHeight = min(coveredHeight, e.coveredHeight)
 	}
-	checkedHeight, err := r.chooseCheckedHeight(r.ctx, coveredHeight)
+	checkedHeight, err := j.chooseCheckedHeight(j.ctx, coveredHeight)
 	if err != nil {
-		r.failEntries(StatusUnknown, err, entries...)
+		j.failEntries(StatusUnknown, err, entries...)
 		return
 	}
-	batches := packBatches(entries, r.options.MaxBatch)
+	batches := packBatches(entries, j.options.MaxBatch)
 	// One flag says for all batches of a request whether the node may skip its own reference check.
-	r.startDeliveries(slices.DeleteFunc(slices.Clone(batches), func(batch *outgoingBatch) bool { return batch.wasChecked }), checkedHeight)
-	r.startDeliveries(slices.DeleteFunc(batches, func(batch *outgoingBatch) bool { return !batch.wasChecked }), checkedHeight)
+	j.startDeliveries(slices.DeleteFunc(slices.Clone(batches), func(batch *outgoingBatch) bool { return batch.wasChecked }), checkedHeight)
+	j.startDeliveries(slices.DeleteFunc(batches, func(batch *outgoingBatch) bool { return !batch.wasChecked }), checkedHeight)
 }
 
 // startDeliveries splits batches into requests, and signs and delivers each on its own goroutine.
-func (r *round) startDeliveries(batches []*outgoingBatch, checkedHeight types.Height) {
+func (j *job) startDeliveries(batches []*outgoingBatch, checkedHeight types.Height) {
 	for len(batches) > 0 {
 		count := 0
 		for rowCount := 0; count < min(len(batches), maxRequestBatches) && rowCount < maxRequestRows; count++ {
@@ -88,11 +88,11 @@ func (r *round) startDeliveries(batches []*outgoingBatch, checkedHeight types.He
 		}
 		requestBatches := batches[:count]
 		batches = batches[count:]
-		r.steps.Go(func() {
+		j.steps.Go(func() {
 			for _, batch := range requestBatches {
-				r.signBatch(batch, checkedHeight)
+				j.signBatch(batch, checkedHeight)
 			}
-			r.deliverBatches(requestBatches)
+			j.deliverBatches(requestBatches)
 		})
 	}
 }

@@ -49,10 +49,10 @@ type Client struct {
 	fork          atomic.Pointer[ForkError]
 	handleFork    sync.Once
 
-	// activeRoundCount rounds with activeRowCount rows are unfinished.
-	activeRoundCount atomic.Int64
-	activeRowCount   atomic.Int64
-	counters         counters
+	// activeJobCount jobs with activeRowCount rows are unfinished.
+	activeJobCount atomic.Int64
+	activeRowCount atomic.Int64
+	counters       counters
 }
 
 // firm is a firm whose key the client holds.

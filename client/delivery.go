@@ -33,7 +33,7 @@ const (
 // delivery sends signed batches to entry nodes until each has a receipt or cannot execute any more.
 // Sending the same bytes again is always safe, so any doubt about a node leads to another one.
 type delivery struct {
-	*round
+	*job
 	batches      []*outgoingBatch
 	pendingCount int
 	attempts     []*attempt
@@ -50,8 +50,8 @@ type delivery struct {
 	rechecks []*entry
 }
 
-func (r *round) deliverBatches(batches []*outgoingBatch) {
-	d := &delivery{round: r, batches: batches, pendingCount: len(batches), events: make(chan attemptEvent)}
+func (j *job) deliverBatches(batches []*outgoingBatch) {
+	d := &delivery{job: j, batches: batches, pendingCount: len(batches), events: make(chan attemptEvent)}
 	ticker := time.NewTicker(reviewInterval)
 	defer ticker.Stop()
 	for due := batches; d.pendingCount > 0; {
@@ -67,11 +67,11 @@ func (r *round) deliverBatches(batches []*outgoingBatch) {
 			d.updateWindow()
 		case <-ticker.C:
 			d.abandonStalledAttempts()
-		case <-r.ctx.Done():
+		case <-j.ctx.Done():
 			d.failPendingBatches()
 		}
 		due = d.collectDueBatches()
-		r.checkLater(d.rechecks, 0)
+		j.checkLater(d.rechecks, 0)
 		d.rechecks = nil
 	}
 	for _, a := range d.attempts {

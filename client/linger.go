@@ -15,12 +15,12 @@ const (
 	minBusyRows = 256
 	// maxPredictedBlocks bounds how far past the latest receipt deadlines are predicted.
 	maxPredictedBlocks = 3
-	// Without a prediction, a busy client waits lingerPerRound for each unfinished round, so that it
+	// Without a prediction, a busy client waits lingerPerJob for each unfinished job, so that it
 	// sends fewer signatures and requests to a chain that is falling behind.
-	lingerPerRound = time.Millisecond
-	// Beyond maxFastRounds unfinished rounds that wait applies whatever the options say, up to
+	lingerPerJob = time.Millisecond
+	// Beyond maxFastJobs unfinished jobs that wait applies whatever the options say, up to
 	// maxStalledLinger. It bounds goroutines and open requests while the chain is stalled.
-	maxFastRounds    = 256
+	maxFastJobs      = 256
 	maxStalledLinger = time.Second
 	// A chain whose receipts take saturationDelay longer than at best is saturated. A busy client then
 	// lingers at least for half of the further delay, because fewer signatures shorten the queue by more.
@@ -30,28 +30,28 @@ const (
 )
 
 // lingerPolicy decides how long queued rows wait. A row's latency depends only on which block it
-// reaches, so waiting is free until shortly before a block's deadline: the last moment at which a round
+// reaches, so waiting is free until shortly before a block's deadline: the last moment at which a job
 // can start and still be included. The policy learns that deadline from receipts. It waits for half of
 // the time until the next one or twice the time since the last, whichever is shorter, but at least for half of
-// the usual prediction error, within which shorter rounds only add signatures. See journal/sdk-batching.md.
+// the usual prediction error, within which shorter jobs only add signatures. See journal/sdk-batching.md.
 type lingerPolicy struct {
 	minimum, maximum, interval time.Duration
 
 	mutex sync.Mutex
-	// The latest block with receipts, how many, and the start of the last round that it included.
-	height         types.Height
-	blockTime      time.Time
-	rowCount       int
-	lastRoundStart time.Time
+	// The latest block with receipts, how many, and the start of the last job that it included.
+	height       types.Height
+	blockTime    time.Time
+	rowCount     int
+	lastJobStart time.Time
 	// firstReceiptTime is when the first of those receipts arrived.
 	firstReceiptTime time.Time
-	// offsets holds lastRoundStart - blockTime of earlier blocks. It absorbs any offset between the clocks.
+	// offsets holds lastJobStart - blockTime of earlier blocks. It absorbs any offset between the clocks.
 	offsets []time.Duration
-	// predictionErrors holds the distances of those blocks' lastRoundStart from a whole number of intervals
-	// after previousDeadline, the lastRoundStart of the block before.
+	// predictionErrors holds the distances of those blocks' lastJobStart from a whole number of intervals
+	// after previousDeadline, the lastJobStart of the block before.
 	predictionErrors []time.Duration
 	previousDeadline time.Time
-	// minReceiptDelay is the least firstReceiptTime - lastRoundStart of any busy block.
+	// minReceiptDelay is the least firstReceiptTime - lastJobStart of any busy block.
 	minReceiptDelay time.Duration
 }
 
@@ -59,21 +59,21 @@ func newLingerPolicy(minimum, maximum, interval time.Duration) *lingerPolicy {
 	return &lingerPolicy{minimum: minimum, maximum: maximum, interval: interval, minReceiptDelay: time.Hour}
 }
 
-// recordInclusion notes that the block of header holds rowCount rows of the round that began at roundStart.
+// recordInclusion notes that the block of header holds rowCount rows of the job that began at jobStart.
 // Their receipts arrived at now.
-func (p *lingerPolicy) recordInclusion(header *types.Header, roundStart, now time.Time, rowCount int) {
+func (p *lingerPolicy) recordInclusion(header *types.Header, jobStart, now time.Time, rowCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if height := header.Context.Height; height < p.height {
 		return
 	} else if height > p.height {
 		p.recordDeadline()
-		p.height, p.blockTime, p.rowCount, p.lastRoundStart = height, header.Payload.Time.ToTime(), 0, roundStart
+		p.height, p.blockTime, p.rowCount, p.lastJobStart = height, header.Payload.Time.ToTime(), 0, jobStart
 		p.firstReceiptTime = now
 	}
 	p.rowCount += rowCount
-	if roundStart.After(p.lastRoundStart) {
-		p.lastRoundStart = roundStart
+	if jobStart.After(p.lastJobStart) {
+		p.lastJobStart = jobStart
 	}
 }
 
@@ -83,14 +83,14 @@ func (p *lingerPolicy) recordDeadline() {
 		p.offsets, p.predictionErrors = nil, nil
 		return
 	}
-	p.minReceiptDelay = min(p.minReceiptDelay, p.firstReceiptTime.Sub(p.lastRoundStart))
+	p.minReceiptDelay = min(p.minReceiptDelay, p.firstReceiptTime.Sub(p.lastJobStart))
 	var predictionError time.Duration
 	if len(p.offsets) > 0 {
-		elapsed := p.lastRoundStart.Sub(p.previousDeadline)
+		elapsed := p.lastJobStart.Sub(p.previousDeadline)
 		predictionError = (elapsed - elapsed.Round(p.interval)).Abs()
 	}
-	p.offsets = appendSample(p.offsets, p.lastRoundStart.Sub(p.blockTime))
-	p.predictionErrors, p.previousDeadline = appendSample(p.predictionErrors, predictionError), p.lastRoundStart
+	p.offsets = appendSample(p.offsets, p.lastJobStart.Sub(p.blockTime))
+	p.predictionErrors, p.previousDeadline = appendSample(p.predictionErrors, predictionError), p.lastJobStart
 }
 
 // appendSample keeps the last lingerSampleCount samples.
@@ -102,19 +102,19 @@ func computeMedian(samples []time.Duration) time.Duration {
 	return slices.Sorted(slices.Values(samples))[len(samples)/2]
 }
 
-// getDelay returns the linger of a round whose first row arrives at now, while roundCount earlier
-// rounds with rowCount rows are unfinished.
-func (p *lingerPolicy) getDelay(now time.Time, roundCount, rowCount int64) time.Duration {
+// getDelay returns the linger of a job whose first row arrives at now, while jobCount earlier
+// jobs with rowCount rows are unfinished.
+func (p *lingerPolicy) getDelay(now time.Time, jobCount, rowCount int64) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	delay, isPredicted := p.predictDelay(now)
 	if rowCount >= minBusyRows {
 		if !isPredicted {
-			delay = time.Duration(roundCount) * lingerPerRound
+			delay = time.Duration(jobCount) * lingerPerJob
 		}
-		delay = max(delay, (p.firstReceiptTime.Sub(p.lastRoundStart)-p.minReceiptDelay-saturationDelay)/2)
+		delay = max(delay, (p.firstReceiptTime.Sub(p.lastJobStart)-p.minReceiptDelay-saturationDelay)/2)
 	}
-	stalledDelay := min(time.Duration(roundCount-maxFastRounds)*lingerPerRound, maxStalledLinger)
+	stalledDelay := min(time.Duration(jobCount-maxFastJobs)*lingerPerJob, maxStalledLinger)
 	return max(min(delay, p.maximum), p.minimum, stalledDelay)
 }
 

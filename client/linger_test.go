@@ -9,43 +9,43 @@ import (
 )
 
 // simulateLinger feeds the policy a steady load for 30 one-second blocks, each of which includes the
-// rounds that started at least lead before its time. The chain's clock is an hour ahead. It returns the
-// number of rounds, and the longest time that a row which missed a block had been queued by its deadline,
+// jobs that started at least lead before its time. The chain's clock is an hour ahead. It returns the
+// number of jobs, and the longest time that a row which missed a block had been queued by its deadline,
 // once the policy has learned it.
-func simulateLinger(policy *lingerPolicy, lead time.Duration) (roundCount int, worstLoss time.Duration) {
+func simulateLinger(policy *lingerPolicy, lead time.Duration) (jobCount int, worstLoss time.Duration) {
 	const confirmationTime, learningBlockCount = 150 * time.Millisecond, 15
 	origin := time.Unix(1_800_000_000, 0)
-	getHeight := func(roundStart time.Time) types.Height {
-		return types.Height((roundStart.Sub(origin)+lead)/time.Second) + 1
+	getHeight := func(jobStart time.Time) types.Height {
+		return types.Height((jobStart.Sub(origin)+lead)/time.Second) + 1
 	}
 	getBlockTime := func(height types.Height) time.Time { return origin.Add(time.Duration(height) * time.Second) }
 	var pending []time.Time
-	for now := origin; now.Before(getBlockTime(30)); roundCount++ {
-		pending = slices.DeleteFunc(pending, func(roundStart time.Time) bool {
-			height := getHeight(roundStart)
+	for now := origin; now.Before(getBlockTime(30)); jobCount++ {
+		pending = slices.DeleteFunc(pending, func(jobStart time.Time) bool {
+			height := getHeight(jobStart)
 			isConfirmed := now.Sub(getBlockTime(height)) >= confirmationTime
 			if isConfirmed {
 				header := types.Header{Context: types.Context{Height: height}, Payload: types.Payload{Time: types.NewTime(getBlockTime(height).Add(time.Hour))}}
-				policy.recordInclusion(&header, roundStart, getBlockTime(height).Add(confirmationTime), 100)
+				policy.recordInclusion(&header, jobStart, getBlockTime(height).Add(confirmationTime), 100)
 			}
 			return isConfirmed
 		})
-		roundStart := now.Add(policy.getDelay(now, int64(len(pending)), 100*int64(len(pending))))
-		if getHeight(roundStart) > getHeight(now) && getHeight(now) > learningBlockCount {
+		jobStart := now.Add(policy.getDelay(now, int64(len(pending)), 100*int64(len(pending))))
+		if getHeight(jobStart) > getHeight(now) && getHeight(now) > learningBlockCount {
 			worstLoss = max(worstLoss, getBlockTime(getHeight(now)).Add(-lead).Sub(now))
 		}
-		pending, now = append(pending, roundStart), roundStart
+		pending, now = append(pending, jobStart), jobStart
 	}
-	return roundCount, worstLoss
+	return jobCount, worstLoss
 }
 
-func TestAdaptiveLingerCutsRoundsWithoutMissingBlocks(t *testing.T) {
+func TestAdaptiveLingerCutsJobsWithoutMissingBlocks(t *testing.T) {
 	const minimum = 5 * time.Millisecond
 	for _, lead := range []time.Duration{3 * time.Millisecond, 87 * time.Millisecond, 412 * time.Millisecond} {
 		constantCount, _ := simulateLinger(newLingerPolicy(minimum, minimum, time.Second), lead)
 		adaptiveCount, worstLoss := simulateLinger(newLingerPolicy(minimum, 200*time.Millisecond, time.Second), lead)
 		if adaptiveCount > constantCount/5 || worstLoss > 2*minimum {
-			t.Errorf("lead %s: %d rounds instead of %d, and a row missed its block by lingering for %s", lead, adaptiveCount, constantCount, worstLoss)
+			t.Errorf("lead %s: %d jobs instead of %d, and a row missed its block by lingering for %s", lead, adaptiveCount, constantCount, worstLoss)
 		}
 	}
 }
@@ -60,8 +60,8 @@ func TestLingerWithoutAPredictionFollowsTheBacklog(t *testing.T) {
 	recordBlock(1, minBusyRows)
 	recordBlock(2, minBusyRows)
 	midInterval := recordBlock(3, 1)
-	requireDelay := func(name string, now time.Time, roundCount, rowCount int64, expected time.Duration) {
-		if actual := policy.getDelay(now, roundCount, rowCount); actual != expected {
+	requireDelay := func(name string, now time.Time, jobCount, rowCount int64, expected time.Duration) {
+		if actual := policy.getDelay(now, jobCount, rowCount); actual != expected {
 			t.Errorf("linger is %s when %s, expected %s", actual, name, expected)
 		}
 	}
@@ -72,7 +72,7 @@ func TestLingerWithoutAPredictionFollowsTheBacklog(t *testing.T) {
 	requireDelay("lightly loaded", recordBlock(4, 1), 100, 100, time.Millisecond)
 }
 
-// recordBusyBlock records a block whose last round started at its time, and returns the linger at the next deadline.
+// recordBusyBlock records a block whose last job started at its time, and returns the linger at the next deadline.
 func recordBusyBlock(policy *lingerPolicy, height types.Height, lateness, confirmationTime time.Duration) time.Duration {
 	blockTime := time.Unix(1_800_000_000+int64(height), 0).Add(lateness)
 	header := types.Header{Context: types.Context{Height: height}, Payload: types.Payload{Time: types.NewTime(blockTime)}}

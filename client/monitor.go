@@ -50,13 +50,13 @@ func (c *Client) monitorNodes() {
 		case answer := <-answers:
 			*probes[answer.node] = probe{claimedHeight: answer.height, hasStarted: true}
 		case <-crossCheckTicker.C:
-			if c.activeRoundCount.Load() > 0 {
+			if c.activeJobCount.Load() > 0 {
 				crossCheckCount++
 				witness := c.pool.nodes[len(c.pool.nodes)-1-crossCheckCount%len(c.pool.nodes)]
 				c.tasks.Go(func() { _ = c.compareLatestBlock(c.lifetime, witness) }) // A fork stops the client; other errors prove nothing.
 			}
 		case <-probeTicker.C:
-			if tickCount++; c.activeRoundCount.Load() > 0 {
+			if tickCount++; c.activeJobCount.Load() > 0 {
 				c.startProbes(probes, answers, tickCount%slowProbeFactor == 0)
 			}
 		}

@@ -9,15 +9,15 @@ import (
 )
 
 func TestBacklogOfAnOutageSharesItsReferenceChecks(t *testing.T) {
-	const roundCount = 200
+	const jobCount = 200
 	f := newFixture(t, 120)
 	c := f.openClient(f.newConfig(0), client.Options{Linger: time.Microsecond, MaxLinger: time.Microsecond})
-	usedRows := newRows(0, "used-", roundCount)
+	usedRows := newRows(0, "used-", jobCount)
 	firstResults := f.settleEach(c, usedRows)
 	f.setFaults(nodeFaults{firstIndexedHeight: 2})
 	startTime, startCount := time.Now(), c.GetStatistics().ReferenceCheckCount
 	var results [][]client.Result
-	for index := range roundCount {
+	for index := range jobCount {
 		results = append(results, f.submitEach(c, []client.Transfer{newRow(0, fmt.Sprint("new-", index), 1), usedRows[index]}))
 		time.Sleep(time.Millisecond)
 	}
@@ -25,13 +25,13 @@ func TestBacklogOfAnOutageSharesItsReferenceChecks(t *testing.T) {
 	// Up to 8 passes start before the first fails, and 5 follow before the backoff reaches 250 ms.
 	checkCount := int(c.GetStatistics().ReferenceCheckCount - startCount)
 	if limit := len(f.nodes) * (14 + int(time.Since(startTime)/(250*time.Millisecond))); checkCount > limit {
-		t.Errorf("%d waiting rounds sent %d checks, expected at most %d", roundCount, checkCount, limit)
+		t.Errorf("%d waiting jobs sent %d checks, expected at most %d", jobCount, checkCount, limit)
 	}
 	f.flush(c)
 	for index, pair := range results {
 		f.requireStatus(client.StatusSettled, pair...)
 		if first := firstResults[index]; pair[0].IsRepeat || !pair[1].IsRepeat || pair[1].Height != first.Height || pair[1].Index != first.Index {
-			t.Fatalf("round %d has results %+v, expected a new transfer and a repeat of %+v", index, pair, first)
+			t.Fatalf("job %d has results %+v, expected a new transfer and a repeat of %+v", index, pair, first)
 		}
 	}
 }

@@ -26,7 +26,7 @@ const (
 var errNoIndexAccess = errors.New("the client holds no key with which to look up this row's reference")
 
 // resolveUsedReferences answers entries with the verified first outcomes of their references.
-func (r *round) resolveUsedReferences(entries []*entry) {
+func (j *job) resolveUsedReferences(entries []*entry) {
 	rowsByFirm := map[*firm][]*row{}
 	for _, e := range entries {
 		for index := range e.rows {
@@ -35,14 +35,14 @@ func (r *round) resolveUsedReferences(entries []*entry) {
 			}
 		}
 	}
-	firstResults := r.fetchFirstResults(rowsByFirm)
+	firstResults := j.fetchFirstResults(rowsByFirm)
 	for _, e := range entries {
-		r.finishEntry(e, e.compareWithFirstResults(firstResults))
+		j.finishEntry(e, e.compareWithFirstResults(firstResults))
 	}
 }
 
 // fetchFirstResults returns the result at each row's firstUse, or StatusUnknown if no node proved it.
-func (r *round) fetchFirstResults(rowsByFirm map[*firm][]*row) map[*row]Result {
+func (j *job) fetchFirstResults(rowsByFirm map[*firm][]*row) map[*row]Result {
 	type chunk struct {
 		rows    []*row
 		results []Result
@@ -54,7 +54,7 @@ func (r *round) fetchFirstResults(rowsByFirm map[*firm][]*row) map[*row]Result {
 		for rows := range slices.Chunk(firmRows, maxReceiptRequestRows) {
 			chunkCount++
 			go func() {
-				results, err := r.fetchReceipts(r.ctx, f, rows)
+				results, err := j.fetchReceipts(j.ctx, f, rows)
 				chunks <- chunk{rows: rows, results: results, err: err}
 			}()
 		}

@@ -6,7 +6,7 @@ import (
 )
 
 func TestResendsBeyondTheBudgetNeedAStoppedNodeOrAnOldAttempt(t *testing.T) {
-	d, now := &delivery{round: &round{Client: new(Client)}}, time.Now()
+	d, now := &delivery{job: &job{Client: new(Client)}}, time.Now()
 	a := &attempt{node: new(node), startTime: now}
 	for _, step := range []struct{ submissionCount, expectedCount int }{
 		{0, maxSavedResends}, {3 * submissionsPerResend, 3}, {2 * maxSavedResends * submissionsPerResend, maxSavedResends},

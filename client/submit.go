@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// maxRoundRows starts a round before the linger ends. It keeps a firm's references within one request.
-	maxRoundRows = 8192
-	// maxRoundBatches does the same once a small Options.MaxBatch leaves nothing to gain by waiting.
-	maxRoundBatches = 1024
+	// maxJobRows starts a job before the linger ends. It keeps a firm's references within one request.
+	maxJobRows = 8192
+	// maxJobBatches does the same once a small Options.MaxBatch leaves nothing to gain by waiting.
+	maxJobBatches = 1024
 )
 
 // Transfer is one row to settle.
@@ -132,10 +132,10 @@ func (c *Client) enqueueEntry(ctx context.Context, e *entry, done func([]Result)
 	}
 	e.addToPendingRowCounts(1)
 	queue.entries, queue.rowCount = append(queue.entries, e), queue.rowCount+len(e.rows)
-	if queue.rowCount >= min(maxRoundRows, maxRoundBatches*c.options.MaxBatch) {
-		c.startRound()
+	if queue.rowCount >= min(maxJobRows, maxJobBatches*c.options.MaxBatch) {
+		c.startJob()
 	} else if queue.timer == nil {
-		queue.timer = time.AfterFunc(max(c.getBacklogLinger(), c.linger.getDelay(time.Now(), c.activeRoundCount.Load(), c.activeRowCount.Load())), c.flushQueue)
+		queue.timer = time.AfterFunc(max(c.getBacklogLinger(), c.linger.getDelay(time.Now(), c.activeJobCount.Load(), c.activeRowCount.Load())), c.flushQueue)
 	}
 	return nil
 }
@@ -144,12 +144,12 @@ func (c *Client) flushQueue() {
 	c.queue.mutex.Lock()
 	defer c.queue.mutex.Unlock()
 	if len(c.queue.entries) > 0 {
-		c.startRound()
+		c.startJob()
 	}
 }
 
-// startRound hands the queued entries to a new round. The caller holds the queue's mutex.
-func (c *Client) startRound() {
+// startJob hands the queued entries to a new job. The caller holds the queue's mutex.
+func (c *Client) startJob() {
 	queue := &c.queue
 	entries, rowCount := queue.entries, int64(queue.rowCount)
 	queue.entries, queue.rowCount = make([]*entry, 0, len(entries)), 0
@@ -157,12 +157,12 @@ func (c *Client) startRound() {
 		queue.timer.Stop()
 		queue.timer = nil
 	}
-	c.activeRoundCount.Add(1)
+	c.activeJobCount.Add(1)
 	c.activeRowCount.Add(rowCount)
 	c.startMonitor.Do(func() { c.tasks.Go(c.monitorNodes) })
 	c.tasks.Go(func() {
-		c.runRound(entries)
-		c.activeRoundCount.Add(-1)
+		c.runJob(entries)
+		c.activeJobCount.Add(-1)
 		c.activeRowCount.Add(-rowCount)
 	})
 }

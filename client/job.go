@@ -21,9 +21,9 @@ const (
 	maxCheckWindowTime = time.Second
 )
 
-// round takes the entries of one linger period to their results: check, sign, deliver, and check
+// job takes the entries of one linger period to their results: check, sign, deliver, and check
 // again whatever did not execute. Each step owns its entries, and finishes them or hands them on.
-type round struct {
+type job struct {
 	*Client
 	// ctx ends at Options.Timeout or with the client.
 	ctx       context.Context
@@ -35,7 +35,7 @@ type round struct {
 	uncheckedRowCount int
 }
 
-func (c *Client) runRound(entries []*entry) {
+func (c *Client) runJob(entries []*entry) {
 	ctx, cancel := context.WithTimeoutCause(c.lifetime, c.options.Timeout, ErrTimeout)
 	defer cancel()
 	if c.window.tryAcquireRows(countRows(entries)) {
@@ -81,32 +81,32 @@ func (c *Client) splitBacklog(entries []*entry) (exempt, backlog []*entry) {
 
 // settleEntries returns once each of entries has its results. The caller has added their rows to the admission window.
 func (c *Client) settleEntries(ctx context.Context, entries []*entry) {
-	r := &round{Client: c, ctx: ctx, startTime: time.Now(), uncheckedRowCount: countRows(entries)}
-	releaseAllRows := func() { r.releaseUncheckedRows(math.MaxInt) }
+	j := &job{Client: c, ctx: ctx, startTime: time.Now(), uncheckedRowCount: countRows(entries)}
+	releaseAllRows := func() { j.releaseUncheckedRows(math.MaxInt) }
 	timer := time.AfterFunc(maxCheckWindowTime, releaseAllRows)
-	r.checkEntries(slices.DeleteFunc(entries, r.refuseIfUsedOnEarlierChain))
+	j.checkEntries(slices.DeleteFunc(entries, j.refuseIfUsedOnEarlierChain))
 	timer.Stop()
 	releaseAllRows()
-	r.steps.Wait()
+	j.steps.Wait()
 }
 
-func (r *round) releaseUncheckedRows(maxRowCount int) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	rowCount := min(maxRowCount, r.uncheckedRowCount)
-	r.uncheckedRowCount -= rowCount
-	r.window.addRows(-rowCount)
+func (j *job) releaseUncheckedRows(maxRowCount int) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	rowCount := min(maxRowCount, j.uncheckedRowCount)
+	j.uncheckedRowCount -= rowCount
+	j.window.addRows(-rowCount)
 }
 
 // refuseIfUsedOnEarlierChain skips a co-signed batch, which another firm may hold and execute all the same.
 // SignDraft has checked it.
-func (r *round) refuseIfUsedOnEarlierChain(e *entry) (isRefused bool) {
+func (j *job) refuseIfUsedOnEarlierChain(e *entry) (isRefused bool) {
 	if e.isCosigned() {
 		return false
 	}
 	for index := range e.rows {
 		if err := e.rows[index].checkEarlierChains(); err != nil {
-			r.failEntries(StatusRefused, err, e)
+			j.failEntries(StatusRefused, err, e)
 			return true
 		}
 	}
@@ -124,9 +124,9 @@ type firmCheck struct {
 }
 
 // planChecks groups the rows by firm. It also returns the entries that need no check.
-func (r *round) planChecks(entries []*entry) (checks map[*firm]*firmCheck, unchecked []*entry) {
+func (j *job) planChecks(entries []*entry) (checks map[*firm]*firmCheck, unchecked []*entry) {
 	checks = map[*firm]*firmCheck{}
-	verifiedHeight := r.chain.getHeight()
+	verifiedHeight := j.chain.getHeight()
 	for _, e := range entries {
 		e.pendingCheckCount, e.coveredHeight = 0, noHeightLimit
 		for index := range e.rows {
@@ -154,19 +154,19 @@ func (r *round) planChecks(entries []*entry) (checks map[*firm]*firmCheck, unche
 
 // checkEntries runs the firms' reference checks in parallel. Checked entries go on together, so that they
 // share requests. They wait for a slow firm for one Linger, or an eighth of the time that they have already taken.
-func (r *round) checkEntries(entries []*entry) {
-	checks, checked := r.planChecks(entries)
+func (j *job) checkEntries(entries []*entry) {
+	checks, checked := j.planChecks(entries)
 	answers := make(chan *firmCheck, len(checks))
 	for f, check := range checks {
 		go func() {
-			check.coveredHeight, check.err = r.checkReferences(r.ctx, f, check.rows, check.minHeight)
+			check.coveredHeight, check.err = j.checkReferences(j.ctx, f, check.rows, check.minHeight)
 			answers <- check
 		}()
 	}
 	var stragglerTimeout <-chan time.Time
 	for remainingCount := len(checks); remainingCount > 0; {
 		if stragglerTimeout == nil && len(checked) > 0 {
-			stragglerTimeout = time.After(max(r.options.Linger, min(time.Since(r.startTime)/8, maxCheckBackoff)))
+			stragglerTimeout = time.After(max(j.options.Linger, min(time.Since(j.startTime)/8, maxCheckBackoff)))
 		}
 		select {
 		case check := <-answers:
@@ -174,11 +174,11 @@ func (r *round) checkEntries(entries []*entry) {
 			checked = check.appendCheckedEntries(checked)
 		case <-stragglerTimeout:
 			ready := checked
-			r.steps.Go(func() { r.routeEntries(ready) })
+			j.steps.Go(func() { j.routeEntries(ready) })
 			checked, stragglerTimeout = nil, nil
 		}
 	}
-	r.routeEntries(checked)
+	j.routeEntries(checked)
 }
 
 // appendCheckedEntries applies the answer, and appends the entries that wait for no other firm.
@@ -196,15 +196,15 @@ func (f *firmCheck) appendCheckedEntries(checked []*entry) []*entry {
 
 // routeEntries decides what follows from each entry's reference check. It refuses an entry only once the index
 // has found its references unused through requiredHeight.
-func (r *round) routeEntries(entries []*entry) {
-	defer r.releaseUncheckedRows(countRows(entries))
+func (j *job) routeEntries(entries []*entry) {
+	defer j.releaseUncheckedRows(countRows(entries))
 	var used, undecided []*entry
 	unused := entries[:0]
 	for _, e := range entries {
 		switch {
 		case e.checkErr != nil:
 			// An earlier submission of the row may have executed, or may still.
-			r.failEntries(StatusUnknown, e.checkErr, e)
+			j.failEntries(StatusUnknown, e.checkErr, e)
 		case e.hasUndecidedRow():
 			undecided = append(undecided, e)
 		case e.hasUsedReference() && e.coveredHeight < e.getLastUseHeight():
@@ -213,38 +213,38 @@ func (r *round) routeEntries(entries []*entry) {
 		case e.hasUsedReference():
 			used = append(used, e)
 		case e.requiredHeight > 0 && e.coveredHeight == noHeightLimit:
-			r.failEntries(StatusUnknown, errNoIndexAccess, e)
+			j.failEntries(StatusUnknown, errNoIndexAccess, e)
 		case e.coveredHeight < e.requiredHeight && !e.maySignEarly:
 			undecided = append(undecided, e)
 		case e.refusal != nil:
-			r.failEntries(StatusRefused, e.refusal, e)
+			j.failEntries(StatusRefused, e.refusal, e)
 		default:
 			unused = append(unused, e)
 		}
 	}
 	if len(used) > 0 {
-		r.window.recordAdmission(countRows(used)) // A repeated file needs a wide window too.
-		r.steps.Go(func() { r.resolveUsedReferences(used) })
+		j.window.recordAdmission(countRows(used)) // A repeated file needs a wide window too.
+		j.steps.Go(func() { j.resolveUsedReferences(used) })
 	}
-	r.checkLater(undecided, min(max(time.Since(r.startTime)/8, minRetryDelay), maxBackoff))
+	j.checkLater(undecided, min(max(time.Since(j.startTime)/8, minRetryDelay), maxBackoff))
 	if len(unused) > 0 {
-		r.setWindowOccupancy(unused, true)
-		r.signAndDeliver(unused)
+		j.setWindowOccupancy(unused, true)
+		j.signAndDeliver(unused)
 	}
 }
 
 // checkLater checks entries again after delay.
-func (r *round) checkLater(entries []*entry, delay time.Duration) {
+func (j *job) checkLater(entries []*entry, delay time.Duration) {
 	if len(entries) == 0 {
 		return
 	}
-	r.steps.Go(func() {
-		if wait.ForDelay(r.ctx, delay) == nil {
-			r.checkEntries(entries)
+	j.steps.Go(func() {
+		if wait.ForDelay(j.ctx, delay) == nil {
+			j.checkEntries(entries)
 			return
 		}
 		for _, e := range entries {
-			r.failEntries(StatusUnknown, joinCause(r.ctx, e.refusal), e)
+			j.failEntries(StatusUnknown, joinCause(j.ctx, e.refusal), e)
 		}
 	})
 }
