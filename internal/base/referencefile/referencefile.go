@@ -12,14 +12,18 @@ import (
 	"sort"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// A file is the version, then entries that ascend by key: key, u64(height), u32(index), u8(status).
+// A file is the version, then entries that ascend by key: key, u64(height), u32(index), u8(status). A use has one
+// entry for its reference and, except for uses from a file of version 1, one for its folded reference and its terms.
 const (
-	formatVersion = 1
-	keySize       = 16
-	entrySize     = keySize + 8 + 4 + 1
+	// spellingsVersion marks a file with uses that only their exact spelling finds.
+	spellingsVersion = 1
+	formatVersion    = 2
+	keySize          = 16
+	entrySize        = keySize + 8 + 4 + 1
 )
 
 // GetName returns the name of the file of firm.
@@ -30,6 +34,11 @@ func getKey(reference string) []byte {
 	return hash[:keySize]
 }
 
+func getLookalikeKey(query types.ReferenceQuery) []byte {
+	hash := crypto.HashTagged("zuvaro/used-lookalike/v1", lookalike.AppendFolded(binary.BigEndian.AppendUint64(nil, query.Terms), query.Reference))
+	return hash[:keySize]
+}
+
 // Use is the first outcome of a reference.
 type Use struct {
 	types.Position
@@ -37,7 +46,11 @@ type Use struct {
 }
 
 // File is the entries of an authenticated file. The zero value lists nothing.
-type File struct{ entries []byte }
+type File struct {
+	entries []byte
+	// lacksTerms marks a file of spellingsVersion.
+	lacksTerms bool
+}
 
 // Read returns the content of firm's file in directory, or nil if the genesis names none.
 func Read(directory string, firm *types.GenesisFirm) ([]byte, error) {
@@ -59,18 +72,49 @@ func Decode(data []byte, firm *types.GenesisFirm) (File, error) {
 	if hash := crypto.HashBytes(data); hash != firm.UsedReferencesHash {
 		return File{}, fmt.Errorf("%s has %d bytes and SHA-256 %s, but the genesis names %s", GetName(firm.Name), len(data), hash, firm.UsedReferencesHash)
 	}
-	if len(data)%entrySize != 1 || data[0] != formatVersion {
-		return File{}, fmt.Errorf("%s is not a reference file of version %d", GetName(firm.Name), formatVersion)
+	if len(data)%entrySize != 1 || (data[0] != formatVersion && data[0] != spellingsVersion) {
+		return File{}, fmt.Errorf("%s is not a reference file of version %d or %d", GetName(firm.Name), spellingsVersion, formatVersion)
 	}
-	return File{entries: data[1:]}, nil
+	return File{entries: data[1:], lacksTerms: data[0] == spellingsVersion}, nil
 }
 
-// Find returns the use of reference.
+// Find returns the use of exactly reference.
 func (f File) Find(reference string) (use Use, isFound bool) {
 	if len(f.entries) == 0 {
 		return Use{}, false
 	}
-	key := getKey(reference)
+	return f.findKey(getKey(reference))
+}
+
+// CheckUnused returns an error that describes the use of which the row of query would be a duplicate, if there is one.
+// Without the terms of a use, any row with a lookalike reference counts as its duplicate.
+func (f File) CheckUnused(query types.ReferenceQuery) error {
+	if use, isUsed := f.Find(query.Reference); isUsed {
+		return fmt.Errorf("%q has %s", query.Reference, use.describe())
+	}
+	if len(f.entries) == 0 || query.Terms == 0 {
+		return nil
+	}
+	lookalikeUse, hasLookalike := f.findKey(getLookalikeKey(query))
+	if !hasLookalike && !f.lacksTerms {
+		return nil
+	}
+	for _, spelling := range listSpellings(query.Reference) {
+		if use, isUsed := f.Find(spelling); isUsed && (!hasLookalike || use == lookalikeUse) {
+			return fmt.Errorf("%+q is a lookalike of %+q, which has %s", query.Reference, spelling, use.describe())
+		}
+	}
+	if hasLookalike {
+		return fmt.Errorf("%+q is a lookalike of the reference with the same accounts and amount that has %s", query.Reference, lookalikeUse.describe())
+	}
+	return nil
+}
+
+func (u Use) describe() string {
+	return fmt.Sprintf("the status %s on an earlier chain, at height %d, index %d", u.Status, u.Height, u.Index)
+}
+
+func (f File) findKey(key []byte) (use Use, isFound bool) {
 	index, isFound := sort.Find(len(f.entries)/entrySize, func(index int) int { return bytes.Compare(key, f.entries[index*entrySize:][:keySize]) })
 	if !isFound {
 		return Use{}, false
@@ -81,18 +125,27 @@ func (f File) Find(reference string) (use Use, isFound bool) {
 }
 
 // Builder collects the uses of one firm, oldest first.
-type Builder struct{ entries [][entrySize]byte }
+type Builder struct {
+	entries    [][entrySize]byte
+	lacksTerms bool
+}
 
 // AddFile adds every use in file.
 func (b *Builder) AddFile(file File) {
+	b.lacksTerms = b.lacksTerms || file.lacksTerms
 	for entry := range slices.Chunk(file.entries, entrySize) {
 		b.entries = append(b.entries, [entrySize]byte(entry))
 	}
 }
 
 // Add adds one use.
-func (b *Builder) Add(reference string, use Use) {
-	entry := binary.BigEndian.AppendUint64(getKey(reference), uint64(use.Height))
+func (b *Builder) Add(query types.ReferenceQuery, use Use) {
+	b.addEntry(getKey(query.Reference), use)
+	b.addEntry(getLookalikeKey(query), use)
+}
+
+func (b *Builder) addEntry(key []byte, use Use) {
+	entry := binary.BigEndian.AppendUint64(key, uint64(use.Height))
 	b.entries = append(b.entries, [entrySize]byte(append(binary.BigEndian.AppendUint32(entry, use.Index), byte(use.Status))))
 }
 
@@ -105,6 +158,9 @@ func (b *Builder) Encode() []byte {
 	slices.SortStableFunc(b.entries, compareKeys)
 	b.entries = slices.CompactFunc(b.entries, func(left, right [entrySize]byte) bool { return compareKeys(left, right) == 0 })
 	data := append(make([]byte, 0, 1+len(b.entries)*entrySize), formatVersion)
+	if b.lacksTerms {
+		data[0] = spellingsVersion
+	}
 	for index := range b.entries {
 		data = append(data, b.entries[index][:]...)
 	}

@@ -216,7 +216,7 @@ func checkStateAgainstModel(t *testing.T, state *chain.State, model *naiveLedger
 		}
 	}
 	for key, expected := range model.references {
-		position, isFound := state.FindReference(key.firm, key.reference)
+		position, isFound := state.FindReference(key.firm, types.ReferenceQuery{Reference: key.reference})
 		checkPosition(expected, position, isFound)
 	}
 	for id, expected := range model.batches {

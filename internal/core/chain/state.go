@@ -182,11 +182,11 @@ func (s *State) FindBatch(id types.Hash) (types.Position, bool) {
 	return s.ledger.FindBatch(id)
 }
 
-// FindReference returns the position of the outcome that used reference, if it is in the window.
-func (s *State) FindReference(firm types.FirmID, reference string) (types.Position, bool) {
+// FindReference returns the position of the outcome that answers query, if it is in the window.
+func (s *State) FindReference(firm types.FirmID, query types.ReferenceQuery) (types.Position, bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.ledger.FindReference(firm, reference)
+	return s.ledger.FindReference(firm, query)
 }
 
 // CheckBatch reports why the next block should not include batch. It checks no signature. Of several

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -22,6 +21,7 @@ type Execution struct {
 	directory            *Directory
 	accounts             accountOverlay
 	references           windowOverlay
+	hasProtocol1Keys     bool
 	results              *Results
 	buffers              executionBuffers
 	scheme               types.Scheme
@@ -47,8 +47,8 @@ func (l *Ledger) Begin(view *schedule.View, firstUnexpiredHeight types.Height, s
 	return &Execution{
 		ledger: l, view: view, firstUnexpiredHeight: firstUnexpiredHeight, directory: l.directory, scheme: scheme,
 		accounts:   accountOverlay{base: &l.accounts, accountCount: len(l.accounts.records)},
-		references: windowOverlay{base: &l.window},
-		results:    newResults(key),
+		references: windowOverlay{base: &l.window}, hasProtocol1Keys: l.window.hasProtocol1Keys(),
+		results: newResults(key),
 	}
 }
 
@@ -108,24 +108,6 @@ func (e *Execution) resolveRowAccounts(batches []*types.Batch, rowCount int) []*
 	return accounts
 }
 
-// hashReferences returns the hash of each row's firm and reference, which starts with its windowKey.
-func (e *Execution) hashReferences(batches []*types.Batch, rowCount int) []types.Hash {
-	e.buffers.hashes = slices.Grow(e.buffers.hashes[:0], 3*rowCount)[:3*rowCount]
-	preimages, digests := e.buffers.hashes[:2*rowCount], e.buffers.hashes[2*rowCount:]
-	next := 0
-	for _, batch := range batches {
-		for row := range batch.Transfers {
-			putReferencePreimage(&preimages[next], &preimages[next+1], batch.GetRowFirm(row), batch.Transfers[row].Reference)
-			next += 2
-		}
-	}
-	crypto.HashPairs(digests, preimages)
-	for index := range digests {
-		getHashKey(&digests[index]).markAsReference()
-	}
-	return digests
-}
-
 func (e *Execution) executeBatch(batch *types.Batch, referenceHashes []types.Hash, accounts []*overlayAccount) {
 	first := e.results.GetOutcomeCount()
 	statuses := e.results.appendBatch(batch)
@@ -153,8 +135,11 @@ func (e *Execution) executeBatch(batch *types.Batch, referenceHashes []types.Has
 // useKeys uses the batch's id and references, and reports whether the batch executes. If not, statuses
 // are final. If so, they mark the rows whose reference was already used.
 func (e *Execution) useKeys(batch *types.Batch, referenceHashes []types.Hash, statuses []types.Status, first int) bool {
-	e.references.lockTable(len(statuses) + 1)
+	e.references.lockTable(len(statuses) + 2)
 	defer e.references.unlockTable()
+	if first == 0 && e.view.Protocol != types.Protocol1 {
+		e.references.addKey(new(getProtocol2Marker(e.view.GetHeight())), first)
+	}
 	// The id is used even by an unauthorized batch, which must not execute once its key gains the role.
 	switch {
 	case !e.references.useKey(new(getBatchKey(&batch.ID)), first):
@@ -165,13 +150,13 @@ func (e *Execution) useKeys(batch *types.Batch, referenceHashes []types.Hash, st
 		return false
 	case batch.Kind == types.ActionBatch:
 		statuses[0] = types.StatusDuplicateReference
-		return e.references.useKey(new(getReferenceKey(batch.Signers[0].Firm, batch.ActionReference)), first)
+		return e.useRow(e.getActionKey(batch), batch, 0, first)
 	case batch.Kind == types.GroupBatch:
-		return e.useGroupKeys(referenceHashes, statuses, first)
+		return e.useGroupKeys(batch, referenceHashes, statuses, first)
 	}
 	for row := range statuses {
 		statuses[row] = types.StatusDuplicateReference
-		if e.references.useKey(getHashKey(&referenceHashes[row]), first+row) {
+		if e.useRow(getHashKey(&referenceHashes[row]), batch, row, first+row) {
 			statuses[row] = types.StatusSettled
 		}
 	}
@@ -185,12 +170,12 @@ func fillStatuses(statuses []types.Status, status types.Status) {
 }
 
 // useGroupKeys uses all of a group's references or none.
-func (e *Execution) useGroupKeys(referenceHashes []types.Hash, statuses []types.Status, first int) bool {
+func (e *Execution) useGroupKeys(batch *types.Batch, referenceHashes []types.Hash, statuses []types.Status, first int) bool {
 	fillStatuses(statuses, types.StatusGroupRefused)
 	var keys [types.MaxGroupTransfers]windowKey
 	for row := range statuses {
 		keys[row] = *getHashKey(&referenceHashes[row])
-		if e.references.isUsed(&keys[row]) || slices.Contains(keys[:row], keys[row]) {
+		if e.isDuplicate(&keys[row], batch, row) || slices.ContainsFunc(keys[:row], func(earlier windowKey) bool { return e.areDuplicates(&keys[row], &earlier) }) {
 			statuses[row] = types.StatusDuplicateReference
 		}
 	}
@@ -198,7 +183,7 @@ func (e *Execution) useGroupKeys(referenceHashes []types.Hash, statuses []types.
 		return false
 	}
 	for row := range statuses {
-		e.references.useKey(&keys[row], first+row)
+		e.references.addKey(&keys[row], first+row)
 	}
 	return true
 }

@@ -129,12 +129,12 @@ func (l *Ledger) FindBatch(id types.Hash) (types.Position, bool) {
 	return l.window.findKey(new(getBatchKey(&id)))
 }
 
-// FindReference returns the position of the outcome that used reference, if it is in the window.
-func (l *Ledger) FindReference(firm types.FirmID, reference string) (types.Position, bool) {
-	if types.ValidateReference(reference) != nil {
+// FindReference returns the position of the outcome that answers query, if it is in the window.
+func (l *Ledger) FindReference(firm types.FirmID, query types.ReferenceQuery) (types.Position, bool) {
+	if types.ValidateReference(query.Reference) != nil {
 		return types.Position{}, false
 	}
-	return l.window.findKey(new(getReferenceKey(firm, reference)))
+	return l.window.findRow(firm, query)
 }
 
 // Update is the effect of one block, computed but not yet applied.

@@ -62,6 +62,9 @@ func hasExpiredAt(lastHeight, height types.Height, directory *Directory) bool {
 
 // appendKeys appends the entries that Execution.executeBatch added when it produced statuses.
 func (r *Replay) appendKeys(execution *Execution, batch *types.Batch, statuses []types.Status, first int) {
+	if first == 0 && execution.view.Protocol != types.Protocol1 {
+		r.entries = r.entries.appendEntry(new(getProtocol2Marker(execution.view.GetHeight())), first)
+	}
 	if statuses[0] == types.StatusRepeatedBatch {
 		return
 	}
@@ -70,7 +73,7 @@ func (r *Replay) appendKeys(execution *Execution, batch *types.Batch, statuses [
 	case statuses[0] == types.StatusUnauthorized && !execution.directory.IsAuthorized(batch):
 	case batch.Kind != types.TransferBatch && slices.Contains(statuses, types.StatusDuplicateReference):
 	case batch.Kind == types.ActionBatch:
-		r.entries = r.entries.appendEntry(new(getReferenceKey(batch.Signers[0].Firm, batch.ActionReference)), first)
+		r.entries = r.entries.appendEntry(execution.getActionKey(batch), first)
 	default:
 		referenceHashes := execution.hashReferences([]*types.Batch{batch}, len(statuses))
 		for row, status := range statuses {

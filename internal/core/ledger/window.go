@@ -69,24 +69,24 @@ func (w *referenceWindow) findKey(key *windowKey) (types.Position, bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for sequence := range w.table.findSequences(key, w.sequences[0]) {
-		if position, isFound := w.matchEntry(key, sequence); isFound {
+		if stored, position := w.getEntry(sequence); stored != nil && *stored == *key {
 			return position, true
 		}
 	}
 	return types.Position{}, false
 }
 
-// matchEntry returns the position of the committed entry with sequence, if it exists and has key.
-func (w *referenceWindow) matchEntry(key *windowKey, sequence uint32) (types.Position, bool) {
+// getEntry returns the key and the position of the committed entry with sequence. The key is nil if there is none.
+func (w *referenceWindow) getEntry(sequence uint32) (*windowKey, types.Position) {
 	offset := sort.Search(len(w.heights), func(offset int) bool { return w.sequences[offset+1] > sequence })
 	if offset == len(w.heights) {
-		return types.Position{}, false
+		return nil, types.Position{}
 	}
 	block, entry := &w.heights[offset], int(sequence-w.sequences[offset])
-	if !block.entries.hasKeyAt(entry, key) {
-		return types.Position{}, false
+	if entry >= block.entries.getCount() {
+		return nil, types.Position{}
 	}
-	return types.Position{Height: block.height, Index: block.entries.getOutcomeIndex(entry)}, true
+	return block.entries.getKey(entry), types.Position{Height: block.height, Index: block.entries.getOutcomeIndex(entry)}
 }
 
 // getHeightsAfter returns the window's heights once block is added and all but the last length expire.
@@ -133,8 +133,9 @@ type windowOverlay struct {
 	entries entryList
 	// generation is that of the table in which entries have slots.
 	generation uint64
-	// hashes is scratch space for prefetchKeys.
-	hashes []uint64
+	// hashes is scratch space for prefetchKeys, and lookalikeSequences for hasDuplicateRow.
+	hashes             []uint64
+	lookalikeSequences []uint32
 }
 
 // lockTable gives the caller the exclusive use of the table, with room for count more keys.
@@ -180,14 +181,19 @@ func (o *windowOverlay) prefetchKeys(batches []*types.Batch, referenceHashes []t
 	o.hashes = hashes
 }
 
+// getKey returns the key of this block's or the window's entry with sequence, or nil. The table must be locked.
+func (o *windowOverlay) getKey(sequence uint32) *windowKey {
+	if first := o.base.getPendingSequence(); sequence >= first && int(sequence-first) < o.entries.getCount() {
+		return o.entries.getKey(int(sequence - first))
+	}
+	key, _ := o.base.getEntry(sequence)
+	return key
+}
+
 // isUsed reports whether this block or the window has used key. The table must be locked.
 func (o *windowOverlay) isUsed(key *windowKey) bool {
-	w := o.base
-	for sequence := range w.table.findSequences(key, w.sequences[0]) {
-		if first := w.getPendingSequence(); sequence >= first && o.entries.hasKeyAt(int(sequence-first), key) {
-			return true
-		}
-		if _, isFound := w.matchEntry(key, sequence); isFound {
+	for sequence := range o.base.table.findSequences(key, o.base.sequences[0]) {
+		if stored := o.getKey(sequence); stored != nil && *stored == *key {
 			return true
 		}
 	}
@@ -199,9 +205,14 @@ func (o *windowOverlay) useKey(key *windowKey, outcomeIndex int) bool {
 	if o.isUsed(key) {
 		return false
 	}
+	o.addKey(key, outcomeIndex)
+	return true
+}
+
+// addKey records key at outcomeIndex. The table must be locked.
+func (o *windowOverlay) addKey(key *windowKey, outcomeIndex int) {
 	w := o.base
 	w.table.insertKey(key, w.getPendingSequence()+uint32(o.entries.getCount()), w.sequences[0])
 	w.pendingCount++
 	o.entries = o.entries.appendEntry(key, outcomeIndex)
-	return true
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// windowKey is 128 bits of the SHA-256 of a batch body or of (firm, reference). The lowest bit of its
-// last byte is replaced: 1 for a batch and 0 for a reference.
+// windowKey is 128 bits of the SHA-256 of a batch body or of (firm, reference); window_rows.go has the form
+// of the latter in Protocol2. The lowest bit of its last byte is replaced: 1 for a batch and 0 for a reference.
 type windowKey [16]byte
 
 func getBatchKey(id *types.Hash) windowKey {
@@ -38,6 +38,9 @@ func getHashKey(hash *types.Hash) *windowKey { return (*windowKey)(hash[:]) }
 
 func (k *windowKey) markAsReference() { k[len(k)-1] &^= 1 }
 
+func (k *windowKey) isBatchKey() bool { return k[len(k)-1]&1 == 1 }
+
+// getReferenceKey returns the key of a row in Protocol1.
 func getReferenceKey(firm types.FirmID, reference string) windowKey {
 	var hashes [3]types.Hash
 	putReferencePreimage(&hashes[0], &hashes[1], firm, reference)

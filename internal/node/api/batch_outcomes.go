@@ -62,7 +62,7 @@ func (s *service) findFirstUses(ctx context.Context, isSelected func(row int) bo
 	}
 	usesByBatch := make([][]firstUse, len(batches))
 	var locations []rowLocation
-	var references []string
+	var references []types.ReferenceQuery
 	for firm, batchIndexes := range batchIndexesByFirm {
 		locations, references = locations[:0], references[:0]
 		for _, batchIndex := range batchIndexes {
@@ -70,7 +70,7 @@ func (s *service) findFirstUses(ctx context.Context, isSelected func(row int) bo
 			locations, references = slices.Grow(locations, batch.GetRowCount()), slices.Grow(references, batch.GetRowCount())
 			for row := range batch.GetRowCount() {
 				if batch.GetRowFirm(row) == firm && (isSelected == nil || isSelected(row)) {
-					locations, references = append(locations, rowLocation{int32(batchIndex), int32(row)}), append(references, batch.GetRowReference(row))
+					locations, references = append(locations, rowLocation{int32(batchIndex), int32(row)}), append(references, batch.GetRowQuery(row))
 				}
 			}
 		}

@@ -98,8 +98,8 @@ func (s *service) locateTransfer(ctx context.Context, caller *caller, request *z
 	if !caller.canReadReferences(firm) {
 		return types.Position{}, newError(codePermissionDenied, "only firm %q and auditors can look up its references", request.Firm)
 	}
-	references := []string{request.Reference}
-	positions, _, err := s.findReferencesUpTo(ctx, firm, references, 0)
+	queries := []types.ReferenceQuery{{Reference: request.Reference}}
+	positions, _, err := s.findReferencesUpTo(ctx, firm, queries, 0)
 	if err != nil {
 		return types.Position{}, err
 	}
@@ -114,7 +114,7 @@ func (s *service) locateTransfer(ctx context.Context, caller *caller, request *z
 	if err != nil {
 		return types.Position{}, err
 	}
-	positions, covered, err := s.findReferencesUpTo(ctx, firm, references, height)
+	positions, covered, err := s.findReferencesUpTo(ctx, firm, queries, height)
 	switch {
 	case err != nil:
 		return types.Position{}, err

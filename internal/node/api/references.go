@@ -32,7 +32,11 @@ func (s *service) CheckReferences(ctx context.Context, request *connect.Request[
 	if err := s.checkIndexesFirm(firm); err != nil {
 		return nil, err
 	}
-	positions, covered, err := s.findReferencesUpTo(ctx, firm, message.References, types.Height(message.MinHeight))
+	queries, err := types.JoinQueries(message.References, message.Terms)
+	if err != nil {
+		return nil, newError(codeInvalidRequest, "%v", err)
+	}
+	positions, covered, err := s.findReferencesUpTo(ctx, firm, queries, types.Height(message.MinHeight))
 	if err != nil {
 		return nil, err
 	}
@@ -58,10 +62,10 @@ func (s *service) checkIndexesFirm(firm types.FirmID) error {
 }
 
 // findReferencesUpTo is findReferences with a covered range that reaches height.
-func (s *service) findReferencesUpTo(ctx context.Context, firm types.FirmID, references []string, height types.Height,
+func (s *service) findReferencesUpTo(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery, height types.Height,
 ) (positions []types.Position, covered store.Range, err error) {
-	for _, reference := range references {
-		if err := types.ValidateReference(reference); err != nil {
+	for _, query := range queries {
+		if err := types.ValidateReference(query.Reference); err != nil {
 			return nil, store.Range{}, newError(codeInvalidRequest, "%v", err)
 		}
 	}
@@ -69,7 +73,7 @@ func (s *service) findReferencesUpTo(ctx context.Context, firm types.FirmID, ref
 		return nil, store.Range{}, err
 	}
 	lookUpReferences := func() (err error) {
-		positions, covered, err = s.findReferences(ctx, firm, references)
+		positions, covered, err = s.findReferences(ctx, firm, queries)
 		return err
 	}
 	if err = s.checkQueue.runWork(ctx, lookUpReferences); err != nil || covered.Last >= height {
@@ -84,23 +88,23 @@ func (s *service) findReferencesUpTo(ctx context.Context, firm types.FirmID, ref
 	return positions, covered, err
 }
 
-// findReferences returns the position at which firm used each reference, with height 0 for one that
-// is unused in the covered range. The reference window of the state extends the range of the index,
+// findReferences returns the position of the outcome that answers each of firm's queries, with height 0 if there
+// is none in the covered range. The reference window of the state extends the range of the index,
 // so an index that is a few blocks behind delays nobody.
-func (s *service) findReferences(ctx context.Context, firm types.FirmID, references []string) (positions []types.Position, covered store.Range, err error) {
+func (s *service) findReferences(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery) (positions []types.Position, covered store.Range, err error) {
 	heightBefore := s.State.GetView().GetHeight() - 1
 	if !s.indexesFirm(firm) {
-		positions = make([]types.Position, len(references))
-	} else if positions, covered, err = s.Index.FindReferences(ctx, firm, references); err != nil {
+		positions = make([]types.Position, len(queries))
+	} else if positions, covered, err = s.Index.FindReferences(ctx, firm, queries); err != nil {
 		return nil, covered, err
 	}
 	covered.First = max(covered.First, 1)
 	if covered.Last >= heightBefore {
 		return positions, covered, nil
 	}
-	for index, reference := range references {
+	for index, query := range queries {
 		if positions[index].Height == 0 {
-			if position, isUsed := s.State.FindReference(firm, reference); isUsed {
+			if position, isUsed := s.State.FindReference(firm, query); isUsed {
 				positions[index] = position
 			}
 		}

@@ -111,7 +111,7 @@ func (s *missSample) measureCall(b *testing.B, x *Index, drawReference func() st
 	}
 	s.cpuTime += measureCPU(b, func() {
 		start := time.Now()
-		_, _, err := x.FindReferences(b.Context(), 0, references)
+		_, _, err := x.FindReferences(b.Context(), 0, getExactQueries(references))
 		s.latencies = append(s.latencies, time.Since(start))
 		requireNoError(b, err)
 	})
@@ -148,7 +148,7 @@ func BenchmarkLargestFirm(b *testing.B) {
 			}
 			scheduledTime := start.Add(time.Duration(call/callsPerTick) * time.Second / ticksPerSecond)
 			time.Sleep(time.Until(scheduledTime))
-			if _, _, err := f.index.FindReferences(b.Context(), 0, references); err != nil {
+			if _, _, err := f.index.FindReferences(b.Context(), 0, getExactQueries(references)); err != nil {
 				b.Error(err)
 			}
 			latencies = append(latencies, time.Since(scheduledTime))
@@ -190,7 +190,7 @@ func BenchmarkOverload(b *testing.B) {
 				references[index] = drawReference()
 			}
 			for ctx.Err() == nil {
-				if _, _, err := x.FindReferences(ctx, 0, references); err == nil {
+				if _, _, err := x.FindReferences(ctx, 0, getExactQueries(references)); err == nil {
 					missCount.Add(callSize)
 				}
 			}

@@ -19,7 +19,7 @@ import (
 )
 
 // formatVersion must rise with every change of keys or values; an index of another version is rebuilt.
-const formatVersion = 3
+const formatVersion = 4
 
 // The first byte of a key names its table.
 const (
@@ -27,7 +27,7 @@ const (
 	coverageTable = 'c'
 	// scopeTable has one key, whose value is the firms and the earlier firms of the coverage.
 	scopeTable = 's'
-	// referenceTable maps firm || reference to a position.
+	// referenceTable maps firm || folded reference to a list of uses.
 	referenceTable = 'r'
 	// entryTable maps account || height to the change of the balance, the block time and the entries.
 	entryTable = 'e'

@@ -98,7 +98,7 @@ func (f *fixture) compareReferences() error {
 		if !f.index.IndexesFirm(firm) {
 			continue
 		}
-		positions, covered, err := f.index.FindReferences(f.t.Context(), firm, references)
+		positions, covered, err := f.index.FindReferences(f.t.Context(), firm, getExactQueries(references))
 		if err != nil {
 			return err
 		}
@@ -237,7 +237,7 @@ func TestLookupBeyondTheConcurrencyLimitWaitsUntilItIsCanceled(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
 	defer cancel()
-	if _, _, err := f.index.FindReferences(ctx, 0, []string{"unused"}); !errors.Is(err, context.DeadlineExceeded) {
+	if _, _, err := f.index.FindReferences(ctx, 0, getExactQueries([]string{"unused"})); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("FindReferences returned %v", err)
 	}
 	<-f.index.lookupSlots

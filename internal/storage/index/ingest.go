@@ -16,7 +16,7 @@ import (
 
 const ingestFileName = "references.ingest"
 
-// sentinelKey is above every reference key, because a reference is UTF-8. It ends each ingested table, so that the tables
+// sentinelKey is above every reference key, because a folded reference is UTF-8 or starts with the byte 1. It ends each ingested table, so that the tables
 // overlap and are compacted. Otherwise ascending references could leave one small file for each flush interval.
 var sentinelKey = []byte{referenceTable, 0xff, 0xff, 0xff}
 
@@ -63,7 +63,7 @@ func (x *Index) writeReferenceTable(path string) error {
 	file = pebblevfs.NewSyncingFile(file, pebblevfs.SyncingFileOptions{BytesPerSync: x.options.BytesPerSync})
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), x.options.MakeWriterOptions(0, x.database.TableFormat()))
 	if err = x.buffer.visitSorted(writer.Merge); err == nil {
-		err = writer.Merge(sentinelKey, appendPosition(nil, types.Position{}))
+		err = writer.Merge(sentinelKey, appendUse(nil, types.Position{}, types.ReferenceQuery{}))
 	}
 	return cmp.Or(err, writer.Close())
 }

@@ -36,7 +36,7 @@ func checkNumberedHeights(x *Index, first, last types.Height, referenceCount int
 		for index := range references {
 			references[index] = formatNumberedReference(height, index)
 		}
-		positions, _, err := x.FindReferences(context.Background(), 0, references)
+		positions, _, err := x.FindReferences(context.Background(), 0, getExactQueries(references))
 		if err != nil {
 			return err
 		}

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxBufferBytes is reached with about 250,000 references of 32 bytes. It counts the records and
+	// maxBufferBytes is reached with about 220,000 references of 32 bytes. It counts the records and
 	// bufferOverheadBytes for the slot and the sort key of each.
 	maxBufferBytes      = 14 << 20
 	bufferOverheadBytes = 16
@@ -34,7 +34,7 @@ type referenceBuffer struct {
 	records     []byte
 	recordCount int
 	// slots is a hash table with linear probing, whose length is a power of two. A slot is zero, or the hash
-	// of a key in the upper 32 bits and the offset of its record with the lowest position in the lower 32 bits.
+	// of a key in the upper 32 bits and the offset of one of its records in the lower 32 bits.
 	slots []uint64
 }
 
@@ -66,7 +66,7 @@ func (b *referenceBuffer) addReferences(height types.Height, outcomes iter.Seq2[
 			keyOffset := len(records)
 			records = appendReferenceKey(append(records, 0), outcome.Firm, outcome.GetReference())
 			valueOffset := len(records)
-			records = appendPosition(append(records, 0), types.Position{Height: height, Index: uint32(index)})
+			records = appendUse(append(records, 0), types.Position{Height: height, Index: uint32(index)}, outcome.GetReferenceQuery())
 			records[keyOffset], records[valueOffset] = byte(valueOffset-keyOffset-1), byte(len(records)-valueOffset-1)
 			recordCount++
 		}
@@ -80,63 +80,54 @@ func (b *referenceBuffer) addReferences(height types.Height, outcomes iter.Seq2[
 	}
 	for int(offset) < len(records) {
 		key, _, nextOffset := b.getRecord(offset)
-		if slot, hash := b.findSlot(key); *slot == 0 || b.compareRecords(uint64(offset), *slot) < 0 {
-			*slot = hash<<32 | uint64(offset)
-		}
+		insertSlot(b.slots, hashKey(key)<<32|uint64(offset))
 		offset = nextOffset
 	}
 }
 
-// findSlot returns the slot that has key, or else the empty slot for it, and the nonzero 32-bit hash of key.
-func (b *referenceBuffer) findSlot(key []byte) (slot *uint64, hash uint64) {
-	hash = cmp.Or(maphash.Bytes(slotHashSeed, key)>>32, 1)
-	for index := hash; ; index++ {
-		if slot = &b.slots[index&uint64(len(b.slots)-1)]; *slot == 0 {
-			return slot, hash
-		}
-		if *slot>>32 == hash {
-			if storedKey, _, _ := b.getRecord(uint32(*slot)); bytes.Equal(storedKey, key) {
-				return slot, hash
-			}
-		}
+// hashKey returns a nonzero 32-bit hash.
+func hashKey(key []byte) uint64 { return cmp.Or(maphash.Bytes(slotHashSeed, key)>>32, 1) }
+
+func insertSlot(slots []uint64, slot uint64) {
+	index, mask := slot>>32, uint64(len(slots)-1)
+	for slots[index&mask] != 0 {
+		index++
 	}
+	slots[index&mask] = slot
 }
 
 func (b *referenceBuffer) growSlots() {
 	slots := make([]uint64, max(2*len(b.slots), minSlotCount))
-	mask := uint64(len(slots) - 1)
 	for _, slot := range b.slots {
 		if slot != 0 {
-			index := slot >> 32
-			for slots[index&mask] != 0 {
-				index++
-			}
-			slots[index&mask] = slot
+			insertSlot(slots, slot)
 		}
 	}
 	b.slots = slots
 }
 
-// findPositions returns the lowest buffered position of each of the firm's references, or a zero position.
-func (b *referenceBuffer) findPositions(firm types.FirmID, references []string) []types.Position {
-	positions := make([]types.Position, len(references))
+// findUses adds the buffered uses to lookups.
+func (b *referenceBuffer) findUses(lookups []lookup) {
 	b.mutex.RLock()
 	defer b.mutex.RUnlock()
 	if b.recordCount == 0 {
-		return positions
+		return
 	}
-	var key []byte
-	for index, reference := range references {
-		key = appendReferenceKey(key[:0], firm, reference)
-		if slot, _ := b.findSlot(key); *slot != 0 {
-			_, value, _ := b.getRecord(uint32(*slot))
-			positions[index] = decodePosition(value)
+	mask := uint64(len(b.slots) - 1)
+	for lookupIndex := range lookups {
+		current := &lookups[lookupIndex]
+		hash := hashKey(current.key)
+		for index := hash; b.slots[index&mask] != 0; index++ {
+			if slot := b.slots[index&mask]; slot>>32 == hash {
+				if key, value, _ := b.getRecord(uint32(slot)); bytes.Equal(key, current.key) {
+					_ = current.addUses(value) // addReferences wrote the value.
+				}
+			}
 		}
 	}
-	return positions
 }
 
-// visitSorted calls visit for each distinct key in ascending order, with its lowest position.
+// visitSorted calls visit for each distinct key in ascending order, with its uses.
 func (b *referenceBuffer) visitSorted(visit func(key, value []byte) error) error {
 	offsets := make([]uint64, 0, b.recordCount)
 	for offset := uint32(0); int(offset) < len(b.records); _, _, offset = b.getRecord(offset) {
@@ -174,13 +165,18 @@ func (b *referenceBuffer) visitGroup(offsets []uint64, depth int, visit func(key
 
 func (b *referenceBuffer) visitByComparison(offsets []uint64, visit func(key, value []byte) error) error {
 	slices.SortFunc(offsets, b.compareRecords)
-	var previousKey []byte
-	for _, offset := range offsets {
-		if key, value, _ := b.getRecord(uint32(offset)); !bytes.Equal(key, previousKey) {
-			if err := visit(key, value); err != nil {
-				return err
+	for len(offsets) > 0 {
+		key, uses, _ := b.getRecord(uint32(offsets[0]))
+		uses = slices.Clip(uses) // An append must not overwrite the next record.
+		for offsets = offsets[1:]; len(offsets) > 0; offsets = offsets[1:] {
+			nextKey, use, _ := b.getRecord(uint32(offsets[0]))
+			if !bytes.Equal(nextKey, key) {
+				break
 			}
-			previousKey = key
+			uses = append(uses, use...)
+		}
+		if err := visit(key, uses); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -10,14 +10,14 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// The references repeat, share long prefixes, are prefixes of each other and end in zero bytes, as the sort's padding does.
+// The references repeat, share long prefixes, are prefixes of each other and have few characters, so that the sort needs many digits.
 func TestBufferAgreesWithAMap(t *testing.T) {
 	var buffer referenceBuffer
 	random := rand.New(rand.NewPCG(1, 1))
 	drawReference := func() string {
 		reference := []byte(strings.Repeat("p", []int{1, 6, types.MaxReferenceLength - 8}[random.IntN(3)]))
 		for range random.IntN(9) {
-			reference = append(reference, "\x00ap"[random.IntN(3)])
+			reference = append(reference, "!ap"[random.IntN(3)])
 		}
 		return string(reference)
 	}
@@ -38,7 +38,9 @@ func TestBufferAgreesWithAMap(t *testing.T) {
 			}, func(firm types.FirmID) bool { return firm != 1 })
 			for range 1000 {
 				firm, reference := types.FirmID(random.IntN(3)), drawReference()
-				if actual, first := buffer.findPositions(firm, []string{reference})[0], expected[string(appendReferenceKey(nil, firm, reference))]; actual != first {
+				lookups := newLookups(firm, getExactQueries([]string{reference}))
+				buffer.findUses(lookups)
+				if actual, first := lookups[0].getPosition(), expected[string(appendReferenceKey(nil, firm, reference))]; actual != first {
 					t.Fatalf("reference %q of firm %d is at %v, expected %v", reference, firm, actual, first)
 				}
 			}

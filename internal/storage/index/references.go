@@ -7,12 +7,12 @@ import (
 	"encoding/binary"
 	"io"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -25,17 +25,17 @@ const (
 	referencesPerIterator = 512
 )
 
-// FindReferences returns the position of the first outcome that uses each of the firm's references, in
-// their order. A zero position means that the reference is unused in the covered heights; a position
+// FindReferences returns the position of the first outcome that answers each of the firm's queries, in
+// their order. A zero position means that there is none in the covered heights; a position
 // that is found may lie outside them. Calls beyond maxConcurrentLookups wait until ctx ends.
-func (x *Index) FindReferences(ctx context.Context, firm types.FirmID, references []string) ([]types.Position, store.Range, error) {
-	order := make([]int, len(references))
+func (x *Index) FindReferences(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery) ([]types.Position, store.Range, error) {
+	lookups := newLookups(firm, queries)
+	order := make([]*lookup, len(lookups))
 	for index := range order {
-		order[index] = index
+		order[index] = &lookups[index]
 	}
 	// Ascending seeks reuse the iterator's open files and blocks.
-	slices.SortFunc(order, func(left, right int) int { return strings.Compare(references[left], references[right]) })
-	var positions []types.Position
+	slices.SortFunc(order, func(left, right *lookup) int { return bytes.Compare(left.key, right.key) })
 	covered, err := x.useDatabase(firm, func() error {
 		select {
 		case x.lookupSlots <- struct{}{}:
@@ -44,12 +44,12 @@ func (x *Index) FindReferences(ctx context.Context, firm types.FirmID, reference
 			return ctx.Err()
 		}
 		// References move from the buffer to the database, so the buffer must be read first.
-		positions = x.buffer.findPositions(firm, references)
+		x.buffer.findUses(lookups)
 		for chunk := range slices.Chunk(order, referencesPerIterator) {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			if err := x.seekReferences(firm, references, chunk, positions); err != nil {
+			if err := x.seekReferences(chunk); err != nil {
 				return err
 			}
 		}
@@ -58,21 +58,19 @@ func (x *Index) FindReferences(ctx context.Context, firm types.FirmID, reference
 	if err != nil {
 		return nil, store.Range{}, err
 	}
+	positions := make([]types.Position, len(lookups))
+	for index := range lookups {
+		positions[index] = lookups[index].getPosition()
+	}
 	return positions, covered, nil
 }
 
-// seekReferences lowers positions to those of the database, at indexes, which are in the ascending order of their references.
-func (x *Index) seekReferences(firm types.FirmID, references []string, indexes []int, positions []types.Position) error {
+// seekReferences adds the uses in the database to lookups, which are in the ascending order of their keys.
+func (x *Index) seekReferences(lookups []*lookup) error {
 	return x.readKeys(&pebble.IterOptions{UseL6Filters: true}, func(iterator *pebble.Iterator) (err error) {
-		var key []byte
-		for _, index := range indexes {
-			key = appendReferenceKey(key[:0], firm, references[index])
-			if iterator.SeekPrefixGE(key) {
-				var stored types.Position
-				stored, err = codec.Decode(iterator.Value(), readPosition)
-				if positions[index].Height == 0 || stored.Compare(positions[index]) < 0 {
-					positions[index] = stored
-				}
+		for _, current := range lookups {
+			if iterator.SeekPrefixGE(current.key) {
+				err = current.addUses(iterator.Value())
 			}
 			if err = cmp.Or(iterator.Error(), err); err != nil {
 				return err
@@ -85,7 +83,7 @@ func (x *Index) seekReferences(firm types.FirmID, references []string, indexes [
 const (
 	// referencePrefixBytes is the table byte and the firm.
 	referencePrefixBytes = 3
-	maxReferenceKeyBytes = referencePrefixBytes + types.MaxReferenceLength
+	maxReferenceKeyBytes = referencePrefixBytes + lookalike.MaxFoldedLength
 )
 
 func isReferenceKey(key []byte) bool {
@@ -93,7 +91,7 @@ func isReferenceKey(key []byte) bool {
 }
 
 func appendReferenceKey(buffer []byte, firm types.FirmID, reference string) []byte {
-	return append(binary.BigEndian.AppendUint16(append(buffer, referenceTable), uint16(firm)), reference...)
+	return lookalike.AppendFolded(binary.BigEndian.AppendUint16(append(buffer, referenceTable), uint16(firm)), reference)
 }
 
 func appendPosition(buffer []byte, position types.Position) []byte {
@@ -106,42 +104,42 @@ func readPosition(reader *codec.Reader) types.Position {
 
 func decodePosition(value []byte) types.Position { return readPosition(codec.NewReader(value)) }
 
-// tableMerger sums the values of changeTable, and keeps the lowest position of a reference. A client
-// that skips the history check can use a reference again after the window, and heights are indexed in
-// any order; merging needs no read.
+// tableMerger sums the values of changeTable, and joins the uses of a folded reference. Heights are indexed in
+// any order, and merging needs no read.
 var tableMerger = &pebble.Merger{
 	Name: "zuvaro.tables",
 	Merge: func(key, value []byte) (pebble.ValueMerger, error) {
 		if key[0] == changeTable {
 			return new(changeSum(readChange(value))), nil
 		}
-		first := firstPositionPool.Get().(*firstPosition)
-		first.value = append(first.buffer[:0], value...)
-		return first, nil
+		list := useListPool.Get().(*useList)
+		list.value = append(list.buffer[:0], value...)
+		return list, nil
 	},
 }
 
-// firstPositionPool saves an allocation for every key of every flush and compaction.
-var firstPositionPool = sync.Pool{New: func() any { return new(firstPosition) }}
+// useListPool saves an allocation for every key of every flush and compaction.
+var useListPool = sync.Pool{New: func() any { return new(useList) }}
 
-type firstPosition struct {
+type useList struct {
 	value  []byte
-	buffer [16]byte
+	buffer [32]byte
 }
 
-func (f *firstPosition) MergeNewer(value []byte) error {
-	if decodePosition(value).Compare(decodePosition(f.value)) < 0 {
-		f.value = bytes.Clone(value)
+// MergeNewer skips the uses of a height that was indexed again after a crash.
+func (l *useList) MergeNewer(value []byte) error {
+	if !bytes.Equal(l.value, value) {
+		l.value = append(l.value, value...)
 	}
 	return nil
 }
 
-func (f *firstPosition) MergeOlder(value []byte) error { return f.MergeNewer(value) }
+func (l *useList) MergeOlder(value []byte) error { return l.MergeNewer(value) }
 
-func (f *firstPosition) Finish(bool) ([]byte, io.Closer, error) { return f.value, f, nil }
+func (l *useList) Finish(bool) ([]byte, io.Closer, error) { return l.value, l, nil }
 
 // Close is called by Pebble once it no longer uses the value of Finish.
-func (f *firstPosition) Close() error {
-	firstPositionPool.Put(f)
+func (l *useList) Close() error {
+	useListPool.Put(l)
 	return nil
 }

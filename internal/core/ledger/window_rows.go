@@ -1,0 +1,190 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// maxLookalikes is the number of lookalikes of one reference in the window at which a further one is a duplicate.
+// They share a table hash, so the limit bounds the time of a lookup.
+const maxLookalikes = 64
+
+// The windowKey of a row in Protocol2 is the SHA-256 of its firm and its folded reference, with three parts changed.
+// So one entry and one lookup find both the identical reference and a lookalike with the same terms.
+const (
+	// The first two bytes are replaced by the firm, so that no search for collisions can block another firm's row.
+	// From spellingOffset, four bytes are XORed with the XXH64 of the reference itself.
+	spellingOffset = 8
+	// From termsOffset, four bytes are XORed with the terms.
+	termsOffset = 12
+)
+
+// putFoldedPreimage writes the 64 bytes that are hashed for a row's key: the firm and the folded reference, padded with zeros.
+func putFoldedPreimage(first, second *types.Hash, firm types.FirmID, reference string) {
+	var preimage [2*crypto.HashSize + types.MaxReferenceLength]byte
+	binary.BigEndian.PutUint16(preimage[:], uint16(firm))
+	folded := lookalike.AppendFolded(preimage[:2], reference)
+	length := copy(preimage[:], folded)
+	clear(preimage[length : 2*crypto.HashSize])
+	*first, *second = types.Hash(preimage[:]), types.Hash(preimage[crypto.HashSize:])
+}
+
+// completeRowKey turns the hash of putFoldedPreimage into the key of a row.
+func (k *windowKey) completeRowKey(firm types.FirmID, query types.ReferenceQuery) {
+	binary.BigEndian.PutUint16(k[:], uint16(firm))
+	changes := xxhash.Sum64String(query.Reference)<<32 | uint64(uint32(query.Terms))
+	binary.BigEndian.PutUint64(k[spellingOffset:], binary.BigEndian.Uint64(k[spellingOffset:])^changes)
+	k.markAsReference()
+}
+
+func getRowKey(protocol types.ProtocolVersion, firm types.FirmID, query types.ReferenceQuery) windowKey {
+	if protocol == types.Protocol1 {
+		return getReferenceKey(firm, query.Reference)
+	}
+	var hashes [3]types.Hash
+	putFoldedPreimage(&hashes[0], &hashes[1], firm, query.Reference)
+	crypto.HashPairs(hashes[2:], hashes[:2])
+	key := getHashKey(&hashes[2])
+	key.completeRowKey(firm, query)
+	return *key
+}
+
+// rowRelation says how the keys of two rows are related.
+type rowRelation uint8
+
+const (
+	unrelated rowRelation = iota
+	lookalikeWithOtherTerms
+	lookalikeWithSameTerms
+	identicalReference
+)
+
+// getRelation compares the key of a row in Protocol2 with any other key.
+func (k *windowKey) getRelation(other *windowKey) rowRelation {
+	switch {
+	case [spellingOffset]byte(k[:]) != [spellingOffset]byte(other[:]) || other.isBatchKey():
+		return unrelated
+	case [4]byte(k[spellingOffset:]) == [4]byte(other[spellingOffset:]):
+		return identicalReference
+	case [4]byte(k[termsOffset:]) == [4]byte(other[termsOffset:]):
+		return lookalikeWithSameTerms
+	default:
+		return lookalikeWithOtherTerms
+	}
+}
+
+// getProtocol2Marker returns the first key of the entries of a height in Protocol2. It tells them from those of
+// Protocol1, which stay in the window for its length after the upgrade.
+func getProtocol2Marker(height types.Height) (key windowKey) {
+	copy(key[8:], "window/2")
+	binary.BigEndian.PutUint64(key[:], uint64(height))
+	return key
+}
+
+func (w *referenceWindow) hasProtocol1Keys() bool {
+	return len(w.heights) > 0 && !w.heights[0].entries.hasKeyAt(0, new(getProtocol2Marker(w.heights[0].height)))
+}
+
+// findRow returns the position of the committed outcome that answers query.
+func (w *referenceWindow) findRow(firm types.FirmID, query types.ReferenceQuery) (position types.Position, isFound bool) {
+	if w.hasProtocol1Keys() {
+		if position, isFound = w.findKey(new(getReferenceKey(firm, query.Reference))); isFound {
+			return position, true
+		}
+	}
+	key := getRowKey(types.Protocol2, firm, query)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for sequence := range w.table.findSequences(&key, w.sequences[0]) {
+		if stored, storedPosition := w.getEntry(sequence); stored != nil {
+			if relation := key.getRelation(stored); relation == identicalReference {
+				return storedPosition, true
+			} else if relation == lookalikeWithSameTerms && query.Terms != 0 {
+				position, isFound = storedPosition, true
+			}
+		}
+	}
+	return position, isFound
+}
+
+// hasDuplicateRow reports whether this block or the window has a row of which that of key, in Protocol2, is a duplicate.
+// The table must be locked.
+func (o *windowOverlay) hasDuplicateRow(key *windowKey) bool {
+	// The slots of abandoned executions can repeat a sequence number, and differ between validators.
+	o.lookalikeSequences = o.lookalikeSequences[:0]
+	for sequence := range o.base.table.findSequences(key, o.base.sequences[0]) {
+		stored := o.getKey(sequence)
+		if stored == nil {
+			continue
+		}
+		if relation := key.getRelation(stored); relation >= lookalikeWithSameTerms {
+			return true
+		} else if relation == lookalikeWithOtherTerms && !slices.Contains(o.lookalikeSequences, sequence) {
+			o.lookalikeSequences = append(o.lookalikeSequences, sequence)
+		}
+	}
+	return len(o.lookalikeSequences) >= maxLookalikes
+}
+
+// isDuplicate reports whether the row of batch with key must not execute. The table must be locked.
+func (e *Execution) isDuplicate(key *windowKey, batch *types.Batch, row int) bool {
+	if e.view.Protocol == types.Protocol1 {
+		return e.references.isUsed(key)
+	}
+	return e.references.hasDuplicateRow(key) ||
+		(e.hasProtocol1Keys && e.references.isUsed(new(getReferenceKey(batch.GetRowFirm(row), batch.GetRowReference(row)))))
+}
+
+// areDuplicates compares the keys of two rows of one group.
+func (e *Execution) areDuplicates(left, right *windowKey) bool {
+	return *left == *right || (e.view.Protocol != types.Protocol1 && left.getRelation(right) >= lookalikeWithSameTerms)
+}
+
+// useRow records key at outcomeIndex, and reports false instead if the row is a duplicate. The table must be locked.
+func (e *Execution) useRow(key *windowKey, batch *types.Batch, row, outcomeIndex int) bool {
+	if e.isDuplicate(key, batch, row) {
+		return false
+	}
+	e.references.addKey(key, outcomeIndex)
+	return true
+}
+
+func (e *Execution) getActionKey(batch *types.Batch) *windowKey {
+	return new(getRowKey(e.view.Protocol, batch.GetRowFirm(0), batch.GetRowQuery(0)))
+}
+
+// hashReferences returns for each row a hash that starts with its windowKey.
+func (e *Execution) hashReferences(batches []*types.Batch, rowCount int) []types.Hash {
+	e.buffers.hashes = slices.Grow(e.buffers.hashes[:0], 3*rowCount)[:3*rowCount]
+	preimages, digests := e.buffers.hashes[:2*rowCount], e.buffers.hashes[2*rowCount:]
+	isProtocol1, putPreimage := e.view.Protocol == types.Protocol1, putFoldedPreimage
+	if isProtocol1 {
+		putPreimage = putReferencePreimage
+	}
+	next := 0
+	for _, batch := range batches {
+		for row := range batch.Transfers {
+			putPreimage(&preimages[next], &preimages[next+1], batch.GetRowFirm(row), batch.Transfers[row].Reference)
+			next += 2
+		}
+	}
+	crypto.HashPairs(digests, preimages)
+	next = 0
+	for _, batch := range batches {
+		for row := range batch.Transfers {
+			if key := getHashKey(&digests[next]); isProtocol1 {
+				key.markAsReference()
+			} else {
+				key.completeRowKey(batch.GetRowFirm(row), batch.Transfers[row].GetReferenceQuery())
+			}
+			next++
+		}
+	}
+	return digests
+}
