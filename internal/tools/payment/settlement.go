@@ -10,6 +10,7 @@ import (
 	"unique"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -55,7 +56,7 @@ func getPosition(result *client.Result) types.Position {
 	return types.Position{Height: result.Height, Index: result.Index}
 }
 
-// Run submits every row and waits for all results. If ctx ends first it closes c, and the rows that were
+// Run submits every row, none before its offset, and waits for all results. If ctx ends first it closes c, and the rows that were
 // under way are unknown. An error means that receipt files are missing; every row has its result even then.
 func (s *Settlement) Run(ctx context.Context, c *client.Client) error {
 	rows := s.File.Rows
@@ -64,7 +65,11 @@ func (s *Settlement) Run(ctx context.Context, c *client.Client) error {
 	receipts := startReceiptWriter(s.ReceiptsDirectory, len(rows), MaxPendingRows)
 	var pending sync.WaitGroup
 	var group []client.Transfer
+	runStartTime := time.Now()
 	for index := range rows {
+		if offset := rows[index].Offset; offset > 0 && offset > time.Since(runStartTime) {
+			_ = wait.ForDelay(ctx, offset-time.Since(runStartTime))
+		}
 		receipts.reserveSlot()
 		group = append(group, client.Transfer{Firm: s.File.getSigner(rows[index].Debit), Transfer: rows[index].Transfer})
 		if index+1 < len(rows) && rows[index+1].ContinuesGroup {
@@ -80,7 +85,11 @@ func (s *Settlement) Run(ctx context.Context, c *client.Client) error {
 			pending.Done()
 		}
 		pending.Add(1)
-		if err := c.Submit(ctx, group, recordResults); err != nil {
+		err := context.Cause(ctx) // The end of ctx cuts the wait for an offset short.
+		if err == nil {
+			err = c.Submit(ctx, group, recordResults)
+		}
+		if err != nil {
 			// Not refused: an earlier submission of the file may have executed the row.
 			recordResults(slices.Repeat([]client.Result{{Status: client.StatusUnknown, Err: fmt.Errorf("not sent: %w", err)}}, len(group)))
 		}

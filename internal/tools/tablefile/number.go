@@ -98,7 +98,7 @@ func (t *tableReader) parseQuantity(decimalPlaces int) uint64 {
 func (t *tableReader) readDecimal(text string, decimalPlaces int) (decimal, error) {
 	if t.layout.DecimalSeparator != 0 {
 		if number, ok := splitDecimal(text, t.layout.DecimalSeparator); ok {
-			return number, nil
+			return number, t.checkGrouping(text, number, decimalPlaces)
 		}
 	}
 	withPoint, isPointValid := splitDecimal(text, '.')
@@ -124,20 +124,61 @@ func (t *tableReader) readDecimal(text string, decimalPlaces int) (decimal, erro
 	}
 }
 
+// checkGrouping refuses a quantity such as "1,250" whose separator was read as grouping only because another
+// quantity has the other decimal separator, if it is also a plausible decimal.
+func (t *tableReader) checkGrouping(text string, number decimal, decimalPlaces int) error {
+	groupSeparator := '.' + ',' - t.layout.DecimalSeparator
+	if t.decimalLine == 0 || t.showsGrouping || strings.IndexByte(text, groupSeparator) < 0 {
+		return nil
+	}
+	alternative, isValid := splitDecimal(text, groupSeparator)
+	if !isValid {
+		t.showsGrouping = true
+		return nil
+	}
+	// Semicolons suggest a decimal comma, so there a trailing zero does not rule out the decimal.
+	if t.layout.Separator == ';' && groupSeparator == ',' {
+		alternative.fraction = strings.TrimRight(alternative.fraction, "0")
+	}
+	if len(alternative.fraction) > decimalPlaces {
+		return nil
+	}
+	t.showsGrouping = t.findQuantity(func(other string, _ int) bool {
+		return strings.IndexByte(other, groupSeparator) >= 0 && classifyDecimal(other) == t.layout.DecimalSeparator
+	})
+	if t.showsGrouping {
+		return nil
+	}
+	return fmt.Errorf("is ambiguous: it is %s with the decimal separator %q that line %d uses, but no other number in the file has digit grouping; "+
+		"remove the digit grouping, or pass --decimal-separator", number.whole, t.layout.DecimalSeparator, t.decimalLine)
+}
+
 // findDecimalSeparator searches from the current row on for a quantity that determines the decimal separator.
 func (t *tableReader) findDecimalSeparator() bool {
+	return t.findQuantity(func(text string, line int) bool {
+		separator := classifyDecimal(text)
+		if separator != 0 {
+			t.layout.DecimalSeparator, t.decimalLine = separator, line
+		}
+		return separator != 0
+	})
+}
+
+// findQuantity reports whether isMatch accepts a quantity from the current row on.
+func (t *tableReader) findQuantity(isMatch func(text string, line int) bool) bool {
 	t.current.cells = slices.Clone(t.current.cells)
-	for row, found := t.current, true; found; {
-		if separator := classifyDecimal(row.getCell(t.cellIndexes[t.quantityColumn])); separator != 0 {
-			t.layout.DecimalSeparator, t.decimalLine = separator, row.line
-			return true
+	for row, next := t.current, 0; !isMatch(row.getCell(t.cellIndexes[t.quantityColumn]), row.line); next++ {
+		if next == len(t.lookahead) {
+			unread, found := t.readRecord()
+			if !found {
+				return false
+			}
+			unread.cells = slices.Clone(unread.cells)
+			t.lookahead = append(t.lookahead, unread)
 		}
-		if row, found = t.readRecord(); found {
-			row.cells = slices.Clone(row.cells)
-			t.lookahead = append(t.lookahead, row)
-		}
+		row = t.lookahead[next]
 	}
-	return false
+	return true
 }
 
 func describeInvalidNumber(text string) error {

@@ -76,6 +76,8 @@ type record struct {
 	line  int
 	cells []string
 	err   error
+	// isQuantityBare marks a quantity that an unquoted comma may have split.
+	isQuantityBare bool
 }
 
 // tableReader iterates over the data rows of a file.
@@ -90,7 +92,9 @@ type tableReader struct {
 	csv            *csv.Reader
 	// decimalLine is the line that determined layout.DecimalSeparator, or 0 if Options did.
 	decimalLine int
-	// lookahead holds rows that were read to determine the decimal separator.
+	// showsGrouping is set once a quantity has used a point or a comma for digit grouping beyond doubt.
+	showsGrouping bool
+	// lookahead holds rows that were read to determine the number format.
 	lookahead []record
 	isAtEnd   bool
 	current   record
@@ -154,6 +158,9 @@ func newTableReader(input io.Reader, columns []column, options Options) (*tableR
 		source:         source,
 		csv:            newCSVReader(source, header.separator),
 	}
+	if err := table.checkTitleRows(start[:header.offset]); err != nil {
+		return nil, err
+	}
 	table.csv.ReuseRecord = true
 	headerRecord, _ := table.readRecord()
 	table.header = slices.Clone(headerRecord.cells)
@@ -193,6 +200,11 @@ func (t *tableReader) readRecord() (record, bool) {
 		}
 		line, _ := t.csv.FieldPos(0)
 		row := record{line: line + t.layout.HeaderLine - 1, cells: cells}
+		row.isQuantityBare = t.isQuantityBare(cells)
+		// The header has no data row of its own.
+		if hasLineBreak(cells) && t.countEnclosedRows(cells) > min(len(t.header), 1) {
+			row.err = errEnclosedRow
+		}
 		isEmpty := true
 		for index, cell := range cells {
 			if !utf8.ValidString(cell) {
@@ -240,7 +252,7 @@ func (t *tableReader) checkRow() error {
 		}
 		return fmt.Errorf("%s is empty; fill it in, or delete the row if it is a note", column.name)
 	}
-	return nil
+	return t.checkSplitQuantity()
 }
 
 // mayHaveSplitQuantity reports whether an unquoted comma inside the quantity could explain a surplus cell.
@@ -248,8 +260,7 @@ func (t *tableReader) mayHaveSplitQuantity() bool {
 	if t.quantityColumn < 0 {
 		return false
 	}
-	next := t.current.cells[t.cellIndexes[t.quantityColumn]+1]
-	return t.layout.Separator == ',' && next != "" && strings.Trim(next, "0123456789.") == ""
+	return t.layout.Separator == ',' && isNumberPart(t.current.cells[t.cellIndexes[t.quantityColumn]+1])
 }
 
 // isTotalsRow reports whether an incomplete row is labeled as a total or has a quantity but an empty first and second column.

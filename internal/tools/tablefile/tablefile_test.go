@@ -198,6 +198,9 @@ func FuzzReadPayments(f *testing.F) {
 		}
 		clean := paymentHeader
 		for _, row := range transfers {
+			if checkReferenceDamage(row.Reference) != nil || mayBeRounded(row.Reference) {
+				row.Reference = "'" + row.Reference
+			}
 			clean += fmt.Sprintf("%d,%d,%s,%s,\"%s\"\n", row.Debit, row.Credit, row.Asset.FormatAmount(row.Amount),
 				row.Asset.GetCode(), strings.ReplaceAll(row.Reference, `"`, `""`))
 		}

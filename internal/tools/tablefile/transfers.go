@@ -1,6 +1,7 @@
 package tablefile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,8 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/text/unicode/norm"
-
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -51,7 +51,7 @@ type TransferRow struct {
 	Group string
 	// ContinuesGroup marks a row that is in one atomic group with the row before it.
 	ContinuesGroup bool
-	// Offset is the row's scheduled time in a workload.
+	// Offset is the row's scheduled time, from the start of the run.
 	Offset time.Duration
 }
 
@@ -59,7 +59,9 @@ type TransferRow struct {
 func ScanTransfers(input io.Reader, options Options, handleRow func(TransferRow) error) (Layout, error) {
 	assets := newAssetTable(options.Assets)
 	previousGroup, groupSize := "", 0
-	return readTable(input, transferColumns, options, func(table *tableReader) error {
+	var extraColumns extraColumnChecker
+	var references referenceReader
+	layout, err := readTable(input, transferColumns, options, func(table *tableReader) error {
 		row := TransferRow{Line: table.current.line, Group: table.getCell(groupColumn)}
 		if row.ContinuesGroup = row.Group != "" && row.Group == previousGroup; !row.ContinuesGroup {
 			previousGroup, groupSize = row.Group, 0
@@ -67,17 +69,19 @@ func ScanTransfers(input io.Reader, options Options, handleRow func(TransferRow)
 		if groupSize++; groupSize == types.MaxGroupTransfers+1 {
 			return fmt.Errorf("group %.80q has more than %d rows", row.Group, types.MaxGroupTransfers)
 		}
+		if err := extraColumns.checkRow(table); err != nil {
+			return err
+		}
+		if isErrorValue(row.Group) {
+			table.recordCellError(groupColumn, errErrorValue)
+		}
 		row.Debit = types.AccountID(table.parseIdentifier(debitColumn))
 		row.Credit = types.AccountID(table.parseIdentifier(creditColumn))
 		row.Asset = table.parseAsset(assetColumn, assets)
 		if row.Amount = types.Amount(table.parseQuantity(int(row.Asset.GetDecimals()))); row.Amount == 0 {
 			table.recordCellError(amountColumn, errors.New("is zero; delete the row"))
 		}
-		// One spelling of each accent, or a file that was saved again could pay twice.
-		row.Reference = norm.NFC.String(table.getCell(referenceColumn))
-		if strings.Contains(row.Reference, "E+") && exponentPattern.MatchString(row.Reference) {
-			table.recordCellError(referenceColumn, errExponent)
-		}
+		row.Reference = references.parseReference(table)
 		if text := table.getCell(offsetColumn); text != "" {
 			var err error
 			row.Offset, err = ParseOffset(text)
@@ -91,25 +95,25 @@ func ScanTransfers(input io.Reader, options Options, handleRow func(TransferRow)
 		}
 		return handleRow(row)
 	})
+	return layout, cmp.Or(err, references.checkRounding())
 }
 
-// ReadPayments reads a whole payment file. Beyond ScanTransfers, it refuses a group whose rows are not
-// adjacent, because sorting a file would otherwise remove atomicity silently.
+// ReadPayments reads a whole payment file. Beyond ScanTransfers, it refuses a group that has probably lost a row to
+// sorting, a merged cell or another spelling of its label, which would remove atomicity silently.
 func ReadPayments(input io.Reader, options Options) ([]TransferRow, Layout, error) {
 	// One growing slice would allocate five times its final size.
 	const chunkRowCount = 1024
 	var chunks [][]TransferRow
 	rowCount := 0
-	groupLines := map[string]int{}
+	groups := groupStarts{}
 	layout, err := ScanTransfers(input, options, func(row TransferRow) error {
 		if rowCount == MaxPaymentRowCount {
 			return fmt.Errorf("the file has more than %d rows; split it", MaxPaymentRowCount)
 		}
 		if row.Group != "" && !row.ContinuesGroup {
-			if line, isUsed := groupLines[row.Group]; isUsed {
-				return fmt.Errorf("group %.80q starts on line %d, but other rows lie between; make its rows adjacent", row.Group, line)
+			if err := groups.addGroup(&row); err != nil {
+				return err
 			}
-			groupLines[row.Group] = row.Line
 		}
 		if rowCount%chunkRowCount == 0 {
 			chunks = append(chunks, make([]TransferRow, 0, chunkRowCount))
@@ -118,22 +122,42 @@ func ReadPayments(input io.Reader, options Options) ([]TransferRow, Layout, erro
 		rowCount++
 		return nil
 	})
-	return slices.Concat(chunks...), layout, err
+	rows := slices.Concat(chunks...)
+	if err == nil {
+		err = checkGroupSizes(rows)
+	}
+	return rows, layout, err
 }
 
-// CheckRepeatedReferences refuses rows that one firm would sign with the same reference.
-func CheckRepeatedReferences(rows []TransferRow, getFirm func(types.AccountID) string) error {
-	type identity struct{ firm, reference string }
-	lines := make(map[identity]int, len(rows))
+type groupStart struct {
+	label string
+	line  int
+}
+
+// groupStarts has the first row of each group, by its folded label.
+type groupStarts map[string]groupStart
+
+func (s groupStarts) addGroup(row *TransferRow) error {
+	key := lookalike.Fold(row.Group)
+	switch first, isUsed := s[key]; {
+	case !isUsed:
+		s[key] = groupStart{row.Group, row.Line}
+		return nil
+	case first.label == row.Group:
+		return fmt.Errorf("group %.80q starts on line %d, but other rows lie between; make its rows adjacent", row.Group, first.line)
+	default:
+		return fmt.Errorf("group %+.80q is another spelling of %+.80q on line %d; spell the label of one group alike, and those of two clearly differently",
+			row.Group, first.label, first.line)
+	}
+}
+
+// checkGroupSizes refuses a group of one row in a file of several.
+func checkGroupSizes(rows []TransferRow) error {
 	var errs []error
-	for index := 0; index < len(rows) && len(errs) < maxReportedErrors; index++ {
-		row := &rows[index]
-		key := identity{getFirm(row.Debit), row.Reference}
-		if line, isUsed := lines[key]; isUsed {
+	for index := 0; index < len(rows) && len(rows) > 1 && len(errs) < maxReportedErrors; index++ {
+		if row := &rows[index]; row.Group != "" && !row.ContinuesGroup && (index+1 == len(rows) || !rows[index+1].ContinuesGroup) {
 			errs = append(errs, &LineError{row.Line, fmt.Errorf(
-				"reference %q is repeated from line %d; each transfer of %s needs its own reference", row.Reference, line, key.firm)})
-		} else {
-			lines[key] = row.Line
+				"group %.80q has only one row; repeat the label on every row of the group, or remove it from a payment that stands alone", row.Group)})
 		}
 	}
 	return errors.Join(errs...)

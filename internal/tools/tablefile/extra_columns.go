@@ -1,0 +1,83 @@
+package tablefile
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
+)
+
+// The patterns of names match the output of splitWords, in this order of precedence. The word "memo" overrides them.
+var (
+	groupNamePattern = regexp.MustCompile(`group|grupp|grupo|groep|atomic|bundle|allornone|all or none|\b(batch|link|linked|legs?|dvp|pvp|grp)\b`)
+	memoNamePattern  = regexp.MustCompile(`\bnot(es?|iz|izen|as?)\b|comment|kommentar|descri|remark|bemerkung|narrative|purpose|zweck|libelle|` +
+		`\b(details?|text|name|invoice|created|exported|modified|updated|issued?)\b`)
+	instructionNamePattern = regexp.MustCompile(`date\b|datum|fecha|valuta|fallig|faellig|echeance|schedul|execut|ausfuhr|effective|expir|deadline|cutoff|` +
+		`cancel|approv|authori[sz]|recurr|frequen|install?ment|condition|revers|withhold|discount|currency|\b(time|day|when|due|pay|payon|payat|settle|settlement|` +
+		`notbefore|before|after|until|delay|offset|release|hold|held|skip|ignore|exclude|void|status|state|paid|draft|test|dry|action|direction|sign|side|` +
+		`priority|urgent|repeat|times|count|quantity|qty|multiplier|scale|unit|units|fx|rate|fees?|charges?|ccy|depends|requires)\b`)
+	// instructionCellPattern matches a date or a flag, whatever the language of the column's name.
+	instructionCellPattern = regexp.MustCompile(`(?i)^(\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.](\d\d|\d{4})|\d\d?[- ]\pL{3,9}[- ]\d{2,4})([ T].*)?$|` +
+		`^(yes|no|true|false|ja|nein|oui|non|hold|cancell?ed)$`)
+
+	wordBoundaryPattern = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
+	wordPattern         = regexp.MustCompile(`[\pL\pM]+`)
+)
+
+// splitWords maps "valueDate", "VALUE_DATE" and "Value date 2" to "value date".
+func splitWords(name string) string {
+	words := wordPattern.FindAllString(wordBoundaryPattern.ReplaceAllString(name, "$1 $2"), -1)
+	for index, word := range words {
+		words[index] = lookalike.Fold(word)
+	}
+	return strings.Join(words, " ")
+}
+
+// extraColumn is a column of a payment file that is neither read nor a memo.
+type extraColumn struct {
+	cellIndex              int
+	isGroup, isInstruction bool
+}
+
+// extraColumnChecker refuses a cell that would change a payment if it were not ignored. It reports each column once.
+type extraColumnChecker struct {
+	columns       []extraColumn
+	isInitialized bool
+}
+
+func (c *extraColumnChecker) classifyColumns(table *tableReader) {
+	c.isInitialized = true
+	for cellIndex, name := range table.header {
+		words := splitWords(name)
+		isGroup := groupNamePattern.MatchString(words)
+		isMemo := strings.Contains(words, "memo") || (!isGroup && memoNamePattern.MatchString(words))
+		if !isMemo && !slices.Contains(table.cellIndexes, cellIndex) {
+			c.columns = append(c.columns, extraColumn{cellIndex, isGroup, instructionNamePattern.MatchString(words)})
+		}
+	}
+}
+
+func (c *extraColumnChecker) checkRow(table *tableReader) error {
+	if !c.isInitialized {
+		c.classifyColumns(table)
+	}
+	for index, column := range c.columns {
+		var cause string
+		switch cell := table.current.getCell(column.cellIndex); {
+		case cell == "" || strings.EqualFold(cell, table.getCell(assetColumn)):
+			continue
+		case column.isGroup:
+			cause = "may mark rows that must settle all or none; rename it to group if it does"
+		case column.isInstruction || instructionCellPattern.MatchString(cell):
+			cause = "may say how or when to pay, but every row would be paid now and as it stands; remove the rows that must not be"
+		default:
+			continue
+		}
+		c.columns = slices.Delete(c.columns, index, index+1)
+		return fmt.Errorf("column %d, %.80q, has %.80q, which %s. If it is only information, delete it or add \"memo\" to its name",
+			column.cellIndex+1, table.header[column.cellIndex], table.current.getCell(column.cellIndex), cause)
+	}
+	return nil
+}

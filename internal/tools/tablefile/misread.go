@@ -1,0 +1,119 @@
+package tablefile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// This file refuses valid CSV whose rows or cells are probably not those that its author sees.
+
+// maxQuantityCellCount is the number of cells that the commas of the largest quantity make.
+const maxQuantityCellCount = 10
+
+var errEnclosedRow = errors.New("a quoted cell spans several lines and encloses another data row; " +
+	"remove the stray quotes, or enclose each cell in quotes and double each quote inside it")
+
+// resemblesDataRow reports whether one line has a number in the quantity column, or else in the first column, and
+// lacks at most one required cell. A row with a mistake must be recognized too.
+func (t *tableReader) resemblesDataRow(line []byte) bool {
+	reader := newCSVReader(bytes.NewReader(line), t.layout.Separator)
+	reader.LazyQuotes = true
+	cells, _ := reader.Read()
+	row, filledCount, emptyCount := record{cells: cells}, 0, 0
+	for index, column := range t.columns {
+		switch {
+		case column.isOptional:
+		case strings.TrimSpace(row.getCell(t.cellIndexes[index])) == "":
+			emptyCount++
+		default:
+			filledCount++
+		}
+	}
+	number := strings.TrimFunc(row.getCell(t.cellIndexes[max(t.quantityColumn, 0)]), func(character rune) bool { return !unicode.IsDigit(character) })
+	_, isPointValid := splitDecimal(number, '.')
+	_, isCommaValid := splitDecimal(number, ',')
+	return filledCount > 1 && emptyCount <= 1 && (isPointValid || isCommaValid || exponentPattern.MatchString(number))
+}
+
+// checkTitleRows refuses a data row in text, which precedes the header.
+func (t *tableReader) checkTitleRows(text []byte) error {
+	lineNumber := 0
+	for line := range bytes.Lines(bytes.TrimPrefix(text, byteOrderMark)) {
+		if lineNumber++; t.resemblesDataRow(line) {
+			return &LineError{lineNumber, fmt.Errorf("this looks like a data row, but is above the header on line %d; "+
+				"move the header to the top, or delete this row", t.layout.HeaderLine)}
+		}
+	}
+	return nil
+}
+
+// countEnclosedRows returns the number of data rows that the lines of a record with line breaks would be without quotes.
+func (t *tableReader) countEnclosedRows(cells []string) (rowCount int) {
+	for line := range strings.Lines(strings.Join(cells, string(t.layout.Separator))) {
+		if t.resemblesDataRow([]byte(line)) {
+			rowCount++
+		}
+	}
+	return rowCount
+}
+
+// isQuantityBare reports whether the quantity of the record that was just read is followed by a comma and
+// another cell, with no quote or space between them.
+func (t *tableReader) isQuantityBare(cells []string) bool {
+	if t.layout.Separator != ',' || t.quantityColumn < 0 || t.cellIndexes[t.quantityColumn]+1 >= len(cells) {
+		return false
+	}
+	index := t.cellIndexes[t.quantityColumn]
+	_, start := t.csv.FieldPos(index)
+	_, nextStart := t.csv.FieldPos(index + 1)
+	return nextStart == start+len(cells[index])+1
+}
+
+// checkSplitQuantity refuses a row that is also complete if its quantity includes the following cells.
+func (t *tableReader) checkSplitQuantity() error {
+	if !t.current.isQuantityBare || !isNumberPart(t.current.cells[t.cellIndexes[t.quantityColumn]+1]) {
+		return nil
+	}
+	// A search for the decimal separator reuses the memory of the current cells.
+	cells, first := slices.Clone(t.current.cells), t.cellIndexes[t.quantityColumn]
+	var err error
+	for last := first + 1; last < min(len(cells), first+maxQuantityCellCount) && isNumberPart(cells[last]); last++ {
+		if !t.isCompleteWithout(last - first) {
+			continue
+		}
+		joined := strings.Join(cells[first:last+1], ",")
+		_, isGrouped := splitDecimal(joined, '.')
+		if _, isDecimal := splitDecimal(joined, ','); isGrouped || (isDecimal && t.mayUseDecimalComma()) {
+			err = fmt.Errorf("%s %.80q and what follows it may be the one number %.80q, split at an unquoted comma; "+
+				"enclose the %[1]s in quotes, or write it with a decimal point and no comma", t.columns[t.quantityColumn].name, cells[first], joined)
+		}
+	}
+	return err
+}
+
+func isNumberPart(cell string) bool { return cell != "" && strings.Trim(cell, "0123456789.") == "" }
+
+// isCompleteWithout reports whether the current row has its required cells if cellCount cells after the quantity are removed.
+func (t *tableReader) isCompleteWithout(cellCount int) bool {
+	for index, column := range t.columns {
+		if cellIndex := t.cellIndexes[index]; !column.isOptional && cellIndex > t.cellIndexes[t.quantityColumn] && t.current.getCell(cellIndex+cellCount) == "" {
+			return false
+		}
+	}
+	return true
+}
+
+func (t *tableReader) mayUseDecimalComma() bool {
+	if t.layout.DecimalSeparator == 0 {
+		t.findDecimalSeparator()
+	}
+	return t.layout.DecimalSeparator != '.'
+}
+
+func hasLineBreak(cells []string) bool {
+	return slices.ContainsFunc(cells, func(cell string) bool { return strings.IndexByte(cell, '\n') >= 0 })
+}
