@@ -9,10 +9,10 @@ that just miss a block.
 ## Options
 
 A row's latency depends only on which block it reaches, so waiting is free except just before a block's
-deadline. The adaptive policy learns the deadline from receipts: the start of the last round that each
+deadline. The adaptive policy learns the deadline from receipts: the start of the last job (the rows of one linger period) that each
 block included, relative to the block's time. That needs no synchronized clock and no estimate of the
 network delay. It then waits half of the distance to the nearest deadline, between 5 and 200 ms.
-[Later changes](#fewer-small-rounds) lengthened the waits around a deadline.
+[Later changes](#fewer-small-jobs) lengthened the waits around a deadline.
 
 16 validators of 16 firms, 15,000 transfers a second for 15 s, at most 50 a signature, 1 s blocks, on a
 32-core machine that other work kept at a load of 20 to 33. Three alternating runs of
@@ -30,7 +30,7 @@ of single runs, at a load of 47 to 70, gave 1,716, 1,117 and 1,098 ms. `Options.
 
 The first version fell back to 5 ms whenever it had no prediction: at start, and when the chain fell
 behind. It therefore sent its most signatures exactly when validators could least afford them. A busy
-client now waits 1 ms for each unfinished round instead. With that change, and with predictions starting
+client now waits 1 ms for each unfinished job instead. With that change, and with predictions starting
 one block earlier, the same workload went from 19 to 24 transfers a signature.
 
 ## Hedging
@@ -80,7 +80,7 @@ measured apart.
 
 | Cause | Fix |
 |---|---|
-| Each of hundreds of waiting rounds retried a check for each firm, every second, against every trusted node | One queue for each firm. While it fails, one call is retried, on the nodes that list the firm and three others |
+| Each of hundreds of waiting jobs retried a check for each firm, every second, against every trusted node | One queue for each firm. While it fails, one call is retried, on the nodes that list the firm and three others |
 | net/http dialed, and finished a TLS handshake, for every request without a connection | Two connections a node |
 | After a crash the index lacked up to 256 heights and filled them downwards. Its answers were rejected until the end, and each marked the node down | See [the index](reference-index.md#other-choices). A gap no longer marks a node down |
 | A backlog sent at once exceeded the hedge delay, and was sent again | A limit on unanswered submissions: first 32, now 256 |
@@ -109,11 +109,11 @@ The cost: a fault that comes while the budget is empty is noticed after about 1 
 exemption for stopped nodes was added after these runs. A hedge delay that grows with false alarms was not tried, because it would
 also tolerate a single slow node.
 
-## Fewer small rounds
+## Fewer small jobs
 
-With 40 firms, even a round of 5 ms costs about 25 reference checks and signatures, and by counting, 11 of an interval's 18 rounds came just after
+With 40 firms, even a job of 5 ms costs about 25 reference checks and signatures, and by counting, 11 of an interval's 18 jobs came just after
 the deadline. Now the wait after a deadline is twice the time since it, instead of half. It is also at least half of the median prediction
-error, because a shorter round cannot be aimed at a block anyway.
+error, because a shorter job cannot be aimed at a block anyway.
 
 8 validators, 40 firms, 15,000 transfers a second for 20 s. The two clusters of a pair ran at once on the same four cores:
 
@@ -128,4 +128,4 @@ A busy client also lingers once receipts take 200 ms longer than at their best: 
 not measured by itself. A fixed threshold of 400 ms failed in the test of the policy: a distant client of an idle chain lost 197 ms.
 
 **Roofline.** At a cap of 50 the benchmark allows about 38 transfers a signature, because 1% of its rows are in groups of about three rows and two
-signatures. Rounds of at most 8,192 rows leave a partial batch for each of 40 firms, which makes it 35. Larger rounds were not tried.
+signatures. Jobs of at most 8,192 rows leave a partial batch for each of 40 firms, which makes it 35. Larger jobs were not tried.

@@ -220,10 +220,12 @@ func (r *run) newClient(nodes ...int) (*client.Client, error) {
 	return client.New(config, client.Options{Timeout: stepTimeout})
 }
 
+// listEndpoints declares nodes as own if one firm operates them all, because no second firm could confirm their answers.
 func (r *run) listEndpoints(nodes []int) (endpoints []client.Endpoint) {
+	isOwn := !slices.ContainsFunc(nodes, func(index int) bool { return r.cluster.Nodes[index].Firm != r.cluster.Nodes[nodes[0]].Firm })
 	for _, index := range nodes {
 		node := r.cluster.Nodes[index]
-		endpoints = append(endpoints, client.Endpoint{URL: node.GetAPIURL(), Firm: node.Firm, TrustedBy: []string{client.AnyFirm}})
+		endpoints = append(endpoints, client.Endpoint{URL: node.GetAPIURL(), Firm: node.Firm, TrustedBy: []string{client.AnyFirm}, IsOwn: isOwn})
 	}
 	return endpoints
 }
