@@ -15,6 +15,8 @@ const (
 	// futureAllowance bounds, for each signer, the verified statements beyond the next height. A
 	// validator that is cut off for 30 heights meets about 120 from each signer.
 	futureAllowance = 256
+	// maxSurplusStatements bounds, for each signer, the verified statements beyond its allowances that stay in memory.
+	maxSurplusStatements = 16
 	// maxCachedHeights bounds the committed heights in memory that hold no unverified observation.
 	maxCachedHeights = 128
 )
@@ -33,6 +35,8 @@ type signerTimeline struct {
 	latest *Observation
 	// future holds the verified observations beyond the next height.
 	future []*Observation
+	// surplus holds the latest verified observations for which there was no room, at any height.
+	surplus []*Observation
 }
 
 // Detector indexes observations so that every pair that is evidence is found when its second member
@@ -94,8 +98,8 @@ func (d *Detector) loadRecord(height types.Height) *heightRecord {
 	return record
 }
 
-// IsRedundant reports whether verified observations cover observation, or its source has supplied
-// the same unverified observation before.
+// IsRedundant reports whether verified observations cover observation, or the same unverified
+// observation of its source is dormant or waits in the same queue.
 func (d *Detector) IsRedundant(observation *Observation) bool {
 	record := d.findRecord(observation.Height)
 	if record == nil {
@@ -108,7 +112,8 @@ func (d *Detector) IsRedundant(observation *Observation) bool {
 	// A faulty peer must not suppress the forwarding of a vote by sending it as a forward first.
 	group.isSeenDirectly = group.isSeenDirectly || !observation.IsRelayed
 	return group.covers(observation) || (!observation.IsVerified && slices.ContainsFunc(group.observations, func(other *Observation) bool {
-		return other.Source == observation.Source && other.Signature == observation.Signature && bytes.Equal(other.Signers, observation.Signers)
+		return other.Source == observation.Source && (other.IsDormant || other.QueueID == observation.QueueID) &&
+			other.Signature == observation.Signature && bytes.Equal(other.Signers, observation.Signers)
 	}))
 }
 
@@ -123,10 +128,10 @@ func (d *Detector) FindConflicts(observation *Observation) []*Observation {
 	}
 	isListed := map[*Observation]bool{}
 	compare := func(other *Observation) {
-		if other == nil || (other.Height+1 >= observation.Height && other.Height <= observation.Height+1) || isListed[other] {
+		if other == nil || isListed[other] || (other.IsStored() && other.Height+1 >= observation.Height && other.Height <= observation.Height+1) {
 			return
 		}
-		if _, isConflict := verify.ClassifyStatements(observation.Statement, other.Statement); isConflict {
+		if conflict, isConflict := verify.ClassifyStatements(observation.Statement, other.Statement); isConflict && observation.isEvidenceWith(other, conflict) {
 			conflicts, isListed[other] = append(conflicts, other), true
 		}
 	}
@@ -134,6 +139,9 @@ func (d *Detector) FindConflicts(observation *Observation) []*Observation {
 		if timeline := d.timelines[observation.Validators.GetValidator(index).PublicKey]; timeline != nil {
 			compare(timeline.latest)
 			for _, other := range timeline.future {
+				compare(other)
+			}
+			for _, other := range timeline.surplus {
 				compare(other)
 			}
 		}
@@ -169,12 +177,36 @@ func (d *Detector) HasRoom(observation *Observation) bool {
 	})
 }
 
-// GetUnverifiedCount returns the number of unverified observations that source has at height.
-func (d *Detector) GetUnverifiedCount(source transport.PeerID, height types.Height) int {
-	if record := d.records[height]; record != nil {
-		return record.unverifiedCounts[source]
+// IsHighRound reports whether the round of observation is above its height's highest certified round + 1.
+func (d *Detector) IsHighRound(observation *Observation) bool {
+	return cmp.Or(d.records[observation.Height], new(heightRecord)).isHighRound(observation.Round)
+}
+
+// EvictBeyond evicts one waiting observation of source at height if there are more than maxCount. That
+// bounds the cost of a comparison, and a new observation is never refused because of unverified ones.
+func (d *Detector) EvictBeyond(source transport.PeerID, height types.Height, maxCount int) {
+	if record := d.records[height]; record != nil && len(record.waiting[source]) > maxCount {
+		evicted := record.findEvictionCandidate(source)
+		d.RemoveUnverified(evicted)
+		evicted.IsEvicted = true
 	}
-	return 0
+}
+
+// KeepSurplus keeps in memory a verified observation for which there is no room, until its signers have
+// maxSurplusStatements later ones. So a signer that has used its allowances cannot equivocate unnoticed.
+func (d *Detector) KeepSurplus(observation *Observation) {
+	for index := range observation.Signers.GetIndexes() {
+		timeline := d.getTimeline(observation, index)
+		timeline.surplus = append(slices.Delete(timeline.surplus, 0, max(0, len(timeline.surplus)+1-maxSurplusStatements)), observation)
+	}
+}
+
+func (d *Detector) getTimeline(observation *Observation, signerIndex int) *signerTimeline {
+	key := observation.Validators.GetValidator(signerIndex).PublicKey
+	if d.timelines[key] == nil {
+		d.timelines[key] = new(signerTimeline)
+	}
+	return d.timelines[key]
 }
 
 // Insert stores observation. A verified one removes the unverified ones that it covers.
@@ -192,13 +224,7 @@ func (d *Detector) Insert(observation *Observation) {
 
 func (d *Detector) indexSigners(observation *Observation) {
 	for index := range observation.Signers.GetIndexes() {
-		key := observation.Validators.GetValidator(index).PublicKey
-		timeline := d.timelines[key]
-		if timeline == nil {
-			timeline = new(signerTimeline)
-			d.timelines[key] = timeline
-		}
-		switch {
+		switch timeline := d.getTimeline(observation, index); {
 		case !d.IsFuture(observation.Height):
 			timeline.raiseLatest(observation)
 		case len(timeline.future) < futureAllowance:
@@ -222,33 +248,41 @@ func (d *Detector) TryMakeDormant(observation *Observation) bool {
 	isSameSlot := func(other *Observation) bool {
 		return other.IsDormant && other.Source == observation.Source && other.IsQuorum() == observation.IsQuorum()
 	}
-	if observation.IsUrgent || !group.hasCertificate || d.IsFuture(observation.Height) ||
-		d.records[observation.Height].isDissent(group.statement) || slices.ContainsFunc(group.observations, isSameSlot) {
+	if observation.IsUrgent || observation.IsDormant || group == nil || !group.hasCertificate || d.IsFuture(observation.Height) ||
+		d.records[observation.Height].isDivergent(group.statement) || slices.ContainsFunc(group.observations, isSameSlot) {
 		return false
 	}
-	d.records[observation.Height].countUnverified(observation, -1)
-	observation.IsDormant = true
+	d.records[observation.Height].removeWaiting(observation)
+	observation.IsDormant, observation.QueueID = true, 0
 	return true
 }
 
 // GetUnverifiedGroup returns the stored unverified observations of the same statement as observation,
-// which must be stored.
+// or none if that is not stored.
 func (d *Detector) GetUnverifiedGroup(observation *Observation) []*Observation {
+	if !observation.IsStored() {
+		return nil
+	}
 	return slices.DeleteFunc(slices.Clone(observation.group.observations), func(other *Observation) bool { return other.IsVerified })
 }
 
 // RemoveUnverified removes those of observations, all of one statement, that are still stored.
-func (d *Detector) RemoveUnverified(observations []*Observation) {
+// None of them is waiting afterwards.
+func (d *Detector) RemoveUnverified(observations ...*Observation) {
 	isRemoved := make(map[*Observation]bool, len(observations))
 	var group *statementGroup
 	for _, observation := range observations {
 		isRemoved[observation], group = true, cmp.Or(observation.group, group)
+		observation.IsEvicted, observation.IsUrgent = false, false
 	}
 	if group == nil {
 		return
 	}
 	height := group.statement.Height
-	record := d.findRecord(height)
+	record := d.records[height]
+	if record == nil {
+		return // Only dormant observations outlive their record.
+	}
 	record.removeUnverified(group, func(observation *Observation) bool { return isRemoved[observation] })
 	if len(record.groups) == 0 && d.IsFuture(height) {
 		delete(d.records, height)
@@ -256,7 +290,7 @@ func (d *Detector) RemoveUnverified(observations []*Observation) {
 }
 
 // Decide records what a committed height certified. It returns the dormant observations that differ
-// from that. They wait for verification again, because only verified dissent is forwarded.
+// from that. They wait for verification again, because only verified ones are forwarded.
 func (d *Detector) Decide(decision Decision) (woken []*Observation) {
 	record := d.findRecord(decision.Confirm.Height)
 	if record == nil {
@@ -265,9 +299,9 @@ func (d *Detector) Decide(decision Decision) (woken []*Observation) {
 	record.confirm, record.value = decision.Confirm, decision.Value
 	for _, group := range record.groups {
 		for _, observation := range group.observations {
-			if observation.IsDormant && record.isDissent(group.statement) {
+			if observation.IsDormant && record.isDivergent(group.statement) {
 				observation.IsDormant, woken = false, append(woken, observation)
-				record.countUnverified(observation, 1)
+				record.addWaiting(observation)
 			}
 		}
 	}
@@ -306,7 +340,7 @@ func (d *Detector) Advance(nextHeight types.Height) []*Observation {
 	}
 	for _, observation := range released {
 		for index := range observation.Signers.GetIndexes() {
-			timeline := d.timelines[observation.Validators.GetValidator(index).PublicKey]
+			timeline := d.getTimeline(observation, index)
 			timeline.future = slices.DeleteFunc(timeline.future, func(other *Observation) bool { return other == observation })
 			timeline.raiseLatest(observation)
 		}
@@ -345,25 +379,25 @@ func (d *Detector) ListFuture() []*Observation {
 	return observations
 }
 
-// TakeDissent returns, once each, the verified observations of a committed height that this node saw
+// TakeDivergent returns, once each, the verified observations of a committed height that this node saw
 // directly and that differ from what the height certified.
-func (d *Detector) TakeDissent(height types.Height) []*Observation {
+func (d *Detector) TakeDivergent(height types.Height) []*Observation {
 	record := d.records[height]
 	if record == nil {
 		return nil
 	}
-	var dissent []*Observation
+	var divergent []*Observation
 	for _, group := range record.groups {
-		if !group.isSeenDirectly || !record.isDissent(group.statement) {
+		if !group.isSeenDirectly || !record.isDivergent(group.statement) {
 			continue
 		}
 		for _, observation := range group.observations {
 			if observation.IsVerified && !observation.isForwarded {
-				dissent, observation.isForwarded = append(dissent, observation), true
+				divergent, observation.isForwarded = append(divergent, observation), true
 			}
 		}
 	}
-	return dissent
+	return divergent
 }
 
 // TrimCache drops the least recently loaded committed heights beyond the limit. The caller must have

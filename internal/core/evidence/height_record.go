@@ -23,8 +23,12 @@ type Observation struct {
 	// Validators is the set with hash ValidatorsHash.
 	Validators *types.ValidatorSet
 	// Source supplied the observation, and is charged for verifying it.
-	Source     transport.PeerID
-	IsVerified bool
+	Source transport.PeerID
+	// QueueID separates the waiting observations of one Source, so that a long queue displaces no short one.
+	QueueID uint64
+	// ArrivalIndex is set by the caller, and rises in order of arrival.
+	ArrivalIndex uint64
+	IsVerified   bool
 	// IsRelayed is set if another node forwarded the observation, so that this one need not.
 	IsRelayed bool
 	// IsUrgent is set by the caller once it has scheduled an unverified observation ahead of others.
@@ -32,6 +36,9 @@ type Observation struct {
 	// IsDormant marks an unverified observation that agrees with a certificate. It is kept as it is,
 	// and verified only if a conflict with it appears.
 	IsDormant bool
+	// IsEvicted marks an unverified observation that left the detector for a newer one. The caller
+	// verifies it, and clears the flag.
+	IsEvicted bool
 
 	// group is nil unless a detector stores the observation.
 	group       *statementGroup
@@ -40,6 +47,11 @@ type Observation struct {
 
 // IsStored reports whether a detector holds the observation.
 func (o *Observation) IsStored() bool { return o.group != nil }
+
+// IsWaiting reports whether an unverified observation that was compared still needs its signature check.
+func (o *Observation) IsWaiting() bool {
+	return o.IsEvicted || (o.IsStored() && (o.IsUrgent || !o.IsDormant))
+}
 
 // IsQuorum reports whether the signers are a quorum of Validators.
 func (o *Observation) IsQuorum() bool { return o.Validators.IsQuorum(o.Validators.SumPower(o.Signers)) }
@@ -86,7 +98,8 @@ type heightRecord struct {
 	confirm               types.Statement
 	value                 types.Hash
 	highestCertifiedRound types.Round
-	unverifiedCounts      map[transport.PeerID]int
+	// waiting holds each source's unverified observations that are not dormant, oldest first.
+	waiting map[transport.PeerID][]*Observation
 }
 
 func (r *heightRecord) findGroup(observation *Observation) *statementGroup {
@@ -98,10 +111,13 @@ func (r *heightRecord) findGroup(observation *Observation) *statementGroup {
 	return nil
 }
 
+func (r *heightRecord) isHighRound(round types.Round) bool {
+	return uint64(round) > uint64(r.highestCertifiedRound)+1
+}
+
 // getUsefulSigners returns the signers of observation that have no verified statement for its step
 // and are within their allowance of high rounds.
 func (r *heightRecord) getUsefulSigners(observation *Observation) []int {
-	isHighRound := func(round types.Round) bool { return uint64(round) > uint64(r.highestCertifiedRound)+1 }
 	var useful []int
 	for index := range observation.Signers.GetIndexes() {
 		isStepTaken, highRoundCount := false, 0
@@ -110,11 +126,11 @@ func (r *heightRecord) getUsefulSigners(observation *Observation) []int {
 				continue
 			}
 			isStepTaken = isStepTaken || (group.statement.Type == observation.Type && group.statement.Round == observation.Round)
-			if isHighRound(group.statement.Round) {
+			if r.isHighRound(group.statement.Round) {
 				highRoundCount++
 			}
 		}
-		if !isStepTaken && (!isHighRound(observation.Round) || highRoundCount < highRoundAllowance) {
+		if !isStepTaken && (!r.isHighRound(observation.Round) || highRoundCount < highRoundAllowance) {
 			useful = append(useful, index)
 		}
 	}
@@ -143,7 +159,7 @@ func (r *heightRecord) insert(observation *Observation) {
 	observation.group, group.isSeenDirectly = group, group.isSeenDirectly || !observation.IsRelayed
 	group.observations = append(group.observations, observation)
 	if !observation.IsVerified {
-		r.countUnverified(observation, 1)
+		r.addWaiting(observation)
 		return
 	}
 	for index, bits := range observation.Signers {
@@ -155,22 +171,9 @@ func (r *heightRecord) insert(observation *Observation) {
 	r.removeUnverified(group, group.covers)
 }
 
-// countUnverified counts the observations that wait for verification, which dormant ones do not.
-func (r *heightRecord) countUnverified(observation *Observation, change int) {
-	if observation.IsDormant {
-		return
-	}
-	if r.unverifiedCounts == nil {
-		r.unverifiedCounts = map[transport.PeerID]int{}
-	}
-	if r.unverifiedCounts[observation.Source] += change; r.unverifiedCounts[observation.Source] == 0 {
-		delete(r.unverifiedCounts, observation.Source)
-	}
-}
-
 // hasWaitingObservation reports whether an observation of the height waits for verification.
 func (r *heightRecord) hasWaitingObservation() bool {
-	return len(r.unverifiedCounts) > 0 || slices.ContainsFunc(r.groups, func(group *statementGroup) bool {
+	return len(r.waiting) > 0 || slices.ContainsFunc(r.groups, func(group *statementGroup) bool {
 		return slices.ContainsFunc(group.observations, func(observation *Observation) bool { return observation.IsUrgent })
 	})
 }
@@ -182,7 +185,7 @@ func (r *heightRecord) removeUnverified(group *statementGroup, isMatch func(*Obs
 			return false
 		}
 		observation.group = nil
-		r.countUnverified(observation, -1)
+		r.removeWaiting(observation)
 		return true
 	})
 	if len(group.observations) == 0 {
@@ -206,8 +209,8 @@ func (r *heightRecord) appendConflicts(conflicts []*Observation, observation *Ob
 	return conflicts
 }
 
-// isDissent reports whether the height is committed and statement differs from what it certified.
-func (r *heightRecord) isDissent(statement types.Statement) bool {
+// isDivergent reports whether the height is committed and statement differs from what it certified.
+func (r *heightRecord) isDivergent(statement types.Statement) bool {
 	if r.confirm.Height == 0 {
 		return false
 	}
@@ -215,4 +218,36 @@ func (r *heightRecord) isDissent(statement types.Statement) bool {
 		return statement != r.confirm
 	}
 	return statement.ContextHash != r.confirm.ContextHash || statement.ParentTime != r.confirm.ParentTime || statement.ValueHash != r.value
+}
+
+func (r *heightRecord) addWaiting(observation *Observation) {
+	if observation.IsDormant {
+		return
+	}
+	if r.waiting == nil {
+		r.waiting = map[transport.PeerID][]*Observation{}
+	}
+	r.waiting[observation.Source] = append(r.waiting[observation.Source], observation)
+}
+
+func (r *heightRecord) removeWaiting(observation *Observation) {
+	waiting := r.waiting[observation.Source]
+	switch index := slices.Index(waiting, observation); {
+	case index < 0:
+	case len(waiting) == 1:
+		delete(r.waiting, observation.Source)
+	default:
+		r.waiting[observation.Source] = slices.Delete(waiting, index, index+1)
+	}
+}
+
+// findEvictionCandidate returns the oldest waiting observation of the longest queue of source.
+func (r *heightRecord) findEvictionCandidate(source transport.PeerID) (candidate *Observation) {
+	counts, highestCount := map[uint64]int{}, 0
+	for _, observation := range slices.Backward(r.waiting[source]) {
+		if counts[observation.QueueID]++; counts[observation.QueueID] >= highestCount {
+			candidate, highestCount = observation, counts[observation.QueueID]
+		}
+	}
+	return candidate
 }

@@ -117,6 +117,7 @@ func (s *Service) HasOverdueEvidence(view *schedule.View) bool {
 // HandleRound reports that consensus entered round. Overdue evidence goes to its proposer and, once
 // a round has been lost, to the next one.
 func (s *Service) HandleRound(view *schedule.View, round types.Round) {
+	s.intake.reserveRound(view, round)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.roundHeight, s.round = view.GetHeight(), round; s.pool.GetIdentityCount() > 0 {

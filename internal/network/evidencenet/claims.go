@@ -31,7 +31,7 @@ type queuedClaim struct {
 }
 
 func (s *Service) enqueueClaim(view *schedule.View, peer transport.PeerID, received *types.Evidence) {
-	source, interval := s.getSource(peer), min(view.Parameters.GetBlockInterval(), maxClaimInterval)
+	source, interval := s.scheduler.getSource(sourceID{peer: peer}), min(view.Parameters.GetBlockInterval(), maxClaimInterval)
 	if len(source.claims) >= maxQueuedClaims {
 		return
 	}
@@ -61,10 +61,10 @@ func (s *Service) startClaimJob(section *evidence.Section, source *source, now t
 		list[index] = claim.Evidence
 	}
 	var isValid bool
-	s.runJob(func() { isValid = s.verifySignatures(section, list) }, func() {
+	s.scheduler.runJob(func() { isValid = s.verifySignatures(section, list) }, func() {
 		if !isValid {
 			source.claims = nil
-			s.mutePeer(source.id, types.ErrInvalidSignature)
+			s.mutePeer(source.id.peer, types.ErrInvalidSignature)
 			return
 		}
 		for _, claim := range claims {
@@ -91,4 +91,30 @@ func (s *Service) takeClaims(section *evidence.Section, source *source, maxCount
 		source.claims[0], source.claims = queuedClaim{}, source.claims[1:]
 	}
 	return claims
+}
+
+// admitClaim takes evidence whose signatures are verified. Only here is an identity marked.
+func (s *Service) admitClaim(claim *evidence.Claim) (isAdmitted bool) {
+	var entry *evidence.PoolEntry
+	var identityCount int
+	s.withPool(func(pool *evidence.Pool, section *evidence.Section) {
+		if entry = pool.Add(section, claim); entry != nil {
+			identityCount = len(entry.Identities)
+		}
+	})
+	s.submissions.reportClaim(claim, entry != nil)
+	if entry == nil {
+		return false
+	}
+	if claim.IsFork() {
+		s.checkFork(&claim.Evidence)
+	}
+	s.markVerified(hashStatement(&claim.Evidence.First), hashStatement(&claim.Evidence.Second))
+	s.pending.addEvidence(&claim.Evidence)
+	s.gossip.unannounced = append(s.gossip.unannounced, entry)
+	s.scheduleAnnouncement()
+	s.metrics.admittedEvidence.Inc()
+	s.updateGauges()
+	s.logger.Warn("evidence admitted", "class", claim.Conflict.Class, "height", claim.Conflict.Height, "identity_count", identityCount)
+	return true
 }

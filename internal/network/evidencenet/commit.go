@@ -63,12 +63,12 @@ func (s *Service) applyCommit(commit *appliedBlock) {
 // applyDecision compares what a height certified with the statements that are held for it.
 func (s *Service) applyDecision(section *evidence.Section, decision evidence.Decision, certificates ...types.SignedStatement) {
 	for _, observation := range s.detector.Decide(decision) {
-		s.scheduleLazyCheck(observation)
+		s.votes.scheduleLazyCheck(observation)
 	}
 	for _, certificate := range certificates {
 		s.observeOwnCertificate(section, certificate)
 	}
-	s.queueDissent(decision.Confirm.Height)
+	s.forwarder.queueDivergent(decision.Confirm.Height)
 }
 
 // noteSkippedHeight remembers a height below the tip for which a statement is held but no decision. A
@@ -109,7 +109,7 @@ func (s *Service) followChain(section *evidence.Section) {
 
 func (s *Service) observeOwnCertificate(section *evidence.Section, certificate types.SignedStatement) {
 	if observation := newOwnObservation(section, certificate); observation != nil {
-		s.handleObservation(section, observation)
+		s.votes.handleObservation(section, observation)
 	}
 }
 

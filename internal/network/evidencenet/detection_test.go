@@ -45,10 +45,10 @@ func TestVotesAtDifferentNodesMeetThroughOneForward(t *testing.T) {
 	agreeing := cluster.getStatement(types.Prevote, 3, 1)
 	cluster.observe(1, 6, cluster.sign(agreeing, 6))
 	// Sending the vote as a forward first must not keep its holder from forwarding it.
-	dissent := types.EvidenceStatement{SignedStatement: cluster.sign(withValue(agreeing, 1), 6), ValidatorsHash: cluster.chain.Genesis.Validators.GetHash()}
-	cluster.sendMessage(2, 6, &evidencenet.Message{Dissent: []types.EvidenceStatement{dissent}})
+	divergent := types.EvidenceStatement{SignedStatement: cluster.sign(withValue(agreeing, 1), 6), ValidatorsHash: cluster.chain.Genesis.Validators.GetHash()}
+	cluster.sendMessage(2, 6, &evidencenet.Message{Forwarded: []types.EvidenceStatement{divergent}})
 	cluster.scheduler.RunFor(3 * time.Second)
-	cluster.observe(2, 6, dissent.SignedStatement, dissent.SignedStatement)
+	cluster.observe(2, 6, divergent.SignedStatement, divergent.SignedStatement)
 	cluster.expectCommit(newOffense(6, 3, types.Equivocation))
 	if forwardCount := cluster.sumMetric("forwarded_statements_total"); forwardCount != 1 {
 		t.Errorf("the vote was forwarded %v times", forwardCount)

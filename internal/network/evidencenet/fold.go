@@ -54,3 +54,16 @@ func (j *foldJob) verifySum(shares []types.Aggregate) (types.Aggregate, bool) {
 	j.checkCount++
 	return sum, j.scheme.Verify(types.SignatureCheck{Validators: j.check.Validators, Message: j.check.Message, Aggregate: sum})
 }
+
+// addIfDisjoint adds other to signers, which has the same length, unless they share a signer.
+func addIfDisjoint(signers, other types.Bitmap) bool {
+	for index := range signers {
+		if signers[index]&other[index] != 0 {
+			return false
+		}
+	}
+	for index := range signers {
+		signers[index] |= other[index]
+	}
+	return true
+}

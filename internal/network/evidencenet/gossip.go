@@ -46,10 +46,6 @@ func (s *Service) HandleMessage(peer transport.PeerID, payload []byte) {
 	}
 }
 
-func (s *Service) chargeBytes(peer transport.PeerID, byteCount int) bool {
-	return s.intake.chargeBytes(peer, s.config.Loop.GetMonotonicTime(), byteCount)
-}
-
 func (s *Service) mutePeer(peer transport.PeerID, cause error) {
 	s.intake.mutePeer(peer, s.config.Loop.GetMonotonicTime())
 	s.metrics.mutedPeers.Inc()
@@ -73,13 +69,13 @@ func (s *Service) processMessage(peer transport.PeerID, payload []byte) {
 		s.handleEvidence(section, peer, &message.Evidence[index])
 	}
 	s.handlePreview(section.GetView(), peer, message.Preview)
-	for _, statement := range message.Dissent {
-		s.enqueueObservation(section, &evidence.Observation{EvidenceStatement: statement, Source: peer, IsRelayed: true})
+	for _, statement := range message.Forwarded {
+		s.votes.enqueueObservation(section, &evidence.Observation{EvidenceStatement: statement, Source: peer, IsRelayed: true})
 	}
 	if message.ResyncAge > 0 {
 		s.handleResync(peer, message.ResyncAge)
 	}
-	if len(message.Evidence)+len(message.Preview)+len(message.Dissent) > 0 {
+	if len(message.Evidence)+len(message.Preview)+len(message.Forwarded) > 0 {
 		s.startTimer(&s.scheduler.nextRun, 0, s.runScheduler)
 	}
 }
@@ -164,42 +160,6 @@ func (s *Service) handleRequests(peer transport.PeerID, summaries []evidence.Sum
 	}
 }
 
-// sendReply sends message at peer's expense.
-func (s *Service) sendReply(message *Message, peer transport.PeerID) {
-	if s.chargeBytes(peer, 0) {
-		s.chargeBytes(peer, s.sendMessage(message, peer))
-	}
-}
-
-// sendMessage returns the size of the encoded message.
-func (s *Service) sendMessage(message *Message, peers ...transport.PeerID) int {
-	payload := message.Encode()
-	for _, peer := range peers {
-		if peer != s.config.Self {
-			s.config.Network.Send(peer, transport.Evidence, payload)
-			s.metrics.sentBytes.Add(float64(len(payload)))
-		}
-	}
-	return len(payload)
-}
-
-// choosePeers returns up to count random connected validators and configured peers.
-func (s *Service) choosePeers(view *schedule.View, count int) []transport.PeerID {
-	candidates := slices.Clone(s.config.Peers)
-	for index := range view.Validators.GetCount() {
-		candidates = append(candidates, view.Validators.GetValidator(index).NodeKey)
-	}
-	var peers []transport.PeerID
-	for len(candidates) > 0 && len(peers) < count {
-		index := s.random.IntN(len(candidates))
-		if peer := candidates[index]; peer != s.config.Self && s.config.Network.IsConnected(peer) {
-			peers = append(peers, peer)
-		}
-		candidates[index], candidates = candidates[len(candidates)-1], candidates[:len(candidates)-1]
-	}
-	return peers
-}
-
 func appendValidators(peers []transport.PeerID, view *schedule.View, indexes ...int) []transport.PeerID {
 	for _, index := range indexes {
 		if peer := view.Validators.GetValidator(index).NodeKey; !slices.Contains(peers, peer) {
@@ -237,11 +197,6 @@ func (s *Service) summarizeEntries(entries []*evidence.PoolEntry) (summaries []e
 		}
 	})
 	return summaries
-}
-
-func (s *Service) listPoolEntries() (entries []*evidence.PoolEntry) {
-	s.withPool(func(pool *evidence.Pool, _ *evidence.Section) { entries = slices.Clone(pool.GetEntries()) })
-	return entries
 }
 
 // sampleEntries returns all of entries that fit one message, or else a random choice of them.

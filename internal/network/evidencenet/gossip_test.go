@@ -128,7 +128,7 @@ func TestCensoredBurstSpreadsInTimeAmongTwoHundredValidators(t *testing.T) {
 	}
 	// Forwarded votes would let every node derive the evidence by itself.
 	cluster.network.Intercept = func(message *simnet.Message) bool {
-		return message.Channel != transport.Evidence || len(modelchain.Must(evidencenet.DecodeMessage(message.Payload)).Dissent) == 0
+		return message.Channel != transport.Evidence || len(modelchain.Must(evidencenet.DecodeMessage(message.Payload)).Forwarded) == 0
 	}
 	cluster.expectCommit(offenses...)
 	t.Logf("seen at height 6 and committed at height %d", cluster.commitHeights[offenses[4]])
@@ -157,7 +157,7 @@ func FuzzDecodeMessage(f *testing.F) {
 	f.Add(new(evidencenet.Message).Encode())
 	f.Add((&evidencenet.Message{
 		Announced: summaries, Requested: summaries, Evidence: []types.Evidence{{First: statement, Second: statement}},
-		Preview: []types.Evidence{{First: statement, Second: statement}}, Dissent: []types.EvidenceStatement{statement}, ResyncAge: time.Second,
+		Preview: []types.Evidence{{First: statement, Second: statement}}, Forwarded: []types.EvidenceStatement{statement}, ResyncAge: time.Second,
 	}).Encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if message, err := evidencenet.DecodeMessage(payload); err == nil && !bytes.Equal(message.Encode(), payload) {
@@ -170,7 +170,7 @@ func TestMutatedMessagesNameNoHonestValidatorAndStopNothing(t *testing.T) {
 	cluster := newTestCluster(t, 4, defaults, 3)
 	doubleVote, summaries := cluster.newDoubleVote(2, 3), []evidence.Summary{cluster.newSummary(2, 3)}
 	payload := (&evidencenet.Message{
-		Announced: summaries, Requested: summaries, Evidence: []types.Evidence{doubleVote}, Dissent: []types.EvidenceStatement{doubleVote.First},
+		Announced: summaries, Requested: summaries, Evidence: []types.Evidence{doubleVote}, Forwarded: []types.EvidenceStatement{doubleVote.First},
 	}).Encode()
 	for index := range payload {
 		for _, mask := range []byte{1, 0x80} {

@@ -8,13 +8,14 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
 	// intakeDelay lets the votes of one step wake the loop once.
 	intakeDelay = 20 * time.Millisecond
-	// maxVerifiedIntake bounds the verified observations that wait for the loop.
+	// maxVerifiedIntake bounds the verified and reserved observations that wait for the loop.
 	maxVerifiedIntake = 1 << 16
 	// A peer's messages on the evidence channel, and the replies to them, share one budget. The burst
 	// holds two full evidence sections of 200 validators.
@@ -30,11 +31,13 @@ const (
 
 // intake is what other goroutines hand to the loop, with the limits that apply before they do.
 type intake struct {
-	mutex            sync.Mutex
-	observations     []*evidence.Observation
-	verifiedCount    int
-	unverifiedCounts map[transport.PeerID]int
-	byteBudgets      map[transport.PeerID]*ratelimit.Bucket
+	mutex sync.Mutex
+	// observations are verified or reserved. The others are in the queue of their peer.
+	observations []*evidence.Observation
+	queues       map[transport.PeerID]*observationQueue
+	queueOrder   []*observationQueue
+	reservations stepReservations
+	byteBudgets  map[transport.PeerID]*ratelimit.Bucket
 }
 
 // Observe compares a proposal, vote or certificate with the statements that the node has seen. The
@@ -44,42 +47,60 @@ func (s *Service) Observe(peer transport.PeerID, statement types.SignedStatement
 	if statement.Type == types.Timeout {
 		return
 	}
-	isAccepted, isFirst := s.intake.addObservation(&evidence.Observation{
+	hasDropped, isFirst := s.intake.addObservation(&evidence.Observation{
 		EvidenceStatement: types.EvidenceStatement{SignedStatement: statement},
 		Source:            peer, IsVerified: isVerified,
 	})
-	if !isAccepted {
+	if hasDropped {
 		s.metrics.droppedStatements.Inc()
-	} else if isFirst {
+	}
+	if isFirst {
 		s.config.Loop.PostAfter(intakeDelay, s.runScheduler)
 	}
 }
 
-func (i *intake) addObservation(observation *evidence.Observation) (isAccepted, isFirst bool) {
+// addObservation reports whether observation or an earlier one was dropped, and whether the intake was empty.
+func (i *intake) addObservation(observation *evidence.Observation) (hasDropped, isFirst bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	switch {
-	case observation.IsVerified && i.verifiedCount < maxVerifiedIntake:
-		i.verifiedCount++
-	case !observation.IsVerified && i.unverifiedCounts[observation.Source] < peerLimits.queueLength:
-		if i.unverifiedCounts == nil {
-			i.unverifiedCounts = map[transport.PeerID]int{}
+	isFirst = len(i.observations)+len(i.queueOrder) == 0
+	if !observation.IsVerified {
+		if isRepeat := i.reservations.assignQueue(observation); isRepeat {
+			return false, false
 		}
-		i.unverifiedCounts[observation.Source]++
-	default:
-		return false, false
 	}
-	i.observations = append(i.observations, observation)
-	return true, len(i.observations) == 1
+	if observation.IsVerified || observation.QueueID == reservedQueueID {
+		if hasDropped = len(i.observations) >= maxVerifiedIntake; !hasDropped {
+			i.observations = append(i.observations, observation)
+		}
+		return hasDropped, isFirst
+	}
+	queue := i.queues[observation.Source]
+	if queue == nil {
+		if queue = new(observationQueue); i.queues == nil {
+			i.queues = map[transport.PeerID]*observationQueue{}
+		}
+		i.queues[observation.Source], i.queueOrder = queue, append(i.queueOrder, queue)
+	}
+	return queue.push(observation, peerLimits.queueLength) != nil, isFirst
 }
 
 func (i *intake) takeObservations() []*evidence.Observation {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	observations := i.observations
-	i.observations, i.verifiedCount = nil, 0
-	clear(i.unverifiedCounts)
+	for _, queue := range i.queueOrder {
+		observations = append(observations, queue.observations...)
+	}
+	i.observations, i.queueOrder = nil, nil
+	clear(i.queues)
 	return observations
+}
+
+func (i *intake) reserveRound(view *schedule.View, round types.Round) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.reservations.enterRound(view, round)
 }
 
 // chargeBytes takes byteCount from peer's budget. It returns false, taking nothing, if the budget is used up.

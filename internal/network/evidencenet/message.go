@@ -25,9 +25,9 @@ type Message struct {
 	Evidence []types.Evidence
 	// Preview is the evidence section of the block that the sender is about to propose in round 0.
 	Preview []types.Evidence
-	// Dissent are verified statements that differ from what their height certified.
-	Dissent []types.EvidenceStatement
-	// ResyncAge, unless it is zero, asks for the receiver's pending identities and for the dissent
+	// Forwarded are verified statements that differ from what their height certified.
+	Forwarded []types.EvidenceStatement
+	// ResyncAge, unless it is zero, asks for the receiver's pending identities and for the statements
 	// that it forwarded within that time.
 	ResyncAge time.Duration
 }
@@ -38,7 +38,7 @@ func (m *Message) Encode() []byte {
 	buffer = codec.AppendList(buffer, m.Requested, (*evidence.Summary).AppendTo)
 	buffer = codec.AppendList(buffer, m.Evidence, (*types.Evidence).AppendTo)
 	buffer = codec.AppendList(buffer, m.Preview, (*types.Evidence).AppendTo)
-	buffer = codec.AppendList(buffer, m.Dissent, (*types.EvidenceStatement).AppendTo)
+	buffer = codec.AppendList(buffer, m.Forwarded, (*types.EvidenceStatement).AppendTo)
 	return binary.AppendUvarint(buffer, uint64(m.ResyncAge.Milliseconds()))
 }
 
@@ -51,7 +51,7 @@ func DecodeMessage(payload []byte) (*Message, error) {
 			Requested: codec.ReadList(reader, maxMessageItems, evidence.ReadSummary),
 			Evidence:  codec.ReadList(reader, maxMessageItems, types.ReadEvidence),
 			Preview:   codec.ReadList(reader, maxPreviewEntries, types.ReadEvidence),
-			Dissent:   codec.ReadList(reader, maxMessageItems, types.ReadEvidenceStatement),
+			Forwarded: codec.ReadList(reader, maxMessageItems, types.ReadEvidenceStatement),
 		}
 		ageMs := reader.ReadUvarint()
 		if ageMs > uint64(maxResyncAge.Milliseconds()) {

@@ -60,6 +60,6 @@ func (s *Service) startPreviewJob() bool {
 	}
 	s.preview.list = nil
 	// An error is reported when the block is checked, if the block has the same evidence.
-	s.runJob(func() { _ = s.VerifyEvidence(preview.view, preview.list) }, func() {})
+	s.scheduler.runJob(func() { _ = s.VerifyEvidence(preview.view, preview.list) }, func() {})
 	return true
 }

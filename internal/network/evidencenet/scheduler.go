@@ -19,64 +19,7 @@ const (
 	invalidCost = 8
 )
 
-const (
-	// lazyDelay is how long a vote that conflicts with nothing stays unverified. By then a certificate
-	// has covered it or made it dormant, unless its round was lost; such votes are folded with one check.
-	lazyDelay = 2 * time.Second
-	// retryDelay is the pause of a scheduler whose remaining work is not due or has no budget.
-	retryDelay = 250 * time.Millisecond
-	// comparisonsPerTurn bounds one source's share of one run of the scheduler.
-	comparisonsPerTurn = 256
-	forwardReserve     = 512
-)
-
-type sourceLimits struct {
-	tokensPerSecond, tokenBurst float64
-	// queueLength bounds a source's unverified observations, and perHeight those of one height.
-	queueLength, perHeight int
-}
-
-var (
-	// An honest peer causes a few checks a height, and only on collectors.
-	peerLimits = sourceLimits{tokensPerSecond: 2, tokenBurst: 64, queueLength: 2048, perHeight: 128}
-	// submissionLimits take the 25,000 votes of a returning validator at once.
-	submissionLimits = sourceLimits{tokensPerSecond: 256, tokenBurst: 8192, queueLength: 1 << 16, perHeight: types.MaxValidators}
-	// submissionSource stands for all callers of Submit. It is no valid node key.
-	submissionSource = transport.PeerID{0: 0xff, 31: 0xff}
-)
-
-// source is the unverified work from one peer, or from all submissions.
-type source struct {
-	id       transport.PeerID
-	limits   *sourceLimits
-	tokens   ratelimit.Bucket
-	isActive bool
-	// uncompared observations wait for the detector. Those that it stores are in lazy, in order of
-	// arrival, and also in urgent while they would complete new evidence.
-	uncompared []*evidence.Observation
-	lazy       []lazyObservation
-	urgent     []*evidence.Observation
-	claims     []queuedClaim
-}
-
-type lazyObservation struct {
-	*evidence.Observation
-	dueAt time.Duration
-}
-
-func (s *source) getFreeCount() int { return s.limits.queueLength - len(s.uncompared) - len(s.lazy) }
-
-// hasRoom keeps a reserve for forwards, which an honest peer's backlog of old votes must not block.
-func (s *source) hasRoom(observation *evidence.Observation) bool {
-	return s.getFreeCount() > 0 || (observation.IsRelayed && s.getFreeCount() > -forwardReserve)
-}
-
-// hasTokens reports whether less than share of the burst is spent.
-func (s *source) hasTokens(now time.Duration, share float64) bool {
-	return s.tokens.GetRefillTime(now) < ratelimit.GetCost(share*s.limits.tokenBurst, s.limits.tokensPerSecond)
-}
-
-// Lazy verification stops at half of the burst, and the comparison of plain votes at three quarters.
+// Shares of a burst. Lazy verification stops at half, and the comparison of plain votes at three quarters.
 // That leaves the rest for forwards and conflicts.
 const (
 	lazyShare       = 0.5
@@ -84,180 +27,199 @@ const (
 	urgentShare     = 1
 )
 
-func (s *source) spendTokens(now time.Duration, tokens float64) {
-	s.tokens.Spend(now, ratelimit.GetCost(tokens, s.limits.tokensPerSecond))
+// retryDelay is the pause of a scheduler whose remaining work is not due or has no budget.
+const retryDelay = 250 * time.Millisecond
+
+type sourceLimits struct {
+	tokensPerSecond, tokenBurst float64
+	// queueLength bounds each queue of a source, and perHeight a peer's observations of one height in the detector.
+	queueLength, perHeight int
+}
+
+var (
+	// An honest peer causes a few checks a height, and only on collectors.
+	peerLimits = sourceLimits{tokensPerSecond: 2, tokenBurst: 64, queueLength: 2048, perHeight: 128}
+	// submissionLimits take the 25,000 votes of a returning validator at once.
+	submissionLimits = sourceLimits{tokensPerSecond: 256, tokenBurst: 8192, queueLength: maxOpenVotes, perHeight: types.MaxValidators}
+	// submissionPeer stands for all callers of Submit. It is no valid node key.
+	submissionPeer = transport.PeerID{0: 0xff, 31: 0xff}
+)
+
+// reservedQueueID is that of the statements that hold a slot of stepReservations. A peer's other work has
+// the ID 0, and each submission a higher one.
+const reservedQueueID = 1
+
+type sourceID struct {
+	peer    transport.PeerID
+	queueID uint64
+}
+
+// tokenBudget is a token bucket with the rate and the burst of limits.
+type tokenBudget struct {
+	limits *sourceLimits
+	bucket ratelimit.Bucket
+}
+
+// getTokens returns how many tokens can be spent before share of the burst is. It is negative for a debt.
+func (b *tokenBudget) getTokens(now time.Duration, share float64) float64 {
+	return share*b.limits.tokenBurst - b.bucket.GetRefillTime(now).Seconds()*b.limits.tokensPerSecond
+}
+
+func (b *tokenBudget) hasTokens(now time.Duration, share float64) bool {
+	return b.getTokens(now, share) > 0
+}
+
+func (b *tokenBudget) spendTokens(now time.Duration, tokens float64) {
+	b.bucket.Spend(now, ratelimit.GetCost(tokens, b.limits.tokensPerSecond))
+}
+
+// sourceBudget has separate buckets, so that a backlog of signature checks does not stop new votes from being compared.
+type sourceBudget struct {
+	limits              *sourceLimits
+	checks, comparisons tokenBudget
+}
+
+func newSourceBudget(limits *sourceLimits) *sourceBudget {
+	return &sourceBudget{limits: limits, checks: tokenBudget{limits: limits}, comparisons: tokenBudget{limits: limits}}
+}
+
+// source is the unverified work of one queue ID of a peer, or of one submission.
+type source struct {
+	*sourceBudget
+	id         sourceID
+	submission *openSubmission
+	// forwarded and uncompared observations wait for the detector. Those that it takes are in lazy, in
+	// order of arrival, and also in urgent while they would complete new evidence.
+	forwarded, uncompared, urgent observationQueue
+	lazy                          []lazyObservation
+	claims                        []queuedClaim
+	// discardedCount is the number of observations that were dropped while they waited.
+	discardedCount         int
+	isActive, isJobRunning bool
+}
+
+type lazyObservation struct {
+	*evidence.Observation
+	dueAt time.Duration
+}
+
+func (s *source) hasWork() bool {
+	return s.isJobRunning || s.forwarded.getLength()+s.uncompared.getLength()+s.urgent.getLength()+len(s.lazy)+len(s.claims) > 0
 }
 
 // scheduler shares the loop and the one background job fairly between sources.
 type scheduler struct {
-	sources map[transport.PeerID]*source
+	*environment
+	// run is called after each job.
+	run     func()
+	sources map[sourceID]*source
 	// active holds the sources that have work, the next to be served first.
-	active []*source
+	active           []*source
+	submissionBudget *sourceBudget
+	lastQueueID      uint64
 	// promptClaims is the budget for evidence that is verified before it is due.
 	promptClaims ratelimit.Bucket
 	// claimDelay is the number of block intervals after which evidence is due.
-	claimDelay   float64
-	isJobRunning bool
-	// isSubmissionJobRunning is set while the job verifies a submitted vote that has a conflict.
-	isSubmissionJobRunning bool
-	nextRun                timer
-	retry                  timer
+	claimDelay     float64
+	isJobRunning   bool
+	nextRun, retry timer
 }
 
-// getSource returns the source of peer, and lists it as having work.
-func (s *Service) getSource(peer transport.PeerID) *source {
-	sources := s.scheduler.sources
-	if sources[peer] == nil {
-		if now := s.config.Loop.GetMonotonicTime(); len(sources) >= 2*types.MaxValidators {
-			maps.DeleteFunc(sources, func(_ transport.PeerID, idle *source) bool {
-				return !idle.isActive && idle.tokens.GetRefillTime(now) == 0
-			})
-		}
-		sources[peer] = &source{id: peer, limits: &peerLimits}
-		if peer == submissionSource {
-			sources[peer].limits = &submissionLimits
-		}
+func newScheduler(shared *environment, run func()) *scheduler {
+	return &scheduler{
+		environment: shared, run: run, sources: map[sourceID]*source{}, submissionBudget: newSourceBudget(&submissionLimits),
+		lastQueueID: reservedQueueID, claimDelay: minClaimDelay + (maxClaimDelay-minClaimDelay)*shared.random.Float64(),
 	}
-	if !sources[peer].isActive {
-		sources[peer].isActive, s.scheduler.active = true, append(s.scheduler.active, sources[peer])
-	}
-	return sources[peer]
 }
 
-// enqueueObservation compares a verified observation at once, and queues an unverified one. A zero
-// ValidatorsHash stands for the set of its height.
-func (s *Service) enqueueObservation(section *evidence.Section, observation *evidence.Observation) {
-	if observation.ValidatorsHash.IsZero() {
-		// A signature counts as verified only under a set that is known to be the one of its height.
-		observation.IsVerified = observation.IsVerified && section.GetValidators(observation.Height) != nil
-		observation.ValidatorsHash = getVoteValidators(section, observation.Height).GetHash()
-	}
-	check, err := section.NewCheck(&observation.EvidenceStatement)
-	if err != nil || observation.Type == types.Timeout {
-		s.metrics.droppedStatements.Inc()
-		return
-	}
-	observation.Validators = check.Validators
-	if observation.IsVerified {
-		s.handleObservation(section, observation)
-	} else if source := s.getSource(observation.Source); source.hasRoom(observation) {
-		index := len(source.uncompared)
-		if observation.IsRelayed {
-			index = 0 // A node that catches up sends confirms of old heights, each of which costs a disk read.
+// getSource returns the source with id, and lists it as having work.
+func (s *scheduler) getSource(id sourceID) *source {
+	found := s.sources[id]
+	if found == nil {
+		if found = (&source{id: id, sourceBudget: s.submissionBudget}); id.peer != submissionPeer {
+			found.sourceBudget = newSourceBudget(&peerLimits)
 		}
-		source.uncompared = slices.Insert(source.uncompared, index, observation)
-	} else {
-		s.metrics.droppedStatements.Inc()
+		s.sources[id] = found
 	}
+	if !found.isActive {
+		found.isActive, s.active = true, append(s.active, found)
+	}
+	return found
+}
+
+func (s *scheduler) getSourceOf(observation *evidence.Observation) *source {
+	return s.getSource(sourceID{peer: observation.Source, queueID: observation.QueueID})
+}
+
+func (s *scheduler) addSubmissionSource(submission *openSubmission) *source {
+	s.lastQueueID++
+	added := s.getSource(sourceID{peer: submissionPeer, queueID: s.lastQueueID})
+	added.submission = submission
+	return added
+}
+
+func (s *scheduler) removeSource(removed *source) {
+	delete(s.sources, removed.id)
+	s.active = slices.DeleteFunc(s.active, func(other *source) bool { return other == removed })
+}
+
+// removeIdleSources removes the sources that are as good as new.
+func (s *scheduler) removeIdleSources() {
+	now := s.config.Loop.GetMonotonicTime()
+	maps.DeleteFunc(s.sources, func(_ sourceID, idle *source) bool {
+		return !idle.isActive && idle.submission == nil && idle.checks.bucket.GetRefillTime(now)+idle.comparisons.bucket.GetRefillTime(now) == 0
+	})
+}
+
+// startJob offers the job to each source in turn, and moves the first one that takes it to the end.
+func (s *scheduler) startJob(tryStart func(*source) bool) bool {
+	for index := 0; index < len(s.active); index++ {
+		if next := s.active[index]; tryStart(next) {
+			s.active = append(slices.Delete(s.active, index, index+1), next)
+			return true
+		}
+	}
+	return false
+}
+
+func (s *scheduler) runJob(work, done func()) {
+	s.isJobRunning = true
+	s.config.Loop.RunInBackground(work, func() {
+		s.isJobRunning = false
+		done()
+		s.run()
+	})
 }
 
 // runScheduler does one bounded share of the waiting work, and arranges to run again if any remains.
 func (s *Service) runScheduler() {
-	section, now := s.getSection(), s.config.Loop.GetMonotonicTime()
+	section, now, scheduler := s.getSection(), s.config.Loop.GetMonotonicTime(), s.scheduler
 	s.followChain(section)
 	for _, observation := range s.intake.takeObservations() {
-		s.enqueueObservation(section, observation)
+		s.votes.enqueueObservation(section, observation)
 	}
 	hasMore := false
-	for _, source := range slices.Clone(s.scheduler.active) {
-		hasMore = s.compareObservations(section, source, now) || hasMore
+	// Submissions share a budget, so a short one goes first.
+	byLength := func(left, right *source) int { return left.uncompared.getLength() - right.uncompared.getLength() }
+	for _, next := range slices.SortedStableFunc(slices.Values(scheduler.active), byLength) {
+		hasMore = s.votes.compareObservations(section, next, now) || hasMore
 	}
-	if !s.scheduler.isJobRunning && !s.startPreviewJob() {
-		s.startJob(section, now)
+	// Jobs that can yield evidence come before the folding of other votes. A submitter waits for all of its votes.
+	startPriorityJob := func(next *source) bool {
+		return s.startClaimJob(section, next, now) || s.votes.startUrgentJob(section, next, now) ||
+			(next.submission != nil && s.votes.startLazyJob(section, next, now))
 	}
-	s.scheduler.active = slices.DeleteFunc(s.scheduler.active, func(source *source) bool {
-		source.isActive = len(source.uncompared)+len(source.lazy)+len(source.urgent)+len(source.claims) > 0
-		return !source.isActive
+	if !scheduler.isJobRunning && !s.startPreviewJob() && !scheduler.startJob(startPriorityJob) {
+		scheduler.startJob(func(next *source) bool { return s.votes.startLazyJob(section, next, now) })
+	}
+	scheduler.active = slices.DeleteFunc(scheduler.active, func(next *source) bool {
+		next.isActive = next.hasWork()
+		return !next.isActive
 	})
-	s.completeSubmissions()
+	s.submissions.finishExamined()
 	if hasMore {
-		s.startTimer(&s.scheduler.nextRun, 0, s.runScheduler)
-	} else if len(s.scheduler.active) > 0 {
-		s.startTimer(&s.scheduler.retry, retryDelay, s.runScheduler)
+		s.startTimer(&scheduler.nextRun, 0, s.runScheduler)
+	} else if len(scheduler.active)+len(s.submissions.open) > 0 {
+		s.startTimer(&scheduler.retry, retryDelay, s.runScheduler)
 	}
-}
-
-// compareObservations reports whether source has used its turn with work and budget left.
-func (s *Service) compareObservations(section *evidence.Section, source *source, now time.Duration) bool {
-	for range comparisonsPerTurn {
-		if len(source.uncompared) == 0 {
-			return false
-		}
-		observation, share := source.uncompared[0], comparisonShare
-		if observation.IsRelayed || source.id == submissionSource {
-			share = urgentShare
-		}
-		if !source.hasTokens(now, share) {
-			return false
-		}
-		source.uncompared[0], source.uncompared = nil, source.uncompared[1:]
-		source.spendTokens(now, comparisonCost)
-		if observation.Height+1 >= section.GetFirstUnexpiredHeight() && !s.detector.IsCached(observation.Height) {
-			source.spendTokens(now, diskReadCost)
-		}
-		s.handleObservation(section, observation)
-	}
-	return true
-}
-
-// startJob starts the first job of the first source that has one, and moves that source to the end.
-// Jobs that can yield evidence come before the folding of other votes.
-func (s *Service) startJob(section *evidence.Section, now time.Duration) {
-	for _, start := range []func(*source) bool{
-		func(source *source) bool {
-			return s.startClaimJob(section, source, now) || s.startUrgentJob(section, source, now)
-		},
-		func(source *source) bool { return s.startLazyJob(section, source, now) },
-	} {
-		for index := 0; index < len(s.scheduler.active); index++ {
-			if source := s.scheduler.active[index]; start(source) {
-				s.scheduler.active = append(slices.Delete(s.scheduler.active, index, index+1), source)
-				return
-			}
-		}
-	}
-}
-
-func (s *Service) runJob(work, done func()) {
-	s.scheduler.isJobRunning = true
-	s.config.Loop.RunInBackground(work, func() {
-		s.scheduler.isJobRunning, s.scheduler.isSubmissionJobRunning = false, false
-		done()
-		s.runScheduler()
-	})
-}
-
-func (s *Service) startUrgentJob(section *evidence.Section, source *source, now time.Duration) bool {
-	for len(source.urgent) > 0 && source.hasTokens(now, urgentShare) {
-		observation := source.urgent[0]
-		source.urgent[0], source.urgent = nil, source.urgent[1:]
-		if !observation.IsStored() {
-			continue
-		}
-		if observation.IsUrgent = s.hasNewConflict(section, observation); observation.IsUrgent {
-			s.startFoldJob(section, source, observation, urgentShare)
-			return true
-		}
-	}
-	return false
-}
-
-func (s *Service) startLazyJob(section *evidence.Section, source *source, now time.Duration) bool {
-	for len(source.lazy) > 0 {
-		next := source.lazy[0]
-		isDone := !next.IsStored() || s.tryMakeDormant(next.Observation)
-		if !isDone && (next.dueAt > now || !source.hasTokens(now, lazyShare)) {
-			return false
-		}
-		source.lazy[0], source.lazy = lazyObservation{}, source.lazy[1:]
-		if isDone {
-			continue
-		}
-		if next.IsUrgent || s.detector.HasRoom(next.Observation) {
-			s.startFoldJob(section, source, next.Observation, lazyShare)
-			return true
-		}
-		s.detector.RemoveUnverified([]*evidence.Observation{next.Observation})
-	}
-	return false
 }

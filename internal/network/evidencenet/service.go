@@ -13,14 +13,13 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
-	"sync"
-	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
@@ -66,66 +65,51 @@ type Config struct {
 
 // Service is a node's evidence component. Its exported methods are safe for concurrent use.
 type Service struct {
-	config  Config
-	scheme  types.Scheme
-	logger  *slog.Logger
-	metrics *metrics
-	intake  intake
+	*environment
 	// verifiedStatements spares the pairings of a block whose evidence this node has seen.
 	verifiedStatements *lru.Cache[types.Hash, struct{}]
-
-	// mutex guards the pool and the position, which consensus reads. No I/O or pairing happens under it.
-	mutex   sync.Mutex
-	pool    *evidence.Pool
-	current chainPosition
-	// round is the one that consensus last entered, at roundHeight.
+	// round is the one that consensus last entered, at roundHeight. The mutex guards both.
 	roundHeight types.Height
 	round       types.Round
 
 	// The remaining fields belong to the loop.
-	detector      *evidence.Detector
-	statements    *statementLog
-	pending       *pendingLog
-	committed     *committedLog
-	forks         *forkStore
-	random        *rand.Rand
-	scheduler     scheduler
-	gossip        gossipState
-	dissent       dissentState
-	redundant     redundantOffenses
-	preview       receivedPreview
-	submissions   []*openSubmission
-	flushTimer    timer
-	admittedCount int
+	detector    *evidence.Detector
+	statements  *statementLog
+	pending     *pendingLog
+	committed   *committedLog
+	forks       *forkStore
+	scheduler   *scheduler
+	votes       *voteChecker
+	forwarder   *forwarder
+	submissions *submissionTable
+	gossip      gossipState
+	redundant   redundantOffenses
+	preview     receivedPreview
+	flushTimer  timer
 	// skippedHeights wait for their commits; see noteSkippedHeight.
 	skippedHeights []types.Height
 	lastDecision   evidence.Decision
 }
 
-// chainPosition is the replicated state for deciding one height. Nobody modifies section.
-type chainPosition struct {
-	registry *evidence.Registry
-	section  *evidence.Section
-	// preview is the evidence that this node has announced for its own block of round 0. Once
-	// hasSelected is set, that block is built.
-	preview     []types.Evidence
-	hasSelected bool
-}
-
 // New opens the service's files and resumes the gossip of pending evidence. State must be at the
 // store's tip.
 func New(config Config) (*Service, error) {
-	service := &Service{
+	service := &Service{environment: &environment{
 		config: config, scheme: config.LightClient.GetAnchor().GetScheme(), pool: evidence.NewPool(),
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), metrics: newMetrics(config.Metrics),
 		random: rand.New(rand.NewChaCha8(crypto.HashBytes(fmt.Append(config.Self[:], config.Seed)))),
-	}
+	}}
 	service.verifiedStatements, _ = lru.New[types.Hash, struct{}](maxVerifiedStatements) // Fails only for a size below 1.
-	service.scheduler.sources = map[transport.PeerID]*source{}
-	service.scheduler.claimDelay = minClaimDelay + (maxClaimDelay-minClaimDelay)*service.random.Float64()
+	service.scheduler = newScheduler(service.environment, service.runScheduler)
 	if err := service.openFiles(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open evidence directory %s: %w", config.Directory, err), service.Close())
 	}
+	service.forwarder = &forwarder{environment: service.environment, detector: service.detector, budgets: map[forwardBudgetKey]*ratelimit.Bucket{}}
+	service.votes = &voteChecker{
+		environment: service.environment, detector: service.detector, scheduler: service.scheduler, forwarder: service.forwarder,
+		admitClaim: service.admitClaim, storeStatement: service.storeStatement,
+	}
+	service.submissions = &submissionTable{environment: service.environment, scheduler: service.scheduler, votes: service.votes, answer: service.answerSubmission}
 	service.updateGauges()
 	config.Loop.Post(func() {
 		service.runScheduler()
@@ -169,55 +153,4 @@ func (s *Service) Close() error {
 		errs = append(errs, s.pending.log.close())
 	}
 	return errors.Join(errs...)
-}
-
-// getSection returns the empty section of the next block, for reading only.
-func (s *Service) getSection() *evidence.Section {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.refreshLocked().section
-}
-
-// refreshLocked follows the replicated state, and prunes the pool when it has moved.
-func (s *Service) refreshLocked() chainPosition {
-	for {
-		view := s.config.State.GetView()
-		if s.current.section != nil && s.current.section.GetView().GetHeight() == view.GetHeight() {
-			return s.current
-		}
-		// The registry belongs to view only if no commit fell between the two reads.
-		if registry := s.config.State.GetEvidenceRegistry(); s.config.State.GetView().GetHeight() == view.GetHeight() {
-			s.current = chainPosition{registry: registry, section: registry.BeginSection(view)}
-			s.pool.Prune(s.current.section)
-		}
-	}
-}
-
-// withPool calls function with the pool and the empty section of the next block, under the mutex.
-func (s *Service) withPool(function func(*evidence.Pool, *evidence.Section)) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	function(s.pool, s.refreshLocked().section)
-}
-
-// timer is a task that is scheduled at most once at a time.
-type timer struct{ isScheduled bool }
-
-func (s *Service) startTimer(state *timer, delay time.Duration, task func()) {
-	if state.isScheduled {
-		return
-	}
-	state.isScheduled = true
-	s.config.Loop.PostAfter(delay, func() {
-		state.isScheduled = false
-		task()
-	})
-}
-
-// reportDiskError logs a failure. The service goes on from memory: consensus never waits for its files.
-func (s *Service) reportDiskError(operation string, err error) {
-	if err != nil {
-		s.metrics.diskErrors.Inc()
-		s.logger.Error("evidence storage failed", "operation", operation, "error", err)
-	}
 }

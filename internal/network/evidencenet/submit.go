@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -15,8 +16,6 @@ import (
 const (
 	MaxSubmittedFiles = 8
 	MaxSubmittedVotes = 32_768
-	// maxOpenSubmissions bounds the submissions that wait for signature checks.
-	maxOpenSubmissions = 64
 )
 
 // Submission is what anyone may show to a node.
@@ -36,6 +35,11 @@ type SubmitResult struct {
 	// DeferredCount is the number of proofs and votes above the node's tip. It compares them again
 	// when it commits their heights.
 	DeferredCount int
+	// UnexaminedCount is the number of votes that the node discarded for lack of time or room. If it is
+	// not 0 and there is no case, Submit fails with ErrOverloaded.
+	UnexaminedCount int
+	// ExpiredCount is the number of votes that were ignored because their height has expired.
+	ExpiredCount int
 }
 
 // openSubmission collects the evidence that involves its statements until their conflicts are verified.
@@ -44,9 +48,15 @@ type openSubmission struct {
 	proofs       []*verifiedFile
 	certificates []types.EvidenceStatement
 	votes        []types.SignedStatement
-	hasVotes     bool
 	// invalidErr is why a proof file does not verify. Its certificates may still be evidence.
 	invalidErr error
+
+	// source holds the work on observations, which are the votes. It is nil if there is none.
+	source       *source
+	observations []*evidence.Observation
+	// counterparts are unverified statements of other sources that conflict with a valid vote.
+	counterparts []*evidence.Observation
+	deadline     time.Duration
 
 	statements map[types.Statement]bool
 	found      []*types.Evidence
@@ -77,8 +87,14 @@ func (o *openSubmission) getResult() (SubmitResult, error) {
 	if o.invalidErr != nil && len(o.result.Cases) == 0 {
 		return SubmitResult{}, o.invalidErr
 	}
+	if o.result.UnexaminedCount > 0 && len(o.result.Cases) == 0 {
+		return SubmitResult{}, fmt.Errorf("%w: %d of %d votes were not examined; submit them again, in smaller calls",
+			ErrOverloaded, o.result.UnexaminedCount, len(o.observations))
+	}
 	return o.result, nil
 }
+
+func (o *openSubmission) getCaseCount() int { return len(o.proofs) + len(o.found) }
 
 func (s *Service) prepareSubmission(submission Submission) (*openSubmission, error) {
 	fileCount, voteCount := len(submission.ProofFiles), len(submission.Votes)
@@ -95,7 +111,9 @@ func (s *Service) prepareSubmission(submission Submission) (*openSubmission, err
 		if _, err := vote.NewCheck(section.GetView().ChainID, getVoteValidators(section, vote.Height)); err != nil && vote.Height >= section.GetFirstUnexpiredHeight() {
 			return nil, fmt.Errorf("%w: vote %d: %w", ErrInvalidSubmission, index+1, err)
 		}
-		open.countDeferred(section, vote.Height)
+		if open.countDeferred(section, vote.Height); isExpired(section, vote.Height) {
+			open.result.ExpiredCount++
+		}
 	}
 	var branches []*verify.Branch
 	for index, data := range submission.ProofFiles {
@@ -107,7 +125,6 @@ func (s *Service) prepareSubmission(submission Submission) (*openSubmission, err
 		}
 	}
 	s.compareBranches(section, open, branches)
-	open.hasVotes = len(open.votes) > 0
 	return open, nil
 }
 
@@ -186,8 +203,8 @@ func (s *Service) compareBranches(section *evidence.Section, open *openSubmissio
 }
 
 func (s *Service) startSubmission(open *openSubmission) error {
-	if free := s.getSource(submissionSource).getFreeCount(); open.hasVotes && (len(open.votes) > free || len(s.submissions) >= maxOpenSubmissions) {
-		return fmt.Errorf("%w: %d submissions wait, and there is room for %d votes", ErrOverloaded, len(s.submissions), free)
+	if err := s.submissions.makeRoom(len(open.votes)); err != nil {
+		return err
 	}
 	section := s.getSection()
 	s.followChain(section)
@@ -199,50 +216,9 @@ func (s *Service) startSubmission(open *openSubmission) error {
 			s.admitClaim(claim)
 		}
 	}
-	open.statements, s.submissions = map[types.Statement]bool{}, append(s.submissions, open)
-	for _, certificate := range open.certificates {
-		open.statements[certificate.Statement] = true
-		s.enqueueObservation(section, &evidence.Observation{EvidenceStatement: certificate, Source: submissionSource, IsVerified: true})
-	}
-	// In order of height, each old height is read from the disk once.
-	open.votes = slices.Clone(open.votes)
-	slices.SortStableFunc(open.votes, func(left, right types.SignedStatement) int { return cmp.Compare(left.Height, right.Height) })
-	for _, vote := range open.votes {
-		open.statements[vote.Statement] = true
-		s.enqueueObservation(section, &evidence.Observation{EvidenceStatement: types.EvidenceStatement{SignedStatement: vote}, Source: submissionSource})
-	}
-	open.votes = nil
+	s.submissions.add(section, open)
 	s.runScheduler()
 	return nil
-}
-
-// reportToSubmissions adds verified evidence to the open submissions that hold one of its statements.
-// Evidence without a new identity is reported only as the answer to a submission that has no other.
-func (s *Service) reportToSubmissions(claim *evidence.Claim, isNew bool) {
-	for _, open := range s.submissions {
-		isInvolved := open.statements[claim.Evidence.First.Statement] || open.statements[claim.Evidence.Second.Statement]
-		caseCount := len(open.proofs) + len(open.found)
-		if isInvolved && caseCount < MaxListedCases && (isNew || caseCount == 0) {
-			open.found = append(open.found, &claim.Evidence)
-		}
-	}
-}
-
-// completeSubmissions answers the submissions with votes once no submitted vote can complete evidence
-// soon. One with only proofs is answered at once, so a flood of votes cannot delay the proof of a fork.
-func (s *Service) completeSubmissions() {
-	if len(s.submissions) == 0 {
-		return
-	}
-	source := s.getSource(submissionSource)
-	areVotesWaiting := len(source.uncompared)+len(source.urgent) > 0 || s.scheduler.isSubmissionJobRunning
-	s.submissions = slices.DeleteFunc(s.submissions, func(open *openSubmission) bool {
-		if open.hasVotes && areVotesWaiting {
-			return false
-		}
-		s.answerSubmission(open)
-		return true
-	})
 }
 
 func (s *Service) answerSubmission(open *openSubmission) {

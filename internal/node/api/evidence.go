@@ -33,7 +33,10 @@ func (s *service) SubmitEvidence(ctx context.Context, request *connect.Request[z
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(&zuvarov1.SubmitEvidenceResponse{Cases: convertCases(result.Cases), DeferredCount: uint32(result.DeferredCount)}), nil
+	return connect.NewResponse(&zuvarov1.SubmitEvidenceResponse{
+		Cases: convertCases(result.Cases), DeferredCount: uint32(result.DeferredCount),
+		UnexaminedCount: uint32(result.UnexaminedCount), ExpiredCount: uint32(result.ExpiredCount),
+	}), nil
 }
 
 func decodeEvidenceSubmission(request *zuvarov1.SubmitEvidenceRequest) (submission evidencenet.Submission, err error) {

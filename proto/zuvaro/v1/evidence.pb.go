@@ -81,6 +81,11 @@ type SubmitEvidenceResponse struct {
 	Cases []*EvidenceCase `protobuf:"bytes,1,rep,name=cases,proto3" json:"cases,omitempty"`
 	// The number of submitted items that the node keeps until it reaches their height.
 	DeferredCount uint32 `protobuf:"varint,2,opt,name=deferred_count,json=deferredCount,proto3" json:"deferred_count,omitempty"`
+	// The number of votes that the node discarded unexamined, for lack of time or room: submit them
+	// again, in smaller calls. A call that has such votes and no case fails with OVERLOADED instead.
+	UnexaminedCount uint32 `protobuf:"varint,3,opt,name=unexamined_count,json=unexaminedCount,proto3" json:"unexamined_count,omitempty"`
+	// The number of votes that the node ignored because their height has expired.
+	ExpiredCount  uint32 `protobuf:"varint,4,opt,name=expired_count,json=expiredCount,proto3" json:"expired_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +130,20 @@ func (x *SubmitEvidenceResponse) GetCases() []*EvidenceCase {
 func (x *SubmitEvidenceResponse) GetDeferredCount() uint32 {
 	if x != nil {
 		return x.DeferredCount
+	}
+	return 0
+}
+
+func (x *SubmitEvidenceResponse) GetUnexaminedCount() uint32 {
+	if x != nil {
+		return x.UnexaminedCount
+	}
+	return 0
+}
+
+func (x *SubmitEvidenceResponse) GetExpiredCount() uint32 {
+	if x != nil {
+		return x.ExpiredCount
 	}
 	return 0
 }
@@ -497,10 +516,12 @@ const file_zuvaro_v1_evidence_proto_rawDesc = "" +
 	"\x15SubmitEvidenceRequest\x12\x1f\n" +
 	"\vproof_files\x18\x01 \x03(\tR\n" +
 	"proofFiles\x12\x14\n" +
-	"\x05votes\x18\x02 \x03(\fR\x05votes\"n\n" +
+	"\x05votes\x18\x02 \x03(\fR\x05votes\"\xbe\x01\n" +
 	"\x16SubmitEvidenceResponse\x12-\n" +
 	"\x05cases\x18\x01 \x03(\v2\x17.zuvaro.v1.EvidenceCaseR\x05cases\x12%\n" +
-	"\x0edeferred_count\x18\x02 \x01(\rR\rdeferredCount\"\xa2\x02\n" +
+	"\x0edeferred_count\x18\x02 \x01(\rR\rdeferredCount\x12)\n" +
+	"\x10unexamined_count\x18\x03 \x01(\rR\x0funexaminedCount\x12#\n" +
+	"\rexpired_count\x18\x04 \x01(\rR\fexpiredCount\"\xa2\x02\n" +
 	"\fEvidenceCase\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05class\x18\x02 \x01(\tR\x05class\x12\x16\n" +

@@ -1,0 +1,116 @@
+package evidencenet
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// maxOpenSubmissions and maxOpenVotes bound the submissions that wait for signature checks.
+	maxOpenSubmissions = 64
+	maxOpenVotes       = 2 * MaxSubmittedVotes
+	// submissionTimeout is the time after which a submission is answered with its unexamined votes counted.
+	submissionTimeout = 8 * time.Second
+)
+
+// submissionTable holds the submissions that wait for an answer. Each has its own queues, so the invalid
+// votes of one caller take no room from another; all share one budget.
+type submissionTable struct {
+	*environment
+	scheduler *scheduler
+	votes     *voteChecker
+	answer    func(*openSubmission)
+	open      []*openSubmission
+}
+
+// makeRoom ends larger submissions early until one with voteCount votes fits, or fails with ErrOverloaded.
+func (t *submissionTable) makeRoom(voteCount int) error {
+	for voteCount > 0 && len(t.open) > 0 {
+		openVoteCount := 0
+		for _, open := range t.open {
+			openVoteCount += len(open.observations)
+		}
+		if len(t.open) < maxOpenSubmissions && openVoteCount+voteCount <= maxOpenVotes {
+			break
+		}
+		largest := slices.MaxFunc(t.open, func(left, right *openSubmission) int { return len(left.observations) - len(right.observations) })
+		if len(largest.observations) <= voteCount {
+			return fmt.Errorf("%w: %d submissions with %d votes wait", ErrOverloaded, len(t.open), openVoteCount)
+		}
+		t.finishSubmissions(func(open *openSubmission) bool { return open == largest })
+	}
+	return nil
+}
+
+// add compares the certificates of open, and queues its votes.
+func (t *submissionTable) add(section *evidence.Section, open *openSubmission) {
+	open.statements, open.deadline = map[types.Statement]bool{}, t.config.Loop.GetMonotonicTime()+submissionTimeout
+	t.open = append(t.open, open)
+	for _, certificate := range open.certificates {
+		open.statements[certificate.Statement] = true
+		t.votes.enqueueObservation(section, &evidence.Observation{EvidenceStatement: certificate, Source: submissionPeer, IsVerified: true})
+	}
+	if len(open.votes) == 0 {
+		return
+	}
+	open.source = t.scheduler.addSubmissionSource(open)
+	// In order of height, each old height is read from the disk once. The votes of one signer in one
+	// step are adjacent, so they meet in the detector however many others there are.
+	for _, vote := range slices.SortedStableFunc(slices.Values(open.votes), compareSteps) {
+		observation := &evidence.Observation{EvidenceStatement: types.EvidenceStatement{SignedStatement: vote}, Source: submissionPeer, QueueID: open.source.id.queueID}
+		open.statements[vote.Statement], open.observations = true, append(open.observations, observation)
+		t.votes.enqueueObservation(section, observation)
+	}
+	open.votes = nil
+}
+
+func compareSteps(left, right types.SignedStatement) int {
+	return cmp.Or(cmp.Compare(left.Height, right.Height), cmp.Compare(left.Round, right.Round), cmp.Compare(left.Type, right.Type), bytes.Compare(left.Signers, right.Signers))
+}
+
+// reportClaim adds verified evidence to the open submissions that hold one of its statements.
+// Evidence without a new identity is reported only as the answer to a submission that has no other.
+func (t *submissionTable) reportClaim(claim *evidence.Claim, isNew bool) {
+	for _, open := range t.open {
+		isInvolved := open.statements[claim.Evidence.First.Statement] || open.statements[claim.Evidence.Second.Statement]
+		if caseCount := open.getCaseCount(); isInvolved && caseCount < MaxListedCases && (isNew || caseCount == 0) {
+			open.found = append(open.found, &claim.Evidence)
+		}
+	}
+}
+
+// finishExamined answers the submissions whose votes are all examined, and those past their deadline. One
+// with only proofs is answered at once, so a flood of votes cannot delay the proof of a fork.
+func (t *submissionTable) finishExamined() {
+	now := t.config.Loop.GetMonotonicTime()
+	t.finishSubmissions(func(open *openSubmission) bool {
+		if open.source == nil || now >= open.deadline {
+			return true
+		}
+		return !open.source.hasWork() && (open.getCaseCount() > 0 || !slices.ContainsFunc(open.counterparts, (*evidence.Observation).IsWaiting))
+	})
+}
+
+func (t *submissionTable) finishSubmissions(isFinished func(*openSubmission) bool) {
+	t.open = slices.DeleteFunc(t.open, func(open *openSubmission) bool {
+		if !isFinished(open) {
+			return false
+		}
+		if open.source != nil {
+			for _, observation := range open.observations {
+				t.votes.discardObservation(open.source, observation)
+			}
+			open.result.UnexaminedCount = open.source.discardedCount + open.source.uncompared.getLength()
+			t.metrics.droppedStatements.Add(float64(open.source.uncompared.getLength()))
+			t.scheduler.removeSource(open.source)
+		}
+		t.answer(open)
+		return true
+	})
+}

@@ -1,0 +1,330 @@
+package evidencenet
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// lazyDelay is how long a peer's vote that conflicts with nothing stays unverified. By then a certificate
+	// has covered it or made it dormant, unless its round was lost; such votes are folded with one check.
+	lazyDelay = 2 * time.Second
+	// comparisonsPerTurn bounds one source's share of one run of the scheduler.
+	comparisonsPerTurn = 256
+	// maxQueuedForwards bounds a peer's forwards, which its backlog of old votes must not block.
+	maxQueuedForwards = 512
+)
+
+// voteChecker takes observations through the detector and, when it matters, through a signature check.
+type voteChecker struct {
+	*environment
+	detector       *evidence.Detector
+	scheduler      *scheduler
+	forwarder      *forwarder
+	admitClaim     func(*evidence.Claim) bool
+	storeStatement func(*evidence.Observation)
+	// arrivalCount counts the unverified observations, and admittedCount the evidence that any gave.
+	arrivalCount, admittedCount uint64
+}
+
+// isExpired reports whether a statement of height is too old for evidence. A confirm of the last expired
+// height still gives the context of an unexpired one.
+func isExpired(section *evidence.Section, height types.Height) bool {
+	return height+1 < section.GetFirstUnexpiredHeight()
+}
+
+// enqueueObservation compares a verified observation at once, and queues an unverified one. A zero
+// ValidatorsHash stands for the set of its height.
+func (c *voteChecker) enqueueObservation(section *evidence.Section, observation *evidence.Observation) {
+	if observation.ValidatorsHash.IsZero() {
+		// A signature counts as verified only under a set that is known to be the one of its height.
+		observation.IsVerified = observation.IsVerified && section.GetValidators(observation.Height) != nil
+		observation.ValidatorsHash = getVoteValidators(section, observation.Height).GetHash()
+	}
+	check, err := section.NewCheck(&observation.EvidenceStatement)
+	if err != nil || observation.Type == types.Timeout {
+		c.metrics.droppedStatements.Inc()
+		return
+	}
+	if observation.Validators = check.Validators; observation.IsVerified {
+		c.handleObservation(section, observation)
+		return
+	}
+	c.arrivalCount++
+	observation.ArrivalIndex = c.arrivalCount
+	sender := c.scheduler.getSourceOf(observation)
+	queue, maxLength := &sender.uncompared, sender.limits.queueLength
+	if observation.IsRelayed {
+		queue, maxLength = &sender.forwarded, maxQueuedForwards
+	}
+	if queue.push(observation, maxLength) != nil {
+		c.metrics.droppedStatements.Inc()
+	}
+}
+
+// compareObservations reports whether sender has used its turn with work and budget left.
+func (c *voteChecker) compareObservations(section *evidence.Section, sender *source, now time.Duration) bool {
+	for range comparisonsPerTurn {
+		queue, share := &sender.uncompared, comparisonShare
+		if sender.forwarded.getLength() > 0 {
+			queue, share = &sender.forwarded, urgentShare
+		}
+		if queue.getLength() == 0 || !sender.comparisons.hasTokens(now, share) {
+			return false
+		}
+		observation := queue.pop()
+		sender.comparisons.spendTokens(now, comparisonCost)
+		if !isExpired(section, observation.Height) && !c.detector.IsCached(observation.Height) {
+			sender.comparisons.spendTokens(now, diskReadCost)
+		}
+		c.handleObservation(section, observation)
+	}
+	return true
+}
+
+// handleObservation compares observation with the stored ones and then stores it. A verified pair is
+// evidence; an unverified member of a pair that would add an identity is verified ahead of other votes.
+func (c *voteChecker) handleObservation(section *evidence.Section, observation *evidence.Observation) {
+	if isExpired(section, observation.Height) {
+		return
+	}
+	if c.detector.IsRedundant(observation) {
+		// The statement may have been known only from another node's forward until now.
+		c.forwarder.queueDivergent(observation.Height)
+		return
+	}
+	for _, other := range c.findConflicts(observation) {
+		c.handleConflict(section, other, observation)
+	}
+	switch {
+	case !observation.IsVerified:
+		// Even without room it stays until its lazy check, so that its counterpart can meet it.
+		if c.detector.Insert(observation); !c.tryMakeDormant(observation) {
+			c.scheduleLazyCheck(observation)
+			c.detector.EvictBeyond(observation.Source, observation.Height, c.scheduler.getSourceOf(observation).limits.perHeight)
+		}
+	case c.detector.HasRoom(observation):
+		c.detector.Insert(observation)
+		c.metrics.storedStatements.Inc()
+		c.storeStatement(observation)
+		c.forwarder.queueDivergent(observation.Height)
+	default:
+		c.detector.KeepSurplus(observation)
+		c.metrics.droppedStatements.Inc()
+	}
+}
+
+// findConflicts charges the source of an unverified observation for the conflicts that it supplied itself.
+func (c *voteChecker) findConflicts(observation *evidence.Observation) []*evidence.Observation {
+	conflicts, ownCount := c.detector.FindConflicts(observation), 0
+	for _, other := range conflicts {
+		if other.Source == observation.Source && other.QueueID == observation.QueueID {
+			ownCount++
+		}
+	}
+	if ownCount > 0 && !observation.IsVerified {
+		c.scheduler.getSourceOf(observation).comparisons.spendTokens(c.config.Loop.GetMonotonicTime(), comparisonCost*float64(ownCount))
+	}
+	return conflicts
+}
+
+func (c *voteChecker) scheduleLazyCheck(observation *evidence.Observation) {
+	sender := c.scheduler.getSourceOf(observation)
+	sender.lazy = append(sender.lazy, lazyObservation{Observation: observation, dueAt: c.config.Loop.GetMonotonicTime() + lazyDelay})
+	if len(sender.lazy) > sender.limits.queueLength {
+		var dropped lazyObservation
+		if sender.lazy, dropped = removeMiddle(sender.lazy); !dropped.IsUrgent {
+			c.discardObservation(sender, dropped.Observation)
+		}
+	}
+}
+
+func (c *voteChecker) scheduleUrgentCheck(observation *evidence.Observation) {
+	sender := c.scheduler.getSourceOf(observation)
+	observation.IsUrgent = true
+	if dropped := sender.urgent.push(observation, sender.limits.queueLength); dropped != nil {
+		dropped.IsUrgent = false
+		c.discardObservation(sender, dropped)
+	}
+}
+
+// discardObservation gives up the signature check of observation, if it waits for one and is not dormant.
+func (c *voteChecker) discardObservation(sender *source, observation *evidence.Observation) {
+	if observation.IsWaiting() && !observation.IsDormant {
+		c.detector.RemoveUnverified(observation)
+		c.metrics.droppedStatements.Inc()
+		sender.discardedCount++
+	}
+}
+
+func (c *voteChecker) tryMakeDormant(observation *evidence.Observation) bool {
+	if !c.detector.TryMakeDormant(observation) {
+		return false
+	}
+	c.storeStatement(observation)
+	return true
+}
+
+func (c *voteChecker) handleConflict(section *evidence.Section, first, second *evidence.Observation) {
+	isVerified := first.IsVerified && second.IsVerified
+	if !isVerified && (first.IsVerified || first.IsUrgent) && (second.IsVerified || second.IsUrgent) {
+		return
+	}
+	claim, err := section.Analyze(&types.Evidence{First: first.EvidenceStatement, Second: second.EvidenceStatement})
+	switch {
+	case err != nil:
+	case isVerified:
+		if c.admitClaim(claim) {
+			c.admittedCount++
+		}
+	case c.isNew(claim):
+		for _, observation := range []*evidence.Observation{first, second} {
+			if !observation.IsVerified && !observation.IsUrgent {
+				c.scheduleUrgentCheck(observation)
+			}
+		}
+	}
+}
+
+func (c *voteChecker) hasNewConflict(section *evidence.Section, observation *evidence.Observation) bool {
+	return slices.ContainsFunc(c.findConflicts(observation), func(other *evidence.Observation) bool {
+		claim, err := section.Analyze(&types.Evidence{First: other.EvidenceStatement, Second: observation.EvidenceStatement})
+		return err == nil && c.isNew(claim)
+	})
+}
+
+// startUrgentJob verifies an observation of sender that would complete new evidence.
+func (c *voteChecker) startUrgentJob(section *evidence.Section, sender *source, now time.Duration) bool {
+	for sender.urgent.getLength() > 0 && sender.checks.hasTokens(now, urgentShare) {
+		observation := sender.urgent.pop()
+		if !observation.IsWaiting() {
+			continue
+		}
+		// The counterpart of an evicted observation may be evicted too. A search costs less than a check,
+		// but it must leave the budget for comparisons to new votes.
+		if observation.IsEvicted || !sender.comparisons.hasTokens(now, lazyShare) || c.hasNewConflict(section, observation) {
+			c.startFoldJob(section, sender, observation, urgentShare)
+			return true
+		}
+		if observation.IsUrgent = false; !observation.IsDormant {
+			c.scheduleLazyCheck(observation)
+		}
+	}
+	return false
+}
+
+// startLazyJob verifies the oldest observation of sender that is due and worth storing. The votes of a
+// submission are due once all of them are compared.
+func (c *voteChecker) startLazyJob(section *evidence.Section, sender *source, now time.Duration) bool {
+	share := lazyShare
+	if sender.submission != nil {
+		share = urgentShare
+	}
+	for len(sender.lazy) > 0 {
+		next := sender.lazy[0]
+		isDue := next.dueAt <= now || (sender.submission != nil && sender.uncompared.getLength() == 0)
+		isDone := !next.IsWaiting() || c.tryMakeDormant(next.Observation)
+		if !isDone && (!isDue || !sender.checks.hasTokens(now, share)) {
+			return false
+		}
+		sender.lazy[0], sender.lazy = lazyObservation{}, sender.lazy[1:]
+		if isDone {
+			continue
+		}
+		// A submitter that shows a known offense is told its state.
+		needsCase := sender.submission != nil && sender.submission.getCaseCount() == 0
+		if next.IsUrgent || c.detector.HasRoom(next.Observation) || (needsCase && len(c.findConflicts(next.Observation)) > 0) {
+			c.startFoldJob(section, sender, next.Observation, share)
+			return true
+		}
+		c.detector.RemoveUnverified(next.Observation)
+		c.metrics.droppedStatements.Inc()
+	}
+	return false
+}
+
+// foldMember is one share of a foldJob.
+type foldMember struct {
+	*evidence.Observation
+	sender *source
+}
+
+// listFoldMembers returns leader and the other unverified observations of its statement that can be summed
+// with it. A source joins only with the tokens for a bisection, so it cannot spoil every sum, and the votes
+// of a submission are summed only with each other.
+func (c *voteChecker) listFoldMembers(payer *source, leader *evidence.Observation, share float64) []foldMember {
+	now := c.config.Loop.GetMonotonicTime()
+	members, signers, ownCount := []foldMember{{leader, payer}}, slices.Clone(leader.Signers), 0
+	for _, other := range c.detector.GetUnverifiedGroup(leader) {
+		if isSamePriority := other.IsUrgent || (!leader.IsUrgent && !other.IsDormant); !isSamePriority {
+			continue
+		}
+		sender := c.scheduler.getSourceOf(other)
+		canJoin := sender.id.peer != submissionPeer && payer.id.peer != submissionPeer && sender.checks.hasTokens(now, share)
+		if sender == payer {
+			canJoin = payer.checks.getTokens(now, share) > float64(ownCount+1)*invalidCost
+		}
+		if canJoin && addIfDisjoint(signers, other.Signers) {
+			if members = append(members, foldMember{other, sender}); sender == payer {
+				ownCount++
+			}
+		}
+	}
+	return members
+}
+
+func (c *voteChecker) startFoldJob(section *evidence.Section, payer *source, leader *evidence.Observation, share float64) {
+	check, err := leader.NewCheck(section.GetView().ChainID, leader.Validators)
+	if err != nil {
+		panic("stored observation is malformed: " + err.Error())
+	}
+	job, members := &foldJob{scheme: c.scheme, check: check}, c.listFoldMembers(payer, leader, share)
+	for _, member := range members {
+		job.shares = append(job.shares, member.Aggregate)
+	}
+	payer.isJobRunning = true
+	payer.checks.spendTokens(c.config.Loop.GetMonotonicTime(), 1)
+	c.scheduler.runJob(job.foldShares, func() { c.finishFoldJob(job, payer, members) })
+}
+
+func (c *voteChecker) finishFoldJob(job *foldJob, payer *source, members []foldMember) {
+	now, section, admittedCount, leader := c.config.Loop.GetMonotonicTime(), c.getSection(), c.admittedCount, members[0]
+	payer.isJobRunning = false
+	c.metrics.signatureChecks.Add(float64(job.checkCount))
+	c.metrics.invalidStatements.Add(float64(len(job.invalidIndexes)))
+	// A penalty for a vote that needed no bisection would only delay the conviction of its sender, or other submissions.
+	if _, isOwn := findOwnSigner(leader.Validators, leader.Observation); len(members) > 1 || (!isOwn && payer.submission == nil) {
+		for _, index := range job.invalidIndexes {
+			members[index].sender.checks.spendTokens(now, invalidCost)
+		}
+	}
+	observations, isRelayed := make([]*evidence.Observation, len(members)), true
+	for index, member := range members {
+		observations[index], isRelayed = member.Observation, isRelayed && member.IsRelayed
+	}
+	c.detector.RemoveUnverified(observations...)
+	for _, aggregate := range job.verified {
+		folded := &evidence.Observation{EvidenceStatement: leader.EvidenceStatement, Validators: leader.Validators, IsVerified: true, IsRelayed: isRelayed}
+		folded.Aggregate = aggregate
+		if c.handleObservation(section, folded); payer.submission != nil {
+			c.addCounterparts(payer.submission, folded)
+		}
+	}
+	// Quotas bound the work that yields evidence, so it is free.
+	if c.admittedCount > admittedCount {
+		payer.checks.spendTokens(now, -2)
+	}
+}
+
+// addCounterparts makes submission wait for the urgent checks that can turn verified into evidence, except
+// those of other submissions.
+func (c *voteChecker) addCounterparts(submission *openSubmission, verified *evidence.Observation) {
+	for _, other := range c.detector.FindConflicts(verified) {
+		if other.IsUrgent && other.QueueID <= reservedQueueID && len(submission.counterparts) < MaxListedCases {
+			submission.counterparts = append(submission.counterparts, other)
+		}
+	}
+}
