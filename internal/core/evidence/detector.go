@@ -266,6 +266,12 @@ func (d *Detector) GetUnverifiedGroup(observation *Observation) []*Observation {
 	return slices.DeleteFunc(slices.Clone(observation.group.observations), func(other *Observation) bool { return other.IsVerified })
 }
 
+// GetVerifiedGroup returns the verified observations of the same statement as observation, which is redundant.
+func (d *Detector) GetVerifiedGroup(observation *Observation) []*Observation {
+	group := d.findRecord(observation.Height).findGroup(observation)
+	return slices.DeleteFunc(slices.Clone(group.observations), func(other *Observation) bool { return !other.IsVerified })
+}
+
 // RemoveUnverified removes those of observations, all of one statement, that are still stored.
 // None of them is waiting afterwards.
 func (d *Detector) RemoveUnverified(observations ...*Observation) {

@@ -145,8 +145,8 @@ func TestSubmitterIsToldOfUnexaminedVotes(t *testing.T) {
 	skipIfShort(t)
 	cluster := newTestCluster(t, 4, defaults, 3)
 	doubleVote := cluster.newDoubleVote(2, 3)
-	flood := cluster.forgeVotes(20_000, 2, func(number int) types.Statement {
-		return withRound(cluster.getStatement(types.Prevote, types.Height(1+number%5), 0), 1)
+	flood := cluster.forgeVotes(8000, 2, func(number int) types.Statement {
+		return withRound(cluster.getStatement(types.Prevote, types.Height(2+number%4), 0), 1)
 	})
 	if _, err := cluster.submit(0, evidencenet.Submission{Votes: flood}); !errors.Is(err, evidencenet.ErrOverloaded) {
 		t.Errorf("without a case: got error %v, expected ErrOverloaded", err)

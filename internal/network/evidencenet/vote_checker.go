@@ -94,6 +94,7 @@ func (c *voteChecker) handleObservation(section *evidence.Section, observation *
 	if c.detector.IsRedundant(observation) {
 		// The statement may have been known only from another node's forward until now.
 		c.forwarder.queueDivergent(observation.Height)
+		c.reportKnownConflicts(section, observation)
 		return
 	}
 	for _, other := range c.findConflicts(observation) {
@@ -114,6 +115,27 @@ func (c *voteChecker) handleObservation(section *evidence.Section, observation *
 	default:
 		c.detector.KeepSurplus(observation)
 		c.metrics.droppedStatements.Inc()
+	}
+}
+
+// needsCase reports whether observation is a submitted vote that has a conflict, and its submission no
+// case yet. A submitter that shows a known offense is told its state.
+func (c *voteChecker) needsCase(observation *evidence.Observation) bool {
+	if observation.QueueID <= reservedQueueID {
+		return false
+	}
+	return c.scheduler.getSourceOf(observation).submission.getCaseCount() == 0 && len(c.findConflicts(observation)) > 0
+}
+
+// reportKnownConflicts derives again the evidence of the verified observations that cover redundant.
+func (c *voteChecker) reportKnownConflicts(section *evidence.Section, redundant *evidence.Observation) {
+	if !c.needsCase(redundant) {
+		return
+	}
+	for _, known := range c.detector.GetVerifiedGroup(redundant) {
+		for _, other := range c.findConflicts(known) {
+			c.handleConflict(section, other, known)
+		}
 	}
 }
 
@@ -234,9 +256,7 @@ func (c *voteChecker) startLazyJob(section *evidence.Section, sender *source, no
 		if isDone {
 			continue
 		}
-		// A submitter that shows a known offense is told its state.
-		needsCase := sender.submission != nil && sender.submission.getCaseCount() == 0
-		if next.IsUrgent || c.detector.HasRoom(next.Observation) || (needsCase && len(c.findConflicts(next.Observation)) > 0) {
+		if next.IsUrgent || c.detector.HasRoom(next.Observation) || c.needsCase(next.Observation) {
 			c.startFoldJob(section, sender, next.Observation, share)
 			return true
 		}
