@@ -163,11 +163,12 @@ func (m *Machine) getTimeUntilDue() time.Duration {
 
 // HandleMessage processes a message that peer sent over an authenticated link.
 func (m *Machine) HandleMessage(peer transport.PeerID, message Message) {
+	// The evidence layer has its own budget for each peer, so one invalid signature hides no offense from it.
+	m.observeUnverified(peer, message)
 	if m.getNow() < m.distrustedUntil[peer] {
 		return
 	}
 	m.recordProbeAnswer(peer)
-	m.observeUnverified(peer, message)
 	m.dispatchMessage(peer, message)
 	m.applyRules()
 }
