@@ -146,7 +146,7 @@ func TestSubmitterIsToldOfUnexaminedVotes(t *testing.T) {
 	cluster := newTestCluster(t, 4, defaults, 3)
 	doubleVote := cluster.newDoubleVote(2, 3)
 	flood := cluster.forgeVotes(8000, 2, func(number int) types.Statement {
-		return withRound(cluster.getStatement(types.Prevote, types.Height(2+number%4), 0), 1)
+		return withRound(cluster.getStatement(types.Prevote, types.Height(2+number%4), 0), 3)
 	})
 	if _, err := cluster.submit(0, evidencenet.Submission{Votes: flood}); !errors.Is(err, evidencenet.ErrOverloaded) {
 		t.Errorf("without a case: got error %v, expected ErrOverloaded", err)

@@ -143,12 +143,12 @@ func (c *voteChecker) reportKnownConflicts(section *evidence.Section, redundant 
 func (c *voteChecker) findConflicts(observation *evidence.Observation) []*evidence.Observation {
 	conflicts, ownCount := c.detector.FindConflicts(observation), 0
 	for _, other := range conflicts {
-		if other.Source == observation.Source && other.QueueID == observation.QueueID {
+		if other.Source == observation.Source {
 			ownCount++
 		}
 	}
 	if ownCount > 0 && !observation.IsVerified {
-		c.scheduler.getSourceOf(observation).comparisons.spendTokens(c.config.Loop.GetMonotonicTime(), comparisonCost*float64(ownCount))
+		c.scheduler.getSourceOf(observation).comparisons.spendTokens(c.config.Loop.GetMonotonicTime(), conflictCost*float64(ownCount))
 	}
 	return conflicts
 }
