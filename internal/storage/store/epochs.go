@@ -9,6 +9,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/records"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -54,7 +55,7 @@ func (s *Store) writeEpochProof(proof *types.EpochProof) error {
 		return err
 	}
 	data := proof.AppendTo([]byte{epochProofVersion})
-	data = binary.BigEndian.AppendUint32(data, computeChecksum(data))
+	data = binary.BigEndian.AppendUint32(data, records.ComputeChecksum(data))
 	err := vfs.WriteFileAtomically(s.fileSystem, s.getHeightPath(epochDirectoryName, height, epochProofSuffix), data)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -93,7 +94,7 @@ func (s *Store) readEpochProof(height types.Height) (*types.EpochProof, error) {
 		return nil, err
 	}
 	size := len(data) - 4
-	if size < 0 || binary.BigEndian.Uint32(data[size:]) != computeChecksum(data[:size]) {
+	if size < 0 || binary.BigEndian.Uint32(data[size:]) != records.ComputeChecksum(data[:size]) {
 		return nil, newDamageError(path, 0)
 	}
 	return codec.Decode(data[:size], func(reader *codec.Reader) *types.EpochProof {

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/records"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -70,7 +71,7 @@ func (r *logReader) readEntry(reference entryReference) (heightEntry, error) {
 	}
 	reader := codec.NewReader(data)
 	entry := heightEntry{commit: readLocation(reader), confirm: readLocation(reader), firstSegment: reader.ReadUint32()}
-	if reader.ReadUint32() != computeChecksum(data[:heightEntrySize-4]) {
+	if reader.ReadUint32() != records.ComputeChecksum(data[:heightEntrySize-4]) {
 		return heightEntry{}, newDamageError(r.log.getSegmentPath(reference.segment), reference.offset)
 	}
 	return entry, nil
@@ -83,7 +84,7 @@ func (x *heightIndex) encodeActiveEntries() (heights []types.Height, table []byt
 	for _, height := range heights {
 		entry, start := x.activeEntries[height], len(table)
 		table = binary.BigEndian.AppendUint32(entry.confirm.appendTo(entry.commit.appendTo(table)), entry.firstSegment)
-		table = binary.BigEndian.AppendUint32(table, computeChecksum(table[start:]))
+		table = binary.BigEndian.AppendUint32(table, records.ComputeChecksum(table[start:]))
 	}
 	return heights, table
 }
@@ -93,7 +94,7 @@ func (x *heightIndex) sealActiveEntries(heights []types.Height, table location) 
 	for index := 0; index < len(heights); {
 		sealed := extent{
 			Range: Range{heights[index], heights[index] - 1}, segment: table.segment, firstSegment: table.segment,
-			offset: table.offset + recordHeaderSize + int64(index)*heightEntrySize,
+			offset: table.offset + records.HeaderSize + int64(index)*heightEntrySize,
 		}
 		for ; index < len(heights) && heights[index] == sealed.Last+1; index++ {
 			sealed.Last++

@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/records"
 )
 
 const (
@@ -22,7 +23,6 @@ const (
 	// journal/log-sync.md has the measurements.
 	writebackBytes     = 32 << 10
 	preallocationBytes = 4 << 20
-	pageSize           = 4096
 )
 
 // segmentLog appends records to the active segment. Store.mutex guards the fields that change.
@@ -48,6 +48,14 @@ type segmentLog struct {
 // getSegmentPath puts the log ID in the name, where damage to the content cannot reach it.
 func (l *segmentLog) getSegmentPath(segment uint32) string {
 	return filepath.Join(l.directory, fmt.Sprintf("%010d-%016x%s", segment, l.id, segmentSuffix))
+}
+
+func (l *segmentLog) getFraming(segment uint32) records.Framing {
+	return records.Framing{LogID: l.id, Segment: segment}
+}
+
+func (l *segmentLog) openScanner(segment uint32) (*records.Scanner, error) {
+	return records.OpenScanner(l.fileSystem, l.getSegmentPath(segment), l.getFraming(segment))
 }
 
 // listSegments returns the ascending segment numbers and the ID of their log.
@@ -83,29 +91,26 @@ func (l *segmentLog) appendRecord(kind recordKind, payload []byte) (location, er
 	if l.err != nil {
 		return location{}, l.err
 	}
-	header := recordHeader{
-		location: location{segment: l.segment, length: uint32(len(payload)), offset: l.size},
-		kind:     kind, syncedSize: l.syncedSize, payloadChecksum: computeChecksum(payload),
-	}
-	if start := max(l.preallocatedSize, l.size); header.getEndOffset() > start && start < l.segmentBytes {
-		l.preallocatedSize = min(header.getEndOffset()+preallocationBytes, l.segmentBytes)
+	at := location{segment: l.segment, length: uint32(len(payload)), offset: l.size}
+	if start := max(l.preallocatedSize, l.size); at.getEndOffset() > start && start < l.segmentBytes {
+		l.preallocatedSize = min(at.getEndOffset()+preallocationBytes, l.segmentBytes)
 		l.file.Preallocate(start, l.preallocatedSize-start)
 	}
-	l.buffer = append(header.appendTo(l.buffer[:0], l.id), payload...)
+	l.buffer = l.getFraming(l.segment).AppendRecord(l.buffer[:0], l.size, l.syncedSize, kind, payload)
 	if _, err := l.file.WriteAt(l.buffer, l.size); err != nil {
 		return location{}, l.recordError(err)
 	}
-	l.size = header.getEndOffset()
-	l.isDirty = l.isDirty || kind != syncMarkRecord
+	l.size = at.getEndOffset()
+	l.isDirty = l.isDirty || kind != records.SyncMark
 	if kind == checkpointRecord {
 		l.checkpointSize = l.size
 	}
 	// The partial last page is left out, so that the next append does not wait for its writeback.
-	if start, end := max(l.writebackSize, l.syncedSize), l.size/pageSize*pageSize; end-start >= writebackBytes {
+	if start, end := max(l.writebackSize, l.syncedSize), l.size/records.PageSize*records.PageSize; end-start >= writebackBytes {
 		l.file.StartWriteback(start, end-start)
 		l.writebackSize = end
 	}
-	return header.location, nil
+	return at, nil
 }
 
 // syncUnlocked syncs the active segment and appends a sync mark. It releases mutex while it waits for
@@ -124,7 +129,7 @@ func (l *segmentLog) syncUnlocked(mutex *sync.Mutex) error {
 
 func (l *segmentLog) appendSyncMark(syncedSize int64) error {
 	l.syncedSize = syncedSize
-	_, err := l.appendRecord(syncMarkRecord, nil)
+	_, err := l.appendRecord(records.SyncMark, nil)
 	return err
 }
 
@@ -197,13 +202,13 @@ func (r *logReader) readBytes(segment uint32, offset int64, length int) (data []
 }
 
 func (r *logReader) readRecord(kind recordKind, at location) ([]byte, error) {
-	data, err := r.readBytes(at.segment, at.offset, recordHeaderSize+int(at.length))
+	data, err := r.readBytes(at.segment, at.offset, records.HeaderSize+int(at.length))
 	if err != nil {
 		return nil, err
 	}
-	header, isValid := parseRecordHeader(data, r.log.id, at.segment, at.offset)
-	if !isValid || header.kind != kind || header.location != at || header.payloadChecksum != computeChecksum(data[recordHeaderSize:]) {
+	payload, isValid := r.log.getFraming(at.segment).ParseRecord(data, at.offset, kind)
+	if !isValid {
 		return nil, newDamageError(r.log.getSegmentPath(at.segment), at.offset)
 	}
-	return data[recordHeaderSize:], nil
+	return payload, nil
 }

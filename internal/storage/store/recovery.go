@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/records"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -19,9 +20,10 @@ type recovery struct {
 	droppedExtents []extent
 	// damagedRegions holds the invalid bytes that were found in synced data.
 	damagedRegions []damagedRegion
-	// validSize, syncedSize and checkpointSize describe the segment that was replayed last.
-	validSize, syncedSize, checkpointSize int64
-	lastRecordKind                        recordKind
+	// replayed, checkpointSize and lastRecordKind describe the segment that was replayed last.
+	replayed       records.Extent
+	checkpointSize int64
+	lastRecordKind recordKind
 }
 
 type damagedRegion struct {
@@ -54,7 +56,7 @@ func (s *Store) recoverLog() error {
 			return err
 		}
 	}
-	if r.validSize == 0 { // The last segment was created, but its checkpoint never became durable.
+	if r.replayed.Size == 0 { // The last segment was created, but its checkpoint never became durable.
 		tornSegment := segments[len(segments)-1]
 		if err := s.fileSystem.Remove(s.log.getSegmentPath(tornSegment)); err != nil {
 			return err
@@ -106,47 +108,31 @@ func (s *Store) findLastCheckpoint(segments []uint32) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		header, isValid := scanner.readHeader(0)
-		if isValid {
-			_, isValid = scanner.readPayload(header)
-		}
-		if err := errors.Join(scanner.err, scanner.file.Close()); err != nil || isValid {
+		isValid := scanner.IsFirstRecordIntact()
+		if err := scanner.Close(); err != nil || isValid {
 			return index, err
 		}
 	}
 	return 0, nil
 }
 
-func (r *recovery) replaySegment(segment uint32, isLast bool) (err error) {
+func (r *recovery) replaySegment(segment uint32, isLast bool) error {
 	scanner, err := r.log.openScanner(segment)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, scanner.err, scanner.file.Close()) }()
-	r.validSize, r.syncedSize, r.checkpointSize, r.lastRecordKind = 0, 0, 0, 0
-	for r.validSize < scanner.file.Size() && scanner.err == nil {
-		header, isHeaderValid := scanner.readHeader(r.validSize)
-		if payload, isPayloadValid := scanner.readPayload(header); isHeaderValid && isPayloadValid {
-			if err := r.applyRecord(header, payload); err != nil {
-				return fmt.Errorf("%s at byte %d: %w", r.log.getSegmentPath(segment), header.offset, err)
-			}
-			r.validSize, r.syncedSize = header.getEndOffset(), header.syncedSize
-			continue
-		}
-		if isLast && !scanner.isProvenSynced(r.validSize) {
-			return nil // A torn tail: nothing from here on was reported as durable.
-		}
-		end := scanner.file.Size()
-		if next, isFound := scanner.findHeader(r.validSize + 1); isFound {
-			end = next.offset
-		}
-		isOtherRecord := isHeaderValid && header.kind != votingStateRecord && header.getEndOffset() == end
-		if isSyncMark := end-r.validSize == recordHeaderSize; !isOtherRecord && !isSyncMark {
+	r.checkpointSize, r.lastRecordKind = 0, 0
+	r.replayed, err = scanner.Replay(isLast, func(header records.Header, payload []byte) error {
+		return r.applyRecord(header.Kind, location{segment: segment, length: header.Length, offset: header.Offset}, payload)
+	}, func(damage records.Damage) {
+		if damage.Kind == 0 || damage.Kind == votingStateRecord {
 			r.state.votingState = nil
 		}
-		r.reportDamage(newDamageError(r.log.getSegmentPath(segment), r.validSize))
-		r.damagedRegions = append(r.damagedRegions, damagedRegion{segment: segment, start: r.validSize, end: end})
-		r.validSize = end
+		r.reportDamage(newDamageError(r.log.getSegmentPath(segment), damage.Start))
+		r.damagedRegions = append(r.damagedRegions, damagedRegion{segment: segment, start: damage.Start, end: damage.End})
+	})
+	if err := errors.Join(err, scanner.Close()); err != nil {
+		return err
 	}
 	if !isLast && r.lastRecordKind != indexRecord {
 		r.state.votingState = nil // The end of a sealed segment is lost.
@@ -160,18 +146,18 @@ func (r *recovery) isDamaged(at location) bool {
 	})
 }
 
-func (r *recovery) applyRecord(header recordHeader, payload []byte) error {
-	r.lastRecordKind = header.kind
-	switch header.kind {
+func (r *recovery) applyRecord(kind recordKind, at location, payload []byte) error {
+	r.lastRecordKind = kind
+	switch kind {
 	case checkpointRecord:
-		r.checkpointSize = header.getEndOffset()
+		r.checkpointSize = at.getEndOffset()
 		return applyDecoded(payload, readCheckpoint, r.loadCheckpoint)
 	case votingStateRecord:
 		r.state.votingState = append([]byte(nil), payload...)
 	case blockRecord:
 		return applyDecoded(payload, readStoredBlock, func(block *storedBlock) {
 			if !slices.ContainsFunc(block.sliceLocations, r.isDamaged) {
-				r.state.addCandidate(&block.manifest.Header, header.location, block.sliceLocations)
+				r.state.addCandidate(&block.manifest.Header, at, block.sliceLocations)
 			}
 		})
 	case commitRecord:
@@ -180,19 +166,19 @@ func (r *recovery) applyRecord(header recordHeader, payload []byte) error {
 			if body.block != commit.block {
 				body = candidate{}
 			}
-			r.state.addCommit(commit.GetHeight(), header.location, body)
+			r.state.addCommit(commit.GetHeight(), at, body)
 		})
 	case confirmRecord:
 		confirm, err := codec.Decode(payload, readStoredConfirm)
 		if err != nil {
 			return err
 		}
-		return r.addConfirm(confirm.height, header.location)
+		return r.addConfirm(confirm.height, at)
 	case pruneRecord:
 		return applyDecoded(payload, types.ReadHeight, func(height types.Height) { r.state.pruneHeights(height) })
-	case indexRecord, syncMarkRecord, sliceRecord:
+	case indexRecord, records.SyncMark, sliceRecord:
 	default:
-		return fmt.Errorf("unknown record kind %d", header.kind)
+		return fmt.Errorf("unknown record kind %d", kind)
 	}
 	return nil
 }
@@ -233,21 +219,12 @@ func (r *recovery) resumeSegment(segment uint32) (err error) {
 	if log.file, err = r.fileSystem.OpenForWriting(log.getSegmentPath(segment)); err != nil {
 		return err
 	}
-	log.segment, log.size, log.checkpointSize = segment, r.validSize, r.checkpointSize
+	log.segment, log.size, log.checkpointSize = segment, r.replayed.Size, r.checkpointSize
 	if err := log.file.Truncate(log.size); err != nil {
 		return err
 	}
-	// After a failed fsync, Linux serves the unwritten pages from its cache and never retries them.
-	// Writing them again makes the following sync cover them.
-	buffer := make([]byte, min(log.size-r.syncedSize, scanWindowBytes))
-	for offset := r.syncedSize; offset < log.size; offset += scanWindowBytes {
-		chunk := buffer[:min(log.size-offset, scanWindowBytes)]
-		if _, err := log.file.ReadAt(chunk, offset); err != nil {
-			return err
-		}
-		if _, err := log.file.WriteAt(chunk, offset); err != nil {
-			return err
-		}
+	if err := records.RewriteUnsynced(log.file, r.replayed); err != nil {
+		return err
 	}
 	if err := log.syncFile(); err != nil {
 		return err

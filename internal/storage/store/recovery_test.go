@@ -10,6 +10,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/records"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -137,7 +138,7 @@ func TestDamageToAnySyncedByteIsReportedAndRepairable(t *testing.T) {
 func TestDamagedSegmentWhoseSuccessorIsTornSurvivesAnotherPowerLoss(t *testing.T) {
 	fileSystem := crashfs.New()
 	store := openStore(t, fileSystem, smallSegmentBytes)
-	damagedOffset := store.log.size + recordHeaderSize
+	damagedOffset := store.log.size + records.HeaderSize
 	requireNoError(t, errors.Join(store.AppendVotingState(make([]byte, smallSegmentBytes)), store.AppendVotingState(getVotingState(1)), store.Sync()))
 	requireNoError(t, errors.Join(fileSystem.SyncDirectory("data/log"), fileSystem.CorruptByte(store.log.getSegmentPath(1), damagedOffset)))
 	for openCount := range 2 {
@@ -151,7 +152,7 @@ func TestDamagedSegmentWhoseSuccessorIsTornSurvivesAnotherPowerLoss(t *testing.T
 func TestCandidateThatWasDamagedInASealedSegmentIsWrittenAgain(t *testing.T) {
 	fileSystem, block := crashfs.New(), getTestChain()[1].Block
 	store := openStore(t, fileSystem, 1)
-	damagedOffset := store.log.size + recordHeaderSize
+	damagedOffset := store.log.size + records.HeaderSize
 	requireNoError(t, errors.Join(store.AppendBlock(block), store.Close()))
 	requireNoError(t, errors.Join(fileSystem.SyncDirectory("data/log"), fileSystem.CorruptByte(store.log.getSegmentPath(1), damagedOffset)))
 	store = openStore(t, fileSystem, 1)
