@@ -58,9 +58,16 @@ func (f *AccountFile) VerifyAccount() error {
 
 // Check verifies the whole file from anchor.
 func (f *AccountFile) Check(anchor *Anchor) Verdict {
+	verdict, _ := f.checkBranch(anchor)
+	return verdict
+}
+
+// checkBranch is Check that also returns the file's branch, if the file verifies.
+func (f *AccountFile) checkBranch(anchor *Anchor) (Verdict, *Branch) {
 	if err := anchor.checkChainID(f.ChainID); err != nil {
-		return NewErrorVerdict(err)
+		return NewErrorVerdict(err), nil
 	}
+	var branch *Branch
 	client, err := anchor.FollowEpochProofs(f.EpochProofs)
 	if err == nil {
 		err = client.VerifyConfirmation(f.GetConfirmation())
@@ -68,14 +75,17 @@ func (f *AccountFile) Check(anchor *Anchor) Verdict {
 	if err == nil {
 		err = f.VerifyAccount()
 	}
+	if err == nil {
+		branch, err = client.NewBranch(&f.Header.Context, f.GetConfirmation().GetStatements()...)
+	}
 	if err != nil {
-		return NewErrorVerdict(err)
+		return NewErrorVerdict(err), nil
 	}
 	verdict := client.describeBlock(&f.CommitProof, f.Confirm.Signers)
 	if verdict.Result == Valid {
 		verdict.Account = &VerifiedAccount{Account: f.Proof.Account, FirmName: anchor.GetFirmName(f.Proof.Account.Firm)}
 	}
-	return verdict
+	return verdict, branch
 }
 
 // VerifiedAccount describes the account of a valid account proof.

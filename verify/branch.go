@@ -74,7 +74,7 @@ func (b *Branch) newSide(statement *verifiedStatement) EvidenceSide {
 }
 
 // CompareProofs verifies two commit proofs or receipts and returns the strongest evidence between
-// them. The file is nil unless the verdict is CulpritsNamed or ForkUnattributed.
+// them. The file is nil unless their certificates contradict each other; a double payment alone has none.
 func CompareProofs(anchor *Anchor, first, second *ProofFile) (*EvidenceFile, Verdict) {
 	firstBranch, err := first.VerifyBranch(anchor)
 	if err != nil {
@@ -84,10 +84,12 @@ func CompareProofs(anchor *Anchor, first, second *ProofFile) (*EvidenceFile, Ver
 	if err != nil {
 		return nil, NewErrorVerdict(fmt.Errorf("second proof: %w", err))
 	}
-	return CompareBranches(firstBranch, secondBranch)
+	file, verdict := CompareBranches(firstBranch, secondBranch)
+	compareOutcomes(anchor, first, second, &verdict)
+	return file, verdict
 }
 
-// CompareBranches is CompareProofs for two verified branches of one anchor. It compares the cutoff
+// CompareBranches is CompareProofs for the certificates of two verified branches of one anchor. It compares the cutoff
 // commits of each epoch with each other, and each block's certificates with the whole other branch.
 func CompareBranches(first, second *Branch) (*EvidenceFile, Verdict) {
 	search := strongestSearch{lastCommonHeight: findLastCommonHeight(first, second)}
@@ -138,7 +140,7 @@ func (s *strongestSearch) considerPair(lowerBranch *Branch, lower *verifiedState
 		lowerBranch, lower, higherBranch, higher = higherBranch, higher, lowerBranch, lower
 	}
 	pair := judgePair(lower, higher)
-	if pair.result == NoConflict || (s.file != nil && s.compareStrength(pair, s.best) <= 0) {
+	if pair.result == NoConflict || (s.file != nil && compareStrength(pair, s.best, s.lastCommonHeight) <= 0) {
 		return
 	}
 	s.best, s.file = pair, &EvidenceFile{First: lowerBranch.newSide(lower), Second: higherBranch.newSide(higher)}
@@ -149,12 +151,12 @@ func (s *strongestSearch) considerPair(lowerBranch *Branch, lower *verifiedState
 
 // compareStrength prefers named culprits, then a set that both branches share (a forged set's powers
 // mean nothing), then the greater share of the power, then the lower height.
-func (s *strongestSearch) compareStrength(left, right judgment) int {
+func compareStrength(left, right judgment, lastCommonHeight types.Height) int {
 	getTier := func(pair judgment) int {
 		switch {
 		case pair.result != CulpritsNamed:
 			return 0
-		case pair.first.Height > s.lastCommonHeight:
+		case pair.first.Height > lastCommonHeight:
 			return 1
 		}
 		return 2

@@ -11,7 +11,7 @@ import (
 func CheckProofs(anchor *Anchor, files ...[]byte) Verdict {
 	switch len(files) {
 	case 1:
-		return checkFile(anchor, files[0])
+		return checkFile(anchor, files[0]).verdict
 	case 2:
 		_, verdict := CompareProofFiles(anchor, files[0], files[1])
 		return verdict
@@ -33,41 +33,58 @@ func CompareProofFiles(anchor *Anchor, firstData, secondData []byte) (*EvidenceF
 	return CompareProofs(anchor, first, second)
 }
 
-func checkFile(anchor *Anchor, data []byte) Verdict {
+// checkedFile is the verdict for one file, with what an Audit compares.
+type checkedFile struct {
+	verdict Verdict
+	// branch is set for a commit proof, a receipt or an account proof that verifies, and proofFile for the first two.
+	branch    *Branch
+	proofFile *ProofFile
+}
+
+func checkFile(anchor *Anchor, data []byte) checkedFile {
+	checked, err := decodeAndCheckFile(anchor, data)
+	if err != nil {
+		return checkedFile{verdict: NewErrorVerdict(err)}
+	}
+	return checked
+}
+
+func decodeAndCheckFile(anchor *Anchor, data []byte) (checkedFile, error) {
 	envelope, err := DecodeEnvelope(data)
 	if err == nil && envelope.Kind == AccountKind {
 		file, err := DecodeAccountFile(data)
 		if err != nil {
-			return NewErrorVerdict(err)
+			return checkedFile{}, err
 		}
-		return file.Check(anchor)
+		verdict, branch := file.checkBranch(anchor)
+		return checkedFile{verdict: verdict, branch: branch}, nil
 	}
 	if err == nil && envelope.Kind == EvidenceKind {
 		file, err := DecodeEvidenceFile(data)
 		if err != nil {
-			return NewErrorVerdict(err)
+			return checkedFile{}, err
 		}
-		return file.Check(anchor)
+		return checkedFile{verdict: file.Check(anchor)}, nil
 	}
 	file, err := DecodeProofFile(data)
 	if err != nil {
-		return NewErrorVerdict(err)
+		return checkedFile{}, err
 	}
-	return checkProofFile(anchor, file)
+	branch, err := file.VerifyBranch(anchor)
+	if err != nil {
+		return checkedFile{}, err
+	}
+	return checkedFile{verdict: branch.client.describeProofFile(file), branch: branch, proofFile: file}, nil
 }
 
-func checkProofFile(anchor *Anchor, file *ProofFile) Verdict {
-	client, err := file.Verify(anchor)
-	if err != nil {
-		return NewErrorVerdict(err)
-	}
+func (c *LightClient) describeProofFile(file *ProofFile) Verdict {
 	receipt := file.Receipt
 	if receipt == nil {
-		return client.describeBlock(&file.CommitProof, nil)
+		return c.describeBlock(&file.CommitProof, nil)
 	}
-	verdict := client.describeBlock(&file.CommitProof, receipt.Confirm.Signers)
+	verdict := c.describeBlock(&file.CommitProof, receipt.Confirm.Signers)
 	if verdict.Result == Valid {
-		verdict.Outcome = &VerifiedOutcome{Outcome: receipt.Outcome, Index: receipt.Index, FirmName: anchor.GetFirmName(receipt.Outcome.Firm)}
+		verdict.Outcome = &VerifiedOutcome{Outcome: receipt.Outcome, Index: receipt.Index, FirmName: c.anchor.GetFirmName(receipt.Outcome.Firm)}
 	}
 	return verdict
 }

@@ -42,6 +42,7 @@ func readEvidenceCases(t testing.TB) []proofvectors.EvidenceCase {
 
 func summarizeVerdict(verdict verify.Verdict) proofvectors.Expectation {
 	summary := proofvectors.Expectation{Verdict: verdict.Result, Class: verdict.Class, Height: verdict.Height, Culprits: []string{}, CulpritPower: verdict.CulpritPower}
+	summary.FurtherProof = verdict.FurtherProof
 	for _, culprit := range verdict.Culprits {
 		summary.Culprits = append(summary.Culprits, culprit.Validator)
 	}

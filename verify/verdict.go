@@ -17,7 +17,8 @@ const (
 	Valid Result = "valid"
 	// CulpritsNamed is verified evidence against at least one validator.
 	CulpritsNamed Result = "culprits_named"
-	// ForkUnattributed is a verified fork that names nobody: amnesia, or a broken parent link.
+	// ForkUnattributed is a verified conflict that names nobody: amnesia, a broken parent link, or a double
+	// payment. Verdict.IsFork is not set for the last, which can also occur on one chain.
 	ForkUnattributed Result = "fork_unattributed"
 	// Invalid is a malformed or falsified proof.
 	Invalid Result = "invalid"
@@ -83,7 +84,7 @@ type VerifiedOutcome struct {
 // Verdict is the answer to an auditor.
 type Verdict struct {
 	Result Result `json:"verdict"`
-	// Class is the name of a types.EvidenceClass, or empty if there is no conflict.
+	// Class is the name of a types.EvidenceClass, DoublePaymentClass, or empty if there is no conflict.
 	Class        string       `json:"class"`
 	Height       types.Height `json:"height"`
 	Culprits     []Culprit    `json:"culprits"`
@@ -98,6 +99,10 @@ type Verdict struct {
 	Block      *VerifiedBlock          `json:"block,omitempty"`
 	Outcome    *VerifiedOutcome        `json:"outcome,omitempty"`
 	Account    *VerifiedAccount        `json:"account,omitempty"`
+	// DoublePayment is set for two receipts that settle one reference twice, whether or not their certificates conflict.
+	DoublePayment *DoublePayment `json:"double_payment,omitempty"`
+	// FurtherProof is set if the certificates of two proofs leave open whether they are of one branch.
+	FurtherProof *FurtherProof `json:"further_proof,omitempty"`
 }
 
 // NewErrorVerdict returns Untrusted if err is ErrUntrusted, and otherwise Invalid.

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -35,6 +36,15 @@ func (v Verdict) WriteText(writer io.Writer) error {
 	}
 	if v.Account != nil {
 		report.addAccount(v.Account)
+	}
+	if v.DoublePayment != nil {
+		report.addLine("Double payment:\t%s", v.DoublePayment.describeReference())
+		for index, payment := range v.DoublePayment.Payments {
+			report.addLine("Payment %d:\t%s", index+1, payment.describe())
+		}
+	}
+	if v.FurtherProof != nil {
+		report.addLine("Further proof:\t%s", v.FurtherProof)
 	}
 	for index, statement := range v.Statements {
 		report.addStatement(index+1, statement)
@@ -98,21 +108,37 @@ func (r *textReport) addOutcome(outcome *VerifiedOutcome) {
 	r.addLine("Status:\t%s", outcome.Status)
 	r.addFirm(outcome.FirmName, outcome.Firm)
 	r.addLine("Reference:\t%q", outcome.GetReference())
-	transfer := &outcome.Transfer
-	amount := transfer.Asset.FormatAmount(transfer.Amount) + " " + transfer.Asset.GetCode()
-	switch outcome.Kind {
-	case types.ActionOutcome:
+	if outcome.Kind == types.ActionOutcome {
 		r.addLine("Action:\tSHA-256 %s", outcome.Action.Hash)
-	case types.CreditOutcome:
-		r.addLine("Credit:\t%s to account %d", amount, transfer.Credit)
-	case types.DebitOutcome:
-		r.addLine("Debit:\t%s from account %d", amount, transfer.Debit)
-	case types.TransferOutcome:
-		r.addLine("Transfer:\t%s from account %d to account %d", amount, transfer.Debit, transfer.Credit)
+	} else {
+		label, description := describeMovement(outcome.Kind, &outcome.Transfer)
+		r.addLine("%s:\t%s", label, description)
 	}
 	if outcome.GroupSize > 0 {
 		r.addLine("Group:\trow %d of %d", int(outcome.GroupIndex)+1, outcome.GroupSize)
 	}
+}
+
+// describeMovement returns the name of kind, which is not an action, and the amount with its accounts.
+func describeMovement(kind types.OutcomeKind, transfer *types.Transfer) (label, description string) {
+	amount := transfer.Asset.FormatAmount(transfer.Amount) + " " + transfer.Asset.GetCode()
+	switch kind {
+	case types.CreditOutcome:
+		return "Credit", fmt.Sprintf("%s to account %d", amount, transfer.Credit)
+	case types.DebitOutcome:
+		return "Debit", fmt.Sprintf("%s from account %d", amount, transfer.Debit)
+	default:
+		return "Transfer", fmt.Sprintf("%s from account %d to account %d", amount, transfer.Debit, transfer.Credit)
+	}
+}
+
+func (d *DoublePayment) describeReference() string {
+	return fmt.Sprintf("reference %q of %s", d.Reference, cmp.Or(d.FirmName, fmt.Sprintf("firm number %d", d.Firm)))
+}
+
+func (p *Payment) describe() string {
+	_, description := describeMovement(p.Kind, &p.Transfer)
+	return fmt.Sprintf("%s, at height %d, index %d", description, p.Height, p.Index)
 }
 
 func (r *textReport) addStatement(number int, statement types.SignedStatement) {

@@ -4,7 +4,7 @@ import { join } from "node:path";
 
 export const VECTORS_DIRECTORY = join(import.meta.dirname, "../../vectors");
 
-/** The input of one verification. */
+/** The input of one verification. More than two files are a directory. */
 export interface Case {
   name: string;
   anchor: Uint8Array;
@@ -17,6 +17,7 @@ interface ExpectedVerdict {
   height?: number;
   culprits?: string[];
   culprit_power?: number;
+  further_proof?: { height: number; branch_height: number };
 }
 
 export function listVectors(): (Case & { expected: ExpectedVerdict })[] {

@@ -20,6 +20,17 @@ for (const [commandLine, expectedStatus, expectedText] of [
   ["--genesis proofs/genesis.json proofs/valid/commit.json proofs/valid/commit.json", 1, /no_conflict/],
   ["--genesis proofs/genesis.json proofs/invalid/json-repeated-member.json", 1, /is repeated/],
   ["--genesis proofs/valid/commit.json proofs/genesis.json", 2, /commit\.json: checkpoint\.kind is not "checkpoint"/],
+  [
+    "--genesis evidence/genesis.json evidence/payments/paid-at-2.json evidence/payments/paid-at-5.json",
+    0,
+    /^Double payment proven[^]*a receipt of height 2 or/,
+  ],
+  [
+    "--genesis evidence/genesis.json evidence/payments",
+    1,
+    /is a copy of[^]*FORK: [^]*DOUBLE PAYMENT\nPaid twice: +reference mint-1/,
+  ],
+  ["--genesis proofs/genesis.json ../web/page", 2, /has no .json file/],
   ["--genesis proofs/genesis.json absent.json", 2, /no such file/],
   ["proofs/valid/commit.json", 2, /Usage/],
 ] as const) {

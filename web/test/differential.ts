@@ -1,16 +1,16 @@
 /**
  * Compares this verifier with `zuvaro verify`, as a black box, on the vectors, on the evidence of scenario
- * runs, on seeded mutations and on seeded forks. Every member of the verdict but `reason` must be equal.
+ * runs, on seeded mutations, forks and directories. Every member of the verdict but `reason` must be equal.
  *
- * Usage: npm run differential -- --zuvaro BINARY [--mutations N] [--forks N] [--seed S] [--jobs N] [SCENARIO_DIRECTORY...]
+ * Usage: npm run differential -- --zuvaro BINARY [--mutations N] [--forks N] [--directories N] [--seed S] [--jobs N] [SCENARIO_DIRECTORY...]
  */
 import { fork, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, mkdirSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { availableParallelism, tmpdir } from "node:os";
 import { join } from "node:path";
 import { isDeepStrictEqual, parseArgs } from "node:util";
-import { formatJson, isProven, parseAnchor, ProofError, verifyFiles } from "../verifier/index.js";
+import { Audit, formatJson, isConsistent, isProven, parseAnchor, ProofError, verifyFiles } from "../verifier/index.js";
 import { listVectors, type Case } from "./cases.js";
 import { Forger } from "./forger.js";
 import { mutateFile } from "./mutation.js";
@@ -22,6 +22,7 @@ const { values: options, positionals: scenarioDirectories } = parseArgs({
     zuvaro: { type: "string", default: "zuvaro" },
     mutations: { type: "string", default: "10000" },
     forks: { type: "string", default: "1500" },
+    directories: { type: "string", default: "300" },
     seed: { type: "string", default: "1" },
     jobs: { type: "string", default: String(availableParallelism()) },
     shard: { type: "string" },
@@ -69,6 +70,11 @@ function createFork(name: string): Case {
   return { name, ...new Forger(random, 4 + random.drawInteger(6), 4).drawCase() };
 }
 
+function createDirectory(name: string): Case {
+  const random = new Random(name);
+  return { name, ...new Forger(random, 4 + random.drawInteger(6), 4).drawDirectory() };
+}
+
 /** Returns each case as its source and a function that builds it. */
 function listCaseBuilders(): [source: string, buildCase: () => Case][] {
   const listSeeded = (source: string, count: string, createCase: (name: string) => Case) =>
@@ -82,6 +88,7 @@ function listCaseBuilders(): [source: string, buildCase: () => Case][] {
     ...listFixed("scenario", scenarioDirectories.flatMap(listScenarioCases)),
     ...listSeeded("mutation", options.mutations, createMutation),
     ...listSeeded("fork", options.forks, createFork),
+    ...listSeeded("directory", options.directories, createDirectory),
   ];
 }
 
@@ -91,6 +98,12 @@ function parseVerdict(text: string): Result["verdict"] {
 
 function runOwnVerifier({ anchor, files }: Case): Result {
   try {
+    if (files.length > 2) {
+      const audit = new Audit(parseAnchor(anchor));
+      for (const [index, bytes] of files.entries()) audit.addFile(`proof${index}.json`, bytes);
+      const report = audit.buildReport();
+      return { exitStatus: isConsistent(report) ? 0 : 1, verdict: parseVerdict(formatJson(report)) };
+    }
     const verdict = verifyFiles(parseAnchor(anchor), getElement(files, 0), files[1]);
     return { exitStatus: isProven(verdict) ? 0 : 1, verdict: parseVerdict(formatJson(verdict)) };
   } catch (error) {
@@ -100,11 +113,15 @@ function runOwnVerifier({ anchor, files }: Case): Result {
 }
 
 function runGoVerifier({ anchor, files }: Case, directory: string): Result {
-  const paths = [anchor, ...files].map((bytes, index) => {
-    const path = join(directory, index === 0 ? "anchor.json" : `proof${index}.json`);
+  const [anchorPath, proofDirectory] = [join(directory, "anchor.json"), join(directory, "proofs")];
+  writeFileSync(anchorPath, anchor);
+  mkdirSync(proofDirectory);
+  const proofPaths = files.map((bytes, index) => {
+    const path = join(proofDirectory, `proof${index}.json`);
     writeFileSync(path, bytes);
     return path;
   });
+  const paths = [anchorPath, ...(files.length > 2 ? [proofDirectory] : proofPaths)];
   const run = spawnSync(options.zuvaro, ["verify", "--json", "--genesis", ...paths], {
     encoding: "utf8",
     env: { ...process.env, GOMAXPROCS: "1" },
@@ -119,7 +136,14 @@ function isAgreement(own: Result, go: Result): boolean {
   const isGenesisRefused = (result: Result, other: Result) =>
     result.exitStatus === 2 && other.exitStatus === 1 && /\bgenesis\b/.test(String(result.verdict.reason));
   if (isGenesisRefused(own, go) || isGenesisRefused(go, own)) return true;
-  return own.exitStatus === go.exitStatus && isDeepStrictEqual({ ...own.verdict, reason: "" }, { ...go.verdict, reason: "" });
+  const removeReasons = ({ verdict }: Result): unknown =>
+    JSON.parse(JSON.stringify(verdict, (name, value: unknown) => (name === "reason" ? undefined : value)));
+  return own.exitStatus === go.exitStatus && isDeepStrictEqual(removeReasons(own), removeReasons(go));
+}
+
+function describeResult({ verdict }: Result): unknown[] {
+  if (!("file_count" in verdict)) return [verdict.verdict ?? "unusable anchor", verdict.class];
+  return ["forks", "double_payments", "copies"].filter((name) => (verdict[name] as unknown[]).length > 0);
 }
 
 /** Returns one label for each case of the shard, and keeps the files of each disagreement. */
@@ -132,9 +156,7 @@ function compareShard(shard: number): string[] {
       const [own, go] = [runOwnVerifier(testCase), runGoVerifier(testCase, directory)];
       if (isAgreement(own, go)) {
         rmSync(directory, { recursive: true });
-        return [source, own.verdict.verdict ?? "unusable anchor", own.verdict.class]
-          .map((part) => (typeof part === "string" ? part : ""))
-          .join(" ");
+        return [source, ...describeResult(own)].map((part) => (typeof part === "string" ? part : "")).join(" ");
       }
       console.error(
         `${testCase.name} in ${directory}\n  TypeScript: ${JSON.stringify(own)}\n  Go:         ${JSON.stringify(go)}`,

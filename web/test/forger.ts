@@ -273,7 +273,7 @@ export class Forger {
     const text =
       reference ??
       random.drawElement(["INV-1", "INV-2", " ", "\u{1f600}\u202e\ufffd", "é".repeat(32), "é".repeat(32) + "x", "", "a\u0085"]);
-    const firm = random.drawElement([0n, 1n, 65535n]);
+    const firm = random.drawElement([0n, 0n, 0n, 0n, 1n, 65535n]);
     const transfer = {
       debit_account: random.drawElement([0n, 1n, (1n << 64n) - 1n]),
       credit_account: 1n,
@@ -285,7 +285,7 @@ export class Forger {
       outcome: {
         salt: deriveHash("salt").slice(32),
         kind,
-        status: random.drawElement(OUTCOME_STATUSES),
+        status: random.drawBoolean(70) ? "settled" : random.drawElement(OUTCOME_STATUSES),
         firm,
         group_size: random.drawElement([0n, 0n, 2n, 17n]),
         group_index: random.drawElement([0n, 0n, 1n, 2n]),
@@ -354,6 +354,22 @@ export class Forger {
       epoch_proofs: this.signEpochProofs(branch, epoch),
       statement: { ...statement, ...aggregate, validators_hash: hashValidators(validators) },
     };
+  }
+
+  /** Returns proofs from three branches. Two of the files are equal, and receipts share two references. */
+  drawDirectory(): Omit<Case, "name"> {
+    const { random } = this;
+    const trunk = this.extendBranch([], 14);
+    const drawBranch = () => this.extendBranch(trunk.slice(0, random.drawInteger(14)), 14, random.drawElement(DEVIATIONS));
+    const branches = [trunk, trunk, drawBranch(), drawBranch()];
+    const files = Array.from({ length: 2 + random.drawInteger(6) }, () =>
+      this.signProof(
+        random.drawElement(branches).slice(0, 1 + random.drawInteger(14)),
+        random.drawElement(["commit", "receipt", "receipt", "account"] as const),
+        random.drawElement(["INV-1", "INV-1", "INV-2"]),
+      ),
+    );
+    return { anchor: encodeFile(this.genesis), files: [...files, random.drawElement(files)] };
   }
 
   /** Returns a proof, two proofs or evidence from two branches of a random fork. */

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { parseAnchor, verifyFiles } from "../verifier/index.js";
+import { Audit, formatJson, parseAnchor, verifyFiles } from "../verifier/index.js";
 import { listVectors } from "./cases.js";
 
 await test("the chain id covers a firm's used references", () => {
@@ -24,6 +24,33 @@ for (const {
     assert.deepEqual(
       [verdict.class, Number(verdict.height), verdict.culprits.map(({ validator }) => validator), Number(verdict.culprit_power)],
       [expected.class, expected.height, expected.culprits, expected.culprit_power],
+    );
+    assert.deepEqual(JSON.parse(formatJson(verdict.further_proof ?? null)), expected.further_proof ?? null);
+  });
+}
+
+const readEvidenceVector = (path: string) => readFileSync(new URL(`../../vectors/evidence/${path}`, import.meta.url));
+const { audits } = JSON.parse(readEvidenceVector("cases.json").toString()) as {
+  audits: { description: string; files: string[] }[];
+};
+assert.ok(audits.length > 0);
+for (const { description, files, ...expected } of audits) {
+  await test(description, () => {
+    const audit = new Audit(parseAnchor(readEvidenceVector("genesis.json")));
+    for (const path of files) audit.addFile(path, readEvidenceVector(path));
+    const report = audit.buildReport();
+    assert.deepEqual(
+      {
+        settled_count: report.status_counts.settled ?? 0,
+        copies: report.copies.map(({ file }) => file),
+        forks: report.forks.map(({ height, evidence, conflicting_files }) => ({
+          height: Number(height),
+          class: evidence.class,
+          conflicting_files,
+        })),
+        double_payments: report.double_payments.map(({ payments }) => payments.map(({ file }) => file)),
+      },
+      { copies: [], forks: [], double_payments: [], ...expected },
     );
   });
 }

@@ -1,16 +1,43 @@
 #!/usr/bin/env node
-/** The command. It has the arguments and exit statuses of `zuvaro verify`, but takes no directory. */
+/** The command. It has the arguments and exit statuses of `zuvaro verify`. */
 import { createReadStream } from "node:fs";
+import { readdir, stat } from "node:fs/promises";
+import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { parseArgs } from "node:util";
 import { labelErrors } from "./errors.js";
-import { formatJson, isProven, MAX_FILE_BYTES, parseAnchor, verifyFiles, type Anchor, type Verdict } from "./index.js";
-import { describeCulprit, describeStatement, formatShare, groupByFirm, listFacts, summarizeVerdict, type Row } from "./report.js";
+import {
+  Audit,
+  formatJson,
+  isConsistent,
+  isProven,
+  MAX_FILE_BYTES,
+  parseAnchor,
+  verifyFiles,
+  type Anchor,
+  type AuditReport,
+  type Verdict,
+} from "./index.js";
+import { escapeInvisible } from "./json.js";
+import {
+  describeCulprit,
+  describeDoublePayment,
+  describeFurtherProof,
+  describeStatement,
+  formatAmount,
+  formatShare,
+  groupByFirm,
+  listFacts,
+  summarizeVerdict,
+  type Row,
+} from "./report.js";
 
-const USAGE = `Usage: node zuvaro-verify.mjs --genesis FILE PROOF [PROOF2] [--json]
+const USAGE = `Usage: node zuvaro-verify.mjs --genesis FILE (PROOF [PROOF2] | DIR) [--json]
 
 Checks a receipt, a commit proof, a balance proof or an evidence file against a genesis file or a
-checkpoint. Given two receipts or commit proofs, it finds the evidence between them.
+checkpoint. Given two receipts or commit proofs, it finds the evidence between them, and any
+double payment. Given a directory, it checks each .json file in it, and exits with 0 only if each
+of them would and they hold no fork and no double payment.
 
 Exit status 0: valid, culprits_named or fork_unattributed.
 Exit status 1: invalid, no_conflict or untrusted.
@@ -42,6 +69,33 @@ function formatReport(anchor: Anchor, verdict: Verdict): string {
     .join("\n\n");
 }
 
+function formatAuditReport(report: AuditReport): string {
+  const lines = [
+    `Files: ${report.file_count}`,
+    ...Object.entries(report.verdict_counts).map(([verdict, count]) => `Verdict ${verdict}: ${count}`),
+    ...Object.entries(report.status_counts).map(([status, count]) => `Status ${status}: ${count}`),
+    ...report.failures.map(({ file, verdict, reason = "" }) => `${file} is ${verdict}: ${reason}`),
+    ...report.copies.map(({ file, original }) => `${file} is a copy of ${original}; its outcome counts once`),
+    ...Object.entries(report.settled_amounts).map(([asset, amount]) => `Settled: ${formatAmount(amount, asset)}`),
+    ...report.forks.map(
+      ({ height, files, evidence }) =>
+        `FORK: ${files.join(" and ")} conflict at height ${height} (${evidence.class}, ${evidence.culprits.length} validators named)`,
+    ),
+  ];
+  const doublePayments = report.double_payments.map(({ further_proof: furtherProof, ...doublePayment }) =>
+    formatRows([...describeDoublePayment(doublePayment), ...(furtherProof ? [describeFurtherProof(furtherProof)] : [])]),
+  );
+  return [lines.map(escapeInvisible).join("\n"), ...doublePayments].join("\n\nDOUBLE PAYMENT\n");
+}
+
+async function auditDirectory(anchor: Anchor, directory: string): Promise<AuditReport> {
+  const names = (await readdir(directory)).filter((name) => /\.json$/i.test(name)).sort();
+  if (names.length === 0) throw new Error(`directory ${directory} has no .json file`);
+  const audit = new Audit(anchor);
+  for (const name of names) audit.addFile(name, await readBoundedFile(join(directory, name)));
+  return audit.buildReport();
+}
+
 async function runCommand(): Promise<number> {
   const { values, positionals } = parseArgs({
     allowPositionals: true,
@@ -53,10 +107,15 @@ async function runCommand(): Promise<number> {
   }
   const [path, secondPath] = positionals;
   if (values.genesis === undefined || path === undefined || positionals.length > 2) {
-    throw new Error(`expected --genesis and one or two proof files\n\n${USAGE}`);
+    throw new Error(`expected --genesis and one or two proof files, or a directory\n\n${USAGE}`);
   }
   const anchorFile = await readBoundedFile(values.genesis);
   const anchor = labelErrors(values.genesis, () => parseAnchor(anchorFile));
+  if (secondPath === undefined && (await stat(path)).isDirectory()) {
+    const report = await auditDirectory(anchor, path);
+    console.log(values.json ? formatJson(report) : formatAuditReport(report));
+    return isConsistent(report) ? 0 : 1;
+  }
   const verdict = verifyFiles(
     anchor,
     await readBoundedFile(path),

@@ -1,13 +1,14 @@
-/** The verdict for two commit proofs or receipts: the best evidence among their certificates. */
+/** The verdict for two commit proofs or receipts: the best evidence among their certificates, and any double payment. */
 import type { Anchor } from "./anchor.js";
 import type { VerifiedStatement } from "./certificates.js";
 import { judgeStatements, orderByHeight } from "./evidence.js";
+import { findDoublePayments, findFurtherProof } from "./payments.js";
 import type { VerifiedProof } from "./proofs.js";
 import { createVerdict, type Verdict } from "./verdict.js";
 
 type Pair = [VerifiedStatement, VerifiedStatement];
 
-interface Candidate {
+export interface Candidate {
   verdict: Verdict;
   /** 0 without culprits, 1 if their set may be forged, and otherwise 2. */
   rank: number;
@@ -17,14 +18,14 @@ function combineStatements(firsts: readonly VerifiedStatement[], seconds: readon
   return firsts.flatMap((first) => seconds.map((second): Pair => [first, second]));
 }
 
-function isBetter(candidate: Candidate, best: Candidate): boolean {
+export function isBetter(candidate: Candidate, best: Candidate): boolean {
   if (candidate.rank !== best.rank) return candidate.rank > best.rank;
   const shareDifference =
     candidate.verdict.culprit_power * best.verdict.total_power - best.verdict.culprit_power * candidate.verdict.total_power;
   return shareDifference === 0n ? candidate.verdict.height < best.verdict.height : shareDifference > 0n;
 }
 
-export function compareProofs(anchor: Anchor, first: VerifiedProof, second: VerifiedProof): Verdict {
+function compareCertificates(anchor: Anchor, first: VerifiedProof, second: VerifiedProof): Verdict | undefined {
   const cutoffPairs = first.cutoffs.flatMap((cutoff, index) =>
     combineStatements([cutoff], second.cutoffs.slice(index, index + 1)),
   );
@@ -43,8 +44,25 @@ export function compareProofs(anchor: Anchor, first: VerifiedProof, second: Veri
     const candidate = { verdict, rank: verdict.culprits.length === 0 ? 0 : mayBeForged ? 1 : 2 };
     if (!best || isBetter(candidate, best)) best = candidate;
   }
-  return (
-    best?.verdict ??
-    createVerdict("no_conflict", { reason: "both proofs are valid, and no two of their certificates contradict each other" })
-  );
+  return best?.verdict;
+}
+
+export function compareProofs(anchor: Anchor, first: VerifiedProof, second: VerifiedProof): Verdict {
+  const [doublePayment] = findDoublePayments([first, second].flatMap(({ receipt }) => receipt ?? []));
+  const evidence = compareCertificates(anchor, first, second);
+  if (evidence) return doublePayment ? { ...evidence, double_payment: doublePayment } : evidence;
+  const furtherProof = findFurtherProof([first.verdict.height, second.verdict.height]);
+  if (!doublePayment) {
+    return createVerdict("no_conflict", {
+      reason: "both proofs are valid, and no two of their certificates contradict each other",
+      further_proof: furtherProof,
+    });
+  }
+  return createVerdict("fork_unattributed", {
+    class: "double_payment",
+    height: doublePayment.payments[0]?.height ?? 0n,
+    reason: "the reference settled twice, on two branches or on one chain; no validator is shown to contradict itself",
+    double_payment: doublePayment,
+    further_proof: furtherProof,
+  });
 }

@@ -4,6 +4,7 @@ import { EpochChain, type VerifiedStatement } from "./certificates.js";
 import { countUtf8Bytes, createConfirm, createPrecommit, hashAccount, hashBlock, hashOutcome, hashState } from "./encoding.js";
 import { requireValid } from "./errors.js";
 import { computeMerkleRoot } from "./merkle.js";
+import type { ProvenReceipt } from "./payments.js";
 import type { Outcome, ProofFile } from "./schema.js";
 import { sumPower } from "./validators.js";
 import { createVerdict, type ProvenOutcome, type Verdict } from "./verdict.js";
@@ -16,6 +17,7 @@ export interface VerifiedProof {
   readonly cutoffs: readonly VerifiedStatement[];
   /** The commit certificate, then the confirm certificate if the file has one. */
   readonly blockCertificates: readonly VerifiedStatement[];
+  readonly receipt: ProvenReceipt | undefined;
 }
 
 function checkOutcome({ kind, action, transfer }: Outcome): void {
@@ -87,5 +89,7 @@ export function verifyProof(anchor: Anchor, file: ProofFile<"commit" | "receipt"
   });
   if (file.kind === "receipt") verdict.outcome = verifyOutcome(anchor, file.receipt);
   if (file.kind === "account") verdict.account = verifyAccount(anchor, file);
-  return { verdict, cutoffs: chain.cutoffs, blockCertificates: confirm ? [commit, confirm] : [commit] };
+  const receipt = confirm &&
+    verdict.outcome && { height: context.height, confirmedHash: confirm.statement.value_hash, outcome: verdict.outcome };
+  return { verdict, cutoffs: chain.cutoffs, blockCertificates: confirm ? [commit, confirm] : [commit], receipt };
 }

@@ -3,7 +3,7 @@ import { splitAsset } from "./encoding.js";
 import { escapeInvisible } from "./json.js";
 import type { SignedStatement } from "./schema.js";
 import { sumPower } from "./validators.js";
-import type { Culprit, ProvenOutcome, Verdict } from "./verdict.js";
+import type { Culprit, DoublePayment, FurtherProof, Payment, ProvenOutcome, Verdict } from "./verdict.js";
 
 export type Row = [label: string, value: string];
 
@@ -26,7 +26,7 @@ function formatTime(time: bigint): string {
   return Number.isNaN(date.getTime()) ? `${time} ms` : date.toISOString().replace("T", " ").replace("Z", " UTC");
 }
 
-function formatAmount(minorUnits: string, asset: string): string {
+export function formatAmount(minorUnits: string, asset: string): string {
   const { code, decimals } = splitAsset(asset);
   const digits = minorUnits.padStart(decimals + 1, "0");
   return decimals === 0 ? `${digits} ${code}` : `${digits.slice(0, -decimals)}.${digits.slice(-decimals)} ${code}`;
@@ -58,7 +58,7 @@ export function summarizeVerdict(verdict: Verdict): Row {
         reason,
       ];
     case "fork_unattributed":
-      return ["Fork proven, but nobody can be named", reason];
+      return [verdict.class === "double_payment" ? "Double payment proven" : "Fork proven, but nobody can be named", reason];
     case "no_conflict":
       return ["No conflict: nobody is accused", reason];
     case "untrusted":
@@ -88,6 +88,29 @@ function describeOutcome(outcome: ProvenOutcome): Row[] {
   return [...rows, ["Index in block", String(outcome.index)]];
 }
 
+export function describeMovement({ kind, transfer }: Pick<Payment, "kind" | "transfer">): string {
+  const source = kind === "credit" ? "" : ` from account ${transfer.debit_account}`;
+  const destination = kind === "debit" ? "" : ` to account ${transfer.credit_account}`;
+  return formatAmount(transfer.amount, transfer.asset) + source + destination;
+}
+
+export function describeFurtherProof({ height, branch_height: branchHeight }: FurtherProof): Row {
+  return [
+    "Further proof",
+    `Get a receipt of height ${height} or a commit proof of height ${height + 1n} from the source of the proof of height ${branchHeight}, and verify it with the proof of height ${height}. A conflict proves a fork.`,
+  ];
+}
+
+export function describeDoublePayment({ reference, firm, firm_name: firmName, payments }: DoublePayment): Row[] {
+  return [
+    ["Paid twice", `reference ${escapeInvisible(reference)} of ${firmName ?? `firm number ${firm}`}`],
+    ...payments.map((payment, index): Row => [
+      `Payment ${index + 1}`,
+      `${payment.file === undefined ? "" : `${escapeInvisible(payment.file)}: `}${describeMovement(payment)}, at height ${payment.height}, index ${payment.index}`,
+    ]),
+  ];
+}
+
 /** Returns the facts that a verdict proves, apart from its statements and culprits. */
 export function listFacts(verdict: Verdict): Row[] {
   const { outcome, account, block, total_power: totalPower } = verdict;
@@ -110,6 +133,8 @@ export function listFacts(verdict: Verdict): Row[] {
     );
     if (block.confirm_power) rows.push(["Confirm power", formatShare(block.confirm_power, totalPower)]);
   }
+  if (verdict.double_payment) rows.push(...describeDoublePayment(verdict.double_payment));
+  if (verdict.further_proof) rows.push(describeFurtherProof(verdict.further_proof));
   return rows;
 }
 

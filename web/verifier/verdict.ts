@@ -22,9 +22,27 @@ export interface ProvenOutcome extends Omit<Outcome, "transfer"> {
   firm_name: string | undefined;
 }
 
+export interface Payment extends Pick<ProvenOutcome, "index" | "kind"> {
+  /** Only in the report for many files. */
+  file: string | undefined;
+  height: bigint;
+  transfer: NonNullable<ProvenOutcome["transfer"]>;
+}
+
+export interface DoublePayment extends Pick<ProvenOutcome, "firm" | "firm_name"> {
+  reference: string;
+  payments: Payment[];
+}
+
+/** A receipt of `height`, or a commit proof of the next height, from the source of the proof of `branch_height`. */
+export interface FurtherProof {
+  height: bigint;
+  branch_height: bigint;
+}
+
 export interface Verdict {
   verdict: "valid" | "culprits_named" | "fork_unattributed" | "invalid" | "no_conflict" | "untrusted";
-  class: ConflictClass | "";
+  class: ConflictClass | "double_payment" | "";
   height: bigint;
   culprits: Culprit[];
   culprit_power: bigint;
@@ -35,6 +53,8 @@ export interface Verdict {
   block?: { hash: string; time: bigint; commit_power: bigint; confirm_power: bigint | undefined };
   outcome?: ProvenOutcome;
   account?: WithDecimalStrings<Account, "id" | "balance"> & { firm_name: string | undefined };
+  double_payment?: DoublePayment;
+  further_proof?: FurtherProof | undefined;
 }
 
 export function createVerdict(verdict: Verdict["verdict"], members: Partial<Verdict>): Verdict {

@@ -24,12 +24,16 @@ type Expectation struct {
 	Height       types.Height `json:"height"`
 	Culprits     []string     `json:"culprits"`
 	CulpritPower types.Power  `json:"culprit_power"`
+	// FurtherProof is set for two proofs whose certificates do not conflict and whose heights are not adjacent.
+	FurtherProof *verify.FurtherProof `json:"further_proof,omitempty"`
 }
 
 // EvidenceManifest lists the evidence cases.
 type EvidenceManifest struct {
 	Version int            `json:"version"`
 	Cases   []EvidenceCase `json:"cases"`
+	// Audits are cases of many files.
+	Audits []AuditCase `json:"audits"`
 }
 
 // Of the genesis power 60, a quorum needs 41. The two quorums share v001 to v003, with power 30.
@@ -71,6 +75,7 @@ func GenerateEvidence() map[string][]byte {
 	g.addAlteredCases()
 	g.addForgedSetCases()
 	g.addProofPairs()
+	g.addPaymentCases()
 	g.files[ManifestName] = verify.EncodeFile(g.manifest)
 	return g.files
 }
@@ -251,7 +256,7 @@ func (g *evidenceGenerator) addProofPairs() {
 		forge(5, 0, func(header *types.Header) { header.Context.ParentTime = realCommit.Header.Context.ParentTime }), realCommit)
 	addProofs(expectFork(types.BrokenParentLink, 2), "commit-with-other-parent", "Commits alone do not attribute a broken link.",
 		forge(3, 0, func(header *types.Header) { header.Context.ParentHash[0] ^= 1 }), realCommit)
-	addProofs(expectFailure(verify.NoConflict), "commits-of-one-chain", "Two heights of one chain.", realCommit, g.chain.NewCommitFile(2*epochLength+1))
+	addProofs(withFurtherProof(expectFailure(verify.NoConflict), 2, 2*epochLength+1), "commits-of-one-chain", "Two heights of one chain.", realCommit, g.chain.NewCommitFile(2*epochLength+1))
 	tampered := g.chain.NewCommitFile(2)
 	alterPayload(&tampered.Header)
 	addProofs(expectFailure(verify.Invalid), "commit-without-signatures", "The second header is not the signed one.", realCommit, tampered)

@@ -18,9 +18,10 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify --genesis FILE (PROOF [PROOF2] | DIR)",
 		Short: "Check a receipt, a commit proof or evidence, offline",
 		Long: `Checks a receipt, a commit proof, a balance proof or an evidence file against the genesis file alone.
-Given two receipts or commit proofs, it builds and checks the evidence between them.
+Given two receipts or commit proofs, it builds and checks the evidence between them. Two receipts that
+settle one reference twice are a double payment: class double_payment, with no validator named.
 Given a directory, it checks each .json file in it, and exits with 0 only if each of them would
-and no two prove different blocks at one height.
+and they hold no fork and no double payment. A copy of a receipt counts once.
 
 Exit status 0: valid, culprits_named or fork_unattributed.
 Exit status 1: invalid, no_conflict or untrusted.

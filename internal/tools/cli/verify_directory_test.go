@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -55,6 +56,43 @@ func TestVerifyDirectoryReportsAForkBetweenValidFiles(t *testing.T) {
 		reportsFork := strings.Contains(output.String(), `FORK: "first.json" and "second.json"`)
 		if !strings.Contains(output.String(), "Verdict valid: 2") || reportsFork != isFork || (exitCode == 1) != isFork {
 			t.Errorf("%s: exit code %d with %q, expected two valid files and a fork: %v", pair, exitCode, output.String(), isFork)
+		}
+	}
+}
+
+func TestVerifyReportsDoublePaymentsCopiesAndForksAcrossHeights(t *testing.T) {
+	const vectorDirectory = "../../../vectors/evidence"
+	for _, testCase := range []struct {
+		names            []string
+		isDirectory      bool
+		expectedExitCode int
+		expectedPattern  string
+	}{
+		{[]string{"paid-at-2", "paid-at-5"}, false, 0, `double_payment[^$]*reference "INV-1" of firm00[^$]*height 5, index 0\nFurther proof: +get a receipt of height 2 or a commit proof of height 3 .*\n$`},
+		{[]string{"paid-at-2", "refused-at-4"}, false, 1, `no_conflict[^$]*Further proof: .* source of the proof of height 4`},
+		{[]string{"paid-at-2", "paid-at-5"}, true, 1, `DOUBLE PAYMENT: reference "INV-1" of firm00\n +"paid-at-2.json": 1.00 USD [^$]*Further proof`},
+		{[]string{"paid-at-2", "paid-at-2-copy"}, true, 0, `Status settled: 1\n.* is a copy of .*\nSettled: 1.00 USD\n$`},
+		{[]string{"paid-at-3", "other-branch-commit-at-4"}, true, 1, `FORK: "paid-at-3.json" and "other-branch-commit-at-4.json" conflict at height 3 \(lunatic, 7 validators named\)`},
+	} {
+		directory := t.TempDir()
+		paths := make([]string, len(testCase.names))
+		for index, name := range testCase.names {
+			paths[index] = filepath.Join(directory, name+".json")
+			data, err := os.ReadFile(filepath.Join(vectorDirectory, "payments", name+".json"))
+			if err == nil {
+				err = os.WriteFile(paths[index], data, 0o600)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		if testCase.isDirectory {
+			paths = []string{directory}
+		}
+		var output bytes.Buffer
+		exitCode := Run(t.Context(), append([]string{"verify", "--genesis", vectorDirectory + "/genesis.json"}, paths...), &output, &output)
+		if exitCode != testCase.expectedExitCode || !regexp.MustCompile(testCase.expectedPattern).Match(output.Bytes()) {
+			t.Errorf("%v: exit code %d with %q, expected %d with %q", testCase.names, exitCode, output.String(), testCase.expectedExitCode, testCase.expectedPattern)
 		}
 	}
 }

@@ -1,0 +1,262 @@
+package verify
+
+import (
+	"cmp"
+	"maps"
+	"math/big"
+	"slices"
+	"sync"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// maxComparedCertificates bounds the certificates of one height and type with which the others are compared, so
+// that the work is linear. One suffices to detect a fork; more find stronger evidence among three or more branches.
+const maxComparedCertificates = 8
+
+// Audit checks many proof files and compares them with each other. It keeps each distinct certificate and
+// each outcome, and no file. It is safe for concurrent use, and the order of the calls does not affect its report.
+type Audit struct {
+	anchor    *Anchor
+	fileNames []string
+
+	mutex         sync.Mutex
+	verdictCounts map[Result]int
+	failures      map[int]FailedFile
+	outcomes      []*provenOutcome // By file index; nil unless the file is a valid receipt.
+	certificates  map[certificateKey]*auditedCertificate
+	validatorSets map[types.Hash]*types.ValidatorSet
+}
+
+type certificateKey struct {
+	statement      types.Statement
+	validatorsHash types.Hash
+}
+
+// auditedCertificate is the certificate that the first of fileIndexes has for a statement.
+type auditedCertificate struct {
+	verifiedStatement
+	firstFileIndex int
+	fileIndexes    []int
+}
+
+// AuditReport is the result of an Audit. Files are in the order of NewAudit's fileNames.
+type AuditReport struct {
+	FileCount     int            `json:"file_count"`
+	VerdictCounts map[Result]int `json:"verdict_counts"`
+	// StatusCounts counts the outcomes of the valid receipts, without Copies.
+	StatusCounts map[string]int `json:"status_counts"`
+	// SettledAmounts sums the settled transfers among those outcomes, as decimal strings of minor units.
+	SettledAmounts map[types.Asset]string `json:"settled_amounts"`
+	Copies         []CopiedFile           `json:"copies"`
+	// Failures are the files that prove nothing.
+	Failures []FailedFile `json:"failures"`
+	// Forks are in ascending order of height. Fork is the first.
+	Forks          []Fork                 `json:"forks"`
+	Fork           *Fork                  `json:"fork,omitempty"`
+	DoublePayments []AuditedDoublePayment `json:"double_payments"`
+}
+
+// CopiedFile is a receipt of the same outcome as the earlier file Original.
+type CopiedFile struct {
+	File     string `json:"file"`
+	Original string `json:"original"`
+}
+
+// FailedFile is a file whose verdict has exit status 1.
+type FailedFile struct {
+	File    string `json:"file"`
+	Verdict Result `json:"verdict"`
+	Reason  string `json:"reason"`
+}
+
+// Fork is a height whose certificates contradict each other or those of the next height that a file proves.
+type Fork struct {
+	Height types.Height `json:"height"`
+	// Files hold the strongest Evidence, and ConflictingFiles any of the contradictory certificates.
+	Files            [2]string `json:"files"`
+	ConflictingFiles []string  `json:"conflicting_files"`
+	Evidence         Verdict   `json:"evidence"`
+}
+
+// AuditedDoublePayment is a double payment with the further proof for its first and last payments.
+type AuditedDoublePayment struct {
+	*DoublePayment
+	FurtherProof *FurtherProof `json:"further_proof,omitempty"`
+}
+
+// NewAudit returns an audit of fileNames. Give it an anchor with a caching scheme.
+func NewAudit(anchor *Anchor, fileNames []string) *Audit {
+	return &Audit{
+		anchor: anchor, fileNames: fileNames, verdictCounts: map[Result]int{}, failures: map[int]FailedFile{},
+		outcomes: make([]*provenOutcome, len(fileNames)), certificates: map[certificateKey]*auditedCertificate{},
+		validatorSets: map[types.Hash]*types.ValidatorSet{},
+	}
+}
+
+// CheckFile returns the verdict for data, the content of fileNames[fileIndex]. Call it once for each file.
+func (a *Audit) CheckFile(fileIndex int, data []byte) Verdict {
+	checked := checkFile(a.anchor, data)
+	verdict, fileName := checked.verdict, a.fileNames[fileIndex]
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.verdictCounts[verdict.Result]++
+	if verdict.GetExitCode() != 0 {
+		a.failures[fileIndex] = FailedFile{File: fileName, Verdict: verdict.Result, Reason: verdict.Reason}
+	}
+	if verdict.Outcome != nil {
+		a.outcomes[fileIndex] = newProvenOutcome(checked.proofFile, fileName)
+	}
+	if checked.branch != nil {
+		for _, certificate := range slices.Concat(checked.branch.cutoffs, checked.branch.finals) {
+			a.addCertificate(fileIndex, certificate)
+		}
+	}
+	return verdict
+}
+
+// addCertificate copies what it keeps, so that the decoded file is freed. It requires the mutex.
+func (a *Audit) addCertificate(fileIndex int, certificate *verifiedStatement) {
+	key := certificateKey{certificate.Statement, certificate.validators.GetHash()}
+	if a.validatorSets[key.validatorsHash] == nil {
+		a.validatorSets[key.validatorsHash] = certificate.validators
+	}
+	known := a.certificates[key]
+	if known == nil {
+		known = &auditedCertificate{firstFileIndex: len(a.fileNames)}
+		a.certificates[key] = known
+	}
+	if known.fileIndexes = append(known.fileIndexes, fileIndex); fileIndex < known.firstFileIndex {
+		known.firstFileIndex, known.verifiedStatement = fileIndex, *certificate
+		known.validators, known.context = a.validatorSets[key.validatorsHash], new(*certificate.context)
+	}
+}
+
+// BuildReport compares the files that have been checked.
+func (a *Audit) BuildReport() *AuditReport {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	report := &AuditReport{
+		FileCount: len(a.fileNames), VerdictCounts: maps.Clone(a.verdictCounts), Failures: []FailedFile{},
+		Forks: a.findForks(), DoublePayments: []AuditedDoublePayment{},
+	}
+	for _, fileIndex := range slices.Sorted(maps.Keys(a.failures)) {
+		report.Failures = append(report.Failures, a.failures[fileIndex])
+	}
+	if len(report.Forks) > 0 {
+		report.Fork = &report.Forks[0]
+	}
+	var outcomes []*provenOutcome
+	outcomes, report.Copies = removeCopies(a.outcomes)
+	report.StatusCounts, report.SettledAmounts = sumOutcomes(outcomes)
+	for _, doublePayment := range findDoublePayments(a.anchor, outcomes) {
+		payments := doublePayment.Payments
+		report.DoublePayments = append(report.DoublePayments,
+			AuditedDoublePayment{doublePayment, findFurtherProof(payments[0].Height, payments[len(payments)-1].Height)})
+	}
+	return report
+}
+
+// GetExitCode returns 0 if every file proves something and none conflicts with another, and otherwise 1.
+func (r *AuditReport) GetExitCode() int {
+	return min(len(r.Failures)+len(r.Forks)+len(r.DoublePayments), 1)
+}
+
+// removeCopies returns the first of the outcomes of each position. It skips nil elements.
+func removeCopies(outcomes []*provenOutcome) (originals []*provenOutcome, copies []CopiedFile) {
+	copies = []CopiedFile{}
+	originalByPosition := map[branchPosition]*provenOutcome{}
+	for _, proven := range outcomes {
+		if proven == nil {
+			continue
+		}
+		if original := originalByPosition[proven.position]; original != nil {
+			copies = append(copies, CopiedFile{File: proven.fileName, Original: original.fileName})
+		} else {
+			originalByPosition[proven.position], originals = proven, append(originals, proven)
+		}
+	}
+	return originals, copies
+}
+
+func sumOutcomes(outcomes []*provenOutcome) (statusCounts map[string]int, settledAmounts map[types.Asset]string) {
+	statusCounts, settledAmounts = map[string]int{}, map[types.Asset]string{}
+	sums := map[types.Asset]*big.Int{}
+	for _, proven := range outcomes {
+		outcome := &proven.outcome
+		statusCounts[outcome.Status.String()]++
+		if outcome.Status == types.StatusSettled && outcome.Kind == types.TransferOutcome {
+			sum := new(big.Int).SetUint64(uint64(outcome.Transfer.Amount))
+			sums[outcome.Transfer.Asset] = sum.Add(sum, cmp.Or(sums[outcome.Transfer.Asset], new(big.Int)))
+		}
+	}
+	for asset, sum := range sums {
+		settledAmounts[asset] = sum.String()
+	}
+	return statusCounts, settledAmounts
+}
+
+// findForks compares the certificates of each height with each other and with those of the next proven height.
+// That misses no conflict: only the rule of rising time spans more than one height, and it is transitive.
+func (a *Audit) findForks() []Fork {
+	certificatesByHeight := map[types.Height][]*auditedCertificate{}
+	for _, certificate := range slices.SortedFunc(maps.Values(a.certificates), compareCertificates) {
+		certificatesByHeight[certificate.Height] = append(certificatesByHeight[certificate.Height], certificate)
+	}
+	forks := []Fork{}
+	heights := slices.Sorted(maps.Keys(certificatesByHeight))
+	for index, height := range heights {
+		var next []*auditedCertificate
+		if index+1 < len(heights) {
+			next = certificatesByHeight[heights[index+1]]
+		}
+		if fork := a.findFork(certificatesByHeight[height], next); fork != nil {
+			forks = append(forks, *fork)
+		}
+	}
+	return forks
+}
+
+// compareCertificates orders the certificates of one height. One file has two precommits there only at a cutoff.
+func compareCertificates(left, right *auditedCertificate) int {
+	return cmp.Or(cmp.Compare(left.firstFileIndex, right.firstFileIndex), cmp.Compare(left.Type, right.Type), cmp.Compare(left.Round, right.Round),
+		slices.Compare(left.ContextHash[:], right.ContextHash[:]), slices.Compare(left.ValueHash[:], right.ValueHash[:]))
+}
+
+// findFork returns the strongest conflict of one of certificates with a later one or with one of next, or nil.
+func (a *Audit) findFork(certificates, next []*auditedCertificate) (fork *Fork) {
+	var best judgment
+	isConflicting := map[*auditedCertificate]bool{}
+	comparedCounts := map[types.StatementType]int{}
+	for index, lower := range certificates {
+		if comparedCounts[lower.Type]++; comparedCounts[lower.Type] > maxComparedCertificates {
+			continue
+		}
+		for _, higher := range slices.Concat(certificates[index+1:], next) {
+			pair := judgePair(&lower.verifiedStatement, &higher.verifiedStatement)
+			if pair.result == NoConflict {
+				continue
+			}
+			isConflicting[lower], isConflicting[higher] = true, true
+			if fork == nil || compareStrength(pair, best, types.MaxExactInteger) > 0 {
+				best, fork = pair, &Fork{Height: lower.Height, Files: [2]string{a.fileNames[lower.firstFileIndex], a.fileNames[higher.firstFileIndex]}}
+			}
+		}
+	}
+	if fork == nil {
+		return nil
+	}
+	var fileIndexes []int
+	for certificate := range isConflicting {
+		fileIndexes = append(fileIndexes, certificate.fileIndexes...)
+	}
+	slices.Sort(fileIndexes)
+	for _, fileIndex := range slices.Compact(fileIndexes) {
+		fork.ConflictingFiles = append(fork.ConflictingFiles, a.fileNames[fileIndex])
+	}
+	fork.Evidence = best.newVerdict(a.anchor)
+	if fork.Evidence.Culprits == nil {
+		fork.Evidence.Culprits = []Culprit{}
+	}
+	return fork
+}

@@ -1,0 +1,153 @@
+/** The comparison of many files, by "Report for many files" in docs/accountability.md. */
+import type { Anchor } from "./anchor.js";
+import type { VerifiedStatement } from "./certificates.js";
+import { isBetter, type Candidate } from "./comparison.js";
+import { judgeStatements } from "./evidence.js";
+import { checkFile } from "./files.js";
+import { findDoublePayments, findFurtherProof, groupByKey, type ProvenReceipt } from "./payments.js";
+import { STATEMENT_TYPES } from "./schema.js";
+import { isProven, type DoublePayment, type FurtherProof, type Verdict } from "./verdict.js";
+
+const MAX_COMPARED_CERTIFICATES = 8;
+
+export interface Fork {
+  height: bigint;
+  files: [string, string];
+  conflicting_files: string[];
+  evidence: Verdict;
+}
+
+/** Members have the names of `zuvaro verify --json DIR`. */
+export interface AuditReport {
+  file_count: number;
+  verdict_counts: Partial<Record<Verdict["verdict"], number>>;
+  status_counts: Record<string, number>;
+  settled_amounts: Record<string, string>;
+  copies: { file: string; original: string }[];
+  failures: { file: string; verdict: Verdict["verdict"]; reason: string | undefined }[];
+  forks: Fork[];
+  fork: Fork | undefined;
+  double_payments: (DoublePayment & { further_proof: FurtherProof | undefined })[];
+}
+
+interface AuditedFile {
+  readonly index: number;
+  readonly name: string;
+  readonly verdict: Verdict;
+}
+
+/** The first file's certificate for a statement, and every file that has one for it. */
+interface Certificate extends VerifiedStatement {
+  readonly files: [AuditedFile, ...AuditedFile[]];
+}
+
+function countByKey<T>(elements: readonly T[], getKey: (element: T) => string): Record<string, number> {
+  return Object.fromEntries(groupByKey(elements, getKey).map((group) => [getKey(group[0]), group.length]));
+}
+
+function sumSettledTransfers(receipts: readonly ProvenReceipt[]): Record<string, string> {
+  const transfers = receipts.flatMap(({ outcome: { status, kind, transfer } }) =>
+    status === "settled" && kind === "transfer" && transfer ? transfer : [],
+  );
+  return Object.fromEntries(
+    groupByKey(transfers, ({ asset }) => asset).map((group) => [
+      group[0].asset,
+      String(group.reduce((sum, { amount }) => sum + BigInt(amount), 0n)),
+    ]),
+  );
+}
+
+function compareCertificates({ statement: a, files: [fileA] }: Certificate, { statement: b, files: [fileB] }: Certificate) {
+  return (
+    Number(a.height - b.height) ||
+    fileA.index - fileB.index ||
+    STATEMENT_TYPES.indexOf(a.type) - STATEMENT_TYPES.indexOf(b.type) ||
+    Number(a.round - b.round) ||
+    (a.context_hash + a.value_hash < b.context_hash + b.value_hash ? -1 : 1)
+  );
+}
+
+/** Returns the best conflict of one of `certificates`, which have one height, with a later one or with one of `next`. */
+function findFork(anchor: Anchor, certificates: readonly Certificate[], next: readonly Certificate[]): Fork | undefined {
+  const compared = new Set(
+    groupByKey(certificates, ({ statement }) => statement.type).flatMap((group) => group.slice(0, MAX_COMPARED_CERTIFICATES)),
+  );
+  const conflicting = new Set<Certificate>();
+  let best: (Candidate & { lower: Certificate; higher: Certificate }) | undefined;
+  for (const [index, lower] of certificates.entries()) {
+    if (!compared.has(lower)) continue;
+    for (const higher of [...certificates.slice(index + 1), ...next]) {
+      const verdict = judgeStatements(anchor, lower, higher);
+      if (!verdict) continue;
+      conflicting.add(lower).add(higher);
+      const candidate = { verdict, rank: verdict.culprits.length === 0 ? 0 : 2, lower, higher };
+      if (!best || isBetter(candidate, best)) best = candidate;
+    }
+  }
+  const files = [...new Set([...conflicting].flatMap((certificate) => certificate.files))];
+  return (
+    best && {
+      height: best.lower.statement.height,
+      files: [best.lower.files[0].name, best.higher.files[0].name],
+      conflicting_files: files.sort((a, b) => a.index - b.index).map(({ name }) => name),
+      evidence: best.verdict,
+    }
+  );
+}
+
+/** Checks files one at a time, and compares all of them with each other. */
+export class Audit {
+  private readonly files: AuditedFile[] = [];
+  private readonly receipts: Required<ProvenReceipt>[] = [];
+  private readonly certificates = new Map<string, Certificate>();
+
+  constructor(private readonly anchor: Anchor) {}
+
+  /** Returns the verdict for the file alone. `name` identifies it in the report. */
+  addFile(name: string, bytes: Uint8Array): Verdict {
+    const { verdict, proof } = checkFile(this.anchor, bytes);
+    const file = { index: this.files.length, name, verdict };
+    this.files.push(file);
+    if (verdict.outcome && proof?.receipt) this.receipts.push({ ...proof.receipt, file: name });
+    for (const verified of proof ? [...proof.cutoffs, ...proof.blockCertificates] : []) {
+      const { type, round, context_hash: contextHash, value_hash: valueHash } = verified.statement;
+      const key = [type, round, contextHash, valueHash, verified.set.hash].join(" ");
+      const known = this.certificates.get(key);
+      if (known) known.files.push(file);
+      else this.certificates.set(key, { ...verified, files: [file] });
+    }
+    return verdict;
+  }
+
+  buildReport(): AuditReport {
+    const heights = groupByKey([...this.certificates.values()].sort(compareCertificates), ({ statement }) => statement.height);
+    const forks = heights.flatMap((certificates, index) => findFork(this.anchor, certificates, heights[index + 1] ?? []) ?? []);
+    const positions = groupByKey(this.receipts, ({ confirmedHash, outcome }) => `${confirmedHash} ${outcome.index}`);
+    const originals = positions.map(([original]) => original);
+    const originalByCopy = new Map(positions.flatMap(([original, ...copies]) => copies.map((copy) => [copy, original.file])));
+    return {
+      file_count: this.files.length,
+      verdict_counts: countByKey(this.files, ({ verdict }) => verdict.verdict),
+      status_counts: countByKey(originals, ({ outcome }) => outcome.status),
+      settled_amounts: sumSettledTransfers(originals),
+      copies: this.receipts.flatMap((receipt) => {
+        const original = originalByCopy.get(receipt);
+        return original === undefined ? [] : { file: receipt.file, original };
+      }),
+      failures: this.files.flatMap(({ name, verdict }) =>
+        isProven(verdict) ? [] : { file: name, verdict: verdict.verdict, reason: verdict.reason },
+      ),
+      forks,
+      fork: forks[0],
+      double_payments: findDoublePayments(originals).map((doublePayment) => ({
+        ...doublePayment,
+        further_proof: findFurtherProof(doublePayment.payments.map(({ height }) => height)),
+      })),
+    };
+  }
+}
+
+/** Reports whether every file proves something and none conflicts with another, which is exit status 0. */
+export function isConsistent(report: AuditReport): boolean {
+  return report.failures.length + report.forks.length + report.double_payments.length === 0;
+}

@@ -1,0 +1,62 @@
+/** The verdict for one file or for two. */
+import { MAX_HEIGHT_OR_TIME, type Anchor } from "./anchor.js";
+import { compareProofs } from "./comparison.js";
+import { labelErrors, ProofError, requireTrusted } from "./errors.js";
+import { verifyEvidence } from "./evidence.js";
+import { parseJson } from "./json.js";
+import { verifyProof, type VerifiedProof } from "./proofs.js";
+import { decodeProofFile, type ProofFile, type ProofKind } from "./schema.js";
+import { createVerdict, type Verdict } from "./verdict.js";
+
+function checkChainId(anchor: Anchor, proof: ProofFile<ProofKind>): void {
+  requireTrusted(
+    proof.chain_id === anchor.chainId,
+    `the proof is for chain ${proof.chain_id}, but the anchor is for chain ${anchor.chainId}`,
+  );
+}
+
+function convertError(error: unknown): Verdict {
+  if (error instanceof ProofError) return createVerdict(error.verdict, { reason: error.message });
+  throw error;
+}
+
+/** Returns the verdict for one file, with its certificates if it is a commit proof, receipt or account proof that verifies. */
+export function checkFile(anchor: Anchor, bytes: Uint8Array): { verdict: Verdict; proof?: VerifiedProof } {
+  try {
+    const file = decodeProofFile(parseJson(bytes), ["commit", "receipt", "account", "evidence"]);
+    checkChainId(anchor, file);
+    if (file.kind === "evidence") return { verdict: verifyEvidence(anchor, file) };
+    const proof = verifyProof(anchor, file);
+    const isTimeValid = file.header.payload.time <= MAX_HEIGHT_OR_TIME;
+    return {
+      verdict: isTimeValid ? proof.verdict : createVerdict("invalid", { reason: "the block's time exceeds 2^53-1" }),
+      proof,
+    };
+  } catch (error) {
+    return { verdict: convertError(error) };
+  }
+}
+
+/** Maps both elements, and labels an error with the position of its element. */
+function mapProofs<T, Result>([first, second]: [T, T], convert: (element: T) => Result): [Result, Result] {
+  return [labelErrors("first proof", () => convert(first)), labelErrors("second proof", () => convert(second))];
+}
+
+function verifyTwoFiles(anchor: Anchor, files: [Uint8Array, Uint8Array]): Verdict {
+  const proofs = mapProofs(files, (file) => decodeProofFile(parseJson(file), ["commit", "receipt"]));
+  const verified = mapProofs(proofs, (proof) => {
+    checkChainId(anchor, proof);
+    return verifyProof(anchor, proof);
+  });
+  return compareProofs(anchor, ...verified);
+}
+
+/** Returns the verdict for one proof or evidence file, or for two commit proofs or receipts. Bad input is a verdict, not an exception. */
+export function verifyFiles(anchor: Anchor, file: Uint8Array, secondFile?: Uint8Array): Verdict {
+  if (!secondFile) return checkFile(anchor, file).verdict;
+  try {
+    return verifyTwoFiles(anchor, [file, secondFile]);
+  } catch (error) {
+    return convertError(error);
+  }
+}
