@@ -184,7 +184,7 @@ func sumOutcomes(outcomes []*provenOutcome) (statusCounts map[string]int, settle
 	sums := map[types.Asset]*big.Int{}
 	for _, proven := range outcomes {
 		outcome := &proven.outcome
-		statusCounts[outcome.Status.String()]++
+		statusCounts[outcome.GetReportedStatus().String()]++
 		if outcome.Status == types.StatusSettled && outcome.Kind == types.TransferOutcome {
 			sum := new(big.Int).SetUint64(uint64(outcome.Transfer.Amount))
 			sums[outcome.Transfer.Asset] = sum.Add(sum, cmp.Or(sums[outcome.Transfer.Asset], new(big.Int)))

@@ -115,3 +115,10 @@ func TestAuditFindsAForkExactlyIfAPairOfItsFilesConflicts(t *testing.T) {
 		t.Errorf("%d of %d trials have a fork, expected 10%% to 90%%", forkCount, trialCount)
 	}
 }
+
+func TestReceiptOfAnActionIsNotReportedAsSettled(t *testing.T) {
+	verdict := verify.CheckProofs(readEvidenceAnchor(t, proofvectors.GenesisName), readEvidenceVector(t, "payments/posted-at-3.json"))
+	if verdict.Result != verify.Valid || verdict.Outcome.Status != types.StatusApplied {
+		t.Errorf("got %s, expected a valid receipt with status applied", verdict.EncodeJSON())
+	}
+}

@@ -85,6 +85,7 @@ func (c *LightClient) describeProofFile(file *ProofFile) Verdict {
 	verdict := c.describeBlock(&file.CommitProof, receipt.Confirm.Signers)
 	if verdict.Result == Valid {
 		verdict.Outcome = &VerifiedOutcome{Outcome: receipt.Outcome, Index: receipt.Index, FirmName: c.anchor.GetFirmName(receipt.Outcome.Firm)}
+		verdict.Outcome.Status = receipt.Outcome.GetReportedStatus()
 	}
 	return verdict
 }

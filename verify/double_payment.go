@@ -94,7 +94,7 @@ func findDoublePayments(anchor *Anchor, outcomes []*provenOutcome) (doublePaymen
 	var keys []referenceKey
 	usesByKey := map[referenceKey][]*provenOutcome{}
 	for _, proven := range outcomes {
-		if proven.outcome.Status != types.StatusSettled || proven.outcome.Kind == types.ActionOutcome {
+		if proven.outcome.GetReportedStatus() != types.StatusSettled {
 			continue
 		}
 		key := referenceKey{proven.outcome.Firm, proven.outcome.GetReference()}

@@ -73,7 +73,7 @@ type VerifiedBlock struct {
 }
 
 // VerifiedOutcome describes the outcome of a valid receipt. A valid receipt can prove a failure;
-// Status says whether the transfer settled.
+// Status, which is that of Outcome.GetReportedStatus, says whether the transfer settled.
 type VerifiedOutcome struct {
 	types.Outcome
 	Index uint32 `json:"index"`

@@ -103,9 +103,17 @@ func (r *textReport) addAccount(account *VerifiedAccount) {
 	}
 }
 
+// statusRemarks explain the statuses that are neither a payment nor a failure.
+var statusRemarks = map[types.Status]string{
+	types.StatusApplied:   " (an action, not a payment; any amount that it moved has a receipt of its own)",
+	types.StatusPending:   " (no money moved; the group's rows have receipts of their own once it ends)",
+	types.StatusApproved:  " (no money moved; the group's rows have receipts of their own once it ends)",
+	types.StatusWithdrawn: " (no money moved)",
+}
+
 func (r *textReport) addOutcome(outcome *VerifiedOutcome) {
 	r.addLine("Index:\t%d", outcome.Index)
-	r.addLine("Status:\t%s", outcome.Status)
+	r.addLine("Status:\t%s%s", outcome.Status, statusRemarks[outcome.Status])
 	r.addFirm(outcome.FirmName, outcome.Firm)
 	r.addLine("Reference:\t%q", outcome.GetReference())
 	if outcome.Kind == types.ActionOutcome {

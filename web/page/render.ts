@@ -11,9 +11,9 @@ import {
 } from "../verifier/report.js";
 import type { SignedStatement } from "../verifier/schema.js";
 
-type Tone = "good" | "warning" | "bad" | "neutral";
+export type Tone = "good" | "warning" | "bad" | "neutral";
 
-function createElement(tag: string, className: string, ...children: (Node | string)[]): HTMLElement {
+export function createElement(tag: string, className: string, ...children: (Node | string)[]): HTMLElement {
   const element = document.createElement(tag);
   element.className = className;
   element.append(...children);
@@ -27,7 +27,7 @@ function createShape(tag: string, attributes: Record<string, string>, ...childre
   return shape;
 }
 
-function createCard(title: string, ...children: Node[]): HTMLElement {
+export function createCard(title: string, ...children: Node[]): HTMLElement {
   return createElement("section", "card", createElement("h2", "", title), ...children);
 }
 
@@ -39,7 +39,7 @@ export function renderBanner(tone: Tone, [headline, explanation]: Row): HTMLElem
   return createElement("section", `card banner ${tone}`, createElement("h2", "", headline), createElement("p", "", explanation));
 }
 
-function selectTone({ verdict, outcome }: Verdict): Tone {
+export function selectTone({ verdict, outcome }: Verdict): Tone {
   if (verdict === "valid") return outcome && outcome.status !== "settled" ? "warning" : "good";
   return (
     { culprits_named: "bad", fork_unattributed: "bad", invalid: "warning", untrusted: "warning", no_conflict: "neutral" } as const
@@ -112,15 +112,14 @@ function renderNamedPower({ culprits, culprit_power: namedPower, total_power: to
   );
 }
 
+export function renderFacts(facts: readonly Row[]): HTMLElement {
+  return createElement("dl", "facts", ...facts.flatMap((row) => [createElement("dt", "", row[0]), createValue("dd", row)]));
+}
+
 export function renderVerdict(verdict: Verdict): HTMLElement[] {
-  const facts = [["Verdict", verdict.verdict] satisfies Row, ...listFacts(verdict)];
   const elements = [
     renderBanner(selectTone(verdict), summarizeVerdict(verdict)),
-    createElement(
-      "section",
-      "card",
-      createElement("dl", "facts", ...facts.flatMap((row) => [createElement("dt", "", row[0]), createValue("dd", row)])),
-    ),
+    createElement("section", "card", renderFacts([["Verdict", verdict.verdict], ...listFacts(verdict)])),
   ];
   if (verdict.statements) elements.push(renderStatements(verdict.statements));
   if (verdict.culprits.length > 0) elements.push(renderNamedPower(verdict));

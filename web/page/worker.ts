@@ -1,28 +1,30 @@
 /** Runs the signature checks off the page's thread. A set of 200 validators takes seconds. */
-import { labelErrors } from "../verifier/errors.js";
-import { parseAnchor, verifyFiles, type Anchor, type Verdict } from "../verifier/index.js";
+import type { WorkerRequest, WorkerResponse } from "./messages.js";
+import { Session } from "./session.js";
 
-export interface InputFile {
-  name: string;
-  bytes: Uint8Array;
-}
+let requestId = 0;
+let queue = Promise.resolve();
+let checks = new AbortController();
+const session = new Session((progress) => {
+  postMessage({ requestId, progress } satisfies WorkerResponse);
+});
 
-export interface WorkerRequest {
-  anchorFile: InputFile;
-  proofFiles: InputFile[];
-}
-
-export type WorkerResponse = { anchor: Anchor; verdict: Verdict | undefined } | { error: string };
-
-function handleRequest({ anchorFile, proofFiles: [first, second] }: WorkerRequest): WorkerResponse {
+async function handleRequest({ id, command }: WorkerRequest, signal: AbortSignal): Promise<WorkerResponse> {
+  requestId = id;
   try {
-    const anchor = labelErrors(anchorFile.name, () => parseAnchor(anchorFile.bytes));
-    return { anchor, verdict: first && verifyFiles(anchor, first.bytes, second?.bytes) };
+    if (command.type === "add") await session.addFiles(command.files, signal);
+    else session.clearProofs();
+    return { requestId, state: session.getState() };
   } catch (error) {
-    return { error: error instanceof Error ? error.message : String(error) };
+    return { requestId, error: error instanceof Error ? error.message : String(error) };
   }
 }
 
-addEventListener("message", (event: MessageEvent<WorkerRequest>) => {
-  postMessage(handleRequest(event.data));
+// A request interrupts the checks of the one before it, and resumes those of the proofs that it keeps.
+addEventListener("message", ({ data: request }: MessageEvent<WorkerRequest>) => {
+  checks.abort();
+  const { signal } = (checks = new AbortController());
+  queue = queue.then(async () => {
+    postMessage(await handleRequest(request, signal));
+  });
 });

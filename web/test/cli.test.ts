@@ -31,6 +31,7 @@ for (const [commandLine, expectedStatus, expectedText] of [
     /is a copy of[^]*FORK: [^]*DOUBLE PAYMENT\nPaid twice: +reference mint-1/,
   ],
   ["--genesis proofs/genesis.json ../web/page", 2, /has no .json file/],
+  ["--genesis proofs/genesis.json proofs/valid/receipt-action.json", 0, /not a payment[^]*Status: +applied/],
   ["--genesis proofs/genesis.json absent.json", 2, /no such file/],
   ["proofs/valid/commit.json", 2, /Usage/],
 ] as const) {

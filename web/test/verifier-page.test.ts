@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
 import { basename, join } from "node:path";
 import { test } from "node:test";
 import { pathToFileURL } from "node:url";
@@ -29,6 +30,23 @@ async function addVectors(...paths: string[]): Promise<void> {
 async function waitForResult(headline: string): Promise<string> {
   await page.getByRole("heading", { name: headline }).waitFor();
   return page.locator("#result").innerText();
+}
+
+async function waitForNotice(pattern: RegExp): Promise<void> {
+  await page.locator("#notices").getByText(pattern).waitFor();
+}
+
+/** Returns the tone, the name and the result of each row of the file list. */
+function listFileRows(): Promise<string[]> {
+  return page
+    .locator(".file")
+    .evaluateAll((rows) =>
+      rows.map((row) =>
+        [row.classList[1], ...[...row.querySelectorAll(".file-summary > :not(.note)")].map((cell) => cell.textContent)].join(
+          " | ",
+        ),
+      ),
+    );
 }
 
 void test("a receipt shows its transfer, and a failure is not shown as settled", async () => {
@@ -67,6 +85,7 @@ void test("amnesia and borrowed names accuse no firm", async () => {
   await page.goto(PAGE_URL);
   await addVectors("evidence/genesis.json", "evidence/fork_unattributed/amnesia.json");
   assert.doesNotMatch(await waitForResult("Fork proven, but nobody can be named"), /firm\d/);
+  await page.click("#clear");
   await addVectors("evidence/culprits_named/borrowed-name.json");
   assert.match(await waitForResult("Offense proven"), /No proven firm[^]*unproven claim/);
   await checkLayout(page, "verifier-borrowed-name");
@@ -97,16 +116,133 @@ void test("markup in a reference or a file name stays text", async () => {
   assert.equal(await page.locator("b").count(), 0);
 });
 
-void test("unusable files replace the previous verdict with their cause", async () => {
-  await addFiles({ "notes.txt": Buffer.from("not JSON") });
-  assert.match(await waitForResult("Invalid"), /line 1, column 1/);
-  await addVectors("proofs/checkpoint.json", "proofs/valid/checkpoint-short-chain.json");
-  assert.match(await waitForResult("were not added"), /checkpoint\.json is a trust anchor, and one is loaded/);
+void test("each added receipt keeps its own result, also beside an edited one", async () => {
+  await page.goto(PAGE_URL);
+  await addVectors("proofs/genesis.json", "proofs/valid/receipt-settled.json");
+  await waitForResult("Valid receipt: settled");
+  await addVectors("proofs/valid/receipt-insufficient-funds.json");
+  await waitForResult("Of 2 files, 1 receipt is not of a settled payment");
+  await addVectors("proofs/invalid/receipt-altered-amount.json");
+  await waitForResult("Of 3 files, 1 file proves nothing");
+  await addVectors(
+    "proofs/valid/receipt-only-outcome.json",
+    "proofs/valid/receipt-settled.json",
+    "proofs/valid/receipt-action.json",
+  );
+  assert.match(await waitForResult("Of 6 files"), /Status settled\s+2\s[^]*Settled amount\s+1250\.01 USD/);
+  assert.deepEqual(await listFileRows(), [
+    "warning | receipt-insufficient-funds.json | Valid receipt of a failure: insufficient_funds",
+    "warning | receipt-altered-amount.json | Invalid: this proves nothing",
+    "warning | receipt-action.json | Valid receipt of an action: not a payment",
+    "neutral | receipt-settled.json (2) | Valid receipt: settled. Copy of receipt-settled.json",
+    "good | receipt-settled.json | Valid receipt: settled",
+    "good | receipt-only-outcome.json | Valid receipt: settled",
+  ]);
+  await page.getByText("receipt-insufficient-funds.json").click();
+  assert.match(await waitForResult("Valid receipt of a failure"), /No money moved/);
+  await checkLayout(page, "verifier-several-receipts");
+});
+
+void test("a proof that conflicts with two earlier receipts is a fork, and a repeated reference a double payment", async () => {
+  const addPayments = (...names: string[]) => addVectors(...names.map((name) => `evidence/payments/${name}.json`));
+  await page.goto(PAGE_URL);
+  await addPayments("paid-at-2", "first-leg-at-4");
+  await waitForResult("Not checked yet");
+  await addVectors("evidence/genesis.json");
+  assert.match(await waitForResult("All 2 files are valid"), /a receipt of height 2 or a commit proof of height 3/);
+  await addPayments("other-branch-commit-at-4");
+  assert.match(await waitForResult("Conflict proven: 1 fork"), /Fork at height 4: first-leg-at-4.json against other-branch/);
+  await addPayments("paid-at-5");
+  assert.match(
+    await waitForResult("1 fork, 1 double payment"),
+    /reference INV-1 of firm00[^]*at height 5, index 0\s+Further proof/,
+  );
+  assert.deepEqual(await listFileRows(), [
+    "bad | first-leg-at-4.json | Valid receipt: settled. Part of a fork",
+    "bad | paid-at-2.json | Valid receipt: settled. Part of a double payment",
+    "bad | other-branch-commit-at-4.json | Valid commit proof. Part of a fork",
+    "bad | paid-at-5.json | Valid receipt: settled. Part of a fork. Part of a double payment",
+  ]);
+  await checkLayout(page, "verifier-double-payment");
+});
+
+void test("a directory of hundreds of files shows progress, totals and its one fork", async (context) => {
+  const directory = join(mkdtempSync(join(tmpdir(), "zuvaro-page-")), "receipts");
+  context.after(() => {
+    rmSync(join(directory, ".."), { recursive: true });
+  });
+  const forger = new Forger(new Random("directory"), 4, 4);
+  const branch = forger.extendBranch([], 3);
+  const [ownFile, otherFile] = [branch, forger.extendBranch(branch.slice(0, 2), 3, "state")].map((blocks) =>
+    forger.signProof(blocks, "commit"),
+  );
+  const earlierFile = forger.signProof(branch.slice(0, 1), "commit");
+  assert.ok(ownFile && otherFile);
+  mkdirSync(join(directory, "january"), { recursive: true });
+  for (let index = 0; index < 300; index++) writeFileSync(join(directory, "january", `${index}.json`), earlierFile);
+  for (const [name, bytes] of Object.entries({
+    "genesis.json": encodeFile(forger.genesis),
+    "ours.json": ownFile,
+    "theirs.json": otherFile,
+    ".DS_Store": "",
+    "notes.txt": "paid",
+  })) {
+    writeFileSync(join(directory, name), bytes);
+  }
+  const expectResults = async () => {
+    assert.match(await waitForResult("Conflict proven: 1 fork"), /Files\s+303\s+Valid\s+302\s+Prove nothing\s+1\s/);
+    const rows = await listFileRows();
+    assert.equal(rows.length, 303);
+    assert.deepEqual(rows.slice(0, 4), [
+      "bad | receipts/ours.json | Valid commit proof. Part of a fork",
+      "bad | receipts/theirs.json | Valid commit proof. Part of a fork",
+      "warning | receipts/notes.txt | Not a proof",
+      "good | receipts/january/0.json | Valid commit proof",
+    ]);
+  };
+  await page.goto(PAGE_URL);
+  const progressTexts = await page.locator("#progress-description").evaluateHandle((label) => {
+    const texts: unknown[] = [];
+    new MutationObserver(() => texts.push(label.textContent)).observe(label, { childList: true });
+    return texts;
+  });
+  await page.setInputFiles("#directory", directory);
+  await expectResults();
+  assert.ok((await progressTexts.jsonValue()).includes("Checked 150 of 303 files"));
+  assert.ok(await page.locator("#progress").isHidden());
+  await checkLayout(page, "verifier-directory");
+
   await page.click("#reset");
-  await addFiles({ "genesis.json": Buffer.from('{"validators": []}') });
-  assert.match(await waitForResult("could not be checked"), /genesis\.version is missing/);
+  const devtools = await page.context().newCDPSession(page);
+  for (const type of ["dragEnter", "dragOver", "drop"] as const) {
+    await devtools.send("Input.dispatchDragEvent", {
+      type,
+      x: 100,
+      y: 100,
+      data: { items: [], files: [directory], dragOperationsMask: 1 },
+    });
+  }
+  await expectResults();
+});
+
+void test("a damaged, repeated or second trust anchor and a file that is no proof get a message and hide no result", async () => {
+  const genesis = readFileSync(join(VECTORS_DIRECTORY, "proofs/genesis.json"));
+  await page.goto(PAGE_URL);
+  await addFiles({ "notes.txt": Buffer.from("not JSON") });
+  assert.match(await waitForResult("Not a proof"), /not a Zuvaro receipt/);
+  await page.click("#clear");
+  await addFiles({ "chain.json": genesis.subarray(0, 900) });
+  await waitForNotice(/chain\.json is a damaged genesis or checkpoint, and was not loaded/);
   await addVectors("proofs/genesis.json", "proofs/checkpoint.json");
-  assert.match(await waitForResult("were not added"), /one trust anchor/);
+  await waitForNotice(/different trust anchors, so none was loaded/);
+  await addVectors("proofs/genesis.json", "proofs/valid/receipt-settled.json");
+  await waitForResult("Valid receipt: settled");
+  await addFiles({ "again.json": genesis });
+  await waitForNotice(/again\.json is the trust anchor that is already loaded/);
+  await addVectors("evidence/genesis.json");
+  await waitForNotice(/another trust anchor than the loaded one, and was ignored/);
+  await waitForResult("Valid receipt: settled");
+  await checkLayout(page, "verifier-second-anchor");
 });
 
 void test("the page made no request and raised no error", () => {

@@ -45,7 +45,9 @@ function verifyOutcome(anchor: Anchor, receipt: ProofFile<"receipt">["receipt"])
     credit_account: String(outcome.transfer.credit_account),
     amount: String(outcome.transfer.amount),
   };
-  return { ...outcome, transfer, index, firm_name: anchor.firms[Number(outcome.firm)]?.name };
+  // An action's leaf names no amount, and in protocol 1 a group that is only posted is a settled action.
+  const status = outcome.kind === "action" && outcome.status === "settled" ? "applied" : outcome.status;
+  return { ...outcome, status, transfer, index, firm_name: anchor.firms[Number(outcome.firm)]?.name };
 }
 
 function verifyAccount(anchor: Anchor, file: ProofFile<"account">): NonNullable<Verdict["account"]> {

@@ -17,6 +17,23 @@ export interface FirmShare {
 // These statuses do not use the reference, so the transfer can have another outcome as well.
 const NON_FINAL_STATUSES: ProvenOutcome["status"][] = ["duplicate_reference", "repeated_batch", "unauthorized", "group_refused"];
 
+const NON_FAILURE_SUMMARIES: Partial<Record<ProvenOutcome["status"], Row>> = {
+  settled: ["Valid receipt: settled", "A quorum committed the block and confirmed this outcome."],
+  applied: [
+    "Valid receipt of an action: not a payment",
+    "The action took effect. Any amount that it moved has a receipt of its own.",
+  ],
+  pending: [
+    "Valid receipt: pending, not settled",
+    "The group was posted, which moved no money. Its rows have receipts of their own once it ends.",
+  ],
+  approved: [
+    "Valid receipt: approved, not settled",
+    "The approval was recorded, which moved no money. The group's rows have receipts of their own once it ends.",
+  ],
+  withdrawn: ["Valid receipt: withdrawn, not settled", "The group was withdrawn. No money moved."],
+};
+
 export function formatShare(power: bigint, totalPower: bigint): string {
   return `${power} of ${totalPower} (${((100 * Number(power)) / Number(totalPower)).toFixed(1)}%)`;
 }
@@ -35,7 +52,8 @@ export function formatAmount(minorUnits: string, asset: string): string {
 function summarizeValidProof({ outcome, account }: Verdict): Row {
   if (account) return ["Valid balance proof", "A quorum confirmed this balance after the block."];
   if (!outcome) return ["Valid commit proof", "A quorum committed this block."];
-  if (outcome.status === "settled") return ["Valid receipt: settled", "A quorum committed the block and confirmed this outcome."];
+  const summary = NON_FAILURE_SUMMARIES[outcome.status];
+  if (summary) return summary;
   if (NON_FINAL_STATUSES.includes(outcome.status)) {
     return [
       `Valid receipt of a refused attempt: ${outcome.status}`,

@@ -121,12 +121,12 @@ func (g *evidenceGenerator) addPaymentCases() {
 		return AuditExpectation{SettledCount: settledCount, Forks: forks}
 	}
 	lunatic := types.Lunatic.String()
-	addAudit(AuditExpectation{SettledCount: 5, Copies: getPaths("paid-at-2-copy")}, "One branch, with a copy that has other bytes.",
+	addAudit(AuditExpectation{SettledCount: 4, Copies: getPaths("paid-at-2-copy")}, "One branch, with a copy that has other bytes.",
 		getPaths("paid-at-2", "first-leg-at-4", "paid-at-2-copy", "posted-at-3", "refused-at-4", "second-leg-at-4", "other-firm-paid-at-4")...)
 	addAudit(AuditExpectation{SettledCount: 5, DoublePayments: [][]string{getPaths("paid-at-2", "paid-at-3", "paid-at-5"), getPaths("minted-at-3", "minted-at-5")}},
 		"Two double payments.", getPaths("paid-at-5", "minted-at-3", "paid-at-2", "minted-at-5", "paid-at-3")...)
 	nextHeight := getPaths("posted-at-3", "minted-at-3", "other-branch-commit-at-4")
-	addAudit(expectForks(3, ExpectedFork{3, lunatic, nextHeight}), "Two receipts of one block, and the next height of another branch.",
+	addAudit(expectForks(2, ExpectedFork{3, lunatic, nextHeight}), "Two receipts of one block, and the next height of another branch.",
 		append(getPaths("paid-at-2"), nextHeight...)...)
 	atCutoff := getPaths("first-leg-at-4", "other-branch-commit-at-7")
 	addAudit(expectForks(1, ExpectedFork{4, lunatic, atCutoff}), "A receipt contradicts an epoch proof of the other file.", atCutoff...)

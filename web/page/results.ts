@@ -1,0 +1,195 @@
+/** Builds the results for all added files: a summary, totals, each conflict, and a row for each file. */
+import type { AuditReport, Fork, Verdict } from "../verifier/index.js";
+import { escapeInvisible } from "../verifier/json.js";
+import { findFurtherProof } from "../verifier/payments.js";
+import {
+  describeDoublePayment,
+  describeFurtherProof,
+  describeMovement,
+  formatAmount,
+  summarizeVerdict,
+  type Row,
+} from "../verifier/report.js";
+import type { FileResult, SessionState } from "./messages.js";
+import { createCard, createElement, renderBanner, renderFacts, renderVerdict, selectTone, type Tone } from "./render.js";
+
+const TONES_BY_SEVERITY: readonly Tone[] = ["bad", "warning", "neutral", "good"];
+
+function formatCount(count: number, noun: string, plural = `${noun}s`): string {
+  return `${count} ${count === 1 ? noun : plural}`;
+}
+
+/** Returns the text of each non-zero count. */
+function listCounts(...counts: Parameters<typeof formatCount>[]): string[] {
+  return counts.filter(([count]) => count > 0).map((count) => formatCount(...count));
+}
+
+function countTotals(files: readonly FileResult[], report: AuditReport) {
+  const { valid = 0, culprits_named: named = 0, fork_unattributed: unattributed = 0 } = report.verdict_counts;
+  const settled = report.status_counts.settled ?? 0;
+  const receipts = Object.values(report.status_counts).reduce((sum, count) => sum + count, 0);
+  const evidence = named + unattributed;
+  return { valid, settled, unsettled: receipts - settled, evidence, unproven: files.length - valid - evidence };
+}
+
+function renderSummary(files: readonly FileResult[], report: AuditReport): HTMLElement {
+  const { valid, unsettled, evidence, unproven } = countTotals(files, report);
+  const conflicts = listCounts(
+    [report.forks.length, "fork"],
+    [report.double_payments.length, "double payment"],
+    [evidence, "evidence file"],
+  );
+  const warnings = listCounts(
+    [unproven, "file proves nothing", "files prove nothing"],
+    [unsettled, "receipt is not of a settled payment", "receipts are not of settled payments"],
+    [report.copies.length, "copy counts once", "copies count once"],
+  );
+  if (conflicts.length > 0) {
+    const explanation = "A file that is valid by itself is not final if another file conflicts with it.";
+    return renderBanner("bad", [
+      `Conflict proven: ${conflicts.join(", ")}`,
+      [explanation, ...warnings.map((text) => `${text}.`)].join(" "),
+    ]);
+  }
+  const heights = files.flatMap(({ verdict }) => (verdict?.verdict === "valid" ? verdict.height : []));
+  const furtherProof = heights.length === 2 ? findFurtherProof(heights) : undefined;
+  const explanation = [
+    valid > 1 ? "No two of the valid files contradict each other." : "No two valid files to compare.",
+    ...(furtherProof ? ["They can still be of two branches.", describeFurtherProof(furtherProof)[1]] : []),
+  ].join(" ");
+  return warnings.length > 0
+    ? renderBanner("warning", [`Of ${files.length} files, ${warnings.join("; ")}`, explanation])
+    : renderBanner("good", [`All ${files.length} files are valid`, explanation]);
+}
+
+function renderTotals(files: readonly FileResult[], report: AuditReport): HTMLElement {
+  const { valid, settled, evidence, unproven } = countTotals(files, report);
+  const counts: [string, number][] = [
+    ["Valid", valid],
+    ["Evidence", evidence],
+    ["Prove nothing", unproven],
+    ["Copies, counted once", report.copies.length],
+    ["Status settled", settled],
+    ...Object.entries(report.status_counts).flatMap(([status, count]): [string, number][] =>
+      status === "settled" ? [] : [[`Status ${status}`, count]],
+    ),
+  ];
+  const totals = createCard(
+    "Totals",
+    renderFacts([
+      ["Files", String(files.length)],
+      ...counts.filter(([, count]) => count > 0).map(([label, count]): Row => [label, String(count)]),
+      ...Object.entries(report.settled_amounts).map(([asset, amount]): Row => ["Settled amount", formatAmount(amount, asset)]),
+    ]),
+  );
+  totals.id = "totals";
+  return totals;
+}
+
+/** Returns a disclosure whose content is built when it is first opened. */
+function createDisclosure(
+  className: string,
+  summary: (Node | string)[],
+  renderContent: () => Node[],
+  isOpen = false,
+): HTMLElement {
+  const content = createElement("div", "stack", ...(isOpen ? renderContent() : []));
+  const details = createElement("details", className, createElement("summary", "", ...summary), content);
+  details.toggleAttribute("open", isOpen);
+  details.addEventListener("toggle", () => {
+    if (!content.hasChildNodes()) content.append(...renderContent());
+  });
+  return details;
+}
+
+function renderFork({ height, files, conflicting_files: conflictingFiles, evidence }: Fork, index: number): HTMLElement {
+  const others = conflictingFiles.length - new Set(files).size;
+  const description = `${files.join(" against ")}${others > 0 ? `, and ${formatCount(others, "more file")}` : ""}`;
+  const summary = [createElement("strong", "", `Fork at height ${height}`), ": ", description];
+  return createDisclosure("card fork bad", summary, () => renderVerdict(evidence), index === 0);
+}
+
+function renderDoublePayment({ further_proof: furtherProof, ...doublePayment }: AuditReport["double_payments"][number]) {
+  const card = createCard(
+    "Double payment",
+    createElement(
+      "p",
+      "",
+      "One reference settled more than once, on two branches or on one chain. This alone names no validator.",
+    ),
+    renderFacts([...describeDoublePayment(doublePayment), ...(furtherProof ? [describeFurtherProof(furtherProof)] : [])]),
+  );
+  card.classList.add("double-payment", "bad");
+  return card;
+}
+
+/** Returns, by file name, what the comparison with the other files adds to its verdict. */
+function collectRemarks(report: AuditReport | undefined): Map<string, [Tone, string][]> {
+  const remarks = new Map<string, [Tone, string][]>();
+  const addRemark = (name: string, tone: Tone, text: string) => {
+    const known = remarks.get(name) ?? [];
+    if (known.every(([, knownText]) => knownText !== text)) remarks.set(name, [...known, [tone, text]]);
+  };
+  for (const name of report?.forks.flatMap((fork) => fork.conflicting_files) ?? []) addRemark(name, "bad", "Part of a fork");
+  for (const { file = "" } of report?.double_payments.flatMap(({ payments }) => payments) ?? [])
+    addRemark(file, "bad", "Part of a double payment");
+  for (const { file, original } of report?.copies ?? []) addRemark(file, "neutral", `Copy of ${original}`);
+  return remarks;
+}
+
+function summarizeFile({ verdict, error }: FileResult): [Tone, Row] {
+  if (verdict) return [selectTone(verdict), summarizeVerdict(verdict)];
+  if (error !== undefined) return ["warning", ["Not a proof", error]];
+  return ["neutral", ["Not checked yet", "Add the chain's genesis.json or a checkpoint."]];
+}
+
+function renderFile(file: FileResult): HTMLElement[] {
+  return file.verdict ? renderVerdict(file.verdict) : [renderBanner(...summarizeFile(file))];
+}
+
+function describeContent({ outcome, height }: Verdict): string | undefined {
+  if (height === 0n) return undefined;
+  const { kind, transfer, action } = outcome ?? {};
+  const reference = (transfer ?? action)?.reference;
+  return [reference && escapeInvisible(reference), kind && transfer && describeMovement({ kind, transfer }), `height ${height}`]
+    .filter(Boolean)
+    .join(", ");
+}
+
+function renderFileList(files: readonly FileResult[], report: AuditReport | undefined): HTMLElement {
+  const remarksByName = collectRemarks(report);
+  const rows = files.map((file) => {
+    const [ownTone, [headline, explanation]] = summarizeFile(file);
+    const remarks = remarksByName.get(file.name) ?? [];
+    const severity = TONES_BY_SEVERITY.findIndex((tone) => tone === ownTone || remarks.some(([other]) => other === tone));
+    const summary = createElement(
+      "span",
+      "file-summary",
+      createElement("span", "", file.name),
+      createElement("strong", "", [headline, ...remarks.map(([, text]) => text)].join(". ")),
+      createElement("span", "note", (file.verdict && describeContent(file.verdict)) ?? explanation),
+    );
+    return {
+      severity,
+      element: createDisclosure(`file ${TONES_BY_SEVERITY[severity] ?? ""}`, [summary], () => renderFile(file)),
+    };
+  });
+  const list = createElement("div", "");
+  for (const { element } of rows.sort((a, b) => a.severity - b.severity)) list.append(element);
+  return createCard("Each file, problems first", list);
+}
+
+export function renderResults({ files, report }: SessionState): HTMLElement[] {
+  const [first] = files;
+  if (!first) return [];
+  // One file can hold a fork: its block can contradict its own epoch proofs.
+  if (files.length === 1 && !report?.fork) return renderFile(first);
+  if (!report) return [renderBanner(...summarizeFile({ name: "" })), renderFileList(files, report)];
+  return [
+    renderSummary(files, report),
+    renderTotals(files, report),
+    ...report.forks.map(renderFork),
+    ...report.double_payments.map(renderDoublePayment),
+    renderFileList(files, report),
+  ];
+}

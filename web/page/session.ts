@@ -1,0 +1,135 @@
+/** The trust anchor and the proofs that the user has added, with their verdicts. */
+import { Audit, MAX_FILE_BYTES, parseAnchor, ProofError, type Anchor } from "../verifier/index.js";
+import { escapeInvisible } from "../verifier/json.js";
+import type { FileResult, InputFile, Progress, SessionState } from "./messages.js";
+
+// A proof file can hold its members in any order, so these are searched in all of its text.
+const PROOF_PATTERN = /"zuvaro-proof"|"epoch_proofs"/;
+const CHECKPOINT_PATTERN = /"kind"\s*:\s*"checkpoint"/;
+const GENESIS_PATTERN = /"(parameters|accounts_hash|validators)"\s*:/;
+
+/** Returns what a file appears to be, even if it is damaged. This selects a message; the verifier decides validity. */
+function detectRole(name: string, bytes: Uint8Array): "anchor" | "proof" | undefined {
+  let text = new TextDecoder().decode(bytes);
+  try {
+    text = JSON.stringify(JSON.parse(text)); // Resolves string escapes.
+  } catch {
+    // Malformed JSON is searched as it is.
+  }
+  if (CHECKPOINT_PATTERN.test(text)) return "anchor";
+  if (PROOF_PATTERN.test(text)) return "proof";
+  return GENESIS_PATTERN.test(text) || /genesis[^/]*\.json/i.test(name) ? "anchor" : undefined;
+}
+
+/** Reads one byte more than the limit, which the verifier then refuses. */
+async function readBytes(content: Blob): Promise<Uint8Array> {
+  return new Uint8Array(await content.slice(0, MAX_FILE_BYTES + 1).arrayBuffer());
+}
+
+function getAnchorIdentity({ chainId, epoch, epochLength, set }: Anchor): string {
+  return [chainId, epoch, epochLength, set.hash].join(" ");
+}
+
+export class Session {
+  private anchor: SessionState["anchor"];
+  private audit: Audit | undefined;
+  private notices: string[] = [];
+  private files: FileResult[] = [];
+  private readonly nameCounts = new Map<string, number>();
+  private readonly uncheckedContents = new Map<FileResult, Blob>();
+
+  constructor(private readonly reportProgress: (progress: Progress) => void) {}
+
+  getState(): SessionState {
+    return { anchor: this.anchor, notices: this.notices, files: this.files, report: this.audit?.buildReport() };
+  }
+
+  clearProofs(): void {
+    [this.files, this.notices, this.audit] = [[], [], this.anchor && new Audit(this.anchor)];
+    this.nameCounts.clear();
+    this.uncheckedContents.clear();
+  }
+
+  /** Loads a trust anchor among `inputs` if none is loaded, and checks every unchecked proof until `signal` aborts. */
+  async addFiles(inputs: readonly InputFile[], signal: AbortSignal): Promise<void> {
+    const anchorFiles: [string, Uint8Array][] = [];
+    for (const [index, { name, content }] of inputs.entries()) {
+      this.reportProgress({ description: `Reading file ${index + 1} of ${inputs.length}`, fraction: index / inputs.length });
+      const file: FileResult = { name: escapeInvisible(name) };
+      const bytes = await this.readFile(file, content);
+      const role = bytes && detectRole(name, bytes);
+      if (bytes && role === "anchor") {
+        anchorFiles.push([file.name, bytes]);
+        continue;
+      }
+      if (role) this.uncheckedContents.set(file, content);
+      else file.error ??= "This is not a Zuvaro receipt, commit proof, balance proof or evidence file.";
+      file.name = this.reserveName(file.name);
+      this.files.push(file);
+    }
+    this.notices = this.loadAnchor(anchorFiles);
+    await this.checkProofs(signal);
+  }
+
+  /** Returns `name`, with a number if an earlier file has it, because the report identifies files by name. */
+  private reserveName(name: string): string {
+    const count = (this.nameCounts.get(name) ?? 0) + 1;
+    this.nameCounts.set(name, count);
+    return count === 1 ? name : this.reserveName(`${name} (${count})`);
+  }
+
+  private async readFile(file: FileResult, content: Blob): Promise<Uint8Array | undefined> {
+    try {
+      return await readBytes(content);
+    } catch {
+      file.error = "The browser could not read this file. It may have been moved or changed; add it again.";
+      return undefined;
+    }
+  }
+
+  /** Returns a notice for each file that it does not load. A loaded anchor stays, or an accuser's file could replace it unnoticed. */
+  private loadAnchor(anchorFiles: readonly [string, Uint8Array][]): string[] {
+    const notices: string[] = [];
+    const anchors = anchorFiles.flatMap(([fileName, bytes]) => {
+      this.reportProgress({ description: `Checking the validator keys of ${fileName}: about a second for every 30` });
+      try {
+        return { ...parseAnchor(bytes), fileName };
+      } catch (error) {
+        if (!(error instanceof ProofError)) throw error;
+        notices.push(
+          `${fileName} is a damaged genesis or checkpoint, and was not loaded. Get it again from a source that you trust. Cause: ${error.message}.`,
+        );
+        return [];
+      }
+    });
+    if (!this.anchor && new Set(anchors.map(getAnchorIdentity)).size > 1) {
+      const names = anchors.map(({ fileName }) => fileName).join(" and ");
+      return [...notices, `${names} are different trust anchors, so none was loaded. Add only the one that you trust.`];
+    }
+    const loaded = (this.anchor ??= anchors[0]);
+    if (!loaded) return notices;
+    this.audit ??= new Audit(loaded);
+    for (const anchor of anchors.filter((candidate) => candidate !== loaded)) {
+      notices.push(
+        getAnchorIdentity(anchor) === getAnchorIdentity(loaded)
+          ? `${anchor.fileName} is the trust anchor that is already loaded. Nothing changed.`
+          : `${anchor.fileName} is another trust anchor than the loaded one, and was ignored. To replace it, press "Clear all" first.`,
+      );
+    }
+    return notices;
+  }
+
+  private async checkProofs(signal: AbortSignal): Promise<void> {
+    for (const [file, content] of this.uncheckedContents) {
+      if (!this.audit || signal.aborted) return;
+      const checkedCount = this.files.length - this.uncheckedContents.size;
+      this.reportProgress({
+        description: `Checked ${checkedCount} of ${this.files.length} files`,
+        fraction: checkedCount / this.files.length,
+      });
+      const bytes = await this.readFile(file, content);
+      if (bytes) file.verdict = this.audit.addFile(file.name, bytes);
+      this.uncheckedContents.delete(file);
+    }
+  }
+}
