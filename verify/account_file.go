@@ -28,6 +28,7 @@ func (c *LightClient) NewAccountFile(confirmation *Confirmation, proof *types.Ac
 		CommitProof: confirmation.CommitProof, NextContext: confirmation.NextContext, Confirm: confirmation.Confirm, Proof: *proof,
 	}
 	file.Proof.Path = append([]types.Hash{}, proof.Path...)
+	file.Version = file.GetRequiredVersion()
 	return file
 }
 

@@ -114,6 +114,7 @@ func CompareBranches(first, second *Branch) (*EvidenceFile, Verdict) {
 			"the proofs of heights %d and %d are valid, and none of their certificates contradict each other", first.finalHeight, second.finalHeight)}
 	}
 	search.file.Envelope = NewEnvelope(EvidenceKind, anchor.GetChainID())
+	search.file.Version = search.file.GetRequiredVersion()
 	return search.file, search.best.newVerdict(anchor)
 }
 

@@ -32,7 +32,9 @@ func (c *LightClient) NewEvidenceFile(evidence *types.Evidence) (*EvidenceFile, 
 	if err != nil {
 		return nil, err
 	}
-	return &EvidenceFile{Envelope: NewEnvelope(EvidenceKind, c.anchor.GetChainID()), First: first, Second: second}, nil
+	file := &EvidenceFile{Envelope: NewEnvelope(EvidenceKind, c.anchor.GetChainID()), First: first, Second: second}
+	file.Version = file.GetRequiredVersion()
+	return file, nil
 }
 
 // newEvidenceSide prefers the epoch of the statement's height, and then the last one with its set.

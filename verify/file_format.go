@@ -15,9 +15,11 @@ import (
 
 // The identity and the size limit of proof files.
 const (
-	FileFormat   = "zuvaro-proof"
-	FileVersion  = 1
-	MaxFileBytes = 64 << 20
+	FileFormat = "zuvaro-proof"
+	// FileVersion is the highest version. A file has it exactly if it holds a context of version 2.
+	FileVersion      = 2
+	firstFileVersion = 1
+	MaxFileBytes     = 64 << 20
 )
 
 // Kind says what a file holds.
@@ -39,9 +41,9 @@ type Envelope struct {
 	ChainID types.Hash `json:"chain_id"`
 }
 
-// NewEnvelope returns the envelope of the current version.
+// NewEnvelope returns the envelope of a file without a context of version 2.
 func NewEnvelope(kind Kind, chainID types.Hash) Envelope {
-	return Envelope{Format: FileFormat, Version: FileVersion, Kind: kind, ChainID: chainID}
+	return Envelope{Format: FileFormat, Version: firstFileVersion, Kind: kind, ChainID: chainID}
 }
 
 // DecodeEnvelope checks a file's size, format and version, and ignores its other members.
@@ -53,8 +55,8 @@ func DecodeEnvelope(data []byte) (Envelope, error) {
 	if err := json.Unmarshal(trimByteOrderMark(data), &envelope); err != nil {
 		return envelope, newInvalidError("file is not a JSON proof: %w", err)
 	}
-	if envelope.Format != FileFormat || envelope.Version != FileVersion {
-		return envelope, newInvalidError("file has format %.40q and version %d, expected %q and %d",
+	if envelope.Format != FileFormat || envelope.Version < firstFileVersion || envelope.Version > FileVersion {
+		return envelope, newInvalidError("file has format %.40q and version %d, expected %q and 1 to %d",
 			envelope.Format, envelope.Version, FileFormat, FileVersion)
 	}
 	return envelope, nil
@@ -83,7 +85,7 @@ func DecodeFile(data []byte, file any, kinds ...Kind) error {
 	if err := decodeCanonicalJSON(trimByteOrderMark(data), file); err != nil {
 		return newInvalidError("%s file: %w", envelope.Kind, err)
 	}
-	return nil
+	return checkVersion(envelope, file)
 }
 
 func trimByteOrderMark(data []byte) []byte { return bytes.TrimPrefix(data, []byte("\uFEFF")) }

@@ -14,10 +14,12 @@ type ProofFile struct {
 
 // NewCommitFile returns the file that proves commit from the light client's anchor.
 func (c *LightClient) NewCommitFile(commit *CommitProof) *ProofFile {
-	return &ProofFile{
+	file := &ProofFile{
 		Envelope: NewEnvelope(CommitKind, c.anchor.GetChainID()), EpochProofs: c.GetEpochProofsTo(commit.GetHeight()),
 		CommitProof: *commit,
 	}
+	file.Version = file.GetRequiredVersion()
+	return file
 }
 
 // NewReceiptFile returns the file that proves outcome from the light client's anchor. The range of
@@ -29,6 +31,7 @@ func (c *LightClient) NewReceiptFile(confirmation *Confirmation, outcome *types.
 		NextContext: confirmation.NextContext, Confirm: confirmation.Confirm, OutcomeCount: proof.OutcomeCount,
 		Index: proof.FirstIndex, Outcome: *outcome, Proof: append([]types.Hash{}, proof.Hashes...),
 	}
+	file.Version = file.GetRequiredVersion()
 	return file
 }
 

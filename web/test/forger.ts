@@ -107,6 +107,8 @@ const DEVIATIONS = ["none", "payload", "payload", "payload", "state", "time", "f
 export class Forger {
   readonly genesis: Genesis;
   private readonly chainId: string;
+  /** The first height with a version 2 context. */
+  private readonly protocol2Height: bigint;
 
   constructor(
     private readonly random: Random,
@@ -124,8 +126,9 @@ export class Forger {
         { public_key: deriveEd25519Key(`${firm.name} desk`).publicKey, roles: 2n },
       ],
     }));
+    this.protocol2Height = random.drawElement([1n, 1n, 2n, 5n, 9n, 100n]);
     this.genesis = {
-      version: 1n,
+      version: this.protocol2Height === 1n ? 2n : 1n,
       name: "forgedchain",
       time: GENESIS_TIME,
       parameters: {
@@ -157,7 +160,8 @@ export class Forger {
   }
 
   private encodeProof(kind: string, members: object): Uint8Array {
-    return encodeFile({ format: "zuvaro-proof", version: 1, kind, chain_id: this.chainId, ...members });
+    const version = formatJson(members).includes('"version":2') ? 2 : 1;
+    return encodeFile({ format: "zuvaro-proof", version, kind, chain_id: this.chainId, ...members });
   }
 
   /** Signs with a random quorum, or with any random subset. */
@@ -208,7 +212,14 @@ export class Forger {
 
   private createNextContext({ context, payload }: Header): Context {
     const parentHash = hashBlock(createPrecommit({ context, payload }, 0n));
-    return { ...context, height: context.height + 1n, parent_hash: parentHash, parent_time: payload.time };
+    const height = context.height + 1n;
+    return {
+      ...context,
+      version: height >= this.protocol2Height ? 2n : undefined,
+      height,
+      parent_hash: parentHash,
+      parent_time: payload.time,
+    };
   }
 
   /** Extends `prefix` to `height`. The first added block has the `deviation`, or the first cutoff for "validators". */
@@ -225,6 +236,7 @@ export class Forger {
       const context: Context = parent
         ? this.createNextContext(parent.header)
         : {
+            version: this.protocol2Height === 1n ? 2n : undefined,
             height: 1n,
             parent_hash: this.chainId,
             parent_time: GENESIS_TIME,

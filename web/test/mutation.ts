@@ -58,6 +58,7 @@ const INSERTED_TEXTS = [
   "}",
 ];
 const OPTIONAL_MEMBERS = [
+  "version",
   "next_validators",
   "second_context",
   "receipt",

@@ -53,8 +53,8 @@ function encodeAsset(asset: string): string {
   return encodeText(code) + encodeInteger(decimals, 1);
 }
 
-function encodeTagged(tag: string, parts: string[]): string {
-  return `${encodeUtf8(`zuvaro/${tag}/v1`)}00${parts.join("")}`;
+function encodeTagged(tag: string, parts: string[], version = 1n): string {
+  return `${encodeUtf8(`zuvaro/${tag}/v${version}`)}00${parts.join("")}`;
 }
 
 export function hashBytes(...parts: string[]): string {
@@ -116,8 +116,8 @@ export function hashGenesis(genesis: Genesis): string {
 }
 
 export function hashContext(context: Context): string {
-  return hashTagged(
-    "context",
+  const fields = [
+    context.version === undefined ? "" : encodeInteger(context.version, 1),
     encodeInteger(context.height, 8),
     context.parent_hash,
     encodeInteger(context.parent_time, 8),
@@ -127,7 +127,8 @@ export function hashContext(context: Context): string {
     context.validators_hash,
     context.next_validators_hash,
     context.parameters_hash,
-  );
+  ];
+  return hashBytes(encodeTagged("context", fields, context.version));
 }
 
 function hashPayload(payload: Header["payload"]): string {

@@ -62,10 +62,14 @@ const text: Decoder<string> = (value, path) => createStringDecoder(/^/, "a strin
 const name = createStringDecoder(/^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$/, "a name");
 const asset = createStringDecoder(/^[A-Z0-9]{1,12}\/(\d|1[0-8])$/, 'an asset such as "USD/2"');
 const bitmap = createStringDecoder(/^([0-9a-f]{2}){0,512}$/, "at most 512 bytes in lower-case hexadecimal");
-const version: Decoder<bigint> = (value, path) => {
-  requireValid(u64(value, path) === 1n, `${path} is not 1, the only supported version`);
-  return 1n;
-};
+function createVersionDecoder(...versions: bigint[]): Decoder<bigint> {
+  return (value, path) => {
+    const version = u64(value, path);
+    requireValid(versions.includes(version), `${path} is ${version}, expected ${versions.join(" or ")}`);
+    return version;
+  };
+}
+const version = createVersionDecoder(1n, 2n);
 
 const validator = createObjectDecoder({
   name,
@@ -134,6 +138,8 @@ export const decodeGenesis = createObjectDecoder({
 });
 
 const context = createObjectDecoder({
+  // Absent in a context of version 1.
+  version: createOptionalDecoder(createVersionDecoder(2n)),
   height: u64,
   parent_hash: hash,
   parent_time: u64,
@@ -190,6 +196,7 @@ function createEnvelopeMembers<const Kind extends string>(kind: Kind) {
 
 export const decodeCheckpoint = createObjectDecoder({
   ...createEnvelopeMembers("checkpoint"),
+  version: createVersionDecoder(1n),
   epoch_length: u64,
   epoch: u64,
   validators,
@@ -234,11 +241,25 @@ const proofDecoders = {
 export type ProofKind = keyof typeof proofDecoders;
 export type ProofFile<Kind extends ProofKind> = ReturnType<(typeof proofDecoders)[Kind]>;
 
+function listContexts(file: ProofFile<ProofKind>): (Context | undefined)[] {
+  const listCutoffs = (proofs: readonly EpochProof[]) => proofs.map((proof) => proof.header.context);
+  if (file.kind === "evidence")
+    return [...listCutoffs([...file.first.epoch_proofs, ...file.second.epoch_proofs]), file.second_context];
+  const confirmation = file.kind === "commit" ? undefined : file.kind === "receipt" ? file.receipt : file;
+  return [...listCutoffs(file.epoch_proofs), file.header.context, confirmation?.next_context];
+}
+
 /** Decodes a proof file whose kind is one of `kinds`. */
 export function decodeProofFile<Kind extends ProofKind>(value: Json, kinds: readonly Kind[]): ProofFile<Kind> {
   requireValid(value instanceof Map, "file is not a JSON object");
   const kind = createEnumDecoder(kinds)(value.get("kind"), "kind");
-  return proofDecoders[kind](value, kind) as ProofFile<Kind>;
+  const file = proofDecoders[kind](value, kind);
+  const requiredVersion = listContexts(file).some((context) => context?.version === 2n) ? 2n : 1n;
+  requireValid(
+    file.version === requiredVersion,
+    `${kind}.version is ${file.version}, but its contexts require ${requiredVersion}`,
+  );
+  return file as ProofFile<Kind>;
 }
 
 export type Validator = ReturnType<typeof validator>;

@@ -87,15 +87,22 @@ type Chain struct {
 	EpochProofs []*types.EpochProof
 	// NextValidators is the set that the next cutoff fixes. Set it at least two blocks before the cutoff.
 	NextValidators *types.ValidatorSet
-	validators     *types.ValidatorSet
-	fixedSet       *types.ValidatorSet
-	context        types.Context
+	// UpgradeHeight, unless it is 0, is the last height with a version 1 context.
+	UpgradeHeight types.Height
+	validators    *types.ValidatorSet
+	fixedSet      *types.ValidatorSet
+	context       types.Context
 }
 
-// New returns a chain without blocks whose genesis has one validator for each of powers.
+// New returns a chain of protocol 1 without blocks whose genesis has one validator for each of powers.
 func New(parameters types.Parameters, powers ...types.Power) *Chain {
+	return NewWithProtocol(types.Protocol1, parameters, powers...)
+}
+
+// NewWithProtocol is New for a chain that starts at protocol.
+func NewWithProtocol(protocol types.ProtocolVersion, parameters types.Parameters, powers ...types.Power) *Chain {
 	genesis := &types.Genesis{
-		Version: uint8(types.Protocol1), Name: "proofchain", Time: 1_800_000_000_000, Parameters: parameters,
+		Version: uint8(protocol), Name: "proofchain", Time: 1_800_000_000_000, Parameters: parameters,
 		Assets: []types.GenesisAsset{{Asset: USD, Issuer: GetFirmName(0)}}, BondAsset: USD, Auditors: []crypto.Ed25519PublicKey{},
 		Validators: NewValidatorSet(0, powers...), AccountsHash: deriveHash("accounts", 0),
 	}
@@ -105,7 +112,7 @@ func New(parameters types.Parameters, powers ...types.Power) *Chain {
 	}
 	chain := &Chain{Genesis: genesis, ID: genesis.GetChainID(), NextValidators: genesis.Validators, validators: genesis.Validators}
 	chain.context = types.Context{
-		Height: 1, ParentHash: chain.ID, ParentTime: genesis.Time, StateRoot: deriveHash("state", 0),
+		Version: genesis.GetContextVersion(), Height: 1, ParentHash: chain.ID, ParentTime: genesis.Time, StateRoot: deriveHash("state", 0),
 		ValidatorsHash: genesis.Validators.GetHash(), ParametersHash: parameters.GetHash(),
 	}
 	return chain
@@ -171,6 +178,9 @@ func (c *Chain) AppendBlock(outcomes ...types.Outcome) *Block {
 
 func (c *Chain) advanceContext(parent *Block) {
 	context, epochLength := &c.context, c.Genesis.Parameters.EpochLength
+	if context.Height == c.UpgradeHeight {
+		context.Version = types.ContextVersion2
+	}
 	context.Height++
 	context.ParentHash, context.ParentTime = parent.Header.GetHash(), parent.Header.Payload.Time
 	context.StateRoot, context.HistoryRoot = deriveHash("state", uint64(context.Height)), deriveHash("history", uint64(context.Height))
@@ -198,6 +208,7 @@ func (c *Chain) NewCommitFile(height types.Height) *verify.ProofFile {
 	for _, proof := range c.EpochProofs[:c.Genesis.Parameters.EpochLength.GetEpoch(height)] {
 		file.EpochProofs = append(file.EpochProofs, new(*proof))
 	}
+	file.Version = file.GetRequiredVersion()
 	return file
 }
 
@@ -209,5 +220,6 @@ func (c *Chain) NewReceiptFile(height types.Height, index int) *verify.ProofFile
 		NextContext: block.NextContext, Confirm: block.Confirm, OutcomeCount: uint32(len(block.Outcomes)),
 		Index: uint32(index), Outcome: block.Outcomes[index], Proof: block.Tree.ProveRange(index, 1),
 	}
+	file.Version = file.GetRequiredVersion()
 	return file
 }

@@ -195,7 +195,7 @@ func (g *generator) addEpochCases() {
 func (g *generator) addSyntaxCases() {
 	data := g.newFirstReceipt().Encode()
 	for _, edit := range []struct{ name, description, original, replacement string }{
-		{"json-future-version", "Version 2 is not defined.", `"version": 1`, `"version": 2`},
+		{"json-future-version", "Only a file with a version 2 context has version 2.", `"version": 1`, `"version": 2`},
 		{"json-unknown-member", "No signature covers an extra member.", `"version": 1,`, `"version": 1, "note": "paid",`},
 		{"json-repeated-member", "Parsers disagree on which status counts.", `"status":`, `"status": "settled", "status":`},
 		{"json-member-in-other-case", "Member names are case-sensitive.", `"status":`, `"Status":`},

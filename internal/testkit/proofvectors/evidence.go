@@ -76,6 +76,7 @@ func GenerateEvidence() map[string][]byte {
 	g.addForgedSetCases()
 	g.addProofPairs()
 	g.addPaymentCases()
+	g.addProtocol2Cases()
 	g.files[ManifestName] = verify.EncodeFile(g.manifest)
 	return g.files
 }

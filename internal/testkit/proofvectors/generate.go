@@ -66,8 +66,9 @@ func Generate() map[string][]byte {
 	g.addReceiptCases()
 	g.addEpochCases()
 	g.addSyntaxCases()
+	protocol2Encodings := g.addProtocol2Cases()
 	g.files[ManifestName] = verify.EncodeFile(g.manifest)
-	g.files[EncodingsName] = verify.EncodeFile(newEncodings(g.chain))
+	g.files[EncodingsName] = verify.EncodeFile(append(newEncodings(g.chain), protocol2Encodings...))
 	return g.files
 }
 
