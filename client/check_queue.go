@@ -21,7 +21,7 @@ const (
 // checkQueue merges the reference checks of one firm, so that the number of requests depends on the
 // response time and not on the backlog. While checks fail, one worker retries one call for all of them.
 type checkQueue struct {
-	lookUp func(ctx context.Context, references []string, minHeight types.Height) (*indexAnswer, error)
+	lookUp func(ctx context.Context, transfers []types.Transfer, minHeight types.Height) (*indexAnswer, error)
 
 	mutex       sync.Mutex
 	calls       []*checkCall
@@ -33,19 +33,19 @@ type checkQueue struct {
 
 // checkCall is a queued check. Closing done publishes answer and err.
 type checkCall struct {
-	ctx        context.Context
-	references []string
-	minHeight  types.Height
+	ctx       context.Context
+	transfers []types.Transfer
+	minHeight types.Height
 
 	done   chan struct{}
 	answer indexAnswer
 	err    error
 }
 
-// fetchAnswer waits until a lookup decides at least one of references or fails for good, or until ctx ends.
+// fetchAnswer waits until a lookup decides the reference of at least one of transfers or fails for good, or until ctx ends.
 // lifetime bounds the lookups, which serve other callers too.
-func (q *checkQueue) fetchAnswer(ctx, lifetime context.Context, references []string, minHeight types.Height) (*indexAnswer, error) {
-	call := &checkCall{ctx: ctx, references: references, minHeight: minHeight, done: make(chan struct{})}
+func (q *checkQueue) fetchAnswer(ctx, lifetime context.Context, transfers []types.Transfer, minHeight types.Height) (*indexAnswer, error) {
+	call := &checkCall{ctx: ctx, transfers: transfers, minHeight: minHeight, done: make(chan struct{})}
 	q.mutex.Lock()
 	q.calls = append(q.calls, call)
 	q.startWorker(lifetime)
@@ -86,7 +86,7 @@ func (q *checkQueue) takeCalls(lifetime context.Context) (calls []*checkCall) {
 	mayContinue := q.workerCount <= q.getWorkerLimit() && lifetime.Err() == nil
 	for referenceCount := 0; mayContinue && len(q.calls) > 0; q.calls[0], q.calls = nil, q.calls[1:] {
 		if call := q.calls[0]; call.ctx.Err() == nil {
-			if referenceCount += len(call.references); len(calls) > 0 && (referenceCount > zuvarov1.MaxReferences || q.failureCount > 0) {
+			if referenceCount += len(call.transfers); len(calls) > 0 && (referenceCount > zuvarov1.MaxReferences || q.failureCount > 0) {
 				q.startWorker(lifetime)
 				break
 			}
@@ -101,12 +101,12 @@ func (q *checkQueue) takeCalls(lifetime context.Context) (calls []*checkCall) {
 
 // serveCalls answers calls from one lookup, or queues them again and returns the delay before the retry.
 func (q *checkQueue) serveCalls(lifetime context.Context, calls []*checkCall) (retryDelay time.Duration) {
-	var references []string
+	var transfers []types.Transfer
 	var minHeight types.Height
 	for _, call := range calls {
-		references, minHeight = append(references, call.references...), max(minHeight, call.minHeight)
+		transfers, minHeight = append(transfers, call.transfers...), max(minHeight, call.minHeight)
 	}
-	answer, err := q.lookUp(lifetime, references, minHeight)
+	answer, err := q.lookUp(lifetime, transfers, minHeight)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if err != nil && !isPermanent(err) && !errors.Is(err, errTooFewEndpoints) {
@@ -119,9 +119,9 @@ func (q *checkQueue) serveCalls(lifetime context.Context, calls []*checkCall) (r
 	offset := 0
 	for _, call := range calls {
 		if call.err = err; err == nil {
-			call.answer = answer.getRange(offset, len(call.references))
+			call.answer = answer.getRange(offset, len(call.transfers))
 		}
-		if offset += len(call.references); call.answer.hasDecidedReference() {
+		if offset += len(call.transfers); call.answer.hasDecidedReference() {
 			close(call.done)
 		} else {
 			q.calls = append(q.calls, call)

@@ -142,8 +142,8 @@ func (c *Client) addKeys(keys []FirmKey) error {
 			return err
 		}
 		f := &firm{FirmKey: key, signer: signer, trustedNodes: trustedNodes, earlierReferences: earlierReferences}
-		f.checks.lookUp = func(ctx context.Context, references []string, minHeight types.Height) (*indexAnswer, error) {
-			return c.lookUpReferences(ctx, f, references, minHeight)
+		f.checks.lookUp = func(ctx context.Context, transfers []types.Transfer, minHeight types.Height) (*indexAnswer, error) {
+			return c.lookUpReferences(ctx, f, transfers, minHeight)
 		}
 		c.firms[key.Firm], c.readKeys = f, append(c.readKeys, key)
 	}

@@ -194,6 +194,10 @@ func (c *Client) checkDraftReferences(ctx context.Context, body *types.BatchBody
 			return err
 		}
 		if use := ownRow.firstUse; use.Height != 0 {
+			results, err := c.fetchReceipts(ctx, ownRow.firm, []*row{&ownRow})
+			if err == nil && results[0].HasReceipt() && results[0].GetOutcome().GetReference() != ownRow.transfer.Reference {
+				return &ConflictError{Reference: ownRow.transfer.Reference, Field: "reference", First: results[0]}
+			}
 			return fmt.Errorf("%w: %q at height %d, index %d", ErrReferenceUsed, ownRow.transfer.Reference, use.Height, use.Index)
 		}
 	}

@@ -111,8 +111,9 @@ func addGroupRow(body *types.BatchBody, signer types.Signer, transfer types.Tran
 func checkDistinctReferences(body *types.BatchBody) error {
 	for index, transfer := range body.Transfers {
 		for earlier := range index {
-			if body.Transfers[earlier].Reference == transfer.Reference && body.GetRowFirm(earlier) == body.GetRowFirm(index) {
-				return fmt.Errorf("rows %d and %d of the group have the same firm and reference %q", earlier+1, index+1, transfer.Reference)
+			if body.GetRowFirm(earlier) == body.GetRowFirm(index) && body.GetRowQuery(index).IsDuplicateOf(body.GetRowQuery(earlier)) {
+				return fmt.Errorf("rows %d and %d of the group have the same firm and reference, or lookalikes with the same accounts and amount: %+q and %+q",
+					earlier+1, index+1, body.Transfers[earlier].Reference, transfer.Reference)
 			}
 		}
 	}

@@ -44,15 +44,20 @@ func (f *firm) getIndexNodes() []*node {
 }
 
 // lookUpReferences makes one pass over the index nodes of f. It fails unless it decides at least one reference.
-func (c *Client) lookUpReferences(ctx context.Context, f *firm, references []string, minHeight types.Height) (*indexAnswer, error) {
+func (c *Client) lookUpReferences(ctx context.Context, f *firm, transfers []types.Transfer, minHeight types.Height) (*indexAnswer, error) {
 	verifiedHeight := c.chain.getHeight()
 	minHeight = max(minHeight, verifiedHeight-min(verifiedHeight, c.getHeightSlack()))
-	message := &zuvarov1.CheckReferencesRequest{Firm: f.Firm, References: references, MinHeight: uint64(minHeight)}
+	message := &zuvarov1.CheckReferencesRequest{
+		Firm: f.Firm, References: make([]string, len(transfers)), Terms: make([]uint64, len(transfers)), MinHeight: uint64(minHeight),
+	}
+	for index := range transfers {
+		message.References[index], message.Terms[index] = transfers[index].Reference, transfers[index].GetTerms()
+	}
 	lookup := request[*indexAnswer]{
-		getCandidates: f.getIndexNodes, workTime: time.Duration(len(references)) * referenceLookupTime,
+		getCandidates: f.getIndexNodes, workTime: time.Duration(len(transfers)) * referenceLookupTime,
 		send: func(ctx context.Context, n *node) (*indexAnswer, error) { return c.askIndex(ctx, n, f, message) },
 	}
-	tally := &referenceTally{quorum: c.getQuorum(f.Firm), referenceCount: len(references), provenUses: map[int]types.Position{}}
+	tally := &referenceTally{quorum: c.getQuorum(f.Firm), referenceCount: len(transfers), provenUses: map[int]types.Position{}}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var proofs sync.WaitGroup
@@ -60,7 +65,7 @@ func (c *Client) lookUpReferences(ctx context.Context, f *firm, references []str
 		if isComplete = tally.addClaim(n, claim); !isComplete && slices.ContainsFunc(claim.firstUses, isUsedPosition) {
 			// A further index usually decides sooner, and costs less than the receipts.
 			proofs.Go(func() {
-				if wait.ForDelay(ctx, c.pool.getHedgeDelay()) == nil && tally.addProvenUses(c.proveUses(ctx, f, references, claim.firstUses)) {
+				if wait.ForDelay(ctx, c.pool.getHedgeDelay()) == nil && tally.addProvenUses(c.proveUses(ctx, f, transfers, claim.firstUses)) {
 					cancel()
 				}
 			})
@@ -82,7 +87,7 @@ func (c *Client) lookUpReferences(ctx context.Context, f *firm, references []str
 func isUsedPosition(position types.Position) bool { return position.Height != 0 }
 
 // proveUses returns those of one node's claimedUses that a receipt proves within one pass, by their index.
-func (c *Client) proveUses(ctx context.Context, f *firm, references []string, claimedUses []types.Position) map[int]types.Position {
+func (c *Client) proveUses(ctx context.Context, f *firm, transfers []types.Transfer, claimedUses []types.Position) map[int]types.Position {
 	var indexes []int
 	for index, position := range claimedUses {
 		if isUsedPosition(position) {
@@ -93,7 +98,7 @@ func (c *Client) proveUses(ctx context.Context, f *firm, references []string, cl
 	for chunk := range slices.Chunk(indexes, maxReceiptRequestRows) {
 		rows := make([]*row, len(chunk))
 		for offset, index := range chunk {
-			rows[offset] = &row{transfer: types.Transfer{Reference: references[index]}, firstUse: claimedUses[index]}
+			rows[offset] = &row{transfer: transfers[index], firstUse: claimedUses[index]}
 		}
 		results, err := c.newReceiptRequest(f, rows).runPass(ctx, c.pool)
 		if err != nil {

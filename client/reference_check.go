@@ -14,9 +14,8 @@ func (r *row) checkEarlierChains() error {
 	if r.firm == nil {
 		return nil
 	}
-	if use, isUsed := r.firm.earlierReferences.Find(r.transfer.Reference); isUsed {
-		return fmt.Errorf("%w: %q has the status %s on an earlier chain, at height %d, index %d",
-			ErrReferenceUsed, r.transfer.Reference, use.Status, use.Height, use.Index)
+	if err := r.firm.earlierReferences.CheckUnused(r.transfer.GetReferenceQuery()); err != nil {
+		return fmt.Errorf("%w: %w", ErrReferenceUsed, err)
 	}
 	return nil
 }
@@ -30,11 +29,11 @@ func (c *Client) getHeightSlack() types.Height {
 // height of the range, from genesis, that the answer covers. That is at least minHeight, which must
 // not be above the verified height: other checks of f may share the request.
 func (c *Client) checkReferences(ctx context.Context, f *firm, rows []*row, minHeight types.Height) (types.Height, error) {
-	references := make([]string, len(rows))
+	transfers := make([]types.Transfer, len(rows))
 	for index, row := range rows {
-		references[index] = row.transfer.Reference
+		transfers[index] = row.transfer
 	}
-	answer, err := f.checks.fetchAnswer(ctx, c.lifetime, references, minHeight)
+	answer, err := f.checks.fetchAnswer(ctx, c.lifetime, transfers, minHeight)
 	if err != nil {
 		return 0, fmt.Errorf("check the references of firm %q, which needs trusted nodes that index it: %w", f.Firm, err)
 	}

@@ -113,7 +113,7 @@ func (c *Client) getReceiptNodes(f *firm, height types.Height) []*node {
 	return slices.Concat(nodes[first:trustedCount], nodes[:first], nodes[trustedCount:])
 }
 
-// verifyReceipts returns for each of rows the one outcome that uses its reference. It returns StatusUnknown if
+// verifyReceipts returns for each of rows the one outcome that uses its reference, or a lookalike. It returns StatusUnknown if
 // response proves that firstUse holds another outcome: that is the fault of an index, and not of n.
 func (c *Client) verifyReceipts(ctx context.Context, n *node, response *zuvarov1.GetReceiptsResponse, firmID types.FirmID, rows []row) ([]Result, error) {
 	if len(response.GetProofs()) != len(rows) || len(response.GetBlocks()) > len(rows) {
@@ -125,7 +125,7 @@ func (c *Client) verifyReceipts(ctx context.Context, n *node, response *zuvarov1
 		if position := (types.Position{Height: result.Height, Index: result.Index}); position != row.firstUse {
 			return nil, fmt.Errorf("%w: got the outcome at %v, expected %v", verify.ErrInvalid, position, row.firstUse)
 		}
-		if outcome := result.GetOutcome(); outcome.Firm != firmID || outcome.GetReference() != row.transfer.Reference || !outcome.Status.UsesReference() {
+		if outcome := result.GetOutcome(); outcome.Firm != firmID || !row.transfer.GetReferenceQuery().IsUsedBy(outcome) {
 			results[index] = Result{Status: StatusUnknown, Err: fmt.Errorf("an index names %v for reference %q, but that outcome does not use it", row.firstUse, row.transfer.Reference)}
 		}
 	}

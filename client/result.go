@@ -81,16 +81,25 @@ func (c *Client) newResult(outcomes *verify.OutcomeRange, offset int) Result {
 	}
 }
 
-// ConflictError says that a reference was used for other content. It wraps ErrReferenceUsed.
+// ConflictError says that a reference was used for other content, or a lookalike of it for the same accounts and amount.
+// It wraps ErrReferenceUsed.
 type ConflictError struct {
 	Reference string
-	// Field is the first that differs: kind, action, debit_account, credit_account, amount, asset or group.
+	// Field is the first that differs: reference, kind, action, debit_account, credit_account, amount, asset or group.
 	Field string
 	// First is the verified result of the reference's first use.
 	First Result
 }
 
 func (e *ConflictError) Error() string {
+	if first := e.First.GetOutcome(); first != nil && first.GetReference() != e.Reference {
+		content := "the same accounts and amount"
+		if first.Action != nil {
+			content = "an action too"
+		}
+		return fmt.Sprintf("reference %+q is a lookalike of %+q, which is used at height %d, index %d, for %s; that use has the status %s",
+			e.Reference, first.GetReference(), e.First.Height, e.First.Index, content, e.First.Status)
+	}
 	return fmt.Sprintf("reference %q is already used at height %d, index %d, with a different %s; that use has the status %s",
 		e.Reference, e.First.Height, e.First.Index, e.Field, e.First.Status)
 }

@@ -1,0 +1,123 @@
+package integration_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/cli"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// lookalikePairs has the reference that is paid, and the one that is submitted again.
+var lookalikePairs = [][2]string{
+	{"PAD-1   ", "PAD-1"}, {"Mu\u0308ller-1", "M\u00fcller-1"}, {"INV-7", "INV-7\u200b"}, {"inv-8", "INV-8"}, {"000123", "123"},
+}
+
+func (c *cluster) settleRow(firmClient *client.Client, row client.Transfer) client.Result {
+	results, err := firmClient.Settle(c.t.Context(), row)
+	if err != nil {
+		return client.Result{Err: err}
+	}
+	return results[0]
+}
+
+func requireBothNames(t *testing.T, message string, pair [2]string) {
+	t.Helper()
+	if !strings.Contains(message, fmt.Sprintf("%+q", pair[0])) || !strings.Contains(message, fmt.Sprintf("%+q", pair[1])) {
+		t.Errorf("message = %q, expected one that names %+q", message, pair)
+	}
+}
+
+// postUncheckedRow signs row without a reference check, and returns the answer of the JSON API.
+func (c *cluster) postUncheckedRow(firmClient *client.Client, row client.Transfer) string {
+	_, err := firmClient.GetCommitProof(c.t.Context(), 0)
+	c.requireSuccess(err)
+	config, err := client.LoadConfig(filepath.Join(c.Directory, devnet.ClientConfigFileName))
+	c.requireSuccess(err)
+	key := config.Keys[0].PrivateKey
+	body := types.BatchBody{
+		Kind: types.TransferBatch, CheckedHeight: firmClient.GetVerifiedHeight(),
+		Signers: []types.Signer{{Key: key.GetPublicKey()}}, Transfers: []types.Transfer{row.Transfer},
+	}
+	batch, err := body.Sign(config.Genesis.GetChainID(), key)
+	c.requireSuccess(err)
+	message, err := json.Marshal(map[string][]byte{"batch": batch.Bytes})
+	c.requireSuccess(err)
+	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost, config.Endpoints[0].URL+"/zuvaro.v1.LedgerService/SubmitBatch", bytes.NewReader(message))
+	c.requireSuccess(err)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := http.DefaultClient.Do(request)
+	c.requireSuccess(err)
+	defer response.Body.Close()
+	answer, err := io.ReadAll(response.Body)
+	c.requireSuccess(err)
+	return string(answer)
+}
+
+func TestLookalikeReferenceIsStoppedThroughEveryInterface(t *testing.T) {
+	c := startCluster(t)
+	firmClient, file := c.newClient(0), "debit_account,credit_account,amount,asset,reference\n"
+	for _, pair := range lookalikePairs {
+		if result := c.settleRow(firmClient, newRow(0, pair[0])); result.Status != client.StatusSettled {
+			t.Fatalf("%+q is %s: %v", pair[0], result.Status, result.Err)
+		}
+		file += "0,1,0.01,USD," + pair[1] + "\n"
+	}
+	path := filepath.Join(t.TempDir(), "payments.csv")
+	c.requireSuccess(os.WriteFile(path, []byte(file), 0o600))
+	for _, heightCount := range []types.Height{0, referenceWindow + 2} {
+		c.waitForHeight(firmClient.GetVerifiedHeight() + heightCount)
+		var output bytes.Buffer
+		if exitCode := cli.Run(t.Context(), []string{"transfer", "submit", path, "--devnet", c.Directory}, &output, io.Discard); exitCode != 1 {
+			t.Errorf("transfer submit exits with %d, expected 1", exitCode)
+		}
+		for _, pair := range lookalikePairs {
+			requireBothNames(t, output.String(), pair)
+			result := c.settleRow(firmClient, newRow(0, pair[1]))
+			if conflict, isConflict := errors.AsType[*client.ConflictError](result.Err); !isConflict || conflict.First.Status != client.StatusSettled {
+				t.Fatalf("%+q is %s, error %v; expected a conflict with a settled row", pair[1], result.Status, result.Err)
+			}
+			requireBothNames(t, result.Err.Error(), pair)
+			if answer := c.postUncheckedRow(firmClient, newRow(0, pair[1])); !strings.Contains(answer, "REFERENCE_USED") {
+				t.Errorf("the JSON API answers %+q with %s, expected REFERENCE_USED", pair[1], answer)
+			}
+		}
+	}
+	different := newRow(0, "123")
+	different.Transfer.Amount = 100
+	if other, repeat := c.settleRow(firmClient, different), c.settleRow(firmClient, newRow(0, "000123")); other.Status != client.StatusSettled || !repeat.IsRepeat {
+		t.Errorf("a different payment 123 is %s (%v), and 000123 is a repeat: %t; expected settled and true", other.Status, other.Err, repeat.IsRepeat)
+	}
+	c.requireBalance(0, openingBalance-100-types.Amount(len(lookalikePairs)))
+}
+
+func TestLookalikeReferencesInFlightPayOnce(t *testing.T) {
+	c := startCluster(t)
+	first, second := c.newClient(0), c.newClient(0)
+	var submissions sync.WaitGroup
+	results := make([][2]client.Result, len(lookalikePairs))
+	for index, pair := range lookalikePairs {
+		// The rows of one client share a batch.
+		for side, sender := range []*client.Client{first, []*client.Client{first, second}[index%2]} {
+			submissions.Go(func() { results[index][side] = c.settleRow(sender, newRow(0, pair[side])) })
+		}
+		_, err := first.Settle(t.Context(), newRow(0, pair[0]), newRow(0, pair[1]))
+		requireBothNames(t, fmt.Sprint(err), pair)
+	}
+	submissions.Wait()
+	for index, pair := range lookalikePairs {
+		requireBothNames(t, fmt.Sprint(errors.Join(results[index][0].Err, results[index][1].Err)), pair)
+	}
+	c.requireBalance(0, openingBalance-types.Amount(len(lookalikePairs)))
+}
