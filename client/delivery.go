@@ -235,11 +235,14 @@ func (d *delivery) markDone(batch *outgoingBatch) {
 // proposer can produce the statuses unauthorized and repeated_batch for a copy of the rows. So those are only claims.
 func (d *delivery) handleOutcomes(a *attempt, batch *outgoingBatch, outcomes *verify.OutcomeRange) {
 	header := &outcomes.Confirmation.Header
-	switch outcomes.Outcomes[0].Status {
-	case types.StatusUnauthorized:
+	hasStatus := func(status types.Status) bool {
+		return slices.ContainsFunc(outcomes.Outcomes, func(leaf types.Outcome) bool { return leaf.Status == status })
+	}
+	switch {
+	case hasStatus(types.StatusUnauthorized):
 		d.handleFailure(a, batch, fmt.Errorf("%w at height %d", ErrUnauthorized, header.Context.Height))
 		return
-	case types.StatusRepeatedBatch:
+	case hasStatus(types.StatusRepeatedBatch):
 		if batch.repeatingNodes = appendNodeOnce(batch.repeatingNodes, a.node); d.getEntryQuorum(batch.entries[0]).isReachedBy(batch.repeatingNodes) {
 			d.handOverToIndex(batch)
 		} else {

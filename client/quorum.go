@@ -95,24 +95,3 @@ func (r request[T]) collectAnswers(ctx context.Context, pool *nodePool, quorum f
 	}
 	return quorum.newError(cmp.Or(refusal, transientErr, timeoutErr, historyErr, fmt.Errorf("%d nodes answered", len(answeredNodes))))
 }
-
-// fetchAgreedAnswer is fetchAnswer for a value without a proof. It returns one that quorum accepts.
-func (r request[T]) fetchAgreedAnswer(ctx context.Context, pool *nodePool, quorum firmQuorum, isEqual func(a, b T) bool) (T, error) {
-	return r.retryPasses(ctx, func() (agreed T, err error) {
-		values := map[*node]T{}
-		err = r.collectAnswers(ctx, pool, quorum, func(n *node, value T) bool {
-			agreeingNodes := []*node{n}
-			for other, otherValue := range values {
-				if isEqual(value, otherValue) {
-					agreeingNodes = append(agreeingNodes, other)
-				}
-			}
-			if values[n] = value; !quorum.isReachedBy(agreeingNodes) {
-				return false
-			}
-			agreed = value
-			return true
-		})
-		return agreed, err
-	})
-}

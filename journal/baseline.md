@@ -175,7 +175,7 @@ change. "Burst" is 8 validators a cluster, both on the same four cores, for 3 s 
 | The same | 10 validators, 5,000/s, 200 ms blocks | 15.9 / 15.1, 17.2 / 16.1 | |
 | The same for the monitor thread only | The same | 16.8 / 14.7, 17.4 / 15.8; against the whole process 15.8 / 16.3, 15.3 / 15.3 | No; it needs a privilege |
 | 3 ms instead of 1 ms | Burst | 12.2 / 12.3 | No |
-| [Fewer small rounds](sdk-batching.md#fewer-small-rounds) | 8 validators, 40 firms, 15,000/s | 23.6 / 20.8, 19.7 / 18.3, 24.0 / 22.6 | Yes |
+| [Fewer small jobs](sdk-batching.md#fewer-small-jobs) | 8 validators, 40 firms, 15,000/s | 23.6 / 20.8, 19.7 / 18.3, 24.0 / 22.6 | Yes |
 | [Changed tree nodes in runs](ledger-state.md#buffers-in-a-burst) | Burst | 14.2 / 14.1, 12.9 / 13.5, 13.0 / 12.4 | Yes, for memory |
 | [Small pages for an execution's buffers](ledger-state.md#buffers-in-a-burst) | Burst | 16.4 / 15.2, 15.3 / 15.4, 15.3 / 14.3, 13.3 / 12.7 | Yes |
 | Profile-guided optimization | Burst | 17.3 / 17.4, 15.6 / 15.9, 16.0 / 14.9, 15.1 / 14.8, 15.1 / 15.5, 15.6 / 14.9 | No |
