@@ -126,8 +126,9 @@ func (f File) findKey(key []byte) (use Use, isFound bool) {
 
 // Builder collects the uses of one firm, oldest first.
 type Builder struct {
-	entries    [][entrySize]byte
-	lacksTerms bool
+	// resolutions take precedence over entries with the same key.
+	entries, resolutions [][entrySize]byte
+	lacksTerms           bool
 }
 
 // AddFile adds every use in file.
@@ -140,13 +141,18 @@ func (b *Builder) AddFile(file File) {
 
 // Add adds one use.
 func (b *Builder) Add(query types.ReferenceQuery, use Use) {
-	b.addEntry(getKey(query.Reference), use)
-	b.addEntry(getLookalikeKey(query), use)
+	b.entries = append(b.entries, newEntry(getKey(query.Reference), use), newEntry(getLookalikeKey(query), use))
 }
 
-func (b *Builder) addEntry(key []byte, use Use) {
+// AddResolution replaces the use of the action that posted a group under reference by the outcome of its first row.
+func (b *Builder) AddResolution(reference string, use Use) {
+	query := types.ReferenceQuery{Reference: reference, Terms: types.ActionTerms}
+	b.resolutions = append(b.resolutions, newEntry(getKey(reference), use), newEntry(getLookalikeKey(query), use))
+}
+
+func newEntry(key []byte, use Use) [entrySize]byte {
 	entry := binary.BigEndian.AppendUint64(key, uint64(use.Height))
-	b.entries = append(b.entries, [entrySize]byte(append(binary.BigEndian.AppendUint32(entry, use.Index), byte(use.Status))))
+	return [entrySize]byte(append(binary.BigEndian.AppendUint32(entry, use.Index), byte(use.Status)))
 }
 
 // Encode returns the file with the first use of each reference, or nil if there is none.
@@ -155,6 +161,7 @@ func (b *Builder) Encode() []byte {
 		return nil
 	}
 	compareKeys := func(left, right [entrySize]byte) int { return bytes.Compare(left[:keySize], right[:keySize]) }
+	b.entries, b.resolutions = slices.Insert(b.entries, 0, b.resolutions...), nil
 	slices.SortStableFunc(b.entries, compareKeys)
 	b.entries = slices.CompactFunc(b.entries, func(left, right [entrySize]byte) bool { return compareKeys(left, right) == 0 })
 	data := append(make([]byte, 0, 1+len(b.entries)*entrySize), formatVersion)

@@ -16,6 +16,8 @@ const (
 	Mempool
 	Sync
 	Evidence
+	// References carries the reference lookups of nodes that do not index a firm.
+	References
 	// Health carries operators' probes, which the node answers outside its deterministic components.
 	Health
 	ChannelCount
@@ -23,7 +25,7 @@ const (
 
 // String returns the channel's name.
 func (c Channel) String() string {
-	return [ChannelCount]string{"consensus", "broadcast", "mempool", "sync", "evidence", "health"}[c]
+	return [ChannelCount]string{"consensus", "broadcast", "mempool", "sync", "evidence", "references", "health"}[c]
 }
 
 // Network sends messages to peers. Its methods are thread-safe and never block.

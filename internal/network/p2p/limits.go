@@ -27,12 +27,13 @@ type ChannelLimits struct {
 func GetDefaultChannelLimits(channel transport.Channel) ChannelLimits {
 	const mebibyte = 1 << 20
 	return [transport.ChannelCount]ChannelLimits{
-		transport.Consensus: {MaxMessageBytes: 4 * mebibyte, MaxQueuedBytes: 8 * mebibyte, InboundBytesPerSecond: 2 * mebibyte, InboundBurstBytes: 16 * mebibyte},
-		transport.Broadcast: {MaxMessageBytes: 17 * mebibyte, MaxQueuedBytes: 32 * mebibyte, InboundBytesPerSecond: 128 * mebibyte, InboundBurstBytes: 128 * mebibyte},
-		transport.Mempool:   {MaxMessageBytes: mebibyte, MaxQueuedBytes: 16 * mebibyte, InboundBytesPerSecond: 64 * mebibyte, InboundBurstBytes: 64 * mebibyte},
-		transport.Sync:      {MaxMessageBytes: 4 * mebibyte, MaxQueuedBytes: 16 * mebibyte, InboundBytesPerSecond: 512 * mebibyte, InboundBurstBytes: 512 * mebibyte},
-		transport.Evidence:  {MaxMessageBytes: 4 * mebibyte, MaxQueuedBytes: 8 * mebibyte, InboundBytesPerSecond: 4 * mebibyte, InboundBurstBytes: 16 * mebibyte},
-		transport.Health:    {MaxMessageBytes: 256, MaxQueuedBytes: 4096, InboundBytesPerSecond: 4096, InboundBurstBytes: 4096},
+		transport.Consensus:  {MaxMessageBytes: 4 * mebibyte, MaxQueuedBytes: 8 * mebibyte, InboundBytesPerSecond: 2 * mebibyte, InboundBurstBytes: 16 * mebibyte},
+		transport.Broadcast:  {MaxMessageBytes: 17 * mebibyte, MaxQueuedBytes: 32 * mebibyte, InboundBytesPerSecond: 128 * mebibyte, InboundBurstBytes: 128 * mebibyte},
+		transport.Mempool:    {MaxMessageBytes: mebibyte, MaxQueuedBytes: 16 * mebibyte, InboundBytesPerSecond: 64 * mebibyte, InboundBurstBytes: 64 * mebibyte},
+		transport.Sync:       {MaxMessageBytes: 4 * mebibyte, MaxQueuedBytes: 16 * mebibyte, InboundBytesPerSecond: 512 * mebibyte, InboundBurstBytes: 512 * mebibyte},
+		transport.Evidence:   {MaxMessageBytes: 4 * mebibyte, MaxQueuedBytes: 8 * mebibyte, InboundBytesPerSecond: 4 * mebibyte, InboundBurstBytes: 16 * mebibyte},
+		transport.References: {MaxMessageBytes: mebibyte, MaxQueuedBytes: 4 * mebibyte, InboundBytesPerSecond: 8 * mebibyte, InboundBurstBytes: 8 * mebibyte},
+		transport.Health:     {MaxMessageBytes: 256, MaxQueuedBytes: 4096, InboundBytesPerSecond: 4096, InboundBurstBytes: 4096},
 	}[channel]
 }
 

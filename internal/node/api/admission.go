@@ -50,7 +50,7 @@ func (c *submission) prepareChunk(ctx context.Context, chunk []*submittedBatch, 
 	if err := c.verifySignatures(ctx, slices.DeleteFunc(slices.Clone(chunk), (*submittedBatch).isDecided)); err != nil {
 		return err
 	}
-	c.lookUpAdmissibleBatches(ctx, chunk)
+	c.startReferenceChecks(ctx, chunk)
 	return nil
 }
 
@@ -74,49 +74,21 @@ func getDecodedBatches(batches []*submittedBatch) []*types.Batch {
 	return decoded
 }
 
-// lookUpAdmissibleBatches sets hasUnusedReferences with one index lookup for each firm instead of each batch.
-func (c *submission) lookUpAdmissibleBatches(ctx context.Context, batches []*submittedBatch) {
-	var admissible []*submittedBatch
-	for _, batch := range batches {
-		if !batch.isDecided() && !batch.hasUnusedReferences && c.State.CheckBatch(batch.Batch) == nil {
-			admissible = append(admissible, batch)
-		}
-	}
-	if len(admissible) == 0 || c.CheckReadiness() != nil {
-		return
-	}
-	usesByBatch, _ := c.findFirstUses(ctx, nil, getDecodedBatches(admissible)...) // admitBatch repeats a failed lookup.
-	for index, uses := range usesByBatch {
-		admissible[index].hasUnusedReferences = !admissible[index].hasUncheckedUse(uses)
-	}
-}
-
-// hasUncheckedUse reports whether the signers' reference check should have found the first of uses, which are ordered
-// by height. Execution detects a use above the checked height. An earlier use could leave the reference window before
-// the batch executes, and the transfer would be paid twice.
-func (b *submittedBatch) hasUncheckedUse(uses []firstUse) bool {
-	return len(uses) > 0 && uses[0].position.Height <= b.CheckedHeight
-}
-
-// admitBatch hands an admissible batch to the mempool, unless its signers skipped the reference check.
+// admitBatch hands an admissible batch to the mempool once its references are known to be unused.
 func (c *submission) admitBatch(ctx context.Context, batch *submittedBatch) error {
 	if err := c.CheckReadiness(); err != nil {
 		return newError(codeNodeBehind, "node is not ready: %v", err)
 	}
-	if !batch.hasUnusedReferences {
-		usesByBatch, err := c.findFirstUses(ctx, nil, batch.Batch)
-		if err != nil {
-			return err
-		}
-		if uses := usesByBatch[0]; batch.hasUncheckedUse(uses) {
-			c.proveFirstUses(ctx, batch, uses)
-			return newError(codeReferenceUsed, "reference %q of row %d was used at height %d, not above the checked height %d; "+
-				"%d of %d rows are affected, and this node submitted none", batch.GetRowReference(uses[0].row), uses[0].row,
-				uses[0].position.Height, batch.CheckedHeight, len(uses), batch.GetRowCount())
-		}
-		batch.hasUnusedReferences = true
+	if !batch.check.isStarted {
+		c.checkReferences(ctx, batch)
 	}
-	err := c.Dependencies.SubmitBatch(batch.Batch)
+	if batch.check.openFirmCount > 0 {
+		return nil
+	}
+	err := c.getReferenceError(ctx, batch)
+	if err == nil {
+		err = c.Dependencies.SubmitBatch(batch.Batch)
+	}
 	batch.isAdmitted = err == nil
 	return err
 }

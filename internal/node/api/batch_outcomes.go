@@ -16,6 +16,8 @@ type firstUse struct {
 	position types.Position
 	// outcome is nil if the caller may not see it or the node does not store it.
 	outcome *provenOutcome
+	// isCompared says that the node has read the outcome and compared it with the row.
+	isCompared bool
 }
 
 // proveBatch decides a batch whose outcomes start at index first of block.
@@ -24,11 +26,11 @@ func (c *submission) proveBatch(ctx context.Context, batch *submittedBatch, bloc
 	count := batch.GetRowCount()
 	statuses := block.Results.GetStatuses(first, count)
 	if slices.Contains(statuses, byte(types.StatusDuplicateReference)) {
-		usesByBatch, err := c.findFirstUses(ctx, func(row int) bool { return statuses[row] == byte(types.StatusDuplicateReference) }, batch.Batch)
+		uses, err := c.findFirstUses(ctx, batch.Batch, func(row int) bool { return statuses[row] == byte(types.StatusDuplicateReference) })
 		if err != nil {
 			return err
 		}
-		c.proveFirstUses(ctx, batch, usesByBatch[0])
+		c.proveFirstUses(ctx, batch, uses)
 	}
 	c.addReceiptBlock(batch, block)
 	batch.outcomes = &zuvarov1.BatchOutcomes{
@@ -48,48 +50,60 @@ func (c *submission) addReceiptBlock(batch *submittedBatch, block *history.Block
 	}
 }
 
-// findFirstUses returns for each batch, by ascending height, the known uses of the references of the selected rows.
-// A nil isSelected selects all rows.
-func (s *service) findFirstUses(ctx context.Context, isSelected func(row int) bool, batches ...*types.Batch) ([][]firstUse, error) {
-	type rowLocation struct{ batchIndex, row int32 }
-	batchIndexesByFirm := map[types.FirmID][]int{}
+type rowLocation struct{ batchIndex, row int32 }
+
+// firmRows holds the rows that one firm has signed in a list of batches.
+type firmRows struct {
+	firm         types.FirmID
+	batchIndexes []int
+	// queries[i] is that of the row at locations[i].
+	queries   []types.ReferenceQuery
+	locations []rowLocation
+}
+
+// groupRowsByFirm returns the selected rows of batches. A nil isSelected selects all rows.
+func groupRowsByFirm(batches []*types.Batch, isSelected func(row int) bool) map[types.FirmID]firmRows {
+	rowsByFirm := map[types.FirmID]firmRows{}
 	for batchIndex, batch := range batches {
 		for _, signer := range batch.Signers {
-			if indexes := batchIndexesByFirm[signer.Firm]; len(indexes) == 0 || indexes[len(indexes)-1] != batchIndex {
-				batchIndexesByFirm[signer.Firm] = append(indexes, batchIndex)
+			rows := rowsByFirm[signer.Firm]
+			if count := len(rows.batchIndexes); count > 0 && rows.batchIndexes[count-1] == batchIndex {
+				continue
 			}
-		}
-	}
-	usesByBatch := make([][]firstUse, len(batches))
-	var locations []rowLocation
-	var references []types.ReferenceQuery
-	for firm, batchIndexes := range batchIndexesByFirm {
-		locations, references = locations[:0], references[:0]
-		for _, batchIndex := range batchIndexes {
-			batch := batches[batchIndex]
-			locations, references = slices.Grow(locations, batch.GetRowCount()), slices.Grow(references, batch.GetRowCount())
+			rows.firm, rows.batchIndexes = signer.Firm, append(rows.batchIndexes, batchIndex)
+			rows.queries, rows.locations = slices.Grow(rows.queries, batch.GetRowCount()), slices.Grow(rows.locations, batch.GetRowCount())
 			for row := range batch.GetRowCount() {
-				if batch.GetRowFirm(row) == firm && (isSelected == nil || isSelected(row)) {
-					locations, references = append(locations, rowLocation{int32(batchIndex), int32(row)}), append(references, batch.GetRowQuery(row))
+				if batch.GetRowFirm(row) == signer.Firm && (isSelected == nil || isSelected(row)) {
+					rows.queries, rows.locations = append(rows.queries, batch.GetRowQuery(row)), append(rows.locations, rowLocation{int32(batchIndex), int32(row)})
 				}
 			}
+			rowsByFirm[signer.Firm] = rows
 		}
-		positions, _, err := s.findReferences(ctx, firm, references)
+	}
+	return rowsByFirm
+}
+
+// findFirstUses returns, by ascending height, the uses that this node knows of the references of the selected rows.
+func (s *service) findFirstUses(ctx context.Context, batch *types.Batch, isSelected func(row int) bool) (uses []firstUse, err error) {
+	for firm, rows := range groupRowsByFirm([]*types.Batch{batch}, isSelected) {
+		positions, _, err := s.getLocalReferences().FindPositions(ctx, firm, rows.queries)
 		if err != nil {
 			return nil, err
 		}
 		for index, position := range positions {
-			if location := locations[index]; position.Height != 0 {
-				usesByBatch[location.batchIndex] = append(usesByBatch[location.batchIndex], firstUse{row: int(location.row), position: position})
+			if position.Height != 0 {
+				uses = append(uses, firstUse{row: int(rows.locations[index].row), position: position})
 			}
 		}
 	}
-	for _, uses := range usesByBatch {
-		slices.SortFunc(uses, func(left, right firstUse) int {
-			return cmp.Or(cmp.Compare(left.position.Height, right.position.Height), cmp.Compare(left.row, right.row))
-		})
-	}
-	return usesByBatch, nil
+	sortFirstUses(uses)
+	return uses, nil
+}
+
+func sortFirstUses(uses []firstUse) {
+	slices.SortFunc(uses, func(left, right firstUse) int {
+		return cmp.Or(cmp.Compare(left.position.Height, right.position.Height), cmp.Compare(left.row, right.row))
+	})
 }
 
 // proveFirstUses attaches uses to a batch whose signers are authorized. It adds each outcome that
@@ -104,11 +118,15 @@ func (c *submission) proveFirstUses(ctx context.Context, batch *submittedBatch, 
 				block, _ = c.History.GetBlock(ctx, use.position.Height)
 			}
 		}
-		if block == nil {
+		// A position that peers named can be false.
+		if block == nil || int(use.position.Index) >= block.Results.GetOutcomeCount() {
 			continue
 		}
 		outcome := proveOutcome(block, use.position.Index)
 		c.remainingProofCount--
+		if use.isCompared = outcome.Firm == batch.GetRowFirm(use.row) && batch.GetRowQuery(use.row).IsUsedBy(&outcome.Outcome); !use.isCompared {
+			continue
+		}
 		if batch.GetRowOutcome(use.row).FindDifferingField(&outcome.Outcome) == "" || c.canReadOutcome(c.caller, &outcome.Outcome) {
 			use.outcome = outcome
 			c.addReceiptBlock(batch, block)
@@ -120,11 +138,11 @@ func (c *submission) proveFirstUses(ctx context.Context, batch *submittedBatch, 
 // resolveInadmissibleBatch decides a batch that can no longer execute but may have executed before
 // the reference window: its references lead to its block. Otherwise it returns refusal.
 func (c *submission) resolveInadmissibleBatch(ctx context.Context, batch *submittedBatch, refusal error) error {
-	usesByBatch, err := c.findFirstUses(ctx, nil, batch.Batch)
+	uses, err := c.findFirstUses(ctx, batch.Batch, nil)
 	if err != nil {
 		return err
 	}
-	uses, window := usesByBatch[0], c.State.GetView().Parameters.ReferenceWindow
+	window := c.State.GetView().Parameters.ReferenceWindow
 	for index, use := range uses {
 		height := use.position.Height
 		if !batch.IsInWindow(height, window) || (index > 0 && height == uses[index-1].position.Height) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/evidencenet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
@@ -38,6 +39,10 @@ type Dependencies struct {
 	LightClient *verify.LightClient
 	// Index is nil on a node that indexes no firm.
 	Index *index.Index
+	// PredecessorFiles is empty unless the chain is a successor.
+	PredecessorFiles references.PredecessorFiles
+	// FetchReferenceUses is references.Service.FetchUses.
+	FetchReferenceUses func(context.Context, types.FirmID, []types.ReferenceQuery, types.Height) ([]references.Use, error)
 	// Replayer is nil on a node that proves no past balance.
 	Replayer *history.Replayer
 	Evidence *evidencenet.Service

@@ -5,6 +5,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
@@ -50,18 +51,18 @@ func (s *service) CheckReferences(ctx context.Context, request *connect.Request[
 	return connect.NewResponse(response), nil
 }
 
-func (s *service) indexesFirm(firm types.FirmID) bool {
-	return s.Index != nil && s.Index.IndexesFirm(firm)
+func (s *service) getLocalReferences() references.Local {
+	return references.Local{State: s.State, Index: s.Index, PredecessorFiles: s.PredecessorFiles}
 }
 
 func (s *service) checkIndexesFirm(firm types.FirmID) error {
-	if !s.indexesFirm(firm) {
+	if !s.getLocalReferences().IndexesFirm(firm) {
 		return newError(codeHistoryUnavailable, "this node does not index firm %q; GetStatus lists the firms that it indexes", s.getFirmName(firm))
 	}
 	return nil
 }
 
-// findReferencesUpTo is findReferences with a covered range that reaches height.
+// findReferencesUpTo is references.Local.FindPositions with a covered range that reaches height.
 func (s *service) findReferencesUpTo(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery, height types.Height,
 ) (positions []types.Position, covered store.Range, err error) {
 	for _, query := range queries {
@@ -73,7 +74,7 @@ func (s *service) findReferencesUpTo(ctx context.Context, firm types.FirmID, que
 		return nil, store.Range{}, err
 	}
 	lookUpReferences := func() (err error) {
-		positions, covered, err = s.findReferences(ctx, firm, queries)
+		positions, covered, err = s.getLocalReferences().FindPositions(ctx, firm, queries)
 		return err
 	}
 	if err = s.checkQueue.runWork(ctx, lookUpReferences); err != nil || covered.Last >= height {
@@ -86,35 +87,4 @@ func (s *service) findReferencesUpTo(ctx context.Context, firm types.FirmID, que
 		err = index.ErrUnavailable // The index was opened again after the wait.
 	}
 	return positions, covered, err
-}
-
-// findReferences returns the position of the outcome that answers each of firm's queries, with height 0 if there
-// is none in the covered range. The reference window of the state extends the range of the index,
-// so an index that is a few blocks behind delays nobody.
-func (s *service) findReferences(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery) (positions []types.Position, covered store.Range, err error) {
-	heightBefore := s.State.GetView().GetHeight() - 1
-	if !s.indexesFirm(firm) {
-		positions = make([]types.Position, len(queries))
-	} else if positions, covered, err = s.Index.FindReferences(ctx, firm, queries); err != nil {
-		return nil, covered, err
-	}
-	covered.First = max(covered.First, 1)
-	if covered.Last >= heightBefore {
-		return positions, covered, nil
-	}
-	for index, query := range queries {
-		if positions[index].Height == 0 {
-			if position, isUsed := s.State.FindReference(firm, query); isUsed {
-				positions[index] = position
-			}
-		}
-	}
-	// The window may have moved during the lookups, so its start is taken afterwards. To judge a
-	// batch at height h, the state remembers at least the heights above h - ReferenceWindow.
-	view := s.State.GetView()
-	window := types.Height(view.Parameters.ReferenceWindow)
-	if windowFirst := max(view.GetHeight(), window) - window + 1; covered.Last+1 >= windowFirst {
-		covered.Last = heightBefore
-	}
-	return positions, covered, nil
 }

@@ -26,9 +26,8 @@ const (
 type submittedBatch struct {
 	*types.Batch
 	requestIndex int
-	// hasUnusedReferences is set once a lookup at or above the checked height has found no use up to that height.
-	hasUnusedReferences bool
-	isAdmitted          bool
+	check        referenceCheck
+	isAdmitted   bool
 	// isEarly is set while the node has not committed the batch's checked height.
 	isEarly bool
 	// position is that of the first outcome, once the history has its block.
@@ -57,6 +56,9 @@ type submission struct {
 	blocks map[types.Height]*receiptBlock
 	// remainingProofCount further first outcomes get a proof.
 	remainingProofCount int
+	// areReferencesChecked is the caller's statement that makes a lookup on other nodes unnecessary.
+	areReferencesChecked bool
+	finishedChecks       chan *firmCheck
 }
 
 // runSubmission submits the batches of request and passes each to emit exactly once, when its result is
@@ -67,7 +69,10 @@ func (s *service) runSubmission(ctx context.Context, caller *caller, request *zu
 	timeout := min(cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, zuvarov1.DefaultSubmitTimeout), zuvarov1.MaxSubmitTimeout)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	call := &submission{service: s, caller: caller, startTime: time.Now(), blocks: map[types.Height]*receiptBlock{}}
+	call := &submission{
+		service: s, caller: caller, startTime: time.Now(), blocks: map[types.Height]*receiptBlock{},
+		areReferencesChecked: request.ReferencesChecked, finishedChecks: make(chan *firmCheck),
+	}
 	if !request.OmitFirstOutcomeProofs {
 		call.remainingProofCount = maxFirstOutcomeProofs
 	}
@@ -75,10 +80,10 @@ func (s *service) runSubmission(ctx context.Context, caller *caller, request *zu
 		return err
 	}
 	var examinedHeight types.Height
-	for isFirstPass := true; len(call.open) > 0; isFirstPass = false {
+	for isFirstPass, needsExamination := true, true; len(call.open) > 0; isFirstPass = false {
 		height, changed := s.History.WatchChanges()
-		if isFirstPass || height != examinedHeight {
-			examinedHeight = height
+		if needsExamination || height != examinedHeight {
+			examinedHeight, needsExamination = height, false
 			call.examineBatches(ctx, height)
 		}
 		finished, wakeDelay := call.takeFinishedBatches(ctx)
@@ -89,6 +94,9 @@ func (s *service) runSubmission(ctx context.Context, caller *caller, request *zu
 		}
 		select {
 		case <-changed:
+		case check := <-call.finishedChecks:
+			call.recordFinishedChecks(check)
+			needsExamination = true
 		case <-time.After(wakeDelay):
 		case <-ctx.Done():
 		}
@@ -98,7 +106,7 @@ func (s *service) runSubmission(ctx context.Context, caller *caller, request *zu
 
 // examineBatches advances each undecided batch, given that the history has reached height.
 func (c *submission) examineBatches(ctx context.Context, height types.Height) {
-	c.lookUpAdmissibleBatches(ctx, c.open)
+	c.startReferenceChecks(ctx, c.open)
 	var committed []*submittedBatch
 	for _, batch := range c.open {
 		batch.runStep(ctx, func() error { return c.examineBatch(ctx, batch, height) })

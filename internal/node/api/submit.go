@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -58,6 +59,12 @@ func (s *service) convertResult(batch *submittedBatch) *zuvarov1.BatchResult {
 	return result
 }
 
+// hasResultInEveryRow reports whether each row of a refused batch was compared with the first use of its reference.
+// Without that comparison, a paid row would read as a rejected duplicate.
+func (b *submittedBatch) hasResultInEveryRow() bool {
+	return b.Batch != nil && len(b.firstUses) == b.GetRowCount() && !slices.ContainsFunc(b.firstUses, func(use firstUse) bool { return !use.isCompared })
+}
+
 // SubmitBatch implements zuvarov1connect.LedgerServiceHandler.
 func (s *service) SubmitBatch(ctx context.Context, request *connect.Request[zuvarov1.SubmitBatchRequest],
 ) (*connect.Response[zuvarov1.SubmitBatchResponse], error) {
@@ -75,11 +82,13 @@ func (s *service) SubmitBatch(ctx context.Context, request *connect.Request[zuva
 		}
 	}
 	response := new(zuvarov1.SubmitBatchResponse)
-	err = s.runSubmission(ctx, caller, &zuvarov1.SubmitBatchesRequest{Batches: [][]byte{request.Msg.Batch}, TimeoutMs: request.Msg.TimeoutMs},
+	message := &zuvarov1.SubmitBatchesRequest{
+		Batches: [][]byte{request.Msg.Batch}, TimeoutMs: request.Msg.TimeoutMs, ReferencesChecked: request.Msg.ReferencesChecked,
+	}
+	err = s.runSubmission(ctx, caller, message,
 		func(batches []*submittedBatch, blocks map[types.Height]*receiptBlock) (err error) {
 			for _, batch := range batches {
-				// A refused batch all of whose references are used has a definite result in every row.
-				if batch.err != nil && (batch.Batch == nil || len(batch.firstUses) < batch.GetRowCount()) {
+				if batch.err != nil && !batch.hasResultInEveryRow() {
 					return batch.err
 				}
 				response.Result = s.convertResult(batch)

@@ -321,7 +321,8 @@ func TestEntryNodeRefusesReferenceUsedBeforeTheCheckedHeight(t *testing.T) {
 		node.SignBody(types.BatchBody{Kind: types.GroupBatch, CheckedHeight: height, Transfers: []types.Transfer{newTransfer(1, 0, 1, "a"), indexed}, RowSigners: []uint8{0, 1}},
 			chaintest.GetSigners(1, 0)...),
 	))
-	for _, result := range stream.receiveResults(3) {
+	// The batch of firm 3 follows the lookup on other nodes, which fails.
+	for _, result := range append(stream.receiveResults(2), stream.receiveResults(1)...) {
 		if expectResultCode(t, result, codeReferenceUsed); len(result.FirstOutcomes) != 1 || result.FirstOutcomes[0].RowIndex != 1 {
 			t.Errorf("result = %v, expected the first outcome of row 1", result)
 		}

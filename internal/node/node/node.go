@@ -30,6 +30,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/p2p"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/assembly"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/replica"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/archive"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
@@ -63,6 +64,9 @@ type node struct {
 	replica *replica.Replica
 	history *history.History
 	index   *index.Index
+	// predecessorFiles and referenceService check the references of submissions.
+	predecessorFiles references.PredecessorFiles
+	referenceService *references.Service
 	// archiver is nil without an archive.
 	archiver      *archive.Archiver
 	archiveSource archive.Source
@@ -137,6 +141,8 @@ func (n *node) runUntilHalt(parent context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.index.Close()) }()
+	n.openReferenceService()
+	defer n.referenceService.Close()
 
 	n.updatePeers(n.replica.State.GetView())
 	for _, loop := range n.loops {

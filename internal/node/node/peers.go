@@ -19,6 +19,8 @@ func (n *node) openNetwork(listener net.Listener) (err error) {
 		OnMessage: func(peer transport.PeerID, channel transport.Channel, payload []byte) {
 			if channel == transport.Health {
 				n.prober.HandleMessage(peer, payload)
+			} else if channel == transport.References {
+				n.referenceService.HandleMessage(peer, payload)
 			} else if intercept := n.options.InterceptMessage; intercept == nil || !intercept(peer, channel, payload) {
 				n.replica.HandleMessage(peer, channel, payload)
 			}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -47,6 +48,14 @@ func (n *node) openQueries() (err error) {
 	}
 	n.index, err = index.Open(indexConfig)
 	return err
+}
+
+func (n *node) openReferenceService() {
+	n.predecessorFiles = references.LoadPredecessorFiles(n.home.Genesis, filepath.Dir(n.home.Config.GenesisFile), n.index.IndexesFirm, n.logger)
+	n.referenceService = references.NewService(references.Config{
+		Local:   references.Local{State: n.replica.State, Index: n.index, PredecessorFiles: n.predecessorFiles},
+		Network: n.network, GenesisFirmCount: len(n.home.Genesis.Firms), WaitForHeight: n.history.WaitForHeight,
+	})
 }
 
 func (n *node) getIndexScope() (index.Scope, error) {

@@ -14,7 +14,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// resolutionTable maps firm || reference to a position. Heights that release 0.2.0 indexed have no such keys.
+// resolutionTable maps firm || reference to a position.
 const resolutionTable = 'f'
 
 // addBlock indexes the results of one height. Resolutions are written before the coverage, which is
@@ -26,7 +26,7 @@ func (x *Index) addBlock(ctx context.Context, header *types.Header, results *led
 			continue
 		}
 		position := appendPosition(nil, types.Position{Height: height, Index: uint32(index)})
-		if err := x.database.Merge(getResolutionKey(outcome.Firm, outcome.GetReference()), position, pebble.NoSync); err != nil {
+		if err := x.database.Set(getResolutionKey(outcome.Firm, outcome.GetReference()), position, pebble.NoSync); err != nil {
 			return fmt.Errorf("index the resolutions of height %d: %w", height, err)
 		}
 	}

@@ -17,7 +17,7 @@ var layers = [][]string{
 	{"internal/testkit"},
 	{"internal/tools/cli", "internal/tools/bench", "internal/tools/devnet", "internal/tools/payment", "internal/tools/founding"},
 	{"internal/node/node", "internal/node/config", "internal/node/api"},
-	{"internal/node/replica", "internal/node/assembly"},
+	{"internal/node/replica", "internal/node/assembly", "internal/node/references"},
 	{
 		"internal/network/p2p", "internal/network/broadcast", "internal/network/mempool", "internal/network/blocksync", "internal/network/evidencenet",
 		"internal/storage/history", "internal/storage/index", "internal/storage/archive", "internal/storage/store", "internal/core/signer",

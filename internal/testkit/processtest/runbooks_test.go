@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -123,7 +125,7 @@ func (c *consortium) foundSuccessor(exportFlags string) (genesisPath, configPath
 		genesisPath = filepath.Join(homes[index], "genesis.json")
 		expectText(t, runCommand(t, 0, "founding assemble %s %s --charter %s --out %s", filepath.Join(public, "firm00.registration.json"),
 			filepath.Join(public, "firm01.registration.json"), filepath.Join(exports[index], "charter.json"), homes[index]), "alone can halt")
-		requireNoError(t, os.CopyFS(homes[index], os.DirFS(exports[index]))) // The accounts file and the reference files.
+		requireNoError(t, os.Link(filepath.Join(exports[index], "accounts.bin"), filepath.Join(homes[index], "accounts.bin")))
 		runCommand(t, 0, "founding confirm %s --key %s --out %s", genesisPath, c.getKeyPath(node.Firm), public)
 		startProcess(t, homes[index])
 	}
@@ -141,6 +143,9 @@ func TestRunbookLoseMoreThanAThirdForGood(t *testing.T) {
 	c.stopNodes("v003") // Every acknowledgement now needs both survivors.
 	oldRows := paymentHeader + "101,301,7.00,USD,paid,\n"
 	c.runOnline(0, "transfer submit %s", writeTemporaryFile(t, "old.csv", oldRows))
+	const postTrade = "group post 301:401:1.00:USD 101:101:1.00:USD --deadline 1h --firm firm00 --reference %s"
+	c.runOnline(0, postTrade, "posted")
+	c.runOnline(0, "group approve %s --firm firm02", findText(t, `Group: +(\w+)`, c.runOnline(0, postTrade, "traded")))
 	cursorPath := filepath.Join(t.TempDir(), "cursor")
 	c.runOnline(0, "feed --firm firm01 --cursor-file %s", cursorPath)
 	receipt, height := c.settlePayment("5.00"), c.getHeight()
@@ -157,7 +162,14 @@ func TestRunbookLoseMoreThanAThirdForGood(t *testing.T) {
 	// A rerun of an interrupted file pays only the row that the old chain did not execute.
 	oldFile, payerConfig := writeTemporaryFile(t, "old.csv", oldRows+"101,301,0.50,USD,unpaid,\n"), c.writeFirmConfig("firm00", genesisPath, c.Nodes[:2])
 	expectText(t, runCommand(t, 1, "transfer submit %s --config %s", oldFile, payerConfig), `"paid" has the status settled on an earlier chain`)
+	if row, err := c.submitUnchecked(genesisPath, c.Nodes[1], "paid"); connect.CodeOf(err) != connect.CodeAlreadyExists {
+		t.Errorf("a client without the reference file got the row %v and the error %v, expected REFERENCE_USED", row, err)
+	}
 	expectText(t, runCommand(t, 0, "account get 101 --config %s", payerConfig), "999987.50")
+	for reference, status := range map[string]string{"traded": "settled", "posted": "pending"} {
+		path := writeTemporaryFile(t, "trade.csv", paymentHeader+"101,301,1.00,USD,"+reference+",\n")
+		expectText(t, runCommand(t, 1, "transfer submit %s --config %s", path, payerConfig), "has the status "+status+" on an earlier chain")
+	}
 	requireNoError(t, os.Remove(filepath.Join(filepath.Dir(genesisPath), "firm00.references")))
 	expectText(t, runCommand(t, 2, "transfer submit %s --config %s", oldFile, payerConfig), "firm00.references")
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/founding"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -68,6 +69,29 @@ func (a *genesisAssembly) assembleGenesis(command *cobra.Command, paths []string
 		return err
 	}
 	printGenesis(command, genesis, accounts)
+	return a.copyReferenceFiles(command, genesis)
+}
+
+// copyReferenceFiles puts the files that founding export wrote beside the charter where a node looks for them.
+func (a *genesisAssembly) copyReferenceFiles(command *cobra.Command, genesis *types.Genesis) error {
+	exportDirectory := filepath.Dir(command.Flag("charter").Value.String())
+	for index := range genesis.Firms {
+		firm := &genesis.Firms[index]
+		data, err := referencefile.Read(exportDirectory, firm)
+		if errors.Is(err, os.ErrNotExist) { // An outsider has only the charter.
+			fmt.Fprintf(command.ErrOrStderr(), "%s is not beside the charter; a node needs it beside its genesis file.\n", referencefile.GetName(firm.Name))
+			continue
+		}
+		if err == nil {
+			_, err = referencefile.Decode(data, firm)
+		}
+		if err == nil && data != nil {
+			err = replaceFile(filepath.Join(a.outputDirectory, referencefile.GetName(firm.Name)), data)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -83,8 +83,11 @@ func (b referenceBuilders) addHeight(log *store.Store, height types.Height) erro
 	}
 	for index, outcome := range results.GetOutcomes() {
 		if reference := outcome.GetReference(); outcome.Status.UsesReference() && reference != "" {
-			b.getBuilder(outcome.Firm).Add(outcome.GetReferenceQuery(), referencefile.Use{Position: types.Position{Height: height, Index: uint32(index)}, Status: outcome.Status})
+			b.getBuilder(outcome.Firm).Add(outcome.GetReferenceQuery(), referencefile.Use{Position: types.Position{Height: height, Index: uint32(index)}, Status: outcome.GetReportedStatus()})
 		}
+	}
+	for index, outcome := range results.GetResolutions() {
+		b.getBuilder(outcome.Firm).AddResolution(outcome.GetReference(), referencefile.Use{Position: types.Position{Height: height, Index: uint32(index)}, Status: outcome.Status})
 	}
 	return nil
 }

@@ -1,0 +1,113 @@
+// Package references tells whether a firm has used a reference: from this node's index and state, or else
+// from the nodes that index the firm. See journal/admission-check.md.
+package references
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// Use is the outcome that answers a query. The zero value means that there is none.
+type Use struct {
+	types.Position
+	// IsOnPredecessor marks a use on a chain that this chain succeeds. It has no position.
+	IsOnPredecessor bool
+}
+
+// PredecessorFiles has an entry for each firm whose genesis entry names a reference file. It is nil if
+// this node lacks the file.
+type PredecessorFiles map[types.FirmID]*referencefile.File
+
+// LoadPredecessorFiles reads from directory the files of the firms that isIndexed selects. An unusable file
+// is logged, and this node then vouches for no reference of that firm.
+func LoadPredecessorFiles(genesis *types.Genesis, directory string, isIndexed func(types.FirmID) bool, logger *slog.Logger) PredecessorFiles {
+	files := PredecessorFiles{}
+	for id := range types.FirmID(len(genesis.Firms)) {
+		firm := &genesis.Firms[id]
+		if firm.UsedReferencesHash.IsZero() {
+			continue
+		}
+		if files[id] = nil; !isIndexed(id) {
+			continue
+		}
+		var file referencefile.File
+		data, err := referencefile.Read(directory, firm)
+		if err == nil {
+			file, err = referencefile.Decode(data, firm)
+		}
+		if err != nil {
+			logger.Warn("cannot check the references of a firm; put its reference file beside the genesis file and restart", "firm", firm.Name, "error", err)
+			continue
+		}
+		files[id] = &file
+	}
+	return files
+}
+
+// Local is what one node knows about references. It is safe for concurrent use.
+type Local struct {
+	State *chain.State
+	// Index is nil on a node that indexes no firm.
+	Index            *index.Index
+	PredecessorFiles PredecessorFiles
+}
+
+// IndexesFirm reports whether firm is in the scope of the index.
+func (l Local) IndexesFirm(firm types.FirmID) bool {
+	return l.Index != nil && l.Index.IndexesFirm(firm)
+}
+
+// FindPositions returns the position of the outcome that answers each of firm's queries, with height 0 if there
+// is none in the covered range. The reference window of the state extends the range of the index,
+// so an index that is a few blocks behind delays nobody.
+func (l Local) FindPositions(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery) (positions []types.Position, covered store.Range, err error) {
+	heightBefore := l.State.GetView().GetHeight() - 1
+	if !l.IndexesFirm(firm) {
+		positions = make([]types.Position, len(queries))
+	} else if positions, covered, err = l.Index.FindReferences(ctx, firm, queries); err != nil {
+		return nil, covered, err
+	}
+	covered.First = max(covered.First, 1)
+	if covered.Last >= heightBefore {
+		return positions, covered, nil
+	}
+	for index, query := range queries {
+		if positions[index].Height == 0 {
+			if position, isUsed := l.State.FindReference(firm, query); isUsed {
+				positions[index] = position
+			}
+		}
+	}
+	// The window may have moved during the lookups, so its start is taken afterwards. To judge a
+	// batch at height h, the state remembers at least the heights above h - ReferenceWindow.
+	view := l.State.GetView()
+	window := types.Height(view.Parameters.ReferenceWindow)
+	if windowFirst := max(view.GetHeight(), window) - window + 1; covered.Last+1 >= windowFirst {
+		covered.Last = heightBefore
+	}
+	return positions, covered, nil
+}
+
+// FindUses returns the known use for each of firm's queries. isComplete says that it misses none up to height,
+// on this chain or a predecessor. A failed index makes the answer incomplete.
+func (l Local) FindUses(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery, height types.Height) (uses []Use, isComplete bool) {
+	positions, covered, err := l.FindPositions(ctx, firm, queries)
+	if err != nil {
+		l.Index = nil
+		positions, covered, _ = l.FindPositions(ctx, firm, queries) // Only the index can fail.
+	}
+	file, hasPredecessor := l.PredecessorFiles[firm]
+	uses = make([]Use, len(queries))
+	for index, query := range queries {
+		if uses[index].IsOnPredecessor = file != nil && file.CheckUnused(query) != nil; !uses[index].IsOnPredecessor {
+			uses[index].Position = positions[index]
+		}
+	}
+	return uses, covered.First == 1 && covered.Last >= height && (file != nil || !hasPredecessor)
+}

@@ -1,0 +1,137 @@
+package references
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const testFirmCount = 12
+
+var (
+	testQueries = []types.ReferenceQuery{{Reference: "a"}}
+	testUse     = Use{Position: types.Position{Height: 3, Index: 1}}
+)
+
+// script is how every node of a firm responds. A firm without one is disconnected.
+type script struct {
+	kind  messageKind
+	use   Use
+	delay time.Duration
+}
+
+var (
+	answersUsed   = script{kind: answerKind, use: testUse, delay: 20 * time.Millisecond}
+	answersUnused = script{kind: answerKind}
+	declines      = script{kind: declineKind}
+	isSilent      = script{}
+)
+
+// scriptedNetwork has two validators of each firm.
+type scriptedNetwork struct {
+	service      *Service
+	scripts      map[transport.PeerID]script
+	requestCount int
+}
+
+func newScriptedNetwork(validatorCount int, scripts map[types.FirmID]script) *scriptedNetwork {
+	fixture := chaintest.NewFixture(chaintest.Options{FirmCount: testFirmCount, ValidatorCount: validatorCount})
+	network := &scriptedNetwork{scripts: map[transport.PeerID]script{}}
+	for _, validator := range fixture.Genesis.Validators.GetValidators() {
+		firm, _ := fixture.Genesis.FindFirm(validator.Firm)
+		if firmScript, isConnected := scripts[firm]; isConnected {
+			network.scripts[validator.NodeKey] = firmScript
+		}
+	}
+	network.service = NewService(Config{Local: Local{State: fixture.NewState()}, Network: network, GenesisFirmCount: testFirmCount})
+	return network
+}
+
+func (n *scriptedNetwork) IsConnected(peer transport.PeerID) bool {
+	_, isConnected := n.scripts[peer]
+	return isConnected
+}
+
+// Send delivers each response twice, which must not count twice.
+func (n *scriptedNetwork) Send(peer transport.PeerID, _ transport.Channel, payload []byte) {
+	n.requestCount++
+	received, peerScript := chaintest.Must(codec.Decode(payload[headerSize:], readRequest)), n.scripts[peer]
+	if peerScript == isSilent {
+		return
+	}
+	received.height = types.MaxExactInteger // A script may name a height that was not asked for.
+	message := received.appendAnswer(encodeHeader(peerScript.kind, binary.BigEndian.Uint64(payload[2:])), []Use{peerScript.use})
+	time.AfterFunc(peerScript.delay, func() {
+		n.service.HandleMessage(peer, message)
+		n.service.HandleMessage(peer, message)
+	})
+}
+
+func TestOnlyTheOwnFirmOrTwoOthersDecide(t *testing.T) {
+	firms := types.GetIndexingFirms(0, testFirmCount)
+	own, first, second, third := firms[0], firms[1], firms[2], firms[3]
+	slowlyUsed, beyondHeight := answersUsed, script{kind: answerKind, use: Use{Position: types.Position{Height: 11}}}
+	slowlyUsed.delay = ownFirmTimeout / 2
+	onPredecessor := script{kind: answerKind, use: Use{IsOnPredecessor: true}}
+	for name, testCase := range map[string]struct {
+		scripts map[types.FirmID]script
+		// expected is nil if there must be no answer.
+		expected *Use
+	}{
+		"own firm alone":                 {map[types.FirmID]script{own: answersUsed}, &testUse},
+		"slow own firm against two":      {map[types.FirmID]script{own: slowlyUsed, first: answersUnused, second: answersUnused}, &testUse},
+		"silent own firm":                {map[types.FirmID]script{own: isSilent, first: answersUnused, second: answersUnused}, &Use{}},
+		"own firm rebuilds its index":    {map[types.FirmID]script{own: declines, first: answersUsed, second: answersUsed}, &testUse},
+		"fast firm hides a use":          {map[types.FirmID]script{first: answersUnused, second: answersUsed, third: answersUsed}, &testUse},
+		"one firm invents a use":         {map[types.FirmID]script{first: onPredecessor, second: answersUnused, third: answersUnused}, &Use{}},
+		"one firm is silent":             {map[types.FirmID]script{first: isSilent, second: onPredecessor, third: onPredecessor}, &onPredecessor.use},
+		"two nodes of one other firm":    {map[types.FirmID]script{first: answersUnused}, nil},
+		"one other firm after a timeout": {map[types.FirmID]script{own: isSilent, first: answersUnused, second: isSilent}, nil},
+		"declines are no answers":        {map[types.FirmID]script{own: declines, first: answersUnused, second: declines}, nil},
+		"two firms disagree":             {map[types.FirmID]script{first: answersUnused, second: answersUsed}, nil},
+		"invalid answers":                {map[types.FirmID]script{own: beyondHeight, first: beyondHeight, second: beyondHeight}, nil},
+		"firms without the assignment":   {map[types.FirmID]script{1: answersUnused, 3: answersUnused}, nil},
+	} {
+		network := newScriptedNetwork(2*testFirmCount, testCase.scripts)
+		synctest.Test(t, func(t *testing.T) {
+			uses, err := network.service.FetchUses(t.Context(), own, testQueries, 10)
+			if testCase.expected == nil && !errors.Is(err, ErrNoAgreement) {
+				t.Errorf("%s: uses = %v with error %v, expected ErrNoAgreement", name, uses, err)
+			} else if testCase.expected != nil && !slices.Equal(uses, []Use{*testCase.expected}) {
+				t.Errorf("%s: uses = %v with error %v, expected %v", name, uses, err, *testCase.expected)
+			}
+		})
+	}
+}
+
+func TestHealthyOwnFirmGetsOneRequestForEachChunk(t *testing.T) {
+	network := newScriptedNetwork(2*testFirmCount, map[types.FirmID]script{0: answersUsed, 4: answersUsed, 8: answersUsed})
+	queries := make([]types.ReferenceQuery, maxRequestQueries+1)
+	for index := range queries {
+		queries[index].Reference = fmt.Sprint(index)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		uses := chaintest.Must(network.service.FetchUses(t.Context(), 0, queries, 10))
+		if network.requestCount != 2 || len(uses) != len(queries) || uses[1] != (Use{}) || uses[maxRequestQueries] != testUse {
+			t.Errorf("%d requests gave %d uses, expected 2 requests and a use for the first query of each", network.requestCount, len(uses))
+		}
+	})
+}
+
+func TestAnyTwoFirmsDecideIfTheIndexingFirmsRunNoValidators(t *testing.T) {
+	network := newScriptedNetwork(2, map[types.FirmID]script{0: answersUsed, 1: answersUsed})
+	synctest.Test(t, func(t *testing.T) {
+		if uses, err := network.service.FetchUses(t.Context(), 2, testQueries, 10); !slices.Equal(uses, []Use{testUse}) {
+			t.Errorf("uses = %v with error %v, expected %v", uses, err, testUse)
+		}
+	})
+}
