@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
@@ -48,6 +49,12 @@ const (
 	maxMemtableBytes = 2 * memtableBytes
 	maxSublevels     = 48
 	writeStallDelay  = 10 * time.Millisecond
+)
+
+// The attempts to open the database span 1.5 s.
+const (
+	minOpenRetryDelay = 100 * time.Millisecond
+	maxOpenRetryDelay = 800 * time.Millisecond
 )
 
 // getMaxOpenFiles bounds the open tables, and separately the open filter files, to an eighth of the process's limit.
@@ -111,13 +118,24 @@ func (x *Index) lockAndOpenDatabase() (err error) {
 	return nil
 }
 
-// openOrRecreateDatabase discards a database that does not open, unless a resource is exhausted.
+// openOrRecreateDatabase discards a database only if its files are at fault: it fails to open in every attempt, for
+// another cause than a lack of resources or rights, while the directory accepts a new file.
 func (x *Index) openOrRecreateDatabase() error {
-	err := x.openDatabase()
-	if err == nil || isResourceExhausted(err) {
-		return err
+	for retryDelay := minOpenRetryDelay; ; retryDelay *= 2 {
+		err := x.openDatabase()
+		switch {
+		case err == nil || isResourceExhausted(err) || errors.Is(err, fs.ErrPermission):
+			return err
+		case errors.Is(err, errOtherIdentity):
+			return x.recreateDatabase(err)
+		case retryDelay <= maxOpenRetryDelay:
+			x.config.sleep(retryDelay)
+		case x.probeDiskSpace() != nil:
+			return err
+		default:
+			return x.recreateDatabase(err)
+		}
 	}
-	return x.recreateDatabase(err)
 }
 
 func (x *Index) getDatabasePath() string { return filepath.Join(x.config.Directory, "pebble") }
@@ -141,7 +159,7 @@ func (x *Index) openDatabase() error {
 		return err
 	}
 	monitor := newDatabaseMonitor(x.config.Logger)
-	fileSystem := errorfs.Wrap(x.fileSystem, errorfs.InjectorFunc(monitor.checkOperation))
+	fileSystem := errorfs.Wrap(directorySyncGuard{FS: x.fileSystem, monitor: monitor}, errorfs.InjectorFunc(monitor.checkOperation))
 	filters := newFilterFiles(x.getDatabasePath(), fileSystem, monitor)
 	options := x.newDatabaseOptions(monitor, filters)
 	database, err := pebble.Open(x.getDatabasePath(), options)

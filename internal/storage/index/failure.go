@@ -32,7 +32,7 @@ func newDatabaseMonitor(logger *slog.Logger) *databaseMonitor {
 
 func (m *databaseMonitor) getFailure() error { return context.Cause(m.failure) }
 
-// checkOperation lets syncs pass: they change no content, and Pebble panics if that of a directory fails.
+// checkOperation lets syncs pass: they change no content, and Pebble panics if that of a directory returns an error.
 func (m *databaseMonitor) checkOperation(operation errorfs.Op) error {
 	switch operation.Kind {
 	case errorfs.OpFileSync, errorfs.OpFileClose:

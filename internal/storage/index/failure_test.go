@@ -183,3 +183,47 @@ func TestRetriesOnAFullDiskLeakNoGoroutines(t *testing.T) {
 		t.Fatalf("%d retries left %d goroutines", retryCount, leakedCount)
 	}
 }
+
+func TestOneFailedOperationDuringOpenDoesNotDiscardTheIndex(t *testing.T) {
+	f := newFixture(t, Scope{AllFirms: true})
+	f.commitHeights(5)
+	f.requireComplete()
+	f.reopenWithoutHistory(f.config.Scope)
+	for failingIndex, hasFailed := int64(1), true; hasFailed; failingIndex++ {
+		var operationCount atomic.Int64
+		f.reopenIndex(func() {
+			f.config.sleep = func(time.Duration) {}
+			f.config.fileSystem = errorfs.Wrap(pebblevfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind != errorfs.OpFileClose && operationCount.Add(1) == failingIndex {
+					return syscall.EIO
+				}
+				return nil
+			}))
+		})
+		hasFailed = operationCount.Add(1<<32)-1<<32 >= failingIndex
+		f.waitForCoverage(1)
+	}
+}
+
+func TestFailedDirectorySyncStopsOnlyTheIndex(t *testing.T) {
+	f := newFixture(t, Scope{AllFirms: true})
+	var remainingFailureCount atomic.Int64
+	f.reopenIndex(func() {
+		f.config.fileSystem = errorfs.Wrap(pebblevfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSync && strings.HasSuffix(operation.Path, "pebble") && remainingFailureCount.Add(-1) >= 0 {
+				return syscall.EIO
+			}
+			return nil
+		}))
+	})
+	for failureCount := range int64(4) {
+		remainingFailureCount.Store(failureCount + 1)
+		f.commitHeights(3)
+		f.requireComplete()
+		f.reopenIndex(func() {})
+	}
+	if remainingFailureCount.Load() >= 0 {
+		t.Error("not every sync has failed")
+	}
+	f.requireComplete()
+}
