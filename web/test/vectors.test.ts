@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
+import { createHash, hkdfSync } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { Audit, formatJson, parseAnchor, verifyFiles } from "../verifier/index.js";
 import { listVectors } from "./cases.js";
 
@@ -8,6 +10,18 @@ await test("the chain id covers a firm's used references", () => {
   const genesis = readFileSync(new URL("../../vectors/proofs/genesis.json", import.meta.url), "utf8");
   const successor = genesis.replace('"name": "firm01",', `"name": "firm01", "used_references_hash": "${"01".repeat(32)}",`);
   assert.equal(parseAnchor(Buffer.from(successor)).chainId, "960177e072bf852287a5c2557ef6f013a55728627bbb8dfe299e4516f9e3b85b");
+});
+
+await test("a seed becomes its BLS key as docs/formats.md says", () => {
+  const text = readFileSync(new URL("../../vectors/proofs/encodings.json", import.meta.url), "utf8");
+  const vector = (JSON.parse(text) as { name: string; value: string; bytes: string }[]).find(
+    ({ name }) => name === "BLS public key of the seed",
+  );
+  assert.ok(vector);
+  const salt = createHash("sha256").update("BLS-SIG-KEYGEN-SALT-").digest();
+  const keyMaterial = Buffer.from(hkdfSync("sha256", Buffer.from(`${vector.value}00`, "hex"), salt, Buffer.from([0, 48]), 48));
+  const secretKey = bls12_381.fields.Fr.create(BigInt(`0x${keyMaterial.toString("hex")}`));
+  assert.equal(bls12_381.G2.Point.BASE.multiply(secretKey).toHex(true), vector.bytes);
 });
 
 for (const {

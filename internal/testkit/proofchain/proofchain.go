@@ -36,8 +36,13 @@ func GetFirmKey(firm types.FirmID) *crypto.Ed25519PrivateKey {
 	return crypto.NewEd25519PrivateKey(crypto.Seed(deriveHash("firm key", uint64(firm))))
 }
 
+// GetValidatorSeed returns the seed of the consensus key of the validator with name.
+func GetValidatorSeed(name string) crypto.Seed {
+	return crypto.Seed(deriveHash("consensus key of "+name, 0))
+}
+
 func deriveValidatorKey(name string) *crypto.BLSPrivateKey {
-	return crypto.NewBLSPrivateKey(crypto.Seed(deriveHash("consensus key of "+name, 0)))
+	return crypto.NewBLSPrivateKey(GetValidatorSeed(name))
 }
 
 // NewValidator returns the registered validator with number.

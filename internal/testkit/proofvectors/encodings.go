@@ -22,6 +22,7 @@ func newEncodings(chain *proofchain.Chain) []encoding {
 	encodings := []encoding{
 		{Name: "parameters of genesis.json", Bytes: hex.EncodeToString(genesis.Parameters.AppendTo(nil)), Hash: genesis.Parameters.GetHash().String()},
 		{Name: "validators of genesis.json", Bytes: hex.EncodeToString(genesis.Validators.AppendTo(nil)), Hash: genesis.Validators.GetHash().String()},
+		{Name: "BLS public key of the seed", Value: types.Hash(proofchain.GetValidatorSeed("v000")), Bytes: genesis.Validators.GetValidator(0).PublicKey.String()},
 		{Name: "registration message of v000", Bytes: hex.EncodeToString(genesis.Validators.GetValidator(0).GetRegistrationBytes())},
 		{Name: "chain id of genesis.json", Hash: chain.ID.String()},
 		{"context", header.Context, hex.EncodeToString(header.Context.AppendTo(nil)), header.Context.GetHash().String()},
