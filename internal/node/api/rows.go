@@ -50,6 +50,8 @@ func (s *service) describeRows(ctx context.Context, batch *submittedBatch, block
 			if includeFiles {
 				addFile(row, use.outcome)
 			}
+		} else if first := use.outcome.GetReference(); first != row.Reference {
+			row.FirstReference = first
 		}
 	}
 	return rows, nil

@@ -506,9 +506,11 @@ type RowResult struct {
 	DifferingField string `protobuf:"bytes,5,opt,name=differing_field,json=differingField,proto3" json:"differing_field,omitempty"`
 	// The JSON text that "zuvaro verify" checks. It is empty once the files of the response reach
 	// 16 MiB; GetTransfer returns the others.
-	ReceiptFile   string `protobuf:"bytes,6,opt,name=receipt_file,json=receiptFile,proto3" json:"receipt_file,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReceiptFile string `protobuf:"bytes,6,opt,name=receipt_file,json=receiptFile,proto3" json:"receipt_file,omitempty"`
+	// If differing_field is "reference": the lookalike that was used for the same accounts and amount.
+	FirstReference string `protobuf:"bytes,7,opt,name=first_reference,json=firstReference,proto3" json:"first_reference,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RowResult) Reset() {
@@ -579,6 +581,13 @@ func (x *RowResult) GetDifferingField() string {
 func (x *RowResult) GetReceiptFile() string {
 	if x != nil {
 		return x.ReceiptFile
+	}
+	return ""
+}
+
+func (x *RowResult) GetFirstReference() string {
+	if x != nil {
+		return x.FirstReference
 	}
 	return ""
 }
@@ -1846,14 +1855,15 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\x13SubmitBatchResponse\x12(\n" +
 	"\x04rows\x18\x01 \x03(\v2\x14.zuvaro.v1.RowResultR\x04rows\x121\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x19.zuvaro.v1.ConfirmedBlockR\x06blocks\x12.\n" +
-	"\x06result\x18\x03 \x01(\v2\x16.zuvaro.v1.BatchResultR\x06result\"\xdb\x01\n" +
+	"\x06result\x18\x03 \x01(\v2\x16.zuvaro.v1.BatchResultR\x06result\"\x84\x02\n" +
 	"\tRowResult\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\tR\x06status\x12/\n" +
 	"\bposition\x18\x03 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\x12\x1b\n" +
 	"\tis_repeat\x18\x04 \x01(\bR\bisRepeat\x12'\n" +
 	"\x0fdiffering_field\x18\x05 \x01(\tR\x0edifferingField\x12!\n" +
-	"\freceipt_file\x18\x06 \x01(\tR\vreceiptFile\"\x81\x01\n" +
+	"\freceipt_file\x18\x06 \x01(\tR\vreceiptFile\x12'\n" +
+	"\x0ffirst_reference\x18\a \x01(\tR\x0efirstReference\"\x81\x01\n" +
 	"\x16CheckReferencesRequest\x12\x12\n" +
 	"\x04firm\x18\x01 \x01(\tR\x04firm\x12\x1e\n" +
 	"\n" +
