@@ -40,6 +40,8 @@ type Endpoint struct {
 	ID transport.PeerID
 	// Label identifies the endpoint's node to the network's hooks.
 	Label int
+	// ExtraDelay is added to each message from or to the endpoint.
+	ExtraDelay time.Duration
 	// Handlers receive the messages of each channel. A nil handler drops them.
 	Handlers [transport.ChannelCount]transport.Handler
 
@@ -78,12 +80,12 @@ func (e *Endpoint) Send(peer transport.PeerID, channel transport.Channel, payloa
 		if e.process.isStopped || !e.canReach(recipient) || (network.Intercept != nil && !network.Intercept(&message)) {
 			continue
 		}
-		draw := scheduler.Random.Float64()
+		draw, extraDelay := scheduler.Random.Float64(), e.ExtraDelay+recipient.ExtraDelay
 		if draw >= network.LossRate {
-			network.Deliver(message, scheduler.DrawDuration(network.MinDelay, network.MaxDelay))
+			network.Deliver(message, extraDelay+scheduler.DrawDuration(network.MinDelay, network.MaxDelay))
 		}
 		if 1-draw < network.DuplicationRate {
-			network.Deliver(message, scheduler.DrawDuration(network.MinDelay, 2*network.MaxDelay))
+			network.Deliver(message, extraDelay+scheduler.DrawDuration(network.MinDelay, 2*network.MaxDelay))
 		}
 	}
 }

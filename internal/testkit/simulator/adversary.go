@@ -6,7 +6,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -30,6 +29,30 @@ type strategy struct {
 	overstatementRate float64
 	// forgeryRate is for following a message of a replica with an invalid or corrupted one.
 	forgeryRate float64
+
+	// isCompliant restricts its proposals to valid, empty blocks.
+	isCompliant   bool
+	timing        proposalTiming
+	blockTime     blockTimeChoice
+	participation participationChoice
+	// reportRate is for naming a running honest validator as missing. No stopped one is named, so that its rounds are lost.
+	reportRate float64
+	// exclusionRate is for showing its block and that block's certificates to a minimal quorum only.
+	exclusionRate float64
+	// claimsToBeAhead then also misleads the next proposer about who has the block.
+	claimsToBeAhead bool
+	// abstainsForOthers withholds its prevotes and precommits in the rounds of honest proposers, and
+	// timesOutEarly sends its timeouts when such a round starts.
+	abstainsForOthers, timesOutEarly bool
+	// forgesHistory records the real blocks, for forgeHistory.
+	forgesHistory bool
+}
+
+func (s *strategy) drawBlockChoices(scheduler *simnet.Scheduler) {
+	s.timing = proposalTiming(scheduler.Random.IntN(int(proposalTimingCount)))
+	s.blockTime = blockTimeChoice(scheduler.Random.IntN(int(blockTimeChoiceCount)))
+	s.reportRate = drawElement(scheduler, 0, 0.5, 1, 1)
+	s.participation = participationChoice(scheduler.Random.IntN(int(participationChoiceCount)))
 }
 
 // adversary operates all byzantine validators together. It sees every message that any replica
@@ -43,18 +66,33 @@ type adversary struct {
 	manifests map[types.Height][]*types.Manifest
 	// joined and assembled hold the statements for which it has decided on a vote and on a certificate.
 	joined, assembled map[types.Statement]bool
-	proposals         map[proposalKey][]*consensus.ProposalMessage
+	turns             map[turnKey]*turn
+	// realBlocks holds the committed blocks by hash. history is nil until one is forged.
+	realBlocks map[types.Hash]*servedBlock
+	history    *forgedHistory
 }
 
 func newAdversary(c *cluster) *adversary {
 	created := &adversary{
 		cluster: c, keys: newKeySet(c.config.byzantine...), manifests: map[types.Height][]*types.Manifest{},
-		joined: map[types.Statement]bool{}, assembled: map[types.Statement]bool{}, proposals: map[proposalKey][]*consensus.ProposalMessage{},
+		joined: map[types.Statement]bool{}, assembled: map[types.Statement]bool{}, turns: map[turnKey]*turn{},
+		realBlocks: map[types.Hash]*servedBlock{},
 	}
 	for _, identity := range c.config.byzantine {
 		created.nodes = append(created.nodes, c.nodes[identity])
 	}
 	return created
+}
+
+// attachNode gives a byzantine node its handlers.
+func (a *adversary) attachNode(own *node) {
+	own.endpoint.Handlers[transport.Consensus] = func(peer transport.PeerID, payload []byte) { a.handleMessage(own, peer, payload) }
+	own.endpoint.Handlers[transport.Sync] = func(peer transport.PeerID, payload []byte) { a.handleSyncMessage(own, peer, payload) }
+	a.attachDataPath(own)
+}
+
+func (a *adversary) signVote(voter *node, statement types.Statement, validators *types.ValidatorSet) types.SignedStatement {
+	return a.cluster.chain.SignStatement(statement, validators, voter.getKey())
 }
 
 func (a *adversary) drawNode() *node { return drawElement(a.cluster.Scheduler, a.nodes...) }
@@ -99,9 +137,17 @@ func (a *adversary) handleVote(voter *node, statement types.Statement) {
 	if len(a.nodes) == 0 || validators == nil || statement.Type == types.Proposal {
 		return
 	}
+	var excluded keySet
+	if statement.Type == types.Prevote || statement.Type == types.Precommit {
+		if own := a.turns[turnKey{statement.ContextHash, statement.Round}]; own != nil {
+			excluded = own.excluded
+		} else if a.strategy.abstainsForOthers {
+			return
+		}
+	}
 	if !a.joined[statement] {
-		a.joined[statement] = true
-		if c.drawChance(a.strategy.voteRate) {
+		// An honest collector would send its certificate to the excluded nodes too.
+		if a.joined[statement] = true; excluded == 0 && c.drawChance(a.strategy.voteRate) {
 			a.castVotes(statement, validators)
 		}
 	}
@@ -125,7 +171,7 @@ func (a *adversary) handleVote(voter *node, statement types.Statement) {
 	if a.assembled[statement] = true; c.drawChance(a.strategy.certificateRate) {
 		message := &consensus.CertificateMessage{Certificate: a.aggregateVotes(statement)}
 		for _, recipient := range c.nodes {
-			if c.drawChance(a.strategy.reachRate) {
+			if !excluded.contains(recipient.identity) && c.drawChance(a.strategy.reachRate) {
 				a.send(a.drawNode(), recipient, message, c.DrawDuration(0, a.strategy.maxWithholding))
 			}
 		}
@@ -135,7 +181,7 @@ func (a *adversary) handleVote(voter *node, statement types.Statement) {
 func (a *adversary) castVotes(statement types.Statement, validators *types.ValidatorSet) {
 	c := a.cluster
 	for _, voter := range a.nodes {
-		vote := c.chain.SignStatement(statement, validators, modelscheme.Key(voter.identity))
+		vote := a.signVote(voter, statement, validators)
 		if c.drawChance(a.strategy.forgeryRate) {
 			vote.Signature[0]++
 		}

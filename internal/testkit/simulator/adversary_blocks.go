@@ -15,13 +15,13 @@ import (
 // forgedReference marks a transfer whose signature is invalid. It must never execute.
 const forgedReference = "forged"
 
-// attachNode gives a byzantine node its handlers, and a production broadcast service for its parts.
-func (a *adversary) attachNode(own *node) {
+// attachDataPath gives a byzantine node a production broadcast service for its parts. Only this file of
+// the adversary depends on how block bodies travel.
+func (a *adversary) attachDataPath(own *node) {
 	own.broadcast = broadcast.New(broadcast.Config{
 		Loop: own.process.NewLoop(), Network: own.endpoint, ChainID: a.cluster.chain.ID, NodeKey: modelchain.GetNodeKey(own.identity),
 		OnPart: func(broadcast.Part) {},
 	})
-	own.endpoint.Handlers[transport.Consensus] = func(peer transport.PeerID, payload []byte) { a.handleMessage(own, peer, payload) }
 	own.endpoint.Handlers[transport.Broadcast] = func(peer transport.PeerID, payload []byte) {
 		if a.cluster.drawChance(a.strategy.answerRate) {
 			own.broadcast.HandleMessage(peer, payload)
@@ -39,9 +39,7 @@ func (a *adversary) drawBody(view *schedule.View, round types.Round) (blockSlice
 	}
 	switch c.Random.IntN(8) {
 	case 0:
-		encoded := c.chain.SignTransfers(view.GetHeight()-1, types.Transfer{Credit: 1, Amount: 1, Reference: forgedReference}).Bytes
-		encoded[len(encoded)-40] ^= 1
-		blockSlices = append(blockSlices, types.NewSlice([]*types.Batch{modelchain.Must(types.DecodeBatch(encoded))}))
+		blockSlices = append(blockSlices, types.NewSlice([]*types.Batch{a.forgeBatch(view)}))
 	case 1:
 		evidence = a.forgeEvidence(view)
 	}
@@ -59,6 +57,13 @@ func (a *adversary) drawBody(view *schedule.View, round types.Round) (blockSlice
 		service.Retain(view.GetHeight(), crypto.HashBytes(section), section)
 	}
 	return blockSlices, evidence
+}
+
+// forgeBatch returns a batch whose signature is invalid.
+func (a *adversary) forgeBatch(view *schedule.View) *types.Batch {
+	encoded := a.cluster.chain.SignTransfers(view.GetHeight()-1, types.Transfer{Credit: 1, Amount: 1, Reference: forgedReference}).Bytes
+	encoded[len(encoded)-40] ^= 1
+	return modelchain.Must(types.DecodeBatch(encoded))
 }
 
 // forgeEvidence pairs a real vote of an honest validator with another real one, or with a conflicting

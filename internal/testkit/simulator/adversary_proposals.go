@@ -1,8 +1,6 @@
 package simulator
 
 import (
-	"slices"
-
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
@@ -10,48 +8,33 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-type proposalKey struct {
-	contextHash types.Hash
-	round       types.Round
+// blockTimeChoice says which valid time a byzantine proposer gives its block.
+type blockTimeChoice int
+
+const (
+	clockBlockTime blockTimeChoice = iota
+	earliestBlockTime
+	latestBlockTime
+	blockTimeChoiceCount
+)
+
+// newFaultyBlock returns an empty block of round's proposer.
+func newFaultyBlock(view *schedule.View, round types.Round, blockTime types.Time, participation *types.Aggregate) *types.Block {
+	return types.NewBlock(view.Context, blockTime, uint16(view.GetProposer(round)), nil, nil, participation)
 }
 
-// findProposer returns the node that proposes in round.
-func (c *cluster) findProposer(view *schedule.View, round types.Round) *node {
-	nodeKey := view.Validators.GetValidator(view.GetProposer(round)).NodeKey
-	return c.nodes[slices.IndexFunc(c.nodes, func(candidate *node) bool { return candidate.peerID == nodeKey })]
-}
-
-// handlePosition proposes to a replica that has entered a round of a byzantine proposer. Its blocks
-// omit all real evidence.
-func (a *adversary) handlePosition(recipient *node) {
-	if a.strategy.proposalRate == 0 || len(a.nodes) == 0 {
-		return
-	}
-	c, view, round := a.cluster, recipient.view, recipient.status.Position.Round
-	proposer := c.findProposer(view, round)
-	if !proposer.isByzantine {
-		return
-	}
-	key := proposalKey{view.Context.GetHash(), round}
-	proposals, isDecided := a.proposals[key]
-	if !isDecided {
-		if c.drawChance(a.strategy.proposalRate) {
-			proposals = append(proposals, a.drawProposal(view, round))
-			if c.drawChance(a.strategy.splitRate) {
-				proposals = append(proposals, a.drawProposal(view, round))
-			}
-		}
-		a.proposals[key] = proposals
-	}
-	if len(proposals) > 0 {
-		a.send(proposer, recipient, drawElement(c.Scheduler, proposals...), c.DrawDuration(0, view.Parameters.GetBlockInterval()))
-	}
-}
-
-// drawProposal ignores all locks. It returns a new block, which may break a rule, or an earlier one.
+// drawProposal ignores all locks and omits all real evidence. It returns a new block, which may break a
+// rule, or an earlier one.
 func (a *adversary) drawProposal(view *schedule.View, round types.Round) *consensus.ProposalMessage {
 	c := a.cluster
-	context, blockTime := view.Context, a.getBlockTime(view)+types.Time(c.Random.IntN(50))
+	context, blockTime := view.Context, a.getBlockTime(view)
+	participation := a.drawParticipation(view, round, blockTime)
+	if a.strategy.isCompliant {
+		manifest := a.addReport(view, newFaultyBlock(view, round, blockTime, participation)).GetManifest()
+		a.addManifest(manifest)
+		return a.signProposal(view, round, manifest, nil)
+	}
+	blockTime += types.Time(c.Random.IntN(50))
 	switch earlier := a.manifests[view.GetHeight()]; c.Random.IntN(12) {
 	case 0:
 		blockTime += 3_600_000
@@ -66,7 +49,7 @@ func (a *adversary) drawProposal(view *schedule.View, round types.Round) *consen
 		}
 	}
 	blockSlices, evidence := a.drawBody(view, round)
-	manifest := types.NewBlock(context, blockTime, uint16(view.GetProposer(round)), blockSlices, evidence, nil).GetManifest()
+	manifest := a.addReport(view, types.NewBlock(context, blockTime, uint16(view.GetProposer(round)), blockSlices, evidence, participation)).GetManifest()
 	if context == view.Context {
 		a.addManifest(manifest)
 	}
@@ -74,7 +57,9 @@ func (a *adversary) drawProposal(view *schedule.View, round types.Round) *consen
 }
 
 func (a *adversary) getBlockTime(view *schedule.View) types.Time {
-	return max(simnet.StartTime+types.Time(a.cluster.GetTime().Milliseconds()), view.Context.ParentTime+1)
+	clock := simnet.StartTime + types.Time(a.cluster.GetTime().Milliseconds())
+	choices := [blockTimeChoiceCount]types.Time{clockBlockTime: clock, latestBlockTime: clock + types.Time(view.Parameters.MaxClockDriftMs)}
+	return max(choices[a.strategy.blockTime], view.Context.ParentTime+1)
 }
 
 // findPolka returns the oldest polka for manifest, which a locked validator must not follow, or else

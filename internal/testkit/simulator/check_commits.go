@@ -62,6 +62,7 @@ func (c *cluster) checkView(observer *node, view *schedule.View) {
 	if parent == nil || c.canFork() {
 		return
 	}
+	c.checkPace(height - 1)
 	if parent.Validators.GetHash() != view.Validators.GetHash() {
 		c.counts["validator set change"]++
 	}

@@ -13,9 +13,19 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
+// maxOffenseHeights is the number of heights within which an offense commits.
+const maxOffenseHeights = 20
+
 // offenseAudit holds the height at which each offense was committed.
 type offenseAudit struct {
 	commitHeights map[types.Offense]types.Height
+	// shown holds the uncommitted offenses whose two statements have reached an honest node on timely links.
+	shown []shownOffense
+}
+
+type shownOffense struct {
+	types.Offense
+	shownHeight types.Height
 }
 
 func newOffenseAudit() offenseAudit {
@@ -48,6 +58,26 @@ func (c *cluster) checkOffenses(observer *node, result *chain.Result) {
 			c.counts["committed offense"]++
 		}
 	}
+}
+
+func (c *cluster) expectOffense(offense types.Offense) {
+	c.offenses.shown = append(c.offenses.shown, shownOffense{offense, c.commits.tip})
+}
+
+// checkShownOffenses is the promise that an offense commits in time, whatever was sent before it.
+func (c *cluster) checkShownOffenses() {
+	c.offenses.shown = slices.DeleteFunc(c.offenses.shown, func(shown shownOffense) bool {
+		height, isCommitted := c.offenses.commitHeights[shown.Offense]
+		deadline := shown.shownHeight + maxOffenseHeights
+		if height > deadline || (!isCommitted && c.commits.tip > deadline) {
+			isDetected := isCommitted || slices.ContainsFunc(c.getHonestNodes(), func(holder *node) bool {
+				return slices.Contains(holder.replica.Evidence.ListPending(), shown.Offense)
+			})
+			c.fail("%s of height %d reached an honest node at height %d and is not committed at height %d; detected is %t",
+				shown.Class, shown.Height, shown.shownHeight, deadline, isDetected)
+		}
+		return isCommitted
+	})
 }
 
 // steppingContext lets the simulation's only goroutine call a method that posts to a loop and waits
@@ -109,7 +139,6 @@ func (c *cluster) listPendingOffenses() (pending []types.Offense) {
 
 // checkOffensesCommit is the promise that an offense commits within 20 heights, unless it expires.
 func (c *cluster) checkOffensesCommit(pending []types.Offense, seenHeight types.Height) bool {
-	const maxHeightCount = 20
 	length, witness := c.config.parameters.EpochLength, c.getHonestNodes()[0]
 	isSettled := func(offense types.Offense) bool {
 		isExpired := offense.Height < witness.replica.State.GetEvidenceRegistry().GetFirstUnexpiredHeight()
@@ -119,8 +148,8 @@ func (c *cluster) checkOffensesCommit(pending []types.Offense, seenHeight types.
 		_, isCommitted := c.offenses.commitHeights[offense]
 		return isCommitted || isExpired
 	}
-	return c.pollUntil(maxHeightCount*recoveryTimeout, "the pending offenses commit", func() bool {
-		if pending = slices.DeleteFunc(pending, isSettled); len(pending) > 0 && witness.getTip() >= seenHeight+maxHeightCount {
+	return c.pollUntil(maxOffenseHeights*recoveryTimeout, "the pending offenses commit", func() bool {
+		if pending = slices.DeleteFunc(pending, isSettled); len(pending) > 0 && witness.getTip() >= seenHeight+maxOffenseHeights {
 			c.fail("%s of height %d was pending at height %d and is not committed at height %d",
 				pending[0].Class, pending[0].Height, seenHeight, witness.getTip())
 		}
@@ -128,18 +157,22 @@ func (c *cluster) checkOffensesCommit(pending []types.Offense, seenHeight types.
 	})
 }
 
-// checkForkAccountability shows the lowest pair of conflicting commits, if there is one, to an honest
-// node. Its evidence must verify offline and name a third of the power, or be an amnesia report.
-func (c *cluster) checkForkAccountability() {
-	c.runFor(time.Second)
-	running := slices.DeleteFunc(c.getHonestNodes(), func(candidate *node) bool { return !candidate.isRunning() })
-	for _, holder := range running {
+// checkHeldEvidence checks whom the evidence of the running honest nodes names.
+func (c *cluster) checkHeldEvidence() {
+	for _, holder := range c.getHonestNodes() {
 		if holder.isRunning() {
 			c.listCases(holder)
 		}
 	}
-	fork := c.commits.fork
-	if running = slices.DeleteFunc(running, func(candidate *node) bool { return !candidate.isRunning() }); fork == nil || len(running) == 0 {
+}
+
+// checkForkAccountability shows the lowest pair of conflicting commits, if there is one, to an honest
+// node. Its evidence must verify offline and name a third of the power, or be an amnesia report.
+func (c *cluster) checkForkAccountability() {
+	c.runFor(time.Second)
+	c.checkHeldEvidence()
+	fork, running := c.commits.fork, slices.DeleteFunc(c.getHonestNodes(), func(candidate *node) bool { return !candidate.isRunning() })
+	if fork == nil || len(running) == 0 {
 		return
 	}
 	shown := drawElement(c.Scheduler, running...)

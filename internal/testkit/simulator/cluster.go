@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
@@ -36,6 +37,8 @@ type clusterConfig struct {
 	hasRestartSnapshots              bool
 	// diskAuditRate is the share of votes and acknowledgements for which the disks are inspected.
 	diskAuditRate float64
+	// isOnlyNamingChecked excuses every halt, because a faulty quorum can give a node any history.
+	isOnlyNamingChecked bool
 }
 
 // keySet is a set of identities.
@@ -95,6 +98,7 @@ type cluster struct {
 	votes     voteAudit
 	commits   commitAudit
 	offenses  offenseAudit
+	pace      paceAudit
 
 	trace io.Writer
 	// digest folds every message with its time, so that two runs can be compared.
@@ -143,6 +147,20 @@ func (c *cluster) canFork() bool { return c.isBeyondFaultBudget }
 // getHonestNodes omits the retired ones.
 func (c *cluster) getHonestNodes() []*node {
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(candidate *node) bool { return !candidate.isHonest() || candidate.isRetired })
+}
+
+// findNode returns the first node with peerID.
+func (c *cluster) findNode(peerID transport.PeerID) *node {
+	return c.nodes[slices.IndexFunc(c.nodes, func(candidate *node) bool { return candidate.peerID == peerID })]
+}
+
+func (c *cluster) getRunningKeys() (keys keySet) {
+	for _, candidate := range c.nodes {
+		if candidate.isRunning() {
+			keys |= newKeySet(candidate.identity)
+		}
+	}
+	return keys
 }
 
 func (c *cluster) startAll() {

@@ -190,12 +190,12 @@ func (f *faultInjector) slowBackgroundWork(target *node) bool {
 
 // retireNodes stops as many nodes for good as the fault budget allows, so that the recovery needs every
 // remaining validator.
-func (f *faultInjector) retireNodes() {
-	for _, index := range f.Random.Perm(len(f.nodes)) {
-		if target := f.nodes[index]; target.isHonest() && f.canDamageDisk(target) {
+func (c *cluster) retireNodes() {
+	for _, index := range c.Random.Perm(len(c.nodes)) {
+		if target := c.nodes[index]; target.isHonest() && c.canDamageDisk(target) {
 			target.cutPower()
 			target.isRetired = true
-			f.counts["node that never returns"]++
+			c.counts["node that never returns"]++
 		}
 	}
 }

@@ -42,6 +42,8 @@ type node struct {
 	clockOffset time.Duration
 	// diskDelay bounds the duration of background work.
 	diskDelay time.Duration
+	// extraLinkDelay is positive for a node at a distant site.
+	extraLinkDelay time.Duration
 
 	// process is nil while the node is down.
 	process  *simnet.Process
@@ -83,6 +85,8 @@ func (n *node) String() string { return fmt.Sprint("node", n.label) }
 
 func (n *node) isHonest() bool { return !n.cluster.faultyKeys.contains(n.identity) }
 
+func (n *node) getKey() modelscheme.Key { return modelscheme.Key(n.identity) }
+
 func (n *node) isRunning() bool { return n.process != nil }
 
 func (n *node) getTip() types.Height { return max(n.status.Position.Height, 1) - 1 }
@@ -104,7 +108,7 @@ func (n *node) start() {
 	n.process = c.NewProcess()
 	n.process.ClockOffset, n.process.MaxBackgroundDelay = n.clockOffset, n.diskDelay
 	n.endpoint = c.network.Attach(n.process, n.peerID)
-	n.endpoint.Label = n.label
+	n.endpoint.Label, n.endpoint.ExtraDelay = n.label, n.extraLinkDelay
 	if n.isByzantine {
 		c.adversary.attachNode(n)
 	} else if !n.openReplica() {
@@ -120,6 +124,7 @@ func (n *node) start() {
 
 func (n *node) openReplica() bool {
 	n.signatures.handleRestart()
+	n.cluster.resetPace()
 	opened, err := replica.Open(n.newReplicaConfig())
 	if err != nil {
 		n.handleFailure(err)
@@ -144,7 +149,7 @@ func (n *node) newReplicaConfig() replica.Config {
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], c.Random.Uint64())
 	if n.hasKey {
-		config.ValidatorKey = modelscheme.Key(n.identity)
+		config.ValidatorKey = n.getKey()
 	}
 	config.Hooks.OnView = func(view *schedule.View) {
 		n.view = view
@@ -153,13 +158,19 @@ func (n *node) newReplicaConfig() replica.Config {
 	config.Hooks.OnCommit = func(result *chain.Result, certificate types.Certificate) {
 		c.checkCommit(n, result, certificate)
 		c.checkOffenses(n, result)
+		c.adversary.handleCommit(result, certificate)
 	}
 	config.Hooks.OnConfirm = func(height types.Height, certificate types.Aggregate) {
 		if !process.IsStopped() {
 			c.checkAcknowledgement(n, height, certificate)
 		}
 	}
-	config.Hooks.OnSnapshot = func(types.Height) { c.counts["state sync"]++ }
+	config.Hooks.OnSnapshot = func(types.Height) {
+		c.counts["state sync"]++
+		if c.resetPace(); c.config.isOnlyNamingChecked && c.adversary.realBlocks[n.view.Context.ParentHash] == nil {
+			c.counts["forged snapshot installed"]++
+		}
+	}
 	return config
 }
 
@@ -203,7 +214,7 @@ func (n *node) handleFailure(cause error) {
 	isTwin := !n.isHonest() && errors.Is(cause, consensus.ErrKeyInUse)
 	// A faulty quorum can certify an invalid block, or serve a snapshot of another branch.
 	isForkDefense := c.canFork() && (errors.Is(cause, consensus.ErrInvalidCertifiedBlock) || errors.Is(cause, signer.ErrRefused) || errors.Is(cause, store.ErrConflict))
-	if !isDiskFault && !isTwin && !isForkDefense {
+	if !isDiskFault && !isTwin && !isForkDefense && !c.config.isOnlyNamingChecked {
 		c.fail("%v stopped without an injected fault: %w", n, cause)
 	}
 	if errors.Is(cause, syscall.ENOSPC) || isTwin {

@@ -23,15 +23,21 @@ type Result struct {
 	SimulatedTime time.Duration
 }
 
-// Run simulates the deployment and the faults that seed selects, heals the faults, and requires full
-// recovery. If trace is not nil, it receives every message, fault and log line.
+// Run simulates the kind of run, the deployment and the faults that seed selects. If trace is not nil, it receives every message, fault and log line.
 func Run(seed uint64, trace io.Writer) Result {
 	scheduler := simnet.NewScheduler(seed)
-	return newCluster(scheduler, drawConfig(scheduler), trace).runRandomFaults(seed)
+	switch scheduler.Random.IntN(10) {
+	case 0:
+		return newCluster(scheduler, drawTimelyConfig(scheduler), trace).runSteps(seed, (*cluster).runTimely)
+	case 1:
+		return newCluster(scheduler, drawFaultyQuorumConfig(scheduler), trace).runSteps(seed, (*cluster).runFaultyQuorum)
+	default:
+		return newCluster(scheduler, drawConfig(scheduler), trace).runSteps(seed, (*cluster).runRandomFaults)
+	}
 }
 
-// runRandomFaults is Run for a new cluster whose scheduler has seed.
-func (c *cluster) runRandomFaults(seed uint64) (result Result) {
+// runSteps runs steps on a new cluster whose scheduler has seed.
+func (c *cluster) runSteps(seed uint64, steps func(*cluster)) (result Result) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			c.fail("panic: %v\n%s", cause, debug.Stack())
@@ -39,6 +45,12 @@ func (c *cluster) runRandomFaults(seed uint64) (result Result) {
 		c.counts["height"] = int(c.commits.tip)
 		result = Result{Seed: seed, Violation: c.violation, Digest: c.digest, Counts: c.counts, SimulatedTime: c.GetTime()}
 	}()
+	steps(c)
+	return result
+}
+
+// runRandomFaults injects faults, heals them, and requires full recovery.
+func (c *cluster) runRandomFaults() {
 	injector := drawInjector(c)
 	c.adversary.strategy = drawStrategy(c.Scheduler)
 	c.tracef("%+v\n%+v", c.config, c.adversary.strategy)
@@ -48,6 +60,7 @@ func (c *cluster) runRandomFaults(seed uint64) (result Result) {
 		c.adversary.strategy = strategy{isSplitting: true, proposalRate: 1, splitRate: 1, answerRate: 1}
 		c.Schedule(c.DrawDuration(0, 4*time.Second), func() { c.partition(injector.drawGroup(c.getHonestNodes()[0]), linkSilent, linkSilent) })
 	}
+	c.adversary.scheduleDeviations()
 	if c.config.candidateCount > 0 {
 		if planned := c.drawReconfiguration(); planned != nil {
 			c.workload.submitReconfiguration(planned)
@@ -58,7 +71,7 @@ func (c *cluster) runRandomFaults(seed uint64) (result Result) {
 	c.runUntil(c.DrawDuration(5*time.Second, 30*time.Second), func() bool { return c.commits.tip >= lastHeight })
 	c.workload.isStopped = true
 	if c.drawChance(0.3) {
-		injector.retireNodes()
+		c.retireNodes()
 	}
 	injector.heal()
 	if c.canFork() {
@@ -67,7 +80,23 @@ func (c *cluster) runRandomFaults(seed uint64) (result Result) {
 	} else {
 		c.checkRecovery()
 	}
-	return result
+}
+
+// scheduleDeviations lets the adversary offend after junk, and serve a forged history to nodes that synchronize.
+func (a *adversary) scheduleDeviations() {
+	c := a.cluster
+	if len(a.nodes) == 0 {
+		return
+	}
+	if c.drawChance(0.1) {
+		c.Schedule(c.DrawDuration(0, 8*time.Second), func() { a.commitOffense(a.drawNode(), func(types.Offense) {}) })
+	}
+	// With a third of the power, it could certify a history, after which only runFaultyQuorum's checks apply.
+	if a.strategy.forgesHistory = !c.canFork() && c.drawChance(0.3); a.strategy.forgesHistory {
+		for range 2 {
+			c.Schedule(c.DrawDuration(time.Second, 12*time.Second), func() { a.serveRandomForgery(c.commits.views[c.commits.tip+1]) })
+		}
+	}
 }
 
 func drawConfig(scheduler *simnet.Scheduler) clusterConfig {
@@ -139,12 +168,15 @@ func drawInjector(c *cluster) *faultInjector {
 
 func drawStrategy(scheduler *simnet.Scheduler) strategy {
 	drawRate := func() float64 { return drawElement(scheduler, 0, 0.5, 1, 1) }
-	return strategy{
+	drawn := strategy{
 		voteRate: drawRate(), certificateRate: drawRate(), reachRate: drawElement(scheduler, 0.3, 0.6, 1),
 		isSplitting: scheduler.Random.IntN(5) == 0, maxWithholding: drawElement(scheduler, 0, 500*time.Millisecond, 5*time.Second),
 		proposalRate: drawRate(), splitRate: drawRate(), answerRate: drawRate(), overstatementRate: drawRate() / 2,
-		forgeryRate: drawElement(scheduler, 0, 0, 0, 0.02),
+		forgeryRate: drawElement(scheduler, 0, 0, 0, 0.02), exclusionRate: drawElement(scheduler, 0, 0, 0, 0.5),
+		timesOutEarly: scheduler.Random.IntN(8) == 0,
 	}
+	drawn.drawBlockChoices(scheduler)
+	return drawn
 }
 
 // describeNodes summarizes every node for the message of a stall.

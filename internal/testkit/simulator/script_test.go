@@ -17,6 +17,13 @@ import (
 
 var isTraced = flag.Bool("simulator.trace", false, "print every message of the scripted tests")
 
+func getScriptTrace() io.Writer {
+	if *isTraced {
+		return os.Stdout
+	}
+	return nil
+}
+
 // script drives a cluster step by step. All checkers are active throughout, and every disk is audited.
 type script struct {
 	*cluster
@@ -45,11 +52,7 @@ func runScriptWithSeed(t *testing.T, seed uint64, configure func(*clusterConfig)
 	if configure != nil {
 		configure(&config)
 	}
-	var trace io.Writer
-	if *isTraced {
-		trace = os.Stdout
-	}
-	s := &script{cluster: newCluster(simnet.NewScheduler(seed), config, trace), t: t}
+	s := &script{cluster: newCluster(simnet.NewScheduler(seed), config, getScriptTrace()), t: t}
 	s.honest = s.getHonestNodes()
 	s.tracef("SEED %d", seed)
 	s.startAll()

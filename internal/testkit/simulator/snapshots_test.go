@@ -35,7 +35,7 @@ func TestRandomFaultsWithChunkedAndRestartSnapshots(t *testing.T) {
 				}
 			}
 		}
-		if result := c.runRandomFaults(seed); result.Violation != nil {
+		if result := c.runSteps(seed, (*cluster).runRandomFaults); result.Violation != nil {
 			t.Errorf("seed %d: %v", seed, result.Violation)
 		}
 	}
