@@ -2,10 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
-
-	"connectrpc.com/connect"
 
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -34,13 +34,16 @@ type FeedPage struct {
 	Entries []FeedEntry
 	// NextCursor is valid on any node. Store it in the same transaction as the entries.
 	NextCursor types.Position
-	// IsCurrent says that every transfer acknowledged before the call lies before NextCursor.
+	// IsCurrent says that every entry of a transfer that was acknowledged before the call lies before NextCursor.
 	IsCurrent bool
 }
 
 // ReadFeed returns the next debits and credits of a firm's accounts. Every entry is verified against its
-// receipt; that none is missing, and that the accounts are the firm's, rests on a trusted node.
+// receipt; that none is missing, and that the accounts are the firm's, rests on the own firm or a quorum of others.
 func (c *Client) ReadFeed(ctx context.Context, request FeedRequest) (*FeedPage, error) {
+	if err := c.checkReadKeys(); err != nil {
+		return nil, err
+	}
 	cursor, workTime := request.Cursor, historyReadTime
 	if cursor.Height == 0 {
 		cursor = types.Position{Height: 1}
@@ -51,24 +54,94 @@ func (c *Client) ReadFeed(ctx context.Context, request FeedRequest) (*FeedPage, 
 	message := &zuvarov1.ReadFeedRequest{
 		Firm: request.Firm, Cursor: convertPosition(cursor), PageSize: request.PageSize, Follow: request.Follow, IncludeProofs: true,
 	}
-	return runQuery(ctx, c, workTime, message, func(ctx context.Context, n *node, call *connect.Request[zuvarov1.ReadFeedRequest]) (*FeedPage, error) {
-		response, err := n.Query.ReadFeed(ctx, call)
-		if err != nil {
-			return nil, err
-		}
-		receipts, err := c.verifyResults(ctx, n, response.Msg.GetBlocks(), response.Msg.GetProofs()...)
-		if err != nil {
-			return nil, err
-		}
-		return newFeedPage(response.Msg, cursor, receipts)
+	ownFirm := c.selectOwnFirm(request.Firm)
+	return retryRead(ctx, c, ownFirm, func(ctx context.Context) (*FeedPage, error) {
+		return c.runFeedPass(ctx, ownFirm, workTime, message)
 	})
+}
+
+// runFeedPass collects pages until a quorum confirms one. Nodes end their pages at different cursors. If the first
+// ones do, it waits briefly for a further firm, so that no firm can stall the feed with short pages.
+func (c *Client) runFeedPass(ctx context.Context, ownFirm string, workTime time.Duration, message *zuvarov1.ReadFeedRequest) (*FeedPage, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	quorum := c.getQuorum(ownFirm)
+	largerQuorum := firmQuorum{ownFirm: ownFirm, minOtherFirms: quorum.minOtherFirms + 1}
+	var pages []answer[*FeedPage]
+	var selected *FeedPage
+	err := request[*FeedPage]{
+		getCandidates: func() []*node { return c.getReadNodes(ownFirm) }, workTime: workTime,
+		send: func(ctx context.Context, n *node) (*FeedPage, error) { return c.readFeedPage(ctx, n, message) },
+	}.collectAnswers(ctx, c.pool, quorum, func(n *node, page *FeedPage) bool {
+		pages = append(pages, answer[*FeedPage]{node: n, value: page})
+		hadSelection := selected != nil
+		if selected = selectFeedPage(quorum, pages); selected == nil {
+			return false
+		}
+		if !hadSelection {
+			time.AfterFunc(c.pool.getHedgeDelay()+historyReadTime, cancel)
+		}
+		return selected.IsCurrent || isConfirmed(largerQuorum, pages, func(*FeedPage) bool { return true }) ||
+			isConfirmed(quorum, pages, func(witness *FeedPage) bool {
+				return witness.NextCursor == selected.NextCursor && !witness.IsCurrent
+			})
+	})
+	if selected != nil {
+		return selected, nil
+	}
+	return nil, err
+}
+
+func (c *Client) readFeedPage(ctx context.Context, n *node, message *zuvarov1.ReadFeedRequest) (*FeedPage, error) {
+	response, err := callAuthorized(ctx, c, n, n.Query.ReadFeed, message)
+	if err != nil {
+		// No feed is ever absent, and a single node must not end the read with ErrNotFound.
+		if converted := n.convertError(err); errors.Is(converted, ErrNotFound) {
+			return nil, fmt.Errorf("%w: %s", verify.ErrInvalid, converted.Error())
+		}
+		return nil, err
+	}
+	receipts, err := c.verifyResults(ctx, n, response.GetBlocks(), response.GetProofs()...)
+	if err != nil {
+		return nil, err
+	}
+	return c.newFeedPage(response, parsePosition(message.GetCursor()), receipts)
+}
+
+// selectFeedPage returns the longest of pages that quorum confirms, or nil.
+func selectFeedPage(quorum firmQuorum, pages []answer[*FeedPage]) (selected *FeedPage) {
+	for _, candidate := range pages {
+		if page := candidate.value; (selected == nil || page.NextCursor.Compare(selected.NextCursor) > 0) &&
+			isConfirmed(quorum, pages, func(witness *FeedPage) bool { return witness.startsWith(page) }) {
+			selected = &FeedPage{Entries: page.Entries, NextCursor: page.NextCursor}
+		}
+	}
+	if selected != nil {
+		selected.IsCurrent = isConfirmed(quorum, pages, func(witness *FeedPage) bool {
+			return witness.IsCurrent && len(witness.getEntriesBefore(selected.NextCursor)) == len(witness.Entries)
+		})
+	}
+	return selected
+}
+
+// startsWith reports whether p reaches the cursor of prefix, with the same entries. Their receipts cover the other fields.
+func (p *FeedPage) startsWith(prefix *FeedPage) bool {
+	return p.NextCursor.Compare(prefix.NextCursor) >= 0 && slices.EqualFunc(p.getEntriesBefore(prefix.NextCursor), prefix.Entries,
+		func(a, b FeedEntry) bool {
+			return a.Position == b.Position && a.IsDebit == b.IsDebit && a.Firm == b.Firm
+		})
+}
+
+func (p *FeedPage) getEntriesBefore(cursor types.Position) []FeedEntry {
+	count, _ := slices.BinarySearchFunc(p.Entries, cursor, func(entry FeedEntry, cursor types.Position) int { return entry.Position.Compare(cursor) })
+	return p.Entries[:count]
 }
 
 // maxFollowTime is how long a node waits for the next block.
 const maxFollowTime = 3 * time.Second
 
 // newFeedPage checks that the entries lie between the cursors, in order, and match their receipts.
-func newFeedPage(response *zuvarov1.ReadFeedResponse, cursor types.Position, receipts []Result) (*FeedPage, error) {
+func (c *Client) newFeedPage(response *zuvarov1.ReadFeedResponse, cursor types.Position, receipts []Result) (*FeedPage, error) {
 	page := &FeedPage{NextCursor: parsePosition(response.GetNextCursor()), IsCurrent: response.GetIsCurrent()}
 	messages := response.GetEntries()
 	for index := range receipts {
@@ -84,8 +157,9 @@ func newFeedPage(response *zuvarov1.ReadFeedResponse, cursor types.Position, rec
 			}
 			entry := Entry{
 				Position: position, Time: receipt.outcomes.Confirmation.Header.Payload.Time.ToTime(), Account: proven.Account, IsDebit: proven.IsDebit,
-				Amount: proven.Amount, Asset: proven.Asset, Firm: messages[0].GetFirm(), Reference: proven.Reference,
+				Amount: proven.Amount, Asset: proven.Asset, Reference: proven.Reference,
 			}
+			entry.Firm, _ = c.resolveFirmName(proven.Firm, messages[0].GetFirm())
 			if proven.HasCounterparty {
 				entry.Counterparty = &proven.Counterparty
 			}

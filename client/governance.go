@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"connectrpc.com/connect"
-
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -31,7 +29,7 @@ func (c *Client) encodeAction(firm string, value action.Action) (types.Signer, [
 	return signer, payload, err
 }
 
-// PreviewAction returns what ExecuteAction would do now, as a trusted node states it. Unlike a result,
+// PreviewAction returns what ExecuteAction would do now. Unlike a result,
 // the preview of a refusal says why.
 func (c *Client) PreviewAction(ctx context.Context, firm, reference string, value action.Action) (*zuvarov1.PreviewActionResponse, error) {
 	signer, payload, err := c.encodeAction(firm, value)
@@ -39,33 +37,38 @@ func (c *Client) PreviewAction(ctx context.Context, firm, reference string, valu
 		return nil, err
 	}
 	message := &zuvarov1.PreviewActionRequest{Firm: firm, Key: signer.Key[:], Payload: payload, Reference: reference}
-	return RunAuthorizedRead(ctx, c, 0, message,
-		func(ctx context.Context, services Services, call *connect.Request[zuvarov1.PreviewActionRequest]) (*zuvarov1.PreviewActionResponse, error) {
-			return unwrapResponse(services.Governance.PreviewAction(ctx, call))
-		})
+	return readGovernance(ctx, c, firm, func(ctx context.Context, n *node) (*zuvarov1.PreviewActionResponse, error) {
+		return callAuthorized(ctx, c, n, n.Governance.PreviewAction, message)
+	})
 }
 
-// GetConsortium returns the firms, bonds, validator roster and parameters, as a trusted node states them.
+// GetConsortium returns the firms, bonds, validator roster and parameters, at the response's height or a later one.
 func (c *Client) GetConsortium(ctx context.Context) (*zuvarov1.GetConsortiumResponse, error) {
-	return RunAuthorizedRead(ctx, c, 0, &zuvarov1.GetConsortiumRequest{},
-		func(ctx context.Context, services Services, call *connect.Request[zuvarov1.GetConsortiumRequest]) (*zuvarov1.GetConsortiumResponse, error) {
-			return unwrapResponse(services.Governance.GetConsortium(ctx, call))
-		})
+	return readGovernance(ctx, c, "", func(ctx context.Context, n *node) (*zuvarov1.GetConsortiumResponse, error) {
+		return callAuthorized(ctx, c, n, n.Governance.GetConsortium, &zuvarov1.GetConsortiumRequest{})
+	})
 }
 
-// ListGroups returns the posted groups that the client's firms are party to. Each id is checked against
-// the group's rows, deadline and reference, so approving an id approves exactly what is listed.
+// ListGroups returns the posted groups that the client's firms are party to, at the response's height or a later one.
+// Each id is checked against the group's rows, deadline and reference, so approving an id approves exactly what is listed.
 func (c *Client) ListGroups(ctx context.Context, message *zuvarov1.ListGroupsRequest) (*zuvarov1.ListGroupsResponse, error) {
-	return RunAuthorizedRead(ctx, c, 0, message,
-		func(ctx context.Context, services Services, call *connect.Request[zuvarov1.ListGroupsRequest]) (*zuvarov1.ListGroupsResponse, error) {
-			response, err := unwrapResponse(services.Governance.ListGroups(ctx, call))
-			for _, group := range response.GetGroups() {
-				if err := checkGroupID(group); err != nil {
-					return nil, fmt.Errorf("%w: group %.64q: %w", verify.ErrInvalid, group.GetId(), err)
-				}
+	return readGovernance(ctx, c, "", func(ctx context.Context, n *node) (*zuvarov1.ListGroupsResponse, error) {
+		response, err := callAuthorized(ctx, c, n, n.Governance.ListGroups, message)
+		for _, group := range response.GetGroups() {
+			if err := checkGroupID(group); err != nil {
+				return nil, fmt.Errorf("%w: group %.64q: %w", verify.ErrInvalid, group.GetId(), err)
 			}
-			return response, err
-		})
+		}
+		return response, err
+	})
+}
+
+// readGovernance is readCurrentState for a call with credentials about the firm with firmName, which may be empty.
+func readGovernance[T stateMessage](ctx context.Context, c *Client, firmName string, send func(context.Context, *node) (T, error)) (response T, err error) {
+	if err := c.checkReadKeys(); err != nil {
+		return response, err
+	}
+	return readCurrentState(ctx, c, c.selectOwnFirm(firmName), send)
 }
 
 func checkGroupID(group *zuvarov1.PostedGroup) error {
@@ -91,11 +94,4 @@ func checkGroupID(group *zuvarov1.PostedGroup) error {
 		return fmt.Errorf("its content has the id %s", actual)
 	}
 	return nil
-}
-
-func unwrapResponse[T any](response *connect.Response[T], err error) (*T, error) {
-	if err != nil {
-		return nil, err
-	}
-	return response.Msg, nil
 }

@@ -5,9 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"time"
 
-	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -49,7 +50,7 @@ type StatementRange struct {
 	StartTime, EndTime time.Time
 }
 
-// Statement is the history of one account over a range of heights, as trusted nodes state it.
+// Statement is the history of one account over a range of heights. The own firm or a quorum of others sent every page.
 type Statement struct {
 	// FirstHeight is LastHeight+1 if the range has no block.
 	FirstHeight, LastHeight types.Height
@@ -57,6 +58,7 @@ type Statement struct {
 	Opening, Closing Account
 
 	client    *Client
+	ownFirm   string
 	pageSize  uint32
 	firstPage *zuvarov1.GetStatementResponse
 }
@@ -70,10 +72,18 @@ type StatementLine struct {
 // GetStatement returns the statement of an account. A range without an end reaches the current height.
 // pageSize is the number of outcomes in one request; 0 selects the limit.
 func (c *Client) GetStatement(ctx context.Context, id types.AccountID, bounds StatementRange, pageSize uint32) (*Statement, error) {
-	page, err := c.readStatementPage(ctx, &zuvarov1.GetStatementRequest{
+	ownFirm, err := c.findOwnFirm(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	message := &zuvarov1.GetStatementRequest{
 		Id: uint64(id), FirstHeight: uint64(bounds.FirstHeight), LastHeight: uint64(bounds.LastHeight),
 		StartTimeMs: convertBound(bounds.StartTime), EndTimeMs: convertBound(bounds.EndTime), PageSize: pageSize,
-	})
+	}
+	if err := c.closeStatementRange(ctx, message); err != nil {
+		return nil, err
+	}
+	page, err := c.readStatementPage(ctx, ownFirm, message)
 	if err != nil {
 		return nil, err
 	}
@@ -85,8 +95,30 @@ func (c *Client) GetStatement(ctx context.Context, id types.AccountID, bounds St
 	}
 	return &Statement{
 		FirstHeight: types.Height(first), LastHeight: types.Height(last), Opening: opening, Closing: closing,
-		client: c, pageSize: pageSize, firstPage: page,
+		client: c, ownFirm: ownFirm, pageSize: pageSize, firstPage: page,
 	}, nil
+}
+
+// closeStatementRange ends a range that reaches the present at the current height, so that every node selects the same heights.
+func (c *Client) closeStatementRange(ctx context.Context, message *zuvarov1.GetStatementRequest) error {
+	if message.LastHeight != 0 || (message.EndTimeMs != 0 && message.StartTimeMs > message.EndTimeMs) {
+		return nil // The nodes refuse a start after the end.
+	}
+	account, err := c.GetAccount(ctx, types.AccountID(message.Id))
+	if err != nil || account.Height == 0 {
+		return err
+	}
+	if message.EndTimeMs != 0 {
+		commit, err := c.GetCommitProof(ctx, account.Height)
+		if err != nil || int64(commit.Header.Payload.Time) >= message.EndTimeMs {
+			return err
+		}
+	}
+	message.LastHeight, message.EndTimeMs = uint64(account.Height), 0
+	if message.FirstHeight > message.LastHeight && message.StartTimeMs == 0 {
+		message.FirstHeight, message.StartTimeMs = 0, math.MaxInt64 // Selects the empty range after LastHeight.
+	}
+	return nil
 }
 
 // convertBound rounds up to the milliseconds of block times, which keeps both comparisons exact. The
@@ -98,18 +130,21 @@ func convertBound(bound time.Time) int64 {
 	return max(bound.Add(time.Millisecond-1).UnixMilli(), 1)
 }
 
-func (c *Client) readStatementPage(ctx context.Context, message *zuvarov1.GetStatementRequest) (*zuvarov1.GetStatementResponse, error) {
-	return runQuery(ctx, c, historyReadTime, message,
-		func(ctx context.Context, n *node, call *connect.Request[zuvarov1.GetStatementRequest]) (*zuvarov1.GetStatementResponse, error) {
-			response, err := n.Query.GetStatement(ctx, call)
-			if err != nil {
-				return nil, err
+func (c *Client) readStatementPage(ctx context.Context, ownFirm string, message *zuvarov1.GetStatementRequest) (*zuvarov1.GetStatementResponse, error) {
+	return quorumRead[*zuvarov1.GetStatementResponse]{
+		ownFirm: ownFirm, workTime: historyReadTime,
+		send: func(ctx context.Context, n *node) (*zuvarov1.GetStatementResponse, error) {
+			page, err := callAuthorized(ctx, c, n, n.Query.GetStatement, message)
+			if page.GetOpening() != nil && page.GetClosing() != nil {
+				page.Opening.IsClosed, page.Closing.IsClosed = false, false // They depend on the node's current height.
 			}
-			return response.Msg, nil
-		})
+			return page, err
+		},
+		confirms: func(witness, candidate *zuvarov1.GetStatementResponse) bool { return proto.Equal(witness, candidate) },
+	}.fetchAnswer(ctx, c)
 }
 
-// ReadLines iterates over the entries in order, fetching pages from any node. An error is the last
+// ReadLines iterates over the entries in order, fetching the further pages. An error is the last
 // item. Without one, the entries lead from Opening to Closing.
 func (s *Statement) ReadLines(ctx context.Context) iter.Seq2[StatementLine, error] {
 	return func(yield func(StatementLine, error) bool) {
@@ -142,7 +177,8 @@ func (s *Statement) visitLines(ctx context.Context, visit func(StatementLine) bo
 		if page.GetNextCursor() == nil || len(page.GetEntries()) == 0 {
 			break
 		}
-		if page, err = s.client.readStatementPage(ctx, &zuvarov1.GetStatementRequest{Id: uint64(s.Opening.ID), PageSize: s.pageSize, Cursor: page.GetNextCursor()}); err != nil {
+		message := &zuvarov1.GetStatementRequest{Id: uint64(s.Opening.ID), PageSize: s.pageSize, Cursor: page.GetNextCursor()}
+		if page, err = s.client.readStatementPage(ctx, s.ownFirm, message); err != nil {
 			return err
 		}
 	}

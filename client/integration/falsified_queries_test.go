@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"path"
 	"strings"
 	"testing"
 	"time"
@@ -23,48 +24,67 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
+// startProxy returns the URL of a server that forwards to the validator at nodeIndex with the credential of key.
+// A request for which intercept, if set, returns true is not forwarded. rewrite changes each successful response of method.
+func (c *cluster) startProxy(nodeIndex int, key client.FirmKey, method string, intercept func(http.ResponseWriter, *http.Request) bool,
+	rewrite func(body []byte) ([]byte, error),
+) string {
+	address := c.Nodes[nodeIndex].APIAddress
+	token, err := credential.SignToken(key.PrivateKey,
+		credential.Claims{ChainID: c.Genesis.GetChainID(), Firm: key.Firm, Audience: address, ExpiresAt: time.Now().Add(credential.RecommendedLifetime)})
+	c.requireSuccess(err)
+	proxy := &httputil.ReverseProxy{
+		Rewrite: func(request *httputil.ProxyRequest) {
+			request.SetURL(&url.URL{Scheme: "http", Host: address})
+			request.Out.Header.Set("Authorization", credential.FormatHeader(token))
+		},
+		ModifyResponse: func(response *http.Response) error {
+			if rewrite == nil || path.Base(response.Request.URL.Path) != method || response.StatusCode != http.StatusOK {
+				return nil
+			}
+			body, err := io.ReadAll(response.Body)
+			if err := errors.Join(err, response.Body.Close()); err != nil {
+				return err
+			}
+			body, err = rewrite(body)
+			response.Header.Del("Content-Length")
+			response.Body = io.NopCloser(bytes.NewReader(body))
+			return err
+		},
+		ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, _ error) { writer.WriteHeader(http.StatusBadGateway) },
+	}
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if intercept == nil || path.Base(request.URL.Path) != method || !intercept(writer, request) {
+			proxy.ServeHTTP(writer, request)
+		}
+	}))
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	c.t.Cleanup(func() { _ = server.Config.Close() })
+	return server.URL
+}
+
 // newFalsifiedClient returns a client of firm 0 whose only endpoint forwards to v0, and applies falsify
 // to each response of type M.
 func newFalsifiedClient[M any, P interface {
 	*M
 	proto.Message
 }](c *cluster, falsify func(P)) *client.Client {
-	config, address := c.loadFirmConfig(), c.Nodes[0].APIAddress
-	token, err := credential.SignToken(config.Keys[0].PrivateKey,
-		credential.Claims{ChainID: c.Genesis.GetChainID(), Firm: getFirmName(0), Audience: address, ExpiresAt: time.Now().Add(time.Minute)})
-	c.requireSuccess(err)
+	config := c.loadFirmConfig()
 	method := strings.TrimSuffix(string(P(new(M)).ProtoReflect().Descriptor().Name()), "Response")
-	server := httptest.NewUnstartedServer(&httputil.ReverseProxy{
-		Rewrite: func(request *httputil.ProxyRequest) {
-			request.SetURL(&url.URL{Scheme: "http", Host: address})
-			request.Out.Header.Set("Authorization", credential.FormatHeader(token))
-		},
-		ModifyResponse: func(response *http.Response) error {
-			if !strings.HasSuffix(response.Request.URL.Path, method) || response.StatusCode != http.StatusOK {
-				return nil
-			}
-			body, err := io.ReadAll(response.Body)
-			message := P(new(M))
-			if err := errors.Join(err, response.Body.Close(), proto.Unmarshal(body, message)); err != nil {
-				return err
-			}
-			falsify(message)
-			body, err = proto.Marshal(message)
-			response.Header.Del("Content-Length")
-			response.Body = io.NopCloser(bytes.NewReader(body))
-			return err
-		},
+	proxyURL := c.startProxy(0, config.Keys[0], method, nil, func(body []byte) ([]byte, error) {
+		message := P(new(M))
+		if err := proto.Unmarshal(body, message); err != nil {
+			return nil, err
+		}
+		falsify(message)
+		return proto.Marshal(message)
 	})
-	server.Config.Protocols = new(http.Protocols)
-	server.Config.Protocols.SetUnencryptedHTTP2(true)
-	server.Start()
-	config.Endpoints = []client.Endpoint{{URL: server.URL, Firm: getFirmName(0)}}
+	config.Endpoints = []client.Endpoint{{URL: proxyURL, Firm: getFirmName(0)}}
 	falsified, err := client.New(config, client.Options{Timeout: 3 * time.Second})
 	c.requireSuccess(err)
-	c.t.Cleanup(func() {
-		_ = falsified.Close()
-		server.Close()
-	})
+	c.t.Cleanup(func() { _ = falsified.Close() })
 	return falsified
 }
 
