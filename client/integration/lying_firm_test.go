@@ -2,6 +2,7 @@ package integration_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -204,9 +206,8 @@ func describeAccounts(minHeight types.Height, accounts ...client.Account) string
 }
 
 func describeFullEntry(entry client.Entry) string {
-	counterparty := *entry.Counterparty
-	entry.Counterparty = nil
-	return fmt.Sprintln(entry, counterparty)
+	text, err := json.Marshal(entry)
+	return fmt.Sprintln(string(text), err)
 }
 
 func describeStatement(ctx context.Context, reader *client.Client, bounds client.StatementRange, minHeight types.Height) (string, error) {
@@ -342,6 +343,56 @@ func listOmissionLies(response proto.Message) []lie {
 	return nil
 }
 
+// startEvidenceCases gets an equivocation of v1 committed, and returns the calls about it. Firm 1 thus lies about its own offense.
+func (c *cluster) startEvidenceCases(own *client.Client, key client.FirmKey) (firms []*lyingFirm) {
+	home, err := config.LoadHome(c.GetHomeDirectory("v1"))
+	c.requireSuccess(err)
+	var votes []types.SignedStatement
+	for value := range byte(2) {
+		statement := types.Statement{Type: types.Prevote, Height: falseOffset, ParentTime: types.MaxExactInteger, ValueHash: types.Hash{value}}
+		signature := home.ValidatorKey.Sign(statement.GetSigningBytes(c.Genesis.GetChainID()))
+		votes = append(votes, types.SignedStatement{Statement: statement, Aggregate: types.Aggregate{Signers: types.NewBitmap(firmCount, 1), Signature: signature}})
+	}
+	submitted, err := own.SubmitEvidence(c.t.Context(), client.NewVoteRequests(votes))
+	if err != nil || len(submitted.GetCases()) != 1 {
+		c.t.Fatalf("the submission revealed %v (error: %v), expected one case", submitted, err)
+	}
+	for {
+		cases, err := own.ListEvidence(c.t.Context())
+		c.requireSuccess(err)
+		if committedHeight := types.Height(cases[0].GetCommittedHeight()); committedHeight > 0 {
+			c.waitForHeight(committedHeight + 3)
+			break
+		}
+		c.waitForHeight(own.GetVerifiedHeight() + 1)
+		_, err = own.GetCommitProof(c.t.Context(), 0)
+		c.requireSuccess(err)
+	}
+	found := submitted.GetCases()[0]
+	for _, read := range []readCase{
+		{"evidence list", new(zuvarov1.ListEvidenceResponse), func(ctx context.Context, reader *client.Client) (string, error) {
+			cases, err := reader.ListEvidence(ctx)
+			return fmt.Sprint(cases), err
+		}},
+		{"evidence export", new(zuvarov1.ExportEvidenceResponse), func(ctx context.Context, reader *client.Client) (string, error) {
+			file, err := reader.ExportEvidence(ctx, found.GetId())
+			return string(file), err
+		}},
+		{"evidence submit", new(zuvarov1.SubmitEvidenceResponse), func(ctx context.Context, reader *client.Client) (string, error) {
+			response, err := reader.SubmitEvidence(ctx, []*zuvarov1.SubmitEvidenceRequest{{ProofFiles: []string{found.GetProofFile()}}})
+			for _, result := range response.GetCases() {
+				if (result.State == "verified" && result.CommittedHeight == 0) || (result.State == "committed" && result.CommittedHeight > 0 && result.CommittedHeight < falseOffset) {
+					result.State, result.CommittedHeight = "true", 0
+				}
+			}
+			return fmt.Sprint(response.GetCases()), err
+		}},
+	} {
+		firms = append(firms, c.startLyingFirm(key, read))
+	}
+	return firms
+}
+
 func TestOneLyingFirmNeitherFalsifiesNorBlocksARead(t *testing.T) {
 	c, ctx := startCluster(t), t.Context()
 	own, key := c.newClient(0), c.loadFirmConfig().Keys[0]
@@ -375,6 +426,7 @@ func TestOneLyingFirmNeitherFalsifiesNorBlocksARead(t *testing.T) {
 	lastHeight = max(late[0].Height, late[1].Height)
 	c.waitForHeight(lastHeight + 3)
 
+	firms = append(firms, c.startEvidenceCases(own, key)...)
 	for _, f := range firms {
 		t.Run(f.name, func(t *testing.T) {
 			t.Parallel()

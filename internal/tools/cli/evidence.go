@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -12,7 +11,6 @@ import (
 	"text/tabwriter"
 	"unicode"
 
-	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
@@ -38,7 +36,7 @@ type evidenceFlags struct {
 
 func addEvidenceFlags(command *cobra.Command) *evidenceFlags {
 	f := &evidenceFlags{clientFlags: addClientFlags(command, defaultReadTimeout)}
-	command.Flags().StringVar(&f.endpointURL, "endpoint", "", "ask only the config's endpoint with this `URL` (default: the first that answers)")
+	command.Flags().StringVar(&f.endpointURL, "endpoint", "", "ask only the config's endpoint with this `URL` (default: the own firm's, or two other firms')")
 	return f
 }
 
@@ -130,20 +128,12 @@ func formatCulprits(culprits []culpritReport) string {
 	return strings.Join(names, " ")
 }
 
-// checkEvidenceText verifies a file from a node as an auditor would.
-func checkEvidenceText(anchor *verify.Anchor, text string) (verify.Verdict, error) {
-	verdict := verify.CheckProofs(anchor, []byte(text))
-	if verdict.Result != verify.CulpritsNamed && verdict.Result != verify.ForkUnattributed {
-		return verdict, fmt.Errorf("the node sent evidence with verdict %s: %s", verdict.Result, verdict.Reason)
-	}
-	return verdict, nil
-}
-
 func newEvidenceListCommand() *cobra.Command {
 	var isJSON bool
 	command := &cobra.Command{
-		Use: "list", Args: cobra.NoArgs, Short: "List the committed evidence, the pending evidence and the fork proofs of a node",
-		Long: "Lists evidence as one node states it. To rely on a case, export it; that verifies it.",
+		Use: "list", Args: cobra.NoArgs, Short: "List the committed evidence, the pending evidence and the fork proofs",
+		Long: `Lists the evidence of the own firm's node, or that on which two other firms agree. --endpoint lists what one
+node claims. Exporting a case verifies it.`,
 	}
 	flags := addEvidenceFlags(command)
 	command.Flags().BoolVar(&isJSON, "json", false, "print the cases as JSON")
@@ -153,9 +143,7 @@ func newEvidenceListCommand() *cobra.Command {
 			return err
 		}
 		defer c.Close()
-		cases, err := client.RunRead(command.Context(), c, func(ctx context.Context, services client.Services) ([]*zuvarov1.EvidenceCase, error) {
-			return services.ListEvidence(ctx)
-		})
+		cases, err := c.ListEvidence(command.Context())
 		if err != nil {
 			return err
 		}
@@ -178,28 +166,18 @@ func newEvidenceExportCommand() *cobra.Command {
 			return err
 		}
 		defer c.Close()
-		text, err := client.RunRead(command.Context(), c, func(ctx context.Context, services client.Services) (string, error) {
-			response, err := services.Evidence.ExportEvidence(ctx, connect.NewRequest(&zuvarov1.ExportEvidenceRequest{Id: arguments[0]}))
-			if err != nil {
-				return "", err
-			}
-			return response.Msg.ProofFile, nil
-		})
-		if err != nil {
-			return err
-		}
-		verdict, err := checkEvidenceText(anchor, text)
+		file, err := c.ExportEvidence(command.Context(), arguments[0])
 		if err != nil {
 			return err
 		}
 		if outputPath == "" {
-			_, err = fmt.Fprint(command.OutOrStdout(), text)
+			_, err = command.OutOrStdout().Write(file)
 			return err
 		}
-		if err := os.WriteFile(outputPath, []byte(text), 0o644); err != nil {
+		if err := os.WriteFile(outputPath, file, 0o644); err != nil {
 			return err
 		}
-		return verdict.WriteText(command.OutOrStdout())
+		return verify.CheckProofs(anchor, file).WriteText(command.OutOrStdout())
 	}
 	return command
 }
@@ -222,21 +200,19 @@ evidence, and the chain commits it. No credential is needed, and submitting twic
 		if err != nil {
 			return newUsageError(err)
 		}
-		c, anchor, err := flags.openEvidenceClient()
+		c, _, err := flags.openEvidenceClient()
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		result, err := client.RunRead(command.Context(), c, func(ctx context.Context, services client.Services) (*zuvarov1.SubmitEvidenceResponse, error) {
-			return submitEvidenceRequests(ctx, services, requests)
-		})
+		result, err := c.SubmitEvidence(command.Context(), requests)
 		if err != nil {
 			return err
 		}
 		if result.DeferredCount > 0 {
 			command.PrintErrf("%d items are above the node's height; it compares them again when it gets there.\n", result.DeferredCount)
 		}
-		return errors.Join(saveCases(anchor, result.Cases, outputDirectory), printCases(command, result.Cases, isJSON))
+		return errors.Join(saveCases(result.Cases, outputDirectory), printCases(command, result.Cases, isJSON))
 	}
 	return command
 }
@@ -278,37 +254,16 @@ func readEvidenceRequests(proofPaths []string, votesPath string) (requests []*zu
 	return requests, nil
 }
 
-func submitEvidenceRequests(ctx context.Context, services client.Services, requests []*zuvarov1.SubmitEvidenceRequest) (*zuvarov1.SubmitEvidenceResponse, error) {
-	total, isListed := new(zuvarov1.SubmitEvidenceResponse), map[string]bool{}
-	for _, request := range requests {
-		response, err := services.Evidence.SubmitEvidence(ctx, connect.NewRequest(request))
-		if err != nil {
-			return nil, err
-		}
-		total.DeferredCount += response.Msg.DeferredCount
-		for _, entry := range response.Msg.Cases {
-			if !isListed[entry.Id] {
-				total.Cases, isListed[entry.Id] = append(total.Cases, entry), true
-			}
-		}
+// saveCases writes the file of each verified case, unless directory is "".
+func saveCases(cases []*zuvarov1.EvidenceCase, directory string) error {
+	if directory == "" {
+		return nil
 	}
-	return total, nil
-}
-
-// saveCases verifies every case and, unless directory is "", writes its file under a name from its verdict.
-func saveCases(anchor *verify.Anchor, cases []*zuvarov1.EvidenceCase, directory string) error {
 	for _, entry := range cases {
-		verdict, err := checkEvidenceText(anchor, entry.ProofFile)
-		if err != nil {
-			return err
-		}
-		if directory == "" {
-			continue
-		}
 		if err := os.MkdirAll(directory, 0o755); err != nil {
 			return err
 		}
-		name := fmt.Sprintf("%d-%s-%.8s.json", verdict.Height, verdict.Class, crypto.HashBytes([]byte(entry.ProofFile)))
+		name := fmt.Sprintf("%d-%s-%.8s.json", entry.Height, entry.Class, crypto.HashBytes([]byte(entry.ProofFile)))
 		if err := os.WriteFile(filepath.Join(directory, name), []byte(entry.ProofFile), 0o644); err != nil {
 			return err
 		}
