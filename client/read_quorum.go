@@ -52,7 +52,8 @@ func retryRead[T any](ctx context.Context, c *Client, ownFirm string, runPass fu
 	return request[T]{failsWithoutHistory: true}.retryPasses(ctx, func() (T, error) {
 		value, err := runPass(ctx)
 		if errors.Is(err, ErrNoQuorum) && !c.getQuorum(ownFirm).isReachedBy(c.getReadNodes(ownFirm)) {
-			cancel(fmt.Errorf("the client's config trusts too few endpoints: %w", err))
+			err = fmt.Errorf("the client's config trusts too few endpoints: %w", err)
+			cancel(err)
 		}
 		return value, err
 	})

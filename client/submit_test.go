@@ -128,7 +128,9 @@ func TestKeyOfAnotherFirmFailsWithoutSigning(t *testing.T) {
 func TestReadIsNeverOlderThanAReceipt(t *testing.T) {
 	f := newFixture(t, longWindow)
 	f.setFaults(nodeFaults{frozenHeight: 1}, 0)
-	c := f.newClient(0)
+	config := f.newConfig(0)
+	config.Endpoints[1].Firm = config.Endpoints[0].Firm // A fakeNode has no account proofs, which only an own node may omit.
+	c := f.openClient(config, client.Options{})
 	result := f.settle(c, newRow(0, "a", 1))[0]
 	if account, err := f.newClient(0).GetAccount(t.Context(), 2); !errors.Is(err, client.ErrNotFound) {
 		t.Errorf("missing account is %+v, error %v", account, err)

@@ -186,6 +186,46 @@ func (f *lyingFirm) readWithLie(ctx context.Context, told lie) (string, error) {
 	return f.describeAnswer(ctx, reader)
 }
 
+// recordSample returns a true response of the lying firm, or nil if that is an error.
+func (f *lyingFirm) recordSample(t *testing.T) proto.Message {
+	for range 3 { // The client may cancel its request to the lying firm.
+		if _, err := f.readWithLie(t.Context(), lie{}); err != nil {
+			t.Fatalf("%s: %v", f.name, err)
+		}
+		if sample := f.sample.Swap(nil); sample != nil {
+			return *sample
+		}
+	}
+	return nil
+}
+
+// runLies checks in a subtest that every lie leaves the answer that own gets. staleResponse may be nil.
+func (f *lyingFirm) runLies(t *testing.T, own *client.Client, staleResponse proto.Message) {
+	t.Run(f.name, func(t *testing.T) {
+		t.Parallel()
+		expected, err := f.describeAnswer(t.Context(), own)
+		if err != nil {
+			t.Fatal(err)
+		}
+		lies := listOmissionLies(f.response)
+		for code := range zuvarov1.ErrorCode(len(zuvarov1.ErrorCode_name)) {
+			lies = append(lies, lie{name: code.String(), code: code})
+		}
+		if staleResponse != nil {
+			lies = append(lies, newReplayLie("an earlier true response", staleResponse))
+		}
+		if sample := f.recordSample(t); sample != nil {
+			lies = append(lies, listLies(sample.ProtoReflect())...)
+		}
+		for _, told := range lies {
+			if actual, err := f.readWithLie(t.Context(), told); err != nil || actual != expected {
+				t.Errorf("with %s, the answer is %.200q (error: %v), expected %.200q", told.name, actual, err, expected)
+			}
+		}
+		t.Logf("checked %d lies", len(lies))
+	})
+}
+
 func newReplayLie(name string, response proto.Message) lie {
 	return lie{name: name, falsify: func(message protoreflect.Message) {
 		proto.Reset(message.Interface())
@@ -244,6 +284,9 @@ func describeFeed(ctx context.Context, reader *client.Client) (text string, err 
 }
 
 func describeState(response interface{ GetHeight() uint64 }, content proto.Message, err error) (string, error) {
+	if consortium, isConsortium := content.(*zuvarov1.Consortium); isConsortium && consortium != nil {
+		consortium.FirstUnexpiredHeight /= falseOffset // It rises with the epochs.
+	}
 	return fmt.Sprint(response.GetHeight() < falseOffset, protojson.Format(content)), err
 }
 
@@ -403,21 +446,9 @@ func TestOneLyingFirmNeitherFalsifiesNorBlocksARead(t *testing.T) {
 	for _, read := range listReadCases(early[0], &lastHeight) {
 		firms = append(firms, c.startLyingFirm(key, read))
 	}
-	// recordSample returns a true response of the lying firm, or nil if that is an error.
-	recordSample := func(t *testing.T, f *lyingFirm) proto.Message {
-		for range 3 { // The client may cancel its request to the lying firm.
-			if _, err := f.readWithLie(ctx, lie{}); err != nil {
-				t.Fatalf("%s: %v", f.name, err)
-			}
-			if sample := f.sample.Swap(nil); sample != nil {
-				return *sample
-			}
-		}
-		return nil
-	}
 	staleResponses := map[*lyingFirm]proto.Message{}
 	for _, f := range firms {
-		staleResponses[f] = recordSample(t, f)
+		staleResponses[f] = f.recordSample(t)
 	}
 	_, err = own.ExecuteAction(ctx, getFirmName(0), "group", newPostGroup())
 	c.requireSuccess(err)
@@ -426,31 +457,16 @@ func TestOneLyingFirmNeitherFalsifiesNorBlocksARead(t *testing.T) {
 	lastHeight = max(late[0].Height, late[1].Height)
 	c.waitForHeight(lastHeight + 3)
 
-	firms = append(firms, c.startEvidenceCases(own, key)...)
 	for _, f := range firms {
-		t.Run(f.name, func(t *testing.T) {
-			t.Parallel()
-			expected, err := f.describeAnswer(ctx, own)
-			if err != nil {
-				t.Fatal(err)
-			}
-			lies := listOmissionLies(f.response)
-			for code := range zuvarov1.ErrorCode(len(zuvarov1.ErrorCode_name)) {
-				lies = append(lies, lie{name: code.String(), code: code})
-			}
-			if stale := staleResponses[f]; stale != nil {
-				lies = append(lies, newReplayLie("an earlier true response", stale))
-			}
-			if sample := recordSample(t, f); sample != nil {
-				lies = append(lies, listLies(sample.ProtoReflect())...)
-			}
-			for _, told := range lies {
-				if actual, err := f.readWithLie(ctx, told); err != nil || actual != expected {
-					t.Errorf("with %s, the answer is %.400q (error: %v), expected %.400q", told.name, actual, err, expected)
-				}
-			}
-			t.Logf("checked %d lies", len(lies))
-		})
+		f.runLies(t, own, staleResponses[f])
+	}
+}
+
+func TestAccusedFirmNeitherHidesNorAltersEvidence(t *testing.T) {
+	c := startCluster(t)
+	own := c.newClient(0)
+	for _, f := range c.startEvidenceCases(own, c.loadFirmConfig().Keys[0]) {
+		f.runLies(t, own, nil)
 	}
 }
 
