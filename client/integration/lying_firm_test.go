@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"path"
 	"path/filepath"
@@ -48,11 +49,12 @@ func (r readCase) describeAnswer(ctx context.Context, reader *client.Client) (st
 	return text, err
 }
 
-// lie is how a firm answers: with an error code, or with a response that falsify has changed.
+// lie is how a firm answers: with silence, with an error code, or with a response that falsify has changed.
 type lie struct {
-	name    string
-	code    zuvarov1.ErrorCode
-	falsify func(protoreflect.Message)
+	name     string
+	isSilent bool
+	code     zuvarov1.ErrorCode
+	falsify  func(protoreflect.Message)
 }
 
 // falseOffset is added to a number. No test reaches this height.
@@ -154,12 +156,15 @@ func (f *lyingFirm) delayHonestAnswer(writer http.ResponseWriter, request *http.
 }
 
 func (f *lyingFirm) writeFalseError(writer http.ResponseWriter, request *http.Request) bool {
-	code := f.lie.Load().code
-	if f.hasLied.Store(true); code == 0 {
-		return false
+	told := f.lie.Load()
+	f.hasLied.Store(true)
+	if told.isSilent {
+		_, _ = io.Copy(io.Discard, request.Body)
+		<-request.Context().Done()
+	} else if told.code != 0 {
+		writeError(writer, request, told.code)
 	}
-	writeError(writer, request, code)
-	return true
+	return told.isSilent || told.code != 0
 }
 
 func (f *lyingFirm) falsifyResponse(body []byte) ([]byte, error) {
@@ -210,6 +215,9 @@ func (f *lyingFirm) runLies(t *testing.T, own *client.Client, staleResponse prot
 		lies := listOmissionLies(f.response)
 		for code := range zuvarov1.ErrorCode(len(zuvarov1.ErrorCode_name)) {
 			lies = append(lies, lie{name: code.String(), code: code})
+		}
+		if f.name != "past proof" { // The client allows that replay 10 s before it asks another node.
+			lies = append(lies, lie{name: "silence", isSilent: true})
 		}
 		if staleResponse != nil {
 			lies = append(lies, newReplayLie("an earlier true response", staleResponse))

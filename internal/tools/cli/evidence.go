@@ -52,6 +52,7 @@ func (f *evidenceFlags) openEvidenceClient() (*client.Client, *verify.Anchor, er
 			return nil, nil, newUsageError(fmt.Errorf("--endpoint %q is not among the endpoints of the config", f.endpointURL))
 		}
 		clientConfig.Endpoints, clientConfig.Keys = clientConfig.Endpoints[index:index+1], nil
+		clientConfig.Endpoints[0].IsOwn = true // The user asks for this node's claim.
 	}
 	c, err := client.New(clientConfig, client.Options{Timeout: f.timeout})
 	if err != nil {
