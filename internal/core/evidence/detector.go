@@ -3,6 +3,7 @@ package evidence
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
@@ -422,4 +423,33 @@ func (d *Detector) TrimCache(undecidedHeights []types.Height) {
 		delete(d.records, height)
 		return true
 	})
+}
+
+// RemoveExpired forgets the statements that section can no longer turn into evidence: those of expired
+// heights, and those under a set that has expired, whose heights may lie beyond any that the chain will
+// reach. It reports whether ListFuture has changed.
+func (d *Detector) RemoveExpired(section *Section) (hasChanged bool) {
+	isExpired := func(observation *Observation) bool {
+		return observation.Height+1 < section.GetFirstUnexpiredHeight() || section.FindValidators(observation.ValidatorsHash) == nil
+	}
+	for _, height := range d.listHeights(d.IsFuture) {
+		record := d.records[height]
+		record.groups = slices.DeleteFunc(record.groups, func(group *statementGroup) bool {
+			// The caller ends the wait of an unverified observation.
+			isRemoved := isExpired(group.observations[0]) && !slices.ContainsFunc(group.observations, func(other *Observation) bool { return !other.IsVerified })
+			hasChanged = hasChanged || isRemoved
+			return isRemoved
+		})
+		if len(record.groups) == 0 {
+			delete(d.records, height)
+		}
+	}
+	maps.DeleteFunc(d.timelines, func(_ crypto.BLSPublicKey, timeline *signerTimeline) bool {
+		timeline.future, timeline.surplus = slices.DeleteFunc(timeline.future, isExpired), slices.DeleteFunc(timeline.surplus, isExpired)
+		if timeline.latest != nil && isExpired(timeline.latest) {
+			timeline.latest = nil
+		}
+		return timeline.latest == nil && len(timeline.future)+len(timeline.surplus) == 0
+	})
+	return hasChanged
 }

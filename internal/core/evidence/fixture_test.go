@@ -14,6 +14,7 @@ type testChain struct {
 	t          testing.TB
 	registry   *Registry
 	parameters types.Parameters
+	protocol   types.ProtocolVersion
 	height     types.Height
 	parentTime types.Time
 	// sets[e] is the set of epoch e; the last one goes on.
@@ -46,7 +47,7 @@ func listNumbers(count int) (numbers []int) {
 
 func newTestChain(t testing.TB, validatorCount int) *testChain {
 	return &testChain{
-		t: t, registry: NewRegistry(), parameters: types.NewDefaultParameters(), height: 1, parentTime: 1000, prunedAt: map[*Pool]types.Height{},
+		t: t, registry: NewRegistry(), parameters: types.NewDefaultParameters(), protocol: types.Protocol2, height: 1, parentTime: 1000, prunedAt: map[*Pool]types.Height{},
 		sets: []*types.ValidatorSet{newSet(t, listNumbers(validatorCount)...)},
 	}
 }
@@ -56,7 +57,7 @@ func (c *testChain) getSet(height types.Height) *types.ValidatorSet {
 }
 
 func (c *testChain) getView() *schedule.View {
-	view := &schedule.View{Context: types.Context{Height: c.height, ParentTime: c.parentTime}, Parameters: c.parameters, Validators: c.getSet(c.height)}
+	view := &schedule.View{Protocol: c.protocol, Context: types.Context{Height: c.height, ParentTime: c.parentTime}, Parameters: c.parameters, Validators: c.getSet(c.height)}
 	length := c.parameters.EpochLength
 	if epoch := length.GetEpoch(c.height); c.height >= length.GetCutoffHeight(epoch) {
 		view.NextValidators = c.getSet(length.GetFirstHeight(epoch + 1))

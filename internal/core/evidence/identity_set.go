@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math/bits"
 
@@ -19,9 +20,19 @@ type leafKey [8 + 1 + crypto.HashSize]byte
 func newLeafKey(height types.Height, class types.EvidenceClass, validator *crypto.BLSPublicKey) (key leafKey, heightBit uint64) {
 	binary.BigEndian.PutUint64(key[:], uint64(height/heightsPerLeaf))
 	key[8] = byte(class)
-	validatorHash := crypto.HashBytes(validator[:])
+	validatorHash := hashValidatorKey(validator)
 	copy(key[9:], validatorHash[:])
 	return key, 1 << (height % heightsPerLeaf)
+}
+
+func hashValidatorKey(validator *crypto.BLSPublicKey) types.Hash {
+	return crypto.HashBytes(validator[:])
+}
+
+func (k *leafKey) getValidatorHash() types.Hash { return types.Hash(k[9:]) }
+
+func (k *leafKey) getFirstHeight() types.Height {
+	return types.Height(binary.BigEndian.Uint64(k[:])) * heightsPerLeaf
 }
 
 func (k *leafKey) getBit(position int) int { return int(k[position/8]>>(7-position%8)) & 1 }
@@ -115,6 +126,35 @@ func (n *identityNode) removeBelow(height types.Height) *identityNode {
 		return newBranch(n.position, [2]*identityNode{lower, n.children[1]})
 	}
 	return n.children[1]
+}
+
+// removeLeaves returns the trie without the leaves that match, among those all of whose heights are above height.
+func (n *identityNode) removeLeaves(height types.Height, isMatch func(leaf *identityNode) bool) *identityNode {
+	if n == nil {
+		return nil
+	}
+	if n.position == leafPosition {
+		if n.key.getFirstHeight() > height && isMatch(n) {
+			return nil
+		}
+		return n
+	}
+	children := [2]*identityNode{n.children[0], n.children[1].removeLeaves(height, isMatch)}
+	if n.children[1].key.getFirstHeight() > height {
+		children[0] = children[0].removeLeaves(height, isMatch)
+	}
+	switch {
+	case children == n.children:
+		return n
+	case children[0] == nil || children[1] == nil:
+		return cmp.Or(children[0], children[1])
+	}
+	return newBranch(n.position, children)
+}
+
+// getLastHeight returns the greatest height of a leaf.
+func getLastHeight(key *leafKey, heightBits uint64) types.Height {
+	return key.getFirstHeight() + types.Height(bits.Len64(heightBits)-1)
 }
 
 // appendLeaves appends the leaves in key order.

@@ -45,11 +45,13 @@ type Pool struct {
 	entries       []*PoolEntry
 	byIdentity    map[types.Offense]*PoolEntry
 	pendingCounts map[crypto.BLSPublicKey]int
+	// distant holds each validator's one identity that was beyond the next epoch when it arrived.
+	distant map[crypto.BLSPublicKey]types.Offense
 }
 
 // NewPool returns an empty pool.
 func NewPool() *Pool {
-	return &Pool{byIdentity: map[types.Offense]*PoolEntry{}, pendingCounts: map[crypto.BLSPublicKey]int{}}
+	return &Pool{byIdentity: map[types.Offense]*PoolEntry{}, pendingCounts: map[crypto.BLSPublicKey]int{}, distant: map[crypto.BLSPublicKey]types.Offense{}}
 }
 
 // GetEntries returns the entries in order of arrival. The slice is valid until the pool changes.
@@ -70,13 +72,18 @@ func (p *Pool) CheckIdentity(section *Section, identity types.Offense) error {
 	if err := section.CheckIdentity(identity); isPermanent(err) {
 		return err
 	}
+	if held, isHeld := p.distant[identity.Validator]; isHeld && section.isLimitedAsDistant(held) && section.isLimitedAsDistant(identity) {
+		return errDistantOffense
+	}
 	if p.pendingCounts[identity.Validator] >= maxPendingPerValidator {
 		return ErrOverQuota
 	}
 	return nil
 }
 
-func isPermanent(err error) bool { return err != nil && !errors.Is(err, ErrOverQuota) }
+func isPermanent(err error) bool {
+	return err != nil && (!errors.Is(err, ErrOverQuota) || errors.Is(err, errDistantOffense))
+}
 
 // IsNew reports whether claim adds an identity. Callers ask before they verify its signatures.
 func (p *Pool) IsNew(section *Section, claim *Claim) bool {
@@ -100,6 +107,9 @@ func (p *Pool) Add(section *Section, claim *Claim) *PoolEntry {
 			entry.Identities = append(entry.Identities, identity)
 			p.byIdentity[identity] = entry
 			p.pendingCounts[identity.Validator]++
+			if section.isLimitedAsDistant(identity) {
+				p.distant[identity.Validator] = identity
+			}
 		}
 	}
 	p.entries = append(p.entries, entry)
@@ -117,6 +127,9 @@ func (p *Pool) Prune(section *Section) {
 				continue
 			}
 			delete(p.byIdentity, identity)
+			if p.distant[identity.Validator] == identity {
+				delete(p.distant, identity.Validator)
+			}
 			if p.pendingCounts[identity.Validator]--; p.pendingCounts[identity.Validator] == 0 {
 				delete(p.pendingCounts, identity.Validator)
 			}

@@ -23,7 +23,10 @@ const registryVersion = 1
 // the expiry horizon and the validator sets of the unexpired epochs. It is immutable.
 type Registry struct {
 	identities *identityNode
-	usedQuotas map[crypto.BLSPublicKey]int
+	// farthestHeights is an index of identities: by the hash of a key, the greatest height of its
+	// offenses. It is exact for heights beyond the next epoch, and may lack others.
+	farthestHeights map[types.Hash]types.Height
+	usedQuotas      map[crypto.BLSPublicKey]int
 	// firstUnexpiredHeight never decreases, even if governance extends the age limits, because the
 	// identities below it are forgotten.
 	firstUnexpiredHeight types.Height
@@ -45,7 +48,7 @@ type setChange struct {
 
 // NewRegistry returns the registry of a chain without blocks.
 func NewRegistry() *Registry {
-	return &Registry{usedQuotas: map[crypto.BLSPublicKey]int{}, firstUnexpiredHeight: 1}
+	return &Registry{farthestHeights: map[types.Hash]types.Height{}, usedQuotas: map[crypto.BLSPublicKey]int{}, firstUnexpiredHeight: 1}
 }
 
 // Apply returns the registry after the block that view decides, and the identities that list commits.
@@ -116,6 +119,29 @@ func (r *Registry) isKnownKey(key crypto.BLSPublicKey) bool {
 	return slices.ContainsFunc(r.setChanges, func(change setChange) bool {
 		_, isMember := change.validators.FindPublicKey(key)
 		return isMember
+	})
+}
+
+// noteDistantOffense adds to farthestHeights, which other registries may share.
+func (r *Registry) noteDistantOffense(validator *crypto.BLSPublicKey, height types.Height) {
+	if validatorHash := hashValidatorKey(validator); height > r.farthestHeights[validatorHash] {
+		r.farthestHeights = maps.Clone(r.farthestHeights)
+		r.farthestHeights[validatorHash] = height
+	}
+}
+
+// removeRetiredOffenses removes the identities above lastNearHeight that protocol version 1 let a key
+// accumulate, once no unexpired set has that key. Each key keeps its farthest leaf, so its quota stays used.
+func (r *Registry) removeRetiredOffenses(lastNearHeight types.Height) {
+	isKnown := map[types.Hash]bool{}
+	for _, change := range r.setChanges {
+		for index := range change.validators.GetCount() {
+			isKnown[hashValidatorKey(&change.validators.GetValidator(index).PublicKey)] = true
+		}
+	}
+	r.identities = r.identities.removeLeaves(lastNearHeight, func(leaf *identityNode) bool {
+		validatorHash := leaf.key.getValidatorHash()
+		return !isKnown[validatorHash] && getLastHeight(&leaf.key, leaf.heightBits) < r.farthestHeights[validatorHash]
 	})
 }
 
@@ -207,5 +233,6 @@ func (r *Registry) readIdentities(reader *codec.Reader) {
 			return
 		}
 		r.identities, previousKey = r.identities.addHeightBits(key, heightBits), key
+		r.farthestHeights[key.getValidatorHash()] = max(r.farthestHeights[key.getValidatorHash()], getLastHeight(&key, heightBits))
 	}
 }

@@ -30,6 +30,8 @@ var (
 	ErrCommitted    = errors.New("offense is already committed")
 	ErrOverQuota    = errors.New("offender has used its evidence quota")
 	ErrSectionLimit = errors.New("evidence section is full")
+	// errDistantOffense lasts for epochs, so no pool keeps such an offense.
+	errDistantOffense = fmt.Errorf("%w: it has an offense beyond the next epoch already", ErrOverQuota)
 )
 
 // Claim is what evidence proves if its signatures are valid.
@@ -56,6 +58,8 @@ type Section struct {
 	offensesByEntry [][]types.Offense
 	// worstRank is the highest rank among the entries, each taken just before it was added.
 	worstRank int
+	// lastNearHeight ends the next epoch. An offense above it is distant: it may never expire.
+	lastNearHeight types.Height
 }
 
 // BeginSection returns the empty evidence section of the block that view decides.
@@ -69,6 +73,10 @@ func (r *Registry) BeginSection(view *schedule.View) *Section {
 	}
 	section.registry.advanceExpiry(view)
 	section.registry.refillQuotas(view.Validators)
+	section.lastNearHeight = length.GetLastHeight(epoch + 1)
+	if view.Protocol >= types.Protocol2 && view.GetHeight() == length.GetFirstHeight(epoch) {
+		section.registry.removeRetiredOffenses(section.lastNearHeight)
+	}
 	return section
 }
 
@@ -180,6 +188,11 @@ func (s *Section) getRetentionHeight(identity *types.Offense) types.Height {
 	return identity.Height
 }
 
+// isLimitedAsDistant reports whether identity is one of which its key may have only one.
+func (s *Section) isLimitedAsDistant(identity types.Offense) bool {
+	return s.view.Protocol >= types.Protocol2 && s.getRetentionHeight(&identity) > s.lastNearHeight
+}
+
 // CheckIdentity returns nil if the next entry may commit identity, and otherwise ErrExpired,
 // ErrCommitted or ErrOverQuota. Only the last is temporary.
 func (s *Section) CheckIdentity(identity types.Offense) error {
@@ -189,6 +202,9 @@ func (s *Section) CheckIdentity(identity types.Offense) error {
 	}
 	if key, heightBit := newLeafKey(height, identity.Class, &identity.Validator); s.registry.identities.getHeightBits(key)&heightBit != 0 {
 		return ErrCommitted
+	}
+	if s.isLimitedAsDistant(identity) && s.registry.farthestHeights[hashValidatorKey(&identity.Validator)] > s.lastNearHeight {
+		return errDistantOffense
 	}
 	if s.registry.usedQuotas[identity.Validator] >= QuotaCapacity {
 		return ErrOverQuota
@@ -228,6 +244,9 @@ func (s *Section) Add(claim *Claim) error {
 		}
 		entryRank = min(entryRank, s.getRank(identity))
 		s.registry.identities = s.registry.identities.addHeightBits(newLeafKey(s.getRetentionHeight(&identity), identity.Class, &identity.Validator))
+		if height := s.getRetentionHeight(&identity); height > s.lastNearHeight {
+			s.registry.noteDistantOffense(&identity.Validator, height)
+		}
 		if !IsForkReport(identity) {
 			s.registry.usedQuotas[identity.Validator]++
 		}

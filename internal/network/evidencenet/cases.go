@@ -18,6 +18,7 @@ var (
 	ErrCaseNotFound      = errors.New("no evidence has this id")
 	ErrInvalidSubmission = errors.New("invalid evidence submission")
 	ErrOverloaded        = errors.New("evidence queue is full")
+	ErrNotStored         = errors.New("this node cannot write its evidence directory")
 )
 
 // MaxListedCases bounds the cases of one result.
@@ -97,6 +98,8 @@ func callOnLoop[T any](ctx context.Context, s *Service, function func() (T, erro
 type CaseList struct {
 	Cases      []Case
 	TotalCount int
+	// DamagedCount is the number of damaged records and fork proofs, found since the start, whose cases may be missing.
+	DamagedCount int
 }
 
 // ListCases returns up to MaxListedCases cases after the first offset. Committed evidence comes first,
@@ -111,15 +114,15 @@ func (s *Service) listCases(offset int) (CaseList, error) {
 		isPending[newCaseID(&entry.Claim.Evidence)] = true
 	}
 	forks := slices.DeleteFunc(slices.Clone(s.forks.list()), func(proof *verifiedFile) bool {
-		_, isCommitted := s.committed.numberByID[proof.id]
+		_, isCommitted := s.committed.heightByID[proof.id]
 		return isCommitted || isPending[proof.id]
 	})
 	firstFork := s.committed.entryCount + len(entries)
-	list := CaseList{TotalCount: firstFork + len(forks)}
+	list := CaseList{TotalCount: firstFork + len(forks), DamagedCount: s.getDamagedCount()}
 	for number := offset; number < list.TotalCount && len(list.Cases) < MaxListedCases; number++ {
 		switch {
 		case number < s.committed.entryCount:
-			committed, err := s.committed.read(number)
+			committed, err := s.committed.readEntry(number)
 			if err != nil {
 				return CaseList{}, err
 			}
@@ -149,11 +152,9 @@ func (s *Service) exportCase(id caseID) (*verify.EvidenceFile, error) {
 			return proof.file, nil
 		}
 	}
-	if number, isFound := s.committed.numberByID[id]; isFound {
-		committed, err := s.committed.read(number)
-		if err != nil {
-			return nil, err
-		}
+	if committed, err := s.committed.findEntry(id); err != nil {
+		return nil, err
+	} else if committed != nil {
 		return s.config.LightClient.NewEvidenceFile(committed)
 	}
 	for _, entry := range s.listPoolEntries() {
@@ -161,7 +162,14 @@ func (s *Service) exportCase(id caseID) (*verify.EvidenceFile, error) {
 			return s.config.LightClient.NewEvidenceFile(&entry.Claim.Evidence)
 		}
 	}
+	if count := s.getDamagedCount(); count > 0 {
+		return nil, fmt.Errorf("%w: %x; it may be in one of %d records that are %w", ErrCaseNotFound, id, count, errDamaged)
+	}
 	return nil, fmt.Errorf("%w: %x", ErrCaseNotFound, id)
+}
+
+func (s *Service) getDamagedCount() int {
+	return s.committed.getDamagedCount() + s.pending.damagedCount + s.forks.damagedCount
 }
 
 // describeOwnEvidence returns the case of verified evidence under sets of the node's own chain.
@@ -172,8 +180,8 @@ func (s *Service) describeOwnEvidence(verified *types.Evidence) Case {
 func (s *Service) newCase(verified *types.Evidence, verdict verify.Verdict) Case {
 	id := newCaseID(verified)
 	described := Case{ID: hex.EncodeToString(id[:]), Verdict: verdict, State: Committed}
-	if number, isCommitted := s.committed.numberByID[id]; isCommitted {
-		described.CommittedHeight = s.committed.findBlock(number).height
+	if height, isCommitted := s.committed.heightByID[id]; isCommitted {
+		described.CommittedHeight = height
 		return described
 	}
 	s.withPool(func(pool *evidence.Pool, section *evidence.Section) {

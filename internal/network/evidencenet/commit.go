@@ -1,6 +1,7 @@
 package evidencenet
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -11,15 +12,12 @@ import (
 )
 
 const (
-	// flushDelay batches the writes of statement records, which are never synced.
+	// flushDelay batches the writes of statement records.
 	flushDelay = time.Second
-	// recoveryHeightCount is how far below the tip a start looks for evidence that a crash kept out
-	// of the committed log.
-	recoveryHeightCount = 256
-	// committedSyncPeriod is the number of heights between syncs of that log. Each node has its own phase,
-	// so that validators which share a disk do not all sync it while they confirm the block.
-	committedSyncPeriod = recoveryHeightCount / 4
-	maxSkippedHeights   = 1024
+	// maintenancePeriod is the number of heights between two syncs of all logs. Each node has its own phase,
+	// so that validators which share a disk do not all sync while they confirm the block.
+	maintenancePeriod = recoveryHeightCount / 4
+	maxSkippedHeights = 1024
 )
 
 // appliedBlock is what the service needs of a commit, so that a backlog holds no block bodies.
@@ -48,16 +46,26 @@ func (s *Service) applyCommit(commit *appliedBlock) {
 		s.observeOwnCertificate(section, types.SignedStatement{Statement: parent.Confirm, Aggregate: *participation})
 	}
 	s.lastDecision = newDecision(header, &commit.NextContext)
-	s.recordCommittedEvidence(commit.Block, commit.Offenses)
-	if (header.Context.Height+types.Height(s.config.Self[0]))%committedSyncPeriod == 0 {
-		s.reportDiskError("sync committed evidence", s.committed.log.sync())
+	s.recordCommittedEvidence(header.Context.Height, commit.Block.Evidence, commit.Offenses)
+	if (header.Context.Height+types.Height(s.config.Self[0]))%maintenancePeriod == 0 {
+		s.removeExpired(section)
+		s.reportDiskError("sync evidence logs", errors.Join(s.statements.sync(), s.committed.log.sync(), s.pending.sync(), s.forks.save()))
 	}
 	s.revisitSkippedHeights(section, header.Context.Height)
 	s.checkCatchUp(section.GetView(), header.Payload.Time)
 	s.reportDiskError("remove expired statements", s.statements.removeBelow(section.GetFirstUnexpiredHeight()))
-	s.compactPending()
 	s.updateGauges()
 	s.runScheduler()
+}
+
+// removeExpired frees the memory and the disk space of what can no longer matter.
+func (s *Service) removeExpired(section *evidence.Section) {
+	if s.detector.RemoveExpired(section) {
+		s.reportDiskError("compact pending evidence", s.pending.compact())
+	}
+	s.committed.removeExpired(section.GetFirstUnexpiredHeight())
+	s.forwarder.removeExpired()
+	s.scheduler.removeIdleSources()
 }
 
 // applyDecision compares what a height certified with the statements that are held for it.
@@ -184,31 +192,28 @@ func (s *Service) storeStatement(observation *evidence.Observation) {
 	})
 }
 
-func (s *Service) recordCommittedEvidence(block *types.Block, offenses []types.Offense) {
-	if len(block.Evidence) == 0 || block.GetHeight() <= s.committed.getLastHeight() {
+func (s *Service) recordCommittedEvidence(height types.Height, list []types.Evidence, offenses []types.Offense) {
+	if len(list) == 0 || height <= s.committed.getLastHeight() {
 		return
 	}
-	s.reportDiskError("append committed evidence", s.committed.add(block.GetHeight(), block.Evidence))
+	s.committed.add(height, list)
 	for _, offense := range offenses {
 		if !evidence.IsForkReport(offense) {
 			s.metrics.committedOffenses.WithLabelValues(offense.Class.String()).Inc()
 		}
 	}
-	for index := range block.Evidence {
-		s.checkFork(&block.Evidence[index])
+	for index := range list {
+		s.checkFork(&list[index])
 	}
 	if len(offenses) > 0 { // A start passes none for a block that was committed and logged earlier.
-		s.logger.Warn("evidence committed", "height", block.GetHeight(), "entry_count", len(block.Evidence), "identity_count", len(offenses))
+		s.logger.Warn("evidence committed", "height", height, "entry_count", len(list), "identity_count", len(offenses))
 	}
 }
 
 func (s *Service) recoverCommittedEvidence(tip types.Height) {
 	for height := max(s.committed.getLastHeight(), max(tip, recoveryHeightCount)-recoveryHeightCount) + 1; height <= tip; height++ {
-		if commit, err := s.config.Store.ReadCommit(height); err != nil || commit.Header.Payload.EvidenceRoot.IsZero() {
-			continue
-		}
-		if committed, err := s.config.Store.ReadCommitted(height); err == nil {
-			s.recordCommittedEvidence(committed.Block, nil)
+		if list, err := s.committed.readStoredEvidence(height); err == nil {
+			s.recordCommittedEvidence(height, list, nil)
 		}
 	}
 	s.reportDiskError("sync committed evidence", s.committed.log.sync())

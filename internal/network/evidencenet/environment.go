@@ -140,3 +140,9 @@ func (e *environment) choosePeers(view *schedule.View, count int) []transport.Pe
 	}
 	return peers
 }
+
+// reportDamage logs and counts stored bytes that had been synced and are now invalid.
+func (e *environment) reportDamage(err error) {
+	e.metrics.damage.Inc()
+	e.logger.Error("evidence storage is damaged", "error", err)
+}

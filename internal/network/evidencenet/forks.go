@@ -2,7 +2,6 @@ package evidencenet
 
 import (
 	"fmt"
-	"log/slog"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -18,8 +17,11 @@ const maxForkProofs = 256
 // forkStore keeps one evidence file for each height and class of fork that the node was shown. The
 // alarm stays raised, across restarts, until an operator moves the files away.
 type forkStore struct {
-	fileSystem vfs.FS
-	directory  string
+	*environment
+	directory string
+	// unsaved holds the proofs whose write has failed, and damagedCount counts the unusable files.
+	unsaved      []*verifiedFile
+	damagedCount int
 	// proofs is replaced as a whole, by the loop only.
 	proofs atomic.Pointer[[]*verifiedFile]
 }
@@ -46,7 +48,8 @@ func (f *forkStore) add(proof *verifiedFile) {
 	f.proofs.Store(new(append(slices.Clip(f.list()), proof)))
 }
 
-func openForkStore(fileSystem vfs.FS, directory string, anchor *verify.Anchor, logger *slog.Logger) (*forkStore, error) {
+func openForkStore(shared *environment, directory string) (*forkStore, error) {
+	fileSystem, anchor := shared.config.FS, shared.config.LightClient.GetAnchor()
 	if err := fileSystem.CreateDirectory(directory); err != nil {
 		return nil, err
 	}
@@ -54,7 +57,7 @@ func openForkStore(fileSystem vfs.FS, directory string, anchor *verify.Anchor, l
 	if err != nil {
 		return nil, err
 	}
-	forks := &forkStore{fileSystem: fileSystem, directory: directory}
+	forks := &forkStore{environment: shared, directory: directory}
 	for _, name := range names {
 		if filepath.Ext(name) != ".json" {
 			continue
@@ -62,11 +65,12 @@ func openForkStore(fileSystem vfs.FS, directory string, anchor *verify.Anchor, l
 		path := filepath.Join(directory, name)
 		proof, err := readForkProof(fileSystem, path, anchor)
 		if err != nil {
-			logger.Error("stored fork proof is unusable", "path", path, "error", err)
+			forks.damagedCount++
+			shared.reportDamage(fmt.Errorf("fork proof %s: %w", path, err))
 			continue
 		}
 		forks.add(proof)
-		logger.Error("FORK ALARM: this node holds proof of conflicting certificates", "path", path)
+		shared.logger.Error("FORK ALARM: this node holds proof of conflicting certificates", "path", path)
 	}
 	return forks, nil
 }
@@ -93,6 +97,20 @@ func (f *forkStore) hasRoomFor(verdict *verify.Verdict) bool {
 	})
 }
 
+func (f *forkStore) getPath(verdict *verify.Verdict) string {
+	return filepath.Join(f.directory, fmt.Sprintf("%d-%s.json", verdict.Height, verdict.Class))
+}
+
+// save makes every proof durable.
+func (f *forkStore) save() error {
+	for ; len(f.unsaved) > 0; f.unsaved = f.unsaved[1:] {
+		if err := vfs.WriteFileAtomically(f.config.FS, f.getPath(&f.unsaved[0].verdict), f.unsaved[0].file.Encode()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // checkFork raises the alarm if verified evidence is a pair of conflicting finality certificates.
 func (s *Service) checkFork(verified *types.Evidence) {
 	verdict := s.config.LightClient.DescribeEvidence(verified)
@@ -112,8 +130,8 @@ func (s *Service) raiseForkAlarm(proof *verifiedFile) {
 	}
 	s.forks.add(proof)
 	s.updateGauges()
-	path := filepath.Join(s.forks.directory, fmt.Sprintf("%d-%s.json", verdict.Height, verdict.Class))
-	s.reportDiskError("write fork proof", vfs.WriteFileAtomically(s.forks.fileSystem, path, proof.file.Encode()))
+	s.forks.unsaved = append(s.forks.unsaved, proof)
+	s.reportDiskError("write fork proof", s.forks.save())
 	s.logger.Error("FORK ALARM: conflicting certificates", "class", verdict.Class, "height", verdict.Height,
-		"culprit_count", len(verdict.Culprits), "culprit_power", verdict.CulpritPower, "total_power", verdict.TotalPower, "path", path)
+		"culprit_count", len(verdict.Culprits), "culprit_power", verdict.CulpritPower, "total_power", verdict.TotalPower, "path", s.forks.getPath(verdict))
 }

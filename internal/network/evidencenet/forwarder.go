@@ -1,6 +1,7 @@
 package evidencenet
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -105,6 +106,13 @@ func (f *forwarder) sendStatements(view *schedule.View, statements []types.Evide
 	for chunk := range slices.Chunk(statements, maxMessageItems) {
 		f.sendMessage(&Message{Forwarded: chunk}, f.choosePeers(view, peerCount)...)
 	}
+}
+
+// removeExpired removes the budgets that are full again, and the forwards that no resync can ask for.
+func (f *forwarder) removeExpired() {
+	now := f.config.Loop.GetMonotonicTime()
+	maps.DeleteFunc(f.budgets, func(_ forwardBudgetKey, budget *ratelimit.Bucket) bool { return budget.GetRefillTime(now) == 0 })
+	f.history = slices.DeleteFunc(f.history, func(entry forward) bool { return entry.sentAt+maxResyncAge < now })
 }
 
 func (f *forwarder) listForwards(age time.Duration) (statements []types.EvidenceStatement) {

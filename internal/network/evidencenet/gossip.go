@@ -178,7 +178,7 @@ func (s *Service) announceNewEvidence() {
 	if len(s.gossip.unannounced) == 0 {
 		return
 	}
-	s.reportDiskError("sync pending evidence", s.pending.log.sync())
+	s.reportDiskError("sync pending evidence", s.pending.sync())
 	view := s.getSection().GetView()
 	peers := appendValidators(s.choosePeers(view, announceFanout), view, view.GetProposer(0), view.PredictNextProposer(0))
 	for chunk := range slices.Chunk(s.summarizeEntries(s.gossip.unannounced), maxMessageItems) {

@@ -11,7 +11,7 @@ type metrics struct {
 
 	admittedEvidence, redundantEvidence, refusedBlocks                          prometheus.Counter
 	storedStatements, forwardedStatements, invalidStatements, droppedStatements prometheus.Counter
-	signatureChecks, diskErrors                                                 prometheus.Counter
+	signatureChecks, diskErrors, damage                                         prometheus.Counter
 	sentBytes, receivedBytes, droppedMessages, mutedPeers                       prometheus.Counter
 }
 
@@ -39,6 +39,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		droppedStatements:   newCounter("dropped_statements", "Statements that were malformed or beyond an allowance."),
 		signatureChecks:     newCounter("signature_checks", "Signature checks made for detection, gossip and blocks."),
 		diskErrors:          newCounter("disk_errors", "Failed reads and writes of the evidence directory."),
+		damage:              newCounter("damage", "Damaged records and fork proofs that were found in the evidence directory."),
 		sentBytes:           newCounter("sent_bytes", "Bytes sent on the evidence channel."),
 		receivedBytes:       newCounter("received_bytes", "Bytes received on the evidence channel."),
 		droppedMessages:     newCounter("dropped_messages", "Messages dropped unread because their peer was over its budget."),

@@ -2,7 +2,6 @@ package evidencenet
 
 import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -13,9 +12,13 @@ const minCompactionCount = 1024
 // pendingLog keeps across a restart what no block holds yet: the pool's evidence, and the verified
 // statements beyond the next height. A record is a flag, which is set for evidence, and the item.
 type pendingLog struct {
-	log *recordLog
+	*environment
+	log      *recordLog
+	detector *evidence.Detector
 	// recordCount includes obsolete records. At compactionCount they are dropped.
 	recordCount, compactionCount int
+	// damagedCount is the number of damaged ranges that the start found.
+	damagedCount int
 }
 
 type pendingContent struct {
@@ -23,21 +26,26 @@ type pendingContent struct {
 	statements []types.EvidenceStatement
 }
 
-func openPendingLog(fileSystem vfs.FS, path string) (*pendingLog, pendingContent, error) {
+func openPendingLog(directory *logDirectory, detector *evidence.Detector) (*pendingLog, pendingContent, error) {
+	pending := &pendingLog{environment: directory.environment, detector: detector, compactionCount: minCompactionCount}
 	var content pendingContent
-	log, err := openRecordLog(fileSystem, path, func(_ int64, payload []byte) error {
-		reader := codec.NewReader(payload)
-		if reader.ReadBool() {
-			content.evidence = append(content.evidence, types.ReadEvidence(reader))
-		} else {
-			content.statements = append(content.statements, types.ReadEvidenceStatement(reader))
-		}
-		return reader.Finish()
+	var err error
+	pending.log, err = directory.openLog("pending", recordVisitor{
+		visitRecord: func(_ recordLocation, payload []byte) error {
+			reader := codec.NewReader(payload)
+			if pending.recordCount++; reader.ReadBool() {
+				content.evidence = append(content.evidence, types.ReadEvidence(reader))
+			} else {
+				content.statements = append(content.statements, types.ReadEvidenceStatement(reader))
+			}
+			return reader.Finish()
+		},
+		visitDamage: func() { pending.damagedCount++ },
 	})
 	if err != nil {
 		return nil, content, err
 	}
-	return &pendingLog{log: log, recordCount: len(content.evidence) + len(content.statements), compactionCount: minCompactionCount}, content, nil
+	return pending, content, nil
 }
 
 func encodePendingEvidence(pending *types.Evidence) []byte {
@@ -68,22 +76,29 @@ func (s *Service) restorePending(section *evidence.Section, content pendingConte
 		}
 	}
 	for _, statement := range content.statements {
-		s.intake.addObservation(&evidence.Observation{EvidenceStatement: statement, IsVerified: true})
+		s.votes.enqueueObservation(section, &evidence.Observation{EvidenceStatement: statement, IsVerified: true})
 	}
 }
 
-// compactPending rewrites the log once it has doubled, so its size follows what is pending.
-func (s *Service) compactPending() {
-	if s.pending.recordCount < s.pending.compactionCount {
-		return
+// sync makes everything that is pending durable. It rewrites the log once that has doubled, so its size
+// follows what is pending, and after a failure, because a later sync of the same file would prove nothing.
+func (l *pendingLog) sync() error {
+	if l.log.hasLostRecords || l.recordCount >= l.compactionCount {
+		return l.compact()
 	}
+	return l.log.sync()
+}
+
+// compact rewrites the log from the pool and the detector.
+func (l *pendingLog) compact() error {
 	var payloads [][]byte
-	for _, entry := range s.listPoolEntries() {
+	for _, entry := range l.listPoolEntries() {
 		payloads = append(payloads, encodePendingEvidence(&entry.Claim.Evidence))
 	}
-	for _, observation := range s.detector.ListFuture() {
+	for _, observation := range l.detector.ListFuture() {
 		payloads = append(payloads, encodePendingStatement(&observation.EvidenceStatement))
 	}
-	s.pending.recordCount, s.pending.compactionCount = len(payloads), max(minCompactionCount, 2*len(payloads))
-	s.reportDiskError("compact pending evidence", s.pending.log.replace(payloads))
+	l.recordCount, l.compactionCount = len(payloads), max(minCompactionCount, 2*len(payloads))
+	_, err := l.log.replace(payloads)
+	return err
 }

@@ -1,131 +1,141 @@
 package evidencenet
 
 import (
-	"bufio"
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
-	"path/filepath"
+	"syscall"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/records"
 )
 
-// A record is its payload length (4 bytes), the CRC-32C of version and payload (4), the version (1)
-// and the payload.
 const (
-	recordVersion     = 1
-	recordHeaderBytes = 9
+	// dataRecord is the kind of every record with a payload. Another payload format needs another kind.
+	dataRecord records.Kind = 1
 	// maxBufferedBytes bounds what a log keeps in memory while its disk refuses writes.
 	maxBufferedBytes = 64 << 20
 )
 
-var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+// errDamaged means that stored bytes failed their checksum.
+var errDamaged = errors.New("damaged on disk")
 
-// recordLog is an append-only file of checksummed records. The file is created by the first write.
+// recordLog is one append-only file with the framing and the recovery of the block log. The file is
+// created by the first write.
 type recordLog struct {
-	fileSystem vfs.FS
-	path       string
-	file       vfs.File
-	// writtenBytes is the length of the file's valid prefix; buffer holds the records after it.
-	writtenBytes      int64
-	buffer            []byte
-	isEntryUnsynced   bool
-	isContentUnsynced bool
+	directory *logDirectory
+	name      string
+	framing   records.Framing
+	file      vfs.File
+	// written is the file's valid part; buffer holds the records after it.
+	written records.Extent
+	buffer  []byte
+	// isReplacing is set while buffer holds a whole file that is to replace the current one.
+	isReplacing bool
+	// isDirty is set if a record is not known to be durable, and needsRewrite if a sync may have failed on it.
+	isDirty, needsRewrite, isNameDurable bool
+	// hasLostRecords is set once a sync has failed or a record was dropped or damaged, until the next replace.
+	hasLostRecords bool
+	hasLegacyFile  bool
 }
 
-// openRecordLog calls visit with each record up to the first damaged one, and cuts the file there.
-func openRecordLog(fileSystem vfs.FS, path string, visit func(offset int64, payload []byte) error) (*recordLog, error) {
-	log := &recordLog{fileSystem: fileSystem, path: path}
-	file, err := fileSystem.OpenForWriting(path)
+type recordLocation struct {
+	offset int64
+	length int
+}
+
+// recordVisitor takes the content of a log that is opened.
+type recordVisitor struct {
+	visitRecord func(at recordLocation, payload []byte) error
+	// visitDamage may be nil. It is called at each position where records are lost.
+	visitDamage func()
+}
+
+func (l *recordLog) getPath() string { return l.directory.getPath(l.name, l.framing.LogID) }
+
+func (l *recordLog) handleDamage(path string, offset int64, visitor recordVisitor) {
+	l.hasLostRecords = true
+	if l.directory.reportDamage(fmt.Errorf("%s at byte %d: %w", path, offset, errDamaged)); visitor.visitDamage != nil {
+		visitor.visitDamage()
+	}
+}
+
+// recoverFile visits every intact record, and cuts only a torn tail.
+func (l *recordLog) recoverFile(visitor recordVisitor) error {
+	fileSystem, hasDamage := l.directory.config.FS, false
+	scanner, err := records.OpenScanner(fileSystem, l.getPath(), l.framing)
 	if errors.Is(err, fs.ErrNotExist) {
-		return log, nil
+		return nil
 	} else if err != nil {
-		return nil, err
-	}
-	// An earlier process may have exited before its sync.
-	log.file, log.isEntryUnsynced, log.isContentUnsynced = file, true, true
-	if err := log.recoverRecords(visit); err != nil {
-		return nil, errors.Join(fmt.Errorf("read %s: %w", path, err), file.Close())
-	}
-	return log, nil
-}
-
-func (l *recordLog) recoverRecords(visit func(offset int64, payload []byte) error) error {
-	size, err := l.file.GetSize()
-	if err != nil {
 		return err
 	}
-	reader := bufio.NewReaderSize(io.NewSectionReader(l.file, 0, size), 64<<10)
-	for l.writtenBytes < size {
-		payload, err := readRecord(reader, size-l.writtenBytes)
-		if errors.Is(err, errDamagedRecord) {
-			return l.file.Truncate(l.writtenBytes)
-		} else if err != nil {
-			return err
+	l.written, err = scanner.Replay(true, func(header records.Header, payload []byte) error {
+		if header.Kind == records.SyncMark {
+			return nil
+		} else if header.Kind != dataRecord {
+			return fmt.Errorf("record has kind %d, expected %d", header.Kind, dataRecord)
 		}
-		if err := visit(l.writtenBytes, payload); err != nil {
-			return err
+		return visitor.visitRecord(recordLocation{offset: header.Offset, length: len(payload)}, bytes.Clone(payload))
+	}, func(damage records.Damage) {
+		hasDamage = true
+		if damage.Kind == records.SyncMark {
+			l.handleDamage(l.getPath(), damage.Start, recordVisitor{})
+		} else {
+			l.handleDamage(l.getPath(), damage.Start, visitor)
 		}
-		l.writtenBytes += int64(recordHeaderBytes + len(payload))
+	})
+	if err := errors.Join(err, scanner.Close()); err != nil {
+		return err
 	}
+	if l.file, err = fileSystem.OpenForWriting(l.getPath()); err != nil {
+		return err
+	}
+	// An earlier process may have exited before its sync. After damage, the next sync mark may be the only
+	// proof that the damaged bytes had been synced.
+	l.isDirty, l.needsRewrite = hasDamage || l.written.Size > l.written.SyncedSize+records.HeaderSize, true
+	if err := l.file.Truncate(l.written.Size); err != nil || !hasDamage {
+		return err
+	}
+	if err = l.sync(); err == nil {
+		err = l.file.Sync()
+	}
+	l.directory.reportDiskError("sync damaged log", err)
 	return nil
 }
 
-var errDamagedRecord = errors.New("record is truncated or fails its checksum")
+func (l *recordLog) getSize() int64 { return l.written.Size + int64(len(l.buffer)) }
 
-func readRecord(reader io.Reader, remainingBytes int64) ([]byte, error) {
-	var header [recordHeaderBytes - 1]byte
-	if remainingBytes < recordHeaderBytes {
-		return nil, errDamagedRecord
-	}
-	if _, err := io.ReadFull(reader, header[:]); err != nil {
-		return nil, err
-	}
-	length := int64(binary.BigEndian.Uint32(header[:]))
-	if length > remainingBytes-recordHeaderBytes {
-		return nil, errDamagedRecord
-	}
-	content := make([]byte, 1+length)
-	if _, err := io.ReadFull(reader, content); err != nil {
-		return nil, err
-	}
-	if crc32.Checksum(content, checksumTable) != binary.BigEndian.Uint32(header[4:]) {
-		return nil, errDamagedRecord
-	}
-	if content[0] != recordVersion {
-		return nil, fmt.Errorf("record has format version %d, expected %d", content[0], recordVersion)
-	}
-	return content[1:], nil
+func (l *recordLog) appendRecord(kind records.Kind, syncedSize int64, payload []byte) recordLocation {
+	at := recordLocation{offset: l.getSize(), length: len(payload)}
+	l.buffer = l.framing.AppendRecord(l.buffer, at.offset, syncedSize, kind, payload)
+	return at
 }
 
-func appendRecord(buffer, payload []byte) []byte {
-	checksum := crc32.Update(crc32.Checksum([]byte{recordVersion}, checksumTable), checksumTable, payload)
-	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, uint32(len(payload))), checksum)
-	return append(append(buffer, recordVersion), payload...)
-}
-
-// add buffers a record and returns its offset. It reports false, dropping the record, if the buffer is full.
-func (l *recordLog) add(payload []byte) (offset int64, isAdded bool) {
+// add buffers a record. It reports false, dropping the record, if the buffer is full.
+func (l *recordLog) add(payload []byte) (at recordLocation, isAdded bool) {
 	if len(l.buffer) >= maxBufferedBytes {
-		return 0, false
+		l.hasLostRecords = true
+		return recordLocation{}, false
 	}
-	offset = l.getSize()
-	l.buffer = appendRecord(l.buffer, payload)
-	return offset, true
+	l.isDirty = true
+	return l.appendRecord(dataRecord, l.written.SyncedSize, payload), true
 }
 
-func (l *recordLog) getSize() int64 { return l.writtenBytes + int64(len(l.buffer)) }
-
-// read returns the payload of the record at offset, written or not.
-func (l *recordLog) read(offset int64) ([]byte, error) {
-	if offset >= l.writtenBytes {
-		return readRecord(bytes.NewReader(l.buffer[offset-l.writtenBytes:]), l.getSize()-offset)
+// read returns the payload of a record, written or not.
+func (l *recordLog) read(at recordLocation) ([]byte, error) {
+	data := make([]byte, records.HeaderSize+at.length)
+	if at.offset >= l.written.Size {
+		copy(data, l.buffer[at.offset-l.written.Size:])
+	} else if _, err := l.file.ReadAt(data, at.offset); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.EIO) {
+		return nil, err
 	}
-	return readRecord(io.NewSectionReader(l.file, offset, l.writtenBytes-offset), l.writtenBytes-offset)
+	payload, isValid := l.framing.ParseRecord(data, at.offset, dataRecord)
+	if !isValid {
+		return nil, fmt.Errorf("%s at byte %d: %w", l.getPath(), at.offset, errDamaged)
+	}
+	return payload, nil
 }
 
 // flush writes the buffer without a sync. After an error the next call writes the same range again.
@@ -133,58 +143,74 @@ func (l *recordLog) flush() error {
 	if len(l.buffer) == 0 {
 		return nil
 	}
-	if l.file == nil {
-		file, err := l.fileSystem.Create(l.path)
-		if err != nil {
-			return err
+	var err error
+	if fileSystem := l.directory.config.FS; l.isReplacing {
+		if err = vfs.WriteFileAtomically(fileSystem, l.getPath(), l.buffer); err == nil {
+			l.file, err = fileSystem.OpenForWriting(l.getPath())
 		}
-		l.file, l.isEntryUnsynced = file, true
+	} else if l.file == nil {
+		l.file, err = fileSystem.Create(l.getPath())
 	}
-	if _, err := l.file.WriteAt(l.buffer, l.writtenBytes); err != nil {
+	if err != nil {
+		l.file = nil
 		return err
 	}
-	l.writtenBytes, l.buffer, l.isContentUnsynced = l.getSize(), nil, true
+	if l.isReplacing {
+		l.written.SyncedSize, l.isReplacing, l.isNameDurable, l.isDirty = l.getSize(), false, true, false
+	} else if _, err := l.file.WriteAt(l.buffer, l.written.Size); err != nil {
+		return err
+	}
+	l.written.Size, l.buffer = l.getSize(), nil
 	return nil
 }
 
-// sync makes all records durable.
+// sync makes all records durable, and then removes the file of the earlier format if it may.
 func (l *recordLog) sync() error {
-	if err := l.flush(); err != nil || !l.isContentUnsynced {
+	if err := l.flush(); err != nil {
 		return err
 	}
-	err := l.file.Sync()
-	if err == nil && l.isEntryUnsynced {
-		err = l.fileSystem.SyncDirectory(filepath.Dir(l.path))
+	if l.isDirty {
+		if err := l.syncFile(); err != nil {
+			l.needsRewrite, l.hasLostRecords = true, true
+			return err
+		}
+		l.written.SyncedSize, l.isDirty, l.needsRewrite, l.isNameDurable = l.written.Size, false, false, true
+		l.appendRecord(records.SyncMark, l.written.SyncedSize, nil)
+		if err := l.flush(); err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		l.isContentUnsynced, l.isEntryUnsynced = false, false
-	}
-	return err
+	return l.removeLegacyFile()
 }
 
-// replace atomically replaces all records.
-func (l *recordLog) replace(payloads [][]byte) error {
-	var content []byte
-	for _, payload := range payloads {
-		content = appendRecord(content, payload)
+func (l *recordLog) syncFile() error {
+	if l.needsRewrite {
+		if err := records.RewriteUnsynced(l.file, l.written); err != nil {
+			return err
+		}
 	}
+	if err := l.file.Sync(); err != nil || l.isNameDurable {
+		return err
+	}
+	return l.directory.config.FS.SyncDirectory(l.directory.path)
+}
+
+// replace atomically replaces all records. After an error the old file remains, and the next flush tries again.
+func (l *recordLog) replace(payloads [][]byte) (locations []recordLocation, err error) {
 	if l.file != nil {
 		_ = l.file.Close() // Its content is obsolete.
 	}
-	// Unless the new file is in place and open, the next flush creates it from the buffer.
-	l.file, l.writtenBytes, l.buffer, l.isContentUnsynced = nil, 0, content, false
-	if err := vfs.WriteFileAtomically(l.fileSystem, l.path, content); err != nil {
-		return err
+	l.file, l.written, l.buffer, l.isReplacing, l.hasLostRecords = nil, records.Extent{}, nil, true, false
+	for _, payload := range payloads {
+		locations = append(locations, l.appendRecord(dataRecord, 0, payload))
 	}
-	file, err := l.fileSystem.OpenForWriting(l.path)
-	if err == nil {
-		l.file, l.writtenBytes, l.buffer = file, int64(len(content)), nil
-	}
-	return err
+	l.appendRecord(records.SyncMark, l.getSize(), nil) // The file gets its name only after its sync.
+	return locations, l.sync()
 }
 
+// close syncs the log, so that later damage to it is not taken for a torn write.
 func (l *recordLog) close() error {
-	err := l.flush()
+	err := l.sync()
 	if l.file != nil {
 		err = errors.Join(err, l.file.Close())
 	}

@@ -58,6 +58,8 @@ type Config struct {
 	Peers []transport.PeerID
 	// Seed drives the choice of gossip peers.
 	Seed uint64
+	// LogID marks the records of new log files. It must be unknown to peers and clients.
+	LogID uint64
 	// Logger and Metrics may be nil.
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -101,7 +103,8 @@ func New(config Config) (*Service, error) {
 	}}
 	service.verifiedStatements, _ = lru.New[types.Hash, struct{}](maxVerifiedStatements) // Fails only for a size below 1.
 	service.scheduler = newScheduler(service.environment, service.runScheduler)
-	if err := service.openFiles(); err != nil {
+	content, err := service.openFiles()
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open evidence directory %s: %w", config.Directory, err), service.Close())
 	}
 	service.forwarder = &forwarder{environment: service.environment, detector: service.detector, budgets: map[forwardBudgetKey]*ratelimit.Bucket{}}
@@ -110,34 +113,37 @@ func New(config Config) (*Service, error) {
 		admitClaim: service.admitClaim, storeStatement: service.storeStatement,
 	}
 	service.submissions = &submissionTable{environment: service.environment, scheduler: service.scheduler, votes: service.votes, answer: service.answerSubmission}
+	service.restorePending(service.getSection(), content)
 	service.updateGauges()
 	config.Loop.Post(func() {
 		service.runScheduler()
 		service.announceNewEvidence()
+		service.committed.repairGaps()
 	})
 	return service, nil
 }
 
-func (s *Service) openFiles() (err error) {
-	getPath := func(name string) string { return filepath.Join(s.config.Directory, name) }
-	if s.statements, err = openStatementLog(s.config.FS, getPath("statements")); err != nil {
-		return err
+func (s *Service) openFiles() (content pendingContent, err error) {
+	directory, err := openLogDirectory(s.environment, s.config.Directory)
+	if err != nil {
+		return content, err
 	}
-	if s.forks, err = openForkStore(s.config.FS, getPath("forks"), s.config.LightClient.GetAnchor(), s.logger); err != nil {
-		return err
+	statementDirectory, err := openLogDirectory(s.environment, filepath.Join(s.config.Directory, "statements"))
+	if err != nil {
+		return content, err
 	}
-	if s.committed, err = openCommittedLog(s.config.FS, getPath("committed.log")); err != nil {
-		return err
+	s.statements = &statementLog{directory: statementDirectory}
+	if s.forks, err = openForkStore(s.environment, filepath.Join(s.config.Directory, "forks")); err != nil {
+		return content, err
 	}
-	section := s.getSection()
-	s.recoverCommittedEvidence(section.GetView().GetHeight() - 1)
-	s.detector = evidence.NewDetector(section.GetView().GetHeight(), s.loadHeight)
-	var content pendingContent
-	if s.pending, content, err = openPendingLog(s.config.FS, getPath("pending.log")); err != nil {
-		return err
+	nextHeight := s.getSection().GetView().GetHeight()
+	if s.committed, err = openCommittedLog(directory, nextHeight-1); err != nil {
+		return content, err
 	}
-	s.restorePending(section, content)
-	return nil
+	s.recoverCommittedEvidence(nextHeight - 1)
+	s.detector = evidence.NewDetector(nextHeight, s.loadHeight)
+	s.pending, content, err = openPendingLog(directory, s.detector)
+	return content, err
 }
 
 // Close writes what is buffered and closes the files. The caller stops the loop first.

@@ -3,12 +3,10 @@ package evidencenet
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -21,8 +19,7 @@ const (
 
 // statementLog keeps the statements of the unexpired heights, in one file for each range of heights.
 type statementLog struct {
-	fileSystem vfs.FS
-	directory  string
+	directory *logDirectory
 	// open holds the segments in memory, least recently used first.
 	open []*statementSegment
 	// firstNumber is the lowest segment that may exist.
@@ -58,15 +55,8 @@ func readStoredStatement(reader *codec.Reader) storedStatement {
 	return stored
 }
 
-func openStatementLog(fileSystem vfs.FS, directory string) (*statementLog, error) {
-	if err := fileSystem.CreateDirectory(directory); err != nil {
-		return nil, err
-	}
-	return &statementLog{fileSystem: fileSystem, directory: directory}, nil
-}
-
 func getSegmentName(number uint64) string {
-	return fmt.Sprintf("%016d.log", number*heightsPerSegment)
+	return fmt.Sprintf("%016d", number*heightsPerSegment)
 }
 
 func (l *statementLog) getSegment(height types.Height) (*statementSegment, error) {
@@ -79,19 +69,23 @@ func (l *statementLog) getSegment(height types.Height) (*statementSegment, error
 	if len(l.open) == openSegmentCount {
 		evicted := l.open[0]
 		l.open = slices.Delete(l.open, 0, 1)
-		if err := evicted.log.close(); err != nil {
-			return nil, err
-		}
+		l.directory.reportDiskError("close statements", evicted.log.close())
 	}
 	segment := &statementSegment{number: number, byHeight: map[types.Height][]storedStatement{}}
+	var payloads [][]byte
 	var err error
-	segment.log, err = openRecordLog(l.fileSystem, filepath.Join(l.directory, getSegmentName(number)), func(_ int64, payload []byte) error {
+	segment.log, err = l.directory.openLog(getSegmentName(number), recordVisitor{visitRecord: func(_ recordLocation, payload []byte) error {
+		payloads = append(payloads, payload)
 		statement, err := codec.Decode(payload, readStoredStatement)
 		segment.byHeight[statement.Height] = append(segment.byHeight[statement.Height], statement)
 		return err
-	})
+	}})
 	if err != nil {
 		return nil, err
+	}
+	if segment.log.hasLostRecords { // Without a rewrite, every load would report the damage again.
+		_, err := segment.log.replace(payloads)
+		l.directory.reportDiskError("rewrite damaged statements", err)
 	}
 	l.open = append(l.open, segment)
 	return segment, nil
@@ -122,6 +116,13 @@ func (l *statementLog) flush() (err error) {
 	return err
 }
 
+func (l *statementLog) sync() (err error) {
+	for _, segment := range l.open {
+		err = errors.Join(err, segment.log.sync())
+	}
+	return err
+}
+
 // removeBelow removes the segments that hold no statement about firstHeight or a later height. A
 // confirm of the height before it is such a statement.
 func (l *statementLog) removeBelow(firstHeight types.Height) (err error) {
@@ -136,13 +137,7 @@ func (l *statementLog) removeBelow(firstHeight types.Height) (err error) {
 		}
 		return segment.number < number
 	})
-	names, listErr := l.fileSystem.ListDirectory(l.directory)
-	for _, name := range names {
-		if name < getSegmentName(number) {
-			err = errors.Join(err, l.fileSystem.Remove(filepath.Join(l.directory, name)))
-		}
-	}
-	return errors.Join(err, listErr)
+	return errors.Join(err, l.directory.removeBelow(getSegmentName(number)))
 }
 
 func (l *statementLog) close() (err error) {

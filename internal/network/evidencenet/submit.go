@@ -3,6 +3,7 @@ package evidencenet
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -49,7 +50,8 @@ type openSubmission struct {
 	certificates []types.EvidenceStatement
 	votes        []types.SignedStatement
 	// invalidErr is why a proof file does not verify. Its certificates may still be evidence.
-	invalidErr error
+	invalidErr  error
+	isNotStored bool
 
 	// source holds the work on observations, which are the votes. It is nil if there is none.
 	source       *source
@@ -66,7 +68,7 @@ type openSubmission struct {
 
 // Submit compares proofs and votes with each other and with what the node has seen, and waits for
 // the evidence that results. It verifies proof files on the calling goroutine, so the caller bounds
-// the concurrent calls. It fails with ErrInvalidSubmission or ErrOverloaded.
+// the concurrent calls. It fails with ErrInvalidSubmission, ErrOverloaded or ErrNotStored.
 func (s *Service) Submit(ctx context.Context, submission Submission) (SubmitResult, error) {
 	open, err := s.prepareSubmission(submission)
 	if err != nil {
@@ -84,6 +86,9 @@ func (s *Service) Submit(ctx context.Context, submission Submission) (SubmitResu
 }
 
 func (o *openSubmission) getResult() (SubmitResult, error) {
+	if o.isNotStored {
+		return SubmitResult{}, fmt.Errorf("%w: submit to another node, or again later", ErrNotStored)
+	}
 	if o.invalidErr != nil && len(o.result.Cases) == 0 {
 		return SubmitResult{}, o.invalidErr
 	}
@@ -223,7 +228,10 @@ func (s *Service) startSubmission(open *openSubmission) error {
 
 func (s *Service) answerSubmission(open *openSubmission) {
 	// Pending evidence and deferred proofs must survive a crash once their submitter has an answer.
-	s.reportDiskError("sync submitted evidence", s.pending.log.sync())
+	if err := errors.Join(s.pending.sync(), s.forks.save()); err != nil {
+		s.reportDiskError("sync submitted evidence", err)
+		open.isNotStored = true
+	}
 	for _, proof := range open.proofs {
 		open.addCase(s.newCase(new(proof.file.GetEvidence()), proof.verdict), proof.file)
 	}

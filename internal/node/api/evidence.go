@@ -69,7 +69,9 @@ func (s *service) ListEvidence(ctx context.Context, request *connect.Request[zuv
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(&zuvarov1.ListEvidenceResponse{Cases: convertCases(list.Cases), TotalCount: uint32(list.TotalCount)}), nil
+	return connect.NewResponse(&zuvarov1.ListEvidenceResponse{
+		Cases: convertCases(list.Cases), TotalCount: uint32(list.TotalCount), DamagedCount: uint32(list.DamagedCount),
+	}), nil
 }
 
 // ExportEvidence implements zuvarov1connect.EvidenceServiceHandler.
@@ -95,6 +97,8 @@ func convertEvidenceError(err error) error {
 		return newError(codeInvalidEvidence, "%v", err)
 	case errors.Is(err, evidencenet.ErrOverloaded):
 		return newError(codeOverloaded, "%v", err)
+	case errors.Is(err, evidencenet.ErrNotStored):
+		return newError(codeNodeBehind, "%v", err)
 	case errors.Is(err, evidencenet.ErrCaseNotFound):
 		return newError(codeNotFound, "on this node, %.200v", err)
 	default:

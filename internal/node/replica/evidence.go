@@ -9,11 +9,11 @@ import (
 )
 
 func (r *Replica) openEvidence() (*evidencenet.Service, error) {
-	seed := r.deriveSecret("evidence")
+	seed, logID := r.deriveSecret("evidence"), r.deriveSecret("evidence-log")
 	return evidencenet.New(evidencenet.Config{
 		Loop: r.config.NewLoop(), Network: r.config.Network, FS: r.config.FS, Directory: filepath.Join(r.config.DataDirectory, "evidence"),
 		State: r.State, Store: r.Store, LightClient: r.LightClient, Self: r.config.NodeKey.GetPublicKey(), Peers: r.config.Sync.Peers,
-		Seed: binary.BigEndian.Uint64(seed[:]), Logger: r.config.Logger, Metrics: r.config.Metrics,
+		Seed: binary.BigEndian.Uint64(seed[:]), LogID: binary.BigEndian.Uint64(logID[:]), Logger: r.config.Logger, Metrics: r.config.Metrics,
 	})
 }
 

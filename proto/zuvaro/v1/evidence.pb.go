@@ -370,7 +370,10 @@ type ListEvidenceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cases []*EvidenceCase        `protobuf:"bytes,1,rep,name=cases,proto3" json:"cases,omitempty"`
 	// The number of cases that the node holds. A response may hold fewer than remain.
-	TotalCount    uint32 `protobuf:"varint,2,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
+	TotalCount uint32 `protobuf:"varint,2,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
+	// The number of damaged records that the node has found since its start and could not repair. If it
+	// is not 0, the list may lack cases; ask another node.
+	DamagedCount  uint32 `protobuf:"varint,3,opt,name=damaged_count,json=damagedCount,proto3" json:"damaged_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,6 +418,13 @@ func (x *ListEvidenceResponse) GetCases() []*EvidenceCase {
 func (x *ListEvidenceResponse) GetTotalCount() uint32 {
 	if x != nil {
 		return x.TotalCount
+	}
+	return 0
+}
+
+func (x *ListEvidenceResponse) GetDamagedCount() uint32 {
+	if x != nil {
+		return x.DamagedCount
 	}
 	return 0
 }
@@ -539,11 +549,12 @@ const file_zuvaro_v1_evidence_proto_rawDesc = "" +
 	"\x04firm\x18\x02 \x01(\tR\x04firm\x12\x14\n" +
 	"\x05power\x18\x03 \x01(\x04R\x05power\"-\n" +
 	"\x13ListEvidenceRequest\x12\x16\n" +
-	"\x06offset\x18\x01 \x01(\rR\x06offset\"f\n" +
+	"\x06offset\x18\x01 \x01(\rR\x06offset\"\x8b\x01\n" +
 	"\x14ListEvidenceResponse\x12-\n" +
 	"\x05cases\x18\x01 \x03(\v2\x17.zuvaro.v1.EvidenceCaseR\x05cases\x12\x1f\n" +
 	"\vtotal_count\x18\x02 \x01(\rR\n" +
-	"totalCount\"'\n" +
+	"totalCount\x12#\n" +
+	"\rdamaged_count\x18\x03 \x01(\rR\fdamagedCount\"'\n" +
 	"\x15ExportEvidenceRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"7\n" +
 	"\x16ExportEvidenceResponse\x12\x1d\n" +
