@@ -64,7 +64,7 @@ groups:
           summary: "The clock of {{ $labels.instance }} is {{ $value }} s from block time."
 
       - alert: ZuvaroStoredDataDamaged
-        expr: increase(zuvaro_store_damage_total[1h]) > 0
+        expr: increase(zuvaro_store_damage_total[1h]) > 0 or zuvaro_evidence_damage_total > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} found damaged blocks on its disk."
+          summary: "{{ $labels.instance }} found damaged blocks or evidence on its disk."

@@ -39,8 +39,8 @@ two runs do not isolate the change.
 | The log's extents | 32 bytes a file: 4.5 MB a year at 15,000 a second, without pruning |
 | Pebble's metadata | One record for each table; not measured |
 | Epoch proofs | One a day, and a validator set for each change |
-| The list of committed evidence | One entry a case |
-| Consensus and dissent budgets | One entry for each peer or key since the start |
+| The list of committed evidence | One entry a case; see [evidence-retention.md](evidence-retention.md) |
+| Consensus budgets | One entry for each peer since the start |
 
 The caches of tokens, clients, blocks and statements have limits. A backlog is in the Go heap: with the cores overloaded by other
 processes a node reached 670 MB, and was at 406 MB a minute later.

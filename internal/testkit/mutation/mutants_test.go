@@ -7,12 +7,17 @@ const (
 
 	signer = "./internal/core/signer"
 
-	signerFile   = "internal/core/signer/signer.go"
-	fenceFile    = "internal/core/consensus/fence.go"
-	machineFile  = "internal/core/consensus/machine.go"
-	proposerFile = "internal/core/consensus/proposer.go"
-	roundFile    = "internal/core/consensus/round.go"
-	stateFile    = "internal/core/consensus/state.go"
+	evidenceRules   = "./internal/core/evidence"
+	evidenceService = "./internal/network/evidencenet"
+
+	sectionFile     = "internal/core/evidence/section.go"
+	voteCheckerFile = "internal/network/evidencenet/vote_checker.go"
+	signerFile      = "internal/core/signer/signer.go"
+	fenceFile       = "internal/core/consensus/fence.go"
+	machineFile     = "internal/core/consensus/machine.go"
+	proposerFile    = "internal/core/consensus/proposer.go"
+	roundFile       = "internal/core/consensus/round.go"
+	stateFile       = "internal/core/consensus/state.go"
 )
 
 var mutants = []mutant{
@@ -55,6 +60,27 @@ var mutants = []mutant{
 
 	{"committed offenses are admitted again", simulator, []patch{{"internal/core/evidence/section.go", "getHeightBits(key)&heightBit != 0", "getHeightBits(key)&heightBit != 0 && false"}}},
 	{"inclusion rule is not applied", simulator, []patch{{roundFile, "return check.OmitsEvidence &&", "return false &&"}}},
+
+	{"votes of a distrusted peer are not compared", simulator, []patch{
+		{machineFile, "m.observeUnverified(peer, message)", "if m.getNow() >= m.distrustedUntil[peer] {\nm.observeUnverified(peer, message)\n}"},
+	}},
+	{"live steps have no reserved slots", evidenceService, []patch{{"internal/network/evidencenet/block.go", "s.intake.reserveRound(view, round)", ""}}},
+	{"votes are checked in order of arrival", evidenceService, []patch{{"internal/network/evidencenet/observation_queue.go", "!q.isNewestNext && len", "false && len"}}},
+	{"full queue drops the newest vote", evidenceService, []patch{{"internal/network/evidencenet/observation_queue.go", "len(elements) / 2", "len(elements) - 1"}}},
+	{"evicted votes are never checked", evidenceService, []patch{{"internal/core/evidence/detector.go", "evicted.IsEvicted = true", ""}}},
+	{"surplus statements are forgotten", evidenceService, []patch{{voteCheckerFile, "c.detector.KeepSurplus(observation)", ""}}},
+	{"surplus statements use up the forwards", evidenceService, []patch{{"internal/network/evidencenet/forwarder.go", "isSurplus: isSurplus", "isSurplus: isSurplus && false"}}},
+	{"unexamined votes are not counted", evidenceService, []patch{{voteCheckerFile, "sender.discardedCount++", ""}}},
+	{"damage is cut as a torn tail", evidenceService, []patch{{"internal/storage/records/recovery.go", "mayBeTorn && !s.isProvenSynced(extent.Size)", "mayBeTorn"}}},
+	{"failed sync answers the submitter", evidenceService, []patch{{"internal/network/evidencenet/submit.go", "open.isNotStored = true", ""}}},
+	{"old evidence log is deleted before version 2", evidenceService, []patch{
+		{"internal/network/evidencenet/legacy_log.go", " || config.State.GetView().Context.Version == types.ContextVersion1", ""},
+	}},
+	{"distant offenses have no quota", evidenceRules, []patch{{sectionFile, "return errDistantOffense", ""}}},
+	{"distant quota applies to version 1", evidenceRules, []patch{{sectionFile, "return s.view.Protocol >= types.Protocol2 && ", "return "}}},
+	{"pool holds many distant offenses", evidenceRules, []patch{{"internal/core/evidence/pool.go", "return errDistantOffense", ""}}},
+	{"distant offenses of version 1 stay", evidenceRules, []patch{{sectionFile, "section.registry.removeRetiredOffenses(section.lastNearHeight)", ""}}},
+	{"statements of expired sets stay", evidenceService, []patch{{"internal/network/evidencenet/commit.go", "s.removeExpired(section)", ""}}},
 
 	{"API reads without the barrier", blackBox, []patch{{"internal/node/api/consistency.go", "_, err := s.waitUntilCurrent(ctx)", "err := ctx.Err()"}}},
 	{"used reference executes again", blackBox, []patch{{

@@ -100,7 +100,7 @@ func (r *run) plantDuringPartition(returning int, healTime time.Time) (*plantedV
 		return nil, err
 	}
 	r.logf("%s took %d votes in %v", r.getName(returning), len(planted.returning), time.Since(startTime).Round(time.Millisecond))
-	// The other node forwards its dissent now, while the returning validator cannot hear it.
+	// The other node forwards its divergent vote now, while the returning validator cannot hear it.
 	return planted, wait.ForDelay(r.ctx, max(4*time.Second, time.Until(healTime)-loadDuration/4))
 }
 
@@ -161,8 +161,8 @@ const (
 	withCertificate
 	// withRemoteVote is one such vote and a single vote on another node, which agrees with the chain.
 	withRemoteVote
-	// withRemoteDissent is the reverse, so the other node's forward is lost in the partition.
-	withRemoteDissent
+	// withRemoteDivergence is the reverse, so the other node's forward is lost in the partition.
+	withRemoteDivergence
 	conflictKindCount
 )
 
@@ -170,15 +170,15 @@ func (r *run) plantConflict(planted *plantedVotes, proof *verify.ProofFile, offe
 	// No certificate holds a vote of the round after the commit.
 	agreeing := proof.Header.GetStatement(types.Prevote, proof.Commit.Round+1)
 	sign := func(statement types.Statement) types.SignedStatement { return r.forger.sign(statement, offender) }
-	switch dissenting := withValue(agreeing, 1); kind {
+	switch divergent := withValue(agreeing, 1); kind {
 	case amongOldVotes:
-		planted.returning = append(planted.returning, sign(agreeing), sign(dissenting))
+		planted.returning = append(planted.returning, sign(agreeing), sign(divergent))
 	case withCertificate:
 		planted.returning = append(planted.returning, sign(withValue(proof.Header.GetStatement(types.Precommit, proof.Commit.Round), 1)))
 	case withRemoteVote:
-		planted.returning, planted.other = append(planted.returning, sign(dissenting)), append(planted.other, sign(agreeing))
-	case withRemoteDissent:
-		planted.returning, planted.other = append(planted.returning, sign(agreeing)), append(planted.other, sign(dissenting))
+		planted.returning, planted.other = append(planted.returning, sign(divergent)), append(planted.other, sign(agreeing))
+	case withRemoteDivergence:
+		planted.returning, planted.other = append(planted.returning, sign(agreeing)), append(planted.other, sign(divergent))
 	}
 	planted.offenses = append(planted.offenses, r.newOffense(r.getName(offender), proof.GetHeight(), types.Equivocation.String()))
 }
