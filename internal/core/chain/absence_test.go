@@ -64,6 +64,12 @@ func TestBlockWithMalformedScheduleDataIsInvalid(t *testing.T) {
 	}
 }
 
+func TestStateRootCoversReportsThatMakeNobodyAbsent(t *testing.T) {
+	fixture, state := newShortChain()
+	first, second := commitReport(state, 0, 2).NextView, commitReport(fixture.NewState(), 0, 3).NextView
+	requireEqual(t, "equality of the state roots", first.Context.StateRoot == second.Context.StateRoot, false)
+}
+
 func TestPayloadCoversTheReport(t *testing.T) {
 	_, state := newShortChain()
 	block := chaintest.NewBlock(state.GetView(), nil).WithReport(newReport(1))

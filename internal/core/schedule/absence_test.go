@@ -118,6 +118,25 @@ func TestFaultyFirmsBuildTheirShareOfAnyThousandBlocks(t *testing.T) {
 	}
 }
 
+func TestTurnsOfAbsentFirmsAreSharedInProportionToPower(t *testing.T) {
+	const heightCount = 1000
+	validators := newConsortium()
+	view := &schedule.View{Validators: validators, Absent: selectValidators(consortiumSize, func(index int) bool { return index < 50 })}
+	runningPower, turnCounts := validators.GetTotalPower()-validators.SumPower(view.Absent), make([]float64, consortiumSize)
+	for height := range types.Height(heightCount) {
+		turnCounts[view.PredictProposer(height, 0)]++
+	}
+	// The cumulative excess bounds that of every run of adjacent firms.
+	var excess, minExcess, maxExcess float64
+	for index := 50; index < consortiumSize; index++ {
+		excess += turnCounts[index]/heightCount - float64(validators.GetValidator(index).Power)/float64(runningPower)
+		minExcess, maxExcess = min(minExcess, excess), max(maxExcess, excess)
+	}
+	if maxExcess-minExcess > 0.03 {
+		t.Errorf("adjacent firms get a share of the turns that is %.3f off their share of the running power", maxExcess-minExcess)
+	}
+}
+
 func TestStoppedValidatorsAreAbsentSoonAndReturnWithOneConfirm(t *testing.T) {
 	const maxBlockCount = 20
 	validators := newConsortium()

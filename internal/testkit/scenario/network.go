@@ -51,6 +51,9 @@ func (n *sideNetwork) IsConnected(peer transport.PeerID) bool {
 
 // Send implements transport.Network.
 func (n *sideNetwork) Send(peer transport.PeerID, channel transport.Channel, payload []byte) {
+	if active := n.attacker.Load(); active != nil && !(*active).filterSent(peer, channel, payload) {
+		return
+	}
 	current, split := n.plan.Load(), n.getSplit()
 	if channel == transport.Consensus && (split != nil || current.Censorship != nil || current.RecordsSignatures) {
 		message, _ := consensus.DecodeMessage(payload) // The replica has just encoded it.
@@ -93,8 +96,11 @@ func (n *sideNetwork) isLost(current *plan, split *splitPlan, message consensus.
 	return false
 }
 
-// interceptMessage hands a faulty validator's twin what the second side sends.
+// interceptMessage hands a faulty validator's twin what the second side sends, and shows its attacker every message.
 func (p *process) interceptMessage(peer transport.PeerID, channel transport.Channel, payload []byte) bool {
+	if active := p.attacker.Load(); active != nil {
+		(*active).observeReceived(peer, channel, payload)
+	}
 	payload, isForTwin := bytes.CutPrefix(payload, twinPrefix)
 	if twin := p.twin.Load(); isForTwin && twin != nil {
 		twin.HandleMessage(peer, channel, payload)

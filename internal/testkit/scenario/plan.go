@@ -29,6 +29,7 @@ type plan struct {
 	Split      *splitPlan
 	Censorship *censorshipPlan
 	Flood      *floodPlan
+	Attack     *attackPlan
 	// Votes only grows. Each is sent once, by the faulty validator that signed it.
 	Votes []plannedVote
 }

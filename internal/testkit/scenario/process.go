@@ -54,6 +54,7 @@ type process struct {
 	network  transport.Network
 	replica  atomic.Pointer[replica.Replica]
 	twin     atomic.Pointer[replica.Replica]
+	attacker atomic.Pointer[attacker]
 	recorder signatureRecorder
 }
 
@@ -114,7 +115,7 @@ func (p *process) getPeer(index int) transport.PeerID {
 func (p *process) followPlan(ctx context.Context, group *errgroup.Group) error {
 	ticker := time.NewTicker(planPollInterval)
 	defer ticker.Stop()
-	var hasTwin, isFlooding bool
+	var hasTwin, isFlooding, isAttacking bool
 	for sentCount := 0; ; {
 		select {
 		case <-ctx.Done():
@@ -135,6 +136,10 @@ func (p *process) followPlan(ctx context.Context, group *errgroup.Group) error {
 		if !isFlooding && current.Flood != nil {
 			isFlooding = true
 			group.Go(func() error { return p.runFlood(ctx, current) })
+		}
+		if !isAttacking && current.Attack != nil {
+			isAttacking = true
+			group.Go(func() error { return p.runAttacker(ctx, current.Attack.Name) })
 		}
 		for ; sentCount < len(current.Votes) && current.Votes[sentCount].AtHeight <= p.getHeight(); sentCount++ {
 			p.sendVote(&current.Votes[sentCount])

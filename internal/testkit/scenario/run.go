@@ -44,7 +44,9 @@ type run struct {
 	// faulty lists the validators that misbehave, and branches the honest witnesses of each branch.
 	faulty   []int
 	branches [][]int
-	loads    sync.WaitGroup
+	// faultyFirms is set only in an attack.
+	faultyFirms []string
+	loads       sync.WaitGroup
 
 	// mutex guards report, which the load also writes.
 	mutex  sync.Mutex
@@ -86,6 +88,11 @@ func (r *run) createCluster(entry definition) (err error) {
 	}
 	if init.Accounts, err = tablefile.ReadFile(getWorkloadPath(bench.AccountsFileName), tablefile.Options{}, tablefile.ReadAccounts); err != nil {
 		return err
+	}
+	if entry.attack != nil {
+		if err := r.assignFaultyFirms(&init); err != nil {
+			return err
+		}
 	}
 	if entry.configure != nil {
 		entry.configure(&init)

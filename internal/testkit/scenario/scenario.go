@@ -59,6 +59,8 @@ type definition struct {
 	// execute starts the cluster and stages the fault. It returns an error if it cannot go on, and
 	// records other broken promises with run.failf.
 	execute func(*run) error
+	// attack is set by newAttackScenario.
+	attack *attack
 	// isBlackBox leaves the cluster, the load, the checks and the report to package blackbox.
 	isBlackBox bool
 }
@@ -66,6 +68,7 @@ type definition struct {
 var definitions = []definition{
 	equivocationScenario, lunaticScenario, forwardLunaticScenario, amnesiaScenario, forkDescendantsScenario,
 	evidenceFloodScenario, evidenceCensorshipScenario, partitionReturnScenario, diskRollbackScenario, noQuorumScenario, chaosScenario,
+	proposerCaptureScenario,
 }
 
 // ListNames returns the names of all scenarios.

@@ -57,8 +57,22 @@ func TestScenariosKeepThePromises(t *testing.T) {
 			if _, err := Run(t.Context(), name, options); err != nil {
 				t.Fatal(err)
 			}
-			checkOutputAsAnAuditor(t, options.OutputDirectory)
+			if entry.attack != nil {
+				checkAttackSummary(t, options.OutputDirectory)
+			} else {
+				checkOutputAsAnAuditor(t, options.OutputDirectory)
+			}
 		})
+	}
+}
+
+func checkAttackSummary(t *testing.T, directory string) {
+	var summary struct {
+		TransferCount int `json:"transfer_count"`
+		UnknownCount  int `json:"unknown_count"`
+	}
+	if err := json.Unmarshal(readOutput(t, directory, "summary.json"), &summary); err != nil || summary.TransferCount == 0 || summary.UnknownCount > 0 {
+		t.Errorf("summary is %+v with error %v, expected transfers and none unknown", summary, err)
 	}
 }
 

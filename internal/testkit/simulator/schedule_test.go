@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -98,20 +99,32 @@ func TestDistantValidatorsKeepTheirTurnsWithShortBlocks(t *testing.T) {
 	})
 }
 
-// The parent is proposed early and backdated, so the next block is cut before a distant announcement arrives.
-func TestProposerAfterAnEarlyParentReportsNobody(t *testing.T) {
-	runScriptWithSeed(t, 0, withLargeByzantineFirm, func(s *script) {
-		s.proposeOnEntry(newBackdatedBlock)
-		s.delayMessagesOf(s.honest[:1], 250*time.Millisecond)
-		s.enterHeight(s.height + 2)
-		for range 20 {
-			s.enterHeight(s.height + 1)
-			stored, err := s.honest[0].replica.Store.ReadCommitted(s.height - 1)
-			s.requireCondition(err == nil, "cannot read block %d: %v", s.height-1, err)
-			report := stored.Block.Report
-			s.requireCondition(report == nil || !report.Missing.Contains(s.getValidatorIndex(s.honest[0])), "block %d reports the distant validator", s.height-1)
+// A proposer is rarely a confirm collector in a set of this size, so it depends on the announcements. After the
+// byzantine validator's early block, the next one is cut before a distant announcement can arrive.
+func TestHonestProposersDoNotReportDistantValidators(t *testing.T) {
+	for _, intervalMs := range []uint64{100, 1000} {
+		configure := func(config *clusterConfig) {
+			config.powers, config.byzantine, config.diskAuditRate = slices.Repeat([]types.Power{1}, 20), []int{19}, 0
+			config.parameters.BlockIntervalMs = intervalMs
 		}
-	})
+		runScriptWithSeed(t, 0, configure, func(s *script) {
+			s.proposeOnEntry(newBackdatedBlock)
+			s.delayMessagesOf(s.honest[:2], 250*time.Millisecond)
+			s.enterHeight(15)
+			reportCount := 0
+			for range 35 {
+				s.enterHeight(s.height + 1)
+				report := modelchain.Must(s.honest[0].replica.Store.ReadCommitted(s.height - 1)).Block.Report
+				for _, distant := range s.honest[:2] {
+					s.requireCondition(report == nil || !report.Missing.Contains(s.getValidatorIndex(distant)), "block %d reports %v", s.height-1, distant)
+				}
+				if report != nil {
+					reportCount++
+				}
+			}
+			s.requireCondition(reportCount >= 20, "%d of 35 blocks have a report, expected at least 20", reportCount)
+		})
+	}
 }
 
 func TestStoppedValidatorIsPassedOverUntilItReturns(t *testing.T) {

@@ -1,0 +1,77 @@
+package consensus_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// tokenPeriod is the refill time of one token with the default block interval.
+const tokenPeriod = time.Second * 100 / 105
+
+// newCaughtUpHarness returns a machine that has committed at least 10 heights at time 0, and the effects of entering
+// the next one, whose proposer of round 0 it is exactly if isProposer is set.
+func newCaughtUpHarness(t *testing.T, isProposer bool) (h *harness, effects []consensus.Effect) {
+	h = newFencedHarness(t)
+	state := chaintest.NewFixture(chaintest.Options{ValidatorCount: validatorCount}).NewState()
+	for h.view.GetHeight() <= 10 || (h.view.GetProposer(0) == h.self) != isProposer {
+		result := chaintest.CommitBatches(state)
+		commit := chaintest.SignStatement(h.view, result.Block.Header.GetStatement(types.Precommit, 0), h.getOthers()...)
+		h.view = result.NextView
+		h.machine.EnterHeight(h.view, &commit)
+		effects = h.machine.TakeEffects()
+	}
+	return h, effects
+}
+
+// tickAtDeadline advances the clock to the machine's next deadline, and returns what it then sends.
+func (h *harness) tickAtDeadline() (sent []string) {
+	h.now, _ = h.machine.GetDeadline()
+	h.machine.HandleTick()
+	for _, effect := range h.machine.TakeEffects() {
+		if send, isSend := effect.(consensus.Send); isSend {
+			sent = append(sent, describeMessage(send.Message))
+		}
+	}
+	return sent
+}
+
+func TestPrevoteOfANewBlockWaitsForOneToken(t *testing.T) {
+	h, _ := newCaughtUpHarness(t, false)
+	h.expect(h.propose(h.newBlock(1, 0), 0), "")
+	if sent := h.tickAtDeadline(); h.now != tokenPeriod || !slices.Equal(sent, []string{"prevote"}) {
+		t.Fatalf("sent %q at %v, expected a prevote at %v", sent, h.now, tokenPeriod)
+	}
+	for !slices.Contains(h.tickAtDeadline(), "timeout") {
+	}
+	if expected := tokenPeriod + consensus.NewDefaultTiming().DecisionTimeout; h.now != expected {
+		t.Errorf("timed out at %v, expected %v", h.now, expected)
+	}
+}
+
+func TestPolkaEndsTheWaitForAToken(t *testing.T) {
+	h, _ := newCaughtUpHarness(t, false)
+	block := h.newBlock(1, 0)
+	h.expect(h.propose(block, 0), "")
+	h.expect(h.certify(block.Header.GetStatement(types.Prevote, 0)), "prevote, sync, precommit")
+}
+
+func TestRoundTimerStartsWithTheToken(t *testing.T) {
+	h, _ := newCaughtUpHarness(t, false)
+	if sent, expected := h.tickAtDeadline(), tokenPeriod+consensus.NewDefaultTiming().ProposalTimeout; h.now != expected || !slices.Equal(sent, []string{"timeout"}) {
+		t.Errorf("sent %q at %v, expected a timeout at %v", sent, h.now, expected)
+	}
+}
+
+func TestBlockIsCutWithTheToken(t *testing.T) {
+	if _, effects := newCaughtUpHarness(t, true); !slices.ContainsFunc(effects, func(effect consensus.Effect) bool {
+		build, isBuild := effect.(consensus.BuildBlock)
+		return isBuild && build.DueAt == tokenPeriod
+	}) {
+		t.Errorf("effects are %+v, expected a BuildBlock that is due at %v", effects, tokenPeriod)
+	}
+}

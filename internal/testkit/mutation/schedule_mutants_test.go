@@ -1,0 +1,36 @@
+package mutation
+
+const (
+	chainPackage     = "./internal/core/chain"
+	consensusPackage = "./internal/core/consensus"
+	schedulePackage  = "./internal/core/schedule"
+
+	absenceFile      = "internal/core/schedule/absence.go"
+	chainAbsenceFile = "internal/core/chain/absence.go"
+	paceFile         = "internal/core/consensus/pace.go"
+	presenceFile     = "internal/core/consensus/presence.go"
+)
+
+// scheduleMutants remove the rules of the pace and of the fair schedule.
+var scheduleMutants = []mutant{
+	{"prevote needs no token", simulator, []patch{{paceFile, "return m.getNow() < m.pacer.tokenAt", "return false"}}},
+	{"delayed prevote counts as a refusal", simulator, []patch{{roundFile, " && !m.round.isPrevoteDelayed", ""}}},
+	{"backdated parent shortens the next round", simulator, []patch{{machineFile, "m.timerStartAt = max(m.dueAt, now-decisionTime+interval)", ""}}},
+	{"cut and round timer need no token", consensusPackage, []patch{{machineFile, "max(now+m.getTimeUntilDue(), m.pacer.tokenAt)", "now + m.getTimeUntilDue()"}}},
+	{"decision timer needs no token", consensusPackage, []patch{{roundFile, "max(m.getNow(), m.pacer.tokenAt)", "m.getNow()"}}},
+	{"polka does not end the wait for a token", consensusPackage, []patch{{paceFile, " && len(m.height.polkas) == 0", ""}}},
+	{"catch-up leaves a debt of tokens", consensusPackage, []patch{{paceFile, "min(cost, paceBurst*cost-p.bucket.GetRefillTime(now))", "cost"}}},
+
+	{"participation data decides absence", simulator, []patch{{chainAbsenceFile, "if view.Protocol == types.Protocol1 {", "if true {"}}},
+	{"version 1 absence follows reports", chainPackage, []patch{{chainAbsenceFile, "if view.Protocol == types.Protocol1 {", "if false {"}}},
+	{"firms with under a third decide absence", simulator, []patch{{absenceFile, "absenceThresholdPercent = 40", "absenceThresholdPercent = 30"}}},
+	{"absence needs faulty firms' reports", schedulePackage, []patch{{absenceFile, "absenceThresholdPercent = 40", "absenceThresholdPercent = 70"}}},
+	{"a firm's reports add up", schedulePackage, []patch{{absenceFile, "v.getFirm(int(report.proposer)) == v.getFirm(int(proposer))", "report.proposer == proposer"}}},
+	{"a confirm does not refute reports", schedulePackage, []patch{{absenceFile, "reports[offset].missing.Remove(index)", ""}}},
+	{"absent power has no bound", schedulePackage, []patch{{absenceFile, " && 3*(absentPower+power) < totalPower", ""}}},
+	{"redraw rotates the circle", schedulePackage, []patch{{"internal/core/schedule/view.go", "point *= retryFactor", "point += retryFactor"}}},
+	{"reports outlive their validator set", chainPackage, []patch{{chainAbsenceFile, "next.Validators.GetHash() == view.Validators.GetHash()", "true"}}},
+	{"state root omits the reports", chainPackage, []patch{{"internal/core/chain/head.go", "remainder = view.Reports.AppendTo(remainder)", ""}}},
+	{"validators do not announce themselves", simulator, []patch{{presenceFile, "m.sendToPeer(m.getPeer(reporter), &PresenceMessage{Height: height})", ""}}},
+	{"proposer reports without waiting", simulator, []patch{{presenceFile, " || m.getNow()-poll.startedAt < minPresenceWait", ""}}},
+}

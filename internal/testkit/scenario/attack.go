@@ -1,0 +1,150 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/bench"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// attackIntervalCount is the length of an attack, in block intervals.
+	attackIntervalCount = 120
+	// firmDrawCount is the number of random choices of faulty firms, of which the most powerful is used.
+	firmDrawCount  = 64
+	attackLoadName = "attack"
+	// The targets for the honest firms' transfers during an attack.
+	attackP99Target = 2 * time.Second
+	attackMaxTarget = 3500 * time.Millisecond
+)
+
+// attack is a scenario in which whole firms, with just under a third of the power, try to delay the others'
+// transfers. The honest firms own every account and use only honest nodes. The attack starts when their first
+// transfer is due, and their summary goes to the output directory.
+type attack struct {
+	// newAttacker is called in the process of each faulty validator when the attack starts.
+	newAttacker func(*process) attacker
+	// check tests the attack's own promises on the heights that were decided during the load.
+	check func(r *run, firstHeight, lastHeight types.Height, elapsed time.Duration) error
+}
+
+// attacker is the misbehavior of one faulty validator, around its production node. Its methods run concurrently.
+type attacker interface {
+	// observeReceived sees each message before the node does. It must not keep payload.
+	observeReceived(peer transport.PeerID, channel transport.Channel, payload []byte)
+	// filterSent reports whether a message of the node is sent.
+	filterSent(peer transport.PeerID, channel transport.Channel, payload []byte) bool
+	// runAttack sends the attacker's own messages until ctx ends.
+	runAttack(ctx context.Context) error
+}
+
+// attackPlan starts the attack of the scenario with Name.
+type attackPlan struct {
+	Name string
+}
+
+func newAttackScenario(name, summary string, definedAttack attack) definition {
+	return definition{
+		name: name, summary: summary, attack: &definedAttack,
+		getLoadDuration: func(options *Options) time.Duration { return attackIntervalCount * options.BlockInterval },
+		execute:         func(r *run) error { return r.executeAttack(name, definedAttack) },
+	}
+}
+
+// assignFaultyFirms chooses the faulty firms, and gives their accounts to honest ones, so that the whole rate is honest.
+func (r *run) assignFaultyFirms(init *devnet.InitOptions) error {
+	firmPowers, totalPower := map[string]types.Power{}, types.Power(0)
+	for _, validator := range init.Validators {
+		firmPowers[validator.Firm] += validator.Power
+		totalPower += validator.Power
+	}
+	firms, bestPower := slices.Sorted(maps.Keys(firmPowers)), types.Power(0)
+	for range firmDrawCount {
+		var chosen []string
+		var power types.Power
+		for _, index := range r.random.Perm(len(firms)) {
+			if extendedPower := power + firmPowers[firms[index]]; 3*extendedPower < totalPower {
+				chosen, power = append(chosen, firms[index]), extendedPower
+			}
+		}
+		if power > bestPower {
+			r.faultyFirms, bestPower = chosen, power
+		}
+	}
+	if bestPower == 0 {
+		return errors.New("no firm holds under a third of the power; use more validators or another seed")
+	}
+	honestFirms := slices.DeleteFunc(firms, func(firm string) bool { return slices.Contains(r.faultyFirms, firm) })
+	path := filepath.Join(r.getWorkPath(workloadName), bench.AccountsFileName)
+	return tablefile.WriteFile(path, []string{"account", "firm", "asset", "balance"}, func(writer *tablefile.Writer) {
+		for index := range init.Accounts {
+			account := &init.Accounts[index]
+			if offset := slices.Index(r.faultyFirms, account.Firm); offset >= 0 {
+				account.Firm = honestFirms[offset%len(honestFirms)]
+			}
+			writer.WriteRow(strconv.FormatUint(uint64(account.ID), 10), account.Firm, account.Asset.GetCode(), account.Asset.FormatAmount(account.Balance))
+		}
+	})
+}
+
+func (r *run) executeAttack(name string, definedAttack attack) error {
+	var faulty []int
+	for index, validator := range r.validators.GetValidators() {
+		if slices.Contains(r.faultyFirms, validator.Firm) {
+			faulty = append(faulty, index)
+		}
+	}
+	if err := r.startCluster(faulty); err != nil {
+		return err
+	}
+	if err := r.restrictLoad(r.listOthers(faulty)); err != nil {
+		return err
+	}
+	// The load measures from its first transfer, so an attack that starts with it is measured from its first act.
+	replay, err := r.startLoad(attackLoadName)
+	if err != nil {
+		return err
+	}
+	r.plan.Attack = &attackPlan{Name: name}
+	startTime := time.Now()
+	tip, err := r.getHeight(r.getWitness())
+	if err = errors.Join(err, r.publishPlan()); err != nil {
+		return err
+	}
+	if <-replay.done; replay.summary == nil {
+		return errors.New("the load has no summary")
+	}
+	lastHeight, err := r.getHeight(r.getWitness())
+	if err != nil {
+		return err
+	}
+	elapsed := time.Since(startTime)
+	r.checkTarget("p99_ms", float64(replay.summary.P99Ms), toMilliseconds(attackP99Target))
+	r.checkTarget("max_ms", float64(replay.summary.MaxMs), toMilliseconds(attackMaxTarget))
+	summary, err := os.ReadFile(filepath.Join(r.getWorkPath("load-"+attackLoadName), bench.SummaryFileName))
+	if err != nil {
+		return err
+	}
+	return errors.Join(r.writeOutput(bench.SummaryFileName, summary), definedAttack.check(r, tip+1, lastHeight, elapsed))
+}
+
+// runAttacker installs the attacker of the scenario with name, and runs it until ctx ends.
+func (p *process) runAttacker(ctx context.Context, name string) error {
+	entry, err := findDefinition(name)
+	if err != nil {
+		return err
+	}
+	started := entry.attack.newAttacker(p)
+	p.attacker.Store(&started)
+	return started.runAttack(ctx)
+}
