@@ -105,4 +105,9 @@ var mutants = []mutant{
 	{"snapshot is not compared with its context", blockSync, []patch{
 		{"internal/core/chain/snapshot.go", "state.GetView().Context != expected", "false"},
 	}},
+
+	{"double payment is no conflict", "./verify", []patch{{"verify/branch.go", "compareOutcomes(anchor, first, second, &verdict)", ""}}},
+	{"legs of one group are a double payment", "./verify", []patch{{"verify/double_payment.go", " - int64(proven.outcome.GroupIndex)", ""}}},
+	{"audit compares only equal heights", "./verify", []patch{{"verify/audit.go", "index+1 < len(heights)", "false"}}},
+	{"audit counts a copied receipt", "./verify", []patch{{"verify/audit.go", "; original != nil {", "; false {"}}},
 }
