@@ -147,6 +147,8 @@ export class Client {
         batch: batch.toString("base64"),
         timeout_ms: SUBMIT_TIMEOUT_MS,
         include_receipt_files: includeReceiptFiles,
+        // references_checked stays unset: this client sends no terms and reads no predecessor's
+        // reference file, so it leaves lookalikes and those references to the node.
       });
       rows.push(...response.rows.map((row, offset) => [newIndexes[offset], row]));
     }

@@ -53,6 +53,7 @@ func TestUncheckedReferencePaysOnceThroughNodesWithoutTheIndex(t *testing.T) {
 		options.Validators[index].Firm, options.Validators[index].Power = chaintest.GetFirmName(types.FirmID(index)), 10
 	}
 	options.Parameters.BlockIntervalMs, options.Parameters.ReferenceWindow = 100, referenceWindow
+	options.Overrides = []string{"index.all_firms=false", "index.firms=[]"} // A small devnet indexes more than is assigned.
 	c := &consortium{Devnet: devnettest.Start(t, options), t: t}
 	entryNode := c.Nodes[firmCount-1]
 	if slices.Contains(types.GetIndexingFirms(0, firmCount), firmCount-1) {

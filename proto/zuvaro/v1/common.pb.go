@@ -446,7 +446,7 @@ type Transfer struct {
 	// The amount in minor units.
 	Amount uint64 `protobuf:"varint,6,opt,name=amount,proto3" json:"amount,omitempty"`
 	Asset  string `protobuf:"bytes,7,opt,name=asset,proto3" json:"asset,omitempty"`
-	// The result code, such as "settled" or "insufficient_funds".
+	// The result code, such as "settled" or "insufficient_funds". A settled action is "applied".
 	Status        string `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -589,7 +589,7 @@ func (x *PreviewActionRequest) GetReference() string {
 type PreviewActionResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	// The status that the action would get, and why if that is not "settled".
+	// The status that the action would get, and why if that is a refusal.
 	Status string `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// For a proposal whose changes are valid: the count of its votes.
@@ -841,7 +841,7 @@ type PostedGroup struct {
 	Rows       []*PostedRow `protobuf:"bytes,6,rep,name=rows,proto3" json:"rows,omitempty"`
 	// The firms whose approval a pending group lacks.
 	MissingFirms []string `protobuf:"bytes,7,rep,name=missing_firms,json=missingFirms,proto3" json:"missing_firms,omitempty"`
-	// The action that settled or withdrew the group. The outcomes of settled rows follow it.
+	// The action that settled or withdrew the group. The outcomes of its rows follow it.
 	EndPosition   *Position `protobuf:"bytes,8,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
