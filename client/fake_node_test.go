@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -56,6 +57,7 @@ type fakeNode struct {
 	server                                  *httptest.Server
 	faults                                  atomic.Pointer[nodeFaults]
 	checkCount, submissionCount, proofCount atomic.Int64
+	isKilled                                atomic.Bool
 	checkedBatchCount                       atomic.Int64
 }
 
@@ -73,12 +75,21 @@ func newFakeNode(t testing.TB, chain *fakeChain) *fakeNode {
 	}))
 	n.server.Config.Protocols = new(http.Protocols)
 	n.server.Config.Protocols.SetUnencryptedHTTP2(true)
+	n.server.Config.ConnState = func(connection net.Conn, _ http.ConnState) {
+		if n.isKilled.Load() {
+			_ = connection.Close()
+		}
+	}
 	n.server.Start()
-	t.Cleanup(n.kill)
+	t.Cleanup(func() { _ = n.server.Config.Close() })
 	return n
 }
 
-func (n *fakeNode) kill() { _ = n.server.Config.Close() }
+// kill resets every connection, but keeps the port bound: a node of a parallel test could otherwise get it and answer.
+func (n *fakeNode) kill() {
+	n.isKilled.Store(true)
+	n.server.CloseClientConnections()
+}
 
 // getView returns the chain as the node sees it.
 func (n *fakeNode) getView() (view *proofchain.Chain) {
