@@ -132,6 +132,9 @@ func (m *Machine) getBlockRequestDeadline() time.Duration {
 }
 
 func (m *Machine) handleBlockRequest(peer transport.PeerID, request *BlockRequest) {
+	if parent := m.height.parentManifest; parent != nil && parent.Header.Payload.GetHash() == request.PayloadHash {
+		m.sendToPeer(peer, &BlockResponse{Manifest: parent})
+	}
 	if request.Height < m.view.GetHeight() {
 		m.sendToPeer(peer, &StatusMessage{Position: m.GetPosition()})
 	} else if block := m.findCandidate(request.PayloadHash); block != nil && block.check != nil {

@@ -75,6 +75,9 @@ type heightState struct {
 	candidates   []*candidate
 	tallies      map[tallyKey]*tally
 	hasAlarmed   bool
+	// parentManifest, which may be nil, and recoveryDeadline serve a proposer that lacks the parent.
+	parentManifest   *types.Manifest
+	recoveryDeadline time.Duration
 }
 
 // roundState is discarded on a round change.
@@ -141,7 +144,10 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 		m.timerStartAt = max(m.dueAt, now-decisionTime+interval)
 	}
 	m.hasParentSlices = m.round.proposal != nil && len(m.round.proposal.Manifest.SliceHashes) > 0
-	m.height = heightState{contextHash: view.Context.GetHash(), tallies: map[tallyKey]*tally{}}
+	m.height = heightState{
+		contextHash: view.Context.GetHash(), tallies: map[tallyKey]*tally{},
+		parentManifest: m.findCommittedManifest(parentCommit), recoveryDeadline: m.getRecoveryDeadline(),
+	}
 	m.recreateRecordIfDue()
 	if m.record != nil && m.record.Position.Height == view.GetHeight() {
 		m.restoreLock()

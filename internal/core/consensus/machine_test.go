@@ -32,10 +32,12 @@ type harness struct {
 	// hasOverdueEvidence makes every block, which has no evidence, break the inclusion rule.
 	hasOverdueEvidence bool
 	loadCount          int
+	// clockLag is how far the wall clock is behind the time at which the block is due.
+	clockLag types.Time
 }
 
 func (h *harness) GetMonotonicTime() time.Duration { return h.now }
-func (h *harness) GetWallTime() types.Time         { return h.view.Context.ParentTime + 1000 }
+func (h *harness) GetWallTime() types.Time         { return h.view.Context.ParentTime + 1000 - h.clockLag }
 
 // newHarness returns a machine in round 2, the first round above its fence.
 func newHarness(t testing.TB) *harness {

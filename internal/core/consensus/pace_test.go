@@ -13,12 +13,17 @@ import (
 // tokenPeriod is the refill time of one token with the default block interval.
 const tokenPeriod = time.Second * 100 / 105
 
-// newCaughtUpHarness returns a machine that has committed at least 10 heights at time 0, and the effects of entering
-// the next one, whose proposer of round 0 it is exactly if isProposer is set.
-func newCaughtUpHarness(t *testing.T, isProposer bool) (h *harness, effects []consensus.Effect) {
+// newCaughtUpHarness is newHarnessAtHeight for a height whose proposer of round 0 is the machine exactly if isProposer is set.
+func newCaughtUpHarness(t *testing.T, isProposer bool) (*harness, []consensus.Effect) {
+	return newHarnessAtHeight(t, func(h *harness) bool { return (h.view.GetProposer(0) == h.self) == isProposer })
+}
+
+// newHarnessAtHeight returns a machine that has committed at least 10 heights at time 0, up to one that satisfies
+// isSuitable, and the effects of entering that height.
+func newHarnessAtHeight(t *testing.T, isSuitable func(*harness) bool) (h *harness, effects []consensus.Effect) {
 	h = newFencedHarness(t)
 	state := chaintest.NewFixture(chaintest.Options{ValidatorCount: validatorCount}).NewState()
-	for h.view.GetHeight() <= 10 || (h.view.GetProposer(0) == h.self) != isProposer {
+	for h.view.GetHeight() <= 10 || !isSuitable(h) {
 		result := chaintest.CommitBatches(state)
 		commit := chaintest.SignStatement(h.view, result.Block.Header.GetStatement(types.Precommit, 0), h.getOthers()...)
 		h.view = result.NextView
@@ -73,5 +78,21 @@ func TestBlockIsCutWithTheToken(t *testing.T) {
 		return isBuild && build.DueAt == tokenPeriod
 	}) {
 		t.Errorf("effects are %+v, expected a BuildBlock that is due at %v", effects, tokenPeriod)
+	}
+}
+
+func TestProposerReportsOnlyAfterTheAnnouncementsHadTime(t *testing.T) {
+	h, _ := newCaughtUpHarness(t, true)
+	others := h.getOthers()
+	h.deliver(int(others[0]), &consensus.PresenceMessage{Height: h.view.GetHeight() - 2})
+	for _, key := range others[1:] {
+		h.deliver(int(key), &consensus.PresenceMessage{Height: h.view.GetHeight() - 1})
+	}
+	if h.now = 700 * time.Millisecond; h.machine.GetScheduleReport() != nil {
+		t.Errorf("there is a report %v after the announcements were due", h.now)
+	}
+	h.now = time.Second
+	if report, expected := h.machine.GetScheduleReport(), types.NewBitmap(validatorCount, int(others[0])); report == nil || !slices.Equal(report.Missing, expected) {
+		t.Errorf("report is %v, expected the missing validators %x", report, expected)
 	}
 }

@@ -3,7 +3,6 @@ package consensus
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
@@ -15,10 +14,9 @@ type deferredMessage struct {
 	peer     transport.PeerID
 	position Position
 	message  Message
+	// isSenderAsked says that a lag check has asked peer since the message arrived.
+	isSenderAsked bool
 }
-
-// lagCheckFanout is the number of peers that one lag check asks for help.
-const lagCheckFanout = 3
 
 func (m *Machine) getPeer(index int) transport.PeerID {
 	return m.view.Validators.GetValidator(index).NodeKey
@@ -127,6 +125,7 @@ func (m *Machine) handleStatus(peer transport.PeerID, position Position) {
 		m.sendToPeer(peer, &StatusMessage{Position: m.GetPosition()})
 	}
 	m.sendMissingCertificates(peer, position)
+	m.assistLaggingProposer(peer, position)
 }
 
 // sendMissingCertificates sends a peer at position the certificates that move it to this node's position.
@@ -156,7 +155,7 @@ func (m *Machine) deferMessage(peer transport.PeerID, position Position, message
 	}
 	m.deferredCounts[peer]++
 	m.deferred = append(m.deferred, deferredMessage{peer: peer, position: position, message: message})
-	m.lagCheckAt = min(m.lagCheckAt, m.getNow()+lagDelay)
+	m.scheduleLagCheck(position)
 }
 
 // replayDeferred dispatches the messages whose position has been reached, and reports whether there were any.
@@ -183,23 +182,4 @@ func (m *Machine) replayDeferred() bool {
 		}
 	}
 	return len(ready) > 0
-}
-
-// checkLag asks the latest peers that were ahead for what this node lacks. Each check takes a new
-// deferred message, so a false claim causes no lasting traffic.
-func (m *Machine) checkLag(now time.Duration) {
-	if now < m.lagCheckAt {
-		return
-	}
-	m.lagCheckAt = never
-	if m.height.isCommitting {
-		return
-	}
-	var peers []transport.PeerID
-	for _, entry := range slices.Backward(m.deferred) {
-		if len(peers) < lagCheckFanout && !slices.Contains(peers, entry.peer) {
-			peers = append(peers, entry.peer)
-		}
-	}
-	m.sendToPeers(peers, &StatusMessage{Position: m.GetPosition()})
 }

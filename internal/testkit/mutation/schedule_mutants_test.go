@@ -7,6 +7,7 @@ const (
 
 	absenceFile      = "internal/core/schedule/absence.go"
 	chainAbsenceFile = "internal/core/chain/absence.go"
+	lagFile          = "internal/core/consensus/lag.go"
 	paceFile         = "internal/core/consensus/pace.go"
 	presenceFile     = "internal/core/consensus/presence.go"
 )
@@ -32,5 +33,12 @@ var scheduleMutants = []mutant{
 	{"reports outlive their validator set", chainPackage, []patch{{chainAbsenceFile, "next.Validators.GetHash() == view.Validators.GetHash()", "true"}}},
 	{"state root omits the reports", chainPackage, []patch{{"internal/core/chain/head.go", "remainder = view.Reports.AppendTo(remainder)", ""}}},
 	{"validators do not announce themselves", simulator, []patch{{presenceFile, "m.sendToPeer(m.getPeer(reporter), &PresenceMessage{Height: height})", ""}}},
-	{"proposer reports without waiting", simulator, []patch{{presenceFile, " || m.getNow()-poll.startedAt < minPresenceWait", ""}}},
+	{"proposer reports without waiting", consensusPackage, []patch{{presenceFile, " || m.getNow()-poll.startedAt < minPresenceWait", ""}}},
+
+	{"lagging proposer gets no time", consensusPackage, []patch{{lagFile, "m.round.timeoutAt = max(m.round.timeoutAt, m.height.recoveryDeadline)", ""}}},
+	{"lagging proposer gets no time after a parent from the future", consensusPackage, []patch{{lagFile, "startAt += interval", ""}}},
+	{"lagging proposer asks only three peers", consensusPackage, []patch{{lagFile, "isNextProposer := m.isNextProposer()", "isNextProposer := false"}}},
+	{"lagging proposer asks late", consensusPackage, []patch{{lagFile, "delay = 0", ""}}},
+	{"lag check asks the same peers again", consensusPackage, []patch{{lagFile, "case entry.isSenderAsked:", "case false:"}}},
+	{"manifest of the parent is not served", consensusPackage, []patch{{lagFile, "return block.manifest", "return nil"}}},
 }

@@ -1,0 +1,91 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// A faulty proposer can commit its block with a quorum that lacks the next proposer. If that cost the next proposer
+// its round, each faulty block would remove an honest turn. See journal/fair-schedule.md.
+const (
+	// lagCheckFanout is the number of peers that one lag check asks for help, except on the next proposer.
+	lagCheckFanout = 3
+	// recoveryTimeoutCount is the number of proposal timeouts that a proposer gets to obtain the parent: one
+	// each for the certificate, the parts and its own proposal.
+	recoveryTimeoutCount = 3
+)
+
+func (m *Machine) isNextProposer() bool { return m.selfIndex == m.view.PredictNextProposer(0) }
+
+// scheduleLagCheck follows a message that is ahead of this node.
+func (m *Machine) scheduleLagCheck(position Position) {
+	delay := lagDelay
+	if position.Height == m.view.GetHeight()+1 && m.round.proposal == nil && m.isNextProposer() {
+		delay = 0
+	}
+	m.lagCheckAt = min(m.lagCheckAt, m.getNow()+delay)
+}
+
+// checkLag asks peers that were ahead for what this node lacks. Each deferred message causes at most one request,
+// oldest first, so a false claim neither causes lasting traffic nor hides an honest peer. The next proposer asks all
+// of them, because its status also extends their timers.
+func (m *Machine) checkLag(now time.Duration) {
+	if now < m.lagCheckAt {
+		return
+	}
+	m.lagCheckAt = never
+	if m.height.isCommitting {
+		return
+	}
+	var peers []transport.PeerID
+	isNextProposer := m.isNextProposer()
+	for index := range m.deferred {
+		switch entry := &m.deferred[index]; {
+		case entry.isSenderAsked:
+		case slices.Contains(peers, entry.peer):
+			entry.isSenderAsked = true
+		case len(peers) < lagCheckFanout || isNextProposer:
+			peers, entry.isSenderAsked = append(peers, entry.peer), true
+		default:
+			m.lagCheckAt = now + lagDelay
+		}
+	}
+	m.sendToPeers(peers, &StatusMessage{Position: m.GetPosition()})
+}
+
+// getRecoveryDeadline returns the timeout of round 0 for a proposer that lacks the parent. It counts from this node's
+// entry into the height, so a false claim gains little. After a parent from the future, the proposer also waits a
+// whole interval from its own, later entry.
+func (m *Machine) getRecoveryDeadline() time.Duration {
+	startAt := m.getNow()
+	if interval := m.view.Parameters.GetBlockInterval(); m.getTimeUntilDue() == interval {
+		startAt += interval
+	}
+	return startAt + lagDelay + recoveryTimeoutCount*m.config.Timing.ProposalTimeout + m.loadDelay/2
+}
+
+// assistLaggingProposer sends the parent's manifest to a proposer of round 0 that is still deciding the parent,
+// and gives it time.
+func (m *Machine) assistLaggingProposer(peer transport.PeerID, position Position) {
+	if position.Height+1 != m.view.GetHeight() || m.round.number > 0 || m.round.proposal != nil || peer != m.getPeer(m.round.proposer) {
+		return
+	}
+	m.round.timeoutAt = max(m.round.timeoutAt, m.height.recoveryDeadline)
+	m.round.latestTimeoutAt = max(m.round.latestTimeoutAt, m.round.timeoutAt)
+	if m.height.parentManifest != nil {
+		m.sendToPeer(peer, &BlockResponse{Manifest: m.height.parentManifest})
+	}
+}
+
+// findCommittedManifest returns the manifest of the block that commit certifies, or nil if consensus has not checked it.
+func (m *Machine) findCommittedManifest(commit *types.SignedStatement) *types.Manifest {
+	if commit != nil {
+		if block := m.findCandidate(commit.ValueHash); block.isValid() && block.manifest.Header.Context.Height == commit.Height {
+			return block.manifest
+		}
+	}
+	return nil
+}
