@@ -17,7 +17,12 @@ func (c *Client) ExecuteAction(ctx context.Context, firm, reference string, valu
 	if err != nil {
 		return Result{}, err
 	}
-	return c.SubmitAction(ctx, Action{Reference: reference, Payload: payload, Signers: []FirmKey{c.firms[firm].FirmKey}})
+	result, err := c.SubmitAction(ctx, Action{Reference: reference, Payload: payload, Signers: []FirmKey{c.firms[firm].FirmKey}})
+	switch value.(type) {
+	case *action.PostGroup, *action.ApproveGroup, *action.WithdrawGroup:
+		result.reportUnsettledGroup()
+	}
+	return result, err
 }
 
 func (c *Client) encodeAction(firm string, value action.Action) (types.Signer, []byte, error) {

@@ -14,18 +14,33 @@ import (
 const historyReadTime = time.Second
 
 // GetTransfer returns the verified result of the transfer or action with which the firm with firmName
-// used reference, or ErrNotFound.
+// used reference, or ErrNotFound. For a posted group that has ended, it is that of the first row.
 func (c *Client) GetTransfer(ctx context.Context, firmName, reference string) (Result, error) {
 	firmID, isKnown := c.findFirmID(firmName)
-	return c.readTransfer(ctx, &zuvarov1.GetTransferRequest{Firm: firmName, Reference: reference}, isKnown, func(result *Result) bool {
+	isProven := func(result Result) bool { return isKnown && isOnlyAnswer(result.GetOutcome()) }
+	return c.readTransfer(ctx, &zuvarov1.GetTransferRequest{Firm: firmName, Reference: reference}, isProven, func(result *Result) bool {
 		outcome := result.GetOutcome()
 		return outcome.GetReference() == reference && outcome.Status.UsesReference() && (!isKnown || outcome.Firm == firmID)
 	})
 }
 
+// isOnlyAnswer reports whether a lookup of the reference of outcome can have no other true result. An action shares
+// its reference with the outcomes that follow from it, such as the rows of a posted group.
+func isOnlyAnswer(outcome *types.Outcome) bool {
+	return outcome.Kind == types.TransferOutcome && outcome.GroupIndex == 0 && (outcome.GroupSize == 0 || outcome.Status == types.StatusSettled)
+}
+
+// reportUnsettledGroup replaces the status of an action of protocol 1, in which a group that is only posted has "settled".
+func (r *Result) reportUnsettledGroup() {
+	if r.HasReceipt() && r.outcomes.Confirmation.NextContext.Version == types.ContextVersion1 {
+		r.Status = r.GetOutcome().GetReportedStatus().String()
+	}
+}
+
 // GetTransferAt returns the verified result at position, or ErrNotFound. The client must be party to it.
 func (c *Client) GetTransferAt(ctx context.Context, position types.Position) (Result, error) {
-	return c.readTransfer(ctx, &zuvarov1.GetTransferRequest{Position: convertPosition(position)}, true, func(result *Result) bool {
+	isProven := func(Result) bool { return true }
+	return c.readTransfer(ctx, &zuvarov1.GetTransferRequest{Position: convertPosition(position)}, isProven, func(result *Result) bool {
 		return result.Height == position.Height && result.Index == position.Index
 	})
 }
@@ -38,8 +53,8 @@ func (c *Client) findFirmID(name string) (types.FirmID, bool) {
 	return c.genesis.FindFirm(name)
 }
 
-// readTransfer returns the outcome that message selects. isProven says that only that one satisfies isRequested.
-func (c *Client) readTransfer(ctx context.Context, message *zuvarov1.GetTransferRequest, isProven bool, isRequested func(*Result) bool) (Result, error) {
+// readTransfer returns the outcome that message selects. isProven reports whether no other one satisfies isRequested.
+func (c *Client) readTransfer(ctx context.Context, message *zuvarov1.GetTransferRequest, isProven func(Result) bool, isRequested func(*Result) bool) (Result, error) {
 	if err := c.checkReadKeys(); err != nil {
 		return Result{}, err
 	}
@@ -57,9 +72,10 @@ func (c *Client) readTransfer(ctx context.Context, message *zuvarov1.GetTransfer
 			if !isRequested(&results[0]) {
 				return Result{}, fmt.Errorf("%w: the node proved another outcome than the requested one", verify.ErrInvalid)
 			}
+			results[0].reportUnsettledGroup()
 			return results[0], nil
 		},
-		isProven: func(Result) bool { return isProven },
+		isProven: isProven,
 		confirms: func(witness, candidate Result) bool {
 			return witness.Height == candidate.Height && witness.Index == candidate.Index
 		},

@@ -470,6 +470,30 @@ func TestOneLyingFirmNeitherFalsifiesNorBlocksARead(t *testing.T) {
 	}
 }
 
+func TestOneFirmCannotShowAnotherOutcomeOfASettledGroup(t *testing.T) {
+	c, ctx := startCluster(t), t.Context()
+	own, post := c.newClient(0), newPostGroup()
+	posted, err := own.ExecuteAction(ctx, getFirmName(0), "trade", post)
+	c.requireSuccess(err)
+	approved, err := c.newClient(1).ExecuteAction(ctx, getFirmName(1), "approval", &action.ApproveGroup{Group: post.GetID(0, "trade")})
+	c.requireSuccess(err)
+	f := c.startLyingFirm(c.loadFirmConfig().Keys[0], readCase{"trade", new(zuvarov1.GetTransferResponse), func(ctx context.Context, reader *client.Client) (string, error) {
+		result, err := reader.GetTransfer(ctx, getFirmName(0), "trade")
+		return fmt.Sprint(result.Status, " ", result.Height, " ", result.Index), err
+	}})
+	expected := fmt.Sprint(client.StatusSettled, " ", approved.Height, " ", approved.Index+1)
+	for name, position := range map[string]*zuvarov1.Position{
+		"the posting":    {Height: uint64(posted.Height), Index: posted.Index},
+		"the second row": {Height: uint64(approved.Height), Index: approved.Index + 2},
+	} {
+		response, err := client.RunAuthorizedRead(ctx, own, 0, &zuvarov1.GetTransferRequest{Position: position}, readTransfer)
+		c.requireSuccess(err)
+		if actual, err := f.readWithLie(ctx, newReplayLie(name, response)); err != nil || actual != expected {
+			t.Errorf("with the receipt of %s, the answer is %q (error: %v), expected %q", name, actual, err, expected)
+		}
+	}
+}
+
 func TestAccusedFirmNeitherHidesNorAltersEvidence(t *testing.T) {
 	c := startCluster(t)
 	own := c.newClient(0)

@@ -34,7 +34,7 @@ func newGovernanceStatusCommand() *cobra.Command {
 		if isJSON {
 			return printMessageJSON(command, response)
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Height %d\n\n", response.GetHeight())
+		fmt.Fprintf(command.OutOrStdout(), "Height %d or later\n\n", response.GetHeight())
 		printConsortium(command.OutOrStdout(), response.GetConsortium())
 		return nil
 	}

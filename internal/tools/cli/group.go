@@ -97,7 +97,7 @@ func newGroupListCommand() *cobra.Command {
 		for _, group := range response.GetGroups() {
 			printGroup(command, group)
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Groups at height %d: %d\n", response.GetHeight(), len(response.GetGroups()))
+		fmt.Fprintf(command.OutOrStdout(), "Groups at height %d or later: %d\n", response.GetHeight(), len(response.GetGroups()))
 		return nil
 	}
 	return command
