@@ -3,7 +3,7 @@
 ## Problem
 
 A read took the first answer of any trusted node. A test that changes each field of each response, on the nodes of one firm
-that answer first, got a wrong answer or an error from every read of the SDK: a false balance, a missing feed or statement entry,
+that answer first, got a wrong answer or an error for 270 of 798 lies: a false balance, a missing feed or statement entry,
 another paying firm, a false "not found" or an old state.
 
 ## Options
@@ -26,7 +26,13 @@ An own node answers alone and without account proofs, so a firm's usual read cos
 
 ## Cost
 
-BULK
+`GetAccounts` for a million accounts, on four validators and a 32-core machine that other jobs overloaded; alternating runs:
+
+| Source | Seconds |
+|---|---|
+| An own node, no proof | 1.7, 1.5, 2.6 |
+| Two other firms, accounts in the order of the tree | 2.7, 1.9, 3.2 |
+| Two other firms, shuffled | 13.8, 15.7, 15.1 |
 
 ## Wrong guess
 

@@ -55,10 +55,7 @@ type Case struct {
 
 type caseID [16]byte
 
-func newCaseID(pair *types.Evidence) caseID {
-	hash := crypto.HashTagged("zuvaro/evidence-id/v1", pair.AppendTo(nil))
-	return caseID(hash[:len(caseID{})])
-}
+func newCaseID(pair *types.Evidence) caseID { return caseID(pair.GetCaseID()) }
 
 // Status counts what the node holds.
 type Status struct {
