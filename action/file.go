@@ -1,7 +1,6 @@
 package action
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -73,7 +72,7 @@ func DecodeFile(data []byte) (*Enact, error) {
 		return nil, fmt.Errorf("proposal file has %d bytes, the limit is %d", len(data), MaxFileBytes)
 	}
 	var file proposalFile
-	if err := types.DecodeJSON(bytes.TrimPrefix(data, []byte("\uFEFF")), &file); err != nil {
+	if err := types.DecodeJSONFile(data, &file); err != nil {
 		return nil, err
 	}
 	if file.Format != fileFormat || file.Version != formatVersion {

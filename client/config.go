@@ -128,6 +128,9 @@ func decodeConfigFile(data []byte) (*ConfigFile, error) {
 	if file.Version != ConfigVersion || file.GenesisPath == "" {
 		return nil, fmt.Errorf("version is %d and genesis is %q, expected version %d and a path", file.Version, file.GenesisPath, ConfigVersion)
 	}
+	if index := slices.IndexFunc(file.Keys, func(key KeyFile) bool { return key.Path == "" }); index >= 0 {
+		return nil, fmt.Errorf(`table %d of keys has no file; add file = "PATH" with the path of its key file`, index+1)
+	}
 	return file, nil
 }
 

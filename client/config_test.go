@@ -34,6 +34,7 @@ func TestSavedConfigSettlesATransfer(t *testing.T) {
 func TestConfigFileErrorsNameTheCause(t *testing.T) {
 	for expected, text := range map[string]string{
 		`line 3: unknown key ["endpoint"]`: "\uFEFFversion = 1\ngenesis = 'g'\nendpoint = 'x'",
+		"table 1 of keys has no file":      "version = 1\ngenesis = 'g'\n[[keys]]\nfirm = 'a'",
 		"line 2":                           "version = 1\ngenesis = ",
 		"expected version 1":               "version = 2\ngenesis = 'g'",
 		"missing.json":                     "version = 1\ngenesis = 'missing.json'",

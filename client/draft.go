@@ -94,7 +94,7 @@ func DecodeDraft(data []byte) (*Draft, error) {
 	if len(data) > 4*types.MaxBatchBytes {
 		return nil, fmt.Errorf("draft has %d bytes, the limit is %d", len(data), 4*types.MaxBatchBytes)
 	}
-	if err := types.DecodeJSON(data, &file); err != nil {
+	if err := types.DecodeJSONFile(data, &file); err != nil {
 		return nil, fmt.Errorf("draft: %w", err)
 	}
 	if file.Format != draftFormat || file.Version != draftVersion {

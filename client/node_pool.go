@@ -2,11 +2,8 @@ package client
 
 import (
 	"cmp"
-	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
-	"net"
-	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,18 +12,13 @@ import (
 const (
 	// entryNodeCount nodes share the client's batches. Using few keeps the probes few.
 	entryNodeCount = 8
-	// A connection that is silent for connectionTimeout is pinged, and closed after as long again.
-	connectionTimeout = 3 * time.Second
-	// maxNodeConnections bounds the dials to one node. net/http otherwise starts a TLS handshake for every
-	// request that finds no connection, and completes it even if the request is canceled.
-	maxNodeConnections = 2
 	// maxHedgeDelay bounds the adaptive hedge delay.
 	maxHedgeDelay = 2 * time.Second
 )
 
 // nodePool orders the endpoints by preference and health.
 type nodePool struct {
-	transport *http.Transport
+	transports
 	// nodes starts with those that the client's firms operate. The order is otherwise random, so
 	// that different clients use different nodes.
 	nodes          []*node
@@ -37,25 +29,14 @@ type nodePool struct {
 }
 
 func newNodePool(config Config, minHedgeDelay time.Duration) (*nodePool, error) {
-	protocols := new(http.Protocols)
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
-	pool := &nodePool{minHedgeDelay: minHedgeDelay, transport: &http.Transport{
-		Protocols: protocols, DisableCompression: true, TLSHandshakeTimeout: connectionTimeout,
-		DialContext:     (&net.Dialer{Timeout: connectionTimeout}).DialContext,
-		TLSClientConfig: &tls.Config{RootCAs: config.RootCAs, MinVersion: tls.VersionTLS13},
-		HTTP2:           &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout, WriteByteTimeout: connectionTimeout},
-		IdleConnTimeout: time.Minute, MaxConnsPerHost: maxNodeConnections,
-	}}
-	// A redirect would let a node send the client's requests and credentials to any address.
-	httpClient := &http.Client{Transport: pool.transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	pool := &nodePool{minHedgeDelay: minHedgeDelay, transports: newTransports(config.RootCAs)}
 	hasSingleOperator := config.hasSingleOperator()
 	for _, endpoint := range config.Endpoints {
 		endpoint.IsOwn = endpoint.IsOwn || hasSingleOperator
 		if pool.findNode(endpoint.URL) != nil {
 			return nil, fmt.Errorf("endpoint %s is listed twice", endpoint.URL)
 		}
-		node, err := newNode(endpoint, httpClient)
+		node, err := newNode(endpoint, pool.newHTTPClient())
 		if err != nil {
 			return nil, err
 		}
@@ -168,7 +149,5 @@ func (p *nodePool) recordResponseTime(responseTime time.Duration) {
 func (p *nodePool) getHedgeDelay() time.Duration {
 	return max(p.minHedgeDelay, min(4*time.Duration(p.meanResponseTime.Load()), maxHedgeDelay))
 }
-
-func (p *nodePool) closeConnections() { p.transport.CloseIdleConnections() }
 
 func (p *nodePool) getAllNodes() []*node { return p.nodes }

@@ -49,7 +49,7 @@ type Genesis struct {
 // DecodeGenesis decodes and validates a genesis file. It does not check proofs of possession.
 func DecodeGenesis(data []byte) (*Genesis, error) {
 	genesis := new(Genesis)
-	if err := DecodeJSON(data, genesis); err != nil {
+	if err := DecodeJSONFile(data, genesis); err != nil {
 		return nil, fmt.Errorf("decode genesis: %w", err)
 	}
 	if err := genesis.Validate(); err != nil {

@@ -55,7 +55,7 @@ func NewCheckpointAnchor(checkpoint *Checkpoint, scheme types.Scheme) (*Anchor, 
 // DecodeAnchor decodes a genesis file or a checkpoint file.
 func DecodeAnchor(data []byte, scheme types.Scheme) (*Anchor, error) {
 	var envelope Envelope
-	if json.Unmarshal(data, &envelope) != nil || envelope.Format == "" {
+	if json.Unmarshal(trimByteOrderMark(data), &envelope) != nil || envelope.Format == "" {
 		genesis, err := types.DecodeGenesis(data)
 		if err != nil {
 			return nil, err

@@ -18,9 +18,9 @@ const maxNameCount = 8
 type pageData struct {
 	Snapshot
 	// Tone is the CSS class of the verdict.
-	Tone, Headline, Explanation string
-	Presence                    presence
-	Evidence                    *zuvarov1.ListEvidenceResponse
+	Tone, Headline string
+	Presence       presence
+	Evidence       *zuvarov1.ListEvidenceResponse
 }
 
 type presence struct {
@@ -41,22 +41,20 @@ type firmSegment struct {
 
 func newPageData(snapshot Snapshot, evidence *zuvarov1.ListEvidenceResponse) pageData {
 	data := pageData{Snapshot: snapshot, Presence: newPresence(snapshot.Participation), Evidence: evidence}
-	data.Tone, data.Headline, data.Explanation = data.describeVerdict()
+	data.Tone, data.Headline = data.describeVerdict()
 	return data
 }
 
-func (d *pageData) describeVerdict() (tone, headline, explanation string) {
+func (d *pageData) describeVerdict() (tone, headline string) {
 	switch {
 	case d.IsStopped:
-		return "warning", "Stopped for an upgrade", "The firms voted to stop the chain at this height, and this node has not been upgraded yet."
+		return "warning", "Stopped for an upgrade"
 	case d.Verdict == health.Settling:
-		return "good", "The ledger is settling", "Blocks are being committed."
+		return "good", "The ledger is settling"
 	case d.Verdict == health.NodeProblem:
-		return "warning", "This node is behind or cut off", "It cannot tell whether the ledger is settling. Open another node's page."
-	case d.Presence.HasQuorum:
-		return "bad", "The ledger is not settling", "A quorum is present, but it has committed no recent block."
+		return "warning", "This node is behind or cut off"
 	default:
-		return "bad", "The ledger is not settling", "There is no quorum. What has settled stays final, and settlement resumes when enough power returns."
+		return "bad", "The ledger is not settling"
 	}
 }
 

@@ -3,6 +3,8 @@
 const REFRESH_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 8000;
 
+let lastAnswerTime = Date.now();
+
 async function refreshPage() {
   const response = await fetch(location.pathname, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   if (!response.ok) throw new Error(`the status page returned HTTP ${response.status}`);
@@ -19,13 +21,26 @@ async function refreshPage() {
 function setStale(isStale) {
   document.body.classList.toggle("is-stale", isStale);
   document.getElementById("offline")?.toggleAttribute("hidden", !isStale);
-  if (isStale) document.title = "No answer · Zuvaro";
+  if (!isStale) {
+    lastAnswerTime = Date.now();
+    return;
+  }
+  const age = formatAge(Date.now() - lastAnswerTime);
+  document.getElementById("data-age")?.replaceChildren(age);
+  document.title = `No answer for ${age} · Zuvaro`;
 }
 
+/** @param {number} ageMs */
+function formatAge(ageMs) {
+  const seconds = Math.round(ageMs / 1000);
+  if (seconds < 120) return `${seconds} s`;
+  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
+}
+
+/** A background tab is refreshed too, because its title shows the verdict. */
 async function runRefreshLoop() {
   for (;;) {
     await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
-    if (document.hidden) continue;
     setStale(
       await refreshPage().then(
         () => false,

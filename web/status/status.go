@@ -40,7 +40,10 @@ var pageTemplate = template.Must(template.New("page.gohtml").Funcs(template.Func
 type Snapshot struct {
 	ChainName, NodeName string
 	ChainID             types.Hash
-	Verdict             health.Verdict
+	// Verdict, Explanation and Alarms are those of zuvaro status.
+	Verdict     health.Verdict
+	Explanation string
+	Alarms      []string
 	// IsStopped says that governance has stopped the chain for an upgrade.
 	IsStopped bool
 	Height    types.Height
@@ -67,6 +70,8 @@ type pageCache struct {
 	pageTime, evidenceTime time.Time
 	// evidence is nil if the last attempt to list it failed.
 	evidence *zuvarov1.ListEvidenceResponse
+	// forkCount is the number of fork proofs when evidence was listed.
+	forkCount int
 }
 
 // RegisterHandlers adds the page at "/" and its two files to mux, which must also serve the EvidenceService.
@@ -101,11 +106,12 @@ func (c *pageCache) getPage(ctx context.Context) ([]byte, error) {
 	if time.Since(c.pageTime) < pageLifetime {
 		return c.page, nil
 	}
-	if time.Since(c.evidenceTime) >= evidenceLifetime {
-		c.evidence, c.evidenceTime = c.listEvidence(ctx), time.Now()
+	snapshot := c.source.GetSnapshot()
+	if time.Since(c.evidenceTime) >= evidenceLifetime || snapshot.ForkCount != c.forkCount {
+		c.evidence, c.evidenceTime, c.forkCount = c.listEvidence(ctx), time.Now(), snapshot.ForkCount
 	}
 	var page bytes.Buffer
-	if err := pageTemplate.Execute(&page, newPageData(c.source.GetSnapshot(), c.evidence)); err != nil {
+	if err := pageTemplate.Execute(&page, newPageData(snapshot, c.evidence)); err != nil {
 		return nil, err
 	}
 	c.page, c.pageTime = page.Bytes(), time.Now()

@@ -67,8 +67,8 @@ func TestPageStatesVerdictAndQuorum(t *testing.T) {
 		expectedTexts []string
 	}{
 		{newFakeNode(health.Settling, 4, 3), []string{"The ledger is settling", "a quorum needs 27", "The margin is 3.", "Missing: v3", "75.0%"}},
-		{newFakeNode(health.NetworkStalled, 3, 2), []string{"is not settling", "There is no quorum", "It is short by 1."}},
-		{newFakeNode(health.NetworkStalled, 3, 3), []string{"is not settling", "A quorum is present"}},
+		{newFakeNode(health.NetworkStalled, 3, 2), []string{"is not settling", "It is short by 1."}},
+		{newFakeNode(health.NetworkStalled, 3, 3), []string{"is not settling", "The margin is 9."}},
 		{newFakeNode(health.NodeProblem, 4, 1), []string{"behind or cut off"}},
 		{stopped, []string{"Stopped for an upgrade"}},
 		{forked, []string{"Fork alarm"}},
@@ -149,6 +149,33 @@ func BenchmarkPage(b *testing.B) {
 		handler := node.newHandler()
 		for b.Loop() {
 			sendRequest(handler, http.MethodGet, "/")
+		}
+	})
+}
+
+func TestPageShowsTheDiagnosisAndTheAlarmsOfTheStatusCommand(t *testing.T) {
+	node := newFakeNode(health.NetworkStalled, 4, 2)
+	node.snapshot.Explanation = "They have lost their signer records."
+	if page := node.renderPage(); !strings.Contains(page, node.snapshot.Explanation) || strings.Contains(page, "resumes") {
+		t.Errorf("the page has another diagnosis:\n%s", page)
+	}
+	node = newFakeNode(health.Settling, 4, 4)
+	node.snapshot.Alarms = []string{"The data disk is more than 90% full."}
+	if page := node.renderPage(); !strings.Contains(page, node.snapshot.Alarms[0]) || !strings.Contains(page, "<title>Alarm · Zuvaro") {
+		t.Errorf("the page lacks the alarm or its title:\n%s", page)
+	}
+}
+
+func TestForkAlarmNeverAppearsAboveAnOlderEvidenceList(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newFakeNode(health.Settling, 4, 4)
+		handler := node.newHandler()
+		sendRequest(handler, http.MethodGet, "/")
+		node.snapshot.ForkCount, node.cases = 1, []*zuvarov1.EvidenceCase{{Class: "amnesia"}}
+		time.Sleep(pageLifetime)
+		page := sendRequest(handler, http.MethodGet, "/").Body.String()
+		if !strings.Contains(page, "<title>Fork alarm · Zuvaro") || !strings.Contains(page, "amnesia") || strings.Contains(page, "no evidence") {
+			t.Errorf("the page lacks the fork's title or its case:\n%s", page)
 		}
 	})
 }

@@ -65,9 +65,12 @@ await test("the status page", async (suite) => {
     await waitForHeading("The ledger is settling");
   });
 
-  await suite.test("marks itself as old while its node is down", async () => {
+  await suite.test("marks itself as old while its node is down, also in a background tab", async () => {
+    await page.evaluate(`Object.defineProperty(document, "hidden", { value: true })`);
     await controlNodes("kill", [ownNode]);
     await waitForHeading("This node does not answer");
+    await page.getByText(/What follows is \d+ s old/).waitFor();
+    assert.match(await page.title(), /^No answer for \d+ s/);
     await checkLayout(page, "status-no-answer");
     await controlNodes("restart", [ownNode]);
     await page.locator("#offline").waitFor({ state: "hidden" });

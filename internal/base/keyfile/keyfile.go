@@ -58,6 +58,9 @@ func Read(path string, kind Kind) (crypto.Seed, error) {
 	if err != nil {
 		return seed, err
 	}
+	if info.IsDir() {
+		return seed, fmt.Errorf("%s is a directory, expected a key file", path)
+	}
 	if permissions := info.Mode().Perm(); permissions&0o077 != 0 {
 		return seed, fmt.Errorf("key file %s has permissions %04o, which admit other users; run: chmod 600 %s", path, permissions, path)
 	}

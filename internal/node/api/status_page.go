@@ -20,18 +20,30 @@ type StatusPage struct {
 	Diagnose func() *health.Report
 	// GetMeanInterval returns the mean time between recent blocks, or zero.
 	GetMeanInterval func() time.Duration
+
+	// report is the last diagnosis. The page never asks for two snapshots at once.
+	report          *health.Report
+	reportTime      time.Time
+	reportForkCount int
 }
 
-// getStatusSnapshot reads the chain while it advances, and probes the validators only otherwise.
+// settlingReportLifetime is how long a diagnosis is reused while the node is settling.
+const settlingReportLifetime = 10 * time.Second
+
+// getStatusSnapshot reads the chain while it advances, and then probes the validators less often.
 func (s *service) getStatusSnapshot() status.Snapshot {
 	page := s.StatusPage
 	snapshot := status.Snapshot{
-		ChainName: page.ChainName, NodeName: page.NodeName, ChainID: s.chainID, Verdict: health.Settling,
+		ChainName: page.ChainName, NodeName: page.NodeName, ChainID: s.chainID,
 		MeanInterval: page.GetMeanInterval(), Participation: s.getParticipation(), ForkCount: s.Evidence.GetStatus().ForkCount,
 	}
-	if page.CheckSettling() != nil || snapshot.Participation == nil {
-		report, validators := page.Diagnose(), s.State.GetView().Validators
-		snapshot.Verdict = report.Verdict
+	needsProbe := page.CheckSettling() != nil || snapshot.Participation == nil
+	if needsProbe || time.Since(page.reportTime) >= settlingReportLifetime || page.report.Verdict != health.Settling || page.reportForkCount != snapshot.ForkCount {
+		page.report, page.reportTime, page.reportForkCount = page.Diagnose(), time.Now(), snapshot.ForkCount
+	}
+	report := page.report
+	snapshot.Verdict, snapshot.Explanation, snapshot.Alarms = report.Verdict, report.Explanation, report.Alarms
+	if validators := s.State.GetView().Validators; needsProbe {
 		snapshot.Participation = summarizeParticipation(0, validators, func(index int) bool {
 			return report.VotingValidators[validators.GetValidator(index).Name]
 		})

@@ -76,8 +76,8 @@ type IndexConfig struct {
 	// AllFirms lets this node answer every firm's reference checks. It is off because the index then takes
 	// the disk and CPU for every transfer. Turn it on for an auditor's follower. See journal/reference-index.md.
 	AllFirms bool `toml:"all_firms"`
-	// Statements is always on for a follower. It is off for a validator, because it multiplies the index
-	// writes and lets a caller load a second copy of the state. Turn it on where no follower serves the
+	// Statements is always on for a follower. It multiplies the index writes and lets a caller load a second
+	// copy of the state. A new validator's config sets it; turn it off once a follower serves the
 	// firm. journal/queries.md has the costs.
 	Statements bool  `toml:"statements" comment:"Serves statements and past balances of the indexed firms. Always on for a follower."`
 	CacheBytes int64 `toml:"cache_bytes" comment:"Memory for lookups. It need not grow with the index; less than the default can slow a busy one."`

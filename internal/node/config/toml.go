@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"sort"
 	"strings"
 	"time"
 
@@ -73,14 +74,32 @@ func decodeText(text []byte, target any) error {
 	}
 	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := invalid.Position()
-		content := ""
-		if lines := strings.Split(string(text), "\n"); line >= 1 && line <= len(lines) {
-			content = strings.TrimSpace(lines[line-1])
-		}
-		return fmt.Errorf("line %d (%s): %s; quote text and durations, and leave numbers, true and false unquoted",
-			line, content, strings.TrimPrefix(invalid.Error(), "toml: "))
+		return fmt.Errorf("%s: %s; quote text and durations, and leave numbers, true and false unquoted",
+			describeLine(text, line), strings.TrimPrefix(invalid.Error(), "toml: "))
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("%s: %w", describeLine(text, findRefusedLine(text, reflect.TypeOf(target).Elem(), err)), err)
+	}
+	return nil
+}
+
+// describeLine returns the number of a line with its content, which names the key.
+func describeLine(text []byte, line int) string {
+	content := ""
+	if lines := strings.Split(string(text), "\n"); line >= 1 && line <= len(lines) {
+		content = strings.TrimSpace(lines[line-1])
+	}
+	return fmt.Sprintf("line %d (%s)", line, content)
+}
+
+// findRefusedLine returns the first line up to which text fails with cause. The decoder gives no position
+// for some errors of a TextUnmarshaler.
+func findRefusedLine(text []byte, targetType reflect.Type, cause error) int {
+	lines := bytes.SplitAfter(text, []byte("\n"))
+	return 1 + sort.Search(len(lines)-1, func(index int) bool {
+		err := toml.Unmarshal(bytes.Join(lines[:index+1], nil), reflect.New(targetType).Interface())
+		return err != nil && err.Error() == cause.Error()
+	})
 }
 
 // listSiblingKeys returns the valid keys of the deepest known table on the path of key.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 )
@@ -29,10 +31,14 @@ const (
 
 // OpenBucket returns the bucket of a validated configuration. It makes no request.
 func OpenBucket(settings Settings) (Bucket, error) {
-	location, isS3 := strings.CutPrefix(settings.Location, S3Scheme)
-	if !isS3 {
+	if !settings.IsS3() {
 		return DirectoryBucket{FileSystem: vfs.OS{}, Path: settings.Location}, nil
 	}
+	return openS3Bucket(settings, nil)
+}
+
+// openS3Bucket uses the client's default transport if transport is nil.
+func openS3Bucket(settings Settings, transport http.RoundTripper) (Bucket, error) {
 	endpoint, err := url.Parse(settings.S3Endpoint)
 	if err != nil {
 		return nil, err
@@ -45,12 +51,15 @@ func OpenBucket(settings Settings) (Bucket, error) {
 	// metadata service.
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(accessKey, secretKey, os.Getenv("AWS_SESSION_TOKEN")),
-		Secure: endpoint.Scheme == "https", Region: cmp.Or(settings.S3Region, "us-east-1"), MaxRetries: s3AttemptCount,
+		Secure: endpoint.Scheme == "https", Region: cmp.Or(settings.S3Region, s3utils.GetRegionFromURL(*endpoint), "us-east-1"),
+		MaxRetries: s3AttemptCount, Transport: transport,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("S3 endpoint %s: %w", settings.S3Endpoint, err)
 	}
-	bucketName, prefix, _ := strings.Cut(location, "/")
+	// The client otherwise replaces every Amazon endpoint by its dual-stack variant.
+	client.SetS3EnableDualstack(strings.Contains(endpoint.Hostname(), ".dualstack."))
+	bucketName, prefix, _ := strings.Cut(strings.TrimPrefix(settings.Location, S3Scheme), "/")
 	return &s3Bucket{client: minio.Core{Client: client}, name: bucketName, prefix: prefix}, nil
 }
 
@@ -70,7 +79,9 @@ func (b *s3Bucket) WriteObject(ctx context.Context, name string, writeContent fu
 	reader, writer := io.Pipe()
 	uploadResult := make(chan error, 1)
 	go func() {
-		_, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), reader, -1, minio.PutObjectOptions{PartSize: s3PartBytes})
+		// A bucket with Object Lock requires a checksum, and every S3 service knows Content-MD5.
+		options := minio.PutObjectOptions{PartSize: s3PartBytes, SendContentMd5: true}
+		_, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), reader, -1, options)
 		reader.CloseWithError(err)
 		uploadResult <- err
 	}()

@@ -17,7 +17,7 @@ const (
 type Settings struct {
 	Location                string `toml:"location" comment:"A directory, or s3://BUCKET/PREFIX, that only this node writes. Empty disables archiving."`
 	S3Endpoint              string `toml:"s3_endpoint" comment:"URL of the S3 service. It must be https, unless it is a loopback address. The keys are AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
-	S3Region                string `toml:"s3_region" comment:"Empty selects us-east-1."`
+	S3Region                string `toml:"s3_region" comment:"Empty selects the region of an Amazon endpoint, or else us-east-1."`
 	SegmentHeights          uint64 `toml:"segment_heights" comment:"Heights in one archive object. An existing archive keeps its own value."`
 	SnapshotIntervalHeights uint64 `toml:"snapshot_interval_heights" comment:"Least number of heights between archived snapshots."`
 	RetainHeights           uint64 `toml:"retain_heights" comment:"Recent heights that stay on the local disk once archived. 0 deletes nothing."`

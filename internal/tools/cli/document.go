@@ -37,7 +37,7 @@ func readDocument[T any](path string) (*T, error) {
 		return nil, err
 	}
 	document := new(T)
-	if err := types.DecodeJSON(data, document); err != nil {
+	if err := types.DecodeJSONFile(data, document); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return document, nil

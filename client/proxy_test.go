@@ -1,0 +1,115 @@
+package client_test
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+)
+
+// startHTTP1Proxy puts a reverse proxy that speaks only HTTP/1.1 in front of the first node, and returns a config with only that endpoint.
+func (f *fixture) startHTTP1Proxy(usesTLS bool, wrap func(http.Handler) http.Handler) client.Config {
+	config := f.newConfig(0)
+	target, _ := url.Parse(config.Endpoints[0].URL)
+	proxy := httptest.NewUnstartedServer(wrap(httputil.NewSingleHostReverseProxy(target)))
+	proxy.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
+	if config.RootCAs = x509.NewCertPool(); usesTLS {
+		proxy.StartTLS()
+		config.RootCAs.AddCert(proxy.Certificate())
+	} else {
+		proxy.Start()
+	}
+	f.t.Cleanup(proxy.Close)
+	config.Endpoints = config.Endpoints[:1]
+	config.Endpoints[0].URL = proxy.URL
+	return config
+}
+
+func TestTransfersSettleBehindAnHTTP1Proxy(t *testing.T) {
+	for _, usesTLS := range []bool{false, true} {
+		f := newFixture(t, longWindow)
+		c := f.openClient(f.startHTTP1Proxy(usesTLS, func(proxy http.Handler) http.Handler { return proxy }), client.Options{Timeout: 10 * time.Second})
+		f.requireStatus(client.StatusSettled, f.settleEach(c, newRows(0, "row", 100))...)
+	}
+}
+
+// A submission holds an HTTP/1.1 connection until its block commits.
+func TestHTTP1RequestsDoNotWaitForEachOther(t *testing.T) {
+	const callCount = 16
+	f, allArrived := newFixture(t, longWindow), make(chan struct{})
+	var arrivedCount atomic.Int64
+	config := f.startHTTP1Proxy(true, func(proxy http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if arrivedCount.Add(1) == callCount {
+				close(allArrived)
+			}
+			select {
+			case <-allArrived:
+				proxy.ServeHTTP(writer, request)
+			case <-time.After(10 * time.Second):
+			}
+		})
+	})
+	c := f.openClient(config, client.Options{})
+	var calls sync.WaitGroup
+	for range callCount {
+		calls.Go(func() {
+			if _, err := c.GetStatus(t.Context(), config.Endpoints[0].URL); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	calls.Wait()
+}
+
+// net/http reads the proxy variables once, so the test runs in a child process. The endpoint is on loopback,
+// under a name that only the proxy resolves.
+func TestHTTPSProxyVariableIsUsed(t *testing.T) {
+	const childVariable = "ZUVARO_TEST_PROXY_CHILD"
+	if os.Getenv(childVariable) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), childVariable+"=1", "NO_PROXY=", "no_proxy=")
+		if output, err := child.CombinedOutput(); err != nil {
+			t.Errorf("%v:\n%s", err, output)
+		}
+		return
+	}
+	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		return nil, errors.New("the test resolves no name")
+	}}
+	var nodeAddress atomic.Value
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		upstream, err := new(net.Dialer).DialContext(request.Context(), "tcp", nodeAddress.Load().(string))
+		if err != nil {
+			return
+		}
+		downstream, _, _ := http.NewResponseController(writer).Hijack()
+		_, _ = io.WriteString(downstream, "HTTP/1.1 200 OK\r\n\r\n")
+		go func() { _, _ = io.Copy(upstream, downstream) }()
+		_, _ = io.Copy(downstream, upstream)
+	}))
+	t.Setenv("HTTPS_PROXY", proxy.URL)
+	f := newFixture(t, longWindow)
+	config := f.serveOverTLS(tls.VersionTLS13)
+	nodeAddress.Store(strings.TrimPrefix(config.Endpoints[0].URL, "https://"))
+	config.Endpoints[0].URL = "https://example.com" // The name in httptest's certificate.
+	if _, err := f.openClient(config, client.Options{}).GetStatus(t.Context(), config.Endpoints[0].URL); err != nil {
+		t.Error(err)
+	}
+}
