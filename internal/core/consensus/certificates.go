@@ -47,7 +47,7 @@ func (m *Machine) verifyCertificate(peer transport.PeerID, certificate types.Sig
 		m.distrustPeer(peer)
 		return false
 	}
-	m.observeVerified(peer, certificate)
+	m.observeVerified(peer, certificate, validators)
 	return true
 }
 
@@ -125,9 +125,9 @@ func (m *Machine) findCertificate(statement types.Statement) *types.SignedStatem
 	}
 }
 
-func (m *Machine) observeVerified(peer transport.PeerID, statement types.SignedStatement) {
+func (m *Machine) observeVerified(peer transport.PeerID, statement types.SignedStatement, validators *types.ValidatorSet) {
 	if statement.Type != types.Timeout {
-		m.emitEffect(Observe{Peer: peer, Statement: statement, IsVerified: true})
+		m.emitEffect(Observe{Peer: peer, Statement: statement, ValidatorsHash: validators.GetHash()})
 	}
 }
 

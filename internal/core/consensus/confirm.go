@@ -113,7 +113,7 @@ func (m *Machine) handleConfirmVote(peer transport.PeerID, message *VoteMessage)
 		if collection.publisherRank >= 0 {
 			m.sendAsCollector(&CertificateMessage{Certificate: *certificate}, collection.publisherRank)
 		}
-		m.observeVerified(m.config.Self, *certificate)
+		m.observeVerified(m.config.Self, *certificate, collection.Validators)
 		m.recordConfirm(collection, certificate.Aggregate)
 	}
 }

@@ -59,9 +59,10 @@ type Confirmed struct {
 
 // Observe passes a signed statement to the evidence layer.
 type Observe struct {
-	Peer       transport.PeerID
-	Statement  types.SignedStatement
-	IsVerified bool
+	Peer      transport.PeerID
+	Statement types.SignedStatement
+	// ValidatorsHash is that of the set under which the signature was verified, or zero if it was not.
+	ValidatorsHash types.Hash
 }
 
 // ReportPeerTip is an unproven hint that Peer has committed Height.

@@ -41,7 +41,7 @@ func (m *Machine) castVote(statement types.Statement) {
 		own.collectorCount = m.view.Validators.GetCount()
 	}
 	m.round.ownVotes[statement.Type] = own
-	m.observeVerified(m.config.Self, vote)
+	m.observeVerified(m.config.Self, vote, m.view.Validators)
 	m.sendToIndexes(m.view.GetCollectors(statement.Round, own.collectorCount), &VoteMessage{Vote: vote})
 	m.handleVote(m.config.Self, &VoteMessage{Vote: vote})
 }
@@ -150,7 +150,7 @@ func (m *Machine) publishCertificate(certificate types.SignedStatement, votes *t
 	} else {
 		m.sendToIndexes(slices.Collect(votes.voters.GetIndexes()), message)
 	}
-	m.observeVerified(m.config.Self, certificate)
+	m.observeVerified(m.config.Self, certificate, votes.validators)
 }
 
 func (m *Machine) dropOldTallies() {

@@ -191,8 +191,13 @@ func (c *testCluster) newDoubleVote(height types.Height, signers ...int) types.E
 
 func (c *testCluster) observe(node, source int, votes ...types.SignedStatement) {
 	for _, vote := range votes {
-		c.nodes[node].Evidence.Observe(getPeer(source), vote, false)
+		c.nodes[node].Evidence.Observe(getPeer(source), vote, types.Hash{})
 	}
+}
+
+// observeVerified shows vote as if consensus had verified it.
+func (c *testCluster) observeVerified(node, source int, vote types.SignedStatement) {
+	c.nodes[node].Evidence.Observe(getPeer(source), vote, c.chain.Genesis.Validators.GetHash())
 }
 
 func (c *testCluster) sendMessage(node, source int, message *evidencenet.Message) {

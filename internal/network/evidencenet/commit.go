@@ -41,11 +41,11 @@ func (s *Service) HandleCommit(result *chain.Result, certificate types.Certifica
 func (s *Service) applyCommit(commit *appliedBlock) {
 	header, section := &commit.Block.Header, s.getSection()
 	s.followChain(section)
-	s.applyDecision(section, newDecision(header, &commit.NextContext), header.GetCommit(commit.Certificate))
+	s.applyDecision(section, header, &commit.NextContext, header.GetCommit(commit.Certificate))
 	if participation, parent := commit.Block.Participation, s.lastDecision; participation != nil && parent.Confirm.Height+1 == header.Context.Height {
-		s.observeOwnCertificate(section, types.SignedStatement{Statement: parent.Confirm, Aggregate: *participation})
+		s.observeOwnCertificate(section, types.SignedStatement{Statement: parent.Confirm, Aggregate: *participation}, s.lastValidatorsHash)
 	}
-	s.lastDecision = newDecision(header, &commit.NextContext)
+	s.lastDecision, s.lastValidatorsHash = newDecision(header, &commit.NextContext), header.Context.ValidatorsHash
 	s.recordCommittedEvidence(header.Context.Height, commit.Block.Evidence, commit.Offenses)
 	if (header.Context.Height+types.Height(s.config.Self[0]))%maintenancePeriod == 0 {
 		s.removeExpired(section)
@@ -69,12 +69,13 @@ func (s *Service) removeExpired(section *evidence.Section) {
 }
 
 // applyDecision compares what a height certified with the statements that are held for it.
-func (s *Service) applyDecision(section *evidence.Section, decision evidence.Decision, certificates ...types.SignedStatement) {
+func (s *Service) applyDecision(section *evidence.Section, header *types.Header, next *types.Context, certificates ...types.SignedStatement) {
+	decision := newDecision(header, next)
 	for _, observation := range s.detector.Decide(decision) {
 		s.votes.scheduleLazyCheck(observation)
 	}
 	for _, certificate := range certificates {
-		s.observeOwnCertificate(section, certificate)
+		s.observeOwnCertificate(section, certificate, header.Context.ValidatorsHash)
 	}
 	s.forwarder.queueDivergent(decision.Confirm.Height)
 }
@@ -96,7 +97,7 @@ func (s *Service) revisitSkippedHeights(section *evidence.Section, appliedHeight
 			continue
 		}
 		if commit, certificates := s.readOwnCertificates(height); commit != nil && height < appliedHeight {
-			s.applyDecision(section, newDecision(&commit.Header, &commit.NextContext), certificates...)
+			s.applyDecision(section, &commit.Header, &commit.NextContext, certificates...)
 		} else {
 			s.skippedHeights = append(s.skippedHeights, height)
 		}
@@ -115,22 +116,21 @@ func (s *Service) followChain(section *evidence.Section) {
 	s.detector.TrimCache(s.skippedHeights)
 }
 
-func (s *Service) observeOwnCertificate(section *evidence.Section, certificate types.SignedStatement) {
-	if observation := newOwnObservation(section, certificate); observation != nil {
+func (s *Service) observeOwnCertificate(section *evidence.Section, certificate types.SignedStatement, validatorsHash types.Hash) {
+	if observation := newOwnObservation(section, certificate, validatorsHash); observation != nil {
 		s.votes.handleObservation(section, observation)
 	}
 }
 
-// newOwnObservation returns a certificate of the node's own chain, or nil if its height has expired.
-func newOwnObservation(section *evidence.Section, certificate types.SignedStatement) *evidence.Observation {
-	validators := section.GetValidators(certificate.Height)
-	if validators == nil {
+// newOwnObservation returns a certificate of the node's own chain under the set that its header names, or
+// nil if that set has expired.
+func newOwnObservation(section *evidence.Section, certificate types.SignedStatement, validatorsHash types.Hash) *evidence.Observation {
+	statement := types.EvidenceStatement{SignedStatement: certificate, ValidatorsHash: validatorsHash}
+	check, err := section.NewCheck(&statement)
+	if err != nil {
 		return nil
 	}
-	return &evidence.Observation{
-		EvidenceStatement: types.EvidenceStatement{SignedStatement: certificate, ValidatorsHash: validators.GetHash()},
-		Validators:        validators, IsVerified: true,
-	}
+	return &evidence.Observation{EvidenceStatement: statement, Validators: check.Validators, IsVerified: true}
 }
 
 // loadHeight reads the statement records of height. The block store adds the certificates of a height
@@ -156,7 +156,7 @@ func (s *Service) loadHeight(height types.Height) (evidence.Decision, []*evidenc
 		return evidence.Decision{}, observations
 	}
 	for _, certificate := range certificates {
-		if observation := newOwnObservation(section, certificate); observation != nil {
+		if observation := newOwnObservation(section, certificate, commit.Header.Context.ValidatorsHash); observation != nil {
 			observations = append(observations, observation)
 		}
 	}

@@ -109,7 +109,7 @@ func TestOneVoteInEachOfAMillionRoundsAndHeightsIsBounded(t *testing.T) {
 		for _, vote := range []types.SignedStatement{cluster.sign(highRound, 3), cluster.sign(future, 3)} {
 			cluster.observe(1, 3, vote)
 			if number%16 == 0 {
-				cluster.nodes[2].Evidence.Observe(getPeer(3), vote, true)
+				cluster.observeVerified(2, 3, vote)
 			}
 		}
 		if number%(voteCount/40) == 0 {

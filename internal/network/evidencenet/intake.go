@@ -40,16 +40,16 @@ type intake struct {
 	byteBudgets  map[transport.PeerID]*ratelimit.Bucket
 }
 
-// Observe compares a proposal, vote or certificate with the statements that the node has seen. The
-// bitmap of statement indexes the validator set of its height, and nobody may modify it afterwards.
-// Unless isVerified is set, the signature is checked when it matters, at peer's expense.
-func (s *Service) Observe(peer transport.PeerID, statement types.SignedStatement, isVerified bool) {
+// Observe compares a proposal, vote or certificate with the statements that the node has seen. Nobody
+// may modify it afterwards. validatorsHash is that of the set under which the caller has verified it. If
+// that is zero, the signature is checked under the set of its height when it matters, at peer's expense.
+func (s *Service) Observe(peer transport.PeerID, statement types.SignedStatement, validatorsHash types.Hash) {
 	if statement.Type == types.Timeout {
 		return
 	}
 	hasDropped, isFirst := s.intake.addObservation(&evidence.Observation{
-		EvidenceStatement: types.EvidenceStatement{SignedStatement: statement},
-		Source:            peer, IsVerified: isVerified,
+		EvidenceStatement: types.EvidenceStatement{SignedStatement: statement, ValidatorsHash: validatorsHash},
+		Source:            peer, IsVerified: !validatorsHash.IsZero(),
 	})
 	if hasDropped {
 		s.metrics.droppedStatements.Inc()

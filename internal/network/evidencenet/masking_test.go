@@ -110,10 +110,10 @@ func TestSurplusVotesDoNotUseUpTheForwardsOfAnEquivocation(t *testing.T) {
 	cluster := newTestCluster(t, 7, defaults, 6)
 	for number := range 5 * 16 {
 		surplus := withValue(cluster.getStatement(types.Prevote, types.Height(1+number%5), types.Round(5+number/5)), 1)
-		cluster.nodes[1].Evidence.Observe(getPeer(6), cluster.sign(surplus, 6), true)
+		cluster.observeVerified(1, 6, cluster.sign(surplus, 6))
 	}
 	agreeing := cluster.getStatement(types.Prevote, 5, 1)
-	cluster.nodes[1].Evidence.Observe(getPeer(6), cluster.sign(withValue(agreeing, 1), 6), true)
+	cluster.observeVerified(1, 6, cluster.sign(withValue(agreeing, 1), 6))
 	cluster.observe(2, 6, cluster.sign(agreeing, 6))
 	cluster.expectCommit(newOffense(6, 5, types.Equivocation))
 }

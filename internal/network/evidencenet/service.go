@@ -89,8 +89,9 @@ type Service struct {
 	preview     receivedPreview
 	flushTimer  timer
 	// skippedHeights wait for their commits; see noteSkippedHeight.
-	skippedHeights []types.Height
-	lastDecision   evidence.Decision
+	skippedHeights     []types.Height
+	lastDecision       evidence.Decision
+	lastValidatorsHash types.Hash
 }
 
 // New opens the service's files and resumes the gossip of pending evidence. State must be at the

@@ -87,7 +87,7 @@ func TestDamageToOneStoredStatementLosesNoLaterOne(t *testing.T) {
 	earlier, later := cluster.newDoubleVote(2, 3), cluster.newDoubleVote(3, 3)
 	cluster.isolate(1)
 	for _, doubleVote := range []types.Evidence{earlier, later} {
-		cluster.nodes[1].Evidence.Observe(getPeer(3), doubleVote.First.SignedStatement, true)
+		cluster.observeVerified(1, 3, doubleVote.First.SignedStatement)
 	}
 	cluster.scheduler.RunFor(2 * time.Second)
 	cluster.network.Intercept = nil
@@ -135,7 +135,7 @@ func TestDistantOffensesAndVotesLeaveNoPendingState(t *testing.T) {
 	for number := range types.Height(100) {
 		distant.Height, distant.ParentTime = 1<<50+64*number, types.Time(1<<50+64*number)
 		for value := range byte(2) {
-			cluster.nodes[number%2].Evidence.Observe(getPeer(6), cluster.sign(withValue(distant, value), 6), true)
+			cluster.observeVerified(number%2, 6, cluster.sign(withValue(distant, value), 6))
 		}
 	}
 	cluster.runToHeight(200)

@@ -36,12 +36,11 @@ func isExpired(section *evidence.Section, height types.Height) bool {
 	return height+1 < section.GetFirstUnexpiredHeight()
 }
 
-// enqueueObservation compares a verified observation at once, and queues an unverified one. A zero
-// ValidatorsHash stands for the set of its height.
+// enqueueObservation compares a verified observation at once, and queues an unverified one. Only that
+// may have a zero ValidatorsHash, which stands for the set of its height: a faulty quorum's snapshot can
+// give a height another set than consensus uses, in which the same bitmap means other keys.
 func (c *voteChecker) enqueueObservation(section *evidence.Section, observation *evidence.Observation) {
 	if observation.ValidatorsHash.IsZero() {
-		// A signature counts as verified only under a set that is known to be the one of its height.
-		observation.IsVerified = observation.IsVerified && section.GetValidators(observation.Height) != nil
 		observation.ValidatorsHash = getVoteValidators(section, observation.Height).GetHash()
 	}
 	check, err := section.NewCheck(&observation.EvidenceStatement)

@@ -48,7 +48,7 @@ func (r *Replica) recordDecision(decision consensus.Commit) {
 
 // applyBlock commits a block whose certificate catch-up has verified.
 func (r *Replica) applyBlock(block *types.Block, certificate types.Certificate, done func(error)) {
-	r.observeStatement(consensus.Observe{Peer: r.config.NodeKey.GetPublicKey(), Statement: block.Header.GetCommit(certificate), IsVerified: true})
+	r.observeStatement(consensus.Observe{Peer: r.config.NodeKey.GetPublicKey(), Statement: block.Header.GetCommit(certificate), ValidatorsHash: block.Header.Context.ValidatorsHash})
 	switch context := &block.Header.Context; {
 	case context.Height < r.view.GetHeight():
 		done(nil)

@@ -18,7 +18,7 @@ func (r *Replica) openEvidence() (*evidencenet.Service, error) {
 }
 
 func (r *Replica) observeStatement(effect consensus.Observe) {
-	r.Evidence.Observe(effect.Peer, effect.Statement, effect.IsVerified)
+	r.Evidence.Observe(effect.Peer, effect.Statement, effect.ValidatorsHash)
 }
 
 // reportForeignCutoff shows the evidence layer the cutoff commit of another branch that recordEpoch has
