@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -10,12 +11,16 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// ListEvidence returns every page of the evidence that one node holds, as that node states it.
+// ListEvidence returns every page of the evidence that one node holds, as that node states it. It
+// fails if the node reports damaged records, because its list may then lack cases.
 func (s Services) ListEvidence(ctx context.Context) (cases []*zuvarov1.EvidenceCase, err error) {
 	for {
 		page, err := s.Evidence.ListEvidence(ctx, connect.NewRequest(&zuvarov1.ListEvidenceRequest{Offset: uint32(len(cases))}))
 		if err != nil {
 			return nil, err
+		}
+		if count := page.Msg.GetDamagedCount(); count > 0 {
+			return nil, fmt.Errorf("the node has %d damaged evidence records, so its list may be incomplete", count)
 		}
 		if cases = append(cases, page.Msg.GetCases()...); len(page.Msg.GetCases()) == 0 || len(cases) >= int(page.Msg.GetTotalCount()) {
 			return cases, nil

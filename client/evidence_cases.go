@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -18,6 +19,9 @@ import (
 
 // unconfirmedCaseState replaces a case's state if no quorum gave the same one.
 const unconfirmedCaseState = "verified"
+
+// evidenceSubmissionTime is how long a node may examine submitted votes, beyond the timeout of a trivial request.
+const evidenceSubmissionTime = 8 * time.Second
 
 // ListEvidence returns the cases that the own firm's node holds, or a list that a quorum of other firms hold alike.
 func (c *Client) ListEvidence(ctx context.Context) ([]*zuvarov1.EvidenceCase, error) {
@@ -76,7 +80,7 @@ func (c *Client) verifyCase(text string) (*zuvarov1.EvidenceCase, error) {
 }
 
 // SubmitEvidence sends requests to the own firm's node or to a quorum of other firms, so that no accused firm can
-// discard them. It returns every case that results, verified, and the counts of the node that deferred the most.
+// discard them. It returns every case that results, verified, and each count as the highest that a node gave.
 func (c *Client) SubmitEvidence(ctx context.Context, requests []*zuvarov1.SubmitEvidenceRequest) (*zuvarov1.SubmitEvidenceResponse, error) {
 	ownFirm := c.selectOwnFirm("")
 	quorum := c.getQuorum(ownFirm)
@@ -84,7 +88,7 @@ func (c *Client) SubmitEvidence(ctx context.Context, requests []*zuvarov1.Submit
 		getCandidates: func() []*node {
 			return moveToFront(c.pool.nodes, func(n *node) bool { return n.isTrustedBy(ownFirm) })
 		},
-		workTime: historyReadTime,
+		workTime: evidenceSubmissionTime,
 		send: func(ctx context.Context, n *node) (*zuvarov1.SubmitEvidenceResponse, error) {
 			return c.submitEvidenceTo(ctx, n, requests)
 		},
@@ -111,6 +115,8 @@ func (c *Client) submitEvidenceTo(ctx context.Context, n *node, requests []*zuva
 			return nil, err
 		}
 		total.DeferredCount += response.GetDeferredCount()
+		total.UnexaminedCount += response.GetUnexaminedCount()
+		total.ExpiredCount += response.GetExpiredCount()
 		for _, claimed := range response.GetCases() {
 			verified, err := c.verifyCase(claimed.GetProofFile())
 			if err != nil {
@@ -128,8 +134,10 @@ func mergeEvidenceAnswers(quorum firmQuorum, answers []answer[*zuvarov1.SubmitEv
 	var cases []*zuvarov1.EvidenceCase
 	isListed := map[string]bool{}
 	for _, answer := range answers {
-		if merged == nil || answer.value.GetDeferredCount() > merged.GetDeferredCount() {
-			merged = answer.value
+		merged = &zuvarov1.SubmitEvidenceResponse{
+			DeferredCount:   max(merged.GetDeferredCount(), answer.value.GetDeferredCount()),
+			UnexaminedCount: max(merged.GetUnexaminedCount(), answer.value.GetUnexaminedCount()),
+			ExpiredCount:    max(merged.GetExpiredCount(), answer.value.GetExpiredCount()),
 		}
 		for _, found := range answer.value.GetCases() {
 			if isListed[found.GetId()] {

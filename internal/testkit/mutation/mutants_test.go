@@ -64,6 +64,7 @@ var mutants = []mutant{
 	{"votes of a distrusted peer are not compared", simulator, []patch{
 		{machineFile, "m.observeUnverified(peer, message)", "if m.getNow() >= m.distrustedUntil[peer] {\nm.observeUnverified(peer, message)\n}"},
 	}},
+	{"verified statement gets the set of its height", simulator, []patch{{voteCheckerFile, "if observation.ValidatorsHash.IsZero() {", "if !observation.IsRelayed {"}}},
 	{"live steps have no reserved slots", evidenceService, []patch{{"internal/network/evidencenet/block.go", "s.intake.reserveRound(view, round)", ""}}},
 	{"votes are checked in order of arrival", evidenceService, []patch{{"internal/network/evidencenet/observation_queue.go", "!q.isNewestNext && len", "false && len"}}},
 	{"full queue drops the newest vote", evidenceService, []patch{{"internal/network/evidencenet/observation_queue.go", "len(elements) / 2", "len(elements) - 1"}}},

@@ -213,7 +213,13 @@ evidence, and the chain commits it. No credential is needed, and submitting twic
 		if result.DeferredCount > 0 {
 			command.PrintErrf("%d items are above the node's height; it compares them again when it gets there.\n", result.DeferredCount)
 		}
-		return errors.Join(saveCases(result.Cases, outputDirectory), printCases(command, result.Cases, isJSON))
+		if result.ExpiredCount > 0 {
+			command.PrintErrf("%d votes were ignored because their height has expired.\n", result.ExpiredCount)
+		}
+		if result.UnexaminedCount > 0 {
+			err = fmt.Errorf("a node did not examine %d votes: submit them again, in smaller files", result.UnexaminedCount)
+		}
+		return errors.Join(saveCases(result.Cases, outputDirectory), printCases(command, result.Cases, isJSON), err)
 	}
 	return command
 }
