@@ -71,7 +71,7 @@ func (m *Machine) handleProposal(peer transport.PeerID, message *ProposalMessage
 	if message.Polka != nil && !m.checkAttachedPolka(peer, header, *message.Polka) {
 		return
 	}
-	m.emitEffect(Observe{Peer: peer, Statement: proposal, IsVerified: true})
+	m.observeVerified(peer, proposal, m.view.Validators)
 	m.round.proposal = message
 	m.round.proposedAt = max(m.getNow(), m.pacer.tokenAt)
 	m.round.timeoutAt = m.round.proposedAt + scaleForRound(m.config.Timing.DecisionTimeout, m.round.number) + m.loadDelay
