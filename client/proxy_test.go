@@ -27,8 +27,11 @@ import (
 func (f *fixture) startHTTP1Proxy(usesTLS bool, wrap func(http.Handler) http.Handler) client.Config {
 	config := f.newConfig(0)
 	target, _ := url.Parse(config.Endpoints[0].URL)
-	proxy := httptest.NewUnstartedServer(wrap(httputil.NewSingleHostReverseProxy(target)))
-	proxy.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
+	upstream, forwarder := &http.Transport{Protocols: new(http.Protocols)}, httputil.NewSingleHostReverseProxy(target)
+	upstream.Protocols.SetUnencryptedHTTP2(true)
+	forwarder.Transport, forwarder.ErrorLog = upstream, slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
+	proxy := httptest.NewUnstartedServer(wrap(forwarder))
+	proxy.Config.ErrorLog = forwarder.ErrorLog
 	if config.RootCAs = x509.NewCertPool(); usesTLS {
 		proxy.StartTLS()
 		config.RootCAs.AddCert(proxy.Certificate())

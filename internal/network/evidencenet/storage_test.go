@@ -135,7 +135,7 @@ func TestDistantOffensesAndVotesLeaveNoPendingState(t *testing.T) {
 	for number := range types.Height(100) {
 		distant.Height, distant.ParentTime = 1<<50+64*number, types.Time(1<<50+64*number)
 		for value := range byte(2) {
-			cluster.observeVerified(number%2, 6, cluster.sign(withValue(distant, value), 6))
+			cluster.observeVerified(int(number%2), 6, cluster.sign(withValue(distant, value), 6))
 		}
 	}
 	cluster.runToHeight(200)
