@@ -10,8 +10,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"os/exec"
 	"strings"
@@ -23,31 +21,29 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 )
 
-// startHTTP1Proxy puts a reverse proxy that speaks only HTTP/1.1 in front of the first node, and returns a config with only that endpoint.
-func (f *fixture) startHTTP1Proxy(usesTLS bool, wrap func(http.Handler) http.Handler) client.Config {
-	config := f.newConfig(0)
-	target, _ := url.Parse(config.Endpoints[0].URL)
-	upstream, forwarder := &http.Transport{Protocols: new(http.Protocols)}, httputil.NewSingleHostReverseProxy(target)
-	upstream.Protocols.SetUnencryptedHTTP2(true)
-	forwarder.Transport, forwarder.ErrorLog = upstream, slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
-	proxy := httptest.NewUnstartedServer(wrap(forwarder))
-	proxy.Config.ErrorLog = forwarder.ErrorLog
-	if config.RootCAs = x509.NewCertPool(); usesTLS {
-		proxy.StartTLS()
-		config.RootCAs.AddCert(proxy.Certificate())
+// serveOverHTTP1 moves the first node to a listener that, like a default proxy, speaks only HTTP/1.1. It returns a
+// config with only that endpoint.
+func (f *fixture) serveOverHTTP1(usesTLS bool, wrap func(http.Handler) http.Handler) client.Config {
+	node, roots := f.nodes[0], x509.NewCertPool()
+	node.kill()
+	node.server = httptest.NewUnstartedServer(wrap(node.server.Config.Handler))
+	node.server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
+	if usesTLS {
+		node.server.StartTLS()
+		roots.AddCert(node.server.Certificate())
 	} else {
-		proxy.Start()
+		node.server.Start()
 	}
-	f.t.Cleanup(proxy.Close)
-	config.Endpoints = config.Endpoints[:1]
-	config.Endpoints[0].URL = proxy.URL
+	f.t.Cleanup(node.kill)
+	config := f.newConfig(0)
+	config.Endpoints, config.RootCAs = config.Endpoints[:1], roots
 	return config
 }
 
 func TestTransfersSettleBehindAnHTTP1Proxy(t *testing.T) {
 	for _, usesTLS := range []bool{false, true} {
 		f := newFixture(t, longWindow)
-		c := f.openClient(f.startHTTP1Proxy(usesTLS, func(proxy http.Handler) http.Handler { return proxy }), client.Options{Timeout: 10 * time.Second})
+		c := f.openClient(f.serveOverHTTP1(usesTLS, func(handler http.Handler) http.Handler { return handler }), client.Options{Timeout: 10 * time.Second})
 		f.requireStatus(client.StatusSettled, f.settleEach(c, newRows(0, "row", 100))...)
 	}
 }
@@ -57,14 +53,14 @@ func TestHTTP1RequestsDoNotWaitForEachOther(t *testing.T) {
 	const callCount = 16
 	f, allArrived := newFixture(t, longWindow), make(chan struct{})
 	var arrivedCount atomic.Int64
-	config := f.startHTTP1Proxy(true, func(proxy http.Handler) http.Handler {
+	config := f.serveOverHTTP1(true, func(handler http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if arrivedCount.Add(1) == callCount {
 				close(allArrived)
 			}
 			select {
 			case <-allArrived:
-				proxy.ServeHTTP(writer, request)
+				handler.ServeHTTP(writer, request)
 			case <-time.After(10 * time.Second):
 			}
 		})

@@ -27,5 +27,7 @@ flood could displace them after the caller had been told that all was well.
 
 - Searching for a vote's conflicts before its check was charged to the comparison budget, up to its whole burst. A stranger's
   conflicting votes then kept a one-vote call from being compared for 8 s. The search now stops at half of the burst.
+- The two ends of a queue first took turns. The simulator then showed that the offender's ordinary votes, which follow the pair, bury it:
+  5 of 2,000 runs with 200 ms blocks missed the 20 heights. The ends now share by cost, three to one for the newest.
 - With a queue for each call, a call paid only for conflicts with its own votes. 32 calls of 2,000 conflicting votes then took 31 s
   of the loop. All calls now pay for the conflicts among them.

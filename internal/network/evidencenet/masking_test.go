@@ -195,3 +195,23 @@ func TestSubmitterIsToldOfExpiredVotes(t *testing.T) {
 		t.Errorf("got %+v and error %v, expected 2 expired votes", result, err)
 	}
 }
+
+// The offender's later messages must not bury the pair in the queue, and the promise counts heights.
+func TestEquivocationAfterAFloodIsNotDelayedByLaterTrafficOrShortBlocks(t *testing.T) {
+	parameters := defaults
+	parameters.BlockIntervalMs = 200
+	cluster := newTestCluster(t, 7, parameters, 6)
+	prevote := cluster.getNextPrevote(1)
+	cluster.observe(1, 6, cluster.forgeVotes(2000, 6, func(number int) types.Statement { return withNumberedValue(prevote, number) })...)
+	cluster.scheduler.RunFor(100 * time.Millisecond)
+	cluster.observe(1, 6, cluster.sign(withValue(prevote, 1), 6), cluster.sign(withValue(prevote, 2), 6))
+	for range 20 {
+		for signer := range 6 {
+			cluster.observe(1, 6, cluster.sign(cluster.getStatement(types.Confirm, cluster.getTip(), 0), signer))
+		}
+		cluster.runToHeight(cluster.getTip() + 1)
+	}
+	if cluster.commitHeights[newOffense(6, prevote.Height, types.Equivocation)] == 0 {
+		t.Error("the offense is not committed after 20 heights")
+	}
+}

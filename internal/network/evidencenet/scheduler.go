@@ -14,7 +14,8 @@ import (
 // The work that a source causes is counted in tokens; one is about a signature check.
 const (
 	comparisonCost = 1.0 / 1024
-	conflictCost   = 1.0 / 256
+	conflictCost   = 1.0 / 2048
+	analysisCost   = 1.0 / 256
 	diskReadCost   = 0.5
 	// invalidCost covers the bisection that isolates one invalid vote among a few hundred.
 	invalidCost = 8

@@ -74,12 +74,15 @@ func (c *voteChecker) compareObservations(section *evidence.Section, sender *sou
 		if queue.getLength() == 0 || !sender.comparisons.hasTokens(now, share) {
 			return false
 		}
-		observation := queue.pop()
-		sender.comparisons.spendTokens(now, comparisonCost)
-		if !isExpired(section, observation.Height) && !c.detector.IsCached(observation.Height) {
-			sender.comparisons.spendTokens(now, diskReadCost)
-		}
-		c.handleObservation(section, observation)
+		queue.serveNext(func(observation *evidence.Observation) float64 {
+			tokens := sender.comparisons.getTokens(now, share)
+			sender.comparisons.spendTokens(now, comparisonCost)
+			if !isExpired(section, observation.Height) && !c.detector.IsCached(observation.Height) {
+				sender.comparisons.spendTokens(now, diskReadCost)
+			}
+			c.handleObservation(section, observation)
+			return tokens - sender.comparisons.getTokens(now, share)
+		})
 	}
 	return true
 }
@@ -138,18 +141,24 @@ func (c *voteChecker) reportKnownConflicts(section *evidence.Section, redundant 
 	}
 }
 
-// findConflicts charges the source of an unverified observation for the conflicts that it supplied itself.
-func (c *voteChecker) findConflicts(observation *evidence.Observation) []*evidence.Observation {
-	conflicts, ownCount := c.detector.FindConflicts(observation), 0
-	for _, other := range conflicts {
-		if other.Source == observation.Source {
-			ownCount++
-		}
+// chargeConflict charges the source of an unverified observation for a conflict that it supplied itself.
+func (c *voteChecker) chargeConflict(other, observation *evidence.Observation, cost float64) {
+	if !observation.IsVerified && other.Source == observation.Source {
+		c.scheduler.getSourceOf(observation).comparisons.spendTokens(c.config.Loop.GetMonotonicTime(), cost)
 	}
-	if ownCount > 0 && !observation.IsVerified {
-		c.scheduler.getSourceOf(observation).comparisons.spendTokens(c.config.Loop.GetMonotonicTime(), conflictCost*float64(ownCount))
+}
+
+func (c *voteChecker) findConflicts(observation *evidence.Observation) []*evidence.Observation {
+	conflicts := c.detector.FindConflicts(observation)
+	for _, other := range conflicts {
+		c.chargeConflict(other, observation, conflictCost)
 	}
 	return conflicts
+}
+
+func (c *voteChecker) analyzeConflict(section *evidence.Section, other, observation *evidence.Observation) (*evidence.Claim, error) {
+	c.chargeConflict(other, observation, analysisCost)
+	return section.Analyze(&types.Evidence{First: other.EvidenceStatement, Second: observation.EvidenceStatement})
 }
 
 func (c *voteChecker) scheduleLazyCheck(observation *evidence.Observation) {
@@ -194,7 +203,7 @@ func (c *voteChecker) handleConflict(section *evidence.Section, first, second *e
 	if !isVerified && (first.IsVerified || first.IsUrgent) && (second.IsVerified || second.IsUrgent) {
 		return
 	}
-	claim, err := section.Analyze(&types.Evidence{First: first.EvidenceStatement, Second: second.EvidenceStatement})
+	claim, err := c.analyzeConflict(section, first, second)
 	switch {
 	case err != nil:
 	case isVerified:
@@ -212,29 +221,37 @@ func (c *voteChecker) handleConflict(section *evidence.Section, first, second *e
 
 func (c *voteChecker) hasNewConflict(section *evidence.Section, observation *evidence.Observation) bool {
 	return slices.ContainsFunc(c.findConflicts(observation), func(other *evidence.Observation) bool {
-		claim, err := section.Analyze(&types.Evidence{First: other.EvidenceStatement, Second: observation.EvidenceStatement})
+		claim, err := c.analyzeConflict(section, other, observation)
 		return err == nil && c.isNew(claim)
 	})
 }
 
 // startUrgentJob verifies an observation of sender that would complete new evidence.
-func (c *voteChecker) startUrgentJob(section *evidence.Section, sender *source, now time.Duration) bool {
-	for sender.urgent.getLength() > 0 && sender.checks.hasTokens(now, urgentShare) {
-		observation := sender.urgent.pop()
-		if !observation.IsWaiting() {
-			continue
-		}
-		// The counterpart of an evicted observation may be evicted too. A search costs less than a check,
-		// but it must leave the budget for comparisons to new votes.
-		if observation.IsEvicted || !sender.comparisons.hasTokens(now, lazyShare) || c.hasNewConflict(section, observation) {
+func (c *voteChecker) startUrgentJob(section *evidence.Section, sender *source, now time.Duration) (isStarted bool) {
+	for !isStarted && sender.urgent.getLength() > 0 && sender.checks.hasTokens(now, urgentShare) {
+		sender.urgent.serveNext(func(observation *evidence.Observation) float64 {
+			if isStarted = c.isStillUrgent(section, sender, observation, now); !isStarted {
+				return 0
+			}
 			c.startFoldJob(section, sender, observation, urgentShare)
-			return true
-		}
-		if observation.IsUrgent = false; !observation.IsDormant {
-			c.scheduleLazyCheck(observation)
-		}
+			return 1
+		})
 	}
-	return false
+	return isStarted
+}
+
+// isStillUrgent reports whether observation still needs an urgent check, and otherwise makes it wait for a lazy one.
+func (c *voteChecker) isStillUrgent(section *evidence.Section, sender *source, observation *evidence.Observation, now time.Duration) bool {
+	if !observation.IsWaiting() {
+		return false
+	}
+	// The counterpart of an evicted observation may be evicted too. A search costs less than a check,
+	// but it must leave the budget for comparisons to new votes.
+	observation.IsUrgent = observation.IsEvicted || !sender.comparisons.hasTokens(now, lazyShare) || c.hasNewConflict(section, observation)
+	if !observation.IsUrgent && !observation.IsDormant {
+		c.scheduleLazyCheck(observation)
+	}
+	return observation.IsUrgent
 }
 
 // startLazyJob verifies the oldest observation of sender that is due and worth storing. The votes of a
