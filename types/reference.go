@@ -62,16 +62,7 @@ func (q ReferenceQuery) IsUsedBy(outcome *Outcome) bool {
 	return outcome.Status.UsesReference() && q.IsDuplicateOf(outcome.GetReferenceQuery())
 }
 
-// SplitQueries returns the references and the terms of queries, as a CheckReferences request has them.
-func SplitQueries(queries []ReferenceQuery) (references []string, terms []uint64) {
-	references, terms = make([]string, len(queries)), make([]uint64, len(queries))
-	for index, query := range queries {
-		references[index], terms[index] = query.Reference, query.Terms
-	}
-	return references, terms
-}
-
-// JoinQueries reverses SplitQueries. Without terms, the queries ask only for identical references.
+// JoinQueries returns the queries of a CheckReferences request. Without terms, they ask only for identical references.
 func JoinQueries(references []string, terms []uint64) ([]ReferenceQuery, error) {
 	if len(terms) != 0 && len(terms) != len(references) {
 		return nil, fmt.Errorf("terms has %d elements, expected none or one for each of the %d references", len(terms), len(references))

@@ -29,9 +29,9 @@ func TestLookalikeIsADuplicateOnlyWithTheSameTerms(t *testing.T) {
 	}
 }
 
-func TestQueriesSurviveSplittingAndJoining(t *testing.T) {
+func TestJoinQueriesNeedsTermsForEachReference(t *testing.T) {
 	queries := []ReferenceQuery{{"a", 7}, {"b", 0}}
-	if joined, err := JoinQueries(SplitQueries(queries)); err != nil || !slices.Equal(joined, queries) {
+	if joined, err := JoinQueries([]string{"a", "b"}, []uint64{7, 0}); err != nil || !slices.Equal(joined, queries) {
 		t.Errorf("queries = %v, error = %v, expected %v", joined, err, queries)
 	}
 	if _, err := JoinQueries([]string{"a", "b"}, []uint64{7}); err == nil {

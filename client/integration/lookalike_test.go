@@ -13,9 +13,12 @@ import (
 	"sync"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/cli"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -40,7 +43,7 @@ func requireBothNames(t *testing.T, message string, pair [2]string) {
 }
 
 // postUncheckedRow signs row without a reference check, and returns the answer of the JSON API.
-func (c *cluster) postUncheckedRow(firmClient *client.Client, row client.Transfer) string {
+func (c *cluster) postUncheckedRow(firmClient *client.Client, row client.Transfer) *zuvarov1.SubmitBatchResponse {
 	_, err := firmClient.GetCommitProof(c.t.Context(), 0)
 	c.requireSuccess(err)
 	config, err := client.LoadConfig(filepath.Join(c.Directory, devnet.ClientConfigFileName))
@@ -60,9 +63,10 @@ func (c *cluster) postUncheckedRow(firmClient *client.Client, row client.Transfe
 	response, err := http.DefaultClient.Do(request)
 	c.requireSuccess(err)
 	defer response.Body.Close()
-	answer, err := io.ReadAll(response.Body)
-	c.requireSuccess(err)
-	return string(answer)
+	text, err := io.ReadAll(response.Body)
+	answer := new(zuvarov1.SubmitBatchResponse)
+	c.requireSuccess(errors.Join(err, protojson.Unmarshal(text, answer)))
+	return answer
 }
 
 func TestLookalikeReferenceIsStoppedThroughEveryInterface(t *testing.T) {
@@ -89,9 +93,11 @@ func TestLookalikeReferenceIsStoppedThroughEveryInterface(t *testing.T) {
 				t.Fatalf("%+q is %s, error %v; expected a conflict with a settled row", pair[1], result.Status, result.Err)
 			}
 			requireBothNames(t, result.Err.Error(), pair)
-			if answer := c.postUncheckedRow(firmClient, newRow(0, pair[1])); !strings.Contains(answer, "REFERENCE_USED") {
-				t.Errorf("the JSON API answers %+q with %s, expected REFERENCE_USED", pair[1], answer)
+			answer := c.postUncheckedRow(firmClient, newRow(0, pair[1]))
+			if len(answer.GetRows()) != 1 || answer.GetRows()[0].GetFirstReference() != pair[0] || answer.GetRows()[0].GetStatus() != "duplicate_reference" {
+				t.Errorf("the JSON API answers %+q with %v, expected a duplicate of %+q", pair[1], answer, pair[0])
 			}
+			requireBothNames(t, answer.GetResult().GetError().GetMessage(), pair)
 		}
 	}
 	different := newRow(0, "123")

@@ -107,7 +107,7 @@ func sortFirstUses(uses []firstUse) {
 }
 
 // proveFirstUses attaches uses to a batch whose signers are authorized. It adds each outcome that
-// equals the row, which the caller therefore knows, or that the caller's credential entitles it to.
+// equals the row or has its terms under a lookalike, which the caller therefore knows, or that its credential entitles it to.
 func (c *submission) proveFirstUses(ctx context.Context, batch *submittedBatch, uses []firstUse) {
 	var block *history.Block
 	for index := 0; index < len(uses) && c.remainingProofCount > 0; index++ {
@@ -127,7 +127,7 @@ func (c *submission) proveFirstUses(ctx context.Context, batch *submittedBatch, 
 		if use.isCompared = outcome.Firm == batch.GetRowFirm(use.row) && batch.GetRowQuery(use.row).IsUsedBy(&outcome.Outcome); !use.isCompared {
 			continue
 		}
-		if batch.GetRowOutcome(use.row).FindDifferingField(&outcome.Outcome) == "" || c.canReadOutcome(c.caller, &outcome.Outcome) {
+		if field := batch.GetRowOutcome(use.row).FindDifferingField(&outcome.Outcome); field == "" || field == "reference" || c.canReadOutcome(c.caller, &outcome.Outcome) {
 			use.outcome = outcome
 			c.addReceiptBlock(batch, block)
 		}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
@@ -121,8 +122,12 @@ func (c *submission) getReferenceError(ctx context.Context, batch *submittedBatc
 			len(rows), batch.GetRowCount())
 	case len(uses) > 0 && uses[0].position.Height <= batch.CheckedHeight:
 		c.proveFirstUses(ctx, batch, uses)
-		return newError(codeReferenceUsed, "reference %q of row %d was used at height %d, not above the checked height %d; "+
-			"%d of %d rows are affected, and this node submitted none", batch.GetRowReference(uses[0].row), uses[0].row,
+		reference, spelling := batch.GetRowReference(uses[0].row), ""
+		if first := uses[0].outcome; first != nil && first.GetReference() != reference {
+			spelling = fmt.Sprintf(" as its lookalike %+q", first.GetReference())
+		}
+		return newError(codeReferenceUsed, "reference %+q of row %d was used%s at height %d, not above the checked height %d; "+
+			"%d of %d rows are affected, and this node submitted none", reference, uses[0].row, spelling,
 			uses[0].position.Height, batch.CheckedHeight, len(uses), batch.GetRowCount())
 	}
 	return batch.check.err

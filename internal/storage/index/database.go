@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -138,7 +139,17 @@ func (x *Index) openOrRecreateDatabase() error {
 	}
 }
 
-func (x *Index) getDatabasePath() string { return filepath.Join(x.config.Directory, "pebble") }
+// getDatabasePath names the format version, so that a new one is built beside the database of the previous release.
+func (x *Index) getDatabasePath() string {
+	return filepath.Join(x.config.Directory, "pebble-"+strconv.Itoa(formatVersion))
+}
+
+// removeProtocol1Database must follow a block of Protocol2, after which no earlier release can use the data directory.
+func (x *Index) removeProtocol1Database() {
+	if err := os.RemoveAll(filepath.Join(x.config.Directory, "pebble")); err != nil {
+		x.config.Logger.Warn("cannot delete the index of an earlier release", "error", err)
+	}
+}
 
 func isTableFile(path string) bool { return filepath.Ext(path) == ".sst" }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -210,7 +211,7 @@ func TestFailedDirectorySyncStopsOnlyTheIndex(t *testing.T) {
 	var remainingFailureCount atomic.Int64
 	f.reopenIndex(func() {
 		f.config.fileSystem = errorfs.Wrap(pebblevfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpFileSync && strings.HasSuffix(operation.Path, "pebble") && remainingFailureCount.Add(-1) >= 0 {
+			if operation.Kind == errorfs.OpFileSync && strings.HasPrefix(filepath.Base(operation.Path), "pebble-") && remainingFailureCount.Add(-1) >= 0 {
 				return syscall.EIO
 			}
 			return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -36,6 +37,7 @@ var readyChannel = func() chan time.Time {
 func (x *Index) runWorker(ctx context.Context) {
 	ticker := time.NewTicker(idleInterval)
 	defer ticker.Stop()
+	removeProtocol1Database := sync.OnceFunc(x.removeProtocol1Database)
 	for isBehind := true; ctx.Err() == nil; {
 		catchUp := ticker.C
 		if isBehind && len(x.commits) == 0 {
@@ -47,6 +49,9 @@ func (x *Index) runWorker(ctx context.Context) {
 		case result := <-x.commits:
 			if height := result.Block.GetHeight(); !x.followsShortGap(height) {
 				err = x.addBlock(ctx, &result.Block.Header, result.Results)
+			}
+			if result.Block.Header.Context.Version == types.ContextVersion2 {
+				removeProtocol1Database()
 			}
 			isBehind = true // addNextStoredHeight looks for a gap.
 		case <-catchUp:

@@ -5,6 +5,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // Each directory in fixturesDirectory holds the files of one release. They are never regenerated: a later
@@ -118,10 +121,31 @@ func (f formatFixture) checkOfflineFiles() {
 // checkExport reads every height of the log and the newest snapshot.
 func (f formatFixture) checkExport() {
 	runCommand(f.t, 0, fixtureExport, f.getPath("home"), f.getPath("new-export"))
+	// A reference file has gained entries for lookalikes, which changes its hash too.
+	hashPattern := regexp.MustCompile(`"used_references_hash": "\w+"`)
 	for _, path := range f.listFiles("export/*") {
-		if name := filepath.Base(path); f.readFile(path) != f.readFile(f.getPath("new-export/"+name)) {
+		name := filepath.Base(path)
+		stored, exported := f.readFile(path), f.readFile(f.getPath("new-export/"+name))
+		if filepath.Ext(name) == ".references" {
+			f.checkReferenceFile(name, stored, exported)
+		} else if hashPattern.ReplaceAllString(stored, "hash") != hashPattern.ReplaceAllString(exported, "hash") {
 			f.t.Errorf("the export of the same state has another %s", name)
 		}
+	}
+}
+
+// checkReferenceFile expects each stored entry in exported, where an action that was settled is applied.
+func (f formatFixture) checkReferenceFile(name, stored, exported string) {
+	const entrySize = 29
+	for entry := range slices.Chunk([]byte(stored[1:]), entrySize) {
+		applied := append(slices.Clone(entry[:entrySize-1]), byte(types.StatusApplied))
+		isSettled := types.Status(entry[entrySize-1]) == types.StatusSettled
+		if !strings.Contains(exported, string(entry)) && (!isSettled || !strings.Contains(exported, string(applied))) {
+			f.t.Errorf("the export of %s lacks the entry %x", name, entry)
+		}
+	}
+	if stored[0] == 1 && len(exported)-1 != 2*(len(stored)-1) {
+		f.t.Errorf("the export of %s has %d bytes, expected two entries for each in the %d stored bytes", name, len(exported), len(stored))
 	}
 }
 
@@ -146,7 +170,7 @@ func (f formatFixture) checkRunningNode() {
 
 	configPath := f.getPath("client.toml")
 	requireNoError(t, client.ConfigFile{
-		GenesisPath: "home/genesis.json", Endpoints: []client.Endpoint{{URL: "http://" + apiAddress, TrustedBy: []string{client.AnyFirm}}},
+		GenesisPath: "home/genesis.json", Endpoints: []client.Endpoint{{URL: "http://" + apiAddress, IsOwn: true, TrustedBy: []string{client.AnyFirm}}},
 		Keys: []client.KeyFile{{Firm: "firm00", Path: "keys/firm00.key"}, {Firm: "firm01", Path: "keys/firm01.key"}},
 	}.Save(configPath))
 	expectText(t, runCommand(t, 0, "account statement 101 --config %s", configPath), "single", "leg-2", "999988.50")
