@@ -61,6 +61,11 @@ type MissingFirm struct {
 	Validators []string `json:"validators"`
 }
 
+// Protocol1Advice tells the operator of a node that is still in protocol 1 what to do.
+const Protocol1Advice = "This node's chain is in protocol 1, in which this release neither votes nor admits batches. " +
+	"If the other nodes have upgraded, it catches up by itself. Otherwise start release 0.2.0 on this directory again, " +
+	"vote for --stop-for-upgrade " + types.Protocol2Upgrade + "=HEIGHT, and install this release once the chain has stopped; see docs/runbooks.md."
+
 // Observation is the input of Diagnose.
 type Observation struct {
 	Name     string
@@ -71,9 +76,11 @@ type Observation struct {
 	// IsStalled says that the node has committed no block for several block intervals.
 	IsStalled bool
 	// IsStopped says that governance has stopped the chain for an upgrade that this binary lacks.
-	IsStopped  bool
-	Validators *types.ValidatorSet
-	Answers    map[transport.PeerID]Answer
+	IsStopped bool
+	// IsInProtocol1 says that the node's chain has not reached the upgrade to protocol 2.
+	IsInProtocol1 bool
+	Validators    *types.ValidatorSet
+	Answers       map[transport.PeerID]Answer
 
 	HasSeenFork, IsNamed, HasSeenForeignContext bool
 	DiskAvailableBytes, DiskSizeBytes           uint64
@@ -164,6 +171,8 @@ func (r *Report) explainVerdict(o *Observation, networkHeight types.Height) (Ver
 	switch {
 	case o.State.Height+MaxLag < networkHeight:
 		return NodeProblem, fmt.Sprintf("This node is behind: the network is at height %d. It catches up by itself; if its height does not rise, read its log.", networkHeight)
+	case o.IsInProtocol1:
+		return NodeProblem, Protocol1Advice
 	case o.IsStopped:
 		return NodeProblem, "The firms voted to stop the chain at this height for an upgrade. Install the new version and restart this node."
 	case !o.IsStalled:

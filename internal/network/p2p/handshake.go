@@ -22,7 +22,7 @@ import (
 
 const (
 	// protocolVersion covers the hello and the frame format. It is negotiated by ALPN.
-	protocolVersion  = 1
+	protocolVersion  = 2
 	handshakeTimeout = 10 * time.Second
 )
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/health"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
@@ -25,6 +26,8 @@ func (n *node) isStalled() bool {
 	return time.Since(commitTime) > max(minStallTime, stallIntervalCount*n.replica.State.GetView().Parameters.GetBlockInterval())
 }
 
+func (n *node) isInProtocol1() bool { return n.replica.State.GetView().Protocol == types.Protocol1 }
+
 // checkReadiness returns why this node cannot settle a batch soon, or nil.
 func (n *node) checkReadiness() error {
 	status := n.replica.GetStatus()
@@ -33,6 +36,8 @@ func (n *node) checkReadiness() error {
 		return status.HaltCause
 	case target >= status.Position.Height+health.MaxLag:
 		return fmt.Errorf("catching up: height %d of %d", status.Position.Height-1, target)
+	case n.isInProtocol1():
+		return errors.New(health.Protocol1Advice)
 	case !status.IsRecovered:
 		return errors.New("recovering: the restart fence is not complete")
 	default:
@@ -73,7 +78,7 @@ func (n *node) getHealthState() health.State {
 	status := n.replica.GetStatus()
 	return health.State{
 		Height:  n.replica.State.GetView().GetHeight() - 1,
-		CanVote: n.home.ValidatorKey != nil && status.HasSignerRecord && status.IsRecovered,
+		CanVote: n.home.ValidatorKey != nil && status.HasSignerRecord && status.IsRecovered && !n.isInProtocol1(),
 	}
 }
 
@@ -100,7 +105,7 @@ func (n *node) buildHealthReport() *health.Report {
 	observation := health.Observation{
 		Name: n.home.Config.Name, Self: n.home.NodeKey.GetPublicKey(), State: n.getHealthState(), Round: status.Position.Round,
 		BlockAge: time.Since(view.Context.ParentTime.ToTime()), IsStalled: n.isStalled(), IsStopped: view.IsStopped,
-		Validators: view.Validators, Answers: answers,
+		Validators: view.Validators, Answers: answers, IsInProtocol1: n.isInProtocol1(),
 		HasSeenFork: n.replica.Evidence.GetStatus().ForkCount > 0, IsNamed: n.isNamed(), HasSeenForeignContext: status.HasSeenForeignContext,
 	}
 	observation.DiskAvailableBytes, observation.DiskSizeBytes = n.getDiskSpace()

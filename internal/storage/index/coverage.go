@@ -100,8 +100,6 @@ func (x *Index) readCoverage(database *pebble.DB) (*coverage, error) {
 	switch scope, err := readValue(database, scopeTable); {
 	case err != nil:
 		return nil, err
-	case scope == nil:
-		*stored.firms = x.config.Scope.getLegacyFirmSet(len(x.config.Genesis.Firms))
 	case len(scope) != 2*len(firmSet{}):
 		return nil, fmt.Errorf("the scope record has %d bytes, expected %d", len(scope), 2*len(firmSet{}))
 	default:

@@ -1,12 +1,9 @@
 package index
 
 import (
-	"errors"
 	"os"
 	"slices"
 	"testing"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
@@ -56,24 +53,19 @@ func TestAddedFirmIsBackfilledWhileTheOthersKeepTheirCoverage(t *testing.T) {
 	f.requireComplete()
 }
 
-func TestDatabaseWithoutAScopeRecordKeepsItsFirmsAndTheirCoverage(t *testing.T) {
-	// Among four firms, firm 2 had the indexes of 2, 1 and 0. Its third node is now assigned those of 2 and 3.
+func TestDatabaseKeepsTheFirmsThatAreNowAssignedToAnotherNode(t *testing.T) {
+	// Among four firms, the third node of firm 2 is assigned the indexes of 2 and 3.
 	scope := Scope{Node: &types.IndexNode{Firm: 2, Rank: 2, NodeCount: 3}}
 	f := newFixture(t, scope)
 	if f.index.IndexesFirm(0) || f.index.IndexesFirm(1) {
 		t.Fatal("a new database has a firm that is assigned to another node")
 	}
-	f.reopenIndex(func() { requireNoError(t, os.RemoveAll(f.config.Directory)); f.config.Scope = Scope{} })
-	legacyFirms := scope.getLegacyFirmSet(len(f.Genesis.Firms))
-	f.index.stopWorker()
-	<-f.index.workerDone
-	f.index.firms = &legacyFirms
-	requireNoError(t, f.index.openDatabase())
-	for range 10 {
-		generated := f.generateHeight()
-		requireNoError(t, errors.Join(generated.AppendTo(f.config.Store), f.index.addHeight(t.Context(), &generated.Header, generated.Result.Results.GetOutcomes())))
-	}
-	requireNoError(t, errors.Join(f.index.database.Delete([]byte{scopeTable}, pebble.NoSync), f.index.flushAndCloseDatabase()))
+	f.reopenIndex(func() {
+		requireNoError(t, os.RemoveAll(f.config.Directory))
+		f.config.Scope = Scope{ExtraFirms: []types.FirmID{0, 1, 2}}
+	})
+	f.commitHeights(10)
+	f.requireComplete()
 
 	fullStore := f.reopenWithoutHistory(scope)
 	f.requireLastHeights(map[types.FirmID]types.Height{0: 10, 1: 10, 2: 10, 3: 0})

@@ -17,12 +17,7 @@ type Scope struct {
 	ExtraFirms []types.FirmID
 }
 
-const (
-	firmIDCount = math.MaxUint16 + 1
-	// A database without a scope record has the firms for which its operator is among the first
-	// legacyIndexingFirmCount of types.GetIndexingFirms.
-	legacyIndexingFirmCount = 3
-)
+const firmIDCount = math.MaxUint16 + 1
 
 // firmSet is a bitmap of every possible firm ID, so that the admission of a firm does not change it.
 type firmSet [firmIDCount / 8]byte
@@ -40,21 +35,8 @@ func selectFirms(isSelected func(types.FirmID) bool) (firms firmSet) {
 
 // getFirmSet returns the firms to index in a database that has storedFirms.
 func (s Scope) getFirmSet(genesisFirmCount int, storedFirms *firmSet) firmSet {
-	return s.addConfiguredFirms(func(firm types.FirmID) bool {
-		return s.Node.IsAssigned(firm, genesisFirmCount) ||
-			(storedFirms.contains(firm) && slices.Contains(types.GetIndexingFirms(firm, genesisFirmCount), s.Node.Firm))
-	})
-}
-
-func (s Scope) getLegacyFirmSet(genesisFirmCount int) firmSet {
-	return s.addConfiguredFirms(func(firm types.FirmID) bool {
-		position := slices.Index(types.GetIndexingFirms(firm, genesisFirmCount), s.Node.Firm)
-		return position >= 0 && position < legacyIndexingFirmCount
-	})
-}
-
-func (s Scope) addConfiguredFirms(isOnNode func(types.FirmID) bool) firmSet {
 	return selectFirms(func(firm types.FirmID) bool {
-		return s.AllFirms || slices.Contains(s.ExtraFirms, firm) || (s.Node != nil && isOnNode(firm))
+		return s.AllFirms || slices.Contains(s.ExtraFirms, firm) || (s.Node != nil && (s.Node.IsAssigned(firm, genesisFirmCount) ||
+			(storedFirms.contains(firm) && slices.Contains(types.GetIndexingFirms(firm, genesisFirmCount), s.Node.Firm))))
 	})
 }

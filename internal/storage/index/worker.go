@@ -37,6 +37,7 @@ var readyChannel = func() chan time.Time {
 func (x *Index) runWorker(ctx context.Context) {
 	ticker := time.NewTicker(idleInterval)
 	defer ticker.Stop()
+	logCompletion := sync.OnceFunc(func() { x.config.Logger.Info("the index is complete", "last_height", x.GetCoverage().Last) })
 	removeProtocol1Database := sync.OnceFunc(x.removeProtocol1Database)
 	for isBehind := true; ctx.Err() == nil; {
 		catchUp := ticker.C
@@ -55,7 +56,9 @@ func (x *Index) runWorker(ctx context.Context) {
 			}
 			isBehind = true // addNextStoredHeight looks for a gap.
 		case <-catchUp:
-			isBehind, err = x.addNextStoredHeight(ctx)
+			if isBehind, err = x.addNextStoredHeight(ctx); !isBehind && err == nil && x.GetCoverage().First == 1 {
+				logCompletion()
+			}
 		}
 		if isReplaced, repairErr := x.repairDatabase(); isReplaced || repairErr != nil {
 			isBehind, err = true, repairErr

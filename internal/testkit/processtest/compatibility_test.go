@@ -78,7 +78,11 @@ func TestFilesOfEveryReleaseStillOpen(t *testing.T) {
 			}
 			f.checkOfflineFiles()
 			f.checkExport()
+			oldIndex := f.readOldIndex()
 			f.checkRunningNode()
+			if f.readOldIndex() != oldIndex {
+				t.Error("the node changed the index of the earlier release, whose chain has not upgraded")
+			}
 		})
 	}
 }
@@ -149,6 +153,15 @@ func (f formatFixture) checkReferenceFile(name, stored, exported string) {
 	}
 }
 
+// readOldIndex returns the names and contents of the index files of a release of protocol 1.
+func (f formatFixture) readOldIndex() (text string) {
+	paths, _ := filepath.Glob(f.getPath("home/data/index/pebble/*")) // The pattern is valid.
+	for _, path := range paths {
+		text += path + f.readFile(path)
+	}
+	return text
+}
+
 // checkRunningNode needs no new block, so it passes also with a clock that is before the fixture's last one.
 func (f formatFixture) checkRunningNode() {
 	t := f.t
@@ -189,6 +202,12 @@ func (f formatFixture) checkRunningNode() {
 	}
 	// A node replaces what it cannot read, so only its log tells that it did read everything.
 	logText := f.readFile(log.Name())
+	if f.readOldIndex() != "" {
+		const advice = "--stop-for-upgrade protocol-2=HEIGHT"
+		expectText(t, logText, advice)
+		payments := writeTemporaryFile(t, "payments.csv", paymentHeader+"101,201,1.00,USD,new,\n")
+		expectText(t, runCommand(t, 1, "transfer submit %s --timeout 1s --config %s", payments, configPath), advice)
+	}
 	for _, warning := range []string{"no signer record", "unusable snapshot", "rebuilding the index", "missing block", "have a gap", "level=ERROR"} {
 		if strings.Contains(logText, warning) {
 			t.Errorf("the log has %q:\n%s", warning, logText)
