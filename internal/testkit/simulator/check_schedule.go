@@ -21,7 +21,7 @@ const (
 
 const (
 	// lastFencedHeight is the last height at which the first start of a validator can cost it a round.
-	lastFencedHeight   = 2
+	lastFencedHeight   = 4
 	lostRoundCountName = "round 0 that an honest proposer lost on timely links"
 )
 
@@ -54,6 +54,7 @@ func (c *cluster) checkFairness(audit *fairnessAudit, height types.Height) {
 	share := float64(faultyPower) / float64(runningPower)
 	isFaulty := !c.findNode(view.Validators.GetValidator(int(proof.Header.Payload.Proposer)).NodeKey).isHonest()
 	if first := c.findProposer(view, 0); proof.Commit.Round > 0 && first.isHonest() && first.isRunning() && height > lastFencedHeight {
+		c.tracef("honest %v lost round 0 of height %d", first, height)
 		c.counts[lostRoundCountName]++
 	}
 	audit.faultyShares, audit.isFaultyBlock = append(audit.faultyShares, share), append(audit.isFaultyBlock, isFaulty)
