@@ -30,7 +30,7 @@ type strategy struct {
 	// forgeryRate is for following a message of a replica with an invalid or corrupted one.
 	forgeryRate float64
 
-	// isCompliant restricts its proposals to valid, empty blocks.
+	// isCompliant restricts its proposals to valid blocks.
 	isCompliant   bool
 	timing        proposalTiming
 	blockTime     blockTimeChoice
@@ -41,6 +41,8 @@ type strategy struct {
 	exclusionRate float64
 	// claimsToBeAhead then also misleads the next proposer about who has the block.
 	claimsToBeAhead bool
+	// withholdsSlice shows the other validators the manifest of a compliant block, but not its one slice.
+	withholdsSlice bool
 	// abstainsForOthers withholds its prevotes and precommits in the rounds of honest proposers, and
 	// timesOutEarly sends its timeouts when such a round starts.
 	abstainsForOthers, timesOutEarly bool
@@ -67,6 +69,8 @@ type adversary struct {
 	// joined and assembled hold the statements for which it has decided on a vote and on a certificate.
 	joined, assembled map[types.Statement]bool
 	turns             map[turnKey]*turn
+	// excluded is that of its latest turn.
+	excluded keySet
 	// realBlocks holds the committed blocks by hash. history is nil until one is forged.
 	realBlocks map[types.Hash]*servedBlock
 	history    *forgedHistory

@@ -23,10 +23,28 @@ func (a *adversary) attachDataPath(own *node) {
 		OnPart: func(broadcast.Part) {},
 	})
 	own.endpoint.Handlers[transport.Broadcast] = func(peer transport.PeerID, payload []byte) {
-		if a.cluster.drawChance(a.strategy.answerRate) {
+		isServed := a.strategy.withholdsSlice || a.cluster.drawChance(a.strategy.answerRate)
+		if isServed && !a.excluded.contains(a.cluster.findNode(peer).identity) {
 			own.broadcast.HandleMessage(peer, payload)
 		}
 	}
+}
+
+func (a *adversary) getBroadcast(view *schedule.View, round types.Round) *broadcast.Service {
+	service := a.cluster.findProposer(view, round).broadcast
+	service.SetView(view)
+	service.SetRound(round)
+	return service
+}
+
+// newCompliantBody returns the slices of a valid block. They are served on request only.
+func (a *adversary) newCompliantBody(view *schedule.View, round types.Round) []*types.Slice {
+	if !a.strategy.withholdsSlice {
+		return nil
+	}
+	slice := types.NewSlice([]*types.Batch{a.cluster.workload.newBatch(view.GetHeight() - 1)})
+	a.getBroadcast(view, round).Retain(view.GetHeight(), slice.Hash, slice.Bytes)
+	return []*types.Slice{slice}
 }
 
 // drawBody returns the body of a faulty block, and streams, merely serves, or withholds its parts. It
@@ -43,9 +61,7 @@ func (a *adversary) drawBody(view *schedule.View, round types.Round) (blockSlice
 	case 1:
 		evidence = a.forgeEvidence(view)
 	}
-	service := c.findProposer(view, round).broadcast
-	service.SetView(view)
-	service.SetRound(round)
+	service := a.getBroadcast(view, round)
 	for index, slice := range blockSlices {
 		if choice := c.Random.IntN(8); choice < 4 {
 			service.Publish(view.GetHeight(), round, uint32(index), slice.Bytes)

@@ -30,7 +30,8 @@ func (a *adversary) drawProposal(view *schedule.View, round types.Round) *consen
 	context, blockTime := view.Context, a.getBlockTime(view)
 	participation := a.drawParticipation(view, round, blockTime)
 	if a.strategy.isCompliant {
-		manifest := a.addReport(view, newFaultyBlock(view, round, blockTime, participation)).GetManifest()
+		block := types.NewBlock(context, blockTime, uint16(view.GetProposer(round)), a.newCompliantBody(view, round), nil, participation)
+		manifest := a.addReport(view, block).GetManifest()
 		a.addManifest(manifest)
 		return a.signProposal(view, round, manifest, nil)
 	}

@@ -43,7 +43,7 @@ type turn struct {
 	// proposals is nil until the blocks are built. waiting holds the nodes that entered the round before.
 	proposals []*consensus.ProposalMessage
 	waiting   []*node
-	// excluded holds the nodes that are shown neither the block nor its certificates.
+	// excluded holds the nodes that are shown neither the whole block nor its certificates.
 	excluded keySet
 }
 
@@ -113,6 +113,7 @@ func (a *adversary) buildProposals(current *turn, deadline time.Duration) {
 	if c.drawChance(a.strategy.exclusionRate) {
 		current.excluded = a.drawExcludedNodes(current.view)
 	}
+	a.excluded = current.excluded
 	for _, recipient := range current.waiting {
 		a.sendProposal(current, recipient)
 	}
@@ -157,7 +158,7 @@ func (a *adversary) reduceQuorum(keys keySet, validators *types.ValidatorSet, id
 
 func (a *adversary) sendProposal(current *turn, recipient *node) {
 	c := a.cluster
-	if current.excluded.contains(recipient.identity) {
+	if current.excluded.contains(recipient.identity) && !a.strategy.withholdsSlice {
 		return
 	}
 	var delay time.Duration

@@ -55,6 +55,7 @@ func drawCompliantStrategy(scheduler *simnet.Scheduler) strategy {
 	random := scheduler.Random
 	drawn := strategy{isCompliant: true, voteRate: 1, certificateRate: 1, reachRate: 1, proposalRate: 1, answerRate: drawElement(scheduler, 0.0, 1)}
 	drawn.abstainsForOthers, drawn.timesOutEarly, drawn.claimsToBeAhead = random.IntN(3) == 0, random.IntN(3) == 0, random.IntN(2) == 0
+	drawn.withholdsSlice = random.IntN(3) == 0
 	if drawn.drawBlockChoices(scheduler); random.IntN(2) == 0 {
 		drawn.participation = steeringParticipation
 	}
@@ -65,7 +66,9 @@ func drawCompliantStrategy(scheduler *simnet.Scheduler) strategy {
 	case 1:
 		drawn.voteRate, drawn.proposalRate = drawElement(scheduler, 0.5, 1), drawElement(scheduler, 0.7, 1)
 		drawn.reachRate, drawn.maxWithholding = drawElement(scheduler, 0.5, 1), drawElement(scheduler, 0, 2*time.Second)
+		drawn.exclusionRate = drawElement(scheduler, 0.0, 1)
 	default:
+		drawn.exclusionRate = drawElement(scheduler, 0.0, 1)
 	}
 	return drawn
 }
