@@ -24,7 +24,7 @@ simulated validators and 100 ms blocks, honest proposers then reported validator
 not the addressee, or had under 750 ms, leaves its firm's earlier report in place.
 
 **Cost.** On the benchmark set, a stopped tenth of the validators is absent 9 to 17 blocks (median 11) after the first
-report; one block sufficed before. A validator that lags by less than two seconds is no longer passed over. Measured with 40
+report; one block sufficed before. A validator that lags by at most four 1 s blocks is no longer passed over. Measured with 40
 processes on one busy 32-core machine, 5,000 transfers a second for 40 s, and 4 validators with 14.8% of the power failing after 10 s:
 
 | Fault | p99 of 0.2.0, ms | p99 with reports, ms |
@@ -52,3 +52,8 @@ round, and 30% of the power built 54% of the blocks. It also asked only the thre
 
 Honest proposers then lost no round, with one-way delays of 50 and 100 ms. The withheld blocks were empty; a large one must
 also be pulled and executed within the extension.
+
+The adversary then withheld a slice, or the certificates of two heights in a row. Its victims lagged by 1.3 to 1.5 s, so that an honest firm
+reported them, or they lost a later turn. Catch-up had waited 1 s for consensus whenever the node had a proposal; it now waits only if the node has
+all parts and the commit certificate. A victim that heard only from faulty peers did not know that it was behind, so the reporter
+now asks the silent validators. The table above was measured before these two changes.

@@ -11,43 +11,42 @@ import (
 // A faulty proposer can commit its block with a quorum that lacks the next proposer. If that cost the next proposer
 // its round, each faulty block would remove an honest turn. See journal/fair-schedule.md.
 const (
-	// lagCheckFanout is the number of peers that one lag check asks for help, except on the next proposer.
+	// lagCheckFanout is the number of peers that one lag check asks for help, beside those that await this node.
 	lagCheckFanout = 3
 	// recoveryTimeoutCount is the number of proposal timeouts that a proposer gets to obtain the parent: one
 	// each for the certificate, the parts and its own proposal.
 	recoveryTimeoutCount = 3
 )
 
-func (m *Machine) isNextProposer() bool { return m.selfIndex == m.view.PredictNextProposer(0) }
+// isAwaitedAt reports whether a peer at position, of a later height, waits for this node's proposal.
+func (m *Machine) isAwaitedAt(position Position) bool {
+	return position.Height > m.view.GetHeight() && m.selfIndex == m.view.PredictProposer(position.Height, 0)
+}
 
 // scheduleLagCheck follows a message that is ahead of this node.
 func (m *Machine) scheduleLagCheck(position Position) {
 	delay := lagDelay
-	if position.Height == m.view.GetHeight()+1 && m.round.proposal == nil && m.isNextProposer() {
+	if m.isAwaitedAt(position) && (m.round.proposal == nil || position.Height > m.view.GetHeight()+1) {
 		delay = 0
 	}
 	m.lagCheckAt = min(m.lagCheckAt, m.getNow()+delay)
 }
 
 // checkLag asks peers that were ahead for what this node lacks. Each deferred message causes at most one request,
-// oldest first, so a false claim neither causes lasting traffic nor hides an honest peer. The next proposer asks all
-// of them, because its status also extends their timers.
+// oldest first, so a false claim neither causes lasting traffic nor hides an honest peer. A proposer asks all
+// that await it, because its status also extends their timers.
 func (m *Machine) checkLag(now time.Duration) {
 	if now < m.lagCheckAt {
 		return
 	}
 	m.lagCheckAt = never
-	if m.height.isCommitting {
-		return
-	}
 	var peers []transport.PeerID
-	isNextProposer := m.isNextProposer()
 	for index := range m.deferred {
 		switch entry := &m.deferred[index]; {
-		case entry.isSenderAsked:
+		case entry.isSenderAsked || (m.height.isCommitting && entry.position.Height <= m.view.GetHeight()+1):
 		case slices.Contains(peers, entry.peer):
 			entry.isSenderAsked = true
-		case len(peers) < lagCheckFanout || isNextProposer:
+		case len(peers) < lagCheckFanout || m.isAwaitedAt(entry.position):
 			peers, entry.isSenderAsked = append(peers, entry.peer), true
 		default:
 			m.lagCheckAt = now + lagDelay
@@ -67,15 +66,15 @@ func (m *Machine) getRecoveryDeadline() time.Duration {
 	return startAt + lagDelay + recoveryTimeoutCount*m.config.Timing.ProposalTimeout + m.loadDelay/2
 }
 
-// assistLaggingProposer sends the parent's manifest to a proposer of round 0 that is still deciding the parent,
-// and gives it time.
+// assistLaggingProposer gives time to a proposer of round 0 that is at an earlier height, and sends it the parent's
+// manifest if that is all it lacks.
 func (m *Machine) assistLaggingProposer(peer transport.PeerID, position Position) {
-	if position.Height+1 != m.view.GetHeight() || m.round.number > 0 || m.round.proposal != nil || peer != m.getPeer(m.round.proposer) {
+	if position.Height >= m.view.GetHeight() || m.round.number > 0 || m.round.proposal != nil || peer != m.getPeer(m.round.proposer) {
 		return
 	}
 	m.round.timeoutAt = max(m.round.timeoutAt, m.height.recoveryDeadline)
 	m.round.latestTimeoutAt = max(m.round.latestTimeoutAt, m.round.timeoutAt)
-	if m.height.parentManifest != nil {
+	if m.height.parentManifest != nil && position.Height+1 == m.view.GetHeight() {
 		m.sendToPeer(peer, &BlockResponse{Manifest: m.height.parentManifest})
 	}
 }
@@ -89,3 +88,6 @@ func (m *Machine) findCommittedManifest(commit *types.SignedStatement) *types.Ma
 	}
 	return nil
 }
+
+// HasCommitCertificate reports whether the current height is decided, so that this node needs only its block.
+func (m *Machine) HasCommitCertificate() bool { return m.height.commit != nil }

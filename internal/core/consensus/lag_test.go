@@ -61,3 +61,13 @@ func TestEveryPeerThatIsAheadIsAskedOnceAndByTheNextProposerAtOnce(t *testing.T)
 		}
 	}
 }
+
+func TestReporterAsksSilentValidatorsWhichAnswerUnlessFarBehind(t *testing.T) {
+	h, _ := newHarnessAtHeight(t, func(h *harness) bool { return h.view.PredictNextProposer(0) == h.self })
+	if sent := h.tickAtDeadline(); h.now != 300*time.Millisecond || !slices.Equal(sent, []string{"*consensus.PresenceRequest"}) {
+		t.Errorf("sent %q at %v, expected a presence request at 300ms", sent, h.now)
+	}
+	peer := int(h.getOthers()[0])
+	h.expect(h.deliver(peer, &consensus.PresenceRequest{Height: h.view.GetHeight() + 4}), "*consensus.PresenceMessage")
+	h.expect(h.deliver(peer, &consensus.PresenceRequest{Height: h.view.GetHeight() + 5}), "")
+}

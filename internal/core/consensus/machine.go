@@ -130,7 +130,7 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 		m.peersByPower = listPeersByPower(view)
 	}
 	if m.view == nil || m.view.Context.ValidatorsHash != view.Context.ValidatorsHash {
-		m.presence = presenceState{heights: make([]types.Height, view.Validators.GetCount()), polls: map[types.Height]presencePoll{}}
+		m.presence = presenceState{heights: make([]types.Height, view.Validators.GetCount())}
 	}
 	now, interval := m.getNow(), view.Parameters.GetBlockInterval()
 	if m.view != nil {
@@ -195,6 +195,8 @@ func (m *Machine) dispatchMessage(peer transport.PeerID, message Message) {
 		m.handleAbstention(peer, message.Position)
 	case *PresenceMessage:
 		m.recordPresence(peer, message.Height)
+	case *PresenceRequest:
+		m.handlePresenceRequest(peer, message.Height)
 	case *BlockRequest:
 		m.handleBlockRequest(peer, message)
 	case *BlockResponse:
@@ -216,12 +218,14 @@ func (m *Machine) HandleTick() {
 	m.retryBlockRequests(now)
 	m.checkLag(now)
 	m.sendProbeIfDue(now)
+	m.requestPresence(now)
 	m.applyRules()
 }
 
 // GetDeadline returns the monotonic time of the next timer, and false if none is set.
 func (m *Machine) GetDeadline() (time.Duration, bool) {
-	deadline := min(m.lagCheckAt, m.fence.retryAt, m.round.probe.sendAt, m.getVoteRetryDeadline(), m.getBlockRequestDeadline(), m.getProposerDeadline())
+	deadline := min(m.lagCheckAt, m.fence.retryAt, m.round.probe.sendAt, m.getVoteRetryDeadline(), m.getBlockRequestDeadline(),
+		m.getProposerDeadline(), m.getPresenceDeadline())
 	if m.round.isPrevoteDelayed {
 		deadline = min(deadline, m.pacer.tokenAt)
 	}

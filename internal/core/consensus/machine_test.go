@@ -227,7 +227,7 @@ func FuzzMessage(f *testing.F) {
 		&consensus.LockMessage{Position: position, Admission: vote, Lock: &vote}, &consensus.StatusMessage{Position: position},
 		&consensus.BlockRequest{Height: 1}, &consensus.BlockResponse{Manifest: block.GetManifest()}, &consensus.ConfirmRequest{Height: 1},
 		&consensus.AbstentionMessage{Position: position}, &consensus.PositionRequest{}, &consensus.PositionResponse{Position: position, Admission: &vote},
-		&consensus.PresenceMessage{Height: 1},
+		&consensus.PresenceMessage{Height: 1}, &consensus.PresenceRequest{Height: 2},
 	} {
 		f.Add(message.Encode())
 	}

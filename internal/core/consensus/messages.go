@@ -26,6 +26,7 @@ const (
 	positionResponseKind
 	abstentionKind
 	presenceKind
+	presenceRequestKind
 )
 
 // ProposalMessage is a round's proposal. The signed statement is computed from the manifest's header.
@@ -98,6 +99,16 @@ type AbstentionMessage struct {
 // PresenceMessage tells a later proposer, for its schedule report, that the sender takes part in Height.
 type PresenceMessage struct {
 	Height types.Height
+}
+
+// PresenceRequest asks for a PresenceMessage of Height that has not arrived.
+type PresenceRequest struct {
+	Height types.Height
+}
+
+// Encode implements Message.
+func (m *PresenceRequest) Encode() []byte {
+	return binary.BigEndian.AppendUint64([]byte{presenceRequestKind}, uint64(m.Height))
 }
 
 // Encode implements Message.
@@ -175,6 +186,8 @@ func readMessage(reader *codec.Reader) Message {
 		return &AbstentionMessage{Position: readPosition(reader)}
 	case presenceKind:
 		return &PresenceMessage{Height: types.ReadHeight(reader)}
+	case presenceRequestKind:
+		return &PresenceRequest{Height: types.ReadHeight(reader)}
 	case blockRequestKind:
 		return &BlockRequest{Height: types.ReadHeight(reader), PayloadHash: types.ReadHash(reader)}
 	case blockResponseKind:

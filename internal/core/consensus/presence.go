@@ -1,7 +1,7 @@
 package consensus
 
 import (
-	"maps"
+	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
@@ -15,34 +15,72 @@ const (
 	// minPresenceWait is the shortest wait for those messages after which a proposer reports. Early or backdated
 	// blocks can shorten the lead.
 	minPresenceWait = 750 * time.Millisecond
+	// presenceRequestDelay is the wait after which it asks those that are still missing. It leaves a round trip.
+	presenceRequestDelay = 300 * time.Millisecond
 )
 
 // presenceState is what this node needs for the schedule reports of its blocks. It is discarded when the set changes.
 type presenceState struct {
 	// heights holds, by validator index, the highest height that the validator has said it has entered.
 	heights []types.Height
-	// polls is keyed by the heights for which this node was sent the validators' PresenceMessages.
-	polls map[types.Height]presencePoll
+	polls   []presencePoll
 }
 
-// presencePoll is the height at which the validators announced themselves, and when this node entered it.
+// presencePoll is the wait for the announcements of height, which this node reports at reportHeight.
 type presencePoll struct {
-	height    types.Height
-	startedAt time.Duration
+	height, reportHeight types.Height
+	// requestAt is never once the missing validators have been asked.
+	startedAt, requestAt time.Duration
+}
+
+// getPresenceLead returns presenceLead in heights.
+func (m *Machine) getPresenceLead() types.Height {
+	interval := m.view.Parameters.GetBlockInterval()
+	return types.Height((presenceLead + interval - 1) / interval)
 }
 
 // announcePresence tells the proposer of a later height that this validator takes part in the current one.
 func (m *Machine) announcePresence() {
-	height, interval := m.view.GetHeight(), m.view.Parameters.GetBlockInterval()
-	maps.DeleteFunc(m.presence.polls, func(reportHeight types.Height, _ presencePoll) bool { return reportHeight < height })
+	height, now := m.view.GetHeight(), m.getNow()
+	m.presence.polls = slices.DeleteFunc(m.presence.polls, func(poll presencePoll) bool { return poll.reportHeight < height })
 	if !m.IsVoting() {
 		return
 	}
-	reportHeight := height + types.Height((presenceLead+interval-1)/interval)
+	reportHeight := height + m.getPresenceLead()
 	if reporter := m.view.PredictProposer(reportHeight, 0); reporter != m.selfIndex {
 		m.sendToPeer(m.getPeer(reporter), &PresenceMessage{Height: height})
 	} else {
-		m.presence.polls[reportHeight] = presencePoll{height: height, startedAt: m.getNow()}
+		m.presence.polls = append(m.presence.polls, presencePoll{height, reportHeight, now, now + presenceRequestDelay})
+	}
+}
+
+// requestPresence asks the validators that are missing. Faulty proposers may have kept the last blocks from them.
+func (m *Machine) requestPresence(now time.Duration) {
+	for index := range m.presence.polls {
+		if poll := &m.presence.polls[index]; now >= poll.requestAt {
+			poll.requestAt = never
+			m.sendToIndexes(slices.Collect(m.selectMissing(poll.height).GetIndexes()), &PresenceRequest{Height: poll.height})
+		}
+	}
+}
+
+func (m *Machine) getPresenceDeadline() time.Duration {
+	deadline := never
+	for _, poll := range m.presence.polls {
+		deadline = min(deadline, poll.requestAt)
+	}
+	return deadline
+}
+
+// handlePresenceRequest answers unless this validator is behind by its own fault: it is still storing an earlier
+// block, or lacks more heights than can have passed unnoticed.
+func (m *Machine) handlePresenceRequest(peer transport.PeerID, height types.Height) {
+	ownHeight := m.view.GetHeight()
+	if m.IsVoting() && (height <= ownHeight || (!m.height.isCommitting && height <= ownHeight+m.getPresenceLead()+paceBurst)) {
+		m.sendToPeer(peer, &PresenceMessage{Height: height})
+	}
+	if height > ownHeight {
+		m.deferMessage(peer, Position{Height: height}, &StatusMessage{Position: Position{Height: height}})
 	}
 }
 
@@ -56,15 +94,20 @@ func (m *Machine) recordPresence(peer transport.PeerID, height types.Height) {
 // GetScheduleReport returns the report for a new block. It is nil unless every timely validator has had the
 // occasion and the time to reach this node.
 func (m *Machine) GetScheduleReport() *types.ScheduleReport {
-	poll, isPolled := m.presence.polls[m.view.GetHeight()]
-	if !isPolled || m.getNow()-poll.startedAt < minPresenceWait {
+	index := slices.IndexFunc(m.presence.polls, func(poll presencePoll) bool { return poll.reportHeight == m.view.GetHeight() })
+	if index < 0 || m.getNow()-m.presence.polls[index].startedAt < minPresenceWait {
 		return nil
 	}
+	return &types.ScheduleReport{Missing: m.selectMissing(m.presence.polls[index].height)}
+}
+
+// selectMissing returns the other validators that have not said that they take part in height.
+func (m *Machine) selectMissing(height types.Height) types.Bitmap {
 	missing := types.NewBitmap(len(m.presence.heights))
-	for index, height := range m.presence.heights {
-		if height < poll.height && index != m.selfIndex {
+	for index, announcedHeight := range m.presence.heights {
+		if announcedHeight < height && index != m.selfIndex {
 			missing.Add(index)
 		}
 	}
-	return &types.ScheduleReport{Missing: missing}
+	return missing
 }

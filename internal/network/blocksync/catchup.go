@@ -12,8 +12,8 @@ const (
 	// many of the recent size would exceed maxCatchUpBytes.
 	maxCatchUpWindow = 16
 	maxCatchUpBytes  = 32 << 20
-	// A node that is at most maxStreamedLag heights behind has been streamed their slices. If it has the
-	// next proposal, consensus gets consensusGracePeriod to commit it before a block is downloaded.
+	// A node that is at most maxStreamedLag heights behind has been streamed their slices. If it lacks
+	// nothing of the next one, consensus gets consensusGracePeriod to commit it before a block is downloaded.
 	maxStreamedLag       = 2
 	consensusGracePeriod = time.Second
 )

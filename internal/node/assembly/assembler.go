@@ -4,6 +4,7 @@ package assembly
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
@@ -48,6 +49,8 @@ type Assembler struct {
 	work   *heightWork
 	// jobCount is the number of running background jobs that prepare slices.
 	jobCount int
+	// receivedHeight is the last height of which a loaded block had all its parts.
+	receivedHeight atomic.Uint64
 }
 
 // heightWork is discarded at the next height.
@@ -86,6 +89,11 @@ func (a *Assembler) postAtHeight(height types.Height, task func(*heightWork)) {
 // it counts a refusal in the evidence layer's metrics. It does not use the loop.
 func (a *Assembler) RequiresEvidence(view *schedule.View) bool {
 	return a.config.Evidence.CheckInclusion(view, nil) != nil
+}
+
+// HasAllParts reports whether a loaded block of height lacks no part. It does not use the loop.
+func (a *Assembler) HasAllParts(height types.Height) bool {
+	return a.receivedHeight.Load() == uint64(height)
 }
 
 // EnterRound abandons the stream of an earlier round, and forgets droppedBlocks.

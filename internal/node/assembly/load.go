@@ -42,6 +42,9 @@ func (a *Assembler) advanceLoad(work *heightWork, entry *load) {
 		return
 	}
 	hashes, header := entry.manifest.SliceHashes, &entry.manifest.Header
+	if !slices.ContainsFunc(getPartHashes(entry.manifest), func(hash types.Hash) bool { return work.parts[hash] == nil }) {
+		a.receivedHeight.Store(uint64(header.Context.Height))
+	}
 	for _, hash := range hashes[len(entry.run.slices):] {
 		if received := work.parts[hash]; received != nil {
 			work.queuePart(received)

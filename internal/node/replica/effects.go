@@ -20,6 +20,9 @@ func (r *Replica) runStep(event func()) {
 	}
 	event()
 	r.runEffects()
+	if r.machine.HasCommitCertificate() && r.assembler.HasAllParts(r.view.GetHeight()) {
+		r.proposalHeight.Store(uint64(r.view.GetHeight()))
+	}
 	r.tryCommit()
 	r.setTimer()
 	r.publishStatus()
@@ -50,7 +53,6 @@ func (r *Replica) runEffect(effect consensus.Effect) {
 		r.builder.Build(r.view, effect.Round, effect.DueAt)
 	case consensus.LoadBlock:
 		r.reportStage(StageProposal, effect.Manifest.Header.Payload.Time)
-		r.proposalHeight.Store(uint64(effect.Manifest.Header.Context.Height))
 		r.assembler.Load(effect.Manifest, effect.Sources, effect.IsStreamed)
 	case consensus.Commit:
 		r.reportStage(StageDecided, r.height.blocks[effect.PayloadHash].Header.Payload.Time)
