@@ -37,7 +37,7 @@ func (n *node) checkReadiness() error {
 	case target >= status.Position.Height+health.MaxLag:
 		return fmt.Errorf("catching up: height %d of %d", status.Position.Height-1, target)
 	case n.isInProtocol1():
-		return errors.New(health.Protocol1Advice)
+		return fmt.Errorf("not upgraded: %s", health.Protocol1Advice)
 	case !status.IsRecovered:
 		return errors.New("recovering: the restart fence is not complete")
 	default:
