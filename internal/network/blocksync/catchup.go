@@ -73,7 +73,7 @@ func (s *Syncer) advanceCatchUp() {
 // waitForConsensus reports whether downloads are postponed, and then schedules their start. A validator
 // that is only slow would otherwise receive and decode its blocks twice, and fall further behind.
 func (s *Syncer) waitForConsensus(tip types.Height) bool {
-	if target := s.GetTarget(); target <= tip || target > tip+maxStreamedLag || s.config.HasProposal == nil || !s.config.HasProposal(tip+1) {
+	if target := s.GetTarget(); target <= tip || target > tip+maxStreamedLag || s.config.CanCommit == nil || !s.config.CanCommit(tip+1) {
 		return false
 	}
 	state, now := &s.catchUp, s.config.Loop.GetMonotonicTime()

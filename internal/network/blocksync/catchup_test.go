@@ -9,13 +9,13 @@ import (
 
 func TestCatchUpWaitsForConsensusOnlyAtASmallLagWithAProposal(t *testing.T) {
 	for _, testCase := range []struct {
-		lag                      int
-		hasProposal, isPostponed bool
+		lag                    int
+		canCommit, isPostponed bool
 	}{{1, true, true}, {maxStreamedLag, true, true}, {maxStreamedLag + 1, true, false}, {1, false, false}} {
 		cluster := newTestCluster(t, 1, 4, 10)
 		cluster.extendChain(testCase.lag, cluster.startNodes(3)...)
 		node := cluster.startNode(3, func(config *Config) {
-			config.HasProposal = func(height types.Height) bool { return testCase.hasProposal && height == 1 }
+			config.CanCommit = func(height types.Height) bool { return testCase.canCommit && height == 1 }
 		})
 		cluster.waitUntil(time.Second, "the target is known", func() bool { return node.GetTarget() > 0 })
 		cluster.RunFor(consensusGracePeriod * 9 / 10)

@@ -61,8 +61,8 @@ type Config struct {
 	InstallSnapshot func(state *chain.State, commit store.Commit, done func(error))
 	// IsRecovered reports whether the node's tip may count in other nodes' read barriers.
 	IsRecovered func() bool
-	// HasProposal, if set, reports whether consensus holds a whole block and a commit certificate of height. It is thread-safe.
-	HasProposal func(height types.Height) bool
+	// CanCommit, if set, reports whether consensus holds a whole block and a commit certificate of height. It is thread-safe.
+	CanCommit func(height types.Height) bool
 	// OnConfirm, if set, receives the verified confirm certificate of a committed height.
 	OnConfirm func(height types.Height, confirm types.Aggregate)
 	// OnForeignCommit, if set, receives a commit certificate for which this node has another context:

@@ -20,8 +20,8 @@ func (r *Replica) runStep(event func()) {
 	}
 	event()
 	r.runEffects()
-	if r.machine.HasCommitCertificate() && r.assembler.HasAllParts(r.view.GetHeight()) {
-		r.proposalHeight.Store(uint64(r.view.GetHeight()))
+	if r.machine.HasCommitCertificate() {
+		r.certifiedHeight.Store(uint64(r.view.GetHeight()))
 	}
 	r.tryCommit()
 	r.setTimer()

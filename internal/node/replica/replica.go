@@ -44,8 +44,8 @@ type Replica struct {
 	builder   *assembly.Builder
 	status    atomic.Pointer[Status]
 	inbox     inbox
-	// proposalHeight is the height of the last block that consensus asked to load.
-	proposalHeight atomic.Uint64
+	// certifiedHeight is the last height of which consensus has held a commit certificate.
+	certifiedHeight atomic.Uint64
 
 	// The remaining fields belong to the consensus loop.
 	loop        eventloop.Loop
@@ -168,7 +168,9 @@ func (r *Replica) newSyncer() *blocksync.Syncer {
 			r.raiseAlarm(consensus.Alarm{Cause: fmt.Errorf("%w: backfilled height %d", consensus.ErrForeignContext, commit.Height)})
 		})
 	}
-	config.HasProposal = func(height types.Height) bool { return r.proposalHeight.Load() == uint64(height) }
+	config.CanCommit = func(height types.Height) bool {
+		return r.certifiedHeight.Load() == uint64(height) && r.assembler.HasAllParts(height)
+	}
 	config.InstallSnapshot = r.installSnapshot
 	config.OnConfirm = func(height types.Height, certificate types.Aggregate) {
 		r.postStep(func() { r.recordConfirm(height, certificate) })
