@@ -46,11 +46,14 @@ type strategy struct {
 	// abstainsForOthers withholds its prevotes and precommits in the rounds of honest proposers, and
 	// timesOutEarly sends its timeouts when such a round starts.
 	abstainsForOthers, timesOutEarly bool
+	// sendsJunk precedes each offense with votes that are invalid or surplus.
+	sendsJunk bool
 	// forgesHistory records the real blocks, for forgeHistory.
 	forgesHistory bool
 }
 
-func (s *strategy) drawBlockChoices(scheduler *simnet.Scheduler) {
+func (s *strategy) drawChoices(scheduler *simnet.Scheduler) {
+	s.sendsJunk = scheduler.Random.IntN(2) == 0
 	s.timing = proposalTiming(scheduler.Random.IntN(int(proposalTimingCount)))
 	s.blockTime = blockTimeChoice(scheduler.Random.IntN(int(blockTimeChoiceCount)))
 	s.reportRate = drawElement(scheduler, 0, 0.5, 1, 1)

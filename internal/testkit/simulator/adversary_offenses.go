@@ -72,8 +72,11 @@ func (a *adversary) commitOffense(offender *node, onShown func(types.Offense)) {
 
 // drawJunk returns votes in the name of offender that precede its offense in step.
 func (a *adversary) drawJunk(offender *node, view *schedule.View, step types.Statement) []consensus.Message {
+	if !a.strategy.sendsJunk {
+		return nil
+	}
 	c := a.cluster
-	kind, junk := junkKind(c.Random.IntN(int(junkKindCount))), make([]consensus.Message, drawElement(c.Scheduler, 0, 0, 1, 1<<c.Random.IntN(10)+c.Random.IntN(64), 300))
+	kind, junk := junkKind(c.Random.IntN(int(junkKindCount))), make([]consensus.Message, drawElement(c.Scheduler, 1<<c.Random.IntN(10)+c.Random.IntN(64), 300))
 	if step.Type = max(step.Type, types.Prevote); c.drawChance(0.5) {
 		step.Round = firstJunkRound
 	}

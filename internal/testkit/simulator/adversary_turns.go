@@ -23,9 +23,8 @@ const (
 )
 
 const (
-	// A proposer polls for the parent's confirms for at most maxConfirmWait.
-	confirmPollInterval = time.Millisecond
-	maxConfirmWait      = 100 * time.Millisecond
+	// maxConfirmWait bounds how long a proposer polls for the parent's confirms.
+	maxConfirmWait = 100 * time.Millisecond
 	// claimNextHeight sends every claimInterval, for at most maxClaimDuration.
 	claimInterval    = 20 * time.Millisecond
 	maxClaimDuration = 3 * time.Second
@@ -103,7 +102,7 @@ func (a *adversary) drawProposalDelay(current *turn) (delay time.Duration) {
 func (a *adversary) buildProposals(current *turn, deadline time.Duration) {
 	c := a.cluster
 	if a.strategy.participation != noParticipation && c.GetTime() < deadline && a.lacksConfirms(current.view) {
-		c.Schedule(confirmPollInterval, func() { a.buildProposals(current, deadline) })
+		c.Schedule(min(c.network.MaxDelay, maxConfirmWait/10), func() { a.buildProposals(current, deadline) })
 		return
 	}
 	current.proposals = append(current.proposals, a.drawProposal(current.view, current.round))

@@ -175,7 +175,7 @@ func drawStrategy(scheduler *simnet.Scheduler) strategy {
 		forgeryRate: drawElement(scheduler, 0, 0, 0, 0.02), exclusionRate: drawElement(scheduler, 0, 0, 0, 0.5),
 		timesOutEarly: scheduler.Random.IntN(8) == 0,
 	}
-	drawn.drawBlockChoices(scheduler)
+	drawn.drawChoices(scheduler)
 	return drawn
 }
 

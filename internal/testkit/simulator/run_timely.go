@@ -26,7 +26,7 @@ const (
 func drawTimelyConfig(scheduler *simnet.Scheduler) clusterConfig {
 	random := scheduler.Random
 	config := clusterConfig{
-		powers: make([]types.Power, drawElement(scheduler, 4, 5, 7, 7, 10, 14)), parameters: types.NewDefaultParameters(),
+		powers: make([]types.Power, drawElement(scheduler, 4, 5, 7, 7, 10, 14, 24)), parameters: types.NewDefaultParameters(),
 		snapshotInterval: 1 << 20, segmentBytes: 1 << 20,
 	}
 	config.parameters.BondPerPower, config.parameters.BlockIntervalMs = 0, drawElement[uint64](scheduler, 200, 500, 1000)
@@ -41,7 +41,7 @@ func drawTimelyConfig(scheduler *simnet.Scheduler) clusterConfig {
 		}
 	}
 	percent, sharing := drawElement[types.Power](scheduler, 10, 20, 30, 33, 33), config.byzantine
-	if len(sharing) > 1 && random.IntN(2) == 0 {
+	if len(sharing) > 1 && random.IntN(4) > 0 {
 		config.powers[sharing[0]], sharing = 1, sharing[1:]
 	}
 	for _, identity := range sharing {
@@ -55,8 +55,7 @@ func drawCompliantStrategy(scheduler *simnet.Scheduler) strategy {
 	random := scheduler.Random
 	drawn := strategy{isCompliant: true, voteRate: 1, certificateRate: 1, reachRate: 1, proposalRate: 1, answerRate: drawElement(scheduler, 0.0, 1)}
 	drawn.abstainsForOthers, drawn.timesOutEarly, drawn.claimsToBeAhead = random.IntN(3) == 0, random.IntN(3) == 0, random.IntN(2) == 0
-	drawn.withholdsSlice = random.IntN(3) == 0
-	if drawn.drawBlockChoices(scheduler); random.IntN(2) == 0 {
+	if drawn.drawChoices(scheduler); random.IntN(2) == 0 {
 		drawn.participation = steeringParticipation
 	}
 	// Withholding costs the adversary its own speed, so it is an alternative to proposing at once.
@@ -70,14 +69,18 @@ func drawCompliantStrategy(scheduler *simnet.Scheduler) strategy {
 	default:
 		drawn.exclusionRate = drawElement(scheduler, 0.0, 1)
 	}
+	drawn.withholdsSlice = drawn.exclusionRate > 0 && random.IntN(2) == 0
 	return drawn
 }
 
 // runTimely has no fault but the adversary and validators that are down throughout. Only then do the fair
 // schedule and the deadline of an offense hold.
 func (c *cluster) runTimely() {
-	delay := drawElement(c.Scheduler, time.Millisecond, time.Millisecond, 10*time.Millisecond, maxTimelyDelay)
+	delay := drawElement(c.Scheduler, 100*time.Microsecond, 100*time.Microsecond, time.Millisecond, 10*time.Millisecond, maxTimelyDelay)
 	c.network.MinDelay, c.network.MaxDelay = delay/2, delay
+	for _, member := range c.nodes {
+		member.diskDelay = min(member.diskDelay, delay)
+	}
 	c.adversary.strategy = drawCompliantStrategy(c.Scheduler)
 	if c.drawChance(0.3) {
 		c.retireNodes()
@@ -95,14 +98,15 @@ func (c *cluster) runTimely() {
 	c.checkTimelyHeights(minHeight, offenseHeight)
 }
 
-// checkTimelyHeights runs at least to minHeight. The first byzantine validator offends after offenseHeight, unless that is 0.
+// checkTimelyHeights runs at least to minHeight. Unless offenseHeight is 0, the first byzantine validator offends after
+// that height and every minTimelyHeights later.
 func (c *cluster) checkTimelyHeights(minHeight, offenseHeight types.Height) {
 	var fairness fairnessAudit
 	for height := types.Height(1); height <= minHeight || len(c.offenses.shown) > 0 || (fairness.isSuspect() && height <= maxTimelyHeights); height++ {
 		if !c.waitUntil(timelyHeightTimeout, fmt.Sprint("height ", height, " commits on timely links"), func() bool { return c.commits.proofs[height] != nil }) {
 			return
 		}
-		if height == offenseHeight {
+		if offenseHeight > 0 && height%minTimelyHeights == offenseHeight {
 			c.adversary.commitOffense(c.adversary.nodes[0], c.expectOffense)
 		}
 		c.checkFairness(&fairness, height)
