@@ -117,7 +117,10 @@ func TestVerdictWaitsForEveryPartAndNamesAnInvalidSignature(t *testing.T) {
 	if h.load(valid, forged); len(h.checks) != 0 {
 		t.Fatalf("a block with a missing part has the verdict %+v", h.checks[0])
 	}
-	if h.stream(1, forged); len(h.checks) != 1 || !errors.Is(h.checks[0].Err, types.ErrInvalidSignature) {
+	if h.assembler.HasAllParts(1) {
+		t.Fatal("a block with a missing part counts as received")
+	}
+	if h.stream(1, forged); !h.assembler.HasAllParts(1) || len(h.checks) != 1 || !errors.Is(h.checks[0].Err, types.ErrInvalidSignature) {
 		t.Fatalf("verdicts are %+v", h.checks)
 	}
 }

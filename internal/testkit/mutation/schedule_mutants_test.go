@@ -41,7 +41,7 @@ var scheduleMutants = []mutant{
 	{"lagging proposer asks only three peers", consensusPackage, []patch{{lagFile, " || m.isAwaitedAt(entry.position):", ":"}}},
 	{"lagging proposer asks late", consensusPackage, []patch{{lagFile, "delay = 0", ""}}},
 	{"lag check asks the same peers again", consensusPackage, []patch{{lagFile, "case entry.isSenderAsked || ", "case "}}},
-	{"catch-up waits for withheld parts", simulator, []patch{{"internal/node/assembly/load.go", "return work.parts[hash] == nil }", "return false }"}}},
+	{"catch-up waits for withheld parts", "./internal/node/assembly", []patch{{"internal/node/assembly/load.go", "return work.parts[hash] == nil }", "return false }"}}},
 	{"catch-up waits for a withheld certificate", simulator, []patch{{lagFile, "return m.height.commit != nil", "return true"}}},
 	{"manifest of the parent is not served", consensusPackage, []patch{{lagFile, "return block.manifest", "return nil"}}},
 }
