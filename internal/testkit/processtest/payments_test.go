@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
 )
@@ -107,4 +108,15 @@ func TestSubmitRefusesOrReportsEveryRow(t *testing.T) {
 	expectText(t, submit(1, "101,201,2,USD,=1+1,\n").Stdout, "refused", "different amount")
 	expectBalance(t, cluster.Directory, "201", "1000002.00")
 	expectText(t, devnettest.Run(t, 1, "account", "get", "999", "--devnet", cluster.Directory).Stderr, "does not exist")
+}
+
+func TestRowIsNotSentBeforeItsOffset(t *testing.T) {
+	const offset = 2 * time.Second
+	cluster := devnettest.Start(t, devnettest.NewInitOptions(t, 1))
+	rows := fmt.Sprintf("debit_account,credit_account,amount,asset,reference,offset_ms\n101,102,1,USD,a,%d\n", offset.Milliseconds())
+	startTime := time.Now()
+	devnettest.Run(t, 0, "transfer", "submit", writeTemporaryFile(t, "payments.csv", rows), "--devnet", cluster.Directory)
+	if elapsed := time.Since(startTime); elapsed < offset {
+		t.Errorf("the row settled after %v, expected at least %v", elapsed, offset)
+	}
 }
