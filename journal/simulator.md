@@ -90,3 +90,43 @@ At `50184ae`, seeds 1 to 1,000,000 all passed, in 29 minutes on 30 cores of a sh
 commits resumed after more than 5 s; it was not examined.
 
 The same seeds all passed at `c398037`, which added the proposer probe and chunked snapshots.
+
+## An adversary that chooses
+
+**Problem.** Release 0.2.0 had four faults that those million seeds missed. The adversary omitted, delayed and twinned, but its blocks had
+no participation data, it served no history, and its chains had at most 18 heights. No check covered the share of blocks or their rate.
+
+| Decision | Other option | Reason |
+|---|---|---|
+| Three kinds of run | All choices in the runs with random faults | The share and the 20 heights are promised only on timely links, and a faulty quorum ends every promise but one |
+| A run is extended while the faulty validators are over 2 blocks ahead of the promised rate | 1,000 blocks in every run; or a statistical bound on short runs | 1,000 blocks take 2 s and more, and a bound on short runs would fail seeds that keep the promise. One run in 200 has the full length, for small gains |
+| The adversary executes each candidate block and sees who proposes next | A copy of the schedule's rules | The same search ran on the old and the new rules |
+| It restates the sync wire format | A production server on a forged store | The guards under test would limit what it can serve. A test fails if no forged snapshot is installed any more |
+
+**On the rules of 0.2.0,** seeds 1 to 10,000 have 990 runs on timely links and 1,018 with a faulty quorum. That copy had no schedule
+reports. The checks of the pace, the share and absence only counted there, so that they did not hide the others.
+
+| Fault | First seed | Failing seeds |
+|---|---|---|
+| An honest validator confirms a backfilled block against its own earlier statement | 72 | 43 |
+| Junk hides an equivocation | 83 | 251 |
+| A detected offense misses its 20 heights | 142 | 3 |
+| Its cause: heights outrun the pace | 46 | 395 |
+| Faulty validators exceed their share of 1,000 blocks | 169 | 74 |
+| Its cause: an honest, timely validator is absent | 40 | 736 |
+
+The late offense needs 20 captured heights within the 50 ms of gossip. The first versions found it in at most 1 of 10,000 seeds.
+A distant witness and faster links hardly helped, because few validators give short runs of captured heights. Sets of 24, and an
+offense every 24 heights by a key whose conviction costs the others nothing, gave the rate above.
+The first forger did not return to real times after a backdated block, so the signer refused most of those snapshots.
+
+**On the new rules** it found more. The attacks on the schedule are in [schedule-review.md](schedule-review.md).
+
+| Fault | Rate |
+|---|---|
+| A forged snapshot held one validator set in two orders. The node verified a certificate under one, read its bitmap under the other, and committed evidence against an honest key | 1 in 3,000 runs with a faulty quorum |
+| After 300 invalid values of its own step, a double vote waited 4 to 36 s for its check | 5 in 2,000 runs on timely links |
+
+At `d12dbbb`, seeds 1 to 20,000 passed at 43 ms of CPU a seed, on a busy machine.
+
+**Not covered.** The junk always precedes the offense. Each validator is a firm of its own. The adversary's valid blocks hold at most one small batch.
