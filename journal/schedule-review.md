@@ -19,7 +19,7 @@ After the fixes, no honest proposer lost round 0 in 2,958 runs on timely links, 
 | Attack | Why it fails | Basis |
 |---|---|---|
 | Search the participation data; report every honest validator, and no stopped one | Faulty firms hold less than the 40% that absence needs, and honest ones more | Simulated |
-| Abstain and time out at once in every honest round | A round ends early only if an honest validator also times out, and the inclusion rule and a late parent no longer cause that | Simulated |
+| Abstain and time out at once in every honest round | A round ends early only if an honest validator also times out, which none did | Simulated |
 | Propose at once, with the earliest or latest time | A polka needs a token of an honest validator | Simulated |
 | Alternate the honest validators in the quorum, so that each half saves tokens | A validator that was left out pays for those heights when it commits them. The highest balance is thus bounded by one bucket | Reasoning; the pace check is that bucket, and never failed |
 | Be absent at chosen heights, to steer the draw | Only the absent validator's own turns are drawn again | Reasoning |
