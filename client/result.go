@@ -72,6 +72,14 @@ func (r *Result) BuildReceiptFile() ([]byte, error) {
 	return r.lightClient.NewReceiptFile(r.outcomes.Confirmation, r.GetOutcome(), r.outcomes.GetProof(r.offset)).Encode(), nil
 }
 
+// AddToReceiptSet adds the receipt to set, in which it takes about 100 bytes.
+func (r *Result) AddToReceiptSet(set *verify.ReceiptSetBuilder) error {
+	if !r.HasReceipt() {
+		return fmt.Errorf("%w: its status is %s", ErrNoReceipt, r.Status)
+	}
+	return set.AddReceipt(r.lightClient, r.outcomes, r.offset)
+}
+
 // newResult returns the result of outcomes.Outcomes[offset].
 func (c *Client) newResult(outcomes *verify.OutcomeRange, offset int) Result {
 	position := outcomes.GetPosition(offset)

@@ -34,6 +34,7 @@ func newRootCommand() *cobra.Command {
 		newAssetCommand(), newBondCommand(), newFirmCommand(), newFoundingCommand(),
 		newGovernanceCommand(), newGroupCommand(), newKeyCommand(), newValidatorCommand(),
 		newNodeCommand(),
+		newReceiptCommand(),
 		newStatusCommand(),
 		newTransferCommand(),
 		newVerifyCommand(),

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/payment"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
@@ -39,6 +40,7 @@ type transferSubmission struct {
 	clientFlags       *clientFlags
 	resultsPath       string
 	receiptsDirectory string
+	receiptSetPath    string
 	decimalSeparator  string
 	isDryRun          bool
 }
@@ -63,6 +65,7 @@ Exit status 2: the file or the arguments were refused, and nothing was sent.`,
 	s.clientFlags.maxPending = payment.MaxPendingRows
 	addFileFlag(s.command, &s.resultsPath, "out", "csv", "write each row's result to this `CSV`")
 	addDirectoryFlag(s.command, &s.receiptsDirectory, "receipts", "write each row's receipt to this `DIR`")
+	addFileFlag(s.command, &s.receiptSetPath, "receipt-set", receiptSetExtension, "write all receipts as one compact set to this `FILE`")
 	s.command.Flags().BoolVar(&s.isDryRun, "dry-run", false, "show how the file is read and its totals, and send nothing")
 	registerDecimalSeparatorFlag(s.command.Flags(), &s.decimalSeparator)
 	return s.command
@@ -130,7 +133,7 @@ func (s *transferSubmission) settleFile(c *client.Client, file *payment.File) er
 	if err != nil {
 		return newUsageError(err)
 	}
-	settlement, rowCount := &payment.Settlement{File: file, ReceiptsDirectory: s.receiptsDirectory}, len(file.Rows)
+	settlement, rowCount := &payment.Settlement{File: file, ReceiptsDirectory: s.receiptsDirectory, ReceiptSetPath: s.receiptSetPath}, len(file.Rows)
 	stopProgress := trackProgress(s.command.ErrOrStderr(), "Answered", rowCount, settlement.ResultCount.Load)
 	err = settlement.Run(s.command.Context(), c)
 	stopProgress()
@@ -156,6 +159,9 @@ func (s *transferSubmission) createOutputs(inputPath string) (*os.File, error) {
 			return nil, err
 		}
 	}
+	if err := s.checkReceiptSetPath(); err != nil {
+		return nil, err
+	}
 	if s.resultsPath == "" {
 		return nil, nil
 	}
@@ -167,4 +173,22 @@ func (s *transferSubmission) createOutputs(inputPath string) (*os.File, error) {
 		return nil, err
 	}
 	return os.OpenFile(s.resultsPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+}
+
+// checkReceiptSetPath refuses a path that cannot be written, or whose replacement would destroy another kind of file.
+func (s *transferSubmission) checkReceiptSetPath() error {
+	if s.receiptSetPath == "" {
+		return nil
+	}
+	if _, err := os.Stat(s.receiptSetPath); (err == nil && !isReceiptSet(s.receiptSetPath)) || filepath.Clean(s.receiptSetPath) == filepath.Clean(s.resultsPath) {
+		return fmt.Errorf("--receipt-set %s is another file than a receipt set; choose another name", s.receiptSetPath)
+	}
+	if err := os.MkdirAll(filepath.Dir(s.receiptSetPath), 0o700); err != nil {
+		return err
+	}
+	temporaryPath := s.receiptSetPath + vfs.TemporarySuffix
+	if err := os.WriteFile(temporaryPath, nil, 0o600); err != nil {
+		return err
+	}
+	return os.Remove(temporaryPath)
 }

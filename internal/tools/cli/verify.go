@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -15,12 +16,13 @@ func newVerifyCommand() *cobra.Command {
 	var genesisPath string
 	var isJSON bool
 	command := &cobra.Command{
-		Use:   "verify --genesis FILE (PROOF [PROOF2] | DIR)",
+		Use:   "verify --genesis FILE (PROOF [PROOF2] | SET | DIR)",
 		Short: "Check a receipt, a commit proof or evidence, offline",
 		Long: `Checks a receipt, a commit proof, a balance proof or an evidence file against the genesis file alone.
 Given two receipts or commit proofs, it builds and checks the evidence between them. Two receipts that
 settle one reference twice are a double payment: class double_payment, with no validator named.
-Given a directory, it checks each .json file in it, and exits with 0 only if each of them would
+Given a receipt set, it checks every receipt in it. Given a directory, it checks each .json and
+.receipts file in it. It then exits with 0 only if each of them would
 and they hold no fork and no double payment. A copy of a receipt counts once.
 
 Exit status 0: valid, culprits_named or fork_unattributed.
@@ -34,6 +36,9 @@ Exit status 2: usage error or unreadable file.`,
 			}
 			if info, err := os.Stat(proofPaths[0]); err == nil && info.IsDir() && len(proofPaths) == 1 {
 				return verifyDirectory(command, anchor, proofPaths[0], isJSON)
+			}
+			if len(proofPaths) == 1 && isReceiptSet(proofPaths[0]) {
+				return auditFiles(command, anchor, filepath.Dir(proofPaths[0]), nil, []string{filepath.Base(proofPaths[0])}, isJSON)
 			}
 			verdict, err := checkProofFiles(anchor, proofPaths)
 			if err != nil {

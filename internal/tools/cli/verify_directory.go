@@ -18,13 +18,18 @@ import (
 
 // verifyDirectory checks each proof file in directory, compares them, and prints one report.
 func verifyDirectory(command *cobra.Command, anchor *verify.Anchor, directory string, isJSON bool) error {
-	names, err := listProofFiles(directory)
+	names, setNames, err := listProofFiles(directory)
 	if err != nil {
 		return newUsageError(err)
 	}
+	return auditFiles(command, anchor, directory, names, setNames, isJSON)
+}
+
+// auditFiles checks and compares the proof files with names and the receipt sets with setNames.
+func auditFiles(command *cobra.Command, anchor *verify.Anchor, directory string, names, setNames []string, isJSON bool) error {
 	var startedCount atomic.Int64
 	stopProgress := trackProgress(command.ErrOrStderr(), "Checked", len(names), func() int64 { return min(startedCount.Load(), int64(len(names))) })
-	report, err := checkDirectory(command.Context(), anchor, directory, names, &startedCount)
+	report, err := checkDirectory(command.Context(), anchor, directory, names, setNames, &startedCount)
 	stopProgress()
 	if err != nil {
 		return newUsageError(err)
@@ -40,24 +45,29 @@ func verifyDirectory(command *cobra.Command, anchor *verify.Anchor, directory st
 	return err
 }
 
-func listProofFiles(directory string) ([]string, error) {
+func listProofFiles(directory string) (names, setNames []string, err error) {
 	file, err := os.Open(directory)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer file.Close()
-	names, err := file.Readdirnames(0) // os.ReadDir takes three times the memory.
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.EqualFold(filepath.Ext(name), ".json") })
-	if err == nil && len(names) == 0 {
-		err = fmt.Errorf("directory %s has no .json file", directory)
-	}
+	names, err = file.Readdirnames(0) // os.ReadDir takes three times the memory.
 	slices.Sort(names)
-	return names, err
+	names = slices.DeleteFunc(names, func(name string) bool {
+		if strings.EqualFold(filepath.Ext(name), "."+receiptSetExtension) {
+			setNames = append(setNames, name)
+		}
+		return !strings.EqualFold(filepath.Ext(name), ".json")
+	})
+	if err == nil && len(names)+len(setNames) == 0 {
+		err = fmt.Errorf("directory %s has no .json file and no .%s file", directory, receiptSetExtension)
+	}
+	return names, setNames, err
 }
 
 // checkDirectory uses every core. It fails at the first file that it cannot read.
-func checkDirectory(ctx context.Context, anchor *verify.Anchor, directory string, names []string, startedCount *atomic.Int64) (*verify.AuditReport, error) {
-	audit := verify.NewAudit(anchor, names)
+func checkDirectory(ctx context.Context, anchor *verify.Anchor, directory string, names, setNames []string, startedCount *atomic.Int64) (*verify.AuditReport, error) {
+	audit := verify.NewAudit(anchor, slices.Concat(names, setNames))
 	workers, ctx := errgroup.WithContext(ctx)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() error {
@@ -77,6 +87,13 @@ func checkDirectory(ctx context.Context, anchor *verify.Anchor, directory string
 	}
 	if err := workers.Wait(); err != nil {
 		return nil, err
+	}
+	for index, name := range setNames {
+		content, err := readReceiptSet(filepath.Join(directory, name))
+		if err != nil {
+			return nil, err
+		}
+		audit.CheckReceiptSet(len(names)+index, content)
 	}
 	return audit.BuildReport(), nil
 }

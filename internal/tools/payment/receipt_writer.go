@@ -1,7 +1,10 @@
 package payment
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -9,7 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
 // maxReceiptWorkers is low because file creation takes the lock of the directory.
@@ -17,7 +22,9 @@ const maxReceiptWorkers = 8
 
 // receiptWriter writes receipts as they arrive, and then drops their proofs. A nil writer writes none.
 type receiptWriter struct {
-	directory string
+	// directory gets one file for each receipt, and setPath gets set at the end. Either may be "".
+	directory, setPath string
+	set                verify.ReceiptSetBuilder
 	// slots has one element for each row without a result, and for each repeat in queue: a repeat has a proof
 	// of its own, of 800 bytes. Other results share the proof of their batch, and delay no payment.
 	slots chan struct{}
@@ -26,12 +33,12 @@ type receiptWriter struct {
 	workers errgroup.Group
 }
 
-// startReceiptWriter returns nil if directory is "".
-func startReceiptWriter(directory string, rowCount, slotCount int) *receiptWriter {
-	if directory == "" {
+// startReceiptWriter returns nil if directory and setPath are "".
+func startReceiptWriter(directory, setPath string, rowCount, slotCount int) *receiptWriter {
+	if directory == "" && setPath == "" {
 		return nil
 	}
-	w := &receiptWriter{directory: directory, slots: make(chan struct{}, slotCount), queue: make(chan client.Result, rowCount)}
+	w := &receiptWriter{directory: directory, setPath: setPath, slots: make(chan struct{}, slotCount), queue: make(chan client.Result, rowCount)}
 	for range min(runtime.GOMAXPROCS(0), maxReceiptWorkers) {
 		w.workers.Go(w.drainQueue)
 	}
@@ -61,7 +68,25 @@ func (w *receiptWriter) waitForFiles() error {
 		return nil
 	}
 	close(w.queue)
-	return w.workers.Wait()
+	if err := w.workers.Wait(); err != nil || w.setPath == "" {
+		return err
+	}
+	return w.writeSet()
+}
+
+// writeSet keeps the receipts that the file holds, so that neither an interrupted rerun nor another payment file loses any.
+func (w *receiptWriter) writeSet() error {
+	content, err := os.ReadFile(w.setPath)
+	if err == nil {
+		err = w.set.AddEncodedSet(content)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("add to the receipt set %s: %w", w.setPath, err)
+	}
+	return vfs.WriteAtomically(vfs.OS{}, w.setPath, func(writer io.Writer) error {
+		_, err := w.set.WriteTo(writer)
+		return err
+	})
 }
 
 // drainQueue keeps releasing slots after an error, so that a full disk does not stop the settlement.
@@ -78,6 +103,11 @@ func (w *receiptWriter) drainQueue() (err error) {
 }
 
 func (w *receiptWriter) writeReceipt(result *client.Result) error {
+	if w.setPath != "" {
+		if err := result.AddToReceiptSet(&w.set); err != nil || w.directory == "" {
+			return err
+		}
+	}
 	receipt, err := result.BuildReceiptFile()
 	if err != nil {
 		return err

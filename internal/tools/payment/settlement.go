@@ -23,6 +23,8 @@ type Settlement struct {
 	File *File
 	// ReceiptsDirectory, if set, is an existing directory that gets one file for each receipt.
 	ReceiptsDirectory string
+	// ReceiptSetPath, if set, gets all receipts as one set, together with those that it holds already.
+	ReceiptSetPath string
 	// ResultCount counts the rows that have their result.
 	ResultCount atomic.Int64
 
@@ -62,7 +64,7 @@ func (s *Settlement) Run(ctx context.Context, c *client.Client) error {
 	rows := s.File.Rows
 	s.results = make([]rowResult, len(rows))
 	defer context.AfterFunc(ctx, func() { _ = c.Close() })() // The caller's own Close reports a fork.
-	receipts := startReceiptWriter(s.ReceiptsDirectory, len(rows), MaxPendingRows)
+	receipts := startReceiptWriter(s.ReceiptsDirectory, s.ReceiptSetPath, len(rows), MaxPendingRows)
 	var pending sync.WaitGroup
 	var group []client.Transfer
 	runStartTime := time.Now()

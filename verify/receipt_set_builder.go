@@ -1,0 +1,155 @@
+package verify
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// ReceiptSetBuilder collects verified receipts of one chain, and keeps only what a ReceiptSet needs of them.
+// The zero value is empty. It is safe for concurrent use.
+type ReceiptSetBuilder struct {
+	mutex  sync.Mutex
+	blocks map[types.Height]*blockBuilder
+	// commitFiles holds the commit proof of each epoch that AddReceipt has met.
+	commitFiles map[types.Epoch]*ProofFile
+	chainID     types.Hash
+}
+
+type blockBuilder struct {
+	// commitFile is shared with other blocks of the epoch.
+	commitFile   *ProofFile
+	confirmation *Confirmation
+	outcomeCount uint32
+	// outcomes holds the encoded outcomes by index.
+	outcomes map[int][]byte
+	// siblings holds the nodes of the outcomes' proofs.
+	siblings map[nodePosition]types.Hash
+}
+
+type nodePosition struct{ depth, index uint32 }
+
+// AddReceipt adds the receipt of outcomes.Outcomes[offset], which lightClient has verified. A repeat changes nothing.
+func (b *ReceiptSetBuilder) AddReceipt(lightClient *LightClient, outcomes *OutcomeRange, offset int) error {
+	proof, confirmation := outcomes.GetProof(offset), outcomes.Confirmation
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	epoch := lightClient.GetAnchor().GetEpochLength().GetEpoch(confirmation.GetHeight())
+	if b.commitFiles[epoch] == nil {
+		if b.commitFiles == nil {
+			b.commitFiles = map[types.Epoch]*ProofFile{}
+		}
+		b.commitFiles[epoch] = lightClient.NewCommitFile(&confirmation.CommitProof)
+	}
+	return b.addOutcome(b.commitFiles[epoch], confirmation, &outcomes.Outcomes[offset], proof)
+}
+
+// AddEncodedSet adds the receipts of an earlier set of the same chain. It checks no certificate.
+func (b *ReceiptSetBuilder) AddEncodedSet(data []byte) error {
+	set, err := DecodeReceiptSet(data)
+	if err != nil {
+		return err
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, epoch := range set.epochs {
+		for _, block := range epoch.blocks {
+			nodes, err := block.verifyOutcomes()
+			for offset := 0; offset < len(block.indexes) && err == nil; offset++ {
+				index := block.indexes[offset]
+				proof := RangeProof{FirstIndex: uint32(index), OutcomeCount: block.outcomeCount, Hashes: nodes.ProveLeaf(index)}
+				err = b.addOutcome(epoch.commitFile, block.confirmation, &block.outcomes[offset], proof)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// addOutcome requires the mutex.
+func (b *ReceiptSetBuilder) addOutcome(commitFile *ProofFile, confirmation *Confirmation, outcome *types.Outcome, proof RangeProof) error {
+	if b.blocks == nil {
+		b.blocks, b.chainID = map[types.Height]*blockBuilder{}, commitFile.ChainID
+	}
+	block := b.blocks[confirmation.GetHeight()]
+	if commitFile.ChainID != b.chainID || (block != nil && block.confirmation.NextContext != confirmation.NextContext) {
+		return fmt.Errorf("the receipts of height %d belong to different chains or blocks", confirmation.GetHeight())
+	}
+	if block == nil {
+		block = &blockBuilder{
+			commitFile: commitFile, confirmation: confirmation, outcomeCount: proof.OutcomeCount,
+			outcomes: map[int][]byte{}, siblings: map[nodePosition]types.Hash{},
+		}
+		b.blocks[confirmation.GetHeight()] = block
+	}
+	block.outcomes[int(proof.FirstIndex)] = outcome.AppendTo(nil)
+	hashes := proof.Hashes
+	crypto.ProveMerkleRange(int(proof.FirstIndex), 1, int(proof.OutcomeCount), func(depth, index int) (sibling types.Hash) {
+		sibling, hashes = hashes[0], hashes[1:]
+		block.siblings[nodePosition{uint32(depth), uint32(index)}] = sibling
+		return sibling
+	})
+	return nil
+}
+
+// groupByEpoch returns the blocks in ascending order, grouped by their commit proof.
+func (b *ReceiptSetBuilder) groupByEpoch() (epochs [][]*blockBuilder) {
+	groupIndexes := map[*ProofFile]int{}
+	for _, height := range slices.Sorted(maps.Keys(b.blocks)) {
+		block := b.blocks[height]
+		if _, hasGroup := groupIndexes[block.commitFile]; !hasGroup {
+			groupIndexes[block.commitFile], epochs = len(epochs), append(epochs, nil)
+		}
+		index := groupIndexes[block.commitFile]
+		epochs[index] = append(epochs[index], block)
+	}
+	return epochs
+}
+
+// WriteTo writes the set. It fails if that would exceed MaxReceiptSetBytes.
+func (b *ReceiptSetBuilder) WriteTo(writer io.Writer) (byteCount int64, err error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	write := func(data []byte) {
+		if byteCount += int64(len(data)); err == nil && byteCount > MaxReceiptSetBytes {
+			err = fmt.Errorf("the receipt set has more than %d bytes", MaxReceiptSetBytes)
+		} else if err == nil {
+			_, err = writer.Write(data)
+		}
+	}
+	epochs := b.groupByEpoch()
+	write(binary.AppendUvarint(append([]byte(ReceiptSetPrefix), receiptSetVersion), uint64(len(epochs))))
+	for _, blocks := range epochs {
+		write(binary.AppendUvarint(codec.AppendBytes(nil, blocks[0].commitFile.Encode()), uint64(len(blocks))))
+		for _, block := range blocks {
+			write(block.encode())
+		}
+	}
+	return byteCount, err
+}
+
+func (b *blockBuilder) encode() []byte {
+	indexes := slices.Sorted(maps.Keys(b.outcomes))
+	buffer := binary.BigEndian.AppendUint32(codec.AppendBytes(nil, b.confirmation.AppendTo(nil)), b.outcomeCount)
+	buffer = binary.AppendUvarint(buffer, uint64(len(indexes)))
+	for _, index := range indexes {
+		buffer = codec.AppendBytes(binary.BigEndian.AppendUint32(buffer, uint32(index)), b.outcomes[index])
+	}
+	// Only the positions of the siblings matter here, so the leaves are zero. The indexes are verified ones.
+	var proof []byte
+	_, _ = crypto.NewMerkleSubset(indexes, make([]types.Hash, len(indexes)), int(b.outcomeCount), func(depth, index int) types.Hash {
+		sibling := b.siblings[nodePosition{uint32(depth), uint32(index)}]
+		proof = append(proof, sibling[:]...)
+		return sibling
+	})
+	return append(binary.AppendUvarint(buffer, uint64(len(proof)/crypto.HashSize)), proof...)
+}
