@@ -15,10 +15,11 @@ to N checks, and a sender's budget is fixed.
 | Check every vote on arrival | Not built. A check is about 1.5 ms, and the sender chooses their number |
 | Ignore a peer after an invalid vote | It is the mask: the offender is never convicted |
 | A queue for each step, shortest first | Not built. A sender that varies the step defeats it, even with a flood that only precedes |
-| Two reserved slots for each signer and live step, and queues served from both ends (chosen) | All 30 floods commit within 20 heights. 10,000 invalid votes around the pair cost at most 120 checks in 20 s |
+| Two reserved slots for each signer and live step, and queues served from both ends (chosen) | All 30 floods commit within 20 heights. 10,000 invalid votes around the pair cost at most 1,100 checks in 20 s |
 
-What remains is a pair without slots that its own sender surrounds with invalid votes. With 150 of its step on each side, the test
-finds it within 151 s. It cannot hide a fork, because a vote that counts in a certificate is verified with that certificate.
+What remains is a pair without slots that its own sender surrounds with invalid votes. A validator's own conflicting votes may therefore
+take 1,024 checks at once instead of 64: with 64, one of 6,000 simulator runs, whose network reordered the pair into 300 invalid votes, missed the
+20 heights. A longer flood of that kind delays the conviction by 0.5 s a vote. It cannot hide a fork, because a vote that counts in a certificate is verified with that certificate.
 
 Each API call now has its own queues, and its votes are verified before the answer. Leaving them for later was rejected: a later
 flood could displace them after the caller had been told that all was well.

@@ -27,6 +27,9 @@ const (
 	lazyShare       = 0.5
 	comparisonShare = 0.75
 	urgentShare     = 1
+	// ownShare lets a validator's conflicting votes in its own name go into debt, for 1,024 checks. Only a
+	// faulty one has many, and one flood of them must not delay its conviction, wherever the valid pair is.
+	ownShare = 16
 )
 
 // retryDelay is the pause of a scheduler whose remaining work is not due or has no budget.
@@ -91,10 +94,11 @@ type source struct {
 	id         sourceID
 	submission *openSubmission
 	// forwarded and uncompared observations wait for the detector. Those that it takes are in lazy, in
-	// order of arrival, and also in urgent while they would complete new evidence.
-	forwarded, uncompared, urgent observationQueue
-	lazy                          []lazyObservation
-	claims                        []queuedClaim
+	// order of arrival, and also in urgent while they would complete new evidence, or in ownUrgent
+	// if their sender is their only signer.
+	forwarded, uncompared, urgent, ownUrgent observationQueue
+	lazy                                     []lazyObservation
+	claims                                   []queuedClaim
 	// discardedCount is the number of observations that were dropped while they waited.
 	discardedCount         int
 	isActive, isJobRunning bool
@@ -106,7 +110,7 @@ type lazyObservation struct {
 }
 
 func (s *source) hasWork() bool {
-	return s.isJobRunning || s.forwarded.getLength()+s.uncompared.getLength()+s.urgent.getLength()+len(s.lazy)+len(s.claims) > 0
+	return s.isJobRunning || s.forwarded.getLength()+s.uncompared.getLength()+s.urgent.getLength()+s.ownUrgent.getLength()+len(s.lazy)+len(s.claims) > 0
 }
 
 // scheduler shares the loop and the one background job fairly between sources.

@@ -174,8 +174,12 @@ func (c *voteChecker) scheduleLazyCheck(observation *evidence.Observation) {
 
 func (c *voteChecker) scheduleUrgentCheck(observation *evidence.Observation) {
 	sender := c.scheduler.getSourceOf(observation)
+	queue := &sender.urgent
+	if _, isOwn := findOwnSigner(observation.Validators, observation); isOwn {
+		queue = &sender.ownUrgent
+	}
 	observation.IsUrgent = true
-	if dropped := sender.urgent.push(observation, sender.limits.queueLength); dropped != nil {
+	if dropped := queue.push(observation, sender.limits.queueLength); dropped != nil {
 		dropped.IsUrgent = false
 		c.discardObservation(sender, dropped)
 	}
@@ -227,9 +231,13 @@ func (c *voteChecker) hasNewConflict(section *evidence.Section, observation *evi
 }
 
 // startUrgentJob verifies an observation of sender that would complete new evidence.
-func (c *voteChecker) startUrgentJob(section *evidence.Section, sender *source, now time.Duration) (isStarted bool) {
-	for !isStarted && sender.urgent.getLength() > 0 && sender.checks.hasTokens(now, urgentShare) {
-		sender.urgent.serveNext(func(observation *evidence.Observation) float64 {
+func (c *voteChecker) startUrgentJob(section *evidence.Section, sender *source, now time.Duration) bool {
+	return c.startQueuedJob(section, sender, &sender.urgent, urgentShare, now) || c.startQueuedJob(section, sender, &sender.ownUrgent, ownShare, now)
+}
+
+func (c *voteChecker) startQueuedJob(section *evidence.Section, sender *source, queue *observationQueue, share float64, now time.Duration) (isStarted bool) {
+	for !isStarted && queue.getLength() > 0 && sender.checks.hasTokens(now, share) {
+		queue.serveNext(func(observation *evidence.Observation) float64 {
 			if isStarted = c.isStillUrgent(section, sender, observation, now); !isStarted {
 				return 0
 			}

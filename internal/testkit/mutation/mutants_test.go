@@ -68,6 +68,7 @@ var mutants = []mutant{
 	{"live steps have no reserved slots", evidenceService, []patch{{"internal/network/evidencenet/block.go", "s.intake.reserveRound(view, round)", ""}}},
 	{"votes are checked in order of arrival", evidenceService, []patch{{"internal/network/evidencenet/observation_queue.go", "q.balance < 0 {", "false {"}}},
 	{"queue ends share by count", evidenceService, []patch{{voteCheckerFile, "return tokens - sender", "return 1 + 0*tokens*sender"}}},
+	{"own conflicting votes have no larger burst", evidenceService, []patch{{"internal/network/evidencenet/scheduler.go", "ownShare = 16", "ownShare = 1"}}},
 	{"full queue drops the newest vote", evidenceService, []patch{{"internal/network/evidencenet/observation_queue.go", "len(elements) / 2", "len(elements) - 1"}}},
 	{"evicted votes are never checked", evidenceService, []patch{{"internal/core/evidence/detector.go", "evicted.IsEvicted = true", ""}}},
 	{"surplus statements are forgotten", evidenceService, []patch{{voteCheckerFile, "c.detector.KeepSurplus(observation)", ""}}},
