@@ -68,3 +68,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damaged blocks or evidence on its disk."
+
+      - alert: ZuvaroCertificateExpiring
+        expr: zuvaro_api_certificate_remaining_ratio < 0.1
+        labels: {severity: warning}
+        annotations:
+          summary: "The API certificate of {{ $labels.instance }} has {{ $value | humanizePercentage }} of its lifetime left."
+
+      - alert: ZuvaroArchiveFailing
+        expr: increase(zuvaro_archive_failures_total[10m]) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its archive, and prunes nothing meanwhile."

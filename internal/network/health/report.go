@@ -84,6 +84,10 @@ type Observation struct {
 
 	HasSeenFork, IsNamed, HasSeenForeignContext bool
 	DiskAvailableBytes, DiskSizeBytes           uint64
+	// LacksValidatorKey says that Validators has this node, but with a key that the node does not hold.
+	LacksValidatorKey bool
+	// CertificateTimeLeft is the part of CertificateLifetime for which clients still accept the API certificate. Both are 0 without TLS.
+	CertificateTimeLeft, CertificateLifetime time.Duration
 }
 
 // Diagnose builds the report for an observation.
@@ -104,6 +108,14 @@ func Diagnose(observation Observation) *Report {
 	report.Verdict, report.Explanation = report.explainVerdict(o, networkHeight)
 	report.addAlarms(o)
 	return report
+}
+
+// NewFullDiskReport returns the report of a node that has stopped, with cause, until its disk has space.
+func NewFullDiskReport(name string, availableBytes uint64, cause error) *Report {
+	return &Report{
+		Verdict: NodeProblem, Node: name, DiskAvailableBytes: availableBytes, Alarms: []string{}, MissingFirms: []MissingFirm{},
+		Explanation: fmt.Sprintf("The data disk is full, so this node has stopped signing. Add or free space; it then resumes by itself. (%v)", cause),
+	}
 }
 
 type member struct {
@@ -197,6 +209,9 @@ func (r *Report) addAlarms(o *Observation) {
 		{o.HasSeenFork, "This node holds proof of a fork."},
 		{o.IsNamed, "Committed evidence names this validator."},
 		{o.HasSeenForeignContext, "A quorum certified a state that differs from this node's."},
+		{o.LacksValidatorKey, "This node is a validator, but cannot vote: validator_key_file is not set, or is not the key in the validator set."},
+		{o.CertificateLifetime > 0 && o.CertificateTimeLeft <= 0, "The API certificate has expired or is not valid yet, so every client fails. Replace it, and send the node SIGHUP."},
+		{o.CertificateTimeLeft > 0 && o.CertificateTimeLeft < o.CertificateLifetime/10, "The API certificate expires soon. Replace it, and send the node SIGHUP."},
 		{float64(o.DiskAvailableBytes) < lowDiskShare*float64(o.DiskSizeBytes), "The data disk is more than 90% full."},
 		{max(r.ClockOffsetMs, -r.ClockOffsetMs) > maxClockOffset.Milliseconds(), "This node's clock differs from the other validators'."},
 	} {

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"crypto/x509"
 	"net"
 	"net/http"
 	"net/netip"
@@ -14,7 +13,7 @@ import (
 // serverIdentity holds the names under which clients reach a listener.
 type serverIdentity struct {
 	publicAddresses []string
-	certificate     *x509.Certificate
+	certificate     *Certificate
 }
 
 type serverIdentityKey struct{}
@@ -40,7 +39,7 @@ func isOwnAudience(ctx context.Context, audience string) bool {
 		return local.Addr().IsLoopback()
 	default:
 		// Many certificates list a loopback address, so it identifies no node.
-		return hasIdentity && identity.certificate != nil && !hostAddress.IsLoopback() && identity.certificate.VerifyHostname(host) == nil
+		return hasIdentity && identity.certificate != nil && !hostAddress.IsLoopback() && identity.certificate.current.Load().Leaf.VerifyHostname(host) == nil
 	}
 }
 

@@ -29,9 +29,8 @@ const (
 
 // ServerConfig configures Serve.
 type ServerConfig struct {
-	// TLSCertificateFile and TLSKeyFile are required unless the listener is on loopback.
-	TLSCertificateFile string
-	TLSKeyFile         string
+	// Certificate is required unless the listener is on loopback.
+	Certificate *Certificate
 	// PublicAddresses are further host:port values at which clients reach this node, such as a proxy.
 	// The node accepts read credentials issued for them.
 	PublicAddresses []string
@@ -68,7 +67,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, con
 }
 
 func newServer(ctx context.Context, address net.Addr, handler http.Handler, config ServerConfig) (*http.Server, error) {
-	identity := &serverIdentity{publicAddresses: config.PublicAddresses}
+	identity := &serverIdentity{publicAddresses: config.PublicAddresses, certificate: config.Certificate}
 	server := &http.Server{
 		Handler:           handler,
 		BaseContext:       func(net.Listener) context.Context { return context.WithValue(ctx, serverIdentityKey{}, identity) },
@@ -84,19 +83,16 @@ func newServer(ctx context.Context, address net.Addr, handler http.Handler, conf
 		server.ErrorLog = slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug)
 	}
 	server.Protocols.SetHTTP1(true)
-	if config.TLSCertificateFile == "" {
+	if config.Certificate == nil {
 		if !getAddressPort(address).Addr().IsLoopback() {
 			return nil, fmt.Errorf("API address %s is reachable beyond loopback and requires a TLS certificate", address)
 		}
 		server.Protocols.SetUnencryptedHTTP2(true)
 		return server, nil
 	}
-	certificate, err := tls.LoadX509KeyPair(config.TLSCertificateFile, config.TLSKeyFile)
-	if err != nil {
-		return nil, fmt.Errorf("load API TLS certificate: %w", err)
-	}
-	identity.certificate = certificate.Leaf
 	server.Protocols.SetHTTP2(true)
-	server.TLSConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS13}
+	server.TLSConfig = &tls.Config{MinVersion: tls.VersionTLS13, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		return &config.Certificate.current.Load().Certificate, nil
+	}}
 	return server, nil
 }

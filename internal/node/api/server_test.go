@@ -93,7 +93,7 @@ func writeCertificate(t *testing.T) (ServerConfig, *x509.Certificate) {
 	if err := os.WriteFile(path, content, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	return ServerConfig{TLSCertificateFile: path, TLSKeyFile: path}, chaintest.Must(x509.ParseCertificate(encoded))
+	return ServerConfig{Certificate: chaintest.Must(LoadCertificate(path, path))}, chaintest.Must(x509.ParseCertificate(encoded))
 }
 
 func TestServeSpeaksHTTP2OverTLS(t *testing.T) {
@@ -124,8 +124,8 @@ func TestPlainTextIsRefusedBeyondLoopback(t *testing.T) {
 }
 
 func TestAudienceMustNameThisListener(t *testing.T) {
-	_, certificate := writeCertificate(t)
-	identity := &serverIdentity{publicAddresses: []string{"Proxy.test:443"}, certificate: certificate}
+	config, _ := writeCertificate(t)
+	identity := &serverIdentity{publicAddresses: []string{"Proxy.test:443"}, certificate: config.Certificate}
 	ctx := context.WithValue(t.Context(), serverIdentityKey{}, identity)
 	ctx = context.WithValue(ctx, http.LocalAddrContextKey, net.TCPAddrFromAddrPort(netip.MustParseAddrPort("192.0.2.1:7401")))
 	for audience, expected := range map[string]bool{

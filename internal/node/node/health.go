@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"syscall"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/health"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -54,6 +57,14 @@ func (n *node) checkSettling() error {
 	return errors.New("stalled: no recent block; see zuvaro status")
 }
 
+// checkServing is checkSettling for a node that clients can also connect to.
+func (n *node) checkServing() error {
+	if n.certificate == nil {
+		return n.checkSettling()
+	}
+	return errors.Join(n.certificate.CheckValidity(), n.checkSettling())
+}
+
 // checkLiveness fails only if a restart could help: the node has halted, or an event loop is stuck.
 func (n *node) checkLiveness() error {
 	replies := make(chan struct{}, len(n.loops))
@@ -78,8 +89,17 @@ func (n *node) getHealthState() health.State {
 	status := n.replica.GetStatus()
 	return health.State{
 		Height:  n.replica.State.GetView().GetHeight() - 1,
-		CanVote: n.home.ValidatorKey != nil && status.HasSignerRecord && status.IsRecovered && !n.isInProtocol1(),
+		CanVote: n.home.ValidatorKey != nil && !n.lacksValidatorKey() && status.HasSignerRecord && status.IsRecovered && !n.isInProtocol1(),
 	}
+}
+
+// lacksValidatorKey reports whether the current set has this node, with a key that it does not hold.
+func (n *node) lacksValidatorKey() bool {
+	validators := n.replica.State.GetView().Validators
+	index, isMember := validators.FindNodeKey(n.home.NodeKey.GetPublicKey())
+	return isMember && !slices.ContainsFunc([]*crypto.BLSPrivateKey{n.home.ValidatorKey, n.home.NextValidatorKey}, func(key *crypto.BLSPrivateKey) bool {
+		return key != nil && key.GetPublicKey() == validators.GetValidator(index).PublicKey
+	})
 }
 
 // isNamed reports whether committed evidence has taken this validator's roles.
@@ -89,10 +109,10 @@ func (n *node) isNamed() bool {
 	return isMember && view.Excluded.Contains(index)
 }
 
-// getDiskSpace returns zeros if the data directory's file system cannot be queried.
-func (n *node) getDiskSpace() (availableBytes, sizeBytes uint64) {
+// getDiskSpace returns zeros if the file system of directory cannot be queried.
+func getDiskSpace(directory string) (availableBytes, sizeBytes uint64) {
 	var fileSystem syscall.Statfs_t
-	if syscall.Statfs(n.home.Config.DataDirectory, &fileSystem) != nil {
+	if syscall.Statfs(directory, &fileSystem) != nil {
 		return 0, 0
 	}
 	return fileSystem.Bavail * uint64(fileSystem.Bsize), fileSystem.Blocks * uint64(fileSystem.Bsize)
@@ -100,7 +120,10 @@ func (n *node) getDiskSpace() (availableBytes, sizeBytes uint64) {
 
 // buildHealthReport probes the validators, which takes up to a second.
 func (n *node) buildHealthReport() *health.Report {
-	answers := n.prober.Probe(n.replica.State.GetView().Validators)
+	return health.Diagnose(n.observeHealth(n.prober.Probe(n.replica.State.GetView().Validators)))
+}
+
+func (n *node) observeHealth(answers map[transport.PeerID]health.Answer) health.Observation {
 	view, status := n.replica.State.GetView(), n.replica.GetStatus()
 	observation := health.Observation{
 		Name: n.home.Config.Name, Self: n.home.NodeKey.GetPublicKey(), State: n.getHealthState(), Round: status.Position.Round,
@@ -108,8 +131,14 @@ func (n *node) buildHealthReport() *health.Report {
 		Validators: view.Validators, Answers: answers, IsInProtocol1: n.isInProtocol1(),
 		HasSeenFork: n.replica.Evidence.GetStatus().ForkCount > 0, IsNamed: n.isNamed(), HasSeenForeignContext: status.HasSeenForeignContext,
 	}
-	observation.DiskAvailableBytes, observation.DiskSizeBytes = n.getDiskSpace()
-	return health.Diagnose(observation)
+	observation.DiskAvailableBytes, observation.DiskSizeBytes = getDiskSpace(n.home.Config.DataDirectory)
+	if observation.LacksValidatorKey = n.lacksValidatorKey(); n.certificate != nil {
+		notBefore, notAfter := n.certificate.GetValidity()
+		if observation.CertificateLifetime = notAfter.Sub(notBefore); n.certificate.CheckValidity() == nil {
+			observation.CertificateTimeLeft = time.Until(notAfter)
+		}
+	}
+	return observation
 }
 
 // getPresentPowerRatio reads the chain while it advances, and probes the validators only in a stall.
@@ -121,12 +150,12 @@ func (n *node) getPresentPowerRatio() float64 {
 	return float64(report.VotingPower) / float64(report.TotalPower)
 }
 
-func (n *node) registerHealthHandlers(mux *http.ServeMux) {
-	mux.Handle("GET /livez", newHealthHandler(n.checkLiveness))
-	mux.Handle("GET /readyz", newHealthHandler(n.checkSettling))
+func registerHealthHandlers(mux *http.ServeMux, checkLiveness, checkReadiness func() error, buildReport func() *health.Report) {
+	mux.Handle("GET /livez", newHealthHandler(checkLiveness))
+	mux.Handle("GET /readyz", newHealthHandler(checkReadiness))
 	mux.HandleFunc("GET /statusz", func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(writer).Encode(n.buildHealthReport()) // Fails only if the client has gone.
+		_ = json.NewEncoder(writer).Encode(buildReport()) // Fails only if the client has gone.
 	})
 }
 

@@ -105,17 +105,29 @@ func (n *node) registerHealthGauges(addGauge func(name, help string, getValue fu
 	addGauge("zuvaro_validator_named", "1 if committed evidence names this validator.", func() float64 { return convertFlag(n.isNamed()) })
 	addGauge("zuvaro_clock_offset_seconds", "Median of this node's clock minus the block time, at recent commits.",
 		func() float64 { return n.commits.getClockOffset().Seconds() })
-	addGauge("zuvaro_disk_available_bytes", "Free space of the data directory's file system.", func() float64 {
-		availableBytes, _ := n.getDiskSpace()
-		return float64(availableBytes)
-	})
-	addGauge("zuvaro_disk_size_bytes", "Size of the data directory's file system.", func() float64 {
-		_, sizeBytes := n.getDiskSpace()
-		return float64(sizeBytes)
+	registerDiskGauges(n.metrics.registry, n.home.Config.DataDirectory)
+	addGauge("zuvaro_api_certificate_remaining_ratio", "Share of the API certificate's lifetime that remains: 0 or less once it has expired, and 1 without TLS.", func() float64 {
+		if n.certificate == nil {
+			return 1
+		}
+		notBefore, notAfter := n.certificate.GetValidity()
+		return time.Until(notAfter).Seconds() / notAfter.Sub(notBefore).Seconds()
 	})
 	addGauge("zuvaro_proposing", "1 if this node is the proposer of the current round.", func() float64 {
 		view := n.replica.State.GetView()
 		return convertFlag(view.Validators.GetValidator(view.GetProposer(n.replica.GetStatus().Position.Round)).NodeKey == n.home.NodeKey.GetPublicKey())
+	})
+}
+
+func registerDiskGauges(registry *prometheus.Registry, directory string) {
+	factory := promauto.With(registry)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zuvaro_disk_available_bytes", Help: "Free space of the data directory's file system."}, func() float64 {
+		availableBytes, _ := getDiskSpace(directory)
+		return float64(availableBytes)
+	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zuvaro_disk_size_bytes", Help: "Size of the data directory's file system."}, func() float64 {
+		_, sizeBytes := getDiskSpace(directory)
+		return float64(sizeBytes)
 	})
 }
 
@@ -137,7 +149,11 @@ func (n *node) registerStorageMetrics() {
 		func() float64 { return float64(blockStore.GetDamageCount()) })
 	if n.archiver != nil {
 		addGauge("zuvaro_archived_height", "Last height that was archived and verified.", n.archiver.GetArchivedHeight)
-		factory.NewCounterFunc(prometheus.CounterOpts{Name: "zuvaro_archive_failures_total", Help: "Failed attempts to archive or prune."},
-			func() float64 { return float64(n.archiver.GetFailureCount()) })
 	}
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "zuvaro_archive_failures_total", Help: "Failed attempts to archive or prune."}, func() float64 {
+		if n.archiver == nil {
+			return 0
+		}
+		return float64(n.archiver.GetFailureCount())
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"net/http"
 	"os"
 	"slices"
 	"syscall"
@@ -28,6 +29,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/health"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/p2p"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/api"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/assembly"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
@@ -52,6 +54,8 @@ type Options struct {
 	InterceptMessage func(peer transport.PeerID, channel transport.Channel, payload []byte) bool
 	// OnStart receives the replica once it is open.
 	OnStart func(*replica.Replica)
+	// ReloadRequests makes the node read its API certificate again.
+	ReloadRequests <-chan os.Signal
 }
 
 // node is one run from recovery to shutdown.
@@ -59,11 +63,14 @@ type node struct {
 	home    *config.Home
 	options Options
 	logger  *slog.Logger
-	loops   []*eventloop.Runner
-	network *p2p.Network
-	replica *replica.Replica
-	history *history.History
-	index   *index.Index
+	// operator and certificate outlive the run. certificate is nil without TLS.
+	operator    *operatorServer
+	certificate *api.Certificate
+	loops       []*eventloop.Runner
+	network     *p2p.Network
+	replica     *replica.Replica
+	history     *history.History
+	index       *index.Index
 	// predecessorFiles and referenceService check the references of submissions.
 	predecessorFiles references.PredecessorFiles
 	referenceService *references.Service
@@ -106,13 +113,35 @@ func Run(ctx context.Context, home *config.Home, options Options) error {
 	logger := cmp.Or(options.Logger, slog.Default())
 	logger.Info("starting", "data_directory", home.Config.DataDirectory)
 	tuneRuntime()
+	var certificate *api.Certificate
+	if settings := home.Config.API; settings.TLSCertificateFile != "" {
+		var err error
+		if certificate, err = api.LoadCertificate(settings.TLSCertificateFile, settings.TLSKeyFile); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go reloadCertificate(ctx, options.ReloadRequests, certificate, logger)
+	operator := &operatorServer{address: home.Config.Metrics.ListenAddress}
+	defer operator.close()
+	return retryOnFullDisk(ctx, &home.Config, operator, logger, func() error {
+		n := &node{home: home, options: options, logger: logger, operator: operator, certificate: certificate, metrics: newMetrics()}
+		return n.runUntilHalt(ctx)
+	})
+}
+
+// retryOnFullDisk calls run again whenever a full disk has ended it. Meanwhile operator gives that diagnosis.
+func retryOnFullDisk(ctx context.Context, settings *config.Config, operator *operatorServer, logger *slog.Logger, run func() error) error {
 	for {
-		n := &node{home: home, options: options, logger: logger, metrics: newMetrics()}
-		err := n.runUntilHalt(ctx)
+		err := run()
 		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 			return err
 		}
 		logger.Error("the disk is full: signing is stopped until space returns", "error", err)
+		if err := operator.setHandler(ctx, newFullDiskHandler(settings, err)); err != nil {
+			return err
+		}
 		if wait.ForDelay(ctx, fullDiskRetryDelay) != nil {
 			return nil
 		}
@@ -164,7 +193,10 @@ func (n *node) runUntilHalt(parent context.Context) (err error) {
 	})
 	group.Go(func() error { n.runArchiver(groupContext); return nil })
 	group.Go(func() error { return n.serveAPI(groupContext) })
-	group.Go(func() error { return n.serveMetrics(groupContext) })
+	group.Go(func() error { return n.operator.setHandler(groupContext, n.newOperatorHandler()) })
+	group.Go(func() error { n.logHealthChanges(groupContext); return nil })
+	// The handler reads the index and the store, which are about to close.
+	defer n.operator.handler.Store(http.NewServeMux())
 	return errors.Join(group.Wait(), n.replica.GetStatus().HaltCause)
 }
 

@@ -2,24 +2,14 @@ package node
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/api"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
-)
-
-// The operator listener has no authentication. These limits keep its clients from taking the node's descriptors.
-const (
-	maxOperatorConnections = 128
-	// operatorTimeout also closes idle connections. net/http/pprof extends it for a profile.
-	operatorTimeout = 30 * time.Second
 )
 
 func (n *node) serveAPI(ctx context.Context) error {
@@ -43,32 +33,19 @@ func (n *node) serveAPI(ctx context.Context) error {
 		dependencies.ValidatorName = validator.Name
 	}
 	return api.Serve(ctx, listener, api.NewHandler(dependencies), api.ServerConfig{
-		TLSCertificateFile: settings.TLSCertificateFile, TLSKeyFile: settings.TLSKeyFile, PublicAddresses: settings.PublicAddresses, Logger: n.logger,
+		Certificate: n.certificate, PublicAddresses: settings.PublicAddresses, Logger: n.logger,
 	})
 }
 
-func (n *node) serveMetrics(ctx context.Context) error {
-	settings := n.home.Config.Metrics
-	if settings.ListenAddress == "" {
-		return nil
-	}
+func (n *node) newOperatorHandler() *http.ServeMux {
 	n.registerCollectors()
 	mux := http.NewServeMux()
 	mux.Handle("/metrics", promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}))
-	n.registerHealthHandlers(mux)
-	if settings.EnableProfiling {
+	registerHealthHandlers(mux, n.checkLiveness, n.checkServing, n.buildHealthReport)
+	if n.home.Config.Metrics.EnableProfiling {
 		registerProfileHandlers(mux)
 	}
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.ListenAddress)
-	if err != nil {
-		return err
-	}
-	server := &http.Server{Handler: mux, ReadTimeout: operatorTimeout, WriteTimeout: operatorTimeout}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(netutil.LimitListener(listener, maxOperatorConnections)); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	return mux
 }
 
 // registerProfileHandlers serves net/http/pprof to loopback clients only: a profile slows the node, and

@@ -2,6 +2,9 @@ package cli
 
 import (
 	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +20,9 @@ func newNodeCommand() *cobra.Command {
 		Short: "Run one validator or follower",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			reloadRequests := make(chan os.Signal, 1)
+			signal.Notify(reloadRequests, syscall.SIGHUP)
+			defer signal.Stop(reloadRequests)
 			home, err := config.LoadHome(homeDirectory, overrides...)
 			if err != nil {
 				return newUsageError(err)
@@ -26,7 +32,7 @@ func newNodeCommand() *cobra.Command {
 			if home.Config.Log.Format == "json" {
 				handler = slog.NewJSONHandler(command.ErrOrStderr(), options)
 			}
-			return node.Run(command.Context(), home, node.Options{Logger: slog.New(handler).With("node", home.Config.Name)})
+			return node.Run(command.Context(), home, node.Options{Logger: slog.New(handler).With("node", home.Config.Name), ReloadRequests: reloadRequests})
 		},
 	}
 	addDirectoryFlag(command, &homeDirectory, "home", "`DIR` that holds config.toml")

@@ -1,0 +1,164 @@
+package verify_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+// setFixture is a chain with blocks of 1 to 13 outcomes in three epochs, whose set changes once.
+type setFixture struct {
+	t           *testing.T
+	chain       *proofchain.Chain
+	lightClient *verify.LightClient
+}
+
+func requireSuccess[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func newSetFixture(t *testing.T) setFixture {
+	parameters := types.NewDefaultParameters()
+	parameters.EpochLength = 5
+	chain := proofchain.NewWithProtocol(types.Protocol2, parameters, 1, 1, 1, 1)
+	chain.NextValidators = proofchain.NewValidatorSet(1, 1, 1, 1, 2)
+	for height := 1; height <= 13; height++ {
+		var outcomes []types.Outcome
+		for index := range height {
+			outcomes = append(outcomes, proofchain.NewOutcome(fmt.Sprint("ref-", height, "-", index), 1))
+		}
+		chain.AppendBlock(outcomes...)
+	}
+	lightClient := requireSuccess(verify.NewLightClient(chain.Genesis, verify.NewCachingScheme(types.BLSScheme{})))
+	for _, proof := range chain.EpochProofs {
+		if err := lightClient.AddEpochProof(proof); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return setFixture{t: t, chain: chain, lightClient: lightClient}
+}
+
+func (f setFixture) verifyRange(height types.Height, first, count int) *verify.OutcomeRange {
+	block := f.chain.Blocks[height-1]
+	proof := verify.RangeProof{FirstIndex: uint32(first), OutcomeCount: uint32(len(block.Outcomes)), Hashes: block.Tree.ProveRange(first, count)}
+	return requireSuccess(block.VerifyOutcomes(block.Outcomes[first:first+count], proof))
+}
+
+// encodeSet adds positions to the set earlier, which may be nil.
+func (f setFixture) encodeSet(earlier []byte, positions ...types.Position) []byte {
+	var builder verify.ReceiptSetBuilder
+	var errs []error
+	for _, position := range positions {
+		errs = append(errs, builder.AddReceipt(f.lightClient, f.verifyRange(position.Height, 0, int(position.Height)), int(position.Index)))
+	}
+	if earlier != nil {
+		errs = append(errs, builder.AddEncodedSet(earlier))
+	}
+	var content bytes.Buffer
+	if _, err := builder.WriteTo(&content); errors.Join(append(errs, err)...) != nil {
+		f.t.Fatal(errs, err)
+	}
+	return content.Bytes()
+}
+
+func (f setFixture) auditSets(contents ...[]byte) *verify.AuditReport {
+	audit := verify.NewAudit(f.lightClient.GetAnchor(), make([]string, len(contents)))
+	for index, content := range contents {
+		audit.CheckReceiptSet(index, content)
+	}
+	return audit.BuildReport()
+}
+
+func TestEveryReceiptOfASetIsExportedAsItWouldHaveBeenWritten(t *testing.T) {
+	f, random := newSetFixture(t), rand.New(rand.NewPCG(1, 1))
+	for _, share := range []float64{0.1, 0.5, 0.9, 1} {
+		var included, omitted []types.Position
+		for _, block := range f.chain.Blocks {
+			for index := range block.Outcomes {
+				if position := (types.Position{Height: block.GetHeight(), Index: uint32(index)}); random.Float64() < share {
+					included = append(included, position)
+				} else {
+					omitted = append(omitted, position)
+				}
+			}
+		}
+		random.Shuffle(len(included), func(left, right int) { included[left], included[right] = included[right], included[left] })
+		// Two overlapping runs write the set.
+		content := f.encodeSet(f.encodeSet(nil, included[:len(included)*2/3]...), included[len(included)/3:]...)
+		if report := f.auditSets(content); report.GetExitCode() != 0 || report.StatusCounts["settled"] != len(included) || len(report.Copies) > 0 {
+			t.Fatalf("share %v: the report is %+v, expected %d settled rows", share, report, len(included))
+		}
+		set := requireSuccess(verify.DecodeReceiptSet(content))
+		for _, position := range included {
+			single := f.verifyRange(position.Height, int(position.Index), 1)
+			expected := f.lightClient.NewReceiptFile(single.Confirmation, &single.Outcomes[0], single.GetProof(0)).Encode()
+			if !bytes.Equal(requireSuccess(set.ExportReceipt(position)).Encode(), expected) {
+				t.Fatalf("share %v: the receipt of %v differs", share, position)
+			}
+		}
+		for _, position := range omitted {
+			salt := f.chain.Blocks[position.Height-1].Outcomes[position.Index].Salt
+			if _, err := set.ExportReceipt(position); !errors.Is(err, verify.ErrReceiptNotFound) || bytes.Contains(content, salt[:]) {
+				t.Fatalf("share %v: the set reveals %v, or its export has the error %v", share, position, err)
+			}
+		}
+	}
+}
+
+func TestAlteredOrTruncatedSetProvesNothing(t *testing.T) {
+	f := newSetFixture(t)
+	content := f.encodeSet(nil, types.Position{Height: 5, Index: 1}, types.Position{Height: 5, Index: 4})
+	for offset := range content {
+		altered := bytes.Clone(content)
+		altered[offset] ^= 1
+		for _, damaged := range [][]byte{altered, content[:offset]} {
+			if report := f.auditSets(damaged); report.GetExitCode() == 0 || len(report.StatusCounts) > 0 {
+				t.Fatalf("damage at byte %d of %d is accepted", offset, len(content))
+			}
+		}
+	}
+}
+
+func TestSetsAreComparedLikeSingleReceipts(t *testing.T) {
+	f := newSetFixture(t)
+	other := f
+	other.chain = f.chain.Clone()
+	f.chain.AppendBlock(slices.Repeat([]types.Outcome{proofchain.NewOutcome("ref-3-0", 1)}, 14)...)
+	other.chain.AppendBlock(slices.Repeat([]types.Outcome{proofchain.NewOutcome("other", 1)}, 14)...)
+	early, late := types.Position{Height: 3}, types.Position{Height: 14}
+	report := f.auditSets(f.encodeSet(nil, early, late), other.encodeSet(nil, early, late))
+	if len(report.Forks) != 1 || len(report.DoublePayments) != 1 || len(report.Copies) != 1 {
+		t.Errorf("got %d forks, %d double payments and %d copies, expected one of each", len(report.Forks), len(report.DoublePayments), len(report.Copies))
+	}
+	var builder verify.ReceiptSetBuilder
+	if err := errors.Join(builder.AddEncodedSet(f.encodeSet(nil, late)), builder.AddEncodedSet(other.encodeSet(nil, late))); err == nil {
+		t.Error("one set took two blocks of one height")
+	}
+}
+
+func FuzzDecodeReceiptSet(f *testing.F) {
+	fixture := newSetFixture(nil)
+	f.Add(fixture.encodeSet(nil, types.Position{Height: 3, Index: 1}))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		set, err := verify.DecodeReceiptSet(content)
+		if err != nil {
+			return
+		}
+		isValid := fixture.auditSets(content).GetExitCode() == 0
+		for position := range set.GetOutcomes() {
+			if file, err := set.ExportReceipt(position); isValid && (err != nil || verify.CheckProofs(fixture.lightClient.GetAnchor(), file.Encode()).Result != verify.Valid) {
+				t.Errorf("the set is valid, but not its receipt of %v", position)
+			}
+		}
+	})
+}
