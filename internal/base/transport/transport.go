@@ -1,7 +1,11 @@
 // Package transport is the network as deterministic components see it.
 package transport
 
-import "github.com/zuvaro-exchange-union/zuvaro/crypto"
+import (
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+)
 
 // PeerID is the node key by which a link is authenticated.
 type PeerID = crypto.Ed25519PublicKey
@@ -12,6 +16,8 @@ type Channel uint8
 // The channels, by descending priority.
 const (
 	Consensus Channel = iota
+	// Overlay carries the roles of the relay trees.
+	Overlay
 	Broadcast
 	Mempool
 	Sync
@@ -25,7 +31,7 @@ const (
 
 // String returns the channel's name.
 func (c Channel) String() string {
-	return [ChannelCount]string{"consensus", "broadcast", "mempool", "sync", "evidence", "references", "health"}[c]
+	return [ChannelCount]string{"consensus", "overlay", "broadcast", "mempool", "sync", "evidence", "references", "health"}[c]
 }
 
 // Network sends messages to peers. Its methods are thread-safe and never block.
@@ -35,6 +41,8 @@ type Network interface {
 	Send(peer PeerID, channel Channel, payload []byte)
 	// IsConnected reports whether a link to peer is up.
 	IsConnected(peer PeerID) bool
+	// GetRoundTrip returns the round trip of the link to peer without queueing, and false if the link is down.
+	GetRoundTrip(peer PeerID) (time.Duration, bool)
 }
 
 // Handler receives a message, and owns payload. It is called from any goroutine and does not block.

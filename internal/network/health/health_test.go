@@ -95,3 +95,7 @@ func FuzzDecodeMessage(f *testing.F) {
 		}
 	})
 }
+
+func (f sendFunc) GetRoundTrip(peer transport.PeerID) (time.Duration, bool) {
+	return 0, f.IsConnected(peer)
+}

@@ -136,10 +136,12 @@ func (n *Network) establishLink(ctx context.Context, connection net.Conn, dialed
 	} else {
 		link.stream = tls.Server(socket, tlsConfig)
 	}
+	startTime := time.Now()
 	if err := link.stream.Handshake(); err != nil { // Cancelling ctx closes the connection
 		n.counters.failedHandshakes.Add(1)
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
+	link.roundTrip.lowest = time.Since(startTime)
 	return n.exchangeHellos(link)
 }
 

@@ -28,6 +28,7 @@ func GetDefaultChannelLimits(channel transport.Channel) ChannelLimits {
 	const mebibyte = 1 << 20
 	return [transport.ChannelCount]ChannelLimits{
 		transport.Consensus:  {MaxMessageBytes: 4 * mebibyte, MaxQueuedBytes: 8 * mebibyte, InboundBytesPerSecond: 2 * mebibyte, InboundBurstBytes: 16 * mebibyte},
+		transport.Overlay:    {MaxMessageBytes: 256, MaxQueuedBytes: 32 << 10, InboundBytesPerSecond: 16 << 10, InboundBurstBytes: 32 << 10},
 		transport.Broadcast:  {MaxMessageBytes: 17 * mebibyte, MaxQueuedBytes: 32 * mebibyte, InboundBytesPerSecond: 128 * mebibyte, InboundBurstBytes: 128 * mebibyte},
 		transport.Mempool:    {MaxMessageBytes: mebibyte, MaxQueuedBytes: 16 * mebibyte, InboundBytesPerSecond: 64 * mebibyte, InboundBurstBytes: 64 * mebibyte},
 		transport.Sync:       {MaxMessageBytes: 4 * mebibyte, MaxQueuedBytes: 16 * mebibyte, InboundBytesPerSecond: 512 * mebibyte, InboundBurstBytes: 512 * mebibyte},

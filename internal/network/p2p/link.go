@@ -22,6 +22,7 @@ type link struct {
 	stream          *tls.Conn
 	closeCause      atomic.Pointer[error]
 	readerDone      chan struct{}
+	roundTrip       roundTripEstimate
 
 	mutex     sync.Mutex
 	queues    sendQueues

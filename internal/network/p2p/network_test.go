@@ -228,7 +228,10 @@ func TestMessagesArriveIntactAndInOrderOnEachChannel(t *testing.T) {
 	sizes, totalBytes := []int{0, 1, maxFragmentBytes - 1, maxFragmentBytes, maxFragmentBytes + 1, maxWriteBytes, 1 << 20, 7}, 0
 	for _, size := range sizes {
 		totalBytes += size
-		for channel := range transport.Health { // The last channel takes only small messages.
+		for channel := range transport.ChannelCount {
+			if size > GetDefaultChannelLimits(channel).MaxMessageBytes || channel == transport.Health {
+				continue
+			}
 			payload := make([]byte, size)
 			_, _ = random.Read(payload)
 			expected[channel] = append(expected[channel], payload)
@@ -445,4 +448,21 @@ func TestInboundLinkOfAFailedPeerStartsADialBurst(t *testing.T) {
 	waitUntil(t, "the dial has failed", checkLocked(func() bool { return dialer.peers[returning.peer.ID].hasFailed }))
 	returning.SetPeers([]Peer{dialer.peer})
 	waitUntil(t, "a burst has started", checkLocked(func() bool { return !dialer.lastRedialBurst.IsZero() }))
+}
+
+func TestRoundTripIsKnownOnlyForALinkAndFollowsALongerRoute(t *testing.T) {
+	first, second := startNode(t, 1), startNode(t, 2)
+	if _, isKnown := first.GetRoundTrip(second.peer.ID); isKnown {
+		t.Error("a peer without a link has a round trip")
+	}
+	connectMesh(t, first, second)
+	if roundTrip, isKnown := first.GetRoundTrip(second.peer.ID); !isKnown || roundTrip <= 0 {
+		t.Errorf("the round trip of a link is %v", roundTrip)
+	}
+	estimate := roundTripEstimate{lowest: time.Second}
+	for _, step := range [][2]time.Duration{{2, 2}, {42, 2}, {80, 80}} {
+		if estimate.addSample(step[0] * time.Millisecond); estimate.lowest != step[1]*time.Millisecond {
+			t.Errorf("a sample of %d ms gives %v, expected %d ms", step[0], estimate.lowest, step[1])
+		}
+	}
 }

@@ -3,6 +3,7 @@ package p2p
 import (
 	"errors"
 	"io"
+	"math"
 	"os"
 	"time"
 	"unsafe"
@@ -87,4 +88,14 @@ func (s *socket) writeAll(data []byte) error {
 		return err
 	}
 	return writeErr
+}
+
+// readMinRoundTrip returns the lowest round trip that the kernel has measured in the last minutes.
+func (s *socket) readMinRoundTrip() (roundTrip time.Duration, isKnown bool) {
+	_ = s.raw.Control(func(descriptor uintptr) { // A closed socket has no measurement.
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			roundTrip, isKnown = time.Duration(info.Min_rtt)*time.Microsecond, info.Min_rtt != 0 && info.Min_rtt != math.MaxUint32
+		}
+	})
+	return roundTrip, isKnown
 }

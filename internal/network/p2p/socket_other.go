@@ -30,3 +30,5 @@ func (s *socket) writeAll(data []byte) error {
 	_, err := s.Conn.Write(data)
 	return err
 }
+
+func (*socket) readMinRoundTrip() (time.Duration, bool) { return 0, false }

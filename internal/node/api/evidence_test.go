@@ -118,3 +118,5 @@ func TestBusyEvidenceClientIsThrottledAndDelaysNoOther(t *testing.T) {
 		}
 	})
 }
+
+func (isolatedNetwork) GetRoundTrip(transport.PeerID) (time.Duration, bool) { return 0, false }

@@ -135,3 +135,7 @@ func TestAnyTwoFirmsDecideIfTheIndexingFirmsRunNoValidators(t *testing.T) {
 		}
 	})
 }
+
+func (n *scriptedNetwork) GetRoundTrip(peer transport.PeerID) (time.Duration, bool) {
+	return 0, n.IsConnected(peer)
+}

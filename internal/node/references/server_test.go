@@ -123,3 +123,5 @@ func TestPeerIsChargedForItsQueries(t *testing.T) {
 		t.Errorf("response beyond the budget = %x, expected a decline", message)
 	}
 }
+
+func (responseChannel) GetRoundTrip(transport.PeerID) (time.Duration, bool) { return 0, true }

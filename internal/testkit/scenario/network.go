@@ -3,6 +3,7 @@ package scenario
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
@@ -106,4 +107,10 @@ func (p *process) interceptMessage(peer transport.PeerID, channel transport.Chan
 		twin.HandleMessage(peer, channel, payload)
 	}
 	return isForTwin
+}
+
+// GetRoundTrip implements transport.Network.
+func (n *sideNetwork) GetRoundTrip(peer transport.PeerID) (time.Duration, bool) {
+	roundTrip, isConnected := n.network.GetRoundTrip(peer)
+	return roundTrip, isConnected && n.isReachable(n.getSplit(), peer)
 }

@@ -94,3 +94,8 @@ func (e *Endpoint) Send(peer transport.PeerID, channel transport.Channel, payloa
 func (e *Endpoint) IsConnected(peer transport.PeerID) bool {
 	return slices.ContainsFunc(e.network.endpoints[peer], e.canReach)
 }
+
+// GetRoundTrip implements transport.Network.
+func (e *Endpoint) GetRoundTrip(peer transport.PeerID) (time.Duration, bool) {
+	return 2 * e.network.MinDelay, e.IsConnected(peer)
+}
