@@ -36,7 +36,7 @@ func (b *provenBlock) conflictsWith(other *provenBlock) bool {
 
 // chainTracker verifies each block's certificates once, follows the epochs, and notices forks.
 type chainTracker struct {
-	lightClient       *verify.LightClient
+	*epochFollower
 	stopAtFork        func(first, second *provenBlock) error
 	verificationCount atomic.Uint64
 	// verificationMutex makes concurrent receipts of one block wait for one verification.
@@ -51,8 +51,8 @@ type chainTracker struct {
 	heightTime time.Time
 }
 
-func newChainTracker(lightClient *verify.LightClient, stopAtFork func(first, second *provenBlock) error) *chainTracker {
-	return &chainTracker{lightClient: lightClient, stopAtFork: stopAtFork, blocks: map[types.Height]*provenBlock{}}
+func newChainTracker(follower *epochFollower, stopAtFork func(first, second *provenBlock) error) *chainTracker {
+	return &chainTracker{epochFollower: follower, stopAtFork: stopAtFork, blocks: map[types.Height]*provenBlock{}}
 }
 
 func (t *chainTracker) getHeight() types.Height {
@@ -131,13 +131,16 @@ func (t *chainTracker) verifyBlock(ctx context.Context, n *node, block *provenBl
 	if known := t.findEquivalent(block); known != nil {
 		return known, nil
 	}
-	if err := followEpochs(ctx, n, block.lightClient, block.GetHeight()); err != nil {
+	if err := t.followEpochs(ctx, n, block.GetHeight()); err != nil {
 		return nil, err
 	}
 	t.verificationMutex.Lock()
 	defer t.verificationMutex.Unlock()
 	if known := t.findEquivalent(block); known != nil {
 		return known, nil
+	}
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
 	}
 	t.verificationCount.Add(1)
 	var err error
@@ -183,31 +186,4 @@ func (t *chainTracker) addBlock(block *provenBlock) {
 	if height > t.height {
 		t.height, t.heightTime = height, time.Now()
 	}
-}
-
-// followEpochs extends lightClient with epoch proofs from n until it knows the validators of height.
-func followEpochs(ctx context.Context, n *node, lightClient *verify.LightClient, height types.Height) error {
-	epoch := lightClient.GetAnchor().GetEpochLength().GetEpoch(max(height, 1))
-	for lastEpoch := lightClient.GetLastEpoch(); lastEpoch < epoch; lastEpoch = lightClient.GetLastEpoch() {
-		response, err := n.Chain.ListEpochProofs(ctx, connect.NewRequest(&zuvarov1.ListEpochProofsRequest{Offset: uint64(lastEpoch)}))
-		if err != nil {
-			return err
-		}
-		for index, data := range response.Msg.GetEpochProofs() {
-			if proofEpoch := lastEpoch + types.Epoch(index); proofEpoch < lightClient.GetLastEpoch() || proofEpoch >= epoch {
-				continue // Another goroutine has added it, or height does not need it.
-			}
-			proof, err := verify.DecodeEpochProof(data)
-			if err != nil {
-				return err
-			}
-			if err := lightClient.AddEpochProof(proof); err != nil {
-				return err
-			}
-		}
-		if lightClient.GetLastEpoch() == lastEpoch {
-			return fmt.Errorf("%w: the node has no proof of epoch %d, which height %d needs", verify.ErrUntrusted, lastEpoch, height)
-		}
-	}
-	return nil
 }

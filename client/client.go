@@ -98,17 +98,17 @@ func New(config Config, options Options) (*Client, error) {
 	if err := options.applyDefaults(parameters); err != nil {
 		return nil, err
 	}
-	lightClient, err := verify.NewLightClient(config.Genesis, types.BLSScheme{})
+	anchor, err := verify.NewGenesisAnchor(config.Genesis, types.BLSScheme{})
 	if err != nil {
 		return nil, err
 	}
 	c := &Client{
-		genesis: config.Genesis, chainID: lightClient.GetAnchor().GetChainID(), options: options, firms: map[string]*firm{}, minOtherFirms: minOtherFirms,
+		genesis: config.Genesis, chainID: anchor.GetChainID(), options: options, firms: map[string]*firm{}, minOtherFirms: minOtherFirms,
 		linger:   newLingerPolicy(options.Linger, options.MaxLinger, parameters.GetBlockInterval()),
 		capacity: semaphore.NewWeighted(int64(options.MaxPending)), forkDirectory: config.ForkDirectory,
 		receiptRequests: semaphore.NewWeighted(maxReceiptRequests), admissionSlots: make(chan struct{}, maxUnansweredAttempts),
 	}
-	c.chain = newChainTracker(lightClient, c.stopAtFork)
+	c.chain = newChainTracker(newEpochFollower(anchor, config.StateDirectory), c.stopAtFork)
 	if c.pool, err = newNodePool(config, options.HedgeDelay); err != nil {
 		return nil, err
 	}

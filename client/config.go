@@ -62,6 +62,9 @@ type Config struct {
 	RootCAs *x509.CertPool
 	// ForkDirectory receives the proof of a fork. If it is empty, only ForkError holds the proof.
 	ForkDirectory string
+	// StateDirectory keeps the verified validator sets between runs. Only the client's user may be able to write to it.
+	// If it is empty, each client verifies them from the genesis.
+	StateDirectory string
 }
 
 // KeyFile names the file of a FirmKey.
@@ -77,11 +80,12 @@ type ConfigFile struct {
 	GenesisPath string `toml:"genesis"`
 	// CAPath names a PEM file that replaces the system's root certificates.
 	CAPath string `toml:"ca_file,omitempty"`
-	// ForkDirectory defaults to "forks".
-	ForkDirectory string     `toml:"fork_directory,omitempty"`
-	MinOtherFirms int        `toml:"min_other_firms,omitempty"`
-	Endpoints     []Endpoint `toml:"endpoints"`
-	Keys          []KeyFile  `toml:"keys,omitempty"`
+	// ForkDirectory defaults to "forks", and StateDirectory to "state".
+	ForkDirectory  string     `toml:"fork_directory,omitempty"`
+	StateDirectory string     `toml:"state_directory,omitempty"`
+	MinOtherFirms  int        `toml:"min_other_firms,omitempty"`
+	Endpoints      []Endpoint `toml:"endpoints"`
+	Keys           []KeyFile  `toml:"keys,omitempty"`
 }
 
 // Save writes the file in the current version.
@@ -112,7 +116,7 @@ func LoadConfig(path string) (Config, error) {
 }
 
 func decodeConfigFile(data []byte) (*ConfigFile, error) {
-	file := &ConfigFile{ForkDirectory: "forks"}
+	file := &ConfigFile{ForkDirectory: "forks", StateDirectory: "state"}
 	err := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\uFEFF")))).DisallowUnknownFields().Decode(file)
 	if unknownKeys, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
 		line, _ := unknownKeys.Errors[0].Position()
@@ -142,6 +146,7 @@ func (f *ConfigFile) loadFiles(directory string) (Config, error) {
 		return filepath.Join(directory, path)
 	}
 	config := Config{Endpoints: f.Endpoints, MinOtherFirms: f.MinOtherFirms, ForkDirectory: resolvePath(f.ForkDirectory)}
+	config.StateDirectory = resolvePath(f.StateDirectory)
 	data, err := os.ReadFile(resolvePath(f.GenesisPath))
 	if err != nil {
 		return Config{}, err

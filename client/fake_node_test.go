@@ -44,6 +44,8 @@ type nodeFaults struct {
 	rewriteCheck func(*zuvarov1.CheckReferencesResponse)
 	// forgedStatus, if set, drops each batch and answers with a block that has a copy of its rows with that status.
 	forgedStatus types.Status
+	// onEpochPage, if set, precedes each page of epoch proofs.
+	onEpochPage func(context.Context)
 	// branch replaces the chain in ChainService.
 	branch *proofchain.Chain
 }
@@ -57,6 +59,7 @@ type fakeNode struct {
 	server                                  *httptest.Server
 	faults                                  atomic.Pointer[nodeFaults]
 	checkCount, submissionCount, proofCount atomic.Int64
+	epochPageCount                          atomic.Int64
 	isKilled                                atomic.Bool
 	checkedBatchCount                       atomic.Int64
 }
@@ -276,7 +279,10 @@ func (n *fakeNode) GetCommit(_ context.Context, request *connect.Request[zuvarov
 }
 
 // ListEpochProofs returns pages of two.
-func (n *fakeNode) ListEpochProofs(_ context.Context, request *connect.Request[zuvarov1.ListEpochProofsRequest]) (*connect.Response[zuvarov1.ListEpochProofsResponse], error) {
+func (n *fakeNode) ListEpochProofs(ctx context.Context, request *connect.Request[zuvarov1.ListEpochProofsRequest]) (*connect.Response[zuvarov1.ListEpochProofsResponse], error) {
+	if n.epochPageCount.Add(1); n.faults.Load().onEpochPage != nil {
+		n.faults.Load().onEpochPage(ctx)
+	}
 	response := new(zuvarov1.ListEpochProofsResponse)
 	for index, proof := range n.getView().EpochProofs {
 		if uint64(index) >= request.Msg.GetOffset() && len(response.GetEpochProofs()) < 2 {

@@ -97,12 +97,13 @@ func (c *Client) compareLatestBlock(ctx context.Context, witness *node) error {
 // compareCommit verifies commit only if it claims a conflict, and then along the witness's own epoch
 // proofs, because another branch may have other validator sets.
 func (c *Client) compareCommit(ctx context.Context, witness *node, commit *verify.CommitProof) error {
-	block := &provenBlock{CommitProof: *commit, lightClient: c.chain.lightClient.GetAnchor().NewLightClient()}
+	follower := newEpochFollower(c.chain.lightClient.GetAnchor(), "")
+	block := &provenBlock{CommitProof: *commit, lightClient: follower.lightClient}
 	known := c.chain.findConflict(block)
 	if known == nil {
 		return nil
 	}
-	err := followEpochs(ctx, witness, block.lightClient, block.GetHeight())
+	err := follower.followEpochs(ctx, witness, block.GetHeight())
 	if err == nil {
 		err = block.lightClient.VerifyCommit(&block.Header, block.Commit)
 	}

@@ -30,24 +30,37 @@ func (l EpochLength) IsCutoffHeight(height Height) bool {
 	return height == l.GetCutoffHeight(l.GetEpoch(height))
 }
 
+// CountCutoffs returns the number of cutoffs at or below height, which is the epoch of the first cutoff above it.
+func (l EpochLength) CountCutoffs(height Height) Epoch { return l.GetEpoch(height + 3) }
+
+// validatorChangesPrefix precedes EpochProof.ValidatorChanges, at the offset of the bool before NextValidators.
+const validatorChangesPrefix = 2
+
 // EpochProof is the light client's step from one epoch to the next: the committed cutoff header and
 // the validator set that it names.
 type EpochProof struct {
 	Header Header      `json:"header"`
 	Commit Certificate `json:"commit"`
-	// NextValidators is nil if the set does not change.
+	// NextValidators is nil if the set does not change, or if ValidatorChanges is set.
 	NextValidators *ValidatorSet `json:"next_validators,omitempty"`
+	// ValidatorChanges is the short form of NextValidators, for a header of version 2. Nodes store the long form.
+	ValidatorChanges *ValidatorChanges `json:"validator_changes,omitempty"`
 }
 
 // AppendTo appends the canonical encoding.
 func (p *EpochProof) AppendTo(buffer []byte) []byte {
-	return codec.AppendOptional(p.Commit.AppendTo(p.Header.AppendTo(buffer)), p.NextValidators)
+	if buffer = p.Commit.AppendTo(p.Header.AppendTo(buffer)); p.ValidatorChanges != nil {
+		return p.ValidatorChanges.AppendTo(append(buffer, validatorChangesPrefix))
+	}
+	return codec.AppendOptional(buffer, p.NextValidators)
 }
 
 // ReadEpochProof reads an epoch proof.
 func ReadEpochProof(reader *codec.Reader) *EpochProof {
 	proof := &EpochProof{Header: ReadHeader(reader), Commit: ReadCertificate(reader)}
-	if reader.ReadBool() {
+	if reader.SkipPrefix(validatorChangesPrefix) {
+		proof.ValidatorChanges = readValidatorChanges(reader)
+	} else if reader.ReadBool() {
 		proof.NextValidators = ReadValidatorSet(reader)
 	}
 	return proof

@@ -50,14 +50,28 @@ func ReadEvidenceStatement(reader *codec.Reader) EvidenceStatement {
 type Evidence struct {
 	First  EvidenceStatement `json:"first"`
 	Second EvidenceStatement `json:"second"`
+	// Contexts holds the preimages of the two context hashes, if the conflict lies in them. It needs protocol 2.
+	Contexts *[2]Context `json:"contexts,omitempty"`
 }
 
+// evidenceContextsPrefix precedes Evidence.Contexts. It is no statement type.
+const evidenceContextsPrefix = 0x80
+
 // AppendTo appends the canonical encoding.
-func (e *Evidence) AppendTo(buffer []byte) []byte { return e.Second.AppendTo(e.First.AppendTo(buffer)) }
+func (e *Evidence) AppendTo(buffer []byte) []byte {
+	if e.Contexts != nil {
+		buffer = e.Contexts[1].AppendTo(e.Contexts[0].AppendTo(append(buffer, evidenceContextsPrefix)))
+	}
+	return e.Second.AppendTo(e.First.AppendTo(buffer))
+}
 
 // ReadEvidence reads evidence.
 func ReadEvidence(reader *codec.Reader) Evidence {
-	return Evidence{First: ReadEvidenceStatement(reader), Second: ReadEvidenceStatement(reader)}
+	var contexts *[2]Context
+	if reader.SkipPrefix(evidenceContextsPrefix) {
+		contexts = &[2]Context{ReadContext(reader), ReadContext(reader)}
+	}
+	return Evidence{Contexts: contexts, First: ReadEvidenceStatement(reader), Second: ReadEvidenceStatement(reader)}
 }
 
 // EncodeEvidenceList returns the evidence section of a block.

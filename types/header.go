@@ -11,7 +11,10 @@ import (
 type Context struct {
 	// Version selects the encoding of the context, and of the state that StateRoot covers.
 	Version ContextVersion `json:"version,omitzero"`
-	Height  Height         `json:"height"`
+	// ValidatorsEpoch states that no cutoff below this height changed the validator set from that epoch on. It is the
+	// epoch in which the set took effect, or the first whose cutoff has a version 2 context. Version 1 has no such field.
+	ValidatorsEpoch Epoch  `json:"validators_epoch,omitzero"`
+	Height          Height `json:"height"`
 	// ParentHash is the parent's block hash; at height 1 it is the chain id.
 	ParentHash Hash `json:"parent_hash"`
 	// ParentTime is the parent's block time; at height 1 it is the genesis time.
@@ -30,7 +33,7 @@ type Context struct {
 // AppendTo appends the canonical encoding. That of version 1 starts with the top byte of the height, which is 0.
 func (c *Context) AppendTo(buffer []byte) []byte {
 	if c.Version != ContextVersion1 {
-		buffer = append(buffer, byte(c.Version))
+		buffer = binary.BigEndian.AppendUint64(append(buffer, byte(c.Version)), uint64(c.ValidatorsEpoch))
 	}
 	buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(c.Height)), c.ParentHash[:]...)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(c.ParentTime))
@@ -39,12 +42,12 @@ func (c *Context) AppendTo(buffer []byte) []byte {
 
 // ReadContext reads a context.
 func ReadContext(reader *codec.Reader) Context {
-	version := ContextVersion1
+	version, validatorsEpoch := ContextVersion1, Epoch(0)
 	if reader.SkipPrefix(byte(ContextVersion2)) {
-		version = ContextVersion2
+		version, validatorsEpoch = ContextVersion2, Epoch(reader.ReadUint64())
 	}
 	return Context{
-		Version: version, Height: ReadHeight(reader), ParentHash: ReadHash(reader), ParentTime: ReadTime(reader),
+		Version: version, ValidatorsEpoch: validatorsEpoch, Height: ReadHeight(reader), ParentHash: ReadHash(reader), ParentTime: ReadTime(reader),
 		StateRoot: ReadHash(reader), ResultsRoot: ReadHash(reader), HistoryRoot: ReadHash(reader),
 		ValidatorsHash: ReadHash(reader), NextValidatorsHash: ReadHash(reader), ParametersHash: ReadHash(reader),
 	}
@@ -57,6 +60,36 @@ func (c *Context) GetHash() Hash {
 		tag = "zuvaro/context/v1"
 	}
 	return crypto.HashTagged(tag, c.AppendTo(make([]byte, 0, 256)))
+}
+
+// IsHandover reports whether the context fixes another validator set for the next epoch than its own.
+func (c *Context) IsHandover() bool {
+	return !c.NextValidatorsHash.IsZero() && c.NextValidatorsHash != c.ValidatorsHash
+}
+
+// ClaimsValidatorsSince reports whether the context states that its validator set has been in force since epoch or earlier.
+func (c *Context) ClaimsValidatorsSince(epoch Epoch) bool {
+	return c.Version != ContextVersion1 && c.ValidatorsEpoch <= epoch
+}
+
+// GetMinValidatorsEpoch returns the lowest ValidatorsEpoch that a later cutoff of the context's chain can have.
+// Every cutoff of version 1 counts as a handover, because signers of that version kept no record of handovers.
+func (c *Context) GetMinValidatorsEpoch(length EpochLength) Epoch {
+	switch {
+	case c.Version == ContextVersion1:
+		return length.CountCutoffs(c.Height)
+	case c.IsHandover():
+		return length.GetEpoch(c.Height) + 1
+	}
+	return c.ValidatorsEpoch
+}
+
+// DeriveValidatorsEpoch returns the ValidatorsEpoch of the version 2 context that follows this one.
+func (c *Context) DeriveValidatorsEpoch(length EpochLength) Epoch {
+	if c.Version == ContextVersion1 || length.IsFirstHeight(c.Height+1) {
+		return c.GetMinValidatorsEpoch(length)
+	}
+	return c.ValidatorsEpoch
 }
 
 // Payload is the part of a header that the proposer chooses.

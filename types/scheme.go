@@ -1,8 +1,12 @@
 package types
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"runtime"
+	"slices"
+	"sync"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 )
@@ -44,13 +48,13 @@ type BLSScheme struct{}
 func (BLSScheme) Verify(checks ...SignatureCheck) bool {
 	blsChecks := make([]crypto.BLSCheck, len(checks))
 	for checkIndex, check := range checks {
-		allKeys, err := check.Validators.getVerificationKeys()
-		if err != nil {
-			return false
-		}
 		keys := make([]crypto.BLSVerificationKey, 0, check.Aggregate.Signers.GetCount())
 		for index := range check.Aggregate.Signers.GetIndexes() {
-			keys = append(keys, allKeys[index])
+			key, err := check.Validators.keyLoaders[index]()
+			if err != nil {
+				return false
+			}
+			keys = append(keys, key)
 		}
 		blsChecks[checkIndex] = crypto.BLSCheck{Keys: keys, Message: check.Message, Signature: check.Aggregate.Signature}
 	}
@@ -62,8 +66,20 @@ func (BLSScheme) Aggregate(signatures []crypto.BLSSignature) (crypto.BLSSignatur
 	return crypto.AggregateBLS(signatures)
 }
 
-// VerifyPossession implements Scheme.
+// VerifyPossession implements Scheme. It uses all cores, because every client checks the genesis set when it starts.
 func (BLSScheme) VerifyPossession(validators []Validator) error {
+	const minChunkSize = 16
+	chunks := slices.Collect(slices.Chunk(validators, max(minChunkSize, len(validators)/runtime.GOMAXPROCS(0)+1)))
+	errs := make([]error, len(chunks))
+	var checks sync.WaitGroup
+	for index, chunk := range chunks {
+		checks.Go(func() { errs[index] = verifyPossession(chunk) })
+	}
+	checks.Wait()
+	return cmp.Or(errs...)
+}
+
+func verifyPossession(validators []Validator) error {
 	keys, err := decompressKeys(validators)
 	if err != nil {
 		return err

@@ -81,31 +81,41 @@ func (v *Validator) Validate() error {
 
 // ValidatorSet is an immutable ordered list of validators with distinct names and keys. Its JSON form is an array.
 type ValidatorSet struct {
-	validators          []Validator
-	totalPower          Power
-	hash                Hash
-	indexByPublicKey    map[crypto.BLSPublicKey]int
-	indexByNodeKey      map[crypto.Ed25519PublicKey]int
-	getVerificationKeys func() ([]crypto.BLSVerificationKey, error)
+	validators       []Validator
+	totalPower       Power
+	hash             Hash
+	indexByPublicKey map[crypto.BLSPublicKey]int
+	indexByNodeKey   map[crypto.Ed25519PublicKey]int
+	// keyLoaders decompress each public key once. Sets that ApplyChanges derives share them.
+	keyLoaders []func() (crypto.BLSVerificationKey, error)
 }
 
 // NewValidatorSet validates the structure of validators and keeps the slice. It does not check
 // proofs of possession; Scheme.VerifyPossession does.
 func NewValidatorSet(validators []Validator) (*ValidatorSet, error) {
+	return newValidatorSet(validators, new(ValidatorSet))
+}
+
+func newValidatorSet(validators []Validator, previous *ValidatorSet) (*ValidatorSet, error) {
 	if len(validators) < 1 || len(validators) > MaxValidators {
 		return nil, fmt.Errorf("validator set has %d validators, expected 1 to %d", len(validators), MaxValidators)
 	}
 	set := &ValidatorSet{
-		validators:          validators,
-		indexByPublicKey:    make(map[crypto.BLSPublicKey]int, len(validators)),
-		indexByNodeKey:      make(map[crypto.Ed25519PublicKey]int, len(validators)),
-		getVerificationKeys: sync.OnceValues(func() ([]crypto.BLSVerificationKey, error) { return decompressKeys(validators) }),
+		validators:       validators,
+		indexByPublicKey: make(map[crypto.BLSPublicKey]int, len(validators)),
+		indexByNodeKey:   make(map[crypto.Ed25519PublicKey]int, len(validators)),
+		keyLoaders:       make([]func() (crypto.BLSVerificationKey, error), len(validators)),
 	}
 	names := make(map[string]bool, len(validators))
 	for index := range validators {
 		validator := &validators[index]
 		if err := validator.Validate(); err != nil {
 			return nil, err
+		}
+		if previousIndex, isKept := previous.FindPublicKey(validator.PublicKey); isKept {
+			set.keyLoaders[index] = previous.keyLoaders[previousIndex]
+		} else {
+			set.keyLoaders[index] = sync.OnceValues(validator.PublicKey.Decompress)
 		}
 		names[validator.Name] = true
 		set.indexByPublicKey[validator.PublicKey] = index

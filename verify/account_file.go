@@ -42,7 +42,7 @@ func DecodeAccountFile(data []byte) (*AccountFile, error) {
 }
 
 // Encode returns the JSON text.
-func (f *AccountFile) Encode() []byte { return EncodeFile(f) }
+func (f *AccountFile) Encode() []byte { return encodeProof(f) }
 
 // GetConfirmation returns both certificates of the block.
 func (f *AccountFile) GetConfirmation() *Confirmation {

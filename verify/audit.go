@@ -70,7 +70,7 @@ type FailedFile struct {
 	Reason  string `json:"reason"`
 }
 
-// Fork is a height whose certificates contradict each other or those of the next height that a file proves.
+// Fork is a height whose certificates contradict each other or later ones.
 type Fork struct {
 	Height types.Height `json:"height"`
 	// Files hold the strongest Evidence, and ConflictingFiles any of the contradictory certificates.
@@ -196,8 +196,9 @@ func sumOutcomes(outcomes []*provenOutcome) (statusCounts map[string]int, settle
 	return statusCounts, settledAmounts
 }
 
-// findForks compares the certificates of each height with each other and with those of the next proven height.
-// That misses no conflict: only the rule of rising time spans more than one height, and it is transitive.
+// findForks compares the certificates of each height with each other and with those of the next proven height, and
+// those of a handover with the cutoffs up to the next handover. That misses no conflict: the rule of rising time is
+// transitive, and a cutoff that denies a handover also denies every later one below it.
 func (a *Audit) findForks() []Fork {
 	certificatesByHeight := map[types.Height][]*auditedCertificate{}
 	for _, certificate := range slices.SortedFunc(maps.Values(a.certificates), compareCertificates) {
@@ -205,12 +206,27 @@ func (a *Audit) findForks() []Fork {
 	}
 	forks := []Fork{}
 	heights := slices.Sorted(maps.Keys(certificatesByHeight))
+	isCutoff := func(certificate *auditedCertificate) bool {
+		return certificate.isCutoffPrecommit(a.anchor.GetEpochLength())
+	}
+	isHandover := func(certificate *auditedCertificate) bool {
+		return isCutoff(certificate) && certificate.context.IsHandover()
+	}
+	laterByHeight, handoverHeight := map[types.Height][]*auditedCertificate{}, types.Height(0)
 	for index, height := range heights {
-		var next []*auditedCertificate
-		if index+1 < len(heights) {
-			next = certificatesByHeight[heights[index+1]]
+		certificates := certificatesByHeight[height]
+		if index > 0 {
+			laterByHeight[heights[index-1]] = slices.Clip(certificates)
 		}
-		if fork := a.findFork(certificatesByHeight[height], next); fork != nil {
+		if handoverHeight > 0 && handoverHeight != heights[index-1] && slices.ContainsFunc(certificates, isCutoff) {
+			laterByHeight[handoverHeight] = append(laterByHeight[handoverHeight], certificates...)
+		}
+		if slices.ContainsFunc(certificates, isHandover) {
+			handoverHeight = height
+		}
+	}
+	for _, height := range heights {
+		if fork := a.findFork(certificatesByHeight[height], laterByHeight[height]); fork != nil {
 			forks = append(forks, *fork)
 		}
 	}
@@ -233,7 +249,7 @@ func (a *Audit) findFork(certificates, next []*auditedCertificate) (fork *Fork) 
 			continue
 		}
 		for _, higher := range slices.Concat(certificates[index+1:], next) {
-			pair := judgePair(&lower.verifiedStatement, &higher.verifiedStatement)
+			pair := judgePair(&lower.verifiedStatement, &higher.verifiedStatement, a.anchor.GetEpochLength())
 			if pair.result == NoConflict {
 				continue
 			}

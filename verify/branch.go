@@ -9,7 +9,7 @@ import (
 )
 
 // Branch is the verified certificates that lead from the trust anchor to one block: the commit of
-// each cutoff header on the way, and then those of the block itself.
+// each cutoff header that its light client followed, and then those of the block itself.
 type Branch struct {
 	client      *LightClient
 	cutoffs     []*verifiedStatement
@@ -89,12 +89,14 @@ func CompareProofs(anchor *Anchor, first, second *ProofFile) (*EvidenceFile, Ver
 	return file, verdict
 }
 
-// CompareBranches is CompareProofs for the certificates of two verified branches of one anchor. It compares the cutoff
-// commits of each epoch with each other, and each block's certificates with the whole other branch.
+// CompareBranches is CompareProofs for the certificates of two verified branches of one anchor. It compares each cutoff
+// commit with the other branch's for that epoch, and each block's certificates with the whole other branch.
 func CompareBranches(first, second *Branch) (*EvidenceFile, Verdict) {
-	search := strongestSearch{lastCommonHeight: findLastCommonHeight(first, second)}
-	for index := range min(len(first.cutoffs), len(second.cutoffs)) {
-		search.considerPair(first, first.cutoffs[index], second, second.cutoffs[index])
+	anchor := first.client.anchor
+	cutoffPairs := pairCutoffs(first.cutoffs, second.cutoffs)
+	search := strongestSearch{length: anchor.GetEpochLength(), lastCommonHeight: findLastCommonHeight(cutoffPairs, anchor.GetEpochLength())}
+	for _, pair := range cutoffPairs {
+		search.considerPair(first, pair[0], second, pair[1])
 	}
 	for _, final := range first.finals {
 		for _, others := range [][]*verifiedStatement{second.cutoffs, second.finals} {
@@ -108,7 +110,6 @@ func CompareBranches(first, second *Branch) (*EvidenceFile, Verdict) {
 			search.considerPair(first, cutoff, second, final)
 		}
 	}
-	anchor := first.client.anchor
 	if search.file == nil {
 		return nil, Verdict{Result: NoConflict, Reason: fmt.Sprintf(
 			"the proofs of heights %d and %d are valid, and none of their certificates contradict each other", first.finalHeight, second.finalHeight)}
@@ -118,19 +119,35 @@ func CompareBranches(first, second *Branch) (*EvidenceFile, Verdict) {
 	return search.file, search.best.newVerdict(anchor)
 }
 
-// findLastCommonHeight returns the end of the epoch of the first cutoff headers that differ. Up to
+// pairCutoffs pairs each cutoff with the first one of the other list that is not lower, which covers its epoch. The
+// pairs ascend by their lower height, and have the element of first at index 0.
+func pairCutoffs(first, second []*verifiedStatement) (pairs [][2]*verifiedStatement) {
+	for len(first) > 0 && len(second) > 0 {
+		left, right := first[0], second[0]
+		if pairs = append(pairs, [2]*verifiedStatement{left, right}); left.Height <= right.Height {
+			first = first[1:]
+		}
+		if right.Height <= left.Height {
+			second = second[1:]
+		}
+	}
+	return pairs
+}
+
+// findLastCommonHeight returns the end of the epoch of the first cutoff that the other branch contradicts. Up to
 // there both branches derive the same validator sets.
-func findLastCommonHeight(first, second *Branch) types.Height {
-	length := first.client.anchor.GetEpochLength()
-	for index := range min(len(first.cutoffs), len(second.cutoffs)) {
-		if left, right := first.cutoffs[index], second.cutoffs[index]; left.ContextHash != right.ContextHash {
-			return length.GetLastHeight(length.GetEpoch(left.Height))
+func findLastCommonHeight(cutoffPairs [][2]*verifiedStatement, length types.EpochLength) types.Height {
+	for _, pair := range cutoffPairs {
+		left, right := pair[0], pair[1]
+		if (left.Height == right.Height && left.ContextHash != right.ContextHash) || isHandoverDenied(left, right, length) || isHandoverDenied(right, left, length) {
+			return length.GetLastHeight(length.GetEpoch(min(left.Height, right.Height)))
 		}
 	}
 	return types.MaxExactInteger
 }
 
 type strongestSearch struct {
+	length           types.EpochLength
 	lastCommonHeight types.Height
 	best             judgment
 	file             *EvidenceFile
@@ -140,12 +157,14 @@ func (s *strongestSearch) considerPair(lowerBranch *Branch, lower *verifiedState
 	if lower.Height > higher.Height {
 		lowerBranch, lower, higherBranch, higher = higherBranch, higher, lowerBranch, lower
 	}
-	pair := judgePair(lower, higher)
+	pair := judgePair(lower, higher, s.length)
 	if pair.result == NoConflict || (s.file != nil && compareStrength(pair, s.best, s.lastCommonHeight) <= 0) {
 		return
 	}
 	s.best, s.file = pair, &EvidenceFile{First: lowerBranch.newSide(lower), Second: higherBranch.newSide(higher)}
-	if pair.conflict.Class == types.BrokenParentLink {
+	if pair.isHandoverDenied {
+		s.file.FirstContext, s.file.SecondContext = lower.context, higher.context
+	} else if pair.conflict.Class == types.BrokenParentLink {
 		s.file.SecondContext = higher.context
 	}
 }

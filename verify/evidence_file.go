@@ -18,7 +18,9 @@ type EvidenceFile struct {
 	Envelope
 	First  EvidenceSide `json:"first"`
 	Second EvidenceSide `json:"second"`
-	// SecondContext is the preimage of the second statement's context hash. Only a broken parent link needs it.
+	// FirstContext and SecondContext are the preimages of the context hashes. A denied handover needs both, and a
+	// broken parent link the second.
+	FirstContext  *types.Context `json:"first_context,omitempty"`
 	SecondContext *types.Context `json:"second_context,omitempty"`
 }
 
@@ -33,6 +35,9 @@ func (c *LightClient) NewEvidenceFile(evidence *types.Evidence) (*EvidenceFile, 
 		return nil, err
 	}
 	file := &EvidenceFile{Envelope: NewEnvelope(EvidenceKind, c.anchor.GetChainID()), First: first, Second: second}
+	if evidence.Contexts != nil {
+		file.FirstContext, file.SecondContext = new(evidence.Contexts[0]), new(evidence.Contexts[1])
+	}
 	file.Version = file.GetRequiredVersion()
 	return file, nil
 }
@@ -53,7 +58,7 @@ func (c *LightClient) newEvidenceSide(statement types.EvidenceStatement) (Eviden
 }
 
 // Encode returns the JSON text.
-func (f *EvidenceFile) Encode() []byte { return EncodeFile(f) }
+func (f *EvidenceFile) Encode() []byte { return encodeProof(f) }
 
 // DecodeEvidenceFile decodes an evidence file. It verifies nothing.
 func DecodeEvidenceFile(data []byte) (*EvidenceFile, error) {
@@ -64,9 +69,13 @@ func DecodeEvidenceFile(data []byte) (*EvidenceFile, error) {
 	return file, nil
 }
 
-// GetEvidence returns the two statements.
+// GetEvidence returns the two statements, with their contexts if the file has both.
 func (f *EvidenceFile) GetEvidence() types.Evidence {
-	return types.Evidence{First: f.First.Statement, Second: f.Second.Statement}
+	evidence := types.Evidence{First: f.First.Statement, Second: f.Second.Statement}
+	if f.FirstContext != nil && f.SecondContext != nil {
+		evidence.Contexts = &[2]types.Context{*f.FirstContext, *f.SecondContext}
+	}
+	return evidence
 }
 
 // Check verifies the whole file from anchor and applies the naming rules.
@@ -82,10 +91,10 @@ func (f *EvidenceFile) Check(anchor *Anchor) Verdict {
 	if err != nil {
 		return NewErrorVerdict(fmt.Errorf("second statement: %w", err))
 	}
-	if second.context = f.SecondContext; second.context != nil && second.context.GetHash() != second.ContextHash {
-		return NewErrorVerdict(newInvalidError("second_context does not have the second statement's context hash"))
+	if first.context, second.context = f.FirstContext, f.SecondContext; !first.hasOwnContext() || !second.hasOwnContext() {
+		return NewErrorVerdict(newInvalidError("first_context or second_context does not have its statement's context hash"))
 	}
-	return judgePair(first, second).newVerdict(anchor)
+	return judgePair(first, second, anchor.GetEpochLength()).newVerdict(anchor)
 }
 
 func (s *EvidenceSide) verifyStatement(anchor *Anchor) (*verifiedStatement, error) {
@@ -94,6 +103,12 @@ func (s *EvidenceSide) verifyStatement(anchor *Anchor) (*verifiedStatement, erro
 		return nil, err
 	}
 	last := client.GetCheckpoint()
+	// A proof that skips epochs can pass the statement's epoch.
+	if count := len(s.EpochProofs); count > 0 && s.EpochProofs[count-1].Header.Context.Version != types.ContextVersion1 {
+		if own, err := client.GetValidators(s.Statement.Height); err == nil && own.GetHash() == s.Statement.ValidatorsHash {
+			last.Epoch, last.Validators = anchor.GetEpochLength().GetEpoch(s.Statement.Height), own
+		}
+	}
 	if last.Validators.GetHash() != s.Statement.ValidatorsHash {
 		return nil, newUntrustedError("it names validator set %s, but its epoch proofs end at epoch %d with set %s",
 			s.Statement.ValidatorsHash, last.Epoch, last.Validators.GetHash())

@@ -71,6 +71,16 @@ func EncodeFile(file any) []byte {
 	return append(data, '\n')
 }
 
+// encodeProof is EncodeFile without the indentation, which adds a fifth, for a file that is too long to read anyway.
+func encodeProof(file any) []byte {
+	const maxIndentedBytes = 32 << 10
+	data, err := json.Marshal(file)
+	if err != nil || len(data) <= maxIndentedBytes {
+		return EncodeFile(file)
+	}
+	return append(data, '\n')
+}
+
 // DecodeFile decodes a file of one of kinds into the structure that file points to. Apart from
 // white space, member order and string escapes, it accepts only what EncodeFile writes: no null and no
 // unknown, missing, repeated or differently cased member. So every JSON parser reads the verified values.

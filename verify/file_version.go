@@ -1,47 +1,67 @@
 package verify
 
-import (
-	"slices"
+import "github.com/zuvaro-exchange-union/zuvaro/types"
 
-	"github.com/zuvaro-exchange-union/zuvaro/types"
-)
+// listContexts returns the contexts of epochProofs, and those of others that are not nil.
+func listContexts(epochProofs []*types.EpochProof, others ...*types.Context) (contexts []*types.Context) {
+	for _, proof := range epochProofs {
+		contexts = append(contexts, &proof.Header.Context)
+	}
+	for _, context := range others {
+		if context != nil {
+			contexts = append(contexts, context)
+		}
+	}
+	return contexts
+}
 
-// getRequiredVersion returns the version of a file with epochProofs and contexts, of which any may be nil. It
-// is the lowest that can express them, so a verifier of version 1 still reads all proofs of its own history.
-func getRequiredVersion(epochProofs []*types.EpochProof, contexts ...*types.Context) int {
-	isVersion2 := func(context *types.Context) bool { return context != nil && context.Version != types.ContextVersion1 }
-	if slices.ContainsFunc(contexts, isVersion2) ||
-		slices.ContainsFunc(epochProofs, func(proof *types.EpochProof) bool { return isVersion2(&proof.Header.Context) }) {
-		return FileVersion
+func (f *ProofFile) listContexts() []*types.Context {
+	if f.Receipt == nil {
+		return listContexts(f.EpochProofs, &f.Header.Context)
+	}
+	return listContexts(f.EpochProofs, &f.Header.Context, &f.Receipt.NextContext)
+}
+
+func (f *AccountFile) listContexts() []*types.Context {
+	return listContexts(f.EpochProofs, &f.Header.Context, &f.NextContext)
+}
+
+func (f *EvidenceFile) listContexts() []*types.Context {
+	return append(listContexts(f.First.EpochProofs, f.FirstContext), listContexts(f.Second.EpochProofs, f.SecondContext)...)
+}
+
+// getRequiredVersion returns the lowest file version that can express contexts, so that a verifier of
+// version 1 still reads all proofs of its own history.
+func getRequiredVersion(contexts []*types.Context) int {
+	for _, context := range contexts {
+		if context.Version != types.ContextVersion1 {
+			return FileVersion
+		}
 	}
 	return firstFileVersion
 }
 
 // GetRequiredVersion returns the Version that the file's content requires.
-func (f *ProofFile) GetRequiredVersion() int {
-	if f.Receipt == nil {
-		return getRequiredVersion(f.EpochProofs, &f.Header.Context)
-	}
-	return getRequiredVersion(f.EpochProofs, &f.Header.Context, &f.Receipt.NextContext)
-}
+func (f *ProofFile) GetRequiredVersion() int { return getRequiredVersion(f.listContexts()) }
 
 // GetRequiredVersion returns the Version that the file's content requires.
-func (f *AccountFile) GetRequiredVersion() int {
-	return getRequiredVersion(f.EpochProofs, &f.Header.Context, &f.NextContext)
-}
+func (f *AccountFile) GetRequiredVersion() int { return getRequiredVersion(f.listContexts()) }
 
 // GetRequiredVersion returns the Version that the file's content requires.
-func (f *EvidenceFile) GetRequiredVersion() int {
-	return getRequiredVersion(slices.Concat(f.First.EpochProofs, f.Second.EpochProofs), f.SecondContext)
-}
+func (f *EvidenceFile) GetRequiredVersion() int { return getRequiredVersion(f.listContexts()) }
 
-// checkVersion returns ErrInvalid unless envelope has the version that file, which is decoded, requires.
+// checkVersion returns ErrInvalid unless file, which is decoded, and its contexts have the versions that their content requires.
 func checkVersion(envelope Envelope, file any) error {
-	required := firstFileVersion
-	if versioned, hasContexts := file.(interface{ GetRequiredVersion() int }); hasContexts {
-		required = versioned.GetRequiredVersion()
+	var contexts []*types.Context
+	if holder, hasContexts := file.(interface{ listContexts() []*types.Context }); hasContexts {
+		contexts = holder.listContexts()
 	}
-	if envelope.Version != required {
+	for _, context := range contexts {
+		if context.Version == types.ContextVersion1 && context.ValidatorsEpoch != 0 {
+			return newInvalidError("the version 1 context of height %d has the member validators_epoch", context.Height)
+		}
+	}
+	if required := getRequiredVersion(contexts); envelope.Version != required {
 		return newInvalidError("%s file has version %d, but its content requires version %d", envelope.Kind, envelope.Version, required)
 	}
 	return nil

@@ -20,6 +20,15 @@ func (s *verifiedStatement) isFinalityCertificate() bool {
 	return s.isOwnEpoch && IsFinalityCertificate(s.SignedStatement, s.validators)
 }
 
+// hasOwnContext reports whether context, if it is known, is the preimage of ContextHash.
+func (s *verifiedStatement) hasOwnContext() bool {
+	return s.context == nil || s.context.GetHash() == s.ContextHash
+}
+
+func (s *verifiedStatement) isCutoffPrecommit(length types.EpochLength) bool {
+	return s.Type == types.Precommit && s.context != nil && length.IsCutoffHeight(s.Height)
+}
+
 // isParentLinkBroken reports whether child's context names another parent than the block of s.
 func (s *verifiedStatement) isParentLinkBroken(child *verifiedStatement) bool {
 	return s.Type == types.Precommit && child.context != nil && child.Height == s.Height+1 &&
@@ -31,6 +40,8 @@ type judgment struct {
 	first, second *verifiedStatement
 	result        Result
 	conflict      Conflict
+	// isHandoverDenied is set for the lunatic pair whose evidence needs both contexts.
+	isHandoverDenied bool
 	// validators is the set of the lower statement, or of the first at equal heights. culprits are
 	// indexes into it, and culpritPower is their power in it.
 	validators   *types.ValidatorSet
@@ -38,13 +49,16 @@ type judgment struct {
 	culpritPower types.Power
 }
 
-func judgePair(first, second *verifiedStatement) judgment {
+func judgePair(first, second *verifiedStatement, length types.EpochLength) judgment {
 	lower, higher := first, second
 	if first.Height > second.Height {
 		lower, higher = second, first
 	}
 	pair := judgment{first: first, second: second, result: NoConflict, validators: lower.validators}
 	conflict, isConflict := ClassifyStatements(first.Statement, second.Statement)
+	if pair.isHandoverDenied = !isConflict && isHandoverDenied(lower, higher, length); pair.isHandoverDenied {
+		conflict, isConflict = Conflict{Class: types.Lunatic, Height: lower.Height}, true
+	}
 	if conflict.IsAttributable() {
 		pair.culprits = Signers{lower.validators, lower.Signers}.FindCommonSigners(Signers{higher.validators, higher.Signers})
 	}
@@ -83,6 +97,10 @@ func (j judgment) describeRule() string {
 	switch j.conflict.Class {
 	case types.Lunatic:
 		rule = fmt.Sprintf("the statements give different contexts for height %d; a validator has one committed prefix", height)
+		if j.isHandoverDenied {
+			rule = fmt.Sprintf("height %d changes the validator set, and height %d states that it has not changed since; a validator has one committed prefix",
+				height, max(j.first.Height, j.second.Height))
+		}
 	case types.Equivocation:
 		rule = fmt.Sprintf("both statements are a %s of height %d, round %d, with different values; a validator signs once in a step",
 			j.first.Type, height, j.first.Round)
@@ -118,6 +136,9 @@ func (c *LightClient) DescribeEvidence(evidence *types.Evidence) Verdict {
 			SignedStatement: statement.SignedStatement, validators: validators,
 			isOwnEpoch: err == nil && own.GetHash() == statement.ValidatorsHash,
 		}
+		if evidence.Contexts != nil {
+			statements[index].context = &evidence.Contexts[index]
+		}
 	}
-	return judgePair(statements[0], statements[1]).newVerdict(c.anchor)
+	return judgePair(statements[0], statements[1], c.anchor.GetEpochLength()).newVerdict(c.anchor)
 }

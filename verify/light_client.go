@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -8,8 +9,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// LightClient derives the validator set of each epoch of one branch from an anchor, with one hop for
-// each epoch through its cutoff header. It is safe for concurrent use.
+// LightClient derives the validator set of each epoch of one branch from an anchor, with one hop through
+// the cutoff header of each epoch, or of each run of epochs with one set. It is safe for concurrent use.
 type LightClient struct {
 	anchor *Anchor
 
@@ -17,8 +18,8 @@ type LightClient struct {
 	insertionMutex sync.Mutex
 
 	mutex sync.RWMutex
-	// sets[i] is the set of epoch anchor.GetEpoch()+i, and proofs[i] leads from it to sets[i+1].
-	sets   []*types.ValidatorSet
+	// steps[i] is what proofs[i] proves. Each starts at the epoch after the one before.
+	steps  []epochStep
 	proofs []*types.EpochProof
 }
 
@@ -33,11 +34,11 @@ func NewLightClient(genesis *types.Genesis, scheme types.Scheme) (*LightClient, 
 
 // NewLightClient returns a light client that knows only the anchor's epoch.
 func (a *Anchor) NewLightClient() *LightClient {
-	return &LightClient{anchor: a, sets: []*types.ValidatorSet{a.checkpoint.Validators}}
+	return &LightClient{anchor: a}
 }
 
-// FollowEpochProofs returns a light client for the branch that proofs describe. They are consecutive
-// and ascending. Those before the anchor's epoch are skipped.
+// FollowEpochProofs returns a light client for the branch that proofs describe. They are
+// ascending. Those before the anchor's epoch are skipped.
 func (a *Anchor) FollowEpochProofs(proofs []*types.EpochProof) (*LightClient, error) {
 	client := a.NewLightClient()
 	for index, proof := range proofs {
@@ -48,7 +49,7 @@ func (a *Anchor) FollowEpochProofs(proofs []*types.EpochProof) (*LightClient, er
 		if height > 0 && a.GetEpochLength().GetEpoch(height) < a.GetEpoch() {
 			continue
 		}
-		if err := client.AddEpochProof(proof); err != nil {
+		if err := client.FollowEpochProof(proof); err != nil {
 			return nil, err
 		}
 	}
@@ -63,21 +64,25 @@ func (c *LightClient) GetAnchor() *Anchor { return c.anchor }
 func (c *LightClient) GetLastEpoch() types.Epoch {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	return c.anchor.GetEpoch() + types.Epoch(len(c.proofs))
+	epoch, _ := c.getLastSet()
+	return epoch
 }
 
-// GetEpochProofs returns all verified epoch proofs in ascending order. The caller must not modify them.
+// getLastSet requires the mutex.
+func (c *LightClient) getLastSet() (types.Epoch, *types.ValidatorSet) {
+	if len(c.steps) == 0 {
+		return c.anchor.GetEpoch(), c.anchor.checkpoint.Validators
+	}
+	last := &c.steps[len(c.steps)-1]
+	return last.epoch + 1, last.next
+}
+
+// GetEpochProofs returns all verified epoch proofs in ascending order: one for each epoch, unless FollowEpochProof
+// added some. The caller must not modify them.
 func (c *LightClient) GetEpochProofs() []*types.EpochProof {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	return slices.Clip(c.proofs)
-}
-
-// GetEpochProofsTo returns the known epoch proofs that lead from the anchor to the epoch of height >= 1.
-func (c *LightClient) GetEpochProofsTo(height types.Height) []*types.EpochProof {
-	proofs := c.GetEpochProofs()
-	hopCount := max(c.anchor.GetEpochLength().GetEpoch(height), c.anchor.GetEpoch()) - c.anchor.GetEpoch()
-	return append([]*types.EpochProof{}, proofs[:min(hopCount, types.Epoch(len(proofs)))]...)
 }
 
 // GetValidators returns the validator set of height, or ErrUntrusted if its epoch is not known.
@@ -88,10 +93,14 @@ func (c *LightClient) GetValidators(height types.Height) (*types.ValidatorSet, e
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	epoch, firstEpoch := c.anchor.GetEpochLength().GetEpoch(height), c.anchor.GetEpoch()
-	if lastEpoch := firstEpoch + types.Epoch(len(c.proofs)); epoch < firstEpoch || epoch > lastEpoch {
+	lastEpoch, lastSet := c.getLastSet()
+	if epoch < firstEpoch || epoch > lastEpoch {
 		return nil, newUntrustedError("height %d is in epoch %d, and the epoch proofs cover epochs %d to %d", height, epoch, firstEpoch, lastEpoch)
 	}
-	return c.sets[epoch-firstEpoch], nil
+	if epoch == lastEpoch {
+		return lastSet, nil
+	}
+	return c.steps[c.findStep(epoch)].validators, nil
 }
 
 // GetContextValidators returns the validator set of the height of context, or ErrUntrusted unless context
@@ -108,10 +117,13 @@ func (c *LightClient) GetContextValidators(context *types.Context) (*types.Valid
 func (c *LightClient) FindValidators(hash types.Hash) (*types.ValidatorSet, bool) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	for _, set := range slices.Backward(c.sets) {
-		if set.GetHash() == hash {
-			return set, true
+	for _, step := range slices.Backward(c.steps) {
+		if step.next.GetHash() == hash {
+			return step.next, true
 		}
+	}
+	if first := c.anchor.checkpoint.Validators; first.GetHash() == hash {
+		return first, true
 	}
 	return nil, false
 }
@@ -121,20 +133,41 @@ func (c *LightClient) GetCheckpoint() *Checkpoint {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	checkpoint := c.anchor.checkpoint
-	checkpoint.Epoch += types.Epoch(len(c.proofs))
-	checkpoint.Validators = c.sets[len(c.proofs)]
+	checkpoint.Epoch, checkpoint.Validators = c.getLastSet()
 	return &checkpoint
 }
 
 // AddEpochProof verifies proof and learns the next epoch's validators from it. A valid proof for an
 // earlier epoch changes nothing; if it certifies another header, the error is ErrConflictingEpochProof.
-// A proof that skips an epoch fails with ErrUntrusted.
+// It is for nodes, which keep the long form of every epoch's proof: one that skips an epoch fails with ErrUntrusted.
 func (c *LightClient) AddEpochProof(proof *types.EpochProof) error {
 	conflicting, err := c.insertEpochProof(proof, insertNew)
 	if conflicting != nil {
 		return fmt.Errorf("%w at height %d", ErrConflictingEpochProof, proof.Header.Context.Height)
 	}
 	return err
+}
+
+// FollowEpochProof is AddEpochProof for the proofs of GetEpochProofsBetween, which can skip epochs and hold the
+// changes of a set. It ignores a proof of an epoch that it has passed.
+func (c *LightClient) FollowEpochProof(proof *types.EpochProof) error {
+	_, err := c.insertEpochProof(proof, insertShort)
+	return err
+}
+
+// RestoreShortEpochProofs is RestoreEpochProofs for proofs that the caller verified with FollowEpochProof. It checks
+// only the signatures of the last proof that it is given.
+func (c *LightClient) RestoreShortEpochProofs(proofs []*types.EpochProof) error {
+	for index, proof := range proofs {
+		mode := insertShort | insertVerified
+		if index == len(proofs)-1 {
+			mode = insertShort
+		}
+		if _, err := c.insertEpochProof(proof, mode); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ReplaceEpochProof is AddEpochProof for a node that has executed the block of proof, and so knows its
@@ -162,63 +195,94 @@ func (c *LightClient) RestoreEpochProofs(proofs []*types.EpochProof) error {
 type insertionMode int
 
 const (
-	insertNew insertionMode = iota
-	insertReplacing
+	insertReplacing insertionMode = 1 << iota
 	insertVerified
+	insertShort
+	insertNew insertionMode = 0
 )
 
 func (c *LightClient) insertEpochProof(proof *types.EpochProof, mode insertionMode) (conflicting *types.EpochProof, err error) {
 	c.insertionMutex.Lock()
 	defer c.insertionMutex.Unlock()
-	next, err := c.verifyEpochProof(proof, mode != insertVerified)
+	height := proof.Header.Context.Height
+	if mode&insertShort != 0 && height > 0 && c.anchor.GetEpochLength().GetEpoch(height) < c.GetLastEpoch() {
+		return nil, nil
+	}
+	step, err := c.verifyEpochProof(proof, mode)
 	if err != nil {
-		return nil, fmt.Errorf("epoch proof of height %d: %w", proof.Header.Context.Height, err)
+		return nil, fmt.Errorf("epoch proof of height %d: %w", height, err)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	index := int(c.anchor.GetEpochLength().GetEpoch(proof.Header.Context.Height) - c.anchor.GetEpoch())
-	if index < len(c.proofs) && c.proofs[index].Header != proof.Header {
+	index := c.findStep(step.epoch)
+	if index < len(c.steps) && c.steps[index].epoch == step.epoch && c.proofs[index].Header != proof.Header {
 		if conflicting = c.proofs[index]; mode == insertReplacing {
-			c.sets, c.proofs = c.sets[:index+1], slices.Clip(c.proofs[:index]) // Callers of GetEpochProofs share the array.
+			c.steps, c.proofs = c.steps[:index], slices.Clip(c.proofs[:index]) // Callers of GetEpochProofs share the array.
 		}
 	}
-	if index == len(c.proofs) {
-		c.sets, c.proofs = append(c.sets, next), append(c.proofs, proof)
+	if index == len(c.steps) {
+		c.steps, c.proofs = append(c.steps, step), append(c.proofs, proof)
 	}
 	return conflicting, nil
 }
 
-func (c *LightClient) verifyEpochProof(proof *types.EpochProof, checksSignatures bool) (next *types.ValidatorSet, err error) {
-	context, epochLength := &proof.Header.Context, c.anchor.GetEpochLength()
-	current, err := c.GetValidators(context.Height)
-	if err != nil {
-		return nil, err
+func (c *LightClient) verifyEpochProof(proof *types.EpochProof, mode insertionMode) (step epochStep, err error) {
+	context, length := &proof.Header.Context, c.anchor.GetEpochLength()
+	step.epoch = length.GetEpoch(context.Height)
+	step.firstEpoch = step.epoch
+	last := c.GetCheckpoint()
+	isInRange := context.Height >= 1 && context.Height <= types.MaxExactInteger
+	if mode&insertShort != 0 && isInRange && step.epoch > last.Epoch && context.ClaimsValidatorsSince(last.Epoch) {
+		step.firstEpoch, step.validators = last.Epoch, last.Validators
+	} else if step.validators, err = c.GetValidators(context.Height); err != nil {
+		return step, err
 	}
-	if cutoff := epochLength.GetCutoffHeight(epochLength.GetEpoch(context.Height)); context.Height != cutoff {
-		return nil, newInvalidError("the cutoff of its epoch is height %d", cutoff)
+	if cutoff := length.GetCutoffHeight(step.epoch); context.Height != cutoff {
+		return step, newInvalidError("the cutoff of its epoch is height %d", cutoff)
 	}
-	if next = proof.NextValidators; next == nil {
-		next = current
+	if step.next, err = deriveNextValidators(proof, step.validators, mode); err != nil {
+		return step, err
+	}
+	step.shortProof = shortenEpochProof(proof, step.validators)
+	if mode&insertVerified != 0 {
+		return step, nil
+	}
+	if err := c.verifyCertificatesOfSet(step.validators, context, proof.Header.GetCommit(proof.Commit)); err != nil {
+		return step, err
+	}
+	// The evidence of a denied handover needs the handover to be evident from its context.
+	if step.isHandover() && !context.IsHandover() {
+		return step, newInvalidError("it changes the validator set, but names the next set as its own")
+	}
+	if newValidators := findNewValidators(step.validators, step.next); len(newValidators) > 0 {
+		if err := c.anchor.scheme.VerifyPossession(newValidators); err != nil {
+			return step, newInvalidError("%w", err)
+		}
+	}
+	return step, nil
+}
+
+func deriveNextValidators(proof *types.EpochProof, current *types.ValidatorSet, mode insertionMode) (next *types.ValidatorSet, err error) {
+	context := &proof.Header.Context
+	if next = cmp.Or(proof.NextValidators, current); proof.ValidatorChanges != nil {
+		if mode&insertShort == 0 || proof.NextValidators != nil || context.Version == types.ContextVersion1 {
+			return nil, newInvalidError("validator_changes needs a version 2 header and no next_validators, and nodes do not exchange it")
+		}
+		if next, err = current.ApplyChanges(proof.ValidatorChanges); err != nil {
+			return nil, newInvalidError("%w", err)
+		}
 	}
 	if next.GetHash() != context.NextValidatorsHash {
 		return nil, newInvalidError("the next validators have hash %s, the header names %s", next.GetHash(), context.NextValidatorsHash)
-	}
-	if !checksSignatures {
-		return next, nil
-	}
-	if err := c.VerifyCommit(&proof.Header, proof.Commit); err != nil {
-		return nil, err
-	}
-	if newValidators := findNewValidators(current, next); len(newValidators) > 0 {
-		if err := c.anchor.scheme.VerifyPossession(newValidators); err != nil {
-			return nil, newInvalidError("%w", err)
-		}
 	}
 	return next, nil
 }
 
 // findNewValidators returns the validators of next whose key and proof of possession are not in current.
 func findNewValidators(current, next *types.ValidatorSet) (validators []types.Validator) {
+	if current == next {
+		return nil
+	}
 	for _, validator := range next.GetValidators() {
 		index, isFound := current.FindPublicKey(validator.PublicKey)
 		if !isFound || current.GetValidator(index).ProofOfPossession != validator.ProofOfPossession {
@@ -249,7 +313,12 @@ func (c *LightClient) verifyCertificates(context *types.Context, certificates ..
 	if err != nil {
 		return err
 	}
-	if err = c.verifyQuorums(validators, certificates); err == nil {
+	return c.verifyCertificatesOfSet(validators, context, certificates...)
+}
+
+func (c *LightClient) verifyCertificatesOfSet(validators *types.ValidatorSet, context *types.Context, certificates ...types.SignedStatement) error {
+	err := c.verifyQuorums(validators, certificates)
+	if err == nil {
 		return nil
 	}
 	if context.ValidatorsHash != validators.GetHash() {

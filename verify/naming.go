@@ -41,6 +41,29 @@ func ClassifyStatements(first, second types.Statement) (conflict Conflict, isCon
 	return Conflict{}, false
 }
 
+// ClassifyEvidence is ClassifyStatements with the rule that needs the evidence's contexts. Contexts that are not
+// those of the statements make any pair no conflict.
+func ClassifyEvidence(evidence *types.Evidence, length types.EpochLength) (conflict Conflict, isConflict bool) {
+	first, second := &verifiedStatement{SignedStatement: evidence.First.SignedStatement}, &verifiedStatement{SignedStatement: evidence.Second.SignedStatement}
+	if contexts := evidence.Contexts; contexts != nil {
+		if first.context, second.context = &contexts[0], &contexts[1]; !first.hasOwnContext() || !second.hasOwnContext() {
+			return Conflict{}, false
+		}
+	}
+	conflict, isConflict = ClassifyStatements(first.Statement, second.Statement)
+	if !isConflict && (isHandoverDenied(first, second, length) || isHandoverDenied(second, first, length)) {
+		return Conflict{Class: types.Lunatic, Height: min(first.Height, second.Height)}, true
+	}
+	return conflict, isConflict
+}
+
+// isHandoverDenied reports whether lower precommits a cutoff that changes the validator set, and higher a later cutoff
+// which states that the set has not changed since. It is what makes an epoch proof that skips a handover attributable.
+func isHandoverDenied(lower, higher *verifiedStatement, length types.EpochLength) bool {
+	return lower.Height < higher.Height && lower.isCutoffPrecommit(length) && higher.isCutoffPrecommit(length) &&
+		lower.context.IsHandover() && higher.context.ClaimsValidatorsSince(length.GetEpoch(lower.Height))
+}
+
 // classifySameHeight classifies two different statements of one height.
 func classifySameHeight(first, second types.Statement) (Conflict, bool) {
 	switch {

@@ -36,7 +36,7 @@ func (c *LightClient) NewReceiptFile(confirmation *Confirmation, outcome *types.
 }
 
 // Encode returns the JSON text.
-func (f *ProofFile) Encode() []byte { return EncodeFile(f) }
+func (f *ProofFile) Encode() []byte { return encodeProof(f) }
 
 // DecodeProofFile decodes a commit proof or a receipt. It verifies nothing.
 func DecodeProofFile(data []byte) (*ProofFile, error) {

@@ -91,9 +91,14 @@ export class Session {
   private loadAnchor(anchorFiles: readonly [string, Uint8Array][]): string[] {
     const notices: string[] = [];
     const anchors = anchorFiles.flatMap(([fileName, bytes]) => {
-      this.reportProgress({ description: `Checking the validator keys of ${fileName}: about a second for every 30` });
+      const onProgress = (doneCount: number, keyCount: number) => {
+        this.reportProgress({
+          description: `Checked ${doneCount} of ${keyCount} validator keys of ${fileName}`,
+          fraction: doneCount / keyCount,
+        });
+      };
       try {
-        return { ...parseAnchor(bytes), fileName };
+        return { ...parseAnchor(bytes, onProgress), fileName };
       } catch (error) {
         if (!(error instanceof ProofError)) throw error;
         notices.push(
@@ -123,12 +128,14 @@ export class Session {
     for (const [file, content] of this.uncheckedContents) {
       if (!this.audit || signal.aborted) return;
       const checkedCount = this.files.length - this.uncheckedContents.size;
-      this.reportProgress({
-        description: `Checked ${checkedCount} of ${this.files.length} files`,
-        fraction: checkedCount / this.files.length,
-      });
+      const onProgress = (doneCount: number, proofCount: number) => {
+        const detail = doneCount > 0 ? `, and ${doneCount} of ${proofCount} epoch proofs of the next` : "";
+        const fraction = (checkedCount + doneCount / proofCount) / this.files.length;
+        this.reportProgress({ description: `Checked ${checkedCount} of ${this.files.length} files${detail}`, fraction });
+      };
+      onProgress(0, 1);
       const bytes = await this.readFile(file, content);
-      if (bytes) file.verdict = this.audit.addFile(file.name, bytes);
+      if (bytes) file.verdict = this.audit.addFile(file.name, bytes, onProgress);
       this.uncheckedContents.delete(file);
     }
   }

@@ -102,7 +102,19 @@ interface Leaves {
 }
 
 // A repeated entry is drawn more often.
-const DEVIATIONS = ["none", "payload", "payload", "payload", "state", "time", "far_time", "parent", "validators"] as const;
+const DEVIATIONS = [
+  "none",
+  "payload",
+  "payload",
+  "payload",
+  "state",
+  "time",
+  "far_time",
+  "parent",
+  "validators",
+  "same_validators",
+  "same_validators",
+] as const;
 
 export class Forger {
   readonly genesis: Genesis;
@@ -232,11 +244,14 @@ export class Forger {
         (offset === 0 ? blocks.at(-3)?.nextValidators : undefined) ?? parent?.validators ?? this.genesis.validators;
       const isCutoff = offset === EPOCH_LENGTH - 3;
       const nextValidators =
-        isCutoff && (deviation === "validators" || this.random.drawBoolean(30)) ? this.drawValidatorSet(validators) : undefined;
+        isCutoff && deviation !== "same_validators" && (deviation === "validators" || this.random.drawBoolean(30))
+          ? this.drawValidatorSet(validators)
+          : undefined;
       const context: Context = parent
         ? this.createNextContext(parent.header)
         : {
             version: this.protocol2Height === 1n ? 2n : undefined,
+            validators_epoch: undefined,
             height: 1n,
             parent_hash: this.chainId,
             parent_time: GENESIS_TIME,
@@ -249,6 +264,8 @@ export class Forger {
           };
       context.validators_hash = hashValidators(validators);
       context.next_validators_hash = isCutoff ? hashValidators(nextValidators ?? validators) : ZERO_HASH;
+      const epoch = BigInt(Math.floor(blocks.length / EPOCH_LENGTH));
+      if (context.version && offset === 0 && parent && validators !== parent.validators) context.validators_epoch = epoch;
       const applied = blocks.length === prefix.length ? deviation : "none";
       if (applied === "state") context.state_root = deriveHash("false state");
       if (applied === "parent") context.parent_hash = deriveHash("false parent");
@@ -274,7 +291,24 @@ export class Forger {
     return branch
       .filter((_, index) => index % EPOCH_LENGTH === EPOCH_LENGTH - 3)
       .slice(0, epochCount)
-      .map((block) => ({ header: block.header, commit: this.signCommit(block), next_validators: block.nextValidators }));
+      .filter(
+        (block, index) =>
+          index === epochCount - 1 || this.random.drawBoolean(block.nextValidators || !block.header.context.version ? 98 : 30),
+      )
+      .map((block) => {
+        const { header, validators, nextValidators } = block;
+        const isShort = nextValidators && this.random.drawBoolean(header.context.version ? 70 : 2);
+        const changes = nextValidators && {
+          removed: validators.map((_, index) => BigInt(index)),
+          inserted: nextValidators.map((validator, index) => ({ index: BigInt(index), validator })),
+        };
+        return {
+          header,
+          commit: this.signCommit(block),
+          next_validators: isShort ? undefined : nextValidators,
+          validator_changes: isShort ? changes : undefined,
+        };
+      });
   }
 
   private drawLeaves(reference?: string): Leaves {
@@ -371,12 +405,12 @@ export class Forger {
   /** Returns proofs from three branches. Two of the files are equal, and receipts share two references. */
   drawDirectory(): Omit<Case, "name"> {
     const { random } = this;
-    const trunk = this.extendBranch([], 14);
-    const drawBranch = () => this.extendBranch(trunk.slice(0, random.drawInteger(14)), 14, random.drawElement(DEVIATIONS));
+    const trunk = this.extendBranch([], 26);
+    const drawBranch = () => this.extendBranch(trunk.slice(0, random.drawInteger(26)), 26, random.drawElement(DEVIATIONS));
     const branches = [trunk, trunk, drawBranch(), drawBranch()];
     const files = Array.from({ length: 2 + random.drawInteger(6) }, () =>
       this.signProof(
-        random.drawElement(branches).slice(0, 1 + random.drawInteger(14)),
+        random.drawElement(branches).slice(0, 1 + random.drawInteger(26)),
         random.drawElement(["commit", "receipt", "receipt", "account"] as const),
         random.drawElement(["INV-1", "INV-1", "INV-2"]),
       ),
@@ -387,10 +421,10 @@ export class Forger {
   /** Returns a proof, two proofs or evidence from two branches of a random fork. */
   drawCase(): Omit<Case, "name"> {
     const { random } = this;
-    const height = 1 + random.drawInteger(15);
+    const height = 1 + random.drawInteger(28);
     const first = this.extendBranch([], height);
     const otherHeight = Math.max(1, height + random.drawElement([0, 0, 0, 0, 1, 1, -1, 2, -3, 6]));
-    const sharedCount = Math.max(0, Math.min(height, otherHeight) - random.drawElement([0, 1, 1, 1, 2, 5, 12]));
+    const sharedCount = Math.max(0, Math.min(height, otherHeight) - random.drawElement([0, 1, 1, 1, 2, 5, 12, 24]));
     const second = this.extendBranch(first.slice(0, sharedCount), otherHeight, random.drawElement(DEVIATIONS));
     const checkpointBlock = random.drawBoolean(15) ? first[EPOCH_LENGTH] : undefined;
     const anchor = checkpointBlock
@@ -414,6 +448,7 @@ export class Forger {
             this.encodeProof("evidence", {
               first: this.signEvidenceSide(first),
               second: this.signEvidenceSide(second),
+              first_context: random.drawBoolean(50) ? first.at(-1)?.header.context : undefined,
               second_context: context,
             }),
           ],

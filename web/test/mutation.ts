@@ -59,6 +59,9 @@ const INSERTED_TEXTS = [
 ];
 const OPTIONAL_MEMBERS = [
   "version",
+  "validators_epoch",
+  "validator_changes",
+  "first_context",
   "next_validators",
   "second_context",
   "receipt",

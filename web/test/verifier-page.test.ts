@@ -36,6 +36,14 @@ async function waitForNotice(pattern: RegExp): Promise<void> {
   await page.locator("#notices").getByText(pattern).waitFor();
 }
 
+function recordProgress() {
+  return page.locator("#progress-description").evaluateHandle((label) => {
+    const texts: unknown[] = [];
+    new MutationObserver(() => texts.push(label.textContent)).observe(label, { childList: true });
+    return texts;
+  });
+}
+
 /** Returns the tone, the name and the result of each row of the file list. */
 function listFileRows(): Promise<string[]> {
   return page
@@ -201,11 +209,7 @@ void test("a directory of hundreds of files shows progress, totals and its one f
     ]);
   };
   await page.goto(PAGE_URL);
-  const progressTexts = await page.locator("#progress-description").evaluateHandle((label) => {
-    const texts: unknown[] = [];
-    new MutationObserver(() => texts.push(label.textContent)).observe(label, { childList: true });
-    return texts;
-  });
+  const progressTexts = await recordProgress();
   await page.setInputFiles("#directory", directory);
   await expectResults();
   assert.ok((await progressTexts.jsonValue()).includes("Checked 150 of 303 files"));
@@ -243,6 +247,14 @@ void test("a damaged, repeated or second trust anchor and a file that is no proo
   await waitForNotice(/another trust anchor than the loaded one, and was ignored/);
   await waitForResult("Valid receipt: settled");
   await checkLayout(page, "verifier-second-anchor");
+});
+
+void test("a receipt with many epoch proofs shows their progress", async () => {
+  await page.goto(PAGE_URL);
+  const progressTexts = await recordProgress();
+  await addVectors("proofs/genesis.json", "proofs/valid/skip-epochs.json");
+  await waitForResult("Valid receipt: settled");
+  assert.match((await progressTexts.jsonValue()).join("\n"), /3 of 4 validator keys of genesis\.json[^]*2 of 3 epoch proofs/);
 });
 
 void test("the page made no request and raised no error", () => {

@@ -3,7 +3,8 @@ import { hashGenesis } from "./encoding.js";
 import { requireValid } from "./errors.js";
 import { parseJson, type Json } from "./json.js";
 import { decodeCheckpoint, decodeGenesis, type Firm } from "./schema.js";
-import { createValidatorSet, type ValidatorSet } from "./validators.js";
+import { batchChecks } from "./signatures.js";
+import { checkPossession, createValidatorSet, type ProgressListener, type ValidatorSet } from "./validators.js";
 
 export const MAX_HEIGHT_OR_TIME = (1n << 53n) - 1n;
 const MIN_EPOCH_LENGTH = 4n;
@@ -37,12 +38,19 @@ function convertGenesis(value: Json): Anchor {
 }
 
 /** Reads a genesis or checkpoint file, or throws a ProofError. */
-export function parseAnchor(file: Uint8Array): Anchor {
+export function parseAnchor(file: Uint8Array, onProgress?: ProgressListener): Anchor {
   const value = parseJson(file);
   const anchor = value instanceof Map && value.has("format") ? convertCheckpoint(value) : convertGenesis(value);
+  batchChecks(() => {
+    checkPossession(anchor.set, undefined, onProgress);
+  });
   requireValid(anchor.epochLength >= MIN_EPOCH_LENGTH, `epoch_length ${anchor.epochLength} is below ${MIN_EPOCH_LENGTH}`);
   requireValid(anchor.epoch * anchor.epochLength < MAX_HEIGHT_OR_TIME, `epoch ${anchor.epoch} starts beyond height 2^53-1`);
   return anchor;
+}
+
+export function isCutoff(anchor: Anchor, height: bigint): boolean {
+  return (height + 2n) % anchor.epochLength === 0n;
 }
 
 /** Returns the epoch of `height`, which is at least 1. */

@@ -1,11 +1,12 @@
 /** The comparison of many files, by "Report for many files" in docs/accountability.md. */
 import type { Anchor } from "./anchor.js";
-import type { VerifiedStatement } from "./certificates.js";
+import { isHandover, type VerifiedStatement } from "./certificates.js";
 import { isBetter, type Candidate } from "./comparison.js";
-import { judgeStatements } from "./evidence.js";
+import { getCutoffContext, judgeStatements } from "./evidence.js";
 import { checkFile } from "./files.js";
 import { findDoublePayments, findFurtherProof, groupByKey, type ProvenReceipt } from "./payments.js";
 import { STATEMENT_TYPES } from "./schema.js";
+import type { ProgressListener } from "./validators.js";
 import { isProven, type DoublePayment, type FurtherProof, type Verdict } from "./verdict.js";
 
 const MAX_COMPARED_CERTIFICATES = 8;
@@ -95,6 +96,19 @@ function findFork(anchor: Anchor, certificates: readonly Certificate[], next: re
   );
 }
 
+/** `heights` holds the certificates of each height, in ascending order. */
+function findForks(anchor: Anchor, heights: readonly Certificate[][]): Fork[] {
+  const laterCertificates = heights.map((_, index) => [...(heights[index + 1] ?? [])]);
+  let handoverIndex: number | undefined;
+  for (const [index, certificates] of heights.entries()) {
+    const cutoffs = certificates.flatMap((certificate) => getCutoffContext(anchor, certificate) ?? []);
+    if (cutoffs.length > 0 && handoverIndex !== undefined && handoverIndex < index - 1)
+      laterCertificates[handoverIndex]?.push(...certificates);
+    if (cutoffs.some(isHandover)) handoverIndex = index;
+  }
+  return heights.flatMap((certificates, index) => findFork(anchor, certificates, laterCertificates[index] ?? []) ?? []);
+}
+
 /** Checks files one at a time, and compares all of them with each other. */
 export class Audit {
   private readonly files: AuditedFile[] = [];
@@ -104,8 +118,8 @@ export class Audit {
   constructor(private readonly anchor: Anchor) {}
 
   /** Returns the verdict for the file alone. `name` identifies it in the report. */
-  addFile(name: string, bytes: Uint8Array): Verdict {
-    const { verdict, proof } = checkFile(this.anchor, bytes);
+  addFile(name: string, bytes: Uint8Array, onProgress?: ProgressListener): Verdict {
+    const { verdict, proof } = checkFile(this.anchor, bytes, onProgress);
     const file = { index: this.files.length, name, verdict };
     this.files.push(file);
     if (verdict.outcome && proof?.receipt) this.receipts.push({ ...proof.receipt, file: name });
@@ -121,7 +135,7 @@ export class Audit {
 
   buildReport(): AuditReport {
     const heights = groupByKey([...this.certificates.values()].sort(compareCertificates), ({ statement }) => statement.height);
-    const forks = heights.flatMap((certificates, index) => findFork(this.anchor, certificates, heights[index + 1] ?? []) ?? []);
+    const forks = findForks(this.anchor, heights);
     const positions = groupByKey(this.receipts, ({ confirmedHash, outcome }) => `${confirmedHash} ${outcome.index}`);
     const originals = positions.map(([original]) => original);
     const originalByCopy = new Map(positions.flatMap(([original, ...copies]) => copies.map((copy) => [copy, original.file])));

@@ -1,10 +1,19 @@
 /** Signed statements, certificates, and the chain of epoch proofs that derives their validator sets. */
-import { getEpoch, MAX_HEIGHT_OR_TIME, type Anchor } from "./anchor.js";
-import { createPrecommit, encodeStatementMessage, hashValidators } from "./encoding.js";
+import { getEpoch, isCutoff, MAX_HEIGHT_OR_TIME, type Anchor } from "./anchor.js";
+import { createPrecommit, encodeStatementMessage } from "./encoding.js";
 import { labelErrors, ProofError, requireTrusted, requireValid } from "./errors.js";
 import type { Commit, Context, EpochProof, Header, SignedStatement, Validator } from "./schema.js";
 import { verifyAggregate } from "./signatures.js";
-import { createValidatorSet, isQuorum, selectSigners, sumPower, type ValidatorSet } from "./validators.js";
+import {
+  applyChanges,
+  checkPossession,
+  createValidatorSet,
+  isQuorum,
+  selectSigners,
+  sumPower,
+  type ProgressListener,
+  type ValidatorSet,
+} from "./validators.js";
 
 /** A statement whose aggregate signature holds under `set`, the set of `epoch`. */
 export interface VerifiedStatement {
@@ -36,24 +45,37 @@ export function verifyStatement(anchor: Anchor, set: ValidatorSet, epoch: bigint
   return { statement, signers, set, epoch };
 }
 
+/** Reports whether `context` fixes another set for the next epoch than its own. */
+export function isHandover(context: Context): boolean {
+  return /[^0]/.test(context.next_validators_hash) && context.next_validators_hash !== context.validators_hash;
+}
+
+/** Reports whether `context` states that its set has been in force since `epoch` or earlier. */
+export function claimsSetSince(context: Context, epoch: bigint): boolean {
+  return context.version === 2n && (context.validators_epoch ?? 0n) <= epoch;
+}
+
 /** The validator sets that a list of epoch proofs derives from an anchor. */
 export class EpochChain {
   /** The commits of the followed proofs, in ascending order of epoch from the anchor's. */
   readonly cutoffs: VerifiedStatement[] = [];
   lastSet: ValidatorSet;
   lastEpoch: bigint;
-  private readonly sets = new Map<bigint, ValidatorSet>();
+  /** Each set with the first epoch that it is known for, in ascending order. */
+  private readonly sets: [bigint, ValidatorSet][];
 
   constructor(
     private readonly anchor: Anchor,
     proofs: readonly EpochProof[],
+    onProgress?: ProgressListener,
   ) {
     this.lastSet = anchor.set;
     this.lastEpoch = anchor.epoch;
-    this.sets.set(anchor.epoch, anchor.set);
+    this.sets = [[anchor.epoch, anchor.set]];
     let previousHeight = 0n;
     for (const [index, proof] of proofs.entries()) {
       const { height } = proof.header.context;
+      onProgress?.(index, proofs.length);
       labelErrors(`epoch_proofs[${index}]`, () => {
         requireValid(height > previousHeight, `height ${height} does not exceed ${previousHeight}`);
         if (getEpoch(anchor, height) >= anchor.epoch) this.followProof(proof);
@@ -62,25 +84,36 @@ export class EpochChain {
     }
   }
 
-  private followProof({ header, commit, next_validators: nextValidators }: EpochProof): void {
-    const { height, next_validators_hash: expectedHash } = header.context;
-    const { set, epoch } = this.findSet(height);
-    const cutoffHeight = (epoch + 1n) * this.anchor.epochLength - 2n;
-    requireValid(height === cutoffHeight, `height ${height} is not the cutoff ${cutoffHeight} of epoch ${epoch}`);
+  private followProof({ header, commit, next_validators: nextValidators, validator_changes: changes }: EpochProof): void {
+    const { context } = header;
+    if (claimsSetSince(context, this.lastEpoch) && getEpoch(this.anchor, context.height) > this.lastEpoch) {
+      this.lastEpoch = getEpoch(this.anchor, context.height); // The commit below proves the claim.
+    }
+    const { set, epoch } = this.findSet(context.height);
+    requireValid(isCutoff(this.anchor, context.height), `height ${context.height} is not the cutoff of epoch ${epoch}`);
     requireValid(
-      (nextValidators ? hashValidators(nextValidators) : set.hash) === expectedHash,
-      "the next set does not hash to next_validators_hash",
+      !changes || (context.version === 2n && !nextValidators),
+      "validator_changes needs a version 2 header and no next_validators",
     );
+    const nextSet = changes ? applyChanges(set, changes) : nextValidators ? createValidatorSet(nextValidators) : set;
+    requireValid(nextSet.hash === context.next_validators_hash, "the next set does not hash to next_validators_hash");
     this.cutoffs.push(this.verifyCommit(header, commit));
-    this.lastSet = nextValidators ? createValidatorSet(nextValidators) : set;
-    this.lastEpoch = epoch + 1n;
-    this.sets.set(this.lastEpoch, this.lastSet);
+    [this.lastEpoch, this.lastSet] = [epoch + 1n, nextSet];
+    if (nextSet.hash === set.hash) return;
+    requireValid(isHandover(context), "the header changes the set, but names the next set as its own");
+    checkPossession(nextSet, set);
+    this.sets.push([this.lastEpoch, nextSet]);
+  }
+
+  /** Returns the set of `epoch`, if it is known. */
+  getSet(epoch: bigint): ValidatorSet | undefined {
+    return epoch > this.lastEpoch ? undefined : this.sets.findLast(([firstEpoch]) => firstEpoch <= epoch)?.[1];
   }
 
   private findSet(height: bigint): { set: ValidatorSet; epoch: bigint } {
     checkHeight(height);
     const epoch = getEpoch(this.anchor, height);
-    const set = this.sets.get(epoch);
+    const set = this.getSet(epoch);
     requireTrusted(
       set !== undefined,
       `height ${height} is in epoch ${epoch}, but only the validators of epochs ${this.anchor.epoch} to ${this.lastEpoch} are known`,

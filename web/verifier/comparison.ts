@@ -1,7 +1,7 @@
 /** The verdict for two commit proofs or receipts: the best evidence among their certificates, and any double payment. */
 import type { Anchor } from "./anchor.js";
 import type { VerifiedStatement } from "./certificates.js";
-import { judgeStatements, orderByHeight } from "./evidence.js";
+import { isHandoverDenied, judgeStatements, orderByHeight } from "./evidence.js";
 import { findDoublePayments, findFurtherProof } from "./payments.js";
 import type { VerifiedProof } from "./proofs.js";
 import { createVerdict, type Verdict } from "./verdict.js";
@@ -18,6 +18,18 @@ function combineStatements(firsts: readonly VerifiedStatement[], seconds: readon
   return firsts.flatMap((first) => seconds.map((second): Pair => [first, second]));
 }
 
+/** Pairs each cutoff with the first one of the other list that is not lower, in ascending order. */
+function pairCutoffs(firsts: readonly VerifiedStatement[], seconds: readonly VerifiedStatement[]): Pair[] {
+  const pairs: Pair[] = [];
+  for (let [firstIndex, secondIndex] = [0, 0]; ;) {
+    const [a, b] = [firsts[firstIndex], seconds[secondIndex]];
+    if (!a || !b) return pairs;
+    pairs.push([a, b]);
+    if (a.epoch <= b.epoch) firstIndex++;
+    if (b.epoch <= a.epoch) secondIndex++;
+  }
+}
+
 export function isBetter(candidate: Candidate, best: Candidate): boolean {
   if (candidate.rank !== best.rank) return candidate.rank > best.rank;
   const shareDifference =
@@ -26,10 +38,12 @@ export function isBetter(candidate: Candidate, best: Candidate): boolean {
 }
 
 function compareCertificates(anchor: Anchor, first: VerifiedProof, second: VerifiedProof): Verdict | undefined {
-  const cutoffPairs = first.cutoffs.flatMap((cutoff, index) =>
-    combineStatements([cutoff], second.cutoffs.slice(index, index + 1)),
-  );
-  const divergentEpoch = cutoffPairs.find(([a, b]) => a.statement.context_hash !== b.statement.context_hash)?.[0].epoch;
+  const cutoffPairs = pairCutoffs(first.cutoffs, second.cutoffs);
+  const divergentEpoch = cutoffPairs
+    .map((pair) => orderByHeight(...pair))
+    .find(([a, b]) =>
+      a.epoch === b.epoch ? a.statement.context_hash !== b.statement.context_hash : isHandoverDenied(anchor, a, b),
+    )?.[0].epoch;
   const pairs = [
     ...cutoffPairs,
     ...combineStatements(first.blockCertificates, [...second.cutoffs, ...second.blockCertificates]),

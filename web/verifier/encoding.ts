@@ -117,7 +117,7 @@ export function hashGenesis(genesis: Genesis): string {
 
 export function hashContext(context: Context): string {
   const fields = [
-    context.version === undefined ? "" : encodeInteger(context.version, 1),
+    context.version === undefined ? "" : encodeInteger(context.version, 1) + encodeInteger(context.validators_epoch ?? 0n, 8),
     encodeInteger(context.height, 8),
     context.parent_hash,
     encodeInteger(context.parent_time, 8),

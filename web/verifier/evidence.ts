@@ -1,11 +1,11 @@
 /** The verdict for two signed statements, by the rules of docs/accountability.md. */
-import { getEpoch, type Anchor } from "./anchor.js";
-import { EpochChain, verifyStatement, type VerifiedStatement } from "./certificates.js";
+import { getEpoch, isCutoff, type Anchor } from "./anchor.js";
+import { claimsSetSince, EpochChain, isHandover, verifyStatement, type VerifiedStatement } from "./certificates.js";
 import { encodeRegistration, hashBlock, hashContext } from "./encoding.js";
 import { labelErrors, requireTrusted, requireValid } from "./errors.js";
-import type { EvidenceSide, ProofFile, Statement, Validator } from "./schema.js";
+import type { Context, EvidenceSide, ProofFile, Statement, Validator } from "./schema.js";
 import { verifyEd25519 } from "./signatures.js";
-import { isQuorum, sumPower } from "./validators.js";
+import { isQuorum, sumPower, type ProgressListener } from "./validators.js";
 import { createVerdict, type ConflictClass, type Culprit, type Verdict } from "./verdict.js";
 
 const ADMIN_ROLE = 1n;
@@ -18,6 +18,8 @@ const REASONS: Record<ConflictClass, string> = {
   broken_parent_link:
     "a committed header does not have the committed block below it as its parent; a validator may sign both, so nobody is named",
 };
+const DENIED_HANDOVER_REASON =
+  "the lower statement changes the validator set, and the higher one states that it has not changed since";
 
 interface Conflict {
   class: ConflictClass;
@@ -46,6 +48,18 @@ function findBrokenLink(
   const isBroken =
     parent.type === "precommit" && child.height === parent.height + 1n && context && context.parent_hash !== hashBlock(parent);
   return isBroken ? { class: "broken_parent_link", height: parent.height } : undefined;
+}
+
+/** Returns the context of a statement that precommits a cutoff, if it is known. */
+export function getCutoffContext(anchor: Anchor, { statement, context }: VerifiedStatement): Context | undefined {
+  return statement.type === "precommit" && isCutoff(anchor, statement.height) ? context : undefined;
+}
+
+/** Reports whether `a` precommits a handover, and `b` a later cutoff which states that the set has not changed since. */
+export function isHandoverDenied(anchor: Anchor, a: VerifiedStatement, b: VerifiedStatement): boolean {
+  const [handover, denial] = [getCutoffContext(anchor, a), getCutoffContext(anchor, b)];
+  if (!handover || !denial || a.statement.height >= b.statement.height) return false;
+  return isHandover(handover) && claimsSetSince(denial, getEpoch(anchor, a.statement.height));
 }
 
 function isFinal(anchor: Anchor, { statement, signers, set, epoch }: VerifiedStatement): boolean {
@@ -82,7 +96,11 @@ export function orderByHeight(first: VerifiedStatement, second: VerifiedStatemen
 export function judgeStatements(anchor: Anchor, first: VerifiedStatement, second: VerifiedStatement): Verdict | undefined {
   const [a, b] = orderByHeight(first, second);
   const isFork = isFinal(anchor, first) && isFinal(anchor, second);
-  const conflict = classifyStatements(a.statement, b.statement) ?? findBrokenLink(first, second);
+  const statementConflict = classifyStatements(a.statement, b.statement);
+  const isDenial = !statementConflict && isHandoverDenied(anchor, a, b);
+  const conflict: Conflict | undefined = isDenial
+    ? { class: "lunatic", height: a.statement.height }
+    : (statementConflict ?? findBrokenLink(first, second));
   if (!conflict) return undefined;
 
   const isAttributable = conflict.class !== "amnesia" && conflict.class !== "broken_parent_link";
@@ -97,33 +115,46 @@ export function judgeStatements(anchor: Anchor, first: VerifiedStatement, second
     culprit_power: sumPower(culprits),
     total_power: a.set.totalPower,
     reason:
-      REASONS[conflict.class] + (isAttributable && culprits.length === 0 ? "; but no key signed both, so nobody is named" : ""),
+      (isDenial ? DENIED_HANDOVER_REASON : REASONS[conflict.class]) +
+      (isAttributable && culprits.length === 0 ? "; but no key signed both, so nobody is named" : ""),
     statements: [first.statement, second.statement],
     is_fork: isFork || undefined,
   });
 }
 
-function verifySide(anchor: Anchor, side: EvidenceSide): VerifiedStatement {
-  const { lastSet, lastEpoch } = new EpochChain(anchor, side.epoch_proofs);
+function verifySide(anchor: Anchor, side: EvidenceSide, onProgress?: ProgressListener): VerifiedStatement {
+  const chain = new EpochChain(anchor, side.epoch_proofs, onProgress);
   const { validators_hash: validatorsHash, ...statement } = side.statement;
+  // A proof that skips epochs can pass the statement's epoch.
+  const ownEpoch = getEpoch(anchor, statement.height);
+  const ownSet =
+    side.epoch_proofs.at(-1)?.header.context.version === 2n && statement.height >= 1n ? chain.getSet(ownEpoch) : undefined;
+  if (ownSet?.hash === validatorsHash) return verifyStatement(anchor, ownSet, ownEpoch, statement);
   requireTrusted(
-    validatorsHash === lastSet.hash,
-    `validators_hash is not that of the set of epoch ${lastEpoch}, which the epoch proofs lead to`,
+    validatorsHash === chain.lastSet.hash,
+    `validators_hash is not that of the set of epoch ${chain.lastEpoch}, which the epoch proofs lead to`,
   );
-  return verifyStatement(anchor, lastSet, lastEpoch, statement);
+  return verifyStatement(anchor, chain.lastSet, chain.lastEpoch, statement);
+}
+
+function attachContext(verified: VerifiedStatement, context: Context | undefined, name: string): VerifiedStatement {
+  requireValid(
+    !context || hashContext(context) === verified.statement.context_hash,
+    `${name}_context does not hash to the ${name} context_hash`,
+  );
+  return { ...verified, context };
 }
 
 /** Returns the verdict for an evidence file of the anchor's chain, or throws a ProofError. */
-export function verifyEvidence(anchor: Anchor, file: ProofFile<"evidence">): Verdict {
-  const first = labelErrors("first", () => verifySide(anchor, file.first));
-  const second = labelErrors("second", () => verifySide(anchor, file.second));
-  const context = file.second_context;
-  requireValid(
-    !context || hashContext(context) === second.statement.context_hash,
-    "second_context does not hash to the second context_hash",
-  );
+export function verifyEvidence(anchor: Anchor, file: ProofFile<"evidence">, onProgress?: ProgressListener): Verdict {
+  const first = labelErrors("first", () => verifySide(anchor, file.first, onProgress));
+  const second = labelErrors("second", () => verifySide(anchor, file.second, onProgress));
   return (
-    judgeStatements(anchor, first, { ...second, context }) ??
+    judgeStatements(
+      anchor,
+      attachContext(first, file.first_context, "first"),
+      attachContext(second, file.second_context, "second"),
+    ) ??
     createVerdict("no_conflict", {
       total_power: orderByHeight(first, second)[0].set.totalPower,
       reason: "both statements are authentic, but validators that follow the protocol can have signed them",

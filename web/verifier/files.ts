@@ -6,6 +6,8 @@ import { verifyEvidence } from "./evidence.js";
 import { parseJson } from "./json.js";
 import { verifyProof, type VerifiedProof } from "./proofs.js";
 import { decodeProofFile, type ProofFile, type ProofKind } from "./schema.js";
+import { batchChecks } from "./signatures.js";
+import type { ProgressListener } from "./validators.js";
 import { createVerdict, type Verdict } from "./verdict.js";
 
 function checkChainId(anchor: Anchor, proof: ProofFile<ProofKind>): void {
@@ -21,12 +23,16 @@ function convertError(error: unknown): Verdict {
 }
 
 /** Returns the verdict for one file, with its certificates if it is a commit proof, receipt or account proof that verifies. */
-export function checkFile(anchor: Anchor, bytes: Uint8Array): { verdict: Verdict; proof?: VerifiedProof } {
+export function checkFile(
+  anchor: Anchor,
+  bytes: Uint8Array,
+  onProgress?: ProgressListener,
+): { verdict: Verdict; proof?: VerifiedProof } {
   try {
     const file = decodeProofFile(parseJson(bytes), ["commit", "receipt", "account", "evidence"]);
     checkChainId(anchor, file);
-    if (file.kind === "evidence") return { verdict: verifyEvidence(anchor, file) };
-    const proof = verifyProof(anchor, file);
+    if (file.kind === "evidence") return { verdict: batchChecks(() => verifyEvidence(anchor, file, onProgress)) };
+    const proof = batchChecks(() => verifyProof(anchor, file, onProgress));
     const isTimeValid = file.header.payload.time <= MAX_HEIGHT_OR_TIME;
     return {
       verdict: isTimeValid ? proof.verdict : createVerdict("invalid", { reason: "the block's time exceeds 2^53-1" }),
@@ -46,7 +52,7 @@ function verifyTwoFiles(anchor: Anchor, files: [Uint8Array, Uint8Array]): Verdic
   const proofs = mapProofs(files, (file) => decodeProofFile(parseJson(file), ["commit", "receipt"]));
   const verified = mapProofs(proofs, (proof) => {
     checkChainId(anchor, proof);
-    return verifyProof(anchor, proof);
+    return batchChecks(() => verifyProof(anchor, proof));
   });
   return compareProofs(anchor, ...verified);
 }

@@ -6,7 +6,7 @@ import { requireValid } from "./errors.js";
 import { computeMerkleRoot } from "./merkle.js";
 import type { ProvenReceipt } from "./payments.js";
 import type { Outcome, ProofFile } from "./schema.js";
-import { sumPower } from "./validators.js";
+import { sumPower, type ProgressListener } from "./validators.js";
 import { createVerdict, type ProvenOutcome, type Verdict } from "./verdict.js";
 
 const MAX_AMOUNT = (1n << 63n) - 1n;
@@ -64,9 +64,13 @@ function verifyAccount(anchor: Anchor, file: ProofFile<"account">): NonNullable<
 }
 
 /** Verifies a file of the anchor's chain, or throws a ProofError. */
-export function verifyProof(anchor: Anchor, file: ProofFile<"commit" | "receipt" | "account">): VerifiedProof {
+export function verifyProof(
+  anchor: Anchor,
+  file: ProofFile<"commit" | "receipt" | "account">,
+  onProgress?: ProgressListener,
+): VerifiedProof {
   const { context, payload } = file.header;
-  const chain = new EpochChain(anchor, file.epoch_proofs);
+  const chain = new EpochChain(anchor, file.epoch_proofs, onProgress);
   const blockHash = hashBlock(createPrecommit(file.header, file.commit.round));
   const confirmation = file.kind === "commit" ? undefined : file.kind === "receipt" ? file.receipt : file;
   if (confirmation) {

@@ -83,8 +83,7 @@ const validator = createObjectDecoder({
   registration_signature: createHexDecoder(64),
 });
 /** Checks every rule of a valid set except the proofs of possession. */
-const validators: Decoder<Validator[]> = (value, path) => {
-  const members = createArrayDecoder(validator)(value, path);
+export function checkValidators(members: Validator[], path: string): Validator[] {
   const count = members.length;
   requireValid(
     count >= 1 && count <= MAX_VALIDATOR_COUNT,
@@ -103,7 +102,12 @@ const validators: Decoder<Validator[]> = (value, path) => {
     );
   }
   return members;
-};
+}
+const validators: Decoder<Validator[]> = (value, path) => checkValidators(createArrayDecoder(validator)(value, path), path);
+const validatorChanges = createObjectDecoder({
+  removed: createArrayDecoder(u16),
+  inserted: createArrayDecoder(createObjectDecoder({ index: u16, validator })),
+});
 const firm = createObjectDecoder({
   name,
   keys: createArrayDecoder(createObjectDecoder({ public_key: hash, roles: u8 })),
@@ -140,6 +144,8 @@ export const decodeGenesis = createObjectDecoder({
 const context = createObjectDecoder({
   // Absent in a context of version 1.
   version: createOptionalDecoder(createVersionDecoder(2n)),
+  // Absent if it is 0, and in a context of version 1.
+  validators_epoch: createOptionalDecoder(u64),
   height: u64,
   parent_hash: hash,
   parent_time: u64,
@@ -161,7 +167,12 @@ const header = createObjectDecoder({ context, payload });
 const aggregateMembers = { signers: bitmap, signature: point };
 const aggregate = createObjectDecoder(aggregateMembers);
 const commit = createObjectDecoder({ round: u32, ...aggregateMembers });
-const epochProof = createObjectDecoder({ header, commit, next_validators: createOptionalDecoder(validators) });
+const epochProof = createObjectDecoder({
+  header,
+  commit,
+  next_validators: createOptionalDecoder(validators),
+  validator_changes: createOptionalDecoder(validatorChanges),
+});
 const epochProofs = createArrayDecoder(epochProof);
 
 const outcome = createObjectDecoder({
@@ -234,6 +245,7 @@ const proofDecoders = {
     ...createEnvelopeMembers("evidence"),
     first: evidenceSide,
     second: evidenceSide,
+    first_context: createOptionalDecoder(context),
     second_context: createOptionalDecoder(context),
   }),
 };
@@ -244,7 +256,7 @@ export type ProofFile<Kind extends ProofKind> = ReturnType<(typeof proofDecoders
 function listContexts(file: ProofFile<ProofKind>): (Context | undefined)[] {
   const listCutoffs = (proofs: readonly EpochProof[]) => proofs.map((proof) => proof.header.context);
   if (file.kind === "evidence")
-    return [...listCutoffs([...file.first.epoch_proofs, ...file.second.epoch_proofs]), file.second_context];
+    return [...listCutoffs([...file.first.epoch_proofs, ...file.second.epoch_proofs]), file.first_context, file.second_context];
   const confirmation = file.kind === "commit" ? undefined : file.kind === "receipt" ? file.receipt : file;
   return [...listCutoffs(file.epoch_proofs), file.header.context, confirmation?.next_context];
 }
@@ -254,7 +266,14 @@ export function decodeProofFile<Kind extends ProofKind>(value: Json, kinds: read
   requireValid(value instanceof Map, "file is not a JSON object");
   const kind = createEnumDecoder(kinds)(value.get("kind"), "kind");
   const file = proofDecoders[kind](value, kind);
-  const requiredVersion = listContexts(file).some((context) => context?.version === 2n) ? 2n : 1n;
+  const contexts = listContexts(file);
+  requireValid(
+    contexts.every(
+      (context) => context?.validators_epoch === undefined || (context.version === 2n && context.validators_epoch > 0n),
+    ),
+    "validators_epoch is 0, or is in a context of version 1",
+  );
+  const requiredVersion = contexts.some((context) => context?.version === 2n) ? 2n : 1n;
   requireValid(
     file.version === requiredVersion,
     `${kind}.version is ${file.version}, but its contexts require ${requiredVersion}`,
@@ -263,6 +282,7 @@ export function decodeProofFile<Kind extends ProofKind>(value: Json, kinds: read
 }
 
 export type Validator = ReturnType<typeof validator>;
+export type ValidatorChanges = ReturnType<typeof validatorChanges>;
 export type Firm = ReturnType<typeof firm>;
 export type Genesis = ReturnType<typeof decodeGenesis>;
 export type Context = ReturnType<typeof context>;

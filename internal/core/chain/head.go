@@ -93,7 +93,7 @@ func (h *head) deriveSuccessor(block *types.Block, directory *ledger.Directory, 
 		Context: types.Context{Height: height, ParentHash: blockHash, ParentTime: block.Header.Payload.Time, ResultsRoot: resultsRoot},
 	}
 	if h.view.Protocol == types.Protocol2 {
-		view.Context.Version = types.ContextVersion2
+		view.Context.Version, view.Context.ValidatorsEpoch = types.ContextVersion2, h.view.Context.DeriveValidatorsEpoch(h.view.Parameters.EpochLength)
 	}
 	next := &head{
 		view: view, directory: directory.Convict(offenses), registry: registry,

@@ -268,10 +268,10 @@ func (m *Machine) saveState(lockedBlock types.Hash) {
 			return
 		}
 	}
-	m.record = &VotingState{
+	m.record = (&VotingState{
 		Position: m.GetPosition(), ContextHash: m.height.contextHash, ParentTime: m.view.Context.ParentTime,
 		Admission: m.round.admission, Lock: m.height.lock, Jumps: jumps,
-	}
+	}).WithMinValidatorsEpoch(&m.view.Context, m.view.Parameters.EpochLength)
 	m.emitEffect(SaveState{State: m.record, LockedBlock: lockedBlock})
 }
 

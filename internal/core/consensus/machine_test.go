@@ -54,7 +54,7 @@ func newFencedHarness(t testing.TB) *harness {
 	}
 	record := consensus.NewVotingState()
 	h.machine = consensus.NewMachine(consensus.Config{
-		Self: h.getPeer(h.self), Scheme: modelscheme.Scheme{}, Signer: signer.New(modelscheme.Key(h.self), h.view.ChainID, record, nil), Record: record,
+		Self: h.getPeer(h.self), Scheme: modelscheme.Scheme{}, Signer: signer.New(modelscheme.Key(h.self), h.view.ChainID, h.view.Parameters.EpochLength, record, nil), Record: record,
 		Clock: h, Timing: consensus.NewDefaultTiming(), IsConnected: func(transport.PeerID) bool { return true },
 		FindConfirmation: func(types.Height) (consensus.Confirmation, bool) { return consensus.Confirmation{}, false },
 		RequiresEvidence: func(*schedule.View) bool { return h.hasOverdueEvidence },

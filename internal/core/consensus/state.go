@@ -8,10 +8,11 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// A record without Jumps is written as version 1.
+// A record is written in the lowest version that has its fields: Jumps needs 2, and MinValidatorsEpoch 3.
 const (
 	votingStateVersion1 = 1
 	votingStateVersion2 = 2
+	votingStateVersion3 = 3
 )
 
 // MaxJumps bounds VotingState.Jumps.
@@ -56,6 +57,16 @@ type VotingState struct {
 	Lock *types.SignedStatement
 	// Jumps lists the latest points at which the signer skipped heights, in ascending order.
 	Jumps []Jump
+	// MinValidatorsEpoch is GetMinValidatorsEpoch of the context. It is nil for version 1, where the height determines it.
+	MinValidatorsEpoch *types.Epoch
+}
+
+// WithMinValidatorsEpoch sets MinValidatorsEpoch for context, and returns the record.
+func (s *VotingState) WithMinValidatorsEpoch(context *types.Context, length types.EpochLength) *VotingState {
+	if context.Version != types.ContextVersion1 {
+		s.MinValidatorsEpoch = new(context.GetMinValidatorsEpoch(length))
+	}
+	return s
 }
 
 // Jump is the last context that a signer held before it moved to one that is not its child, as after a state
@@ -83,9 +94,13 @@ func (s *VotingState) Encode() []byte {
 	buffer := append(s.Position.appendTo([]byte{votingStateVersion1}), s.ContextHash[:]...)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(s.ParentTime))
 	buffer = codec.AppendOptional(codec.AppendOptional(buffer, s.Admission), s.Lock)
-	if len(s.Jumps) > 0 {
+	if len(s.Jumps) > 0 || s.MinValidatorsEpoch != nil {
 		buffer = codec.AppendList(buffer, s.Jumps, (*Jump).appendTo)
 		buffer[0] = votingStateVersion2
+	}
+	if s.MinValidatorsEpoch != nil {
+		buffer = binary.BigEndian.AppendUint64(buffer, uint64(*s.MinValidatorsEpoch))
+		buffer[0] = votingStateVersion3
 	}
 	return buffer
 }
@@ -93,7 +108,8 @@ func (s *VotingState) Encode() []byte {
 // DecodeVotingState decodes the stored form.
 func DecodeVotingState(data []byte) (*VotingState, error) {
 	return codec.Decode(data, func(reader *codec.Reader) *VotingState {
-		hasJumps := reader.SkipPrefix(votingStateVersion2)
+		hasEpoch := reader.SkipPrefix(votingStateVersion3)
+		hasJumps := hasEpoch || reader.SkipPrefix(votingStateVersion2)
 		if !hasJumps {
 			reader.ExpectVersion("signer record", votingStateVersion1)
 		}
@@ -103,6 +119,9 @@ func DecodeVotingState(data []byte) (*VotingState, error) {
 		}
 		if hasJumps {
 			state.Jumps = codec.ReadList(reader, MaxJumps, readJump)
+		}
+		if hasEpoch {
+			state.MinValidatorsEpoch = new(types.Epoch(reader.ReadUint64()))
 		}
 		return state
 	})

@@ -148,7 +148,8 @@ func (s *Section) Analyze(evidence *types.Evidence) (*Claim, error) {
 		signers[index] = verify.Signers{Validators: claim.Checks[index].Validators, Bitmap: statement.Signers}
 	}
 	var isConflict bool
-	if claim.Conflict, isConflict = verify.ClassifyStatements(evidence.First.Statement, evidence.Second.Statement); !isConflict {
+	if claim.Conflict, isConflict = verify.ClassifyEvidence(evidence, s.view.Parameters.EpochLength); !isConflict ||
+		(evidence.Contexts != nil && s.view.Protocol < types.Protocol2) {
 		return nil, ErrNoConflict
 	}
 	var culprits []int

@@ -30,26 +30,32 @@ type Branch interface {
 type Signer struct {
 	mutex sync.Mutex
 	// keys has a second entry around a rotation. One record and one fence cover both.
-	keys    []types.SigningKey
-	chainID types.Hash
-	branch  Branch
+	keys        []types.SigningKey
+	chainID     types.Hash
+	branch      Branch
+	epochLength types.EpochLength
 
 	position    consensus.Position
 	contextHash types.Hash
 	parentTime  types.Time
-	jumps       []consensus.Jump
-	isEnabled   bool
-	fence       consensus.Position
+	// minValidatorsEpoch is above the epoch of every handover that the key may have precommitted.
+	minValidatorsEpoch types.Epoch
+	jumps              []consensus.Jump
+	isEnabled          bool
+	fence              consensus.Position
 	// signed holds the statements signed at position, by type.
 	signed [types.Precommit + 1]*types.Statement
 }
 
 // New returns a signer that signs nothing until Enable. record is nil on an empty disk.
-func New(key types.SigningKey, chainID types.Hash, record *consensus.VotingState, branch Branch) *Signer {
-	signer := &Signer{keys: []types.SigningKey{key}, chainID: chainID, branch: branch}
+func New(key types.SigningKey, chainID types.Hash, epochLength types.EpochLength, record *consensus.VotingState, branch Branch) *Signer {
+	signer := &Signer{keys: []types.SigningKey{key}, chainID: chainID, epochLength: epochLength, branch: branch}
 	if record != nil {
 		signer.position, signer.contextHash, signer.parentTime = record.Position, record.ContextHash, record.ParentTime
 		signer.fence, signer.jumps = record.Position, record.Jumps
+		if signer.minValidatorsEpoch = epochLength.CountCutoffs(record.Position.Height); record.MinValidatorsEpoch != nil {
+			signer.minValidatorsEpoch = *record.MinValidatorsEpoch
+		}
 	}
 	return signer
 }
@@ -81,8 +87,9 @@ func (s *Signer) Enable(fence consensus.Position) {
 	}
 }
 
-// Advance moves to a position. It refuses a regression, a second context for one height, and a
-// parent time that does not rise with the height. It returns the jumps, which the record must hold.
+// Advance moves to a position. It refuses a regression, a second context for one height, a parent time that does
+// not rise with the height, and a context that denies a handover.
+// It returns the jumps, which the record must hold.
 func (s *Signer) Advance(context *types.Context, round types.Round, parentCommit *types.SignedStatement) ([]consensus.Jump, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -95,6 +102,9 @@ func (s *Signer) Advance(context *types.Context, round types.Round, parentCommit
 		return nil, fmt.Errorf("%w: height %d has context %s, but the record has %s", ErrRefused, position.Height, contextHash, s.contextHash)
 	case position.Height > s.position.Height && context.ParentTime <= s.parentTime:
 		return nil, fmt.Errorf("%w: parent time %d of height %d is not above %d", ErrRefused, context.ParentTime, position.Height, s.parentTime)
+	case position.Height > s.position.Height && s.isHandoverDenied(context):
+		return nil, fmt.Errorf("%w: height %d states an unchanged validator set since epoch %d, but the record requires at least %d",
+			ErrRefused, position.Height, context.ValidatorsEpoch, s.minValidatorsEpoch)
 	case position.Height > s.position.Height && (parentCommit == nil || parentCommit.ContextHash != s.contextHash):
 		kept := s.jumps[max(len(s.jumps)+1-consensus.MaxJumps, 0):]
 		s.jumps = append(slices.Clone(kept), consensus.Jump{Height: s.position.Height, ContextHash: s.contextHash, ParentTime: s.parentTime})
@@ -103,7 +113,15 @@ func (s *Signer) Advance(context *types.Context, round types.Round, parentCommit
 		clear(s.signed[:])
 	}
 	s.position, s.contextHash, s.parentTime = position, contextHash, context.ParentTime
+	s.minValidatorsEpoch = context.GetMinValidatorsEpoch(s.epochLength)
 	return s.jumps, nil
+}
+
+// isHandoverDenied reports whether context, which is above the position, is a cutoff that contradicts an earlier
+// handover, or would let a later cutoff do so. Only precommits of cutoffs are such evidence, so confirms need no check.
+func (s *Signer) isHandoverDenied(context *types.Context) bool {
+	return context.GetMinValidatorsEpoch(s.epochLength) < s.minValidatorsEpoch ||
+		(s.minValidatorsEpoch > 0 && s.epochLength.IsCutoffHeight(context.Height) && context.ClaimsValidatorsSince(s.minValidatorsEpoch-1))
 }
 
 // Sign signs statement with the key that is in validators, or repeats an identical signature.

@@ -3,6 +3,7 @@ package signer_test
 import (
 	"cmp"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,7 +13,10 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
+
+const epochLength types.EpochLength = 10
 
 var validators = chaintest.NewFixture(chaintest.Options{}).Genesis.Validators
 
@@ -51,7 +55,7 @@ func advanceSigner(guard *signer.Signer, context *types.Context, round types.Rou
 }
 
 func newEnabledSigner(t *testing.T, height types.Height) *signer.Signer {
-	guard := signer.New(modelscheme.Key(0), types.Hash{}, consensus.NewVotingState(), &branch{first: 1})
+	guard := signer.New(modelscheme.Key(0), types.Hash{}, epochLength, consensus.NewVotingState(), &branch{first: 1})
 	guard.Enable(consensus.Position{Height: 1})
 	if err := advanceSigner(guard, getContext(height), 0); err != nil {
 		t.Fatal(err)
@@ -106,7 +110,7 @@ func TestSignerRefusesEveryClassOfEvidence(t *testing.T) {
 
 func TestRestartedSignerStaysAboveItsRecord(t *testing.T) {
 	record := &consensus.VotingState{Position: consensus.Position{Height: 5, Round: 2}, ContextHash: getContext(5).GetHash(), ParentTime: 5000}
-	guard := signer.New(modelscheme.Key(0), types.Hash{}, record, &branch{first: 1})
+	guard := signer.New(modelscheme.Key(0), types.Hash{}, epochLength, record, &branch{first: 1})
 	if _, err := guard.Sign(types.Statement{Type: types.Timeout, Height: 5, Round: 2}, validators); err == nil {
 		t.Error("signer signs before Enable")
 	}
@@ -141,13 +145,13 @@ func TestSignerUsesTheKeyThatIsInTheSet(t *testing.T) {
 
 // restartSigner advances a new signer through heights, and returns one that starts from its stored record.
 func restartSigner(stored *branch, heights ...types.Height) *signer.Signer {
-	guard, record := signer.New(modelscheme.Key(0), types.Hash{}, consensus.NewVotingState(), stored), new(consensus.VotingState)
+	guard, record := signer.New(modelscheme.Key(0), types.Hash{}, epochLength, consensus.NewVotingState(), stored), new(consensus.VotingState)
 	for _, height := range heights {
 		context := getContext(height)
 		jumps := chaintest.Must(guard.Advance(context, 0, getParentCommit(height)))
 		record = &consensus.VotingState{Position: consensus.Position{Height: height}, ContextHash: context.GetHash(), ParentTime: context.ParentTime, Jumps: jumps}
 	}
-	guard = signer.New(modelscheme.Key(0), types.Hash{}, chaintest.Must(consensus.DecodeVotingState(record.Encode())), stored)
+	guard = signer.New(modelscheme.Key(0), types.Hash{}, epochLength, chaintest.Must(consensus.DecodeVotingState(record.Encode())), stored)
 	guard.Enable(record.Position)
 	return guard
 }
@@ -185,6 +189,62 @@ func TestSignerConfirmsNothingBelowTheJumpsThatItHolds(t *testing.T) {
 	for height, isAllowed := range map[types.Height]bool{15: false, 20: false, 21: true} {
 		if _, err := guard.Sign(getContext(height).GetConfirmStatement(getContext(height+1)), validators); (err == nil) != isAllowed {
 			t.Errorf("height %d gives %v", height, err)
+		}
+	}
+}
+
+// TestNoAcceptedContextsDenyAHandover offers random contexts of both versions, as a faulty quorum can by snapshots, with a restart before each.
+func TestNoAcceptedContextsDenyAHandover(t *testing.T) {
+	random, comparedCount := rand.New(rand.NewPCG(1, 2)), 0
+	for range 2000 {
+		record := consensus.NewVotingState()
+		var accepted []types.Header
+		for height := types.Height(3); height < 60; height += types.Height(5 + 5*random.IntN(2)) { // Every second height is a cutoff.
+			context := getContext(height)
+			if context.NextValidatorsHash[0] = byte(random.IntN(2)); random.IntN(4) > 0 {
+				context.Version, context.ValidatorsEpoch = types.ContextVersion2, types.Epoch(random.IntN(6))
+			}
+			guard := signer.New(modelscheme.Key(0), types.Hash{}, epochLength, chaintest.Must(consensus.DecodeVotingState(record.Encode())), nil)
+			if advanceSigner(guard, context, 0) != nil {
+				continue
+			}
+			record = (&consensus.VotingState{Position: consensus.Position{Height: height}, ContextHash: context.GetHash(), ParentTime: context.ParentTime}).
+				WithMinValidatorsEpoch(context, epochLength)
+			header := types.Header{Context: *context}
+			for _, earlier := range accepted {
+				evidence := types.Evidence{Contexts: &[2]types.Context{earlier.Context, header.Context}}
+				evidence.First.Statement, evidence.Second.Statement = earlier.GetStatement(types.Precommit, 0), header.GetStatement(types.Precommit, 0)
+				if _, isConflict := verify.ClassifyEvidence(&evidence, epochLength); isConflict {
+					t.Fatalf("the signer accepted %+v and then %+v", earlier.Context, header.Context)
+				}
+				comparedCount++
+			}
+			accepted = append(accepted, header)
+		}
+	}
+	if comparedCount < 5000 {
+		t.Errorf("compared %d pairs, expected at least 5000", comparedCount)
+	}
+}
+
+func TestSignerFollowsAChainThroughHandoversAndAnUpgradeAtAnyHeight(t *testing.T) {
+	for upgradeHeight := types.Height(1); upgradeHeight <= 25; upgradeHeight++ {
+		guard, parent := newEnabledSigner(t, 1), getContext(1)
+		for height := types.Height(2); height <= 60; height++ {
+			context := getContext(height)
+			if epoch := epochLength.GetEpoch(height); height >= epochLength.GetCutoffHeight(epoch) && epoch%3 == 1 {
+				context.NextValidatorsHash[0] = 1
+			}
+			if height > upgradeHeight {
+				context.Version, context.ValidatorsEpoch = types.ContextVersion2, parent.DeriveValidatorsEpoch(epochLength)
+			}
+			if err := advanceSigner(guard, context, 0); err != nil {
+				t.Fatalf("upgrade at height %d: %v", upgradeHeight, err)
+			}
+			parent = context
+		}
+		if parent.ValidatorsEpoch != 5 {
+			t.Errorf("upgrade at height %d: the last set is in force since epoch %d, expected 5", upgradeHeight, parent.ValidatorsEpoch)
 		}
 	}
 }

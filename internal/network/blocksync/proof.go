@@ -15,11 +15,13 @@ const (
 	// maxResultsBytes bounds encoded results. They are tiny for transfers, but the rows of posted groups
 	// make them up to 2.5 times as large as the slices.
 	maxResultsBytes = 3 * types.MaxBlockBytesLimit
-	// maxEvidenceSectionBytes bounds types.MaxBlockEvidence entries with the largest bitmaps.
-	maxEvidenceSectionBytes = types.MaxBlockEvidence * 2 * (types.MaxBitmapBytes + 256)
+	// maxEvidenceSectionBytes bounds types.MaxBlockEvidence entries with the largest bitmaps, and
+	// maxEvidenceContextsBytes the contexts that the rare evidence of a denied handover adds.
+	maxEvidenceSectionBytes  = types.MaxBlockEvidence * 2 * (types.MaxBitmapBytes + 256)
+	maxEvidenceContextsBytes = types.MaxBlockEvidence * 2 * 256
 	// largestBlockObjectBytes bounds any blockObject. A faulty source can fill that much memory, so it
 	// applies to one download at a time, and only after the usual limit has failed repeatedly.
-	largestBlockObjectBytes = types.MaxBlockBytesLimit + maxResultsBytes + maxEvidenceSectionBytes
+	largestBlockObjectBytes = types.MaxBlockBytesLimit + maxResultsBytes + maxEvidenceSectionBytes + maxEvidenceContextsBytes
 )
 
 // commitProof is a stored commit with the certificates that authenticate its next context.

@@ -27,7 +27,7 @@ func (s *Service) findNewClaim(section *evidence.Section, received *types.Eviden
 	if height := section.GetView().GetHeight(); cache.height != height || len(cache.offenders) >= maxRedundantConflicts {
 		*cache = redundantOffenses{height: height, offenders: map[conflictKey]types.Bitmap{}}
 	}
-	conflict, _ := verify.ClassifyStatements(first.Statement, second.Statement)
+	conflict, _ := verify.ClassifyEvidence(received, section.GetView().Parameters.EpochLength)
 	key := conflictKey{conflict: conflict, validatorsHash: first.ValidatorsHash}
 	// Bits of different sets are not comparable, and a fork report is an identity that no bit stands for.
 	isCacheable := first.ValidatorsHash == second.ValidatorsHash && !section.IsFinalityCertificate(first)

@@ -173,9 +173,9 @@ func (s *Service) verifyFile(open *openSubmission, data []byte) (*verify.Branch,
 // salvageCertificates takes as unverified votes the certificates of an invalid file that can still be
 // evidence: a cutoff header that names a set with a rogue key is signed by a real quorum.
 func (s *Service) salvageCertificates(open *openSubmission, file *verify.ProofFile) {
-	own := s.config.LightClient.GetEpochProofs()
-	for index, proof := range file.EpochProofs {
-		if index >= len(own) || own[index].Header != proof.Header {
+	own, length := s.config.LightClient.GetEpochProofs(), s.config.LightClient.GetAnchor().GetEpochLength()
+	for _, proof := range file.EpochProofs {
+		if epoch := length.GetEpoch(proof.Header.Context.Height); epoch >= types.Epoch(len(own)) || own[epoch].Header != proof.Header {
 			open.votes = append(open.votes, proof.Header.GetCommit(proof.Commit))
 			break
 		}

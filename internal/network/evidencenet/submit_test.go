@@ -8,6 +8,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/evidencenet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -233,4 +234,43 @@ func TestProofOfAForkIsAnsweredDuringAFloodOfVotes(t *testing.T) {
 	if expectCase(t, found, types.Equivocation, 4, evidencenet.Pending); cluster.scheduler.GetTime() != startTime {
 		t.Errorf("the answer took %v", cluster.scheduler.GetTime()-startTime)
 	}
+}
+
+func TestRetiredSetThatDeniesItsHandoverIsConvicted(t *testing.T) {
+	parameters := defaults
+	parameters.EpochLength = 8
+	cluster := newTestCluster(t, 7, parameters, 2, 3, 4, 5, 6)
+	// A conviction removes validator 6, which changes the set.
+	cluster.sendEvidence(1, 0, cluster.newDoubleVote(2, 6))
+	cluster.runToHeight(43)
+	lightClient := cluster.nodes[0].LightClient
+	handover := lightClient.GetEpochProofsTo(43)[0].Header.Context
+	if !handover.IsHandover() {
+		t.Fatalf("the first proof, of height %d, is no handover", handover.Height)
+	}
+	denyHandover := func(header *types.Header) {
+		header.Context.ValidatorsEpoch, header.Context.ValidatorsHash, header.Context.NextValidatorsHash = 0, handover.ValidatorsHash, handover.ValidatorsHash
+	}
+	// The heights are ahead of the chain, so no certificate of the node has them.
+	forge := func(height types.Height) verify.CommitProof {
+		header := cluster.readCommit(42).Header
+		header.Context.Height, header.Context.ParentTime = height, header.Context.ParentTime+types.Time(height)<<20
+		denyHandover(&header)
+		keys := []modelscheme.Key{2, 3, 4, 5, 6}
+		return verify.CommitProof{Header: header, Commit: cluster.chain.SignStatement(header.GetStatement(types.Precommit, 0), cluster.chain.Genesis.Validators, keys...).GetCertificate()}
+	}
+	cutoff := forge(798)
+	forged := lightClient.NewCommitFile(new(forge(801)))
+	forged.EpochProofs = []*types.EpochProof{{Header: cutoff.Header, Commit: cutoff.Commit}}
+	found := cluster.submitProofs(0, forged)
+	expectCase(t, found, types.Lunatic, handover.Height, evidencenet.Pending)
+	if verdict := found.Verdict; !verdict.IsFork || 3*verdict.CulpritPower <= verdict.TotalPower {
+		t.Fatalf("got %+v, expected a fork that names more than a third", verdict)
+	}
+	cluster.restartAfterPowerLoss(0)
+	var offenses []types.Offense
+	for _, culprit := range found.Verdict.Culprits {
+		offenses = append(offenses, types.Offense{Validator: culprit.PublicKey, Height: handover.Height, Class: types.Lunatic})
+	}
+	cluster.expectCommit(offenses...)
 }

@@ -30,7 +30,7 @@ func (s *service) GetCommit(ctx context.Context, request *connect.Request[zuvaro
 		Commit: commit.AppendTo(nil),
 	}
 	if request.Msg.IncludeProofFile {
-		// The file grows with the epochs, and the caller is anonymous.
+		// The file grows with the changes of the validator set, and the caller is anonymous.
 		err = s.evidenceLimiter.runMetered(ctx, request.Peer().Addr, func() error {
 			response.ProofFile = string(s.LightClient.NewCommitFile(commit).Encode())
 			return nil
@@ -47,7 +47,10 @@ func (s *service) ListEpochProofs(_ context.Context, request *connect.Request[zu
 ) (*connect.Response[zuvarov1.ListEpochProofsResponse], error) {
 	proofs := s.LightClient.GetEpochProofs()
 	response := &zuvarov1.ListEpochProofsResponse{TotalCount: uint64(len(proofs))}
-	for index, size := request.Msg.Offset, 0; index < response.TotalCount && size < maxEpochProofBytes; index++ {
+	if proofs = proofs[min(request.Msg.Offset, response.TotalCount):]; request.Msg.TargetEpoch != 0 {
+		proofs = s.LightClient.GetEpochProofsBetween(types.Epoch(request.Msg.Offset), types.Epoch(request.Msg.TargetEpoch))
+	}
+	for index, size := 0, 0; index < len(proofs) && size < maxEpochProofBytes; index++ {
 		encoded := proofs[index].AppendTo(nil)
 		response.EpochProofs, size = append(response.EpochProofs, encoded), size+len(encoded)
 	}

@@ -112,7 +112,7 @@ func (r *Replica) buildComponents() error {
 		RequiresEvidence: r.assembler.RequiresEvidence,
 	}
 	if r.config.ValidatorKey != nil {
-		guard := signer.New(r.config.ValidatorKey, r.view.ChainID, record, storedBranch{r.Store})
+		guard := signer.New(r.config.ValidatorKey, r.view.ChainID, r.view.Parameters.EpochLength, record, storedBranch{r.Store})
 		if r.config.NextValidatorKey != nil {
 			guard.AddKey(r.config.NextValidatorKey)
 		}

@@ -111,6 +111,16 @@ var mutants = []mutant{
 
 	{"double payment is no conflict", "./verify", []patch{{"verify/branch.go", "compareOutcomes(anchor, first, second, &verdict)", ""}}},
 	{"legs of one group are a double payment", "./verify", []patch{{"verify/double_payment.go", " - int64(proven.outcome.GroupIndex)", ""}}},
-	{"audit compares only equal heights", "./verify", []patch{{"verify/audit.go", "index+1 < len(heights)", "false"}}},
+	{"audit compares only equal heights", "./verify", []patch{{"verify/audit.go", "if index > 0 {", "if false {"}}},
+	{"epoch proof skips a handover", "./verify", []patch{{"verify/light_client.go", " && context.ClaimsValidatorsSince(last.Epoch)", ""}}},
+	{"handover need not be evident", "./verify", []patch{{"verify/light_client.go", "step.isHandover() && !context.IsHandover()", "false"}}},
+	{"denied handover names nobody", "./verify", []patch{{"verify/naming.go", "return lower.Height < higher.Height &&", "return false &&"}}},
+	{"acknowledged handover names its signers", "./verify", []patch{{"verify/naming.go", " && higher.context.ClaimsValidatorsSince(length.GetEpoch(lower.Height))", ""}}},
+	{"audit misses a denied handover", "./verify", []patch{{"verify/audit.go", "if handoverHeight > 0 &&", "if false &&"}}},
+	{"signer denies its handover", signer, []patch{{signerFile, "s.isHandoverDenied(context):", "false:"}}},
+	{"signer forgets handovers of version 1", signer, []patch{{signerFile, "= epochLength.CountCutoffs(record.Position.Height);", "= 0;"}}},
+	{"context keeps its epoch at a handover", "./internal/network/evidencenet", []patch{
+		{"internal/core/chain/head.go", "h.view.Context.DeriveValidatorsEpoch(h.view.Parameters.EpochLength)", "h.view.Context.ValidatorsEpoch"},
+	}},
 	{"audit counts a copied receipt", "./verify", []patch{{"verify/audit.go", "; original != nil {", "; false {"}}},
 }

@@ -183,8 +183,8 @@ func (c *Chain) AppendBlock(outcomes ...types.Outcome) *Block {
 
 func (c *Chain) advanceContext(parent *Block) {
 	context, epochLength := &c.context, c.Genesis.Parameters.EpochLength
-	if context.Height == c.UpgradeHeight {
-		context.Version = types.ContextVersion2
+	if context.Height == c.UpgradeHeight || context.Version == types.ContextVersion2 {
+		context.Version, context.ValidatorsEpoch = types.ContextVersion2, context.DeriveValidatorsEpoch(epochLength)
 	}
 	context.Height++
 	context.ParentHash, context.ParentTime = parent.Header.GetHash(), parent.Header.Payload.Time

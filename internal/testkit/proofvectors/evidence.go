@@ -77,6 +77,7 @@ func GenerateEvidence() map[string][]byte {
 	g.addProofPairs()
 	g.addPaymentCases()
 	g.addProtocol2Cases()
+	g.addDeniedHandoverCases()
 	g.files[ManifestName] = verify.EncodeFile(g.manifest)
 	return g.files
 }

@@ -66,6 +66,7 @@ func Generate() map[string][]byte {
 	g.addReceiptCases()
 	g.addEpochCases()
 	g.addSyntaxCases()
+	g.addSkippedEpochCases()
 	protocol2Encodings := g.addProtocol2Cases()
 	g.files[ManifestName] = verify.EncodeFile(g.manifest)
 	g.files[EncodingsName] = verify.EncodeFile(append(newEncodings(g.chain), protocol2Encodings...))

@@ -57,7 +57,7 @@ func (g *generator) addProtocol2Cases() []encoding {
 	g.addData(verify.Invalid, GenesisName, "context-version-1-spelled-out", "A version 1 context has no member version.",
 		bytes.Replace(upgraded.NewCommitFile(1).Encode(), []byte(`"height":`), []byte(`"version": 1, "height":`), 1))
 
-	context := founded.Blocks[0].Header.Context
+	context := upgraded.Blocks[upgradeHeight].Header.Context
 	return []encoding{
 		{Name: "chain id of " + Protocol2GenesisName, Hash: founded.ID.String()},
 		{"version 2 context", context, hex.EncodeToString(context.AppendTo(nil)), context.GetHash().String()},

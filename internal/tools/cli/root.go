@@ -26,6 +26,7 @@ func newRootCommand() *cobra.Command {
 	root := newCommandGroup("zuvaro", "A replicated settlement ledger whose receipts and fork evidence anyone can verify",
 		newAccountCommand(),
 		newBenchCommand(),
+		newCheckpointCommand(),
 		newDemoCommand(),
 		newDevnetCommand(),
 		newFeedCommand(),

@@ -474,7 +474,10 @@ func (x *GetCommitResponse) GetProofFile() string {
 type ListEpochProofsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of proofs to skip, counted from genesis.
-	Offset        uint64 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Offset uint64 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Unless this is 0, the response holds only the proofs that lead from epoch offset to this epoch: it skips
+	// epochs without a change, and has the changes of a set in place of the set.
+	TargetEpoch   uint64 `protobuf:"varint,2,opt,name=target_epoch,json=targetEpoch,proto3" json:"target_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,6 +515,13 @@ func (*ListEpochProofsRequest) Descriptor() ([]byte, []int) {
 func (x *ListEpochProofsRequest) GetOffset() uint64 {
 	if x != nil {
 		return x.Offset
+	}
+	return 0
+}
+
+func (x *ListEpochProofsRequest) GetTargetEpoch() uint64 {
+	if x != nil {
+		return x.TargetEpoch
 	}
 	return 0
 }
@@ -787,9 +797,10 @@ const file_zuvaro_v1_chain_proto_rawDesc = "" +
 	"\rblock_time_ms\x18\x03 \x01(\x03R\vblockTimeMs\x12\x16\n" +
 	"\x06commit\x18\x04 \x01(\fR\x06commit\x12\x1d\n" +
 	"\n" +
-	"proof_file\x18\x05 \x01(\tR\tproofFile\"0\n" +
+	"proof_file\x18\x05 \x01(\tR\tproofFile\"S\n" +
 	"\x16ListEpochProofsRequest\x12\x16\n" +
-	"\x06offset\x18\x01 \x01(\x04R\x06offset\"]\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12!\n" +
+	"\ftarget_epoch\x18\x02 \x01(\x04R\vtargetEpoch\"]\n" +
 	"\x17ListEpochProofsResponse\x12!\n" +
 	"\fepoch_proofs\x18\x01 \x03(\fR\vepochProofs\x12\x1f\n" +
 	"\vtotal_count\x18\x02 \x01(\x04R\n" +

@@ -1,0 +1,147 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+// epochFileVersion starts an epoch file. The rest is epoch proofs, and the SHA-256 of all that precedes it.
+const epochFileVersion = 1
+
+// epochFollower extends a light client with the epoch proofs of nodes. Each proof is verified once, however many
+// calls need it, and a slow node delays only the calls that ask that node.
+type epochFollower struct {
+	lightClient *verify.LightClient
+	// path keeps the verified proofs between runs, unless it is empty.
+	path string
+	// turns maps each *node to a *semaphore.Weighted of size 1.
+	turns sync.Map
+
+	saveMutex  sync.Mutex
+	savedEpoch types.Epoch
+}
+
+// newEpochFollower resumes from the file in directory. Without a usable one, it starts at the anchor.
+func newEpochFollower(anchor *verify.Anchor, directory string) *epochFollower {
+	follower := &epochFollower{lightClient: anchor.NewLightClient()}
+	if directory == "" {
+		return follower
+	}
+	follower.path = filepath.Join(directory, anchor.GetChainID().String()+".epochs")
+	if restored := anchor.NewLightClient(); restoreEpochFile(restored, follower.path) == nil {
+		follower.lightClient, follower.savedEpoch = restored, restored.GetLastEpoch()
+	}
+	return follower
+}
+
+func restoreEpochFile(lightClient *verify.LightClient, path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	size := len(data) - crypto.HashSize
+	if size < 0 || crypto.HashBytes(data[:size]) != types.Hash(data[size:]) {
+		return fmt.Errorf("epoch file %s has a wrong checksum", path)
+	}
+	proofs, err := codec.Decode(data[:size], func(reader *codec.Reader) (proofs []*types.EpochProof) {
+		for reader.ExpectVersion("epoch file", epochFileVersion); reader.GetError() == nil && reader.GetRemainingCount() > 0; {
+			proofs = append(proofs, types.ReadEpochProof(reader))
+		}
+		return proofs
+	})
+	if err != nil {
+		return err
+	}
+	return lightClient.RestoreShortEpochProofs(proofs)
+}
+
+// saveEpochFile ignores failures, and does not sync: the next run then verifies the proofs again.
+func (f *epochFollower) saveEpochFile() {
+	f.saveMutex.Lock()
+	defer f.saveMutex.Unlock()
+	epoch := f.lightClient.GetLastEpoch()
+	if f.path == "" || epoch == f.savedEpoch || os.MkdirAll(filepath.Dir(f.path), 0o700) != nil {
+		return
+	}
+	data := []byte{epochFileVersion}
+	for _, proof := range f.lightClient.GetEpochProofsBetween(0, epoch) {
+		data = proof.AppendTo(data)
+	}
+	checksum := crypto.HashBytes(data)
+	// Several processes can share the directory, so each writes its own temporary file.
+	file, err := os.CreateTemp(filepath.Dir(f.path), "*.tmp")
+	if err != nil {
+		return
+	}
+	_, err = file.Write(slices.Concat(data, checksum[:]))
+	if file.Close() != nil || err != nil || os.Rename(file.Name(), f.path) != nil {
+		_ = os.Remove(file.Name())
+	}
+	f.savedEpoch = epoch
+}
+
+// followEpochs adds epoch proofs from n until the light client knows the validators of height.
+func (f *epochFollower) followEpochs(ctx context.Context, n *node, height types.Height) error {
+	epoch := f.lightClient.GetAnchor().GetEpochLength().GetEpoch(max(height, 1))
+	if f.lightClient.GetLastEpoch() >= epoch {
+		return nil
+	}
+	stored, _ := f.turns.LoadOrStore(n, semaphore.NewWeighted(1))
+	turn := stored.(*semaphore.Weighted)
+	if err := turn.Acquire(ctx, 1); err != nil {
+		return context.Cause(ctx)
+	}
+	defer turn.Release(1)
+	defer f.saveEpochFile()
+	for lastEpoch := f.lightClient.GetLastEpoch(); lastEpoch < epoch; lastEpoch = f.lightClient.GetLastEpoch() {
+		if err := f.followPage(ctx, n, lastEpoch, epoch); err != nil {
+			return err
+		}
+		if f.lightClient.GetLastEpoch() == lastEpoch {
+			return fmt.Errorf("%w: the node has no proof of epoch %d, which height %d needs", verify.ErrUntrusted, lastEpoch, height)
+		}
+	}
+	return nil
+}
+
+func (f *epochFollower) followPage(ctx context.Context, n *node, knownEpoch, targetEpoch types.Epoch) error {
+	response, err := n.Chain.ListEpochProofs(ctx, connect.NewRequest(&zuvarov1.ListEpochProofsRequest{Offset: uint64(knownEpoch), TargetEpoch: uint64(targetEpoch)}))
+	if err != nil {
+		return err
+	}
+	for _, data := range response.Msg.GetEpochProofs() {
+		if ctx.Err() != nil || f.lightClient.GetLastEpoch() >= targetEpoch {
+			return context.Cause(ctx)
+		}
+		proof, err := verify.DecodeEpochProof(data)
+		if err == nil {
+			err = f.lightClient.FollowEpochProof(proof)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// GetCheckpoint returns the verified validator set of the latest block's epoch, or of a later one, as a trust anchor
+// for the offline verifiers. It selects that block as GetCommitProof does.
+func (c *Client) GetCheckpoint(ctx context.Context) (*verify.Checkpoint, error) {
+	if _, err := c.GetCommitProof(ctx, 0); err != nil {
+		return nil, err
+	}
+	return c.chain.lightClient.GetCheckpoint(), nil
+}
