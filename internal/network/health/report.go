@@ -110,11 +110,17 @@ func Diagnose(observation Observation) *Report {
 	return report
 }
 
+// A node with less than fullDiskBytes can still start, and then halts again at a later write.
+const (
+	fullDiskBytes       = 1 << 20
+	fullDiskExplanation = "The data disk is full, so this node has stopped signing. Add or free space; it then resumes by itself."
+)
+
 // NewFullDiskReport returns the report of a node that has stopped, with cause, until its disk has space.
 func NewFullDiskReport(name string, availableBytes uint64, cause error) *Report {
 	return &Report{
 		Verdict: NodeProblem, Node: name, DiskAvailableBytes: availableBytes, Alarms: []string{}, MissingFirms: []MissingFirm{},
-		Explanation: fmt.Sprintf("The data disk is full, so this node has stopped signing. Add or free space; it then resumes by itself. (%v)", cause),
+		Explanation: fmt.Sprintf("%s (%v)", fullDiskExplanation, cause),
 	}
 }
 
@@ -181,6 +187,8 @@ func (r *Report) countVotingPower(o *Observation, networkHeight types.Height) {
 
 func (r *Report) explainVerdict(o *Observation, networkHeight types.Height) (Verdict, string) {
 	switch {
+	case o.IsStalled && o.DiskSizeBytes > 0 && o.DiskAvailableBytes < fullDiskBytes:
+		return NodeProblem, fullDiskExplanation
 	case o.State.Height+MaxLag < networkHeight:
 		return NodeProblem, fmt.Sprintf("This node is behind: the network is at height %d. It catches up by itself; if its height does not rise, read its log.", networkHeight)
 	case o.IsInProtocol1:
