@@ -24,16 +24,19 @@ func TestReceiptVerifiesOfflineAcrossEpochsUnlessAltered(t *testing.T) {
 	options.Parameters.EpochLength = types.MinEpochLength
 	cluster, results := devnettest.Start(t, options), filepath.Join(t.TempDir(), "results.csv")
 	waitForHeights(t, cluster, 3*int(types.MinEpochLength))
+	checkpoint := filepath.Join(t.TempDir(), "checkpoint.json")
+	expectText(t, devnettest.Run(t, 0, "checkpoint", "export", "--devnet", cluster.Directory, "--out", checkpoint).Stdout, "with 4 validators")
 	payments := writeTemporaryFile(t, "payments.csv", paymentHeader+"101,201,12.50,USD,invoice-1,\n101,301,7,USD,invoice-2,\n")
 	devnettest.Run(t, 0, "transfer", "submit", payments, "--devnet", cluster.Directory, "--out", results, "--receipts", t.TempDir())
 	requireNoError(t, cluster.Close())
 
 	genesis, receiptPath := filepath.Join(cluster.Directory, devnet.GenesisFileName), readRows(t, results)[0]["receipt"]
 	expectText(t, devnettest.Run(t, 0, "verify", "--genesis", genesis, receiptPath, "--json").Stdout, `"verdict": "valid"`, "invoice-1")
+	devnettest.Run(t, 0, "verify", "--genesis", checkpoint, receiptPath)
 	receipt, err := os.ReadFile(receiptPath)
 	requireNoError(t, err)
-	if file, err := verify.DecodeProofFile(receipt); err != nil || len(file.EpochProofs) < 2 {
-		t.Fatalf("the receipt does not cross two epochs (error %v):\n%s", err, receipt)
+	if file, err := verify.DecodeProofFile(receipt); err != nil || len(file.EpochProofs) != 1 || file.EpochProofs[0].Header.Context.Height < types.Height(2*types.MinEpochLength) {
+		t.Fatalf("the receipt does not skip two epochs with one proof (error %v):\n%s", err, receipt)
 	}
 	if bytes.Contains(receipt, []byte("invoice-2")) {
 		t.Error("the receipt reveals another transfer")
