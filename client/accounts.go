@@ -7,13 +7,19 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
-// accountReadTime is the time allowed to a node for each account of a read.
-const accountReadTime = 25 * time.Microsecond
+const (
+	// accountReadTime is the time allowed to a node for each account of a read.
+	accountReadTime = 25 * time.Microsecond
+	// maxAccountRequests requests of one GetAccounts call overlap, because each waits for several round trips.
+	maxAccountRequests = 4
+)
 
 // Account is the state of an account after the block of Height.
 type Account struct {
@@ -107,21 +113,30 @@ func (c *Client) GetAccounts(ctx context.Context, ids []types.AccountID) ([]Acco
 	if err := c.checkReadKeys(); err != nil {
 		return nil, err
 	}
-	accounts, ownFirm, minHeight := make([]Account, 0, len(ids)), c.selectOwnFirm(""), c.chain.getHeight()
-	for chunk := range slices.Chunk(ids, zuvarov1.MaxAccounts) {
-		chunkIDs := make([]uint64, len(chunk))
-		for index, id := range chunk {
-			chunkIDs[index] = uint64(id)
-		}
-		list, err := newAccountsRead(ownFirm, time.Duration(len(chunk))*accountReadTime, func(ctx context.Context, n *node) (*accountList, error) {
-			return c.readAccounts(ctx, n, &zuvarov1.GetAccountsRequest{Ids: chunkIDs, IncludeProof: !c.getQuorum(ownFirm).isOwnNode(n)}, minHeight)
-		}).fetchAnswer(ctx, c)
-		if err != nil {
-			return nil, err
-		}
-		accounts = append(accounts, list.accounts...)
+	ownFirm, minHeight := c.selectOwnFirm(""), c.chain.getHeight()
+	chunks := slices.Collect(slices.Chunk(ids, zuvarov1.MaxAccounts))
+	lists := make([][]Account, len(chunks))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxAccountRequests)
+	for chunkIndex, chunk := range chunks {
+		group.Go(func() error {
+			chunkIDs := make([]uint64, len(chunk))
+			for index, id := range chunk {
+				chunkIDs[index] = uint64(id)
+			}
+			list, err := newAccountsRead(ownFirm, time.Duration(len(chunk))*accountReadTime, func(ctx context.Context, n *node) (*accountList, error) {
+				return c.readAccounts(ctx, n, &zuvarov1.GetAccountsRequest{Ids: chunkIDs, IncludeProof: !c.getQuorum(ownFirm).isOwnNode(n)}, minHeight)
+			}).fetchAnswer(ctx, c)
+			if err == nil {
+				lists[chunkIndex] = list.accounts
+			}
+			return err
+		})
 	}
-	return accounts, nil
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.Concat(lists...), nil
 }
 
 // readAccounts asks n, and verifies the proof if message asks for one.

@@ -22,7 +22,9 @@ type replay struct {
 	// firms names the signing firms, and signers indexes it for each row.
 	firms   []string
 	signers []types.FirmID
-	results []result
+	// localFirms are the firms whose rows this machine submits.
+	localFirms []types.FirmID
+	results    []result
 	// resultCount is the number of rows that have their result.
 	resultCount atomic.Int64
 	// firstError is the cause of the first row without a receipt.
@@ -63,17 +65,60 @@ func (r *replay) assignSigners(genesis *types.Genesis) error {
 	return nil
 }
 
+// selectLocalFirms sets localFirms to the firms with names, or to all if there are none.
+func (r *replay) selectLocalFirms(names []string, genesis *types.Genesis) error {
+	if len(names) == 0 {
+		names = r.firms
+	}
+	for _, name := range names {
+		firm, isKnown := genesis.FindFirm(name)
+		if !isKnown || slices.Contains(r.localFirms, firm) {
+			return fmt.Errorf("firm %q is not in the devnet's genesis, or is listed twice", name)
+		}
+		r.localFirms = append(r.localFirms, firm)
+	}
+	return nil
+}
+
+// markFirms returns, for each firm id, whether it is in firms.
+func (r *replay) markFirms(firms []types.FirmID) []bool {
+	isListed := make([]bool, len(r.firms))
+	for _, firm := range firms {
+		isListed[firm] = true
+	}
+	return isListed
+}
+
+// listRows returns, in row order, the rows of the transfers and groups whose first signer is in firms.
+func (r *replay) listRows(firms []types.FirmID) (rows []int) {
+	isListed, isSelected := r.markFirms(firms), false
+	for index := range r.workload.rows {
+		if !r.workload.rows[index].continuesGroup {
+			isSelected = isListed[r.signers[index]]
+		}
+		if isSelected {
+			rows = append(rows, index)
+		}
+	}
+	return rows
+}
+
 // getDuration returns the scheduled time of the last row.
 func (r *replay) getDuration() time.Duration {
 	return r.workload.rows[r.starts[len(r.starts)-1]].offset
 }
 
-// submitRows submits every row at its time after startTime.
-func (r *replay) submitRows(ctx context.Context, c *client.Client, startTime time.Time) error {
+// submitRows submits every row of localFirms at its time after startTime. groupClient signs the groups that
+// also debit other firms.
+func (r *replay) submitRows(ctx context.Context, firmClient, groupClient *client.Client, startTime time.Time) error {
+	isLocal := r.markFirms(r.localFirms)
 	var elapsed time.Duration
 	rows := make([]client.Transfer, 0, types.MaxGroupTransfers)
 	for _, first := range r.starts {
-		offset := r.workload.rows[first].offset
+		if !isLocal[r.signers[first]] {
+			continue
+		}
+		c, offset := firmClient, r.workload.rows[first].offset
 		if offset > elapsed {
 			if err := sleepUntil(ctx, startTime.Add(offset)); err != nil {
 				return err
@@ -83,6 +128,9 @@ func (r *replay) submitRows(ctx context.Context, c *client.Client, startTime tim
 		rows = rows[:0]
 		for index, end := first, r.workload.getGroupEnd(first); index < end; index++ {
 			rows = append(rows, client.Transfer{Firm: r.firms[r.signers[index]], Transfer: r.workload.getTransfer(index)})
+			if !isLocal[r.signers[index]] {
+				c = groupClient
+			}
 		}
 		if err := c.Submit(ctx, rows, func(answers []client.Result) { r.recordResults(first, answers, time.Since(startTime)) }); err != nil {
 			return fmt.Errorf("submit row %d: %w", first+1, err)

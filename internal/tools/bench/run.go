@@ -52,6 +52,11 @@ type RunOptions struct {
 	// ReferencePrefix makes the references new on a devnet that has run the workload before.
 	ReferencePrefix string
 	Client          client.Options
+	// Firms, if set, limits this machine to the rows of these firms; a group goes with its first row. It needs
+	// DevnetDirectory and either ListenAddress, where it waits for the other firms' machines and then checks all
+	// results, or JoinAddress, which is that machine's address.
+	Firms                      []string
+	ListenAddress, JoinAddress string
 	// Log receives one line for each phase and fault.
 	Log io.Writer
 	// TrackProgress, if set, is called when the replay starts; stop is called when it ends.
@@ -64,13 +69,18 @@ type runner struct {
 	cluster *devnet.Devnet
 	faults  []devnet.Fault
 	replay  *replay
-	client  *client.Client
-	usage   *usageMonitor
+	// client has every key. firmClient has only those of Firms, so it prefers their nodes as their own client would.
+	client, firmClient *client.Client
+	usage              *usageMonitor
+	workers            []*peerLink
 }
 
 // Run replays a workload and writes the output files. It returns a summary whenever the replay finished,
-// and an error unless every row has an answer and the ledger model agrees with all of them.
+// and an error unless every row has an answer and the ledger model agrees with all of them. With a JoinAddress it returns
+// no summary and writes no file.
 func Run(ctx context.Context, options RunOptions) (summary *Summary, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	r := &runner{RunOptions: options}
 	if r.DevnetDirectory != "" {
 		if r.cluster, err = devnet.Open(r.DevnetDirectory, r.Launch); err != nil {
@@ -95,10 +105,18 @@ func Run(ctx context.Context, options RunOptions) (summary *Summary, err error) 
 	if err := r.openClient(ctx); err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, r.client.Close()) }()
+	defer func() { err = errors.Join(err, r.client.Close(), r.firmClient.Close()) }()
+	if r.JoinAddress != "" {
+		return nil, r.runWorker(ctx)
+	}
 	var opening []types.Amount
 	if r.DevnetDirectory != "" {
 		if opening, err = r.saveBalances(ctx, OpeningBalancesFileName); err != nil {
+			return nil, err
+		}
+	}
+	if r.ListenAddress != "" {
+		if err := r.acceptWorkers(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -151,6 +169,9 @@ func (r *runner) loadWorkload() (err error) {
 
 // clearOutputs creates the output directory, and removes the files of an earlier run from it.
 func (r *runner) clearOutputs() error {
+	if r.JoinAddress != "" {
+		return nil
+	}
 	if directory := r.getOutputPath(LocalDevnetName); r.DevnetDirectory == "" && devnet.Exists(directory) {
 		return fmt.Errorf("%s is the cluster of an earlier run; remove it or choose another --out", directory)
 	}
@@ -192,17 +213,54 @@ func (r *runner) openClient(ctx context.Context) (err error) {
 	if err := r.replay.assignSigners(r.cluster.Genesis); err != nil {
 		return err
 	}
+	if err := r.replay.selectLocalFirms(r.Firms, r.cluster.Genesis); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidWorkload, err)
+	}
 	share := min(1, pendingDuration.Seconds()/r.replay.getDuration().Seconds())
 	r.Client.MaxPending = max(minPendingRows, int(share*float64(len(r.replay.results))))
-	if r.client, err = r.cluster.NewClient(r.Client); err != nil {
+	config, err := client.LoadConfig(filepath.Join(r.cluster.Directory, devnet.ClientConfigFileName))
+	if err != nil {
 		return err
 	}
-	// Opens the connections, as a client that has been running would have them.
-	statuses := r.cluster.QueryStatuses(ctx, r.client, r.cluster.ListNames("")...)
-	if !slices.ContainsFunc(statuses, func(status devnet.NodeStatus) bool { return status.Err == nil }) {
-		return errors.Join(fmt.Errorf("no node of %s answers: %w", r.cluster.Directory, statuses[0].Err), r.client.Close())
+	if r.client, err = r.connectClient(ctx, config); err != nil || len(r.Firms) == 0 {
+		r.firmClient = r.client
+		return err
+	}
+	config.Keys = slices.DeleteFunc(config.Keys, func(key client.FirmKey) bool { return !slices.Contains(r.Firms, key.Firm) })
+	if r.firmClient, err = r.connectClient(ctx, config); err != nil {
+		return errors.Join(err, r.client.Close())
 	}
 	return nil
+}
+
+// connectClient returns a client with open connections, as one that has been running would have them.
+func (r *runner) connectClient(ctx context.Context, config client.Config) (*client.Client, error) {
+	c, err := client.New(config, r.Client)
+	if err != nil {
+		return nil, err
+	}
+	statuses := r.cluster.QueryStatuses(ctx, c, r.cluster.ListNames("")...)
+	if !slices.ContainsFunc(statuses, func(status devnet.NodeStatus) bool { return status.Err == nil }) {
+		return nil, errors.Join(fmt.Errorf("no node of %s answers: %w", r.cluster.Directory, statuses[0].Err), c.Close())
+	}
+	return c, nil
+}
+
+// replayLocalRows submits the rows of this machine, and waits for their results.
+func (r *runner) replayLocalRows(ctx context.Context, startTime time.Time) (report partReport, err error) {
+	startCPUTime := getOwnCPUTime()
+	if err := r.replay.submitRows(ctx, r.firmClient, r.client, startTime); err != nil {
+		return report, err
+	}
+	for _, c := range slices.Compact([]*client.Client{r.firmClient, r.client}) {
+		if err := c.Flush(ctx); err != nil {
+			return report, err
+		}
+		statistics := c.GetStatistics()
+		report.SignatureCount, report.SignedRowCount = report.SignatureCount+statistics.SignatureCount, report.SignedRowCount+statistics.SignedRowCount
+	}
+	report.LoadCPUTime = getOwnCPUTime() - startCPUTime
+	return report, nil
 }
 
 // measureReplay replays the rows while it applies the faults and samples the validators' usage.
@@ -217,26 +275,33 @@ func (r *runner) measureReplay(parent context.Context) (*Summary, error) {
 	r.logf("replaying %d rows over %v", len(r.replay.results), r.replay.getDuration().Round(time.Second))
 	stopProgress := func() {}
 	if r.TrackProgress != nil {
-		stopProgress = r.TrackProgress(len(r.replay.results), r.replay.resultCount.Load)
+		stopProgress = r.TrackProgress(len(r.replay.listRows(r.replay.localFirms)), r.replay.resultCount.Load)
 	}
 
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
 	var faultTask, usageTask sync.WaitGroup
-	startTime, startCPUTime := time.Now(), getOwnCPUTime()
+	if err := r.startWorkers(); err != nil {
+		cancel(err)
+	}
+	startTime := time.Now()
 	usageTask.Go(func() { r.usage.monitorUsage(ctx) })
 	faultTask.Go(func() {
 		if err := r.applyFaults(ctx, startTime); err != nil {
 			cancel(err)
 		}
 	})
-	if err := r.replay.submitRows(ctx, r.client, startTime); err != nil {
+	total, err := r.replayLocalRows(ctx, startTime)
+	var reports []partReport
+	if err == nil {
+		reports, err = r.mergeWorkerReports()
+	}
+	if err != nil {
 		cancel(err)
 	}
-	_ = r.client.Flush(ctx) // Fails only if ctx ends, which is checked below.
 	faultTask.Wait()
 	stopProgress()
-	elapsed, loadCPUTime := time.Since(startTime), getOwnCPUTime()-startCPUTime
+	elapsed := time.Since(startTime)
 	err = context.Cause(ctx)
 	cancel(nil)
 	usageTask.Wait()
@@ -246,13 +311,17 @@ func (r *runner) measureReplay(parent context.Context) (*Summary, error) {
 	r.usage.scrapeNodes(parent, r.cluster.Nodes)
 	blockIntervalMs := r.measureBlockInterval(parent, firstCommit)
 
-	summary, statistics := summarizeResults(r.replay.workload, r.replay.results), r.client.GetStatistics()
-	summary.TransfersPerSignature = computeRatio(float64(statistics.SignedRowCount), float64(statistics.SignatureCount))
+	for _, report := range reports {
+		total.SignatureCount, total.SignedRowCount = total.SignatureCount+report.SignatureCount, total.SignedRowCount+report.SignedRowCount
+		total.LoadCPUTime += report.LoadCPUTime
+	}
+	summary := summarizeResults(r.replay.workload, r.replay.results)
+	summary.TransfersPerSignature, summary.Machines = computeRatio(float64(total.SignedRowCount), float64(total.SignatureCount)), r.summarizeMachines()
 	summary.ValidatorCPUSeconds, summary.MaxValidatorRSSBytes, summary.MeasuredValidatorCount = r.usage.getTotals()
 	summary.ValidatorCPUSeconds = computeRatio(summary.ValidatorCPUSeconds, 1)
 	summary.CoresPerValidator = computeRatio(summary.ValidatorCPUSeconds, elapsed.Seconds()*float64(summary.MeasuredValidatorCount))
 	summary.ValidatorCount, summary.BlockIntervalMs = len(r.cluster.Nodes), blockIntervalMs
-	summary.ElapsedSeconds, summary.LoadCPUSeconds = elapsed.Round(time.Millisecond).Seconds(), loadCPUTime.Round(time.Millisecond).Seconds()
+	summary.ElapsedSeconds, summary.LoadCPUSeconds = elapsed.Round(time.Millisecond).Seconds(), total.LoadCPUTime.Round(time.Millisecond).Seconds()
 	return summary, nil
 }
 
@@ -280,7 +349,7 @@ func (r *runner) applyFaults(ctx context.Context, startTime time.Time) error {
 func (r *runner) measureBlockInterval(ctx context.Context, first *verify.ProofFile) float64 {
 	ctx, cancel := context.WithTimeout(ctx, scrapeInterval)
 	defer cancel()
-	last, err := r.client.GetCommitProof(ctx, r.client.GetVerifiedHeight())
+	last, err := r.client.GetCommitProof(ctx, r.firmClient.GetVerifiedHeight())
 	if err != nil {
 		return 0
 	}

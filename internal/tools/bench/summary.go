@@ -51,6 +51,16 @@ type Summary struct {
 	StatusCounts           map[string]int `json:"status_counts"`
 	// ModelCheck is "passed", or the first disagreement with the ledger model.
 	ModelCheck string `json:"model_check"`
+	// Machines is set for a run from several machines.
+	Machines []MachineSummary `json:"machines,omitempty"`
+}
+
+// MachineSummary describes the rows that one machine submitted.
+type MachineSummary struct {
+	Firms         []string     `json:"firms"`
+	TransferCount int          `json:"transfer_count"`
+	P50Ms         Milliseconds `json:"p50_ms"`
+	P99Ms         Milliseconds `json:"p99_ms"`
 }
 
 func summarizeResults(w *workload, results []result) *Summary {
@@ -104,6 +114,10 @@ func (s *Summary) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "Transfers    %d (%d refused, %d unknown), %.0f executed a second, %.1f a signature\n",
 		s.TransferCount, s.RefusedCount, s.UnknownCount, s.ExecutedPerSecond, s.TransfersPerSignature)
 	fmt.Fprintf(output, "Latency      p50 %.0f ms, p99 %.0f ms, p99.9 %.0f ms, max %.0f ms\n", s.P50Ms, s.P99Ms, s.P999Ms, s.MaxMs)
+	for _, machine := range s.Machines {
+		fmt.Fprintf(output, "  Machine    p50 %.0f ms, p99 %.0f ms for %d transfers of %s and %d more firms\n",
+			machine.P50Ms, machine.P99Ms, machine.TransferCount, machine.Firms[0], len(machine.Firms)-1)
+	}
 	fmt.Fprintf(output, "Blocks       one every %.0f ms\n", s.BlockIntervalMs)
 	fmt.Fprintf(output, "Validators   %d (%d measured), %.3f cores each, at most %d MB resident\n",
 		s.ValidatorCount, s.MeasuredValidatorCount, s.CoresPerValidator, s.MaxValidatorRSSBytes/1e6)

@@ -65,7 +65,10 @@ func newBenchRunCommand() *cobra.Command {
 		Short: "Replay a workload open loop through the SDK, and check every answer",
 		Long: `Replays a workload open loop through the public API and the SDK, verifying every receipt.
 Without --devnet it starts a local cluster, applies faults.csv, and stops the cluster.
-It exits with 1 unless every row has an answer and the ledger model agrees with all of them.`,
+It exits with 1 unless every row has an answer and the ledger model agrees with all of them.
+
+To load a devnet from several machines, give each its --firms. One takes --listen and --out: it starts the
+others, which take --join, and checks all results.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if options.Init, err = cluster.buildInitOptions(); err != nil {
@@ -73,6 +76,9 @@ It exits with 1 unless every row has an answer and the ledger model agrees with 
 			}
 			if maxBatch := options.Client.MaxBatch; maxBatch < 1 || maxBatch > types.MaxBatchTransfers {
 				return newUsageError(fmt.Errorf("--max-batch is %d, expected 1 to %d", maxBatch, types.MaxBatchTransfers))
+			}
+			if hasPeers := options.ListenAddress != "" || options.JoinAddress != ""; hasPeers != (len(options.Firms) > 0) || (hasPeers && options.DevnetDirectory == "") {
+				return newUsageError(errors.New("a run from several machines needs --devnet, --firms, and either --listen or --join"))
 			}
 			return runBenchmark(command, options, profilePath)
 		},
@@ -88,9 +94,15 @@ It exits with 1 unless every row has an answer and the ledger model agrees with 
 	flags.StringVar(&options.ReferencePrefix, "reference-prefix", "", "put `TEXT` before every reference, to rerun a workload on a used devnet")
 	flags.BoolVar(&options.KeepDevnet, "keep-devnet", false, "keep the local cluster's data in the output directory")
 	flags.StringVar(&profilePath, "cpu-profile", "", "write a CPU profile of this process to `FILE`")
+	flags.StringSliceVar(&options.Firms, "firms", nil, "submit only the rows of the firms with these `NAMES`; other machines submit the rest")
+	flags.StringVar(&options.ListenAddress, "listen", "", "wait at this unauthenticated `HOST:PORT` for the other firms' machines, and check all results")
+	flags.StringVar(&options.JoinAddress, "join", "", "send the results to the machine that listens at `HOST:PORT`")
 	cluster.registerFlags(flags)
 	registerEnvironmentFlag(flags, &options.Launch.Environment)
-	requireFlags(command, "workload", "out")
+	requireFlags(command, "workload")
+	command.MarkFlagsOneRequired("out", "join")
+	command.MarkFlagsMutuallyExclusive("out", "join")
+	command.MarkFlagsMutuallyExclusive("listen", "join")
 	return command
 }
 

@@ -35,6 +35,7 @@ type devnetInitFlags struct {
 	accountsPath     string
 	decimalSeparator string
 	hosts            []string
+	splitsFirms      bool
 	seed             string
 }
 
@@ -45,6 +46,7 @@ func newDevnetInitFlags(command *cobra.Command) *devnetInitFlags {
 	f.flagSet.StringVar(&f.validatorsPath, "validators-file", "", "`CSV` with the columns validator, firm, power")
 	f.flagSet.StringVar(&f.accountsPath, "accounts", "", "`CSV` with the columns account, firm, asset, balance (default: sample accounts)")
 	f.flagSet.StringSliceVar(&f.hosts, "hosts", nil, "spread the firms over these `HOSTS`, with TLS for the API")
+	f.flagSet.BoolVar(&f.splitsFirms, "split-firms", false, "spread each firm's validators evenly over the list of --hosts")
 	f.flagSet.StringVar(&f.seed, "seed", "", "derive all keys from `TEXT`, so that each host can run the same init (default: random keys)")
 	registerDecimalSeparatorFlag(f.flagSet, &f.decimalSeparator)
 	command.Flags().AddFlagSet(f.flagSet)
@@ -58,7 +60,10 @@ func (f *devnetInitFlags) createDevnet(directory string) error {
 	if err != nil {
 		return newUsageError(err)
 	}
-	options.Hosts, options.Seed = f.hosts, f.seed
+	if f.splitsFirms && len(f.hosts) == 0 {
+		return newUsageError(errors.New("--split-firms needs --hosts"))
+	}
+	options.Hosts, options.SplitsFirms, options.Seed = f.hosts, f.splitsFirms, f.seed
 	fileOptions := tablefile.Options{Assets: options.Assets}
 	if fileOptions.DecimalSeparator, err = parseDecimalSeparator(f.decimalSeparator); err != nil {
 		return newUsageError(err)

@@ -73,6 +73,25 @@ func TestSeedReproducesTheChainAndFirmsShareAHost(t *testing.T) {
 	}
 }
 
+func TestSplitFirmsReachEveryQuarterOfTheHostsAndLoadThemEqually(t *testing.T) {
+	validators, err := GenerateValidators(200, 1)
+	requireNoError(t, err)
+	options := InitOptions{Validators: validators, SplitsFirms: true}
+	for index := range 40 {
+		options.Hosts = append(options.Hosts, string(rune('a'+index/10))+string(rune('0'+index%10)))
+	}
+	nodes, err := placeNodes(options)
+	requireNoError(t, err)
+	nodeCounts, firmSites := map[string]int{}, map[string]bool{}
+	for _, node := range nodes {
+		nodeCounts[node.Host]++
+		firmSites[node.Firm+node.Host[:1]] = true
+	}
+	if len(firmSites) != 40*4 || slices.ContainsFunc(options.Hosts, func(host string) bool { return nodeCounts[host] != 5 }) {
+		t.Errorf("%d pairs of firm and site, expected 160; validators by host: %v", len(firmSites), nodeCounts)
+	}
+}
+
 func TestFailedInitLeavesTheDirectoryAsItWas(t *testing.T) {
 	directory, options := t.TempDir(), newInitOptions(t, 4)
 	ownFile := filepath.Join(directory, GenesisFileName)

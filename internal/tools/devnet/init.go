@@ -39,6 +39,8 @@ type InitOptions struct {
 	Parameters types.Parameters
 	// Hosts are the machines that the firms are spread over; empty selects loopback without TLS.
 	Hosts []string
+	// SplitsFirms puts the validators of each firm at even distances in Hosts, instead of on one host.
+	SplitsFirms bool
 	// BasePort is the first of three ports for each node; 0 selects a free range, or 7400 with Hosts.
 	BasePort int
 	// Seed derives every key, so equal options give equal genesis files; "" selects random keys.
@@ -170,7 +172,7 @@ func (f *founding) listExtraIndexFirms(member Node) []string {
 }
 
 // placeNodes gives each validator its host and ports. All validators of a firm share a host, unless there
-// are more hosts than firms.
+// are more hosts than firms or options.SplitsFirms is set.
 func placeNodes(options InitOptions) ([]Node, error) {
 	hosts, basePort, portCount := options.Hosts, options.BasePort, portsPerNode*len(options.Validators)
 	var err error
@@ -194,12 +196,20 @@ func placeNodes(options InitOptions) ([]Node, error) {
 		hosts = []string{loopbackHost}
 	}
 	firms := listFirms(options.Validators)
+	validatorCounts, placedCounts := map[string]int{}, map[string]int{}
+	for _, validator := range options.Validators {
+		validatorCounts[validator.Firm]++
+	}
 	nodes := make([]Node, len(options.Validators))
 	for index, validator := range options.Validators {
-		host := hosts[slices.Index(firms, validator.Firm)%len(hosts)]
-		if len(hosts) > len(firms) {
-			host = hosts[index*len(hosts)/len(nodes)]
+		hostIndex := slices.Index(firms, validator.Firm)
+		if options.SplitsFirms {
+			hostIndex += placedCounts[validator.Firm] * len(hosts) / min(validatorCounts[validator.Firm], len(hosts))
+			placedCounts[validator.Firm]++
+		} else if len(hosts) > len(firms) {
+			hostIndex = index * len(hosts) / len(nodes)
 		}
+		host := hosts[hostIndex%len(hosts)]
 		getAddress := func(offset int) string {
 			return net.JoinHostPort(host, strconv.Itoa(basePort+portsPerNode*index+offset))
 		}
