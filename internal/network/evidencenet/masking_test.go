@@ -205,8 +205,8 @@ func TestEquivocationAfterAFloodIsNotDelayedByLaterTrafficOrShortBlocks(t *testi
 	cluster.scheduler.RunFor(100 * time.Millisecond)
 	cluster.observe(1, 6, cluster.sign(withValue(prevote, 1), 6), cluster.sign(withValue(prevote, 2), 6))
 	for range 20 {
-		for signer := range 6 {
-			cluster.observe(1, 6, cluster.sign(cluster.getStatement(types.Confirm, cluster.getTip(), 0), signer))
+		for number := range 100 {
+			cluster.observe(1, 6, cluster.sign(cluster.getStatement(types.Confirm, cluster.getTip(), 0), number%6))
 		}
 		cluster.runToHeight(cluster.getTip() + 1)
 	}
