@@ -212,7 +212,7 @@ func (r *run) checkFloodCosts(firstHeight types.Height, offenseCount int) error 
 // sumStoredEvidenceBytes returns the size of a node's pending and committed evidence.
 func (r *run) sumStoredEvidenceBytes(node int) (byteCount float64, err error) {
 	directory := os.DirFS(filepath.Join(r.cluster.GetHomeDirectory(r.getName(node)), "data", "evidence"))
-	names, _ := fs.Glob(directory, "*.log") // Fails only for a bad pattern.
+	names, _ := fs.Glob(directory, "*.segment") // Fails only for a bad pattern.
 	if len(names) == 0 {
 		return 0, fmt.Errorf("%s has stored no evidence", r.getName(node))
 	}
