@@ -46,8 +46,8 @@ func NewValidator(index int, firm types.FirmID, power types.Power) types.Validat
 	}
 }
 
-// Chain is an immutable genesis with its accounts. Validator i belongs to firm i, and account a, from
-// 0, to firm a modulo the number of firms.
+// Chain is an immutable genesis with its accounts. Account a, from 0, belongs to firm a
+// modulo the number of firms.
 type Chain struct {
 	Genesis      *types.Genesis
 	ID           types.Hash
@@ -55,8 +55,17 @@ type Chain struct {
 	accountsFile []byte
 }
 
-// New returns a chain with one validator for each of powers. It panics on invalid arguments.
+// New returns a chain in which firm i has validator i, with powers[i]. It panics on invalid arguments.
 func New(powers []types.Power, accountCount int, parameters types.Parameters) *Chain {
+	firms := make([]types.FirmID, len(powers))
+	for index := range firms {
+		firms[index] = types.FirmID(index)
+	}
+	return NewWithFirms(firms, powers, accountCount, parameters)
+}
+
+// NewWithFirms is New for validators that belong to firms, which ascend from 0 without a gap.
+func NewWithFirms(firms []types.FirmID, powers []types.Power, accountCount int, parameters types.Parameters) *Chain {
 	asset := Must(types.NewAsset("EUR", 2))
 	genesis := &types.Genesis{
 		Version: types.GenesisVersion, Name: "model", Time: simnet.StartTime - 1000, Parameters: parameters,
@@ -64,15 +73,16 @@ func New(powers []types.Power, accountCount int, parameters types.Parameters) *C
 	}
 	validators := make([]types.Validator, len(powers))
 	for index, power := range powers {
-		firm := types.FirmID(index)
-		validators[index] = NewValidator(index, firm, power)
+		validators[index] = NewValidator(index, firms[index], power)
+	}
+	for firm := range firms[len(firms)-1] + 1 {
 		keys := []types.FirmKey{{PublicKey: GetFirmKey(firm).GetPublicKey(), Roles: types.AllRoles}}
 		genesis.Firms = append(genesis.Firms, types.GenesisFirm{Name: getFirmName(firm), Keys: keys, Bond: 1 << 40})
 	}
 	genesis.Validators = Must(types.NewValidatorSet(validators))
 	accounts := make([]types.Account, accountCount)
 	for index := range accounts {
-		accounts[index] = types.Account{ID: types.AccountID(index), Firm: types.FirmID(index % len(powers)), Asset: asset, Balance: OpeningBalance}
+		accounts[index] = types.Account{ID: types.AccountID(index), Firm: types.FirmID(index % len(genesis.Firms)), Asset: asset, Balance: OpeningBalance}
 	}
 	var file bytes.Buffer
 	genesis.AccountsHash = Must(ledger.WriteAccountsFile(&file, accounts, crypto.Seed{1}))

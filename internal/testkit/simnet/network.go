@@ -18,6 +18,8 @@ type Message struct {
 type Network struct {
 	// MinDelay and MaxDelay bound the one-way delay. Delays are independent, so messages are reordered.
 	MinDelay, MaxDelay time.Duration
+	// Topology, if set, carries each message before that delay.
+	Topology *Topology
 	// LossRate and DuplicationRate are probabilities for each message.
 	LossRate, DuplicationRate float64
 	// IsLinkDown, if set, reports a link that its sender knows to be down.
@@ -28,11 +30,20 @@ type Network struct {
 
 	scheduler *Scheduler
 	endpoints map[transport.PeerID][]*Endpoint
+	// uplinkFreeTimes holds, by machine, when its uplink will have sent what it has been given.
+	uplinkFreeTimes map[int]time.Duration
 }
 
 // NewNetwork returns a network with delays of 1 to 2 ms and no faults.
 func (s *Scheduler) NewNetwork() *Network {
-	return &Network{MinDelay: time.Millisecond, MaxDelay: 2 * time.Millisecond, scheduler: s, endpoints: map[transport.PeerID][]*Endpoint{}}
+	network := s.NewNetworkOn(nil)
+	network.MinDelay, network.MaxDelay = time.Millisecond, 2*time.Millisecond
+	return network
+}
+
+// NewNetworkOn returns a network whose only delays are those of topology, so that each channel of a link keeps its order.
+func (s *Scheduler) NewNetworkOn(topology *Topology) *Network {
+	return &Network{Topology: topology, scheduler: s, endpoints: map[transport.PeerID][]*Endpoint{}, uplinkFreeTimes: map[int]time.Duration{}}
 }
 
 // Endpoint is the transport.Network of one process.
@@ -40,19 +51,22 @@ type Endpoint struct {
 	ID transport.PeerID
 	// Label identifies the endpoint's node to the network's hooks.
 	Label int
+	// Location places the endpoint in the Topology. It must not change after the first message.
+	Location Location
 	// ExtraDelay is added to each message from or to the endpoint.
 	ExtraDelay time.Duration
 	// Handlers receive the messages of each channel. A nil handler drops them.
 	Handlers [transport.ChannelCount]transport.Handler
 
-	network *Network
-	process *Process
+	network     *Network
+	process     *Process
+	connections map[*Endpoint]*connection
 }
 
 // Attach connects process under id. Several running processes may share an id; each then receives
 // every message for it.
 func (n *Network) Attach(process *Process, id transport.PeerID) *Endpoint {
-	attached := &Endpoint{ID: id, network: n, process: process}
+	attached := &Endpoint{ID: id, network: n, process: process, connections: map[*Endpoint]*connection{}}
 	running := slices.DeleteFunc(slices.Clone(n.endpoints[id]), func(other *Endpoint) bool { return other.process.isStopped })
 	n.endpoints[id] = append(running, attached)
 	return attached
@@ -69,7 +83,9 @@ func (n *Network) Deliver(message Message, delay time.Duration) {
 }
 
 func (e *Endpoint) canReach(recipient *Endpoint) bool {
-	return recipient.ID != e.ID && !recipient.process.isStopped && (e.network.IsLinkDown == nil || !e.network.IsLinkDown(e, recipient))
+	network := e.network
+	return recipient.ID != e.ID && !recipient.process.isStopped && (network.IsLinkDown == nil || !network.IsLinkDown(e, recipient)) &&
+		(network.Topology == nil || !network.Topology.isPairBroken(e, recipient))
 }
 
 // Send implements transport.Network.
@@ -81,11 +97,15 @@ func (e *Endpoint) Send(peer transport.PeerID, channel transport.Channel, payloa
 			continue
 		}
 		draw, extraDelay := scheduler.Random.Float64(), e.ExtraDelay+recipient.ExtraDelay
+		deliver := network.Deliver
+		if network.Topology != nil {
+			deliver = network.transmitMessage
+		}
 		if draw >= network.LossRate {
-			network.Deliver(message, extraDelay+scheduler.DrawDuration(network.MinDelay, network.MaxDelay))
+			deliver(message, extraDelay+scheduler.DrawDuration(network.MinDelay, network.MaxDelay))
 		}
 		if 1-draw < network.DuplicationRate {
-			network.Deliver(message, extraDelay+scheduler.DrawDuration(network.MinDelay, 2*network.MaxDelay))
+			deliver(message, extraDelay+scheduler.DrawDuration(network.MinDelay, 2*network.MaxDelay))
 		}
 	}
 }
@@ -97,5 +117,15 @@ func (e *Endpoint) IsConnected(peer transport.PeerID) bool {
 
 // GetRoundTrip implements transport.Network.
 func (e *Endpoint) GetRoundTrip(peer transport.PeerID) (time.Duration, bool) {
-	return 2 * e.network.MinDelay, e.IsConnected(peer)
+	network := e.network
+	index := slices.IndexFunc(network.endpoints[peer], e.canReach)
+	if index < 0 {
+		return 0, false
+	}
+	recipient := network.endpoints[peer][index]
+	roundTrip := 2 * (network.MinDelay + e.ExtraDelay + recipient.ExtraDelay)
+	if network.Topology != nil {
+		roundTrip += network.Topology.GetRoundTrip(e.Location, recipient.Location)
+	}
+	return roundTrip, true
 }

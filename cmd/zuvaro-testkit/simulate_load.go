@@ -1,0 +1,55 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simload"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+)
+
+var topologies = map[string]func() *simnet.Topology{
+	"local": simnet.NewLocalTopology, "regional": simnet.NewRegionalTopology, "global": simnet.NewGlobalTopology,
+}
+
+func newSimulateLoadCommand() *cobra.Command {
+	var options simload.Options
+	var load simload.Load
+	var networkName string
+	var brokenPairRate float64
+	command := &cobra.Command{
+		Use: "simulate-load", Args: cobra.NoArgs,
+		Short: "Measure latency and traffic of many replicas on a simulated network",
+		RunE: func(command *cobra.Command, _ []string) error {
+			if topologies[networkName] == nil {
+				return fmt.Errorf("--network is %q, expected local, regional or global", networkName)
+			}
+			options.Topology = topologies[networkName]()
+			options.Topology.BrokenPairRate, options.Topology.BrokenPairSeed = brokenPairRate, options.Seed
+			cluster, err := simload.NewCluster(options)
+			if err != nil {
+				return err
+			}
+			report, err := cluster.Run(load)
+			if err == nil {
+				_, err = fmt.Fprint(command.OutOrStdout(), report)
+			}
+			return err
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&networkName, "network", "global", "local, regional or global")
+	flags.Float64Var(&brokenPairRate, "broken-pairs", 0, "share of the pairs of validators that cannot connect")
+	flags.IntVar(&options.ValidatorCount, "validators", 40, "number of validators")
+	flags.IntVar(&options.ValidatorsPerMachine, "validators-per-machine", 1, "number of validators that share a machine")
+	flags.BoolVar(&options.SpreadsFirms, "spread-firms", false, "spread each firm's validators over the sites")
+	flags.DurationVar(&options.BlockInterval, "block-interval", time.Second, "block interval")
+	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the powers, the load and the network")
+	flags.IntVar(&load.TransfersPerSecond, "rate", 15_000, "transfers a second")
+	flags.IntVar(&load.TransfersPerBatch, "batch-size", 50, "transfers a batch")
+	flags.DurationVar(&load.WarmUp, "warm-up", 3*time.Second, "simulated time of load before the measurement")
+	flags.DurationVar(&load.Duration, "duration", 10*time.Second, "simulated time that is measured")
+	return command
+}

@@ -1,0 +1,94 @@
+package simload
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+)
+
+// Unconfirmed is the latency of a batch that was refused or not confirmed.
+const Unconfirmed = time.Duration(math.MaxInt64)
+
+// Traffic is a number of messages with the bytes of their payloads.
+type Traffic struct{ MessageCount, ByteCount int }
+
+// Report covers the measured time of one run.
+type Report struct {
+	Duration                                time.Duration
+	BatchCount, HeightCount, LostRoundCount int
+	// Traffic is indexed by channel. InterSiteTraffic is the part of its sum that left a site.
+	Traffic          [transport.ChannelCount]Traffic
+	InterSiteTraffic Traffic
+	// LinkCount is the number of ordered pairs of validators that carried a message.
+	LinkCount int
+
+	validatorCount int
+	latencies      []time.Duration
+	// isLinkUsed is indexed by sender and recipient, and uplinkBytes by machine.
+	isLinkUsed  []bool
+	uplinkBytes []int
+}
+
+func newReport(validatorCount int, duration time.Duration) *Report {
+	return &Report{
+		Duration: duration, validatorCount: validatorCount,
+		isLinkUsed: make([]bool, validatorCount*validatorCount), uplinkBytes: make([]int, validatorCount),
+	}
+}
+
+func (t *Traffic) addMessage(message *simnet.Message) {
+	t.MessageCount++
+	t.ByteCount += len(message.Payload)
+}
+
+func (r *Report) addMessage(message *simnet.Message) {
+	from, to := message.From, message.To
+	if r.Traffic[message.Channel].addMessage(message); from.Location.Site != to.Location.Site {
+		r.InterSiteTraffic.addMessage(message)
+	}
+	if from.Location != to.Location {
+		r.uplinkBytes[from.Location.Machine] += len(message.Payload)
+	}
+	if isUsed := &r.isLinkUsed[from.Label*r.validatorCount+to.Label]; !*isUsed {
+		*isUsed = true
+		r.LinkCount++
+	}
+}
+
+// GetLatency returns a quantile of the time from a batch's submission until its entry node holds the confirm certificate.
+func (r *Report) GetLatency(quantile float64) time.Duration {
+	if rank := max(int(math.Ceil(quantile*float64(r.BatchCount))), 1); rank <= len(r.latencies) {
+		return r.latencies[rank-1]
+	}
+	return Unconfirmed
+}
+
+// String returns the report as lines of text.
+func (r *Report) String() string {
+	var text strings.Builder
+	formatLatency := func(quantile float64) string {
+		if latency := r.GetLatency(quantile); latency != Unconfirmed {
+			return latency.Round(time.Millisecond).String()
+		}
+		return "unconfirmed"
+	}
+	fmt.Fprintf(&text, "%d batches, %d unconfirmed: p50 %s, p99 %s, slowest %s\n",
+		r.BatchCount, r.BatchCount-len(r.latencies), formatLatency(0.5), formatLatency(0.99), formatLatency(1))
+	fmt.Fprintf(&text, "%d heights, %d lost rounds; %d of %d links used; busiest uplink %.1f Mbit/s\n", r.HeightCount, r.LostRoundCount,
+		r.LinkCount, r.validatorCount*(r.validatorCount-1), 8e-6*float64(slices.Max(r.uplinkBytes))/r.Duration.Seconds())
+	writeTraffic := func(name string, traffic Traffic) {
+		if divisor := float64(r.validatorCount) * r.Duration.Seconds(); traffic.MessageCount > 0 {
+			fmt.Fprintf(&text, "%-14s %8.1f messages and %8.1f kB a validator and second\n", name, float64(traffic.MessageCount)/divisor, float64(traffic.ByteCount)/1e3/divisor)
+		}
+	}
+	for channel, traffic := range r.Traffic {
+		writeTraffic(transport.Channel(channel).String(), traffic)
+	}
+	writeTraffic("between sites", r.InterSiteTraffic)
+	return text.String()
+}
