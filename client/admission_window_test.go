@@ -13,7 +13,7 @@ import (
 
 func TestAdmittedRowsOccupyTheWindowAgainWhenTheirReceiptsAreLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &Client{genesis: &types.Genesis{Parameters: types.NewDefaultParameters()}, chain: newChainTracker(nil, nil)}
+		c := &Client{genesis: &types.Genesis{Parameters: types.NewDefaultParameters()}, chain: newChainTracker(nil, nil), pool: new(nodePool)}
 		batch := &outgoingBatch{entries: []*entry{{rows: make([]row, 3)}}, rowCount: 3}
 		batch.attempt = &attempt{node: new(node), batches: []*outgoingBatch{batch}, startTime: time.Now(), hasAnswered: true}
 		d := &delivery{job: &job{Client: c}, batches: batch.attempt.batches, attempts: []*attempt{batch.attempt}}

@@ -25,9 +25,10 @@ type attempt struct {
 	// answerTime is when the first message is due, and overdueHeight when the receipts are.
 	answerTime    time.Time
 	overdueHeight types.Height
-	// hasAnswered and isAbandoned belong to the delivery loop.
-	hasAnswered bool
-	isAbandoned bool
+	// The remaining fields belong to the delivery loop.
+	hasAnswered, hasReceipts, isAbandoned bool
+	// omissionTime is when the client first saw a block that should have had the batches.
+	omissionTime time.Time
 }
 
 // batchResult has either verified outcomes or an error.
@@ -47,6 +48,8 @@ type attemptEvent struct {
 // runAttempt sends the batches and reports each message after verifying it. It reads only the
 // immutable parts of batches and entries.
 func (c *Client) runAttempt(ctx context.Context, a *attempt, events chan<- attemptEvent) {
+	a.node.attemptCount.Add(1)
+	defer a.node.attemptCount.Add(-1)
 	releaseSlot := sync.OnceFunc(func() { <-c.admissionSlots })
 	defer releaseSlot()
 	defer time.AfterFunc(time.Until(a.answerTime), releaseSlot).Stop()

@@ -115,9 +115,9 @@ func (d *delivery) sendBatches(due []*outgoingBatch) {
 	} else {
 		d.resendBudget.recordSubmission()
 	}
-	entryNode := d.pool.selectEntryNode(d.previousNodes)
+	entryNode := d.pool.selectEntryNode(d.previousNodes, getEntryNodeCount(d.activeRowCount.Load()))
 	d.recordLatestNode(entryNode)
-	answerDelay := (d.pool.getHedgeDelay() + time.Duration(len(due))*signatureCheckTime) << getSlowdown(d.stallCount)
+	answerDelay := (d.pool.getHedgeDelay() + entryNode.getTransitTime() + time.Duration(len(due))*signatureCheckTime) << getSlowdown(d.stallCount)
 	ctx, cancel := context.WithCancel(d.lifetime)
 	a := &attempt{node: entryNode, batches: due, cancel: cancel, startTime: now, answerTime: now.Add(min(answerDelay, max(maxAnswerDelay, d.options.HedgeDelay)))}
 	if verifiedHeight > 0 {
@@ -168,7 +168,7 @@ func (d *delivery) handleEvent(event attemptEvent) {
 // recordFirstAnswer follows the handling of the answer's results: the node has admitted the batches that it did not refuse.
 func (d *delivery) recordFirstAnswer(a *attempt) {
 	a.hasAnswered = true
-	d.pool.recordResponseTime(time.Since(a.startTime))
+	d.pool.recordResponseTime(a.node, time.Since(a.startTime))
 	admittedRowCount := 0
 	for _, batch := range a.batches {
 		if batch.attempt == a && !d.wasLate {
@@ -251,6 +251,10 @@ func (d *delivery) handleOutcomes(a *attempt, batch *outgoingBatch, outcomes *ve
 		return
 	}
 	d.markDone(batch)
+	if latest := d.pool.latestIncludedStart.Load(); latest == nil || a.startTime.After(*latest) {
+		d.pool.latestIncludedStart.Store(new(a.startTime))
+	}
+	a.hasReceipts = true
 	d.linger.recordInclusion(header, d.startTime, time.Now(), batch.rowCount)
 	offset := 0
 	for _, e := range batch.entries {
@@ -277,14 +281,17 @@ func (d *delivery) abandonStalledAttempts() {
 			a.overdueHeight = verifiedHeight + overdueBlockCount
 		}
 		isDue := now.After(a.answerTime)
-		isOverdue := a.overdueHeight > 0 && verifiedHeight >= a.overdueHeight && isDue
+		if a.omissionTime.IsZero() && ((a.overdueHeight > 0 && verifiedHeight >= a.overdueHeight) || d.isOvertaken(a)) {
+			a.omissionTime = now
+		}
+		isOverdue := !a.omissionTime.IsZero() && now.Sub(a.omissionTime) >= d.pool.getMaxLag(a.node) && isDue
 		if !d.wasLate && (isOverdue || now.Sub(a.startTime) > d.getReceiptTimeout()) {
 			d.wasLate = true
 			d.updateWindow()
 		}
 		isSilent := !a.hasAnswered && isDue
 		// Leaving a node that is down helps only if another one is up.
-		isDown := !a.isAbandoned && !a.node.isHealthy() && (isDue || d.stallCount == 0) && len(d.pool.getEntryNodes()) > 0
+		isDown := !a.isAbandoned && !a.node.isHealthy() && (isDue || d.stallCount == 0) && slices.ContainsFunc(d.pool.nodes, (*node).isHealthy)
 		if !a.isAbandoned && (isOverdue || isSilent || isDown) && d.mayResend(a, now) {
 			if d.abandonAttempt(a, isSilent); isOverdue {
 				d.overdueCount++
@@ -294,6 +301,13 @@ func (d *delivery) abandonStalledAttempts() {
 	for d.countAbandonedAttempts() > maxAbandonedAttempts {
 		d.closeAttempt(d.attempts[slices.IndexFunc(d.attempts, func(a *attempt) bool { return a.isAbandoned })])
 	}
+}
+
+// isOvertaken reports whether the first attempt of a delivery has no receipt, while one that started clearly later has.
+// That shows a node that withholds or cannot forward batches after one block.
+func (d *delivery) isOvertaken(a *attempt) bool {
+	latest := d.pool.latestIncludedStart.Load()
+	return d.stallCount == 0 && !a.hasReceipts && latest != nil && latest.Sub(a.startTime) > d.pool.getMaxLag(a.node)
 }
 
 // getReceiptTimeout allows a batch to miss one block. An overloaded chain makes few, large blocks, so heights show a backlog too late.

@@ -108,7 +108,7 @@ const (
 )
 
 // askCandidates makes one pass: it asks the candidates, healthy ones first, and a further one whenever needsMoreNodes
-// says so. Silence for the hedge delay doubles the number of nodes that are asked. While a silent node keeps the
+// says so. Silence for the hedge delay and the transit time doubles the number of nodes that are asked. While a silent node keeps the
 // pass open, those with a transient error are asked again every maxBackoff. It fails only if the pass times out.
 func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMoreNodes func(pendingNodes []*node) bool, handleAnswer func(answer[T]) passAction) error {
 	ctx, cancel := context.WithTimeout(ctx, passTimeout+r.workTime)
@@ -116,19 +116,23 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 	candidates := moveToFront(r.getCandidates(), (*node).isHealthy)
 	answers := make(chan answer[T])
 	startTimes := map[*node]time.Time{}
+	var hedgeDelay time.Duration
 	askNodes := func(minCount int) {
 		for ; len(candidates) > 0 && (minCount > 0 || needsMoreNodes(slices.Collect(maps.Keys(startTimes)))); minCount, candidates = minCount-1, candidates[1:] {
 			startTimes[candidates[0]] = time.Now()
+			hedgeDelay = max(hedgeDelay, pool.getHedgeDelay()+r.workTime+candidates[0].getTransitTime())
 			go r.askNode(ctx, candidates[0], answers)
 		}
 	}
-	hedgeDelay := pool.getHedgeDelay() + r.workTime
+	if askNodes(1); len(startTimes) == 0 {
+		return nil
+	}
 	hedge, retry := time.NewTicker(hedgeDelay), time.NewTicker(maxBackoff)
 	defer hedge.Stop()
 	defer retry.Stop()
 	var failedNodes []*node
 	hedgeCount := 0
-	for askNodes(1); len(startTimes) > 0; {
+	for len(startTimes) > 0 {
 		select {
 		case <-hedge.C:
 			hedgeCount++
@@ -146,7 +150,7 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 			}
 			switch handleAnswer(answer) {
 			case acceptAnswer:
-				pool.recordResponseTime(max(responseTime-r.workTime, 0))
+				pool.recordResponseTime(answer.node, responseTime-r.workTime)
 				markSilentNodes(startTimes, max(hedgeDelay, 2*responseTime))
 				return nil
 			case abortPass:

@@ -24,6 +24,8 @@ import (
 type nodeFaults struct {
 	// isPaused answers nothing, not even on open streams.
 	isPaused bool
+	// roundTrip delays every request.
+	roundTrip time.Duration
 	// frozenHeight, if set, cuts the node off at that height.
 	frozenHeight types.Height
 	// dropsBatches admits batches and forwards none; hidesReceipts forwards them and never answers.
@@ -74,6 +76,7 @@ func newFakeNode(t testing.TB, chain *fakeChain) *fakeNode {
 		for n.faults.Load().isPaused && request.Context().Err() == nil {
 			time.Sleep(fakeBlockInterval)
 		}
+		time.Sleep(n.faults.Load().roundTrip)
 		mux.ServeHTTP(writer, request)
 	}))
 	n.server.Config.Protocols = new(http.Protocols)

@@ -27,7 +27,8 @@ const (
 // errTooFewEndpoints ends a reference check at once, because no retry can reach a quorum.
 var errTooFewEndpoints = errors.New("the client config lists too few trusted endpoints with a firm")
 
-// getIndexNodes returns the trusted nodes that keep the index of f, and then a few of the others.
+// getIndexNodes returns the trusted nodes that keep the index of f, and then a few of the others. The nearest healthy own
+// node is first however far it is, because other firms answer only in its absence. The nearest other firms follow.
 func (f *firm) getIndexNodes() []*node {
 	var listed, unlisted []*node
 	for _, n := range f.trustedNodes {
@@ -40,7 +41,8 @@ func (f *firm) getIndexNodes() []*node {
 	if excess := len(unlisted) - maxUnlistedNodes; excess > 0 {
 		unlisted = unlisted[rand.IntN(excess+1):][:maxUnlistedNodes]
 	}
-	return append(listed, unlisted...)
+	listed = moveToFront(sortByDistance(listed), func(n *node) bool { return n.isOwnedBy(f.Firm) })
+	return append(alternateOperators(moveToFront(listed, (*node).isHealthy)), unlisted...)
 }
 
 // lookUpReferences makes one pass over the index nodes of f. It fails unless it decides at least one reference.

@@ -15,6 +15,8 @@ const (
 	// probeInterval applies to the entry nodes; nodes that are down get every slowProbeFactor-th probe.
 	probeInterval   = 100 * time.Millisecond
 	slowProbeFactor = 10
+	// Every node gets initialProbeCount probes. The first includes the handshakes, which are no part of its round trip.
+	initialProbeCount = 3
 	// probeTimeout bounds a probe, and the fetch of a commit that it announced.
 	probeTimeout = 3 * time.Second
 )
@@ -25,7 +27,7 @@ type probe struct {
 	startTime time.Time
 	// claimedHeight is the unproven height of the previous answer.
 	claimedHeight types.Height
-	hasStarted    bool
+	count         int
 }
 
 type probeAnswer struct {
@@ -48,7 +50,7 @@ func (c *Client) monitorNodes() {
 		case <-c.lifetime.Done():
 			return
 		case answer := <-answers:
-			*probes[answer.node] = probe{claimedHeight: answer.height, hasStarted: true}
+			*probes[answer.node] = probe{claimedHeight: answer.height, count: probes[answer.node].count + 1}
 		case <-crossCheckTicker.C:
 			if c.activeJobCount.Load() > 0 {
 				crossCheckCount++
@@ -57,23 +59,30 @@ func (c *Client) monitorNodes() {
 			}
 		case <-probeTicker.C:
 			if tickCount++; c.activeJobCount.Load() > 0 {
-				c.startProbes(probes, answers, tickCount%slowProbeFactor == 0)
+				c.startProbes(probes, answers, tickCount)
 			}
 		}
 	}
 }
 
-// startProbes probes the entry nodes, those never probed, and optionally those that are down.
-func (c *Client) startProbes(probes map[*node]*probe, answers chan<- probeAnswer, includesDownNodes bool) {
-	entryNodes, hedgeDelay := c.pool.getEntryNodes(), c.pool.getHedgeDelay()
+// startProbes probes the entry nodes, their standbys, and the nodes with batches or with few probes. Every slowProbeFactor-th
+// tick adds those that are down, and one more in turn, whose distance may have changed.
+func (c *Client) startProbes(probes map[*node]*probe, answers chan<- probeAnswer, tickCount int) {
+	c.pool.updateNetworkDelay()
+	selected, _ := rankEntryNodes(c.pool.getEntryCandidates())
+	selected = selected[:min(len(selected), getEntryNodeCount(c.activeRowCount.Load())+standbyNodeCount)]
+	includesDownNodes := len(selected) < 2 || tickCount%slowProbeFactor == 0
+	if tickCount%slowProbeFactor == 0 {
+		selected = append(selected, c.pool.nodes[tickCount/slowProbeFactor%len(c.pool.nodes)])
+	}
 	for n, probe := range probes {
 		switch {
 		case !probe.startTime.IsZero():
-			if time.Since(probe.startTime) >= hedgeDelay-probeInterval/10 {
+			if silence := time.Since(probe.startTime) - n.getTransitTime(); silence >= c.pool.getHedgeDelay()-probeInterval/10 {
 				n.markDown(0)
-				n.isStopped.CompareAndSwap(false, time.Since(probe.startTime) >= stoppedDelay)
+				n.isStopped.CompareAndSwap(false, silence >= stoppedDelay)
 			}
-		case !probe.hasStarted || slices.Contains(entryNodes, n) || ((includesDownNodes || len(entryNodes) < 2) && !n.isHealthy()):
+		case probe.count < initialProbeCount || slices.Contains(selected, n) || n.attemptCount.Load() > 0 || (includesDownNodes && !n.isHealthy()):
 			probe.startTime = time.Now()
 			claimedHeight := probe.claimedHeight
 			c.tasks.Go(func() { answers <- probeAnswer{node: n, height: c.probeNode(n, claimedHeight)} })
@@ -85,14 +94,15 @@ func (c *Client) startProbes(probes map[*node]*probe, answers chan<- probeAnswer
 func (c *Client) probeNode(n *node, previousClaim types.Height) types.Height {
 	ctx, cancel := context.WithTimeout(c.lifetime, probeTimeout)
 	defer cancel()
-	verifiedHeight := c.chain.getHeight()
+	verifiedHeight, startTime := c.chain.getHeight(), time.Now()
 	response, err := n.Chain.GetStatus(ctx, connect.NewRequest(&zuvarov1.GetStatusRequest{}))
 	if err != nil || response.Msg.GetChainId() != c.chainID.String() {
 		n.markDown(failurePenalty)
 		n.isStopped.Store(true)
 		return 0
 	}
-	n.recordStatus(response.Msg, verifiedHeight, c.pool.getHedgeDelay()-probeInterval/10)
+	n.recordRoundTrip(time.Since(startTime))
+	n.recordStatus(response.Msg, verifiedHeight, c.pool.getMaxLag(n)-probeInterval/10)
 	// No receipt has shown this height for a whole probe interval. Proving it exposes the nodes that lag.
 	if previousClaim > c.chain.getHeight() {
 		if _, err := c.chain.fetchCommit(ctx, n, 0); err != nil {

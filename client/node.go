@@ -98,6 +98,10 @@ type node struct {
 	audience string
 	// isStopped says that the latest probe failed, or showed silence or lag for stoppedDelay.
 	isStopped atomic.Bool
+	// attemptCount submissions to the node are open.
+	attemptCount atomic.Int64
+	// roundTrip is in nanoseconds.
+	roundTrip atomic.Int64
 
 	mutex sync.Mutex
 	// isDown holds from a failure until the first good probe after avoidUntil.
@@ -201,11 +205,13 @@ func (n *node) avoidAsEntry() {
 	n.avoidAsEntryUntil = time.Now().Add(entryPenalty)
 }
 
-func (n *node) isAvoidedAsEntry() bool {
+func (n *node) getEntryPenaltyEnd() time.Time {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return time.Now().Before(n.avoidAsEntryUntil)
+	return n.avoidAsEntryUntil
 }
+
+func (n *node) isAvoidedAsEntry() bool { return time.Now().Before(n.getEntryPenaltyEnd()) }
 
 // mayIndex reports whether the node indexes the firm with name, or has not said yet.
 func (n *node) mayIndex(name string) bool {

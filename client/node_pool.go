@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,8 +9,12 @@ import (
 )
 
 const (
-	// entryNodeCount nodes share the client's batches. Using few keeps the probes few.
-	entryNodeCount = 8
+	// A client uses one entry node for each rowsPerEntryNode pending rows, up to maxEntryNodes. So a small firm keeps
+	// one connection warm, to its own node if that is near, and a large one does not overload its own machine.
+	rowsPerEntryNode = 4096
+	maxEntryNodes    = 8
+	// standbyNodeCount further nodes are probed: they show when an entry node lags, and are ready to replace it.
+	standbyNodeCount = 2
 	// maxHedgeDelay bounds the adaptive hedge delay.
 	maxHedgeDelay = 2 * time.Second
 )
@@ -24,8 +27,11 @@ type nodePool struct {
 	nodes          []*node
 	selectionCount atomic.Uint64
 	minHedgeDelay  time.Duration
-	// meanResponseTime is a moving average in nanoseconds.
+	// meanResponseTime is a moving average without the round trips. Both fields are in nanoseconds.
 	meanResponseTime atomic.Int64
+	networkDelay     atomic.Int64
+	// latestIncludedStart is the start of the latest attempt that has got receipts.
+	latestIncludedStart atomic.Pointer[time.Time]
 }
 
 func newNodePool(config Config, minHedgeDelay time.Duration) (*nodePool, error) {
@@ -76,28 +82,22 @@ func (n *node) isTrustedBy(firm string) bool {
 	return n.isOwnedBy(firm) || slices.Contains(n.TrustedBy, firm) || slices.Contains(n.TrustedBy, AnyFirm)
 }
 
-// getTrustedNodes returns the nodes that firm trusts, one of its own first. Operators alternate,
-// because the nodes of one operator tend to fail together.
+// getTrustedNodes returns the nodes that firm trusts, one of its own first. Operators alternate.
 func (p *nodePool) getTrustedNodes(firm string) []*node {
-	var nodes []*node
-	ranks, countByOperator := map[*node]int{}, map[string]int{}
-	for _, n := range moveToFront(p.nodes, func(n *node) bool { return n.isOwnedBy(firm) }) {
-		if n.isTrustedBy(firm) {
-			nodes, ranks[n] = append(nodes, n), countByOperator[n.Firm]
-			countByOperator[n.Firm]++
-		}
-	}
-	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(ranks[a], ranks[b]) })
-	return nodes
+	nodes := moveToFront(p.nodes, func(n *node) bool { return n.isOwnedBy(firm) })
+	return alternateOperators(slices.DeleteFunc(nodes, func(n *node) bool { return !n.isTrustedBy(firm) }))
 }
 
-// getEntryNodes returns the first healthy nodes. It includes avoided ones only if fewer than two remain.
-func (p *nodePool) getEntryNodes() []*node {
-	nodes, avoided := make([]*node, 0, entryNodeCount), []*node(nil)
+// getEntryNodeCount returns how many entry nodes share the batches of a client with pendingRowCount rows.
+func getEntryNodeCount(pendingRowCount int64) int {
+	return int(min(1+pendingRowCount/rowsPerEntryNode, maxEntryNodes))
+}
+
+// getEntryCandidates returns the healthy nodes. It includes avoided ones only if no other is healthy.
+func (p *nodePool) getEntryCandidates() []*node {
+	var nodes, avoided []*node
 	for _, n := range p.nodes {
 		switch {
-		case len(nodes) == entryNodeCount:
-			return nodes
 		case !n.isHealthy():
 		case n.isAvoidedAsEntry():
 			avoided = append(avoided, n)
@@ -105,19 +105,27 @@ func (p *nodePool) getEntryNodes() []*node {
 			nodes = append(nodes, n)
 		}
 	}
-	if len(nodes) < 2 {
-		nodes = append(nodes, avoided[:min(len(avoided), entryNodeCount-1)]...)
+	if len(nodes) == 0 {
+		return avoided
 	}
 	return nodes
 }
 
-// selectEntryNode rotates through the entry nodes, or through all nodes if none is healthy. previousNodes
+// rankEntryNodes returns candidates in order of preference, of which the first nearCount are equally near.
+// Among those, a node that has ever refused or withheld a batch comes after the others.
+func rankEntryNodes(candidates []*node) (nodes []*node, nearCount int) {
+	near, far := splitByDistance(candidates)
+	slices.SortStableFunc(alternateOperators(near), func(a, b *node) int { return a.getEntryPenaltyEnd().Compare(b.getEntryPenaltyEnd()) })
+	return append(near, far...), len(near)
+}
+
+// selectEntryNode rotates through the best nodeCount near nodes, or through all nodes if none is healthy. previousNodes
 // have had the same batches, the latest last. It returns one of them only once the avoided nodes have had the
 // batches too, because a node that was slow once may be the only one that works.
-func (p *nodePool) selectEntryNode(previousNodes []*node) *node {
-	nodes := p.getEntryNodes()
+func (p *nodePool) selectEntryNode(previousNodes []*node, nodeCount int) *node {
+	nodes := p.getEntryCandidates()
 	if len(nodes) == 0 {
-		nodes = p.nodes
+		nodes, nodeCount = p.nodes, len(p.nodes)
 	}
 	candidates := excludeNodes(nodes, previousNodes)
 	if len(candidates) == 0 {
@@ -126,7 +134,8 @@ func (p *nodePool) selectEntryNode(previousNodes []*node) *node {
 	if len(candidates) == 0 {
 		return findLeastRecentNode(nodes, previousNodes)
 	}
-	return candidates[p.selectionCount.Add(1)%uint64(len(candidates))]
+	candidates, nearCount := rankEntryNodes(candidates)
+	return candidates[p.selectionCount.Add(1)%uint64(min(nearCount, nodeCount))]
 }
 
 // findLeastRecentNode returns the first of previousNodes that is healthy or among entryNodes.
@@ -138,8 +147,9 @@ func excludeNodes(nodes, excludedNodes []*node) []*node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return slices.Contains(excludedNodes, n) })
 }
 
-// recordResponseTime updates the moving average. An update that loses a race is dropped.
-func (p *nodePool) recordResponseTime(responseTime time.Duration) {
+// recordResponseTime updates the moving average with an answer of n. An update that loses a race is dropped.
+func (p *nodePool) recordResponseTime(n *node, responseTime time.Duration) {
+	responseTime = max(responseTime-n.getRoundTrip(), 0)
 	const inverseWeight = 16
 	mean := p.meanResponseTime.Load()
 	p.meanResponseTime.CompareAndSwap(mean, mean+(int64(min(responseTime, maxHedgeDelay))-mean)/inverseWeight)

@@ -1,0 +1,82 @@
+package client
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// nearTolerance is how much longer than the shortest round trip that of an equally near node may be.
+	nearTolerance = 15 * time.Millisecond
+	// A longer sample raises a round trip by 1/roundTripRiseDivisor of the difference, so queueing hardly does.
+	roundTripRiseDivisor = 32
+	// unmeasuredRoundTrip sorts a node without a sample last.
+	unmeasuredRoundTrip = time.Duration(math.MaxInt64 / 2)
+)
+
+// recordRoundTrip follows the lower envelope of the probes' response times. Only the node's one probe calls it.
+func (n *node) recordRoundTrip(sample time.Duration) {
+	if current := n.getRoundTrip(); current > 0 && sample > current {
+		sample = current + (sample-current)/roundTripRiseDivisor
+	}
+	n.roundTrip.Store(int64(max(sample, 1)))
+}
+
+// getRoundTrip returns 0 before the first sample.
+func (n *node) getRoundTrip() time.Duration { return time.Duration(n.roundTrip.Load()) }
+
+// getTransitTime is the time allowed to the network for one request to n: a round trip, and one more for a
+// congestion window that has shrunk while the connection was idle.
+func (n *node) getTransitTime() time.Duration { return 2 * n.getRoundTrip() }
+
+// splitByDistance returns the nodes that are as near as the nearest, in their order, and the others, nearest first.
+func splitByDistance(nodes []*node) (near, far []*node) {
+	roundTrips, shortest := make(map[*node]time.Duration, len(nodes)), unmeasuredRoundTrip
+	for _, n := range nodes {
+		roundTrips[n] = cmp.Or(n.getRoundTrip(), unmeasuredRoundTrip)
+		shortest = min(shortest, roundTrips[n])
+	}
+	for _, n := range nodes {
+		if roundTrips[n] <= shortest+nearTolerance {
+			near = append(near, n)
+		} else {
+			far = append(far, n)
+		}
+	}
+	slices.SortStableFunc(far, func(a, b *node) int { return cmp.Compare(roundTrips[a], roundTrips[b]) })
+	return near, far
+}
+
+func sortByDistance(nodes []*node) []*node {
+	near, far := splitByDistance(nodes)
+	return append(near, far...)
+}
+
+// alternateOperators sorts nodes in place, so that each operator's first node precedes any operator's second.
+// The nodes of one operator tend to fail together, and to share a machine.
+func alternateOperators(nodes []*node) []*node {
+	ranks, countByOperator := make(map[*node]int, len(nodes)), map[string]int{}
+	for _, n := range nodes {
+		ranks[n] = countByOperator[n.Firm]
+		countByOperator[n.Firm]++
+	}
+	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(ranks[a], ranks[b]) })
+	return nodes
+}
+
+// updateNetworkDelay takes the upper quartile of the round trips, which a few slow nodes do not raise.
+func (p *nodePool) updateNetworkDelay() {
+	roundTrips := make([]time.Duration, len(p.nodes))
+	for index, n := range p.nodes {
+		roundTrips[index] = n.getRoundTrip()
+	}
+	slices.Sort(roundTrips)
+	p.networkDelay.Store(int64(roundTrips[(len(roundTrips)-1)*3/4]))
+}
+
+// getMaxLag returns how much later than the first node a healthy node n may show a block to the client.
+func (p *nodePool) getMaxLag(n *node) time.Duration {
+	return p.getHedgeDelay() + n.getRoundTrip() + time.Duration(p.networkDelay.Load())
+}
