@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -158,6 +159,55 @@ func FuzzDecodeReceiptSet(f *testing.F) {
 		for position := range set.GetOutcomes() {
 			if file, err := set.ExportReceipt(position); isValid && (err != nil || verify.CheckProofs(fixture.lightClient.GetAnchor(), file.Encode()).Result != verify.Valid) {
 				t.Errorf("the set is valid, but not its receipt of %v", position)
+			}
+		}
+	})
+}
+
+// BenchmarkAgedReceiptSet has 500,000 UETRs in batches of 50, which are a quarter of 100 blocks, after ten years and 120 changes of the set.
+func BenchmarkAgedReceiptSet(b *testing.B) {
+	const blockCount, outcomeCount, batchSize = 100, 20_000, 50
+	genesis, receipt := newAgedReceipt(b, 200, 120, true)
+	lightClient := requireSuccess(receipt.Verify(requireSuccess(verify.NewGenesisAnchor(genesis, types.BLSScheme{}))))
+	signer, validators := &proofchain.Chain{ID: genesis.GetChainID()}, requireSuccess(lightClient.GetValidators(receipt.GetHeight()))
+	var batches []*verify.OutcomeRange
+	for context := receipt.Header.Context; len(batches) < blockCount*outcomeCount/4/batchSize; {
+		outcomes, leaves := make([]types.Outcome, outcomeCount), make([]types.Hash, outcomeCount)
+		for index := range outcomes {
+			outcomes[index] = proofchain.NewOutcome(fmt.Sprintf("%018d%018d", context.Height, index), 125_000)
+			leaves[index] = outcomes[index].GetHash()
+		}
+		tree, header := crypto.NewMerkleTree(leaves), types.Header{Context: context, Payload: types.Payload{Time: context.ParentTime + 1000}}
+		context.Height, context.ParentHash, context.ParentTime, context.ResultsRoot = context.Height+1, header.GetHash(), header.Payload.Time, tree.GetRoot()
+		confirmation := &verify.Confirmation{
+			CommitProof: verify.CommitProof{Header: header, Commit: signer.SignCommit(&header, validators)},
+			NextContext: context, Confirm: signer.Sign(header.Context.GetConfirmStatement(&context), validators),
+		}
+		for first := 0; first < outcomeCount; first += 4 * batchSize {
+			proof := verify.RangeProof{FirstIndex: uint32(first), OutcomeCount: outcomeCount, Hashes: tree.ProveRange(first, batchSize)}
+			batches = append(batches, requireSuccess(confirmation.VerifyOutcomes(outcomes[first:first+batchSize], proof)))
+		}
+	}
+	var content bytes.Buffer
+	b.Run("write", func(b *testing.B) {
+		for b.Loop() {
+			var builder verify.ReceiptSetBuilder
+			for row := range len(batches) * batchSize {
+				if err := builder.AddReceipt(lightClient, batches[row/batchSize], row%batchSize); err != nil {
+					b.Fatal(err)
+				}
+			}
+			content.Reset()
+			b.ReportMetric(float64(requireSuccess(builder.WriteTo(&content)))/1e6, "MB")
+		}
+	})
+	b.Run("verify", func(b *testing.B) {
+		for b.Loop() {
+			audit := verify.NewAudit(requireSuccess(verify.NewGenesisAnchor(genesis, types.BLSScheme{})), []string{"set"})
+			audit.CheckReceiptSet(0, content.Bytes())
+			// The cutoffs of newAgedReceipt share one parent time, which the report lists as forks.
+			if report := audit.BuildReport(); len(report.Failures)+len(report.DoublePayments) > 0 || report.StatusCounts["settled"] != 500_000 {
+				b.Fatalf("the report has failures %v and counts %v", report.Failures, report.StatusCounts)
 			}
 		}
 	})
