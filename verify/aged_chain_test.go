@@ -32,6 +32,7 @@ func newAgedReceipt(t testing.TB, validatorCount, changeCount int, isSigned bool
 	var signing errgroup.Group
 	for epoch := range types.Epoch(agedEpochCount) {
 		proof, signers := &types.EpochProof{Header: header, Commit: block.Commit}, validators
+		header.Context.ParentTime, header.Payload.Time = header.Context.ParentTime+86_400_000, header.Payload.Time+86_400_000
 		if number := int(epoch) / 30; epoch%30 == 15 && number < changeCount {
 			members := slices.Clone(validators.GetValidators())
 			members[number%validatorCount] = proofchain.NewValidator(validatorCount+number, 1000)

@@ -80,6 +80,8 @@ function sendCommand(command: Command): void {
   getElement("result").replaceChildren();
   showNotices([]);
   showProgress({ description: "Reading the files" });
+  if (!getElement("anchor-hash").textContent) getElement("anchor-name").textContent = "Checking…";
+  getElement("proof-names").textContent = "Checking…";
   (worker ??= startWorker()).postMessage({ id: ++lastRequestId, command } satisfies WorkerRequest);
 }
 
