@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -238,7 +239,7 @@ func TestMessagesArriveIntactAndInOrderOnEachChannel(t *testing.T) {
 			sender.Send(receiver.peer.ID, channel, payload)
 		}
 	}
-	for range len(sizes) * int(transport.Health) {
+	for range len(slices.Concat(expected[:]...)) {
 		message := receiver.receiveMessage(t)
 		if !bytes.Equal(message.payload, expected[message.channel][0]) {
 			t.Fatalf("channel %v delivered %d bytes that differ from the %d expected", message.channel, len(message.payload), len(expected[message.channel][0]))
