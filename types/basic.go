@@ -63,6 +63,8 @@ const (
 	MaxBatchSigners = 255
 	// MaxActionBytes bounds the payload of an action batch.
 	MaxActionBytes = 256 << 10
+	// MinBatchBytes is below the size of any encoded batch: it is that of a signer and its signature.
+	MinBatchBytes = signerSize + signatureSize
 	// MaxBatchBytes bounds an encoded batch; MaxBatchTransfers rows of the largest size fit.
 	MaxBatchBytes = 512 << 10
 	// MaxSliceBytes bounds an encoded slice.

@@ -1,49 +1,54 @@
 package broadcast
 
 import (
+	"bytes"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
-	maxFutureBytes       = 32 << 20
-	maxHeightsAhead      = 2
-	messageOverheadBytes = 256
+	maxFutureBytes  = 8 << 20
+	maxHeightsAhead = 2
+	// futurePartOverheadBytes bounds the number of buffered parts, each of which is decoded again at every position.
+	futurePartOverheadBytes = 1024
 )
 
-// futureBuffer holds shards that this node cannot validate yet, because it does not know their
-// proposer. They are neither relayed nor marked as received. A peer may hold as many bytes as stay
-// free, so no peer can displace the others.
+// futureBuffer holds the signed parts of rounds that this node has not entered. They are not verified or relayed.
 type futureBuffer struct {
-	messages   []futureMessage
+	parts      []futurePart
 	peerBytes  map[transport.PeerID]int
 	totalBytes int
 }
 
-type futureMessage struct {
+type futurePart struct {
 	peer    transport.PeerID
-	payload []byte
+	tree    overlay.Tree
+	encoded []byte
 }
 
-func (s *Service) bufferFutureShard(peer transport.PeerID, height types.Height, payload []byte) {
+func (s *Service) bufferFuturePart(part futurePart, height types.Height) {
 	if s.view != nil && height > s.getHeight()+maxHeightsAhead {
 		return
 	}
-	buffer, cost := &s.future, len(payload)+messageOverheadBytes
-	if buffer.peerBytes[peer]+cost > maxFutureBytes-buffer.totalBytes {
+	buffer, cost := &s.future, len(part.encoded)+futurePartOverheadBytes
+	if !ratelimit.FitsFairShare(cost, buffer.peerBytes[part.peer], buffer.totalBytes, maxFutureBytes) {
 		s.counters.droppedMessages.Add(1)
 		return
 	}
 	if buffer.peerBytes == nil {
 		buffer.peerBytes = map[transport.PeerID]int{}
 	}
-	buffer.messages = append(buffer.messages, futureMessage{peer: peer, payload: payload})
-	buffer.peerBytes[peer] += cost
+	part.encoded = bytes.Clone(part.encoded) // The part must not retain the rest of its message.
+	buffer.parts = append(buffer.parts, part)
+	buffer.peerBytes[part.peer] += cost
 	buffer.totalBytes += cost
 }
 
-func (b *futureBuffer) takeAll() []futureMessage {
-	messages := b.messages
+func (b *futureBuffer) takeAll() []futurePart {
+	parts := b.parts
 	*b = futureBuffer{}
-	return messages
+	return parts
 }

@@ -1,283 +1,265 @@
 package broadcast
 
 import (
-	"math/rand/v2"
+	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
-	// maxActivePulls bounds the requests in flight. A refused pull keeps its slot during its
-	// backoff, which bounds the request rate for hashes that nobody has.
-	maxActivePulls = 16
-	// maxPulls holds the parts of two proposals. The oldest queued pull yields to a new one.
-	maxPulls = 2 * maxStreamParts
-
-	minRequestTimeout = 100 * time.Millisecond
-	maxRequestTimeout = 2 * time.Second
-	refusalBackoff    = 5 * time.Millisecond
-	maxRefusalBackoff = 200 * time.Millisecond
-	// attemptCycle is the number of attempts of which only the last may ask the proposer.
-	attemptCycle = 4
-
-	// The delay between an index gap and its pull adapts between these bounds.
-	minGapDelay = 30 * time.Millisecond
-	maxGapDelay = 250 * time.Millisecond
-	// maxGapLength bounds the pulls that one part can cause.
-	maxGapLength = 32
-	// maxGapAttempts bounds a pull by index, since the part may not exist. Fetch covers the rest.
-	maxGapAttempts   = 2 * attemptCycle
-	recentRelayCount = 8
+	// The delay before the first request follows the lateness of the batches that the trees did deliver.
+	minPullDelay = 30 * time.Millisecond
+	maxPullDelay = 250 * time.Millisecond
+	// Each further request waits half as long again as the one before, so congestion gets fewer requests.
+	maxRetryDelay = 2 * time.Second
+	// treeAttemptCount requests go to parents, which are near, before one goes to a node that must have the part.
+	treeAttemptCount = 2
+	// From keyAttemptCount on, every other request asks for a part's data, in case its keys are false.
+	keyAttemptCount = 4
+	// maxPullSources bounds the peers that a pull remembers as having its part.
+	maxPullSources = 8
+	// maxRebuiltBlocks bounds the slices that are rebuilt in one round, in blocks of the largest size.
+	maxRebuiltBlocks = 2
 )
 
-// pull is the retrieval of one part. It is delayed, then queued, then active, and is queued again
-// after each failed attempt.
-type pull struct {
-	key          pullKey
-	sources      []transport.PeerID
-	attemptCount int
-	askedPeers   []transport.PeerID // In the current cycle of attempts.
-	isAwaiting   bool               // The last of askedPeers has not answered.
-	isActive     bool
-	requestTime  time.Duration
-	cancelTimer  func() // Nil while the pull is queued.
-}
-
-// getRequestTime returns 0 for a nil pull and before the first request.
-func (p *pull) getRequestTime() time.Duration {
-	if p == nil {
-		return 0
-	}
-	return p.requestTime
-}
-
-func (p *pull) stopTimer() {
-	if p.cancelTimer != nil {
-		p.cancelTimer()
-		p.cancelTimer = nil
-	}
-}
+var errInvalidData = errors.New("data does not match its hash")
 
 type puller struct {
-	pulls       map[pullKey]*pull
-	queue       []*pull
-	activeCount int
-	gapDelay    time.Duration
-	// recentRelays have just delivered a valid shard, newest last: they are alive and do not withhold.
-	recentRelays []transport.PeerID
-	random       *rand.Rand
+	delay          time.Duration
+	missingBatches map[Key]*missingBatch
+	// askedPeers have been sent a request at this height.
+	askedPeers map[transport.PeerID]bool
+	// admittedBytes and rebuiltBytes count what parts have added to the pool and taken from it in this round.
+	admittedBytes, rebuiltBytes int
 }
 
-func newPuller(self transport.PeerID) puller {
-	// Seeded by the node's identity: nodes differ from each other, and a simulation repeats.
-	return puller{pulls: map[pullKey]*pull{}, gapDelay: minGapDelay, random: rand.New(rand.NewChaCha8(self))} // Spreads load; needs no secrecy.
+// missingBatch is a batch that parts of this node, and perhaps peers, wait for.
+type missingBatch struct {
+	parts       []*partState
+	waiters     []transport.PeerID
+	notedTime   time.Duration
+	isRequested bool
 }
 
-// reset ends all pulls at a new height.
-func (p *puller) reset() {
-	for _, pending := range p.pulls {
-		pending.stopTimer()
-	}
-	clear(p.pulls)
-	p.queue, p.activeCount = nil, 0
-	p.gapDelay = max(p.gapDelay*9/10, minGapDelay)
+// pull is the state of an incomplete part.
+type pull struct {
+	// notedKeys lists the batches that were missing, and missingCount counts those that still are.
+	notedKeys    []Key
+	missingCount int
+	// sources have the part, and the latest is first.
+	sources      []transport.PeerID
+	attemptCount int
+	retryDelay   time.Duration
+	// asksSourceFirst is set if the part is not being streamed, so that parents are unlikely to have it.
+	asksSourceFirst bool
+	attemptTime     time.Duration
+	cancelAttempt   func()
 }
 
-// observePush lengthens gapDelay if a pushed shard of part arrives shortly after the part was
-// requested. Otherwise a busy network would get busier with duplicates.
-func (p *puller) observePush(part *assembly, now time.Duration) {
-	if part.requestTime > 0 && now-part.requestTime < 2*p.gapDelay {
-		p.gapDelay = min(p.gapDelay*5/4, maxGapDelay)
-	}
-	part.requestTime = 0
+func newPuller() puller {
+	return puller{delay: minPullDelay, missingBatches: map[Key]*missingBatch{}, askedPeers: map[transport.PeerID]bool{}}
 }
 
-func (p *puller) observeRelay(peer transport.PeerID) {
-	p.recentRelays = slices.DeleteFunc(p.recentRelays, func(relay transport.PeerID) bool { return relay == peer })
-	if len(p.recentRelays) == recentRelayCount {
-		p.recentRelays = slices.Delete(p.recentRelays, 0, 1)
-	}
-	p.recentRelays = append(p.recentRelays, peer)
+func (p *puller) enterHeight() {
+	p.delay = max(p.delay*7/8, minPullDelay)
+	clear(p.askedPeers)
 }
 
-// detectGaps schedules pulls for the indexes that h shows to be missing, and for h itself in case
-// too few of its shards arrive.
-func (s *Service) detectGaps(current *stream, h *header) {
-	if h.index >= types.MaxBlockSlices || h.index < current.nextIndex {
-		return
+func (p *partState) getPull() *pull {
+	if p.pull == nil {
+		p.pull = new(pull)
 	}
-	for index := max(current.nextIndex, max(h.index, maxGapLength)-maxGapLength); index < h.index; index++ {
-		s.schedulePull(pullKey{stream: h.streamKey, index: index}, nil, s.puller.gapDelay)
-	}
-	if h.dataShardCount > 1 {
-		s.schedulePull(pullKey{stream: h.streamKey, index: h.index}, nil, 2*s.puller.gapDelay)
-	}
-	current.nextIndex = h.index + 1
+	return p.pull
 }
 
-func (s *Service) schedulePull(key pullKey, sources []transport.PeerID, delay time.Duration) {
-	p := &s.puller
-	if existing := p.pulls[key]; existing != nil {
-		if len(sources) > 0 {
-			existing.sources = sources
-		}
-		return
-	}
-	if len(p.pulls) >= maxPulls && len(p.queue) > 0 {
-		s.finishPull(p.queue[len(p.queue)-1].key)
-	}
-	added := &pull{key: key, sources: sources}
-	p.pulls[key] = added
-	added.cancelTimer = s.config.Loop.PostAfter(delay, func() {
-		added.cancelTimer = nil
-		p.queue = slices.Insert(p.queue, 0, added)
-		s.startPulls()
-	})
-}
-
-// finishPull removes and returns the pull with key, or returns nil.
-func (s *Service) finishPull(key pullKey) *pull {
-	p := &s.puller
-	finished := p.pulls[key]
-	if finished == nil {
-		return nil
-	}
-	delete(p.pulls, key)
-	finished.stopTimer()
-	p.queue = slices.DeleteFunc(p.queue, func(queued *pull) bool { return queued == finished })
-	if finished.isActive {
-		p.activeCount--
-		s.config.Loop.Post(s.startPulls)
-	}
-	return finished
-}
-
-func (s *Service) startPulls() {
-	p := &s.puller
-	for p.activeCount < maxActivePulls && len(p.queue) > 0 {
-		next := p.queue[0]
-		p.queue = p.queue[1:]
-		p.activeCount++
-		next.isActive = true
-		if peer, isFound := s.choosePeer(next); isFound {
-			next.askedPeers, next.isAwaiting = append(next.askedPeers, peer), true
-			if next.requestTime == 0 {
-				next.requestTime = s.config.Loop.GetMonotonicTime()
-			}
-			s.sendPayload(peer, (&requestMessage{key: next.key}).encode())
-			s.counters.requests.Add(1)
-		}
-		timeout := max(minRequestTimeout, 2*p.gapDelay) * time.Duration(1+next.attemptCount/attemptCycle)
-		s.retryAfter(next, min(timeout, maxRequestTimeout))
-	}
-}
-
-// retryAfter ends the current attempt of an active pull after delay.
-func (s *Service) retryAfter(active *pull, delay time.Duration) {
-	active.stopTimer()
-	active.cancelTimer = s.config.Loop.PostAfter(delay, func() {
-		active.cancelTimer, active.isAwaiting = nil, false
-		if active.attemptCount++; !active.key.isByHash && active.attemptCount == maxGapAttempts {
-			s.finishPull(active.key)
+// Fetch delivers the parts with hashes. It pulls those that have not arrived after delay, from its parents, sources
+// and other validators in turn, until they arrive or the height passes. A positive delay says that they are being streamed.
+func (s *Service) Fetch(height types.Height, hashes []types.Hash, sources []transport.PeerID, delay time.Duration) {
+	s.config.Loop.Post(func() {
+		if s.view == nil || height != s.getHeight() {
 			return
 		}
-		if active.attemptCount%attemptCycle == 0 {
-			active.askedPeers = nil
+		if delay > 0 {
+			delay = max(delay, s.puller.delay)
 		}
-		active.isActive = false
-		s.puller.activeCount--
-		s.puller.queue = append(s.puller.queue, active)
-		s.startPulls()
+		for _, hash := range hashes {
+			part := s.getPart(hash, streamKey{height, s.round})
+			if part.isRetained = true; !slices.ContainsFunc(part.deliveries, func(delivery Part) bool { return delivery.IsPulled }) {
+				part.deliveries = append(part.deliveries, Part{Height: height, Hash: hash, IsPulled: true})
+			}
+			if part.data != nil {
+				s.completePart(part, part.data)
+			} else {
+				s.startPull(part, sources, delay)
+			}
+		}
 	})
 }
 
-// choosePeer returns a connected peer for the next attempt. The proposer, which every validator
-// would name as a source, is asked only in the last attempt of a cycle or if nobody else is left.
-func (s *Service) choosePeer(next *pull) (transport.PeerID, bool) {
-	round := s.round
-	if !next.key.isByHash {
-		round = next.key.stream.round
-	}
-	proposer := s.getPeer(s.view.GetProposer(round))
-	var available, all []transport.PeerID
-	for index := range s.view.Validators.GetCount() {
-		all = append(all, s.getPeer(index))
-		if s.view.IsAvailable(index) {
-			available = append(available, s.getPeer(index))
+// startPull makes a request after delay, unless one is due earlier. A pull in progress is hastened only by a new source.
+func (s *Service) startPull(part *partState, sources []transport.PeerID, delay time.Duration) {
+	state, hasNewSource := part.getPull(), false
+	for _, source := range sources {
+		if source != s.self && !slices.Contains(state.sources, source) {
+			state.sources, hasNewSource = slices.Insert(state.sources[:min(len(state.sources), maxPullSources-1)], 0, source), true
 		}
 	}
-	preferences := [attemptCycle][][]transport.PeerID{
-		{next.sources, s.puller.recentRelays, available},
-		{s.puller.recentRelays, next.sources, available},
-		{all},
-		{next.sources},
-	}[next.attemptCount%attemptCycle]
-	isLastOfCycle := next.attemptCount%attemptCycle == attemptCycle-1
-	for _, candidates := range preferences {
-		offset := s.puller.random.IntN(max(len(candidates), 1))
-		for step := range candidates {
-			peer := candidates[(offset+step)%len(candidates)]
-			if (peer != proposer || isLastOfCycle) && !slices.Contains(next.askedPeers, peer) && s.canAsk(peer) {
-				return peer, true
+	state.asksSourceFirst = state.asksSourceFirst || (delay == 0 && hasNewSource)
+	if state.cancelAttempt == nil || (hasNewSource && s.getNow()+delay < state.attemptTime) {
+		s.scheduleAttempt(part, delay)
+	}
+}
+
+func (s *Service) scheduleAttempt(part *partState, delay time.Duration) {
+	if part.pull.cancelAttempt != nil {
+		part.pull.cancelAttempt()
+	}
+	part.pull.attemptTime, part.pull.cancelAttempt = s.getNow()+delay, s.config.Loop.PostAfter(delay, func() { s.requestPart(part) })
+}
+
+func (s *Service) cancelPull(part *partState) {
+	if part.pull == nil {
+		return
+	}
+	if s.forgetMissingBatches(part); part.pull.cancelAttempt != nil {
+		part.pull.cancelAttempt()
+	}
+	part.pull = nil
+}
+
+// noteMissingBatches registers the batches of part that the pool lacks, and returns their number.
+func (s *Service) noteMissingBatches(part *partState) (missingCount int) {
+	for _, key := range part.keys {
+		if s.pool.entries[key] != nil {
+			continue
+		}
+		missing := s.puller.missingBatches[key]
+		if missing == nil {
+			missing = &missingBatch{notedTime: s.getNow()}
+			s.puller.missingBatches[key] = missing
+		}
+		if !slices.Contains(missing.parts, part) {
+			missing.parts = append(missing.parts, part)
+			state := part.getPull()
+			state.notedKeys, state.missingCount = append(state.notedKeys, key), state.missingCount+1
+		}
+		missingCount++
+	}
+	return missingCount
+}
+
+func (s *Service) forgetMissingBatches(part *partState) {
+	if part.pull == nil {
+		return
+	}
+	keys := part.pull.notedKeys
+	part.pull.notedKeys, part.pull.missingCount = nil, 0
+	for _, key := range keys {
+		if missing := s.puller.missingBatches[key]; missing != nil {
+			if missing.parts = slices.DeleteFunc(missing.parts, func(other *partState) bool { return other == part }); len(missing.parts) == 0 {
+				delete(s.puller.missingBatches, key)
 			}
 		}
 	}
-	for _, peer := range slices.Concat([]transport.PeerID{proposer}, next.sources) {
-		if s.canAsk(peer) {
-			return peer, true
-		}
-	}
-	return transport.PeerID{}, false
 }
 
-func (s *Service) canAsk(peer transport.PeerID) bool {
-	return peer != s.self && !s.mutedPeers[peer] && s.config.Network.IsConnected(peer)
+func (s *Service) listMissingKeys(state *pull) []Key {
+	return slices.DeleteFunc(slices.Clone(state.notedKeys), func(key Key) bool { return s.puller.missingBatches[key] == nil })
 }
 
-// handleResponse accepts the data of a pending pull from any peer, also after its timeout.
-func (s *Service) handleResponse(peer transport.PeerID, response *responseMessage) error {
-	pending := s.puller.pulls[response.key]
-	if pending == nil && response.header != nil {
-		// The pull by index has ended, but its late answer also serves a Fetch of the same part.
-		response.key = pullKey{isByHash: true, hash: response.header.hash}
-		pending = s.puller.pulls[response.key]
+// resolveMissingBatch adds batch to the answers for its waiters, and returns the parts that now lack nothing.
+func (s *Service) resolveMissingBatch(batch Batch, missing *missingBatch, isFromTree bool, answers *peerGroups[Batch]) (completed []*partState) {
+	delete(s.puller.missingBatches, batch.Key)
+	if isFromTree && missing.isRequested {
+		s.puller.delay = min(max(s.puller.delay, (s.getNow()-missing.notedTime)*5/4), maxPullDelay)
 	}
-	if pending == nil {
-		return nil
-	}
-	if len(response.data) == 0 {
-		if pending.isAwaiting && pending.askedPeers[len(pending.askedPeers)-1] == peer {
-			pending.isAwaiting = false
-			s.retryAfter(pending, min(refusalBackoff*time.Duration(pending.attemptCount*pending.attemptCount), maxRefusalBackoff))
+	for _, waiter := range missing.waiters {
+		if s.chargeAnswer(waiter, len(batch.Bytes)) {
+			answers.addValue(waiter, batch)
 		}
+	}
+	for _, part := range missing.parts {
+		if part.pull.missingCount--; part.pull.missingCount == 0 {
+			completed = append(completed, part)
+		}
+	}
+	return completed
+}
+
+// requestPart makes the next attempt: for the missing batches if they are known, and otherwise for the part.
+func (s *Service) requestPart(part *partState) {
+	state := part.pull
+	holder, attempt := s.selectHolder(part), state.attemptCount
+	if state.missingCount > 0 && (attempt < keyAttemptCount || attempt%2 == 1) {
+		var requests peerGroups[Key]
+		for _, key := range s.listMissingKeys(state) {
+			s.puller.missingBatches[key].isRequested = true
+			requests.addValue(s.selectTarget(state, key.GetTree(), holder), key)
+		}
+		requests.visitAll(func(peer transport.PeerID, keys []Key) { s.sendRequest(peer, &message{requestedKeys: keys}) })
+	} else {
+		request := partRequest{hash: part.hash, needsData: attempt >= treeAttemptCount+1}
+		s.sendRequest(s.selectTarget(state, Key(part.hash[:len(Key{})]).GetTree(), holder), &message{partRequests: []partRequest{request}})
+	}
+	// A parent may have to wait for the holder's answer to its own request.
+	roundTrip, _ := s.config.Network.GetRoundTrip(holder)
+	state.attemptCount, state.asksSourceFirst = attempt+1, false
+	state.retryDelay = min(max(state.retryDelay*3/2, minPullDelay+s.puller.delay+roundTrip*3/2), maxRetryDelay)
+	s.scheduleAttempt(part, state.retryDelay)
+}
+
+// selectTarget prefers a parent in another tree than the one that failed. A root has no nearer source than holder.
+func (s *Service) selectTarget(state *pull, tree overlay.Tree, holder transport.PeerID) transport.PeerID {
+	topology := s.config.Overlay.GetTopology()
+	parent := topology.Parents[tree.Add(1+state.attemptCount)]
+	if state.asksSourceFirst || state.attemptCount >= treeAttemptCount || topology.RootTrees.Contains(tree) || parent == (transport.PeerID{}) {
+		return holder
+	}
+	return parent
+}
+
+// selectHolder takes the sources in turn, and in every third attempt, or if none is linked, another validator.
+func (s *Service) selectHolder(part *partState) transport.PeerID {
+	state := part.pull
+	sources := slices.DeleteFunc(slices.Clone(state.sources), func(peer transport.PeerID) bool { return !s.config.Network.IsConnected(peer) })
+	if laterCount := max(state.attemptCount-treeAttemptCount, 0); len(sources) > 0 && (state.asksSourceFirst || laterCount%3 != 2) {
+		if state.asksSourceFirst {
+			return sources[0]
+		}
+		return sources[(laterCount-laterCount/3)%len(sources)]
+	}
+	validators := s.view.Validators
+	first := int(binary.BigEndian.Uint16(s.self[:])) + int(part.hash[0]) + state.attemptCount - state.attemptCount*2/3*min(len(sources), 1)
+	for offset := range validators.GetCount() {
+		if peer := validators.GetValidator((first + offset) % validators.GetCount()).NodeKey; s.config.Network.IsConnected(peer) {
+			return peer
+		}
+	}
+	return transport.PeerID{}
+}
+
+func (s *Service) sendRequest(peer transport.PeerID, request *message) {
+	request.tree, s.puller.askedPeers[peer] = noTree, true
+	s.sendMessage(request, peer)
+	s.counters.requests.Add(1)
+}
+
+func (s *Service) handlePartResponse(peer transport.PeerID, response partResponse) error {
+	part := s.parts[response.hash]
+	if part == nil || part.pull == nil || !s.puller.askedPeers[peer] || (len(response.keys) > 0 && part.keys != nil) {
 		return nil
 	}
-	key, h, hash := response.key, response.header, crypto.HashBytes(response.data)
-	isConsistent := h == nil || (h.hash == hash && h.size == len(response.data))
-	isRequested := (key.isByHash && key.hash == hash) || (!key.isByHash && h != nil && h.streamKey == key.stream && h.index == key.index)
-	if !isConsistent || !isRequested {
+	if !s.applyBody(part, response.body) {
 		return errInvalidData
 	}
-	if h != nil {
-		part, err := s.admitHeader(h)
-		if err != nil {
-			return err
-		}
-		if part != nil && !part.isComplete {
-			s.counters.pulledParts.Add(1)
-			s.completePart(part, response.data)
-			return nil
-		}
-	}
-	if key.isByHash {
-		s.finishPull(key)
-		s.storeContent(hash, response.data, streamKey{s.getHeight(), s.round})
-		s.counters.pulledParts.Add(1)
-		s.deliverFetched(hash, response.data)
+	// A peer answers with keys only if it has their batches.
+	if part.data == nil && part.keys != nil {
+		s.sendRequest(peer, &message{requestedKeys: s.listMissingKeys(part.pull)})
 	}
 	return nil
 }

@@ -4,75 +4,72 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
-	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
-	// maxServeCount bounds how often one peer gets one part in one round.
-	maxServeCount = 2
-	// For pushGracePeriod after publishing a part, the proposer saves its uplink for the stream. It
-	// serves at most maxGraceServeCount peers, from which the others can pull, and none that it has
-	// sent the whole part to, because the response would only queue behind that copy.
-	pushGracePeriod    = time.Second
-	maxGraceServeCount = 4
+	// In each round a peer is served ownShareBytes, and more only from a budget that all peers share. It covers the
+	// repairs after a few failed relays at the highest rate, and leaves most of a 1 Gbit/s uplink.
+	ownShareBytes        = 256 << 10
+	sharedBytesPerSecond = 48 << 20
+	sharedBurst          = time.Second
+	// maxWaiters bounds the peers that are sent a batch when it arrives.
+	maxWaiters = 32
 )
 
-// content is a complete part that this node serves.
-type content struct {
-	data []byte
-	// header is nil if the part is known only by its hash.
-	header *header
-	// position is the latest round that needed the part, which decides when it is discarded.
-	position    streamKey
-	isRetained  bool
-	serveCounts map[transport.PeerID]int
-	// If this node published the part, pushedPeers were sent all of it, and graceEndTime is set.
-	pushedPeers  []transport.PeerID
-	graceEndTime time.Duration
+// server is the accounting of the answers to pulls.
+type server struct {
+	servedBytes  map[transport.PeerID]int
+	sharedBudget ratelimit.Bucket
 }
 
-func (c *content) canServe(peer transport.PeerID, now time.Duration) bool {
-	if now < c.graceEndTime && (len(c.serveCounts) >= maxGraceServeCount || slices.Contains(c.pushedPeers, peer)) {
-		return false
-	}
-	return c.serveCounts[peer] < maxServeCount
-}
-
-func (s *Service) storeContent(hash types.Hash, data []byte, position streamKey) *content {
-	held := s.contents[hash]
-	if held == nil {
-		held = &content{data: data}
-		s.contents[hash] = held
-	}
-	if position.height > held.position.height || (position.height == held.position.height && position.round > held.position.round) {
-		held.position = position
-	}
-	return held
-}
-
-// findContent returns the part that key names and its header, or nil.
-func (s *Service) findContent(key pullKey) (*content, *header) {
-	if key.isByHash {
-		if held := s.contents[key.hash]; held != nil {
-			return held, held.header
+// chargeAnswer reports whether peer may be sent byteCount more bytes. The more it has had in this round, the fuller the
+// shared budget must be, so peers that ask without need use it up only for themselves.
+func (s *Service) chargeAnswer(peer transport.PeerID, byteCount int) bool {
+	servedBytes := s.server.servedBytes[peer]
+	if servedBytes >= ownShareBytes {
+		burst := sharedBurst - ratelimit.GetCost(servedBytes, sharedBytesPerSecond)
+		if burst < 0 || !s.server.sharedBudget.TrySpend(s.getNow(), ratelimit.GetCost(byteCount, sharedBytesPerSecond), burst) {
+			s.counters.refusedAnswers.Add(1)
+			return false
 		}
-	} else if requested := s.streams[key.stream]; requested != nil && requested.parts[key.index] != nil {
-		h := requested.parts[key.index].header
-		return s.contents[h.hash], h
 	}
-	return nil, nil
+	if s.server.servedBytes == nil {
+		s.server.servedBytes = map[transport.PeerID]int{}
+	}
+	s.server.servedBytes[peer] += byteCount
+	return true
 }
 
-func (s *Service) handleRequest(peer transport.PeerID, request *requestMessage) {
-	response := responseMessage{key: request.key}
-	if held, h := s.findContent(request.key); held != nil && held.canServe(peer, s.config.Loop.GetMonotonicTime()) {
-		if held.serveCounts == nil {
-			held.serveCounts = map[transport.PeerID]int{}
+// serveBatches answers with the batches that this node has, and later with those that it waits for itself.
+func (s *Service) serveBatches(peer transport.PeerID, keys []Key) {
+	var batches []Batch
+	for _, key := range keys {
+		if held := s.pool.entries[key]; held != nil {
+			if !s.chargeAnswer(peer, len(held.Bytes)) {
+				break
+			}
+			batches = append(batches, held.Batch)
+		} else if missing := s.puller.missingBatches[key]; missing != nil && len(missing.waiters) < maxWaiters && !slices.Contains(missing.waiters, peer) {
+			missing.waiters = append(missing.waiters, peer)
 		}
-		held.serveCounts[peer]++
-		response.header, response.data = h, held.data
+	}
+	s.sendBatches(peer, batches)
+}
+
+// servePart answers with the keys of a slice if this node can serve their batches too.
+func (s *Service) servePart(peer transport.PeerID, request partRequest) {
+	part := s.parts[request.hash]
+	if part == nil || part.data == nil {
+		return
+	}
+	response, byteCount := partResponse{hash: part.hash, body: body{data: part.data}}, len(part.data)
+	if !request.needsData && part.keys != nil && !slices.ContainsFunc(part.keys, func(key Key) bool { return s.pool.entries[key] == nil }) {
+		response.body, byteCount = body{keys: part.keys}, len(part.keys)*len(Key{})
+	}
+	if s.chargeAnswer(peer, byteCount) {
+		s.sendMessage(&message{tree: noTree, partResponses: []partResponse{response}}, peer)
 		s.counters.servedParts.Add(1)
 	}
-	s.sendPayload(peer, response.encode())
 }

@@ -3,215 +3,173 @@ package broadcast
 import (
 	"bytes"
 	"errors"
-	"time"
+	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// maxRelayedBlocks bounds, in blocks of the largest size, what one proposer can make a node upload
-// in one round. An honest proposer's average is 1 in ModeTree and the expansion in ModeErasure.
-const maxRelayedBlocks = 8
-
-var (
-	errInvalidHeader = errors.New("part header is not signed by the proposer of its round")
-	errInvalidData   = errors.New("data does not match its hash")
+const (
+	// A signed part of up to maxRepeatedPartBytes travels down every tree, with the batches that it releases. A larger one
+	// takes two trees. Up to maxAnnouncedPartBytes it still goes to every root, which then sends its bundle.
+	maxRepeatedPartBytes  = 4 << 10
+	maxAnnouncedPartBytes = 128 << 10
 )
 
-// stream holds the parts that the proposer of one round has published.
+var errInvalidSignature = errors.New("part is not signed by the proposer of its round")
+
+// stream holds the parts that the proposer of one round has signed.
 type stream struct {
-	proposer int
-	parts    map[uint32]*assembly
-	// undelivered holds the complete parts of a round that this node has not entered yet.
-	undelivered []Part
-	// nextIndex is one above the highest slice index seen.
-	nextIndex               uint32
-	partBytes, relayedBytes int
+	parts               map[uint32]*streamedPart
+	keyCount, dataBytes int
 }
 
-// assembly is one part, from its first valid shard on.
-type assembly struct {
-	header *header
-	route  *route
-	// seenShards holds the indexes of the shards that were verified and, if required, relayed.
-	seenShards types.Bitmap
-	// shards is nil once the part is complete or has failed to decode.
-	shards     [][]byte
-	isComplete bool
-	// requestTime is the time at which this node first asked for the part, or 0.
-	requestTime time.Duration
+type streamedPart struct {
+	encoded []byte
+	// pendingTrees holds the trees down which this node has yet to relay it.
+	pendingTrees overlay.TreeSet
 }
 
-// getStream returns the stream of a round at the current height.
-func (s *Service) getStream(round types.Round) *stream {
-	key := streamKey{s.getHeight(), round}
+func (p *signedPart) getTrees() (trees overlay.TreeSet) {
+	first := overlay.Tree((uint64(p.height) + uint64(p.index)) % overlay.TreeCount)
+	for offset := range overlay.TreeCount {
+		if len(p.encoded) <= maxRepeatedPartBytes || offset%(overlay.TreeCount/2) == 0 {
+			trees.Add(first.Add(offset))
+		}
+	}
+	return trees
+}
+
+// Publish sends data, of 1 to MaxPartBytes bytes, to every validator. Only the proposer of round at
+// the current height may call it. An index below types.MaxBlockSlices is that of a slice.
+func (s *Service) Publish(height types.Height, round types.Round, index uint32, data []byte) {
+	s.config.Loop.Post(func() {
+		if s.view != nil && height == s.getHeight() && len(data) > 0 && len(data) <= MaxPartBytes {
+			s.publishPart(&signedPart{streamKey: streamKey{height, round}, index: index, hash: crypto.HashBytes(data)}, data)
+		}
+	})
+}
+
+func (s *Service) publishPart(signed *signedPart, data []byte) {
+	var entries []*poolEntry
+	if signed.index < types.MaxBlockSlices {
+		for _, batch := range splitSlice(data) {
+			held := s.pool.entries[batch.Key]
+			if held == nil {
+				held = s.pool.addRetiredEntry(batch, s.positionCount)
+			}
+			signed.keys, entries = append(signed.keys, batch.Key), append(entries, held)
+		}
+	}
+	if len(signed.keys) == 0 {
+		signed.data = data
+	}
+	signed.sign(s.config.ChainID, s.config.NodeKey)
+	var roots []transport.PeerID
+	for tree, peers := range s.config.Overlay.GetTopology().Roots {
+		for _, root := range peers {
+			if (len(signed.encoded) <= maxAnnouncedPartBytes || signed.getTrees().Contains(overlay.Tree(tree))) && !slices.Contains(roots, root) {
+				roots = append(roots, root)
+			}
+		}
+	}
+	s.sendMessage(&message{tree: noTree, signedParts: [][]byte{signed.encoded}}, roots...)
+	s.relaySignedPart(s.addToStream(signed), noTree)
+	own := s.getPart(signed.hash, signed.streamKey)
+	s.completePart(own, data)
+	own.keys = signed.keys
+	s.auditTrees(entries)
+	s.flushOutboxes()
+	s.counters.publishedParts.Add(1)
+}
+
+// splitSlice returns the batches of an encoded slice, or nil if data is none.
+func splitSlice(data []byte) []Batch {
+	batches, err := codec.Decode(data, func(reader *codec.Reader) []Batch {
+		return codec.ReadList(reader, types.MaxSliceBytes/types.MinBatchBytes, func(reader *codec.Reader) Batch {
+			return NewBatch(reader.ReadBytes(types.MaxBatchBytes))
+		})
+	})
+	if err != nil {
+		return nil
+	}
+	return batches
+}
+
+func (s *Service) getStream(key streamKey) *stream {
 	if s.streams[key] == nil {
-		s.streams[key] = &stream{proposer: s.view.GetProposer(round), parts: map[uint32]*assembly{}}
+		s.streams[key] = &stream{parts: map[uint32]*streamedPart{}}
 	}
 	return s.streams[key]
 }
 
-func (s *Service) publishPart(round types.Round, index uint32, data []byte) {
-	current, validatorCount := s.getStream(round), s.view.Validators.GetCount()
-	h := &header{streamKey: streamKey{s.getHeight(), round}, index: index, size: len(data), hash: crypto.HashBytes(data)}
-	h.skipped = types.NewBitmap(validatorCount)
-	for validator := range validatorCount {
-		if validator != current.proposer && (!s.view.IsAvailable(validator) || !s.isConnected(validator)) {
-			h.skipped.Add(validator)
-		}
+// addToStream registers an authentic part. Its root releases the bundles that may hold the part's batches.
+func (s *Service) addToStream(signed *signedPart) *streamedPart {
+	current, added := s.getStream(signed.streamKey), &streamedPart{encoded: signed.encoded, pendingTrees: signed.getTrees()}
+	current.parts[signed.index] = added
+	current.keyCount, current.dataBytes = current.keyCount+len(signed.keys), current.dataBytes+len(signed.data)
+	for tree := range s.trees {
+		s.trees[tree].isDue = true
 	}
-	h.plan = s.planPart(len(data), validatorCount-1, validatorCount-1-h.skipped.GetCount())
-	messages := newShardMessages(h, s.coder.splitPart(h, data))
-	h.sign(s.config.ChainID, s.config.NodeKey)
+	return added
+}
 
-	part := s.addAssembly(current, h)
-	held := s.storePart(part, data)
-	held.pushedPeers, held.graceEndTime = nil, s.config.Loop.GetMonotonicTime()+pushGracePeriod
-	for _, message := range messages {
-		payload := message.encode()
-		for _, target := range part.route.getTargets(message.shardIndex, rootPosition, s.isConnected) {
-			s.sendPayload(s.getPeer(target), payload)
-			if len(messages) == 1 {
-				held.pushedPeers = append(held.pushedPeers, s.getPeer(target))
+// relaySignedPart queues a part for the trees of which this node is a root, and for the tree by which it came.
+func (s *Service) relaySignedPart(part *streamedPart, sourceTree overlay.Tree) {
+	rootTrees := s.config.Overlay.GetTopology().RootTrees
+	for tree := range overlay.Tree(overlay.TreeCount) {
+		if part.pendingTrees.Contains(tree) && (tree == sourceTree || rootTrees.Contains(tree)) {
+			part.pendingTrees.Remove(tree)
+			state := &s.trees[tree]
+			if state.outboxBytes+len(part.encoded) > 2*maxBundleBytes {
+				s.flushOutbox(tree)
 			}
+			state.outbox.signedParts, state.outboxBytes, state.isDue = append(state.outbox.signedParts, part.encoded), state.outboxBytes+len(part.encoded), true
 		}
 	}
-	s.counters.publishedParts.Add(1)
 }
 
-func (s *Service) isConnected(validator int) bool {
-	return s.config.Network.IsConnected(s.getPeer(validator))
-}
-
-// addAssembly registers an authentic header.
-func (s *Service) addAssembly(current *stream, h *header) *assembly {
-	self, isValidator := s.view.Validators.FindNodeKey(s.self)
-	if !isValidator {
-		self = -1
-	}
-	// The header must not retain the message that carried it.
-	h.encoded, h.skipped = bytes.Clone(h.encoded), bytes.Clone(h.skipped)
-	part := &assembly{
-		header:     h,
-		route:      newRoute(h, s.view.Validators.GetCount(), current.proposer, self),
-		seenShards: types.NewBitmap(h.getShardCount()),
-		shards:     make([][]byte, h.getShardCount()),
-	}
-	current.parts[h.index] = part
-	current.partBytes += h.size
-	return part
-}
-
-// admitHeader returns the assembly of a header of the current height. It returns nil, without an
-// error, for a header that is obsolete, that exceeds the limits of its stream, or whose index is in
-// use: an honest relay can forward those from a faulty proposer.
-func (s *Service) admitHeader(h *header) (*assembly, error) {
-	if h.height != s.getHeight() || s.isPastRound(h.round) || s.isFutureRound(h.round) {
-		return nil, nil
-	}
-	current := s.getStream(h.round)
-	if part := current.parts[h.index]; part != nil {
-		if !bytes.Equal(part.header.encoded, h.encoded) {
-			return nil, nil
-		}
-		return part, nil
-	}
-	if len(current.parts) >= maxStreamParts || current.partBytes+h.size > int(s.view.Parameters.MaxBlockBytes)+MaxPartBytes {
-		return nil, nil
-	}
-	if !h.skipped.Fits(s.view.Validators.GetCount()) || !h.isSignedBy(s.config.ChainID, s.getPeer(current.proposer)) {
-		return nil, errInvalidHeader
-	}
-	part := s.addAssembly(current, h)
-	s.detectGaps(current, h)
-	return part, nil
-}
-
-// handleShard verifies a shard, and only then relays and stores it.
-func (s *Service) handleShard(peer transport.PeerID, message *shardMessage, payload []byte) error {
-	h := message.header
-	if h.height > s.getHeight() || (h.height == s.getHeight() && s.isFutureRound(h.round)) {
-		s.bufferFutureShard(peer, h.height, payload)
-		return nil
-	}
-	if s.view == nil {
-		return nil
-	}
-	part, err := s.admitHeader(h)
-	if part == nil || part.seenShards.Contains(message.shardIndex) {
+// handleSignedPart verifies a part, and only then relays it. It ignores a part that is obsolete, that exceeds the
+// limits of its stream, or whose index is in use: an honest relay can forward those from a faulty proposer.
+func (s *Service) handleSignedPart(peer transport.PeerID, tree overlay.Tree, encoded []byte) error {
+	signed, err := decodeSignedPart(encoded)
+	switch {
+	case err != nil:
 		return err
-	}
-	s.puller.observePush(part, s.config.Loop.GetMonotonicTime())
-	position, isRelay := part.route.findOwnPosition(message.shardIndex)
-	if part.shards == nil && !isRelay {
+	case signed.height > s.getHeight() || (signed.height == s.getHeight() && signed.round > s.round):
+		s.bufferFuturePart(futurePart{peer: peer, tree: tree, encoded: encoded}, signed.height)
+		return nil
+	case s.view == nil || signed.height < s.getHeight() || s.isPastRound(signed.round):
 		return nil
 	}
-	if !message.matchesHeader() {
-		return errInvalidData
+	if !s.isParent(peer, tree) {
+		tree = noTree
 	}
-	part.seenShards.Add(message.shardIndex)
-	current := s.getStream(h.round)
-	if isRelay {
-		s.relayShard(current, part.route.getTargets(message.shardIndex, position, s.isConnected), payload)
-	}
-	if peer != s.getPeer(current.proposer) {
-		s.puller.observeRelay(peer)
-	}
-	if part.shards == nil {
-		return nil
-	}
-	part.shards[message.shardIndex] = message.data
-	if part.seenShards.GetCount() == h.dataShardCount {
-		data, isValid := s.coder.joinShards(part.header, part.shards)
-		if part.shards = nil; isValid {
-			s.counters.pushedParts.Add(1)
-			s.completePart(part, data)
+	current, proposer := s.getStream(signed.streamKey), s.getProposer(signed.round)
+	if known := current.parts[signed.index]; known != nil {
+		if bytes.Equal(known.encoded, encoded) {
+			s.relaySignedPart(known, tree)
 		}
+		return nil
 	}
+	if len(current.parts) >= maxStreamParts || current.dataBytes+len(signed.data) > MaxPartBytes ||
+		uint64(current.keyCount+len(signed.keys)) > s.view.Parameters.MaxBlockSignatures {
+		return nil
+	}
+	// The proposer's own link authenticates it to this node, but the children will check the signature.
+	if !signed.isSignedBy(s.config.ChainID, proposer) {
+		return errInvalidSignature
+	}
+	s.relaySignedPart(s.addToStream(signed), tree)
+	s.flushOutboxes()
+	s.assembleSignedPart(signed, proposer)
 	return nil
 }
 
-func (s *Service) relayShard(current *stream, targets []int, payload []byte) {
-	if current.relayedBytes > maxRelayedBlocks*max(int(s.view.Parameters.MaxBlockBytes), MaxPartBytes) {
-		return
-	}
-	current.relayedBytes += len(targets) * len(payload)
-	for _, target := range targets {
-		s.sendPayload(s.getPeer(target), payload)
-	}
-	s.counters.relayedMessages.Add(uint64(len(targets)))
-}
-
-func (s *Service) storePart(part *assembly, data []byte) *content {
-	part.shards, part.isComplete = nil, true
-	held := s.storeContent(part.header.hash, data, part.header.streamKey)
-	held.header = part.header
-	return held
-}
-
-// completePart stores and delivers the verified data of part, and ends its pulls.
-func (s *Service) completePart(part *assembly, data []byte) {
-	h := part.header
-	s.storePart(part, data)
-	gapPull := s.finishPull(pullKey{stream: h.streamKey, index: h.index})
-	hashPull := s.finishPull(pullKey{isByHash: true, hash: h.hash})
-	part.requestTime = max(gapPull.getRequestTime(), hashPull.getRequestTime())
-	if part.seenShards.GetCount() >= h.dataShardCount {
-		s.puller.observePush(part, s.config.Loop.GetMonotonicTime())
-	}
-	delivered := Part{Height: h.height, Round: h.round, Index: h.index, Hash: h.hash, Data: data}
-	if h.round > s.round {
-		next := s.getStream(h.round)
-		next.undelivered = append(next.undelivered, delivered)
-	} else {
-		s.config.OnPart(delivered)
-	}
-	if hashPull != nil && h.round != s.round {
-		s.deliverFetched(h.hash, data)
-	}
-}
-
-func (s *Service) deliverFetched(hash types.Hash, data []byte) {
-	s.config.OnPart(Part{Height: s.getHeight(), Hash: hash, Data: data, IsPulled: true})
+// isPastRound reports whether round is before the previous one. Such parts are only pulled by hash.
+func (s *Service) isPastRound(round types.Round) bool {
+	return round < s.round && s.round-round > 1
 }

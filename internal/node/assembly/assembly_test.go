@@ -13,6 +13,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/mempool"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/assembly"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
@@ -47,10 +48,13 @@ func newHarness() *harness {
 	h.view, h.process = state.GetView(), h.scheduler.NewProcess()
 	nodeKey := chaintest.GetNodeKey(modelscheme.Key(h.view.GetProposer(0)))
 	network := h.scheduler.NewNetwork().Attach(h.process, nodeKey.GetPublicKey())
+	trees := overlay.New(overlay.Config{Loop: h.process.NewLoop(), Network: network, Self: nodeKey.GetPublicKey()})
 	service := broadcast.New(broadcast.Config{
-		Loop: h.process.NewLoop(), Network: network, ChainID: h.view.ChainID, NodeKey: nodeKey, OnPart: func(broadcast.Part) {},
+		Overlay: trees,
+		Loop:    h.process.NewLoop(), Network: network, ChainID: h.view.ChainID, NodeKey: nodeKey, OnPart: func(broadcast.Part) {},
 	})
 	h.mempool = mempool.New(mempool.Config{
+		Overlay: trees, Relay: service.Relay,
 		Loop: h.process.NewLoop(), Network: network, Self: nodeKey.GetPublicKey(), ChainID: h.view.ChainID, CheckBatch: state.CheckBatch,
 	})
 	h.assembler = assembly.New(assembly.Config{

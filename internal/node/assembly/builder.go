@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	// targetSliceBytes lets a validator verify one slice of a cut while it executes another.
+	targetSliceBytes = 256 << 10
 	// evidencePartIndex keeps the evidence part out of the sequence of slices.
 	evidencePartIndex = types.MaxBlockSlices
 	// initialBudgetShare is the share of the block's limits that is available at once; getBudgetShare
@@ -148,12 +150,11 @@ func (b *Builder) omitExpiringActions(current *draft, batches []*types.Batch) []
 	})
 }
 
-// countSliceBatches returns the length of the longest non-empty prefix of batches that travels as one
-// message. A lost message then costs the pull of one small slice.
+// countSliceBatches returns the length of the longest non-empty prefix of batches within targetSliceBytes.
 func countSliceBatches(batches []*types.Batch) int {
 	size := 0
 	for index, batch := range batches {
-		if size += binary.MaxVarintLen32 + len(batch.Bytes); size > broadcast.MaxStripeBytes && index > 0 {
+		if size += binary.MaxVarintLen32 + len(batch.Bytes); size > targetSliceBytes && index > 0 {
 			return index
 		}
 	}

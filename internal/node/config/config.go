@@ -43,11 +43,12 @@ type Config struct {
 
 // PeerConfig configures the mutual TLS links to other nodes.
 type PeerConfig struct {
-	ListenAddress     string  `toml:"listen_address"`
-	BroadcastMode     string  `toml:"broadcast_mode" comment:"How this node disseminates its proposals: tree, erasure or direct. Empty selects the default."`
-	UplinkMegabits    int     `toml:"uplink_megabits" comment:"Upload bandwidth, in Mbit/s, that the tree mode plans for."`
-	ErasureRelayCount int     `toml:"erasure_relay_count" comment:"Shards of each block part in the erasure mode."`
-	ErasureExpansion  float64 `toml:"erasure_expansion" comment:"Ratio of all shards to data shards in the erasure mode."`
+	ListenAddress string `toml:"listen_address"`
+	// Config files of 0.1.0 and 0.2.0 hold these four keys, which have no effect any more.
+	BroadcastMode     string  `toml:"broadcast_mode,omitempty"`
+	UplinkMegabits    int     `toml:"uplink_megabits,omitempty"`
+	ErasureRelayCount int     `toml:"erasure_relay_count,omitempty"`
+	ErasureExpansion  float64 `toml:"erasure_expansion,omitempty"`
 	// AddressOverrides maps a validator name to the address dialed instead of its registered one.
 	AddressOverrides map[string]string `toml:"address_overrides" comment:"Validator name = address to dial instead of its registered address."`
 	// BootstrapPeers maps a node key in hexadecimal to its address.
@@ -97,7 +98,7 @@ func NewDefault() Config {
 		AccountsFile:  "accounts.bin",
 		DataDirectory: "data",
 		NodeKeyFile:   "node.key",
-		Peer:          newDefaultPeerConfig(),
+		Peer:          PeerConfig{ListenAddress: "127.0.0.1:7400"},
 		Consensus:     newDefaultConsensusConfig(),
 		API:           APIConfig{ListenAddress: "127.0.0.1:7401"},
 		Metrics:       MetricsConfig{ListenAddress: "127.0.0.1:7402"},

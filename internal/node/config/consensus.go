@@ -54,6 +54,5 @@ func (c *Config) validateConsensus() error {
 			}
 		}
 	}
-	_, err := c.Peer.GetBroadcastConfig()
-	return err
+	return nil
 }

@@ -215,9 +215,6 @@ func (n *node) openReplica(halt func(error)) (err error) {
 			OnConfirm:  func(height types.Height, certificate types.Aggregate) { n.history.HandleConfirm(height, certificate) },
 		},
 	}
-	if replicaConfig.Broadcast, err = settings.Peer.GetBroadcastConfig(); err != nil {
-		return err
-	}
 	if n.bootstrapPeers, err = settings.Peer.GetBootstrapPeers(); err != nil {
 		return err
 	}

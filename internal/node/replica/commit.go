@@ -20,6 +20,7 @@ func (r *Replica) enterHeight(parentCommit *types.SignedStatement) {
 	r.reportForeignCutoff()
 	r.height = heightState{blocks: map[types.Hash]*types.Block{}, results: map[types.Hash]*chain.Result{}}
 	r.assembler.SetView(r.view)
+	r.Overlay.SetView(r.view)
 	r.Broadcast.SetView(r.view)
 	if r.config.Hooks.OnView != nil {
 		r.config.Hooks.OnView(r.view)
@@ -81,6 +82,8 @@ func (r *Replica) tryCommit() {
 	r.State.Commit(result)
 	r.rememberCommit(result)
 	r.Evidence.HandleCommit(result, decision.Certificate)
+	r.Mempool.HandleCommit(block)
+	r.Broadcast.HandleCommit(block)
 	r.enterHeight(new(block.Header.GetCommit(decision.Certificate)))
 	if r.isHalted() {
 		return
@@ -89,7 +92,6 @@ func (r *Replica) tryCommit() {
 	if r.config.Hooks.OnCommit != nil {
 		r.config.Hooks.OnCommit(result, decision.Certificate)
 	}
-	r.Mempool.HandleCommit(block)
 	if block.Participation != nil {
 		r.recordConfirm(block.GetHeight()-1, *block.Participation)
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/blocksync"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/assembly"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -60,10 +59,9 @@ type Config struct {
 	SnapshotInterval types.Height
 	// IgnoresReplayBytes saves restart snapshots however small the blocks are, so that simulated chains have them.
 	IgnoresReplayBytes bool
-	// Store, Broadcast and Sync give the options of those components; Open sets their dependencies.
-	Store     store.Options
-	Broadcast broadcast.Config
-	Sync      blocksync.Config
+	// Store and Sync give the options of those components; Open sets their dependencies.
+	Store store.Options
+	Sync  blocksync.Config
 	// WrapEvidence, if set, decorates the evidence layer as block assembly sees it.
 	WrapEvidence func(assembly.EvidenceSource) assembly.EvidenceSource
 }

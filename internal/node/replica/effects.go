@@ -3,11 +3,9 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
-	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // postStep runs event as a step on the consensus loop.
@@ -109,23 +107,7 @@ func (r *Replica) enterRound(effect consensus.EnterRound) {
 	r.builder.Cancel()
 	r.Broadcast.SetRound(position.Round)
 	r.Evidence.HandleRound(r.view, position.Round)
-	r.forwardBatchesTo(position.Height, r.view.GetProposer(position.Round), r.view.GetProposer(position.Round+1))
-}
-
-// forwardBatchesTo points the mempool at a proposer, and at its successor in case it fails.
-func (r *Replica) forwardBatchesTo(height types.Height, proposer, successor int) {
-	indexes := []int{proposer, successor}
-	if _, isValidator := r.view.Validators.FindNodeKey(r.config.NodeKey.GetPublicKey()); !isValidator {
-		// A follower learns of a commit so late that this height's block may be built already.
-		height, indexes = r.view.GetHeight()+1, []int{r.view.PredictNextProposer(0), r.view.PredictNextProposer(1), r.view.GetProposer(0)}
-	}
-	var peers []transport.PeerID
-	for _, index := range indexes {
-		if peer := r.view.Validators.GetValidator(index).NodeKey; !slices.Contains(peers, peer) {
-			peers = append(peers, peer)
-		}
-	}
-	r.Mempool.SetProposers(height, peers)
+	r.announceProposer(position)
 }
 
 func (r *Replica) raiseAlarm(alarm consensus.Alarm) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/inbox"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
@@ -23,17 +24,22 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/evidencenet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/mempool"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/assembly"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
+// consensusInboxLimits hold about 2,000 votes of each peer. An honest peer sends about ten messages a height.
+var consensusInboxLimits = inbox.Limits{MaxPeerBytes: 512 << 10, MaxBytes: 128 << 20}
+
 // Replica is one validator or follower. Its exported fields and methods are thread-safe.
 type Replica struct {
 	State       *chain.State
 	Store       *store.Store
 	LightClient *verify.LightClient
+	Overlay     *overlay.Overlay
 	Mempool     *mempool.Mempool
 	Broadcast   *broadcast.Service
 	Syncer      *blocksync.Syncer
@@ -43,7 +49,7 @@ type Replica struct {
 	assembler *assembly.Assembler
 	builder   *assembly.Builder
 	status    atomic.Pointer[Status]
-	inbox     inbox
+	inbox     *inbox.Inbox
 	// certifiedHeight is the last height of which consensus has held a commit certificate.
 	certifiedHeight atomic.Uint64
 
@@ -83,7 +89,7 @@ func Open(config Config) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Replica{config: config, Store: log, recent: map[types.Height]*recentCommit{}, inbox: inbox{queues: map[transport.PeerID]*peerQueue{}}}
+	r := &Replica{config: config, Store: log, recent: map[types.Height]*recentCommit{}}
 	r.snapshots.ignoresReplayBytes = config.IgnoresReplayBytes
 	if err := r.buildComponents(); err != nil {
 		return nil, errors.Join(err, log.Close())
@@ -102,6 +108,7 @@ func (r *Replica) buildComponents() error {
 	}
 	r.State.EnforceStops(r.config.CompletedUpgrades)
 	r.loop, r.view = r.config.NewLoop(), r.State.GetView()
+	r.inbox = inbox.New(r.loop, consensusInboxLimits, r.handleConsensusMessage)
 	r.status.Store(&Status{Position: consensus.Position{Height: r.view.GetHeight()}, HasSignerRecord: record != nil})
 	if err := r.buildServices(); err != nil {
 		return err
@@ -128,15 +135,7 @@ func (r *Replica) buildComponents() error {
 }
 
 func (r *Replica) buildServices() (err error) {
-	self, chainID := r.config.NodeKey.GetPublicKey(), r.view.ChainID
-	r.Mempool = mempool.New(mempool.Config{
-		Loop: r.config.NewLoop(), Network: r.config.Network, Self: self, ChainID: chainID, CheckBatch: r.State.CheckBatch,
-	})
-	broadcastConfig := r.config.Broadcast
-	broadcastConfig.Loop, broadcastConfig.Network = r.config.NewLoop(), r.config.Network
-	broadcastConfig.ChainID, broadcastConfig.NodeKey = chainID, r.config.NodeKey
-	broadcastConfig.OnPart = r.handlePart
-	r.Broadcast = broadcast.New(broadcastConfig)
+	r.buildDataPath()
 	if r.Evidence, err = r.openEvidence(); err != nil {
 		return err
 	}
@@ -194,7 +193,9 @@ func (r *Replica) Close() error { return errors.Join(r.Evidence.Close(), r.Store
 func (r *Replica) HandleMessage(peer transport.PeerID, channel transport.Channel, payload []byte) {
 	switch channel {
 	case transport.Consensus:
-		r.handleConsensusMessage(peer, payload)
+		r.inbox.Push(peer, payload)
+	case transport.Overlay:
+		r.Overlay.HandleMessage(peer, payload)
 	case transport.Broadcast:
 		r.Broadcast.HandleMessage(peer, payload)
 	case transport.Mempool:
@@ -206,8 +207,15 @@ func (r *Replica) HandleMessage(peer transport.PeerID, channel transport.Channel
 	}
 }
 
+func (r *Replica) handleConsensusMessage(peer transport.PeerID, payload []byte) {
+	if message, err := consensus.DecodeMessage(payload); err == nil {
+		r.runStep(func() { r.machine.HandleMessage(peer, message) })
+	}
+}
+
 // HandleLinkChange reports that the link to peer went up or down.
 func (r *Replica) HandleLinkChange(peer transport.PeerID, isUp bool) {
+	r.Overlay.HandleLinkChange(peer, isUp)
 	r.loop.TryPost(func() { r.runStep(func() { r.machine.HandleLinkChange(peer, isUp) }) })
 }
 

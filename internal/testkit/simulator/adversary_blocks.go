@@ -7,6 +7,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -18,8 +19,11 @@ const forgedReference = "forged"
 // attachDataPath gives a byzantine node a production broadcast service for its parts. Only this file of
 // the adversary depends on how block bodies travel.
 func (a *adversary) attachDataPath(own *node) {
+	loop := own.process.NewLoop()
+	own.overlay = overlay.New(overlay.Config{Loop: loop, Network: own.endpoint, Self: own.peerID})
+	own.endpoint.Handlers[transport.Overlay] = own.overlay.HandleMessage
 	own.broadcast = broadcast.New(broadcast.Config{
-		Loop: own.process.NewLoop(), Network: own.endpoint, ChainID: a.cluster.chain.ID, NodeKey: modelchain.GetNodeKey(own.identity),
+		Loop: loop, Overlay: own.overlay, Network: own.endpoint, ChainID: a.cluster.chain.ID, NodeKey: modelchain.GetNodeKey(own.identity),
 		OnPart: func(broadcast.Part) {},
 	})
 	own.endpoint.Handlers[transport.Broadcast] = func(peer transport.PeerID, payload []byte) {
@@ -31,7 +35,9 @@ func (a *adversary) attachDataPath(own *node) {
 }
 
 func (a *adversary) getBroadcast(view *schedule.View, round types.Round) *broadcast.Service {
-	service := a.cluster.findProposer(view, round).broadcast
+	proposer := a.cluster.findProposer(view, round)
+	proposer.overlay.SetView(view)
+	service := proposer.broadcast
 	service.SetView(view)
 	service.SetRound(round)
 	return service

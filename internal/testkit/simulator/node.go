@@ -16,6 +16,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/signer"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/blocksync"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/replica"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
@@ -49,7 +50,8 @@ type node struct {
 	process  *simnet.Process
 	endpoint *simnet.Endpoint
 	replica  *replica.Replica
-	// broadcast is set only in a byzantine node.
+	// overlay and broadcast are set only in a byzantine node.
+	overlay   *overlay.Overlay
 	broadcast *broadcast.Service
 	view      *schedule.View
 	status    replica.Status

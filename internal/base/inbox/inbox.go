@@ -1,0 +1,124 @@
+// Package inbox gives every peer a fair share of the memory and the time of an event loop.
+package inbox
+
+import (
+	"cmp"
+	"container/heap"
+	"sync"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+)
+
+const (
+	// messageOverheadBytes bounds the number of queued messages.
+	messageOverheadBytes = 32
+	// costFactor times the loop time of a peer's message passes before that peer ranks equal with an idle one again.
+	costFactor = 64
+	// maxPenalty bounds that time, so that a stall of the process during one message is soon forgotten.
+	maxPenalty = 2 * time.Second
+)
+
+// Limits bounds the messages that wait.
+type Limits struct {
+	// MaxPeerBytes applies to each peer. A message is accepted while the peer is below it.
+	MaxPeerBytes int
+	// MaxBytes is shared by all peers, under ratelimit.FitsFairShare.
+	MaxBytes int
+}
+
+// Inbox holds the messages that wait for a loop. The peer that has lately used the loop least goes first, so peers
+// that flood it or send costly messages delay another's message by at most one of theirs. It is thread-safe.
+type Inbox struct {
+	loop   eventloop.Loop
+	limits Limits
+	handle transport.Handler
+
+	mutex     sync.Mutex
+	queues    map[transport.PeerID]*peerQueue
+	ready     readyHeap
+	byteCount int
+	turnCount uint64
+}
+
+type peerQueue struct {
+	peer      transport.PeerID
+	payloads  [][]byte
+	byteCount int
+	// isActive is set while the queue is in the heap or its message is being handled.
+	isActive bool
+	// rankTime is when the peer's past costs are forgotten, and turn orders equal times.
+	rankTime time.Duration
+	turn     uint64
+}
+
+// New returns an inbox that calls handle on loop.
+func New(loop eventloop.Loop, limits Limits, handle transport.Handler) *Inbox {
+	return &Inbox{loop: loop, limits: limits, handle: handle, queues: map[transport.PeerID]*peerQueue{}}
+}
+
+// Push queues payload, or returns false if the share of peer is full. It never blocks.
+func (i *Inbox) Push(peer transport.PeerID, payload []byte) bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	queue, cost := i.queues[peer], len(payload)+messageOverheadBytes
+	if queue == nil {
+		queue = &peerQueue{peer: peer}
+		i.queues[peer] = queue
+	}
+	if queue.byteCount >= i.limits.MaxPeerBytes || !ratelimit.FitsFairShare(cost, queue.byteCount, i.byteCount, i.limits.MaxBytes) {
+		return false
+	}
+	queue.payloads, queue.byteCount, i.byteCount = append(queue.payloads, payload), queue.byteCount+cost, i.byteCount+cost
+	if !queue.isActive {
+		i.scheduleTurn(queue)
+	}
+	return true
+}
+
+// scheduleTurn requires i.mutex. The loop holds one task for each queue in the heap.
+func (i *Inbox) scheduleTurn(queue *peerQueue) {
+	i.turnCount++
+	queue.isActive, queue.turn, queue.rankTime = true, i.turnCount, max(queue.rankTime, i.loop.GetMonotonicTime())
+	heap.Push(&i.ready, queue)
+	i.loop.Post(i.runTurn)
+}
+
+func (i *Inbox) runTurn() {
+	i.mutex.Lock()
+	queue := heap.Pop(&i.ready).(*peerQueue)
+	payload := queue.payloads[0]
+	cost := len(payload) + messageOverheadBytes
+	queue.payloads[0] = nil
+	queue.payloads, queue.byteCount, i.byteCount = queue.payloads[1:], queue.byteCount-cost, i.byteCount-cost
+	i.mutex.Unlock()
+
+	startTime := i.loop.GetMonotonicTime()
+	i.handle(queue.peer, payload)
+	now := i.loop.GetMonotonicTime()
+
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	queue.isActive, queue.rankTime = false, min(queue.rankTime+costFactor*(now-startTime), now+maxPenalty)
+	if len(queue.payloads) > 0 {
+		i.scheduleTurn(queue)
+	}
+}
+
+type readyHeap []*peerQueue
+
+func (h readyHeap) Len() int             { return len(h) }
+func (h readyHeap) Swap(left, right int) { h[left], h[right] = h[right], h[left] }
+func (h *readyHeap) Push(queue any)      { *h = append(*h, queue.(*peerQueue)) }
+
+func (h readyHeap) Less(left, right int) bool {
+	return cmp.Or(cmp.Compare(h[left].rankTime, h[right].rankTime), cmp.Compare(h[left].turn, h[right].turn)) < 0
+}
+
+func (h *readyHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}

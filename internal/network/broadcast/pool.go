@@ -1,0 +1,125 @@
+package broadcast
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
+)
+
+const (
+	// maxPoolBytes is shared between the peers that the batches came from. A parent's share is about twice what a root relays.
+	maxPoolBytes       = 112 << 20
+	entryOverheadBytes = 128
+	// PoolLifetime is how long a batch that no block takes stays in the pool.
+	PoolLifetime = 10 * time.Second
+	// retiredPositionCount is the number of heights and rounds for which a retired entry is still served.
+	retiredPositionCount = 3
+)
+
+// pool holds the batches from which slices are rebuilt.
+type pool struct {
+	entries map[Key]*poolEntry
+	// order lists the entries by arrival.
+	order []*poolEntry
+	// sourceBytes and byteCount count the entries that are not retired.
+	sourceBytes map[transport.PeerID]int
+	byteCount   int
+}
+
+type poolEntry struct {
+	Batch
+	source      transport.PeerID
+	arrivalTime time.Duration
+	// retiredUntil is 0, or the position count at which an entry that a block has used is discarded.
+	retiredUntil int
+	// receivedTrees holds the trees whose parent has sent the batch, and relayedTrees those whose children were sent it.
+	receivedTrees, relayedTrees overlay.TreeSet
+}
+
+func (e *poolEntry) getCost() int { return len(e.Bytes) + entryOverheadBytes }
+
+func newPool() pool {
+	return pool{entries: map[Key]*poolEntry{}, sourceBytes: map[transport.PeerID]int{}}
+}
+
+// addEntry stores a new batch in the share of source, or returns nil if that is full.
+func (p *pool) addEntry(batch Batch, source transport.PeerID, now time.Duration) *poolEntry {
+	added := &poolEntry{Batch: batch, source: source, arrivalTime: now}
+	if !ratelimit.FitsFairShare(added.getCost(), p.sourceBytes[source], p.byteCount, maxPoolBytes) {
+		return nil
+	}
+	p.sourceBytes[source] += added.getCost()
+	p.byteCount += added.getCost()
+	p.entries[batch.Key], p.order = added, append(p.order, added)
+	return added
+}
+
+// addRetiredEntry stores a new batch that a part needs, outside all shares.
+func (p *pool) addRetiredEntry(batch Batch, positionCount int) *poolEntry {
+	added := &poolEntry{Batch: batch, retiredUntil: positionCount + retiredPositionCount}
+	p.entries[batch.Key], p.order = added, append(p.order, added)
+	return added
+}
+
+func (p *pool) retireEntries(keys []Key, positionCount int) {
+	for _, key := range keys {
+		if used := p.entries[key]; used != nil {
+			p.releaseShare(used)
+			used.retiredUntil = positionCount + retiredPositionCount
+		}
+	}
+}
+
+func (p *pool) releaseShare(released *poolEntry) {
+	if released.retiredUntil == 0 {
+		p.sourceBytes[released.source] -= released.getCost()
+		p.byteCount -= released.getCost()
+	}
+}
+
+func (p *pool) expireEntries(now time.Duration, positionCount int) {
+	p.order = slices.DeleteFunc(p.order, func(candidate *poolEntry) bool {
+		isExpired := candidate.retiredUntil <= positionCount && (candidate.retiredUntil > 0 || now >= candidate.arrivalTime+PoolLifetime)
+		if isExpired {
+			p.releaseShare(candidate)
+			delete(p.entries, candidate.Key)
+		}
+		return isExpired
+	})
+}
+
+// visitBySource passes the batches that are not retired to visit, in one call for each source.
+func (p *pool) visitBySource(visit func(source transport.PeerID, batches []Batch)) {
+	var groups peerGroups[Batch]
+	for _, held := range p.order {
+		if held.retiredUntil == 0 {
+			groups.addValue(held.source, held.Batch)
+		}
+	}
+	groups.visitAll(visit)
+}
+
+// peerGroups collects values by peer, and keeps the peers in a deterministic order.
+type peerGroups[T any] struct {
+	peers  []transport.PeerID
+	values map[transport.PeerID][]T
+}
+
+func (g *peerGroups[T]) addValue(peer transport.PeerID, value T) {
+	if g.values == nil {
+		g.values = map[transport.PeerID][]T{}
+	}
+	if g.values[peer] == nil {
+		g.peers = append(g.peers, peer)
+	}
+	g.values[peer] = append(g.values[peer], value)
+}
+
+func (g *peerGroups[T]) visitAll(visit func(transport.PeerID, []T)) {
+	for _, peer := range g.peers {
+		visit(peer, g.values[peer])
+	}
+}

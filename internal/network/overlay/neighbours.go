@@ -1,0 +1,136 @@
+package overlay
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// machineRoundTrip separates a peer on this machine or rack, to which bandwidth is nearly free, from the rest of the site.
+	machineRoundTrip = 100 * time.Microsecond
+	// A site reaches minSiteRoundTrip, or further until it holds 1/maxSiteCount of the validators. That bounds the
+	// roots of a tree, and so the copies that an entry node sends, however far the validators are spread.
+	minSiteRoundTrip = 12 * time.Millisecond
+	maxSiteCount     = 12
+	// fanout is the mean number of children that a relay has on other machines.
+	fanout = 8
+	// These bound the traffic that peers can attract by claiming a role.
+	maxChildCount    = 32
+	maxRootCount     = 2 * maxSiteCount
+	maxSiteRootCount = 4
+)
+
+// distance is the class of a round trip. Differences within a class are mostly noise.
+type distance int
+
+const (
+	sameMachine distance = iota
+	sameSite
+	otherSite
+)
+
+func (p *peer) getDistance(siteRoundTrip time.Duration) distance {
+	switch {
+	case p.roundTrip <= machineRoundTrip:
+		return sameMachine
+	case p.roundTrip <= siteRoundTrip:
+		return sameSite
+	default:
+		return otherSite
+	}
+}
+
+// rankValidators shuffles the set by its hash, so that neighbours in the set, which often share a machine, are apart.
+func rankValidators(validators *types.ValidatorSet) []int {
+	random, ranking := rand.NewChaCha8(validators.GetHash()), make([]int, validators.GetCount())
+	for index := range ranking {
+		other := int(random.Uint64() % uint64(index+1))
+		ranking[index], ranking[other] = ranking[other], index
+	}
+	return ranking
+}
+
+// getRanked returns the index and the peer of the validator with rank in tree. Each tree starts at another part of the ranking.
+func (o *Overlay) getRanked(tree Tree, rank int) (int, *peer) {
+	index := o.ranking[(rank+int(tree)*len(o.ranking)/TreeCount)%len(o.ranking)]
+	return index, o.peerIndexes[o.view.Validators.GetValidator(index).NodeKey]
+}
+
+func (o *Overlay) getSiteRoundTrip() time.Duration {
+	var roundTrips []time.Duration
+	for rank := range o.ranking {
+		if _, validator := o.getRanked(0, rank); validator.isConnected {
+			roundTrips = append(roundTrips, validator.roundTrip)
+		}
+	}
+	slices.Sort(roundTrips)
+	if neighbourCount := len(roundTrips) / maxSiteCount; neighbourCount > 0 {
+		// The margin keeps the noise of one distant site from splitting it.
+		return max(minSiteRoundTrip, roundTrips[neighbourCount-1]*5/4)
+	}
+	return minSiteRoundTrip
+}
+
+func (o *Overlay) selectNeighbours(topology *Topology, tree Tree, now time.Duration) {
+	var children []*peer
+	ownRank, siteRootCount := -1, 0
+	for rank := range o.ranking {
+		index, validator := o.getRanked(tree, rank)
+		if validator.id == o.config.Self {
+			ownRank = rank
+		}
+		if !validator.isConnected {
+			continue
+		}
+		if ownRank >= 0 && validator.received.childTrees.Contains(tree) {
+			children = append(children, validator)
+		}
+		isAtSite := validator.getDistance(topology.SiteRoundTrip) != otherSite
+		// A root at this site that this node avoids has a successor, which ranks after it.
+		if validator.received.rootTrees.Contains(tree) && !o.view.Excluded.Contains(index) && len(topology.Roots[tree]) < maxRootCount &&
+			(!isAtSite || siteRootCount < maxSiteRootCount) {
+			topology.Roots[tree] = append(topology.Roots[tree], validator.id)
+			if isAtSite && !validator.avoidance.isActive(now) {
+				siteRootCount++
+			}
+		}
+	}
+	// Children with the best ranks have the most descendants, and are served first.
+	if len(children) > maxChildCount {
+		slices.SortStableFunc(children, func(left, right *peer) int {
+			return cmp.Compare(left.getDistance(topology.SiteRoundTrip), right.getDistance(topology.SiteRoundTrip))
+		})
+	}
+	for _, child := range children[:min(len(children), maxChildCount)] {
+		topology.Children[tree] = append(topology.Children[tree], child.id)
+	}
+	if ownRank < 0 {
+		return
+	}
+	if parent := o.selectParent(tree, ownRank, topology.SiteRoundTrip, now); parent != nil {
+		topology.Parents[tree] = parent.id
+	} else {
+		topology.RootTrees.Add(tree)
+	}
+}
+
+// selectParent chooses among the nearest usable validators that rank before this node. It takes the last that ranks
+// at most 1/fanout as high, or else the first. That shapes a heap, and a validator's failure moves only its own children.
+func (o *Overlay) selectParent(tree Tree, ownRank int, siteRoundTrip, now time.Duration) (parent *peer) {
+	parentDistance := otherSite
+	for rank := range ownRank {
+		index, candidate := o.getRanked(tree, rank)
+		if !candidate.isConnected || !o.view.IsAvailable(index) || candidate.avoidance.isActive(now) {
+			continue
+		}
+		candidateDistance := candidate.getDistance(siteRoundTrip)
+		if candidateDistance < parentDistance || (parent != nil && candidateDistance == parentDistance && rank <= (ownRank-1)/fanout) {
+			parent, parentDistance = candidate, candidateDistance
+		}
+	}
+	return parent
+}
