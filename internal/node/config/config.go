@@ -77,6 +77,9 @@ type IndexConfig struct {
 	// AllFirms lets this node answer every firm's reference checks. It is off because the index then takes
 	// the disk and CPU for every transfer. Turn it on for an auditor's follower. See journal/reference-index.md.
 	AllFirms bool `toml:"all_firms"`
+	// SkipOwnFirm saves a machine with many validators of one firm from indexing that firm as many times. It is off
+	// because a client may list any own node as its only one. See journal/sdk-distance.md.
+	SkipOwnFirm bool `toml:"skip_own_firm" comment:"Leaves the index of this validator's firm to its other validators."`
 	// Statements is always on for a follower. It multiplies the index writes and lets a caller load a second
 	// copy of the state. A new validator's config sets it; turn it off once a follower serves the
 	// firm. journal/queries.md has the costs.

@@ -59,7 +59,7 @@ func (n *node) openReferenceService() {
 }
 
 func (n *node) getIndexScope() (index.Scope, error) {
-	scope := index.Scope{AllFirms: n.home.Config.Index.AllFirms}
+	scope := index.Scope{AllFirms: n.home.Config.Index.AllFirms, SkipsOwnFirm: n.home.Config.Index.SkipOwnFirm}
 	if validator, validators := n.findOwnValidator(); validator != nil {
 		if firm, isFound := n.replica.State.FindFirm(validator.Firm); isFound {
 			scope.Node = new(validators.GetIndexNode(validator, firm.ID))

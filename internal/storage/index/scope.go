@@ -13,6 +13,8 @@ type Scope struct {
 	// Node, if set, adds the firms that are assigned to it. It also keeps each firm that its database already
 	// has and that is assigned to another node of its operator, because clients may rely on that copy.
 	Node *types.IndexNode
+	// SkipsOwnFirm leaves Node.Firm out of the firms that Node adds.
+	SkipsOwnFirm bool
 	// ExtraFirms are indexed in addition.
 	ExtraFirms []types.FirmID
 }
@@ -36,7 +38,13 @@ func selectFirms(isSelected func(types.FirmID) bool) (firms firmSet) {
 // getFirmSet returns the firms to index in a database that has storedFirms.
 func (s Scope) getFirmSet(genesisFirmCount int, storedFirms *firmSet) firmSet {
 	return selectFirms(func(firm types.FirmID) bool {
-		return s.AllFirms || slices.Contains(s.ExtraFirms, firm) || (s.Node != nil && (s.Node.IsAssigned(firm, genesisFirmCount) ||
-			(storedFirms.contains(firm) && slices.Contains(types.GetIndexingFirms(firm, genesisFirmCount), s.Node.Firm))))
+		switch {
+		case s.AllFirms || slices.Contains(s.ExtraFirms, firm):
+			return true
+		case s.Node == nil || (s.SkipsOwnFirm && firm == s.Node.Firm):
+			return false
+		}
+		return s.Node.IsAssigned(firm, genesisFirmCount) ||
+			(storedFirms.contains(firm) && slices.Contains(types.GetIndexingFirms(firm, genesisFirmCount), s.Node.Firm))
 	})
 }
