@@ -147,9 +147,13 @@ func TestCosignedGroupAndActionGetReceiptsThatVerifyOffline(t *testing.T) {
 	c.requireSuccess(err)
 	anchor, err := verify.NewGenesisAnchor(c.Genesis, types.BLSScheme{})
 	c.requireSuccess(err)
-	for _, result := range append(results, result) {
+	for index, result := range append(results, result) {
+		expectedStatus := types.StatusSettled
+		if index == len(results) {
+			expectedStatus = types.StatusApplied
+		}
 		data, err := result.BuildReceiptFile()
-		if verdict := verify.CheckProofs(anchor, data); err != nil || verdict.Result != verify.Valid || verdict.Outcome.Status != types.StatusSettled {
+		if verdict := verify.CheckProofs(anchor, data); err != nil || verdict.Result != verify.Valid || verdict.Outcome.Status != expectedStatus {
 			t.Errorf("result %+v has the verdict %+v (error: %v)", result, verdict, err)
 		}
 	}
