@@ -67,7 +67,7 @@ func (a *adversary) commitOffense(offender *node, onShown func(types.Offense)) {
 	}
 	conflict, _ := verify.ClassifyStatements(statements[0], statements[1])
 	offense := types.Offense{Validator: offender.getKey().GetPublicKey(), Height: conflict.Height, Class: conflict.Class}
-	c.Schedule(delay+c.network.MaxDelay+farthest.extraLinkDelay, func() { onShown(offense) })
+	c.Schedule(delay+c.getMaxDelay(), func() { onShown(offense) })
 }
 
 // drawJunk returns votes in the name of offender that precede its offense in step.

@@ -102,7 +102,7 @@ func (a *adversary) drawProposalDelay(current *turn) (delay time.Duration) {
 func (a *adversary) buildProposals(current *turn, deadline time.Duration) {
 	c := a.cluster
 	if a.strategy.participation != noParticipation && c.GetTime() < deadline && a.lacksConfirms(current.view) {
-		c.Schedule(min(c.network.MaxDelay, maxConfirmWait/10), func() { a.buildProposals(current, deadline) })
+		c.Schedule(min(c.getMaxDelay(), maxConfirmWait/10), func() { a.buildProposals(current, deadline) })
 		return
 	}
 	current.proposals = append(current.proposals, a.drawProposal(current.view, current.round))

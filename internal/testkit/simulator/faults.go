@@ -32,6 +32,7 @@ var faults = []fault{
 	{"disk corruption", (*faultInjector).corruptDisk},
 	{"partition", (*faultInjector).partitionNodes},
 	{"one-way partition", (*faultInjector).partitionOneWay},
+	{"broken pairs", (*faultInjector).breakPairs},
 	{"loss and duplication", (*faultInjector).loseMessages},
 	{"delay", (*faultInjector).delayMessages},
 	{"loss of one step", (*faultInjector).loseStep},
@@ -265,6 +266,21 @@ func (f *faultInjector) partitionOneWay(target *node) bool {
 	group, outgoing := f.drawGroup(target), drawElement(f.Scheduler, linkUp, linkSilent)
 	f.partition(group, outgoing, linkSilent-outgoing)
 	f.undoLater(func() { f.partition(group, linkUp, linkUp) })
+	return true
+}
+
+// breakPairs cuts links between live nodes without forming sides.
+func (f *faultInjector) breakPairs(*node) bool {
+	state := drawElement(f.Scheduler, linkSilent, linkDown)
+	for range 1 + f.Random.IntN(3) {
+		left, right := drawElement(f.Scheduler, f.nodes...), drawElement(f.Scheduler, f.nodes...)
+		setPair := func(state linkState) {
+			f.setLink(left, right, state)
+			f.setLink(right, left, state)
+		}
+		setPair(state)
+		f.undoLater(func() { setPair(linkUp) })
+	}
 	return true
 }
 

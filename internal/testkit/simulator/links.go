@@ -1,6 +1,11 @@
 package simulator
 
-import "slices"
+import (
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+)
 
 // linkState is the state of one direction of a link.
 type linkState uint8
@@ -47,4 +52,26 @@ func (c *cluster) healLinks() {
 			c.setLink(from, to, linkUp)
 		}
 	}
+}
+
+// placeNodes puts the nodes on random machines of topology, some on the same one.
+func (c *cluster) placeNodes(topology *simnet.Topology) {
+	c.network.Topology = topology
+	c.counts["run on a topology"]++
+	for _, placed := range c.nodes {
+		machine := c.Random.IntN(2 * len(c.nodes))
+		placed.location = simnet.Location{Site: machine % simnet.SiteCount, Machine: machine}
+	}
+}
+
+// getMaxDelay returns the longest time that a small message takes on an idle link.
+func (c *cluster) getMaxDelay() time.Duration {
+	var extraDelay time.Duration
+	for _, member := range c.nodes {
+		extraDelay = max(extraDelay, member.extraLinkDelay)
+	}
+	if topology := c.network.Topology; topology != nil {
+		extraDelay += slices.Max(topology.RoundTrips[0]) / 2
+	}
+	return c.network.MaxDelay + extraDelay
 }

@@ -43,6 +43,7 @@ type node struct {
 	clockOffset time.Duration
 	// diskDelay bounds the duration of background work.
 	diskDelay time.Duration
+	location  simnet.Location
 	// extraLinkDelay is positive for a node at a distant site.
 	extraLinkDelay time.Duration
 
@@ -110,7 +111,7 @@ func (n *node) start() {
 	n.process = c.NewProcess()
 	n.process.ClockOffset, n.process.MaxBackgroundDelay = n.clockOffset, n.diskDelay
 	n.endpoint = c.network.Attach(n.process, n.peerID)
-	n.endpoint.Label, n.endpoint.ExtraDelay = n.label, n.extraLinkDelay
+	n.endpoint.Label, n.endpoint.Location, n.endpoint.ExtraDelay = n.label, n.location, n.extraLinkDelay
 	if n.isByzantine {
 		c.adversary.attachNode(n)
 	} else if !n.openReplica() {

@@ -11,6 +11,9 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// topologyRate is the share of the runs whose links have a distance, a bandwidth and a congestion window.
+const topologyRate = 0.3
+
 // Result describes one run.
 type Result struct {
 	Seed uint64
@@ -52,6 +55,9 @@ func (c *cluster) runSteps(seed uint64, steps func(*cluster)) (result Result) {
 // runRandomFaults injects faults, heals them, and requires full recovery.
 func (c *cluster) runRandomFaults() {
 	injector := drawInjector(c)
+	if c.drawChance(topologyRate) {
+		c.placeNodes(drawElement(c.Scheduler, simnet.NewLocalTopology, simnet.NewRegionalTopology, simnet.NewGlobalTopology)())
+	}
 	c.adversary.strategy = drawStrategy(c.Scheduler)
 	c.tracef("%+v\n%+v", c.config, c.adversary.strategy)
 	c.startAll()

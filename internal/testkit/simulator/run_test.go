@@ -26,7 +26,7 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 	summary.Counts["fork"] = summary.Counts["fork with culprits named"] + summary.Counts["fork by amnesia"]
 	expected := []string{
 		"state sync", "validator set change", "height decided after round 0", "transfer", "current read",
-		"committed offense", "fork", "offense after junk", "forged snapshot installed", "run on timely links",
+		"committed offense", "fork", "offense after junk", "forged snapshot installed", "run on timely links", "run on a topology",
 	}
 	for _, kind := range faults {
 		expected = append(expected, kind.name)

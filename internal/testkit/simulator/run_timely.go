@@ -85,7 +85,11 @@ func (c *cluster) runTimely() {
 	if c.drawChance(0.3) {
 		c.retireNodes()
 	}
-	if distant := drawElement(c.Scheduler, c.getHonestNodes()...); c.drawChance(0.5) {
+	if distant := drawElement(c.Scheduler, c.getHonestNodes()...); delay < maxTimelyDelay && c.drawChance(topologyRate) {
+		roundTrip := 2 * (maxTimelyDelay - delay)
+		c.placeNodes(simnet.NewStockTopology(roundTrip/4, roundTrip/2, roundTrip))
+		c.network.Topology.PacketLossRate = 0
+	} else if c.drawChance(0.5) {
 		distant.extraLinkDelay = maxTimelyDelay - delay
 	}
 	c.tracef("%+v\n%+v\nlink delay %v", c.config, c.adversary.strategy, delay)
