@@ -11,9 +11,13 @@ import (
 )
 
 // ListAssets implements zuvarov1connect.LedgerServiceHandler.
-func (s *service) ListAssets(context.Context, *connect.Request[zuvarov1.ListAssetsRequest]) (*connect.Response[zuvarov1.ListAssetsResponse], error) {
-	response := &zuvarov1.ListAssetsResponse{Height: uint64(s.History.GetHeight())}
-	for _, entry := range s.State.GetAssets() {
+func (s *service) ListAssets(ctx context.Context, _ *connect.Request[zuvarov1.ListAssetsRequest]) (*connect.Response[zuvarov1.ListAssetsResponse], error) {
+	directory, view, err := (&governanceService{service: s}).readDirectory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := &zuvarov1.ListAssetsResponse{Height: uint64(view.GetHeight() - 1)}
+	for _, entry := range directory.Assets {
 		response.Assets = append(response.Assets, &zuvarov1.Asset{
 			Code: entry.Asset.GetCode(), Decimals: uint32(entry.Asset.GetDecimals()), Issuer: s.getFirmName(entry.Issuer),
 		})
@@ -22,9 +26,13 @@ func (s *service) ListAssets(context.Context, *connect.Request[zuvarov1.ListAsse
 }
 
 // ListFirms implements zuvarov1connect.LedgerServiceHandler.
-func (s *service) ListFirms(context.Context, *connect.Request[zuvarov1.ListFirmsRequest]) (*connect.Response[zuvarov1.ListFirmsResponse], error) {
-	response := &zuvarov1.ListFirmsResponse{Height: uint64(s.History.GetHeight())}
-	for _, firm := range s.State.GetFirms() {
+func (s *service) ListFirms(ctx context.Context, _ *connect.Request[zuvarov1.ListFirmsRequest]) (*connect.Response[zuvarov1.ListFirmsResponse], error) {
+	directory, view, err := (&governanceService{service: s}).readDirectory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := &zuvarov1.ListFirmsResponse{Height: uint64(view.GetHeight() - 1)}
+	for _, firm := range directory.Firms {
 		response.Firms = append(response.Firms, &zuvarov1.Firm{Id: uint32(firm.ID), Name: firm.Name, IsSuspended: firm.Status != ledger.FirmActive})
 	}
 	return connect.NewResponse(response), nil

@@ -105,6 +105,10 @@ func TestLinearizableReadHidesAnUnconfirmedBlock(t *testing.T) {
 	expectErrorCode(t, err, codeNodeBehind)
 	_, err = callMethod(node.ledger.GetTransfer, &zuvarov1.GetTransferRequest{Position: &zuvarov1.Position{Height: 1}}, node.signFirmToken(0))
 	expectErrorCode(t, err, codeNodeBehind)
+	_, err = callMethod(node.ledger.ListAssets, &zuvarov1.ListAssetsRequest{})
+	expectErrorCode(t, err, codeNodeBehind)
+	_, err = callMethod(node.ledger.ListFirms, &zuvarov1.ListFirmsRequest{})
+	expectErrorCode(t, err, codeNodeBehind)
 	node.confirmHeight(1)
 	if response := chaintest.Must(callMethod(node.ledger.GetAccount, &zuvarov1.GetAccountRequest{Id: 0}, node.signFirmToken(0))); response.Account.Balance != "7.50" {
 		t.Errorf("response = %v, expected the balance 7.50", response)
@@ -232,6 +236,7 @@ func TestPublicDataNeedsNoCredential(t *testing.T) {
 		}
 	}
 	validators := chaintest.Must(callMethod(node.chain.GetValidatorSet, &zuvarov1.GetValidatorSetRequest{}))
+	node.confirmHeight(testEpochLength + 2)
 	assets := chaintest.Must(callMethod(node.ledger.ListAssets, &zuvarov1.ListAssetsRequest{}))
 	firms := chaintest.Must(callMethod(node.ledger.ListFirms, &zuvarov1.ListFirmsRequest{}))
 	if validators.TotalPower != 40 || len(assets.Assets) != 2 || assets.Assets[0].Issuer != firms.Firms[0].Name {
