@@ -5,13 +5,14 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -126,13 +127,17 @@ func (f formatFixture) checkOfflineFiles() {
 func (f formatFixture) checkExport() {
 	runCommand(f.t, 0, fixtureExport, f.getPath("home"), f.getPath("new-export"))
 	// A reference file has gained entries for lookalikes, which changes its hash too.
-	hashPattern := regexp.MustCompile(`"used_references_hash": "\w+"`)
+	var replacements []string
+	for _, path := range f.listFiles("export/*.references") {
+		exported := f.readFile(f.getPath("new-export/" + filepath.Base(path)))
+		replacements = append(replacements, crypto.HashBytes([]byte(f.readFile(path))).String(), crypto.HashBytes([]byte(exported)).String())
+	}
 	for _, path := range f.listFiles("export/*") {
 		name := filepath.Base(path)
 		stored, exported := f.readFile(path), f.readFile(f.getPath("new-export/"+name))
 		if filepath.Ext(name) == ".references" {
 			f.checkReferenceFile(name, stored, exported)
-		} else if hashPattern.ReplaceAllString(stored, "hash") != hashPattern.ReplaceAllString(exported, "hash") {
+		} else if strings.NewReplacer(replacements...).Replace(stored) != exported {
 			f.t.Errorf("the export of the same state has another %s", name)
 		}
 	}
@@ -148,9 +153,22 @@ func (f formatFixture) checkReferenceFile(name, stored, exported string) {
 			f.t.Errorf("the export of %s lacks the entry %x", name, entry)
 		}
 	}
+	oldFile, newFile := f.decodeReferenceFile(stored), f.decodeReferenceFile(exported)
+	for _, reference := range []string{"single", "leg-1", "leg-2", "too-large"} {
+		expected, _ := oldFile.Find(reference)
+		if actual, _ := newFile.Find(reference); actual != expected {
+			f.t.Errorf("the export of %s has the use %+v for the transfer %q, expected %+v", name, actual, reference, expected)
+		}
+	}
 	if stored[0] == 1 && len(exported)-1 != 2*(len(stored)-1) {
 		f.t.Errorf("the export of %s has %d bytes, expected two entries for each in the %d stored bytes", name, len(exported), len(stored))
 	}
+}
+
+func (f formatFixture) decodeReferenceFile(content string) referencefile.File {
+	file, err := referencefile.Decode([]byte(content), &types.GenesisFirm{UsedReferencesHash: crypto.HashBytes([]byte(content))})
+	requireNoError(f.t, err)
+	return file
 }
 
 // readOldIndex returns the names and contents of the index files of a release of protocol 1.
