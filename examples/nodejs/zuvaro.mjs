@@ -53,7 +53,7 @@ export function parseAmount(text, decimals) {
 
 export class Client {
   /**
-   * `urls` are nodes that the firm trusts. `chainId` is hexadecimal, `keyFile` is the parsed key file,
+   * `urls` are nodes of the firm itself. `chainId` is hexadecimal, `keyFile` is the parsed key file,
    * and `firm` is an entry of ListFirms: `{id, name}`.
    */
   constructor({ urls, chainId, firm, keyFile }) {
