@@ -48,6 +48,8 @@ func newRecordCommand() *cobra.Command {
 	flags.Float64Var(&options.Rate, "rate", options.Rate, "new rows a second")
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the workload")
 	flags.IntVar(&options.MaxBatch, "max-batch", 0, "most transfers under one signature (default: the SDK's)")
+	flags.BoolVar(&options.HasClientFaults, "client-faults", false,
+		"add a lying API, slow own nodes, key rotations, unchecked and lookalike references, and noisy callers")
 	flags.IntVar(&options.ReaderCount, "readers", options.ReaderCount, "number of concurrent readers")
 	flags.DurationVar(&options.DrainTimeout, "drain-timeout", options.DrainTimeout, "longest wait for the outcomes after the load")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("devnet"), command.MarkFlagRequired("out")))

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wallclock"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -63,7 +64,7 @@ func (r *Runner) wakeLoop() {
 func (r *Runner) GetMonotonicTime() time.Duration { return time.Since(processStart) }
 
 // GetWallTime implements Loop.
-func (r *Runner) GetWallTime() types.Time { return types.NewTime(time.Now()) }
+func (r *Runner) GetWallTime() types.Time { return types.NewTime(wallclock.GetTime()) }
 
 // Post implements Loop.
 func (r *Runner) Post(task func()) { r.enqueueTask(task, false) }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/credential"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wallclock"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -82,7 +83,7 @@ func (s *service) identifyCaller(ctx context.Context, header http.Header) (*call
 }
 
 func (s *service) checkClaims(ctx context.Context, claims credential.Claims) error {
-	now := time.Now().UTC()
+	now := wallclock.GetTime().UTC()
 	switch {
 	case claims.ChainID != s.chainID:
 		return fmt.Errorf("token is for chain %s, this node serves chain %s", claims.ChainID, s.chainID)

@@ -2,10 +2,10 @@ package api
 
 import (
 	"context"
-	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wallclock"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -16,7 +16,7 @@ func (s *service) GetStatus(_ context.Context, request *connect.Request[zuvarov1
 	view := s.State.GetView()
 	response := &zuvarov1.GetStatusResponse{
 		ChainId: s.chainID.String(), Height: uint64(view.GetHeight() - 1), BlockTimeMs: int64(view.Context.ParentTime),
-		ConfirmedHeight: uint64(confirmedHeight), IsReady: true, Validator: s.ValidatorName, NodeTimeMs: time.Now().UnixMilli(),
+		ConfirmedHeight: uint64(confirmedHeight), IsReady: true, Validator: s.ValidatorName, NodeTimeMs: wallclock.GetTime().UnixMilli(),
 	}
 	if err := s.CheckReadiness(); err != nil {
 		response.IsReady, response.NotReadyReason = false, err.Error()

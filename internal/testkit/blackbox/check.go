@@ -2,6 +2,7 @@ package blackbox
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -11,10 +12,11 @@ import (
 // checker holds what one Check derives from a record.
 type checker struct {
 	*Report
-	record  *Record
-	genesis *types.Genesis
-	anchor  *verify.Anchor
-	powers  map[string]types.Power
+	record   *Record
+	genesis  *types.Genesis
+	anchor   *verify.Anchor
+	powers   map[string]types.Power
+	accounts map[types.AccountID]Account
 
 	// references describes each submitted reference, by its number.
 	references map[uint32]*referenceHistory
@@ -43,6 +45,15 @@ func Check(record *Record, audits []*Audit) (*Report, error) {
 	for _, validator := range genesis.Validators.GetValidators() {
 		c.powers[validator.Name] = validator.Power
 	}
+	c.accounts = make(map[types.AccountID]Account, len(record.Accounts))
+	for _, account := range record.Accounts {
+		c.accounts[account.ID] = account
+	}
+	maps.Copy(c.Counts, record.FaultCounts)
+	for _, count := range record.FalsifiedFields {
+		c.Counts["falsified_fields"]++
+		c.Counts["falsified_values"] += count
+	}
 	if err := c.validateInput(audits); err != nil {
 		return nil, err
 	}
@@ -50,6 +61,7 @@ func Check(record *Record, audits []*Audit) (*Report, error) {
 	c.checkOrder()
 	c.checkReceipts()
 	c.checkReads()
+	c.checkListings()
 	c.checkModel()
 	c.checkConservation()
 	c.checkOutages()

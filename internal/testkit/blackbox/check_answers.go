@@ -43,6 +43,10 @@ func (c *checker) checkAnswers() {
 			c.addViolation(CompleteRecord, "reference %d has no definite outcome", number)
 		case answer.Cause == ConflictCause && (history.execution == nil || slices.Equal(history.execution.Rows, submission.Rows)):
 			c.addViolation(ExactlyOnce, "reference %d was refused as a conflict, but no other content executed under it", number)
+		case answer.Status == client.StatusRefused && answer.Cause != ConflictCause && history.execution != nil && slices.Equal(history.execution.Rows, submission.Rows):
+			if c.Counts["refusals_of_rows_that_executed"]++; history.execution.Start < submission.Start && history.execution.End < submission.End {
+				c.addViolation(RefusalIsCertain, "reference %d was refused at %v, but an earlier submission of it executed as %+v", number, submission.End, history.getAnswer())
+			}
 		}
 		if history.execution == submission {
 			c.executions = append(c.executions, submission)

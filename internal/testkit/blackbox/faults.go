@@ -41,26 +41,32 @@ var (
 	}
 )
 
+// clientFaultsScenario also sets RecordOptions.HasClientFaults.
+const clientFaultsScenario = "client-faults"
+
 var scenarioFaults = map[string][]fault{
-	"no-quorum": quorumFaults,
+	clientFaultsScenario: slices.Concat(clockFaults, chaosFaults),
+	"no-quorum":          quorumFaults,
 	"disk-rollback": {
 		wipeMinority, restoreMinority, killWholeCluster,
 		{"restore a minority within a stalled height", (*scenario).restoreDuringStall},
 	},
-	"chaos": slices.Concat(quorumFaults, []fault{
-		wipeMinority, restoreMinority, killWholeCluster,
-		{"kill a minority", func(s *scenario, ctx context.Context) error {
-			return s.disruptMinority(ctx, killNodes, s.drawMinority())
-		}},
-		{"pause a minority", func(s *scenario, ctx context.Context) error {
-			return s.disruptMinority(ctx, pauseNodes, s.drawMinority())
-		}},
-		{"partition a minority", func(s *scenario, ctx context.Context) error {
-			return s.disruptMinority(ctx, partitionNodes, s.minoritySide)
-		}},
-		{"kill, start and pause validators at random", (*scenario).overlapFaults},
-	}),
+	"chaos": chaosFaults,
 }
+
+var chaosFaults = slices.Concat(quorumFaults, []fault{
+	wipeMinority, restoreMinority, killWholeCluster,
+	{"kill a minority", func(s *scenario, ctx context.Context) error {
+		return s.disruptMinority(ctx, killNodes, s.drawMinority())
+	}},
+	{"pause a minority", func(s *scenario, ctx context.Context) error {
+		return s.disruptMinority(ctx, pauseNodes, s.drawMinority())
+	}},
+	{"partition a minority", func(s *scenario, ctx context.Context) error {
+		return s.disruptMinority(ctx, partitionNodes, s.minoritySide)
+	}},
+	{"kill, start and pause validators at random", (*scenario).overlapFaults},
+})
 
 func killNodes(s *scenario, names []string) (begin, end step) {
 	return func(ctx context.Context) error { return s.cluster.Kill(ctx, names...) }, s.startNodes(names)

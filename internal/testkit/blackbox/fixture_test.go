@@ -49,6 +49,10 @@ func newFixture(t testing.TB) *fixture {
 	newRow := func(number uint32, debit, credit types.AccountID, amount types.Amount) Row {
 		return Row{Debit: debit, Credit: credit, Amount: amount, ReferenceNumber: number}
 	}
+	firm := f.chain.Genesis.Firms[0].Name
+	newEntry := func(height types.Height, index uint32, account types.AccountID, isDebit bool, amount types.Amount, reference string) ListedEntry {
+		return ListedEntry{types.Position{Height: height, Index: index}, account, 3 - account, isDebit, amount, "USD", firm, reference}
+	}
 	f.Record = &Record{
 		GenesisFile: genesisFile, StartTime: time.UnixMilli(1_800_000_000_000), ReferencePrefix: "r", AssetCodes: []string{"USD"},
 		Accounts:        []Account{{ID: 1, GenesisBalance: 100}, {ID: 2}},
@@ -68,6 +72,16 @@ func newFixture(t testing.TB) *fixture {
 			{Interval: newInterval(4, 5), Height: 2, AccountIDs: []types.AccountID{1}, Balances: []types.Amount{49}},
 			{Interval: newInterval(4, 5), ReferenceNumber: 3, Answer: newAcknowledgement(2, 0, "settled")},
 			{Interval: newInterval(7, 8), ReferenceNumber: 6},
+			{Interval: newInterval(4, 5), ReferenceNumber: 3, Spelling: 1},
+			{Interval: newInterval(4, 5), RequestedHeight: 1, Height: 1, AccountIDs: []types.AccountID{1}, Balances: []types.Amount{40}, Owner: &Owner{1, firm, "USD"}},
+		},
+		Listings: []Listing{
+			{Interval: newInterval(4, 5), IsStatement: true, AccountID: 2, From: types.Position{Height: 1}, Until: types.Position{Height: 3}, IsCurrent: true, Entries: []ListedEntry{
+				newEntry(1, 0, 2, false, 60, "r1"), newEntry(2, 0, 2, true, 5, "r3"), newEntry(2, 1, 2, true, 7, "r4"), newEntry(2, 2, 2, false, 3, "r5"),
+			}},
+			{Interval: newInterval(4, 5), From: types.Position{Height: 2, Index: 1}, Until: types.Position{Height: 2, Index: 2}, Entries: []ListedEntry{
+				newEntry(2, 1, 2, true, 7, "r4"), newEntry(2, 1, 1, false, 7, "r4"),
+			}},
 		},
 		CheckedReceiptCount: 7, Outages: []Interval{newInterval(6, 10)},
 	}
@@ -93,7 +107,7 @@ func (f *fixture) buildOutcomes(t testing.TB, submissionIndexes ...int) (outcome
 	for _, submissionIndex := range submissionIndexes {
 		submission := f.Submissions[submissionIndex]
 		for index, row := range submission.Rows {
-			outcome := proofchain.NewOutcome(f.getReference(row.ReferenceNumber), row.Amount)
+			outcome := proofchain.NewOutcome(f.getReference(row), row.Amount)
 			outcome.Transfer.Debit, outcome.Transfer.Credit = row.Debit, row.Credit
 			if err := outcome.Status.UnmarshalText([]byte(submission.Answers[index].Status)); err != nil {
 				t.Fatal(err)

@@ -69,25 +69,38 @@ func (r *Recorder) readOnce(ctx context.Context, c *client.Client, node devnet.N
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	genesis, row := r.cluster.Genesis, target.Rows[0]
-	nodeFirm, _ := genesis.FindFirm(node.Firm)
-	indexNode := genesis.Validators.GetIndexNode(&types.Validator{Name: node.Name, Firm: node.Firm}, nodeFirm)
-	read := Read{Validator: node.Name, Interval: Interval{Start: r.GetOffset()}}
-	if indexNode.IsAssigned(row.Firm, len(genesis.Firms)) && random.IntN(2) == 0 {
-		var result client.Result
-		result, err = c.GetTransfer(ctx, genesis.Firms[row.Firm].Name, r.record.getReference(row.ReferenceNumber))
-		if read.ReferenceNumber, read.Answer = row.ReferenceNumber, newAnswer(&result); errors.Is(err, client.ErrNotFound) {
-			err = nil
-		}
+	row, read := target.Rows[0], Read{Validator: node.Name, Interval: Interval{Start: r.GetOffset()}}
+	if r.isIndexedBy(node, row.Firm) && random.IntN(2) == 0 {
+		err = r.lookUpRow(ctx, c, &read, row)
 	} else {
 		err = readBalances(ctx, c, &read, row.Debit, r.record.Accounts[random.IntN(len(r.record.Accounts))].ID)
 	}
-	if read.End = r.GetOffset(); err == nil {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.record.Reads = append(r.record.Reads, read)
+	if err == nil {
+		r.addRead(read)
 	}
 	return err
+}
+
+func (r *Recorder) isIndexedBy(node devnet.Node, firm types.FirmID) bool {
+	genesis := r.cluster.Genesis
+	nodeFirm, _ := genesis.FindFirm(node.Firm)
+	return genesis.Validators.GetIndexNode(&types.Validator{Name: node.Name, Firm: node.Firm}, nodeFirm).IsAssigned(firm, len(genesis.Firms))
+}
+
+func (r *Recorder) lookUpRow(ctx context.Context, c *client.Client, read *Read, row Row) error {
+	result, err := c.GetTransfer(ctx, r.cluster.Genesis.Firms[row.Firm].Name, r.record.getReference(row))
+	if read.ReferenceNumber, read.Spelling, read.Answer = row.ReferenceNumber, row.Spelling, newAnswer(&result); errors.Is(err, client.ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+// addRead records a read that ends now.
+func (r *Recorder) addRead(read Read) {
+	read.End = r.GetOffset()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.record.Reads = append(r.record.Reads, read)
 }
 
 // readBalances calls the API directly, because the SDK would hide an answer below a height that it has seen.

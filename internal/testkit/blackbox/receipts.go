@@ -111,7 +111,7 @@ func (r *Record) decodeReceipt(data []byte, submission *Submission, rowIndex int
 	receipt, row, answer := file.Receipt, submission.Rows[rowIndex], submission.Answers[rowIndex]
 	outcome := &receipt.Outcome
 	expected := types.Transfer{
-		Debit: row.Debit, Credit: row.Credit, Amount: row.Amount, Asset: outcome.Transfer.Asset, Reference: r.getReference(row.ReferenceNumber),
+		Debit: row.Debit, Credit: row.Credit, Amount: row.Amount, Asset: outcome.Transfer.Asset, Reference: r.getReference(row),
 	}
 	isRow := outcome.Transfer == expected && outcome.Firm == row.Firm && expected.Asset.GetCode() == r.AssetCodes[row.AssetIndex]
 	isInGroup := int(max(outcome.GroupSize, 1)) == len(submission.Rows) && int(outcome.GroupIndex) == rowIndex

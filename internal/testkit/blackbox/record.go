@@ -6,6 +6,7 @@ package blackbox
 
 import (
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -25,6 +26,7 @@ type Record struct {
 	FinalBalances []types.Amount
 	Submissions   []*Submission
 	Reads         []Read
+	Listings      []Listing
 	// Receipts holds one file for each distinct pair of certificates, and every file whose outcome or
 	// Merkle proof the recorder rejected. CheckedReceiptCount also counts those that it discarded.
 	Receipts            []Receipt
@@ -32,6 +34,8 @@ type Record struct {
 	EvidenceLists       []EvidenceList
 	// Outages are the intervals in which the fault injector knows that no quorum could communicate.
 	Outages []Interval
+	// FaultCounts says how often each client fault occurred, and FalsifiedFields how often each field of the API was changed.
+	FaultCounts, FalsifiedFields map[string]int
 }
 
 // Account is one genesis account.
@@ -42,14 +46,29 @@ type Account struct {
 	GenesisBalance types.Amount
 }
 
-// Row is one transfer. Rows with equal ReferenceNumber have the same firm and reference.
+// Row is one transfer. Rows with equal ReferenceNumber have the same firm, and the same reference or lookalikes.
 type Row struct {
 	Debit, Credit   types.AccountID
 	Amount          types.Amount
 	ReferenceNumber uint32
 	Firm            types.FirmID
 	AssetIndex      uint16
+	// Spelling is an index of spellings, or previousSpelling.
+	Spelling uint8
 }
+
+// spellings are the lookalike forms of a reference.
+var spellings = []func(string) string{
+	func(text string) string { return text },
+	strings.ToUpper,
+	func(text string) string { return text + "   " },
+	func(text string) string { return text + "\u200b" },
+	func(text string) string { return strings.ReplaceAll(text, "-", "\u2013") },
+	func(text string) string { return "'" + text },
+}
+
+// previousSpelling makes the reference a lookalike of the one with the previous number. The row must have another amount.
+const previousSpelling = 255
 
 // Interval is a span of the run.
 type Interval struct {
@@ -82,7 +101,7 @@ type Answer struct {
 	Cause  Cause
 }
 
-// Read is one balance read or transfer lookup that a single node answered.
+// Read is one balance read or transfer lookup that a single node, or the SDK of a target firm, answered.
 type Read struct {
 	Interval
 	Validator string
@@ -90,9 +109,41 @@ type Read struct {
 	Height     types.Height
 	AccountIDs []types.AccountID
 	Balances   []types.Amount
+	// RequestedHeight is 0 in a read of the current state. Owner is set in a read of one account through the SDK.
+	RequestedHeight types.Height
+	Owner           *Owner
 	// ReferenceNumber is not 0 in a lookup, whose Answer is zero for "not found".
 	ReferenceNumber uint32
+	Spelling        uint8
 	Answer          Answer
+}
+
+// Owner is what an answer says about an account besides its balance.
+type Owner struct {
+	ID              types.AccountID
+	Firm, AssetCode string
+}
+
+// Listing is a statement of one account, or pages of the feed of Firm.
+type Listing struct {
+	Interval
+	Firm        types.FirmID
+	IsStatement bool
+	AccountID   types.AccountID
+	// The range includes From and excludes Until.
+	From, Until types.Position
+	// IsCurrent is the claim that no entry that was acknowledged before Start lies at or after Until.
+	IsCurrent bool
+	Entries   []ListedEntry
+}
+
+// ListedEntry is one debit or credit of a Listing.
+type ListedEntry struct {
+	types.Position
+	Account, Counterparty      types.AccountID
+	IsDebit                    bool
+	Amount                     types.Amount
+	AssetCode, Firm, Reference string
 }
 
 // Receipt is the receipt file of Submissions[SubmissionIndex].Rows[RowIndex].
@@ -107,8 +158,11 @@ type EvidenceList struct {
 	Offenses  []Offense
 }
 
-func (r *Record) getReference(number uint32) string {
-	return r.ReferencePrefix + strconv.FormatUint(uint64(number), 10)
+func (r *Record) getReference(row Row) string {
+	if row.Spelling == previousSpelling {
+		return " " + r.getReference(Row{ReferenceNumber: row.ReferenceNumber - 1})
+	}
+	return spellings[int(row.Spelling)%len(spellings)](r.ReferencePrefix + strconv.FormatUint(uint64(row.ReferenceNumber), 10))
 }
 
 func (s *Submission) isAcknowledged() bool { return len(s.Answers) > 0 && s.Answers[0].Height != 0 }

@@ -30,6 +30,9 @@ type RecordOptions struct {
 	ReaderCount int
 	// DrainTimeout bounds the opening reads and, after the load, the wait for all outcomes and the final reads.
 	DrainTimeout time.Duration
+	// HasClientFaults adds one firm's API that falsifies its answers, slow own nodes, key rotations, rows that
+	// skip the reference check, lookalike references and noisy callers.
+	HasClientFaults bool
 }
 
 // NewRecordOptions returns the defaults.
@@ -46,13 +49,15 @@ type Recorder struct {
 	// clients[0] has a short timeout, so that every stall produces unknown answers.
 	clients  []*client.Client
 	receipts *receiptCollector
+	// faults is nil without RecordOptions.HasClientFaults.
+	faults *clientFaults
 	// lastSubmitted and lastAcknowledged give the readers their targets.
-	lastSubmitted, lastAcknowledged atomic.Pointer[Submission]
-	acknowledgedHeight              atomic.Uint64
+	lastSubmitted, lastAcknowledged             atomic.Pointer[Submission]
+	firstAcknowledgedHeight, acknowledgedHeight atomic.Uint64
 	// heightAcknowledged is closed and replaced whenever acknowledgedHeight rises.
 	heightAcknowledged atomic.Pointer[chan struct{}]
 
-	// mutex guards the fields below, and the record's Reads and Outages.
+	// mutex guards the fields below, and the record's Reads, Listings, Outages and FaultCounts.
 	mutex        sync.Mutex
 	record       *Record
 	pendingCount int
@@ -66,7 +71,9 @@ func NewRecorder(ctx context.Context, cluster *devnet.Devnet, options RecordOpti
 		return nil, fmt.Errorf("rate %v, reader count %d and drain timeout %v must be positive", options.Rate, options.ReaderCount, options.DrainTimeout)
 	}
 	now := time.Now()
-	r := &Recorder{cluster: cluster, options: options, record: &Record{StartTime: now, ReferencePrefix: strconv.FormatInt(now.UnixMilli(), 36) + "-"}}
+	r := &Recorder{cluster: cluster, options: options, record: &Record{
+		StartTime: now, ReferencePrefix: "r" + strconv.FormatInt(now.UnixMilli(), 36) + "-", FaultCounts: map[string]int{},
+	}}
 	r.heightAcknowledged.Store(new(make(chan struct{})))
 	if err := r.loadGenesis(); err != nil {
 		return nil, err
@@ -89,6 +96,11 @@ func NewRecorder(ctx context.Context, cluster *devnet.Devnet, options RecordOpti
 			return nil, err
 		}
 		r.clients = append(r.clients, c)
+	}
+	if options.HasClientFaults {
+		if r.faults, err = newClientFaults(r); err != nil {
+			return nil, err
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, options.DrainTimeout)
 	defer cancel()
@@ -134,6 +146,10 @@ func (r *Recorder) Run(ctx context.Context, stop <-chan struct{}) (*Record, erro
 	for index := range readerErrors {
 		readers.Go(func() { readerErrors[index] = r.runReader(readContext, index) })
 	}
+	var faultErr error
+	if r.faults != nil {
+		readers.Go(func() { faultErr = r.faults.runUntilCanceled(readContext) })
+	}
 	load := newWorkload(r.record, r.options.Seed)
 	err := r.submitLoad(ctx, load, stop)
 
@@ -148,16 +164,22 @@ func (r *Recorder) Run(ctx context.Context, stop <-chan struct{}) (*Record, erro
 		r.record.FinalBalances, err = r.readAllBalances(ctx)
 		r.listEvidence(ctx)
 	}
-	err = errors.Join(err, errors.Join(readerErrors...), r.closeClients())
+	err = errors.Join(err, errors.Join(readerErrors...), faultErr, r.closeClients())
 	r.record.Receipts, r.record.CheckedReceiptCount = r.receipts.finish()
 	return r.record, err
 }
 
 func (r *Recorder) closeClients() (err error) {
-	for _, c := range r.clients {
-		err = errors.Join(err, c.Close())
+	if r.faults != nil {
+		err = r.faults.close()
 	}
-	return err
+	return errors.Join(err, closeClients(r.clients...))
+}
+
+func (r *Recorder) addFaultCount(name string, count int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.record.FaultCounts[name] += count
 }
 
 // GetOffset returns the current time of the run.

@@ -19,6 +19,8 @@ const (
 	ModelAgreement     Promise = "model_agreement"
 	Conservation       Promise = "conservation"
 	CurrentReads       Promise = "current_reads"
+	CompleteListings   Promise = "complete_listings"
+	RefusalIsCertain   Promise = "refusal_is_certain"
 	TimeoutIsUnknown   Promise = "timeout_is_unknown"
 	ValidReceipts      Promise = "valid_receipts"
 	Durability         Promise = "durability"

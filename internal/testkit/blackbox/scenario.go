@@ -52,7 +52,11 @@ type ScenarioOptions struct {
 	Parameters map[string]uint64
 	// MaxBatch is client.Options.MaxBatch.
 	MaxBatch int
-	Launch   devnet.LaunchOptions
+	// HasClientFaults is RecordOptions.HasClientFaults.
+	HasClientFaults bool
+	// SetClockOffsets shifts the wall clocks of the named validators, and corrects all others.
+	SetClockOffsets func(map[string]time.Duration) error
+	Launch          devnet.LaunchOptions
 	// Progress receives a line for each step; nil discards them.
 	Progress io.Writer
 	// InspectCluster, if set, is a further check of the stopped cluster.
@@ -66,6 +70,7 @@ func ListScenarios() []string { return slices.Sorted(maps.Keys(scenarioFaults)) 
 // recorded load, and checks the record. It leaves the genesis, the record, the audits, the logs and
 // report.json in the output directory. A broken promise is an error beside the report.
 func RunScenario(ctx context.Context, name string, options ScenarioOptions) (*Report, error) {
+	options.HasClientFaults = options.HasClientFaults || name == clientFaultsScenario
 	return runFaults(ctx, name, scenarioFaults[name], options)
 }
 
@@ -160,7 +165,7 @@ func (s *scenario) run(ctx context.Context, faults []fault) (*Record, error) {
 	}
 	recordOptions := NewRecordOptions()
 	recordOptions.Rate, recordOptions.Seed, recordOptions.DrainTimeout = s.options.Rate, s.options.Seed, recoveryTimeout
-	recordOptions.MaxBatch = s.options.MaxBatch
+	recordOptions.MaxBatch, recordOptions.HasClientFaults = s.options.MaxBatch, s.options.HasClientFaults
 	var err error
 	if s.recorder, err = NewRecorder(ctx, s.cluster, recordOptions); err != nil {
 		return nil, err

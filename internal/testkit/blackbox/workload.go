@@ -97,3 +97,22 @@ func alterAmount(rows []Row) []Row {
 	rows[len(rows)-1].Amount++
 	return rows
 }
+
+// canRespell selects the operations that may be repeated in another spelling. They never get another
+// amount, because a row with both changes is a second payment.
+func canRespell(rows []Row) bool {
+	return len(rows) == 1 && rows[0].ReferenceNumber%2 == 1 && rows[0].Spelling != previousSpelling
+}
+
+func (w *workload) respellRow(row Row) []Row {
+	row.Spelling = uint8((int(row.Spelling) + 1 + w.random.IntN(len(spellings)-1)) % len(spellings))
+	return []Row{row}
+}
+
+// newDistinctLookalike returns a second payment under a lookalike of the reference of lastRow, which drawRow returned last.
+func (w *workload) newDistinctLookalike(lastRow Row) []Row {
+	w.lastReferenceNumber++
+	// alterAmount never bridges the difference in amount.
+	lastRow.ReferenceNumber, lastRow.Spelling, lastRow.Amount = w.lastReferenceNumber, previousSpelling, lastRow.Amount+1000
+	return []Row{lastRow}
+}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
@@ -21,7 +23,16 @@ const (
 	// random earlier one. conflictShare of those second submissions have another amount.
 	repeatShare   = 0.01
 	conflictShare = 0.25
+	// With client faults, targetShare of a target firm's operations go through its own client, and uncheckedShare of the
+	// others skip the reference check. lookalikeShare of the operations are followed by a lookalike with another amount,
+	// and as many by an earlier operation, in which half of the single rows have another spelling.
+	targetShare    = 0.7
+	uncheckedShare = 0.2
+	lookalikeShare = 0.05
 )
+
+// submitter is the Submit method of a client.
+type submitter func(context.Context, []client.Transfer, func([]client.Result)) error
 
 // submitLoad submits new operations open loop until stop is closed.
 func (r *Recorder) submitLoad(ctx context.Context, load *workload, stop <-chan struct{}) error {
@@ -52,8 +63,13 @@ func (r *Recorder) submitOperation(ctx context.Context, load *workload) error {
 	if random.Float64() >= shortTimeoutShare {
 		clientIndex = 1 + random.IntN(clientCount-1)
 	}
-	if err := r.submitRows(ctx, clientIndex, rows); err != nil {
+	if err := r.submitRows(ctx, r.drawSubmitter(random, clientIndex, rows), rows); err != nil {
 		return err
+	}
+	if r.faults != nil {
+		if next := r.drawLookalike(load, rows); next != nil {
+			return r.submitRows(ctx, r.drawSubmitter(random, 1+random.IntN(clientCount-1), next), next)
+		}
 	}
 	draw := random.Float64()
 	if draw >= 2*repeatShare {
@@ -62,10 +78,50 @@ func (r *Recorder) submitOperation(ctx context.Context, load *workload) error {
 	if draw >= repeatShare {
 		rows = r.record.Submissions[random.IntN(len(r.record.Submissions))].Rows
 	}
-	if random.Float64() < conflictShare {
+	if random.Float64() < conflictShare && (r.faults == nil || !canRespell(rows)) {
 		rows = alterAmount(rows)
 	}
-	return r.submitRows(ctx, (clientIndex+1+random.IntN(clientCount-1))%clientCount, rows)
+	return r.submitRows(ctx, r.drawSubmitter(random, (clientIndex+1+random.IntN(clientCount-1))%clientCount, rows), rows)
+}
+
+// drawLookalike returns an operation to submit after the new operation rows, or nil.
+func (r *Recorder) drawLookalike(load *workload, rows []Row) []Row {
+	switch draw := load.random.Float64(); {
+	case draw < lookalikeShare:
+		r.addFaultCount("lookalikes_with_another_amount", 1)
+		return load.newDistinctLookalike(rows[len(rows)-1])
+	case draw < 2*lookalikeShare:
+		// The age is log-uniform, so that the first submission may be in flight, in the window, or older.
+		count := len(r.record.Submissions)
+		rows = r.record.Submissions[count-int(math.Pow(float64(count), load.random.Float64()))].Rows
+		if canRespell(rows) {
+			r.addFaultCount("lookalike_repeats", 1)
+			return load.respellRow(rows[0])
+		}
+		return rows
+	}
+	return nil
+}
+
+// drawSubmitter returns the client with clientIndex, or one of the client faults.
+func (r *Recorder) drawSubmitter(random *rand.Rand, clientIndex int, rows []Row) submitter {
+	if r.faults == nil {
+		return r.clients[clientIndex].Submit
+	}
+	if target := r.faults.findTarget(rows); target != nil && random.Float64() < targetShare {
+		r.addFaultCount("target_submissions", 1)
+		return target.Submit
+	}
+	if random.Float64() >= uncheckedShare {
+		return r.clients[clientIndex].Submit
+	}
+	r.addFaultCount("unchecked_submissions", 1)
+	return func(ctx context.Context, transfers []client.Transfer, done func([]client.Result)) error {
+		for index := range transfers {
+			transfers[index].IsNew = true
+		}
+		return r.faults.unchecked.Submit(ctx, transfers, done)
+	}
 }
 
 // resendUnknownOperations reports whether every submission had a definite answer.
@@ -75,7 +131,7 @@ func (r *Recorder) resendUnknownOperations(ctx context.Context, load *workload) 
 	r.unknownOperations = nil
 	r.mutex.Unlock()
 	for _, rows := range operations {
-		if err := r.submitRows(ctx, 1+load.random.IntN(clientCount-1), rows); err != nil {
+		if err := r.submitRows(ctx, r.drawSubmitter(load.random, 1+load.random.IntN(clientCount-1), rows), rows); err != nil {
 			return false, err
 		}
 	}
@@ -93,19 +149,19 @@ func (r *Recorder) drainSubmissions(ctx context.Context, load *workload) error {
 }
 
 // submitRows runs only on the goroutine of Run.
-func (r *Recorder) submitRows(ctx context.Context, clientIndex int, rows []Row) error {
+func (r *Recorder) submitRows(ctx context.Context, submit submitter, rows []Row) error {
 	transfers := make([]client.Transfer, len(rows))
 	for index, row := range rows {
 		transfers[index] = client.Transfer{Firm: r.cluster.Genesis.Firms[row.Firm].Name, Transfer: types.Transfer{
 			Debit: row.Debit, Credit: row.Credit, Amount: row.Amount, Asset: r.assets[row.AssetIndex],
-			Reference: r.record.getReference(row.ReferenceNumber),
+			Reference: r.record.getReference(row),
 		}}
 	}
 	r.mutex.Lock()
 	r.pendingCount++
 	r.mutex.Unlock()
 	submission, submissionIndex := &Submission{Rows: rows, Interval: Interval{Start: r.GetOffset()}}, len(r.record.Submissions)
-	err := r.clients[clientIndex].Submit(ctx, transfers, func(results []client.Result) {
+	err := submit(ctx, transfers, func(results []client.Result) {
 		r.recordAnswers(submission, results)
 		if submission.isAcknowledged() {
 			r.receipts.add(submission, submissionIndex, results)
@@ -129,8 +185,14 @@ func (r *Recorder) recordAnswers(submission *Submission, results []client.Result
 	if results[0].Status == client.StatusUnknown {
 		r.unknownOperations = append(r.unknownOperations, submission.Rows)
 	}
+	if r.faults != nil && submission.isAcknowledged() {
+		if target := r.faults.findTarget(submission.Rows); target != nil {
+			target.lastAcknowledged.Store(submission)
+		}
+	}
 	if results[0].Height > r.GetAcknowledgedHeight() {
 		r.lastAcknowledged.Store(submission)
+		r.firstAcknowledgedHeight.CompareAndSwap(0, uint64(results[0].Height))
 		r.acknowledgedHeight.Store(uint64(results[0].Height))
 		close(*r.heightAcknowledged.Swap(new(make(chan struct{}))))
 	}

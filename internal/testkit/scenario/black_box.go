@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/blackbox"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
@@ -17,6 +18,9 @@ const faultIntervals = 8
 var (
 	chaosScenario = definition{
 		name: "chaos", summary: "kills, pauses, partitions and disk losses in random order, under a recorded load", isBlackBox: true,
+	}
+	clientFaultsScenario = definition{
+		name: "client-faults", summary: "chaos with skewed clocks, a lying API, slow own nodes, key rotations and noisy callers", isBlackBox: true,
 	}
 	diskRollbackScenario = definition{
 		name: "disk-rollback", summary: "validators return with old or empty disks, also within a stalled height", isBlackBox: true,
@@ -45,6 +49,10 @@ func runBlackBox(ctx context.Context, name string, options Options) (err error) 
 		FaultDuration: faultIntervals * r.BlockInterval, Parameters: map[string]uint64{"block_interval_ms": uint64(r.BlockInterval.Milliseconds())},
 		Launch: devnet.LaunchOptions{Environment: []string{directoryVariable + "=" + r.getWorkPath("")}}, Progress: r.Log,
 		InspectCluster: r.auditSignatures,
+		SetClockOffsets: func(offsets map[string]time.Duration) error {
+			r.plan.ClockOffsets = offsets
+			return r.publishPlan()
+		},
 	})
 	if report != nil {
 		fmt.Fprint(r.Log, report.FormatSummary())

@@ -25,6 +25,8 @@ type plan struct {
 	Indexers []int
 	// RecordsSignatures makes every node write the statements that it signs to its home directory.
 	RecordsSignatures bool
+	// ClockOffsets shift the wall clocks of validators, by name.
+	ClockOffsets map[string]time.Duration
 
 	Split      *splitPlan
 	Censorship *censorshipPlan

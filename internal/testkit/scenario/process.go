@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wallclock"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/assembly"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
@@ -66,6 +67,7 @@ func runProcess(ctx context.Context, home *config.Home, logger *slog.Logger) err
 	if err := p.refreshPlan(); err != nil {
 		return err
 	}
+	wallclock.GetTime = func() time.Time { return time.Now().Add(p.plan.Load().ClockOffsets[home.Config.Name]) }
 	p.self, _ = p.validators.FindNodeKey(home.NodeKey.GetPublicKey())
 	p.isFaulty = slices.Contains(p.plan.Load().Faulty, p.self)
 	home.Config.Index.AllFirms = home.Config.Index.AllFirms || slices.Contains(p.plan.Load().Indexers, p.self)

@@ -68,7 +68,7 @@ type definition struct {
 var definitions = []definition{
 	equivocationScenario, lunaticScenario, forwardLunaticScenario, amnesiaScenario, forkDescendantsScenario,
 	evidenceFloodScenario, evidenceCensorshipScenario, partitionReturnScenario, diskRollbackScenario, noQuorumScenario, chaosScenario,
-	proposerCaptureScenario,
+	clientFaultsScenario, proposerCaptureScenario,
 }
 
 // ListNames returns the names of all scenarios.
