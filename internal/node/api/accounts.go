@@ -9,6 +9,9 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// readAccountBytes is the memory of one account of GetAccounts, with its part of a proof.
+const readAccountBytes = 512
+
 // GetAccount implements zuvarov1connect.LedgerServiceHandler.
 func (s *service) GetAccount(ctx context.Context, request *connect.Request[zuvarov1.GetAccountRequest],
 ) (*connect.Response[zuvarov1.GetAccountResponse], error) {
@@ -48,6 +51,9 @@ func (s *service) GetAccounts(ctx context.Context, request *connect.Request[zuva
 	}
 	caller, err := s.requireCaller(ctx, request.Header())
 	if err != nil {
+		return nil, err
+	}
+	if err := getCall(ctx).chargeMemory(len(request.Msg.Ids) * readAccountBytes); err != nil {
 		return nil, err
 	}
 	ids := make([]types.AccountID, len(request.Msg.Ids))

@@ -14,9 +14,18 @@ const (
 	maxChunkBytes   = 256 << 10
 )
 
+// The memory of a decoded batch and of each row, with the first use of its reference.
+const (
+	submittedBatchBytes = 512
+	submittedRowBytes   = 128
+)
+
 // prepareBatches does the expensive part of admission for all batches before the first enters the mempool. Otherwise
 // the first would commit meanwhile, and their blocks would have to be read back from the store.
 func (c *submission) prepareBatches(ctx context.Context, encodedBatches [][]byte) error {
+	if err := getCall(ctx).chargeMemory(len(encodedBatches) * submittedBatchBytes); err != nil {
+		return err
+	}
 	batches := make([]submittedBatch, len(encodedBatches))
 	for index := range batches {
 		batches[index].requestIndex, c.open = index, append(c.open, &batches[index])
@@ -25,45 +34,41 @@ func (c *submission) prepareBatches(ctx context.Context, encodedBatches [][]byte
 		for size := 0; end < min(len(batches), first+maxChunkBatches) && size < maxChunkBytes; end++ {
 			size += len(encodedBatches[end])
 		}
-		err := c.admissionQueue.runWork(ctx, func() error { return c.prepareChunk(ctx, c.open[first:end], encodedBatches[first:end]) })
-		if err != nil && first == 0 {
+		if err := c.prepareChunk(ctx, c.open[first:end], encodedBatches[first:end]); err != nil {
 			return err
-		} else if err != nil {
-			for _, batch := range c.open[first:] {
-				batch.err = err
-			}
-			break
 		}
 	}
 	return nil
 }
 
 func (c *submission) prepareChunk(ctx context.Context, chunk []*submittedBatch, encodedBatches [][]byte) error {
+	if err := getCall(ctx).renewTurn(ctx); err != nil {
+		return err
+	}
+	rowCount := 0
 	for index, batch := range chunk {
 		var err error
 		if encoded := encodedBatches[index]; len(encoded) > types.MaxBatchBytes {
 			batch.err = newError(codeLimitExceeded, "batch has %d bytes, the limit is %d", len(encoded), types.MaxBatchBytes)
 		} else if batch.Batch, err = types.DecodeBatch(encoded); err != nil {
 			batch.err = newError(codeMalformedBatch, "%v", err)
+		} else {
+			rowCount += batch.GetRowCount()
 		}
 	}
-	if err := c.verifySignatures(ctx, slices.DeleteFunc(slices.Clone(chunk), (*submittedBatch).isDecided)); err != nil {
+	if err := getCall(ctx).chargeMemory(rowCount * submittedRowBytes); err != nil {
 		return err
 	}
+	c.verifySignatures(slices.DeleteFunc(slices.Clone(chunk), (*submittedBatch).isDecided))
 	c.startReferenceChecks(ctx, chunk)
 	return nil
 }
 
 // verifySignatures also covers committed batches: the signatures are what entitles a caller to the outcomes.
-func (c *submission) verifySignatures(ctx context.Context, batches []*submittedBatch) error {
-	if c.verificationSlots.Acquire(ctx, 1) != nil {
-		return newError(codeOverloaded, "signature verification did not start within the timeout of the call")
-	}
-	defer c.verificationSlots.Release(1)
+func (c *submission) verifySignatures(batches []*submittedBatch) {
 	for _, index := range types.VerifyBatches(c.chainID, getDecodedBatches(batches)) {
 		batches[index].err = newError(codeInvalidSignature, "a signature of batch %s does not verify for chain %s", batches[index].ID, c.chainID)
 	}
-	return nil
 }
 
 func getDecodedBatches(batches []*submittedBatch) []*types.Batch {

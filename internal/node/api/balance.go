@@ -69,6 +69,9 @@ func (s *service) proveAccount(ctx context.Context, id types.AccountID, height t
 		if s.Replayer == nil {
 			return nil, newError(codeHistoryUnavailable, "this node proves only current balances; %s", enableStatementsHint)
 		}
+		if err := getCall(ctx).enterLane(ctx, replayLane, 0); err != nil {
+			return nil, err
+		}
 		replayContext, cancel := context.WithTimeout(ctx, replayTimeout)
 		defer cancel()
 		var err error

@@ -115,12 +115,15 @@ func (c *submission) proveFirstUses(ctx context.Context, batch *submittedBatch, 
 		if index == 0 || use.position.Height != uses[index-1].position.Height {
 			block = nil // Without the block, the position lets the caller ask another node.
 			if c.waitForHeight(ctx, use.position.Height) == nil {
-				block, _ = c.History.GetBlock(ctx, use.position.Height)
+				block, _ = c.readBlock(ctx, use.position.Height)
 			}
 		}
 		// A position that peers named can be false.
 		if block == nil || int(use.position.Index) >= block.Results.GetOutcomeCount() {
 			continue
+		}
+		if getCall(ctx).chargeMemory(provenOutcomeBytes) != nil {
+			break
 		}
 		outcome := proveOutcome(block, use.position.Index)
 		c.remainingProofCount--
@@ -148,7 +151,7 @@ func (c *submission) resolveInadmissibleBatch(ctx context.Context, batch *submit
 		if !batch.IsInWindow(height, window) || (index > 0 && height == uses[index-1].position.Height) {
 			continue
 		}
-		block, err := c.History.GetBlock(ctx, height)
+		block, err := c.readBlock(ctx, height)
 		if err != nil {
 			continue // The refusal reports the position.
 		}

@@ -30,14 +30,11 @@ func (s *service) GetCommit(ctx context.Context, request *connect.Request[zuvaro
 		Commit: commit.AppendTo(nil),
 	}
 	if request.Msg.IncludeProofFile {
-		// The file grows with the changes of the validator set, and the caller is anonymous.
-		err = s.evidenceLimiter.runMetered(ctx, request.Peer().Addr, func() error {
-			response.ProofFile = string(s.LightClient.NewCommitFile(commit).Encode())
-			return nil
-		})
-	}
-	if err != nil {
-		return nil, err
+		// The file grows with the changes of the validator set.
+		if err := getCall(ctx).enterLane(ctx, readLane, 0); err != nil {
+			return nil, err
+		}
+		response.ProofFile = string(s.LightClient.NewCommitFile(commit).Encode())
 	}
 	return connect.NewResponse(response), nil
 }

@@ -18,42 +18,48 @@ func (s *service) waitForHeight(ctx context.Context, height types.Height) error 
 	if height-currentHeight > types.Height(s.State.GetView().Parameters.ReferenceWindow) {
 		return newError(codeNodeBehind, "height %d is far above the node's current height %d", height, currentHeight)
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.CatchUpTimeout)
-	defer cancel()
-	return s.History.WaitForHeight(ctx, height)
+	return waitWithoutTurn(ctx, s.CatchUpTimeout, func(ctx context.Context) error { return s.History.WaitForHeight(ctx, height) })
 }
 
 // waitForIndex waits at most CatchUpTimeout until the index reaches height.
 func (s *service) waitForIndex(ctx context.Context, height types.Height) error {
-	ctx, cancel := context.WithTimeout(ctx, s.CatchUpTimeout)
-	defer cancel()
-	if s.Index.WaitUntilCovered(ctx, height) != nil {
+	if waitWithoutTurn(ctx, s.CatchUpTimeout, func(ctx context.Context) error { return s.Index.WaitUntilCovered(ctx, height) }) != nil {
 		return newError(codeNodeBehind, "the index has reached height %d, the request needs %d", s.Index.GetCoverage().Last, height)
 	}
 	return nil
 }
 
 // waitForConfirmation waits at most CatchUpTimeout for both certificates of height.
-func (s *service) waitForConfirmation(ctx context.Context, height types.Height) (*verify.Confirmation, error) {
-	ctx, cancel := context.WithTimeout(ctx, s.CatchUpTimeout)
-	defer cancel()
-	return s.History.WaitForConfirmation(ctx, height)
+func (s *service) waitForConfirmation(ctx context.Context, height types.Height) (confirmation *verify.Confirmation, err error) {
+	wait := func(ctx context.Context) (err error) {
+		confirmation, err = s.History.WaitForConfirmation(ctx, height)
+		return err
+	}
+	// A caller may hold an old block, which must not stay in memory during the wait for another turn.
+	if height <= s.History.GetHeight() {
+		if confirm, _ := s.History.FindConfirm(height); confirm != nil {
+			return s.History.WaitForConfirmation(ctx, height)
+		}
+	}
+	err = waitWithoutTurn(ctx, s.CatchUpTimeout, wait)
+	return confirmation, err
 }
 
 // waitUntilCurrent returns a committed height that is at least every height which any node
 // acknowledged before the call. No call says "not found" without it.
-func (s *service) waitUntilCurrent(ctx context.Context) (types.Height, error) {
-	ctx, cancel := context.WithTimeout(ctx, s.CatchUpTimeout)
-	defer cancel()
-	current := make(chan types.Height, 1)
-	cancelBarrier := s.WaitUntilCurrent(func(height types.Height) { current <- height })
-	select {
-	case height := <-current:
-		return height, s.History.WaitForHeight(ctx, height)
-	case <-ctx.Done():
-		cancelBarrier()
-		return 0, newError(codeNodeBehind, "node at height %d could not confirm with a quorum that it is current", s.History.GetHeight())
-	}
+func (s *service) waitUntilCurrent(ctx context.Context) (height types.Height, err error) {
+	err = waitWithoutTurn(ctx, s.CatchUpTimeout, func(ctx context.Context) error {
+		current := make(chan types.Height, 1)
+		cancelBarrier := s.WaitUntilCurrent(func(height types.Height) { current <- height })
+		select {
+		case height = <-current:
+			return s.History.WaitForHeight(ctx, height)
+		case <-ctx.Done():
+			cancelBarrier()
+			return newError(codeNodeBehind, "node at height %d could not confirm with a quorum that it is current", s.History.GetHeight())
+		}
+	})
+	return height, err
 }
 
 // readState runs read, which returns the height that it saw, under consistency.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -20,17 +21,11 @@ func (s *service) SubmitEvidence(ctx context.Context, request *connect.Request[z
 	if err != nil {
 		return nil, err
 	}
-	var result evidencenet.SubmitResult
-	submit := func() (err error) {
-		result, err = s.Evidence.Submit(ctx, submission)
-		return convertEvidenceError(err)
+	if len(submission.ProofFiles) == 0 {
+		getCall(ctx).releaseTurn() // The evidence service checks votes within a CPU budget of its own.
 	}
-	if len(submission.ProofFiles) > 0 {
-		err = s.evidenceLimiter.runMetered(ctx, request.Peer().Addr, submit)
-	} else if err = s.evidenceLimiter.admitCall(request.Peer().Addr); err == nil {
-		err = submit() // The evidence service checks votes within a CPU budget of its own.
-	}
-	if err != nil {
+	result, err := s.Evidence.Submit(ctx, submission)
+	if err = cmp.Or(convertEvidenceError(err), getCall(ctx).renewTurn(ctx)); err != nil {
 		return nil, err
 	}
 	return connect.NewResponse(&zuvarov1.SubmitEvidenceResponse{
@@ -61,13 +56,9 @@ func decodeEvidenceSubmission(request *zuvarov1.SubmitEvidenceRequest) (submissi
 // ListEvidence implements zuvarov1connect.EvidenceServiceHandler.
 func (s *service) ListEvidence(ctx context.Context, request *connect.Request[zuvarov1.ListEvidenceRequest],
 ) (*connect.Response[zuvarov1.ListEvidenceResponse], error) {
-	var list evidencenet.CaseList
-	err := s.evidenceLimiter.runMetered(ctx, request.Peer().Addr, func() (err error) {
-		list, err = s.Evidence.ListCases(ctx, int(min(request.Msg.Offset, math.MaxInt32)))
-		return convertEvidenceError(err)
-	})
+	list, err := s.Evidence.ListCases(ctx, int(min(request.Msg.Offset, math.MaxInt32)))
 	if err != nil {
-		return nil, err
+		return nil, convertEvidenceError(err)
 	}
 	return connect.NewResponse(&zuvarov1.ListEvidenceResponse{
 		Cases: convertCases(list.Cases), TotalCount: uint32(list.TotalCount), DamagedCount: uint32(list.DamagedCount),
@@ -77,18 +68,11 @@ func (s *service) ListEvidence(ctx context.Context, request *connect.Request[zuv
 // ExportEvidence implements zuvarov1connect.EvidenceServiceHandler.
 func (s *service) ExportEvidence(ctx context.Context, request *connect.Request[zuvarov1.ExportEvidenceRequest],
 ) (*connect.Response[zuvarov1.ExportEvidenceResponse], error) {
-	response := new(zuvarov1.ExportEvidenceResponse)
-	err := s.evidenceLimiter.runMetered(ctx, request.Peer().Addr, func() error {
-		file, err := s.Evidence.ExportCase(ctx, request.Msg.Id)
-		if err == nil {
-			response.ProofFile = string(file.Encode())
-		}
-		return convertEvidenceError(err)
-	})
+	file, err := s.Evidence.ExportCase(ctx, request.Msg.Id)
 	if err != nil {
-		return nil, err
+		return nil, convertEvidenceError(err)
 	}
-	return connect.NewResponse(response), nil
+	return connect.NewResponse(&zuvarov1.ExportEvidenceResponse{ProofFile: string(file.Encode())}), nil
 }
 
 func convertEvidenceError(err error) error {

@@ -2,7 +2,6 @@ package api
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
@@ -85,38 +84,6 @@ func TestBadEvidenceGetsASpecificCode(t *testing.T) {
 		_, err := callMethod(client.SubmitEvidence, request)
 		expectErrorCode(t, err, expected)
 	}
-}
-
-func TestBusyEvidenceClientIsThrottledAndDelaysNoOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const busyAddress, otherAddress, testDuration = "192.0.2.1:1000", "192.0.2.2:1000", 10 * time.Minute
-		limiter, endTime := newEvidenceLimiter(), time.Now().Add(testDuration)
-		var busyTime time.Duration // Only one call of a client runs at a time.
-		done := make(chan struct{})
-		for range 8 {
-			go func() {
-				for time.Now().Before(endTime) {
-					err := limiter.runMetered(t.Context(), busyAddress, func() error { busyTime += time.Second; time.Sleep(time.Second); return nil })
-					if err != nil {
-						time.Sleep(err.(*apiError).retryDelay) //nolint:errorlint // The limiter wraps nothing.
-					}
-				}
-				done <- struct{}{}
-			}()
-		}
-		for ; time.Now().Before(endTime); time.Sleep(1500 * time.Millisecond) {
-			startTime := time.Now()
-			if err := limiter.runMetered(t.Context(), otherAddress, func() error { return nil }); err != nil || time.Since(startTime) > 0 {
-				t.Errorf("another client waited %v and got the error %v", time.Since(startTime), err)
-			}
-		}
-		for range 8 {
-			<-done
-		}
-		if share := testDuration / evidenceCreditDivisor; busyTime < share || busyTime > share+maxEvidenceCredit+2*time.Second {
-			t.Errorf("the busy client worked for %v of %v", busyTime, testDuration)
-		}
-	})
 }
 
 func (isolatedNetwork) GetRoundTrip(transport.PeerID) (time.Duration, bool) { return 0, false }

@@ -84,7 +84,7 @@ func (p *feedPage) scanBlocks(ctx context.Context, lastHeight types.Height) erro
 
 // scanBlock adds entries of the cursor's block, and changes nothing if it fails.
 func (p *feedPage) scanBlock(ctx context.Context) error {
-	block, err := p.History.GetBlock(ctx, p.cursor.Height)
+	block, err := p.readBlock(ctx, p.cursor.Height)
 	if err != nil {
 		return err
 	}
@@ -111,6 +111,9 @@ func (p *feedPage) scanBlock(ctx context.Context) error {
 		}
 	}
 	if len(indexes) > 0 {
+		if err := getCall(ctx).chargeMemory(len(entries) * provenOutcomeBytes); err != nil {
+			return err
+		}
 		// An entry tells a firm that it was paid, so it needs the confirm certificate as a receipt does.
 		confirmation, err := p.waitForConfirmation(ctx, block.GetHeight())
 		if err != nil {

@@ -2,10 +2,8 @@ package api
 
 import (
 	"context"
-	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
@@ -15,14 +13,9 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// previewIdleFactor keeps the preview slot closed for this multiple of each preview's duration. A
-// preview holds the state's read lock, so callers can delay commits for 2% of the time at most.
-const previewIdleFactor = 49
-
 // governanceService implements zuvarov1connect.GovernanceServiceHandler.
 type governanceService struct {
 	*service
-	previewSlot *semaphore.Weighted
 }
 
 // readDirectory returns the directory under the default consistency, and the view that starts from it.
@@ -64,12 +57,13 @@ func (s *governanceService) PreviewAction(ctx context.Context, request *connect.
 	if _, err := s.waitUntilCurrent(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.previewSlot.Acquire(ctx, 1); err != nil {
+	if err := getCall(ctx).enterLane(ctx, previewLane, 0); err != nil {
 		return nil, err
 	}
-	start := time.Now()
 	preview, view := s.State.PreviewAction(signer, request.Msg.Reference, request.Msg.Payload)
-	time.AfterFunc(previewIdleFactor*time.Since(start), func() { s.previewSlot.Release(1) })
+	if err := getCall(ctx).enterLane(ctx, readLane, 0); err != nil {
+		return nil, err
+	}
 	response := &zuvarov1.PreviewActionResponse{
 		Height: uint64(view.GetHeight() - 1), Status: preview.Status.String(), Consortium: s.convertDirectory(caller, preview.Directory, view),
 	}

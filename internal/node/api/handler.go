@@ -3,15 +3,15 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
-	"runtime"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/evidencenet"
@@ -71,11 +71,6 @@ type service struct {
 	chainID types.Hash
 	metrics *metrics
 	tokens  *tokenCache
-	// verificationSlots leaves at least half of the cores to consensus, whatever callers submit.
-	verificationSlots *semaphore.Weighted
-	evidenceLimiter   *evidenceLimiter
-	// Submissions need no credential, so they have their own queue and cannot displace reference checks.
-	admissionQueue, checkQueue *workQueue
 }
 
 // NewHandler returns the handler of all services. Serve it with Serve.
@@ -88,13 +83,11 @@ func NewHandler(dependencies Dependencies) http.Handler {
 	}
 	s := &service{
 		Dependencies: dependencies, chainID: dependencies.LightClient.GetAnchor().GetChainID(),
-		metrics: newMetrics(dependencies.Registerer), tokens: newTokenCache(), evidenceLimiter: newEvidenceLimiter(),
-		verificationSlots: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
-		admissionQueue:    newWorkQueue("admission"), checkQueue: newWorkQueue("the reference lookup"),
+		metrics: newMetrics(dependencies.Registerer), tokens: newTokenCache(),
 	}
 	options := connect.WithHandlerOptions(
-		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
-		// Hashes and signatures do not compress, and without gzip the request budget counts real memory.
+		connect.WithCodec(protoCodec{}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
+		// Hashes and signatures do not compress, and without gzip a share counts real memory.
 		connect.WithCompression("gzip", nil, nil),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.interceptUnaryCall)),
 		connect.WithConditionalHandlerOptions(func(spec connect.Spec) []connect.HandlerOption {
@@ -102,20 +95,15 @@ func NewHandler(dependencies Dependencies) http.Handler {
 		}),
 	)
 	mux := http.NewServeMux()
-	// Each service has its own budget, so a flood of evidence delays no submission or status probe.
-	addService := func(path string, handler http.Handler) {
-		budget := &requestBudget{limit: maxInFlightBytes, convertError: s.convertError}
-		mux.Handle(path, budget.wrapHandler(handler))
-	}
-	addService(zuvarov1connect.NewLedgerServiceHandler(s, options))
-	addService(zuvarov1connect.NewChainServiceHandler(s, options))
-	addService(zuvarov1connect.NewQueryServiceHandler(s, options))
-	addService(zuvarov1connect.NewEvidenceServiceHandler(s, options))
-	addService(zuvarov1connect.NewGovernanceServiceHandler(&governanceService{service: s, previewSlot: semaphore.NewWeighted(1)}, options))
+	mux.Handle(zuvarov1connect.NewLedgerServiceHandler(s, options))
+	mux.Handle(zuvarov1connect.NewChainServiceHandler(s, options))
+	mux.Handle(zuvarov1connect.NewQueryServiceHandler(s, options))
+	mux.Handle(zuvarov1connect.NewEvidenceServiceHandler(s, options))
+	mux.Handle(zuvarov1connect.NewGovernanceServiceHandler(&governanceService{s}, options))
 	if s.StatusPage != nil {
 		status.RegisterHandlers(mux, status.Source{GetSnapshot: s.getStatusSnapshot, ListLatestEvidence: s.listLatestEvidence})
 	}
-	return mux
+	return &gate{service: s, next: mux, errorWriter: connect.NewErrorWriter(options)}
 }
 
 func getMaxRequestBytes(procedure string) int {
@@ -129,7 +117,7 @@ func getMaxRequestBytes(procedure string) int {
 	}
 }
 
-// interceptUnaryCall applies queryTimeout and gives every error its public form.
+// interceptUnaryCall applies queryTimeout, charges the response and gives every error its public form.
 func (s *service) interceptUnaryCall(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		if request.Spec().Procedure != zuvarov1connect.LedgerServiceSubmitBatchProcedure {
@@ -138,6 +126,13 @@ func (s *service) interceptUnaryCall(next connect.UnaryFunc) connect.UnaryFunc {
 			defer cancel()
 		}
 		response, err := next(ctx, request)
-		return response, s.convertError(err)
+		if err == nil {
+			err = getCall(ctx).chargeResponse(response.Any().(proto.Message)) //nolint:forcetypeassert // Every response is one.
+		}
+		// The refusal of a call causes whatever else fails in it.
+		if err = cmp.Or(getCall(ctx).getRefusal(), err); err != nil {
+			return nil, s.convertError(err)
+		}
+		return response, nil
 	}
 }

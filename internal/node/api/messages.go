@@ -50,6 +50,9 @@ func (b *receiptBlock) toMessage() *zuvarov1.ConfirmedBlock {
 	return &zuvarov1.ConfirmedBlock{Height: uint64(b.GetHeight()), Confirmation: b.AppendTo(nil), OutcomeCount: b.outcomeCount}
 }
 
+// provenOutcomeBytes is the memory of a provenOutcome of a large block, or of its message.
+const provenOutcomeBytes = 1 << 10
+
 // provenOutcome is one outcome with its Merkle proof.
 type provenOutcome struct {
 	types.Outcome

@@ -63,6 +63,7 @@ type testNode struct {
 	*chaintest.Fixture
 	t            testing.TB
 	dependencies Dependencies
+	serverConfig ServerConfig
 	store        *store.Store
 	url          string
 	httpClient   *http.Client
@@ -107,7 +108,7 @@ func startTestNode(t testing.TB, configure ...func(*testNode, *Dependencies)) *t
 	for _, change := range configure {
 		change(node, &node.dependencies)
 	}
-	node.url = "http://" + startServer(t, NewHandler(node.dependencies), ServerConfig{})
+	node.url = "http://" + startServer(t, NewHandler(node.dependencies), node.serverConfig)
 	transport := &http.Transport{Protocols: new(http.Protocols)}
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	t.Cleanup(transport.CloseIdleConnections)

@@ -1,33 +1,14 @@
 package api
 
 import (
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
-
-func TestWorkQueueRefusesWorkThatDoesNotStartInTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		queue, errWork := newWorkQueue("test"), errors.New("work was called")
-		for queue.slots.TryAcquire(1) {
-			time.AfterFunc(maxQueueingDelay*3/2, func() { queue.slots.Release(1) })
-		}
-		err := queue.runWork(t.Context(), func() error { return errWork })
-		if refusal, isRefused := errors.AsType[*apiError](err); !isRefused || refusal.code != codeOverloaded || refusal.retryDelay == 0 {
-			t.Errorf("error of the first call = %v, expected %v with a retry delay", err, codeOverloaded)
-		}
-		if err := queue.runWork(t.Context(), func() error { return errWork }); !errors.Is(err, errWork) {
-			t.Errorf("error of the second call = %v, expected %v", err, errWork)
-		}
-	})
-}
 
 type readCountingStore struct {
 	history.Store

@@ -22,6 +22,9 @@ func (s *service) GetReceipts(ctx context.Context, request *connect.Request[zuva
 	if err != nil {
 		return nil, err
 	}
+	if err := getCall(ctx).chargeMemory(len(request.Msg.Positions) * provenOutcomeBytes); err != nil {
+		return nil, err
+	}
 	positions := make([]types.Position, len(request.Msg.Positions))
 	for index, position := range request.Msg.Positions {
 		if positions[index], err = parsePosition(position); err != nil {
@@ -128,13 +131,21 @@ func (s *service) locateTransfer(ctx context.Context, caller *caller, request *z
 	}
 }
 
+// readBlock may have to decode the block, so it does that in a turn.
+func (s *service) readBlock(ctx context.Context, height types.Height) (*history.Block, error) {
+	if err := getCall(ctx).renewTurn(ctx); err != nil {
+		return nil, err
+	}
+	return s.History.GetBlock(ctx, height)
+}
+
 // readConfirmedBlock returns a block with both of its certificates.
 func (s *service) readConfirmedBlock(ctx context.Context, height types.Height) (*history.Block, *receiptBlock, error) {
 	confirmation, err := s.waitForConfirmation(ctx, height)
 	if err != nil {
 		return nil, nil, err
 	}
-	block, err := s.History.GetBlock(ctx, height)
+	block, err := s.readBlock(ctx, height)
 	if err != nil {
 		return nil, nil, err
 	}

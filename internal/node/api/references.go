@@ -33,6 +33,9 @@ func (s *service) CheckReferences(ctx context.Context, request *connect.Request[
 	if err := s.checkIndexesFirm(firm); err != nil {
 		return nil, err
 	}
+	if err := getCall(ctx).chargeMemory(len(message.References) * submittedRowBytes); err != nil {
+		return nil, err
+	}
 	queries, err := types.JoinQueries(message.References, message.Terms)
 	if err != nil {
 		return nil, newError(codeInvalidRequest, "%v", err)
@@ -73,17 +76,13 @@ func (s *service) findReferencesUpTo(ctx context.Context, firm types.FirmID, que
 	if err := s.waitForHeight(ctx, height); err != nil {
 		return nil, store.Range{}, err
 	}
-	lookUpReferences := func() (err error) {
-		positions, covered, err = s.getLocalReferences().FindPositions(ctx, firm, queries)
-		return err
-	}
-	if err = s.checkQueue.runWork(ctx, lookUpReferences); err != nil || covered.Last >= height {
+	if positions, covered, err = s.getLocalReferences().FindPositions(ctx, firm, queries); err != nil || covered.Last >= height {
 		return positions, covered, err
 	}
 	if err := s.waitForIndex(ctx, height); err != nil {
 		return nil, covered, err
 	}
-	if err = s.checkQueue.runWork(ctx, lookUpReferences); err == nil && covered.Last < height {
+	if positions, covered, err = s.getLocalReferences().FindPositions(ctx, firm, queries); err == nil && covered.Last < height {
 		err = index.ErrUnavailable // The index was opened again after the wait.
 	}
 	return positions, covered, err

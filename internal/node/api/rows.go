@@ -33,7 +33,7 @@ func (s *service) describeRows(ctx context.Context, batch *submittedBatch, block
 		position := types.Position{Height: types.Height(first.Height), Index: first.Index + uint32(row)}
 		rows[row].Position = convertPosition(position)
 		if includeFiles {
-			block, err := s.History.GetBlock(ctx, position.Height)
+			block, err := s.readBlock(ctx, position.Height)
 			if err != nil {
 				return nil, errOutcomeUnknown
 			}

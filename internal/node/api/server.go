@@ -10,14 +10,19 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/net/netutil"
+	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/fairshare"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 )
 
 const (
-	maxConnections          = 4096
 	maxStreamsPerConnection = 4096
+	// receiveWindowBytes is the largest HTTP/2 window that net/http allows: 20 MB a second at a round trip of 200 ms.
+	// The gate reads every request at once, so what the window admits is charged to its caller.
+	receiveWindowBytes = 4<<20 - 1
+	// maxFrameBytes is the size of a buffer that each HTTP/2 connection keeps.
+	maxFrameBytes = 32 << 10
 	// maxHeaderBytes fits credential.MaxTokensPerRequest tokens of the largest size.
 	maxHeaderBytes = 64 << 10
 	readTimeout    = 30 * time.Second
@@ -35,6 +40,9 @@ type ServerConfig struct {
 	// The node accepts read credentials issued for them.
 	PublicAddresses []string
 	Logger          *slog.Logger
+	Registerer      prometheus.Registerer
+	// changeShares, if set, changes the capacities in tests.
+	changeShares func(*fairshare.Config)
 }
 
 // Serve serves handler on listener over HTTP/1.1 and HTTP/2 until ctx is cancelled, and closes listener.
@@ -44,9 +52,9 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, con
 	if err != nil {
 		return err
 	}
+	limited := sharedListener{listener, newShares(config)}
 	serveError := make(chan error, 1)
 	go func() {
-		limited := netutil.LimitListener(listener, maxConnections)
 		if server.TLSConfig != nil {
 			serveError <- server.ServeTLS(limited, "", "")
 		} else {
@@ -69,10 +77,14 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, con
 func newServer(ctx context.Context, address net.Addr, handler http.Handler, config ServerConfig) (*http.Server, error) {
 	identity := &serverIdentity{publicAddresses: config.PublicAddresses, certificate: config.Certificate}
 	server := &http.Server{
-		Handler:           handler,
-		BaseContext:       func(net.Listener) context.Context { return context.WithValue(ctx, serverIdentityKey{}, identity) },
-		Protocols:         new(http.Protocols),
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection},
+		Handler:     handler,
+		BaseContext: func(net.Listener) context.Context { return context.WithValue(ctx, serverIdentityKey{}, identity) },
+		Protocols:   new(http.Protocols),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxStreamsPerConnection, MaxReadFrameSize: maxFrameBytes, WriteByteTimeout: readTimeout,
+			MaxReceiveBufferPerConnection: receiveWindowBytes, MaxReceiveBufferPerStream: receiveWindowBytes,
+		},
+		ConnContext:       addConnection,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: readTimeout,
 		ReadTimeout:       readTimeout,

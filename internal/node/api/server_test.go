@@ -7,12 +7,10 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
-	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -135,24 +133,5 @@ func TestAudienceMustNameThisListener(t *testing.T) {
 		if isOwnAudience(ctx, audience) != expected {
 			t.Errorf("isOwnAudience(%q) = %t", audience, !expected)
 		}
-	}
-}
-
-func TestRequestBudgetRefusesExcessAndRecovers(t *testing.T) {
-	budget := &requestBudget{limit: 2*callOverheadBytes + 100, convertError: func(err error) error { return err }}
-	var sendRequest func(sizes ...int) error
-	sendRequest = func(sizes ...int) (err error) {
-		budget.wrapHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-			if _, err = io.ReadAll(request.Body); err == nil && len(sizes) > 1 {
-				err = sendRequest(sizes[1:]...) // This call is still open.
-			}
-		})).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", strings.NewReader(strings.Repeat("x", sizes[0]))))
-		return err
-	}
-	if refusal, isRefused := errors.AsType[*apiError](sendRequest(60, 41)); !isRefused || refusal.code != codeOverloaded {
-		t.Errorf("error beyond the budget = %v, expected %v", refusal, codeOverloaded)
-	}
-	if err := sendRequest(60, 40); err != nil || budget.usedBytes.Load() != 0 {
-		t.Errorf("error within the budget = %v, with %d bytes still charged", err, budget.usedBytes.Load())
 	}
 }

@@ -81,6 +81,7 @@ func (s *service) runSubmission(ctx context.Context, caller *caller, request *zu
 	}
 	var examinedHeight types.Height
 	for isFirstPass, needsExamination := true, true; len(call.open) > 0; isFirstPass = false {
+		_ = getCall(ctx).renewTurn(ctx) // Once ctx has ended, only errors remain to be sent.
 		height, changed := s.History.WatchChanges()
 		if needsExamination || height != examinedHeight {
 			examinedHeight, needsExamination = height, false
@@ -92,6 +93,7 @@ func (s *service) runSubmission(ctx context.Context, caller *caller, request *zu
 				return err
 			}
 		}
+		getCall(ctx).releaseTurn()
 		select {
 		case <-changed:
 		case check := <-call.finishedChecks:
@@ -120,7 +122,8 @@ func (c *submission) examineBatches(ctx context.Context, height types.Height) {
 	for _, batch := range committed {
 		batch.runStep(ctx, func() (err error) {
 			if block == nil || block.GetHeight() != batch.position.Height {
-				if block, err = c.History.GetBlock(ctx, batch.position.Height); err != nil {
+				block = nil // It must not stay in memory during the wait for a turn.
+				if block, err = c.readBlock(ctx, batch.position.Height); err != nil {
 					return err
 				}
 			}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"net/http"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -21,12 +22,8 @@ func (s *service) SubmitBatches(ctx context.Context, request *connect.Request[zu
 	if err := checkCount("batches", len(request.Msg.Batches), zuvarov1.MaxSubmitBatches); err != nil {
 		return err
 	}
-	caller, err := s.identifyCaller(ctx, request.Header())
-	if err != nil {
-		return err
-	}
 	isSent := map[types.Height]bool{}
-	return s.runSubmission(ctx, caller, request.Msg,
+	return s.runSubmission(ctx, s.identifySubmitter(ctx, request.Header()), request.Msg,
 		func(batches []*submittedBatch, blocks map[types.Height]*receiptBlock) error {
 			response := &zuvarov1.SubmitBatchesResponse{Results: make([]*zuvarov1.BatchResult, len(batches))}
 			for index, batch := range batches {
@@ -37,11 +34,23 @@ func (s *service) SubmitBatches(ctx context.Context, request *connect.Request[zu
 					}
 				}
 			}
+			if err := getCall(ctx).chargeResponse(response); err != nil {
+				return err
+			}
 			if err := stream.Send(response); err != nil {
 				return connect.NewError(connect.CodeCanceled, err)
 			}
 			return nil
 		})
+}
+
+// identifySubmitter ignores a credential that the node does not accept, so that a wrong clock or a rotated key
+// never stops a payment.
+func (s *service) identifySubmitter(ctx context.Context, header http.Header) *caller {
+	if identified, err := s.identifyCaller(ctx, header); err == nil {
+		return identified
+	}
+	return new(caller)
 }
 
 func (s *service) convertResult(batch *submittedBatch) *zuvarov1.BatchResult {
@@ -68,10 +77,6 @@ func (b *submittedBatch) hasResultInEveryRow() bool {
 // SubmitBatch implements zuvarov1connect.LedgerServiceHandler.
 func (s *service) SubmitBatch(ctx context.Context, request *connect.Request[zuvarov1.SubmitBatchRequest],
 ) (*connect.Response[zuvarov1.SubmitBatchResponse], error) {
-	caller, err := s.identifyCaller(ctx, request.Header())
-	if err != nil {
-		return nil, err
-	}
 	includeFiles := request.Msg.IncludeReceiptFiles
 	if includeFiles {
 		// A batch that does not decode gets its error from runSubmission.
@@ -85,7 +90,7 @@ func (s *service) SubmitBatch(ctx context.Context, request *connect.Request[zuva
 	message := &zuvarov1.SubmitBatchesRequest{
 		Batches: [][]byte{request.Msg.Batch}, TimeoutMs: request.Msg.TimeoutMs, ReferencesChecked: request.Msg.ReferencesChecked,
 	}
-	err = s.runSubmission(ctx, caller, message,
+	err := s.runSubmission(ctx, s.identifySubmitter(ctx, request.Header()), message,
 		func(batches []*submittedBatch, blocks map[types.Height]*receiptBlock) (err error) {
 			for _, batch := range batches {
 				if batch.err != nil && !batch.hasResultInEveryRow() {

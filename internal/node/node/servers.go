@@ -33,7 +33,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 		dependencies.ValidatorName = validator.Name
 	}
 	return api.Serve(ctx, listener, api.NewHandler(dependencies), api.ServerConfig{
-		Certificate: n.certificate, PublicAddresses: settings.PublicAddresses, Logger: n.logger,
+		Certificate: n.certificate, PublicAddresses: settings.PublicAddresses, Logger: n.logger, Registerer: n.metrics.registry,
 	})
 }
 
