@@ -73,7 +73,11 @@ func (c *Client) receiveResults(ctx context.Context, a *attempt, report func([]b
 	for index, batch := range a.batches {
 		message.Batches[index] = batch.data
 	}
-	stream, err := a.node.Ledger.SubmitBatches(ctx, connect.NewRequest(message))
+	call := connect.NewRequest(message)
+	if f := a.batches[0].entries[0].rows[0].firm; f != nil {
+		_ = a.node.addCredentials(call.Header(), c.chainID, f.FirmKey) // It only selects whose share of the node is used.
+	}
+	stream, err := a.node.Ledger.SubmitBatches(ctx, call)
 	if err != nil {
 		return err
 	}

@@ -123,7 +123,21 @@ type token struct {
 	renewalAt time.Time
 }
 
-func newNode(endpoint Endpoint, httpClient *http.Client) (*node, error) {
+// identifiedClient adds a credential to each call that has none, so that the node charges the call to the client's
+// firm and not to the small share of all anonymous callers.
+type identifiedClient struct {
+	*http.Client
+	addCredential func(http.Header) error
+}
+
+func (c identifiedClient) Do(request *http.Request) (*http.Response, error) {
+	if request.Header.Get("Authorization") == "" {
+		_ = c.addCredential(request.Header) // The call needs none.
+	}
+	return c.Client.Do(request)
+}
+
+func newNode(endpoint Endpoint, config *Config, plainClient *http.Client) (*node, error) {
 	audience, err := credential.GetAudience(endpoint.URL)
 	if err != nil {
 		return nil, err
@@ -132,16 +146,20 @@ func newNode(endpoint Endpoint, httpClient *http.Client) (*node, error) {
 		return nil, fmt.Errorf("endpoint %s would carry transfers, credentials and reference checks beyond loopback without TLS; use https", endpoint.URL)
 	}
 	options := connect.WithClientOptions(connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
-	return &node{
-		Endpoint: endpoint, audience: audience, tokens: map[string]token{},
-		Services: Services{
-			Ledger:     zuvarov1connect.NewLedgerServiceClient(httpClient, endpoint.URL, options),
-			Chain:      zuvarov1connect.NewChainServiceClient(httpClient, endpoint.URL, options),
-			Query:      zuvarov1connect.NewQueryServiceClient(httpClient, endpoint.URL, options),
-			Evidence:   zuvarov1connect.NewEvidenceServiceClient(httpClient, endpoint.URL, options),
-			Governance: zuvarov1connect.NewGovernanceServiceClient(httpClient, endpoint.URL, options),
-		},
-	}, nil
+	n := &node{Endpoint: endpoint, audience: audience, tokens: map[string]token{}}
+	var httpClient connect.HTTPClient = plainClient
+	if len(config.Keys) > 0 {
+		chainID, key := config.Genesis.GetChainID(), config.Keys[0]
+		httpClient = identifiedClient{plainClient, func(header http.Header) error { return n.addCredentials(header, chainID, key) }}
+	}
+	n.Services = Services{
+		Ledger:     zuvarov1connect.NewLedgerServiceClient(httpClient, endpoint.URL, options),
+		Chain:      zuvarov1connect.NewChainServiceClient(httpClient, endpoint.URL, options),
+		Query:      zuvarov1connect.NewQueryServiceClient(httpClient, endpoint.URL, options),
+		Evidence:   zuvarov1connect.NewEvidenceServiceClient(httpClient, endpoint.URL, options),
+		Governance: zuvarov1connect.NewGovernanceServiceClient(httpClient, endpoint.URL, options),
+	}
+	return n, nil
 }
 
 // isConfidential reports whether endpointURL uses TLS or stays on loopback.

@@ -42,7 +42,7 @@ func newNodePool(config Config, minHedgeDelay time.Duration) (*nodePool, error) 
 		if pool.findNode(endpoint.URL) != nil {
 			return nil, fmt.Errorf("endpoint %s is listed twice", endpoint.URL)
 		}
-		node, err := newNode(endpoint, pool.newHTTPClient())
+		node, err := newNode(endpoint, &config, pool.newHTTPClient())
 		if err != nil {
 			return nil, err
 		}

@@ -111,7 +111,7 @@ func receiveBody(c *call, request *http.Request) (chunks net.Buffers, err error)
 			count, err = request.Body.Read(chunk[len(chunk):size])
 			chunk = chunk[:len(chunk)+count]
 		}
-		if chunks, c.receivedBytes = append(chunks, chunk), c.receivedBytes+len(chunk); err == io.EOF { //nolint:errorlint // io.Reader returns it unwrapped.
+		if chunks, c.receivedBytes = append(chunks, chunk), c.receivedBytes+len(chunk); err == io.EOF {
 			return chunks, nil
 		} else if err != nil {
 			return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("receive the request: %w", err))
