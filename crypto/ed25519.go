@@ -88,30 +88,3 @@ func (s Ed25519Signature) MarshalText() ([]byte, error) { return hex.AppendEncod
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *Ed25519Signature) UnmarshalText(text []byte) error { return DecodeHex(s[:], text) }
-
-// Ed25519Check is one signature to verify.
-type Ed25519Check struct {
-	Key       Ed25519PublicKey
-	Message   []byte
-	Signature Ed25519Signature
-}
-
-// VerifyEd25519Batch verifies all checks together, with random weights. It returns nil if all are
-// valid, and otherwise the ascending indexes of the invalid ones.
-func VerifyEd25519Batch(checks []Ed25519Check) (invalidIndexes []int) {
-	if len(checks) == 0 {
-		return nil
-	}
-	verifier := ed25519.NewBatchVerifierWithCapacity(len(checks))
-	for index := range checks {
-		check := &checks[index]
-		keyCache.AddWithOptions(verifier, check.Key[:], check.Message, check.Signature[:], verifyOptions)
-	}
-	_, validities := verifier.Verify(rand.Reader)
-	for index, isValid := range validities {
-		if !isValid {
-			invalidIndexes = append(invalidIndexes, index)
-		}
-	}
-	return invalidIndexes
-}
