@@ -34,6 +34,7 @@ type Execution struct {
 	sliceHashes    []types.Hash
 	byteCount      uint64
 	signatureCount uint64
+	budget         *types.BlockBudget
 	// checked is the last block that passed the checks.
 	checked *checkedBlock
 }
@@ -65,7 +66,10 @@ func (s *State) BeginBlock() *Execution {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	parent := s.head.Load()
-	return &Execution{state: s, parent: parent, batches: s.ledger.Begin(parent.view, parent.registry.GetFirstUnexpiredHeight(), s.scheme)}
+	return &Execution{
+		state: s, parent: parent, budget: types.NewBlockBudget(&parent.view.Parameters),
+		batches: s.ledger.Begin(parent.view, parent.registry.GetFirstUnexpiredHeight(), s.scheme),
+	}
 }
 
 // ExecuteBlock runs BeginBlock, AddSlice for each slice of block, and Finish.
@@ -113,6 +117,9 @@ func (e *Execution) AddSlice(slice *types.Slice) error {
 		if !batch.IsInWindow(height, parameters.ReferenceWindow) {
 			return fmt.Errorf("%w: height %d is outside the window of batch %s with checked height %d", ErrInvalidBlock, height, batch.ID, batch.CheckedHeight)
 		}
+	}
+	if e.parent.view.Protocol != types.Protocol1 && !e.budget.TryAdd(slice.Batches...) {
+		return fmt.Errorf("%w: slice %d exceeds the limit of %d rows, or of %d rows for one firm", ErrInvalidBlock, len(e.sliceHashes), e.budget.MaxRows, e.budget.MaxFirmRows)
 	}
 	return e.readLedger(func() {
 		e.batches.ExecuteBatches(slice.Batches)

@@ -71,19 +71,25 @@ type ReportPeerTip struct {
 	Height types.Height
 }
 
+// RunInBackground asks to run Work off the machine's thread, and then Done like any other call of the machine.
+type RunInBackground struct {
+	Work, Done func()
+}
+
 // Alarm reports a condition that needs an operator. After one with IsFatal the node must stop.
 type Alarm struct {
 	Cause   error
 	IsFatal bool
 }
 
-func (Send) isEffect()          {}
-func (SaveState) isEffect()     {}
-func (EnterRound) isEffect()    {}
-func (BuildBlock) isEffect()    {}
-func (LoadBlock) isEffect()     {}
-func (Commit) isEffect()        {}
-func (Confirmed) isEffect()     {}
-func (Observe) isEffect()       {}
-func (ReportPeerTip) isEffect() {}
-func (Alarm) isEffect()         {}
+func (Send) isEffect()            {}
+func (SaveState) isEffect()       {}
+func (EnterRound) isEffect()      {}
+func (BuildBlock) isEffect()      {}
+func (LoadBlock) isEffect()       {}
+func (Commit) isEffect()          {}
+func (Confirmed) isEffect()       {}
+func (Observe) isEffect()         {}
+func (ReportPeerTip) isEffect()   {}
+func (Alarm) isEffect()           {}
+func (RunInBackground) isEffect() {}

@@ -61,6 +61,7 @@ type Machine struct {
 	deferredCounts  map[transport.PeerID]int
 	lagCheckAt      time.Duration
 	distrustedUntil map[transport.PeerID]time.Duration
+	distrustCounts  map[transport.PeerID]int
 }
 
 // heightState is discarded on a commit.
@@ -110,6 +111,7 @@ func NewMachine(config Config) *Machine {
 		confirms:       map[types.Height]*confirmCollection{},
 		confirmBudgets: map[transport.PeerID]ratelimit.Bucket{},
 		deferredCounts: map[transport.PeerID]int{}, distrustedUntil: map[transport.PeerID]time.Duration{},
+		distrustCounts: map[transport.PeerID]int{},
 	}
 }
 

@@ -34,6 +34,9 @@ type harness struct {
 	loadCount          int
 	// clockLag is how far the wall clock is behind the time at which the block is due.
 	clockLag types.Time
+	// foregroundCheckCount and backgroundCheckCount count the pairing checks, by isInBackground.
+	foregroundCheckCount, backgroundCheckCount int
+	isInBackground                             bool
 }
 
 func (h *harness) GetMonotonicTime() time.Duration { return h.now }
@@ -48,13 +51,17 @@ func newHarness(t testing.TB) *harness {
 
 // newFencedHarness returns a machine whose fence is complete at round 0.
 func newFencedHarness(t testing.TB) *harness {
-	h := &harness{t: t, view: chaintest.NewFixture(chaintest.Options{ValidatorCount: validatorCount}).NewState().GetView()}
+	return newHarnessWithOptions(t, chaintest.Options{ValidatorCount: validatorCount})
+}
+
+func newHarnessWithOptions(t testing.TB, options chaintest.Options) *harness {
+	h := &harness{t: t, view: chaintest.NewFixture(options).NewState().GetView()}
 	for slices.Contains([]int{h.view.GetProposer(2), h.view.GetProposer(3), h.view.GetProposer(4)}, h.self) {
 		h.self++
 	}
 	record := consensus.NewVotingState()
 	h.machine = consensus.NewMachine(consensus.Config{
-		Self: h.getPeer(h.self), Scheme: modelscheme.Scheme{}, Signer: signer.New(modelscheme.Key(h.self), h.view.ChainID, h.view.Parameters.EpochLength, record, nil), Record: record,
+		Self: h.getPeer(h.self), Scheme: countingScheme{harness: h}, Signer: signer.New(modelscheme.Key(h.self), h.view.ChainID, h.view.Parameters.EpochLength, record, nil), Record: record,
 		Clock: h, Timing: consensus.NewDefaultTiming(), IsConnected: func(transport.PeerID) bool { return true },
 		FindConfirmation: func(types.Height) (consensus.Confirmation, bool) { return consensus.Confirmation{}, false },
 		RequiresEvidence: func(*schedule.View) bool { return h.hasOverdueEvidence },
@@ -72,7 +79,7 @@ func (h *harness) getPeer(index int) transport.PeerID {
 }
 
 func (h *harness) getOthers() (keys []modelscheme.Key) {
-	for index := range validatorCount {
+	for index := range h.view.Validators.GetCount() {
 		if index != h.self {
 			keys = append(keys, modelscheme.Key(index))
 		}
@@ -94,6 +101,11 @@ func (h *harness) deliver(sender int, message consensus.Message) string {
 			case consensus.LoadBlock:
 				h.loadCount++
 				h.machine.HandleCheckedBlock(effect.Manifest.Header.Payload.GetHash(), consensus.BlockCheck{OmitsEvidence: h.hasOverdueEvidence})
+			case consensus.RunInBackground:
+				h.isInBackground = true
+				effect.Work()
+				h.isInBackground = false
+				effect.Done()
 			case consensus.SaveState:
 				steps = append(steps, "sync")
 			case consensus.Commit:

@@ -18,6 +18,9 @@ type deferredMessage struct {
 	isSenderAsked bool
 }
 
+// maxDistrustDoublings caps the period at 16 minutes.
+const maxDistrustDoublings = 5
+
 func (m *Machine) getPeer(index int) transport.PeerID {
 	return m.view.Validators.GetValidator(index).NodeKey
 }
@@ -92,10 +95,12 @@ func (m *Machine) sendToIndexes(indexes []int, message Message) {
 
 func (m *Machine) sendToAll(message Message) { m.sendToPeers(m.getAllPeers(), message) }
 
-// distrustPeer ignores a peer that sent an invalid signature. An honest peer sends only what it has
+// distrustPeer ignores a peer that sent an invalid signature, for twice as long at each repeat. An honest peer sends only what it has
 // signed or verified.
 func (m *Machine) distrustPeer(peer transport.PeerID) {
-	m.distrustedUntil[peer] = m.getNow() + distrustPeriod
+	if count := m.distrustCounts[peer]; m.getNow() >= m.distrustedUntil[peer] {
+		m.distrustedUntil[peer], m.distrustCounts[peer] = m.getNow()+distrustPeriod<<count, min(count+1, maxDistrustDoublings)
+	}
 }
 
 // HandleLinkChange reports that the link to peer went up or down. A new link is sent what it may have missed.
