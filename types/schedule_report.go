@@ -10,11 +10,22 @@ import (
 // scheduleReportPrefix precedes a report in a block or a manifest. Protocol version 1 has a bool at that offset.
 const scheduleReportPrefix = 2
 
-// ScheduleReport is what a block's proposer has observed about the other validators. It is an unproven claim that
-// affects only the proposer schedule, and is never evidence.
+// ScheduleReport is what a block's proposer has observed about the other validators. It affects only the proposer
+// schedule, and is never evidence.
 type ScheduleReport struct {
-	// Missing holds the validators that have not announced a recent height to the proposer.
+	// Missing holds the validators that have not announced a recent height to the proposer. It is an unproven claim,
+	// and has length 0 if the proposer makes none.
 	Missing Bitmap
+	// Complaints are those of quorums, against distinct firms.
+	Complaints []Complaint
+}
+
+// GetComplaints returns nil for a nil report.
+func (r *ScheduleReport) GetComplaints() []Complaint {
+	if r == nil {
+		return nil
+	}
+	return r.Complaints
 }
 
 // WithReport returns a copy of the block that carries report, which may be nil.
@@ -33,14 +44,14 @@ func hashScheduleData(report *ScheduleReport, participation *Aggregate) Hash {
 
 func appendScheduleData(buffer []byte, report *ScheduleReport, participation *Aggregate) []byte {
 	if report != nil {
-		buffer = codec.AppendBytes(append(buffer, scheduleReportPrefix), report.Missing)
+		buffer = codec.AppendList(codec.AppendBytes(append(buffer, scheduleReportPrefix), report.Missing), report.Complaints, (*Complaint).AppendTo)
 	}
 	return codec.AppendOptional(buffer, participation)
 }
 
 func readScheduleData(reader *codec.Reader) (report *ScheduleReport, participation *Aggregate) {
 	if reader.SkipPrefix(scheduleReportPrefix) {
-		report = &ScheduleReport{Missing: slices.Clone(reader.ReadBytes(MaxBitmapBytes))}
+		report = &ScheduleReport{Missing: slices.Clone(reader.ReadBytes(MaxBitmapBytes)), Complaints: codec.ReadList(reader, MaxBlockComplaints, ReadComplaint)}
 	}
 	return report, codec.ReadOptional(reader, ReadAggregate)
 }

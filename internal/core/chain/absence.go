@@ -2,6 +2,7 @@ package chain
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -38,13 +39,25 @@ func getVersion1Absent(view *schedule.View, block *types.Block) types.Bitmap {
 	return absent
 }
 
-func checkScheduleReport(view *schedule.View, report *types.ScheduleReport) error {
+func checkScheduleReport(view *schedule.View, scheme types.Scheme, report *types.ScheduleReport) error {
 	switch {
 	case report == nil:
+		return nil
 	case view.Protocol == types.Protocol1:
 		return fmt.Errorf("height %d follows protocol version 1, which has no schedule report", view.GetHeight())
-	case !report.Missing.Fits(view.Validators.GetCount()):
+	case (len(report.Missing) > 0 || len(report.Complaints) == 0) && !report.Missing.Fits(view.Validators.GetCount()):
 		return fmt.Errorf("bitmap of the schedule report does not fit %d validators", view.Validators.GetCount())
+	}
+	for index, complaint := range report.Complaints {
+		if slices.ContainsFunc(report.Complaints[:index], func(earlier types.Complaint) bool { return earlier.Firm == complaint.Firm }) {
+			return fmt.Errorf("two complaints name %q", complaint.Firm)
+		}
+		if err := view.CheckComplaint(&complaint); err != nil {
+			return err
+		}
+		if err := complaint.VerifyQuorum(scheme, view.ChainID, view.Validators); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -152,7 +152,7 @@ func (e *Execution) checkBlock(block *types.Block) error {
 	if err := e.checkParticipation(block.Participation); err != nil {
 		return fmt.Errorf("%w: participation data: %w", ErrInvalidBlock, err)
 	}
-	if err := checkScheduleReport(e.parent.view, block.Report); err != nil {
+	if err := checkScheduleReport(e.parent.view, e.state.scheme, block.Report); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidBlock, err)
 	}
 	registry, offenses, err := e.parent.registry.Apply(e.parent.view, block.Evidence)

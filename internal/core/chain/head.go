@@ -35,11 +35,12 @@ func (h *head) completeView(roots ledger.Roots) {
 	view, context := h.view, &h.view.Context
 	view.Parameters, view.Excluded = h.directory.Parameters, h.directory.GetConvicted(view.Validators)
 	view.Protocol = h.getProtocol()
-	view.IsStopped = h.isStopped()
+	view.IsStopped, view.Demoted = h.isStopped(), view.SelectDemoted()
 	registryHash := h.registry.GetHash()
 	remainder := codec.AppendBytes(h.parentContext.AppendTo(slices.Concat(roots.Remainder[:], registryHash[:])), view.Absent)
 	if context.Version != types.ContextVersion1 {
 		remainder = view.Reports.AppendTo(remainder)
+		remainder = view.Penalties.AppendTo(remainder)
 	}
 	h.remainderHash = crypto.HashTagged("zuvaro/chain/v1", remainder)
 	context.StateRoot = types.HashState(roots.Accounts, h.remainderHash)
@@ -73,6 +74,7 @@ func (h *head) withStopPolicy(policy stopPolicy) *head {
 	copied.view = &schedule.View{
 		ChainID: view.ChainID, Protocol: view.Protocol, Context: view.Context, Parameters: view.Parameters, Validators: view.Validators,
 		NextValidators: view.NextValidators, Reports: view.Reports, Absent: view.Absent, Excluded: view.Excluded, IsStopped: copied.isStopped(),
+		Penalties: view.Penalties, Demoted: view.Demoted,
 	}
 	return &copied
 }
@@ -108,5 +110,6 @@ func (h *head) deriveSuccessor(block *types.Block, directory *ledger.Directory, 
 			view.Validators, length.GetLastHeight(epoch), registry.GetFirstUnexpiredHeight())
 	}
 	deriveAbsence(h.view, view, block)
+	view.Penalties = h.view.GetPenaltiesAfter(block)
 	return next
 }

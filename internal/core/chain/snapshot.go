@@ -80,7 +80,7 @@ func (h *head) encode() []byte {
 	}
 	buffer = codec.AppendBytes(buffer, view.Absent)
 	if view.Context.Version != types.ContextVersion1 {
-		buffer = view.Reports.AppendTo(buffer)
+		buffer = view.Penalties.AppendTo(view.Reports.AppendTo(buffer))
 	}
 	return codec.AppendBytes(buffer, h.registry.Encode())
 }
@@ -103,7 +103,7 @@ func readHead(reader *codec.Reader) *head {
 		view.Absent = slices.Clone(absent)
 	}
 	if view.Context.Version != types.ContextVersion1 && view.Validators != nil {
-		view.Reports = schedule.ReadReports(reader, view.Validators.GetCount())
+		view.Reports, view.Penalties = schedule.ReadReports(reader, view.Validators.GetCount()), schedule.ReadPenalties(reader)
 	}
 	var err error
 	if decoded.registry, err = evidence.DecodeRegistry(reader.ReadBytes(math.MaxInt32)); err != nil {

@@ -67,7 +67,7 @@ func (m *Machine) applyCertificate(peer transport.PeerID, certificate types.Sign
 	}
 	m.checkOwnSignature(certificate)
 	if certificate.Type == types.Precommit {
-		m.height.commit = &certificate
+		m.height.commit, m.height.seenAt = &certificate, min(m.height.seenAt, m.getNow())
 		m.requestBlock(peer, certificate)
 		return
 	}
@@ -141,7 +141,10 @@ func (m *Machine) observeUnverified(peer transport.PeerID, message Message) {
 		statement = message.Certificate
 	case *ProposalMessage:
 		index, isValidator := m.view.Validators.FindNodeKey(peer)
-		if !isValidator {
+		if message.IsForwarded {
+			index = int(message.Manifest.Header.Payload.Proposer)
+		}
+		if !isValidator || index >= m.view.Validators.GetCount() {
 			return
 		}
 		statement.Statement = message.Manifest.Header.GetStatement(types.Proposal, message.Round)

@@ -25,6 +25,7 @@ type Signer interface {
 	// Enable allows signing, above fence.
 	Enable(fence Position)
 	Sign(statement types.Statement, validators *types.ValidatorSet) (crypto.BLSSignature, error)
+	SignComplaint(complaint *types.Complaint, validators *types.ValidatorSet) (crypto.BLSSignature, error)
 }
 
 // Confirmation is what the committed chain says about the confirms of one height.
@@ -52,14 +53,18 @@ type Config struct {
 	FindConfirmation func(types.Height) (Confirmation, bool)
 	// RequiresEvidence reports whether a new block without evidence breaks this node's inclusion rule.
 	RequiresEvidence func(*schedule.View) bool
-	Timing           Timing
+	// GetRoundTrip returns the round trip of a live link.
+	GetRoundTrip func(transport.PeerID) (time.Duration, bool)
+	// IsBlockReceived reports whether a block that is still being checked lacks no part.
+	IsBlockReceived func(payloadHash types.Hash) bool
+	Timing          Timing
 }
 
 // Timing affects only liveness and speed, so validators need not agree on it.
 type Timing struct {
 	// CollectorCount is the number of validators to which a vote is sent first.
 	CollectorCount int
-	// ProposalTimeout is how long after a block is due round 0 waits for its proposal. It also bounds the wait
+	// ProposalTimeout is how long after a block is due round 0 waits for it and all its parts. It also bounds the wait
 	// for the answer to a proposerProbe.
 	ProposalTimeout time.Duration
 	// DecisionTimeout is how long after its proposal round 0 waits for a commit.
@@ -72,11 +77,11 @@ type Timing struct {
 	FenceGracePeriod time.Duration
 }
 
-// NewDefaultTiming returns the timing for round trips of up to about 100 ms. Longer ones cost rounds.
+// NewDefaultTiming returns the timing of a local network. The machine adds the measured round trips.
 func NewDefaultTiming() Timing {
 	return Timing{
 		CollectorCount: 3, ProposalTimeout: 400 * time.Millisecond, DecisionTimeout: 2 * time.Second,
-		RetryDelay: 400 * time.Millisecond, LockWait: 80 * time.Millisecond, FenceGracePeriod: time.Second,
+		RetryDelay: 400 * time.Millisecond, LockWait: 40 * time.Millisecond, FenceGracePeriod: time.Second,
 	}
 }
 
@@ -85,7 +90,7 @@ const (
 	maxRetryDelay = 2 * time.Second
 	// lagDelay is how long a message of the next position waits before its sender is asked for help.
 	lagDelay = 150 * time.Millisecond
-	// distrustPeriod is how long a peer that sent an invalid signature is ignored. It bounds the
+	// distrustPeriod is how long a peer that sent an invalid signature is first ignored. It bounds the
 	// pairings that a faulty peer can cause to one a period.
 	distrustPeriod = 30 * time.Second
 	// maxDeferredPerPeer holds one message of every kind that a peer sends for one position.

@@ -13,9 +13,9 @@ import (
 const (
 	// lagCheckFanout is the number of peers that one lag check asks for help, beside those that await this node.
 	lagCheckFanout = 3
-	// recoveryTimeoutCount is the number of proposal timeouts that a proposer gets to obtain the parent: one
-	// each for the certificate, the parts and its own proposal.
-	recoveryTimeoutCount = 3
+	// recoveryStepCount is the number of steps that a proposer gets to obtain the parent: two for the parts, and one
+	// each for the certificate and its own proposal.
+	recoveryStepCount = 4
 )
 
 // isAwaitedAt reports whether a peer at position, of a later height, waits for this node's proposal.
@@ -55,25 +55,15 @@ func (m *Machine) checkLag(now time.Duration) {
 	m.sendToPeers(peers, &StatusMessage{Position: m.GetPosition()})
 }
 
-// getRecoveryDeadline returns the timeout of round 0 for a proposer that lacks the parent. It counts from this node's
-// entry into the height, so a false claim gains little. After a parent from the future, the proposer also waits a
-// whole interval from its own, later entry.
-func (m *Machine) getRecoveryDeadline() time.Duration {
-	startAt := m.getNow()
-	if interval := m.view.Parameters.GetBlockInterval(); m.getTimeUntilDue() == interval {
-		startAt += interval
-	}
-	return startAt + lagDelay + recoveryTimeoutCount*m.config.Timing.ProposalTimeout + m.loadDelay/2
-}
-
 // assistLaggingProposer gives time to a proposer of round 0 that is at an earlier height, and sends it the parent's
 // manifest if that is all it lacks.
 func (m *Machine) assistLaggingProposer(peer transport.PeerID, position Position) {
 	if position.Height >= m.view.GetHeight() || m.round.number > 0 || m.round.proposal != nil || peer != m.getPeer(m.round.proposer) {
 		return
 	}
-	m.round.timeoutAt = max(m.round.timeoutAt, m.height.recoveryDeadline)
-	m.round.latestTimeoutAt = max(m.round.latestTimeoutAt, m.round.timeoutAt)
+	// The time counts from this node's entry into the height, so a false claim gains little.
+	recoveryTime := lagDelay + recoveryStepCount*(m.config.Timing.ProposalTimeout*timelyEighths/8+m.round.roundTrip) + m.loadDelay/2
+	m.round.timelyUntil = max(m.round.timelyUntil, m.height.enteredAt+recoveryTime)
 	if m.height.parentManifest != nil && position.Height+1 == m.view.GetHeight() {
 		m.sendToPeer(peer, &BlockResponse{Manifest: m.height.parentManifest})
 	}
@@ -89,5 +79,5 @@ func (m *Machine) findCommittedManifest(commit *types.SignedStatement) *types.Ma
 	return nil
 }
 
-// HasCommitCertificate reports whether the current height is decided, so that this node needs only its block.
-func (m *Machine) HasCommitCertificate() bool { return m.height.commit != nil }
+// GetCommitCertificate returns the certificate that decides the current height, or nil. The caller must not modify it.
+func (m *Machine) GetCommitCertificate() *types.SignedStatement { return m.height.commit }

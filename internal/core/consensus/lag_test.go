@@ -11,25 +11,43 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// commitBlocks fetches and commits blocks for their certificates, beyond the fence, until isSuitable holds. Each takes
+// fetchTime from its certificate to its commit. It returns the effects of entering the last height.
+func (h *harness) commitBlocks(fetchTime time.Duration, isSuitable func() bool) (effects []consensus.Effect) {
+	state := chaintest.NewFixture(chaintest.Options{ValidatorCount: validatorCount}).NewState()
+	for h.view.GetHeight() < 3 || !isSuitable() {
+		block := h.newBlock(1, 0)
+		commit := chaintest.SignStatement(h.view, block.Header.GetStatement(types.Precommit, 0), h.getOthers()...)
+		h.now += time.Minute
+		h.certify(commit.Statement)
+		h.now += fetchTime
+		h.deliver(int(h.getOthers()[0]), &consensus.BlockResponse{Manifest: block.GetManifest()})
+		h.view = chaintest.CommitBlock(state, block).NextView
+		h.machine.EnterHeight(h.view, &commit)
+		effects = h.machine.TakeEffects()
+	}
+	return effects
+}
+
 func TestProposerThatLacksTheParentGetsItsManifestAndMoreTime(t *testing.T) {
-	for clockLag, expectedTimeoutAt := range map[types.Time]time.Duration{0: 1350 * time.Millisecond, 2000: 2350 * time.Millisecond} {
-		h := newFencedHarness(t)
-		state := chaintest.NewFixture(chaintest.Options{ValidatorCount: validatorCount}).NewState()
-		// Each block is fetched for its certificate. The last one follows the fence and precedes another validator's turn.
-		for h.clockLag = clockLag; h.view.GetHeight() < 3 || h.view.GetProposer(0) == h.self; {
-			block := h.newBlock(1, 0)
-			commit := chaintest.SignStatement(h.view, block.Header.GetStatement(types.Precommit, 0), h.getOthers()...)
-			h.certify(commit.Statement)
-			h.expect(h.deliver(int(h.getOthers()[0]), &consensus.BlockResponse{Manifest: block.GetManifest()}), "commit")
-			h.view = chaintest.CommitBlock(state, block).NextView
-			h.machine.EnterHeight(h.view, &commit)
-			h.machine.TakeEffects()
-		}
-		status := &consensus.StatusMessage{Position: consensus.Position{Height: h.view.GetHeight() - 1}}
-		h.expect(h.deliver(h.view.GetProposer(0), status), "precommit certificate of 9, *consensus.BlockResponse")
-		if sent := h.tickAtDeadline(); h.now != expectedTimeoutAt || !slices.Equal(sent, []string{"timeout"}) {
-			t.Errorf("clock lag %d ms: sent %q at %v, expected a timeout at %v", clockLag, sent, h.now, expectedTimeoutAt)
-		}
+	h := newFencedHarness(t)
+	h.commitBlocks(0, func() bool { return h.view.GetProposer(0) != h.self && h.view.PredictNextProposer(0) != h.self })
+	status, expectedAt := &consensus.StatusMessage{Position: consensus.Position{Height: h.view.GetHeight() - 1}}, h.now+1150*time.Millisecond
+	h.expect(h.deliver(h.view.GetProposer(0), status), "precommit certificate of 9, *consensus.BlockResponse")
+	if sent := h.tickAtDeadline(); h.now != expectedAt || !slices.Equal(sent, []string{"complaint"}) {
+		t.Errorf("sent %q at %v, expected a complaint at %v", sent, h.now, expectedAt)
+	}
+}
+
+func TestLateProposerCutsAnIntervalAfterItLearnedOfAParentFromTheFuture(t *testing.T) {
+	h := newFencedHarness(t)
+	h.clockLag = 2000
+	effects := h.commitBlocks(700*time.Millisecond, func() bool { return h.view.GetProposer(0) == h.self })
+	if expected := (consensus.BuildBlock{DueAt: h.now + 300*time.Millisecond}); !slices.ContainsFunc(effects, func(effect consensus.Effect) bool {
+		build, _ := effect.(consensus.BuildBlock)
+		return build == expected
+	}) {
+		t.Errorf("effects are %+v, expected %+v", effects, expected)
 	}
 }
 

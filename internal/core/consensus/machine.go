@@ -43,8 +43,11 @@ type Machine struct {
 	// timerStartAt is the earliest start of a round's timer. A backdated parent does not advance it, so that its
 	// proposer cannot shorten the next proposer's time.
 	timerStartAt time.Duration
-	pacer        pacer
-	// loadDelay is how long the parent took from its proposal to its commit. It lengthens the timers,
+	// cutAt is dueAt for this node's own block. It is earlier if this node entered the height late.
+	cutAt time.Duration
+	pacer pacer
+	// loadDelay is how long the parent took from its proposal, or its due time if that was later, to its commit.
+	// It lengthens the timers,
 	// because under load validators finish a height further apart.
 	loadDelay time.Duration
 	// hasParentSlices says that the parent's proposal had slices, so this height's proposer probably streams some too.
@@ -52,9 +55,13 @@ type Machine struct {
 	height          heightState
 	round           roundState
 
-	presence       presenceState
-	confirms       map[types.Height]*confirmCollection
-	confirmBudgets map[transport.PeerID]ratelimit.Bucket
+	presence presenceState
+	// complaints holds the quorums' complaints that no block has recorded, one for each firm.
+	complaints []types.Complaint
+	// validatorsSeenFrom is the first height at which this process had the current set.
+	validatorsSeenFrom types.Height
+	confirms           map[types.Height]*confirmCollection
+	confirmBudgets     map[transport.PeerID]ratelimit.Bucket
 	// peersByPower lists the view's validators by descending power, then those that are about to join.
 	peersByPower    []transport.PeerID
 	deferred        []deferredMessage
@@ -76,9 +83,14 @@ type heightState struct {
 	candidates   []*candidate
 	tallies      map[tallyKey]*tally
 	hasAlarmed   bool
-	// parentManifest, which may be nil, and recoveryDeadline serve a proposer that lacks the parent.
-	parentManifest   *types.Manifest
-	recoveryDeadline time.Duration
+	// parentManifest, which may be nil, and enteredAt serve a proposer that lacks the parent.
+	parentManifest *types.Manifest
+	enteredAt      time.Duration
+	// seenAt is when the last proposal or else the commit certificate arrived, or never.
+	seenAt          time.Duration
+	quorumRoundTrip time.Duration
+	// complaintTallies is indexed by the first round that the firm proposes.
+	complaintTallies [schedule.FirstUnfilteredRound]*tally
 }
 
 // roundState is discarded on a round change.
@@ -91,10 +103,15 @@ type roundState struct {
 	isProposalRefused bool
 	// isPrevoteDelayed says that proposal is acceptable, and that its prevote waits for the pacer's token.
 	isPrevoteDelayed bool
-	// proposedAt is when proposal arrived, or when the pacer's token does if that is later. Before the proposal, a
-	// streaming proposer can move timeoutAt up to latestTimeoutAt.
-	proposedAt, timeoutAt, latestTimeoutAt time.Duration
-	probe                                  proposerProbe
+	// payloadHash is that of proposal, and proposedAt when it arrived, or when the pacer's token does if that is later.
+	payloadHash types.Hash
+	proposedAt  time.Duration
+	// timelyUntil is when the block must be in hand, for tryJudgeProposer.
+	timelyUntil, roundTrip          time.Duration
+	isStreamed, isJudged, isOffered bool
+	// requesters have complained to this node, and forwardedTo have been sent the proposal by it.
+	requesters, forwardedTo types.Bitmap
+	probe                   proposerProbe
 	// ownVotes holds this node's votes by statement type.
 	ownVotes  [types.Timeout + 1]*ownVote
 	proposing *proposerState
@@ -133,22 +150,20 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 	}
 	if m.view == nil || m.view.Context.ValidatorsHash != view.Context.ValidatorsHash {
 		m.presence = presenceState{heights: make([]types.Height, view.Validators.GetCount())}
+		m.complaints, m.validatorsSeenFrom = nil, view.GetHeight()
 	}
 	now, interval := m.getNow(), view.Parameters.GetBlockInterval()
-	if m.view != nil {
+	isFirstHeight := m.view == nil
+	if !isFirstHeight {
 		m.pacer.spendToken(now, interval)
 	}
 	m.view, m.parentCommit, m.selfIndex = view, parentCommit, m.findSelf(view.Validators)
-	m.dueAt = max(now+m.getTimeUntilDue(), m.pacer.tokenAt)
-	if m.loadDelay, m.timerStartAt = 0, m.dueAt; m.round.proposal != nil {
-		decisionTime := max(now-m.round.proposedAt, 0)
-		m.loadDelay = min(decisionTime, m.config.Timing.DecisionTimeout)
-		m.timerStartAt = max(m.dueAt, now-decisionTime+interval)
-	}
+	m.scheduleBlock(isFirstHeight)
+	m.dropOldComplaints()
 	m.hasParentSlices = m.round.proposal != nil && len(m.round.proposal.Manifest.SliceHashes) > 0
 	m.height = heightState{
 		contextHash: view.Context.GetHash(), tallies: map[tallyKey]*tally{},
-		parentManifest: m.findCommittedManifest(parentCommit), recoveryDeadline: m.getRecoveryDeadline(),
+		parentManifest: m.findCommittedManifest(parentCommit), enteredAt: now, seenAt: never, quorumRoundTrip: m.measureQuorumRoundTrip(),
 	}
 	m.recreateRecordIfDue()
 	if m.record != nil && m.record.Position.Height == view.GetHeight() {
@@ -160,6 +175,24 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 	m.confirmParent()
 	m.announcePresence()
 	m.applyRules()
+}
+
+// scheduleBlock derives the times of the new height from the state of the parent's.
+func (m *Machine) scheduleBlock(isFirstHeight bool) {
+	now, interval, parentDueAt := m.getNow(), m.view.Parameters.GetBlockInterval(), m.dueAt
+	m.dueAt = max(now+m.getTimeUntilDue(), m.pacer.tokenAt)
+	if m.loadDelay, m.timerStartAt = 0, m.dueAt; m.round.proposal != nil {
+		m.loadDelay = min(max(now-max(m.round.proposedAt, parentDueAt), 0), m.config.Timing.DecisionTimeout)
+		m.timerStartAt = max(m.dueAt, min(now, m.round.proposedAt)+interval)
+	}
+	// After a parent from the future, a proposer that obtained it late would wait an interval longer than the others.
+	if m.cutAt = m.dueAt; !isFirstHeight {
+		cutAt := now
+		if m.height.seenAt != never {
+			cutAt = max(now, m.height.seenAt+interval)
+		}
+		m.cutAt = min(m.dueAt, max(cutAt, m.pacer.tokenAt))
+	}
 }
 
 // getTimeUntilDue paces blocks from the parent's time, and never waits more than one interval.
@@ -199,6 +232,8 @@ func (m *Machine) dispatchMessage(peer transport.PeerID, message Message) {
 		m.recordPresence(peer, message.Height)
 	case *PresenceRequest:
 		m.handlePresenceRequest(peer, message.Height)
+	case *ComplaintMessage:
+		m.handleComplaint(peer, message.Complaint)
 	case *BlockRequest:
 		m.handleBlockRequest(peer, message)
 	case *BlockResponse:
@@ -227,7 +262,7 @@ func (m *Machine) HandleTick() {
 // GetDeadline returns the monotonic time of the next timer, and false if none is set.
 func (m *Machine) GetDeadline() (time.Duration, bool) {
 	deadline := min(m.lagCheckAt, m.fence.retryAt, m.round.probe.sendAt, m.getVoteRetryDeadline(), m.getBlockRequestDeadline(),
-		m.getProposerDeadline(), m.getPresenceDeadline())
+		m.getProposerDeadline(), m.getPresenceDeadline(), m.getJudgmentDeadline())
 	if m.round.isPrevoteDelayed {
 		deadline = min(deadline, m.pacer.tokenAt)
 	}
@@ -240,8 +275,9 @@ func (m *Machine) GetDeadline() (time.Duration, bool) {
 // applyRules applies every rule whose condition holds, until none does.
 func (m *Machine) applyRules() {
 	for m.replayDeferred() || m.tryCompleteFence() || m.tryCommit() || m.tryPropose() ||
-		m.tryPrevote() || m.tryPrecommit() || m.tryTimeout() {
+		m.tryPrevote() || m.tryPrecommit() || m.tryJudgeProposer() || m.tryTimeout() {
 	}
+	m.forwardProposal()
 }
 
 func (m *Machine) emitEffect(effect Effect) { m.effects = append(m.effects, effect) }

@@ -33,7 +33,10 @@ type harness struct {
 	hasOverdueEvidence bool
 	loadCount          int
 	// clockLag is how far the wall clock is behind the time at which the block is due.
-	clockLag types.Time
+	clockLag  types.Time
+	roundTrip time.Duration
+	// isWithheld keeps every block from being checked.
+	isWithheld bool
 	// foregroundCheckCount and backgroundCheckCount count the pairing checks, by isInBackground.
 	foregroundCheckCount, backgroundCheckCount int
 	isInBackground                             bool
@@ -64,6 +67,7 @@ func newHarnessWithOptions(t testing.TB, options chaintest.Options) *harness {
 		Self: h.getPeer(h.self), Scheme: countingScheme{harness: h}, Signer: signer.New(modelscheme.Key(h.self), h.view.ChainID, h.view.Parameters.EpochLength, record, nil), Record: record,
 		Clock: h, Timing: consensus.NewDefaultTiming(), IsConnected: func(transport.PeerID) bool { return true },
 		FindConfirmation: func(types.Height) (consensus.Confirmation, bool) { return consensus.Confirmation{}, false },
+		GetRoundTrip:     func(transport.PeerID) (time.Duration, bool) { return h.roundTrip, true }, IsBlockReceived: func(types.Hash) bool { return false },
 		RequiresEvidence: func(*schedule.View) bool { return h.hasOverdueEvidence },
 	})
 	h.machine.EnterHeight(h.view, nil)
@@ -99,7 +103,9 @@ func (h *harness) deliver(sender int, message consensus.Message) string {
 		for _, effect := range effects {
 			switch effect := effect.(type) {
 			case consensus.LoadBlock:
-				h.loadCount++
+				if h.loadCount++; h.isWithheld {
+					continue
+				}
 				h.machine.HandleCheckedBlock(effect.Manifest.Header.Payload.GetHash(), consensus.BlockCheck{OmitsEvidence: h.hasOverdueEvidence})
 			case consensus.RunInBackground:
 				h.isInBackground = true
@@ -126,6 +132,8 @@ func describeMessage(message consensus.Message) string {
 		return message.Vote.Type.String()
 	case *consensus.CertificateMessage:
 		return fmt.Sprint(message.Certificate.Type, " certificate of ", message.Certificate.Signers.GetCount())
+	case *consensus.ComplaintMessage:
+		return "complaint"
 	case *consensus.LockMessage:
 		return fmt.Sprint("lock ", message.Lock != nil)
 	default:
@@ -198,7 +206,7 @@ func TestPolkaOfAnEarlierRoundDoesNotLock(t *testing.T) {
 
 func TestNewBlockAheadOfTheClockGetsNoPrevote(t *testing.T) {
 	h := newHarness(t)
-	h.expect(h.propose(h.newBlock(types.Time(1001+h.view.Parameters.MaxClockDriftMs), 2), 2), "timeout")
+	h.expect(h.propose(h.newBlock(types.Time(1001+h.view.Parameters.MaxClockDriftMs), 2), 2), "complaint, timeout")
 }
 
 func TestCollectorExcludesInvalidVotesAndIgnoresTheirSenders(t *testing.T) {
@@ -240,6 +248,7 @@ func FuzzMessage(f *testing.F) {
 		&consensus.BlockRequest{Height: 1}, &consensus.BlockResponse{Manifest: block.GetManifest()}, &consensus.ConfirmRequest{Height: 1},
 		&consensus.AbstentionMessage{Position: position}, &consensus.PositionRequest{}, &consensus.PositionResponse{Position: position, Admission: &vote},
 		&consensus.PresenceMessage{Height: 1}, &consensus.PresenceRequest{Height: 2},
+		&consensus.ComplaintMessage{Complaint: types.Complaint{Height: 1, Firm: "firm", Aggregate: vote.Aggregate}},
 	} {
 		f.Add(message.Encode())
 	}
@@ -273,7 +282,7 @@ func TestBlockWithoutOverdueEvidenceIsRefusedUnloadedUnlessItIsCertified(t *test
 	h := newHarness(t)
 	h.hasOverdueEvidence = true
 	block := h.newBlock(1, 2)
-	if h.expect(h.propose(block, 2), "timeout"); h.loadCount > 0 {
+	if h.expect(h.propose(block, 2), "complaint, timeout"); h.loadCount > 0 {
 		t.Error("the refused block was loaded")
 	}
 	h.expect(h.certify(block.Header.GetStatement(types.Prevote, 2)), "*consensus.BlockRequest")

@@ -27,6 +27,7 @@ const (
 	abstentionKind
 	presenceKind
 	presenceRequestKind
+	complaintKind
 )
 
 // ProposalMessage is a round's proposal. The signed statement is computed from the manifest's header.
@@ -36,6 +37,8 @@ type ProposalMessage struct {
 	Manifest  *types.Manifest
 	// Polka is set in a re-proposal.
 	Polka *types.Certificate
+	// IsForwarded says that the sender passes on a new block of the proposer that the payload names.
+	IsForwarded bool
 }
 
 // VoteMessage is its sender's own prevote, precommit, confirm or timeout.
@@ -101,6 +104,14 @@ type PresenceMessage struct {
 	Height types.Height
 }
 
+// ComplaintMessage is its sender's own complaint, or a quorum's.
+type ComplaintMessage struct {
+	Complaint types.Complaint
+}
+
+// Encode implements Message.
+func (m *ComplaintMessage) Encode() []byte { return m.Complaint.AppendTo([]byte{complaintKind}) }
+
 // PresenceRequest asks for a PresenceMessage of Height that has not arrived.
 type PresenceRequest struct {
 	Height types.Height
@@ -122,7 +133,7 @@ func (m *AbstentionMessage) Encode() []byte { return m.Position.appendTo([]byte{
 // Encode implements Message.
 func (m *ProposalMessage) Encode() []byte {
 	buffer := append(binary.BigEndian.AppendUint32([]byte{proposalKind}, uint32(m.Round)), m.Signature[:]...)
-	return codec.AppendOptional(m.Manifest.AppendTo(buffer), m.Polka)
+	return codec.AppendBool(codec.AppendOptional(m.Manifest.AppendTo(buffer), m.Polka), m.IsForwarded)
 }
 
 // Encode implements Message.
@@ -171,6 +182,7 @@ func readMessage(reader *codec.Reader) Message {
 		message := &ProposalMessage{Round: types.Round(reader.ReadUint32())}
 		reader.ReadInto(message.Signature[:])
 		message.Manifest, message.Polka = types.ReadManifest(reader), codec.ReadOptional(reader, types.ReadCertificate)
+		message.IsForwarded = reader.ReadBool()
 		return message
 	case voteKind:
 		return &VoteMessage{Vote: types.ReadSignedStatement(reader), IsRetry: reader.ReadBool()}
@@ -188,6 +200,8 @@ func readMessage(reader *codec.Reader) Message {
 		return &PresenceMessage{Height: types.ReadHeight(reader)}
 	case presenceRequestKind:
 		return &PresenceRequest{Height: types.ReadHeight(reader)}
+	case complaintKind:
+		return &ComplaintMessage{Complaint: types.ReadComplaint(reader)}
 	case blockRequestKind:
 		return &BlockRequest{Height: types.ReadHeight(reader), PayloadHash: types.ReadHash(reader)}
 	case blockResponseKind:

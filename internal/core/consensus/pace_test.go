@@ -2,6 +2,7 @@ package consensus_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,6 +68,7 @@ func TestPolkaEndsTheWaitForAToken(t *testing.T) {
 
 func TestRoundTimerStartsWithTheToken(t *testing.T) {
 	h, _ := newCaughtUpHarness(t, false)
+	h.expect(strings.Join(h.tickAtDeadline(), ", "), "complaint")
 	if sent, expected := h.tickAtDeadline(), tokenPeriod+consensus.NewDefaultTiming().ProposalTimeout; h.now != expected || !slices.Equal(sent, []string{"timeout"}) {
 		t.Errorf("sent %q at %v, expected a timeout at %v", sent, h.now, expected)
 	}

@@ -91,14 +91,17 @@ func (m *Machine) recordPresence(peer transport.PeerID, height types.Height) {
 	}
 }
 
-// GetScheduleReport returns the report for a new block. It is nil unless every timely validator has had the
-// occasion and the time to reach this node.
+// GetScheduleReport returns the report for a new block, or nil if it would be empty. It says who is missing only if
+// every timely validator has had the occasion and the time to reach this node.
 func (m *Machine) GetScheduleReport() *types.ScheduleReport {
+	report := &types.ScheduleReport{Complaints: slices.Clone(m.complaints[:min(len(m.complaints), types.MaxBlockComplaints)])}
 	index := slices.IndexFunc(m.presence.polls, func(poll presencePoll) bool { return poll.reportHeight == m.view.GetHeight() })
-	if index < 0 || m.getNow()-m.presence.polls[index].startedAt < minPresenceWait {
+	if index >= 0 && m.getNow()-m.presence.polls[index].startedAt >= minPresenceWait {
+		report.Missing = m.selectMissing(m.presence.polls[index].height)
+	} else if len(report.Complaints) == 0 {
 		return nil
 	}
-	return &types.ScheduleReport{Missing: m.selectMissing(m.presence.polls[index].height)}
+	return report
 }
 
 // selectMissing returns the other validators that have not said that they take part in height.

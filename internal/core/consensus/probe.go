@@ -32,7 +32,7 @@ func (m *Machine) sendProbeIfDue(now time.Duration) {
 		return
 	}
 	if probe.sendAt = never; m.canTimeOut() && m.round.proposal == nil {
-		probe.isSent, probe.timeoutAt = true, now+m.config.Timing.ProposalTimeout+m.loadDelay/2
+		probe.isSent, probe.timeoutAt = true, now+m.config.Timing.ProposalTimeout+m.getNetworkDelay()
 		m.sendToPeer(m.getPeer(m.round.proposer), &PositionRequest{Nonce: m.config.Nonce})
 	}
 }

@@ -17,18 +17,6 @@ type proposerState struct {
 	hasChosen                    bool
 }
 
-func (m *Machine) getLockWait() time.Duration {
-	if m.round.number == 0 {
-		return 0
-	}
-	return scaleForRound(m.config.Timing.LockWait, 2*(m.round.number-1))
-}
-
-// getProposalTimeout leaves the proposer its waits for locks and for a polka's block.
-func (m *Machine) getProposalTimeout() time.Duration {
-	return scaleForRound(m.config.Timing.ProposalTimeout, m.round.number) + 3*m.getLockWait()
-}
-
 func (m *Machine) startProposing() {
 	if m.round.proposing != nil || m.round.proposer != m.selfIndex || !m.canVote() {
 		return
@@ -82,7 +70,7 @@ func (m *Machine) tryPropose() bool {
 		}
 	}
 	state.hasChosen = true
-	m.emitEffect(BuildBlock{Round: m.round.number, DueAt: m.dueAt})
+	m.emitEffect(BuildBlock{Round: m.round.number, DueAt: m.cutAt})
 	return true
 }
 

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
@@ -11,10 +10,12 @@ import (
 
 // enterRound moves to a round that admission justifies (rules 1, 6 and 7).
 func (m *Machine) enterRound(number types.Round, admission *types.SignedStatement) {
-	m.round = roundState{number: number, admission: admission, proposer: m.view.GetProposer(number)}
-	m.round.timeoutAt = max(m.getNow(), m.timerStartAt) + m.getProposalTimeout() + m.loadDelay/2
-	m.round.latestTimeoutAt = m.round.timeoutAt + m.config.Timing.ProposalTimeout
-	m.scheduleProbe()
+	validatorCount := m.view.Validators.GetCount()
+	m.round = roundState{
+		number: number, admission: admission, proposer: m.view.GetProposer(number),
+		requesters: types.NewBitmap(validatorCount), forwardedTo: types.NewBitmap(validatorCount),
+	}
+	m.startRoundTimers()
 	m.dropOldTallies()
 	m.saveState(types.Hash{})
 	m.emitEffect(EnterRound{Position: m.GetPosition(), DroppedBlocks: m.dropOldCandidates()})
@@ -40,27 +41,24 @@ func (m *Machine) isActive() bool {
 	return m.fence.phase == phaseSigning && m.selfIndex >= 0 && !m.view.IsStopped && m.view.Protocol != types.Protocol1 && !m.height.isCommitting
 }
 
-// HandleStreamedPart reports a part from the proposer of position. Ending a round whose proposer is
-// late but alive would discard the work on its slices.
-func (m *Machine) HandleStreamedPart(position Position) {
-	if position == m.GetPosition() && m.round.proposal == nil {
-		m.round.timeoutAt = min(max(m.round.timeoutAt, m.getNow()+m.config.Timing.ProposalTimeout), m.round.latestTimeoutAt)
-		m.scheduleProbe()
-	}
-}
-
 func (m *Machine) handleProposal(peer transport.PeerID, message *ProposalMessage) {
 	header := &message.Manifest.Header
 	position := Position{header.Context.Height, message.Round}
 	if position.Compare(m.GetPosition()) > 0 {
 		m.deferMessage(peer, position, message)
 	}
-	if position != m.GetPosition() || peer != m.getPeer(m.round.proposer) || header.Context != m.view.Context {
+	// Only the proposer's own new block is forwarded. A re-proposal without its polka would be refused, and blame the proposer.
+	isFromProposer := peer == m.getPeer(m.round.proposer)
+	isForwarded := message.IsForwarded && message.Polka == nil && int(header.Payload.Proposer) == m.round.proposer
+	if position != m.GetPosition() || (!isFromProposer && !isForwarded) || header.Context != m.view.Context {
 		return
 	}
 	// The round's proposal is the first one. A repeat of it may only add the polka.
 	previous := m.round.proposal
 	if previous != nil && (previous.Manifest.Header != *header || previous.Polka != nil || message.Polka == nil) {
+		if isForwarded && previous.Manifest.Header == *header && !m.round.isProposalRefused && !m.hasProposedBlock() {
+			m.loadBlock(peer, previous.Manifest, false)
+		}
 		return
 	}
 	proposal := m.getSignedProposal(message)
@@ -72,14 +70,16 @@ func (m *Machine) handleProposal(peer transport.PeerID, message *ProposalMessage
 		return
 	}
 	m.observeVerified(peer, proposal, m.view.Validators)
-	m.round.proposal = message
+	m.round.proposal, m.round.payloadHash = message, header.Payload.GetHash()
+	if m.height.commit == nil {
+		m.height.seenAt = m.getNow()
+	}
 	m.round.proposedAt = max(m.getNow(), m.pacer.tokenAt)
-	m.round.timeoutAt = m.round.proposedAt + scaleForRound(m.config.Timing.DecisionTimeout, m.round.number) + m.loadDelay
 	// Executing a block only to refuse it would make each round of a run of censors cost a whole backlog.
 	m.round.isProposalRefused = message.Polka == nil && header.Payload.EvidenceRoot.IsZero() &&
 		m.breaksInclusionRule(&BlockCheck{OmitsEvidence: m.config.RequiresEvidence(m.view)})
 	if !m.round.isProposalRefused {
-		m.loadBlock(peer, message.Manifest, message.Polka == nil)
+		m.loadBlock(peer, message.Manifest, message.Polka == nil && isFromProposer)
 	}
 }
 
@@ -172,10 +172,6 @@ func (m *Machine) tryCommit() bool {
 
 func (m *Machine) canTimeOut() bool { return m.isActive() && m.round.ownVotes[types.Timeout] == nil }
 
-func (m *Machine) getRoundDeadline() time.Duration {
-	return min(m.round.timeoutAt, m.round.probe.timeoutAt)
-}
-
 // tryTimeout implements rule 6. An early timeout is always safe, so the timer is not awaited in a
 // fenced round, after a refused proposal, if the proposer is disconnected or abstains, or if no
 // quorum is left.
@@ -192,7 +188,7 @@ func (m *Machine) hasProposerFailed() bool {
 		return true
 	}
 	if proposal := m.round.proposal; proposal != nil {
-		check := m.findCandidate(proposal.Manifest.Header.Payload.GetHash()).check
+		check := m.findCandidate(m.round.payloadHash).check
 		// The prevote rule has run first, so a block in hand without a prevote was refused, unless the prevote is delayed.
 		return check != nil && m.round.ownVotes[types.Prevote] == nil && !m.round.isPrevoteDelayed
 	}

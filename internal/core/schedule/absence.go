@@ -49,7 +49,7 @@ func ReadReports(reader *codec.Reader, validatorCount int) (reports Reports) {
 // view's height, provided that the set does not change.
 func (v *View) GetAbsenceAfter(block *types.Block) (Reports, types.Bitmap) {
 	reports := slices.Clone(v.Reports)
-	if proposer := block.Header.Payload.Proposer; block.Report != nil {
+	if proposer := block.Header.Payload.Proposer; block.Report != nil && len(block.Report.Missing) > 0 {
 		reports = slices.DeleteFunc(reports, func(report firmReport) bool { return v.getFirm(int(report.proposer)) == v.getFirm(int(proposer)) })
 		reports = append(reports, firmReport{proposer: proposer, missing: block.Report.Missing})
 	}

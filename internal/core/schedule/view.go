@@ -25,6 +25,9 @@ type View struct {
 	// Reports are the firms' schedule reports, and Absent the validators that they pass over. Both may be nil.
 	Reports Reports
 	Absent  types.Bitmap
+	// Penalties are those of the firms that wasted turns, and Demoted is SelectDemoted. Both may be nil.
+	Penalties Penalties
+	Demoted   types.Bitmap
 	// Excluded holds the convicted validators, which have no role. It may be nil.
 	Excluded types.Bitmap
 	// IsStopped is set when governance stopped the chain before this height, for an upgrade.
@@ -47,9 +50,10 @@ const (
 	retryFactor   = 0xbb67ae8584caa73b
 	collectorStep = 0xa54ff53a5f1d36f1
 	maxRetries    = 32
-	// firstUnfilteredRound is the round from which nobody is passed over as absent.
-	firstUnfilteredRound = 3
 )
+
+// FirstUnfilteredRound is the round from which nobody is passed over as absent or demoted.
+const FirstUnfilteredRound = 3
 
 // GetHeight returns the height to decide.
 func (v *View) GetHeight() types.Height { return v.Context.Height }
@@ -68,7 +72,7 @@ func (v *View) GetProposer(round types.Round) int {
 }
 
 // PredictProposer returns the proposer of round at a later height, provided that the blocks until then change
-// neither the set, nor who is absent or excluded.
+// neither the set, nor who is available.
 func (v *View) PredictProposer(height types.Height, round types.Round) int {
 	return v.drawProposer(height, round, v.IsAvailable)
 }
@@ -78,10 +82,12 @@ func (v *View) PredictNextProposer(round types.Round) int {
 	return v.PredictProposer(v.GetHeight()+1, round)
 }
 
-// PredictProposerAfter is PredictNextProposer that follows the changes of absence in block, a valid block of this height.
+// PredictProposerAfter is PredictNextProposer that follows the changes of absence and demotion in block, a valid block of this height.
 func (v *View) PredictProposerAfter(block *types.Block, round types.Round) int {
-	_, absent := v.GetAbsenceAfter(block)
-	return v.drawProposer(v.GetHeight()+1, round, func(index int) bool { return !absent.Contains(index) && !v.Excluded.Contains(index) })
+	next := &View{Context: types.Context{Height: v.GetHeight() + 1}, Validators: v.Validators, Penalties: v.GetPenaltiesAfter(block), Excluded: v.Excluded}
+	_, next.Absent = v.GetAbsenceAfter(block)
+	next.Demoted = next.SelectDemoted()
+	return v.drawProposer(next.GetHeight(), round, next.IsAvailable)
 }
 
 func getPoint(height types.Height, round types.Round) uint64 {
@@ -90,7 +96,7 @@ func getPoint(height types.Height, round types.Round) uint64 {
 
 func (v *View) drawProposer(height types.Height, round types.Round, isAvailable func(int) bool) int {
 	point := getPoint(height, round)
-	if round < firstUnfilteredRound {
+	if round < FirstUnfilteredRound {
 		if index, isFound := v.drawValidator(point, isAvailable); isFound {
 			return index
 		}
@@ -100,9 +106,9 @@ func (v *View) drawProposer(height types.Height, round types.Round, isAvailable 
 	return index
 }
 
-// IsAvailable reports whether the validator at index is neither absent nor excluded.
+// IsAvailable reports whether the validator at index is neither absent, demoted nor excluded.
 func (v *View) IsAvailable(index int) bool {
-	return !v.Absent.Contains(index) && !v.Excluded.Contains(index)
+	return !v.Absent.Contains(index) && !v.Demoted.Contains(index) && !v.Excluded.Contains(index)
 }
 
 // GetCollectors returns count distinct validators, or all of them if there are fewer, in the order in

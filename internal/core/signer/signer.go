@@ -141,6 +141,16 @@ func (s *Signer) Sign(statement types.Statement, validators *types.ValidatorSet)
 	return key.Sign(statement.GetSigningBytes(s.chainID)), nil
 }
 
+// SignComplaint signs complaint with the key that is in validators. A complaint has its own signing domain, so it
+// can contradict nothing.
+func (s *Signer) SignComplaint(complaint *types.Complaint, validators *types.ValidatorSet) (crypto.BLSSignature, error) {
+	_, key := s.findKey(validators)
+	if key == nil {
+		return crypto.BLSSignature{}, fmt.Errorf("%w: the set of height %d has none of its keys", ErrRefused, complaint.Height)
+	}
+	return key.Sign(complaint.GetSigningBytes(s.chainID, validators)), nil
+}
+
 func (s *Signer) findRefusalReason(statement types.Statement) string {
 	switch {
 	case !s.isEnabled:

@@ -49,8 +49,8 @@ type Assembler struct {
 	work   *heightWork
 	// jobCount is the number of running background jobs that prepare slices.
 	jobCount int
-	// receivedHeight is the last height of which a loaded block had all its parts.
-	receivedHeight atomic.Uint64
+	// receivedPayload is the payload hash of the last loaded block that had all its parts.
+	receivedPayload atomic.Pointer[types.Hash]
 }
 
 // heightWork is discarded at the next height.
@@ -91,9 +91,10 @@ func (a *Assembler) RequiresEvidence(view *schedule.View) bool {
 	return a.config.Evidence.CheckInclusion(view, nil) != nil
 }
 
-// HasAllParts reports whether a loaded block of height lacks no part. It does not use the loop.
-func (a *Assembler) HasAllParts(height types.Height) bool {
-	return a.receivedHeight.Load() == uint64(height)
+// HasAllParts reports whether the block with payloadHash is the last loaded one that lacked no part. It does not use the loop.
+func (a *Assembler) HasAllParts(payloadHash types.Hash) bool {
+	received := a.receivedPayload.Load()
+	return received != nil && *received == payloadHash
 }
 
 // EnterRound abandons the stream of an earlier round, and forgets droppedBlocks.

@@ -118,13 +118,14 @@ func TestVerdictWaitsForEveryPartAndNamesAnInvalidSignature(t *testing.T) {
 	valid := h.newSlice("a", 1)
 	forged := h.newForgedSlice("b")
 	h.stream(0, valid)
-	if h.load(valid, forged); len(h.checks) != 0 {
+	payloadHash := h.load(valid, forged).Header.Payload.GetHash()
+	if len(h.checks) != 0 {
 		t.Fatalf("a block with a missing part has the verdict %+v", h.checks[0])
 	}
-	if h.assembler.HasAllParts(1) {
+	if h.assembler.HasAllParts(payloadHash) {
 		t.Fatal("a block with a missing part counts as received")
 	}
-	if h.stream(1, forged); !h.assembler.HasAllParts(1) || len(h.checks) != 1 || !errors.Is(h.checks[0].Err, types.ErrInvalidSignature) {
+	if h.stream(1, forged); !h.assembler.HasAllParts(payloadHash) || len(h.checks) != 1 || !errors.Is(h.checks[0].Err, types.ErrInvalidSignature) {
 		t.Fatalf("verdicts are %+v", h.checks)
 	}
 }

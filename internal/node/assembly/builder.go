@@ -53,6 +53,7 @@ type draft struct {
 	startedAt, dueAt          time.Duration
 	slices                    []*types.Slice
 	byteCount, signatureCount int
+	budget                    *types.BlockBudget
 }
 
 // NewBuilder returns a builder that cuts a slice every sliceInterval, hands its parts to assembler,
@@ -66,7 +67,7 @@ func NewBuilder(loop eventloop.Loop, assembler *Assembler, sliceInterval time.Du
 // Build streams slices until monotonic time dueAt.
 func (b *Builder) Build(view *schedule.View, round types.Round, dueAt time.Duration) {
 	b.loop.Post(func() {
-		current := &draft{view: view, round: round, startedAt: b.loop.GetMonotonicTime(), dueAt: dueAt}
+		current := &draft{view: view, round: round, startedAt: b.loop.GetMonotonicTime(), dueAt: dueAt, budget: types.NewBlockBudget(&view.Parameters)}
 		b.current = current
 		interval := view.Parameters.GetBlockInterval()
 		firstCutAt := dueAt - interval + min(firstCutDelay, interval/minSlicesPerInterval)
@@ -119,7 +120,7 @@ func (b *Builder) cutSlices(current *draft, budgetShare float64) bool {
 	for len(current.slices) < types.MaxBlockSlices && current.byteCount < maxBytes && current.signatureCount < maxSignatures {
 		batches := b.assembler.config.Mempool.TakeBatches(current.view.GetHeight(), current.round,
 			min(types.MaxSliceBytes, maxBytes-current.byteCount), maxSignatures-current.signatureCount)
-		batches = b.omitExpiringActions(current, batches)
+		batches = slices.DeleteFunc(b.omitExpiringActions(current, batches), func(batch *types.Batch) bool { return !current.budget.TryAdd(batch) })
 		previousByteCount := current.byteCount
 		for len(batches) > 0 && len(current.slices) < types.MaxBlockSlices {
 			batchCount := countSliceBatches(batches)

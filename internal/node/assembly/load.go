@@ -43,7 +43,7 @@ func (a *Assembler) advanceLoad(work *heightWork, entry *load) {
 	}
 	hashes, header := entry.manifest.SliceHashes, &entry.manifest.Header
 	if !slices.ContainsFunc(getPartHashes(entry.manifest), func(hash types.Hash) bool { return work.parts[hash] == nil }) {
-		a.receivedHeight.Store(uint64(header.Context.Height))
+		a.receivedPayload.Store(&entry.payloadHash)
 	}
 	for _, hash := range hashes[len(entry.run.slices):] {
 		if received := work.parts[hash]; received != nil {

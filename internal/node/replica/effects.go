@@ -18,9 +18,7 @@ func (r *Replica) runStep(event func()) {
 	}
 	event()
 	r.runEffects()
-	if r.machine.HasCommitCertificate() {
-		r.certifiedHeight.Store(uint64(r.view.GetHeight()))
-	}
+	r.certified.Store(r.machine.GetCommitCertificate())
 	r.tryCommit()
 	r.setTimer()
 	r.publishStatus()
@@ -61,6 +59,8 @@ func (r *Replica) runEffect(effect consensus.Effect) {
 		r.observeStatement(effect)
 	case consensus.ReportPeerTip:
 		r.Syncer.ReportPeerTip(effect.Peer, effect.Height)
+	case consensus.RunInBackground:
+		r.loop.RunInBackground(effect.Work, func() { r.runStep(effect.Done) })
 	case consensus.Alarm:
 		r.raiseAlarm(effect)
 	}

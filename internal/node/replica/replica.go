@@ -50,8 +50,8 @@ type Replica struct {
 	builder   *assembly.Builder
 	status    atomic.Pointer[Status]
 	inbox     *inbox.Inbox
-	// certifiedHeight is the last height of which consensus has held a commit certificate.
-	certifiedHeight atomic.Uint64
+	// certified is the commit certificate that consensus holds, or nil.
+	certified atomic.Pointer[types.SignedStatement]
 
 	// The remaining fields belong to the consensus loop.
 	loop        eventloop.Loop
@@ -116,7 +116,7 @@ func (r *Replica) buildComponents() error {
 	machineConfig := consensus.Config{
 		Self: r.config.NodeKey.GetPublicKey(), Scheme: r.config.Scheme, Record: record, Nonce: r.deriveSecret("fence"),
 		Clock: r.loop, IsConnected: r.config.Network.IsConnected, FindConfirmation: r.findConfirmation, Timing: r.config.Timing,
-		RequiresEvidence: r.assembler.RequiresEvidence,
+		RequiresEvidence: r.assembler.RequiresEvidence, GetRoundTrip: r.config.Network.GetRoundTrip, IsBlockReceived: r.assembler.HasAllParts,
 	}
 	if r.config.ValidatorKey != nil {
 		guard := signer.New(r.config.ValidatorKey, r.view.ChainID, r.view.Parameters.EpochLength, record, storedBranch{r.Store})
@@ -168,7 +168,8 @@ func (r *Replica) newSyncer() *blocksync.Syncer {
 		})
 	}
 	config.CanCommit = func(height types.Height) bool {
-		return r.certifiedHeight.Load() == uint64(height) && r.assembler.HasAllParts(height)
+		commit := r.certified.Load()
+		return commit != nil && commit.Height == height && r.assembler.HasAllParts(commit.ValueHash)
 	}
 	config.InstallSnapshot = r.installSnapshot
 	config.OnConfirm = func(height types.Height, certificate types.Aggregate) {

@@ -16,7 +16,7 @@ const (
 var scheduleMutants = []mutant{
 	{"prevote needs no token", simulator, []patch{{paceFile, "return m.getNow() < m.pacer.tokenAt", "return false"}}},
 	{"delayed prevote counts as a refusal", simulator, []patch{{roundFile, " && !m.round.isPrevoteDelayed", ""}}},
-	{"backdated parent shortens the next round", simulator, []patch{{machineFile, "m.timerStartAt = max(m.dueAt, now-decisionTime+interval)", ""}}},
+	{"backdated parent shortens the next round", simulator, []patch{{machineFile, "m.timerStartAt = max(m.dueAt, min(now, m.round.proposedAt)+interval)", ""}}},
 	{"cut and round timer need no token", consensusPackage, []patch{{machineFile, "max(now+m.getTimeUntilDue(), m.pacer.tokenAt)", "now + m.getTimeUntilDue()"}}},
 	{"decision timer needs no token", consensusPackage, []patch{{roundFile, "max(m.getNow(), m.pacer.tokenAt)", "m.getNow()"}}},
 	{"polka does not end the wait for a token", consensusPackage, []patch{{paceFile, " && len(m.height.polkas) == 0", ""}}},
@@ -34,14 +34,14 @@ var scheduleMutants = []mutant{
 	{"state root omits the reports", chainPackage, []patch{{"internal/core/chain/head.go", "remainder = view.Reports.AppendTo(remainder)", ""}}},
 	{"validators do not announce themselves", simulator, []patch{{presenceFile, "m.presence.heights[index] = max(m.presence.heights[index], height)", "_ = index"}}},
 	{"reporter does not ask silent validators", consensusPackage, []patch{{presenceFile, "now + presenceRequestDelay", "never"}}},
-	{"proposer reports without waiting", consensusPackage, []patch{{presenceFile, " || m.getNow()-m.presence.polls[index].startedAt < minPresenceWait", ""}}},
+	{"proposer reports without waiting", consensusPackage, []patch{{presenceFile, " && m.getNow()-m.presence.polls[index].startedAt >= minPresenceWait", ""}}},
 
-	{"lagging proposer gets no time", consensusPackage, []patch{{lagFile, "m.round.timeoutAt = max(m.round.timeoutAt, m.height.recoveryDeadline)", ""}}},
-	{"lagging proposer gets no time after a parent from the future", consensusPackage, []patch{{lagFile, "startAt += interval", ""}}},
+	{"lagging proposer gets no time", consensusPackage, []patch{{lagFile, "m.height.enteredAt+recoveryTime", "0*recoveryTime"}}},
+	{"lagging proposer waits a whole interval after a parent from the future", consensusPackage, []patch{{proposerFile, "DueAt: m.cutAt", "DueAt: m.dueAt"}}},
 	{"lagging proposer asks only three peers", consensusPackage, []patch{{lagFile, " || m.isAwaitedAt(entry.position):", ":"}}},
 	{"lagging proposer asks late", consensusPackage, []patch{{lagFile, "delay = 0", ""}}},
 	{"lag check asks the same peers again", consensusPackage, []patch{{lagFile, "case entry.isSenderAsked || ", "case "}}},
 	{"catch-up waits for withheld parts", "./internal/node/assembly", []patch{{"internal/node/assembly/load.go", "return work.parts[hash] == nil }", "return false }"}}},
-	{"catch-up waits for a withheld certificate", simulator, []patch{{lagFile, "return m.height.commit != nil", "return true"}}},
+	{"catch-up waits for a withheld certificate", simulator, []patch{{"internal/node/replica/replica.go", "return commit != nil && commit.Height == height && r.assembler.HasAllParts(commit.ValueHash)", "return commit == nil || true"}}},
 	{"manifest of the parent is not served", consensusPackage, []patch{{lagFile, "return block.manifest", "return nil"}}},
 }

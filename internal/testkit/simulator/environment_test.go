@@ -21,7 +21,7 @@ func TestMinorityCannotMoveBlockTime(t *testing.T) {
 		s.nodes[3].process.ClockOffset = 30 * 24 * time.Hour
 		s.awaitCommit(2*time.Minute, s.height+30, s.honest...)
 		s.requireCondition(s.getChainClockError().Abs() < 2*time.Second, "chain time is off by %v", s.getChainClockError())
-		s.requireCondition(s.counts["height decided after round 0"] > 3, "the script expected refused proposals")
+		s.requireCondition(s.commits.views[s.commits.tip].Demoted.Contains(s.getValidatorIndex(s.nodes[3])), "the script expected a quorum to refuse a proposal")
 	})
 }
 

@@ -12,11 +12,24 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// runAttackScript is runScript for one seed, with an adversary that follows the protocol until steps changes its
+// strategy. A silent one would be demoted before the script begins.
+func runAttackScript(t *testing.T, configure func(*clusterConfig), steps func(*script)) {
+	t.Helper()
+	s := newScript(t, 0, configure)
+	s.adversary.strategy = strategy{isCompliant: true, voteRate: 1, reachRate: 1, certificateRate: 1, proposalRate: 1, timing: dueTiming}
+	s.startAll()
+	s.enterHeight(lastFencedHeight + 1)
+	s.requireCondition(s.view.Demoted == nil, "validators %x are demoted before the script begins", s.view.Demoted)
+	steps(s)
+	s.requireNoViolation()
+}
+
 // proposeOnEntry makes each byzantine proposer of round 0 send the block of newBlock as soon as an honest node
 // has confirmed the parent. The adversary also joins every vote.
 func (s *script) proposeOnEntry(newBlock func(view *schedule.View) *types.Block) {
 	s.adversary.strategy = strategy{voteRate: 1, reachRate: 1, certificateRate: 1}
-	var proposedHeight types.Height
+	proposedHeight := s.height
 	s.filterMessage = func(message *simnet.Message) bool {
 		statement, _ := findStatement(message)
 		view := s.commits.views[statement.Height+1]
@@ -65,7 +78,7 @@ func (s *script) requirePace(lastHeight types.Height) {
 
 // Schedule 20: faulty proposers propose at once and omit evidence, so that heights pass before it is gossiped.
 func TestEarlyProposersDoNotOutrunEvidenceGossip(t *testing.T) {
-	runScriptWithSeed(t, 0, withByzantineRun, func(s *script) {
+	runAttackScript(t, withByzantineRun, func(s *script) {
 		s.proposeOnEntry(newBackdatedBlock)
 		s.enterHeight(9)
 		s.requirePace(14)
@@ -86,7 +99,7 @@ func TestEarlyProposersDoNotOutrunEvidenceGossip(t *testing.T) {
 }
 
 func TestRunOfEarlyProposersKeepsThePace(t *testing.T) {
-	runScriptWithSeed(t, 0, withByzantineRun, func(s *script) {
+	runAttackScript(t, withByzantineRun, func(s *script) {
 		s.proposeOnEntry(newBackdatedBlock)
 		s.enterHeight(9)
 		s.requirePace(23)
@@ -95,7 +108,7 @@ func TestRunOfEarlyProposersKeepsThePace(t *testing.T) {
 
 // After a backdated parent, the next honest block is due at once by the wall clock.
 func TestBackdatedParentsDoNotAccelerateHonestProposers(t *testing.T) {
-	runScript(t, withByzantine, func(s *script) {
+	runAttackScript(t, withByzantine, func(s *script) {
 		s.proposeOnEntry(newBackdatedBlock)
 		s.enterHeight(s.height + 2)
 		s.requirePace(s.height + 40)
@@ -104,11 +117,12 @@ func TestBackdatedParentsDoNotAccelerateHonestProposers(t *testing.T) {
 
 // The proposer of the parent backdates its block, and the next proposer gets it 700 ms late.
 func TestBackdatedParentDoesNotShortenTheNextProposersTime(t *testing.T) {
-	runScript(t, withByzantine, func(s *script) {
-		s.adversary.strategy = strategy{voteRate: 1, reachRate: 1, certificateRate: 1}
-		for s.enterHeight(s.height + 2); !s.findProposer(s.view, 0).isByzantine; {
+	runAttackScript(t, withByzantine, func(s *script) {
+		for !s.findNextProposer(s.view).isByzantine {
 			s.enterHeight(s.height + 1)
 		}
+		s.adversary.strategy.proposalRate = 0
+		s.enterHeight(s.height + 1)
 		victim := s.nodes[s.view.PredictNextProposer(0)]
 		s.filterMessage = func(message *simnet.Message) bool { return message.To != victim.endpoint }
 		s.runFor(s.view.Parameters.GetBlockInterval())

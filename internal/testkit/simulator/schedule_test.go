@@ -64,7 +64,7 @@ func (s *script) requireFairSchedule(heightCount int) (byzantineCount int) {
 
 // Schedule 17: a proposer omits from its participation data each validator that would be drawn, until its own firm is.
 func TestProposerCannotChooseItsSuccessor(t *testing.T) {
-	runScriptWithSeed(t, 0, withLargeByzantineFirm, func(s *script) {
+	runAttackScript(t, withLargeByzantineFirm, func(s *script) {
 		s.proposeOnEntry(s.newCapturingBlock)
 		s.enterHeight(s.height + 2)
 		byzantineCount := s.requireFairSchedule(100)
@@ -91,7 +91,7 @@ func TestDistantValidatorsKeepTheirTurnsWithShortBlocks(t *testing.T) {
 		withLargeByzantineFirm(config)
 		config.parameters.BlockIntervalMs = 100
 	}
-	runScriptWithSeed(t, 0, configure, func(s *script) {
+	runAttackScript(t, configure, func(s *script) {
 		s.proposeOnEntry(s.newCapturingBlock)
 		s.delayMessagesOf(s.honest[:2], 250*time.Millisecond)
 		s.enterHeight(s.height + 2)
@@ -107,7 +107,7 @@ func TestHonestProposersDoNotReportDistantValidators(t *testing.T) {
 			config.powers, config.byzantine, config.diskAuditRate = slices.Repeat([]types.Power{1}, 20), []int{19}, 0
 			config.parameters.BlockIntervalMs = intervalMs
 		}
-		runScriptWithSeed(t, 0, configure, func(s *script) {
+		runAttackScript(t, configure, func(s *script) {
 			s.proposeOnEntry(newBackdatedBlock)
 			s.delayMessagesOf(s.honest[:2], 250*time.Millisecond)
 			s.enterHeight(15)

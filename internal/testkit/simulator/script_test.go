@@ -45,8 +45,8 @@ func runScript(t *testing.T, configure func(*clusterConfig), steps func(*script)
 	}
 }
 
-func runScriptWithSeed(t *testing.T, seed uint64, configure func(*clusterConfig), steps func(*script)) {
-	t.Helper()
+// newScript returns a script whose nodes are not started.
+func newScript(t *testing.T, seed uint64, configure func(*clusterConfig)) *script {
 	config := clusterConfig{powers: []types.Power{1, 1, 1, 1}, parameters: types.NewDefaultParameters(), diskAuditRate: 1}
 	config.parameters.BondPerPower = 0
 	if configure != nil {
@@ -55,6 +55,12 @@ func runScriptWithSeed(t *testing.T, seed uint64, configure func(*clusterConfig)
 	s := &script{cluster: newCluster(simnet.NewScheduler(seed), config, getScriptTrace()), t: t}
 	s.honest = s.getHonestNodes()
 	s.tracef("SEED %d", seed)
+	return s
+}
+
+func runScriptWithSeed(t *testing.T, seed uint64, configure func(*clusterConfig), steps func(*script)) {
+	t.Helper()
+	s := newScript(t, seed, configure)
 	s.startAll()
 	s.enterHeight(4 + types.Height(seed%4))
 	steps(s)

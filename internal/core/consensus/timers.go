@@ -1,0 +1,108 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// maxProposerRoundTrip bounds the time that a proposer gains by being, or seeming, more distant than a quorum.
+	maxProposerRoundTrip = 250 * time.Millisecond
+	// timelyEighths is the part of Timing.ProposalTimeout, in eighths, within which a block is timely. The rest
+	// lets a block that only some validators have reach the others. streamingEighths is added for a proposer that streams.
+	timelyEighths, streamingEighths = 5, 2
+)
+
+// measureQuorumRoundTrip returns the shortest round trip within which a quorum lies, or else the longest of a live
+// link. Faulty validators cannot raise it above an honest one's.
+func (m *Machine) measureQuorumRoundTrip() (roundTrip time.Duration) {
+	type link struct {
+		roundTrip time.Duration
+		power     types.Power
+	}
+	links := make([]link, 0, m.view.Validators.GetCount())
+	for index, validator := range m.view.Validators.GetValidators() {
+		if index == m.selfIndex {
+			links = append(links, link{power: validator.Power})
+		} else if measured, isLive := m.config.GetRoundTrip(validator.NodeKey); isLive {
+			links = append(links, link{measured, validator.Power})
+		}
+	}
+	slices.SortFunc(links, func(left, right link) int { return cmp.Compare(left.roundTrip, right.roundTrip) })
+	var power types.Power
+	for _, next := range links {
+		if roundTrip, power = next.roundTrip, power+next.power; m.view.Validators.IsQuorum(power) {
+			break
+		}
+	}
+	return roundTrip
+}
+
+// isStrictRound reports whether the round can demote its proposer, and ends early if its block's parts are missing. In
+// later rounds the timeouts grow, and any proposal earns the decision timeout, so that a slow network still decides.
+func (m *Machine) isStrictRound() bool { return m.round.number < schedule.FirstUnfilteredRound }
+
+// getProposalTimeout returns Timing.ProposalTimeout for the current round.
+func (m *Machine) getProposalTimeout() time.Duration {
+	return scaleForRound(m.config.Timing.ProposalTimeout, max(m.round.number+1, schedule.FirstUnfilteredRound)-schedule.FirstUnfilteredRound)
+}
+
+func (m *Machine) getLockWait() time.Duration {
+	if m.round.number == 0 {
+		return 0
+	}
+	return scaleForRound(m.config.Timing.LockWait, 2*(m.round.number-1)) + m.round.roundTrip
+}
+
+// startRoundTimers leaves the proposer its waits for locks and for a polka's block.
+func (m *Machine) startRoundTimers() {
+	proposerRoundTrip, _ := m.config.GetRoundTrip(m.getPeer(m.round.proposer))
+	m.round.roundTrip = max(m.height.quorumRoundTrip, min(proposerRoundTrip, maxProposerRoundTrip))
+	m.round.timelyUntil = max(m.getNow(), m.timerStartAt) + m.getProposalTimeout()*timelyEighths/8 + 3*m.getLockWait() + m.getNetworkDelay()
+	m.scheduleProbe()
+}
+
+// getNetworkDelay returns what distance and load add to one step of a round.
+func (m *Machine) getNetworkDelay() time.Duration { return m.round.roundTrip + m.loadDelay/2 }
+
+// HandleStreamedPart reports a part from the proposer of position. Ending a round whose proposer is
+// late but alive would discard the work on its slices.
+func (m *Machine) HandleStreamedPart(position Position) {
+	if position != m.GetPosition() || m.round.proposal != nil {
+		return
+	}
+	if !m.round.isStreamed {
+		m.round.isStreamed = true
+		m.round.timelyUntil += m.getProposalTimeout() * streamingEighths / 8
+	}
+	m.scheduleProbe()
+}
+
+// hasProposedBlock reports whether this node has the round's proposal, and its parts or a certificate that others have them.
+func (m *Machine) hasProposedBlock() bool {
+	proposal := m.round.proposal
+	if proposal == nil {
+		return false
+	}
+	block := m.findCandidate(m.round.payloadHash)
+	return proposal.Polka != nil || (block != nil && (block.check != nil || block.certificate != nil || m.config.IsBlockReceived(block.payloadHash)))
+}
+
+// getRoundDeadline returns when this node times out.
+func (m *Machine) getRoundDeadline() time.Duration {
+	round := &m.round
+	proposalDeadline := round.timelyUntil + m.getProposalTimeout()*(8-timelyEighths)/8 + m.getNetworkDelay() + m.loadDelay/2
+	decisionDeadline := round.proposedAt + scaleForRound(m.config.Timing.DecisionTimeout, round.number) + 4*round.roundTrip + m.loadDelay
+	switch {
+	case round.proposal == nil:
+		return min(proposalDeadline, round.probe.timeoutAt)
+	case m.isStrictRound() && !m.hasProposedBlock():
+		return proposalDeadline
+	default:
+		return decisionDeadline
+	}
+}

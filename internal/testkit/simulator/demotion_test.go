@@ -1,0 +1,105 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+func withThreeByzantineOfTen(config *clusterConfig) {
+	config.powers, config.byzantine, config.diskAuditRate = slices.Repeat([]types.Power{1}, 10), []int{0, 1, 2}, 0
+}
+
+// takeNextTurn silences the adversary, and runs until the block of a byzantine proposer of round 0 is due.
+func (s *script) takeNextTurn() {
+	for !s.findNextProposer(s.view).isByzantine {
+		s.enterHeight(s.height + 1)
+	}
+	s.adversary.strategy.proposalRate = 0
+	s.enterHeight(s.height + 1)
+	s.adversary.strategy = strategy{}
+	s.runFor(s.view.Parameters.GetBlockInterval())
+}
+
+func (s *script) sendBlock(block *types.Block, recipients ...*node) {
+	for _, recipient := range recipients {
+		s.adversary.send(s.findProposer(s.view, 0), recipient, s.adversary.signProposal(s.view, 0, block.GetManifest(), nil), 0)
+	}
+}
+
+func TestWastedTurnCostsOneProposalTimeoutAndDemotes(t *testing.T) {
+	for name, wasteTurn := range map[string]func(*script){
+		"no proposal": func(*script) {},
+		"late proposal": func(s *script) {
+			s.runFor(330 * time.Millisecond)
+			s.sendBlock(newBackdatedBlock(s.view), s.honest...)
+		},
+		"withheld slice": func(s *script) {
+			s.sendBlock(types.NewBlock(s.view.Context, s.view.Context.ParentTime+1, uint16(s.view.GetProposer(0)), []*types.Slice{{Hash: types.Hash{1}}}, nil, nil), s.honest...)
+		},
+		"invalid block": func(s *script) {
+			s.sendBlock(types.NewBlock(s.view.Context, s.view.Context.ParentTime, uint16(s.view.GetProposer(0)), nil, nil, nil), s.honest...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runAttackScript(t, withLargeByzantineFirm, func(s *script) {
+				s.takeNextTurn()
+				dueTime, proposer := s.GetTime(), s.view.GetProposer(0)
+				wasteTurn(s)
+				s.enterHeight(s.height + 1)
+				s.requireCondition(s.GetTime()-dueTime < 500*time.Millisecond, "the height ended %v after its due time", s.GetTime()-dueTime)
+				s.enterHeight(s.height + 1)
+				s.requireCondition(s.view.Demoted.GetCount() == 1 && s.view.Demoted.Contains(proposer), "demoted validators are %x, expected %d", s.view.Demoted, proposer)
+				s.requireCondition(len(s.offenses.commitHeights) == 0, "a wasted turn became evidence")
+			})
+		})
+	}
+}
+
+// Schedule 22: one validator gets the block in time, so that no quorum complains, and the adversary abstains.
+func TestBlockShownToOneValidatorIsStillDecided(t *testing.T) {
+	runAttackScript(t, withThreeByzantineOfTen, func(s *script) {
+		s.takeNextTurn()
+		collectors := s.view.GetCollectors(0, 3)
+		witnesses := slices.DeleteFunc(slices.Clone(s.honest), func(honest *node) bool { return slices.Contains(collectors, s.getValidatorIndex(honest)) })
+		s.runFor(200 * time.Millisecond)
+		s.sendBlock(newBackdatedBlock(s.view), witnesses[0])
+		s.awaitCommit(time.Minute, s.height, s.honest...)
+		s.requireCondition(s.getDecision().Round == 0, "decided in round %d, expected 0", s.getDecision().Round)
+	})
+}
+
+// The adversary abstains, so every honest prevote is needed.
+func TestProposerThatOneValidatorCannotReachKeepsItsRound(t *testing.T) {
+	runAttackScript(t, withThreeByzantineOfTen, func(s *script) {
+		for s.findNextProposer(s.view).isByzantine {
+			s.enterHeight(s.height + 1)
+		}
+		s.enterHeight(s.height + 1)
+		s.adversary.strategy = strategy{}
+		proposer, collectors := s.findProposer(s.view, 0), s.view.GetCollectors(0, 3)
+		distant := slices.DeleteFunc(s.listOtherNodes(proposer), func(honest *node) bool { return slices.Contains(collectors, s.getValidatorIndex(honest)) })[0]
+		s.filterMessage = func(message *simnet.Message) bool {
+			return message.From != proposer.endpoint || message.To != distant.endpoint
+		}
+		s.awaitCommit(time.Minute, s.height, s.honest...)
+		s.requireCondition(s.getDecision().Round == 0, "decided in round %d, expected 0", s.getDecision().Round)
+	})
+}
+
+func TestDefaultTimersFitLongRoundTripsAndShortBlocks(t *testing.T) {
+	configure := func(config *clusterConfig) {
+		config.powers, config.diskAuditRate, config.parameters.BlockIntervalMs = slices.Repeat([]types.Power{1}, 7), 0, 100
+	}
+	for _, delay := range []time.Duration{100 * time.Millisecond, 400 * time.Millisecond} {
+		s := newScript(t, 0, configure)
+		s.network.MinDelay, s.network.MaxDelay = delay*9/10, delay
+		s.startAll()
+		s.enterHeight(lastFencedHeight + 2)
+		s.requireFairSchedule(30)
+		s.requireCondition(len(s.view.Penalties) == 0, "penalties are %v with a one-way delay of %v", s.view.Penalties, delay)
+	}
+}
