@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// accountReadTime is the time allowed to a node for each account of a read.
-	accountReadTime = 25 * time.Microsecond
+	// accountReadTime is the time allowed for each account of a read, whose 80 bytes may cross a continent on an idle connection.
+	accountReadTime = 125 * time.Microsecond
 	// maxAccountRequests requests of one GetAccounts call overlap, because each waits for several round trips.
 	maxAccountRequests = 4
 )
