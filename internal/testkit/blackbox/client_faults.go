@@ -54,7 +54,7 @@ type clientFaults struct {
 	unchecked replaceableClient
 }
 
-// targetFirm is a firm that the faulty firm indexes. Its client holds only its key and trusts every firm.
+// targetFirm is a firm that the faulty firm indexes. Its client holds only its key, and trusts every endpoint.
 type targetFirm struct {
 	replaceableClient
 	id         types.FirmID
@@ -214,7 +214,7 @@ func (f *clientFaults) runUntilCanceled(ctx context.Context) error {
 	}
 	startLoop(f.getClientLifetime(), f.replaceUncheckedClient)
 	for _, target := range f.targets {
-		startLoop(f.getClientLifetime(), func(*rand.Rand) error { return f.rotateKey(ctx, target) })
+		startLoop(f.getClientLifetime(), func(random *rand.Rand) error { return f.rotateKey(ctx, target, random) })
 		for range targetReaderCount {
 			startLoop(targetReadInterval, func(random *rand.Rand) error { f.readAsTarget(ctx, target, random); return nil })
 		}
@@ -226,7 +226,7 @@ func (f *clientFaults) runUntilCanceled(ctx context.Context) error {
 }
 
 // rotateKey adds a key, switches to a client with it, and revokes the last added key while its client has rows in flight.
-func (f *clientFaults) rotateKey(ctx context.Context, target *targetFirm) error {
+func (f *clientFaults) rotateKey(ctx context.Context, target *targetFirm, random *rand.Rand) error {
 	var seed crypto.Seed
 	cryptorand.Read(seed[:])
 	previous := target.config.Keys[0]
@@ -236,7 +236,7 @@ func (f *clientFaults) rotateKey(ctx context.Context, target *targetFirm) error 
 	}
 	f.proxies.AddKey(next.PrivateKey)
 	target.config.Keys = []client.FirmKey{next}
-	err := target.replaceClient(target.config, client.Options{MaxPending: maxPendingRows, MaxBatch: f.options.MaxBatch})
+	err := target.replaceClient(f.drawConfig(target, random), client.Options{MaxPending: maxPendingRows, MaxBatch: f.options.MaxBatch})
 	if err != nil || previous.PrivateKey == f.getKey(previous.Firm).PrivateKey { // The other clients use the devnet's key.
 		return err
 	}
@@ -244,6 +244,30 @@ func (f *clientFaults) rotateKey(ctx context.Context, target *targetFirm) error 
 		f.addFaultCount("key_rotations", 1)
 	}
 	return err
+}
+
+// drawConfig mostly trusts only the target, the faulty firm and two honest indexing nodes, which is the least with
+// which the faulty firm must not block the client. Nodes without the index remain as entry nodes that cannot stop a repeat.
+func (f *clientFaults) drawConfig(target *targetFirm, random *rand.Rand) client.Config {
+	config, honestFirms := target.config, map[string]bool{}
+	if random.IntN(4) == 0 {
+		return config
+	}
+	config.Endpoints = nil
+	for _, index := range random.Perm(len(f.cluster.Nodes)) {
+		node, endpoint := f.cluster.Nodes[index], target.config.Endpoints[index]
+		switch {
+		case node.Firm == f.faultyFirm || node.Firm == config.Keys[0].Firm:
+		case !f.isIndexedBy(node, target.id):
+			endpoint.TrustedBy = nil
+		case len(honestFirms) == client.DefaultMinOtherFirms:
+			continue
+		default:
+			honestFirms[node.Firm] = true
+		}
+		config.Endpoints = append(config.Endpoints, endpoint)
+	}
+	return config
 }
 
 func (f *clientFaults) setRoles(ctx context.Context, key client.FirmKey, roles types.Roles) error {

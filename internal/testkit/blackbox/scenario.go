@@ -120,7 +120,7 @@ func createCluster(options ScenarioOptions) (*devnet.Devnet, error) {
 	directory := filepath.Join(options.OutputDirectory, "devnet")
 	err = devnet.Init(directory, devnet.InitOptions{
 		Validators: validators, Accounts: generateAccounts(validators, options.AccountCount), Parameters: parameters,
-		Overrides: []string{fmt.Sprintf("consensus.snapshot_interval=%d", scenarioSnapshotInterval)},
+		Overrides: []string{fmt.Sprintf("consensus.snapshot_interval=%d", scenarioSnapshotInterval), fmt.Sprintf("index.statements=%t", options.HasClientFaults)},
 	})
 	if err != nil {
 		return nil, err

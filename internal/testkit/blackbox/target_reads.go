@@ -13,6 +13,8 @@ import (
 const (
 	targetReaderCount  = 2
 	targetReadInterval = 50 * time.Millisecond
+	// targetReadTimeout exceeds the time that the SDK gives a silent node for a read of history.
+	targetReadTimeout = 15 * time.Second
 	// maxListedHeights bounds the age of the first height of a past read.
 	maxListedHeights = 4
 	listingPageSize  = 64
@@ -25,7 +27,7 @@ func (f *clientFaults) readAsTarget(ctx context.Context, target *targetFirm, ran
 	if lastHeight == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	ctx, cancel := context.WithTimeout(ctx, targetReadTimeout)
 	defer cancel()
 	c, id := target.getClient(), target.accountIDs[random.IntN(len(target.accountIDs))]
 	height := lastHeight - types.Height(random.IntN(min(maxListedHeights, int(lastHeight-firstHeight)+1)))

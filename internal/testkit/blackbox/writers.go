@@ -25,7 +25,7 @@ const (
 	conflictShare = 0.25
 	// With client faults, targetShare of a target firm's operations go through its own client, and uncheckedShare of the
 	// others skip the reference check. lookalikeShare of the operations are followed by a lookalike with another amount,
-	// and as many by an earlier operation, in which half of the single rows have another spelling.
+	// and three times as many by an earlier operation, in which half of the single rows have another spelling.
 	targetShare    = 0.7
 	uncheckedShare = 0.2
 	lookalikeShare = 0.05
@@ -91,16 +91,19 @@ func (r *Recorder) drawLookalike(load *workload, rows []Row) []Row {
 		r.addFaultCount("lookalikes_with_another_amount", 1)
 		return load.newDistinctLookalike(rows[len(rows)-1])
 	case draw < 2*lookalikeShare:
-		// The age is log-uniform, so that the first submission may be in flight, in the window, or older.
+		// A log-uniform age mostly selects a submission that is in flight or within the reference window.
 		count := len(r.record.Submissions)
 		rows = r.record.Submissions[count-int(math.Pow(float64(count), load.random.Float64()))].Rows
-		if canRespell(rows) {
-			r.addFaultCount("lookalike_repeats", 1)
-			return load.respellRow(rows[0])
-		}
-		return rows
+	case draw < 4*lookalikeShare:
+		rows = r.record.Submissions[load.random.IntN(len(r.record.Submissions))].Rows
+	default:
+		return nil
 	}
-	return nil
+	if canRespell(rows) {
+		r.addFaultCount("lookalike_repeats", 1)
+		return load.respellRow(rows[0])
+	}
+	return rows
 }
 
 // drawSubmitter returns the client with clientIndex, or one of the client faults.
