@@ -12,7 +12,7 @@ import (
 
 // ListAssets implements zuvarov1connect.LedgerServiceHandler.
 func (s *service) ListAssets(ctx context.Context, _ *connect.Request[zuvarov1.ListAssetsRequest]) (*connect.Response[zuvarov1.ListAssetsResponse], error) {
-	directory, view, err := (&governanceService{service: s}).readDirectory(ctx)
+	directory, view, err := s.readDirectory(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -27,7 +27,7 @@ func (s *service) ListAssets(ctx context.Context, _ *connect.Request[zuvarov1.Li
 
 // ListFirms implements zuvarov1connect.LedgerServiceHandler.
 func (s *service) ListFirms(ctx context.Context, _ *connect.Request[zuvarov1.ListFirmsRequest]) (*connect.Response[zuvarov1.ListFirmsResponse], error) {
-	directory, view, err := (&governanceService{service: s}).readDirectory(ctx)
+	directory, view, err := s.readDirectory(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -19,7 +19,7 @@ type governanceService struct {
 }
 
 // readDirectory returns the directory under the default consistency, and the view that starts from it.
-func (s *governanceService) readDirectory(ctx context.Context) (directory *ledger.Directory, view *schedule.View, err error) {
+func (s *service) readDirectory(ctx context.Context) (directory *ledger.Directory, view *schedule.View, err error) {
 	err = s.readState(ctx, nil, func() types.Height {
 		directory, view = s.State.GetDirectory()
 		return view.GetHeight() - 1
