@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -39,6 +40,8 @@ type strategy struct {
 	reportRate float64
 	// exclusionRate is for showing its block and that block's certificates to a minimal quorum only.
 	exclusionRate float64
+	// showsToOne shows it to one honest validator instead, which keeps the complaints below a quorum.
+	showsToOne bool
 	// claimsToBeAhead then also misleads the next proposer about who has the block.
 	claimsToBeAhead bool
 	// withholdsSlice shows the other validators the manifest of a compliant block, but not its one slice.
@@ -46,6 +49,10 @@ type strategy struct {
 	// abstainsForOthers withholds its prevotes and precommits in the rounds of honest proposers, and
 	// timesOutEarly sends its timeouts when such a round starts.
 	abstainsForOthers, timesOutEarly bool
+	relay                            relayStrategy
+	// censorshipRate is for omitting all batches of a given entry node from its compliant blocks, and
+	// partialBatchRate for showing a batch to some validators only, at each height.
+	censorshipRate, partialBatchRate float64
 	// sendsJunk precedes each offense with votes that are invalid or surplus.
 	sendsJunk bool
 	// forgesHistory records the real blocks, for forgeHistory.
@@ -72,8 +79,13 @@ type adversary struct {
 	// joined and assembled hold the statements for which it has decided on a vote and on a certificate.
 	joined, assembled map[types.Statement]bool
 	turns             map[turnKey]*turn
-	// excluded is that of its latest turn.
-	excluded keySet
+	// proposedHeight and excluded are those of its latest turn.
+	proposedHeight types.Height
+	excluded       keySet
+	// starved holds the nodes to which it relays nothing, and censored the entry nodes whose batches it omits.
+	starved, censored keySet
+	// followedHeight is the last commit that handleCommit has seen.
+	followedHeight types.Height
 	// realBlocks holds the committed blocks by hash. history is nil until one is forged.
 	realBlocks map[types.Hash]*servedBlock
 	history    *forgedHistory
@@ -96,6 +108,32 @@ func (a *adversary) attachNode(own *node) {
 	own.endpoint.Handlers[transport.Consensus] = func(peer transport.PeerID, payload []byte) { a.handleMessage(own, peer, payload) }
 	own.endpoint.Handlers[transport.Sync] = func(peer transport.PeerID, payload []byte) { a.handleSyncMessage(own, peer, payload) }
 	a.attachDataPath(own)
+}
+
+// drawVictims selects the nodes that the strategy's rates apply to for the whole run.
+func (a *adversary) drawVictims() {
+	for _, victim := range a.cluster.getHonestNodes() {
+		if a.cluster.drawChance(a.strategy.relay.starvedRate) {
+			a.starved |= newKeySet(victim.identity)
+		}
+		if a.cluster.drawChance(a.strategy.censorshipRate) {
+			a.censored |= newKeySet(victim.identity)
+		}
+	}
+}
+
+// handleCommit receives every commit of every replica.
+func (a *adversary) handleCommit(result *chain.Result, certificate types.Certificate) {
+	if hash := result.NextView.Context.ParentHash; a.strategy.forgesHistory && a.realBlocks[hash] == nil {
+		a.realBlocks[hash] = new(newServedBlock(result, certificate))
+	}
+	if result.Block.GetHeight() <= a.followedHeight || !a.strategy.relay.isRelaying {
+		return
+	}
+	a.followedHeight = result.Block.GetHeight()
+	if a.followChain(result.Block, result.NextView); a.cluster.drawChance(a.strategy.partialBatchRate) {
+		a.showBatchToFew()
+	}
 }
 
 func (a *adversary) signVote(voter *node, statement types.Statement, validators *types.ValidatorSet) types.SignedStatement {

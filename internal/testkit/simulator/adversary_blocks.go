@@ -3,11 +3,7 @@ package simulator
 import (
 	"slices"
 
-	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -16,41 +12,40 @@ import (
 // forgedReference marks a transfer whose signature is invalid. It must never execute.
 const forgedReference = "forged"
 
-// attachDataPath gives a byzantine node a production broadcast service for its parts. Only this file of
-// the adversary depends on how block bodies travel.
-func (a *adversary) attachDataPath(own *node) {
-	loop := own.process.NewLoop()
-	own.overlay = overlay.New(overlay.Config{Loop: loop, Network: own.endpoint, Self: own.peerID})
-	own.endpoint.Handlers[transport.Overlay] = own.overlay.HandleMessage
-	own.broadcast = broadcast.New(broadcast.Config{
-		Loop: loop, Overlay: own.overlay, Network: own.endpoint, ChainID: a.cluster.chain.ID, NodeKey: modelchain.GetNodeKey(own.identity),
-		OnPart: func(broadcast.Part) {},
-	})
-	own.endpoint.Handlers[transport.Broadcast] = func(peer transport.PeerID, payload []byte) {
-		isServed := a.strategy.withholdsSlice || a.cluster.drawChance(a.strategy.answerRate)
-		if isServed && !a.excluded.contains(a.cluster.findNode(peer).identity) {
-			own.broadcast.HandleMessage(peer, payload)
+// newCompliantBody returns the slices of a valid block, with the pending batches that the adversary does not censor.
+func (a *adversary) newCompliantBody(view *schedule.View, round types.Round) []*types.Slice {
+	c := a.cluster
+	var batches []*types.Batch
+	for _, admitted := range c.inclusion.pending {
+		if admitted.CheckedHeight < view.GetHeight() && !a.censored.contains(admitted.entry.identity) {
+			batches = append(batches, admitted.Batch)
 		}
 	}
-}
-
-func (a *adversary) getBroadcast(view *schedule.View, round types.Round) *broadcast.Service {
-	proposer := a.cluster.findProposer(view, round)
-	proposer.overlay.SetView(view)
-	service := proposer.broadcast
-	service.SetView(view)
-	service.SetRound(round)
-	return service
-}
-
-// newCompliantBody returns the slices of a valid block. They are served on request only.
-func (a *adversary) newCompliantBody(view *schedule.View, round types.Round) []*types.Slice {
-	if !a.strategy.withholdsSlice {
+	if a.strategy.withholdsSlice {
+		batches = append(batches, c.workload.newBatch(view.GetHeight()-1))
+	}
+	if len(batches) == 0 {
 		return nil
 	}
-	slice := types.NewSlice([]*types.Batch{a.cluster.workload.newBatch(view.GetHeight() - 1)})
-	a.getBroadcast(view, round).Retain(view.GetHeight(), slice.Hash, slice.Bytes)
+	slice := types.NewSlice(batches)
+	c.findProposer(view, round).dataPath.offerPart(view, round, 0, slice.Bytes, !a.strategy.withholdsSlice)
 	return []*types.Slice{slice}
+}
+
+// showBatchToFew plays an entry node that shows a batch to some validators only, so that they might refuse an
+// honest block without it. The batch may be about to expire, and a second one may have the same references.
+func (a *adversary) showBatchToFew() {
+	c, audience := a.cluster, keySet(0)
+	for range drawElement(c.Scheduler, 1, 1, len(c.nodes)/3, len(c.nodes)) {
+		audience |= newKeySet(drawElement(c.Scheduler, c.getHonestNodes()...).identity)
+	}
+	window := types.Height(c.config.parameters.ReferenceWindow)
+	batch := c.workload.newBatch(c.commits.tip - min(c.commits.tip, drawElement(c.Scheduler, 0, 0, window-1, window-2)))
+	a.drawNode().dataPath.showBatch(batch, audience)
+	if c.drawChance(0.3) {
+		a.drawNode().dataPath.showBatch(c.workload.newConflictingBatch(batch), ^audience)
+	}
+	c.counts["batch shown to some validators only"]++
 }
 
 // drawBody returns the body of a faulty block, and streams, merely serves, or withholds its parts. It
@@ -67,16 +62,14 @@ func (a *adversary) drawBody(view *schedule.View, round types.Round) (blockSlice
 	case 1:
 		evidence = a.forgeEvidence(view)
 	}
-	service := a.getBroadcast(view, round)
+	path := c.findProposer(view, round).dataPath
 	for index, slice := range blockSlices {
-		if choice := c.Random.IntN(8); choice < 4 {
-			service.Publish(view.GetHeight(), round, uint32(index), slice.Bytes)
-		} else if choice < 7 {
-			service.Retain(view.GetHeight(), slice.Hash, slice.Bytes)
+		if choice := c.Random.IntN(8); choice < 7 {
+			path.offerPart(view, round, index, slice.Bytes, choice < 4)
 		}
 	}
-	if section := types.EncodeEvidenceList(evidence); len(evidence) > 0 {
-		service.Retain(view.GetHeight(), crypto.HashBytes(section), section)
+	if len(evidence) > 0 {
+		path.offerPart(view, round, types.MaxBlockSlices, types.EncodeEvidenceList(evidence), false)
 	}
 	return blockSlices, evidence
 }

@@ -57,13 +57,6 @@ const (
 	alterationKindCount
 )
 
-// handleCommit records a real block, on which a history can be forged.
-func (a *adversary) handleCommit(result *chain.Result, certificate types.Certificate) {
-	if hash := result.NextView.Context.ParentHash; a.strategy.forgesHistory && a.realBlocks[hash] == nil {
-		a.realBlocks[hash] = new(newServedBlock(result, certificate))
-	}
-}
-
 func newServedBlock(result *chain.Result, commit types.Certificate) servedBlock {
 	return servedBlock{result.Block, commit, result.Results.Encode(), result.NextView.Context, result.View.Validators, result.View.NextValidators}
 }

@@ -112,7 +112,7 @@ func (a *adversary) buildProposals(current *turn, deadline time.Duration) {
 	if c.drawChance(a.strategy.exclusionRate) {
 		current.excluded = a.drawExcludedNodes(current.view)
 	}
-	a.excluded = current.excluded
+	a.proposedHeight, a.excluded = current.view.GetHeight(), current.excluded
 	for _, recipient := range current.waiting {
 		a.sendProposal(current, recipient)
 	}
@@ -142,6 +142,9 @@ func (a *adversary) claimNextHeight(victim *node, view *schedule.View, deadline 
 func (a *adversary) drawExcludedNodes(view *schedule.View) keySet {
 	c := a.cluster
 	running := c.getRunningKeys()
+	if a.strategy.showsToOne {
+		return running &^ a.keys &^ newKeySet(drawElement(c.Scheduler, c.getHonestNodes()...).identity)
+	}
 	return running &^ a.reduceQuorum(running, view.Validators, slices.Insert(c.Random.Perm(len(c.nodes)), 0, c.findNextProposer(view).identity))
 }
 

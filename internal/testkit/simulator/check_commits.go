@@ -98,6 +98,7 @@ func (c *cluster) checkCommit(observer *node, result *chain.Result, certificate 
 	}
 	proof := observer.replica.LightClient.NewCommitFile(&verify.CommitProof{Header: *header, Commit: certificate})
 	if first == nil {
+		c.checkInclusion(result.Block)
 		if c.commits.proofs[height] = proof; certificate.Round > 0 {
 			c.counts["height decided after round 0"]++
 		}

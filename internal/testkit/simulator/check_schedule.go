@@ -3,6 +3,7 @@ package simulator
 import (
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -38,6 +39,10 @@ type fairnessAudit struct {
 
 func (f *fairnessAudit) isSuspect() bool { return f.surplus > suspectSurplus }
 
+func (c *cluster) findBuilder(view *schedule.View, header *types.Header) *node {
+	return c.findNode(view.Validators.GetValidator(int(header.Payload.Proposer)).NodeKey)
+}
+
 // checkFairness adds the committed block of height, which follows the last one that audit has.
 func (c *cluster) checkFairness(audit *fairnessAudit, height types.Height) {
 	view, proof := c.commits.views[height], c.commits.proofs[height]
@@ -46,13 +51,13 @@ func (c *cluster) checkFairness(audit *fairnessAudit, height types.Height) {
 		if member := c.findNode(validator.NodeKey); member.isRunning() && !view.Excluded.Contains(index) {
 			if runningPower += validator.Power; !member.isHonest() {
 				faultyPower += validator.Power
-			} else if view.Absent.Contains(index) {
+			} else if view.Absent.Contains(index) || view.Demoted.Contains(index) {
 				c.fail("honest %v is passed over at height %d on timely links", member, height)
 			}
 		}
 	}
 	share := float64(faultyPower) / float64(runningPower)
-	isFaulty := !c.findNode(view.Validators.GetValidator(int(proof.Header.Payload.Proposer)).NodeKey).isHonest()
+	isFaulty := !c.findBuilder(view, &proof.Header).isHonest()
 	if first := c.findProposer(view, 0); proof.Commit.Round > 0 && first.isHonest() && first.isRunning() && height > lastFencedHeight {
 		c.tracef("honest %v lost round 0 of height %d", first, height)
 		c.counts[lostRoundCountName]++
@@ -73,6 +78,27 @@ func (c *cluster) checkFairness(audit *fairnessAudit, height types.Height) {
 	}
 	if len(audit.isFaultyBlock) == fairnessWindow {
 		c.counts["run of 1,000 blocks on timely links"]++
+	}
+}
+
+type complaintKey struct {
+	height types.Height
+	firm   string
+}
+
+// checkComplaint is the promise that nothing demotes an honest, timely proposer, in its strongest form: not even the
+// adversary, which would sign any complaint, can assemble a quorum's.
+func (c *cluster) checkComplaint(sender *node, complaint *types.Complaint) {
+	view, key := c.commits.views[complaint.Height], complaintKey{complaint.Height, complaint.Firm}
+	if c.complainers == nil || complaint.Height <= lastFencedHeight || complaint.Signers.GetCount() > 1 {
+		return
+	}
+	c.complainers[key] |= newKeySet(sender.identity)
+	for _, validator := range view.Validators.GetValidators() {
+		if accused := c.findNode(validator.NodeKey); validator.Firm == complaint.Firm && accused.isHonest() && accused.isRunning() &&
+			view.Validators.IsQuorum((c.complainers[key] | c.faultyKeys).sumPower(view.Validators)) {
+			c.fail("a complaint against honest %v at height %d can be certified on timely links", accused, complaint.Height)
+		}
 	}
 }
 

@@ -53,6 +53,8 @@ func (c *cluster) checkMessage(sender *node, message consensus.Message) {
 		c.checkStatement(sender, typed.Manifest.Header.GetStatement(types.Proposal, typed.Round))
 	case *consensus.VoteMessage:
 		c.checkStatement(sender, typed.Vote.Statement)
+	case *consensus.ComplaintMessage:
+		c.checkComplaint(sender, &typed.Complaint)
 	case *consensus.PositionResponse:
 		c.checkDurablePosition(sender, typed.Position)
 	}
@@ -66,6 +68,9 @@ func (c *cluster) checkStatement(signer *node, statement types.Statement) {
 	if signer.isHonest() {
 		c.checkSelfConsistency(signer, statement)
 		c.checkDurableStatement(signer, statement)
+		if statement.Type == types.Prevote {
+			c.recordPrevote(statement)
+		}
 		if statement.Type <= types.Precommit && !c.canFork() {
 			c.checkFence(signer, statement)
 			c.checkLocking(signer, statement)

@@ -99,6 +99,9 @@ type cluster struct {
 	commits   commitAudit
 	offenses  offenseAudit
 	pace      paceAudit
+	inclusion inclusionAudit
+	// complainers is nil unless the links are timely.
+	complainers map[complaintKey]keySet
 
 	trace io.Writer
 	// digest folds every message with its time, so that two runs can be compared.

@@ -15,8 +15,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/signer"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/blocksync"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/replica"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
@@ -51,11 +49,10 @@ type node struct {
 	process  *simnet.Process
 	endpoint *simnet.Endpoint
 	replica  *replica.Replica
-	// overlay and broadcast are set only in a byzantine node.
-	overlay   *overlay.Overlay
-	broadcast *broadcast.Service
-	view      *schedule.View
-	status    replica.Status
+	// dataPath is set only in a byzantine node.
+	dataPath *dataPath
+	view     *schedule.View
+	status   replica.Status
 	// sendsUntilPowerLoss, if positive, counts down with each consensus message.
 	sendsUntilPowerLoss int
 	// onUnplannedStop, if set, runs after a halt or an injected crash has stopped the node.

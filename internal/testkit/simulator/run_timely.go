@@ -18,7 +18,7 @@ const (
 	// maxTimelyDelay is half of the round trip for which the default timing is made.
 	maxTimelyDelay = 50 * time.Millisecond
 	// timelyHeightTimeout allows several consecutive rounds of faulty proposers.
-	timelyHeightTimeout = 30 * time.Second
+	timelyHeightTimeout = 15 * time.Second
 )
 
 // drawTimelyConfig gives the byzantine validators up to a third of the power. The first may be small, so that
@@ -30,6 +30,7 @@ func drawTimelyConfig(scheduler *simnet.Scheduler) clusterConfig {
 		snapshotInterval: 1 << 20, segmentBytes: 1 << 20,
 	}
 	config.parameters.BondPerPower, config.parameters.BlockIntervalMs = 0, drawElement[uint64](scheduler, 200, 500, 1000)
+	config.parameters.ReferenceWindow = drawElement[uint64](scheduler, 16, 120)
 	config.parameters.EpochLength = drawElement[types.EpochLength](scheduler, 16, 10_000, 10_000)
 	config.byzantine = random.Perm(len(config.powers))[:1+random.IntN(min(4, len(config.powers)/2))]
 	var honestPower types.Power
@@ -70,7 +71,12 @@ func drawCompliantStrategy(scheduler *simnet.Scheduler) strategy {
 		drawn.exclusionRate = drawElement(scheduler, 0.0, 1)
 	}
 	drawn.withholdsSlice = drawn.exclusionRate > 0 && random.IntN(2) == 0
+	drawn.showsToOne = drawn.exclusionRate > 0 && random.IntN(4) == 0
 	return drawn
+}
+
+func (s *strategy) drawDataPathChoices(scheduler *simnet.Scheduler) {
+	s.relay, s.partialBatchRate = drawRelayStrategy(scheduler), drawElement(scheduler, 0.0, 1)
 }
 
 // runTimely has no fault but the adversary and validators that are down throughout. Only then do the fair
@@ -92,6 +98,11 @@ func (c *cluster) runTimely() {
 	} else if c.drawChance(0.5) {
 		distant.extraLinkDelay = maxTimelyDelay - delay
 	}
+	if c.drawChance(0.5) {
+		c.adversary.strategy.drawDataPathChoices(c.Scheduler)
+		c.adversary.drawVictims()
+		c.workload.submitAuditedBatches(c.config.parameters.GetBlockInterval() / 2)
+	}
 	c.tracef("%+v\n%+v\nlink delay %v", c.config, c.adversary.strategy, delay)
 	minHeight, offenseHeight := types.Height(minTimelyHeights), types.Height(c.Random.IntN(minTimelyHeights))
 	if c.drawChance(fullRunRate) {
@@ -106,6 +117,7 @@ func (c *cluster) runTimely() {
 // that height and every minTimelyHeights later.
 func (c *cluster) checkTimelyHeights(minHeight, offenseHeight types.Height) {
 	var fairness fairnessAudit
+	c.complainers = map[complaintKey]keySet{}
 	for height := types.Height(1); height <= minHeight || len(c.offenses.shown) > 0 || (fairness.isSuspect() && height <= maxTimelyHeights); height++ {
 		if !c.waitUntil(timelyHeightTimeout, fmt.Sprint("height ", height, " commits on timely links"), func() bool { return c.commits.proofs[height] != nil }) {
 			return

@@ -53,6 +53,29 @@ func (w *workload) newBatch(checkedHeight types.Height) *types.Batch {
 	return c.chain.SignTransfers(checkedHeight, transfers...)
 }
 
+// newConflictingBatch returns another batch with the references of batch.
+func (w *workload) newConflictingBatch(batch *types.Batch) *types.Batch {
+	transfers := slices.Clone(batch.Transfers)
+	transfers[0].Amount++
+	return w.cluster.chain.SignTransfers(batch.CheckedHeight, transfers...)
+}
+
+// submitAuditedBatches gives an honest node a batch about every meanGap, for the check of inclusion.
+func (w *workload) submitAuditedBatches(meanGap time.Duration) {
+	c := w.cluster
+	if c.inclusion.proposals == nil {
+		c.inclusion.proposals = map[types.Hash]firstPrevote{}
+	}
+	c.Schedule(c.DrawDuration(0, 2*meanGap), func() {
+		if entry := drawElement(c.Scheduler, c.getHonestNodes()...); entry.getTip() > lastFencedHeight {
+			if batch := w.newBatch(entry.getTip()); entry.replica.Mempool.Submit(batch) == nil {
+				c.inclusion.pending = append(c.inclusion.pending, admittedBatch{batch, entry, c.GetTime()})
+			}
+		}
+		w.submitAuditedBatches(meanGap)
+	})
+}
+
 // submitTransfers sometimes races a batch with itself, or with another that has the same references.
 func (w *workload) submitTransfers(entry *node) {
 	c := w.cluster
@@ -63,9 +86,7 @@ func (w *workload) submitTransfers(entry *node) {
 		return
 	}
 	if c.drawChance(0.5) {
-		transfers := slices.Clone(batch.Transfers)
-		transfers[0].Amount++
-		batch = c.chain.SignTransfers(batch.CheckedHeight, transfers...)
+		batch = w.newConflictingBatch(batch)
 	}
 	c.Schedule(c.DrawDuration(0, 2*time.Second), func() {
 		if other := drawElement(c.Scheduler, c.nodes...); other.replica != nil {

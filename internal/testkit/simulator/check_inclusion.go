@@ -1,0 +1,71 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// A block includes each batch that an honest entry node admitted inclusionDelay and two round trips before it was due.
+	inclusionDelay = 500 * time.Millisecond
+	// firstExemptRound is the round from which validators no longer refuse an omission.
+	firstExemptRound = 3
+)
+
+// inclusionAudit is used only on timely links.
+type inclusionAudit struct {
+	// pending holds the uncommitted batches of honest entry nodes.
+	pending []admittedBatch
+	// proposals holds, by payload hash, the first honest prevote of each block.
+	proposals map[types.Hash]firstPrevote
+	// parentProposalTime is that of the last committed block.
+	parentProposalTime time.Duration
+}
+
+type admittedBatch struct {
+	*types.Batch
+	entry         *node
+	admissionTime time.Duration
+}
+
+type firstPrevote struct {
+	time  time.Duration
+	round types.Round
+}
+
+func (c *cluster) recordPrevote(prevote types.Statement) {
+	if _, isKnown := c.inclusion.proposals[prevote.ValueHash]; !isKnown && c.inclusion.proposals != nil {
+		c.inclusion.proposals[prevote.ValueHash] = firstPrevote{c.GetTime(), prevote.Round}
+	}
+}
+
+// checkInclusion checks the first commit of a height. The block was due an interval after its parent's proposal, or
+// when it was itself proposed if that was earlier.
+func (c *cluster) checkInclusion(block *types.Block) {
+	audit := &c.inclusion
+	proposal, isAudited := audit.proposals[block.Header.Payload.GetHash()]
+	if !isAudited {
+		return
+	}
+	// The prevote follows the cut by the time that the block takes to arrive, which is a round trip if it is pulled.
+	roundTrip := 2 * c.getMaxDelay()
+	dueTime := min(proposal.time, audit.parentProposalTime+c.config.parameters.GetBlockInterval()) - roundTrip
+	audit.parentProposalTime = proposal.time
+	audit.pending = slices.DeleteFunc(audit.pending, func(admitted admittedBatch) bool {
+		isIncluded := slices.ContainsFunc(block.Slices, func(slice *types.Slice) bool {
+			return slices.ContainsFunc(slice.Batches, func(batch *types.Batch) bool { return batch.ID == admitted.ID })
+		})
+		if isIncluded {
+			c.counts["batch included on timely links"]++
+		} else if age := dueTime - admitted.admissionTime; age >= inclusionDelay+2*roundTrip && proposal.round < firstExemptRound {
+			builder := c.findBuilder(c.commits.views[block.GetHeight()], &block.Header)
+			c.counts[fmt.Sprint("omission of an overdue batch, honest builder is ", builder.isHonest())]++
+			c.tracef("OMISSION block %d of %v (honest is %t) omits a batch that %v admitted at %v, %v before the block was due",
+				block.GetHeight(), builder, builder.isHonest(), admitted.entry, admitted.admissionTime, age)
+		}
+		return isIncluded
+	})
+}
