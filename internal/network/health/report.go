@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -49,6 +50,8 @@ type Report struct {
 	VotingPower    types.Power   `json:"voting_power"`
 	TotalPower     types.Power   `json:"total_power"`
 	MissingFirms   []MissingFirm `json:"missing_firms"`
+	// PassedOverFirms is a decision of the proposer schedule, and no accusation.
+	PassedOverFirms []schedule.PassedOverFirm `json:"passed_over_firms,omitempty"`
 	// VotingValidators holds the names of the validators in VotingPower.
 	VotingValidators map[string]bool `json:"-"`
 }
@@ -78,9 +81,10 @@ type Observation struct {
 	// IsStopped says that governance has stopped the chain for an upgrade that this binary lacks.
 	IsStopped bool
 	// IsInProtocol1 says that the node's chain has not reached the upgrade to protocol 2.
-	IsInProtocol1 bool
-	Validators    *types.ValidatorSet
-	Answers       map[transport.PeerID]Answer
+	IsInProtocol1   bool
+	Validators      *types.ValidatorSet
+	PassedOverFirms []schedule.PassedOverFirm
+	Answers         map[transport.PeerID]Answer
 
 	HasSeenFork, IsNamed, HasSeenForeignContext bool
 	DiskAvailableBytes, DiskSizeBytes           uint64
@@ -97,7 +101,7 @@ func Diagnose(observation Observation) *Report {
 	// One faulty peer can claim any height or time, so both need the backing of a share of the power.
 	networkHeight := selectByPower(members, o.Validators.GetTotalPower()/3, func(m member) types.Height { return m.Height })
 	report := &Report{
-		Node: o.Name, Height: o.State.Height, Round: o.Round, BlockAgeMs: o.BlockAge.Milliseconds(),
+		Node: o.Name, Height: o.State.Height, Round: o.Round, BlockAgeMs: o.BlockAge.Milliseconds(), PassedOverFirms: o.PassedOverFirms,
 		DiskAvailableBytes: o.DiskAvailableBytes, TotalPower: o.Validators.GetTotalPower(), Alarms: []string{}, MissingFirms: []MissingFirm{},
 	}
 	for _, m := range members {

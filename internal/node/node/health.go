@@ -128,7 +128,7 @@ func (n *node) observeHealth(answers map[transport.PeerID]health.Answer) health.
 	observation := health.Observation{
 		Name: n.home.Config.Name, Self: n.home.NodeKey.GetPublicKey(), State: n.getHealthState(), Round: status.Position.Round,
 		BlockAge: time.Since(view.Context.ParentTime.ToTime()), IsStalled: n.isStalled(), IsStopped: view.IsStopped,
-		Validators: view.Validators, Answers: answers, IsInProtocol1: n.isInProtocol1(),
+		Validators: view.Validators, PassedOverFirms: view.ListPassedOverFirms(), Answers: answers, IsInProtocol1: n.isInProtocol1(),
 		HasSeenFork: n.replica.Evidence.GetStatus().ForkCount > 0, IsNamed: n.isNamed(), HasSeenForeignContext: status.HasSeenForeignContext,
 	}
 	observation.DiskAvailableBytes, observation.DiskSizeBytes = getDiskSpace(n.home.Config.DataDirectory)

@@ -105,6 +105,7 @@ func (n *node) registerHealthGauges(addGauge func(name, help string, getValue fu
 	addGauge("zuvaro_validator_named", "1 if committed evidence names this validator.", func() float64 { return convertFlag(n.isNamed()) })
 	addGauge("zuvaro_clock_offset_seconds", "Median of this node's clock minus the block time, at recent commits.",
 		func() float64 { return n.commits.getClockOffset().Seconds() })
+	n.metrics.registry.MustRegister(scheduleCollector(n.replica.State.GetView))
 	registerDiskGauges(n.metrics.registry, n.home.Config.DataDirectory)
 	addGauge("zuvaro_api_certificate_remaining_ratio", "Share of the API certificate's lifetime that remains: 0 or less once it has expired, and 1 without TLS.", func() float64 {
 		if n.certificate == nil {

@@ -133,6 +133,23 @@ func fetchReport(ctx context.Context, address string) (*health.Report, error) {
 	return report, nil
 }
 
+func writePassedOverFirms(table io.Writer, report *health.Report) {
+	for index, firm := range report.PassedOverFirms {
+		if index == 0 {
+			fmt.Fprintln(table, "\nPASSED OVER\tPOWER\tCAUSE")
+		}
+		if index == maxListedFirms {
+			fmt.Fprintf(table, "And %d more; --json lists all.\n", len(report.PassedOverFirms)-index)
+			return
+		}
+		cause := firm.Cause
+		if firm.EndHeight > 0 {
+			cause += fmt.Sprintf(" until height %d for a wasted turn", firm.EndHeight)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\n", firm.Firm, formatShare(firm.Power, report.TotalPower), cause)
+	}
+}
+
 func writeReport(output io.Writer, report *health.Report) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "%s\n%s\n", verdictHeadings[report.Verdict], report.Explanation)
@@ -146,6 +163,7 @@ func writeReport(output io.Writer, report *health.Report) error {
 	fmt.Fprintf(table, "Power\t%s answers and %s can vote; a quorum needs more than 66.7%%\n",
 		formatShare(report.AnsweringPower, report.TotalPower), formatShare(report.VotingPower, report.TotalPower))
 	fmt.Fprintf(table, "Clock\t%+d ms from the other validators\nDisk\t%.1f GB free\n", report.ClockOffsetMs, float64(report.DiskAvailableBytes)/1e9)
+	writePassedOverFirms(table, report)
 	if len(report.MissingFirms) == 0 {
 		fmt.Fprintln(table, "\nNo firm is missing.")
 		return table.Flush()
