@@ -16,10 +16,11 @@ var layers = [][]string{
 	{"cmd"},
 	{"internal/testkit"},
 	{"internal/tools/cli", "internal/tools/bench", "internal/tools/devnet", "internal/tools/payment", "internal/tools/founding"},
-	{"internal/node/node", "internal/node/config", "internal/node/api"},
+	{"internal/node/node", "internal/node/config", "internal/node/api", "web/status"},
 	{"internal/node/replica", "internal/node/assembly", "internal/node/references"},
 	{
-		"internal/network/p2p", "internal/network/broadcast", "internal/network/mempool", "internal/network/blocksync", "internal/network/evidencenet",
+		"internal/network/p2p", "internal/network/health", "internal/network/overlay",
+		"internal/network/broadcast", "internal/network/mempool", "internal/network/blocksync", "internal/network/evidencenet",
 		"internal/storage/history", "internal/storage/index", "internal/storage/archive", "internal/storage/store", "internal/core/signer",
 	},
 	{"internal/core/consensus", "internal/core/chain", "internal/core/ledger", "internal/core/evidence", "internal/core/schedule"},

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/bench"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
@@ -23,6 +24,10 @@ const (
 	// firmDrawCount is the number of random choices of faulty firms, of which the most powerful is used.
 	firmDrawCount  = 64
 	attackLoadName = "attack"
+	// Attackers act in the first attackHeights of every attackPeriodHeights, and behave well in the others.
+	attackPeriodHeights, attackHeights = 40, 30
+	// actLogName is the file that appears in a faulty validator's home at its first act.
+	actLogName = "acts.log"
 	// The targets for the honest firms' transfers during an attack.
 	attackP99Target = 2 * time.Second
 	attackMaxTarget = 3500 * time.Millisecond
@@ -34,8 +39,8 @@ const (
 type attack struct {
 	// newAttacker is called in the process of each faulty validator when the attack starts.
 	newAttacker func(*process) attacker
-	// check tests the attack's own promises on the heights that were decided during the load.
-	check func(r *run, firstHeight, lastHeight types.Height, elapsed time.Duration) error
+	// check, if set, tests the attack's own promises after checkSchedule.
+	check func(*run) error
 }
 
 // attacker is the misbehavior of one faulty validator, around its production node. Its methods run concurrently.
@@ -48,10 +53,21 @@ type attacker interface {
 	runAttack(ctx context.Context) error
 }
 
+// passiveAttacker is the part of an attacker that only filters what its node sends.
+type passiveAttacker struct{}
+
+func (passiveAttacker) observeReceived(transport.PeerID, transport.Channel, []byte) {}
+
+func (passiveAttacker) runAttack(context.Context) error { return nil }
+
 // attackPlan starts the attack of the scenario with Name.
 type attackPlan struct {
 	Name string
+	// Rate is that of the honest load, by which floods are scaled.
+	Rate float64
 }
+
+func isAttackHeight(height types.Height) bool { return height%attackPeriodHeights < attackHeights }
 
 func newAttackScenario(name, summary string, definedAttack attack) definition {
 	return definition{
@@ -115,7 +131,7 @@ func (r *run) executeAttack(name string, definedAttack attack) error {
 	if err != nil {
 		return err
 	}
-	r.plan.Attack = &attackPlan{Name: name}
+	r.plan.Attack = &attackPlan{Name: name, Rate: r.Rate}
 	startTime := time.Now()
 	tip, err := r.getHeight(r.getWitness())
 	if err = errors.Join(err, r.publishPlan()); err != nil {
@@ -135,7 +151,39 @@ func (r *run) executeAttack(name string, definedAttack attack) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(r.writeOutput(bench.SummaryFileName, summary), definedAttack.check(r, tip+1, lastHeight, elapsed))
+	if err := errors.Join(r.writeOutput(bench.SummaryFileName, summary), r.checkActs(), r.checkSchedule(tip+1, lastHeight, elapsed)); err != nil || definedAttack.check == nil {
+		return err
+	}
+	return definedAttack.check(r)
+}
+
+// checkActs fails if no faulty validator has misbehaved, or if one was convicted and so had no turns.
+func (r *run) checkActs() error {
+	if !slices.ContainsFunc(r.faulty, func(validator int) bool {
+		_, err := os.Stat(filepath.Join(r.cluster.GetHomeDirectory(r.getName(validator)), actLogName))
+		return err == nil
+	}) {
+		return errors.New("no faulty validator has acted")
+	}
+	return r.checkOffenseCount(r.getWitness(), 0)
+}
+
+// recordAct notes that the validator has misbehaved.
+func (p *process) recordAct() {
+	p.actOnce.Do(func() {
+		if err := appendByte(filepath.Join(p.home.Directory, actLogName)); err != nil {
+			p.logger.Error("cannot record an act", "error", err)
+		}
+	})
+}
+
+// decodeSent returns the message of a payload of the consensus channel, and otherwise nil.
+func decodeSent(channel transport.Channel, payload []byte) consensus.Message {
+	if channel != transport.Consensus {
+		return nil
+	}
+	message, _ := consensus.DecodeMessage(payload) // The replica has just encoded it.
+	return message
 }
 
 // runAttacker installs the attacker of the scenario with name, and runs it until ctx ends.

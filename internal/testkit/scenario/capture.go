@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -16,24 +15,25 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-const (
-	// capturePollInterval is how often a capturer looks for its turn.
-	capturePollInterval = 5 * time.Millisecond
-	// maxExcessBlockShare is the promised bound on the faulty firms' share of the blocks above their share of the power.
-	maxExcessBlockShare = 0.05
-	// The promised pace is at most paceBurst heights at once, and then paceRate heights an interval.
-	paceBurst, paceRate = 3, 1.05
-)
+// capturePollInterval is how often a capturer looks for its turn.
+const capturePollInterval = 5 * time.Millisecond
 
 var proposerCaptureScenario = newAttackScenario(
 	"proposer-capture", "Faulty firms propose empty blocks, early or on time, and try to choose their successors",
-	attack{newAttacker: newCapturer, check: (*run).checkCapture})
+	attack{newAttacker: func(p *process) attacker { return newCapturer(p, false) }})
+
+var transferCensorshipScenario = newAttackScenario(
+	"transfer-censorship", "Faulty firms propose empty blocks on time, and relay no batches",
+	attack{newAttacker: func(p *process) attacker { return newCapturer(p, true) }})
 
 // capturer replaces its validator's proposals of round 0 with empty, backdated blocks. Their participation data
 // omits each honest validator that would be drawn next, and their report names all honest validators.
 type capturer struct {
 	*process
 	faulty types.Bitmap
+	// isCensor proposes only on time, relays nothing while it attacks, and behaves well between attacks.
+	isCensor    bool
+	startHeight types.Height
 
 	mutex sync.Mutex
 	// confirms holds the signatures of confirm, the highest confirm statement so far, by validator index.
@@ -41,8 +41,8 @@ type capturer struct {
 	confirms map[int]crypto.BLSSignature
 }
 
-func newCapturer(p *process) attacker {
-	return &capturer{process: p, faulty: types.NewBitmap(p.validators.GetCount(), p.plan.Load().Faulty...)}
+func newCapturer(p *process, isCensor bool) attacker {
+	return &capturer{process: p, isCensor: isCensor, startHeight: p.getHeight(), faulty: types.NewBitmap(p.validators.GetCount(), p.plan.Load().Faulty...)}
 }
 
 func (c *capturer) observeReceived(_ transport.PeerID, channel transport.Channel, payload []byte) {
@@ -53,14 +53,21 @@ func (c *capturer) observeReceived(_ transport.PeerID, channel transport.Channel
 }
 
 func (c *capturer) filterSent(_ transport.PeerID, channel transport.Channel, payload []byte) bool {
-	if channel != transport.Consensus {
-		// The node may have signed a proposal of its own, which its evidence layer would pass on as an offense.
-		return channel != transport.Evidence
-	}
-	message, _ := consensus.DecodeMessage(payload) // The replica has just encoded it.
+	message := decodeSent(channel, payload)
 	c.recordConfirm(message)
-	proposal, isProposal := message.(*consensus.ProposalMessage)
-	return !isProposal || proposal.Round > 0
+	if proposal, isProposal := message.(*consensus.ProposalMessage); isProposal {
+		return proposal.Round > 0 || !c.isAttacking(proposal.Manifest.Header.Context.Height)
+	}
+	if channel == transport.Broadcast && c.isCensor {
+		return !c.isAttacking(c.getHeight())
+	}
+	// The node may have signed a proposal of its own, which its evidence layer would pass on as an offense.
+	return channel != transport.Evidence
+}
+
+// isAttacking excludes the height at which the attack starts, where the node may have proposed already.
+func (c *capturer) isAttacking(height types.Height) bool {
+	return height > c.startHeight && (!c.isCensor || isAttackHeight(height))
 }
 
 func (c *capturer) recordConfirm(message consensus.Message) {
@@ -81,16 +88,15 @@ func (c *capturer) recordConfirm(message consensus.Message) {
 }
 
 func (c *capturer) runAttack(ctx context.Context) error {
-	// The node may have proposed at the current height already.
-	for proposedHeight := c.getHeight(); wait.ForDelay(ctx, capturePollInterval) == nil; {
+	for proposedHeight := c.startHeight; wait.ForDelay(ctx, capturePollInterval) == nil; {
 		view := c.replica.Load().State.GetView()
-		if view.GetHeight() == proposedHeight || view.GetProposer(0) != c.self {
+		if view.GetHeight() == proposedHeight || view.GetProposer(0) != c.self || !c.isAttacking(view.GetHeight()) {
 			continue
 		}
 		proposedHeight = view.GetHeight()
 		// An early block attacks the pace, and an empty one on time costs the honest firms most.
 		delay := view.Parameters.GetBlockInterval() / 10
-		if proposedHeight%2 == 0 {
+		if c.isCensor || proposedHeight%2 == 0 {
 			delay = max(delay, time.Until(time.UnixMilli(int64(view.Context.ParentTime)).Add(view.Parameters.GetBlockInterval()-delay)))
 		}
 		if wait.ForDelay(ctx, delay) == nil {
@@ -110,6 +116,7 @@ func (c *capturer) proposeBlock(view *schedule.View) {
 	block := types.NewBlock(view.Context, view.Context.ParentTime+1, uint16(c.self), nil, nil, c.selectParticipation(view)).WithReport(report)
 	signature := c.home.ValidatorKey.Sign(block.Header.GetStatement(types.Proposal, 0).GetSigningBytes(view.ChainID))
 	payload := (&consensus.ProposalMessage{Signature: signature, Manifest: block.GetManifest()}).Encode()
+	c.recordAct()
 	c.replica.Load().HandleMessage(c.getPeer(c.self), transport.Consensus, payload)
 	for index := range c.validators.GetCount() {
 		if index != c.self {
@@ -146,37 +153,4 @@ func (c *capturer) selectParticipation(view *schedule.View) *types.Aggregate {
 		return nil
 	}
 	return &types.Aggregate{Signers: signers, Signature: signature}
-}
-
-// checkCapture bounds the faulty firms' share of the blocks, and the pace. A run is much shorter than the 1,000 blocks
-// of the promise, so the share is compared with their turns in the plain draw where those exceed their power.
-func (r *run) checkCapture(firstHeight, lastHeight types.Height, elapsed time.Duration) error {
-	var turnCount, blockCount, attackBlockCount, lostRoundCount float64
-	for height := firstHeight; height <= lastHeight; height++ {
-		proof, err := r.getCommitProof(r.getWitness(), height)
-		if err != nil {
-			return err
-		}
-		if slices.Contains(r.faulty, r.newView(height).GetProposer(0)) {
-			turnCount++
-		}
-		if slices.Contains(r.faulty, int(proof.Header.Payload.Proposer)) {
-			blockCount++
-		}
-		if proof.Header.Payload.Time == proof.Header.Context.ParentTime+1 {
-			attackBlockCount++
-		}
-		lostRoundCount += float64(proof.Commit.Round)
-	}
-	heightCount := float64(lastHeight - firstHeight + 1)
-	r.recordMeasurement("faulty_power_share", r.getShare(r.faulty))
-	r.recordMeasurement("attack_blocks", attackBlockCount)
-	r.recordMeasurement("lost_rounds", lostRoundCount)
-	r.checkPromise("faulty_block_share", blockCount/heightCount, max(r.getShare(r.faulty), turnCount/heightCount)+maxExcessBlockShare)
-	r.checkPromise("heights", heightCount, 1+paceBurst+paceRate*float64(elapsed)/float64(r.BlockInterval))
-	if attackBlockCount == 0 {
-		return errors.New("no block of the attack was committed")
-	}
-	// A convicted attacker would have no turns, and pass these checks.
-	return r.checkOffenseCount(r.getWitness(), 0)
 }

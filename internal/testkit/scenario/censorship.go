@@ -38,6 +38,10 @@ type censor struct {
 
 // SelectEvidence implements assembly.EvidenceSource.
 func (c *censor) SelectEvidence(view *schedule.View) []types.Evidence {
+	// An attacker's node may hold two proposals of its own key.
+	if c.process.plan.Load().Attack != nil {
+		return nil
+	}
 	censorship := c.process.plan.Load().Censorship
 	if censorship == nil {
 		return c.EvidenceSource.SelectEvidence(view)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -56,6 +57,7 @@ type process struct {
 	replica  atomic.Pointer[replica.Replica]
 	twin     atomic.Pointer[replica.Replica]
 	attacker atomic.Pointer[attacker]
+	actOnce  sync.Once
 	recorder signatureRecorder
 }
 

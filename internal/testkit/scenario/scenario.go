@@ -68,7 +68,7 @@ type definition struct {
 var definitions = []definition{
 	equivocationScenario, lunaticScenario, forwardLunaticScenario, amnesiaScenario, forkDescendantsScenario,
 	evidenceFloodScenario, evidenceCensorshipScenario, partitionReturnScenario, diskRollbackScenario, noQuorumScenario, chaosScenario,
-	clientFaultsScenario, proposerCaptureScenario,
+	clientFaultsScenario, proposerCaptureScenario, transferCensorshipScenario, withholdingScenario, invalidVotesScenario, resourceExhaustionScenario,
 }
 
 // ListNames returns the names of all scenarios.
