@@ -36,6 +36,9 @@ func TestCatchUpPassesABlockWhoseResultsAreLargerThanItsSlices(t *testing.T) {
 		t.Skip("executes a full block of actions three times")
 	}
 	cluster := newTestCluster(t, 1, 2, 10)
+	// Only version 1 history can hold such a block: version 2 bounds its rows.
+	cluster.chain.Genesis.Version = 1
+	cluster.chain.ID, cluster.reference = cluster.chain.Genesis.GetChainID(), cluster.chain.NewState()
 	server, key, genesis := cluster.startNode(0, nil), modelchain.GetFirmKey(0), cluster.chain.Genesis
 	// A group that settles when it is posted repeats the action's reference in the outcome of each row.
 	rows := slices.Repeat([]action.GroupRow{{Debit: 0, Credit: 0, Amount: modelchain.OpeningBalance, Asset: genesis.BondAsset}}, types.MaxGroupTransfers)

@@ -7,12 +7,15 @@ const (
 
 	absenceFile      = "internal/core/schedule/absence.go"
 	chainAbsenceFile = "internal/core/chain/absence.go"
+	complaintsFile   = "internal/core/consensus/complaints.go"
+	demotionFile     = "internal/core/schedule/demotion.go"
+	timersFile       = "internal/core/consensus/timers.go"
 	lagFile          = "internal/core/consensus/lag.go"
 	paceFile         = "internal/core/consensus/pace.go"
 	presenceFile     = "internal/core/consensus/presence.go"
 )
 
-// scheduleMutants remove the rules of the pace and of the fair schedule.
+// scheduleMutants remove the rules of the pace, the fair schedule, demotion and bounded cost.
 var scheduleMutants = []mutant{
 	{"prevote needs no token", simulator, []patch{{paceFile, "return m.getNow() < m.pacer.tokenAt", "return false"}}},
 	{"delayed prevote counts as a refusal", simulator, []patch{{roundFile, " && !m.round.isPrevoteDelayed", ""}}},
@@ -44,4 +47,17 @@ var scheduleMutants = []mutant{
 	{"catch-up waits for withheld parts", "./internal/node/assembly", []patch{{"internal/node/assembly/load.go", "return work.parts[hash] == nil }", "return false }"}}},
 	{"catch-up waits for a withheld certificate", simulator, []patch{{"internal/node/replica/replica.go", "return commit != nil && commit.Height == height && r.assembler.HasAllParts(commit.ValueHash)", "return commit == nil || true"}}},
 	{"manifest of the parent is not served", consensusPackage, []patch{{lagFile, "return block.manifest", "return nil"}}},
+
+	{"demoted validators keep their turns", schedulePackage, []patch{{"internal/core/schedule/view.go", " && !v.Demoted.Contains(index)", ""}}},
+	{"demoted power has no bound", schedulePackage, []patch{{demotionFile, " || 3*(passedOverPower+validator.Power) >= v.Validators.GetTotalPower()", ""}}},
+	{"penalties do not decay", schedulePackage, []patch{{demotionFile, "penaltyDecayHeights = 4096", "penaltyDecayHeights = 1 << 40"}}},
+	{"a complaint counts twice", chainPackage, []patch{{demotionFile, "complaint.Height <= v.Penalties[index].complaintHeight", "false"}}},
+	{"a complaint needs no quorum", chainPackage, []patch{{"types/complaint.go", " || !validators.IsQuorum(validators.SumPower(c.Signers))", ""}}},
+	{"state root omits the penalties", chainPackage, []patch{{"internal/core/chain/head.go", "remainder = view.Penalties.AppendTo(remainder)", ""}}},
+	{"withheld parts earn the decision timeout", simulator, []patch{{timersFile, "case m.isStrictRound() && !m.hasProposedBlock():", "case false:"}}},
+	{"proposals are not forwarded", simulator, []patch{{complaintsFile, "m.sendToIndexes(recipients, &forwarded)", ""}}},
+	{"timers ignore round trips", simulator, []patch{{timersFile, "max(m.height.quorumRoundTrip, min(proposerRoundTrip, maxProposerRoundTrip))", "0 * proposerRoundTrip"}}},
+	{"rows of a block have no bound", chainPackage, []patch{{"types/block_budget.go", " && b.rowCount <= b.MaxRows", ""}}},
+	{"rows of a firm have no bound", chainPackage, []patch{{"types/block_budget.go", " && b.firmRowCounts[firm] <= b.MaxFirmRows", ""}}},
+	{"proposer ignores the row budget", "./internal/node/assembly", []patch{{"internal/node/assembly/builder.go", "return !current.budget.TryAdd(batch)", "return false"}}},
 }
