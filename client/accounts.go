@@ -115,6 +115,9 @@ func (c *Client) GetAccounts(ctx context.Context, ids []types.AccountID) ([]Acco
 	}
 	ownFirm, minHeight := c.selectOwnFirm(""), c.chain.getHeight()
 	chunks := slices.Collect(slices.Chunk(ids, zuvarov1.MaxAccounts))
+	if len(chunks) > 1 {
+		measureRoundTrips(ctx, c.getReadNodes(ownFirm))
+	}
 	lists := make([][]Account, len(chunks))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxAccountRequests)

@@ -2,9 +2,15 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
+	"sync"
 	"time"
+
+	"connectrpc.com/connect"
+
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 )
 
 const (
@@ -12,16 +18,40 @@ const (
 	nearTolerance = 15 * time.Millisecond
 	// A longer sample raises a round trip by 1/roundTripRiseDivisor of the difference, so queueing hardly does.
 	roundTripRiseDivisor = 32
+	// measurementTimeout bounds how long silent nodes delay a bulk read.
+	measurementTimeout = time.Second
 	// unmeasuredRoundTrip sorts a node without a sample last.
 	unmeasuredRoundTrip = time.Duration(math.MaxInt64 / 2)
 )
 
-// recordRoundTrip follows the lower envelope of the probes' response times. Only the node's one probe calls it.
+// recordRoundTrip follows the lower envelope of the probes' response times. A sample that loses a race is dropped.
 func (n *node) recordRoundTrip(sample time.Duration) {
 	if current := n.getRoundTrip(); current > 0 && sample > current {
 		sample = current + (sample-current)/roundTripRiseDivisor
 	}
 	n.roundTrip.Store(int64(max(sample, 1)))
+}
+
+// measureRoundTrips probes those of nodes that have no sample yet, for at most measurementTimeout.
+func measureRoundTrips(ctx context.Context, nodes []*node) {
+	ctx, cancel := context.WithTimeout(ctx, measurementTimeout)
+	defer cancel()
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	for _, n := range nodes {
+		if n.getRoundTrip() > 0 {
+			continue
+		}
+		probes.Go(func() {
+			for range initialProbeCount {
+				startTime := time.Now()
+				if _, err := n.Chain.GetStatus(ctx, connect.NewRequest(&zuvarov1.GetStatusRequest{})); err != nil {
+					return
+				}
+				n.recordRoundTrip(time.Since(startTime))
+			}
+		})
+	}
 }
 
 // getRoundTrip returns 0 before the first sample.

@@ -172,20 +172,18 @@ func (c *Client) selectOwnFirm(name string) string {
 	return ""
 }
 
-// getReadNodes returns the nodes that ownFirm trusts. Without one, it adds those that any firm of the client trusts.
+// getReadNodes returns the nodes that ownFirm trusts, or without one those that any firm of the client trusts.
+// Own nodes come first, and then the nearest.
 func (c *Client) getReadNodes(ownFirm string) []*node {
-	nodes := c.pool.getTrustedNodes(ownFirm)
-	if ownFirm != "" {
-		return nodes
-	}
-	return append(nodes, slices.DeleteFunc(slices.Clone(c.pool.nodes), func(n *node) bool {
+	near, far := splitByDistance(slices.DeleteFunc(slices.Clone(c.pool.nodes), func(n *node) bool {
 		for name := range c.firms {
-			if n.isTrustedBy(name) {
-				return n.isTrustedBy("")
+			if ownFirm == "" && n.isTrustedBy(name) {
+				return false
 			}
 		}
-		return true
-	})...)
+		return !n.isTrustedBy(ownFirm)
+	}))
+	return moveToFront(slices.Concat(alternateOperators(near), alternateOperators(far)), c.getQuorum(ownFirm).isOwnNode)
 }
 
 // checkReadKeys refuses a read that needs credentials which the client cannot present.
