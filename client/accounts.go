@@ -18,7 +18,7 @@ const (
 	// accountReadTime is the time allowed for each account of a read, whose 80 bytes may cross a continent on an idle connection.
 	accountReadTime = 125 * time.Microsecond
 	// maxAccountRequests requests of one GetAccounts call overlap, because each waits for several round trips.
-	maxAccountRequests = 4
+	maxAccountRequests = 8
 )
 
 // Account is the state of an account after the block of Height.
@@ -114,7 +114,12 @@ func (c *Client) GetAccounts(ctx context.Context, ids []types.AccountID) ([]Acco
 		return nil, err
 	}
 	ownFirm, minHeight := c.selectOwnFirm(""), c.chain.getHeight()
-	chunks := slices.Collect(slices.Chunk(ids, zuvarov1.MaxAccounts))
+	requestedIDs := make([]uint64, len(ids))
+	for index, id := range ids {
+		requestedIDs[index] = uint64(id)
+	}
+	// The genesis accounts are leaves in order of id, so sorted ids need the fewest range proofs.
+	chunks := slices.Collect(slices.Chunk(slices.Compact(slices.Sorted(slices.Values(requestedIDs))), zuvarov1.MaxAccounts))
 	if len(chunks) > 1 {
 		measureRoundTrips(ctx, c.getReadNodes(ownFirm))
 	}
@@ -123,12 +128,8 @@ func (c *Client) GetAccounts(ctx context.Context, ids []types.AccountID) ([]Acco
 	group.SetLimit(maxAccountRequests)
 	for chunkIndex, chunk := range chunks {
 		group.Go(func() error {
-			chunkIDs := make([]uint64, len(chunk))
-			for index, id := range chunk {
-				chunkIDs[index] = uint64(id)
-			}
 			list, err := newAccountsRead(ownFirm, time.Duration(len(chunk))*accountReadTime, func(ctx context.Context, n *node) (*accountList, error) {
-				return c.readAccounts(ctx, n, &zuvarov1.GetAccountsRequest{Ids: chunkIDs, IncludeProof: !c.getQuorum(ownFirm).isOwnNode(n)}, minHeight)
+				return c.readAccounts(ctx, n, &zuvarov1.GetAccountsRequest{Ids: chunk, IncludeProof: !c.getQuorum(ownFirm).isOwnNode(n)}, minHeight)
 			}).fetchAnswer(ctx, c)
 			if err == nil {
 				lists[chunkIndex] = list.accounts
@@ -139,7 +140,7 @@ func (c *Client) GetAccounts(ctx context.Context, ids []types.AccountID) ([]Acco
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return slices.Concat(lists...), nil
+	return selectAccounts(slices.Concat(lists...), requestedIDs), nil
 }
 
 // readAccounts asks n, and verifies the proof if message asks for one.

@@ -34,6 +34,9 @@ An own node answers alone and without account proofs, so a firm's usual read cos
 | Two other firms, accounts in the order of the tree | 2.7, 1.9, 3.2 |
 | Two other firms, shuffled | 13.8, 15.7, 15.1 |
 
+The benchmark's ids are shuffled, and with 1,500-byte packets that case took 15 to 60 s. So the client now sorts the ids,
+asks the nearest nodes, and overlaps eight requests.
+
 ## Wrong guess
 
 A receipt seemed to prove a lookup by reference. A posted group shares its reference with its rows, so one firm could
