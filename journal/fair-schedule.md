@@ -48,7 +48,8 @@ round, and 30% of the power built 54% of the blocks. It also asked only the thre
 | The next proposer asks every peer that is ahead, at once if it has no proposal | The confirms that it collects are the first sign |
 | Other nodes ask three peers at a time, oldest message first | Faulty peers cannot hide honest ones, and the traffic stays bounded |
 | Peers serve the parent's manifest | Catch-up waits before it starts, and consensus does not |
-| A peer that was asked extends its timer | With 30% abstaining, 4% that time out end the round. The extension counts from the peer's entry into the height, so at 1 s blocks a proposer that lies gains nothing, except after a parent from the future |
+| A peer that was asked extends its timer | With 30% abstaining, 4% that time out end the round. The extension counts from the peer's entry into the height, so at 1 s blocks a proposer that lies gains nothing |
+| A proposer cuts at most an interval after it first saw the parent | After a parent from the future it would wait an interval from its late entry. Wrong guess: extend the timers by that interval, which let two faulty proposers in a row stall for 3.4 s |
 
 Honest proposers then lost no round, with one-way delays of 50 and 100 ms. The withheld blocks were empty; a large one must
 also be pulled and executed within the extension.

@@ -1,0 +1,42 @@
+# Demoting proposers that waste their turns
+
+**Problem.** A proposer that sent its proposal late and withheld the parts cost `decision_timeout` at every turn, and kept its
+turns: with 29% of the power doing so, p99 was 6.5 s.
+
+The options were decided by reasoning; only the chosen ones were built.
+
+| What demotes | Result |
+|---|---|
+| A lost round, or its timeout certificate | Rejected: with 30% abstaining, 4% end a round, and so do fences and a withheld parent |
+| Complaints of over a third, or over half | Rejected: faulty firms and the few honest validators that faulty relays starve would demote an honest proposer |
+| A quorum's complaint at the timeout | Rejected alone: a proposer that shows its block to 4% just in time wastes the round, and is never demoted |
+| A quorum's complaint before the timeout, and forwarding in between | Chosen: if no honest validator has the block at the first deadline, all complain. If one has, the others get it from an honest collector before the second |
+| A sixth statement type for it | Rejected: every path of the evidence layer would have to exempt it. A complaint has its own signing domain |
+
+**By firm.** A firm has five validators, so demoting single ones would give it five wasted turns. The first penalty is 128 heights. A firm that
+wastes a turn whenever its record is clean wastes one in 4,224 heights.
+
+**What is left to a faulty proposer.** It can be up to 350 ms late without a complaint, and can end its round by disconnecting, which costs
+less than that. Forwarding fails if all collectors are faulty; the validators that hold the block then wait for `decision_timeout`.
+
+## Timers
+
+Rounds 0 to 2 need all parts within `proposal_timeout`, which does not grow before round 3, so that successive wasted turns cost the
+same. Later rounds keep the old, lenient rule: otherwise a network too slow for a full block would never decide.
+
+The parent's decision time lengthens the timers. Wrong guess: measure it from the proposal. A proposer that sends its proposal a whole interval early
+and its parts at the due time then gives its successor a second more. It now counts from the due time if that is later.
+
+The added round trip is the one within which a quorum lies, since a third of the power can inflate a maximum. In the simulator, seven validators with
+100 ms blocks lose no round at one-way delays of 100 and 400 ms.
+
+## Invalid votes
+
+Bisecting on the consensus loop took up to 1.9 s for 66 invalid votes of 200. Bisection suits few invalid votes, and faulty ones come by
+firm. A collector now spends one more pairing check on its loop, and in the background one for each firm and then one for each vote of a
+firm that failed.
+
+## Rows of a block
+
+A valid block could hold 1.19 million short rows that failed. A new parameter would have changed the encoding of every genesis and context, so the
+limit is derived from `max_block_bytes`: 349,525 rows, and half for one firm, so that a busy firm can still use an idle system.
