@@ -42,6 +42,7 @@ func newSimulateLoadCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&networkName, "network", "global", "local, regional or global")
 	flags.Float64Var(&brokenPairRate, "broken-pairs", 0, "share of the pairs of validators that cannot connect")
+	flags.StringVar((*string)(&options.Fault), "fault", "", "what 30% of the power does: drop (relay no block data) or censor (propose empty blocks)")
 	flags.IntVar(&options.ValidatorCount, "validators", 40, "number of validators")
 	flags.IntVar(&options.ValidatorsPerMachine, "validators-per-machine", 1, "number of validators that share a machine")
 	flags.BoolVar(&options.SpreadsFirms, "spread-firms", false, "spread each firm's validators over the sites")

@@ -31,6 +31,7 @@ type Options struct {
 	// SpreadsFirms deals the validators to the machines in turn. Otherwise the firms fill the sites in order of power.
 	SpreadsFirms  bool
 	BlockInterval time.Duration
+	Fault         Fault
 }
 
 // Node is one validator.
@@ -39,6 +40,7 @@ type Node struct {
 	Process  *simnet.Process
 	Endpoint *simnet.Endpoint
 	Firm     types.FirmID
+	Fault    Fault
 
 	// pending holds the batches that were submitted here and have no confirm certificate here yet.
 	pending []*submission
@@ -74,6 +76,9 @@ func NewCluster(options Options) (*Cluster, error) {
 	if err := parameters.Validate(); err != nil {
 		return nil, err
 	}
+	if options.Fault != NoFault && options.Fault != DroppingRelays && options.Fault != CensoringProposers {
+		return nil, fmt.Errorf("options.Fault is %q, expected %q, %q or none", options.Fault, DroppingRelays, CensoringProposers)
+	}
 	if options.ValidatorsPerMachine < 1 {
 		return nil, fmt.Errorf("ValidatorsPerMachine is %d, expected at least 1", options.ValidatorsPerMachine)
 	}
@@ -91,8 +96,8 @@ func NewCluster(options Options) (*Cluster, error) {
 	}
 	c.Network = c.NewNetworkOn(options.Topology)
 	c.Network.Intercept = c.interceptMessage
-	for index, firm := range firms {
-		c.startNode(index, firm, options.getLocation(index))
+	for index, fault := range c.drawFaults(options.Fault, powers) {
+		c.startNode(index, firms[index], fault, options.getLocation(index))
 	}
 	for _, observer := range c.Nodes {
 		for _, peer := range c.Nodes {
@@ -113,9 +118,9 @@ func (o *Options) getLocation(index int) simnet.Location {
 	return simnet.Location{Site: machine * len(o.Topology.RoundTrips) / machineCount, Machine: machine}
 }
 
-func (c *Cluster) startNode(index int, firm types.FirmID, location simnet.Location) {
+func (c *Cluster) startNode(index int, firm types.FirmID, fault Fault, location simnet.Location) {
 	nodeKey, disk, storeOptions := modelchain.GetNodeKey(index), crashfs.New(), store.Options{LogID: 1}
-	started := &Node{Process: c.NewProcess(), Firm: firm}
+	started := &Node{Process: c.NewProcess(), Firm: firm, Fault: fault}
 	started.Endpoint = c.Network.Attach(started.Process, nodeKey.GetPublicKey())
 	started.Endpoint.Label, started.Endpoint.Location = index, location
 	if err := replica.CreateSignerRecord(disk, dataDirectory, storeOptions); err != nil {
@@ -124,7 +129,7 @@ func (c *Cluster) startNode(index int, firm types.FirmID, location simnet.Locati
 	config := replica.Config{
 		Genesis: c.Chain.Genesis, Scheme: modelscheme.Scheme{}, NodeKey: nodeKey, ValidatorKey: modelscheme.Key(index),
 		OpenAccountsFile: func() (io.ReadCloser, error) { return io.NopCloser(c.Chain.OpenAccountsFile()), nil },
-		FS:               disk, DataDirectory: dataDirectory, Network: started.Endpoint, NewLoop: started.Process.NewLoop,
+		FS:               disk, DataDirectory: dataDirectory, Network: started.Endpoint, NewLoop: started.newLoop,
 		Store: storeOptions, SnapshotInterval: 1 << 30,
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], c.Random.Uint64())
@@ -149,6 +154,9 @@ func (c *Cluster) StopNode(stopped *Node) {
 }
 
 func (c *Cluster) interceptMessage(message *simnet.Message) bool {
+	if c.Nodes[message.From.Label].dropsMessage(message) {
+		return false
+	}
 	if c.report != nil {
 		c.report.addMessage(message)
 	}

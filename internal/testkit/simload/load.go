@@ -20,7 +20,7 @@ const (
 	drainTimeout = 15 * time.Second
 )
 
-// Load is an open-loop workload. Each batch goes once to a running validator, drawn by power.
+// Load is an open-loop workload. Each batch goes once to a running, honest validator, drawn by power.
 type Load struct {
 	TransfersPerSecond, TransfersPerBatch int
 	// The load runs for WarmUp before the Duration that is measured.
@@ -68,7 +68,7 @@ func (c *Cluster) drawEntryNode() *Node {
 		for index, candidate := range c.Nodes {
 			if power := validators.GetValidator(index).Power; point >= power {
 				point -= power
-			} else if candidate.Process.IsStopped() {
+			} else if candidate.Process.IsStopped() || candidate.Fault != NoFault {
 				break
 			} else {
 				return candidate
