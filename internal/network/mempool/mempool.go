@@ -1,8 +1,8 @@
 // Package mempool holds batches between their submission and their commit.
 //
-// An entry node keeps each submitted batch until it is committed or inadmissible, and sends it to the roots of
-// one tree of the overlay. A root verifies the batches that it relays, and a proposer those that it may take.
-// Every role is bounded, and fair between firms.
+// An entry node keeps each submitted batch and forwards it to the next proposers, at every height,
+// until it is committed or inadmissible. A proposer keeps forwarded batches only for the height that
+// they were sent for. Both roles are bounded, and fair between firms.
 package mempool
 
 import (
@@ -12,16 +12,14 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
 	defaultMaxSubmittedBytes = 48 << 20
 	defaultMaxReceivedBytes  = 48 << 20
+	defaultForwardInterval   = 10 * time.Millisecond
 
 	// A firm's submissions are refused while its oldest batch has waited for maxQueueHeights and it
 	// has more than minBacklogBytes queued, so that overload causes refusals instead of latency.
@@ -53,9 +51,6 @@ type Config struct {
 	Network transport.Network
 	Self    transport.PeerID
 	ChainID types.Hash
-	Overlay *overlay.Overlay
-	// Relay is broadcast.Service.Relay.
-	Relay func(overlay.Tree, []broadcast.Batch)
 	// CheckBatch reports why the next block cannot include a batch. It must be thread-safe and
 	// must not call the Mempool.
 	CheckBatch func(*types.Batch) error
@@ -64,21 +59,21 @@ type Config struct {
 	// MaxReceivedBytes bounds the verified batches forwarded to this node, and separately the
 	// unverified ones. The default is 48 MiB.
 	MaxReceivedBytes int
+	// ForwardInterval is the minimum time between two forwarding passes. The default is 10 ms.
+	ForwardInterval time.Duration
 }
 
 // Mempool is the batch queue of one node. All methods are thread-safe and take effect before they return.
 type Mempool struct {
 	config Config
 
-	mutex            sync.Mutex
-	committedHeight  types.Height
-	isAboutToPropose bool
-	entries          map[types.Hash]*entry
-	entriesByKey     map[broadcast.Key]*entry
+	mutex           sync.Mutex
+	committedHeight types.Height
+	entries         map[types.Hash]*entry
 	// firms indexes firmQueues, which is in order of creation so that iteration is deterministic.
-	firms                                       map[types.FirmID]*firmQueue
-	firmQueues                                  []*firmQueue
-	submittedBytes, receivedBytes, relayedBytes int
+	firms                         map[types.FirmID]*firmQueue
+	firmQueues                    []*firmQueue
+	submittedBytes, receivedBytes int
 
 	proposal   proposalPosition
 	forwarder  forwarder
@@ -94,13 +89,14 @@ func New(config Config) *Mempool {
 	if config.MaxReceivedBytes <= 0 {
 		config.MaxReceivedBytes = defaultMaxReceivedBytes
 	}
+	if config.ForwardInterval <= 0 {
+		config.ForwardInterval = defaultForwardInterval
+	}
 	return &Mempool{
 		config:  config,
 		entries: map[types.Hash]*entry{},
 		firms:   map[types.FirmID]*firmQueue{},
-		inbox:   inbox{queues: map[source]*sourceQueue{}},
-
-		entriesByKey: map[broadcast.Key]*entry{},
+		inbox:   inbox{peers: map[transport.PeerID]*peerInbox{}},
 	}
 }
 
@@ -111,7 +107,6 @@ func (m *Mempool) Submit(batch *types.Batch) error {
 	if err := m.config.CheckBatch(batch); err != nil {
 		return err
 	}
-	key := broadcast.NewBatch(batch.Bytes).Key
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	existing := m.entries[batch.ID]
@@ -120,12 +115,12 @@ func (m *Mempool) Submit(batch *types.Batch) error {
 	}
 	queue, cost := m.getFirmQueue(batch), getCost(batch)
 	isBacklogged := queue.submittedBytes > minBacklogBytes && m.statistics.CommitCount-queue.submitted[0].submitCommitCount >= maxQueueHeights
-	if isBacklogged || !ratelimit.FitsFairShare(cost, queue.submittedBytes, m.submittedBytes, m.config.MaxSubmittedBytes) {
+	if isBacklogged || !fitsFairShare(cost, queue.submittedBytes, m.submittedBytes, m.config.MaxSubmittedBytes) {
 		m.statistics.RefusedBatches++
 		return &OverloadedError{Firm: queue.firm, QueuedBytes: queue.submittedBytes, RetryAfter: retryAfter}
 	}
 	if existing == nil {
-		existing = m.addEntry(batch, key)
+		existing = m.addEntry(queue, batch)
 	}
 	existing.isSubmitted, existing.submitCommitCount = true, m.statistics.CommitCount
 	queue.submitted = append(queue.submitted, existing)
@@ -136,43 +131,48 @@ func (m *Mempool) Submit(batch *types.Batch) error {
 	return nil
 }
 
-// HandleCommit removes the batches of block, and the peers' batches that have outlived receivedLifetime. Call it
-// after the state behind CheckBatch has committed block, and before SetProposer. Heights may be skipped.
+// HandleCommit removes the batches of block and those that were forwarded for its height. Call it
+// after the state behind CheckBatch has committed block. Heights may be skipped.
 func (m *Mempool) HandleCommit(block *types.Block) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.committedHeight = max(m.committedHeight, block.GetHeight())
+	height := block.GetHeight()
+	m.committedHeight = max(m.committedHeight, height)
 	m.statistics.CommitCount++
 	if len(m.entries) > 0 {
 		for _, slice := range block.Slices {
 			for _, batch := range slice.Batches {
 				if committed := m.entries[batch.ID]; committed != nil {
-					committed.markIncluded()
+					committed.markIncluded(height, m.forwarder.generation)
 					committed.isRemoved = true
 				}
 			}
 		}
 	}
-	now := m.config.Loop.GetMonotonicTime()
 	for _, queue := range m.firmQueues {
 		queue.previousIncludedBytes, queue.includedBytes = queue.includedBytes, 0
 		for _, pending := range queue.all {
-			pending.isRemoved = pending.isRemoved || (!pending.isSubmitted && pending.expiryTime <= now)
+			pending.isRemoved = pending.isRemoved || (!pending.isSubmitted && pending.receivedHeight <= height)
+			if pending.includedHeight <= height {
+				pending.includedHeight = 0
+			}
 		}
 	}
-	if m.compactQueues(); m.submittedBytes > 0 {
+	m.compactQueues()
+	if len(m.entries) > 0 || len(m.inbox.peers) > 0 {
 		m.config.Loop.Post(m.recheckBatches)
 	}
 }
 
 // recheckBatches removes the submitted batches that have expired, lost their authority or were
-// committed at a skipped height.
+// committed at a skipped height, and admits the batches that were ahead of the chain.
 func (m *Mempool) recheckBatches() {
 	m.mutex.Lock()
 	var submitted []*entry
 	for _, queue := range m.firmQueues {
 		submitted = append(submitted, queue.submitted...)
 	}
+	deferred := m.inbox.takeDeferred()
 	m.mutex.Unlock()
 
 	var inadmissible []*entry
@@ -181,6 +181,7 @@ func (m *Mempool) recheckBatches() {
 			inadmissible = append(inadmissible, pending)
 		}
 	}
+	m.admitBatches(deferred)
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
