@@ -1,8 +1,8 @@
-// Package broadcast streams the proposer's slices to every validator.
+// Package broadcast brings every batch to every validator before it is ordered, and then the proposer's order.
 //
-// A slice travels as its signed keys and one stripe of its batches for each tree of the overlay. A stripe goes from the
-// proposer through validators of its own site to every site's root, and down the tree. What a validator lacks it
-// pulls through another tree, and it leaves a parent that should have sent it. See journal/data-path-comparison.md.
+// The roots of the overlay relay batches down their trees into each validator's pool. A proposer signs each slice as
+// the keys of its batches, and validators rebuild it from their pools. What a validator lacks it pulls through another
+// tree, and it leaves a parent that should have sent it. See journal/data-path.md.
 package broadcast
 
 import (
@@ -51,6 +51,9 @@ type Config struct {
 	// OnPart receives each part of the current height up to the current round, in any order.
 	// It is not called for the node's own Publish. One hash can be delivered more than once.
 	OnPart func(Part)
+	// OnBatches, if set, receives the uncommitted batches that arrive from source, which has not verified them.
+	// isProposing says that this node proposes the current round; when it starts to, it is given the whole pool again.
+	OnBatches func(source transport.PeerID, batches []Batch, isProposing bool)
 }
 
 // Service is the broadcast state of one node. All methods are thread-safe: they post to the loop.
@@ -149,9 +152,6 @@ func (s *Service) processMessage(peer transport.PeerID, payload []byte) {
 
 func (s *Service) handleRecords(peer transport.PeerID, received *message) (err error) {
 	if s.view != nil {
-		if received.isPiece {
-			s.forwardPiece(peer, received)
-		}
 		s.handleBatches(peer, received.tree, received.batches)
 		s.serveBatches(peer, received.requestedKeys)
 		for _, request := range received.partRequests {
@@ -178,15 +178,25 @@ func (s *Service) muteOnError(peer transport.PeerID, err error) {
 
 // enterPosition discards what the new height or round makes obsolete, and replays the buffered parts.
 func (s *Service) enterPosition() {
+	wasProposing := s.proposer == s.self
 	s.proposer = s.getProposer(s.round)
 	s.positionCount++
 	s.discardObsoleteParts()
 	s.pool.expireEntries(s.getNow(), s.positionCount)
 	s.server.servedBytes, s.puller.admittedBytes, s.puller.rebuiltBytes = nil, 0, 0
+	if s.proposer == s.self && !wasProposing {
+		s.pool.visitBySource(s.reportBatches)
+	}
 	for _, buffered := range s.future.takeAll() {
 		s.muteOnError(buffered.peer, s.handleSignedPart(buffered.peer, buffered.tree, buffered.encoded))
 	}
 	s.flushOutboxes()
+}
+
+func (s *Service) reportBatches(source transport.PeerID, batches []Batch) {
+	if s.config.OnBatches != nil && len(batches) > 0 {
+		s.config.OnBatches(source, batches, s.proposer == s.self)
+	}
 }
 
 // getHeight returns 0 before the first view.

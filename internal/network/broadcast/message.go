@@ -24,7 +24,6 @@ const (
 	batchRequestRecord
 	partRequestRecord
 	partResponseRecord
-	pieceRecord
 )
 
 // Key identifies a batch with its signatures. A collision costs only time, because a slice is checked by its own hash.
@@ -132,9 +131,7 @@ type partResponse struct {
 
 // message is a decoded message. Its byte slices alias the payload.
 type message struct {
-	tree overlay.Tree
-	// isPiece asks the recipient to pass the batches to the roots of tree.
-	isPiece       bool
+	tree          overlay.Tree
 	batches       [][]byte
 	signedParts   [][]byte
 	requestedKeys []Key
@@ -143,16 +140,13 @@ type message struct {
 }
 
 func (m *message) encode() []byte {
-	size := 3
+	size := 2
 	for _, records := range [][][]byte{m.batches, m.signedParts} {
 		for _, record := range records {
 			size += 1 + binary.MaxVarintLen32 + len(record)
 		}
 	}
 	buffer := append(make([]byte, 0, size), messageVersion, byte(m.tree))
-	if m.isPiece {
-		buffer = append(buffer, pieceRecord)
-	}
 	for _, batch := range m.batches {
 		buffer = codec.AppendBytes(append(buffer, batchRecord), batch)
 	}
@@ -187,8 +181,6 @@ func decodeMessage(payload []byte) (*message, error) {
 
 func (m *message) readRecord(reader *codec.Reader) {
 	switch kind := reader.ReadUint8(); {
-	case kind == pieceRecord:
-		m.isPiece = true
 	case kind == batchRecord:
 		batch := reader.ReadBytes(types.MaxBatchBytes)
 		if m.batches = append(m.batches, batch); len(batch) < types.MinBatchBytes {

@@ -91,6 +91,17 @@ func (p *pool) expireEntries(now time.Duration, positionCount int) {
 	})
 }
 
+// visitBySource passes the batches that are not retired to visit, in one call for each source.
+func (p *pool) visitBySource(visit func(source transport.PeerID, batches []Batch)) {
+	var groups peerGroups[Batch]
+	for _, held := range p.order {
+		if held.retiredUntil == 0 {
+			groups.addValue(held.source, held.Batch)
+		}
+	}
+	groups.visitAll(visit)
+}
+
 // peerGroups collects values by peer, and keeps the peers in a deterministic order.
 type peerGroups[T any] struct {
 	peers  []transport.PeerID

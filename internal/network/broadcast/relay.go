@@ -9,9 +9,13 @@ import (
 )
 
 const (
-	// maxBundleBytes bounds the batches of one message.
+	// A root bundles batches until a part passes, for at most maxBundleDelay or a quarter of a block interval, or up
+	// to maxBundleBytes. Only the proposer needs them sooner, and it is sent them at once.
+	maxBundleDelay = 110 * time.Millisecond
 	maxBundleBytes = 128 << 10
-	maxPieceBytes  = 12 << 10
+	// detourDelay is how long a batch that is sent to another tree than its own waits for its arrival by its own.
+	// Otherwise one peer could send every batch down every tree.
+	detourDelay = 150 * time.Millisecond
 	// parentOverlap is how long a replaced parent's messages are still accepted.
 	parentOverlap = time.Second
 )
@@ -20,102 +24,43 @@ const (
 type treeState struct {
 	outbox      message
 	outboxBytes int
-	// pieceCount counts the pieces that this node has sent as a proposer.
-	pieceCount int
+	// isDue says that the outbox leaves at the end of the current task. Otherwise cancelFlush is set if it is not empty.
+	isDue       bool
+	cancelFlush func()
 	// lastParent is the latest parent that has sent a message.
 	lastParent transport.PeerID
 	suspicion  *suspicion
 }
 
-// sendStripes sends each batch of the proposer's slice to the roots of its tree at this site.
-func (s *Service) sendStripes(entries []*poolEntry) {
-	var stripes [overlay.TreeCount][][]byte
-	for _, held := range entries {
-		stripes[held.Key.GetTree()] = append(stripes[held.Key.GetTree()], held.Bytes)
-	}
-	topology := s.config.Overlay.GetTopology()
-	var neighbours []transport.PeerID
-	for index, validator := range s.view.Validators.GetValidators() {
-		if s.view.IsAvailable(index) && s.config.Overlay.IsAtSite(validator.NodeKey) {
-			neighbours = append(neighbours, validator.NodeKey)
+// Relay sends batches down tree, of which this node is a root. The caller has verified them.
+func (s *Service) Relay(tree overlay.Tree, batches []Batch) {
+	var own, detoured []Batch
+	for _, batch := range batches {
+		if batch.Key.GetTree() == tree {
+			own = append(own, batch)
+		} else {
+			detoured = append(detoured, batch)
 		}
 	}
-	for tree := range overlay.Tree(overlay.TreeCount) {
-		if len(stripes[tree]) == 0 {
-			continue
-		}
-		if stripeRoute == viaNeighbours {
-			s.spreadStripe(tree, stripes[tree], neighbours)
-			continue
-		}
-		roots := topology.Roots[tree]
-		if !topology.RootTrees.Contains(tree) && stripeRoute == viaOwnRoot {
-			roots = slices.DeleteFunc(slices.Clone(roots), func(root transport.PeerID) bool { return !s.config.Overlay.IsAtSite(root) })
-		}
-		s.sendMessage(&message{tree: tree, batches: stripes[tree]}, roots...)
+	if len(own) > 0 {
+		s.config.Loop.Post(func() { s.relayAsRoot(tree, own) })
+	}
+	if len(detoured) > 0 {
+		s.config.Loop.PostAfter(detourDelay, func() {
+			s.relayAsRoot(tree, slices.DeleteFunc(detoured, func(batch Batch) bool { return s.pool.entries[batch.Key] != nil }))
+		})
 	}
 }
 
-// crossSites passes a stripe from a proposer at this site to the roots of the other sites, whose links all such proposers share.
-func (s *Service) crossSites(sender transport.PeerID, tree overlay.Tree, encoded [][]byte) {
-	roots := s.config.Overlay.GetTopology().Roots[tree]
-	if s.config.Overlay.IsAtSite(sender) && !slices.Contains(roots, sender) && stripeRoute == viaOwnRoot {
-		s.sendMessage(&message{tree: tree, batches: encoded}, slices.DeleteFunc(slices.Clone(roots), s.config.Overlay.IsAtSite)...)
+func (s *Service) relayAsRoot(tree overlay.Tree, batches []Batch) {
+	if s.view == nil {
+		return
 	}
-}
-
-// spreadStripe sends a stripe in pieces that fit TCP's initial window, each through another validator of this site.
-func (s *Service) spreadStripe(tree overlay.Tree, stripe [][]byte, neighbours []transport.PeerID) {
-	for len(stripe) > 0 {
-		count, size := 1, len(stripe[0])
-		for ; count < len(stripe) && size+len(stripe[count]) <= maxPieceBytes; count++ {
-			size += len(stripe[count])
-		}
-		recipients := s.config.Overlay.GetTopology().Roots[tree]
-		if state := &s.trees[tree]; len(neighbours) > 0 {
-			recipients = nil
-			for range min(pieceCopyCount, len(neighbours)) {
-				state.pieceCount++
-				recipients = append(recipients, neighbours[(state.pieceCount+int(tree)*len(neighbours)/overlay.TreeCount)%len(neighbours)])
-			}
-		}
-		s.sendMessage(&message{tree: tree, isPiece: len(neighbours) > 0, batches: stripe[:count]}, recipients...)
-		stripe = stripe[count:]
+	fresh := s.storeBatches(s.self, tree, batches)
+	if len(fresh) > 0 && s.proposer != s.self && s.config.Overlay.IsAtSite(s.proposer) {
+		s.sendBatches(s.proposer, fresh)
 	}
-}
-
-// forwardPiece passes a proposer's piece to all roots of its tree.
-func (s *Service) forwardPiece(sender transport.PeerID, piece *message) {
-	if piece.tree != noTree && s.isProposer(sender) {
-		s.sendMessage(&message{tree: piece.tree, batches: piece.batches}, s.config.Overlay.GetTopology().Roots[piece.tree]...)
-	}
-}
-
-// isProposer reports whether peer proposes at this node's position or the next.
-func (s *Service) isProposer(peer transport.PeerID) bool {
-	return peer == s.proposer || peer == s.getProposer(s.round+1) || peer == s.view.Validators.GetValidator(s.view.PredictNextProposer(0)).NodeKey
-}
-
-// The routes by which a stripe can leave the proposer's site.
-const (
-	// viaOwnRoot uses the links between roots, which all proposers of a site share.
-	viaOwnRoot = iota
-	// direct uses the proposer's own links to the roots.
-	direct
-	// viaNeighbours uses the links of all validators of the site, with pieceCopyCount copies of each piece.
-	viaNeighbours
-
-	stripeRoute    = viaNeighbours
-	pieceCopyCount = 1
-)
-
-// isStripeSource reports whether peer is another root of tree or a proposer, which may be one position ahead of this node.
-func (s *Service) isStripeSource(peer transport.PeerID, tree overlay.Tree) bool {
-	topology := s.config.Overlay.GetTopology()
-	if tree == noTree || !topology.RootTrees.Contains(tree) {
-		return false
-	}
-	return stripeRoute == viaNeighbours || slices.Contains(topology.Roots[tree], peer) || s.isProposer(peer)
+	s.flushOutboxes()
 }
 
 // sendBatches sends batches outside the trees, in messages of about maxBundleBytes.
@@ -141,16 +86,19 @@ func (s *Service) isParent(peer transport.PeerID, tree overlay.Tree) bool {
 	return peer == state.lastParent && s.getNow() < topology.ParentTimes[tree]+parentOverlap
 }
 
-// handleBatches takes batches from a parent, from a peer that was asked, and as a root from the source of a stripe.
+func (s *Service) isRoot(peer transport.PeerID) bool {
+	roots := &s.config.Overlay.GetTopology().Roots
+	return slices.ContainsFunc(roots[:], func(peers []transport.PeerID) bool { return slices.Contains(peers, peer) })
+}
+
+// handleBatches takes batches from a parent, from a peer that was asked, and as a proposer from the roots of its site.
 func (s *Service) handleBatches(peer transport.PeerID, tree overlay.Tree, encoded [][]byte) {
 	if len(encoded) == 0 {
 		return
 	}
 	if s.isParent(peer, tree) {
-		s.trees[tree].lastParent = peer
-	} else if s.isStripeSource(peer, tree) {
-		s.crossSites(peer, tree, encoded)
-	} else if tree = noTree; !s.puller.askedPeers[peer] {
+		s.trees[tree].lastParent, s.trees[tree].isDue = peer, true
+	} else if tree = noTree; !s.puller.askedPeers[peer] && (s.proposer != s.self || !s.isRoot(peer)) {
 		return
 	}
 	batches := make([]Batch, len(encoded))
@@ -161,8 +109,8 @@ func (s *Service) handleBatches(peer transport.PeerID, tree overlay.Tree, encode
 }
 
 // storeBatches pools batches, queues them for the children of tree unless that is noTree, and completes the parts that
-// waited for them.
-func (s *Service) storeBatches(source transport.PeerID, tree overlay.Tree, batches []Batch) {
+// waited for them. It returns those that no block has used.
+func (s *Service) storeBatches(source transport.PeerID, tree overlay.Tree, batches []Batch) (unused []Batch) {
 	var completed []*partState
 	var answers peerGroups[Batch]
 	for _, batch := range batches {
@@ -176,10 +124,14 @@ func (s *Service) storeBatches(source transport.PeerID, tree overlay.Tree, batch
 		if missing := s.puller.missingBatches[batch.Key]; missing != nil {
 			completed = append(completed, s.resolveMissingBatch(batch, missing, tree != noTree, &answers)...)
 			s.queueBatch(batch.Key.GetTree(), held)
+			s.trees[batch.Key.GetTree()].isDue = true
 		}
 		if tree != noTree {
 			held.receivedTrees.Add(tree)
 			s.queueBatch(tree, held)
+		}
+		if held.retiredUntil == 0 {
+			unused = append(unused, batch)
 		}
 	}
 	// Other nodes wait for these messages, so they precede the work on the parts.
@@ -188,6 +140,8 @@ func (s *Service) storeBatches(source transport.PeerID, tree overlay.Tree, batch
 	for _, part := range completed {
 		s.rebuildPart(part)
 	}
+	s.reportBatches(source, unused)
+	return unused
 }
 
 // addBatch stores a batch that a part needs even if the share of source is full, up to the size of two blocks a round.
@@ -213,19 +167,29 @@ func (s *Service) queueBatch(tree overlay.Tree, held *poolEntry) {
 	}
 }
 
+// flushOutboxes sends the outboxes that are due, and sets a timer for the others.
 func (s *Service) flushOutboxes() {
 	for tree := range overlay.Tree(overlay.TreeCount) {
-		s.flushOutbox(tree)
+		state := &s.trees[tree]
+		if state.isDue {
+			state.isDue = false
+			s.flushOutbox(tree)
+		} else if state.outboxBytes > 0 && state.cancelFlush == nil {
+			state.cancelFlush = s.config.Loop.PostAfter(min(maxBundleDelay, s.view.Parameters.GetBlockInterval()/4), func() { s.flushOutbox(tree) })
+		}
 	}
 }
 
 func (s *Service) flushOutbox(tree overlay.Tree) {
 	state := &s.trees[tree]
+	if state.cancelFlush != nil {
+		state.cancelFlush()
+	}
 	if state.outboxBytes > 0 {
 		children := s.config.Overlay.GetTopology().Children[tree]
 		state.outbox.tree = tree
 		s.sendMessage(&state.outbox, children...)
 		s.counters.relayedMessages.Add(uint64(len(children)))
 	}
-	state.outbox, state.outboxBytes = message{}, 0
+	state.outbox, state.outboxBytes, state.cancelFlush = message{}, 0, nil
 }

@@ -68,7 +68,6 @@ func (s *Service) publishPart(signed *signedPart, data []byte) {
 		signed.data = data
 	}
 	signed.sign(s.config.ChainID, s.config.NodeKey)
-	s.sendStripes(entries)
 	var roots []transport.PeerID
 	for tree, peers := range s.config.Overlay.GetTopology().Roots {
 		for _, root := range peers {
@@ -107,11 +106,14 @@ func (s *Service) getStream(key streamKey) *stream {
 	return s.streams[key]
 }
 
-// addToStream registers an authentic part.
+// addToStream registers an authentic part. Its root releases the bundles that may hold the part's batches.
 func (s *Service) addToStream(signed *signedPart) *streamedPart {
 	current, added := s.getStream(signed.streamKey), &streamedPart{encoded: signed.encoded, pendingTrees: signed.getTrees()}
 	current.parts[signed.index] = added
 	current.keyCount, current.dataBytes = current.keyCount+len(signed.keys), current.dataBytes+len(signed.data)
+	for tree := range s.trees {
+		s.trees[tree].isDue = true
+	}
 	return added
 }
 
@@ -125,7 +127,7 @@ func (s *Service) relaySignedPart(part *streamedPart, sourceTree overlay.Tree) {
 			if state.outboxBytes+len(part.encoded) > 2*maxBundleBytes {
 				s.flushOutbox(tree)
 			}
-			state.outbox.signedParts, state.outboxBytes = append(state.outbox.signedParts, part.encoded), state.outboxBytes+len(part.encoded)
+			state.outbox.signedParts, state.outboxBytes, state.isDue = append(state.outbox.signedParts, part.encoded), state.outboxBytes+len(part.encoded), true
 		}
 	}
 }

@@ -29,6 +29,7 @@ func (s *Service) auditTrees(entries []*poolEntry) {
 		state := &s.trees[tree]
 		if !held.relayedTrees.Contains(tree) {
 			s.queueBatch(tree, held)
+			state.isDue = true
 		}
 		if parent := topology.Parents[tree]; !held.receivedTrees.Contains(tree) && state.suspicion == nil && parent != (transport.PeerID{}) &&
 			s.getNow() >= topology.ParentTimes[tree]+minParentAge {

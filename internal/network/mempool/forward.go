@@ -5,53 +5,68 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// minWindowBytes is the smallest forwarding window of a firm. The window grows by the bytes that
-// proposers include, so a backlog is not sent again in full at every height.
-const minWindowBytes = 512 << 10
+const (
+	// minWindowBytes is the smallest window of a firm: what may be sent and not yet seen in a slice. The window grows
+	// by the bytes that proposers include, so a backlog stays here instead of in every validator's pool.
+	minWindowBytes = 512 << 10
+	// forwardInterval is the least time between two passes, whose batches share messages.
+	forwardInterval = 5 * time.Millisecond
+	// A batch that has not come back down its tree is sent to the next tree after minEchoTimeout, or three times
+	// the usual time if that is longer. The timeout doubles with each attempt.
+	minEchoTimeout = 300 * time.Millisecond
+	// retryCheckInterval is the period at which those timeouts are checked.
+	retryCheckInterval = 100 * time.Millisecond
+	// A batch that a block has omitted goes straight to each later proposer, once it is minOmittedAge old.
+	minOmittedAge = 500 * time.Millisecond
+)
 
 // forwarder is the state of the entry role.
 type forwarder struct {
-	height    types.Height
-	proposers []transport.PeerID
-	// generation counts the changes of height and proposers. Each change forwards all batches again.
-	generation   uint64
-	isScheduled  bool
-	nextPassTime time.Duration
+	isScheduled, isRetryScheduled bool
+	nextPassTime                  time.Duration
+	// echoTime is the smoothed time that a batch takes to come back down its tree.
+	echoTime time.Duration
 }
 
-// SetProposers selects the peers to forward to for height. If that changes, every batch not seen in
-// a slice is forwarded again. A change of the first proposer without a higher height is a round
-// change, which also forgets the slices of that height.
-func (m *Mempool) SetProposers(height types.Height, proposers []transport.PeerID) {
+// dispatch is the journey of a submitted batch.
+type dispatch struct {
+	// attemptCount is 0 while the batch waits for its firm's window.
+	attemptCount         int
+	firstTime, retryTime time.Duration
+	commitCount          uint64
+	// hasEchoed says that the batch has reached this node through a tree since the last attempt.
+	hasEchoed bool
+}
+
+// SetProposer reports the proposer of a new height or round, and whether this node is about to propose. The slices of
+// earlier rounds no longer count.
+func (m *Mempool) SetProposer(height types.Height, proposer transport.PeerID, isAboutToPropose bool) {
 	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	current := &m.forwarder
-	if height == current.height && slices.Equal(proposers, current.proposers) {
-		return
-	}
-	hasSameLeader := len(proposers) > 0 && len(current.proposers) > 0 && proposers[0] == current.proposers[0]
-	isRoundChange := height < current.height || (height == current.height && !hasSameLeader)
-	current.height, current.proposers = height, slices.Clone(proposers)
-	current.generation++
-	// Forwarding runs at most two heights ahead. This bound matters before the first commit.
-	m.committedHeight = max(m.committedHeight, max(height, 2)-2)
+	m.isAboutToPropose, m.committedHeight = isAboutToPropose, max(m.committedHeight, height-1)
+	var omitted []*types.Batch
+	now := m.config.Loop.GetMonotonicTime()
 	for _, queue := range m.firmQueues {
-		queue.forwardIndex, queue.inFlightBytes = 0, 0
 		for _, pending := range queue.submitted {
-			if isRoundChange && pending.includedHeight >= height {
-				pending.includedHeight = 0
+			if pending.isIncluded {
+				pending.isIncluded, queue.inFlightBytes = false, queue.inFlightBytes+getCost(pending.batch)
+			}
+			if sent := &pending.dispatch; sent.attemptCount > 0 && sent.commitCount < m.statistics.CommitCount && now >= sent.firstTime+minOmittedAge {
+				omitted = append(omitted, pending.batch)
 			}
 		}
 	}
-	current.nextPassTime = 0
-	m.scheduleForwarding()
+	m.mutex.Unlock()
+	if proposer != m.config.Self {
+		m.sendBatches(noTree, omitted, []transport.PeerID{proposer})
+	}
 }
 
-// MarkIncluded records that a proposer streamed slice for height. Its batches are not forwarded
-// again unless the round changes or the height commits without them.
+// MarkIncluded records that a proposer streamed slice for height, which opens the windows of its batches' firms.
 func (m *Mempool) MarkIncluded(height types.Height, slice *types.Slice) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -60,16 +75,26 @@ func (m *Mempool) MarkIncluded(height types.Height, slice *types.Slice) {
 	}
 	for _, batch := range slice.Batches {
 		if included := m.entries[batch.ID]; included != nil {
-			included.markIncluded(height, m.forwarder.generation)
+			included.markIncluded()
 		}
 	}
 	m.scheduleForwarding()
 }
 
-// scheduleForwarding starts a pass at once after an idle period, and otherwise coalesces the
-// batches of ForwardInterval.
+// markEchoed requires m.mutex.
+func (m *Mempool) markEchoed(batches []broadcast.Batch) {
+	now := m.config.Loop.GetMonotonicTime()
+	for _, batch := range batches {
+		if own := m.entriesByKey[batch.Key]; own != nil && own.dispatch.attemptCount > 0 && !own.dispatch.hasEchoed {
+			own.dispatch.hasEchoed, own.dispatch.retryTime = true, now+broadcast.PoolLifetime
+			m.forwarder.echoTime += (min(now-own.dispatch.firstTime, time.Second) - m.forwarder.echoTime) / 8
+		}
+	}
+}
+
+// scheduleForwarding starts a pass at once after an idle period, and otherwise after forwardInterval.
 func (m *Mempool) scheduleForwarding() {
-	if m.forwarder.isScheduled || m.forwarder.height <= m.committedHeight || !slices.ContainsFunc(m.firmQueues, (*firmQueue).canForward) {
+	if m.forwarder.isScheduled || !slices.ContainsFunc(m.firmQueues, (*firmQueue).canForward) {
 		return
 	}
 	m.forwarder.isScheduled = true
@@ -84,64 +109,83 @@ func (q *firmQueue) canForward() bool {
 	return q.forwardIndex < len(q.submitted) && q.inFlightBytes < minWindowBytes+max(q.includedBytes, q.previousIncludedBytes)
 }
 
+// forwardBatches fills the window of every firm, one batch of each firm in turn.
 func (m *Mempool) forwardBatches() {
 	m.mutex.Lock()
-	m.forwarder.isScheduled = false
-	// A proposer keeps the batches for one height more, so that the next height's need not be sent them again.
-	height, proposers, selected := m.forwarder.height+1, m.forwarder.proposers, m.selectForwardBatches()
-	if len(selected) > 0 {
-		m.forwarder.nextPassTime = m.config.Loop.GetMonotonicTime() + m.config.ForwardInterval
-		m.statistics.ForwardedBatches += uint64(len(selected))
-	}
-	peerBatches := make([][]*types.Batch, len(proposers))
-	for index, proposer := range proposers {
-		for _, pending := range selected {
-			if proposer != m.config.Self && pending.recordCopy(proposer, height) {
-				peerBatches[index] = append(peerBatches[index], pending.batch)
-			}
-		}
-	}
-	m.mutex.Unlock()
-
-	for index, batches := range peerBatches {
-		for len(batches) > 0 {
-			var payload []byte
-			payload, batches = encodeForwardMessage(height, batches)
-			m.config.Network.Send(proposers[index], transport.Mempool, payload)
-		}
-	}
-}
-
-// forwardedCopy says that peer keeps a batch until height is committed.
-type forwardedCopy struct {
-	peer   transport.PeerID
-	height types.Height
-}
-
-// recordCopy returns false if peer has a copy that lasts for the height before height.
-func (e *entry) recordCopy(peer transport.PeerID, height types.Height) bool {
-	e.copies = slices.DeleteFunc(e.copies, func(sent forwardedCopy) bool { return sent.height+1 < height })
-	if slices.ContainsFunc(e.copies, func(sent forwardedCopy) bool { return sent.peer == peer }) {
-		return false
-	}
-	e.copies = append(e.copies, forwardedCopy{peer: peer, height: height})
-	return true
-}
-
-// selectForwardBatches fills the window of every firm, one batch of each firm in turn.
-func (m *Mempool) selectForwardBatches() []*entry {
-	var batches []*entry
+	now := m.config.Loop.GetMonotonicTime()
+	m.forwarder.isScheduled, m.forwarder.nextPassTime = false, now+forwardInterval
+	var selected []*entry
 	isBlocked := func(queue *firmQueue) bool { return !queue.canForward() }
 	for active := slices.DeleteFunc(slices.Clone(m.firmQueues), isBlocked); len(active) > 0; active = slices.DeleteFunc(active, isBlocked) {
 		for _, queue := range active {
 			next := queue.submitted[queue.forwardIndex]
-			queue.forwardIndex++
-			if next.includedHeight == 0 && !next.isInFlight(m.forwarder.generation) {
-				next.forwardGeneration = m.forwarder.generation
+			if queue.forwardIndex++; next.dispatch.attemptCount == 0 {
+				next.dispatch.firstTime, next.dispatch.commitCount = now, m.statistics.CommitCount
 				queue.inFlightBytes += getCost(next.batch)
-				batches = append(batches, next)
+				selected = append(selected, next)
 			}
 		}
 	}
-	return batches
+	m.dispatchAndUnlock(selected)
+}
+
+// retryBatches sends again the batches that a root has dropped, and those that the pools are about to forget.
+func (m *Mempool) retryBatches() {
+	m.mutex.Lock()
+	m.forwarder.isRetryScheduled = false
+	var selected []*entry
+	now := m.config.Loop.GetMonotonicTime()
+	for _, queue := range m.firmQueues {
+		for _, pending := range queue.submitted {
+			if pending.dispatch.attemptCount > 0 && !pending.isIncluded && now >= pending.dispatch.retryTime {
+				selected = append(selected, pending)
+			}
+		}
+	}
+	m.dispatchAndUnlock(selected)
+}
+
+// dispatchAndUnlock sends each of selected to the roots of its next tree. It requires m.mutex, and releases it.
+func (m *Mempool) dispatchAndUnlock(selected []*entry) {
+	now, topology := m.config.Loop.GetMonotonicTime(), m.config.Overlay.GetTopology()
+	var batches [overlay.TreeCount][]*types.Batch
+	var relayed [overlay.TreeCount][]broadcast.Batch
+	for _, pending := range selected {
+		sent := &pending.dispatch
+		if sent.hasEchoed {
+			sent.attemptCount, sent.hasEchoed = 0, false
+		}
+		tree, timeout := pending.key.GetTree().Add(sent.attemptCount), max(minEchoTimeout, 3*m.forwarder.echoTime)<<min(sent.attemptCount, 4)
+		if !topology.IsValidator() {
+			timeout = broadcast.PoolLifetime // A follower is in no tree.
+		}
+		sent.attemptCount, sent.retryTime = sent.attemptCount+1, now+timeout
+		batches[tree] = append(batches[tree], pending.batch)
+		if topology.RootTrees.Contains(tree) {
+			relayed[tree] = append(relayed[tree], pending.getBroadcastBatch())
+		}
+	}
+	m.statistics.ForwardedBatches += uint64(len(selected))
+	if !m.forwarder.isRetryScheduled && m.submittedBytes > 0 {
+		m.forwarder.isRetryScheduled = true
+		m.config.Loop.PostAfter(retryCheckInterval, m.retryBatches)
+	}
+	m.mutex.Unlock()
+
+	for tree := range overlay.Tree(overlay.TreeCount) {
+		m.sendBatches(tree, batches[tree], topology.Roots[tree])
+		if len(relayed[tree]) > 0 {
+			m.config.Relay(tree, relayed[tree])
+		}
+	}
+}
+
+func (m *Mempool) sendBatches(tree overlay.Tree, batches []*types.Batch, peers []transport.PeerID) {
+	for len(batches) > 0 && len(peers) > 0 {
+		var payload []byte
+		payload, batches = encodeForwardMessage(tree, batches)
+		for _, peer := range peers {
+			m.config.Network.Send(peer, transport.Mempool, payload)
+		}
+	}
 }

@@ -1,8 +1,8 @@
 // Package mempool holds batches between their submission and their commit.
 //
-// An entry node keeps each submitted batch and forwards it to the next proposers, at every height,
-// until it is committed or inadmissible. A proposer keeps forwarded batches only for the height that
-// they were sent for. Both roles are bounded, and fair between firms.
+// An entry node keeps each submitted batch until it is committed or inadmissible, and sends it to the roots of
+// one tree of the overlay. A root verifies the batches that it relays, and a proposer those that it may take.
+// Every role is bounded, and fair between firms.
 package mempool
 
 import (
@@ -12,14 +12,16 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
 	defaultMaxSubmittedBytes = 48 << 20
 	defaultMaxReceivedBytes  = 48 << 20
-	defaultForwardInterval   = 10 * time.Millisecond
 
 	// A firm's submissions are refused while its oldest batch has waited for maxQueueHeights and it
 	// has more than minBacklogBytes queued, so that overload causes refusals instead of latency.
@@ -51,6 +53,9 @@ type Config struct {
 	Network transport.Network
 	Self    transport.PeerID
 	ChainID types.Hash
+	Overlay *overlay.Overlay
+	// Relay is broadcast.Service.Relay.
+	Relay func(overlay.Tree, []broadcast.Batch)
 	// CheckBatch reports why the next block cannot include a batch. It must be thread-safe and
 	// must not call the Mempool.
 	CheckBatch func(*types.Batch) error
@@ -59,21 +64,21 @@ type Config struct {
 	// MaxReceivedBytes bounds the verified batches forwarded to this node, and separately the
 	// unverified ones. The default is 48 MiB.
 	MaxReceivedBytes int
-	// ForwardInterval is the minimum time between two forwarding passes. The default is 10 ms.
-	ForwardInterval time.Duration
 }
 
 // Mempool is the batch queue of one node. All methods are thread-safe and take effect before they return.
 type Mempool struct {
 	config Config
 
-	mutex           sync.Mutex
-	committedHeight types.Height
-	entries         map[types.Hash]*entry
+	mutex            sync.Mutex
+	committedHeight  types.Height
+	isAboutToPropose bool
+	entries          map[types.Hash]*entry
+	entriesByKey     map[broadcast.Key]*entry
 	// firms indexes firmQueues, which is in order of creation so that iteration is deterministic.
-	firms                         map[types.FirmID]*firmQueue
-	firmQueues                    []*firmQueue
-	submittedBytes, receivedBytes int
+	firms                                       map[types.FirmID]*firmQueue
+	firmQueues                                  []*firmQueue
+	submittedBytes, receivedBytes, relayedBytes int
 
 	proposal   proposalPosition
 	forwarder  forwarder
@@ -89,14 +94,13 @@ func New(config Config) *Mempool {
 	if config.MaxReceivedBytes <= 0 {
 		config.MaxReceivedBytes = defaultMaxReceivedBytes
 	}
-	if config.ForwardInterval <= 0 {
-		config.ForwardInterval = defaultForwardInterval
-	}
 	return &Mempool{
 		config:  config,
 		entries: map[types.Hash]*entry{},
 		firms:   map[types.FirmID]*firmQueue{},
-		inbox:   inbox{peers: map[transport.PeerID]*peerInbox{}},
+		inbox:   inbox{queues: map[source]*sourceQueue{}},
+
+		entriesByKey: map[broadcast.Key]*entry{},
 	}
 }
 
@@ -107,6 +111,7 @@ func (m *Mempool) Submit(batch *types.Batch) error {
 	if err := m.config.CheckBatch(batch); err != nil {
 		return err
 	}
+	key := broadcast.NewBatch(batch.Bytes).Key
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	existing := m.entries[batch.ID]
@@ -115,12 +120,12 @@ func (m *Mempool) Submit(batch *types.Batch) error {
 	}
 	queue, cost := m.getFirmQueue(batch), getCost(batch)
 	isBacklogged := queue.submittedBytes > minBacklogBytes && m.statistics.CommitCount-queue.submitted[0].submitCommitCount >= maxQueueHeights
-	if isBacklogged || !fitsFairShare(cost, queue.submittedBytes, m.submittedBytes, m.config.MaxSubmittedBytes) {
+	if isBacklogged || !ratelimit.FitsFairShare(cost, queue.submittedBytes, m.submittedBytes, m.config.MaxSubmittedBytes) {
 		m.statistics.RefusedBatches++
 		return &OverloadedError{Firm: queue.firm, QueuedBytes: queue.submittedBytes, RetryAfter: retryAfter}
 	}
 	if existing == nil {
-		existing = m.addEntry(queue, batch)
+		existing = m.addEntry(batch, key)
 	}
 	existing.isSubmitted, existing.submitCommitCount = true, m.statistics.CommitCount
 	queue.submitted = append(queue.submitted, existing)
@@ -131,48 +136,43 @@ func (m *Mempool) Submit(batch *types.Batch) error {
 	return nil
 }
 
-// HandleCommit removes the batches of block and those that were forwarded for its height. Call it
-// after the state behind CheckBatch has committed block. Heights may be skipped.
+// HandleCommit removes the batches of block, and the peers' batches that have outlived receivedLifetime. Call it
+// after the state behind CheckBatch has committed block, and before SetProposer. Heights may be skipped.
 func (m *Mempool) HandleCommit(block *types.Block) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	height := block.GetHeight()
-	m.committedHeight = max(m.committedHeight, height)
+	m.committedHeight = max(m.committedHeight, block.GetHeight())
 	m.statistics.CommitCount++
 	if len(m.entries) > 0 {
 		for _, slice := range block.Slices {
 			for _, batch := range slice.Batches {
 				if committed := m.entries[batch.ID]; committed != nil {
-					committed.markIncluded(height, m.forwarder.generation)
+					committed.markIncluded()
 					committed.isRemoved = true
 				}
 			}
 		}
 	}
+	now := m.config.Loop.GetMonotonicTime()
 	for _, queue := range m.firmQueues {
 		queue.previousIncludedBytes, queue.includedBytes = queue.includedBytes, 0
 		for _, pending := range queue.all {
-			pending.isRemoved = pending.isRemoved || (!pending.isSubmitted && pending.receivedHeight <= height)
-			if pending.includedHeight <= height {
-				pending.includedHeight = 0
-			}
+			pending.isRemoved = pending.isRemoved || (!pending.isSubmitted && pending.expiryTime <= now)
 		}
 	}
-	m.compactQueues()
-	if len(m.entries) > 0 || len(m.inbox.peers) > 0 {
+	if m.compactQueues(); m.submittedBytes > 0 {
 		m.config.Loop.Post(m.recheckBatches)
 	}
 }
 
 // recheckBatches removes the submitted batches that have expired, lost their authority or were
-// committed at a skipped height, and admits the batches that were ahead of the chain.
+// committed at a skipped height.
 func (m *Mempool) recheckBatches() {
 	m.mutex.Lock()
 	var submitted []*entry
 	for _, queue := range m.firmQueues {
 		submitted = append(submitted, queue.submitted...)
 	}
-	deferred := m.inbox.takeDeferred()
 	m.mutex.Unlock()
 
 	var inadmissible []*entry
@@ -181,7 +181,6 @@ func (m *Mempool) recheckBatches() {
 			inadmissible = append(inadmissible, pending)
 		}
 	}
-	m.admitBatches(deferred)
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -12,6 +12,12 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -45,24 +51,43 @@ func newBatches(firm types.FirmID, checkedHeight types.Height, number, count, ro
 	return batches
 }
 
+// testNode is a mempool with the overlay and the broadcast service that it uses.
 type testNode struct {
 	*Mempool
+	overlay   *overlay.Overlay
+	broadcast *broadcast.Service
 	endpoint  *simnet.Endpoint
 	height    types.Height
 	committed map[types.Hash]bool
 }
 
 func (n *testNode) checkBatch(batch *types.Batch) error {
-	if n.committed[batch.ID] || !batch.IsInWindow(n.height+1, testWindow) || batch.Signers[0].Firm == unauthorizedFirm {
+	switch {
+	case n.committed[batch.ID]:
+		return chain.ErrBatchCommitted
+	case batch.CheckedHeight > n.height:
+		return chain.ErrBatchEarly
+	case !batch.IsInWindow(n.height+1, testWindow) || batch.Signers[0].Firm == unauthorizedFirm:
 		return errInadmissible
 	}
 	return nil
 }
 
-func (n *testNode) commitBlock(batches ...*types.Batch) {
+func (n *testNode) getView(validators *types.ValidatorSet) *schedule.View {
+	return &schedule.View{Context: types.Context{Height: n.height + 1}, Parameters: types.NewDefaultParameters(), Validators: validators}
+}
+
+func (n *testNode) enterHeight(validators *types.ValidatorSet) {
+	view := n.getView(validators)
+	proposer := validators.GetValidator(view.GetProposer(0)).NodeKey
+	n.overlay.SetView(view)
+	n.broadcast.SetView(view)
+	n.SetProposer(view.GetHeight(), proposer, proposer == n.endpoint.ID)
+}
+
+func (n *testNode) commitBlock(validators *types.ValidatorSet, batches ...*types.Batch) {
 	n.height++
-	block := &types.Block{}
-	block.Header.Context.Height = n.height
+	block := &types.Block{Header: types.Header{Context: types.Context{Height: n.height}}}
 	if len(batches) > 0 {
 		block.Slices = []*types.Slice{{Batches: batches}}
 	}
@@ -70,44 +95,56 @@ func (n *testNode) commitBlock(batches ...*types.Batch) {
 		n.committed[batch.ID] = true
 	}
 	n.HandleCommit(block)
+	n.broadcast.HandleCommit(block)
+	n.enterHeight(validators)
 }
 
 type testCluster struct {
 	testing.TB
-	scheduler               *simnet.Scheduler
-	nodes                   []*testNode
+	scheduler  *simnet.Scheduler
+	validators *types.ValidatorSet
+	nodes      []*testNode
+	// isDropped, if set, selects messages to drop.
+	isDropped func(*simnet.Message) bool
+	// messageCount and sentBytes count the mempool channel.
 	messageCount, sentBytes int
 }
 
 func newCluster(t testing.TB, nodeCount, maxBytes int) *testCluster {
-	cluster := &testCluster{TB: t, scheduler: simnet.NewScheduler(1)}
+	cluster := &testCluster{TB: t, scheduler: simnet.NewScheduler(1), validators: chaintest.NewFixture(chaintest.Options{ValidatorCount: nodeCount}).Genesis.Validators}
 	network := cluster.scheduler.NewNetwork()
 	network.Intercept = func(message *simnet.Message) bool {
-		cluster.messageCount++
-		cluster.sentBytes += len(message.Payload)
-		return true
+		if message.Channel == transport.Mempool {
+			cluster.messageCount, cluster.sentBytes = cluster.messageCount+1, cluster.sentBytes+len(message.Payload)
+		}
+		return cluster.isDropped == nil || !cluster.isDropped(message)
 	}
 	for index := range nodeCount {
-		process, id := cluster.scheduler.NewProcess(), transport.PeerID{byte(index)}
-		node := &testNode{endpoint: network.Attach(process, id), committed: map[types.Hash]bool{}}
-		node.Mempool = New(Config{Loop: process.NewLoop(), Network: node.endpoint, Self: id, ChainID: testChainID, CheckBatch: node.checkBatch,
-			MaxSubmittedBytes: maxBytes, MaxReceivedBytes: maxBytes})
-		node.endpoint.Handlers[transport.Mempool] = node.HandleMessage
+		process, key := cluster.scheduler.NewProcess(), chaintest.GetNodeKey(modelscheme.Key(index))
+		node, id := &testNode{endpoint: network.Attach(process, key.GetPublicKey()), committed: map[types.Hash]bool{}}, key.GetPublicKey()
+		node.overlay = overlay.New(overlay.Config{Loop: process.NewLoop(), Network: node.endpoint, Self: id})
+		node.Mempool = New(Config{
+			Loop: process.NewLoop(), Network: node.endpoint, Overlay: node.overlay, Self: id, ChainID: testChainID, CheckBatch: node.checkBatch,
+			Relay:             func(tree overlay.Tree, batches []broadcast.Batch) { node.broadcast.Relay(tree, batches) },
+			MaxSubmittedBytes: maxBytes, MaxReceivedBytes: maxBytes,
+		})
+		node.broadcast = broadcast.New(broadcast.Config{
+			Loop: process.NewLoop(), Network: node.endpoint, Overlay: node.overlay, NodeKey: key, OnPart: func(broadcast.Part) {}, OnBatches: node.HandlePooledBatches,
+		})
+		handlers := &node.endpoint.Handlers
+		handlers[transport.Mempool], handlers[transport.Overlay], handlers[transport.Broadcast] = node.HandleMessage, node.overlay.HandleMessage, node.broadcast.HandleMessage
+		node.enterHeight(cluster.validators)
 		cluster.nodes = append(cluster.nodes, node)
 	}
+	cluster.runUntilIdle()
 	return cluster
 }
 
 func (c *testCluster) runUntilIdle() { c.scheduler.RunFor(time.Second) }
 
-func (c *testCluster) setProposers(height types.Height, proposers ...int) {
-	var peers []transport.PeerID
-	for _, proposer := range proposers {
-		peers = append(peers, c.nodes[proposer].endpoint.ID)
-	}
-	for _, node := range c.nodes {
-		node.SetProposers(height, peers)
-	}
+// getNode returns the index of the node that is offset after the proposer.
+func (c *testCluster) getNode(offset int) int {
+	return (c.nodes[0].getView(c.validators).GetProposer(0) + offset) % len(c.nodes)
 }
 
 func (c *testCluster) submitBatches(node int, batches ...*types.Batch) {
@@ -121,56 +158,63 @@ func (c *testCluster) submitBatches(node int, batches ...*types.Batch) {
 
 func (c *testCluster) commitBlock(batches ...*types.Batch) {
 	for _, node := range c.nodes {
-		node.commitBlock(batches...)
+		node.commitBlock(c.validators, batches...)
 	}
 }
 
-// expectBatches checks what a node would propose after all messages have arrived.
-func (c *testCluster) expectBatches(node int, height types.Height, round types.Round, expected ...*types.Batch) {
+// sendBatch delivers encoded to the proposer as a message of the node that is offset after it.
+func (c *testCluster) sendBatch(offset int, encoded []byte) {
+	payload, _ := encodeForwardMessage(noTree, []*types.Batch{{Bytes: encoded}})
+	c.nodes[c.getNode(0)].HandleMessage(c.nodes[c.getNode(offset)].endpoint.ID, payload)
+}
+
+// expectBatches checks what the proposer takes after all messages have arrived.
+func (c *testCluster) expectBatches(round types.Round, expected ...*types.Batch) {
 	c.Helper()
 	c.runUntilIdle()
-	taken := c.nodes[node].TakeBatches(height, round, unlimited, unlimited)
+	proposer := c.nodes[c.getNode(0)]
+	taken := proposer.TakeBatches(proposer.height+1, round, unlimited, unlimited)
 	isMissing := func(batch *types.Batch) bool {
 		return !slices.ContainsFunc(taken, func(other *types.Batch) bool { return bytes.Equal(batch.Bytes, other.Bytes) })
 	}
 	if len(taken) != len(expected) || slices.ContainsFunc(expected, isMissing) {
-		c.Fatalf("node %d took %d batches at (%d, %d) that differ from the %d expected", node, len(taken), height, round, len(expected))
+		c.Fatalf("the proposer took %d batches at (%d, %d) that differ from the %d expected", len(taken), proposer.height+1, round, len(expected))
 	}
 }
 
-func TestBatchesReachOnlyTheProposersInOneMessage(t *testing.T) {
-	cluster, batches := newCluster(t, 4, 0), newBatches(1, 0, 0, 100, 1)
-	cluster.setProposers(1, 1, 2)
-	cluster.submitBatches(0, batches...)
-	cluster.submitBatches(0, batches[0])
-	cluster.expectBatches(1, 1, 0, batches...)
-	cluster.expectBatches(1, 1, 0)
-	cluster.expectBatches(1, 1, 1, batches...)
-	cluster.expectBatches(2, 1, 1, batches...)
-	cluster.expectBatches(3, 1, 0)
-	if cluster.messageCount != 2 {
-		t.Errorf("sent %d messages, expected one for each proposer", cluster.messageCount)
+func TestBatchesAreSentOnceAndReachEveryLaterProposer(t *testing.T) {
+	cluster, batches := newCluster(t, 8, 0), newBatches(1, 0, 0, 100, 1)
+	entry := cluster.getNode(1)
+	cluster.submitBatches(entry, batches...)
+	cluster.submitBatches(entry, batches[0])
+	cluster.expectBatches(0, batches...)
+	cluster.expectBatches(0)
+	cluster.expectBatches(1, batches...)
+	if cluster.messageCount > overlay.TreeCount {
+		t.Errorf("sent %d messages, expected at most one for each tree", cluster.messageCount)
 	}
+	cluster.isDropped = func(message *simnet.Message) bool { return message.Channel == transport.Mempool }
 	cluster.commitBlock(batches[:50]...)
-	for index, expectedCount := range []int{50, 0, 0, 0} {
-		if count := cluster.nodes[index].GetStatistics().PendingBatches; count != expectedCount {
-			t.Errorf("node %d holds %d batches after the commit, expected %d", index, count, expectedCount)
+	cluster.expectBatches(0, batches[50:]...)
+	cluster.commitBlock(batches[50:]...)
+	for index, node := range cluster.nodes {
+		if statistics := node.GetStatistics(); statistics.PendingBatches != 0 || statistics.ReceivedBytes != 0 || node.relayedBytes != 0 {
+			t.Errorf("node %d has the statistics %+v after the commit", index, statistics)
 		}
 	}
 	registry := prometheus.NewPedanticRegistry()
-	registry.MustRegister(cluster.nodes[0])
+	registry.MustRegister(cluster.nodes[0], cluster.nodes[0].overlay, cluster.nodes[0].broadcast)
 	if _, err := registry.Gather(); err != nil {
 		t.Error(err)
 	}
 }
 
-func TestBatchIsForwardedAtEveryHeightUntilItExpires(t *testing.T) {
+func TestBatchIsOfferedAtEveryHeightUntilItExpires(t *testing.T) {
 	cluster, batch := newCluster(t, 3, 0), newBatches(1, 0, 0, 1, 1)[0]
 	cluster.submitBatches(0, batch)
-	for height := types.Height(1); height <= testWindow; height++ {
-		proposer := 1 + int(height%2)
-		cluster.setProposers(height, proposer)
-		cluster.expectBatches(proposer, height, 0, batch)
+	for range testWindow {
+		cluster.scheduler.RunFor(broadcast.PoolLifetime / 3)
+		cluster.expectBatches(0, batch)
 		cluster.commitBlock()
 	}
 	cluster.runUntilIdle()
@@ -182,63 +226,77 @@ func TestBatchIsForwardedAtEveryHeightUntilItExpires(t *testing.T) {
 	}
 }
 
-func TestStreamedBatchIsForwardedAgainOnlyIfItsBlockFails(t *testing.T) {
-	streamBatch := func() (*testCluster, []*types.Batch) {
-		cluster, batches := newCluster(t, 4, 0), newBatches(1, 0, 0, 2, 1)
-		cluster.setProposers(1, 1)
-		cluster.submitBatches(0, batches...)
-		cluster.runUntilIdle()
-		cluster.nodes[0].MarkIncluded(1, types.NewSlice(batches[:1]))
-		cluster.setProposers(2, 2)
-		cluster.expectBatches(2, 2, 0, batches[1])
-		return cluster, batches
+func TestBatchThatARootDropsTakesAnotherTree(t *testing.T) {
+	cluster, batches := newCluster(t, 12, 0), newBatches(1, 0, 0, 60, 1)
+	cluster.isDropped = func(message *simnet.Message) bool {
+		return message.Channel == transport.Mempool && message.Payload[1]%2 == 0
 	}
-	cluster, batches := streamBatch()
-	cluster.commitBlock(batches[0])
-	cluster.expectBatches(2, 2, 0)
+	cluster.submitBatches(cluster.getNode(1), batches...)
+	cluster.expectBatches(0, batches...)
+}
 
-	cluster, batches = streamBatch()
+func TestOmittedBatchGoesStraightToTheNextProposer(t *testing.T) {
+	cluster, batches := newCluster(t, 12, 0), newBatches(1, 0, 0, 20, 1)
+	cluster.isDropped = func(message *simnet.Message) bool {
+		return message.Channel == transport.Broadcast || (message.Channel == transport.Mempool && overlay.Tree(message.Payload[1]) != noTree)
+	}
+	cluster.submitBatches(cluster.getNode(1), batches...)
+	cluster.expectBatches(0)
 	cluster.commitBlock()
-	cluster.expectBatches(2, 2, 0, batches[0])
-
-	cluster, batches = streamBatch()
-	cluster.setProposers(1, 3)
-	cluster.expectBatches(3, 1, 1, batches...)
+	cluster.expectBatches(0, batches...)
 }
 
 func TestInvalidSignatureDoesNotMaskTheValidBatch(t *testing.T) {
 	cluster, batch := newCluster(t, 3, 0), newBatches(1, 0, 0, 1, 1)[0]
-	altered := *batch
-	altered.Bytes = bytes.Clone(batch.Bytes)
-	altered.Bytes[len(altered.Bytes)-40] ^= 1
-	for _, invalid := range []*types.Batch{newBatches(unauthorizedFirm, 0, 0, 1, 1)[0], &altered} {
-		payload, _ := encodeForwardMessage(1, []*types.Batch{invalid})
-		cluster.nodes[1].HandleMessage(cluster.nodes[2].endpoint.ID, payload)
-		cluster.expectBatches(1, 1, 0)
+	altered := bytes.Clone(batch.Bytes)
+	altered[len(altered)-40] ^= 1
+	for _, invalid := range [][]byte{newBatches(unauthorizedFirm, 0, 0, 1, 1)[0].Bytes, altered} {
+		cluster.sendBatch(2, invalid)
+		cluster.expectBatches(0)
 	}
-	cluster.setProposers(1, 1)
-	cluster.submitBatches(0, batch)
-	cluster.submitBatches(2, newBatches(2, 0, 1, 1, 1)...) // Node 2 is muted until the next commit.
-	cluster.expectBatches(1, 1, 0, batch)
-	cluster.commitBlock(batch)
-	cluster.setProposers(2, 1)
-	cluster.expectBatches(1, 2, 0, newBatches(2, 0, 1, 1, 1)...)
+	later := newBatches(2, 0, 1, 1, 1)[0]
+	cluster.sendBatch(1, batch.Bytes)
+	cluster.sendBatch(2, later.Bytes)
+	cluster.expectBatches(0, batch)
+	cluster.scheduler.RunFor(entryMutePeriod)
+	cluster.sendBatch(2, later.Bytes)
+	cluster.expectBatches(0, later)
 }
 
-func TestLaggingProposerAdmitsABatchAfterItsCheckedHeight(t *testing.T) {
-	cluster, batch := newCluster(t, 2, 0), newBatches(1, 1, 0, 1, 1)[0]
-	cluster.nodes[0].commitBlock()
-	cluster.setProposers(2, 1)
-	cluster.submitBatches(0, batch)
-	cluster.expectBatches(1, 1, 0)
-	cluster.nodes[1].commitBlock()
-	cluster.expectBatches(1, 2, 0, batch)
+func TestReplayedBatchOfAnUnknownKeyThrottlesItsSender(t *testing.T) {
+	cluster, batch := newCluster(t, 3, 0), newBatches(unauthorizedFirm, 0, 0, 1, 4000)[0]
+	proposer, checkCount := cluster.nodes[cluster.getNode(0)], 0
+	proposer.config.CheckBatch = func(batch *types.Batch) error {
+		checkCount++
+		return proposer.checkBatch(batch)
+	}
+	for range 1000 {
+		cluster.sendBatch(1, batch.Bytes)
+		cluster.scheduler.RunFor(time.Millisecond)
+	}
+	if limit := int(wasteBurst/time.Second+2) * wasteBytesPerSecond / len(batch.Bytes); checkCount > limit {
+		t.Errorf("%d copies were decoded, expected at most %d", checkCount, limit)
+	}
+}
+
+func TestLaggingNodesAdmitABatchAheadOfTheirHeight(t *testing.T) {
+	cluster, batch := newCluster(t, 8, 0), newBatches(1, 1, 0, 1, 1)[0]
+	entry := cluster.nodes[cluster.getNode(1)]
+	entry.height++
+	cluster.submitBatches(cluster.getNode(1), batch)
+	cluster.scheduler.RunFor(50 * time.Millisecond)
+	entry.height--
+	cluster.isDropped = func(message *simnet.Message) bool { return message.Channel == transport.Mempool }
+	cluster.expectBatches(0)
+	cluster.commitBlock()
+	cluster.expectBatches(0, batch)
 }
 
 func TestTakeBatchesSharesItsBudgetBetweenFirms(t *testing.T) {
 	cluster := newCluster(t, 1, 0)
 	cluster.submitBatches(0, newBatches(1, 0, 0, 20, 1000)...)
 	cluster.submitBatches(0, newBatches(2, 0, 0, 100, 1)...)
+	cluster.runUntilIdle()
 	const maxBytes = 200_000
 	taken := cluster.nodes[0].TakeBatches(1, 0, maxBytes, unlimited)
 	smallCount := len(slices.DeleteFunc(slices.Clone(taken), func(batch *types.Batch) bool { return batch.Signers[0].Firm != 2 }))
@@ -269,8 +327,7 @@ func TestOverloadFillsBlocksWithoutDelayingOtherFirms(t *testing.T) {
 	cluster := newCluster(t, 5, 0)
 	refusedCount, committedBytes, number := 0, 0, 0
 	for height := types.Height(1); height <= heightCount; height++ {
-		proposer := int(height) % len(cluster.nodes)
-		cluster.setProposers(height, proposer)
+		proposer := cluster.getNode(0)
 		var block []*types.Batch
 		for range sliceCount {
 			for node := range floodingNodeCount { // Each offers the whole capacity.
@@ -304,17 +361,15 @@ func TestFloodingPeerLeavesSpaceForOthers(t *testing.T) {
 	const maxBytes = 1 << 20
 	cluster := newCluster(t, 3, maxBytes)
 	for _, batch := range newBatches(1, 0, 0, 100, 1000) {
-		payload, _ := encodeForwardMessage(1, []*types.Batch{batch})
-		cluster.nodes[1].HandleMessage(cluster.nodes[2].endpoint.ID, payload)
+		cluster.sendBatch(2, batch.Bytes)
 	}
-	if statistics := cluster.nodes[1].GetStatistics(); statistics.UnverifiedBytes > maxBytes*2/3 || statistics.DroppedMessages == 0 {
+	proposer := cluster.nodes[cluster.getNode(0)]
+	if statistics := proposer.GetStatistics(); statistics.UnverifiedBytes > maxBytes*2/3 || statistics.DroppedMessages == 0 {
 		t.Errorf("statistics during the flood are %+v", statistics)
 	}
 	batch := newBatches(2, 0, 0, 1, 1)[0]
-	cluster.setProposers(1, 1)
-	cluster.submitBatches(0, batch)
-	cluster.runUntilIdle()
-	if cluster.nodes[1].entries[batch.ID] == nil {
+	cluster.sendBatch(1, batch.Bytes)
+	if cluster.runUntilIdle(); proposer.entries[batch.ID] == nil {
 		t.Error("the batch of the other peer was dropped")
 	}
 }
@@ -331,34 +386,4 @@ func FuzzHandleMessage(f *testing.F) {
 			t.Fatalf("took batches %v with invalid signatures", invalid)
 		}
 	})
-}
-
-// BenchmarkHeight measures the CPU time of one second of traffic through one entry node and one
-// proposer together: submission, forwarding, verification, ten slices and the commit.
-func BenchmarkHeight(b *testing.B) {
-	for _, load := range []struct{ batchCount, rowCount int }{{30_000, 1}, {6_000, 50}} {
-		var batches []*types.Batch
-		for index := range load.batchCount {
-			firm := types.FirmID(index % 2 * (1 + index/2%39)) // Firm 0 sends half.
-			batches = append(batches, newBatches(firm, 0, index, 1, load.rowCount)...)
-		}
-		b.Run(fmt.Sprintf("%dx%d", load.batchCount, load.rowCount), func(b *testing.B) {
-			for b.Loop() {
-				cluster := newCluster(b, 2, 0)
-				cluster.setProposers(1, 1)
-				var block []*types.Batch
-				for offered := range slices.Chunk(batches, len(batches)/10) {
-					cluster.submitBatches(0, offered...)
-					cluster.scheduler.RunFor(100 * time.Millisecond)
-					slice := &types.Slice{Batches: cluster.nodes[1].TakeBatches(1, 0, unlimited, unlimited)}
-					cluster.nodes[0].MarkIncluded(1, slice)
-					block = append(block, slice.Batches...)
-				}
-				cluster.commitBlock(block...)
-				if len(block) != len(batches) {
-					b.Fatalf("included %d of %d batches", len(block), len(batches))
-				}
-			}
-		})
-	}
 }

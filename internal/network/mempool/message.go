@@ -1,17 +1,20 @@
 package mempool
 
 import (
-	"encoding/binary"
+	"math"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// A forward message is: version (1 byte) | height (8 bytes) | length-prefixed batches to the end.
+// A forward message is: version (1 byte) | tree (1 byte) | length-prefixed batches to the end.
 const (
-	messageVersion     = 1
-	messageHeaderBytes = 9
-	// targetMessageBytes is the unit in which peers take turns at a proposer.
+	messageVersion     = 2
+	messageHeaderBytes = 2
+	// noTree marks batches for a proposer, which nobody relays.
+	noTree overlay.Tree = math.MaxUint8
+	// targetMessageBytes is the unit in which peers take turns at the receiver.
 	// Only a message of a single batch is larger.
 	targetMessageBytes = 64 << 10
 	// maxLengthPrefixBytes is the length of types.MaxBatchBytes as a variable-length integer.
@@ -22,39 +25,36 @@ const (
 func getEncodedSize(batch *types.Batch) int { return maxLengthPrefixBytes + len(batch.Bytes) }
 
 // encodeForwardMessage encodes a non-empty prefix of batches and returns the others.
-func encodeForwardMessage(height types.Height, batches []*types.Batch) (payload []byte, remaining []*types.Batch) {
+func encodeForwardMessage(tree overlay.Tree, batches []*types.Batch) (payload []byte, remaining []*types.Batch) {
 	size, count := messageHeaderBytes+getEncodedSize(batches[0]), 1
 	for ; count < len(batches) && size+getEncodedSize(batches[count]) <= targetMessageBytes; count++ {
 		size += getEncodedSize(batches[count])
 	}
-	payload = binary.BigEndian.AppendUint64(append(make([]byte, 0, size), messageVersion), uint64(height))
+	payload = append(make([]byte, 0, size), messageVersion, byte(tree))
 	for _, batch := range batches[:count] {
 		payload = codec.AppendBytes(payload, batch.Bytes)
 	}
 	return payload, batches[count:]
 }
 
-// isForwardedForCommitted reports, without decoding a batch, whether payload names a height up to committedHeight.
-func isForwardedForCommitted(payload []byte, committedHeight types.Height) bool {
-	return len(payload) >= messageHeaderBytes && payload[0] == messageVersion && types.Height(binary.BigEndian.Uint64(payload[1:])) <= committedHeight
-}
-
+// forwardMessage aliases its payload.
 type forwardMessage struct {
-	height  types.Height
-	batches []*types.Batch
+	tree    overlay.Tree
+	batches [][]byte
 }
 
-// decodeForwardMessage copies each batch, so that one stored batch does not retain all of payload.
 func decodeForwardMessage(payload []byte) (forwardMessage, error) {
 	return codec.Decode(payload, func(reader *codec.Reader) forwardMessage {
 		reader.ExpectVersion("forward message", messageVersion)
-		message := forwardMessage{height: types.ReadHeight(reader)}
-		for reader.GetRemainingCount() > 0 {
-			batch, err := types.DecodeBatch(reader.ReadBytes(types.MaxBatchBytes))
-			if err != nil {
-				reader.Fail("batch %d: %w", len(message.batches), err)
+		message := forwardMessage{tree: overlay.Tree(reader.ReadUint8())}
+		if len(payload) > maxMessageBytes || (message.tree >= overlay.TreeCount && message.tree != noTree) {
+			reader.Fail("message of %d bytes for tree %d exceeds the limits %d and %d", len(payload), message.tree, maxMessageBytes, overlay.TreeCount-1)
+		}
+		for reader.GetRemainingCount() > 0 && reader.GetError() == nil {
+			batch := reader.ReadBytes(types.MaxBatchBytes)
+			if message.batches = append(message.batches, batch); len(batch) < types.MinBatchBytes {
+				reader.Fail("batch has %d bytes, expected at least %d", len(batch), types.MinBatchBytes)
 			}
-			message.batches = append(message.batches, batch)
 		}
 		return message
 	})

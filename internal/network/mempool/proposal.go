@@ -29,6 +29,11 @@ func (m *Mempool) TakeBatches(height types.Height, round types.Round, maxBytes, 
 			queue.takeIndex, queue.takenBytes = 0, 0
 		}
 	}
+	for _, queue := range m.firmQueues {
+		if queue.hasSkippedEntry {
+			queue.takeIndex, queue.hasSkippedEntry = 0, false
+		}
+	}
 	var batches []*types.Batch
 	maxBytes -= binary.MaxVarintLen32
 	for active := slices.Clone(m.firmQueues); len(active) > 0; {
@@ -54,6 +59,11 @@ func (m *Mempool) TakeBatches(height types.Height, round types.Round, maxBytes, 
 func (m *Mempool) findTakeCandidate(queue *firmQueue) *entry {
 	for ; queue.takeIndex < len(queue.all); queue.takeIndex++ {
 		candidate := queue.all[queue.takeIndex]
+		// Validators lack a batch that waits for its firm's window. The cursor passes it, so the next call rewinds it.
+		if candidate.isSubmitted && candidate.dispatch.attemptCount == 0 && candidate.expiryTime == 0 {
+			queue.hasSkippedEntry = true
+			continue
+		}
 		if candidate.takeGeneration != m.proposal.generation && candidate.batch.CheckedHeight < m.proposal.height {
 			return candidate
 		}

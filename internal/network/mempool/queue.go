@@ -2,7 +2,10 @@ package mempool
 
 import (
 	"slices"
+	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -15,47 +18,39 @@ func getCost(batch *types.Batch) int {
 	return len(batch.Bytes) + signatureCostBytes*len(batch.Signers)
 }
 
-// fitsFairShare reports whether an owner may add cost bytes to a shared buffer. An owner may hold as
-// much as stays free, so n busy owners get 1/(n+1) each and a further owner always finds space.
-func fitsFairShare(cost, ownerBytes, totalBytes, limit int) bool {
-	freeBytes := limit - totalBytes
-	return cost <= freeBytes && ownerBytes < freeBytes
-}
-
 // entry is a batch with verified signatures.
 type entry struct {
 	batch *types.Batch
+	key   broadcast.Key
 	queue *firmQueue
 	// isSubmitted is set if this node is an entry node of the batch, since submitCommitCount.
 	isSubmitted       bool
 	submitCommitCount uint64
-	// receivedHeight is the highest height that a peer forwarded the batch for, or 0.
-	receivedHeight types.Height
-	// includedHeight is the uncommitted height in whose slices the batch was seen, or 0.
-	includedHeight types.Height
-	// forwardGeneration is the forwarder's generation in which the batch is in flight, or 0.
-	forwardGeneration uint64
-	copies            []forwardedCopy
+	dispatch          dispatch
+	// isIncluded says that a slice of the current round holds the submitted batch.
+	isIncluded bool
+	// expiryTime applies unless the batch is submitted.
+	expiryTime time.Duration
+	// relayedTrees holds the trees down which this node has relayed a peer's copy of the batch.
+	relayedTrees overlay.TreeSet
 	// takeGeneration is the proposal's generation in which TakeBatches consumed the batch, or 0.
 	takeGeneration uint64
 	isRemoved      bool
 }
 
-// markIncluded acknowledges a forwarded batch, which opens its firm's forwarding window.
-func (e *entry) markIncluded(height types.Height, forwardGeneration uint64) {
-	if e.isSubmitted && e.includedHeight == 0 {
-		cost := getCost(e.batch)
-		e.queue.includedBytes += cost
-		if e.isInFlight(forwardGeneration) {
-			e.queue.inFlightBytes -= cost
-		}
-		e.forwardGeneration = 0
-	}
-	e.includedHeight = max(e.includedHeight, height)
+func (e *entry) getBroadcastBatch() broadcast.Batch {
+	return broadcast.Batch{Key: e.key, Bytes: e.batch.Bytes}
 }
 
-func (e *entry) isInFlight(forwardGeneration uint64) bool {
-	return e.forwardGeneration != 0 && e.forwardGeneration == forwardGeneration
+func (e *entry) isInFlight() bool { return e.dispatch.attemptCount > 0 && !e.isIncluded }
+
+// markIncluded acknowledges a forwarded batch, which opens its firm's window.
+func (e *entry) markIncluded() {
+	if e.isInFlight() {
+		e.isIncluded = true
+		e.queue.includedBytes += getCost(e.batch)
+		e.queue.inFlightBytes -= getCost(e.batch)
+	}
 }
 
 // firmQueue holds the entries whose first signer is firm, in order of arrival.
@@ -63,9 +58,12 @@ type firmQueue struct {
 	firm                          types.FirmID
 	all, submitted                []*entry
 	submittedBytes, receivedBytes int
+	// relayedBytes counts the entries with relayedTrees.
+	relayedBytes int
 
 	// takeIndex is the cursor of TakeBatches in all, and takenBytes the firm's share of the proposal.
 	takeIndex, takenBytes int
+	hasSkippedEntry       bool
 
 	// forwardIndex is the cursor of the forwarder in submitted.
 	forwardIndex int
@@ -87,9 +85,10 @@ func (m *Mempool) getFirmQueue(batch *types.Batch) *firmQueue {
 	return queue
 }
 
-func (m *Mempool) addEntry(queue *firmQueue, batch *types.Batch) *entry {
-	added := &entry{batch: batch, queue: queue}
-	m.entries[batch.ID] = added
+func (m *Mempool) addEntry(batch *types.Batch, key broadcast.Key) *entry {
+	queue := m.getFirmQueue(batch)
+	added := &entry{batch: batch, key: key, queue: queue}
+	m.entries[batch.ID], m.entriesByKey[key] = added, added
 	queue.all = append(queue.all, added)
 	return added
 }
@@ -98,28 +97,33 @@ func (m *Mempool) addEntry(queue *firmQueue, batch *types.Batch) *entry {
 // the cursors.
 func (m *Mempool) compactQueues() {
 	isRemoved := func(candidate *entry) bool { return candidate.isRemoved }
-	m.submittedBytes, m.receivedBytes = 0, 0
+	m.submittedBytes, m.receivedBytes, m.relayedBytes = 0, 0, 0
 	m.firmQueues = slices.DeleteFunc(m.firmQueues, func(queue *firmQueue) bool {
-		queue.submittedBytes, queue.receivedBytes, queue.inFlightBytes = 0, 0, 0
+		queue.submittedBytes, queue.receivedBytes, queue.relayedBytes, queue.inFlightBytes = 0, 0, 0, 0
 		queue.takeIndex, queue.forwardIndex = 0, 0
 		for _, pending := range queue.all {
 			if pending.isRemoved {
 				delete(m.entries, pending.batch.ID)
+				delete(m.entriesByKey, pending.key)
 				continue
 			}
 			cost := getCost(pending.batch)
+			if pending.relayedTrees != 0 {
+				queue.relayedBytes += cost
+			}
 			if !pending.isSubmitted {
 				queue.receivedBytes += cost
 				continue
 			}
 			queue.submittedBytes += cost
-			if pending.isInFlight(m.forwarder.generation) {
+			if pending.isInFlight() {
 				queue.inFlightBytes += cost
 			}
 		}
 		queue.all, queue.submitted = slices.DeleteFunc(queue.all, isRemoved), slices.DeleteFunc(queue.submitted, isRemoved)
 		m.submittedBytes += queue.submittedBytes
 		m.receivedBytes += queue.receivedBytes
+		m.relayedBytes += queue.relayedBytes
 		isIdle := len(queue.all) == 0 && queue.previousIncludedBytes == 0
 		if isIdle {
 			delete(m.firms, queue.firm)

@@ -1,9 +1,16 @@
 package mempool
 
 import (
+	"errors"
+	"math/bits"
 	"slices"
+	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -12,211 +19,242 @@ const (
 	// targetJobBytes is about one time slice of the Go scheduler. On a busy proposer every job waits for a
 	// time slice of block execution, so shorter jobs leave the inbox unverified when the block is cut.
 	targetJobBytes = 512 << 10
-	// maxHeightsAhead is how far above its last commit a proposer accepts forwarded batches.
-	maxHeightsAhead = 5
-	// messageOverheadBytes bounds the number of queued messages.
-	messageOverheadBytes = 256
+	// maxHeightsAhead is how far above this node's last commit a received batch's checked height may be.
+	maxHeightsAhead = 4
+	// maxRelayedBytes bounds, for each tree of which this node is a root, the uncommitted batches that it has relayed.
+	maxRelayedBytes = 8 << 20
+	// receivedLifetime is how long a batch of a peer is kept. It is below the pool's, so that a root relays it again
+	// when the entry node sends it again.
+	receivedLifetime = broadcast.PoolLifetime / 2
+	// A malformed batch or an invalid signature mutes an entry node, which has verified what it sends, for
+	// entryMutePeriod. A relay may be honest, and is muted only for relayMutePeriod.
+	entryMutePeriod = 30 * time.Second
+	relayMutePeriod = time.Second
 )
 
-// inbox holds forwarded batches that are not admitted yet. The firm that such a batch names is
-// unproven, so the inbox is fair between peers.
-type inbox struct {
-	peers map[transport.PeerID]*peerInbox
-	// ready lists the peers with unverified messages, in round-robin order.
-	ready []*peerInbox
-	// deferred holds verified batches whose checked height this node has not committed yet.
-	deferred    []receivedBatch
-	queuedBytes int
-	jobCount    int
-}
-
-type peerInbox struct {
-	id          transport.PeerID
-	messages    [][]byte
-	queuedBytes int
-	// isFaulty is set by a malformed message or an invalid signature. It mutes the peer until the next commit.
-	isFaulty bool
-}
-
+// receivedBatch is a batch of a peer on its way through a verification job.
 type receivedBatch struct {
-	batch  *types.Batch
-	height types.Height
-	peer   transport.PeerID
+	broadcast.Batch
+	sender *sourceQueue
+	tree   overlay.Tree
+	// decoded is nil until the batch is decoded, and stays nil for one that is stored already.
+	decoded *types.Batch
 }
 
-// reserveBytes charges cost bytes to peer, or returns nil if peer is muted or its share is full.
-func (i *inbox) reserveBytes(peer transport.PeerID, cost, limit int) *peerInbox {
-	sender := i.getPeer(peer)
-	if sender.isFaulty || !fitsFairShare(cost, sender.queuedBytes, i.queuedBytes, limit) {
-		return nil
-	}
-	sender.queuedBytes += cost
-	i.queuedBytes += cost
-	return sender
-}
-
-func (i *inbox) releaseBytes(sender *peerInbox, cost int) {
-	sender.queuedBytes -= cost
-	i.queuedBytes -= cost
-}
-
-func (i *inbox) getPeer(peer transport.PeerID) *peerInbox {
-	if i.peers[peer] == nil {
-		i.peers[peer] = &peerInbox{id: peer}
-	}
-	return i.peers[peer]
-}
-
-// takeDeferred runs after a commit. It also unmutes every peer and forgets the idle ones.
-func (i *inbox) takeDeferred() []receivedBatch {
-	deferred := i.deferred
-	i.deferred = nil
-	for _, received := range deferred {
-		i.releaseBytes(i.peers[received.peer], getCost(received.batch))
-	}
-	for id, sender := range i.peers {
-		sender.isFaulty = false
-		if sender.queuedBytes == 0 {
-			delete(i.peers, id)
-		}
-	}
-	return deferred
-}
-
-// HandleMessage queues a forward message for verification in the background. It drops the message
-// if the share of peer is full; the entry node forwards those batches again at the next height.
+// HandleMessage queues the message of an entry node for verification in the background. It drops the message if the
+// share of peer is full, or if this node is neither the root nor the proposer that peer takes it for.
 func (m *Mempool) HandleMessage(peer transport.PeerID, payload []byte) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if len(payload) > maxMessageBytes {
-		m.statistics.InvalidMessages++
+	tree := noTree
+	if len(payload) >= messageHeaderBytes && m.config.Overlay.GetTopology().RootTrees.Contains(overlay.Tree(payload[1])) {
+		tree = overlay.Tree(payload[1])
+	}
+	if tree != noTree || m.isAboutToPropose {
+		m.pushItem(source{peer: peer}, item{tree: tree, payload: payload, cost: len(payload)})
+	}
+}
+
+// HandlePooledBatches is broadcast.Config.OnBatches. A proposer verifies the batches that are new to it.
+func (m *Mempool) HandlePooledBatches(peer transport.PeerID, batches []broadcast.Batch, isProposing bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.submittedBytes > 0 {
+		m.markEchoed(batches)
+	}
+	if !isProposing {
 		return
 	}
-	sender := m.inbox.reserveBytes(peer, len(payload)+messageOverheadBytes, m.config.MaxReceivedBytes)
-	if sender == nil {
+	next, expiryTime := item{tree: noTree}, m.config.Loop.GetMonotonicTime()+receivedLifetime
+	for index, batch := range batches {
+		if known := m.entriesByKey[batch.Key]; known != nil {
+			known.expiryTime = expiryTime
+		} else {
+			next.batches, next.cost = append(next.batches, batch), next.cost+len(batch.Bytes)
+		}
+		if next.cost >= targetMessageBytes || (next.cost > 0 && index == len(batches)-1) {
+			m.pushItem(source{peer: peer, isRelay: true}, next)
+			next = item{tree: noTree}
+		}
+	}
+}
+
+func (m *Mempool) pushItem(from source, added item) {
+	if m.inbox.push(from, added, m.config.Loop.GetMonotonicTime(), m.config.MaxReceivedBytes) {
+		m.startVerification()
+	} else {
 		m.statistics.DroppedMessages++
-		return
 	}
-	if sender.messages = append(sender.messages, payload); len(sender.messages) == 1 {
-		m.inbox.ready = append(m.inbox.ready, sender)
-	}
-	m.startVerification()
 }
 
-type inboundMessage struct {
-	peer    transport.PeerID
-	payload []byte
-}
-
-// startVerification verifies the next messages in one batch. Messages accumulate while the jobs
-// run, so the batches grow, and get cheaper for each signature, with the load.
+// startVerification verifies the next items together. Items accumulate while the jobs
+// run, so the jobs grow, and get cheaper for each signature, with the load.
 func (m *Mempool) startVerification() {
 	if m.inbox.jobCount == maxVerificationJobs {
 		return
 	}
-	var messages []inboundMessage
-	for jobBytes := 0; jobBytes < targetJobBytes && len(m.inbox.ready) > 0; {
-		sender := m.inbox.ready[0]
-		payload := sender.messages[0]
-		sender.messages[0] = nil
-		m.inbox.ready, sender.messages = m.inbox.ready[1:], sender.messages[1:]
-		m.inbox.releaseBytes(sender, len(payload)+messageOverheadBytes)
-		if len(sender.messages) > 0 {
-			m.inbox.ready = append(m.inbox.ready, sender)
-		}
-		if !sender.isFaulty && !isForwardedForCommitted(payload, m.committedHeight) {
-			messages = append(messages, inboundMessage{peer: sender.id, payload: payload})
-			jobBytes += len(payload)
-		}
-	}
-	if len(messages) == 0 {
+	items := m.inbox.takeItems(targetJobBytes, m.config.Loop.GetMonotonicTime())
+	if len(items) == 0 {
 		return
 	}
 	m.inbox.jobCount++
-	var verified []receivedBatch
-	m.config.Loop.RunInBackground(func() { verified = m.verifyMessages(messages) }, func() {
-		m.admitBatches(verified)
+	m.config.Loop.RunInBackground(func() {
+		m.admitBatches(m.verifyBatches(m.decodeBatches(m.splitItems(items))))
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		m.inbox.jobCount--
 		m.startVerification()
-	})
+	}, nil)
 }
 
-// verifyMessages returns the batches of messages that are new and correctly signed.
-func (m *Mempool) verifyMessages(messages []inboundMessage) []receivedBatch {
-	var candidates []receivedBatch
-	for _, inbound := range messages {
-		message, err := decodeForwardMessage(inbound.payload)
-		if err != nil {
-			m.mutePeer(inbound.peer)
+func (m *Mempool) splitItems(items []item) (received []receivedBatch) {
+	for _, next := range items {
+		if next.payload != nil {
+			message, err := decodeForwardMessage(next.payload)
+			if err != nil {
+				m.muteSource(next.sender)
+				continue
+			}
+			for _, encoded := range message.batches {
+				next.batches = append(next.batches, broadcast.NewBatch(encoded))
+			}
 		}
-		for _, batch := range message.batches {
-			candidates = append(candidates, receivedBatch{batch: batch, height: message.height, peer: inbound.peer})
+		for _, batch := range next.batches {
+			received = append(received, receivedBatch{Batch: batch, sender: next.sender, tree: next.tree})
 		}
 	}
-	m.mutex.Lock()
-	candidates = slices.DeleteFunc(candidates, m.skipKnownBatch)
-	m.mutex.Unlock()
-
-	batches := make([]*types.Batch, len(candidates))
-	for index, candidate := range candidates {
-		batches[index] = candidate.batch
-	}
-	for _, index := range types.VerifyBatches(m.config.ChainID, batches) {
-		m.mutePeer(candidates[index].peer)
-		candidates[index].batch = nil
-	}
-	return slices.DeleteFunc(candidates, func(candidate receivedBatch) bool { return candidate.batch == nil })
+	return received
 }
 
-func (m *Mempool) mutePeer(peer transport.PeerID) {
+// decodeBatches decodes the batches that are not stored, and drops those that could not be, before any signature is checked.
+func (m *Mempool) decodeBatches(received []receivedBatch) (kept []receivedBatch) {
+	isSeen := map[broadcast.Key]bool{}
+	for _, next := range received {
+		m.mutex.Lock()
+		isKnown, isThrottled := m.entriesByKey[next.Key] != nil || isSeen[next.Key], next.sender.isThrottled(m.config.Loop.GetMonotonicTime())
+		m.mutex.Unlock()
+		if isThrottled {
+			continue
+		}
+		if !isKnown {
+			var err error
+			if next.decoded, err = types.DecodeBatch(next.Bytes); err != nil {
+				m.muteSource(next.sender)
+				continue
+			}
+			if !m.checkAdmission(&next) {
+				continue
+			}
+		}
+		isSeen[next.Key], kept = true, append(kept, next)
+	}
+	return kept
+}
+
+// checkAdmission reports whether the next blocks can include a decoded batch and its firm has space, and charges its source if not.
+func (m *Mempool) checkAdmission(received *receivedBatch) bool {
+	err := m.config.CheckBatch(received.decoded)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if sender := m.inbox.getPeer(peer); !sender.isFaulty {
-		sender.isFaulty = true
-		m.statistics.InvalidMessages++
+	if errors.Is(err, chain.ErrBatchEarly) && received.decoded.CheckedHeight <= m.committedHeight+maxHeightsAhead {
+		err = nil
 	}
-}
-
-// skipKnownBatch reports whether received is for another height or is stored already, in which case
-// it extends the stored entry's lifetime. Only verified batches are stored, so a copy with an invalid
-// signature, which has the same ID, never masks the valid one.
-func (m *Mempool) skipKnownBatch(received receivedBatch) bool {
-	if received.height <= m.committedHeight || received.height > m.committedHeight+maxHeightsAhead {
+	if err == nil && m.hasReceivedSpace(received) {
 		return true
 	}
-	existing := m.entries[received.batch.ID]
-	if existing != nil {
-		existing.receivedHeight = max(existing.receivedHeight, received.height)
+	if err == nil {
+		m.statistics.DroppedBatches++
 	}
-	return existing != nil
+	// A relay cannot know what a block has just taken.
+	if !received.sender.isRelay || !errors.Is(err, chain.ErrBatchCommitted) {
+		received.sender.chargeWaste(m.config.Loop.GetMonotonicTime(), len(received.Bytes))
+	}
+	return false
 }
 
-// admitBatches stores the verified batches that CheckBatch admits, within their firm's share.
-func (m *Mempool) admitBatches(verified []receivedBatch) {
+func (m *Mempool) hasReceivedSpace(received *receivedBatch) bool {
+	queue := m.getFirmQueue(received.decoded)
+	return ratelimit.FitsFairShare(getCost(received.decoded), queue.receivedBytes, m.receivedBytes, m.config.MaxReceivedBytes) &&
+		(received.tree == noTree || m.hasRelaySpace(queue, received.decoded))
+}
+
+func (m *Mempool) hasRelaySpace(queue *firmQueue, batch *types.Batch) bool {
+	limit := maxRelayedBytes * bits.OnesCount8(uint8(m.config.Overlay.GetTopology().RootTrees))
+	return ratelimit.FitsFairShare(getCost(batch), queue.relayedBytes, m.relayedBytes, limit)
+}
+
+// verifyBatches drops the decoded batches that have an invalid signature.
+func (m *Mempool) verifyBatches(received []receivedBatch) []receivedBatch {
+	var batches []*types.Batch
+	var indexes []int
+	for index, next := range received {
+		if next.decoded != nil {
+			batches, indexes = append(batches, next.decoded), append(indexes, index)
+		}
+	}
+	for _, invalid := range types.VerifyBatches(m.config.ChainID, batches) {
+		m.muteSource(received[indexes[invalid]].sender)
+		received[indexes[invalid]].sender = nil
+	}
+	return slices.DeleteFunc(received, func(next receivedBatch) bool { return next.sender == nil })
+}
+
+func (m *Mempool) muteSource(sender *sourceQueue) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, received := range verified {
-		if m.skipKnownBatch(received) {
-			continue
-		}
-		cost := getCost(received.batch)
-		if m.config.CheckBatch(received.batch) != nil {
-			isAhead := received.batch.CheckedHeight > m.committedHeight && received.batch.CheckedHeight < received.height
-			if isAhead && m.inbox.reserveBytes(received.peer, cost, m.config.MaxReceivedBytes) != nil {
-				m.inbox.deferred = append(m.inbox.deferred, received)
-			}
-			continue
-		}
-		queue := m.getFirmQueue(received.batch)
-		if !fitsFairShare(cost, queue.receivedBytes, m.receivedBytes, m.config.MaxReceivedBytes) {
-			m.statistics.DroppedBatches++
-			continue
-		}
-		m.addEntry(queue, received.batch).receivedHeight = received.height
-		queue.receivedBytes += cost
-		m.receivedBytes += cost
-		m.statistics.ReceivedBatches++
+	now, period := m.config.Loop.GetMonotonicTime(), entryMutePeriod
+	if sender.isRelay {
+		period = relayMutePeriod
 	}
+	if !sender.isThrottled(now) {
+		m.statistics.InvalidMessages++
+	}
+	sender.mute(now, period)
+}
+
+// admitBatches stores verified batches, and relays those that came to this node as a root.
+func (m *Mempool) admitBatches(verified []receivedBatch) {
+	var relayed [overlay.TreeCount][]broadcast.Batch
+	m.mutex.Lock()
+	now := m.config.Loop.GetMonotonicTime()
+	for _, received := range verified {
+		stored := m.entriesByKey[received.Key]
+		if stored == nil && received.decoded != nil && m.entries[received.decoded.ID] == nil && m.hasReceivedSpace(&received) {
+			stored = m.addEntry(received.decoded, received.Key)
+			stored.expiryTime = now + receivedLifetime
+			stored.queue.receivedBytes += getCost(stored.batch)
+			m.receivedBytes += getCost(stored.batch)
+			m.statistics.ReceivedBatches++
+			if received.tree == noTree {
+				continue
+			}
+		}
+		if stored != nil && received.tree != noTree && m.markRelayed(stored, received.tree) {
+			relayed[received.tree] = append(relayed[received.tree], stored.getBroadcastBatch())
+		} else if !received.sender.isRelay {
+			received.sender.chargeWaste(now, len(received.Bytes))
+		}
+	}
+	m.mutex.Unlock()
+	for tree, batches := range relayed {
+		if len(batches) > 0 {
+			m.config.Relay(overlay.Tree(tree), batches)
+		}
+	}
+}
+
+// markRelayed reports whether stored is to be relayed down tree: once, and within its firm's share.
+func (m *Mempool) markRelayed(stored *entry, tree overlay.Tree) bool {
+	if stored.relayedTrees.Contains(tree) {
+		return false
+	}
+	if stored.relayedTrees == 0 {
+		if !m.hasRelaySpace(stored.queue, stored.batch) {
+			return false
+		}
+		stored.queue.relayedBytes += getCost(stored.batch)
+		m.relayedBytes += getCost(stored.batch)
+	}
+	stored.relayedTrees.Add(tree)
+	return true
 }

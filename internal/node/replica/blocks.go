@@ -50,7 +50,6 @@ func (r *Replica) handleChecked(header *types.Header, block *types.Block, check 
 		// The prevote leaves first; the Merkle roots are computed while the votes travel.
 		r.runEffects()
 		r.assembler.Execute(header.Context.Height, payloadHash)
-		r.forwardBatchesTo(header.Context.Height+1, r.view.PredictProposerAfter(block, 0), r.view.PredictProposerAfter(block, 1))
 	})
 }
 

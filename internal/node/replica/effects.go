@@ -107,7 +107,7 @@ func (r *Replica) enterRound(effect consensus.EnterRound) {
 	r.builder.Cancel()
 	r.Broadcast.SetRound(position.Round)
 	r.Evidence.HandleRound(r.view, position.Round)
-	r.forwardBatchesTo(position.Height, r.view.GetProposer(position.Round), r.view.GetProposer(position.Round+1))
+	r.announceProposer(position)
 }
 
 func (r *Replica) raiseAlarm(alarm consensus.Alarm) {

@@ -1,0 +1,103 @@
+package mempool
+
+import (
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
+)
+
+const (
+	// itemOverheadBytes bounds the number of queued items.
+	itemOverheadBytes = 256
+	// A source may send wasteBytesPerSecond of batches that are known, inadmissible or beyond their firm's share. The
+	// rest of its messages are dropped unread.
+	wasteBytesPerSecond = 1 << 20
+	wasteBurst          = 4 * time.Second
+)
+
+// source is where unverified batches come from. A relay has not verified what it sends, so it is judged apart from the
+// same peer's own messages.
+type source struct {
+	peer    transport.PeerID
+	isRelay bool
+}
+
+// item is a message of an entry node, or batches from the pool.
+type item struct {
+	sender *sourceQueue
+	tree   overlay.Tree
+	// payload is nil for batches from the pool.
+	payload []byte
+	batches []broadcast.Batch
+	cost    int
+}
+
+// inbox holds the batches that are not verified yet. The firm that such a batch names is unproven, so the inbox is
+// fair between sources.
+type inbox struct {
+	queues map[source]*sourceQueue
+	// ready lists the sources with items, in round-robin order.
+	ready       []*sourceQueue
+	queuedBytes int
+	jobCount    int
+}
+
+type sourceQueue struct {
+	source
+	items       []item
+	queuedBytes int
+	waste       ratelimit.Bucket
+}
+
+func (q *sourceQueue) isThrottled(now time.Duration) bool {
+	return q.waste.GetDelay(now, wasteBurst) > 0
+}
+
+func (q *sourceQueue) chargeWaste(now time.Duration, byteCount int) {
+	q.waste.Spend(now, ratelimit.GetCost(byteCount, wasteBytesPerSecond))
+}
+
+// mute drops the source's messages for period.
+func (q *sourceQueue) mute(now, period time.Duration) {
+	q.waste.Spend(now, max(wasteBurst+period-q.waste.GetRefillTime(now), 0))
+}
+
+// push queues added, or returns false if its source is throttled or has filled its share of limit.
+func (i *inbox) push(from source, added item, now time.Duration, limit int) bool {
+	if i.queues[from] == nil {
+		i.queues[from] = &sourceQueue{source: from}
+	}
+	sender := i.queues[from]
+	added.sender, added.cost = sender, added.cost+itemOverheadBytes
+	if sender.isThrottled(now) || !ratelimit.FitsFairShare(added.cost, sender.queuedBytes, i.queuedBytes, limit) {
+		return false
+	}
+	sender.queuedBytes += added.cost
+	i.queuedBytes += added.cost
+	if sender.items = append(sender.items, added); len(sender.items) == 1 {
+		i.ready = append(i.ready, sender)
+	}
+	return true
+}
+
+// takeItems removes items of about targetBytes, one of each source in turn.
+func (i *inbox) takeItems(targetBytes int, now time.Duration) (items []item) {
+	for takenBytes := 0; takenBytes < targetBytes && len(i.ready) > 0; {
+		sender := i.ready[0]
+		next := sender.items[0]
+		sender.items[0] = item{}
+		i.ready, sender.items = i.ready[1:], sender.items[1:]
+		sender.queuedBytes -= next.cost
+		i.queuedBytes -= next.cost
+		if len(sender.items) > 0 {
+			i.ready = append(i.ready, sender)
+		}
+		if !sender.isThrottled(now) {
+			items, takenBytes = append(items, next), takenBytes+next.cost
+		}
+	}
+	return items
+}
