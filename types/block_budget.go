@@ -1,5 +1,7 @@
 package types
 
+import "encoding/binary"
+
 const (
 	// blockBytesPerRow derives the row limit from Parameters.MaxBlockBytes. It is about the size of a typical row, so
 	// the limit binds only for unusually short ones, which cost as much to execute and to remember.
@@ -48,7 +50,7 @@ func (b *BlockBudget) chargeBatches(batches []*Batch, sign int) bool {
 	for _, batch := range batches {
 		switch batch.Kind {
 		case ActionBatch:
-			chargeFirm(batch.Signers[0].Firm, actionBaseRows+len(batch.Action)/actionBytesPerRow)
+			chargeFirm(batch.Signers[0].Firm, batch.getRowCost())
 		case GroupBatch:
 			for row := range batch.Transfers {
 				chargeFirm(batch.GetRowFirm(row), 1)
@@ -58,4 +60,17 @@ func (b *BlockBudget) chargeBatches(batches []*Batch, sign int) bool {
 		}
 	}
 	return isWithinLimits
+}
+
+func (b *Batch) getRowCost() int {
+	if b.Kind == ActionBatch {
+		return actionBaseRows + len(b.Action)/actionBytesPerRow
+	}
+	return len(b.Transfers)
+}
+
+// GetWeight returns the part of Parameters.MaxBlockBytes that the batch uses, by its size in a slice or by its rows,
+// whichever is more. It is at most MaxSliceBytes.
+func (b *Batch) GetWeight() int {
+	return max(binary.MaxVarintLen32+len(b.Bytes), blockBytesPerRow*b.getRowCost())
 }

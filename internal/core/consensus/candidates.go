@@ -14,6 +14,8 @@ type BlockCheck struct {
 	Err error
 	// OmitsEvidence says that the block, though valid, breaks this node's inclusion rule.
 	OmitsEvidence bool
+	// OmitsTransfers says the same of the rule for transfers.
+	OmitsTransfers bool
 }
 
 // candidate is a block that a proposal or a certificate of this height names.

@@ -18,7 +18,7 @@ func (m *Machine) getJudgmentDeadline() time.Duration {
 	if m.round.isJudged || !m.isStrictRound() || !m.canVote() {
 		return never
 	}
-	return m.round.timelyUntil
+	return m.getTimelyDeadline()
 }
 
 // tryJudgeProposer complains about the round's proposer at most once.

@@ -55,6 +55,12 @@ type Config struct {
 	RequiresEvidence func(*schedule.View) bool
 	// GetRoundTrip returns the round trip of a live link.
 	GetRoundTrip func(transport.PeerID) (time.Duration, bool)
+	// GetSiteCollectors returns a further collector of a position's votes at each site, or none if there is one site.
+	// Validators need not agree on them.
+	GetSiteCollectors func(Position) []transport.PeerID
+	IsAtSite          func(transport.PeerID) bool
+	// GetLateBytes returns the size of the batches that have arrived after a slice of the current round named them.
+	GetLateBytes func() int
 	// IsBlockReceived reports whether a block that is still being checked lacks no part.
 	IsBlockReceived func(payloadHash types.Hash) bool
 	Timing          Timing

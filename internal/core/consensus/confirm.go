@@ -66,7 +66,7 @@ func (m *Machine) confirmParent() {
 		collectors = slices.DeleteFunc(collectors, func(index int) bool { return index == m.view.GetProposer(0) || index == m.view.GetProposer(1) })
 	}
 	if vote, isSigned := m.signConfirm(collection.Confirmation); isSigned {
-		m.sendToIndexes(collectors, &VoteMessage{Vote: vote})
+		m.sendToPeers(m.addSiteCollectors(collectors, Position{Height: height + 1}), &VoteMessage{Vote: vote})
 		m.handleConfirmVote(m.config.Self, &VoteMessage{Vote: vote})
 	}
 }
@@ -110,8 +110,8 @@ func (m *Machine) handleConfirmVote(peer transport.PeerID, message *VoteMessage)
 		return
 	}
 	if certificate := collection.votes.buildCertificate(collection.Statement); certificate != nil {
-		if collection.publisherRank >= 0 {
-			m.sendAsCollector(&CertificateMessage{Certificate: *certificate}, collection.publisherRank)
+		if collection.requestCount == 0 || collection.publisherRank >= 0 {
+			m.publishAsCollector(&CertificateMessage{Certificate: *certificate}, collection.publisherRank, Position{Height: certificate.Height + 1})
 		}
 		m.observeVerified(m.config.Self, *certificate, collection.Validators)
 		m.recordConfirm(collection, certificate.Aggregate)

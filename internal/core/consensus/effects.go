@@ -27,6 +27,8 @@ type SaveState struct {
 // EnterRound announces a new position. A block still being built for an earlier one is obsolete.
 type EnterRound struct {
 	Position Position
+	// DueAt is the monotonic time at which the height's block is due.
+	DueAt time.Duration
 	// DroppedBlocks are the payload hashes of loaded blocks that are no longer needed.
 	DroppedBlocks []types.Hash
 }

@@ -68,6 +68,7 @@ func newHarnessWithOptions(t testing.TB, options chaintest.Options) *harness {
 		Clock: h, Timing: consensus.NewDefaultTiming(), IsConnected: func(transport.PeerID) bool { return true },
 		FindConfirmation: func(types.Height) (consensus.Confirmation, bool) { return consensus.Confirmation{}, false },
 		GetRoundTrip:     func(transport.PeerID) (time.Duration, bool) { return h.roundTrip, true }, IsBlockReceived: func(types.Hash) bool { return false },
+		GetSiteCollectors: func(consensus.Position) []transport.PeerID { return nil }, GetLateBytes: func() int { return 0 },
 		RequiresEvidence: func(*schedule.View) bool { return h.hasOverdueEvidence },
 	})
 	h.machine.EnterHeight(h.view, nil)

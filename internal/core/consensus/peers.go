@@ -114,7 +114,7 @@ func (m *Machine) HandleLinkChange(peer transport.PeerID, isUp bool) {
 			m.sendToPeer(peer, m.round.proposal)
 		}
 		for _, own := range m.getPendingVotes() {
-			if slices.Contains(m.getPeersOf(m.view.GetCollectors(m.round.number, own.collectorCount)), peer) {
+			if own.retryCount > 0 || !m.canVote() || slices.Contains(m.getVoteRecipients(0), peer) {
 				m.sendToPeer(peer, &VoteMessage{Vote: own.vote, IsRetry: true})
 			}
 		}

@@ -18,7 +18,7 @@ func (m *Machine) enterRound(number types.Round, admission *types.SignedStatemen
 	m.startRoundTimers()
 	m.dropOldTallies()
 	m.saveState(types.Hash{})
-	m.emitEffect(EnterRound{Position: m.GetPosition(), DroppedBlocks: m.dropOldCandidates()})
+	m.emitEffect(EnterRound{Position: m.GetPosition(), DueAt: m.dueAt, DroppedBlocks: m.dropOldCandidates()})
 	if number > 0 && m.selfIndex >= 0 && m.selfIndex != m.round.proposer {
 		m.sendToIndexes([]int{m.round.proposer}, &LockMessage{Position: m.GetPosition(), Admission: *admission, Lock: m.height.lock})
 	}
@@ -134,6 +134,9 @@ func (m *Machine) isAcceptableNewBlock(block *candidate) bool {
 }
 
 func (m *Machine) breaksInclusionRule(check *BlockCheck) bool {
+	if check.OmitsTransfers && m.isStrictRound() {
+		return true
+	}
 	return check.OmitsEvidence && !evidence.IsInclusionWaived(m.view, m.round.number)
 }
 

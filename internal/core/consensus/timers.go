@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -12,6 +13,8 @@ import (
 const (
 	// maxProposerRoundTrip bounds the time that a proposer gains by being, or seeming, more distant than a quorum.
 	maxProposerRoundTrip = 250 * time.Millisecond
+	// maxLateRoundTrips bounds what a faulty proposer gains by sending its batches slowly.
+	maxLateRoundTrips = 6
 	// timelyEighths is the part of Timing.ProposalTimeout, in eighths, within which a block is timely. The rest
 	// lets a block that only some validators have reach the others. streamingEighths is added for a proposer that streams.
 	timelyEighths, streamingEighths = 5, 2
@@ -66,6 +69,15 @@ func (m *Machine) startRoundTimers() {
 	m.scheduleProbe()
 }
 
+// getTimelyDeadline adds TCP's slow start for the batches that are still arriving. A faulty entry node can show them to the
+// proposer's site alone, which must not cost the proposer its round.
+func (m *Machine) getTimelyDeadline() time.Duration {
+	if m.round.proposal == nil {
+		return m.round.timelyUntil
+	}
+	return m.round.timelyUntil + min(transport.GetSlowStartTime(m.config.GetLateBytes(), m.round.roundTrip), maxLateRoundTrips*m.round.roundTrip)
+}
+
 // getNetworkDelay returns what distance and load add to one step of a round.
 func (m *Machine) getNetworkDelay() time.Duration { return m.round.roundTrip + m.loadDelay/2 }
 
@@ -95,7 +107,7 @@ func (m *Machine) hasProposedBlock() bool {
 // getRoundDeadline returns when this node times out.
 func (m *Machine) getRoundDeadline() time.Duration {
 	round := &m.round
-	proposalDeadline := round.timelyUntil + m.getProposalTimeout()*(8-timelyEighths)/8 + m.getNetworkDelay() + m.loadDelay/2
+	proposalDeadline := m.getTimelyDeadline() + m.getProposalTimeout()*(8-timelyEighths)/8 + m.getNetworkDelay() + m.loadDelay/2
 	decisionDeadline := round.proposedAt + scaleForRound(m.config.Timing.DecisionTimeout, round.number) + 4*round.roundTrip + m.loadDelay
 	switch {
 	case round.proposal == nil:

@@ -9,9 +9,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// collectorGrowthFactor multiplies the number of collectors at each retry of a vote.
-const collectorGrowthFactor = 3
-
 type tallyKey struct {
 	statementType types.StatementType
 	round         types.Round
@@ -19,9 +16,9 @@ type tallyKey struct {
 
 // ownVote is a vote of this node that is resent until its certificate arrives.
 type ownVote struct {
-	vote           types.SignedStatement
-	collectorCount int
-	retryAt        time.Duration
+	vote       types.SignedStatement
+	retryCount int
+	retryAt    time.Duration
 }
 
 func (m *Machine) castVote(statement types.Statement) {
@@ -32,17 +29,15 @@ func (m *Machine) castVote(statement types.Statement) {
 	if !isSigned {
 		return
 	}
-	own := &ownVote{
-		vote: vote, collectorCount: m.config.Timing.CollectorCount,
-		retryAt: m.getNow() + m.config.Timing.RetryDelay + m.loadDelay/2,
-	}
+	own := &ownVote{vote: vote, retryAt: m.getNow() + m.config.Timing.RetryDelay + m.getNetworkDelay()}
+	recipients := m.getVoteRecipients(0)
 	if !m.canVote() {
 		// Everyone learns of a fenced validator, so that a round which needs its vote ends at once.
-		own.collectorCount = m.view.Validators.GetCount()
+		recipients = getPeers(m.view.Validators)
 	}
 	m.round.ownVotes[statement.Type] = own
 	m.observeVerified(m.config.Self, vote, m.view.Validators)
-	m.sendToIndexes(m.view.GetCollectors(statement.Round, own.collectorCount), &VoteMessage{Vote: vote})
+	m.sendToPeers(recipients, &VoteMessage{Vote: vote})
 	m.handleVote(m.config.Self, &VoteMessage{Vote: vote})
 }
 
@@ -57,18 +52,18 @@ func (m *Machine) getPendingVotes() []*ownVote {
 	return pending
 }
 
-// retryVotes is the fallback for failed collectors: each retry goes to more of them, up to everyone.
+// retryVotes is the fallback for failed collectors.
 func (m *Machine) retryVotes(now time.Duration) {
 	for _, own := range m.getPendingVotes() {
 		if now < own.retryAt {
 			continue
 		}
-		own.retryAt = now + m.config.Timing.RetryDelay
-		if own.collectorCount >= m.view.Validators.GetCount() {
+		if own.retryCount++; own.retryCount < fastRetryCount {
+			own.retryAt = now + m.config.Timing.RetryDelay + m.round.roundTrip
+		} else {
 			own.retryAt = now + maxRetryDelay
 		}
-		own.collectorCount = min(own.collectorCount*collectorGrowthFactor, m.view.Validators.GetCount())
-		m.sendToIndexes(m.view.GetCollectors(m.round.number, own.collectorCount), &VoteMessage{Vote: own.vote, IsRetry: true})
+		m.sendToPeers(m.getVoteRecipients(own.retryCount), &VoteMessage{Vote: own.vote, IsRetry: true})
 	}
 }
 
@@ -145,9 +140,9 @@ func (m *Machine) handleCurrentVote(peer transport.PeerID, message *VoteMessage)
 // the validators that turned to it.
 func (m *Machine) publishCertificate(certificate types.SignedStatement, votes *tally) {
 	message := &CertificateMessage{Certificate: certificate}
-	if rank := slices.Index(m.view.GetCollectors(certificate.Round, m.config.Timing.CollectorCount), m.selfIndex); rank >= 0 {
-		m.sendAsCollector(message, rank)
-	} else {
+	rank := slices.Index(m.view.GetCollectors(certificate.Round, m.config.Timing.CollectorCount), m.selfIndex)
+	// A timeout certificate is rare and often needed by distant voters whose own collectors have failed.
+	if !m.publishAsCollector(message, rank, Position{certificate.Height, certificate.Round}) || (rank < 0 && certificate.Type == types.Timeout) {
 		m.sendToIndexes(slices.Collect(votes.voters.GetIndexes()), message)
 	}
 	m.observeVerified(m.config.Self, certificate, votes.validators)

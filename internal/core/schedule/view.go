@@ -8,6 +8,7 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -188,4 +189,10 @@ func (v *View) buildWheel() {
 		end += validators[index].Power
 		v.wheelEnds[slot] = end
 	}
+}
+
+// IsAboutToPropose reports whether the validator with nodeKey proposes round, the next round or, probably, the next height.
+func (v *View) IsAboutToPropose(nodeKey crypto.Ed25519PublicKey, round types.Round) bool {
+	index, isValidator := v.Validators.FindNodeKey(nodeKey)
+	return isValidator && (index == v.GetProposer(round) || index == v.GetProposer(round+1) || index == v.PredictProposer(v.GetHeight()+1, 0))
 }

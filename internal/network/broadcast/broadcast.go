@@ -7,6 +7,7 @@ package broadcast
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
@@ -62,13 +63,16 @@ type Service struct {
 	self     transport.PeerID
 	inbox    *inbox.Inbox
 	counters counters
+	// These are read off the loop.
+	lateBytes, proposerPullBytes, offerDeadline atomic.Int64
 
 	view     *schedule.View
 	round    types.Round
 	proposer transport.PeerID
 	// positionCount counts the heights and rounds that this node has entered.
-	positionCount int
-	mutedUntil    map[transport.PeerID]time.Duration
+	positionCount    int
+	offeredKeyCounts map[transport.PeerID]int
+	mutedUntil       map[transport.PeerID]time.Duration
 
 	pool    pool
 	trees   [overlay.TreeCount]treeState
@@ -154,6 +158,7 @@ func (s *Service) handleRecords(peer transport.PeerID, received *message) (err e
 	if s.view != nil {
 		s.handleBatches(peer, received.tree, received.batches)
 		s.serveBatches(peer, received.requestedKeys)
+		s.handleOffer(peer, received.offeredKeys)
 		for _, request := range received.partRequests {
 			s.servePart(peer, request)
 		}
@@ -184,8 +189,11 @@ func (s *Service) enterPosition() {
 	s.discardObsoleteParts()
 	s.pool.expireEntries(s.getNow(), s.positionCount)
 	s.server.servedBytes, s.puller.admittedBytes, s.puller.rebuiltBytes = nil, 0, 0
+	s.offeredKeyCounts = map[transport.PeerID]int{}
+	s.proposerPullBytes.Store(0)
+	s.lateBytes.Store(0)
 	if s.proposer == s.self && !wasProposing {
-		s.pool.visitBySource(s.reportBatches)
+		s.pool.visitBySource(func(*poolEntry) bool { return true }, s.reportBatches)
 	}
 	for _, buffered := range s.future.takeAll() {
 		s.muteOnError(buffered.peer, s.handleSignedPart(buffered.peer, buffered.tree, buffered.encoded))

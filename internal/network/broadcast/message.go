@@ -24,6 +24,7 @@ const (
 	batchRequestRecord
 	partRequestRecord
 	partResponseRecord
+	offerRecord
 )
 
 // Key identifies a batch with its signatures. A collision costs only time, because a slice is checked by its own hash.
@@ -135,6 +136,7 @@ type message struct {
 	batches       [][]byte
 	signedParts   [][]byte
 	requestedKeys []Key
+	offeredKeys   []Key
 	partRequests  []partRequest
 	partResponses []partResponse
 }
@@ -155,6 +157,9 @@ func (m *message) encode() []byte {
 	}
 	if len(m.requestedKeys) > 0 {
 		buffer = appendKeys(append(buffer, batchRequestRecord), m.requestedKeys)
+	}
+	if len(m.offeredKeys) > 0 {
+		buffer = appendKeys(append(buffer, offerRecord), m.offeredKeys)
 	}
 	for _, request := range m.partRequests {
 		buffer = codec.AppendBool(append(append(buffer, partRequestRecord), request.hash[:]...), request.needsData)
@@ -190,6 +195,8 @@ func (m *message) readRecord(reader *codec.Reader) {
 		m.signedParts = append(m.signedParts, reader.ReadBytes(math.MaxInt32))
 	case kind == batchRequestRecord && m.requestedKeys == nil:
 		m.requestedKeys = readKeys(reader)
+	case kind == offerRecord && m.offeredKeys == nil:
+		m.offeredKeys = readKeys(reader)
 	case kind == partRequestRecord && len(m.partRequests) == 0:
 		m.partRequests = append(m.partRequests, partRequest{hash: types.ReadHash(reader), needsData: reader.ReadBool()})
 	case kind == partResponseRecord && len(m.partResponses) == 0:

@@ -35,6 +35,8 @@ type poolEntry struct {
 	arrivalTime time.Duration
 	// retiredUntil is 0, or the position count at which an entry that a block has used is discarded.
 	retiredUntil int
+	// streamedAt is the position count of the last round whose slices held the batch.
+	streamedAt int
 	// receivedTrees holds the trees whose parent has sent the batch, and relayedTrees those whose children were sent it.
 	receivedTrees, relayedTrees overlay.TreeSet
 }
@@ -91,11 +93,11 @@ func (p *pool) expireEntries(now time.Duration, positionCount int) {
 	})
 }
 
-// visitBySource passes the batches that are not retired to visit, in one call for each source.
-func (p *pool) visitBySource(visit func(source transport.PeerID, batches []Batch)) {
+// visitBySource passes the selected batches that are not retired to visit, in one call for each source.
+func (p *pool) visitBySource(isSelected func(*poolEntry) bool, visit func(source transport.PeerID, batches []Batch)) {
 	var groups peerGroups[Batch]
 	for _, held := range p.order {
-		if held.retiredUntil == 0 {
+		if held.retiredUntil == 0 && isSelected(held) {
 			groups.addValue(held.source, held.Batch)
 		}
 	}

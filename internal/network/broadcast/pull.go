@@ -51,6 +51,8 @@ type pull struct {
 	// notedKeys lists the batches that were missing, and missingCount counts those that still are.
 	notedKeys    []Key
 	missingCount int
+	// hasProgressed says that a missing batch has arrived since the last attempt.
+	hasProgressed, hasWaited bool
 	// sources have the part, and the latest is first.
 	sources      []transport.PeerID
 	attemptCount int
@@ -175,6 +177,7 @@ func (s *Service) listMissingKeys(state *pull) []Key {
 // resolveMissingBatch adds batch to the answers for its waiters, and returns the parts that now lack nothing.
 func (s *Service) resolveMissingBatch(batch Batch, missing *missingBatch, isFromTree bool, answers *peerGroups[Batch]) (completed []*partState) {
 	delete(s.puller.missingBatches, batch.Key)
+	s.lateBytes.Add(int64(len(batch.Bytes)))
 	if isFromTree && missing.isRequested {
 		s.puller.delay = min(max(s.puller.delay, (s.getNow()-missing.notedTime)*5/4), maxPullDelay)
 	}
@@ -184,6 +187,7 @@ func (s *Service) resolveMissingBatch(batch Batch, missing *missingBatch, isFrom
 		}
 	}
 	for _, part := range missing.parts {
+		part.pull.hasProgressed = true
 		if part.pull.missingCount--; part.pull.missingCount == 0 {
 			completed = append(completed, part)
 		}
@@ -194,6 +198,14 @@ func (s *Service) resolveMissingBatch(batch Batch, missing *missingBatch, isFrom
 // requestPart makes the next attempt: for the missing batches if they are known, and otherwise for the part.
 func (s *Service) requestPart(part *partState) {
 	state := part.pull
+	// The rest is probably on its way, and a request to the holder would only queue a second copy. The wait happens once
+	// between two attempts, so a peer that sends one batch at a time cannot hold the pull.
+	if state.hasProgressed && state.attemptCount > treeAttemptCount && !state.hasWaited {
+		state.hasProgressed, state.hasWaited = false, true
+		s.scheduleAttempt(part, state.retryDelay)
+		return
+	}
+	state.hasProgressed, state.hasWaited = false, false
 	holder, attempt := s.selectHolder(part), state.attemptCount
 	if state.missingCount > 0 && (attempt < keyAttemptCount || attempt%2 == 1) {
 		var requests peerGroups[Key]
@@ -206,10 +218,12 @@ func (s *Service) requestPart(part *partState) {
 		request := partRequest{hash: part.hash, needsData: attempt >= treeAttemptCount+1}
 		s.sendRequest(s.selectTarget(state, Key(part.hash[:len(Key{})]).GetTree(), holder), &message{partRequests: []partRequest{request}})
 	}
-	// A parent may have to wait for the holder's answer to its own request.
-	roundTrip, _ := s.config.Network.GetRoundTrip(holder)
 	state.attemptCount, state.asksSourceFirst = attempt+1, false
-	state.retryDelay = min(max(state.retryDelay*3/2, minPullDelay+s.puller.delay+roundTrip*3/2), maxRetryDelay)
+	state.retryDelay = min(max(state.retryDelay*3/2, minPullDelay+s.puller.delay), maxRetryDelay)
+	// Another parent is near and can be asked soon. The last one may have to wait for the holder's answer to its own request.
+	if roundTrip, _ := s.config.Network.GetRoundTrip(holder); state.attemptCount >= treeAttemptCount || s.config.Overlay.GetTopology().RootTrees != 0 {
+		state.retryDelay = max(state.retryDelay, minPullDelay+s.puller.delay+roundTrip*5/4)
+	}
 	s.scheduleAttempt(part, state.retryDelay)
 }
 
@@ -263,3 +277,6 @@ func (s *Service) handlePartResponse(peer transport.PeerID, response partRespons
 	}
 	return nil
 }
+
+// GetLateBytes returns the size of the batches that have arrived in this round after a slice named them. It does not use the loop.
+func (s *Service) GetLateBytes() int { return int(s.lateBytes.Load()) }

@@ -38,7 +38,9 @@ func (s *Service) chargeAnswer(peer transport.PeerID, byteCount int) bool {
 	if s.server.servedBytes == nil {
 		s.server.servedBytes = map[transport.PeerID]int{}
 	}
-	s.server.servedBytes[peer] += byteCount
+	if s.server.servedBytes[peer] += byteCount; peer == s.proposer {
+		s.proposerPullBytes.Add(int64(byteCount))
+	}
 	return true
 }
 

@@ -25,6 +25,7 @@ type suspicion struct {
 func (s *Service) auditTrees(entries []*poolEntry) {
 	topology := s.config.Overlay.GetTopology()
 	for _, held := range entries {
+		held.streamedAt = s.positionCount
 		tree := held.Key.GetTree()
 		state := &s.trees[tree]
 		if !held.relayedTrees.Contains(tree) {

@@ -43,11 +43,11 @@ type dispatch struct {
 	hasEchoed bool
 }
 
-// SetProposer reports the proposer of a new height or round, and whether this node is about to propose. The slices of
-// earlier rounds no longer count.
-func (m *Mempool) SetProposer(height types.Height, proposer transport.PeerID, isAboutToPropose bool) {
+// EnterRound reports a new height or round. The slices of earlier rounds no longer count.
+func (m *Mempool) EnterRound(round Round) {
 	m.mutex.Lock()
-	m.isAboutToPropose, m.committedHeight = isAboutToPropose, max(m.committedHeight, height-1)
+	m.isAboutToPropose, m.committedHeight = round.IsAboutToPropose, max(m.committedHeight, round.Height-1)
+	m.startInclusion(round)
 	var omitted []*types.Batch
 	now := m.config.Loop.GetMonotonicTime()
 	for _, queue := range m.firmQueues {
@@ -61,8 +61,8 @@ func (m *Mempool) SetProposer(height types.Height, proposer transport.PeerID, is
 		}
 	}
 	m.mutex.Unlock()
-	if proposer != m.config.Self {
-		m.sendBatches(noTree, omitted, []transport.PeerID{proposer})
+	if round.Proposer != m.config.Self {
+		m.sendBatches(noTree, omitted, []transport.PeerID{round.Proposer})
 	}
 }
 
@@ -70,10 +70,13 @@ func (m *Mempool) SetProposer(height types.Height, proposer transport.PeerID, is
 func (m *Mempool) MarkIncluded(height types.Height, slice *types.Slice) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.submittedBytes == 0 || height <= m.committedHeight {
+	if height <= m.committedHeight {
 		return
 	}
 	for _, batch := range slice.Batches {
+		if m.inclusion != nil {
+			m.inclusion.streamedCosts[batch.Signers[0].Firm] += getCost(batch)
+		}
 		if included := m.entries[batch.ID]; included != nil {
 			included.markIncluded()
 		}
@@ -175,7 +178,7 @@ func (m *Mempool) dispatchAndUnlock(selected []*entry) {
 	for tree := range overlay.Tree(overlay.TreeCount) {
 		m.sendBatches(tree, batches[tree], topology.Roots[tree])
 		if len(relayed[tree]) > 0 {
-			m.config.Relay(tree, relayed[tree])
+			m.config.Broadcast.Relay(tree, relayed[tree])
 		}
 	}
 }

@@ -49,13 +49,12 @@ func (e *OverloadedError) Unwrap() error { return ErrOverloaded }
 
 // Config holds the dependencies and limits of a Mempool. A zero limit selects its default.
 type Config struct {
-	Loop    eventloop.Loop
-	Network transport.Network
-	Self    transport.PeerID
-	ChainID types.Hash
-	Overlay *overlay.Overlay
-	// Relay is broadcast.Service.Relay.
-	Relay func(overlay.Tree, []broadcast.Batch)
+	Loop      eventloop.Loop
+	Network   transport.Network
+	Self      transport.PeerID
+	ChainID   types.Hash
+	Overlay   *overlay.Overlay
+	Broadcast *broadcast.Service
 	// CheckBatch reports why the next block cannot include a batch. It must be thread-safe and
 	// must not call the Mempool.
 	CheckBatch func(*types.Batch) error
@@ -80,9 +79,11 @@ type Mempool struct {
 	firmQueues                                  []*firmQueue
 	submittedBytes, receivedBytes, relayedBytes int
 
-	proposal   proposalPosition
-	forwarder  forwarder
-	inbox      inbox
+	proposal  proposalPosition
+	forwarder forwarder
+	inbox     inbox
+	// inclusion is nil in a round to which the inclusion rule does not apply.
+	inclusion  *inclusionState
 	statistics Statistics
 }
 
@@ -137,7 +138,7 @@ func (m *Mempool) Submit(batch *types.Batch) error {
 }
 
 // HandleCommit removes the batches of block, and the peers' batches that have outlived receivedLifetime. Call it
-// after the state behind CheckBatch has committed block, and before SetProposer. Heights may be skipped.
+// after the state behind CheckBatch has committed block, and before EnterRound. Heights may be skipped.
 func (m *Mempool) HandleCommit(block *types.Block) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

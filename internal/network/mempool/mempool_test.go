@@ -59,6 +59,8 @@ type testNode struct {
 	endpoint  *simnet.Endpoint
 	height    types.Height
 	committed map[types.Hash]bool
+	// firmCount turns the inclusion rule on.
+	firmCount int
 }
 
 func (n *testNode) checkBatch(batch *types.Batch) error {
@@ -82,7 +84,10 @@ func (n *testNode) enterHeight(validators *types.ValidatorSet) {
 	proposer := validators.GetValidator(view.GetProposer(0)).NodeKey
 	n.overlay.SetView(view)
 	n.broadcast.SetView(view)
-	n.SetProposer(view.GetHeight(), proposer, proposer == n.endpoint.ID)
+	n.EnterRound(Round{
+		Height: view.GetHeight(), Proposer: proposer, IsAboutToPropose: proposer == n.endpoint.ID, DueAt: n.config.Loop.GetMonotonicTime() + time.Second,
+		MaxBlockBytes: int(view.Parameters.MaxBlockBytes), FirmCount: n.firmCount,
+	})
 }
 
 func (n *testNode) commitBlock(validators *types.ValidatorSet, batches ...*types.Batch) {
@@ -123,13 +128,15 @@ func newCluster(t testing.TB, nodeCount, maxBytes int) *testCluster {
 		process, key := cluster.scheduler.NewProcess(), chaintest.GetNodeKey(modelscheme.Key(index))
 		node, id := &testNode{endpoint: network.Attach(process, key.GetPublicKey()), committed: map[types.Hash]bool{}}, key.GetPublicKey()
 		node.overlay = overlay.New(overlay.Config{Loop: process.NewLoop(), Network: node.endpoint, Self: id})
-		node.Mempool = New(Config{
-			Loop: process.NewLoop(), Network: node.endpoint, Overlay: node.overlay, Self: id, ChainID: testChainID, CheckBatch: node.checkBatch,
-			Relay:             func(tree overlay.Tree, batches []broadcast.Batch) { node.broadcast.Relay(tree, batches) },
-			MaxSubmittedBytes: maxBytes, MaxReceivedBytes: maxBytes,
-		})
 		node.broadcast = broadcast.New(broadcast.Config{
-			Loop: process.NewLoop(), Network: node.endpoint, Overlay: node.overlay, NodeKey: key, OnPart: func(broadcast.Part) {}, OnBatches: node.HandlePooledBatches,
+			Loop: process.NewLoop(), Network: node.endpoint, Overlay: node.overlay, NodeKey: key, OnPart: func(broadcast.Part) {},
+			OnBatches: func(peer transport.PeerID, batches []broadcast.Batch, isProposing bool) {
+				node.HandlePooledBatches(peer, batches, isProposing)
+			},
+		})
+		node.Mempool = New(Config{
+			Loop: process.NewLoop(), Network: node.endpoint, Overlay: node.overlay, Broadcast: node.broadcast, Self: id, ChainID: testChainID,
+			CheckBatch: node.checkBatch, MaxSubmittedBytes: maxBytes, MaxReceivedBytes: maxBytes,
 		})
 		handlers := &node.endpoint.Handlers
 		handlers[transport.Mempool], handlers[transport.Overlay], handlers[transport.Broadcast] = node.HandleMessage, node.overlay.HandleMessage, node.broadcast.HandleMessage

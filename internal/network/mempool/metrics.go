@@ -10,6 +10,8 @@ type Statistics struct {
 	ForwardedBatches uint64
 	// ReceivedBatches and DroppedBatches count the verified batches of peers that fit and exceeded their firm's share.
 	ReceivedBatches, DroppedBatches uint64
+	// OfferedBatches counts the overdue batches that this node has told proposers of.
+	OfferedBatches uint64
 	// TakenBatches counts the results of TakeBatches.
 	TakenBatches uint64
 	// ExpiredBatches counts the submitted batches that became inadmissible.
@@ -59,6 +61,7 @@ func (m *Mempool) Collect(metrics chan<- prometheus.Metric) {
 	emitCounter(batchesMetric, statistics.ForwardedBatches, "forwarded")
 	emitCounter(batchesMetric, statistics.ReceivedBatches, "received")
 	emitCounter(batchesMetric, statistics.DroppedBatches, "dropped")
+	emitCounter(batchesMetric, statistics.OfferedBatches, "offered")
 	emitCounter(batchesMetric, statistics.TakenBatches, "taken")
 	emitCounter(batchesMetric, statistics.ExpiredBatches, "expired")
 	emitCounter(droppedMessagesMetric, statistics.DroppedMessages, "queue_full")

@@ -16,7 +16,7 @@ type proposalPosition struct {
 }
 
 // TakeBatches returns verified batches that CheckBatch admits and that no earlier call for (height,
-// round) returned. They hold at most maxSignatures signatures and encode to a slice of at most
+// round) returned. They hold at most maxSignatures signatures and have a weight of at most
 // maxBytes. The firm with the smallest share of the proposal goes first. A firm whose oldest batch
 // exceeds the remaining budget is passed over, so some calls must offer more than
 // types.MaxBatchBytes.
@@ -39,7 +39,7 @@ func (m *Mempool) TakeBatches(height types.Height, round types.Round, maxBytes, 
 	for active := slices.Clone(m.firmQueues); len(active) > 0; {
 		queue := slices.MinFunc(active, func(left, right *firmQueue) int { return cmp.Compare(left.takenBytes, right.takenBytes) })
 		next := m.findTakeCandidate(queue)
-		if next == nil || getEncodedSize(next.batch) > maxBytes || len(next.batch.Signers) > maxSignatures {
+		if next == nil || next.batch.GetWeight() > maxBytes || len(next.batch.Signers) > maxSignatures {
 			active = slices.DeleteFunc(active, func(other *firmQueue) bool { return other == queue })
 			continue
 		}
@@ -47,7 +47,7 @@ func (m *Mempool) TakeBatches(height types.Height, round types.Round, maxBytes, 
 		if m.config.CheckBatch(next.batch) == nil {
 			batches = append(batches, next.batch)
 			queue.takenBytes += getCost(next.batch)
-			maxBytes -= getEncodedSize(next.batch)
+			maxBytes -= next.batch.GetWeight()
 			maxSignatures -= len(next.batch.Signers)
 		}
 	}

@@ -15,7 +15,7 @@ const signatureCostBytes = 256
 
 // getCost returns the size of batch in the unit of all limits and shares of this package.
 func getCost(batch *types.Batch) int {
-	return len(batch.Bytes) + signatureCostBytes*len(batch.Signers)
+	return batch.GetWeight() + signatureCostBytes*len(batch.Signers)
 }
 
 // entry is a batch with verified signatures.
@@ -35,6 +35,7 @@ type entry struct {
 	relayedTrees overlay.TreeSet
 	// takeGeneration is the proposal's generation in which TakeBatches consumed the batch, or 0.
 	takeGeneration uint64
+	offeredIn      *inclusionState
 	isRemoved      bool
 }
 

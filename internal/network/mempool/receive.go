@@ -62,13 +62,18 @@ func (m *Mempool) HandlePooledBatches(peer transport.PeerID, batches []broadcast
 	if m.submittedBytes > 0 {
 		m.markEchoed(batches)
 	}
-	if !isProposing {
-		return
+	if isProposing {
+		m.verifyPooledBatches(peer, batches, func(*entry) {})
 	}
+}
+
+// verifyPooledBatches queues the batches that are not stored, and passes the entries of the others to visitStored. It requires m.mutex.
+func (m *Mempool) verifyPooledBatches(peer transport.PeerID, batches []broadcast.Batch, visitStored func(*entry)) {
 	next, expiryTime := item{tree: noTree}, m.config.Loop.GetMonotonicTime()+receivedLifetime
 	for index, batch := range batches {
 		if known := m.entriesByKey[batch.Key]; known != nil {
 			known.expiryTime = expiryTime
+			visitStored(known)
 		} else {
 			next.batches, next.cost = append(next.batches, batch), next.cost+len(batch.Bytes)
 		}
@@ -225,7 +230,7 @@ func (m *Mempool) admitBatches(verified []receivedBatch) {
 			stored.queue.receivedBytes += getCost(stored.batch)
 			m.receivedBytes += getCost(stored.batch)
 			m.statistics.ReceivedBatches++
-			if received.tree == noTree {
+			if m.offerIfOverdue(stored); received.tree == noTree {
 				continue
 			}
 		}
@@ -235,10 +240,11 @@ func (m *Mempool) admitBatches(verified []receivedBatch) {
 			received.sender.chargeWaste(now, len(received.Bytes))
 		}
 	}
+	m.sendOffers()
 	m.mutex.Unlock()
 	for tree, batches := range relayed {
 		if len(batches) > 0 {
-			m.config.Relay(overlay.Tree(tree), batches)
+			m.config.Broadcast.Relay(overlay.Tree(tree), batches)
 		}
 	}
 }

@@ -54,7 +54,7 @@ func newHarness() *harness {
 		Loop:    h.process.NewLoop(), Network: network, ChainID: h.view.ChainID, NodeKey: nodeKey, OnPart: func(broadcast.Part) {},
 	})
 	h.mempool = mempool.New(mempool.Config{
-		Overlay: trees, Relay: service.Relay,
+		Overlay: trees, Broadcast: service,
 		Loop: h.process.NewLoop(), Network: network, Self: nodeKey.GetPublicKey(), ChainID: h.view.ChainID, CheckBatch: state.CheckBatch,
 	})
 	h.assembler = assembly.New(assembly.Config{

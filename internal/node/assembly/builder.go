@@ -10,6 +10,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/mempool"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -29,7 +30,8 @@ const (
 	// compete with the parent's confirms, which this node collects.
 	firstCutDelay = 175 * time.Millisecond
 	// lastSlicePeriod is about the time that the slice before the last needs to arrive and execute.
-	lastSlicePeriod = 25 * time.Millisecond
+	lastSlicePeriod   = 25 * time.Millisecond
+	offerPollInterval = 8 * time.Millisecond
 	// minSlicesPerInterval shortens the slice interval when blocks are frequent.
 	minSlicesPerInterval = 4
 	// maxSlicesPerInterval lengthens it when blocks are rare, so that the last cut finds free slice indexes.
@@ -39,21 +41,23 @@ const (
 // Builder streams the blocks that this node proposes. It has a loop of its own, so that executing
 // earlier slices never delays the proposal. Its methods are thread-safe.
 type Builder struct {
-	loop          eventloop.Loop
-	assembler     *Assembler
-	sliceInterval time.Duration
-	onBuilt       func(position consensus.Position, slices []*types.Slice, evidence []types.Evidence)
-	current       *draft
+	loop           eventloop.Loop
+	assembler      *Assembler
+	sliceInterval  time.Duration
+	onBuilt        func(position consensus.Position, slices []*types.Slice, evidence []types.Evidence)
+	current        *draft
+	roundStartedAt time.Duration
 }
 
 // draft is the block being streamed.
 type draft struct {
-	view                      *schedule.View
-	round                     types.Round
-	startedAt, dueAt          time.Duration
-	slices                    []*types.Slice
-	byteCount, signatureCount int
-	budget                    *types.BlockBudget
+	view             *schedule.View
+	round            types.Round
+	startedAt, dueAt time.Duration
+	slices           []*types.Slice
+	// weight is the sum of the batches' weights, and of the slices' counts.
+	weight, signatureCount int
+	budget                 *types.BlockBudget
 }
 
 // NewBuilder returns a builder that cuts a slice every sliceInterval, hands its parts to assembler,
@@ -75,8 +79,10 @@ func (b *Builder) Build(view *schedule.View, round types.Round, dueAt time.Durat
 	})
 }
 
-// Cancel abandons the unfinished block, if there is one.
-func (b *Builder) Cancel() { b.loop.Post(func() { b.current = nil }) }
+// EnterRound abandons the unfinished block, if there is one.
+func (b *Builder) EnterRound() {
+	b.loop.Post(func() { b.current, b.roundStartedAt = nil, b.loop.GetMonotonicTime() })
+}
 
 func (b *Builder) continueDraft(current *draft) {
 	if b.current != current {
@@ -86,9 +92,12 @@ func (b *Builder) continueDraft(current *draft) {
 	hasBacklog := b.cutSlices(current, current.getBudgetShare(now))
 	if now >= current.dueAt {
 		// The next block is a whole interval away, so a late start must not leave this one nearly empty.
-		if hasBacklog && now < current.startedAt+maxOvertime {
+		switch {
+		case hasBacklog && now < current.startedAt+maxOvertime:
 			b.loop.PostAfter(2*lastSlicePeriod, func() { b.continueDraft(current) })
-		} else {
+		case b.isAwaitingOffers(current, now):
+			b.loop.PostAfter(offerPollInterval, func() { b.continueDraft(current) })
+		default:
 			b.finishDraft(current)
 		}
 		return
@@ -100,6 +109,15 @@ func (b *Builder) continueDraft(current *draft) {
 		nextCutAt = lastCutAt - (lastCutAt - now - 1).Truncate(period)
 	}
 	b.loop.PostAfter(nextCutAt-b.loop.GetMonotonicTime(), func() { b.continueDraft(current) })
+}
+
+// isAwaitingOffers holds back a block that was due before it was begun, as after a lost round, until this node has
+// verified its pool and has what the voters offer.
+func (b *Builder) isAwaitingOffers(current *draft, now time.Duration) bool {
+	if current.round > 0 && now < b.roundStartedAt+mempool.OfferTime {
+		return true
+	}
+	return now < current.startedAt+maxOvertime && b.assembler.config.Mempool.IsAwaitingBatches(current.round > 0)
 }
 
 // getBudgetShare returns the share of the block's limits that may be used by now. It bounds the rate,
@@ -117,26 +135,34 @@ func (b *Builder) cutSlices(current *draft, budgetShare float64) bool {
 	maxBytes, maxSignatures := int(budgetShare*float64(parameters.MaxBlockBytes)), int(budgetShare*float64(parameters.MaxBlockSignatures))
 	// However small the limits are, the largest batch must be able to enter a block.
 	maxBytes, maxSignatures = max(maxBytes, types.MaxSliceBytes), max(maxSignatures, types.MaxBatchSigners)
-	for len(current.slices) < types.MaxBlockSlices && current.byteCount < maxBytes && current.signatureCount < maxSignatures {
+	for len(current.slices) < types.MaxBlockSlices && current.weight < maxBytes && current.signatureCount < maxSignatures {
 		batches := b.assembler.config.Mempool.TakeBatches(current.view.GetHeight(), current.round,
-			min(types.MaxSliceBytes, maxBytes-current.byteCount), maxSignatures-current.signatureCount)
+			min(types.MaxSliceBytes, maxBytes-current.weight), maxSignatures-current.signatureCount)
 		batches = slices.DeleteFunc(b.omitExpiringActions(current, batches), func(batch *types.Batch) bool { return !current.budget.TryAdd(batch) })
-		previousByteCount := current.byteCount
+		previousWeight := current.weight
 		for len(batches) > 0 && len(current.slices) < types.MaxBlockSlices {
 			batchCount := countSliceBatches(batches)
 			slice := types.NewSlice(batches[:batchCount:batchCount])
-			if batches = batches[batchCount:]; current.byteCount+len(slice.Bytes) <= int(parameters.MaxBlockBytes) {
+			if batches = batches[batchCount:]; current.weight+getSliceWeight(slice) <= int(parameters.MaxBlockBytes) {
 				b.publishPart(current, uint32(len(current.slices)), &part{hash: slice.Hash, data: slice.Bytes, slice: slice, isVerified: true})
 				current.slices = append(current.slices, slice)
-				current.byteCount += len(slice.Bytes)
+				current.weight += getSliceWeight(slice)
 				current.signatureCount += slice.GetSignatureCount()
 			}
 		}
-		if current.byteCount-previousByteCount < types.MaxSliceBytes-types.MaxBatchBytes {
+		if current.weight-previousWeight < types.MaxSliceBytes-types.MaxBatchBytes {
 			break
 		}
 	}
-	return 10*current.byteCount > 9*maxBytes || 10*current.signatureCount > 9*maxSignatures
+	return 10*current.weight > 9*maxBytes || 10*current.signatureCount > 9*maxSignatures
+}
+
+func getSliceWeight(slice *types.Slice) int {
+	weight := binary.MaxVarintLen32
+	for _, batch := range slice.Batches {
+		weight += batch.GetWeight()
+	}
+	return weight
 }
 
 // omitExpiringActions removes each action whose deadline falls between the parent's time and this block's.

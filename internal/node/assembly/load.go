@@ -92,6 +92,7 @@ func (a *Assembler) reportCheck(work *heightWork, entry *load, err error) {
 	entry.check = &consensus.BlockCheck{Err: err}
 	if err == nil {
 		entry.check.OmitsEvidence = a.config.Evidence.CheckInclusion(work.view, entry.block.Evidence) != nil
+		entry.check.OmitsTransfers = work.stream.hasSliceOutside(entry.manifest)
 		for _, hash := range getPartHashes(entry.manifest) {
 			if held := work.parts[hash]; held != nil {
 				a.config.Broadcast.Retain(work.view.GetHeight(), hash, held.data)

@@ -15,6 +15,7 @@ import (
 type metrics struct {
 	registry        *prometheus.Registry
 	stages          *prometheus.HistogramVec
+	omissions       *prometheus.CounterVec
 	blocks          prometheus.Counter
 	blockBytes      prometheus.Counter
 	outcomes        prometheus.Counter
@@ -34,6 +35,9 @@ func newMetrics() *metrics {
 			Name: "zuvaro_block_stage_seconds", Help: "Time from a block's own time to the end of a stage on this node.",
 			Buckets: prometheus.ExponentialBuckets(0.005, 1.5, 18),
 		}, []string{"stage"}),
+		omissions: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "zuvaro_omitting_proposals_total", Help: "Proposals that this node refused because they omitted overdue transfers, by the proposer's firm.",
+		}, []string{"firm"}),
 		blocks:          newCounter("zuvaro_blocks_total", "Blocks committed since the start."),
 		blockBytes:      newCounter("zuvaro_block_bytes_total", "Bytes of the slices of committed blocks."),
 		outcomes:        newCounter("zuvaro_outcomes_total", "Transfers and actions executed."),
@@ -45,6 +49,8 @@ func newMetrics() *metrics {
 func (m *metrics) observeStage(stage replica.Stage, elapsed time.Duration) {
 	m.stages.WithLabelValues(string(stage)).Observe(elapsed.Seconds())
 }
+
+func (m *metrics) observeOmission(firm string) { m.omissions.WithLabelValues(firm).Inc() }
 
 func (m *metrics) observeCommit(result *chain.Result) {
 	m.blocks.Inc()

@@ -211,6 +211,7 @@ func (n *node) openReplica(halt func(error)) (err error) {
 		SnapshotInterval: types.Height(settings.Consensus.SnapshotInterval), Store: settings.Storage.GetStoreOptions(),
 		Hooks: replica.Hooks{
 			OnView: n.updatePeers, OnNewValidators: n.updatePeers, OnCommit: n.handleCommit, OnStage: n.metrics.observeStage, OnHalt: halt,
+			OnOmission: n.metrics.observeOmission,
 			OnSnapshot: func(height types.Height) { n.history.HandleSnapshot(height) },
 			OnConfirm:  func(height types.Height, certificate types.Aggregate) { n.history.HandleConfirm(height, certificate) },
 		},

@@ -44,6 +44,14 @@ func (r *Replica) handleChecked(header *types.Header, block *types.Block, check 
 			r.machine.HandleCheckedBlock(payloadHash, check)
 			return
 		}
+		if delay := r.height.inclusionCheckAt - r.loop.GetMonotonicTime(); delay > 0 {
+			r.loop.PostAfter(delay, func() { r.handleChecked(header, block, check) })
+			return
+		}
+		check.OmitsTransfers = r.isOfCurrentProposer(header) && (check.OmitsTransfers || r.Mempool.OmitsTransfers(block))
+		if check.OmitsTransfers && r.config.Hooks.OnOmission != nil {
+			r.config.Hooks.OnOmission(r.view.Validators.GetValidator(int(header.Payload.Proposer)).Firm)
+		}
 		r.reportStage(StageChecked, header.Payload.Time)
 		r.height.blocks[payloadHash] = block
 		r.machine.HandleCheckedBlock(payloadHash, check)

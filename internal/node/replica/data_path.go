@@ -1,30 +1,59 @@
 package replica
 
 import (
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/mempool"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // buildDataPath creates the services that carry a batch from its entry node to every validator.
 func (r *Replica) buildDataPath() {
 	self, network, relayLoop := r.config.NodeKey.GetPublicKey(), r.config.Network, r.config.NewLoop()
 	r.Overlay = overlay.New(overlay.Config{Loop: relayLoop, Network: network, Self: self})
-	r.Mempool = mempool.New(mempool.Config{
-		Loop: r.config.NewLoop(), Network: network, Overlay: r.Overlay, Self: self, ChainID: r.view.ChainID, CheckBatch: r.State.CheckBatch,
-		Relay: func(tree overlay.Tree, batches []broadcast.Batch) { r.Broadcast.Relay(tree, batches) },
-	})
 	r.Broadcast = broadcast.New(broadcast.Config{
-		Loop: relayLoop, Network: network, Overlay: r.Overlay, ChainID: r.view.ChainID, NodeKey: r.config.NodeKey,
-		OnPart: r.handlePart, OnBatches: r.Mempool.HandlePooledBatches,
+		Loop: relayLoop, Network: network, Overlay: r.Overlay, ChainID: r.view.ChainID, NodeKey: r.config.NodeKey, OnPart: r.handlePart,
+		OnBatches: func(source transport.PeerID, batches []broadcast.Batch, isProposing bool) {
+			r.Mempool.HandlePooledBatches(source, batches, isProposing)
+		},
+	})
+	r.Mempool = mempool.New(mempool.Config{
+		Loop: r.config.NewLoop(), Network: network, Overlay: r.Overlay, Broadcast: r.Broadcast, Self: self, ChainID: r.view.ChainID,
+		CheckBatch: r.State.CheckBatch,
 	})
 }
 
-// announceProposer tells the mempool of a new position. Peers may reach the next one first, and then send batches to its proposer.
-func (r *Replica) announceProposer(position consensus.Position) {
-	proposer := r.view.GetProposer(position.Round)
-	self, isValidator := r.view.Validators.FindNodeKey(r.config.NodeKey.GetPublicKey())
-	isAboutToPropose := isValidator && (self == proposer || self == r.view.GetProposer(position.Round+1) || self == r.view.PredictProposer(position.Height+1, 0))
-	r.Mempool.SetProposer(position.Height, r.view.Validators.GetValidator(proposer).NodeKey, isAboutToPropose)
+// announceRound tells the mempool of a new position.
+func (r *Replica) announceRound(effect consensus.EnterRound) {
+	self, number := r.config.NodeKey.GetPublicKey(), effect.Position.Round
+	round := mempool.Round{
+		Height: effect.Position.Height, Number: number, Proposer: r.view.Validators.GetValidator(r.view.GetProposer(number)).NodeKey,
+		DueAt: effect.DueAt, IsAboutToPropose: r.view.IsAboutToPropose(self, number), MaxBlockBytes: int(r.view.Parameters.MaxBlockBytes),
+	}
+	if _, isValidator := r.view.Validators.FindNodeKey(self); isValidator {
+		round.FirmCount = len(r.State.GetFirms())
+	}
+	r.Mempool.EnterRound(round)
+}
+
+// getSiteCollectors returns the roots of one tree, if it has several.
+func (r *Replica) getSiteCollectors(position consensus.Position) []transport.PeerID {
+	topology, tree := r.Overlay.GetTopology(), overlay.Tree((uint64(position.Height)+uint64(position.Round))%overlay.TreeCount)
+	roots := topology.Roots[tree]
+	if topology.RootTrees.Contains(tree) {
+		roots = append(slices.Clone(roots), r.config.NodeKey.GetPublicKey())
+	}
+	if len(roots) < 2 {
+		return nil
+	}
+	return roots
+}
+
+// isOfCurrentProposer reports whether header is of a block that the current round's proposer has built.
+func (r *Replica) isOfCurrentProposer(header *types.Header) bool {
+	return int(header.Payload.Proposer) == r.view.GetProposer(r.machine.GetPosition().Round)
 }

@@ -49,6 +49,9 @@ func (r *Replica) runEffect(effect consensus.Effect) {
 		r.builder.Build(r.view, effect.Round, effect.DueAt)
 	case consensus.LoadBlock:
 		r.reportStage(StageProposal, effect.Manifest.Header.Payload.Time)
+		if r.isOfCurrentProposer(&effect.Manifest.Header) {
+			r.height.inclusionCheckAt = max(r.height.inclusionCheckAt, r.loop.GetMonotonicTime()+r.Mempool.HandleProposal(r.view.GetHeight()))
+		}
 		r.assembler.Load(effect.Manifest, effect.Sources, effect.IsStreamed)
 	case consensus.Commit:
 		r.reportStage(StageDecided, r.height.blocks[effect.PayloadHash].Header.Payload.Time)
@@ -104,10 +107,10 @@ func (r *Replica) enterRound(effect consensus.EnterRound) {
 	if r.height.decision == nil {
 		r.assembler.EnterRound(position, effect.DroppedBlocks)
 	}
-	r.builder.Cancel()
+	r.builder.EnterRound()
 	r.Broadcast.SetRound(position.Round)
 	r.Evidence.HandleRound(r.view, position.Round)
-	r.announceProposer(position)
+	r.announceRound(effect)
 }
 
 func (r *Replica) raiseAlarm(alarm consensus.Alarm) {

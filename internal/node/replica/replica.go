@@ -76,6 +76,8 @@ type heightState struct {
 	// decision is the commit that waits for its block's result, and waiters the catch-up calls that wait for it.
 	decision *consensus.Commit
 	waiters  []func(error)
+	// inclusionCheckAt is the time from which the mempool can judge the current proposal.
+	inclusionCheckAt time.Duration
 }
 
 // Open recovers the data directory and queues the start on the loops.
@@ -117,6 +119,7 @@ func (r *Replica) buildComponents() error {
 		Self: r.config.NodeKey.GetPublicKey(), Scheme: r.config.Scheme, Record: record, Nonce: r.deriveSecret("fence"),
 		Clock: r.loop, IsConnected: r.config.Network.IsConnected, FindConfirmation: r.findConfirmation, Timing: r.config.Timing,
 		RequiresEvidence: r.assembler.RequiresEvidence, GetRoundTrip: r.config.Network.GetRoundTrip, IsBlockReceived: r.assembler.HasAllParts,
+		GetSiteCollectors: r.getSiteCollectors, IsAtSite: r.Overlay.IsAtSite, GetLateBytes: r.Broadcast.GetLateBytes,
 	}
 	if r.config.ValidatorKey != nil {
 		guard := signer.New(r.config.ValidatorKey, r.view.ChainID, r.view.Parameters.EpochLength, record, storedBranch{r.Store})

@@ -1,0 +1,211 @@
+package mempool
+
+import (
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// The inclusion rule for transfers. A validator offers the proposer the keys of the valid batches that it has held for
+// overdueAge without seeing them in a slice, and refuses a block that omits one which the proposer had time to get.
+// The rule ends with the first rounds, so that it cannot stall a height.
+// In an ordinary round nothing is overdue, and the rule costs no message. See journal/transfer-inclusion.md.
+const (
+	// overdueAge, plus a round trip, exceeds the time in which an honest proposer streams a batch.
+	overdueAge = 150 * time.Millisecond
+	// offerSlack is the proposer's time to verify an offered batch, beside one and a half round trips to get it.
+	offerSlack    = 120 * time.Millisecond
+	offerInterval = 100 * time.Millisecond
+	// OfferTime bounds the time from the start of a pass to its offer. A proposer after round 0 waits for that.
+	OfferTime = 40 * time.Millisecond
+	// A block that is more than 1/fullBlockDivisor full owes each firm only that part of an equal share, because an honest
+	// proposer that started late streams no more.
+	fullBlockDivisor = 3
+)
+
+// Round describes a height or round that the node has entered.
+type Round struct {
+	Height   types.Height
+	Number   types.Round
+	Proposer transport.PeerID
+	// DueAt is the monotonic time before which an honest proposer does not cut its block.
+	DueAt time.Duration
+	// IsAboutToPropose says that this node proposes this round, the next or the next height.
+	IsAboutToPropose bool
+	// MaxBlockBytes is divided equally between FirmCount firms. A FirmCount of 0 turns the rule off, as in a follower.
+	MaxBlockBytes, FirmCount int
+}
+
+// inclusionState is the voter's side of the rule in one round.
+type inclusionState struct {
+	Round
+	roundTrip time.Duration
+	// cutTime is the earliest time at which an honest proposer stops taking offered batches.
+	cutTime time.Duration
+	// firstPassTime is when this node first looks for overdue batches, and proposalTime is 0 until the proposal arrives.
+	firstPassTime, proposalTime time.Duration
+	hasPassed                   bool
+	// streamedCosts holds each firm's part of the slices so far, and examinedCosts what each source was trusted with.
+	streamedCosts map[types.FirmID]int
+	examinedCosts map[sourceFirm]int
+	isExamined    map[broadcast.Key]bool
+	offers        []offer
+	// unsentKeys wait for the end of the pass or of their verification.
+	unsentKeys []broadcast.Key
+}
+
+type sourceFirm struct {
+	peer transport.PeerID
+	firm types.FirmID
+}
+
+type offer struct {
+	batch *types.Batch
+	time  time.Duration
+}
+
+func (s *inclusionState) getEqualShare() int { return s.MaxBlockBytes / s.FirmCount }
+
+// getLead returns the time from an offer until an honest proposer can include its batches.
+func (s *inclusionState) getLead() time.Duration { return offerSlack + s.roundTrip*3/2 }
+
+// startInclusion requires m.mutex.
+func (m *Mempool) startInclusion(round Round) {
+	roundTrip, isConnected := m.config.Network.GetRoundTrip(round.Proposer)
+	if m.inclusion = nil; !isConnected || round.FirmCount == 0 || round.Number >= schedule.FirstUnfilteredRound {
+		return
+	}
+	now := m.config.Loop.GetMonotonicTime()
+	state := &inclusionState{
+		Round: round, roundTrip: roundTrip, cutTime: round.DueAt,
+		streamedCosts: map[types.FirmID]int{}, examinedCosts: map[sourceFirm]int{}, isExamined: map[broadcast.Key]bool{},
+	}
+	if round.Number > 0 {
+		state.cutTime = max(round.DueAt, now+OfferTime+state.getLead())
+	}
+	m.inclusion, state.firstPassTime = state, max(now, state.cutTime-state.getLead()-OfferTime)
+	m.config.Loop.PostAfter(state.firstPassTime-now, func() { m.runOfferPasses(state) })
+}
+
+func (m *Mempool) runOfferPasses(state *inclusionState) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	// An offer at or after the due time matters only if the proposer is late.
+	if now := m.config.Loop.GetMonotonicTime(); m.inclusion == state && (state.proposalTime == 0 || !state.hasPassed) && now < state.cutTime+time.Second {
+		m.findOverdueBatches(state, now)
+		m.config.Loop.PostAfter(offerInterval, func() { m.runOfferPasses(state) })
+	}
+}
+
+// findOverdueBatches starts a pass for the batches that were overdue at passTime.
+func (m *Mempool) findOverdueBatches(state *inclusionState, passTime time.Duration) {
+	state.hasPassed = true
+	m.config.Broadcast.VisitUnordered(passTime-overdueAge-state.roundTrip, func(peer transport.PeerID, batches []broadcast.Batch) {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		if m.inclusion == state {
+			m.verifyPooledBatches(peer, state.selectUnexamined(peer, batches), m.offerIfOverdue)
+			m.sendOffers()
+		}
+	})
+}
+
+// selectUnexamined bounds the work of a pass by the firms' shares. The firm that a batch names is unproven, so each source
+// has its own part of a share.
+func (s *inclusionState) selectUnexamined(peer transport.PeerID, batches []broadcast.Batch) (selected []broadcast.Batch) {
+	for _, batch := range batches {
+		firm, isTransfer := types.FindTransferFirm(batch.Bytes)
+		key := sourceFirm{peer, firm}
+		if isTransfer && !s.isExamined[batch.Key] && s.streamedCosts[firm]+2*s.examinedCosts[key] < s.getEqualShare() {
+			s.isExamined[batch.Key], selected = true, append(selected, batch)
+			s.examinedCosts[key] += len(batch.Bytes) + signatureCostBytes
+		}
+	}
+	return selected
+}
+
+// offerIfOverdue queues the offer of a verified batch that a pass has selected. It requires m.mutex.
+func (m *Mempool) offerIfOverdue(verified *entry) {
+	if state := m.inclusion; state != nil && state.isExamined[verified.key] && verified.offeredIn != state {
+		verified.offeredIn = state
+		state.offers = append(state.offers, offer{batch: verified.batch, time: m.config.Loop.GetMonotonicTime()})
+		state.unsentKeys = append(state.unsentKeys, verified.key)
+	}
+}
+
+func (m *Mempool) sendOffers() {
+	if state := m.inclusion; state != nil && len(state.unsentKeys) > 0 {
+		if state.proposalTime == 0 {
+			m.config.Broadcast.Offer(state.Proposer, state.unsentKeys)
+			m.statistics.OfferedBatches += uint64(len(state.unsentKeys))
+		}
+		state.unsentKeys = nil
+	}
+}
+
+// HandleProposal reports that the current round's new block has been proposed, and returns the time to wait before
+// OmitsTransfers. A proposal that precedes the first offer is judged by what could have been offered in time.
+func (m *Mempool) HandleProposal(height types.Height) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	state := m.inclusion
+	if state == nil || state.Height != height || state.proposalTime > 0 {
+		return 0
+	}
+	now := m.config.Loop.GetMonotonicTime()
+	if state.proposalTime = now; now < state.firstPassTime {
+		m.findOverdueBatches(state, now-state.getLead())
+		return OfferTime
+	}
+	if state.cutTime < state.firstPassTime+OfferTime+state.getLead() {
+		return 0 // This node entered the round too late for its first offers to bind a punctual proposer.
+	}
+	return max(state.firstPassTime+OfferTime-now, 0)
+}
+
+// OmitsTransfers reports whether block, which HandleProposal has announced, lacks a batch that its proposer must have had,
+// and that is within its firm's share.
+func (m *Mempool) OmitsTransfers(block *types.Block) bool {
+	m.mutex.Lock()
+	state := m.inclusion
+	if state == nil || state.Height != block.GetHeight() || len(state.offers) == 0 {
+		m.mutex.Unlock()
+		return false
+	}
+	// What the proposer has pulled from this node has crossed a link that may have been idle.
+	slowStartTime := transport.GetSlowStartTime(m.config.Broadcast.GetProposerPullBytes(), state.roundTrip)
+	offers, lastOfferTime := state.offers, max(state.cutTime, state.proposalTime)-state.getLead()-slowStartTime
+	m.mutex.Unlock()
+
+	isIncluded, firmCosts, totalCost := map[types.Hash]bool{}, map[types.FirmID]int{}, 0
+	for _, slice := range block.Slices {
+		for _, batch := range slice.Batches {
+			isIncluded[batch.ID], totalCost = true, totalCost+getCost(batch)
+			firmCosts[batch.Signers[0].Firm] += getCost(batch)
+		}
+	}
+	share := state.getEqualShare()
+	if totalCost > state.MaxBlockBytes/fullBlockDivisor {
+		share /= fullBlockDivisor
+	}
+	// The proposer of a large block is busy, and verifies later.
+	lastOfferTime -= time.Duration(totalCost) * time.Second / 2 / time.Duration(state.MaxBlockBytes)
+	for _, offered := range offers {
+		if batch := offered.batch; offered.time <= lastOfferTime && !isIncluded[batch.ID] &&
+			firmCosts[batch.Signers[0].Firm]+getCost(batch) <= share && m.config.CheckBatch(batch) == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// IsAwaitingBatches reports whether a proposer has batches on their way to TakeBatches: in verification or, if
+// awaitsOffers is set, requested from a voter.
+func (m *Mempool) IsAwaitingBatches(awaitsOffers bool) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.inbox.jobCount > 0 || (awaitsOffers && m.config.Loop.GetMonotonicTime() < m.config.Broadcast.GetOfferDeadline())
+}

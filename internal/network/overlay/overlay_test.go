@@ -1,0 +1,122 @@
+package overlay
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+type testCluster struct {
+	scheduler *simnet.Scheduler
+	nodes     map[transport.PeerID]*Overlay
+	ids       []transport.PeerID
+}
+
+func newCluster(validatorCount int, topology *simnet.Topology, locate func(index int) simnet.Location) *testCluster {
+	cluster := &testCluster{scheduler: simnet.NewScheduler(1), nodes: map[transport.PeerID]*Overlay{}}
+	network, validators := cluster.scheduler.NewNetworkOn(topology), make([]types.Validator, validatorCount)
+	for index := range validators {
+		id, process := transport.PeerID(crypto.HashBytes(fmt.Append(nil, index))), cluster.scheduler.NewProcess()
+		validators[index] = types.Validator{Name: fmt.Sprint("v", index), Firm: "firm", Power: 1, PublicKey: crypto.BLSPublicKey{byte(index), byte(index >> 8)}, NodeKey: id}
+		endpoint := network.Attach(process, id)
+		cluster.nodes[id], cluster.ids = New(Config{Loop: process.NewLoop(), Network: endpoint, Self: id}), append(cluster.ids, id)
+		endpoint.Location, endpoint.Handlers[transport.Overlay] = locate(index), cluster.nodes[id].HandleMessage
+	}
+	view := &schedule.View{Validators: chaintest.Must(types.NewValidatorSet(validators))}
+	for _, id := range cluster.ids {
+		cluster.nodes[id].SetView(view)
+	}
+	cluster.scheduler.RunFor(900 * time.Millisecond)
+	return cluster
+}
+
+// checkTrees checks that every parent knows its child, and returns the most roots of a tree, hops to a root and neighbours of a node.
+func (c *testCluster) checkTrees(t *testing.T) (rootCount, depth, degree int) {
+	for _, id := range c.ids {
+		topology, neighbours := c.nodes[id].GetTopology(), map[transport.PeerID]bool{}
+		for tree := range Tree(TreeCount) {
+			hopCount := 0
+			for child := id; !c.nodes[child].GetTopology().RootTrees.Contains(tree); hopCount++ {
+				parent := c.nodes[child].GetTopology().Parents[tree]
+				if !slices.Contains(c.nodes[parent].GetTopology().Children[tree], child) {
+					t.Fatalf("a parent in tree %d does not send to its child", tree)
+				}
+				child = parent
+			}
+			for _, peer := range slices.Concat(topology.Roots[tree], topology.Children[tree], topology.Parents[tree:tree+1]) {
+				neighbours[peer] = true
+			}
+			rootCount, depth = max(rootCount, len(topology.Roots[tree])), max(depth, hopCount)
+		}
+		degree = max(degree, len(neighbours))
+	}
+	return rootCount, depth, degree
+}
+
+func locateInFourSites(index int) simnet.Location {
+	return simnet.Location{Site: index / 5 % simnet.SiteCount, Machine: index / 5}
+}
+
+func TestTreesHaveOneRootAtEachSiteAndFewLinks(t *testing.T) {
+	for _, test := range []struct {
+		validatorCount, expectedRootCount int
+		topology                          *simnet.Topology
+	}{{200, 4, simnet.NewGlobalTopology()}, {200, 1, simnet.NewLocalTopology()}, {600, 4, simnet.NewRegionalTopology()}} {
+		rootCount, depth, degree := newCluster(test.validatorCount, test.topology, locateInFourSites).checkTrees(t)
+		if rootCount != test.expectedRootCount || depth > 5 || degree > 60 {
+			t.Errorf("%d validators have %d roots, %d hops and %d neighbours", test.validatorCount, rootCount, depth, degree)
+		}
+	}
+}
+
+func TestValidatorsThatAreAllFarApartStillHaveFewRoots(t *testing.T) {
+	const validatorCount = 120
+	topology := &simnet.Topology{UplinkBytesPerSecond: 1e9, RoundTrips: make([][]time.Duration, validatorCount)}
+	for from := range validatorCount {
+		for to := range validatorCount {
+			topology.RoundTrips[from] = append(topology.RoundTrips[from], time.Duration(20+2*max(from-to, to-from))*time.Millisecond)
+		}
+	}
+	cluster := newCluster(validatorCount, topology, func(index int) simnet.Location { return simnet.Location{Site: index, Machine: index} })
+	if rootCount, _, _ := cluster.checkTrees(t); rootCount > maxSiteCount {
+		t.Errorf("a tree has %d roots", rootCount)
+	}
+}
+
+func TestAvoidedParentIsReplacedAndReturnsLater(t *testing.T) {
+	cluster := newCluster(40, simnet.NewLocalTopology(), locateInFourSites)
+	node := cluster.nodes[cluster.ids[slices.IndexFunc(cluster.ids, func(id transport.PeerID) bool { return cluster.nodes[id].GetTopology().RootTrees == 0 })]]
+	parent := node.GetTopology().Parents[0]
+	for _, duration := range []time.Duration{minAvoidance, 4 * minAvoidance} {
+		node.AvoidParent(parent)
+		cluster.scheduler.RunFor(duration - time.Second)
+		if cluster.checkTrees(t); slices.Contains(node.GetTopology().Parents[:], parent) {
+			t.Fatalf("the parent was not avoided for %v", duration)
+		}
+		if cluster.scheduler.RunFor(3 * time.Second); node.GetTopology().Parents[0] != parent {
+			t.Fatalf("the parent has not returned after %v", duration)
+		}
+	}
+}
+
+func TestClaimedRolesAreBounded(t *testing.T) {
+	cluster := newCluster(200, simnet.NewGlobalTopology(), locateInFourSites)
+	node := cluster.nodes[cluster.ids[0]]
+	for _, id := range cluster.ids[1:] {
+		node.HandleMessage(id, []byte{messageVersion, 0xff, 0xff})
+	}
+	cluster.scheduler.RunFor(50 * time.Millisecond)
+	for tree, roots := range node.GetTopology().Roots {
+		if children := node.GetTopology().Children[tree]; len(roots) != maxRootCount || len(children) > maxChildCount {
+			t.Errorf("tree %d has %d roots and %d children", tree, len(roots), len(children))
+		}
+	}
+}

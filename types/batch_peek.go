@@ -1,0 +1,15 @@
+package types
+
+import "github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+
+// FindTransferFirm returns the firm of the first signer of an encoded batch, without decoding the rows. It returns false
+// for an action, and if the first fields are malformed.
+func FindTransferFirm(encoded []byte) (FirmID, bool) {
+	reader := codec.NewReader(encoded)
+	reader.ExpectVersion("batch", batchVersion)
+	kind := BatchKind(reader.ReadUint8())
+	ReadHeight(reader)
+	reader.ReadCount(MaxBatchSigners, signerSize)
+	firm := FirmID(reader.ReadUint16())
+	return firm, reader.GetError() == nil && kind != ActionBatch
+}
