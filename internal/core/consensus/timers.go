@@ -14,7 +14,7 @@ const (
 	// maxProposerRoundTrip bounds the time that a proposer gains by being, or seeming, more distant than a quorum.
 	maxProposerRoundTrip = 250 * time.Millisecond
 	// maxLateRoundTrips bounds what a faulty proposer gains by sending its batches slowly.
-	maxLateRoundTrips = 6
+	maxLateRoundTrips = 5
 	// timelyEighths is the part of Timing.ProposalTimeout, in eighths, within which a block is timely. The rest
 	// lets a block that only some validators have reach the others. streamingEighths is added for a proposer that streams.
 	timelyEighths, streamingEighths = 5, 2
@@ -69,13 +69,14 @@ func (m *Machine) startRoundTimers() {
 	m.scheduleProbe()
 }
 
-// getTimelyDeadline adds TCP's slow start for the batches that are still arriving. A faulty entry node can show them to the
+// getTimelyDeadline adds a round trip to pull the missing batches, and TCP's slow start for those that are arriving.
+// A faulty entry node can show them to the
 // proposer's site alone, which must not cost the proposer its round.
 func (m *Machine) getTimelyDeadline() time.Duration {
 	if m.round.proposal == nil {
 		return m.round.timelyUntil
 	}
-	return m.round.timelyUntil + min(transport.GetSlowStartTime(m.config.GetLateBytes(), m.round.roundTrip), maxLateRoundTrips*m.round.roundTrip)
+	return m.round.timelyUntil + m.round.roundTrip + min(transport.GetSlowStartTime(m.config.GetLateBytes(), m.round.roundTrip), maxLateRoundTrips*m.round.roundTrip)
 }
 
 // getNetworkDelay returns what distance and load add to one step of a round.

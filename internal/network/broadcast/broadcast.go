@@ -53,7 +53,8 @@ type Config struct {
 	// It is not called for the node's own Publish. One hash can be delivered more than once.
 	OnPart func(Part)
 	// OnBatches, if set, receives the uncommitted batches that arrive from source, which has not verified them.
-	// isProposing says that this node proposes the current round; when it starts to, it is given the whole pool again.
+	// isProposing says that this node proposes this round or may be next, and is then given the whole pool again. A block
+	// can be due at once, so its proposer must have verified them before.
 	OnBatches func(source transport.PeerID, batches []Batch, isProposing bool)
 }
 
@@ -66,9 +67,10 @@ type Service struct {
 	// These are read off the loop.
 	lateBytes, proposerPullBytes, offerDeadline atomic.Int64
 
-	view     *schedule.View
-	round    types.Round
-	proposer transport.PeerID
+	view             *schedule.View
+	round            types.Round
+	proposer         transport.PeerID
+	isAboutToPropose bool
 	// positionCount counts the heights and rounds that this node has entered.
 	positionCount    int
 	offeredKeyCounts map[transport.PeerID]int
@@ -183,8 +185,8 @@ func (s *Service) muteOnError(peer transport.PeerID, err error) {
 
 // enterPosition discards what the new height or round makes obsolete, and replays the buffered parts.
 func (s *Service) enterPosition() {
-	wasProposing := s.proposer == s.self
-	s.proposer = s.getProposer(s.round)
+	wasAboutToPropose := s.isAboutToPropose
+	s.proposer, s.isAboutToPropose = s.getProposer(s.round), s.view.IsAboutToPropose(s.self, s.round)
 	s.positionCount++
 	s.discardObsoleteParts()
 	s.pool.expireEntries(s.getNow(), s.positionCount)
@@ -192,7 +194,7 @@ func (s *Service) enterPosition() {
 	s.offeredKeyCounts = map[transport.PeerID]int{}
 	s.proposerPullBytes.Store(0)
 	s.lateBytes.Store(0)
-	if s.proposer == s.self && !wasProposing {
+	if s.proposer == s.self || (s.isAboutToPropose && !wasAboutToPropose) {
 		s.pool.visitBySource(func(*poolEntry) bool { return true }, s.reportBatches)
 	}
 	for _, buffered := range s.future.takeAll() {
@@ -203,7 +205,7 @@ func (s *Service) enterPosition() {
 
 func (s *Service) reportBatches(source transport.PeerID, batches []Batch) {
 	if s.config.OnBatches != nil && len(batches) > 0 {
-		s.config.OnBatches(source, batches, s.proposer == s.self)
+		s.config.OnBatches(source, batches, s.isAboutToPropose)
 	}
 }
 

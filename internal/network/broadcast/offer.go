@@ -43,7 +43,7 @@ func (s *Service) GetOfferDeadline() time.Duration { return time.Duration(s.offe
 // handleOffer asks every peer that offers a missing batch, because any of them may be faulty. Peers can reach a round
 // before its proposer does.
 func (s *Service) handleOffer(peer transport.PeerID, keys []Key) {
-	if len(keys) == 0 || !s.view.IsAboutToPropose(s.self, s.round) || s.offeredKeyCounts[peer] >= maxPeerOfferKeys {
+	if len(keys) == 0 || !s.isAboutToPropose || s.offeredKeyCounts[peer] >= maxPeerOfferKeys {
 		return
 	}
 	s.offeredKeyCounts[peer] += len(keys)

@@ -15,7 +15,9 @@ const (
 	// The delay before the first request follows the lateness of the batches that the trees did deliver.
 	minPullDelay = 30 * time.Millisecond
 	maxPullDelay = 250 * time.Millisecond
-	// Each further request waits half as long again as the one before, so congestion gets fewer requests.
+	// maxFetchDelay applies instead once the part has been proposed, because validators soon judge the proposer.
+	maxFetchDelay = 50 * time.Millisecond
+	// Each request to a holder waits half as long again as the one before, so congestion gets fewer requests.
 	maxRetryDelay = 2 * time.Second
 	// treeAttemptCount requests go to parents, which are near, before one goes to a node that must have the part.
 	treeAttemptCount = 2
@@ -53,6 +55,7 @@ type pull struct {
 	missingCount int
 	// hasProgressed says that a missing batch has arrived since the last attempt.
 	hasProgressed, hasWaited bool
+	isFetched                bool
 	// sources have the part, and the latest is first.
 	sources      []transport.PeerID
 	attemptCount int
@@ -87,7 +90,7 @@ func (s *Service) Fetch(height types.Height, hashes []types.Hash, sources []tran
 			return
 		}
 		if delay > 0 {
-			delay = max(delay, s.puller.delay)
+			delay = max(delay, min(s.puller.delay, maxFetchDelay))
 		}
 		for _, hash := range hashes {
 			part := s.getPart(hash, streamKey{height, s.round})
@@ -96,9 +99,13 @@ func (s *Service) Fetch(height types.Height, hashes []types.Hash, sources []tran
 			}
 			if part.data != nil {
 				s.completePart(part, part.data)
-			} else {
-				s.startPull(part, sources, delay)
+				continue
 			}
+			s.startPull(part, sources, delay)
+			if state := part.pull; !state.isFetched && state.attemptCount < treeAttemptCount && s.getNow()+delay < state.attemptTime {
+				s.scheduleAttempt(part, delay)
+			}
+			part.pull.isFetched = true
 		}
 	})
 }
@@ -219,22 +226,42 @@ func (s *Service) requestPart(part *partState) {
 		s.sendRequest(s.selectTarget(state, Key(part.hash[:len(Key{})]).GetTree(), holder), &message{partRequests: []partRequest{request}})
 	}
 	state.attemptCount, state.asksSourceFirst = attempt+1, false
-	state.retryDelay = min(max(state.retryDelay*3/2, minPullDelay+s.puller.delay), maxRetryDelay)
-	// Another parent is near and can be asked soon. The last one may have to wait for the holder's answer to its own request.
-	if roundTrip, _ := s.config.Network.GetRoundTrip(holder); state.attemptCount >= treeAttemptCount || s.config.Overlay.GetTopology().RootTrees != 0 {
-		state.retryDelay = max(state.retryDelay, minPullDelay+s.puller.delay+roundTrip*5/4)
-	}
-	s.scheduleAttempt(part, state.retryDelay)
+	s.scheduleAttempt(part, s.getRetryDelay(state, holder))
 }
 
-// selectTarget prefers a parent in another tree than the one that failed. A root has no nearer source than holder.
+// getRetryDelay lets another parent be asked soon, because it is near. The last one may have to wait for the holder's
+// answer to its own request.
+func (s *Service) getRetryDelay(state *pull, holder transport.PeerID) time.Duration {
+	delay := s.puller.delay
+	if state.isFetched {
+		delay = min(delay, maxFetchDelay)
+	}
+	if delay += minPullDelay; state.attemptCount >= treeAttemptCount || s.config.Overlay.GetTopology().RootTrees != 0 {
+		roundTrip, _ := s.config.Network.GetRoundTrip(holder)
+		delay = max(delay, minPullDelay+roundTrip*9/8)
+	}
+	if state.attemptCount > treeAttemptCount {
+		delay = max(delay, state.retryDelay*3/2)
+	}
+	state.retryDelay = min(delay, maxRetryDelay)
+	return state.retryDelay
+}
+
+// selectTarget takes the distinct parents of the other trees in turn. A root has no nearer source than holder.
 func (s *Service) selectTarget(state *pull, tree overlay.Tree, holder transport.PeerID) transport.PeerID {
 	topology := s.config.Overlay.GetTopology()
-	parent := topology.Parents[tree.Add(1+state.attemptCount)]
-	if state.asksSourceFirst || state.attemptCount >= treeAttemptCount || topology.RootTrees.Contains(tree) || parent == (transport.PeerID{}) {
+	if state.asksSourceFirst || state.attemptCount >= treeAttemptCount || topology.RootTrees.Contains(tree) {
 		return holder
 	}
-	return parent
+	parents := append(make([]transport.PeerID, 0, overlay.TreeCount), topology.Parents[tree])
+	for offset := 1; offset < overlay.TreeCount; offset++ {
+		if parent := topology.Parents[tree.Add(offset)]; parent != (transport.PeerID{}) && !slices.Contains(parents, parent) {
+			if parents = append(parents, parent); len(parents) == state.attemptCount+2 {
+				return parent
+			}
+		}
+	}
+	return holder
 }
 
 // selectHolder takes the sources in turn, and in every third attempt, or if none is linked, another validator.

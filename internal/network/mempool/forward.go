@@ -47,6 +47,7 @@ type dispatch struct {
 func (m *Mempool) EnterRound(round Round) {
 	m.mutex.Lock()
 	m.isAboutToPropose, m.committedHeight = round.IsAboutToPropose, max(m.committedHeight, round.Height-1)
+	m.proposer = round.Proposer
 	m.startInclusion(round)
 	var omitted []*types.Batch
 	now := m.config.Loop.GetMonotonicTime()
@@ -148,15 +149,20 @@ func (m *Mempool) retryBatches() {
 	m.dispatchAndUnlock(selected)
 }
 
-// dispatchAndUnlock sends each of selected to the roots of its next tree. It requires m.mutex, and releases it.
+// dispatchAndUnlock sends each of selected to the roots of its next tree, and at the first retry to the proposer too.
+// It requires m.mutex, and releases it.
 func (m *Mempool) dispatchAndUnlock(selected []*entry) {
 	now, topology := m.config.Loop.GetMonotonicTime(), m.config.Overlay.GetTopology()
 	var batches [overlay.TreeCount][]*types.Batch
 	var relayed [overlay.TreeCount][]broadcast.Batch
+	var dropped []*types.Batch
+	proposer := m.proposer
 	for _, pending := range selected {
 		sent := &pending.dispatch
 		if sent.hasEchoed {
 			sent.attemptCount, sent.hasEchoed = 0, false
+		} else if sent.attemptCount == 1 && m.config.Network.IsConnected(proposer) {
+			dropped = append(dropped, pending.batch)
 		}
 		tree, timeout := pending.key.GetTree().Add(sent.attemptCount), max(minEchoTimeout, 3*m.forwarder.echoTime)<<min(sent.attemptCount, 4)
 		if !topology.IsValidator() {
@@ -175,6 +181,7 @@ func (m *Mempool) dispatchAndUnlock(selected []*entry) {
 	}
 	m.mutex.Unlock()
 
+	m.sendBatches(noTree, dropped, []transport.PeerID{proposer})
 	for tree := range overlay.Tree(overlay.TreeCount) {
 		m.sendBatches(tree, batches[tree], topology.Roots[tree])
 		if len(relayed[tree]) > 0 {

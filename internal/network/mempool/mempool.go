@@ -71,6 +71,7 @@ type Mempool struct {
 
 	mutex            sync.Mutex
 	committedHeight  types.Height
+	proposer         transport.PeerID
 	isAboutToPropose bool
 	entries          map[types.Hash]*entry
 	entriesByKey     map[broadcast.Key]*entry

@@ -248,7 +248,7 @@ func TestOmittedBatchGoesStraightToTheNextProposer(t *testing.T) {
 		return message.Channel == transport.Broadcast || (message.Channel == transport.Mempool && overlay.Tree(message.Payload[1]) != noTree)
 	}
 	cluster.submitBatches(cluster.getNode(1), batches...)
-	cluster.expectBatches(0)
+	cluster.runUntilIdle()
 	cluster.commitBlock()
 	cluster.expectBatches(0, batches...)
 }

@@ -53,7 +53,7 @@ func (a *adversary) attachDataPath(own *node) {
 		OnPart: func(broadcast.Part) {},
 	})
 	path.mempool = mempool.New(mempool.Config{
-		Loop: loop, Network: path, Overlay: path.overlay, Self: own.peerID, ChainID: c.chain.ID, Relay: path.broadcast.Relay,
+		Loop: loop, Network: path, Overlay: path.overlay, Self: own.peerID, ChainID: c.chain.ID, Broadcast: path.broadcast,
 		CheckBatch: func(*types.Batch) error { return nil },
 	})
 	own.dataPath, own.endpoint.Handlers[transport.Overlay] = path, path.overlay.HandleMessage
