@@ -52,6 +52,8 @@ type Report struct {
 	MissingFirms   []MissingFirm `json:"missing_firms"`
 	// PassedOverFirms is a decision of the proposer schedule, and no accusation.
 	PassedOverFirms []schedule.PassedOverFirm `json:"passed_over_firms,omitempty"`
+	// OmissionCounts holds, by firm, the proposals that the node has refused since its start because they omitted transfers.
+	OmissionCounts map[string]int `json:"omission_counts,omitempty"`
 	// VotingValidators holds the names of the validators in VotingPower.
 	VotingValidators map[string]bool `json:"-"`
 }
@@ -84,6 +86,7 @@ type Observation struct {
 	IsInProtocol1   bool
 	Validators      *types.ValidatorSet
 	PassedOverFirms []schedule.PassedOverFirm
+	OmissionCounts  map[string]int
 	Answers         map[transport.PeerID]Answer
 
 	HasSeenFork, IsNamed, HasSeenForeignContext bool
@@ -101,7 +104,7 @@ func Diagnose(observation Observation) *Report {
 	// One faulty peer can claim any height or time, so both need the backing of a share of the power.
 	networkHeight := selectByPower(members, o.Validators.GetTotalPower()/3, func(m member) types.Height { return m.Height })
 	report := &Report{
-		Node: o.Name, Height: o.State.Height, Round: o.Round, BlockAgeMs: o.BlockAge.Milliseconds(), PassedOverFirms: o.PassedOverFirms,
+		Node: o.Name, Height: o.State.Height, Round: o.Round, BlockAgeMs: o.BlockAge.Milliseconds(), PassedOverFirms: o.PassedOverFirms, OmissionCounts: o.OmissionCounts,
 		DiskAvailableBytes: o.DiskAvailableBytes, TotalPower: o.Validators.GetTotalPower(), Alarms: []string{}, MissingFirms: []MissingFirm{},
 	}
 	for _, m := range members {

@@ -131,6 +131,7 @@ func (n *node) observeHealth(answers map[transport.PeerID]health.Answer) health.
 		Validators: view.Validators, PassedOverFirms: view.ListPassedOverFirms(), Answers: answers, IsInProtocol1: n.isInProtocol1(),
 		HasSeenFork: n.replica.Evidence.GetStatus().ForkCount > 0, IsNamed: n.isNamed(), HasSeenForeignContext: status.HasSeenForeignContext,
 	}
+	observation.OmissionCounts = n.metrics.omissionCounts.copyCounts()
 	observation.DiskAvailableBytes, observation.DiskSizeBytes = getDiskSpace(n.home.Config.DataDirectory)
 	if observation.LacksValidatorKey = n.lacksValidatorKey(); n.certificate != nil {
 		notBefore, notAfter := n.certificate.GetValidity()

@@ -13,6 +13,7 @@ import (
 )
 
 type metrics struct {
+	omissionCounts  omissionCounts
 	registry        *prometheus.Registry
 	stages          *prometheus.HistogramVec
 	omissions       *prometheus.CounterVec
@@ -49,8 +50,6 @@ func newMetrics() *metrics {
 func (m *metrics) observeStage(stage replica.Stage, elapsed time.Duration) {
 	m.stages.WithLabelValues(string(stage)).Observe(elapsed.Seconds())
 }
-
-func (m *metrics) observeOmission(firm string) { m.omissions.WithLabelValues(firm).Inc() }
 
 func (m *metrics) observeCommit(result *chain.Result) {
 	m.blocks.Inc()

@@ -1,6 +1,9 @@
 package node
 
 import (
+	"maps"
+	"sync"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
@@ -24,4 +27,26 @@ func (getView scheduleCollector) Collect(metrics chan<- prometheus.Metric) {
 		share := float64(firm.Power) / float64(view.Validators.GetTotalPower())
 		metrics <- prometheus.MustNewConstMetric(passedOverDescription, prometheus.GaugeValue, share, firm.Firm, firm.Cause)
 	}
+}
+
+// omissionCounts holds, by firm, the proposals that this node has refused for omitted transfers.
+type omissionCounts struct {
+	mutex  sync.Mutex
+	counts map[string]int
+}
+
+func (m *metrics) observeOmission(firm string) {
+	m.omissions.WithLabelValues(firm).Inc()
+	m.omissionCounts.mutex.Lock()
+	defer m.omissionCounts.mutex.Unlock()
+	if m.omissionCounts.counts == nil {
+		m.omissionCounts.counts = map[string]int{}
+	}
+	m.omissionCounts.counts[firm]++
+}
+
+func (o *omissionCounts) copyCounts() map[string]int {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return maps.Clone(o.counts)
 }

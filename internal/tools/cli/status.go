@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -133,6 +135,18 @@ func fetchReport(ctx context.Context, address string) (*health.Report, error) {
 	return report, nil
 }
 
+func writeOmissions(table io.Writer, counts map[string]int) {
+	firms := slices.SortedFunc(maps.Keys(counts), func(left, right string) int {
+		return cmp.Or(cmp.Compare(counts[right], counts[left]), cmp.Compare(left, right))
+	})
+	for index, firm := range firms {
+		firms[index] = fmt.Sprintf("%s (%d)", firm, counts[firm])
+	}
+	if len(firms) > 0 {
+		fmt.Fprintf(table, "Omitted\tproposals refused for leaving out transfers, since the node's start: %s\n", strings.Join(firms, ", "))
+	}
+}
+
 func writePassedOverFirms(table io.Writer, report *health.Report) {
 	for index, firm := range report.PassedOverFirms {
 		if index == 0 {
@@ -163,6 +177,7 @@ func writeReport(output io.Writer, report *health.Report) error {
 	fmt.Fprintf(table, "Power\t%s answers and %s can vote; a quorum needs more than 66.7%%\n",
 		formatShare(report.AnsweringPower, report.TotalPower), formatShare(report.VotingPower, report.TotalPower))
 	fmt.Fprintf(table, "Clock\t%+d ms from the other validators\nDisk\t%.1f GB free\n", report.ClockOffsetMs, float64(report.DiskAvailableBytes)/1e9)
+	writeOmissions(table, report.OmissionCounts)
 	writePassedOverFirms(table, report)
 	if len(report.MissingFirms) == 0 {
 		fmt.Fprintln(table, "\nNo firm is missing.")
