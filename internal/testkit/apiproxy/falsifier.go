@@ -11,6 +11,7 @@ import (
 	"net/http/httputil"
 	"strings"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -26,13 +27,17 @@ const (
 	// Of all requests, errorShare get a random error and silenceShare no answer.
 	errorShare   = 0.1
 	silenceShare = 0.03
+	// In every second period, the only change is to hide used references. A client cannot detect that in one answer,
+	// so it does not avoid the firm, and it is the change that can cause a second payment.
+	hidingPeriod = 4700 * time.Millisecond
 )
 
 // Falsifier is the API of a faulty firm. It serves the Connect protocol with binary messages, and needs no
 // change for a new call or field. Some answers stay true, so that clients keep asking.
 type Falsifier struct {
-	mutex  sync.Mutex
-	random *rand.Rand
+	startTime time.Time
+	mutex     sync.Mutex
+	random    *rand.Rand
 	// earlierResponses holds one true response of each type.
 	earlierResponses map[protoreflect.FullName][]byte
 	changeCounts     map[string]int
@@ -40,7 +45,9 @@ type Falsifier struct {
 
 // NewFalsifier returns a Falsifier whose choices come from seed.
 func NewFalsifier(seed uint64) *Falsifier {
-	return &Falsifier{random: rand.New(rand.NewPCG(seed, 0)), earlierResponses: map[protoreflect.FullName][]byte{}, changeCounts: map[string]int{}}
+	return &Falsifier{
+		startTime: time.Now(), random: rand.New(rand.NewPCG(seed, 0)), earlierResponses: map[protoreflect.FullName][]byte{}, changeCounts: map[string]int{},
+	}
 }
 
 // GetChangeCounts returns how often each field was changed, by its full name.
@@ -57,7 +64,7 @@ func (f *Falsifier) WrapProxy(proxy *httputil.ReverseProxy) http.Handler {
 		f.mutex.Lock()
 		draw, isForwarded, err := f.random.Float64(), f.random.IntN(2) == 0, f.drawError()
 		f.mutex.Unlock()
-		if draw >= errorShare+silenceShare {
+		if draw >= errorShare+silenceShare || f.isHiding() {
 			proxy.ServeHTTP(writer, request)
 			return
 		}
@@ -71,6 +78,8 @@ func (f *Falsifier) WrapProxy(proxy *httputil.ReverseProxy) http.Handler {
 		}
 	})
 }
+
+func (f *Falsifier) isHiding() bool { return time.Since(f.startTime)/hidingPeriod%2 == 1 }
 
 type discardingWriter struct{}
 
@@ -117,6 +126,13 @@ func (f *Falsifier) falsifyMessage(messageType protoreflect.MessageType, data []
 		f.earlierResponses[name] = data
 	}
 	m := mutator{f.random, func(field protoreflect.FieldDescriptor) { f.changeCounts[string(field.FullName())]++ }}
+	if f.isHiding() {
+		if checked, isCheck := message.Interface().(*zuvarov1.CheckReferencesResponse); isCheck && len(checked.UsedReferences) > 0 {
+			checked.UsedReferences = nil
+			f.changeCounts[string(name)+".used_references"]++
+		}
+		return proto.Marshal(message.Interface())
+	}
 	switch f.random.IntN(10) {
 	case 0, 1:
 	case 2:
@@ -127,12 +143,7 @@ func (f *Falsifier) falsifyMessage(messageType protoreflect.MessageType, data []
 		m.mutateOneField(message)
 		m.mutateOneField(message)
 	default:
-		if checked, isCheck := message.Interface().(*zuvarov1.CheckReferencesResponse); isCheck && len(checked.UsedReferences) > 0 {
-			checked.UsedReferences = nil // This is the change that can cause a second payment.
-			f.changeCounts["zuvaro.v1.CheckReferencesResponse.used_references"]++
-		} else {
-			m.mutateOneField(message)
-		}
+		m.mutateOneField(message)
 	}
 	return proto.Marshal(message.Interface())
 }

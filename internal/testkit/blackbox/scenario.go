@@ -117,10 +117,12 @@ func createCluster(options ScenarioOptions) (*devnet.Devnet, error) {
 			return nil, err
 		}
 	}
+	// A statement node indexes every firm, so no run has both statements and entry nodes without the index.
+	hasStatements := options.HasClientFaults && options.Seed%2 == 1
 	directory := filepath.Join(options.OutputDirectory, "devnet")
 	err = devnet.Init(directory, devnet.InitOptions{
 		Validators: validators, Accounts: generateAccounts(validators, options.AccountCount), Parameters: parameters,
-		Overrides: []string{fmt.Sprintf("consensus.snapshot_interval=%d", scenarioSnapshotInterval), fmt.Sprintf("index.statements=%t", options.HasClientFaults)},
+		Overrides: []string{fmt.Sprintf("consensus.snapshot_interval=%d", scenarioSnapshotInterval), fmt.Sprintf("index.statements=%t", hasStatements)},
 	})
 	if err != nil {
 		return nil, err
