@@ -198,7 +198,8 @@ func sumOutcomes(outcomes []*provenOutcome) (statusCounts map[string]int, settle
 
 // findForks compares the certificates of each height with each other and with those of the next proven height, and
 // those of a handover with the cutoffs up to the next handover. That misses no conflict: the rule of rising time is
-// transitive, and a cutoff that denies a handover also denies every later one below it.
+// transitive, and a cutoff that denies a handover also denies every later one below it. A cutoff is also compared with
+// the last handover of its own validator set, because only that pair need share signers.
 func (a *Audit) findForks() []Fork {
 	certificatesByHeight := map[types.Height][]*auditedCertificate{}
 	for _, certificate := range slices.SortedFunc(maps.Values(a.certificates), compareCertificates) {
@@ -209,20 +210,28 @@ func (a *Audit) findForks() []Fork {
 	isCutoff := func(certificate *auditedCertificate) bool {
 		return certificate.isCutoffPrecommit(a.anchor.GetEpochLength())
 	}
-	isHandover := func(certificate *auditedCertificate) bool {
-		return isCutoff(certificate) && certificate.context.IsHandover()
-	}
 	laterByHeight, handoverHeight := map[types.Height][]*auditedCertificate{}, types.Height(0)
+	handoverHeightsBySet := map[types.Hash]types.Height{}
 	for index, height := range heights {
 		certificates := certificatesByHeight[height]
 		if index > 0 {
 			laterByHeight[heights[index-1]] = slices.Clip(certificates)
 		}
-		if handoverHeight > 0 && handoverHeight != heights[index-1] && slices.ContainsFunc(certificates, isCutoff) {
-			laterByHeight[handoverHeight] = append(laterByHeight[handoverHeight], certificates...)
+		comparedHeights := map[types.Height]bool{}
+		for _, certificate := range certificates {
+			if isCutoff(certificate) {
+				comparedHeights[handoverHeight], comparedHeights[handoverHeightsBySet[certificate.validators.GetHash()]] = true, true
+			}
 		}
-		if slices.ContainsFunc(certificates, isHandover) {
-			handoverHeight = height
+		for comparedHeight := range comparedHeights {
+			if comparedHeight > 0 && comparedHeight != heights[index-1] {
+				laterByHeight[comparedHeight] = append(laterByHeight[comparedHeight], certificates...)
+			}
+		}
+		for _, certificate := range certificates {
+			if isCutoff(certificate) && certificate.context.IsHandover() {
+				handoverHeight, handoverHeightsBySet[certificate.validators.GetHash()] = height, height
+			}
 		}
 	}
 	for _, height := range heights {

@@ -100,11 +100,17 @@ function findFork(anchor: Anchor, certificates: readonly Certificate[], next: re
 function findForks(anchor: Anchor, heights: readonly Certificate[][]): Fork[] {
   const laterCertificates = heights.map((_, index) => [...(heights[index + 1] ?? [])]);
   let handoverIndex: number | undefined;
+  // Only the handover of a cutoff's own validator set need share signers with it.
+  const handoverIndexesBySet = new Map<string, number>();
   for (const [index, certificates] of heights.entries()) {
-    const cutoffs = certificates.flatMap((certificate) => getCutoffContext(anchor, certificate) ?? []);
-    if (cutoffs.length > 0 && handoverIndex !== undefined && handoverIndex < index - 1)
-      laterCertificates[handoverIndex]?.push(...certificates);
-    if (cutoffs.some(isHandover)) handoverIndex = index;
+    const cutoffs = certificates.filter((certificate) => getCutoffContext(anchor, certificate));
+    for (const comparedIndex of new Set(cutoffs.flatMap(({ set }) => [handoverIndex, handoverIndexesBySet.get(set.hash)])))
+      if (comparedIndex !== undefined && comparedIndex < index - 1) laterCertificates[comparedIndex]?.push(...certificates);
+    for (const { context, set } of cutoffs) {
+      if (!context || !isHandover(context)) continue;
+      handoverIndex = index;
+      handoverIndexesBySet.set(set.hash, index);
+    }
   }
   return heights.flatMap((certificates, index) => findFork(anchor, certificates, laterCertificates[index] ?? []) ?? []);
 }

@@ -81,6 +81,24 @@ func (g *generator) addSkippedEpochCases() {
 		bytes.Replace(chain.NewCommitFile(1).Encode(), []byte(`"height":`), []byte(`"validators_epoch": 1, "height":`), 1))
 }
 
+// addSecondHandoverAudit audits the retired set's receipt at forgedPath beside a proof from after two handovers.
+func (g *evidenceGenerator) addSecondHandoverAudit(forgedPath string) {
+	const secondEpoch, realPath = handoverEpoch + 1, "payments/commit-after-two-handovers.json"
+	chain := newUpgradedChain(evidencePowers)
+	var forks []ExpectedFork
+	for epoch := handoverEpoch; epoch <= secondEpoch; epoch++ {
+		chain.AppendEmptyBlocks(types.Height(epoch * epochLength))
+		chain.NextValidators = proofchain.NewValidatorSet(20+10*(epoch-handoverEpoch), 1, 1, 1)
+		forks = append(forks, ExpectedFork{types.Height((epoch+1)*epochLength - 2), types.Lunatic.String(), []string{realPath, forgedPath}})
+	}
+	chain.AppendEmptyBlocks((secondEpoch+1)*epochLength + 1)
+	g.files[realPath] = selectEpochProofs(chain.NewCommitFile(chain.GetHeight()), 0, handoverEpoch, secondEpoch).Encode()
+	g.manifest.Audits = append(g.manifest.Audits, AuditCase{
+		Description: "A cutoff denies two handovers. Only the first shares its signers.", Files: []string{realPath, forgedPath},
+		AuditExpectation: AuditExpectation{SettledCount: 1, Forks: forks},
+	})
+}
+
 func (g *evidenceGenerator) addDeniedHandoverCases() {
 	const handoverHeight, deniedHeight = (handoverEpoch+1)*epochLength - 2, finalEpoch*epochLength - 2
 	chain, retired := newHandoverChains(evidencePowers, proofchain.NewValidatorSet(20, 1, 1, 1))
@@ -96,6 +114,7 @@ func (g *evidenceGenerator) addDeniedHandoverCases() {
 		Description: "A proven height lies between a handover and its denial.", Files: []string{between, pair[1]},
 		AuditExpectation: AuditExpectation{SettledCount: 1, Forks: []ExpectedFork{{handoverHeight, types.Lunatic.String(), []string{between, pair[1]}}}},
 	})
+	g.addSecondHandoverAudit(pair[1])
 
 	addPair := func(expected Expectation, name, description string, branch *proofchain.Chain, firstType types.StatementType, first, second types.Height) {
 		firstHeader, secondHeader := &chain.Blocks[first-1].Header, &branch.Blocks[second-1].Header
