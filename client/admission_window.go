@@ -29,9 +29,8 @@ type admissionWindow struct {
 }
 
 type windowWaiter struct {
-	rowCount  int
-	startTime time.Time
-	acquired  chan struct{}
+	rowCount int
+	acquired chan struct{}
 }
 
 // tryAcquireRows adds rowCount rows if that needs no wait.
@@ -47,7 +46,7 @@ func (w *admissionWindow) tryAcquireRows(rowCount int) (isAcquired bool) {
 
 // acquireRows adds rowCount rows once the window has space, in order of arrival. It adds none if it returns an error.
 func (w *admissionWindow) acquireRows(ctx context.Context, rowCount int) error {
-	waiter := &windowWaiter{rowCount: rowCount, startTime: time.Now(), acquired: make(chan struct{})}
+	waiter := &windowWaiter{rowCount: rowCount, acquired: make(chan struct{})}
 	w.mutex.Lock()
 	w.waiters = append(w.waiters, waiter)
 	w.wakeWaiters()
@@ -84,16 +83,6 @@ func (w *admissionWindow) recordAdmission(rowCount int) {
 	defer w.mutex.Unlock()
 	w.applyDecay()
 	w.admittedRowCount += float64(rowCount)
-}
-
-// getQueueingDelay returns how long the oldest waiting job has waited.
-func (w *admissionWindow) getQueueingDelay() time.Duration {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if len(w.waiters) == 0 {
-		return 0
-	}
-	return time.Since(w.waiters[0].startTime)
 }
 
 // hasSpace, applyDecay and wakeWaiters require the mutex.

@@ -29,23 +29,6 @@ func TestAdmittedRowsOccupyTheWindowAgainWhenTheirReceiptsAreLate(t *testing.T) 
 	})
 }
 
-func TestOnlyABusyClientLingersForSlowResponses(t *testing.T) {
-	for _, test := range []struct {
-		rowCount               int64
-		responseTime, expected time.Duration
-	}{
-		{minBusyRows, maxUnsaturatedResponseTime, 0},
-		{minBusyRows, maxUnsaturatedResponseTime + time.Second, time.Second / 2},
-		{minBusyRows - 1, maxHedgeDelay, 0},
-	} {
-		c := &Client{pool: new(nodePool)}
-		c.activeRowCount.Store(test.rowCount)
-		if c.pool.meanResponseTime.Store(int64(test.responseTime)); c.getBacklogLinger() != test.expected {
-			t.Errorf("linger = %v for %+v", c.getBacklogLinger(), test)
-		}
-	}
-}
-
 func TestAdmissionWindowFollowsTheAdmissionRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var window admissionWindow
@@ -74,7 +57,7 @@ func TestAdmissionWindowFollowsTheAdmissionRate(t *testing.T) {
 		window.addRows(-4 * maxJobRows)
 		expectStartedCount(2 + 4 + 2)
 		cancel()
-		if synctest.Wait(); canceledCount.Load() != 2 || window.rowCount != 2*maxJobRows || window.getQueueingDelay() != 0 {
+		if synctest.Wait(); canceledCount.Load() != 2 || window.rowCount != 2*maxJobRows {
 			t.Errorf("%d jobs were canceled and %d rows remain, expected 2 and %d", canceledCount.Load(), window.rowCount, 2*maxJobRows)
 		}
 	})

@@ -255,7 +255,7 @@ func (d *delivery) handleOutcomes(a *attempt, batch *outgoingBatch, outcomes *ve
 		d.pool.latestIncludedStart.Store(new(a.startTime))
 	}
 	a.hasReceipts = true
-	d.linger.recordInclusion(header, d.startTime, time.Now(), batch.rowCount)
+	d.linger.recordInclusion(header, d.startTime, batch.rowCount)
 	offset := 0
 	for _, e := range batch.entries {
 		leaves := outcomes.Outcomes[offset : offset+len(e.rows)]

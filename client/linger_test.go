@@ -8,54 +8,82 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// simulateLinger feeds the policy a steady load for 30 one-second blocks, each of which includes the
-// jobs that started at least lead before its time. The chain's clock is an hour ahead. It returns the
-// number of jobs, and the longest time that a row which missed a block had been queued by its deadline,
-// once the policy has learned it.
-func simulateLinger(policy *lingerPolicy, lead time.Duration) (jobCount int, worstLoss time.Duration) {
-	const confirmationTime, learningBlockCount = 150 * time.Millisecond, 15
-	origin := time.Unix(1_800_000_000, 0)
-	getHeight := func(jobStart time.Time) types.Height {
-		return types.Height((jobStart.Sub(origin)+lead)/time.Second) + 1
+var lingerOrigin = time.Unix(1_800_000_000, 0)
+
+func getBlockTime(height types.Height) time.Time {
+	return lingerOrigin.Add(time.Duration(height) * time.Second)
+}
+
+// newHeader returns a header of a chain whose clock is an hour ahead.
+func newHeader(height types.Height) *types.Header {
+	return &types.Header{Context: types.Context{Height: height}, Payload: types.Payload{Time: types.NewTime(getBlockTime(height).Add(time.Hour))}}
+}
+
+// simulatedFirm has rows in a block if their job started at least lead before the block's time.
+type simulatedFirm struct {
+	lead          time.Duration
+	rowsPerSecond int
+}
+
+func (f simulatedFirm) getHeight(jobStart time.Time) types.Height {
+	return types.Height((jobStart.Sub(lingerOrigin)+f.lead)/time.Second) + 1
+}
+
+// simulateLinger feeds the policy a steady load for 30 one-second blocks. It returns the number of jobs, and the longest
+// time that a row of the first firm which missed a block had been queued by its deadline, once the policy has learned it.
+func simulateLinger(policy *lingerPolicy, firms ...simulatedFirm) (jobCount int, worstLoss time.Duration) {
+	const confirmationTime, learningBlockCount = 150 * time.Millisecond, 20
+	type batch struct {
+		jobStart time.Time
+		height   types.Height
+		rowCount int
 	}
-	getBlockTime := func(height types.Height) time.Time { return origin.Add(time.Duration(height) * time.Second) }
-	var pending []time.Time
-	for now := origin; now.Before(getBlockTime(30)); jobCount++ {
-		pending = slices.DeleteFunc(pending, func(jobStart time.Time) bool {
-			height := getHeight(jobStart)
-			isConfirmed := now.Sub(getBlockTime(height)) >= confirmationTime
+	var pending []batch
+	for now := lingerOrigin; now.Before(getBlockTime(30)); jobCount++ {
+		pending = slices.DeleteFunc(pending, func(b batch) bool {
+			isConfirmed := now.Sub(getBlockTime(b.height)) >= confirmationTime
 			if isConfirmed {
-				header := types.Header{Context: types.Context{Height: height}, Payload: types.Payload{Time: types.NewTime(getBlockTime(height).Add(time.Hour))}}
-				policy.recordInclusion(&header, jobStart, getBlockTime(height).Add(confirmationTime), 100)
+				policy.recordInclusion(newHeader(b.height), b.jobStart, b.rowCount)
 			}
 			return isConfirmed
 		})
-		jobStart := now.Add(policy.getDelay(now, int64(len(pending)), 100*int64(len(pending))))
-		if getHeight(jobStart) > getHeight(now) && getHeight(now) > learningBlockCount {
-			worstLoss = max(worstLoss, getBlockTime(getHeight(now)).Add(-lead).Sub(now))
+		jobStart := now.Add(policy.getDelay(now, 0, 0))
+		if height := firms[0].getHeight(now); firms[0].getHeight(jobStart) > height && height > learningBlockCount {
+			worstLoss = max(worstLoss, getBlockTime(height).Add(-firms[0].lead).Sub(now))
 		}
-		pending, now = append(pending, jobStart), jobStart
+		for _, firm := range firms {
+			pending = append(pending, batch{jobStart, firm.getHeight(jobStart), int(jobStart.Sub(now).Seconds() * float64(firm.rowsPerSecond))})
+		}
+		now = jobStart
 	}
 	return jobCount, worstLoss
 }
 
 func TestAdaptiveLingerCutsJobsWithoutMissingBlocks(t *testing.T) {
-	const minimum = 5 * time.Millisecond
-	for _, lead := range []time.Duration{3 * time.Millisecond, 87 * time.Millisecond, 412 * time.Millisecond} {
-		constantCount, _ := simulateLinger(newLingerPolicy(minimum, minimum, time.Second), lead)
-		adaptiveCount, worstLoss := simulateLinger(newLingerPolicy(minimum, 200*time.Millisecond, time.Second), lead)
-		if adaptiveCount > constantCount/5 || worstLoss > 2*minimum {
-			t.Errorf("lead %s: %d jobs instead of %d, and a row missed its block by lingering for %s", lead, adaptiveCount, constantCount, worstLoss)
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		firms   []simulatedFirm
+		maxLoss time.Duration
+	}{
+		"near":                   {[]simulatedFirm{{3 * ms, 10_000}}, 10 * ms},
+		"distant":                {[]simulatedFirm{{87 * ms, 10_000}}, 10 * ms},
+		"very distant":           {[]simulatedFirm{{412 * ms, 10_000}}, 10 * ms},
+		"distant beside near":    {[]simulatedFirm{{287 * ms, 5000}, {87 * ms, 5000}}, 20 * ms},
+		"near beside stragglers": {[]simulatedFirm{{87 * ms, 10_000}, {287 * ms, 100}}, 10 * ms},
+	} {
+		constantCount, _ := simulateLinger(newLingerPolicy(5*ms, 5*ms, time.Second), test.firms...)
+		adaptiveCount, worstLoss := simulateLinger(newLingerPolicy(5*ms, 200*ms, time.Second), test.firms...)
+		if adaptiveCount > constantCount/4 || worstLoss > test.maxLoss {
+			t.Errorf("%s: %d jobs instead of %d, and a row missed its block by lingering for %s", name, adaptiveCount, constantCount, worstLoss)
 		}
 	}
 }
 
 func TestLingerWithoutAPredictionFollowsTheBacklog(t *testing.T) {
-	policy, origin := newLingerPolicy(time.Millisecond, 200*time.Millisecond, time.Second), time.Unix(1_800_000_000, 0)
+	policy := newLingerPolicy(time.Millisecond, 200*time.Millisecond, time.Second)
 	recordBlock := func(height types.Height, rowCount int) time.Time {
-		blockTime := origin.Add(time.Duration(height) * time.Second)
-		policy.recordInclusion(&types.Header{Context: types.Context{Height: height}, Payload: types.Payload{Time: types.NewTime(blockTime)}}, blockTime, blockTime, rowCount)
-		return blockTime.Add(500 * time.Millisecond)
+		policy.recordInclusion(newHeader(height), getBlockTime(height), rowCount)
+		return getBlockTime(height).Add(500 * time.Millisecond)
 	}
 	recordBlock(1, minBusyRows)
 	recordBlock(2, minBusyRows)
@@ -70,28 +98,4 @@ func TestLingerWithoutAPredictionFollowsTheBacklog(t *testing.T) {
 	requireDelay("falling behind", midInterval.Add(time.Minute), 60, 10_000, 60*time.Millisecond)
 	requireDelay("stalled", midInterval.Add(time.Minute), 5000, 10_000, time.Second)
 	requireDelay("lightly loaded", recordBlock(4, 1), 100, 100, time.Millisecond)
-}
-
-// recordBusyBlock records a block whose last job started at its time, and returns the linger at the next deadline.
-func recordBusyBlock(policy *lingerPolicy, height types.Height, lateness, confirmationTime time.Duration) time.Duration {
-	blockTime := time.Unix(1_800_000_000+int64(height), 0).Add(lateness)
-	header := types.Header{Context: types.Context{Height: height}, Payload: types.Payload{Time: types.NewTime(blockTime)}}
-	policy.recordInclusion(&header, blockTime, blockTime.Add(confirmationTime), minBusyRows)
-	return policy.getDelay(blockTime.Add(time.Second), 1, minBusyRows)
-}
-
-func TestLingerAtADeadlineFollowsPredictionErrorAndConfirmationTime(t *testing.T) {
-	const ms = time.Millisecond
-	for _, test := range []struct{ jitter, confirmationTime, expected time.Duration }{
-		{0, 100 * ms, 5 * ms}, {60 * ms, 100 * ms, 30 * ms}, {0, 300 * ms, 5 * ms}, {0, 500 * ms, 100 * ms}, {0, 2000 * ms, 200 * ms},
-	} {
-		policy := newLingerPolicy(5*time.Millisecond, 200*time.Millisecond, time.Second)
-		actual := recordBusyBlock(policy, 1, 0, 100*time.Millisecond)
-		for height := range types.Height(2 * lingerSampleCount) {
-			actual = recordBusyBlock(policy, height+2, time.Duration(height%2)*test.jitter, test.confirmationTime)
-		}
-		if actual != test.expected {
-			t.Errorf("jitter %s, confirmation time %s: linger is %s, expected %s", test.jitter, test.confirmationTime, actual, test.expected)
-		}
-	}
 }

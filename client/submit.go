@@ -135,7 +135,7 @@ func (c *Client) enqueueEntry(ctx context.Context, e *entry, done func([]Result)
 	if queue.rowCount >= min(maxJobRows, maxJobBatches*c.options.MaxBatch) {
 		c.startJob()
 	} else if queue.timer == nil {
-		queue.timer = time.AfterFunc(max(c.getBacklogLinger(), c.linger.getDelay(time.Now(), c.activeJobCount.Load(), c.activeRowCount.Load())), c.flushQueue)
+		queue.timer = time.AfterFunc(c.linger.getDelay(time.Now(), c.activeJobCount.Load(), c.activeRowCount.Load()), c.flushQueue)
 	}
 	return nil
 }
