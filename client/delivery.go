@@ -26,6 +26,8 @@ const (
 	maxAnswerDelay = 2 * maxHedgeDelay
 	// maxBudgetDelay is the age from which a stalled attempt is abandoned even if the resend budget is empty.
 	maxBudgetDelay = 8 * time.Second
+	// For backlogMemory after a late receipt, the chain is taken to have a backlog.
+	backlogMemory = 10 * time.Second
 	// signatureCheckTime is the time allowed to an entry node for each batch of a request.
 	signatureCheckTime = 100 * time.Microsecond
 )
@@ -251,10 +253,7 @@ func (d *delivery) handleOutcomes(a *attempt, batch *outgoingBatch, outcomes *ve
 		return
 	}
 	d.markDone(batch)
-	if latest := d.pool.latestIncludedStart.Load(); latest == nil || a.startTime.After(*latest) {
-		d.pool.latestIncludedStart.Store(new(a.startTime))
-	}
-	a.hasReceipts = true
+	d.recordReceipts(a)
 	d.linger.recordInclusion(header, d.startTime, batch.rowCount)
 	offset := 0
 	for _, e := range batch.entries {
@@ -303,9 +302,22 @@ func (d *delivery) abandonStalledAttempts() {
 	}
 }
 
+func (d *delivery) recordReceipts(a *attempt) {
+	a.hasReceipts = true
+	if latest := d.pool.latestIncludedStart.Load(); latest == nil || a.startTime.After(*latest) {
+		d.pool.latestIncludedStart.Store(new(a.startTime))
+	}
+	if time.Since(a.startTime) > d.getReceiptTimeout() {
+		d.pool.lateReceiptTime.Store(new(time.Now()))
+	}
+}
+
 // isOvertaken reports whether the first attempt of a delivery has no receipt, while one that started clearly later has.
-// That shows a node that withholds or cannot forward batches after one block.
+// That shows a node that withholds or cannot forward batches after one block. A chain with a backlog reorders batches anyway.
 func (d *delivery) isOvertaken(a *attempt) bool {
+	if late := d.pool.lateReceiptTime.Load(); late != nil && time.Since(*late) < backlogMemory {
+		return false
+	}
 	latest := d.pool.latestIncludedStart.Load()
 	return d.stallCount == 0 && !a.hasReceipts && latest != nil && latest.Sub(a.startTime) > d.pool.getMaxLag(a.node)
 }

@@ -32,6 +32,8 @@ type nodePool struct {
 	networkDelay     atomic.Int64
 	// latestIncludedStart is the start of the latest attempt that has got receipts.
 	latestIncludedStart atomic.Pointer[time.Time]
+	// lateReceiptTime is when a receipt last arrived after the receipt timeout.
+	lateReceiptTime atomic.Pointer[time.Time]
 }
 
 func newNodePool(config Config, minHedgeDelay time.Duration) (*nodePool, error) {

@@ -70,15 +70,17 @@ func TestRoundTripFallsAtOnceAndRisesSlowly(t *testing.T) {
 func TestAttemptIsAbandonedOnceAClearlyLaterOneHasReceipts(t *testing.T) {
 	const hedgeDelay = 100 * time.Millisecond
 	for _, test := range []struct {
-		lead                     time.Duration
-		hasReceipts, isAbandoned bool
-	}{{hedgeDelay, false, false}, {2 * hedgeDelay, true, false}, {2 * hedgeDelay, false, true}} {
+		lead                                 time.Duration
+		hasReceipts, hasBacklog, isAbandoned bool
+	}{{lead: hedgeDelay}, {lead: 2 * hedgeDelay, hasReceipts: true}, {lead: 2 * hedgeDelay, hasBacklog: true}, {lead: 2 * hedgeDelay, isAbandoned: true}} {
 		synctest.Test(t, func(t *testing.T) {
 			pool := &nodePool{minHedgeDelay: hedgeDelay}
 			c := &Client{genesis: &types.Genesis{Parameters: types.NewDefaultParameters()}, chain: newChainTracker(nil, nil), pool: pool}
 			a := &attempt{node: new(node), startTime: time.Now(), hasAnswered: true, hasReceipts: test.hasReceipts}
 			d := &delivery{job: &job{Client: c}, attempts: []*attempt{a}}
-			pool.latestIncludedStart.Store(new(a.startTime.Add(test.lead)))
+			if d.recordReceipts(&attempt{startTime: a.startTime.Add(test.lead)}); test.hasBacklog {
+				d.recordReceipts(&attempt{startTime: a.startTime.Add(-time.Minute)})
+			}
 			for _, expected := range []bool{false, test.isAbandoned} { // The node may lag by the hedge delay.
 				time.Sleep(hedgeDelay)
 				if d.abandonStalledAttempts(); a.isAbandoned != expected {
