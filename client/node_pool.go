@@ -24,7 +24,9 @@ type nodePool struct {
 	transports
 	// nodes starts with those that the client's firms operate. The order is otherwise random, so
 	// that different clients use different nodes.
-	nodes          []*node
+	nodes []*node
+	// soleFirm is the firm of the client's keys, or empty if they are of several.
+	soleFirm       string
 	selectionCount atomic.Uint64
 	minHedgeDelay  time.Duration
 	// meanResponseTime is a moving average without the round trips. Both fields are in nanoseconds.
@@ -49,6 +51,9 @@ func newNodePool(config Config, minHedgeDelay time.Duration) (*nodePool, error) 
 			return nil, err
 		}
 		pool.nodes = append(pool.nodes, node)
+	}
+	if firmKeys := slices.DeleteFunc(slices.Clone(config.Keys), func(key FirmKey) bool { return key.Firm == "" }); len(firmKeys) == 1 {
+		pool.soleFirm = firmKeys[0].Firm
 	}
 	rand.Shuffle(len(pool.nodes), func(i, j int) { pool.nodes[i], pool.nodes[j] = pool.nodes[j], pool.nodes[i] })
 	pool.nodes = moveToFront(pool.nodes, func(n *node) bool {
@@ -137,6 +142,9 @@ func (p *nodePool) selectEntryNode(previousNodes []*node, nodeCount int) *node {
 		return findLeastRecentNode(nodes, previousNodes)
 	}
 	candidates, nearCount := rankEntryNodes(candidates)
+	if !candidates[0].isOwnedBy(p.soleFirm) {
+		nodeCount = max(nodeCount, 2) // If that firm withholds batches, those of the second node overtake them.
+	}
 	return candidates[p.selectionCount.Add(1)%uint64(min(nearCount, nodeCount))]
 }
 

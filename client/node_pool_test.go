@@ -38,7 +38,7 @@ func TestEntryNodesAreNearAndOfMoreOperatorsAsTheLoadGrows(t *testing.T) {
 	const ms = time.Millisecond
 	farOwn, own, secondOwn := newMeasuredNode("own", 80*ms), newMeasuredNode("own", 9*ms), newMeasuredNode("own", 2*ms)
 	far, near := newMeasuredNode("far", 40*ms), newMeasuredNode("near", ms)
-	pool := &nodePool{nodes: []*node{farOwn, own, secondOwn, far, new(node), near}}
+	pool := &nodePool{soleFirm: "own", nodes: []*node{farOwn, own, secondOwn, far, new(node), near}}
 	requireSelection := func(pendingRowCount int64, expected ...*node) {
 		t.Helper()
 		pool.selectionCount.Store(math.MaxUint64)
@@ -52,7 +52,7 @@ func TestEntryNodesAreNearAndOfMoreOperatorsAsTheLoadGrows(t *testing.T) {
 	requireSelection(rowsPerEntryNode, own, near)
 	requireSelection(1<<20, own, near, secondOwn)
 	own.avoidAsEntryUntil = time.Now().Add(-time.Second)
-	requireSelection(1, near)
+	requireSelection(1, near, secondOwn)
 	for _, n := range []*node{own, secondOwn, near} {
 		n.markDown(0)
 	}
