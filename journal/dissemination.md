@@ -1,5 +1,7 @@
 # Block dissemination
 
+[data-path.md](data-path.md) replaced this design in 0.3.0. The commands below need commit `2ffb498`.
+
 **Chosen:** one relay tree for each part, with pulls for losses. `direct` and `erasure` stay behind
 `peer.broadcast_mode`. Spreading batches ahead of time, with only digests in the slices, is commit `b290e7f`.
 

@@ -10,29 +10,15 @@ import (
 
 const module = "github.com/zuvaro-exchange-union/zuvaro/"
 
-// layers lists package path prefixes from the top. A package may import its own layer and lower ones.
-// Unlisted packages are leaves below all of these.
-var layers = [][]string{
-	{"cmd"},
-	{"internal/testkit"},
-	{"internal/tools/cli", "internal/tools/bench", "internal/tools/devnet", "internal/tools/payment", "internal/tools/founding"},
-	{"internal/node/node", "internal/node/config", "internal/node/api", "web/status"},
-	{"internal/node/replica", "internal/node/assembly", "internal/node/references"},
-	{
-		"internal/network/p2p", "internal/network/health", "internal/network/overlay",
-		"internal/network/broadcast", "internal/network/mempool", "internal/network/blocksync", "internal/network/evidencenet",
-		"internal/storage/history", "internal/storage/index", "internal/storage/archive", "internal/storage/store", "internal/core/signer",
-	},
-	{"internal/core/consensus", "internal/core/chain", "internal/core/ledger", "internal/core/evidence", "internal/core/schedule"},
-	{"client"},
-	{"verify"},
+// layers lists directories from the top. A package may import its own layer and lower ones.
+// internal/base and the remaining public packages are below all of these.
+var layers = []string{
+	"cmd", "internal/testkit", "internal/tools", "internal/node", "web", "internal/network", "internal/storage", "internal/core", "client", "verify",
 }
 
 func getLayer(path string) int {
-	for depth, prefixes := range layers {
-		if slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(path+"/", module+prefix+"/") }) {
-			return depth
-		}
+	if depth := slices.IndexFunc(layers, func(directory string) bool { return strings.HasPrefix(path+"/", module+directory+"/") }); depth >= 0 {
+		return depth
 	}
 	return len(layers)
 }
@@ -68,6 +54,25 @@ func TestPublicPackagesLinkNoNodeCode(t *testing.T) {
 	for _, path := range listPackages(t, "-deps", module+"client", module+"verify") {
 		if getLayer(path) < getLayer(module+"client") || strings.Contains(path, "pebble") {
 			t.Errorf("client or verify links %s", path)
+		}
+	}
+}
+
+func TestEveryInternalPackageIsInALayer(t *testing.T) {
+	for _, path := range listPackages(t, module+"internal/...") {
+		if getLayer(path) == len(layers) && !strings.HasPrefix(path, module+"internal/base/") {
+			t.Errorf("%s is in no layer", path)
+		}
+	}
+}
+
+func TestCoreImportsNoInputOrOutput(t *testing.T) {
+	for _, line := range listPackages(t, "-f", `{{.ImportPath}} {{join .Imports " "}}`, module+"internal/core/...") {
+		paths := strings.Fields(line)
+		for _, forbidden := range []string{"os", "net", "net/http", module + "internal/base/vfs"} {
+			if slices.Contains(paths, forbidden) {
+				t.Errorf("%s imports %s", paths[0], forbidden)
+			}
 		}
 	}
 }

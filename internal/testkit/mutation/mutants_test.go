@@ -59,6 +59,10 @@ var mutants = []mutant{
 	}},
 
 	{"committed offenses are admitted again", simulator, []patch{{"internal/core/evidence/section.go", "getHeightBits(key)&heightBit != 0", "getHeightBits(key)&heightBit != 0 && false"}}},
+	{"omitted transfers are accepted", simulator, []patch{{roundFile, "check.OmitsTransfers && m.isStrictRound()", "false"}}},
+	{"overdue batches are not offered", "./internal/network/mempool", []patch{{"internal/network/mempool/inclusion.go", "m.config.Broadcast.Offer(state.Proposer, state.unsentKeys)", ""}}},
+	{"a firm is owed more than its share", "./internal/network/mempool", []patch{{"internal/network/mempool/inclusion.go", "+getCost(batch) <= share", " <= 100*share"}}},
+	{"rebuilt slice is not checked", "./internal/network/broadcast", []patch{{"internal/network/broadcast/parts.go", "crypto.HashBytes(data) != part.hash", "false"}}},
 	{"inclusion rule is not applied", simulator, []patch{{roundFile, "return check.OmitsEvidence &&", "return false &&"}}},
 
 	{"votes of a distrusted peer are not compared", simulator, []patch{

@@ -42,6 +42,8 @@ type Node struct {
 	Firm     types.FirmID
 	Fault    Fault
 
+	// TakesNoLoad keeps Run from submitting batches to the node.
+	TakesNoLoad bool
 	// pending holds the batches that were submitted here and have no confirm certificate here yet.
 	pending []*submission
 }

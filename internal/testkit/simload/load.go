@@ -68,7 +68,7 @@ func (c *Cluster) drawEntryNode() *Node {
 		for index, candidate := range c.Nodes {
 			if power := validators.GetValidator(index).Power; point >= power {
 				point -= power
-			} else if candidate.Process.IsStopped() || candidate.Fault != NoFault {
+			} else if candidate.Process.IsStopped() || candidate.TakesNoLoad || candidate.Fault != NoFault {
 				break
 			} else {
 				return candidate

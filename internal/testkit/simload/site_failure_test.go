@@ -1,0 +1,27 @@
+package simload
+
+import (
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+)
+
+func TestSiteThatIsSilentlyCutOffDelaysNoBatchForLong(t *testing.T) {
+	const failedSite, cutTime = 3, 8 * time.Second
+	cluster := modelchain.Must(NewCluster(Options{
+		Seed: 1, Topology: simnet.NewGlobalTopology(), ValidatorCount: 32, ValidatorsPerMachine: 2, SpreadsFirms: true, BlockInterval: time.Second,
+	}))
+	cluster.Filter = func(message *simnet.Message) bool {
+		return cluster.GetTime() < cutTime || (message.From.Location.Site == failedSite) == (message.To.Location.Site == failedSite)
+	}
+	for _, node := range cluster.Nodes {
+		node.TakesNoLoad = node.Endpoint.Location.Site == failedSite
+	}
+	load := testLoad
+	load.Duration = 15 * time.Second
+	if report := modelchain.Must(cluster.Run(load)); report.GetLatency(1) > 4*time.Second || report.LostRoundCount == 0 {
+		t.Errorf("%v", report)
+	}
+}
