@@ -9,10 +9,12 @@ import (
 )
 
 func TestSiteThatIsSilentlyCutOffDelaysNoBatchForLong(t *testing.T) {
-	const failedSite, cutTime = 3, 8 * time.Second
+	const cutTime = 8 * time.Second
 	cluster := modelchain.Must(NewCluster(Options{
 		Seed: 1, Topology: simnet.NewGlobalTopology(), ValidatorCount: 32, ValidatorsPerMachine: 2, SpreadsFirms: true, BlockInterval: time.Second,
 	}))
+	// That proposer's turn comes soon after the cut.
+	failedSite := cluster.Nodes[cluster.Nodes[0].State.GetView().PredictProposer(11, 0)].Endpoint.Location.Site
 	cluster.Filter = func(message *simnet.Message) bool {
 		return cluster.GetTime() < cutTime || (message.From.Location.Site == failedSite) == (message.To.Location.Site == failedSite)
 	}
