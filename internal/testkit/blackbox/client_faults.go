@@ -31,6 +31,8 @@ const (
 	clientLifetimeIntervals = 8
 	// ownDelayPeriod is how long each of ownDelays lasts.
 	ownDelayPeriod = 1300 * time.Millisecond
+	// honestIndexDelay makes the faulty firm the nearest other index, which the SDK asks first.
+	honestIndexDelay = 40 * time.Millisecond
 	// entryFirmCount firms serve the client that skips the reference check.
 	entryFirmCount = 3
 )
@@ -156,7 +158,11 @@ func (f *clientFaults) addTarget(id types.FirmID) (err error) {
 	middlewares := map[string]apiproxy.Middleware{name: delayOwnNode, f.faultyFirm: f.falsifier.WrapProxy}
 	for _, node := range f.cluster.Nodes {
 		endpoint := newTrustedEndpoint(node)
-		if middleware := middlewares[node.Firm]; middleware != nil {
+		middleware := middlewares[node.Firm]
+		if middleware == nil && f.isIndexedBy(node, id) {
+			middleware = apiproxy.NewDelay(func() time.Duration { return honestIndexDelay })
+		}
+		if middleware != nil {
 			if endpoint.URL, err = f.proxies.StartProxy(endpoint.URL, middleware); err != nil {
 				return err
 			}
