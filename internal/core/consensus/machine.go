@@ -108,6 +108,7 @@ type roundState struct {
 	proposedAt  time.Duration
 	// timelyUntil is when the block must be in hand, for tryJudgeProposer.
 	timelyUntil, roundTrip          time.Duration
+	prevotedAt                      time.Duration
 	isStreamed, isJudged, isOffered bool
 	// requesters have complained to this node, and forwardedTo have been sent the proposal by it.
 	requesters, forwardedTo types.Bitmap

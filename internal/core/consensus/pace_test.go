@@ -48,10 +48,12 @@ func (h *harness) tickAtDeadline() (sent []string) {
 
 func TestPrevoteOfANewBlockWaitsForOneToken(t *testing.T) {
 	h, _ := newCaughtUpHarness(t, false)
-	h.expect(h.propose(h.newBlock(1, 0), 0), "")
+	block := h.newBlock(1, 0)
+	h.expect(h.propose(block, 0), "")
 	if sent := h.tickAtDeadline(); h.now != tokenPeriod || !slices.Equal(sent, []string{"prevote"}) {
 		t.Fatalf("sent %q at %v, expected a prevote at %v", sent, h.now, tokenPeriod)
 	}
+	h.certify(block.Header.GetStatement(types.Prevote, 0))
 	for !slices.Contains(h.tickAtDeadline(), "timeout") {
 	}
 	if expected := tokenPeriod + consensus.NewDefaultTiming().DecisionTimeout; h.now != expected {

@@ -118,6 +118,7 @@ func (m *Machine) tryPrevote() bool {
 	if m.round.isPrevoteDelayed = m.isWaitingForToken(); m.round.isPrevoteDelayed {
 		return false
 	}
+	m.round.prevotedAt = m.getNow()
 	m.castVote(statement)
 	return true
 }

@@ -115,6 +115,10 @@ func (m *Machine) getRoundDeadline() time.Duration {
 		return min(proposalDeadline, round.probe.timeoutAt)
 	case m.isStrictRound() && !m.hasProposedBlock():
 		return proposalDeadline
+	case m.isStrictRound() && round.ownVotes[types.Prevote] != nil && m.findPolka(round.number) == nil && m.height.commit == nil:
+		// A proposer whose firms abstain needs only a few refusals to waste its turn without a quorum's complaint. The
+		// deadline leaves a timely prevote one retry, and a late one a step.
+		return max(proposalDeadline, round.prevotedAt+m.getNetworkDelay()+m.loadDelay/2) + m.config.Timing.RetryDelay/2
 	default:
 		return decisionDeadline
 	}

@@ -55,6 +55,7 @@ var scheduleMutants = []mutant{
 	{"a complaint needs no quorum", chainPackage, []patch{{"types/complaint.go", " || !validators.IsQuorum(validators.SumPower(c.Signers))", ""}}},
 	{"state root omits the penalties", chainPackage, []patch{{"internal/core/chain/head.go", "remainder = view.Penalties.AppendTo(remainder)", ""}}},
 	{"withheld parts earn the decision timeout", simulator, []patch{{timersFile, "case m.isStrictRound() && !m.hasProposedBlock():", "case false:"}}},
+	{"a block without a polka earns the decision timeout", simulator, []patch{{timersFile, "case m.isStrictRound() && round.ownVotes", "case false && round.ownVotes"}}},
 	{"proposals are not forwarded", simulator, []patch{{complaintsFile, "m.sendToIndexes(recipients, &forwarded)", ""}}},
 	{"timers ignore round trips", simulator, []patch{{timersFile, "max(m.height.quorumRoundTrip, min(proposerRoundTrip, maxProposerRoundTrip))", "0 * proposerRoundTrip"}}},
 	{"rows of a block have no bound", chainPackage, []patch{{"types/block_budget.go", " && b.rowCount <= b.MaxRows", ""}}},

@@ -103,3 +103,18 @@ func TestDefaultTimersFitLongRoundTripsAndShortBlocks(t *testing.T) {
 		s.requireCondition(len(s.view.Penalties) == 0, "penalties are %v with a one-way delay of %v", s.view.Penalties, delay)
 	}
 }
+
+// One honest prevote is missing, as after a refusal that few share, and the adversary abstains. No quorum complains.
+func TestBlockThatGetsNoPolkaDoesNotCostTheDecisionTimeout(t *testing.T) {
+	runAttackScript(t, withThreeByzantineOfTen, func(s *script) {
+		s.takeNextTurn()
+		dueTime := s.GetTime()
+		s.sendBlock(newBackdatedBlock(s.view), s.honest[1:]...)
+		s.filterMessage = func(message *simnet.Message) bool {
+			statement, _ := findStatement(message)
+			return message.To != s.honest[0].endpoint || statement.Type != types.Proposal || statement.Round > 0
+		}
+		s.awaitRound(1, s.honest...)
+		s.requireCondition(s.GetTime()-dueTime < 700*time.Millisecond, "the round ended %v after its due time", s.GetTime()-dueTime)
+	})
+}
