@@ -17,6 +17,8 @@ const (
 	reviewInterval = 20 * time.Millisecond
 	// overdueBlockCount blocks without the batches mean that their entry node withholds them.
 	overdueBlockCount = 3
+	// receiptRoundTripCount round trips of the network cover the dissemination and the votes of two blocks.
+	receiptRoundTripCount = 4
 	// maxAbandonedAttempts stalled requests stay open, in case they answer after all.
 	maxAbandonedAttempts = 2
 	// maxUnansweredAttempts makes a backlog wait in the client. In an entry node's queue it would exceed the
@@ -280,11 +282,13 @@ func (d *delivery) abandonStalledAttempts() {
 			a.overdueHeight = verifiedHeight + overdueBlockCount
 		}
 		isDue := now.After(a.answerTime)
-		if a.omissionTime.IsZero() && ((a.overdueHeight > 0 && verifiedHeight >= a.overdueHeight) || d.isOvertaken(a)) {
+		// Heights alone mislead if blocks are shorter than the way to the proposer, or the verified height was stale.
+		isLate := now.Sub(a.startTime) > d.getReceiptTimeout()
+		if a.omissionTime.IsZero() && ((isLate && a.overdueHeight > 0 && verifiedHeight >= a.overdueHeight) || d.isOvertaken(a)) {
 			a.omissionTime = now
 		}
 		isOverdue := !a.omissionTime.IsZero() && now.Sub(a.omissionTime) >= d.pool.getMaxLag(a.node) && isDue
-		if !d.wasLate && (isOverdue || now.Sub(a.startTime) > d.getReceiptTimeout()) {
+		if !d.wasLate && (isOverdue || isLate) {
 			d.wasLate = true
 			d.updateWindow()
 		}
@@ -324,7 +328,7 @@ func (d *delivery) isOvertaken(a *attempt) bool {
 
 // getReceiptTimeout allows a batch to miss one block. An overloaded chain makes few, large blocks, so heights show a backlog too late.
 func (c *Client) getReceiptTimeout() time.Duration {
-	return 2*c.genesis.Parameters.GetBlockInterval() + targetAdmissionTime
+	return 2*c.genesis.Parameters.GetBlockInterval() + targetAdmissionTime + receiptRoundTripCount*time.Duration(c.pool.networkDelay.Load())
 }
 
 // mayResend charges the resend of a stalled attempt to the budget, unless the stall is too long for a false alarm.

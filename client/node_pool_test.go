@@ -90,3 +90,21 @@ func TestAttemptIsAbandonedOnceAClearlyLaterOneHasReceipts(t *testing.T) {
 		})
 	}
 }
+
+func TestBlocksWithoutABatchCountOnlyAfterTheReceiptTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const ms = time.Millisecond
+		n := newMeasuredNode("", 200*ms)
+		c := &Client{genesis: &types.Genesis{Parameters: types.Parameters{BlockIntervalMs: 100}}, chain: &chainTracker{height: 9}, pool: &nodePool{nodes: []*node{n}}}
+		c.pool.updateNetworkDelay()
+		a := &attempt{node: n, startTime: time.Now(), hasAnswered: true, overdueHeight: 4}
+		d := &delivery{job: &job{Client: c}, attempts: []*attempt{a}}
+		for ; !a.isAbandoned; d.abandonStalledAttempts() {
+			time.Sleep(100 * ms)
+		}
+		// The receipt timeout is 1.5 s, and the node may lag by 400 ms.
+		if age := time.Since(a.startTime); age != 2000*ms {
+			t.Errorf("the attempt was abandoned after %s, expected 2s", age)
+		}
+	})
+}
