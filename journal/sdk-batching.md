@@ -12,7 +12,7 @@ A row's latency depends only on which block it reaches, so waiting is free excep
 deadline. The adaptive policy learns the deadline from receipts: the start of the last job (the rows of one linger period) that each
 block included, relative to the block's time. That needs no synchronized clock and no estimate of the
 network delay. It then waits half of the distance to the nearest deadline, between 5 and 200 ms.
-[Later changes](#fewer-small-jobs) lengthened the waits around a deadline.
+[Later changes](#fewer-small-jobs) lengthened the waits around a deadline, and [two rules](#two-rules-instead-of-six) remain today.
 
 16 validators of 16 firms, 15,000 transfers a second for 15 s, at most 50 a signature, 1 s blocks, on a
 32-core machine that other work kept at a load of 20 to 33. Three alternating runs of
@@ -37,7 +37,7 @@ one block earlier, the same workload went from 19 to 24 transfers a signature.
 
 An entry node says nothing between admitting a batch and its receipt, so silence on the stream means
 nothing. Sending every batch to two nodes would double the entry work all the time, and was not built.
-Instead the client uses 8 entry nodes and probes each every 100 ms. The probes also expose a node that is
+Instead the client probes its [entry nodes](sdk-distance.md), then always 8, every 100 ms. The probes also expose a node that is
 cut off, as soon as another shows a higher commit.
 
 The same workload, with two validators failed after 6.7 s. One was the only own node of the largest firm.
@@ -129,3 +129,34 @@ not measured by itself. A fixed threshold of 400 ms failed in the test of the po
 
 **Roofline.** At a cap of 50 the benchmark allows about 38 transfers a signature, because 1% of its rows are in groups of about three rows and two
 signatures. Jobs of at most 8,192 rows leave a partial batch for each of 40 firms, which makes it 35. Larger jobs were not tried.
+
+## Two rules instead of six
+
+The linger had grown six rules: the deadline; a floor from its prediction error; 1 ms a job without a prediction; half of a late receipt's
+delay; a rule for more than 256 jobs; and one for the admission window's queue and slow responses. The last five all say "wait longer when
+behind". One replaces them: a busy client waits at least 1 ms for each unfinished job. With a latency of L ms that settles at the square root of L.
+
+The deadline was the start of the last job that a block included. In a client of several firms that is the nearest firm's deadline, and the
+distant firms, which set the p99, lingered up to 100 ms across theirs. Now it is the start of the first job that missed the block, the earliest 1% of the rows aside.
+
+The two sides of each pair ran at once, on a machine that other work kept at a load of 50 to 200. Every run passed the model check.
+
+| Workload | Figure | Six rules | Two rules |
+|---|---|---|---|
+| Global emulation, 12 validators, 2,000/s | p99, ms | 1,791, 1,787, 1,772 | 1,731, 1,683, 1,702 |
+| | Transfers a signature | 12.9, 12.5, 12.2 | 11.5, 11.6, 11.2 |
+| Local, 8 validators, 40 firms, 15,000/s | p99, ms | 1,124, 1,247, 1,200 | 1,135, 1,214, 1,230 |
+| | Transfers a signature | 19.6, 21.0, 20.6 | 18.9, 19.9, 20.2 |
+| One validator, a burst of 150,000/s for 5 s | p99, s | 14.4, 11.7, 11.1 | 15.4, 11.3, 11.5 |
+| Four validators, a burst of 200,000/s for 5 s | p99, s | 43.5, 38.4, 53.4 | 42.3, 40.3, 42.4 |
+
+The bursts ran on three shared cores, before the new deadline and the new data path. The cost is 2 to 12% more signatures.
+
+The limiters were removed one at a time in the same way:
+
+| Limiter | p99 with / without, s | Kept |
+|---|---|---|
+| 256 unanswered submissions | Burst: 38.7 / 45.9, 48.8 / 48.1. One signature a transfer: 18.2 / 20.8, 17.3 / 17.2, 16.9 / 18.0 | Yes: better in three pairs, and within 2% in two |
+| Resend budget | 12 validators far beyond saturation: 26.0 / 20.2, 19.7 / 20.5, 30.8 / 25.4 | Yes, for its [gain near saturation](#resends-under-overload), which this machine could not repeat. It did not help here |
+| Admission window, and its exemption for small firms | [Measured before](saturation-scheduling.md#a-backlog-that-sustained-itself) | Yes |
+| One queue for a firm's checks | [Measured before](#after-an-outage) | Yes |
