@@ -110,6 +110,8 @@ type roundState struct {
 	timelyUntil, roundTrip          time.Duration
 	prevotedAt                      time.Duration
 	isStreamed, isJudged, isOffered bool
+	// isDistrustWaived says that a proposal of the distrusted proposer has been read.
+	isDistrustWaived bool
 	// requesters have complained to this node, and forwardedTo have been sent the proposal by it.
 	requesters, forwardedTo types.Bitmap
 	probe                   proposerProbe
@@ -208,7 +210,11 @@ func (m *Machine) HandleMessage(peer transport.PeerID, message Message) {
 	// The evidence layer has its own budget for each peer, so one invalid signature hides no offense from it.
 	m.observeUnverified(peer, message)
 	if m.getNow() < m.distrustedUntil[peer] {
-		return
+		// Only some validators distrust a peer. If they ignored its proposal, its round would split them.
+		if _, isProposal := message.(*ProposalMessage); !isProposal || peer != m.getPeer(m.round.proposer) || m.round.isDistrustWaived {
+			return
+		}
+		m.round.isDistrustWaived = true
 	}
 	m.recordProbeAnswer(peer)
 	m.dispatchMessage(peer, message)

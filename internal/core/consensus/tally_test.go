@@ -61,3 +61,19 @@ func TestDistrustDoublesWithEachInvalidSignature(t *testing.T) {
 		}
 	}
 }
+
+// Otherwise only the validators that were not its collectors would get its block in time.
+func TestDistrustedProposerStillHasOneProposalRead(t *testing.T) {
+	h := newHarness(t)
+	forgeProposal := func(round types.Round) {
+		forged := h.newProposal(h.newBlock(1, round), round)
+		forged.Signature[5]++
+		h.deliver(h.view.GetProposer(round), forged)
+	}
+	forgeProposal(2)
+	h.expect(h.propose(h.newBlock(1, 2), 2), "prevote")
+	h.endRound(2)
+	forgeProposal(3)
+	forgeProposal(3)
+	h.expect(h.propose(h.newBlock(1, 3), 3), "")
+}
