@@ -38,6 +38,7 @@ gets genesis.json, report.json, evidence/*.json, the proofs that were shown to t
 	flags.Float64Var(&options.Rate, "rate", options.Rate, "transfers a second")
 	flags.IntVar(&options.AccountCount, "accounts", options.AccountCount, "number of accounts")
 	flags.DurationVar(&options.BlockInterval, "block-interval", 0, "time between blocks (default 250ms, and 1s above 20 validators)")
+	flags.StringVar(&options.Network, "network", "local", "local, or regional or global to delay messages between four sites")
 	flags.IntVar(&options.PermutationCount, "permutations", options.PermutationCount, "evidence-flood: proofs that the faulty validators send")
 	flags.DurationVar(&options.PartitionDuration, "partition", options.PartitionDuration, "partition-return: how long the validator is cut off")
 	flags.BoolVar(&options.EnforcesTargets, "enforce-targets", false, "also fail on a missed performance target; needs idle machines")

@@ -5,19 +5,22 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 )
 
 const (
 	// maxPeerDownloads downloads of maxChunksInFlight chunks fill a client's request queue at a server.
 	maxPeerDownloads  = 2
 	maxChunksInFlight = 8
-	// A source has responseTimeout for its first chunk, and then earns time at minBytesPerSecond, of
+	// A source has responseTimeout for its first chunk, and then earns time at minBytesPerSecond plus a round trip a chunk, of
 	// which it may save up maxSavedTime. Each timeout doubles the source's times, up to
 	// maxTimeoutDoublings times, so that a slow link completes and a slow faulty peer loses its turn.
 	responseTimeout     = 500 * time.Millisecond
 	maxSavedTime        = 1500 * time.Millisecond
 	minBytesPerSecond   = 8 << 20
 	maxTimeoutDoublings = 6
+	// maxSourceRoundTrip bounds the time that a source gains by seeming distant.
+	maxSourceRoundTrip = 300 * time.Millisecond
 )
 
 // download fetches one object from one source, because sources encode an object differently.
@@ -33,6 +36,7 @@ type download struct {
 	chunks        [][]byte
 	receivedCount int
 	startTime     time.Duration
+	roundTrip     time.Duration
 	deadline      time.Duration
 	cancelTimer   func()
 }
@@ -43,12 +47,19 @@ func (s *Syncer) startDownload(source *peer, key objectKey, maxBytes int64, done
 	s.lastDownload++
 	started := &download{id: s.lastDownload, source: source, key: key, maxBytes: maxBytes, done: done}
 	started.startTime = s.config.Loop.GetMonotonicTime()
-	started.deadline = started.startTime + source.scaleTimeout(responseTimeout)
+	roundTrip, _ := s.config.Network.GetRoundTrip(source.id)
+	started.roundTrip = min(roundTrip, maxSourceRoundTrip)
+	started.deadline = started.startTime + source.scaleTimeout(responseTimeout) + started.getSlowStartTime()
 	s.downloads[started.id] = started
 	source.downloadCount++
 	s.requestNextChunk(started)
 	s.checkDeadline(started)
 	return started
+}
+
+// getSlowStartTime returns what distance adds to the first chunk on an idle link.
+func (d *download) getSlowStartTime() time.Duration {
+	return d.roundTrip + transport.GetSlowStartTime(chunkBytes, d.roundTrip)
 }
 
 func (p *peer) scaleTimeout(timeout time.Duration) time.Duration { return timeout << p.timeoutCount }
@@ -108,11 +119,11 @@ func (s *Syncer) handleChunk(sender *peer, chunk *chunkResponse) {
 		s.finishDownload(active, nil)
 		return
 	}
-	earnedTime := sender.scaleTimeout(ratelimit.GetCost(chunkBytes, minBytesPerSecond))
+	earnedTime := sender.scaleTimeout(ratelimit.GetCost(chunkBytes, minBytesPerSecond)) + active.roundTrip
 	if chunk.chunkIndex == 0 {
 		earnedTime += sender.scaleTimeout(responseTimeout)
 	}
-	active.deadline = min(active.deadline+earnedTime, s.config.Loop.GetMonotonicTime()+sender.scaleTimeout(maxSavedTime))
+	active.deadline = min(active.deadline+earnedTime, s.config.Loop.GetMonotonicTime()+sender.scaleTimeout(maxSavedTime)+active.getSlowStartTime())
 	for len(active.chunks) < min(chunkCount, active.receivedCount+maxChunksInFlight) {
 		s.requestNextChunk(active)
 	}

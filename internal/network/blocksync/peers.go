@@ -19,6 +19,12 @@ const (
 	maxBackoff = 4 * time.Second
 	// invalidDataBackoff applies to a source whose data failed verification.
 	invalidDataBackoff = 30 * time.Second
+	// A source's weight is divided by its round trip in units of nearRoundTrip, but not for nearFailurePeriod after
+	// a failure that suggests a faulty source, because all near validators may be faulty.
+	nearRoundTrip     = 3 * time.Millisecond
+	nearFailurePeriod = time.Second
+	// distanceWeightBits keeps that division exact enough for small powers.
+	distanceWeightBits = 8
 	// probationTime is how long after its backoff a source is used only if there is no better one.
 	probationTime = 10 * time.Second
 )
@@ -63,6 +69,8 @@ type peerTable struct {
 	list []*peer
 	// validators is the set whose powers the peers hold.
 	validators *types.ValidatorSet
+	// ignoresDistanceUntil ends the time in which distance does not weigh.
+	ignoresDistanceUntil time.Duration
 }
 
 // getPeer returns the entry for id, creating it if necessary. It is nil for this node itself, and
@@ -110,7 +118,7 @@ func (s *Syncer) refreshPeers() {
 }
 
 // selectPeer returns a random connected peer that is eligible and not in backoff, or nil. Selection is
-// weighted by power, so that faulty validators get a minority of the requests however many they are.
+// weighted by power, so that faulty validators get a minority of the requests however many they are, and by nearness.
 // The peers without power together weigh a tenth of the validator set.
 func (s *Syncer) selectPeer(isEligible func(*peer) bool) *peer {
 	s.refreshPeers()
@@ -119,10 +127,17 @@ func (s *Syncer) selectPeer(isEligible func(*peer) bool) *peer {
 	var selected *peer
 	var totalWeight types.Power
 	for _, candidate := range s.peers.list {
-		if candidate.backoffEnd > now || !isEligible(candidate) || !s.config.Network.IsConnected(candidate.id) {
+		if candidate.backoffEnd > now || !isEligible(candidate) {
 			continue
 		}
-		weight := max(candidate.power, defaultWeight)
+		roundTrip, isConnected := s.config.Network.GetRoundTrip(candidate.id)
+		if !isConnected {
+			continue
+		}
+		weight := max(candidate.power, defaultWeight) << distanceWeightBits
+		if now >= s.peers.ignoresDistanceUntil {
+			weight = max(weight/types.Power(max(roundTrip/nearRoundTrip, 1)), 1)
+		}
 		if totalWeight += weight; types.Power(s.random.Uint64N(uint64(totalWeight))) < weight {
 			selected = candidate
 		}
@@ -140,6 +155,9 @@ func (s *Syncer) recordFailure(source *peer, err error) {
 		s.config.Logger.Debug("sync request failed", "peer", source.id, "error", err)
 	} else {
 		s.config.Logger.Warn("peer sent invalid sync data", "peer", source.id, "error", err)
+	}
+	if !errors.Is(err, errUnavailable) || source.failureCount > 0 {
+		s.peers.ignoresDistanceUntil = now + nearFailurePeriod
 	}
 	source.failureCount++
 	source.backoffEnd = max(source.backoffEnd, now+backoff)

@@ -25,6 +25,8 @@ type plan struct {
 	Indexers []int
 	// RecordsSignatures makes every node write the statements that it signs to its home directory.
 	RecordsSignatures bool
+	// SiteRoundTrips is nil on the local network. It does not change.
+	SiteRoundTrips [][]time.Duration
 	// ClockOffsets shift the wall clocks of validators, by name.
 	ClockOffsets map[string]time.Duration
 

@@ -78,6 +78,9 @@ func runProcess(ctx context.Context, home *config.Home, logger *slog.Logger) err
 		Logger: logger, InterceptMessage: p.interceptMessage,
 		WrapNetwork: func(network transport.Network) transport.Network {
 			p.network = network
+			if roundTrips := p.plan.Load().SiteRoundTrips; roundTrips != nil {
+				p.network = newDistantNetwork(ctx, network, p.validators, p.self, roundTrips)
+			}
 			return &sideNetwork{process: p}
 		},
 		OnStart: func(started *replica.Replica) {

@@ -62,6 +62,9 @@ func newRun(ctx context.Context, entry definition, options Options) (r *run, err
 		Scenario: entry.name, Seed: r.Seed, ValidatorCount: r.ValidatorCount, Rate: r.Rate, Faulty: []string{}, Evidence: []EvidenceReport{},
 		Measurements: map[string]float64{}, Loads: map[string]*bench.Summary{}, MissedTargets: []string{}, Failures: []string{},
 	}
+	if r.plan.SiteRoundTrips, err = getSiteRoundTrips(options.Network); err != nil {
+		return nil, err
+	}
 	if err := r.createCluster(entry); err != nil {
 		return nil, errors.Join(err, os.RemoveAll(r.getWorkPath("")))
 	}

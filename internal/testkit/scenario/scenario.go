@@ -34,7 +34,9 @@ type Options struct {
 	// Rate is the load in transfers a second.
 	Rate float64
 	// BlockInterval may be 0, which selects it by ValidatorCount.
-	BlockInterval     time.Duration
+	BlockInterval time.Duration
+	// Network is local, regional or global. The last two delay the validators' messages between four sites.
+	Network           string
 	PermutationCount  int
 	PartitionDuration time.Duration
 	// EnforcesTargets makes a missed performance target a failure. Otherwise it is only reported,
