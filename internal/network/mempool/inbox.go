@@ -12,6 +12,9 @@ import (
 const (
 	// itemOverheadBytes bounds the number of queued items.
 	itemOverheadBytes = 256
+	// turnBytes is what one source adds to a job in its turn, so that a job holds batches of many sources, and the first
+	// one mutes all that send invalid signatures.
+	turnBytes = 4 << 10
 	// A source may send wasteBytesPerSecond of batches that are known, inadmissible or beyond their firm's share. The
 	// rest of its messages are dropped unread.
 	wasteBytesPerSecond = 1 << 20
@@ -32,7 +35,28 @@ type item struct {
 	// payload is nil for batches from the pool.
 	payload []byte
 	batches []broadcast.Batch
-	cost    int
+	// lacksKeys is set once payload has been split into batches, which the job hashes.
+	lacksKeys bool
+	cost      int
+}
+
+// takePrefix removes batches of about turnBytes, and returns them with their cost in a job. A malformed payload stays whole.
+func (i *item) takePrefix() (prefix item, jobBytes int) {
+	if i.payload != nil {
+		if message, err := decodeForwardMessage(i.payload); err == nil {
+			i.payload, i.lacksKeys = nil, true
+			for _, encoded := range message.batches {
+				i.batches = append(i.batches, broadcast.Batch{Bytes: encoded})
+			}
+		}
+	}
+	count := 0
+	for ; count < len(i.batches) && jobBytes < turnBytes; count++ {
+		jobBytes += len(i.batches[count].Bytes) + signatureCostBytes
+	}
+	prefix = *i
+	prefix.batches, i.batches = i.batches[:count], i.batches[count:]
+	return prefix, max(jobBytes, itemOverheadBytes)
 }
 
 // inbox holds the batches that are not verified yet. The firm that such a batch names is unproven, so the inbox is
@@ -83,20 +107,22 @@ func (i *inbox) push(from source, added item, now time.Duration, limit int) bool
 	return true
 }
 
-// takeItems removes items of about targetBytes, one of each source in turn.
+// takeItems removes batches of about targetBytes, a few of each source in turn.
 func (i *inbox) takeItems(targetBytes int, now time.Duration) (items []item) {
 	for takenBytes := 0; takenBytes < targetBytes && len(i.ready) > 0; {
 		sender := i.ready[0]
-		next := sender.items[0]
-		sender.items[0] = item{}
-		i.ready, sender.items = i.ready[1:], sender.items[1:]
-		sender.queuedBytes -= next.cost
-		i.queuedBytes -= next.cost
-		if len(sender.items) > 0 {
-			i.ready = append(i.ready, sender)
+		first, isThrottled := &sender.items[0], sender.isThrottled(now)
+		if !isThrottled {
+			prefix, jobBytes := first.takePrefix()
+			items, takenBytes = append(items, prefix), takenBytes+jobBytes
 		}
-		if !sender.isThrottled(now) {
-			items, takenBytes = append(items, next), takenBytes+next.cost
+		if isThrottled || len(first.batches) == 0 {
+			sender.queuedBytes -= first.cost
+			i.queuedBytes -= first.cost
+			*first, sender.items = item{}, sender.items[1:]
+		}
+		if i.ready = i.ready[1:]; len(sender.items) > 0 {
+			i.ready = append(i.ready, sender)
 		}
 	}
 	return items

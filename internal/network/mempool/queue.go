@@ -61,6 +61,8 @@ type firmQueue struct {
 	submittedBytes, receivedBytes int
 	// relayedBytes counts the entries with relayedTrees.
 	relayedBytes int
+	// checkedCommitCount is the commit count at the last removeInadmissible.
+	checkedCommitCount uint64
 
 	// takeIndex is the cursor of TakeBatches in all, and takenBytes the firm's share of the proposal.
 	takeIndex, takenBytes int

@@ -115,16 +115,12 @@ func (m *Mempool) startVerification() {
 func (m *Mempool) splitItems(items []item) (received []receivedBatch) {
 	for _, next := range items {
 		if next.payload != nil {
-			message, err := decodeForwardMessage(next.payload)
-			if err != nil {
-				m.muteSource(next.sender)
-				continue
-			}
-			for _, encoded := range message.batches {
-				next.batches = append(next.batches, broadcast.NewBatch(encoded))
-			}
+			m.muteSource(next.sender)
 		}
 		for _, batch := range next.batches {
+			if next.lacksKeys {
+				batch = broadcast.NewBatch(batch.Bytes)
+			}
 			received = append(received, receivedBatch{Batch: batch, sender: next.sender, tree: next.tree})
 		}
 	}
@@ -177,10 +173,37 @@ func (m *Mempool) checkAdmission(received *receivedBatch) bool {
 	return false
 }
 
+// hasReceivedSpace keeps space for the batches that the next block can take. Voters refuse a block that omits one, so a
+// firm that could fill its share with others would cost an honest proposer its round.
 func (m *Mempool) hasReceivedSpace(received *receivedBatch) bool {
-	queue := m.getFirmQueue(received.decoded)
-	return ratelimit.FitsFairShare(getCost(received.decoded), queue.receivedBytes, m.receivedBytes, m.config.MaxReceivedBytes) &&
-		(received.tree == noTree || m.hasRelaySpace(queue, received.decoded))
+	batch, limit := received.decoded, m.config.MaxReceivedBytes
+	if batch.CheckedHeight > m.committedHeight {
+		limit /= 2
+	}
+	fitsShare := func() bool {
+		return ratelimit.FitsFairShare(getCost(batch), m.getFirmQueue(batch).receivedBytes, m.receivedBytes, limit)
+	}
+	if !fitsShare() {
+		m.removeInadmissible(m.getFirmQueue(batch))
+	}
+	return fitsShare() && (received.tree == noTree || m.hasRelaySpace(m.getFirmQueue(batch), batch))
+}
+
+// removeInadmissible removes the peers' batches of queue that no block can take any more, once after each commit.
+func (m *Mempool) removeInadmissible(queue *firmQueue) {
+	if queue.checkedCommitCount == m.statistics.CommitCount {
+		return
+	}
+	queue.checkedCommitCount = m.statistics.CommitCount
+	hasRemoved := false
+	for _, pending := range queue.all {
+		if err := m.config.CheckBatch(pending.batch); err != nil && !pending.isSubmitted && !errors.Is(err, chain.ErrBatchEarly) {
+			pending.isRemoved, hasRemoved = true, true
+		}
+	}
+	if hasRemoved {
+		m.compactQueues()
+	}
 }
 
 func (m *Mempool) hasRelaySpace(queue *firmQueue, batch *types.Batch) bool {
