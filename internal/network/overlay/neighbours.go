@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -19,7 +18,6 @@ const (
 	// fanout is the mean number of children that a relay has on other machines.
 	fanout = 8
 	// These bound the traffic that peers can attract by claiming a role.
-	maxChildCount    = 32
 	maxRootCount     = 2 * maxSiteCount
 	maxSiteRootCount = 4
 )
@@ -76,7 +74,6 @@ func (o *Overlay) getSiteRoundTrip() time.Duration {
 }
 
 func (o *Overlay) selectNeighbours(topology *Topology, tree Tree, now time.Duration) {
-	var children []*peer
 	ownRank, siteRootCount := -1, 0
 	for rank := range o.ranking {
 		index, validator := o.getRanked(tree, rank)
@@ -85,9 +82,6 @@ func (o *Overlay) selectNeighbours(topology *Topology, tree Tree, now time.Durat
 		}
 		if !validator.isConnected {
 			continue
-		}
-		if ownRank >= 0 && validator.received.childTrees.Contains(tree) {
-			children = append(children, validator)
 		}
 		isAtSite := validator.getDistance(topology.SiteRoundTrip) != otherSite
 		// A root at this site that this node avoids has a successor, which ranks after it.
@@ -99,18 +93,10 @@ func (o *Overlay) selectNeighbours(topology *Topology, tree Tree, now time.Durat
 			}
 		}
 	}
-	// Children with the best ranks have the most descendants, and are served first.
-	if len(children) > maxChildCount {
-		slices.SortStableFunc(children, func(left, right *peer) int {
-			return cmp.Compare(left.getDistance(topology.SiteRoundTrip), right.getDistance(topology.SiteRoundTrip))
-		})
-	}
-	for _, child := range children[:min(len(children), maxChildCount)] {
-		topology.Children[tree] = append(topology.Children[tree], child.id)
-	}
 	if ownRank < 0 {
 		return
 	}
+	topology.Children[tree] = o.selectChildren(tree, ownRank, topology.SiteRoundTrip)
 	if parent := o.selectParent(tree, ownRank, topology.SiteRoundTrip, now); parent != nil {
 		topology.Parents[tree] = parent.id
 	} else {
@@ -128,7 +114,7 @@ func (o *Overlay) selectParent(tree Tree, ownRank int, siteRoundTrip, now time.D
 			continue
 		}
 		candidateDistance := candidate.getDistance(siteRoundTrip)
-		if candidateDistance < parentDistance || (parent != nil && candidateDistance == parentDistance && rank <= (ownRank-1)/fanout) {
+		if candidateDistance < parentDistance || (parent != nil && candidateDistance == parentDistance && rank <= getPreferredParentRank(ownRank)) {
 			parent, parentDistance = candidate, candidateDistance
 		}
 	}

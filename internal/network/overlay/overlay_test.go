@@ -120,3 +120,36 @@ func TestClaimedRolesAreBounded(t *testing.T) {
 		}
 	}
 }
+
+func TestFalseChildrenDisplaceNoTrueChildAndAttractLittleTraffic(t *testing.T) {
+	for name, topology := range map[string]*simnet.Topology{"local": simnet.NewLocalTopology(), "global": simnet.NewGlobalTopology()} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newCluster(200, topology, locateInFourSites)
+			var honest, faulty []transport.PeerID
+			for index, id := range cluster.ids {
+				if index/5%3 == 2 {
+					faulty = append(faulty, id)
+				} else {
+					honest = append(honest, id)
+				}
+			}
+			countChildren := func() (count int) {
+				for _, id := range honest {
+					count += len(slices.Concat(cluster.nodes[id].GetTopology().Children[:]...))
+				}
+				return count
+			}
+			trueCount := countChildren()
+			for _, id := range honest {
+				for _, claimant := range faulty {
+					cluster.nodes[id].HandleMessage(claimant, []byte{messageVersion, byte(cluster.nodes[claimant].GetTopology().RootTrees), 0xff})
+				}
+			}
+			cluster.scheduler.RunFor(50 * time.Millisecond)
+			if copyCount := float64(countChildren()-trueCount) / TreeCount / float64(len(honest)); copyCount > 6 {
+				t.Errorf("a validator sends %.1f further copies of all batches, expected at most 6", copyCount)
+			}
+			cluster.checkTrees(t)
+		})
+	}
+}
