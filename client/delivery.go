@@ -276,17 +276,10 @@ func (d *delivery) handleOutcomes(a *attempt, batch *outgoingBatch, outcomes *ve
 }
 
 func (d *delivery) abandonStalledAttempts() {
-	now, verifiedHeight := time.Now(), d.chain.getHeight()
+	now := time.Now()
 	for _, a := range d.attempts {
-		if a.overdueHeight == 0 && verifiedHeight > 0 {
-			a.overdueHeight = verifiedHeight + overdueBlockCount
-		}
-		isDue := now.After(a.answerTime)
-		// Heights alone mislead if blocks are shorter than the way to the proposer, or the verified height was stale.
-		isLate := now.Sub(a.startTime) > d.getReceiptTimeout()
-		if a.omissionTime.IsZero() && ((isLate && a.overdueHeight > 0 && verifiedHeight >= a.overdueHeight) || d.isOvertaken(a)) {
-			a.omissionTime = now
-		}
+		isDue, isLate := now.After(a.answerTime), now.Sub(a.startTime) > d.getReceiptTimeout()
+		d.recordOmission(a, now, isLate)
 		isOverdue := !a.omissionTime.IsZero() && now.Sub(a.omissionTime) >= d.pool.getMaxLag(a.node) && isDue
 		if !d.wasLate && (isOverdue || isLate) {
 			d.wasLate = true
@@ -303,6 +296,18 @@ func (d *delivery) abandonStalledAttempts() {
 	}
 	for d.countAbandonedAttempts() > maxAbandonedAttempts {
 		d.closeAttempt(d.attempts[slices.IndexFunc(d.attempts, func(a *attempt) bool { return a.isAbandoned })])
+	}
+}
+
+// recordOmission sets a.omissionTime once blocks should have had the batches. Heights count only if isLate: alone
+// they mislead if blocks are shorter than the way to the proposer, or if the verified height was stale.
+func (d *delivery) recordOmission(a *attempt, now time.Time, isLate bool) {
+	verifiedHeight := d.chain.getHeight()
+	if a.overdueHeight == 0 && verifiedHeight > 0 {
+		a.overdueHeight = verifiedHeight + overdueBlockCount
+	}
+	if a.omissionTime.IsZero() && ((isLate && a.overdueHeight > 0 && verifiedHeight >= a.overdueHeight) || d.isOvertaken(a)) {
+		a.omissionTime = now
 	}
 }
 
