@@ -1,6 +1,7 @@
 package types
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -194,9 +195,14 @@ func (b *BatchBody) readRowSigners(reader *codec.Reader) {
 	}
 }
 
+// GetSignatureBytes returns the concatenated signatures, which the caller must not modify.
+func (b *Batch) GetSignatureBytes() []byte {
+	return b.Bytes[len(b.Bytes)-len(b.Signers)*signatureSize:]
+}
+
 // GetSignature returns the signature of the signer at index.
 func (b *Batch) GetSignature(index int) crypto.Ed25519Signature {
-	return crypto.Ed25519Signature(b.Bytes[len(b.Bytes)-(len(b.Signers)-index)*signatureSize:])
+	return crypto.Ed25519Signature(b.GetSignatureBytes()[index*signatureSize:])
 }
 
 // VerifyBatches checks all signatures of batches together. It returns nil if all are valid, and
@@ -204,8 +210,11 @@ func (b *Batch) GetSignature(index int) crypto.Ed25519Signature {
 func VerifyBatches(chainID Hash, batches []*Batch) (invalidIndexes []int) {
 	checks := make([]crypto.Ed25519Check, 0, len(batches))
 	owners := make([]int, 0, len(batches))
+	template := GetBatchSigningBytes(chainID, Hash{})
+	messages := bytes.Repeat(template, len(batches))
 	for batchIndex, batch := range batches {
-		message := GetBatchSigningBytes(chainID, batch.ID)
+		message := messages[batchIndex*len(template):][:len(template)]
+		copy(message[len(message)-len(batch.ID):], batch.ID[:])
 		for index, signer := range batch.Signers {
 			checks = append(checks, crypto.Ed25519Check{Key: signer.Key, Message: message, Signature: batch.GetSignature(index)})
 			owners = append(owners, batchIndex)

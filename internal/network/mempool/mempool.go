@@ -52,9 +52,10 @@ type Config struct {
 	Loop      eventloop.Loop
 	Network   transport.Network
 	Self      transport.PeerID
-	ChainID   types.Hash
 	Overlay   *overlay.Overlay
 	Broadcast *broadcast.Service
+	// VerifyBatches is signatures.Verifier.VerifyBatches.
+	VerifyBatches func([]*types.Batch) (invalidIndexes []int)
 	// CheckBatch reports why the next block cannot include a batch. It must be thread-safe and
 	// must not call the Mempool.
 	CheckBatch func(*types.Batch) error

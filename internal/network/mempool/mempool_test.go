@@ -14,6 +14,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/signatures"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
@@ -135,8 +136,9 @@ func newCluster(t testing.TB, nodeCount, maxBytes int) *testCluster {
 			},
 		})
 		node.Mempool = New(Config{
-			Loop: process.NewLoop(), Network: node.endpoint, Overlay: node.overlay, Broadcast: node.broadcast, Self: id, ChainID: testChainID,
-			CheckBatch: node.checkBatch, MaxSubmittedBytes: maxBytes, MaxReceivedBytes: maxBytes,
+			Loop: process.NewLoop(), Network: node.endpoint, Overlay: node.overlay, Broadcast: node.broadcast, Self: id,
+			VerifyBatches: signatures.NewVerifier(testChainID).VerifyBatches,
+			CheckBatch:    node.checkBatch, MaxSubmittedBytes: maxBytes, MaxReceivedBytes: maxBytes,
 		})
 		handlers := &node.endpoint.Handlers
 		handlers[transport.Mempool], handlers[transport.Overlay], handlers[transport.Broadcast] = node.HandleMessage, node.overlay.HandleMessage, node.broadcast.HandleMessage

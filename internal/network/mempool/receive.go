@@ -220,7 +220,7 @@ func (m *Mempool) verifyBatches(received []receivedBatch) []receivedBatch {
 			batches, indexes = append(batches, next.decoded), append(indexes, index)
 		}
 	}
-	for _, invalid := range types.VerifyBatches(m.config.ChainID, batches) {
+	for _, invalid := range m.config.VerifyBatches(batches) {
 		m.muteSource(received[indexes[invalid]].sender)
 		received[indexes[invalid]].sender = nil
 	}

@@ -66,7 +66,7 @@ func (c *submission) prepareChunk(ctx context.Context, chunk []*submittedBatch, 
 
 // verifySignatures also covers committed batches: the signatures are what entitles a caller to the outcomes.
 func (c *submission) verifySignatures(batches []*submittedBatch) {
-	for _, index := range types.VerifyBatches(c.chainID, getDecodedBatches(batches)) {
+	for _, index := range c.VerifyBatches(getDecodedBatches(batches)) {
 		batches[index].err = newError(codeInvalidSignature, "a signature of batch %s does not verify for chain %s", batches[index].ID, c.chainID)
 	}
 }

@@ -46,6 +46,8 @@ type Dependencies struct {
 	// Replayer is nil on a node that proves no past balance.
 	Replayer *history.Replayer
 	Evidence *evidencenet.Service
+	// VerifyBatches is signatures.Verifier.VerifyBatches.
+	VerifyBatches func([]*types.Batch) (invalidIndexes []int)
 	// SubmitBatch is mempool.Mempool.Submit.
 	SubmitBatch func(*types.Batch) error
 	// WaitUntilCurrent is the read barrier blocksync.Syncer.WaitUntilCurrent.

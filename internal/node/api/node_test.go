@@ -18,6 +18,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/credential"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/signatures"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
@@ -93,8 +94,9 @@ func startTestNode(t testing.TB, configure ...func(*testNode, *Dependencies)) *t
 	t.Cleanup(func() { node.check(errors.Join(referenceIndex.Close(), node.store.Close())) })
 	node.dependencies = Dependencies{
 		State: state, Index: referenceIndex, LightClient: chaintest.Must(verify.NewLightClient(node.Genesis, modelscheme.Scheme{})),
-		History:     history.New(history.Config{Store: node.store, RequestConfirm: node.requestConfirm, ConfirmRetryInterval: 50 * time.Millisecond}),
-		SubmitBatch: node.admitBatch, WaitUntilCurrent: node.waitUntilCurrent, CheckReadiness: func() error { return nil },
+		History:       history.New(history.Config{Store: node.store, RequestConfirm: node.requestConfirm, ConfirmRetryInterval: 50 * time.Millisecond}),
+		VerifyBatches: signatures.NewVerifier(node.Genesis.GetChainID()).VerifyBatches,
+		SubmitBatch:   node.admitBatch, WaitUntilCurrent: node.waitUntilCurrent, CheckReadiness: func() error { return nil },
 		FetchReferenceUses: func(context.Context, types.FirmID, []types.ReferenceQuery, types.Height) ([]references.Use, error) {
 			return nil, references.ErrNoAgreement
 		},

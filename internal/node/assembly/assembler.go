@@ -37,6 +37,8 @@ type Config struct {
 	Broadcast *broadcast.Service
 	Mempool   *mempool.Mempool
 	Evidence  EvidenceSource
+	// VerifyBatches is signatures.Verifier.VerifyBatches.
+	VerifyBatches func([]*types.Batch) (invalidIndexes []int)
 	// OnChecked receives the verdict on a loaded block. block is nil if its parts do not decode.
 	OnChecked func(header *types.Header, block *types.Block, check consensus.BlockCheck)
 	// OnExecuted receives the result that Execute asked for.
@@ -49,6 +51,7 @@ type Assembler struct {
 	work   *heightWork
 	// jobCount is the number of running background jobs that prepare slices.
 	jobCount int
+	pooled   pooledWork
 	// receivedPayload is the payload hash of the last loaded block that had all its parts.
 	receivedPayload atomic.Pointer[types.Hash]
 }
@@ -62,6 +65,8 @@ type heightWork struct {
 	loads  []*load
 	// queue holds the parts that wait to be prepared.
 	queue []*part
+	// batchCount counts the batches of the prepared slices.
+	batchCount int
 	// isStreamIgnored is set after a lost round with overdue evidence. The next proposer may be a censor
 	// too, so its slices wait for its proposal.
 	isStreamIgnored bool
@@ -72,7 +77,12 @@ func New(config Config) *Assembler { return &Assembler{config: config} }
 
 // SetView moves to the height of view.
 func (a *Assembler) SetView(view *schedule.View) {
-	a.config.Loop.Post(func() { a.work = &heightWork{view: view, parts: map[types.Hash]*part{}, stream: newStream()} })
+	a.config.Loop.Post(func() {
+		if a.work != nil {
+			a.pooled.budget = a.work.batchCount - len(a.pooled.batches)
+		}
+		a.work = &heightWork{view: view, parts: map[types.Hash]*part{}, stream: newStream()}
+	})
 }
 
 // postAtHeight runs task on the loop if height is still the current one.
@@ -119,6 +129,7 @@ func (a *Assembler) addPart(origin broadcast.Part, content *part) {
 	a.postAtHeight(origin.Height, func(work *heightWork) {
 		if work.parts[content.hash] == nil {
 			work.parts[content.hash] = content
+			a.pooled.dropBatches()
 		}
 		if !origin.IsPulled && !work.isStreamIgnored && origin.Round == work.round && origin.Index < types.MaxBlockSlices {
 			work.stream.addSlice(origin.Index, content.hash)

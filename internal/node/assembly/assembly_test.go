@@ -11,6 +11,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/signatures"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/mempool"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
@@ -38,6 +39,7 @@ type harness struct {
 	process   *simnet.Process
 	mempool   *mempool.Mempool
 	assembler *assembly.Assembler
+	verifier  *signatures.Verifier
 	checks    []consensus.BlockCheck
 	results   []*chain.Result
 }
@@ -46,6 +48,7 @@ func newHarness() *harness {
 	h := &harness{fixture: chaintest.NewFixture(chaintest.Options{}), scheduler: simnet.NewScheduler(1)}
 	state := h.fixture.NewState()
 	h.view, h.process = state.GetView(), h.scheduler.NewProcess()
+	h.verifier = signatures.NewVerifier(h.view.ChainID)
 	nodeKey := chaintest.GetNodeKey(modelscheme.Key(h.view.GetProposer(0)))
 	network := h.scheduler.NewNetwork().Attach(h.process, nodeKey.GetPublicKey())
 	trees := overlay.New(overlay.Config{Loop: h.process.NewLoop(), Network: network, Self: nodeKey.GetPublicKey()})
@@ -55,11 +58,11 @@ func newHarness() *harness {
 	})
 	h.mempool = mempool.New(mempool.Config{
 		Overlay: trees, Broadcast: service,
-		Loop: h.process.NewLoop(), Network: network, Self: nodeKey.GetPublicKey(), ChainID: h.view.ChainID, CheckBatch: state.CheckBatch,
+		Loop: h.process.NewLoop(), Network: network, Self: nodeKey.GetPublicKey(), VerifyBatches: h.verifier.VerifyBatches, CheckBatch: state.CheckBatch,
 	})
 	h.assembler = assembly.New(assembly.Config{
 		Loop: h.process.NewLoop(), State: state, Store: chaintest.Must(store.Open(crashfs.New(), "data", store.Options{LogID: 1})),
-		Broadcast: service, Mempool: h.mempool, Evidence: emptyEvidence{},
+		Broadcast: service, Mempool: h.mempool, Evidence: emptyEvidence{}, VerifyBatches: h.verifier.VerifyBatches,
 		OnChecked:  func(_ *types.Header, _ *types.Block, check consensus.BlockCheck) { h.checks = append(h.checks, check) },
 		OnExecuted: func(result *chain.Result) { h.results = append(h.results, result) },
 	})

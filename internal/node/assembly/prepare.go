@@ -24,22 +24,25 @@ func (w *heightWork) queuePart(entry *part) {
 
 // startJobs prepares the queued parts in the background. A job owns their slice and err until it ends.
 func (a *Assembler) startJobs(work *heightWork) {
-	for ; a.jobCount < maxJobCount && len(work.queue) > 0; a.jobCount++ {
+	for ; !a.pooled.isRunning && a.jobCount < maxJobCount && len(work.queue) > 0; a.jobCount++ {
 		var entries []*part
 		for byteCount := 0; byteCount < targetJobBytes && len(work.queue) > 0; work.queue = work.queue[1:] {
 			entries, byteCount = append(entries, work.queue[0]), byteCount+len(work.queue[0].data)
 		}
 		a.config.Loop.RunInBackground(func() {
 			a.decodeSlices(work.view.GetHeight(), entries)
-			verifySlices(work.view.ChainID, entries)
+			a.verifySlices(entries)
 		}, func() {
 			a.jobCount--
 			for _, entry := range entries {
-				entry.isPrepared = true
+				if entry.isPrepared = true; entry.err == nil {
+					work.batchCount += len(entry.slice.Batches)
+				}
 			}
 			a.advanceWork()
 		})
 	}
+	a.startPooledJob()
 }
 
 func (a *Assembler) decodeSlices(height types.Height, entries []*part) {
@@ -56,7 +59,7 @@ func (a *Assembler) decodeSlices(height types.Height, entries []*part) {
 }
 
 // verifySlices checks the unverified signatures of entries together, and sets the err of each part with an invalid one.
-func verifySlices(chainID types.Hash, entries []*part) {
+func (a *Assembler) verifySlices(entries []*part) {
 	var batches []*types.Batch
 	var owners []*part
 	for _, entry := range entries {
@@ -66,7 +69,7 @@ func verifySlices(chainID types.Hash, entries []*part) {
 			}
 		}
 	}
-	for _, index := range types.VerifyBatches(chainID, batches) {
+	for _, index := range a.config.VerifyBatches(batches) {
 		owners[index].err = fmt.Errorf("batch %s: %w", batches[index].ID, types.ErrInvalidSignature)
 	}
 }

@@ -20,7 +20,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 	}
 	dependencies := api.Dependencies{
 		State: n.replica.State, History: n.history, LightClient: n.replica.LightClient, Index: n.index, Replayer: n.newReplayer(),
-		SubmitBatch: n.replica.Mempool.Submit, Evidence: n.replica.Evidence,
+		VerifyBatches: n.replica.Signatures.VerifyBatches, SubmitBatch: n.replica.Mempool.Submit, Evidence: n.replica.Evidence,
 		PredecessorFiles: n.predecessorFiles, FetchReferenceUses: n.referenceService.FetchUses,
 		WaitUntilCurrent: n.replica.Syncer.WaitUntilCurrent, CheckReadiness: n.checkReadiness,
 		Logger: n.logger, Registerer: n.metrics.registry,

@@ -5,6 +5,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/signatures"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/mempool"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
@@ -18,12 +19,15 @@ func (r *Replica) buildDataPath() {
 	r.Broadcast = broadcast.New(broadcast.Config{
 		Loop: relayLoop, Network: network, Overlay: r.Overlay, ChainID: r.view.ChainID, NodeKey: r.config.NodeKey, OnPart: r.handlePart,
 		OnBatches: func(source transport.PeerID, batches []broadcast.Batch, isProposing bool) {
-			r.Mempool.HandlePooledBatches(source, batches, isProposing)
+			if r.Mempool.HandlePooledBatches(source, batches, isProposing); !isProposing {
+				r.assembler.HandlePooledBatches(batches)
+			}
 		},
 	})
+	r.Signatures = signatures.NewVerifier(r.view.ChainID)
 	r.Mempool = mempool.New(mempool.Config{
-		Loop: r.config.NewLoop(), Network: network, Overlay: r.Overlay, Broadcast: r.Broadcast, Self: self, ChainID: r.view.ChainID,
-		CheckBatch: r.State.CheckBatch,
+		Loop: r.config.NewLoop(), Network: network, Overlay: r.Overlay, Broadcast: r.Broadcast, Self: self,
+		VerifyBatches: r.Signatures.VerifyBatches, CheckBatch: r.State.CheckBatch,
 	})
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/signatures"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/signer"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/blocksync"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
@@ -41,6 +42,7 @@ type Replica struct {
 	LightClient *verify.LightClient
 	Overlay     *overlay.Overlay
 	Mempool     *mempool.Mempool
+	Signatures  *signatures.Verifier
 	Broadcast   *broadcast.Service
 	Syncer      *blocksync.Syncer
 	Evidence    *evidencenet.Service
@@ -148,7 +150,7 @@ func (r *Replica) buildServices() (err error) {
 	}
 	r.assembler = assembly.New(assembly.Config{
 		Loop: r.config.NewLoop(), State: r.State, Store: r.Store, Broadcast: r.Broadcast, Mempool: r.Mempool, Evidence: evidence,
-		OnChecked: r.handleChecked, OnExecuted: r.handleExecuted,
+		VerifyBatches: r.Signatures.VerifyBatches, OnChecked: r.handleChecked, OnExecuted: r.handleExecuted,
 	})
 	r.builder = assembly.NewBuilder(r.config.NewLoop(), r.assembler, r.config.SliceInterval, r.handleBuilt)
 	r.Syncer = r.newSyncer()

@@ -6,6 +6,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/signatures"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/mempool"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
@@ -53,8 +54,8 @@ func (a *adversary) attachDataPath(own *node) {
 		OnPart: func(broadcast.Part) {},
 	})
 	path.mempool = mempool.New(mempool.Config{
-		Loop: loop, Network: path, Overlay: path.overlay, Self: own.peerID, ChainID: c.chain.ID, Broadcast: path.broadcast,
-		CheckBatch: func(*types.Batch) error { return nil },
+		Loop: loop, Network: path, Overlay: path.overlay, Self: own.peerID, Broadcast: path.broadcast,
+		VerifyBatches: signatures.NewVerifier(c.chain.ID).VerifyBatches, CheckBatch: func(*types.Batch) error { return nil },
 	})
 	own.dataPath, own.endpoint.Handlers[transport.Overlay] = path, path.overlay.HandleMessage
 	own.endpoint.Handlers[transport.Broadcast] = func(peer transport.PeerID, payload []byte) {
