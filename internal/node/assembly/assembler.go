@@ -51,7 +51,6 @@ type Assembler struct {
 	work   *heightWork
 	// jobCount is the number of running background jobs that prepare slices.
 	jobCount int
-	pooled   pooledWork
 	// receivedPayload is the payload hash of the last loaded block that had all its parts.
 	receivedPayload atomic.Pointer[types.Hash]
 }
@@ -65,8 +64,6 @@ type heightWork struct {
 	loads  []*load
 	// queue holds the parts that wait to be prepared.
 	queue []*part
-	// batchCount counts the batches of the prepared slices.
-	batchCount int
 	// isStreamIgnored is set after a lost round with overdue evidence. The next proposer may be a censor
 	// too, so its slices wait for its proposal.
 	isStreamIgnored bool
@@ -77,12 +74,7 @@ func New(config Config) *Assembler { return &Assembler{config: config} }
 
 // SetView moves to the height of view.
 func (a *Assembler) SetView(view *schedule.View) {
-	a.config.Loop.Post(func() {
-		if a.work != nil {
-			a.pooled.budget = a.work.batchCount - len(a.pooled.batches)
-		}
-		a.work = &heightWork{view: view, parts: map[types.Hash]*part{}, stream: newStream()}
-	})
+	a.config.Loop.Post(func() { a.work = &heightWork{view: view, parts: map[types.Hash]*part{}, stream: newStream()} })
 }
 
 // postAtHeight runs task on the loop if height is still the current one.
@@ -129,7 +121,6 @@ func (a *Assembler) addPart(origin broadcast.Part, content *part) {
 	a.postAtHeight(origin.Height, func(work *heightWork) {
 		if work.parts[content.hash] == nil {
 			work.parts[content.hash] = content
-			a.pooled.dropBatches()
 		}
 		if !origin.IsPulled && !work.isStreamIgnored && origin.Round == work.round && origin.Index < types.MaxBlockSlices {
 			work.stream.addSlice(origin.Index, content.hash)

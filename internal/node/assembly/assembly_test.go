@@ -169,3 +169,14 @@ func TestInvalidPartFailsNoOtherSliceOfItsJob(t *testing.T) {
 		t.Errorf("verdicts are %+v", h.checks)
 	}
 }
+
+func TestSliceVerifiesOnlyTheBatchesThatThisNodeHasNot(t *testing.T) {
+	h := newHarness()
+	known := h.newSlice("a", 1)
+	h.verifier.VerifyBatches(known.Batches)
+	h.load(known, h.newSlice("b", 1))
+	h.load(h.newForgedSlice("a"))
+	if len(h.checks) != 2 || h.checks[0].Err != nil || !errors.Is(h.checks[1].Err, types.ErrInvalidSignature) || h.verifier.GetVerifiedCount() != 3 {
+		t.Errorf("verdicts are %+v after %d signature checks, expected 3", h.checks, h.verifier.GetVerifiedCount())
+	}
+}

@@ -24,7 +24,7 @@ func (w *heightWork) queuePart(entry *part) {
 
 // startJobs prepares the queued parts in the background. A job owns their slice and err until it ends.
 func (a *Assembler) startJobs(work *heightWork) {
-	for ; !a.pooled.isRunning && a.jobCount < maxJobCount && len(work.queue) > 0; a.jobCount++ {
+	for ; a.jobCount < maxJobCount && len(work.queue) > 0; a.jobCount++ {
 		var entries []*part
 		for byteCount := 0; byteCount < targetJobBytes && len(work.queue) > 0; work.queue = work.queue[1:] {
 			entries, byteCount = append(entries, work.queue[0]), byteCount+len(work.queue[0].data)
@@ -35,14 +35,11 @@ func (a *Assembler) startJobs(work *heightWork) {
 		}, func() {
 			a.jobCount--
 			for _, entry := range entries {
-				if entry.isPrepared = true; entry.err == nil {
-					work.batchCount += len(entry.slice.Batches)
-				}
+				entry.isPrepared = true
 			}
 			a.advanceWork()
 		})
 	}
-	a.startPooledJob()
 }
 
 func (a *Assembler) decodeSlices(height types.Height, entries []*part) {

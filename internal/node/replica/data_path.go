@@ -19,9 +19,7 @@ func (r *Replica) buildDataPath() {
 	r.Broadcast = broadcast.New(broadcast.Config{
 		Loop: relayLoop, Network: network, Overlay: r.Overlay, ChainID: r.view.ChainID, NodeKey: r.config.NodeKey, OnPart: r.handlePart,
 		OnBatches: func(source transport.PeerID, batches []broadcast.Batch, isProposing bool) {
-			if r.Mempool.HandlePooledBatches(source, batches, isProposing); !isProposing {
-				r.assembler.HandlePooledBatches(batches)
-			}
+			r.Mempool.HandlePooledBatches(source, batches, isProposing)
 		},
 	})
 	r.Signatures = signatures.NewVerifier(r.view.ChainID)
