@@ -172,10 +172,13 @@ func TestInvalidPartFailsNoOtherSliceOfItsJob(t *testing.T) {
 
 func TestSliceVerifiesOnlyTheBatchesThatThisNodeHasNot(t *testing.T) {
 	h := newHarness()
-	known := h.newSlice("a", 1)
+	known, unknown, forged := h.newSlice("a", 1), h.newSlice("b", 1), h.newForgedSlice("a")
 	h.verifier.VerifyBatches(known.Batches)
-	h.load(known, h.newSlice("b", 1))
-	h.load(h.newForgedSlice("a"))
+	for index, slice := range []*types.Slice{known, unknown, forged} {
+		h.stream(uint32(index), slice)
+	}
+	h.load(known, unknown)
+	h.load(forged)
 	if len(h.checks) != 2 || h.checks[0].Err != nil || !errors.Is(h.checks[1].Err, types.ErrInvalidSignature) || h.verifier.GetVerifiedCount() != 3 {
 		t.Errorf("verdicts are %+v after %d signature checks, expected 3", h.checks, h.verifier.GetVerifiedCount())
 	}
