@@ -126,15 +126,29 @@ func (s *Service) SetRound(round types.Round) {
 func (s *Service) HandleCommit(block *types.Block) {
 	s.config.Loop.Post(func() {
 		for _, slice := range block.Slices {
-			if held := s.parts[slice.Hash]; held != nil && held.data != nil && held.keys != nil {
-				s.pool.retireEntries(held.keys, s.positionCount)
-			} else if s.pool.byteCount > 0 {
-				for _, batch := range slice.Batches {
-					s.pool.retireEntries([]Key{NewBatch(batch.Bytes).Key}, s.positionCount)
-				}
-			}
+			s.commitSlice(slice)
 		}
+		s.flushOutboxes()
 	})
+}
+
+func (s *Service) commitSlice(slice *types.Slice) {
+	part := s.parts[slice.Hash]
+	switch {
+	case part != nil && part.data != nil && part.keys != nil:
+		s.pool.retireEntries(part.keys, s.positionCount)
+		s.auditParents(part.keys)
+	case part != nil && part.isReceivedWhole:
+		batches := splitSlice(part.data)
+		s.relaySliceBatches(s.poolSliceBatches(batches))
+		for _, batch := range batches {
+			s.pool.retireEntries([]Key{batch.Key}, s.positionCount)
+		}
+	case s.pool.byteCount > 0:
+		for _, batch := range slice.Batches {
+			s.pool.retireEntries([]Key{NewBatch(batch.Bytes).Key}, s.positionCount)
+		}
+	}
 }
 
 // HandleMessage receives a message of the transport.Broadcast channel.
@@ -190,7 +204,7 @@ func (s *Service) enterPosition() {
 	s.positionCount++
 	s.discardObsoleteParts()
 	s.pool.expireEntries(s.getNow(), s.positionCount)
-	s.server.servedBytes, s.puller.admittedBytes, s.puller.rebuiltBytes = nil, 0, 0
+	s.server.servedBytes, s.puller.admittedBytes, s.puller.rebuiltBytes = nil, 0, map[transport.PeerID]int{}
 	s.offeredKeyCounts = map[transport.PeerID]int{}
 	s.proposerPullBytes.Store(0)
 	s.lateBytes.Store(0)

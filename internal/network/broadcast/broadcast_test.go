@@ -58,7 +58,9 @@ func TestValidatorsRouteAroundRelaysThatDropEverything(t *testing.T) {
 			for height := types.Height(2); height <= 12; height++ {
 				cluster.enterHeight(height)
 				earlierCount := countHonestRequests()
-				cluster.expectParts(2*time.Second, cluster.streamBlock(10)...)
+				parts := cluster.streamBlock(10)
+				cluster.expectParts(2*time.Second, parts...)
+				cluster.commitParts(parts...)
 				if requestCount := countHonestRequests() - earlierCount; (height == 2 && requestCount == 0) || (height >= 9 && requestCount > 0) {
 					t.Errorf("honest validators made %d requests at height %d", requestCount, height)
 				}
@@ -73,7 +75,9 @@ func TestBatchThatOnlyTheProposerHasIsPulledByTheRootsAndBlamesNoParent(t *testi
 	for _, node := range cluster.nodes {
 		parents = append(parents, node.config.Overlay.GetTopology().Parents)
 	}
-	cluster.expectParts(400*time.Millisecond, cluster.publishSlice(0, 0, cluster.newBatches(12, 1000)))
+	part := cluster.publishSlice(0, 0, cluster.newBatches(12, 1000))
+	cluster.expectParts(400*time.Millisecond, part)
+	cluster.commitParts(part)
 	cluster.scheduler.RunFor(3 * time.Second)
 	if askerCount := len(cluster.getProposer(0).server.servedBytes); askerCount > 40 {
 		t.Errorf("%d validators pulled from the proposer", askerCount)

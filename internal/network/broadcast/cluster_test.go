@@ -168,3 +168,18 @@ func (c *testCluster) countRequests() (count uint64) {
 	}
 	return count
 }
+
+// commitParts commits a block of the slices in parts at every validator.
+func (c *testCluster) commitParts(parts ...Part) {
+	block := new(types.Block)
+	for _, part := range parts {
+		slice := &types.Slice{Hash: part.Hash, Bytes: part.Data}
+		for _, batch := range splitSlice(part.Data) {
+			slice.Batches = append(slice.Batches, &types.Batch{Bytes: batch.Bytes})
+		}
+		block.Slices = append(block.Slices, slice)
+	}
+	for _, node := range c.nodes {
+		node.HandleCommit(block)
+	}
+}

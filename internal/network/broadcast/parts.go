@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"bytes"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -18,6 +19,10 @@ type partState struct {
 	data []byte
 	// keys is nil unless the part is a slice whose batches are known. They are unproven while data is nil.
 	keys []Key
+	// keySource has stated keys, and is charged for the work that they cause.
+	keySource transport.PeerID
+	// isReceivedWhole says that a peer has sent the data, so that the pool may lack its batches.
+	isReceivedWhole bool
 	// position is the latest round that needed the part, which decides when it is discarded.
 	position   streamKey
 	isRetained bool
@@ -68,25 +73,29 @@ func (s *Service) assembleSignedPart(signed *signedPart, proposer transport.Peer
 	part.deliveries = append(part.deliveries, Part{Height: signed.height, Round: signed.round, Index: signed.index, Hash: signed.hash})
 	if part.data != nil {
 		s.completePart(part, part.data)
-	} else if s.applyBody(part, signed.body) && part.data == nil {
+		return
+	}
+	// The proposer of the previous round may not replace the keys of the current one.
+	isOverruled := len(signed.keys) > 0 && part.keys != nil && signed.round < part.position.round
+	if !isOverruled && s.applyBody(part, signed.body, proposer) && part.data == nil {
 		s.startPull(part, []transport.PeerID{proposer}, s.puller.delay)
 	}
 }
 
 // applyBody completes part from content, or notes the batches that it still needs. It returns false if content is
 // proven not to be that part.
-func (s *Service) applyBody(part *partState, content body) bool {
+func (s *Service) applyBody(part *partState, content body, source transport.PeerID) bool {
 	if len(content.keys) == 0 {
 		if len(content.data) == 0 || crypto.HashBytes(content.data) != part.hash {
 			return false
 		}
 		s.cancelPull(part)
-		part.keys = nil
-		s.completePart(part, content.data)
+		part.keys, part.isReceivedWhole = nil, true
+		s.completePart(part, bytes.Clone(content.data)) // The part must not retain the rest of its message.
 		return true
 	}
 	s.forgetMissingBatches(part)
-	if part.keys = content.keys; s.noteMissingBatches(part) == 0 {
+	if part.keys, part.keySource = content.keys, source; s.noteMissingBatches(part) == 0 {
 		s.rebuildPart(part)
 	}
 	return true
@@ -106,7 +115,7 @@ func (s *Service) rebuildPart(part *partState) {
 		size += codec.GetUvarintSize(uint64(len(entries[index].Bytes))) + len(entries[index].Bytes)
 	}
 	// Keys can repeat, so a few of them can describe far more than a block.
-	if s.puller.rebuiltBytes += size; size > types.MaxSliceBytes || s.puller.rebuiltBytes > maxRebuiltBlocks*int(s.view.Parameters.MaxBlockBytes) {
+	if s.puller.rebuiltBytes[part.keySource] += size; size > types.MaxSliceBytes || s.puller.rebuiltBytes[part.keySource] > maxRebuiltBlocks*int(s.view.Parameters.MaxBlockBytes) {
 		part.keys = nil
 		return
 	}
@@ -119,7 +128,7 @@ func (s *Service) rebuildPart(part *partState) {
 		return
 	}
 	s.completePart(part, data)
-	s.auditTrees(entries)
+	s.relaySliceBatches(entries)
 }
 
 // completePart stores and delivers the verified data of part.

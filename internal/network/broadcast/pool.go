@@ -60,8 +60,8 @@ func (p *pool) addEntry(batch Batch, source transport.PeerID, now time.Duration)
 }
 
 // addRetiredEntry stores a new batch that a part needs, outside all shares.
-func (p *pool) addRetiredEntry(batch Batch, positionCount int) *poolEntry {
-	added := &poolEntry{Batch: batch, retiredUntil: positionCount + retiredPositionCount}
+func (p *pool) addRetiredEntry(batch Batch, now time.Duration, positionCount int) *poolEntry {
+	added := &poolEntry{Batch: batch, arrivalTime: now, retiredUntil: positionCount + retiredPositionCount}
 	p.entries[batch.Key], p.order = added, append(p.order, added)
 	return added
 }

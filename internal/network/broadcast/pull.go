@@ -25,7 +25,7 @@ const (
 	keyAttemptCount = 4
 	// maxPullSources bounds the peers that a pull remembers as having its part.
 	maxPullSources = 8
-	// maxRebuiltBlocks bounds the slices that are rebuilt in one round, in blocks of the largest size.
+	// maxRebuiltBlocks bounds the slices that are rebuilt from one peer's keys in one round, in blocks of the largest size.
 	maxRebuiltBlocks = 2
 )
 
@@ -36,8 +36,9 @@ type puller struct {
 	missingBatches map[Key]*missingBatch
 	// askedPeers have been sent a request at this height.
 	askedPeers map[transport.PeerID]bool
-	// admittedBytes and rebuiltBytes count what parts have added to the pool and taken from it in this round.
-	admittedBytes, rebuiltBytes int
+	// admittedBytes counts what parts have added to the pool in this round, and rebuiltBytes what each source of keys has taken from it.
+	admittedBytes int
+	rebuiltBytes  map[transport.PeerID]int
 }
 
 // missingBatch is a batch that parts of this node, and perhaps peers, wait for.
@@ -295,7 +296,7 @@ func (s *Service) handlePartResponse(peer transport.PeerID, response partRespons
 	if part == nil || part.pull == nil || !s.puller.askedPeers[peer] || (len(response.keys) > 0 && part.keys != nil) {
 		return nil
 	}
-	if !s.applyBody(part, response.body) {
+	if !s.applyBody(part, response.body, peer) {
 		return errInvalidData
 	}
 	// A peer answers with keys only if it has their batches.

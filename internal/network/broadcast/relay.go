@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -114,6 +115,9 @@ func (s *Service) storeBatches(source transport.PeerID, tree overlay.Tree, batch
 	var completed []*partState
 	var answers peerGroups[Batch]
 	for _, batch := range batches {
+		if tree != noTree {
+			s.trees[tree].clearSuspicion(batch.Key)
+		}
 		held := s.pool.entries[batch.Key]
 		if held == nil {
 			if held = s.addBatch(source, batch); held == nil {
@@ -131,7 +135,7 @@ func (s *Service) storeBatches(source transport.PeerID, tree overlay.Tree, batch
 			s.queueBatch(tree, held)
 		}
 		if held.retiredUntil == 0 {
-			unused = append(unused, batch)
+			unused = append(unused, held.Batch)
 		}
 	}
 	// Other nodes wait for these messages, so they precede the work on the parts.
@@ -146,10 +150,13 @@ func (s *Service) storeBatches(source transport.PeerID, tree overlay.Tree, batch
 
 // addBatch stores a batch that a part needs even if the share of source is full, up to the size of two blocks a round.
 func (s *Service) addBatch(source transport.PeerID, batch Batch) *poolEntry {
+	if source != s.self {
+		batch.Bytes = bytes.Clone(batch.Bytes) // The entry must not retain the rest of its message.
+	}
 	added := s.pool.addEntry(batch, source, s.getNow())
 	if added == nil && s.puller.missingBatches[batch.Key] != nil && s.puller.admittedBytes < 2*int(s.view.Parameters.MaxBlockBytes) {
 		s.puller.admittedBytes += len(batch.Bytes)
-		return s.pool.addRetiredEntry(batch, s.positionCount)
+		return s.pool.addRetiredEntry(batch, s.getNow(), s.positionCount)
 	}
 	return added
 }

@@ -56,13 +56,10 @@ func (s *Service) Publish(height types.Height, round types.Round, index uint32, 
 func (s *Service) publishPart(signed *signedPart, data []byte) {
 	var entries []*poolEntry
 	if signed.index < types.MaxBlockSlices {
-		for _, batch := range splitSlice(data) {
-			held := s.pool.entries[batch.Key]
-			if held == nil {
-				held = s.pool.addRetiredEntry(batch, s.positionCount)
-			}
-			signed.keys, entries = append(signed.keys, batch.Key), append(entries, held)
-		}
+		entries = s.poolSliceBatches(splitSlice(data))
+	}
+	for _, held := range entries {
+		signed.keys = append(signed.keys, held.Key)
 	}
 	if len(signed.keys) == 0 {
 		signed.data = data
@@ -81,9 +78,20 @@ func (s *Service) publishPart(signed *signedPart, data []byte) {
 	own := s.getPart(signed.hash, signed.streamKey)
 	s.completePart(own, data)
 	own.keys = signed.keys
-	s.auditTrees(entries)
+	s.relaySliceBatches(entries)
 	s.flushOutboxes()
 	s.counters.publishedParts.Add(1)
+}
+
+// poolSliceBatches returns the entries of the batches of a complete slice, and adds those that the pool lacks.
+func (s *Service) poolSliceBatches(batches []Batch) []*poolEntry {
+	entries := make([]*poolEntry, len(batches))
+	for index, batch := range batches {
+		if entries[index] = s.pool.entries[batch.Key]; entries[index] == nil {
+			entries[index] = s.pool.addRetiredEntry(batch, s.getNow(), s.positionCount)
+		}
+	}
+	return entries
 }
 
 // splitSlice returns the batches of an encoded slice, or nil if data is none.
@@ -124,7 +132,7 @@ func (s *Service) relaySignedPart(part *streamedPart, sourceTree overlay.Tree) {
 		if part.pendingTrees.Contains(tree) && (tree == sourceTree || rootTrees.Contains(tree)) {
 			part.pendingTrees.Remove(tree)
 			state := &s.trees[tree]
-			if state.outboxBytes+len(part.encoded) > 2*maxBundleBytes {
+			if state.outboxBytes+len(part.encoded) > 2*maxBundleBytes || len(state.outbox.signedParts) == maxStreamParts {
 				s.flushOutbox(tree)
 			}
 			state.outbox.signedParts, state.outboxBytes, state.isDue = append(state.outbox.signedParts, part.encoded), state.outboxBytes+len(part.encoded), true
@@ -163,6 +171,7 @@ func (s *Service) handleSignedPart(peer transport.PeerID, tree overlay.Tree, enc
 	if !signed.isSignedBy(s.config.ChainID, proposer) {
 		return errInvalidSignature
 	}
+	signed.encoded = bytes.Clone(encoded) // The part must not retain the rest of its message.
 	s.relaySignedPart(s.addToStream(signed), tree)
 	s.flushOutboxes()
 	s.assembleSignedPart(signed, proposer)

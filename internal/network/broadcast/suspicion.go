@@ -8,35 +8,49 @@ import (
 )
 
 const (
-	// minParentDelay is the time that a parent has, beyond its own pull, to send a batch that this node has got elsewhere.
+	// minParentDelay is the time that a parent has after a commit, beyond its own pull, to send a batch of the block.
 	minParentDelay = 250 * time.Millisecond
 	// minParentAge excuses a new parent, which may have relayed a batch before this node was its child.
-	minParentAge = time.Second
+	minParentAge = 500 * time.Millisecond
 )
 
-// suspicion is one batch of a complete slice that a parent has not sent yet.
+// suspicion is one batch of a committed block that a parent has not sent yet.
 type suspicion struct {
-	parent transport.PeerID
-	entry  *poolEntry
+	parent    transport.PeerID
+	key       Key
+	isCleared bool
 }
 
-// auditTrees applies the duty of a relay to the batches of a complete slice: however it got a batch, it sends it down the
-// batch's own tree. So a child can tell a parent that drops or delays from one that has a faulty parent itself.
-func (s *Service) auditTrees(entries []*poolEntry) {
-	topology := s.config.Overlay.GetTopology()
+func (t *treeState) clearSuspicion(key Key) {
+	if t.suspicion != nil && t.suspicion.key == key {
+		t.suspicion.isCleared = true
+	}
+}
+
+// relaySliceBatches does the duty of a relay for a complete slice: however it got a batch, it sends it down the batch's own
+// tree. So a child can tell a parent that drops or delays from one that has a faulty parent itself.
+func (s *Service) relaySliceBatches(entries []*poolEntry) {
 	for _, held := range entries {
 		held.streamedAt = s.positionCount
-		tree := held.Key.GetTree()
-		state := &s.trees[tree]
-		if !held.relayedTrees.Contains(tree) {
+		if tree := held.Key.GetTree(); !held.relayedTrees.Contains(tree) {
 			s.queueBatch(tree, held)
-			state.isDue = true
+			s.trees[tree].isDue = true
 		}
-		if parent := topology.Parents[tree]; !held.receivedTrees.Contains(tree) && state.suspicion == nil && parent != (transport.PeerID{}) &&
-			s.getNow() >= topology.ParentTimes[tree]+minParentAge {
-			state.suspicion = &suspicion{parent: parent, entry: held}
+	}
+}
+
+// auditParents checks that duty for a committed slice. Before the commit, a faulty proposer can have shown the slice to
+// this node alone.
+func (s *Service) auditParents(keys []Key) {
+	topology := s.config.Overlay.GetTopology()
+	for _, key := range keys {
+		tree, held := key.GetTree(), s.pool.entries[key]
+		state, parent := &s.trees[tree], topology.Parents[tree]
+		if held != nil && !held.receivedTrees.Contains(tree) && state.suspicion == nil && parent != (transport.PeerID{}) &&
+			held.arrivalTime >= topology.ParentTimes[tree]+minParentAge {
+			state.suspicion = &suspicion{parent: parent, key: key}
 			roundTrip, _ := s.config.Network.GetRoundTrip(s.proposer)
-			s.config.Loop.PostAfter(minParentDelay+2*(s.puller.delay+roundTrip), func() { s.judgeParent(tree) })
+			s.config.Loop.PostAfter(minParentDelay+2*roundTrip, func() { s.judgeParent(tree) })
 		}
 	}
 }
@@ -44,9 +58,7 @@ func (s *Service) auditTrees(entries []*poolEntry) {
 func (s *Service) judgeParent(tree overlay.Tree) {
 	suspected := s.trees[tree].suspicion
 	s.trees[tree].suspicion = nil
-	// An entry that has left the pool does not record its arrival.
-	isPooled := s.pool.entries[suspected.entry.Key] == suspected.entry
-	if isPooled && !suspected.entry.receivedTrees.Contains(tree) && s.config.Overlay.GetTopology().Parents[tree] == suspected.parent {
+	if !suspected.isCleared && s.config.Overlay.GetTopology().Parents[tree] == suspected.parent {
 		s.config.Overlay.AvoidParent(suspected.parent)
 	}
 }

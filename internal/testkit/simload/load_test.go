@@ -17,7 +17,7 @@ var testLoad = Load{TransfersPerSecond: 200, TransfersPerBatch: 10, WarmUp: 2 * 
 
 func TestDistanceAddsLatencyButLosesNoRound(t *testing.T) {
 	local, global := modelchain.Must(newTestCluster(simnet.NewLocalTopology()).Run(testLoad)), modelchain.Must(newTestCluster(simnet.NewGlobalTopology()).Run(testLoad))
-	if local.GetLatency(1) > 1100*time.Millisecond || global.GetLatency(0.5) < local.GetLatency(0.5)+200*time.Millisecond || global.GetLatency(1) > 2*time.Second ||
+	if local.GetLatency(1) > 1100*time.Millisecond || global.GetLatency(0.99) < local.GetLatency(0.99)+200*time.Millisecond || global.GetLatency(1) > 2*time.Second ||
 		local.LostRoundCount+global.LostRoundCount > 0 || local.HeightCount < 7 || global.InterSiteTraffic.ByteCount == 0 {
 		t.Errorf("local:\n%vglobal:\n%v", local, global)
 	}
