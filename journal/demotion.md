@@ -17,7 +17,9 @@ The options were decided by reasoning; only the chosen ones were built.
 wastes a turn whenever its record is clean wastes one in 4,224 heights.
 
 **What is left to a faulty proposer.** It can be up to 350 ms late without a complaint, and can end its round by disconnecting, which costs
-less than that. Forwarding fails if all collectors are faulty; the validators that hold the block then wait for `decision_timeout`.
+less than that. If its firms abstain, a few refusals of its block also
+waste the round without a quorum's complaint. That cost `decision_timeout` at first (p99 4.0 s in `withholding` with 40 validators), so a prevote without
+a polka now waits 200 ms longer than a proposal (2.6 s). Timeouts and complaints go to nine collectors at once, because three are all faulty too often.
 
 ## Timers
 

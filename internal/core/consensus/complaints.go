@@ -46,9 +46,10 @@ func (m *Machine) tryJudgeProposer() bool {
 
 func (m *Machine) getFirm(index int) string { return m.view.Validators.GetValidator(index).Firm }
 
-// getComplaintCollectors returns the collectors of the round's votes, and the next round's proposer.
+// getComplaintCollectors returns the collectors of a retried vote, since the first ones may be the proposer's accomplices,
+// and the next round's proposer.
 func (m *Machine) getComplaintCollectors() []int {
-	collectors := m.view.GetCollectors(m.round.number, m.config.Timing.CollectorCount)
+	collectors := m.view.GetCollectors(m.round.number, retryCollectorFactor*m.config.Timing.CollectorCount)
 	if successor := m.view.GetProposer(m.round.number + 1); !slices.Contains(collectors, successor) {
 		collectors = append(collectors, successor)
 	}

@@ -34,6 +34,9 @@ func (m *Machine) castVote(statement types.Statement) {
 	if !m.canVote() {
 		// Everyone learns of a fenced validator, so that a round which needs its vote ends at once.
 		recipients = getPeers(m.view.Validators)
+	} else if statement.Type == types.Timeout {
+		// The first collectors may be why the round has failed.
+		recipients = m.getVoteRecipients(1)
 	}
 	m.round.ownVotes[statement.Type] = own
 	m.observeVerified(m.config.Self, vote, m.view.Validators)

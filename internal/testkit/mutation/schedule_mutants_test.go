@@ -56,6 +56,8 @@ var scheduleMutants = []mutant{
 	{"state root omits the penalties", chainPackage, []patch{{"internal/core/chain/head.go", "remainder = view.Penalties.AppendTo(remainder)", ""}}},
 	{"withheld parts earn the decision timeout", simulator, []patch{{timersFile, "case m.isStrictRound() && !m.hasProposedBlock():", "case false:"}}},
 	{"a block without a polka earns the decision timeout", simulator, []patch{{timersFile, "case m.isStrictRound() && round.ownVotes", "case false && round.ownVotes"}}},
+	{"timeouts go only to the first collectors", simulator, []patch{{"internal/core/consensus/votes.go", "recipients = m.getVoteRecipients(1)", ""}}},
+	{"complaints go only to the first collectors", simulator, []patch{{complaintsFile, "retryCollectorFactor*m.config", "m.config"}}},
 	{"proposals are not forwarded", simulator, []patch{{complaintsFile, "m.sendToIndexes(recipients, &forwarded)", ""}}},
 	{"timers ignore round trips", simulator, []patch{{timersFile, "max(m.height.quorumRoundTrip, min(proposerRoundTrip, maxProposerRoundTrip))", "0 * proposerRoundTrip"}}},
 	{"rows of a block have no bound", chainPackage, []patch{{"types/block_budget.go", " && b.rowCount <= b.MaxRows", ""}}},

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -116,5 +117,26 @@ func TestBlockThatGetsNoPolkaDoesNotCostTheDecisionTimeout(t *testing.T) {
 		}
 		s.awaitRound(1, s.honest...)
 		s.requireCondition(s.GetTime()-dueTime < 700*time.Millisecond, "the round ended %v after its due time", s.GetTime()-dueTime)
+	})
+}
+
+func TestSilentCollectorsNeitherProlongAWastedRoundNorPreventItsComplaint(t *testing.T) {
+	runAttackScript(t, withThreeByzantineOfTen, func(s *script) {
+		s.takeNextTurn()
+		dueTime, proposer, collectors := s.GetTime(), s.view.GetProposer(0), append(s.view.GetCollectors(0, 3), s.view.GetProposer(1))
+		s.filterMessage = func(message *simnet.Message) bool {
+			isCollected := false
+			switch decoded := decodeConsensusMessage(message).(type) {
+			case *consensus.VoteMessage:
+				isCollected = decoded.Vote.Type == types.Timeout
+			case *consensus.ComplaintMessage:
+				isCollected = decoded.Complaint.Signers.GetCount() == 1
+			}
+			return !isCollected || !slices.Contains(collectors, s.getValidatorIndex(s.nodes[message.To.Label]))
+		}
+		s.enterHeight(s.height + 1)
+		s.requireCondition(s.GetTime()-dueTime < 750*time.Millisecond, "the height ended %v after its due time", s.GetTime()-dueTime)
+		s.filterMessage = nil
+		s.waitUntil(time.Minute, "the proposer is demoted", func() bool { return s.commits.views[s.commits.tip+1].Demoted.Contains(proposer) })
 	})
 }
