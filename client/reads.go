@@ -47,6 +47,7 @@ func (c *Client) GetCommitProof(ctx context.Context, height types.Height) (*veri
 }
 
 // GetStatus asks the configured endpoint with url for its status, once. Nothing in it is verified.
+// The response time counts toward the node's distance.
 func (c *Client) GetStatus(ctx context.Context, url string) (*zuvarov1.GetStatusResponse, error) {
 	n := c.pool.findNode(url)
 	if n == nil {
@@ -54,10 +55,12 @@ func (c *Client) GetStatus(ctx context.Context, url string) (*zuvarov1.GetStatus
 	}
 	ctx, cancel := c.newCallContext(ctx)
 	defer cancel()
+	startTime := time.Now()
 	response, err := n.Chain.GetStatus(ctx, connect.NewRequest(&zuvarov1.GetStatusRequest{IncludeParticipation: true}))
 	if err != nil {
 		return nil, n.convertError(err)
 	}
+	n.recordRoundTrip(time.Since(startTime))
 	return response.Msg, nil
 }
 

@@ -233,12 +233,13 @@ func (r *runner) openClient(ctx context.Context) (err error) {
 	return nil
 }
 
-// connectClient returns a client with open connections, as one that has been running would have them.
+// connectClient returns a client with open connections and measured distances, as one that has been running would have them.
 func (r *runner) connectClient(ctx context.Context, config client.Config) (*client.Client, error) {
 	c, err := client.New(config, r.Client)
 	if err != nil {
 		return nil, err
 	}
+	r.cluster.QueryStatuses(ctx, c, r.cluster.ListNames("")...) // These response times include the handshakes.
 	statuses := r.cluster.QueryStatuses(ctx, c, r.cluster.ListNames("")...)
 	if !slices.ContainsFunc(statuses, func(status devnet.NodeStatus) bool { return status.Err == nil }) {
 		return nil, errors.Join(fmt.Errorf("no node of %s answers: %w", r.cluster.Directory, statuses[0].Err), c.Close())
