@@ -40,6 +40,8 @@ One run each unless listed, on a 32-core machine at a load of about 23. At 200 v
 | TypeScript page, in Chromium | 5.7, 6.3 and 7.2 s, at a load of about 60 |
 | A directory of 200 such receipts, in Go on 8 cores | 3.1 s: each file derives its sets again |
 
+`go test ./verify -v -run ReceiptSize -bench AgedReceipt -aged.out DIR` measures this, and writes the files for the page.
+
 On a devnet of 4 validators at 3,654 epochs without a change, with 1 s blocks:
 
 | Path | Time |

@@ -1,4 +1,4 @@
-/** The comparison of many files, by "Report for many files" in docs/accountability.md. */
+/** The comparison of many files, by "Report for many files" in docs/verdicts.md. */
 import type { Anchor } from "./anchor.js";
 import { isHandover, type VerifiedStatement } from "./certificates.js";
 import { isBetter, type Candidate } from "./comparison.js";

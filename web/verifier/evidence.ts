@@ -1,4 +1,4 @@
-/** The verdict for two signed statements, by the rules of docs/accountability.md. */
+/** The verdict for two signed statements, by the rules of docs/verdicts.md. */
 import { getEpoch, isCutoff, type Anchor } from "./anchor.js";
 import { claimsSetSince, EpochChain, isHandover, verifyStatement, type VerifiedStatement } from "./certificates.js";
 import { encodeRegistration, hashBlock, hashContext } from "./encoding.js";

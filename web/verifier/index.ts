@@ -1,5 +1,5 @@
 /**
- * An offline verifier for Zuvaro proofs. It is written from docs/formats.md, docs/accountability.md and
+ * An offline verifier for Zuvaro proofs. It is written from docs/formats.md, docs/verdicts.md and
  * vectors/ alone, as a check on the Go verifier and on those pages. Do not port code from the Go packages.
  */
 export { parseAnchor, type Anchor } from "./anchor.js";
