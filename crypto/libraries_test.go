@@ -17,7 +17,7 @@ import (
 // The tests of this file pin the behavior of libraries that journal/library-assumptions.md lists.
 
 func TestHashPairsEqualsSHA256AndStaysInBounds(t *testing.T) {
-	pairCounts := []int{511, 512, 528, 1023, 1024, 1025, 2049} // The input is split after 512 or 1,024 pairs.
+	pairCounts := []int{511, 512, 528, 1023, 1024, 1025, 2049} // The library splits its input after 1,024 pairs.
 	for pairCount := range 70 {
 		pairCounts = append(pairCounts, pairCount)
 	}

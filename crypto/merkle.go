@@ -23,8 +23,7 @@ type MerkleTree struct {
 
 // HashPairs sets parents[i] to SHA-256(children[2i] || children[2i+1]). len(children) must be even.
 func HashPairs(parents, children []Hash) {
-	hashedCount := hashLeadingPairs(parents, children)
-	if err := hashtree.Hash(viewAsArrays(parents[hashedCount:]), viewAsArrays(children[2*hashedCount:])); err != nil {
+	if err := hashtree.Hash(viewAsArrays(parents), viewAsArrays(children)); err != nil {
 		panic(fmt.Sprintf("hash %d children into %d parents: %v", len(children), len(parents), err))
 	}
 }

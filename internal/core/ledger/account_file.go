@@ -139,7 +139,7 @@ func readRecords(reader io.Reader, assetCount int) ([]accountRecord, error) {
 		}
 		if len(records) == cap(records) {
 			capacity := min(count+count/64, max(8*len(records), initialCapacity))
-			records = append(allocateArray[accountRecord](0, capacity), records...)
+			records = append(make([]accountRecord, 0, capacity), records...)
 		}
 		for ; len(run) > 0; run = run[accountRecordSize:] {
 			record := accountRecord{

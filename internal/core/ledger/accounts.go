@@ -48,7 +48,7 @@ func (t *accountTable) findIndex(id types.AccountID) (int, bool) {
 func (t *accountTable) indexRecords(first int) error {
 	if 8*len(t.records) >= 5*len(t.slots) {
 		slotCount := 2*len(t.records) + 8
-		t.slots, first = allocateArray[uint32](slotCount, slotCount), 0
+		t.slots, first = make([]uint32, slotCount), 0
 	}
 	for index := first; index < len(t.records); index++ {
 		if index%prefetchRowCount == 0 {

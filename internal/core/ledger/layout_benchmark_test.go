@@ -64,7 +64,7 @@ func BenchmarkTreeLayouts(b *testing.B) {
 	const accountCount = 1 << 20
 	random, assets := rand.New(rand.NewPCG(1, 1)), []Asset{{Asset: newTestAsset(b)}}
 	zipf, indexByRank := rand.NewZipf(random, 1.1, 20, accountCount-1), random.Perm(accountCount)
-	tree := &accountTree{table: &accountTable{records: allocateArray[accountRecord](accountCount, accountCount)}, saltCipher: newSaltCipher(saltKey{1})}
+	tree := &accountTree{table: &accountTable{records: make([]accountRecord, accountCount)}, saltCipher: newSaltCipher(saltKey{1})}
 	tree.buildLevels(assets)
 	updateTree := func(changes []changedAccount) { tree.applyUpdate(tree.computeUpdate(changes, accountCount, assets)) }
 	runLayout := func(name string, updateCount int, update func([]changedAccount)) {

@@ -3,7 +3,6 @@ package ledger
 import (
 	"math/bits"
 	"math/rand/v2"
-	"unsafe"
 )
 
 // tableSeeds key the hash of every in-memory table, so that nobody can choose account ids or
@@ -29,31 +28,18 @@ func getNextSlot(index, slotCount int) int {
 	return index + 1
 }
 
-// allocateArray returns a zeroed array for random access. A large one is backed by huge pages where
-// the system offers them, to reduce TLB misses; journal/ledger-state.md has the measurement.
-func allocateArray[T any](length, capacity int) []T {
-	const minHugePageBytes = 4 << 20
-	array := make([]T, length, capacity)
-	var element T
-	if size := capacity * int(unsafe.Sizeof(element)); size >= minHugePageBytes {
-		adviseHugePages(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(array))), size)) // The array's own memory.
-	}
-	return array
-}
-
 // resizeArray returns array with the given length, which is at least its current one.
 func resizeArray[T any](array []T, length int) []T {
 	if length <= cap(array) {
 		return array[:length]
 	}
-	resized := allocateArray[T](length, length+length/16)
+	resized := make([]T, length, length+length/16)
 	copy(resized, array)
 	return resized
 }
 
 // resetBuffer returns an empty slice with room for count elements. It reuses buffer unless that is too
-// small or far too large, because the first write to fresh memory costs more than the work on it. It asks
-// for no huge pages, whose faults would also touch the spare capacity while a block waits.
+// small or far too large, because the first write to fresh memory costs more than the work on it.
 func resetBuffer[T any](buffer []T, count int) []T {
 	const maxExcessFactor, minExcessCount = 8, 1 << 12
 	if count <= cap(buffer) && cap(buffer) <= maxExcessFactor*count+minExcessCount {

@@ -28,7 +28,6 @@ const closedBit = types.MaxAmount + 1
 // CaptureSnapshot copies the balances, 8 bytes each, and shares everything else.
 func (l *Ledger) CaptureSnapshot() *Snapshot {
 	records := l.accounts.records
-	// Not allocateArray: its huge page advice would outlive the copy, and keep freed pages resident (journal/memory.md).
 	balances := make([]types.Amount, len(records))
 	for index := range records {
 		balances[index] = records[index].balance | closedBit*types.Amount(toInteger(records[index].isClosed))

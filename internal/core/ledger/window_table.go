@@ -8,7 +8,7 @@ import (
 
 const (
 	bucketSlotCount = 10
-	// segmentBucketCount makes a segment 12 MiB, most of which is aligned for huge pages.
+	// segmentBucketCount makes a segment 12 MiB.
 	segmentBucketCount = 3 << 16
 	// A doubling of the table starts at a load of splitPercent, and ends before the load of any segment
 	// has risen by splitSpanPercent more.
@@ -147,7 +147,7 @@ func (t *windowTable) setSegments(segments [][]windowBucket) {
 func (t *windowTable) allocateSegments(capacity int) {
 	length := min(capacity*100/(minSplitPercent*bucketSlotCount)+1, t.maxSegmentLength)
 	for t.segments, t.capacity = nil, -1; t.capacity < capacity; {
-		segment := allocateArray[windowBucket](length, length)
+		segment := make([]windowBucket, length)
 		clear(segment)
 		t.setSegments(append(t.segments, segment))
 	}
@@ -160,7 +160,7 @@ func (t *windowTable) growSegments(capacity int) {
 	for t.capacity < capacity {
 		base := roundDownToPowerOfTwo(len(t.segments))
 		low := t.segments[len(t.segments)-base]
-		high := allocateArray[windowBucket](len(low), len(low))
+		high := make([]windowBucket, len(low))
 		for index := range low {
 			high[index] = low[index]
 			for slot, tag := range &low[index].tags {

@@ -47,7 +47,7 @@ func (f *fixture) applyBenchmarkFlags() {
 // BenchmarkReferences indexes heights of 35,000 references of 32 bytes, as the largest firm sends them at 150,000
 // transfers a second. It prints the costs at 1, 20 and 100 million references and at the end. The CPU of an insert is the mean
 // since the start, with flushes, compactions and making the reference. Unused references are looked up between the
-// heights of the last fifth before each size. Compactions are not paced. Run it with -benchtime 1x.
+// heights of the last fifth before each size. Run it with -benchtime 1x.
 func BenchmarkReferences(b *testing.B) {
 	const referencesPerHeight, missesPerHeight = 35_000, 1000
 	var counter uint64
@@ -58,7 +58,6 @@ func BenchmarkReferences(b *testing.B) {
 		drawReference := func() string { return drawHexReference(drawNumber) }
 		b.Run(name, func(b *testing.B) {
 			f := newFixture(b, Scope{AllFirms: true})
-			f.config.sleep = func(time.Duration) {}
 			f.reopenIndex(f.applyBenchmarkFlags)
 			var insertCPU time.Duration
 			indexedCount := 0
@@ -119,8 +118,8 @@ func (s *missSample) measureCall(b *testing.B, x *Index, drawReference func() st
 
 func (s *missSample) String() string {
 	slices.Sort(s.latencies)
-	return fmt.Sprintf("miss in calls of %d %v, p99 of a call %v", s.callSize,
-		s.cpuTime/time.Duration(s.callSize*len(s.latencies)), s.latencies[len(s.latencies)*99/100].Round(time.Microsecond))
+	return fmt.Sprintf("miss in calls of %d %v, median of a call %v, p99 %v", s.callSize, s.cpuTime/time.Duration(s.callSize*len(s.latencies)),
+		s.latencies[len(s.latencies)/2].Round(time.Microsecond), s.latencies[len(s.latencies)*99/100].Round(time.Microsecond))
 }
 
 func waitUntilIdle(x *Index) {

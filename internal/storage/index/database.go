@@ -223,7 +223,6 @@ func (x *Index) probeDiskSpace() error {
 func (x *Index) waitForWriteCapacity(ctx context.Context) error {
 	for {
 		metrics := x.database.Metrics()
-		x.fileSystem.sublevelCount.Store(metrics.Levels[0].Sublevels)
 		if metrics.MemTable.Size <= maxMemtableBytes && metrics.Levels[0].Sublevels < maxSublevels {
 			return nil
 		}

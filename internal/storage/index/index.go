@@ -53,7 +53,7 @@ type Config struct {
 	Logger *slog.Logger
 	// fileSystem, if set, replaces that of the operating system in tests.
 	fileSystem pebblevfs.FS
-	// sleep, if set, replaces time.Sleep for the pacing of compactions in tests.
+	// sleep, if set, replaces time.Sleep between attempts to open the database in tests.
 	sleep func(time.Duration)
 }
 
@@ -63,7 +63,7 @@ type Index struct {
 	// firms does not change after Open.
 	firms      *firmSet
 	lock       io.Closer
-	fileSystem *pacedFileSystem
+	fileSystem pebblevfs.FS
 	commits    chan *chain.Result
 
 	stopWorker context.CancelFunc
@@ -97,7 +97,7 @@ func Open(config Config) (*Index, error) {
 		config.sleep = time.Sleep
 	}
 	x := &Index{
-		fileSystem: &pacedFileSystem{FS: cmp.Or(config.fileSystem, pebblevfs.Default), sleep: config.sleep},
+		fileSystem: cmp.Or(config.fileSystem, pebblevfs.Default),
 		config:     config, lookupSlots: make(chan struct{}, maxConcurrentLookups),
 		commits: make(chan *chain.Result, commitQueueLength), workerDone: make(chan struct{}), coverageChanged: make(chan struct{}),
 	}
