@@ -54,7 +54,11 @@ func AppendFolded(buffer []byte, text string) []byte {
 	}
 	folded := buffer[start:]
 	if len(folded) > 0 && (folded[0] < 'a' || folded[len(folded)-1] < '0') {
-		folded = trimNumber(bytes.TrimRight(bytes.TrimLeft(folded, `='"`), `'"`))
+		// Trimming builds a set of its characters, which costs as much as all the rest.
+		if first := folded[0]; first < '0' || first == '=' || folded[len(folded)-1] < '0' {
+			folded = bytes.TrimRight(bytes.TrimLeft(folded, `='"`), `'"`)
+		}
+		folded = trimNumber(folded)
 		buffer = append(buffer[:start], folded...)
 	}
 	if len(folded) > MaxFoldedLength {
