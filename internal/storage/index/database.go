@@ -43,6 +43,8 @@ const (
 	memtableBytes         = 16 << 20
 	coverageMemtableBytes = 256 << 10
 	l0CompactionThreshold = 16
+	// indexBlockBytes keeps the top index block of a large table, which every lookup loads, to about the same size.
+	indexBlockBytes = 16 << 10
 	// DefaultCacheBytes holds the filters of maxSublevels ingested tables, and the top index blocks of the others.
 	DefaultCacheBytes = 32 << 20
 	// The worker waits beyond maxMemtableBytes or at maxSublevels sublevels of L0, and checks again after writeStallDelay.
@@ -62,7 +64,7 @@ const (
 func getMaxOpenFiles() int {
 	var limit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // An error leaves the lower bound.
-	return int(min(max(limit.Cur/8, 128), 8192))
+	return int(min(max(limit.Cur/8, 128), 1<<16))
 }
 
 // newDatabaseOptions disables the write-ahead log: the store is that log. After a crash, the flushed
@@ -79,8 +81,9 @@ func (x *Index) newDatabaseOptions(monitor *databaseMonitor, filters *filterFile
 		// Pebble subtracts its memtables from the cache: one mutable, one flushing and one that iterators hold.
 		CacheSize: x.config.CacheBytes + 3*memtableSize, MemTableSize: uint64(memtableSize),
 		L0CompactionThreshold: l0CompactionThreshold, LBaseMaxBytes: 256 << 20,
-		// A lookup pays for each table that it enters, and far more for one that is not open.
-		TargetFileSizes: [...]int64{16 << 20, 64 << 20, 128 << 20, 128 << 20, 128 << 20, 128 << 20, 128 << 20},
+		// A lookup pays for each table that it enters, and far more for one that is not open. With these
+		// sizes, which count from the highest level below L0, the tables of a trillion references can all be open.
+		TargetFileSizes: [...]int64{16 << 20, 64 << 20, 128 << 20, 256 << 20, 1 << 30, 1 << 30, 1 << 30},
 		// waitForWriteCapacity replaces Pebble's write stalls, which no error or cancellation ends.
 		MemTableStopWritesThreshold: 1 << 10, L0StopWritesThreshold: math.MaxInt32,
 		// A lookup checks every sublevel of L0, so a second compaction starts when they accumulate.
@@ -101,6 +104,9 @@ func (x *Index) newDatabaseOptions(monitor *databaseMonitor, filters *filterFile
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = filterPolicy{files: filters, writesFiles: level > 0}
+		if level > 0 {
+			options.Levels[level].IndexBlockSize = indexBlockBytes
+		}
 	}
 	options.EnsureDefaults()
 	return options

@@ -6,10 +6,13 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
@@ -23,6 +26,14 @@ import (
 const (
 	maxConcurrentLookups  = 4
 	referencesPerIterator = 512
+)
+
+// A seek that takes minDiskSeekTime has read the disk or was preempted. After maxSlowSeeks of them in a row the filters
+// are not in the page cache, and a call continues with up to maxDiskReaders iterators, so that their reads overlap.
+const (
+	minDiskSeekTime = 50 * time.Microsecond
+	maxSlowSeeks    = 3
+	maxDiskReaders  = 16
 )
 
 // FindReferences returns the position of the first outcome that answers each of the firm's queries, in
@@ -45,15 +56,7 @@ func (x *Index) FindReferences(ctx context.Context, firm types.FirmID, queries [
 		}
 		// References move from the buffer to the database, so the buffer must be read first.
 		x.buffer.findUses(lookups)
-		for chunk := range slices.Chunk(order, referencesPerIterator) {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			if err := x.seekReferences(chunk); err != nil {
-				return err
-			}
-		}
-		return nil
+		return x.seekAllReferences(ctx, order)
 	})
 	if err != nil {
 		return nil, store.Range{}, err
@@ -65,19 +68,50 @@ func (x *Index) FindReferences(ctx context.Context, firm types.FirmID, queries [
 	return positions, covered, nil
 }
 
-// seekReferences adds the uses in the database to lookups, which are in the ascending order of their keys.
-func (x *Index) seekReferences(lookups []*lookup) error {
-	return x.readKeys(&pebble.IterOptions{UseL6Filters: true}, func(iterator *pebble.Iterator) (err error) {
-		for _, current := range lookups {
+// seekAllReferences adds the uses in the database to lookups, which are in the ascending order of their keys.
+func (x *Index) seekAllReferences(ctx context.Context, lookups []*lookup) error {
+	for len(lookups) > 0 {
+		chunk := lookups[:min(len(lookups), referencesPerIterator)]
+		finishedCount, err := x.seekReferences(ctx, chunk, maxSlowSeeks)
+		if err != nil {
+			return err
+		}
+		if lookups = lookups[finishedCount:]; finishedCount < len(chunk) {
+			break
+		}
+	}
+	var readers errgroup.Group
+	readers.SetLimit(maxDiskReaders)
+	for chunk := range slices.Chunk(lookups, min(len(lookups)/maxDiskReaders+1, referencesPerIterator)) {
+		readers.Go(func() error {
+			_, err := x.seekReferences(ctx, chunk, math.MaxInt)
+			return err
+		})
+	}
+	return readers.Wait()
+}
+
+// seekReferences serves lookups with one iterator, and stops early after slowSeekLimit slow seeks in a row.
+func (x *Index) seekReferences(ctx context.Context, lookups []*lookup, slowSeekLimit int) (finishedCount int, err error) {
+	if err := ctx.Err(); err != nil {
+		return 0, err
+	}
+	err = x.readKeys(&pebble.IterOptions{UseL6Filters: true}, func(iterator *pebble.Iterator) (err error) {
+		for slowSeekCount := 0; finishedCount < len(lookups) && slowSeekCount < slowSeekLimit; finishedCount++ {
+			current, start := lookups[finishedCount], time.Now()
 			if iterator.SeekPrefixGE(current.key) {
 				err = current.addUses(iterator.Value())
 			}
 			if err = cmp.Or(iterator.Error(), err); err != nil {
 				return err
 			}
+			if slowSeekCount++; time.Since(start) < minDiskSeekTime {
+				slowSeekCount = 0
+			}
 		}
 		return nil
 	})
+	return finishedCount, err
 }
 
 const (
