@@ -3,6 +3,7 @@ package crypto
 import (
 	"crypto/rand"
 	"crypto/sha512"
+	"math/big"
 	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -22,6 +23,8 @@ var (
 	// keyPoints holds only keys that Verify can accept. New fails only for a size below 1.
 	keyPoints, _      = lru.New[Ed25519PublicKey, *curve.ExpandedEdwardsPoint](expandedKeyCacheSize)
 	expandedBasepoint = curve.NewExpandedEdwardsPoint(curve.ED25519_BASEPOINT_POINT)
+	// groupOrder is L of RFC 8032.
+	groupOrder, _ = new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
 )
 
 // Ed25519Check is one signature to verify.
@@ -36,9 +39,12 @@ type Ed25519Check struct {
 type signatureTerm struct {
 	checkIndex int
 	// key is A, commitment is R, challenge is k and response is S.
-	key                         *curve.ExpandedEdwardsPoint
-	commitment                  curve.EdwardsPoint
-	weight, challenge, response scalar.Scalar
+	key        *curve.ExpandedEdwardsPoint
+	commitment curve.EdwardsPoint
+	// These are big-endian, for math/big.
+	weight    [weightBytes]byte
+	challenge [sha512.Size]byte
+	response  [scalar.ScalarSize]byte
 }
 
 // VerifyEd25519Batch returns the ascending indexes of the checks that Verify refuses, or nil. It tests a randomly
@@ -85,13 +91,9 @@ func decodeTerms(checks []Ed25519Check) (terms []signatureTerm, malformedIndexes
 			continue
 		}
 		preimage = append(append(append(preimage[:0], commitment...), check.Key[:]...), check.Message...)
-		digest := sha512.Sum512(preimage)
-		var weight [scalar.ScalarSize]byte
-		copy(weight[:], weights[weightBytes*index:][:weightBytes])
-		// These three fail only for an input of another length.
-		_, _ = term.challenge.SetBytesModOrderWide(digest[:])
-		_, _ = term.response.SetBits(response)
-		_, _ = term.weight.SetBits(weight[:])
+		term.weight, term.challenge, term.response = [weightBytes]byte(weights[weightBytes*index:]), sha512.Sum512(preimage), [scalar.ScalarSize]byte(response)
+		slices.Reverse(term.challenge[:])
+		slices.Reverse(term.response[:])
 		terms = append(terms, term)
 	}
 	return terms, malformedIndexes
@@ -111,24 +113,36 @@ func decodeKey(key Ed25519PublicKey) *curve.ExpandedEdwardsPoint {
 	return expanded
 }
 
-// isSumValid tests the sum of the equations of terms. Reducing a key's scalar modulo the group order changes
-// only the small-order part of the sum, which the cofactor removes.
+// isSumValid tests the sum of the equations of terms. It adds the products as integers and reduces each sum once.
+// That reduction changes only the small-order part of the result, which the cofactor removes.
 func isSumValid(terms []signatureTerm) bool {
-	weights, commitments := make([]*scalar.Scalar, len(terms)), make([]*curve.EdwardsPoint, len(terms))
-	basepointScalar := scalar.New()
-	scalars, points := []*scalar.Scalar{basepointScalar}, []*curve.ExpandedEdwardsPoint{expandedBasepoint}
-	keyScalars := map[*curve.ExpandedEdwardsPoint]*scalar.Scalar{}
+	weights, commitments := make([]scalar.Scalar, len(terms)), make([]*curve.EdwardsPoint, len(terms))
+	weightPointers := make([]*scalar.Scalar, len(terms))
+	var basepointSum, weight, factor, product big.Int
+	sums := map[*curve.ExpandedEdwardsPoint]*big.Int{expandedBasepoint: &basepointSum}
 	for index := range terms {
 		term := &terms[index]
-		keyScalar := keyScalars[term.key]
-		if keyScalar == nil {
-			keyScalar = scalar.New()
-			keyScalars[term.key], scalars, points = keyScalar, append(scalars, keyScalar), append(points, term.key)
+		keySum := sums[term.key]
+		if keySum == nil {
+			keySum = new(big.Int)
+			sums[term.key] = keySum
 		}
-		var product scalar.Scalar
-		keyScalar.Add(keyScalar, product.Mul(&term.weight, &term.challenge))
-		basepointScalar.Sub(basepointScalar, product.Mul(&term.weight, &term.response))
-		weights[index], commitments[index] = &term.weight, &term.commitment
+		weight.SetBytes(term.weight[:])
+		keySum.Add(keySum, product.Mul(&weight, factor.SetBytes(term.challenge[:])))
+		basepointSum.Sub(&basepointSum, product.Mul(&weight, factor.SetBytes(term.response[:])))
+		weightPointers[index], commitments[index] = setScalar(&weights[index], &weight), &term.commitment
 	}
-	return new(curve.EdwardsPoint).ExpandedMultiscalarMulVartime(scalars, points, weights, commitments).IsSmallOrder()
+	scalars, points := make([]*scalar.Scalar, 0, len(sums)), make([]*curve.ExpandedEdwardsPoint, 0, len(sums))
+	for point, sum := range sums {
+		scalars, points = append(scalars, setScalar(scalar.New(), sum.Mod(sum, groupOrder))), append(points, point)
+	}
+	return new(curve.EdwardsPoint).ExpandedMultiscalarMulVartime(scalars, points, weightPointers, commitments).IsSmallOrder()
+}
+
+// setScalar sets target to value, which is from 0 to groupOrder-1, and returns target.
+func setScalar(target *scalar.Scalar, value *big.Int) *scalar.Scalar {
+	var encoded [scalar.ScalarSize]byte
+	slices.Reverse(value.FillBytes(encoded[:]))
+	_, _ = target.SetBits(encoded[:]) // It fails only for an input of another length.
+	return target
 }
