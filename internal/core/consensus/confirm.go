@@ -122,6 +122,10 @@ func (m *Machine) handleConfirmCertificate(peer transport.PeerID, certificate ty
 	collection := m.findCollection(peer, certificate.Statement, &CertificateMessage{Certificate: certificate})
 	if collection != nil && collection.Certificate == nil && certificate.Statement == collection.Statement &&
 		m.verifyCertificate(peer, certificate, collection.Validators) {
+		// Otherwise a node without a link to the fastest collector would get the certificate from none.
+		if collection.publisherRank >= 0 {
+			m.sendAsCollector(&CertificateMessage{Certificate: certificate}, collection.publisherRank)
+		}
 		m.recordConfirm(collection, certificate.Aggregate)
 	}
 }

@@ -62,6 +62,8 @@ type Machine struct {
 	validatorsSeenFrom types.Height
 	confirms           map[types.Height]*confirmCollection
 	confirmBudgets     map[transport.PeerID]ratelimit.Bucket
+	// sightings is indexed by validator.
+	sightings []sighting
 	// peersByPower lists the view's validators by descending power, then those that are about to join.
 	peersByPower    []transport.PeerID
 	deferred        []deferredMessage
@@ -154,6 +156,7 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 	if m.view == nil || m.view.Context.ValidatorsHash != view.Context.ValidatorsHash {
 		m.presence = presenceState{heights: make([]types.Height, view.Validators.GetCount())}
 		m.complaints, m.validatorsSeenFrom = nil, view.GetHeight()
+		m.sightings = make([]sighting, view.Validators.GetCount())
 	}
 	now, interval := m.getNow(), view.Parameters.GetBlockInterval()
 	isFirstHeight := m.view == nil
@@ -168,6 +171,7 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 		contextHash: view.Context.GetHash(), tallies: map[tallyKey]*tally{},
 		parentManifest: m.findCommittedManifest(parentCommit), enteredAt: now, seenAt: never, quorumRoundTrip: m.measureQuorumRoundTrip(),
 	}
+	m.recordSightings()
 	m.recreateRecordIfDue()
 	if m.record != nil && m.record.Position.Height == view.GetHeight() {
 		m.restoreLock()
@@ -237,6 +241,8 @@ func (m *Machine) dispatchMessage(peer transport.PeerID, message Message) {
 		m.handleAbstention(peer, message.Position)
 	case *PresenceMessage:
 		m.recordPresence(peer, message.Height)
+	case *ProposalRequest:
+		m.handleProposalRequest(peer, message)
 	case *PresenceRequest:
 		m.handlePresenceRequest(peer, message.Height)
 	case *ComplaintMessage:

@@ -248,7 +248,7 @@ func FuzzMessage(f *testing.F) {
 		&consensus.LockMessage{Position: position, Admission: vote, Lock: &vote}, &consensus.StatusMessage{Position: position},
 		&consensus.BlockRequest{Height: 1}, &consensus.BlockResponse{Manifest: block.GetManifest()}, &consensus.ConfirmRequest{Height: 1},
 		&consensus.AbstentionMessage{Position: position}, &consensus.PositionRequest{}, &consensus.PositionResponse{Position: position, Admission: &vote},
-		&consensus.PresenceMessage{Height: 1}, &consensus.PresenceRequest{Height: 2},
+		&consensus.PresenceMessage{Height: 1}, &consensus.ProposalRequest{Position: position}, &consensus.PresenceRequest{Height: 2},
 		&consensus.ComplaintMessage{Complaint: types.Complaint{Height: 1, Firm: "firm", Aggregate: vote.Aggregate}},
 	} {
 		f.Add(message.Encode())

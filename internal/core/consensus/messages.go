@@ -28,6 +28,7 @@ const (
 	presenceKind
 	presenceRequestKind
 	complaintKind
+	proposalRequestKind
 )
 
 // ProposalMessage is a round's proposal. The signed statement is computed from the manifest's header.
@@ -111,6 +112,14 @@ type ComplaintMessage struct {
 
 // Encode implements Message.
 func (m *ComplaintMessage) Encode() []byte { return m.Complaint.AppendTo([]byte{complaintKind}) }
+
+// ProposalRequest asks for the proposal of Position. The sender has no link to its proposer.
+type ProposalRequest struct {
+	Position Position
+}
+
+// Encode implements Message.
+func (m *ProposalRequest) Encode() []byte { return m.Position.appendTo([]byte{proposalRequestKind}) }
 
 // PresenceRequest asks for a PresenceMessage of Height that has not arrived.
 type PresenceRequest struct {
@@ -198,6 +207,8 @@ func readMessage(reader *codec.Reader) Message {
 		return &AbstentionMessage{Position: readPosition(reader)}
 	case presenceKind:
 		return &PresenceMessage{Height: types.ReadHeight(reader)}
+	case proposalRequestKind:
+		return &ProposalRequest{Position: readPosition(reader)}
 	case presenceRequestKind:
 		return &PresenceRequest{Height: types.ReadHeight(reader)}
 	case complaintKind:

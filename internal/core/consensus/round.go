@@ -19,6 +19,7 @@ func (m *Machine) enterRound(number types.Round, admission *types.SignedStatemen
 	m.dropOldTallies()
 	m.saveState(types.Hash{})
 	m.emitEffect(EnterRound{Position: m.GetPosition(), DueAt: m.dueAt, DroppedBlocks: m.dropOldCandidates()})
+	m.requestProposal()
 	if number > 0 && m.selfIndex >= 0 && m.selfIndex != m.round.proposer {
 		m.sendToIndexes([]int{m.round.proposer}, &LockMessage{Position: m.GetPosition(), Admission: *admission, Lock: m.height.lock})
 	}
@@ -177,7 +178,7 @@ func (m *Machine) tryCommit() bool {
 func (m *Machine) canTimeOut() bool { return m.isActive() && m.round.ownVotes[types.Timeout] == nil }
 
 // tryTimeout implements rule 6. An early timeout is always safe, so the timer is not awaited in a
-// fenced round, after a refused proposal, if the proposer is disconnected or abstains, or if no
+// fenced round, after a refused proposal, if the proposer has stopped or abstains, or if no
 // quorum is left.
 func (m *Machine) tryTimeout() bool {
 	if !m.canTimeOut() || (m.getNow() < m.getRoundDeadline() && m.canVote() && !m.hasProposerFailed() && m.isQuorumLeft()) {
@@ -198,7 +199,7 @@ func (m *Machine) hasProposerFailed() bool {
 	}
 	// A validator that is a quorum by itself awaits the timer. If it is convicted, it never proposes, and
 	// would otherwise pass through rounds without end while no proposer is reachable.
-	return (!m.isReachable(m.round.proposer) || m.round.abstainers.Contains(m.round.proposer)) &&
+	return (!m.isRunning(m.round.proposer) || m.round.abstainers.Contains(m.round.proposer)) &&
 		!m.view.Validators.IsQuorum(m.view.Validators.GetValidator(m.selfIndex).Power)
 }
 
@@ -218,7 +219,7 @@ func (m *Machine) handleAbstention(peer transport.PeerID, position Position) {
 	}
 }
 
-// isQuorumLeft reports whether the connected validators that have neither timed out nor abstained are
+// isQuorumLeft reports whether the running validators that have neither timed out nor abstained are
 // still a quorum.
 func (m *Machine) isQuorumLeft() bool {
 	var timedOut types.Bitmap
@@ -229,7 +230,7 @@ func (m *Machine) isQuorumLeft() bool {
 	}
 	var power types.Power
 	for index := range m.view.Validators.GetCount() {
-		if !timedOut.Contains(index) && !m.round.abstainers.Contains(index) && m.isReachable(index) {
+		if !timedOut.Contains(index) && !m.round.abstainers.Contains(index) && m.isRunning(index) {
 			power += m.view.Validators.GetValidator(index).Power
 		}
 	}

@@ -91,7 +91,10 @@ func (m *Mempool) markEchoed(batches []broadcast.Batch) {
 	for _, batch := range batches {
 		if own := m.entriesByKey[batch.Key]; own != nil && own.dispatch.attemptCount > 0 && !own.dispatch.hasEchoed {
 			own.dispatch.hasEchoed, own.dispatch.retryTime = true, now+broadcast.PoolLifetime
-			m.forwarder.echoTime += (min(now-own.dispatch.firstTime, time.Second) - m.forwarder.echoTime) / 8
+			// The time of a retried batch includes the timeout, which would then feed on itself.
+			if own.dispatch.attemptCount == 1 {
+				m.forwarder.echoTime += (min(now-own.dispatch.firstTime, time.Second) - m.forwarder.echoTime) / 8
+			}
 		}
 	}
 }
@@ -169,9 +172,12 @@ func (m *Mempool) dispatchAndUnlock(selected []*entry) {
 			timeout = broadcast.PoolLifetime // A follower is in no tree.
 		}
 		sent.attemptCount, sent.retryTime = sent.attemptCount+1, now+timeout
-		batches[tree] = append(batches[tree], pending.batch)
-		if topology.RootTrees.Contains(tree) {
-			relayed[tree] = append(relayed[tree], pending.getBroadcastBatch())
+		// A root relays the second copy only if the first has not arrived.
+		for _, tree := range slices.Compact([]overlay.Tree{tree, topology.FindCompleteTree(tree)}) {
+			batches[tree] = append(batches[tree], pending.batch)
+			if topology.RootTrees.Contains(tree) {
+				relayed[tree] = append(relayed[tree], pending.getBroadcastBatch())
+			}
 		}
 	}
 	m.statistics.ForwardedBatches += uint64(len(selected))

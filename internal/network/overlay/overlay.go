@@ -54,6 +54,8 @@ type Topology struct {
 	Children    [TreeCount][]transport.PeerID
 	// Roots holds the other nodes that are roots.
 	Roots [TreeCount][]transport.PeerID
+	// IncompleteTrees holds the trees whose Roots probably lack one.
+	IncompleteTrees TreeSet
 	// SiteRoundTrip is the longest round trip to a peer that counts as being at this node's site.
 	SiteRoundTrip time.Duration
 }
@@ -190,6 +192,7 @@ func (o *Overlay) updateTopology() {
 			o.counters.parentChanges.Add(1)
 		}
 	}
+	next.IncompleteTrees = o.findIncompleteTrees(next)
 	o.topology.Store(next)
 	o.announceRoles(next)
 }

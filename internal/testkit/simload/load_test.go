@@ -32,3 +32,16 @@ func TestBatchWithoutACertificateCountsAsUnconfirmed(t *testing.T) {
 		t.Errorf("after a stall in the middle of the run:\n%v", report)
 	}
 }
+
+// With seed 1 some entry nodes have no link to several roots. With seed 3 a fifth of the power has none to one proposer.
+func TestBrokenPairsCostNoRoundAndLittleLatency(t *testing.T) {
+	for _, seed := range []uint64{1, 3} {
+		topology := simnet.NewLocalTopology()
+		topology.BrokenPairRate, topology.BrokenPairSeed = 0.1, seed
+		cluster := modelchain.Must(NewCluster(Options{Seed: seed, Topology: topology, ValidatorCount: 40, ValidatorsPerMachine: 1, BlockInterval: time.Second}))
+		report := modelchain.Must(cluster.Run(Load{TransfersPerSecond: 30, TransfersPerBatch: 1, WarmUp: 2 * time.Second, Duration: 12 * time.Second}))
+		if report.LostRoundCount > 0 || report.GetLatency(0.99) > 1200*time.Millisecond {
+			t.Errorf("seed %d:\n%v", seed, report)
+		}
+	}
+}
