@@ -82,6 +82,9 @@ func (p *dataPath) GetRoundTrip(peer transport.PeerID) (time.Duration, bool) {
 
 // Send misbehaves except in the adversary's own turns, whose parts must arrive.
 func (p *dataPath) Send(peer transport.PeerID, channel transport.Channel, payload []byte) {
+	if !p.IsConnected(peer) {
+		return
+	}
 	a, c := p.adversary, p.adversary.cluster
 	relay, identity := &a.strategy.relay, c.findNode(peer).identity
 	switch {

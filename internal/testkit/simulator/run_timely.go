@@ -27,7 +27,7 @@ func drawTimelyConfig(scheduler *simnet.Scheduler) clusterConfig {
 	random := scheduler.Random
 	config := clusterConfig{
 		powers: make([]types.Power, drawElement(scheduler, 4, 5, 7, 7, 10, 14, 24)), parameters: types.NewDefaultParameters(),
-		snapshotInterval: 1 << 20, segmentBytes: 1 << 20,
+		snapshotInterval: 1 << 20, stateSyncLag: 1000, segmentBytes: 1 << 20,
 	}
 	config.parameters.BondPerPower, config.parameters.BlockIntervalMs = 0, drawElement[uint64](scheduler, 200, 500, 1000)
 	config.parameters.ReferenceWindow = drawElement[uint64](scheduler, 16, 120)
