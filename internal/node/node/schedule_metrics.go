@@ -7,12 +7,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 var passedOverDescription = prometheus.NewDesc("zuvaro_passed_over_power_ratio",
 	"Share of the power that a firm has in validators without turns, because they are absent or demoted.", []string{"firm", "cause"}, nil)
 
-// scheduleCollector has a series only for the firms that are passed over at the current height.
+// scheduleCollector has a series for each firm of the current set and each cause.
 type scheduleCollector func() *schedule.View
 
 // Describe implements prometheus.Collector.
@@ -23,9 +24,15 @@ func (scheduleCollector) Describe(descriptions chan<- *prometheus.Desc) {
 // Collect implements prometheus.Collector.
 func (getView scheduleCollector) Collect(metrics chan<- prometheus.Metric) {
 	view := getView()
+	powers := map[[2]string]types.Power{}
+	for firm := range view.Validators.SumPowerByFirm() {
+		powers[[2]string{firm, "absent"}], powers[[2]string{firm, "demoted"}] = 0, 0
+	}
 	for _, firm := range view.ListPassedOverFirms() {
-		share := float64(firm.Power) / float64(view.Validators.GetTotalPower())
-		metrics <- prometheus.MustNewConstMetric(passedOverDescription, prometheus.GaugeValue, share, firm.Firm, firm.Cause)
+		powers[[2]string{firm.Firm, firm.Cause}] = firm.Power
+	}
+	for labels, power := range powers {
+		metrics <- prometheus.MustNewConstMetric(passedOverDescription, prometheus.GaugeValue, float64(power)/float64(view.Validators.GetTotalPower()), labels[:]...)
 	}
 }
 

@@ -136,7 +136,7 @@ func TestSilentCollectorsNeitherProlongAWastedRoundNorPreventItsComplaint(t *tes
 		}
 		s.enterHeight(s.height + 1)
 		s.requireCondition(s.GetTime()-dueTime < 750*time.Millisecond, "the height ended %v after its due time", s.GetTime()-dueTime)
-		s.filterMessage = nil
-		s.waitUntil(time.Minute, "the proposer is demoted", func() bool { return s.commits.views[s.commits.tip+1].Demoted.Contains(proposer) })
+		s.enterHeight(s.height + 1)
+		s.requireCondition(s.view.Demoted.Contains(proposer), "the proposer is not demoted at height %d", s.height)
 	})
 }
