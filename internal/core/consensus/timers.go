@@ -105,6 +105,13 @@ func (m *Machine) hasProposedBlock() bool {
 	return proposal.Polka != nil || (block != nil && (block.check != nil || block.certificate != nil || m.config.IsBlockReceived(block.payloadHash)))
 }
 
+// hasProposerLeft reports whether the proposer has stopped, restarted or given up its round. Parts that were in flight
+// still have the time of a proposal.
+func (m *Machine) hasProposerLeft() bool {
+	proposer, timeouts := m.round.proposer, m.height.tallies[tallyKey{types.Timeout, m.round.number}]
+	return !m.isRunning(proposer) || m.round.abstainers.Contains(proposer) || (timeouts != nil && timeouts.voters.Contains(proposer))
+}
+
 // getRoundDeadline returns when this node times out.
 func (m *Machine) getRoundDeadline() time.Duration {
 	round := &m.round
@@ -113,7 +120,7 @@ func (m *Machine) getRoundDeadline() time.Duration {
 	switch {
 	case round.proposal == nil:
 		return min(proposalDeadline, round.probe.timeoutAt)
-	case m.isStrictRound() && !m.hasProposedBlock():
+	case (m.isStrictRound() || m.hasProposerLeft()) && !m.hasProposedBlock():
 		return proposalDeadline
 	case m.isStrictRound() && round.ownVotes[types.Prevote] != nil && m.findPolka(round.number) == nil && m.height.commit == nil:
 		// A proposer whose firms abstain needs only a few refusals to waste its turn without a quorum's complaint. The
