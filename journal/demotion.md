@@ -42,3 +42,20 @@ firm that failed.
 
 A valid block could hold 1.19 million short rows that failed. A new parameter would have changed the encoding of every genesis and context, so the
 limit is derived from `max_block_bytes`: 349,525 rows, and half for one firm, so that a busy firm can still use an idle system.
+
+## Under attack
+
+`zuvaro-testkit scenario NAME --validators 40 --rate 1500`, with 33.3% of the power faulty, on one 32-core machine that other work
+overloaded. Each figure is one run's p99 and maximum, in seconds; the targets are 2.0 and 3.5.
+
+| Scenario | Before the inclusion rule for transfers | With it | After the changes for splits and collectors |
+|---|---|---|---|
+| `proposer-capture` | 3.5, 3.9 (also before demotion; 2,000 a second) | 5.1, 6.4 | 1.6, 2.1 (before the nine collectors) |
+| `transfer-censorship` | 3.5, 4.0 | 1.3, 2.3 | 1.6, 3.3 |
+| `withholding` | 2.2, 2.7 | 4.0, 4.8 | **2.4**, 2.8 |
+| `invalid-votes` | 1.9, 2.2 | 9.0, 10.0 | 1.7, 2.2 |
+| `resource-exhaustion` | 2.1, 2.9 | 4.7, 6.9 | **2.4**, 2.7 |
+
+The middle runs of `proposer-capture` and `resource-exhaustion` stalled in the same five seconds, so the machine probably did.
+In `invalid-votes`, the validators that distrusted a proposer ignored its proposal, got it late by forwarding, and probably refused it; a distrusted proposer now has
+one proposal read each round. The faulty firms of `withholding` keep about half of their turns, because a block that few refuse demotes nobody.
