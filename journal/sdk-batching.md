@@ -157,6 +157,6 @@ The limiters were removed one at a time in the same way:
 | Limiter | p99 with / without, s | Kept |
 |---|---|---|
 | 256 unanswered submissions | Burst: 38.7 / 45.9, 48.8 / 48.1. One signature a transfer: 18.2 / 20.8, 17.3 / 17.2, 16.9 / 18.0 | Yes: better in three pairs, and within 2% in two |
-| Resend budget | 12 validators far beyond saturation: 26.0 / 20.2, 19.7 / 20.5, 30.8 / 25.4 | Yes, for its [gain near saturation](#resends-under-overload), which this machine could not repeat. It did not help here |
+| Resend budget | 12 validators far beyond saturation: 26.0 / 20.2, 19.7 / 20.5, 30.8 / 25.4 | Yes, for its [gain near saturation](#resends-under-overload), which these runs did not repeat. It did not help here |
 | Admission window, and its exemption for small firms | [Measured before](saturation-scheduling.md#a-backlog-that-sustained-itself) | Yes |
 | One queue for a firm's checks | [Measured before](#after-an-outage) | Yes |

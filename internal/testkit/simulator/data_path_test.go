@@ -47,7 +47,7 @@ func TestCensoringProposerCommitsNoBlockThatOmitsAnOverdueBatch(t *testing.T) {
 	}
 }
 
-// Schedule 21: a faulty entry node shows a batch to a few validators while 30% abstains, at each honest proposer's turn.
+// A faulty entry node shows a batch to a few validators while 30% abstains, at each honest proposer's turn.
 func TestBatchShownToAFewValidatorsCostsNoHonestRound(t *testing.T) {
 	runWithTransfers(t, strategy{relay: relayStrategy{isRelaying: true}, partialBatchRate: 1, abstainsForOthers: true, timesOutEarly: true})
 }

@@ -60,7 +60,7 @@ func TestWastedTurnCostsOneProposalTimeoutAndDemotes(t *testing.T) {
 	}
 }
 
-// Schedule 22: one validator gets the block in time, so that no quorum complains, and the adversary abstains.
+// One validator gets the block in time, so that no quorum complains, and the adversary abstains.
 func TestBlockShownToOneValidatorIsStillDecided(t *testing.T) {
 	runAttackScript(t, withThreeByzantineOfTen, func(s *script) {
 		s.takeNextTurn()

@@ -52,7 +52,7 @@ func serveExtension(t *testing.T, alteration alterationKind) (isConfirmed bool) 
 	return slices.ContainsFunc(victim.signatures.statements, func(statement types.Statement) bool { return statement.Height == tip+5 })
 }
 
-// Schedule 18: a faulty quorum extends a lagging node's chain with a block whose parent time is 1.
+// A faulty quorum extends a lagging node's chain with a block whose parent time is 1.
 func TestBackfilledBlockIsNotConfirmedAgainstEarlierVotes(t *testing.T) {
 	for _, alteration := range []alterationKind{parentTimeAlteration, blockTimeAlteration} {
 		if serveExtension(t, alteration) {

@@ -76,7 +76,7 @@ func (s *script) requirePace(lastHeight types.Height) {
 	}
 }
 
-// Schedule 20: faulty proposers propose at once and omit evidence, so that heights pass before it is gossiped.
+// Faulty proposers propose at once and omit evidence, so that heights pass before it is gossiped.
 func TestEarlyProposersDoNotOutrunEvidenceGossip(t *testing.T) {
 	runAttackScript(t, withByzantineRun, func(s *script) {
 		s.proposeOnEntry(newBackdatedBlock)

@@ -62,7 +62,7 @@ func (s *script) requireFairSchedule(heightCount int) (byzantineCount int) {
 	return byzantineCount
 }
 
-// Schedule 17: a proposer omits from its participation data each validator that would be drawn, until its own firm is.
+// A proposer omits from its participation data each validator that would be drawn, until its own firm is.
 func TestProposerCannotChooseItsSuccessor(t *testing.T) {
 	runAttackScript(t, withLargeByzantineFirm, func(s *script) {
 		s.proposeOnEntry(s.newCapturingBlock)
