@@ -49,7 +49,8 @@ type call struct {
 	// outsideCost is charged when the turn ends.
 	outsideCost   time.Duration
 	receivedBytes int
-	isOversized   bool
+	// isAdmitted is set once the call has had a turn. One that ends earlier, for any cause, is charged as a refusal.
+	isAdmitted bool
 	// responseBytes is the memory that is charged for the message being sent.
 	responseBytes int
 
@@ -76,7 +77,7 @@ func getCall(ctx context.Context) *call {
 func (c *call) endCall() {
 	c.releaseTurn()
 	c.setPhase(endedPhase)
-	if c.getRefusal() != nil || c.isOversized {
+	if c.getRefusal() != nil || !c.isAdmitted {
 		c.connection.chargeRefusal(c.account, int64(c.receivedBytes))
 	}
 	c.cancel(nil)
@@ -211,6 +212,7 @@ func (c *call) Write(data []byte) (int, error) {
 			panic(http.ErrAbortHandler)
 		}
 	}
+	c.connection.claimBytes(len(data) / framingDivisor)
 	c.setPhase(sendingPhase)
 	defer c.setPhase(workingPhase)
 	return c.ResponseWriter.Write(data)

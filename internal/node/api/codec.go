@@ -33,7 +33,10 @@ func (jsonCodec) Unmarshal(data []byte, value any) error {
 	if err = cmp.Or(err, checkElementCount(countJSONElements(data))); err != nil || len(data) == 0 {
 		return err
 	}
-	return protojson.Unmarshal(data, message)
+	if err := protojson.Unmarshal(data, message); err != nil {
+		return fmt.Errorf("%.300s", err.Error()) // It quotes a token of any length.
+	}
+	return nil
 }
 
 // protoCodec is the default binary codec with the bound of maxRequestElements.

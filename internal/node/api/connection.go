@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,16 @@ const (
 	headerByteFactor = 16
 	// addressPrefixBits groups IPv6 addresses by the network that one client usually holds.
 	addressPrefixBits = 64
+
+	// handshakeCost is the slot time of a TLS handshake.
+	handshakeCost = time.Millisecond
+	// Received bytes that no call claims, such as control frames and reset streams, are charged in connectionLane once
+	// there are maxUnclaimedBytes. A call claims its body, callFrameBytes, and 1/framingDivisor of both bodies.
+	maxUnclaimedBytes = 8 << 10
+	callFrameBytes    = 512
+	// streamCostBytes stand for the goroutine of a call, until the call has had a turn.
+	streamCostBytes = 2 << 10
+	framingDivisor  = 128
 
 	// A refusal costs refusalCost, and refusedByteCost for each byte that was received. A tenant may run up
 	// refusalBurst. Beyond that the connection of a refused call is not read until the debt is paid, and at
@@ -58,12 +69,14 @@ type connection struct {
 	// pauseNanoseconds is how long the next Read waits.
 	pauseNanoseconds atomic.Int64
 
-	mutex       sync.Mutex
-	isAnonymous bool
-	leases      [fairshare.ResourceCount]*fairshare.Lease
-	callCount   int
+	mutex     sync.Mutex
+	tenant    fairshare.Tenant
+	leases    [fairshare.ResourceCount]*fairshare.Lease
+	callCount int
 	// headerBytes are charged for what was received while no call was open.
 	headerBytes int64
+	// unclaimedBytes is negative if calls have claimed bytes that were charged already, or never sent.
+	unclaimedBytes int
 }
 
 type connectionKey struct{}
@@ -85,7 +98,7 @@ func (c *connection) assignTenant(tenant fairshare.Tenant) {
 	c.releaseLeases()
 	account := c.openAccount(tenant)
 	defer account.Close()
-	c.isAnonymous = tenant.IsAnonymous
+	c.tenant = tenant
 	for resource, amount := range [fairshare.ResourceCount]int64{fairshare.Memory: connectionBytes, fairshare.Connections: 1} {
 		c.leases[resource] = account.NewLease(fairshare.Resource(resource), func() {
 			c.shares.reportRefusal(tenant.Name, c.address, fairshare.Resource(resource).String())
@@ -111,8 +124,8 @@ func (c *connection) beginCall(tenant fairshare.Tenant) {
 	if c.headerBytes > 0 {
 		c.leases[fairshare.Memory].Grow(-c.headerBytes)
 	}
-	c.callCount, c.headerBytes = c.callCount+1, 0
-	if c.isAnonymous && !tenant.IsAnonymous && c.lifetime.Err() == nil {
+	c.callCount, c.headerBytes, c.unclaimedBytes = c.callCount+1, 0, c.unclaimedBytes+streamCostBytes
+	if c.tenant.IsAnonymous && !tenant.IsAnonymous && c.lifetime.Err() == nil {
 		c.assignTenant(tenant)
 	}
 	c.markActivity()
@@ -141,14 +154,64 @@ func (c *connection) chargeRefusal(account *fairshare.Account, byteCount int64) 
 	}
 }
 
+// claimBytes records that a call has been charged for byteCount received bytes.
+func (c *connection) claimBytes(byteCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.unclaimedBytes = max(c.unclaimedBytes-byteCount, -receiveWindowBytes)
+}
+
+// chargeWork waits for a turn of connectionLane, and occupies its slot for cost.
+func (c *connection) chargeWork(cost time.Duration) error {
+	c.mutex.Lock()
+	account := c.openAccount(c.tenant)
+	c.mutex.Unlock()
+	defer account.Close()
+	turn, err := account.WaitForTurn(c.lifetime, connectionLane, cost, false)
+	if err != nil {
+		return net.ErrClosed
+	}
+	turn.End(cost)
+	return nil
+}
+
+// chargeHandshake is the GetConfigForClient of a server on a sharedListener. It precedes the key exchange.
+func chargeHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	return nil, hello.Conn.(*connection).chargeWork(handshakeCost) //nolint:forcetypeassert // Accept returns it.
+}
+
+// chargeUnclaimedBytes charges in short turns, between which calls claim what was buffered for them.
+func (c *connection) chargeUnclaimedBytes() error {
+	for c.isChargeDue() {
+		if runtime.Gosched(); !c.isChargeDue() {
+			break
+		}
+		if err := c.chargeWork(maxUnclaimedBytes * lanePolicies[connectionLane].byteCost); err != nil {
+			return err
+		}
+		c.claimBytes(maxUnclaimedBytes)
+	}
+	return nil
+}
+
+func (c *connection) isChargeDue() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.unclaimedBytes >= maxUnclaimedBytes
+}
+
 // Read implements net.Conn.
 func (c *connection) Read(buffer []byte) (int, error) {
 	if pause := time.Duration(c.pauseNanoseconds.Swap(0)); pause > 0 && wait.ForDelay(c.lifetime, pause) != nil {
 		return 0, net.ErrClosed
 	}
+	if err := c.chargeUnclaimedBytes(); err != nil {
+		return 0, err
+	}
 	count, err := c.Conn.Read(buffer)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.unclaimedBytes += count
 	if charge := min(int64(count)*headerByteFactor, maxHeaderBytes*headerByteFactor-c.headerBytes); c.callCount == 0 && charge > 0 {
 		c.headerBytes += charge
 		c.leases[fairshare.Memory].Grow(charge)

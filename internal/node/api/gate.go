@@ -92,8 +92,13 @@ func (g *gate) admitRequest(ctx context.Context, c *call, request *http.Request)
 		return err
 	}
 	request.Body = io.NopCloser(&chunks)
-	if err := c.enterLane(ctx, getLane(request.URL.Path), c.receivedBytes); err != nil {
+	if err := c.enterLane(ctx, getLane(request.URL.Path), c.receivedBytes+headerBytes); err != nil {
 		return err
+	}
+	c.isAdmitted = true
+	c.connection.claimBytes(callFrameBytes + streamCostBytes)
+	if tokenBytes := len(request.Header.Get("Authorization")); request.ProtoMajor == 1 || tokenBytes > headerTableBytes {
+		c.connection.claimBytes(tokenBytes)
 	}
 	return c.chargeMemory(decodedByteFactor * c.receivedBytes)
 }
@@ -110,6 +115,7 @@ func receiveBody(c *call, request *http.Request) (chunks net.Buffers, err error)
 			var count int
 			count, err = request.Body.Read(chunk[len(chunk):size])
 			chunk = chunk[:len(chunk)+count]
+			c.connection.claimBytes(count + count/framingDivisor)
 		}
 		if chunks, c.receivedBytes = append(chunks, chunk), c.receivedBytes+len(chunk); err == io.EOF {
 			return chunks, nil
@@ -117,6 +123,5 @@ func receiveBody(c *call, request *http.Request) (chunks net.Buffers, err error)
 			return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("receive the request: %w", err))
 		}
 	}
-	c.isOversized = true
 	return nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the request exceeds the limit of %d bytes", maxBytes))
 }

@@ -23,6 +23,8 @@ const (
 	receiveWindowBytes = 4<<20 - 1
 	// maxFrameBytes is the size of a buffer that each HTTP/2 connection keeps.
 	maxFrameBytes = 32 << 10
+	// headerTableBytes is the size of the HPACK table of a connection. A longer value is sent in full in every request.
+	headerTableBytes = 4096
 	// maxHeaderBytes fits credential.MaxTokensPerRequest tokens of the largest size.
 	maxHeaderBytes = 64 << 10
 	readTimeout    = 30 * time.Second
@@ -82,7 +84,7 @@ func newServer(ctx context.Context, address net.Addr, handler http.Handler, conf
 		Protocols:   new(http.Protocols),
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxStreamsPerConnection, MaxReadFrameSize: maxFrameBytes, WriteByteTimeout: readTimeout,
-			MaxReceiveBufferPerConnection: receiveWindowBytes, MaxReceiveBufferPerStream: receiveWindowBytes,
+			MaxReceiveBufferPerConnection: receiveWindowBytes, MaxReceiveBufferPerStream: receiveWindowBytes, MaxDecoderHeaderTableSize: headerTableBytes,
 		},
 		ConnContext:       addConnection,
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -106,5 +108,6 @@ func newServer(ctx context.Context, address net.Addr, handler http.Handler, conf
 	server.TLSConfig = &tls.Config{MinVersion: tls.VersionTLS13, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		return &config.Certificate.current.Load().Certificate, nil
 	}}
+	server.TLSConfig.GetConfigForClient = chargeHandshake
 	return server, nil
 }

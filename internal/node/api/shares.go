@@ -39,6 +39,8 @@ const (
 	// previewLane and replayLane serialize work that holds a lock.
 	previewLane
 	replayLane
+	// connectionLane has the work of TLS and HTTP that belongs to no call.
+	connectionLane
 	laneCount
 )
 
@@ -51,11 +53,12 @@ type lanePolicy struct {
 }
 
 var lanePolicies = [laneCount]lanePolicy{
-	paymentLane:  {"payment", time.Second, 4 * time.Nanosecond},
-	readLane:     {"read", 2 * time.Second, 20 * time.Nanosecond},
-	evidenceLane: {"evidence", 10 * time.Second, 20 * time.Nanosecond},
-	previewLane:  {"preview", 10 * time.Second, 20 * time.Nanosecond},
-	replayLane:   {"replay", 10 * time.Second, 20 * time.Nanosecond},
+	paymentLane:    {"payment", time.Second, 4 * time.Nanosecond},
+	readLane:       {"read", 2 * time.Second, 20 * time.Nanosecond},
+	evidenceLane:   {"evidence", 10 * time.Second, 20 * time.Nanosecond},
+	previewLane:    {"preview", 10 * time.Second, 20 * time.Nanosecond},
+	replayLane:     {"replay", 10 * time.Second, 20 * time.Nanosecond},
+	connectionLane: {name: "connection", byteCost: 500 * time.Nanosecond},
 }
 
 func getLane(procedure string) fairshare.Lane {
@@ -84,12 +87,14 @@ func newShareConfig(coreCount int, descriptorLimit uint64) fairshare.Config {
 		Capacities:          [fairshare.ResourceCount]int64{fairshare.Memory: maxMemoryBytes, fairshare.Connections: connectionCount},
 		AnonymousCapacities: [fairshare.ResourceCount]int64{fairshare.Memory: maxAnonymousMemoryBytes, fairshare.Connections: connectionCount},
 		Lanes: []fairshare.LaneConfig{
-			paymentLane:  {SlotCount: paymentSlots, AnonymousSlotCount: max(paymentSlots/4, 1), SpareSlotCount: 1},
+			// A firm can also call anonymously, and so take one of the spare slots.
+			paymentLane:  {SlotCount: paymentSlots, AnonymousSlotCount: max(paymentSlots/4, 1), SpareSlotCount: 2},
 			readLane:     {SlotCount: readSlots, AnonymousSlotCount: 1, SpareSlotCount: 1, IdleFactor: readIdleFactor},
 			evidenceLane: {SlotCount: 2, AnonymousSlotCount: 2, AddressSlotCount: 1, SpareSlotCount: 1, IdleFactor: 1},
 			// A preview holds the state's read lock, so callers can delay commits for 2% of the time at most.
-			previewLane: {SlotCount: 1, AnonymousSlotCount: 1, IdleFactor: 49},
-			replayLane:  {SlotCount: 1, AnonymousSlotCount: 1},
+			previewLane:    {SlotCount: 1, AnonymousSlotCount: 1, IdleFactor: 49},
+			replayLane:     {SlotCount: 1, AnonymousSlotCount: 1},
+			connectionLane: {SlotCount: 1, AnonymousSlotCount: 1, SpareSlotCount: 1},
 		},
 	}
 }

@@ -2,6 +2,9 @@ package api
 
 import (
 	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -10,11 +13,14 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/net/http2"
 
 	"github.com/zuvaro-exchange-union/zuvaro/credential"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/fairshare"
@@ -173,7 +179,8 @@ func TestCallerThatOccupiesItsLaneIsRefusedAndDelaysNoOtherFirm(t *testing.T) {
 	})
 	var blocked sync.WaitGroup
 	defer blocked.Wait()
-	defer close(unblock)
+	releaseLane := sync.OnceFunc(func() { close(unblock) })
+	defer releaseLane()
 	blocked.Go(func() {
 		_, _ = callMethod(node.ledger.SubmitBatch, &zuvarov1.SubmitBatchRequest{Batch: node.SignTransfers(0, 0, newTransfer(0, 1, 1, "a")).Bytes}, node.signFirmToken(0))
 	})
@@ -184,6 +191,10 @@ func TestCallerThatOccupiesItsLaneIsRefusedAndDelaysNoOtherFirm(t *testing.T) {
 		t.Errorf("error = %v, expected a retry delay, the tenant and the lane", detail)
 	}
 	node.waitForRefusal("firm00", "payment lane")
+	releaseLane()
+	if _, err := callMethod(node.chain.GetStatus, &zuvarov1.GetStatusRequest{}, node.signFirmToken(0)); err != nil {
+		t.Errorf("error once the lane is free = %v, expected none", err)
+	}
 }
 
 func TestAnonymousCallsCannotDisplaceEvidence(t *testing.T) {
@@ -229,6 +240,13 @@ func TestRequestWithTooManyElementsIsNotDecoded(t *testing.T) {
 	}
 }
 
+func TestDecodingErrorDoesNotRepeatALongRequest(t *testing.T) {
+	statusCode, _, body := startTestNode(t).postJSON(zuvarov1connect.ChainServiceGetStatusProcedure, `{"`+strings.Repeat("a", 100_000)+`":1}`)
+	if size := len(fmt.Sprint(body)); statusCode != http.StatusBadRequest || size > 4096 {
+		t.Errorf("status = %d with %d bytes, expected 400 with at most 4096", statusCode, size)
+	}
+}
+
 func TestConnectionThatIgnoresRefusalsIsPausedAndThenClosed(t *testing.T) {
 	socket, other := net.Pipe()
 	defer other.Close()
@@ -245,4 +263,75 @@ func TestConnectionThatIgnoresRefusalsIsPausedAndThenClosed(t *testing.T) {
 	if _, err := other.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Error("the connection is open at the highest debt")
 	}
+}
+
+func TestFramesOutsideCallsAreCharged(t *testing.T) {
+	const frameCount, pingBytes = 10_000, 17
+	node := startLimitedNode(t)
+	framer := http2.NewFramer(node.sendRaw(http2.ClientPreface), nil)
+	node.check(framer.WriteSettings())
+	for range frameCount { // The node answers no acknowledgement, so the socket's buffers cannot fill.
+		node.check(framer.WritePing(true, [8]byte{}))
+	}
+	expected := (frameCount*pingBytes - maxUnclaimedBytes) * lanePolicies[connectionLane].byteCost
+	node.waitUntil("the frames are charged", func() bool {
+		return node.sumMetric("zuvaro_api_work_seconds_total", anonymousTenant.Name, "connection") >= expected.Seconds()
+	})
+}
+
+func TestRequestBodiesAreNotChargedAsFrames(t *testing.T) {
+	node, body := startLimitedNode(t), "{"+strings.Repeat(" ", 512<<10)+"}"
+	for range 4 {
+		if statusCode, _, _ := node.postJSON(zuvarov1connect.ChainServiceGetStatusProcedure, body); statusCode != http.StatusOK {
+			t.Fatalf("status = %d, expected 200", statusCode)
+		}
+	}
+	limit := time.Duration(len(body)) * lanePolicies[connectionLane].byteCost
+	if workTime := node.sumMetric("zuvaro_api_work_seconds_total", "connection"); workTime >= limit.Seconds() {
+		t.Errorf("the connection was charged %v s, expected less than %v", workTime, limit)
+	}
+}
+
+func TestHandshakesAreCharged(t *testing.T) {
+	config, certificate := writeCertificate(t)
+	node, roots := limitedNode{registry: prometheus.NewRegistry()}, x509.NewCertPool()
+	config.Registerer = node.registry
+	roots.AddCert(certificate)
+	socket := chaintest.Must(tls.Dial("tcp", startServer(t, http.NotFoundHandler(), config), &tls.Config{RootCAs: roots}))
+	defer socket.Close()
+	if workTime := node.sumMetric("zuvaro_api_work_seconds_total", anonymousTenant.Name, "connection"); workTime < handshakeCost.Seconds() {
+		t.Errorf("the handshake was charged %v s, expected at least %v", workTime, handshakeCost)
+	}
+}
+
+func TestBusyEvidenceAddressIsThrottledAndDelaysNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const testDuration = 10 * time.Minute
+		arbiter, busyTurnCount := fairshare.New(newShareConfig(4, 1024)), new(atomic.Int64)
+		ctx, cancel := context.WithTimeout(t.Context(), testDuration)
+		defer cancel()
+		var workers sync.WaitGroup
+		for index := range 8 {
+			account := arbiter.OpenAccount(evidenceTenant, "192.0.2.1", fmt.Sprint(index))
+			workers.Go(func() {
+				for ctx.Err() == nil {
+					if turn, err := account.WaitForTurn(ctx, evidenceLane, 0, false); err == nil {
+						busyTurnCount.Add(1)
+						time.Sleep(time.Second)
+						turn.End(0)
+					}
+				}
+			})
+		}
+		for other := arbiter.OpenAccount(evidenceTenant, "192.0.2.2", "1"); ctx.Err() == nil; time.Sleep(1500 * time.Millisecond) {
+			startTime := time.Now()
+			if chaintest.Must(other.WaitForTurn(t.Context(), evidenceLane, 0, false)).End(0); time.Since(startTime) > 0 {
+				t.Errorf("another address waited for %v", time.Since(startTime))
+			}
+		}
+		workers.Wait()
+		if busyTime := time.Duration(busyTurnCount.Load()) * time.Second; busyTime < testDuration/2 || busyTime > testDuration/2+time.Second {
+			t.Errorf("the busy address worked for %v of %v, expected half", busyTime, testDuration)
+		}
+	})
 }

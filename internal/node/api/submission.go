@@ -111,6 +111,7 @@ func (c *submission) examineBatches(ctx context.Context, height types.Height) {
 	c.startReferenceChecks(ctx, c.open)
 	var committed []*submittedBatch
 	for _, batch := range c.open {
+		_ = getCall(ctx).renewTurn(ctx) // It fails only once ctx has ended, and runStep then does nothing.
 		batch.runStep(ctx, func() error { return c.examineBatch(ctx, batch, height) })
 		if !batch.isDecided() && batch.position.Height != 0 {
 			committed = append(committed, batch)

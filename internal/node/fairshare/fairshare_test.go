@@ -87,6 +87,17 @@ func TestAnonymousCallersShareASmallAllowance(t *testing.T) {
 	})
 }
 
+func TestManySmallLeasesOfOneConnectionGiveWayToAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := newLeaseLog()
+		log.takeLease("other connection", anonymous, "a", 5)
+		for range 36 {
+			log.takeLease("streams", anonymous, "a", 1)
+		}
+		log.expectEvicted(t, "streams")
+	})
+}
+
 // runLoad keeps workerCount turns of turnTime waiting on each account, and returns a function that ends it.
 func runLoad(t *testing.T, accounts []*Account, workerCount int, turnTime time.Duration) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())

@@ -131,8 +131,9 @@ func (l *Lease) findVictim() *Lease {
 	return victim
 }
 
+// getEvictionScore counts all that the connection holds, so that it gains nothing by splitting that into small leases.
 func (l *Lease) getEvictionScore(now time.Time) float64 {
-	score := float64(l.amount) * float64(now.Sub(l.changeTime)+1)
+	score := float64(l.account.held[l.resource]) * float64(now.Sub(l.changeTime)+1)
 	if l.isStalled {
 		return stalledWeight * score
 	}

@@ -2,21 +2,24 @@ package references
 
 import (
 	"context"
+	"encoding/binary"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
 	// maxPeerLookups leaves half of the index's lookup slots to clients. Peers wait for a slot in turn.
 	maxPeerLookups = 2
-	// A peer may have maxQueuedBytes waiting. Each request also counts requestOverheadBytes.
+	// A peer may have maxQueuedBytes waiting for one firm, and twice that for all. Each request also counts requestOverheadBytes.
 	maxQueuedBytes       = 1 << 20
 	requestOverheadBytes = 256
-	// A peer is served queriesPerSecond, after a burst of queryBurst. Each request also counts requestOverheadQueries.
+	// A peer is served queriesPerSecond, divided between the firms that wait, after a burst of queryBurst for each.
+	// Each request also counts requestOverheadQueries.
 	queriesPerSecond       = 50_000
 	queryBurst             = time.Second
 	requestOverheadQueries = 4
@@ -28,9 +31,12 @@ type queuedRequest struct {
 	id       uint64
 	body     []byte
 	deadline time.Time
+	// otherFirmCount further firms share the rate of the peer when the request is served.
+	otherFirmCount int
 }
 
-// peerQueue has a worker exactly while queuedBytes, which includes the request being served, is positive.
+// peerQueue has one peer's requests about one firm, so that the callers of that peer cannot delay another firm's lookups.
+// It has a worker exactly while queuedBytes, which includes the request being served, is positive.
 type peerQueue struct {
 	requests    []queuedRequest
 	queuedBytes int
@@ -40,20 +46,46 @@ type peerQueue struct {
 
 // enqueueRequest requires the mutex.
 func (s *Service) enqueueRequest(peer transport.PeerID, id uint64, body []byte) {
-	queue := s.queues[peer]
-	if queue == nil {
-		queue = new(peerQueue)
-		s.queues[peer] = queue
-	}
-	if queue.queuedBytes+len(body)+requestOverheadBytes > maxQueuedBytes {
+	queue := s.findQueue(peer, body)
+	peerBytes, _ := s.sumQueues(peer)
+	cost := len(body) + requestOverheadBytes
+	if queue == nil || queue.queuedBytes+cost > maxQueuedBytes || !ratelimit.FitsFairShare(cost, queue.queuedBytes, peerBytes, 2*maxQueuedBytes) {
 		s.config.Network.Send(peer, transport.References, encodeHeader(declineKind, id))
 		return
 	}
 	if queue.queuedBytes == 0 {
 		s.workers.Go(func() { s.serveQueue(peer, queue) })
 	}
-	queue.requests = append(queue.requests, queuedRequest{id, body, time.Now().Add(requestTimeout)})
-	queue.queuedBytes += len(body) + requestOverheadBytes
+	queue.requests = append(queue.requests, queuedRequest{id: id, body: body, deadline: time.Now().Add(requestTimeout)})
+	queue.queuedBytes += cost
+}
+
+// findQueue returns nil unless body starts with a firm that this node indexes. It requires the mutex.
+func (s *Service) findQueue(peer transport.PeerID, body []byte) *peerQueue {
+	if len(body) < 2 {
+		return nil
+	}
+	firm := types.FirmID(binary.BigEndian.Uint16(body))
+	if int(firm) >= len(s.config.Local.State.GetFirms()) || !s.config.Local.IndexesFirm(firm) {
+		return nil
+	}
+	if s.queues[peer] == nil {
+		s.queues[peer] = map[types.FirmID]*peerQueue{}
+	}
+	if s.queues[peer][firm] == nil {
+		s.queues[peer][firm] = new(peerQueue)
+	}
+	return s.queues[peer][firm]
+}
+
+// sumQueues returns the bytes that peer has waiting, and for how many firms. It requires the mutex.
+func (s *Service) sumQueues(peer transport.PeerID) (queuedBytes, firmCount int) {
+	for _, queue := range s.queues[peer] {
+		if queue.queuedBytes > 0 {
+			queuedBytes, firmCount = queuedBytes+queue.queuedBytes, firmCount+1
+		}
+	}
+	return queuedBytes, firmCount
 }
 
 func (s *Service) serveQueue(peer transport.PeerID, queue *peerQueue) {
@@ -61,6 +93,8 @@ func (s *Service) serveQueue(peer transport.PeerID, queue *peerQueue) {
 	defer s.mutex.Unlock()
 	for len(queue.requests) > 0 {
 		next := queue.requests[0]
+		_, firmCount := s.sumQueues(peer)
+		next.otherFirmCount = firmCount - 1
 		s.mutex.Unlock()
 		s.config.Network.Send(peer, transport.References, s.buildResponse(next, &queue.budget))
 		s.mutex.Lock()
@@ -74,7 +108,7 @@ func (s *Service) buildResponse(queued queuedRequest, budget *ratelimit.Bucket) 
 	defer cancel()
 	decline := encodeHeader(declineKind, queued.id)
 	received, err := codec.Decode(queued.body, readRequest)
-	if err != nil || !s.config.Local.IndexesFirm(received.firm) || s.config.WaitForHeight(ctx, received.height) != nil {
+	if err != nil || s.config.WaitForHeight(ctx, received.height) != nil {
 		return decline
 	}
 	if delay := budget.GetDelay(time.Since(s.startTime), queryBurst); delay > 0 && wait.ForDelay(ctx, delay) != nil {
@@ -84,7 +118,7 @@ func (s *Service) buildResponse(queued queuedRequest, budget *ratelimit.Bucket) 
 		return decline
 	}
 	defer s.lookupSlots.Release(1)
-	budget.Spend(time.Since(s.startTime), ratelimit.GetCost(len(received.queries)+requestOverheadQueries, queriesPerSecond))
+	budget.Spend(time.Since(s.startTime), ratelimit.GetCost((len(received.queries)+requestOverheadQueries)*(1+queued.otherFirmCount), queriesPerSecond))
 	uses, isComplete := s.config.Local.FindUses(ctx, received.firm, received.queries, received.height)
 	if !isComplete {
 		return decline

@@ -111,6 +111,21 @@ func TestPeerWithAFullQueueDelaysNoOther(t *testing.T) {
 	}
 }
 
+func TestFirmWithAFullQueueDelaysNoOtherFirmOfThePeer(t *testing.T) {
+	service, responses := startServer(t)
+	large := &request{firm: 1, height: testHeight + 1, queries: slices.Repeat([]types.ReferenceQuery{{Reference: strings.Repeat("x", 64)}}, maxRequestQueries)}
+	const excessID = maxQueuedBytes / (maxRequestQueries * 73)
+	for id := range uint64(excessID + 1) {
+		service.HandleMessage(transport.PeerID{1}, large.appendTo(encodeHeader(requestKind, id)))
+	}
+	service.HandleMessage(transport.PeerID{1}, (&request{queries: testQueries}).appendTo(encodeHeader(requestKind, 99)))
+	for _, expected := range [][]byte{encodeHeader(declineKind, excessID), encodeHeader(answerKind, 99)} {
+		if message := <-responses; !slices.Equal(message, expected) {
+			t.Errorf("response = %x, expected %x", message, expected)
+		}
+	}
+}
+
 func TestPeerIsChargedForItsQueries(t *testing.T) {
 	service, _ := startServer(t)
 	body, budget := (&request{queries: slices.Repeat(testQueries, maxRequestQueries)}).appendTo(nil), new(ratelimit.Bucket)

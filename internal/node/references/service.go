@@ -36,9 +36,9 @@ type Service struct {
 
 	mutex  sync.Mutex
 	nextID uint64
-	// lookups holds this node's open requests by id, and queues the requests of each peer.
+	// lookups holds this node's open requests by id, and queues the requests of each peer by the firm that they concern.
 	lookups map[uint64]*lookup
-	queues  map[transport.PeerID]*peerQueue
+	queues  map[transport.PeerID]map[types.FirmID]*peerQueue
 }
 
 // NewService returns a service, which the caller must close before the index.
@@ -46,7 +46,7 @@ func NewService(config Config) *Service {
 	s := &Service{
 		config: config, startTime: time.Now(), lookupSlots: semaphore.NewWeighted(maxPeerLookups),
 		// A random first id keeps a late answer from matching a request that was made after a restart.
-		nextID: rand.Uint64(), lookups: map[uint64]*lookup{}, queues: map[transport.PeerID]*peerQueue{},
+		nextID: rand.Uint64(), lookups: map[uint64]*lookup{}, queues: map[transport.PeerID]map[types.FirmID]*peerQueue{},
 	}
 	s.lifetime, s.stopWorkers = context.WithCancel(context.Background())
 	return s

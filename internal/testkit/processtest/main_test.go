@@ -17,7 +17,11 @@ import (
 
 const paymentHeader = "debit_account,credit_account,amount,asset,reference,group\n"
 
-func TestMain(m *testing.M) { devnettest.Main(m) }
+func TestMain(m *testing.M) {
+	if !runNoisyProcess() {
+		devnettest.Main(m)
+	}
+}
 
 func requireNoError(t *testing.T, err error) {
 	t.Helper()

@@ -4,15 +4,16 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -24,7 +25,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/credential"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/keyfile"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
@@ -33,60 +33,118 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// noisyCaller loads one node of a test's devnet as firm00, until ctx ends.
-type noisyCaller struct {
-	ctx       context.Context
-	node      devnet.Node
-	chainID   types.Hash
-	key       *crypto.Ed25519PrivateKey
-	token     string
+// apiCaller calls one node of a test's devnet, until ctx ends.
+type apiCaller struct {
+	ctx     context.Context
+	node    devnet.Node
+	chainID types.Hash
+	key     *crypto.Ed25519PrivateKey
+	firm    types.FirmID
+	token   string
+	dialer  net.Dialer
+	// tlsConfig is nil for a node without TLS.
+	tlsConfig *tls.Config
 	transport *http.Transport
 	workers   *sync.WaitGroup
 }
 
-func newNoisyCaller(ctx context.Context, cluster *devnet.Devnet, node devnet.Node, workers *sync.WaitGroup) *noisyCaller {
-	n := &noisyCaller{
-		ctx: ctx, node: node, chainID: cluster.Genesis.GetChainID(), workers: workers, transport: &http.Transport{Protocols: new(http.Protocols)},
-		key: chaintest.Must(keyfile.ReadEd25519(filepath.Join(cluster.Directory, "keys", "firm00.key"))),
+func newAPICaller(ctx context.Context, cluster *devnet.Devnet, node devnet.Node, firm types.FirmID, workers *sync.WaitGroup) *apiCaller {
+	name := cluster.Genesis.Firms[firm].Name
+	n := &apiCaller{
+		ctx: ctx, node: node, chainID: cluster.Genesis.GetChainID(), firm: firm, workers: workers, dialer: net.Dialer{Timeout: time.Second},
+		key: chaintest.Must(keyfile.ReadEd25519(filepath.Join(cluster.Directory, "keys", name+".key"))),
 	}
+	if node.UsesTLS {
+		n.tlsConfig = &tls.Config{MinVersion: tls.VersionTLS13, ServerName: node.Host, RootCAs: x509.NewCertPool()}
+		n.tlsConfig.RootCAs.AppendCertsFromPEM(chaintest.Must(os.ReadFile(filepath.Join(cluster.Directory, devnet.AuthorityFileName))))
+	}
+	n.transport = &http.Transport{Protocols: new(http.Protocols), DialContext: n.dialer.DialContext, TLSClientConfig: n.tlsConfig.Clone()}
 	n.transport.Protocols.SetUnencryptedHTTP2(true)
-	n.token = credential.FormatHeader(chaintest.Must(credential.SignToken(n.key, credential.Claims{
-		ChainID: n.chainID, Firm: "firm00", Audience: node.APIAddress, ExpiresAt: time.Now().Add(credential.RecommendedLifetime),
-	})))
+	n.transport.Protocols.SetHTTP2(true)
+	context.AfterFunc(ctx, n.transport.CloseIdleConnections)
+	n.token = credential.FormatHeader(n.signToken(n.key, name, 0))
 	return n
 }
 
-// sendRaw opens a connection, writes data and reads nothing.
-func (n *noisyCaller) sendRaw(data []byte) {
-	socket, err := (&net.Dialer{Timeout: time.Second}).DialContext(n.ctx, "tcp", n.node.APIAddress)
-	if err == nil {
-		context.AfterFunc(n.ctx, func() { _ = socket.Close() })
-		n.workers.Go(func() { _, _ = socket.Write(data) })
+// signToken returns a different token for each variant.
+func (n *apiCaller) signToken(key *crypto.Ed25519PrivateKey, firm string, variant int) string {
+	return chaintest.Must(credential.SignToken(key, credential.Claims{
+		ChainID: n.chainID, Firm: firm, Audience: n.node.APIAddress,
+		ExpiresAt: time.Now().Add(credential.RecommendedLifetime - time.Duration(variant)*time.Second),
+	}))
+}
+
+// useConnection connects, and closes the connection once use returns or ctx ends. Without protocols there is no TLS.
+func (n *apiCaller) useConnection(use func(net.Conn), protocols ...string) {
+	socket, err := n.dialer.DialContext(n.ctx, "tcp", n.node.APIAddress)
+	if err != nil {
+		return
 	}
+	_ = socket.(*net.TCPConn).SetLinger(0) // Otherwise the local ports run out.
+	defer socket.Close()
+	defer context.AfterFunc(n.ctx, func() { _ = socket.Close() })()
+	if n.tlsConfig == nil || len(protocols) == 0 {
+		use(socket)
+		return
+	}
+	config := n.tlsConfig.Clone()
+	config.NextProtos = protocols
+	use(tls.Client(socket, config))
+}
+
+// sendRaw opens a connection, writes data and reads nothing.
+func (n *apiCaller) sendRaw(data []byte) {
+	connected := make(chan struct{})
+	markConnected := sync.OnceFunc(func() { close(connected) })
+	n.workers.Go(func() {
+		defer markConnected()
+		n.useConnection(func(socket net.Conn) {
+			if markConnected(); len(data) > 0 {
+				_, _ = socket.Write(data)
+			}
+			<-n.ctx.Done()
+		}, "http/1.1")
+	})
+	<-connected
 }
 
 func formatRequestHeader(procedure, token string, length int) []byte {
 	return fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: node\r\nContent-Type: application/proto\r\nAuthorization: %s\r\nContent-Length: %d\r\n\r\n", procedure, token, length)
 }
 
-// post returns the body of the response, or nil.
-func (n *noisyCaller) post(procedure, token string, body []byte) []byte {
+// post returns the body of a successful response, or nil.
+func (n *apiCaller) post(procedure, token string, body []byte) []byte {
 	request := chaintest.Must(http.NewRequestWithContext(n.ctx, http.MethodPost, n.node.GetAPIURL()+procedure, bytes.NewReader(body)))
-	request.Header.Set("Content-Type", "application/proto")
-	if procedure == zuvarov1connect.LedgerServiceSubmitBatchesProcedure {
+	switch request.Header.Set("Content-Type", "application/proto"); {
+	case procedure == zuvarov1connect.LedgerServiceSubmitBatchesProcedure:
 		request.Header.Set("Content-Type", "application/connect+proto")
+	case bytes.HasPrefix(body, []byte("{")):
+		request.Header.Set("Content-Type", "application/json")
 	}
 	request.Header.Set("Authorization", token)
+	return n.sendRequest(request)
+}
+
+func (n *apiCaller) sendRequest(request *http.Request) []byte {
 	response, err := n.transport.RoundTrip(request)
 	if err != nil {
 		return nil
 	}
 	defer response.Body.Close()
-	data, _ := io.ReadAll(response.Body)
-	return data
+	if data, err := io.ReadAll(response.Body); err == nil && response.StatusCode == http.StatusOK {
+		return data
+	}
+	return nil
 }
 
-func (n *noisyCaller) repeatConcurrently(workerCount int, work func()) {
+func encodeMessage(message proto.Message) []byte { return chaintest.Must(proto.Marshal(message)) }
+
+func encodeSubmission(request *zuvarov1.SubmitBatchesRequest) []byte {
+	message := encodeMessage(request)
+	return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...)
+}
+
+func (n *apiCaller) repeatConcurrently(workerCount int, work func()) {
 	for range workerCount {
 		n.workers.Go(func() {
 			for n.ctx.Err() == nil {
@@ -96,72 +154,28 @@ func (n *noisyCaller) repeatConcurrently(workerCount int, work func()) {
 	}
 }
 
-var noisyRowCount atomic.Int64
+var (
+	signedRowCount  atomic.Int64
+	referencePrefix = rand.Text()[:4]
+)
 
-func (n *noisyCaller) signBatch(rowCount int) []byte {
+// newReference returns a reference that no process of this test has used.
+func newReference() string { return fmt.Sprint(referencePrefix, signedRowCount.Add(1)) }
+
+func (n *apiCaller) getHeight() uint64 {
 	status := new(zuvarov1.GetStatusResponse)
-	_ = proto.Unmarshal(n.post(zuvarov1connect.ChainServiceGetStatusProcedure, n.token, nil), status) // Height 0 only expires the batch.
-	body := types.BatchBody{Kind: types.TransferBatch, CheckedHeight: types.Height(status.Height), Signers: []types.Signer{{Key: n.key.GetPublicKey()}}}
+	_ = proto.Unmarshal(n.post(zuvarov1connect.ChainServiceGetStatusProcedure, n.token, nil), status) // Height 0 only expires a batch.
+	return status.Height
+}
+
+// signBatch returns new transfers from the firm's first account.
+func (n *apiCaller) signBatch(checkedHeight uint64, rowCount int) []byte {
+	body := types.BatchBody{Kind: types.TransferBatch, CheckedHeight: types.Height(checkedHeight), Signers: []types.Signer{{Firm: n.firm, Key: n.key.GetPublicKey()}}}
+	debit := types.AccountID(n.firm)*100 + 101
 	for range rowCount {
-		body.Transfers = append(body.Transfers, chaintest.NewTransfer(101, 301, 1, fmt.Sprint("noise-", noisyRowCount.Add(1))))
+		body.Transfers = append(body.Transfers, chaintest.NewTransfer(debit, debit+200, 1, newReference()))
 	}
 	return chaintest.Must(body.Sign(n.chainID, n.key)).Bytes
-}
-
-func (n *noisyCaller) submitFullBatch() {
-	n.post(zuvarov1connect.LedgerServiceSubmitBatchProcedure, n.token,
-		chaintest.Must(proto.Marshal(&zuvarov1.SubmitBatchRequest{Batch: n.signBatch(types.MaxBatchTransfers)})))
-}
-
-func (n *noisyCaller) repeatWronglySignedBatches(token string) {
-	batch := n.signBatch(1)
-	batch[len(batch)-20] ^= 1
-	message := chaintest.Must(proto.Marshal(&zuvarov1.SubmitBatchesRequest{Batches: slices.Repeat([][]byte{batch}, zuvarov1.MaxSubmitBatches)}))
-	body := append([]byte{0, 0, byte(len(message) >> 16), byte(len(message) >> 8), byte(len(message))}, message...)
-	n.repeatConcurrently(128, func() { n.post(zuvarov1connect.LedgerServiceSubmitBatchesProcedure, token, body) })
-}
-
-var noisyStrategies = []struct {
-	name  string
-	start func(*noisyCaller)
-}{
-	{"none", func(*noisyCaller) {}},
-	{"unread-feeds", func(n *noisyCaller) {
-		n.submitFullBatch()
-		body := chaintest.Must(proto.Marshal(&zuvarov1.ReadFeedRequest{Firm: "firm00", IncludeProofs: true}))
-		n.repeatConcurrently(1, func() {
-			n.sendRaw(append(formatRequestHeader(zuvarov1connect.QueryServiceReadFeedProcedure, n.token, len(body)), body...))
-			_ = wait.ForDelay(n.ctx, 40*time.Millisecond)
-		})
-	}},
-	{"stalled-uploads", func(n *noisyCaller) {
-		// Together they hold 64 MiB.
-		header := formatRequestHeader(zuvarov1connect.LedgerServiceSubmitBatchProcedure, "", 4<<20)
-		request := append(slices.Clone(header), make([]byte, 1420<<10)...)
-		for range 46 {
-			n.sendRaw(request)
-		}
-		_ = wait.ForDelay(n.ctx, time.Second)
-		for range 12 {
-			n.sendRaw(header)
-		}
-	}},
-	{"idle-connections", func(n *noisyCaller) {
-		for range 4200 {
-			n.sendRaw(nil)
-		}
-	}},
-	{"large-checks", func(n *noisyCaller) {
-		request := &zuvarov1.CheckReferencesRequest{Firm: "firm00"}
-		for range zuvarov1.MaxReferences {
-			request.References = append(request.References, "Prüfung "+rand.Text()+rand.Text())
-		}
-		body := chaintest.Must(proto.Marshal(request))
-		n.repeatConcurrently(128, func() { n.post(zuvarov1connect.LedgerServiceCheckReferencesProcedure, n.token, body) })
-	}},
-	{"wrong-signatures", func(n *noisyCaller) { n.repeatWronglySignedBatches("") }},
-	{"wrong-signatures-of-a-firm", func(n *noisyCaller) { n.repeatWronglySignedBatches(n.token) }},
-	{"full-batches", func(n *noisyCaller) { n.repeatConcurrently(64, n.submitFullBatch) }},
 }
 
 // payQuietly settles a transfer of firm01 every interval, through a client that connects now, and returns the
@@ -177,7 +191,7 @@ func payQuietly(tb testing.TB, cluster *devnet.Devnet, count int, interval, time
 		dueTime := startTime.Add(time.Duration(index) * interval)
 		time.Sleep(time.Until(dueTime))
 		payments.Add(1)
-		row := client.Transfer{Firm: "firm01", Transfer: chaintest.NewTransfer(201, 401, 1, fmt.Sprint("quiet-", index))}
+		row := client.Transfer{Firm: "firm01", Transfer: chaintest.NewTransfer(201, 401, 1, newReference())}
 		if err := sdk.Submit(tb.Context(), []client.Transfer{row}, func(results []client.Result) {
 			if latencies[index] = time.Since(dueTime); results[0].Status != client.StatusSettled {
 				latencies[index] = timeout
@@ -190,47 +204,6 @@ func payQuietly(tb testing.TB, cluster *devnet.Devnet, count int, interval, time
 	payments.Wait()
 	slices.Sort(latencies)
 	return latencies
-}
-
-// getPeakMegabytes returns the highest resident size that any running node has had.
-func getPeakMegabytes(cluster *devnet.Devnet) (peak int) {
-	for _, node := range cluster.Nodes {
-		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", cluster.GetPID(node.Name)))
-		if match := regexp.MustCompile(`VmHWM:\s+(\d+)`).FindSubmatch(status); match != nil {
-			peak = max(peak, chaintest.Must(strconv.Atoi(string(match[1])))>>10)
-		}
-	}
-	return peak
-}
-
-// BenchmarkQuietFirm measures a firm that pays 20 times a second for 15 s, while another caller loads all four
-// nodes. Each node has two threads. Run it with -benchtime 1x.
-func BenchmarkQuietFirm(b *testing.B) {
-	const abortMegabytes = 2000
-	for _, strategy := range noisyStrategies {
-		b.Run(strategy.name, func(b *testing.B) {
-			options := devnettest.NewInitOptions(b, 4)
-			options.Parameters = types.NewDefaultParameters()
-			cluster := devnettest.Start(b, options)
-			ctx, cancel := context.WithCancel(b.Context())
-			var workers, starts sync.WaitGroup
-			for _, node := range cluster.Nodes {
-				starts.Go(func() { strategy.start(newNoisyCaller(ctx, cluster, node, &workers)) })
-			}
-			workers.Go(func() {
-				for wait.ForDelay(ctx, 200*time.Millisecond) == nil && getPeakMegabytes(cluster) < abortMegabytes {
-				}
-				cancel()
-			})
-			starts.Wait()
-			time.Sleep(2 * time.Second) // The load builds up.
-			latencies := payQuietly(b, cluster, 300, 50*time.Millisecond, 20*time.Second)
-			cancel()
-			workers.Wait()
-			b.ReportMetric(latencies[len(latencies)*99/100].Seconds(), "p99-s")
-			b.ReportMetric(float64(getPeakMegabytes(cluster)), "peak-MiB")
-		})
-	}
 }
 
 func TestIdleConnectionsLeaveDescriptorsForTheLogAndThePeers(t *testing.T) {
@@ -253,7 +226,7 @@ func TestIdleConnectionsLeaveDescriptorsForTheLogAndThePeers(t *testing.T) {
 	defer workers.Wait()
 	defer cancel()
 	for _, node := range cluster.Nodes[:2] { // The quorum needs at least one of them.
-		caller := newNoisyCaller(ctx, cluster, node, &workers)
+		caller := newAPICaller(ctx, cluster, node, 0, &workers)
 		for range 1100 {
 			caller.sendRaw(nil)
 		}
