@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -21,6 +20,8 @@ type inclusionAudit struct {
 	pending []admittedBatch
 	// proposals holds, by payload hash, the first honest prevote of each block.
 	proposals map[types.Hash]firstPrevote
+	// buildTimes holds, by payload hash, when the adversary built each of its blocks.
+	buildTimes map[types.Hash]time.Duration
 	// parentProposalTime is that of the last committed block.
 	parentProposalTime time.Duration
 }
@@ -34,6 +35,12 @@ type admittedBatch struct {
 type firstPrevote struct {
 	time  time.Duration
 	round types.Round
+}
+
+func (c *cluster) recordFaultyBlock(header *types.Header) {
+	if c.inclusion.buildTimes != nil {
+		c.inclusion.buildTimes[header.Payload.GetHash()] = c.GetTime()
+	}
 }
 
 func (c *cluster) recordPrevote(prevote types.Statement) {
@@ -54,17 +61,21 @@ func (c *cluster) checkInclusion(block *types.Block) {
 	roundTrip := 2 * c.getMaxDelay()
 	dueTime := min(proposal.time, audit.parentProposalTime+c.config.parameters.GetBlockInterval()) - roundTrip
 	audit.parentProposalTime = proposal.time
+	buildTime, isFaulty := audit.buildTimes[block.Header.Payload.GetHash()]
 	audit.pending = slices.DeleteFunc(audit.pending, func(admitted admittedBatch) bool {
 		isIncluded := slices.ContainsFunc(block.Slices, func(slice *types.Slice) bool {
 			return slices.ContainsFunc(slice.Batches, func(batch *types.Batch) bool { return batch.ID == admitted.ID })
 		})
-		if isIncluded {
+		switch overdueTime := admitted.admissionTime + inclusionDelay + 2*roundTrip; {
+		case isIncluded:
 			c.counts["batch included on timely links"]++
-		} else if age := dueTime - admitted.admissionTime; age >= inclusionDelay+2*roundTrip && proposal.round < firstExemptRound {
-			builder := c.findBuilder(c.commits.views[block.GetHeight()], &block.Header)
-			c.counts[fmt.Sprint("omission of an overdue batch, honest builder is ", builder.isHonest())]++
-			c.tracef("OMISSION block %d of %v (honest is %t) omits a batch that %v admitted at %v, %v before the block was due",
-				block.GetHeight(), builder, builder.isHonest(), admitted.entry, admitted.admissionTime, age)
+		case dueTime < overdueTime || proposal.round >= firstExemptRound:
+		case isFaulty && buildTime < overdueTime:
+			// Validators judge a block when it arrives, even if their prevotes then wait for the pace.
+			c.counts["overdue batch that an early faulty block omitted"]++
+		default:
+			c.fail("block %d of %v omits a batch that %v admitted at %v, %v before the block was due", block.GetHeight(),
+				c.findBuilder(c.commits.views[block.GetHeight()], &block.Header), admitted.entry, admitted.admissionTime, dueTime-admitted.admissionTime)
 		}
 		return isIncluded
 	})

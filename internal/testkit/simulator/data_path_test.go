@@ -25,9 +25,8 @@ func runWithTransfers(t *testing.T, chosen strategy) {
 		c.workload.submitAuditedBatches(150 * time.Millisecond)
 		c.startAll()
 		c.checkTimelyHeights(minTimelyHeights, 0)
-		omissionCounts := [2]int{c.counts["omission of an overdue batch, honest builder is true"], c.counts["omission of an overdue batch, honest builder is false"]}
-		if c.violation != nil || c.counts[lostRoundCountName] > 0 || omissionCounts != [2]int{} {
-			t.Errorf("seed %d: honest proposers lost %d rounds; omissions by honest and faulty ones %v; violation: %v", seed, c.counts[lostRoundCountName], omissionCounts, c.violation)
+		if c.violation != nil || c.counts[lostRoundCountName] > 0 {
+			t.Errorf("seed %d: honest proposers lost %d rounds; violation: %v", seed, c.counts[lostRoundCountName], c.violation)
 		}
 	}
 }

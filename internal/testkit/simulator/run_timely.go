@@ -77,6 +77,7 @@ func drawCompliantStrategy(scheduler *simnet.Scheduler) strategy {
 
 func (s *strategy) drawDataPathChoices(scheduler *simnet.Scheduler) {
 	s.relay, s.partialBatchRate = drawRelayStrategy(scheduler), drawElement(scheduler, 0.0, 1)
+	s.censorshipRate = drawElement(scheduler, 0, 0, 0.3, 1)
 }
 
 // runTimely has no fault but the adversary and validators that are down throughout. Only then do the fair
