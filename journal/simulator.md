@@ -130,3 +130,31 @@ The first forger did not return to real times after a backdated block, so the si
 At `d12dbbb`, seeds 1 to 20,000 passed at 43 ms of CPU a seed, on a busy machine.
 
 **Not covered.** The junk always precedes the offense. Each validator is a firm of its own. The adversary's valid blocks hold at most one small batch.
+
+## Links with distance
+
+**Problem.** All links had one delay and no capacity, so no simulation showed the 9 s that 0.2.0 took between continents.
+
+A connection sends bursts within a congestion window, and only a blocked one costs an event. Simulating each packet was rejected as
+too slow for 1,000 validators. Computing a message's arrival when it is sent was rejected because a vote could then not overtake queued data.
+The model gives the measured 686 ms for 256 KiB on an idle link of 150 ms, and 77 ms on a warm one, within 5%.
+With the data path of 0.2.0 at 15,000 transfers a second on the global network, p99 at the entry node was 1.9 s with 80 validators and
+5.3 s with 200. Real machines gave 9.0 s at the client, so the model shows the fault but understates it. The run of 200 took 67 s and
+6.5 GB; 1,000 validators at 200 transfers a second took 170 s for 5 simulated seconds of load.
+
+**A lagging follower.** Of 159,921 runs with random faults at `10fb208`, 10 never held the whole history. The four that were examined had 200 ms blocks, a topology,
+and a state sync threshold of 1 height, against the default of 100. In the trace that was read, a node without a seat always lagged, so each
+snapshot opened a new gap. Runs on a topology now have a threshold of at least 6.
+
+**Slow resumption.** The three late seeds above had not been recorded. The same runs had one, seed 70457. Its round 3 had a proposal, but the block died with the
+restarted proposer, and a validator that the timeout certificate needed waited 5 s for a decision. Such a round now ends at the proposal
+timeout once the proposer has stopped, abstained or timed out. Parts in flight still have that time.
+
+## Attacks on the data path
+
+| Finding | Rate | State |
+|---|---|---|
+| Both first pulls went to dropping parents, so validators complained about an honest proposer | 4 of 780 runs on timely links | Fixed: the proposer is asked sooner |
+| Honest blocks omitted batches that faulty roots had dropped | 17 of 780 | The first retry also goes to the proposer. 1 of 2,009 remained |
+| After a parent from the future, voters judged an honest block by a later due time than its cut | 15 of 2,009 lost a round, and one could demote | 4 and none with the cut as the due time |
+| A faulty proposer proposes at once. Its block is judged on arrival, but commits only with the pace's token, and so acts as an empty block | 46 of 2,009 | Open, and counted. Judging it later must not delay a validator that lags |
