@@ -111,7 +111,11 @@ func (a *adversary) forgeHistory(view *schedule.View, plan *forgeryPlan) *forged
 	}
 	history, state := &forgedHistory{forgeryPlan: plan, blocks: slices.Clone(realBlocks[:plan.lastRealHeight])}, a.cluster.chain.NewState()
 	for _, served := range history.blocks {
-		state.Commit(modelchain.Must(state.ExecuteBlock(served.block)))
+		result, err := state.ExecuteBlock(served.block)
+		if err != nil {
+			return nil // A replica built this block on a forged snapshot with a real header.
+		}
+		state.Commit(result)
 	}
 	for height := plan.lastRealHeight + 1; height <= plan.lastHeight; height++ {
 		served, err := a.forgeBlock(state, view.Context.ParentTime+types.Time(height))
