@@ -200,6 +200,9 @@ func (c *Client) checkDraftReferences(ctx context.Context, body *types.BatchBody
 			}
 			return fmt.Errorf("%w: %q at height %d, index %d", ErrReferenceUsed, ownRow.transfer.Reference, use.Height, use.Index)
 		}
+		if err := ownRow.checkReferenceDamage(); err != nil {
+			return err
+		}
 	}
 	return nil
 }

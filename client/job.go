@@ -219,7 +219,11 @@ func (j *job) routeEntries(entries []*entry) {
 		case e.refusal != nil:
 			j.failEntries(StatusRefused, e.refusal, e)
 		default:
-			unused = append(unused, e)
+			if err := e.checkReferenceDamage(); err != nil {
+				j.failEntries(StatusRefused, err, e)
+			} else {
+				unused = append(unused, e)
+			}
 		}
 	}
 	if len(used) > 0 {

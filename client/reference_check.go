@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -16,6 +17,27 @@ func (r *row) checkEarlierChains() error {
 	}
 	if err := r.firm.earlierReferences.CheckUnused(r.transfer.GetReferenceQuery()); err != nil {
 		return fmt.Errorf("%w: %w", ErrReferenceUsed, err)
+	}
+	return nil
+}
+
+// checkReferenceDamage fails if an unused reference may be what a spreadsheet left of a used one. It skips an entry that
+// is signed already, which may execute all the same.
+func (e *entry) checkReferenceDamage() error {
+	if e.isCosigned() || e.requiredHeight > 0 {
+		return nil
+	}
+	for index := range e.rows {
+		if err := e.rows[index].checkReferenceDamage(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *row) checkReferenceDamage() error {
+	if lookalike.HasExponent(r.transfer.Reference) {
+		return fmt.Errorf("reference %q %w", r.transfer.Reference, lookalike.ErrExponent)
 	}
 	return nil
 }

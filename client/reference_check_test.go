@@ -54,3 +54,13 @@ func TestBatchWhoseDuplicatesWereFirstUsedInManyBlocksIsAnsweredAtOnce(t *testin
 		}
 	}
 }
+
+func TestReferenceThatASpreadsheetAbbreviatedDoesNotPayAgain(t *testing.T) {
+	f := newFixture(t, 120)
+	c := f.openClient(f.newConfig(0), client.Options{})
+	f.requireStatus(client.StatusSettled, f.settleEach(c, []client.Transfer{newRow(0, "123456789012345678", 1), newRow(0, "'1.5E+17", 1)})...)
+	results := f.submitEach(c, []client.Transfer{newRow(0, "1.23457E+17", 1), newRow(0, "12E3", 1)})
+	f.flush(c)
+	f.requireStatus(client.StatusRefused, results[0])
+	f.requireStatus(client.StatusSettled, results[1])
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -129,6 +130,12 @@ func (c *submission) getReferenceError(ctx context.Context, batch *submittedBatc
 		return newError(codeReferenceUsed, "reference %+q of row %d was used%s at height %d, not above the checked height %d; "+
 			"%d of %d rows are affected, and this node submitted none", reference, uses[0].row, spelling,
 			uses[0].position.Height, batch.CheckedHeight, len(uses), batch.GetRowCount())
+	case len(uses) == 0 && batch.check.err == nil && !c.areReferencesChecked:
+		for row := range batch.Transfers {
+			if reference := batch.GetRowReference(row); lookalike.HasExponent(reference) {
+				return newError(codeMalformedBatch, "this node submitted no row: reference %q of row %d %v", reference, row, lookalike.ErrExponent)
+			}
+		}
 	}
 	return batch.check.err
 }

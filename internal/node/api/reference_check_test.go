@@ -92,3 +92,13 @@ func TestWithoutAnyIndexOnlyCheckedReferencesAreAdmitted(t *testing.T) {
 		})
 	}
 }
+
+func TestUnusedReferenceWithAnExponentIsRefused(t *testing.T) {
+	node, answers, height := startNodeWithPeers(t)
+	answers <- references.Use{}
+	batch := node.SignTransfers(3, height, newTransfer(3, 1, 10, "1.23457E+17"))
+	_, err := callMethod(node.ledger.SubmitBatch, &zuvarov1.SubmitBatchRequest{Batch: batch.Bytes, TimeoutMs: 5000})
+	if expectErrorCode(t, err, codeMalformedBatch); node.getAdmittedCount() != 0 {
+		t.Error("the batch was admitted")
+	}
+}

@@ -170,7 +170,8 @@ func TestReferenceThatASpreadsheetDamagedIsRefused(t *testing.T) {
 	} {
 		for _, reference := range references {
 			cases = append(cases, refusalCase{semicolonHeader + "1;2;5;USD;" + reference + "\n", 2, cause})
-			if transfers, err := readTransfers(semicolonHeader+"1;2;5;USD;'"+reference+"\n", testOptions); err != nil || transfers[0].Reference != reference {
+			expected := map[string]string{"exponent": "'"}[cause] + reference
+			if transfers, err := readTransfers(semicolonHeader+"1;2;5;USD;'"+reference+"\n", testOptions); err != nil || transfers[0].Reference != expected {
 				t.Errorf("%q with a text marker: transfers = %v, error = %v", reference, transfers, err)
 			}
 		}

@@ -25,9 +25,7 @@ const (
 
 var (
 	errorValuePattern = regexp.MustCompile(`^(#(#+|[^\d]+0?[!?]|N/?[AVDB]|Н/Д)|Err:\d{3}|NaN|nan|NULL|null|None|undefined|N/A)$`)
-	// floatPattern leaves out codes such as 12E3, which no program prints for a number.
-	floatPattern = regexp.MustCompile(`^[+-]?(\d+([.,]\d*)?[eE]\+\d+|\d[.,]\d+[eE]-?\d+|\d[eE]-\d\d)$`)
-	datePattern  = regexp.MustCompile(`^(\d\d?/\d\d?/(\d\d|\d{4})|\d\d\.\d\d\.(\d\d|\d{4})|\d\d?(-|\. )` + monthPattern + `(-\d\d)?|` + monthPattern + `[- ]\d\d)( \d\d?:\d\d)?$`)
+	datePattern       = regexp.MustCompile(`^(\d\d?/\d\d?/(\d\d|\d{4})|\d\d\.\d\d\.(\d\d|\d{4})|\d\d?(-|\. )` + monthPattern + `(-\d\d)?|` + monthPattern + `[- ]\d\d)( \d\d?:\d\d)?$`)
 
 	errErrorValue = errors.New("is the error value of a formula or an export; " + restoreAdvice)
 )
@@ -44,8 +42,8 @@ func checkReferenceDamage(reference string) error {
 	switch {
 	case isErrorValue(reference):
 		return errErrorValue
-	case mayBeConverted && floatPattern.MatchString(reference):
-		return errors.New("has an exponent, so a spreadsheet has probably dropped digits; " + restoreAdvice)
+	case lookalike.HasExponent(reference):
+		return lookalike.ErrExponent
 	case mayBeConverted && datePattern.MatchString(reference):
 		return errors.New("is a date as a spreadsheet writes it, probably in place of other text; " + restoreAdvice)
 	case isMisdecoded(reference):
@@ -78,11 +76,12 @@ type referenceReader struct {
 	hasExactLongNumber bool
 }
 
-// parseReference returns the current row's reference in NFC. It keeps a leading apostrophe, unless that is needed
-// to mark the reference as undamaged.
+// parseReference returns the current row's reference in NFC. It keeps a leading apostrophe, unless only this reader
+// needs it to take the reference as undamaged.
 func (r *referenceReader) parseReference(table *tableReader) string {
 	reference := norm.NFC.String(table.getCell(referenceColumn))
-	if marked, isMarked := strings.CutPrefix(reference, "'"); isMarked && (checkReferenceDamage(marked) != nil || mayBeRounded(marked)) {
+	if marked, isMarked := strings.CutPrefix(reference, "'"); isMarked && !lookalike.HasExponent(marked) &&
+		(checkReferenceDamage(marked) != nil || mayBeRounded(marked)) {
 		return marked
 	}
 	table.recordCellError(referenceColumn, checkReferenceDamage(reference))
