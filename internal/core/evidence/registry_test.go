@@ -135,12 +135,25 @@ func TestForwardLunaticIsOneOffenseUntilItsEpochHasExpired(t *testing.T) {
 }
 
 func TestQuotaCommitsAnOffenderAtEveryHeightAndThrottlesFabrication(t *testing.T) {
+	checkQuota(t, types.Protocol1)
+	checkQuota(t, types.Protocol2)
+}
+
+func checkQuota(t *testing.T, protocol types.ProtocolVersion) {
 	chain := newTestChain(t, 10)
+	chain.protocol = protocol
 	chain.parameters.EpochLength, chain.sets = 400, append(chain.sets, newSet(t, 0, 2, 3))
 	for chain.height < 300 {
 		forward := chain.newEvidence(types.ForwardLunatic, 1, 1)
 		forward.First.Height, forward.Second.Height = 1000*chain.height, 1000*chain.height+2
-		chain.commit(chain.newEvidence(types.Equivocation, chain.height, 1), chain.newEvidence(types.Lunatic, chain.height, 1), forward)
+		list := []types.Evidence{chain.newEvidence(types.Equivocation, chain.height, 1), chain.newEvidence(types.Lunatic, chain.height, 1), forward}
+		if protocol == types.Protocol2 && chain.height > 1 {
+			if chain.check(forward) == nil {
+				t.Fatalf("a second offense beyond the next epoch is admissible at height %d", chain.height)
+			}
+			list = list[:2]
+		}
+		chain.commit(list...)
 	}
 	nextHeight := types.Height(0)
 	commitAll := func() (count int) {

@@ -461,8 +461,8 @@ func TestRoundTripIsKnownOnlyForALinkAndFollowsALongerRoute(t *testing.T) {
 		t.Errorf("the round trip of a link is %v", roundTrip)
 	}
 	estimate := roundTripEstimate{lowest: time.Second}
-	for _, step := range [][2]time.Duration{{2, 2}, {42, 2}, {80, 80}} {
-		if estimate.addSample(step[0] * time.Millisecond); estimate.lowest != step[1]*time.Millisecond {
+	for _, step := range [][2]int{{2, 2}, {42, 2}, {80, 80}} {
+		if estimate.addSample(time.Duration(step[0]) * time.Millisecond); estimate.lowest != time.Duration(step[1])*time.Millisecond {
 			t.Errorf("a sample of %d ms gives %v, expected %d ms", step[0], estimate.lowest, step[1])
 		}
 	}
