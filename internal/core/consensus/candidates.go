@@ -16,6 +16,8 @@ type BlockCheck struct {
 	OmitsEvidence bool
 	// OmitsTransfers says the same of the rule for transfers.
 	OmitsTransfers bool
+	// OpenDeadline is the earliest deadline of the block's actions that execution finds not yet reached, or 0.
+	OpenDeadline types.Time
 }
 
 // candidate is a block that a proposal or a certificate of this height names.
@@ -148,4 +150,12 @@ func (m *Machine) handleBlockResponse(peer transport.PeerID, manifest *types.Man
 	if manifest.Header.Context == m.view.Context && m.findCandidate(manifest.Header.Payload.GetHash()) != nil {
 		m.loadBlock(peer, manifest, false)
 	}
+}
+
+// isDeadlineOverdue reports whether a block would execute an action after its deadline by this node's clock. The tolerance
+// grows with the round, so that a slow network cannot keep every honest proposer's block from a polka.
+func (m *Machine) isDeadlineOverdue(deadline types.Time) bool {
+	tolerance := types.Time(m.view.Parameters.MaxClockDriftMs) * (types.Time(m.round.number) + 1)
+	now := m.config.Clock.GetWallTime()
+	return deadline != 0 && deadline < now && now-deadline > tolerance
 }

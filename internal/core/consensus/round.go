@@ -18,7 +18,7 @@ func (m *Machine) enterRound(number types.Round, admission *types.SignedStatemen
 	m.startRoundTimers()
 	m.dropOldTallies()
 	m.saveState(types.Hash{})
-	m.emitEffect(EnterRound{Position: m.GetPosition(), DueAt: m.dueAt, DroppedBlocks: m.dropOldCandidates()})
+	m.emitEffect(EnterRound{Position: m.GetPosition(), DueAt: m.cutAt, DroppedBlocks: m.dropOldCandidates()})
 	m.requestProposal()
 	if number > 0 && m.selfIndex >= 0 && m.selfIndex != m.round.proposer {
 		m.sendToIndexes([]int{m.round.proposer}, &LockMessage{Position: m.GetPosition(), Admission: *admission, Lock: m.height.lock})
@@ -132,7 +132,8 @@ func (m *Machine) isAllowedByLock(payloadHash types.Hash, polka *types.Certifica
 func (m *Machine) isAcceptableNewBlock(block *candidate) bool {
 	payload := &block.manifest.Header.Payload
 	latestTime := max(m.config.Clock.GetWallTime()+types.Time(m.view.Parameters.MaxClockDriftMs), m.view.Context.ParentTime+1)
-	return payload.Time <= latestTime && int(payload.Proposer) == m.round.proposer && !m.breaksInclusionRule(block.check)
+	return payload.Time <= latestTime && int(payload.Proposer) == m.round.proposer && !m.breaksInclusionRule(block.check) &&
+		!m.isDeadlineOverdue(block.check.OpenDeadline)
 }
 
 func (m *Machine) breaksInclusionRule(check *BlockCheck) bool {

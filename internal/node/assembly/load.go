@@ -92,6 +92,7 @@ func (a *Assembler) reportCheck(work *heightWork, entry *load, err error) {
 	entry.check = &consensus.BlockCheck{Err: err}
 	if err == nil {
 		entry.check.OmitsEvidence = a.config.Evidence.CheckInclusion(work.view, entry.block.Evidence) != nil
+		entry.check.OpenDeadline = a.findOpenDeadline(entry.block)
 		entry.check.OmitsTransfers = work.stream.hasSliceOutside(entry.manifest)
 		for _, hash := range getPartHashes(entry.manifest) {
 			if held := work.parts[hash]; held != nil {
@@ -100,4 +101,18 @@ func (a *Assembler) reportCheck(work *heightWork, entry *load, err error) {
 		}
 	}
 	a.config.OnChecked(&entry.manifest.Header, entry.block, *entry.check)
+}
+
+// findOpenDeadline returns the earliest deadline of block's actions that is after the parent's time, or 0.
+func (a *Assembler) findOpenDeadline(block *types.Block) (earliest types.Time) {
+	directory, _ := a.config.State.GetDirectory()
+	for _, slice := range block.Slices {
+		for _, batch := range slice.Batches {
+			deadline, isFound := directory.FindDeadline(batch)
+			if isFound && deadline > block.Header.Context.ParentTime && (earliest == 0 || deadline < earliest) {
+				earliest = deadline
+			}
+		}
+	}
+	return earliest
 }

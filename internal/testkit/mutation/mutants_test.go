@@ -59,6 +59,7 @@ var mutants = []mutant{
 	}},
 
 	{"committed offenses are admitted again", simulator, []patch{{"internal/core/evidence/section.go", "getHeightBits(key)&heightBit != 0", "getHeightBits(key)&heightBit != 0 && false"}}},
+	{"action executes after its deadline", "./internal/core/consensus", []patch{{"internal/core/consensus/candidates.go", "return deadline != 0 &&", "return false &&"}}},
 	{"omitted transfers are accepted", simulator, []patch{{roundFile, "check.OmitsTransfers && m.isStrictRound()", "false"}}},
 	{"overdue batches are not offered", "./internal/network/mempool", []patch{{"internal/network/mempool/inclusion.go", "m.config.Broadcast.Offer(state.Proposer, state.unsentKeys)", ""}}},
 	{"a firm is owed more than its share", "./internal/network/mempool", []patch{{"internal/network/mempool/inclusion.go", "+getCost(batch) <= share", " <= 100*share"}}},
@@ -120,7 +121,7 @@ var mutants = []mutant{
 	{"handover need not be evident", "./verify", []patch{{"verify/light_client.go", "step.isHandover() && !context.IsHandover()", "false"}}},
 	{"denied handover names nobody", "./verify", []patch{{"verify/naming.go", "return lower.Height < higher.Height &&", "return false &&"}}},
 	{"acknowledged handover names its signers", "./verify", []patch{{"verify/naming.go", " && higher.context.ClaimsValidatorsSince(length.GetEpoch(lower.Height))", ""}}},
-	{"audit misses a denied handover", "./verify", []patch{{"verify/audit.go", "if handoverHeight > 0 &&", "if false &&"}}},
+	{"audit misses a denied handover", "./verify", []patch{{"verify/audit.go", "if comparedHeight > 0 &&", "if false &&"}}},
 	{"signer denies its handover", signer, []patch{{signerFile, "s.isHandoverDenied(context):", "false:"}}},
 	{"signer forgets handovers of version 1", signer, []patch{{signerFile, "= epochLength.CountCutoffs(record.Position.Height);", "= 0;"}}},
 	{"context keeps its epoch at a handover", "./internal/network/evidencenet", []patch{
