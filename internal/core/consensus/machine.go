@@ -69,6 +69,7 @@ type Machine struct {
 	deferred        []deferredMessage
 	deferredCounts  map[transport.PeerID]int
 	lagCheckAt      time.Duration
+	probes          probeState
 	distrustedUntil map[transport.PeerID]time.Duration
 	distrustCounts  map[transport.PeerID]int
 }

@@ -1,27 +1,60 @@
 package consensus
 
 import (
+	"maps"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 )
 
-// proposerProbe ends a round before its block is due if the proposer is linked but does not run. A proposer
-// that stops streaming is sent one PositionRequest, and only if that gets no answer does the round time out.
-// See journal/critical-path.md.
+// A probe is a PositionRequest, and any message is its answer. A strict round ends early if its proposer is linked but
+// has left a probe unanswered. See journal/critical-path.md and journal/probing-ahead.md.
+
+const (
+	// lookaheadPeriod is how long after a lost round the coming proposers are probed. Failures come together, and the
+	// chain takes about this long to record who is absent.
+	lookaheadPeriod = 30 * time.Second
+	// maxProbeAge is the age at which an unanswered probe is forgotten, because a new link may have lost it.
+	maxProbeAge = 3 * time.Second
+)
+
+// proposerProbe schedules the probes of one round.
 type proposerProbe struct {
-	// sendAt and timeoutAt are never while they are not set.
-	sendAt, timeoutAt time.Duration
-	// isSent limits a round to one probe.
-	isSent bool
+	// sendAt is never while no probe is due.
+	sendAt time.Duration
+	// isSent limits a round to one probe for missing parts.
+	isSent         bool
+	isLookaheadDue bool
+}
+
+// pendingProbe is the time of the first and of the last probe since a peer's last message.
+type pendingProbe struct{ firstSentAt, lastSentAt time.Duration }
+
+// probeState outlives rounds and heights.
+type probeState struct {
+	pending        map[transport.PeerID]pendingProbe
+	lookaheadUntil time.Duration
+}
+
+// startProbing follows the entry into a round.
+func (m *Machine) startProbing() {
+	now := m.getNow()
+	maps.DeleteFunc(m.probes.pending, func(_ transport.PeerID, probe pendingProbe) bool { return now-probe.lastSentAt > maxProbeAge })
+	if m.round.number > 0 && m.canVote() {
+		m.probes.lookaheadUntil = now + lookaheadPeriod
+	}
+	if m.scheduleProbe(); now < m.probes.lookaheadUntil && m.isStrictRound() {
+		m.round.probe.sendAt, m.round.probe.isLookaheadDue = now, true
+	}
 }
 
 // scheduleProbe restarts the wait for the proposer's next part. There is no probe after an empty parent, where
-// no part is expected, nor near the due time, where the answers would delay the proposal.
+// no part is expected, nor so late that the round's own deadline is about as near: the answers would delay the proposal.
 func (m *Machine) scheduleProbe() {
 	probe, gap := &m.round.probe, m.config.Timing.ProposalTimeout/2
-	probe.sendAt, probe.timeoutAt = m.getNow()+gap+m.loadDelay, never
-	if !m.hasParentSlices || probe.isSent || m.round.proposer == m.selfIndex || probe.sendAt+gap > m.dueAt {
+	probe.sendAt = m.getNow() + gap + m.loadDelay
+	if !m.hasParentSlices || probe.isSent || m.round.proposer == m.selfIndex || probe.sendAt+gap > m.dueAt+2*m.round.roundTrip {
 		probe.sendAt = never
 	}
 }
@@ -31,15 +64,57 @@ func (m *Machine) sendProbeIfDue(now time.Duration) {
 	if now < probe.sendAt {
 		return
 	}
-	if probe.sendAt = never; m.canTimeOut() && m.round.proposal == nil {
-		probe.isSent, probe.timeoutAt = true, now+m.config.Timing.ProposalTimeout+m.getNetworkDelay()
-		m.sendToPeer(m.getPeer(m.round.proposer), &PositionRequest{Nonce: m.config.Nonce})
+	if probe.sendAt = never; !m.canTimeOut() || m.round.proposal != nil {
+		return
+	}
+	_, isPending := m.probes.pending[m.getPeer(m.round.proposer)]
+	switch {
+	case probe.isLookaheadDue:
+		probe.isLookaheadDue = false
+		m.probeValidator(m.round.proposer)
+		m.probeComingProposers()
+		m.scheduleProbe()
+	case !probe.isSent:
+		m.probeValidator(m.round.proposer)
+		// An answer is overdue by then.
+		probe.isSent, probe.sendAt = true, now+m.getNetworkDelay()+m.config.Timing.ProposalTimeout/8
+	case isPending:
+		m.probeComingProposers()
 	}
 }
 
-// recordProbeAnswer accepts any message of the proposer as the answer to a pending probe.
-func (m *Machine) recordProbeAnswer(peer transport.PeerID) {
-	if peer == m.getPeer(m.round.proposer) {
-		m.round.probe.timeoutAt = never
+// probeComingProposers lets the waits for several stopped proposers overlap.
+func (m *Machine) probeComingProposers() {
+	for round := m.round.number + 1; round < schedule.FirstUnfilteredRound; round++ {
+		m.probeValidator(m.view.GetProposer(round))
 	}
+	m.probeValidator(m.view.PredictNextProposer(0))
 }
+
+func (m *Machine) probeValidator(index int) {
+	if index == m.selfIndex || !m.isReachable(index) {
+		return
+	}
+	peer, now := m.getPeer(index), m.getNow()
+	probe, isPending := m.probes.pending[peer]
+	if !isPending {
+		probe.firstSentAt = now
+	}
+	if m.probes.pending == nil {
+		m.probes.pending = map[transport.PeerID]pendingProbe{}
+	}
+	probe.lastSentAt = now
+	m.probes.pending[peer] = probe
+	m.sendToPeer(peer, &PositionRequest{Nonce: m.config.Nonce})
+}
+
+// getProbeDeadline returns when the proposer's silence ends the round.
+func (m *Machine) getProbeDeadline() time.Duration {
+	probe, isPending := m.probes.pending[m.getPeer(m.round.proposer)]
+	if !isPending || !m.isStrictRound() {
+		return never
+	}
+	return probe.firstSentAt + m.config.Timing.ProposalTimeout + m.getNetworkDelay()
+}
+
+func (m *Machine) recordProbeAnswer(peer transport.PeerID) { delete(m.probes.pending, peer) }

@@ -66,7 +66,7 @@ func (m *Machine) startRoundTimers() {
 	proposerRoundTrip, _ := m.config.GetRoundTrip(m.getPeer(m.round.proposer))
 	m.round.roundTrip = max(m.height.quorumRoundTrip, min(proposerRoundTrip, maxProposerRoundTrip))
 	m.round.timelyUntil = max(m.getNow(), m.timerStartAt) + m.getProposalTimeout()*timelyEighths/8 + 3*m.getLockWait() + m.getNetworkDelay()
-	m.scheduleProbe()
+	m.startProbing()
 }
 
 // getTimelyDeadline adds a round trip to pull the missing batches, and TCP's slow start for those that are arriving.
@@ -92,6 +92,7 @@ func (m *Machine) HandleStreamedPart(position Position) {
 		m.round.isStreamed = true
 		m.round.timelyUntil += m.getProposalTimeout() * streamingEighths / 8
 	}
+	m.recordProbeAnswer(m.getPeer(m.round.proposer))
 	m.scheduleProbe()
 }
 
@@ -119,7 +120,7 @@ func (m *Machine) getRoundDeadline() time.Duration {
 	decisionDeadline := round.proposedAt + scaleForRound(m.config.Timing.DecisionTimeout, round.number) + 4*round.roundTrip + m.loadDelay
 	switch {
 	case round.proposal == nil:
-		return min(proposalDeadline, round.probe.timeoutAt)
+		return min(proposalDeadline, m.getProbeDeadline())
 	case (m.isStrictRound() || m.hasProposerLeft()) && !m.hasProposedBlock():
 		return proposalDeadline
 	case m.isStrictRound() && round.ownVotes[types.Prevote] != nil && m.findPolka(round.number) == nil && m.height.commit == nil:
