@@ -35,3 +35,6 @@ func (p *pacer) spendToken(now, interval time.Duration) {
 func (m *Machine) isWaitingForToken() bool {
 	return m.getNow() < m.pacer.tokenAt && len(m.height.polkas) == 0 && m.height.commit == nil
 }
+
+// GetTokenTime returns when the pace allows a prevote at the current height.
+func (m *Machine) GetTokenTime() time.Duration { return m.pacer.tokenAt }

@@ -166,6 +166,29 @@ func (m *Mempool) HandleProposal(height types.Height) time.Duration {
 	return max(state.firstPassTime+OfferTime-now, 0)
 }
 
+// ExtendProposal makes the announced proposal answer for what its proposer could have been offered before cutTime.
+// It returns false if that adds nothing.
+func (m *Mempool) ExtendProposal(cutTime time.Duration) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	state := m.inclusion
+	if state == nil {
+		return false
+	}
+	passTime := cutTime - state.getLead() - OfferTime
+	delay := passTime - m.config.Loop.GetMonotonicTime()
+	if delay > 0 {
+		m.config.Loop.PostAfter(delay, func() {
+			m.mutex.Lock()
+			defer m.mutex.Unlock()
+			if m.inclusion == state {
+				m.findOverdueBatches(state, passTime)
+			}
+		})
+	}
+	return delay > 0
+}
+
 // OmitsTransfers reports whether block, which HandleProposal has announced, lacks a batch that its proposer must have had,
 // and that is within its firm's share.
 func (m *Mempool) OmitsTransfers(block *types.Block) bool {
