@@ -55,17 +55,20 @@ each within its initial window, did better. The price is that every validator of
 
 ## Cluster
 
-200 validators on 40 machines, MTU 1500 and CUBIC, one run of 30 s each. A used the route through the own root unless stated.
+200 validators on 40 machines, MTU 1500 and CUBIC, one run of 30 s each. The local network and 150,000 a second were not run.
 
-| p99 in seconds | A | B |
+| p99 in seconds, and cores a validator | A | B |
 |---|---|---|
-| Global | 1.60; straight to all roots 1.60 | 1.56 |
-| Global, 100 ms blocks | 2.02 | 4.73, before the repair |
+| Global | 1.59, 0.090 | 1.56, 0.090 |
+| Global, A's two other routes | 1.60, 0.086; 1.60, 0.082 | |
+| Global, 100 ms blocks, A through the own root and B before its repair | 2.02, 0.132 | 4.73, 0.172 |
+| Regional | 1.23, 0.087 | 1.20, 0.085 |
+| Regional, 100,000/s | 1.30, 0.289 | 1.32, 0.265 |
 
 ## Verdict
 
 B. With honest validators at the required rate the two tie on every network: the gain over 0.2.0 comes from trees that follow distance,
-which both have. B is better at high rates between continents, because its long links carry a steady flow and no slice waits for slow
+which both have. In the simulator B is better at high rates between continents, because its long links carry a steady flow and no slice waits for slow
 start. Neither resists censorship by itself, but only in B does every voter already hold what a proposer omits, which the inclusion rule needs.
 
 A is better in three ways. It sends fewer messages with short blocks, it has no pool of unordered batches to bound, and no entry node
