@@ -32,7 +32,7 @@ func (f simulatedFirm) getHeight(jobStart time.Time) types.Height {
 // simulateLinger feeds the policy a steady load for 30 one-second blocks. It returns the number of jobs, and the longest
 // time that a row of the first firm which missed a block had been queued by its deadline, once the policy has learned it.
 func simulateLinger(policy *lingerPolicy, firms ...simulatedFirm) (jobCount int, worstLoss time.Duration) {
-	const confirmationTime, learningBlockCount = 150 * time.Millisecond, 20
+	const confirmationTime, learningBlockCount = 150 * time.Millisecond, 15
 	type batch struct {
 		jobStart time.Time
 		height   types.Height
@@ -73,7 +73,7 @@ func TestAdaptiveLingerCutsJobsWithoutMissingBlocks(t *testing.T) {
 	} {
 		constantCount, _ := simulateLinger(newLingerPolicy(5*ms, 5*ms, time.Second), test.firms...)
 		adaptiveCount, worstLoss := simulateLinger(newLingerPolicy(5*ms, 200*ms, time.Second), test.firms...)
-		if adaptiveCount > constantCount/4 || worstLoss > test.maxLoss {
+		if adaptiveCount > constantCount/5 || worstLoss > test.maxLoss {
 			t.Errorf("%s: %d jobs instead of %d, and a row missed its block by lingering for %s", name, adaptiveCount, constantCount, worstLoss)
 		}
 	}
