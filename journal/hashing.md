@@ -35,7 +35,7 @@ Nanoseconds a 64-byte node, in calls of 128. `go test ./crypto -bench HashPairs`
 Another run gave 54 against 37 ns. gohashtree and hashtree's own Go package also prefer SHA-NI; gohashtree was as fast as the
 bindings. The cgo call costs little: calls of 16 nodes take 34 ns a node. AVX-512 is used only on Linux with Zen 5 or later, for
 whole multiples of 16. The function ends without `VZEROUPPER`, which Intel processors need before SSE code, and no other
-processor was measured.
+processor was measured. It was [later removed](removed-tuning.md).
 
 ## Outcome leaves
 
@@ -94,7 +94,7 @@ Of its 11.9 us, 4.0 go to decompressing `R` and SHA-512, and the rest to the mul
 | Pooled verifiers and one buffer for all messages | 1% less time |
 | ed25519consensus | About three times slower |
 | narya-ed25519, with AVX-512 IFMA | Not run. Its README calls it alpha, and it has no ZIP-215 mode |
-| Summing the terms of equal keys, which voi does not do | It would be our own batch equation. voi's multiplication of that size takes 3.9 us, so a signature would take about 8 |
+| Summing the terms of equal keys, which voi does not do | It would be our own batch equation. voi's multiplication of that size takes 3.9 us, so a signature would take about 8. [Built later](signatures.md) |
 
 ## Decoding
 

@@ -60,8 +60,8 @@ Nanoseconds a transfer, three runs. Each row changes one thing.
 | Load siblings ahead, and encrypt salts in a pass of their own | `Finish` | 746, 856, 787 | 676, 734, 738 |
 | Hash bits in the overlay's slots; loops that only compute addresses or only load (100 blocks, busier machine) | Slices | 898, 1055, 1026 | 602, 704, 749 |
 
-Huge pages showed no gain above the noise. They stay because they are one system call, but
-[only for long-lived arrays](#buffers-in-a-burst). Wrong guess: that a loop which
+Huge pages showed no gain above the noise. They were kept at first,
+[only for long-lived arrays](#buffers-in-a-burst), and [later removed](removed-tuning.md). Wrong guess: that a loop which
 probes a table and loads the record prefetches well. Its mispredicted branches serialize the misses, which the last row
 removes.
 

@@ -37,8 +37,8 @@ No processor without ADX was available, so that path has not been run.
 | | A weight multiplies the signature and the hashed message. Ours are odd 64-bit numbers from `crypto/rand`, so a false batch passes with probability 2^-63 | `TestInvalidBLSSignaturesDoNotCancelInABatch` |
 | | Bulk addition handles equal points, and starts goroutines only from 768 points | `TestBLSAggregationOfManyEqualPointsVerifies` |
 | | Each running call holds an OS thread, beyond `GOMAXPROCS`, and up to 144 KiB of its stack. glibc's threads have that; musl's default is 128 KiB, and no musl build was tried | Reading |
-| curve25519-voi | Batch and single verification are both cofactored, accept non-canonical points and refuse an unreduced scalar. A key that is no point fails alone, and an empty batch fails, so the wrapper returns early | `TestEd25519BatchAndSingleVerificationAgreeOnEdgeCases` |
-| hashtree-bindings 0.2.6 | It equals SHA-256 at every length and writes no further digest. No caller overlaps input and output. Its x86-64 routines take under 1 KiB of their 2 KiB frame. They come as a prebuilt archive, which `go.sum` covers. The archive exports `hashtree_sha256_avx512_x16`, which `crypto` calls through cgo; otherwise the link fails | `TestHashPairsEqualsSHA256AndStaysInBounds`, only on the instruction set of the machine that runs it |
+| curve25519-voi | Single verification is cofactored, accepts non-canonical points and refuses an unreduced scalar, as [our batch equation](signatures.md) does | `TestEd25519BatchAndSingleVerificationAgreeOnEdgeCases`, `TestBatchVerificationEqualsSingleVerification` |
+| hashtree-bindings 0.2.6 | It equals SHA-256 at every length and writes no further digest. No caller overlaps input and output. Its x86-64 routines take under 1 KiB of their 2 KiB frame. They come as a prebuilt archive, which `go.sum` covers. | `TestHashPairsEqualsSHA256AndStaysInBounds`, only on the instruction set of the machine that runs it |
 | reedsolomon 1.14.2 | Above 256 shards it changes the code; a header allows 128, and no empty shard. Reconstruction detects no wrong shard, so the part's hash is compared | `broadcast.TestInconsistentShardsDeliverNothing` |
 | Pebble 2.1.7 | Without a write-ahead log, a crash loses whole batches, newest first, and `Close` does not flush. Its docs call the option untested | `index.TestCrashLosesKeysAndTheirCoverageTogether` |
 | | A merge operator must be associative and copy its operands; the minimum and the sum are and do | `index.TestFirstUseOfAReferenceWinsInAnyIndexingOrder` |

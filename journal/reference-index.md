@@ -129,7 +129,7 @@ still needs more CPU than the others. One that only inserts needs about 0.15 cor
 | A hash table, ingested as a sorted table, replaces the memtable | It is most of the row of 1 million, where the new code has not compacted yet. Statement nodes keep the memtable, because their entries must be flushed with the coverage |
 | Tables of 64 and 128 MiB | 60 tables instead of 766 at 100 million, where the limit of 1,000 open ones was near. `Close` aborts a compaction, since one can now exceed its timeout |
 | Key ranges for each firm in the filter | An ascending miss at 100 million fell from 5.5 to 2.2 µs |
-| Paced compactions | In a 10 s profile at 150,000/s, compactions were 33% of the CPU of the largest firm's five validators, which share a machine and index the same references. Pacing cut the benchmark's worst second from 1.91 to 1.39 cores. It raised the mean from 0.86 to 0.92 and the p99 of a check from 30 to 42 ms, because L0 stays deeper. One run of 130 s each |
+| Paced compactions, [since removed](removed-tuning.md) | In a 10 s profile at 150,000/s, compactions were 33% of the CPU of the largest firm's five validators, which share a machine and index the same references. Pacing cut the benchmark's worst second from 1.91 to 1.39 cores. It raised the mean from 0.86 to 0.92 and the p99 of a check from 30 to 42 ms, because L0 stays deeper. One run of 130 s each |
 
 | Rejected | Why |
 |---|---|
@@ -145,6 +145,50 @@ references would not notice the change.
 Keys and values are unchanged, and each version ignores the other's filters. On an old index of 100 million, a miss in calls of 50 cost
 35 µs with the old code, 87 µs with the new one, and 31 to 47 µs from its first compaction on. The old code then opened that index
 again and found all 735,000 references that it was asked for.
+
+## A billion references
+
+**Problem.** The index is never pruned, and the largest firm adds a billion references in three days at 15,000 transfers a second.
+
+Inserting a billion takes hours, so `BenchmarkPrefill` wrote 815, 140 and 20 million straight into the three lowest levels, and 35 million were then
+inserted as usual. An otherwise idle machine with a virtual disk; 32-byte random references.
+
+```sh
+run() { go test ./internal/storage/index -run '^$' -timeout 0 -benchtime 1x -directory "$PWD/out/index" -bench "$@"; }
+for count in 815000000 140000000 20000000; do run Prefill -prefilled $count; done
+run References/random -references 35000000; run UncachedLookups; run LargestFirm -seconds 20
+```
+
+| At 1.01 billion | Measured |
+|---|---|
+| Disk | 55 GB in 118 tables, of which the filters are 1.7 GB |
+| Peak resident size | 107 MB |
+| An insert | 7.2 µs and 571 bytes written. The last level had received only an eighth of the inserts, so the steady state is about 900 bytes |
+| 35,000 inserts and misses a second, three runs | 0.93, 0.77 and 0.86 cores; p99 of a call 37, 156 and 68 ms |
+
+| Median call of 50 misses, three alternating runs, ms | One iterator | **Up to 16 after three slow seeks** |
+|---|---|---|
+| Filters in the page cache | 0.84, 0.90, 1.04 | 0.94, 1.10, 1.22 |
+| No page cache | 16.0, 14.5, 20.2 | 6.3, 4.8, 5.5 |
+| The same, p99 | 20, 19, 32 | 7.0, 5.3, 7.7 |
+
+A seek counted as slow from 50 µs in those runs. Since the cached calls got slower, the limit is now 100 µs, which was not timed again.
+Without a page cache a miss costs 0.2 ms of CPU on this disk in both.
+
+**What would have grown.** With 350 million references in tables of 128 MiB, a call took 0.6 ms with cached filters, 19 ms without, and 57 ms if no table
+was open either (one run, overloaded machine). At most 8,192 tables stayed open, which is 20 billion references, or ten weeks. The four lookup slots
+would then have been saturated at about 3,500 checks a second. So the deep levels now have tables of 1 GiB, and up to 65,536 stay open.
+The memory of that many open tables was not measured.
+
+| Not built | Why |
+|---|---|
+| Always splitting a call | Each iterator enters every table of L0, which is much of a cached call's cost |
+| Splitting by a moving average of the seek time | An overloaded processor would raise the average, and the smaller iterators would keep it high |
+| One hash table on disk | It would need one read instead of six, but a random write for every insert, and a second structure to recover |
+| Pruning old references | Exactly once would no longer hold for ever |
+
+The projection in [storage.md](../docs/storage.md#cost-of-the-index) takes 0.75 times the size ratio as a level's write amplification (3.5 to 5.4 were measured
+at a ratio of 5.7), 13 ns of CPU for each byte written, and a time in proportion to the levels.
 
 ## Placement
 

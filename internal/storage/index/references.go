@@ -31,7 +31,7 @@ const (
 // A seek that takes minDiskSeekTime has read the disk or was preempted. After maxSlowSeeks of them in a row the filters
 // are not in the page cache, and a call continues with up to maxDiskReaders iterators, so that their reads overlap.
 const (
-	minDiskSeekTime = 50 * time.Microsecond
+	minDiskSeekTime = 100 * time.Microsecond
 	maxSlowSeeks    = 3
 	maxDiskReaders  = 16
 )
