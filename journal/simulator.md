@@ -149,6 +149,7 @@ snapshot opened a new gap. Runs on a topology now have a threshold of at least 6
 **Slow resumption.** The three late seeds above had not been recorded. The same runs had one, seed 70457. Its round 3 had a proposal, but the block died with the
 restarted proposer, and a validator that the timeout certificate needed waited 5 s for a decision. Such a round now ends at the proposal
 timeout once the proposer has stopped, abstained or timed out. Parts in flight still have that time.
+Seed 2776 at `e5677ae` had another cause: a silent partition lost a late round's proposal, and nothing sent it again. The proposer now answers a late lock report with it.
 
 ## Attacks on the data path
 
@@ -156,5 +157,5 @@ timeout once the proposer has stopped, abstained or timed out. Parts in flight s
 |---|---|---|
 | Both first pulls went to dropping parents, so validators complained about an honest proposer | 4 of 780 runs on timely links | Fixed: the proposer is asked sooner |
 | Honest blocks omitted batches that faulty roots had dropped | 17 of 780 | The first retry also goes to the proposer. 1 of 2,009 remained |
-| After a parent from the future, voters judged an honest block by a later due time than its cut | 15 of 2,009 lost a round, and one could demote | 4 and none with the cut as the due time |
-| A faulty proposer proposes at once. Its block is judged on arrival, but commits only with the pace's token, and so acts as an empty block | 46 of 2,009 | Open, and counted. Judging it later must not delay a validator that lags |
+| After a parent from the future, voters judged an honest block by a later due time than its cut | 15 of 2,009 lost a round, and one could demote | Fixed: the cut is the due time. 4 and none remained |
+| A faulty proposer proposes at once. Its block is judged on arrival, but commits only with the pace's token, and so acts as an empty block | 46 of 2,009 | Fixed: it is judged again at the token |

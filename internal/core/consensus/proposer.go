@@ -44,6 +44,10 @@ func (m *Machine) handleLock(peer transport.PeerID, message *LockMessage) {
 	if m.startProposing(); !isValidator || message.Position != m.GetPosition() || m.round.proposing == nil {
 		return
 	}
+	// A validator that enters the round after the proposal may have lost that with the admitting certificate.
+	if m.round.proposal != nil && !m.round.proposing.reportedLocks.Contains(index) {
+		m.sendToPeer(peer, m.round.proposal)
+	}
 	m.round.proposing.reportedLocks.Add(index)
 	if message.Lock != nil {
 		m.handleCertificate(peer, *message.Lock)

@@ -33,7 +33,6 @@ func (a *adversary) drawProposal(view *schedule.View, round types.Round) *consen
 		block := types.NewBlock(context, blockTime, uint16(view.GetProposer(round)), a.newCompliantBody(view, round), nil, participation)
 		manifest := a.addReport(view, block).GetManifest()
 		a.addManifest(manifest)
-		c.recordFaultyBlock(&manifest.Header)
 		return a.signProposal(view, round, manifest, nil)
 	}
 	blockTime += types.Time(c.Random.IntN(50))

@@ -20,8 +20,6 @@ type inclusionAudit struct {
 	pending []admittedBatch
 	// proposals holds, by payload hash, the first honest prevote of each block.
 	proposals map[types.Hash]firstPrevote
-	// buildTimes holds, by payload hash, when the adversary built each of its blocks.
-	buildTimes map[types.Hash]time.Duration
 	// parentProposalTime is that of the last committed block.
 	parentProposalTime time.Duration
 }
@@ -35,12 +33,6 @@ type admittedBatch struct {
 type firstPrevote struct {
 	time  time.Duration
 	round types.Round
-}
-
-func (c *cluster) recordFaultyBlock(header *types.Header) {
-	if c.inclusion.buildTimes != nil {
-		c.inclusion.buildTimes[header.Payload.GetHash()] = c.GetTime()
-	}
 }
 
 func (c *cluster) recordPrevote(prevote types.Statement) {
@@ -61,7 +53,6 @@ func (c *cluster) checkInclusion(block *types.Block) {
 	roundTrip := 2 * c.getMaxDelay()
 	dueTime := min(proposal.time, audit.parentProposalTime+c.config.parameters.GetBlockInterval()) - roundTrip
 	audit.parentProposalTime = proposal.time
-	buildTime, isFaulty := audit.buildTimes[block.Header.Payload.GetHash()]
 	audit.pending = slices.DeleteFunc(audit.pending, func(admitted admittedBatch) bool {
 		isIncluded := slices.ContainsFunc(block.Slices, func(slice *types.Slice) bool {
 			return slices.ContainsFunc(slice.Batches, func(batch *types.Batch) bool { return batch.ID == admitted.ID })
@@ -70,9 +61,6 @@ func (c *cluster) checkInclusion(block *types.Block) {
 		case isIncluded:
 			c.counts["batch included on timely links"]++
 		case dueTime < overdueTime || proposal.round >= firstExemptRound:
-		case isFaulty && buildTime < overdueTime:
-			// Validators judge a block when it arrives, even if their prevotes then wait for the pace.
-			c.counts["overdue batch that an early faulty block omitted"]++
 		default:
 			c.fail("block %d of %v omits a batch that %v admitted at %v, %v before the block was due", block.GetHeight(),
 				c.findBuilder(c.commits.views[block.GetHeight()], &block.Header), admitted.entry, admitted.admissionTime, dueTime-admitted.admissionTime)

@@ -32,3 +32,27 @@ func TestLateRoundWhoseBlockDiedWithItsProposerEndsEarly(t *testing.T) {
 		})
 	}
 }
+
+// A validator whose prevote is needed misses a round's admission and proposal, on links that stay up.
+func TestValidatorThatEntersARoundLateIsSentItsProposal(t *testing.T) {
+	const round = schedule.FirstUnfilteredRound
+	runScript(t, nil, func(s *script) {
+		proposer := s.findProposer(s.view, round)
+		others := s.listOtherNodes(proposer)
+		late, stopped := others[0], others[1]
+		s.filterMessage = func(message *simnet.Message) bool {
+			statement, _ := findStatement(message)
+			if message.To == late.endpoint && (statement == s.getTimeout(round-1) || statement.Type == types.Proposal) {
+				return false
+			}
+			return (statement.Type != types.Proposal || statement.Round == round) && statement.Type != types.Prevote
+		}
+		s.awaitVotes(types.Proposal, round, proposer)
+		stopped.kill()
+		s.runFor(10 * time.Millisecond)
+		s.filterMessage = nil
+		s.showCertificate(s.getTimeout(round-1), late)
+		s.awaitCommit(time.Minute, s.height, proposer, late)
+		s.requireCondition(s.getDecision().Round == round, "decided in round %d, expected %d", s.getDecision().Round, round)
+	})
+}
