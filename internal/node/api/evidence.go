@@ -21,9 +21,7 @@ func (s *service) SubmitEvidence(ctx context.Context, request *connect.Request[z
 	if err != nil {
 		return nil, err
 	}
-	if len(submission.ProofFiles) == 0 {
-		getCall(ctx).releaseTurn() // The evidence service checks votes within a CPU budget of its own.
-	}
+	submission.WaitForAdmission = func() error { return getCall(ctx).enterLane(ctx, voteLane, 0) }
 	result, err := s.Evidence.Submit(ctx, submission)
 	if err = cmp.Or(convertEvidenceError(err), getCall(ctx).renewTurn(ctx)); err != nil {
 		return nil, err

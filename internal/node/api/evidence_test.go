@@ -2,6 +2,8 @@ package api
 
 import (
 	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
@@ -22,15 +24,15 @@ func (isolatedNetwork) Send(transport.PeerID, transport.Channel, []byte) {}
 
 func (isolatedNetwork) IsConnected(transport.PeerID) bool { return false }
 
-func startEvidenceNode(t *testing.T) (*testNode, zuvarov1connect.EvidenceServiceClient) {
-	node := startTestNode(t, func(n *testNode, d *Dependencies) {
+func startEvidenceNode(t *testing.T, configure ...func(*testNode, *Dependencies)) (*testNode, zuvarov1connect.EvidenceServiceClient) {
+	node := startTestNode(t, append(configure, func(n *testNode, d *Dependencies) {
 		loop := eventloop.NewRunner()
 		d.Evidence = chaintest.Must(evidencenet.New(evidencenet.Config{
 			Loop: loop, Network: isolatedNetwork{}, FS: crashfs.New(), Directory: "evidence", State: d.State, Store: n.store, LightClient: d.LightClient,
 		}))
 		loop.Start()
 		t.Cleanup(loop.Stop)
-	})
+	})...)
 	return node, zuvarov1connect.NewEvidenceServiceClient(node.httpClient, node.url)
 }
 
@@ -52,6 +54,16 @@ func TestSubmittedVotesBecomeListedAndExportedEvidence(t *testing.T) {
 	}
 	_, err := callMethod(client.ExportEvidence, &zuvarov1.ExportEvidenceRequest{Id: "unknown"})
 	expectErrorCode(t, err, codeNotFound)
+}
+
+func TestSubmittedVotesOccupyASlotOfTheirAddress(t *testing.T) {
+	node := limitedNode{registry: prometheus.NewRegistry()}
+	started, client := startEvidenceNode(t, func(n *testNode, _ *Dependencies) { n.serverConfig.Registerer = node.registry })
+	vote := chaintest.NewEquivocation(started.dependencies.State.GetView(), 2).First.SignedStatement
+	chaintest.Must(callMethod(client.SubmitEvidence, &zuvarov1.SubmitEvidenceRequest{Votes: [][]byte{vote.AppendTo(nil)}}))
+	if node.sumMetric("zuvaro_api_work_seconds_total", evidenceTenant.Name, "votes") == 0 {
+		t.Error("the call did not enter the lane that bounds the open submissions")
+	}
 }
 
 func TestCommitProofOfAnotherBranchNamesItsSigners(t *testing.T) {

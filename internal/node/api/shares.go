@@ -36,6 +36,8 @@ const (
 	paymentLane fairshare.Lane = iota
 	readLane
 	evidenceLane
+	// voteLane bounds the calls that wait while the evidence service checks their votes, within a CPU budget of its own.
+	voteLane
 	// previewLane and replayLane serialize work that holds a lock.
 	previewLane
 	replayLane
@@ -56,6 +58,7 @@ var lanePolicies = [laneCount]lanePolicy{
 	paymentLane:    {"payment", time.Second, 4 * time.Nanosecond},
 	readLane:       {"read", 2 * time.Second, 20 * time.Nanosecond},
 	evidenceLane:   {"evidence", 10 * time.Second, 20 * time.Nanosecond},
+	voteLane:       {"votes", 10 * time.Second, 20 * time.Nanosecond},
 	previewLane:    {"preview", 10 * time.Second, 20 * time.Nanosecond},
 	replayLane:     {"replay", 10 * time.Second, 20 * time.Nanosecond},
 	connectionLane: {name: "connection", byteCost: 500 * time.Nanosecond},
@@ -91,6 +94,8 @@ func newShareConfig(coreCount int, descriptorLimit uint64) fairshare.Config {
 			paymentLane:  {SlotCount: paymentSlots, AnonymousSlotCount: max(paymentSlots/4, 1), SpareSlotCount: 2},
 			readLane:     {SlotCount: readSlots, AnonymousSlotCount: 1, SpareSlotCount: 1, IdleFactor: readIdleFactor},
 			evidenceLane: {SlotCount: 2, AnonymousSlotCount: 2, AddressSlotCount: 1, SpareSlotCount: 1, IdleFactor: 1},
+			// The evidence service refuses a submission once 64 wait.
+			voteLane: {SlotCount: 48, AnonymousSlotCount: 32, AddressSlotCount: 4, SpareSlotCount: 8},
 			// A preview holds the state's read lock, so callers can delay commits for 2% of the time at most.
 			previewLane:    {SlotCount: 1, AnonymousSlotCount: 1, IdleFactor: 49},
 			replayLane:     {SlotCount: 1, AnonymousSlotCount: 1},

@@ -33,6 +33,7 @@ import (
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	rpc "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
 // chainHistory is what firm00 has committed before any strategy starts.
@@ -41,6 +42,17 @@ type chainHistory struct {
 	Batches   [][]byte
 	Positions []*zuvarov1.Position
 	ProofFile string
+}
+
+// encodeVotes returns a submission of count conflicting votes with wrong signatures.
+func (h *chainHistory) encodeVotes(count int) []byte {
+	vote, request := chaintest.Must(verify.DecodeProofFile([]byte(h.ProofFile))).GetStatements()[0], new(zuvarov1.SubmitEvidenceRequest)
+	for index := range count {
+		_, _ = rand.Read(vote.ValueHash[:])
+		vote.Round = types.Round(index / 2)
+		request.Votes = append(request.Votes, vote.AppendTo(nil))
+	}
+	return encodeMessage(request)
 }
 
 // noisyCaller is firm00 and a stranger, at one node.
@@ -317,6 +329,12 @@ func listNoisyStrategies() []noisyStrategy {
 		}},
 		{"replayed-batches", func(n noisyCaller) {
 			n.repeatCall(64, rpc.LedgerServiceSubmitBatchesProcedure, encodeSubmission(&zuvarov1.SubmitBatchesRequest{Batches: n.Batches}))
+		}},
+		{"few-votes-from-another-address", func(n noisyCaller) {
+			n.useOtherAddress().repeatCall(128, rpc.EvidenceServiceSubmitEvidenceProcedure, n.encodeVotes(2))
+		}},
+		{"many-votes-from-another-address", func(n noisyCaller) {
+			n.useOtherAddress().repeatCall(16, rpc.EvidenceServiceSubmitEvidenceProcedure, n.encodeVotes(zuvarov1.MaxEvidenceVotes))
 		}},
 		{"evidence-from-another-address", func(n noisyCaller) {
 			n.useOtherAddress().repeatCall(64, rpc.EvidenceServiceSubmitEvidenceProcedure,

@@ -25,8 +25,9 @@ import (
 )
 
 const (
-	// nodeMemoryLimitBytes is each node's RLIMIT_DATA. A node that exceeds it exits.
-	nodeMemoryLimitBytes = 2_000_000_000
+	// nodeMemoryLimitBytes is each node's RLIMIT_DATA: 1 GB, and about the reference window of one firm at its row limit.
+	// A node that exceeds it exits.
+	nodeMemoryLimitBytes = 1_500_000_000
 	quietInterval        = 50 * time.Millisecond
 	quietCallCount       = 120
 	quietTimeout         = 10 * time.Second
@@ -97,20 +98,20 @@ func measureQuietFirm(b *testing.B, cluster *devnet.Devnet, history *chainHistor
 	defer startNoisyProcess(b, noisyJob{cluster.Directory, strategy.name, history})()
 	time.Sleep(2 * time.Second) // The load builds up.
 	time.AfterFunc(quietCallCount*quietInterval+quietTimeout, cancel)
-	firstHeight, startTime, startCPUTime := quietCallers[0].getHeight(), time.Now(), getCPUTime(cluster)
+	startTime, startCPUTime := time.Now(), getCPUTime(cluster)
 	var plainLatencies, evidenceLatencies []time.Duration
 	measurements.Go(func() {
 		plainLatencies = measureCalls(quietCallCount, quietInterval, func(index int) bool {
 			caller, response := quietCallers[index%len(quietCallers)], new(zuvarov1.SubmitBatchResponse)
-			body := encodeMessage(&zuvarov1.SubmitBatchRequest{Batch: caller.signBatch(max(firstHeight, 1)-1, 1)})
+			body := encodeMessage(&zuvarov1.SubmitBatchRequest{Batch: caller.signBatch(max(caller.getHeight(), 1)-1, 1)})
 			return proto.Unmarshal(caller.post(rpc.LedgerServiceSubmitBatchProcedure, caller.token, body), response) == nil &&
 				slices.Equal(response.GetResult().GetOutcomes().GetStatuses(), []byte{byte(types.StatusSettled)})
 		})
 	})
 	measurements.Go(func() {
-		body := encodeMessage(&zuvarov1.SubmitEvidenceRequest{ProofFiles: []string{history.ProofFile}})
+		bodies := [][]byte{encodeMessage(&zuvarov1.SubmitEvidenceRequest{ProofFiles: []string{history.ProofFile}}), history.encodeVotes(4)}
 		evidenceLatencies = measureCalls(quietCallCount/10, 10*quietInterval, func(index int) bool {
-			return submitters[index%len(submitters)].post(rpc.EvidenceServiceSubmitEvidenceProcedure, "", body) != nil
+			return submitters[index%len(submitters)].post(rpc.EvidenceServiceSubmitEvidenceProcedure, "", bodies[index/len(submitters)%len(bodies)]) != nil
 		})
 	})
 	latencies := payQuietly(b, cluster, quietCallCount, quietInterval, quietTimeout)
