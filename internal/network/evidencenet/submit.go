@@ -26,9 +26,9 @@ type Submission struct {
 	// Votes are single votes or aggregates whose bitmaps index the validator set of their height, or
 	// the latest set if that is not fixed yet. Those with an invalid signature are ignored.
 	Votes []types.SignedStatement
-	// WaitForAdmission, if set, runs after the work on the calling goroutine, unless no vote needs a check.
+	// WaitForAdmission, if set, runs after the work on the calling goroutine. hasVotes says that votes need a check.
 	// With it the caller divides the open submissions between its clients.
-	WaitForAdmission func() error
+	WaitForAdmission func(hasVotes bool) error
 }
 
 // SubmitResult is what a submission revealed.
@@ -74,8 +74,8 @@ type openSubmission struct {
 // the concurrent calls. It fails with ErrInvalidSubmission, ErrOverloaded or ErrNotStored.
 func (s *Service) Submit(ctx context.Context, submission Submission) (SubmitResult, error) {
 	open, err := s.prepareSubmission(submission)
-	if err == nil && len(open.votes) > 0 && submission.WaitForAdmission != nil {
-		err = submission.WaitForAdmission()
+	if err == nil && submission.WaitForAdmission != nil {
+		err = submission.WaitForAdmission(len(open.votes) > 0)
 	}
 	if err != nil {
 		return SubmitResult{}, err

@@ -21,7 +21,12 @@ func (s *service) SubmitEvidence(ctx context.Context, request *connect.Request[z
 	if err != nil {
 		return nil, err
 	}
-	submission.WaitForAdmission = func() error { return getCall(ctx).enterLane(ctx, voteLane, 0) }
+	submission.WaitForAdmission = func(hasVotes bool) error {
+		if getCall(ctx).releaseTurn(); !hasVotes {
+			return nil
+		}
+		return getCall(ctx).enterLane(ctx, voteLane, 0)
+	}
 	result, err := s.Evidence.Submit(ctx, submission)
 	if err = cmp.Or(convertEvidenceError(err), getCall(ctx).renewTurn(ctx)); err != nil {
 		return nil, err
