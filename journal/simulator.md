@@ -159,3 +159,7 @@ Seed 2776 at `e5677ae` had another cause: a silent partition lost a late round's
 | Honest blocks omitted batches that faulty roots had dropped | 17 of 780 | The first retry also goes to the proposer. 1 of 2,009 remained |
 | After a parent from the future, voters judged an honest block by a later due time than its cut | 15 of 2,009 lost a round, and one could demote | Fixed: the cut is the due time. 4 and none remained |
 | A faulty proposer proposes at once. Its block is judged on arrival, but commits only with the pace's token, and so acts as an empty block | 46 of 2,009 | Fixed: it is judged again at the token |
+
+**Still failing** at `0fae7ba`: 6 of the 2,009 runs on timely links among seeds 1 to 20,000. In five (10444, 12312, 12735, 13107, 15034), faulty relays dropped batches or starved
+nodes, and a block omitted a batch 0.56 to 1.16 s old; their causes were not traced. In 12483, one of two honest validators lagged by three 200 ms heights, and the other complained
+as soon as its block arrived, which with the faulty keys is a quorum. Four more runs lost an honest proposer's round.
