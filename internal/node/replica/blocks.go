@@ -65,6 +65,8 @@ func (r *Replica) handleChecked(header *types.Header, block *types.Block, check 
 }
 
 func (r *Replica) reportOmission(header *types.Header) {
+	r.config.Logger.Info("refused a block that omits transfers", "height", header.Context.Height,
+		"proposer", r.view.Validators.GetValidator(int(header.Payload.Proposer)).Name)
 	if r.config.Hooks.OnOmission != nil {
 		r.config.Hooks.OnOmission(r.view.Validators.GetValidator(int(header.Payload.Proposer)).Firm)
 	}
