@@ -53,5 +53,5 @@ from 737 to 74 ms.
 
 ## Left open
 
-A firm with its own node can send its batches only to the proposer. With 24 validators on the global network, 0.4, 1.5 and 5.8 MB a
+[data-path-review.md](data-path-review.md) has what a review found. A firm with its own node can send its batches only to the proposer. With 24 validators on the global network, 0.4, 1.5 and 5.8 MB a
 height raised the others' p99 from 1.30 s to 1.86, 2.20 and 3.02 s.

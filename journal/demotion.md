@@ -59,3 +59,15 @@ overloaded. Each figure is one run's p99 and maximum, in seconds; the targets ar
 The middle runs of `proposer-capture` and `resource-exhaustion` stalled in the same five seconds, so the machine probably did.
 In `invalid-votes`, the validators that distrusted a proposer ignored its proposal, got it late by forwarding, and probably refused it; a distrusted proposer now has
 one proposal read each round. The faulty firms of `withholding` keep about half of their turns, because a block that few refuse demotes nobody.
+
+### Why `withholding` misses its target
+
+With 80 validators and 8,000 transfers a second on a busy machine (p99 2.8 s), every round lost after start-up had a faulty proposer. In most, the
+proposal came late, 4 to 22 of the 52 honest validators refused it for an omitted batch, the others prevoted, and the faulty ones abstained.
+That gives neither a polka nor a quorum's complaint, and costs about 0.9 s. Two such rounds in a row exceed the target.
+
+| Option | Why it was not built |
+|---|---|
+| A validator that refused prevotes after all, once half of the power has | The proposer aims for a larger minority instead |
+| A complaint needs only over a third | The faulty firms and one slow validator could demote an honest firm |
+| Prevoters complain too if a late proposal gets no polka | A timely block that omits a few batches splits the voters as well. It would still stop the scenario's strategy, and is the next thing to try |
