@@ -172,6 +172,14 @@ func (c *call) waitForTurn(ctx context.Context, estimate time.Duration, isContin
 	return err
 }
 
+// waitForBlockTurn takes one turn in blockLane. The next turn is in the call's own lane again.
+func (c *call) waitForBlockTurn(ctx context.Context) (err error) {
+	c.releaseTurn()
+	c.turn, err = c.account.WaitForTurn(ctx, blockLane, turnQuantum, false)
+	c.turnStartTime = time.Now()
+	return err
+}
+
 func (c *call) releaseTurn() {
 	if c.turn != nil {
 		c.turn.End(c.outsideCost)

@@ -131,9 +131,17 @@ func (s *service) locateTransfer(ctx context.Context, caller *caller, request *z
 	}
 }
 
-// readBlock may have to decode the block, so it does that in a turn.
+// readBlock returns in a turn. A block that must be decoded takes a turn of blockLane, so that the calls which need it
+// gather there and share one load. The others then find it in the cache, or else decode it in their own lane.
 func (s *service) readBlock(ctx context.Context, height types.Height) (*history.Block, error) {
-	if err := getCall(ctx).renewTurn(ctx); err != nil {
+	c := getCall(ctx)
+	if err := c.renewTurn(ctx); err != nil {
+		return nil, err
+	}
+	if block, err := s.History.GetBlockInTurn(ctx, height, c.waitForBlockTurn); block != nil || err != nil {
+		return block, err
+	}
+	if err := c.renewTurn(ctx); err != nil {
 		return nil, err
 	}
 	return s.History.GetBlock(ctx, height)

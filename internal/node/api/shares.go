@@ -35,6 +35,8 @@ const (
 	// paymentLane has every call on the path of a payment.
 	paymentLane fairshare.Lane = iota
 	readLane
+	// blockLane decodes stored blocks for the calls of other lanes.
+	blockLane
 	evidenceLane
 	// voteLane bounds the calls that wait while the evidence service checks their votes, within a CPU budget of its own.
 	voteLane
@@ -57,6 +59,7 @@ type lanePolicy struct {
 var lanePolicies = [laneCount]lanePolicy{
 	paymentLane:    {"payment", time.Second, 4 * time.Nanosecond},
 	readLane:       {"read", 2 * time.Second, 20 * time.Nanosecond},
+	blockLane:      {name: "block"},
 	evidenceLane:   {"evidence", 10 * time.Second, 20 * time.Nanosecond},
 	voteLane:       {"votes", 10 * time.Second, 20 * time.Nanosecond},
 	previewLane:    {"preview", 10 * time.Second, 20 * time.Nanosecond},
@@ -93,6 +96,7 @@ func newShareConfig(coreCount int, descriptorLimit uint64) fairshare.Config {
 			// A firm can also call anonymously, and so take one of the spare slots.
 			paymentLane:  {SlotCount: paymentSlots, AnonymousSlotCount: max(paymentSlots/4, 1), SpareSlotCount: 2},
 			readLane:     {SlotCount: readSlots, AnonymousSlotCount: 1, SpareSlotCount: 1, IdleFactor: readIdleFactor},
+			blockLane:    {SlotCount: readSlots, AnonymousSlotCount: 1, SpareSlotCount: 1, IdleFactor: readIdleFactor},
 			evidenceLane: {SlotCount: 2, AnonymousSlotCount: 2, AddressSlotCount: 1, SpareSlotCount: 1, IdleFactor: 1},
 			// The evidence service refuses a submission once 64 wait.
 			voteLane: {SlotCount: 48, AnonymousSlotCount: 32, AddressSlotCount: 4, SpareSlotCount: 8},

@@ -74,6 +74,11 @@ func (l *blockLoader) getBlock(ctx context.Context, height types.Height) (*Block
 		return block, nil
 	}
 	defer l.leaveLoad(height, load)
+	return l.runLoad(ctx, height, load)
+}
+
+// runLoad performs a joined load, or waits for the reader that does.
+func (l *blockLoader) runLoad(ctx context.Context, height types.Height, load *blockLoad) (*Block, error) {
 	select {
 	case <-load.done:
 		return load.block, load.err
@@ -90,6 +95,37 @@ func (l *blockLoader) getBlock(ctx context.Context, height types.Height) (*Block
 	case <-ctx.Done():
 	}
 	return nil, fmt.Errorf("read height %d: %w", height, ctx.Err())
+}
+
+// GetBlockInTurn is GetBlock for a reader that must be scheduled before it decodes. It calls waitForTurn unless the block
+// is in memory. If another reader loads the block meanwhile, it ends that wait and returns nil without an error,
+// so that the caller holds no block while it waits again.
+func (h *History) GetBlockInTurn(ctx context.Context, height types.Height, waitForTurn func(context.Context) error) (*Block, error) {
+	if height > h.GetHeight() || h.FindRecentBlock(height) != nil {
+		return h.GetBlock(ctx, height)
+	}
+	return h.loader.getBlockInTurn(ctx, height, waitForTurn)
+}
+
+func (l *blockLoader) getBlockInTurn(ctx context.Context, height types.Height, waitForTurn func(context.Context) error) (*Block, error) {
+	block, load := l.joinLoad(height)
+	if block != nil {
+		return block, nil
+	}
+	defer l.leaveLoad(height, load)
+	waitContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-load.done:
+			cancel()
+		case <-waitContext.Done():
+		}
+	}()
+	if err := waitForTurn(waitContext); err != nil {
+		return nil, context.Cause(ctx)
+	}
+	return l.runLoad(ctx, height, load)
 }
 
 // joinLoad returns either the cached block or a load, which the caller must leave.

@@ -210,3 +210,27 @@ func TestConfirmIsKeptFromBeforeTheCommitAndReadAfterARestart(t *testing.T) {
 		}
 	}
 }
+
+func TestReaderThatGetsATurnLoadsForThoseThatWait(t *testing.T) {
+	chain := newTestChain(t)
+	chain.commitBlock(t)
+	synctest.Test(t, func(t *testing.T) {
+		history := New(Config{Store: chain, Height: 1})
+		var readers sync.WaitGroup
+		readers.Go(func() {
+			if block, err := history.GetBlockInTurn(t.Context(), 1, func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }); block != nil || err != nil {
+				t.Errorf("the waiting reader got %v and %v, expected no block and no error", block, err)
+			}
+		})
+		synctest.Wait()
+		turnCount := 0
+		for range 2 {
+			if block, err := history.GetBlockInTurn(t.Context(), 1, func(context.Context) error { turnCount++; return nil }); err != nil || block.GetHeight() != 1 {
+				t.Errorf("GetBlockInTurn(1) = %v, %v", block, err)
+			}
+		}
+		if readers.Wait(); turnCount != 1 || chain.readCount.Load() != 1 || len(history.loader.loads) != 0 {
+			t.Errorf("%d turns, %d reads and %d open loads, expected 1, 1 and 0", turnCount, chain.readCount.Load(), len(history.loader.loads))
+		}
+	})
+}
