@@ -24,6 +24,10 @@ const (
 	// A block that is more than 1/fullBlockDivisor full owes each firm only that part of an equal share, because an honest
 	// proposer that started late streams no more.
 	fullBlockDivisor = 3
+	// In a backlog everything is overdue, and verifying and offering it all would overload every validator and the proposer.
+	// So a round examines at most maxExaminedBatches of each source, and starts no pass after maxRoundBatches in all.
+	maxExaminedBatches = 128
+	maxRoundBatches    = 4 * maxExaminedBatches
 )
 
 // Round describes a height or round that the node has entered.
@@ -49,10 +53,11 @@ type inclusionState struct {
 	firstPassTime, proposalTime time.Duration
 	hasPassed                   bool
 	// streamedCosts holds each firm's part of the slices so far, and examinedCosts what each source was trusted with.
-	streamedCosts map[types.FirmID]int
-	examinedCosts map[sourceFirm]int
-	isExamined    map[broadcast.Key]bool
-	offers        []offer
+	streamedCosts  map[types.FirmID]int
+	examinedCosts  map[sourceFirm]int
+	examinedCounts map[transport.PeerID]int
+	isExamined     map[broadcast.Key]bool
+	offers         []offer
 	// unsentKeys wait for the end of the pass or of their verification.
 	unsentKeys []broadcast.Key
 }
@@ -82,6 +87,7 @@ func (m *Mempool) startInclusion(round Round) {
 	state := &inclusionState{
 		Round: round, roundTrip: roundTrip, cutTime: round.DueAt,
 		streamedCosts: map[types.FirmID]int{}, examinedCosts: map[sourceFirm]int{}, isExamined: map[broadcast.Key]bool{},
+		examinedCounts: map[transport.PeerID]int{},
 	}
 	if round.Number > 0 {
 		state.cutTime = max(round.DueAt, now+OfferTime+state.getLead())
@@ -102,7 +108,9 @@ func (m *Mempool) runOfferPasses(state *inclusionState) {
 
 // findOverdueBatches starts a pass for the batches that were overdue at passTime.
 func (m *Mempool) findOverdueBatches(state *inclusionState, passTime time.Duration) {
-	state.hasPassed = true
+	if state.hasPassed = true; len(state.isExamined) >= maxRoundBatches {
+		return
+	}
 	m.config.Broadcast.VisitUnordered(passTime-overdueAge-state.roundTrip, func(peer transport.PeerID, batches []broadcast.Batch) {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
@@ -113,17 +121,30 @@ func (m *Mempool) findOverdueBatches(state *inclusionState, passTime time.Durati
 	})
 }
 
-// selectUnexamined bounds the work of a pass by the firms' shares. The firm that a batch names is unproven, so each source
-// has its own part of a share.
+// selectUnexamined takes the oldest batch of each firm in turn, within the firms' shares. The firm that a batch names is
+// unproven, so each source has its own part of a share.
 func (s *inclusionState) selectUnexamined(peer transport.PeerID, batches []broadcast.Batch) (selected []broadcast.Batch) {
+	limit := maxExaminedBatches - s.examinedCounts[peer]
+	var firms []types.FirmID
+	candidates := map[types.FirmID][]broadcast.Batch{}
 	for _, batch := range batches {
-		firm, isTransfer := types.FindTransferFirm(batch.Bytes)
-		key := sourceFirm{peer, firm}
-		if isTransfer && !s.isExamined[batch.Key] && s.streamedCosts[firm]+2*s.examinedCosts[key] < s.getEqualShare() {
-			s.isExamined[batch.Key], selected = true, append(selected, batch)
-			s.examinedCosts[key] += len(batch.Bytes) + signatureCostBytes
+		if firm, isTransfer := types.FindTransferFirm(batch.Bytes); isTransfer && len(candidates[firm]) < limit && !s.isExamined[batch.Key] {
+			if candidates[firm] == nil {
+				firms = append(firms, firm)
+			}
+			candidates[firm] = append(candidates[firm], batch)
 		}
 	}
+	for ; len(firms) > 0 && len(selected) < limit; firms = firms[1:] {
+		firm, key := firms[0], sourceFirm{peer, firms[0]}
+		if len(candidates[firm]) > 0 && s.streamedCosts[firm]+2*s.examinedCosts[key] < s.getEqualShare() {
+			batch := candidates[firm][0]
+			s.isExamined[batch.Key], selected = true, append(selected, batch)
+			s.examinedCosts[key] += len(batch.Bytes) + signatureCostBytes
+			candidates[firm], firms = candidates[firm][1:], append(firms, firm)
+		}
+	}
+	s.examinedCounts[peer] += len(selected)
 	return selected
 }
 
