@@ -19,6 +19,19 @@ The processor family of that machine was not recorded. On a Zen 5, side by side 
 **Wrong guess:** that [a node at half the time](hashing.md#merkle-nodes) in a tight loop shows in a block. Why it does not was not examined.
 Both had costs: a call to a symbol that the library does not export to Go, and [resident memory](memory.md).
 
+## Compaction pacing
+
+`BenchmarkLargestFirm` for 50 s on copies of an index of 27 million references, side by side on an idle machine, three runs:
+
+| | Cores, mean | In the worst second | p99 of a check, ms |
+|---|---|---|---|
+| Paced | 0.54, 0.60, 0.52 | 0.76, 0.94, 0.74 | 6.8, 7.5, 6.6 |
+| **Not paced** | 0.49, 0.55, 0.47 | 1.39, 1.45, 1.39 | 5.7, 6.1, 5.6 |
+
+Pacing nearly halves the worst second, for a tenth more CPU and slower checks. It was built for five validators that compacted at once on one
+machine, where now two do, and no run has shown it to lower a transfer's latency. Three pairs on an overloaded machine were inconclusive: checks fell
+seconds behind in five of the six runs.
+
 ## Rate: what remains
 
 An ordinary validator of 12 at 120,000 transfers a second has a flat profile: signatures 15%, outcome leaves 7%, the accounts tree about 10%, window keys and lookups 8%,

@@ -42,6 +42,18 @@ The host's load varied more than the rows do. The second row is kept for the rep
 while no slice waited, within a budget of the last block's batches. It used more CPU, because it decodes twice and its groups are smaller than a
 slice, and validators that share a machine already fill each other's gaps. It was not tried with distant sites, where the gap is longer.
 
+## Together
+
+The same machine on a later commit, at 30,000 a second, with the library's batch and no digests, against all kept changes:
+
+| | Executed a second | p99, s | Rows without a receipt after 25 s |
+|---|---|---|---|
+| Before | 5,000, 11,600, 8,400 | Infinite | 71, 16 and 38% |
+| After | 22,700, 25,500, 28,500 | 9.1, 6.3, 3.3 | None |
+
+So 40 validators with 0.7 threads each did not hold 30,000. Both builds still had [unbounded offers](transfer-inclusion.md#a-backlog), which
+amplify an overload, so the ratio overstates the saving.
+
 ## What remains
 
 A validator of 12 at 25,000 a second, with summed terms only: decompressing `R` 21%, the multiscalar multiplication 17%, the API 11%, the relay trees 10%,

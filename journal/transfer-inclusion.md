@@ -23,6 +23,12 @@ and without the rule. The rule lost 13, 4 and 5 rounds in 20 heights. A refusal 
 The rule is local and decides only a prevote for a block without a polka. Validity, catch-up and evidence do not depend on it. Only
 some rounds apply it, so voters that disagree about a pool cannot refuse every proposer. [protocol.md](../docs/protocol.md) has the rule.
 
+## A backlog
+
+At 35,000 single signatures a second, 200 validators collapsed to 3,500. Each offered 118,000 batches a height, and spent a third of its CPU
+on scanning its pool for them, on the loop that relays. A round now examines at most 128 batches of each source, the oldest of each firm in turn.
+That is more than a whole block has at 15,000 batched transfers a second. At higher rates a proposer can defer the newer batches of a busy firm to the next block.
+
 ## What a review found
 
 The first version let a firm turn the rule against an honest proposer, by filling its own share of that proposer's pool or by flooding
