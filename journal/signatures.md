@@ -26,7 +26,9 @@ for one invalid signature, but costs `n log n` for many.
 ## Verifying a batch once on a node
 
 An entry node, a root and the next proposers verified a batch on arrival and again in its slice. With 12 validators, the first checks were 14% of
-a node's CPU and the slices 35%. A node now remembers the digests of its last 56,000 to 112,000 valid batches, signatures included.
+a node's CPU and the slices 35%. A node now remembers the digests of its recent valid batches, signatures included. They were first in two
+maps, as in the runs below, which cost an ordinary validator of 200 almost 5% of its CPU in cache misses. A direct-mapped table takes 71, 166 and 114 ns
+a digest against 339, 320 and 292 (`BenchmarkRememberDigests`, alternating), and forgets under a tenth of a block of 35,000.
 
 40 validators and the client on 32 threads, 33,000 transfers a second offered for 20 s, `--max-batch 1`, alternating. All runs passed the model check.
 
@@ -56,8 +58,8 @@ amplify an overload, so the ratio overstates the saving.
 
 ## What remains
 
-A validator of 12 at 25,000 a second, with summed terms only: decompressing `R` 21%, the multiscalar multiplication 17%, the API 11%, the relay trees 10%,
-garbage collection 6%, execution 4%, decoding 3%, SHA-512 3%.
+With 200 validators on 40 machines at 20,000 a second, a small firm's validator used 22 µs a transfer, and machines 2.1 to 2.9 of their 4 cores (four of them read).
+Decoding the signatures took 25%, most of it the square root of `R`; their sum 17%, the pool and relay trees about 20%, execution and roots 7%, garbage collection 5%, and decoding 3%.
 
 | Not built | Why |
 |---|---|

@@ -3,27 +3,34 @@
 package signatures
 
 import (
+	"encoding/binary"
+	"slices"
 	"sync"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// generationLength is about the batches of a full default block. Two generations take about 9 MB.
-const generationLength = 56_000
+// The table grows with use to maxSlotCount slots, which take 8 MB.
+const minSlotCount, maxSlotCount = 1 << 10, 1 << 18
 
-// Verifier remembers at least the last generationLength valid batches of one chain. It is thread-safe.
+// Verifier remembers most of the recent valid batches of one chain. It is thread-safe.
 type Verifier struct {
 	chainID types.Hash
 
-	mutex             sync.Mutex
-	current, previous map[types.Hash]struct{}
-	verifiedCount     uint64
+	mutex sync.Mutex
+	// slots is a direct-mapped table of digests, whose length is a power of two. Unlike a map's, its cache misses overlap.
+	slots         []types.Hash
+	verifiedCount uint64
 }
 
 // NewVerifier returns a Verifier for the chain with chainID.
 func NewVerifier(chainID types.Hash) *Verifier {
-	return &Verifier{chainID: chainID, current: map[types.Hash]struct{}{}, previous: map[types.Hash]struct{}{}}
+	return &Verifier{chainID: chainID, slots: make([]types.Hash, minSlotCount)}
+}
+
+func (v *Verifier) getSlot(digest *types.Hash) *types.Hash {
+	return &v.slots[int(binary.LittleEndian.Uint32(digest[:]))&(len(v.slots)-1)]
 }
 
 // VerifyBatches returns what types.VerifyBatches does. Concurrent calls never wait for each other's signature checks.
@@ -57,12 +64,9 @@ func (v *Verifier) GetVerifiedCount() uint64 {
 func (v *Verifier) findUnknown(digests []types.Hash) (unknownIndexes []int) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	for index, digest := range digests {
-		_, isKnown := v.current[digest]
-		if !isKnown {
-			_, isKnown = v.previous[digest]
-		}
-		if !isKnown {
+	unknownIndexes = make([]int, 0, len(digests))
+	for index := range digests {
+		if *v.getSlot(&digests[index]) != digests[index] {
 			unknownIndexes = append(unknownIndexes, index)
 		}
 	}
@@ -74,15 +78,14 @@ func (v *Verifier) addValid(digests []types.Hash, checkedIndexes, invalidIndexes
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.verifiedCount += uint64(len(checkedIndexes))
+	for len(v.slots) < maxSlotCount && 8*v.verifiedCount > uint64(len(v.slots)) {
+		v.slots = slices.Concat(v.slots, v.slots) // One of a digest's two copies is in its new slot.
+	}
 	for _, index := range checkedIndexes {
 		if len(invalidIndexes) > 0 && invalidIndexes[0] == index {
 			invalidIndexes = invalidIndexes[1:]
 			continue
 		}
-		if len(v.current) == generationLength {
-			v.current, v.previous = v.previous, v.current
-			clear(v.current)
-		}
-		v.current[digests[index]] = struct{}{}
+		*v.getSlot(&digests[index]) = digests[index]
 	}
 }

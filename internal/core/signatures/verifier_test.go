@@ -2,6 +2,7 @@ package signatures
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"testing"
@@ -41,13 +42,29 @@ func TestValidBatchIsVerifiedOnceAndItsForgedCopyEveryTime(t *testing.T) {
 	}
 }
 
-func TestVerifierKeepsOneToTwoGenerations(t *testing.T) {
-	verifier, digests, indexes := NewVerifier(types.Hash{}), make([]types.Hash, 2*generationLength+1), make([]int, 2*generationLength+1)
+func TestTableGrowsToItsLimitAndKeepsMostOfABlock(t *testing.T) {
+	const callCount, callSize = 70, 500
+	verifier, random, digests := NewVerifier(types.Hash{}), rand.NewChaCha8([32]byte{}), make([]types.Hash, callCount*callSize)
 	for index := range digests {
-		digests[index], indexes[index] = types.Hash{byte(index), byte(index >> 8), byte(index >> 16)}, index
+		_, _ = random.Read(digests[index][:])
 	}
-	verifier.addValid(digests, indexes, nil)
-	if unknownIndexes := verifier.findUnknown(digests); !slices.Equal(unknownIndexes, indexes[:generationLength]) {
-		t.Errorf("%d digests are unknown, expected the oldest %d", len(unknownIndexes), generationLength)
+	for call := range slices.Chunk(digests, callSize) {
+		verifier.addValid(call, verifier.findUnknown(call), nil)
 	}
+	if lostCount := len(verifier.findUnknown(digests)); lostCount > len(digests)/10 || len(verifier.slots) != maxSlotCount {
+		t.Errorf("%d of %d digests are lost from %d slots", lostCount, len(digests), len(verifier.slots))
+	}
+}
+
+// BenchmarkRememberDigests times the lookup and the insertion of new digests, in calls of a slice's size.
+func BenchmarkRememberDigests(b *testing.B) {
+	verifier, random := NewVerifier(types.Hash{}), rand.NewChaCha8([32]byte{})
+	digests := make([]types.Hash, 1700)
+	for b.Loop() {
+		for index := range digests {
+			_, _ = random.Read(digests[index][:])
+		}
+		verifier.addValid(digests, verifier.findUnknown(digests), nil)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(digests)), "ns/digest")
 }
