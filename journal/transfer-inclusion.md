@@ -33,3 +33,18 @@ That is more than a whole block has at 15,000 batched transfers a second. At hig
 
 The first version let a firm turn the rule against an honest proposer, by filling its own share of that proposer's pool or by flooding
 its signature checks, so that the proposer omitted a batch which the voters held. Both are fixed and are tests.
+
+## What the simulator found
+
+Six of the 2,009 timely runs in seeds 1 to 20,000 failed at `0fae7ba`.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 10444, 13107, 15034 | A root dropped the batch. The retry came after 300 to 400 ms, waited 150 ms more at the next root, and could meet a second faulty one | After 280 ms without an echo, the entry node announces the key to every validator. They pull the batch, and it is overdue at once |
+| 12312, 12735 | The block was due when its height began, so no offer of that height could bind it | Up to 32 KiB of a round's offers also go to the probable next proposer, and bind its block |
+| 12483 | A lagging proposer ignored offers until it knew of its turn, and dropped the answer to a pull if it committed meanwhile | Every validator pulls what a validator offers. A request outlives its height by a second |
+
+An announcement costs a message to every validator, so it has a budget of 2 MiB a second, counted over all recipients. At 200 validators
+that is about 8 KiB of batches a second for each entry node; beyond it only the retry on the next tree remains. A root that echoes a batch
+to its entry node and few others prevents the announcement, which helps only a faulty proposer. Making a late proposer wait for offers was
+not built, because it would slow every height that is already late.

@@ -13,6 +13,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/inbox"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
@@ -83,6 +84,8 @@ type Service struct {
 	future  futureBuffer
 	puller  puller
 	server  server
+
+	announcementBudget ratelimit.Bucket
 }
 
 type streamKey struct {
@@ -106,7 +109,7 @@ func (s *Service) SetView(view *schedule.View) {
 	s.config.Loop.Post(func() {
 		if view.GetHeight() > s.getHeight() {
 			s.view, s.round = view, 0
-			s.puller.enterHeight()
+			s.puller.enterHeight(s.getNow())
 			s.enterPosition()
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 )
 
@@ -13,14 +14,19 @@ const (
 	maxPeerOfferKeys = 8 * maxOfferKeys
 	// offerAnswerSlack is how much longer than a round trip a proposer waits for an offered batch.
 	offerAnswerSlack = 60 * time.Millisecond
+	// An announcement is charged, for each validator, its batches and announcementOverheadBytes. The budget keeps a
+	// congested network, in which every batch is late, from getting much more traffic.
+	announcementBytesPerSecond = 2 << 20
+	announcementBurst          = time.Second
+	announcementOverheadBytes  = 4 << 10
 )
 
-// VisitUnordered passes to visit, on the loop, the pooled batches that arrived by arrivalTime and that no slice of this
-// round holds, in one call for each source.
+// VisitUnordered passes to visit, on the loop, the pooled batches that arrived by arrivalTime or were offered, and that no
+// slice of this round holds, in one call for each source.
 func (s *Service) VisitUnordered(arrivalTime time.Duration, visit func(source transport.PeerID, batches []Batch)) {
 	s.config.Loop.Post(func() {
 		s.pool.visitBySource(func(held *poolEntry) bool {
-			return held.arrivalTime <= arrivalTime && held.streamedAt != s.positionCount
+			return (held.isOffered || held.arrivalTime <= arrivalTime) && held.streamedAt != s.positionCount
 		}, visit)
 	})
 }
@@ -34,16 +40,54 @@ func (s *Service) Offer(proposer transport.PeerID, keys []Key) {
 	})
 }
 
+// Announce offers every validator the batches of this entry node that their tree has not delivered, so that no relay is
+// needed. It does nothing if they exceed the budget.
+func (s *Service) Announce(batches []Batch) {
+	s.config.Loop.Post(func() {
+		if s.view == nil || len(batches) > maxOfferKeys {
+			return
+		}
+		byteCount := announcementOverheadBytes
+		for _, batch := range batches {
+			byteCount += len(batch.Bytes)
+		}
+		cost := ratelimit.GetCost(byteCount*s.view.Validators.GetCount(), announcementBytesPerSecond)
+		if cost > announcementBurst || !s.announcementBudget.TrySpend(s.getNow(), cost, announcementBurst) {
+			return
+		}
+		var keys []Key
+		for _, batch := range batches {
+			held := s.pool.entries[batch.Key]
+			if held == nil {
+				held = s.addBatch(s.self, batch)
+			}
+			if held != nil {
+				held.isOffered, keys = true, append(keys, batch.Key)
+			}
+		}
+		var peers []transport.PeerID
+		for _, validator := range s.view.Validators.GetValidators() {
+			if validator.NodeKey != s.self && len(keys) > 0 {
+				peers = append(peers, validator.NodeKey)
+			}
+		}
+		s.sendMessage(&message{tree: noTree, offeredKeys: keys}, peers...)
+	})
+}
+
 // GetProposerPullBytes returns how much the proposer has pulled from this node in this round. It does not use the loop.
 func (s *Service) GetProposerPullBytes() int { return int(s.proposerPullBytes.Load()) }
 
 // GetOfferDeadline returns the monotonic time by which the offered batches that this node has requested are due. It does not use the loop.
 func (s *Service) GetOfferDeadline() time.Duration { return time.Duration(s.offerDeadline.Load()) }
 
-// handleOffer asks every peer that offers a missing batch, because any of them may be faulty. Peers can reach a round
-// before its proposer does.
+// handleOffer asks every peer that offers a missing batch, because any of them may be faulty. A node that is not about to
+// propose does so for validators: the offer is an announcement, or this node lags and is the proposer of a later height.
 func (s *Service) handleOffer(peer transport.PeerID, keys []Key) {
-	if len(keys) == 0 || !s.isAboutToPropose || s.offeredKeyCounts[peer] >= maxPeerOfferKeys {
+	if len(keys) == 0 || s.offeredKeyCounts[peer] >= maxPeerOfferKeys {
+		return
+	}
+	if _, isValidator := s.view.Validators.FindNodeKey(peer); !isValidator && !s.isAboutToPropose {
 		return
 	}
 	s.offeredKeyCounts[peer] += len(keys)
@@ -53,7 +97,7 @@ func (s *Service) handleOffer(peer transport.PeerID, keys []Key) {
 		if held := s.pool.entries[key]; held == nil {
 			missing = append(missing, key)
 		} else if held.retiredUntil == 0 {
-			pooled = append(pooled, held.Batch)
+			held.isOffered, pooled = true, append(pooled, held.Batch)
 		}
 	}
 	// The mempool may have dropped them with the invalid batches of the same relay.

@@ -37,6 +37,8 @@ type poolEntry struct {
 	retiredUntil int
 	// streamedAt is the position count of the last round whose slices held the batch.
 	streamedAt int
+	// isOffered says that a validator has found the batch overdue, so that its arrivalTime here does not matter.
+	isOffered bool
 	// receivedTrees holds the trees whose parent has sent the batch, and relayedTrees those whose children were sent it.
 	receivedTrees, relayedTrees overlay.TreeSet
 }

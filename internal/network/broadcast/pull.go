@@ -3,6 +3,7 @@ package broadcast
 import (
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 	maxPullSources = 8
 	// maxRebuiltBlocks bounds the slices that are rebuilt from one peer's keys in one round, in blocks of the largest size.
 	maxRebuiltBlocks = 2
+	// answerTimeout is how long a request outlives its height. A node that catches up passes heights within a round trip.
+	answerTimeout = time.Second
 )
 
 var errInvalidData = errors.New("data does not match its hash")
@@ -34,8 +37,8 @@ var errInvalidData = errors.New("data does not match its hash")
 type puller struct {
 	delay          time.Duration
 	missingBatches map[Key]*missingBatch
-	// askedPeers have been sent a request at this height.
-	askedPeers map[transport.PeerID]bool
+	// requestTimes holds the last request to each peer that was sent one at this height, or within answerTimeout before it.
+	requestTimes map[transport.PeerID]time.Duration
 	// admittedBytes counts what parts have added to the pool in this round, and rebuiltBytes what each source of keys has taken from it.
 	admittedBytes int
 	rebuiltBytes  map[transport.PeerID]int
@@ -68,12 +71,17 @@ type pull struct {
 }
 
 func newPuller() puller {
-	return puller{delay: minPullDelay, missingBatches: map[Key]*missingBatch{}, askedPeers: map[transport.PeerID]bool{}}
+	return puller{delay: minPullDelay, missingBatches: map[Key]*missingBatch{}, requestTimes: map[transport.PeerID]time.Duration{}}
 }
 
-func (p *puller) enterHeight() {
+func (p *puller) enterHeight(now time.Duration) {
 	p.delay = max(p.delay*7/8, minPullDelay)
-	clear(p.askedPeers)
+	maps.DeleteFunc(p.requestTimes, func(_ transport.PeerID, requestTime time.Duration) bool { return now >= requestTime+answerTimeout })
+}
+
+func (p *puller) isAsked(peer transport.PeerID) bool {
+	_, isAsked := p.requestTimes[peer]
+	return isAsked
 }
 
 func (p *partState) getPull() *pull {
@@ -286,14 +294,14 @@ func (s *Service) selectHolder(part *partState) transport.PeerID {
 }
 
 func (s *Service) sendRequest(peer transport.PeerID, request *message) {
-	request.tree, s.puller.askedPeers[peer] = noTree, true
+	request.tree, s.puller.requestTimes[peer] = noTree, s.getNow()
 	s.sendMessage(request, peer)
 	s.counters.requests.Add(1)
 }
 
 func (s *Service) handlePartResponse(peer transport.PeerID, response partResponse) error {
 	part := s.parts[response.hash]
-	if part == nil || part.pull == nil || !s.puller.askedPeers[peer] || (len(response.keys) > 0 && part.keys != nil) {
+	if part == nil || part.pull == nil || !s.puller.isAsked(peer) || (len(response.keys) > 0 && part.keys != nil) {
 		return nil
 	}
 	if !s.applyBody(part, response.body, peer) {

@@ -99,7 +99,7 @@ func (s *Service) handleBatches(peer transport.PeerID, tree overlay.Tree, encode
 	}
 	if s.isParent(peer, tree) {
 		s.trees[tree].lastParent, s.trees[tree].isDue = peer, true
-	} else if tree = noTree; !s.puller.askedPeers[peer] && (s.proposer != s.self || !s.isRoot(peer)) {
+	} else if tree = noTree; !s.puller.isAsked(peer) && (s.proposer != s.self || !s.isRoot(peer)) {
 		return
 	}
 	batches := make([]Batch, len(encoded))
@@ -124,6 +124,8 @@ func (s *Service) storeBatches(source transport.PeerID, tree overlay.Tree, batch
 				s.counters.droppedBatches.Add(1)
 				continue
 			}
+			// Beside a proposer, a node gets a batch that no tree brings and no part needs only in answer to an offer.
+			held.isOffered = tree == noTree && s.proposer != s.self && s.puller.missingBatches[batch.Key] == nil
 		}
 		if missing := s.puller.missingBatches[batch.Key]; missing != nil {
 			completed = append(completed, s.resolveMissingBatch(batch, missing, tree != noTree, &answers)...)

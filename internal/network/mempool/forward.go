@@ -19,8 +19,11 @@ const (
 	// A batch that has not come back down its tree is sent to the next tree after minEchoTimeout, or three times
 	// the usual time if that is longer. The timeout doubles with each attempt.
 	minEchoTimeout = 300 * time.Millisecond
-	// retryCheckInterval is the period at which those timeouts are checked.
-	retryCheckInterval = 100 * time.Millisecond
+	// Such a batch is also announced to every validator, once, after minAnnouncementAge or one and a half times the usual time.
+	minAnnouncementAge = 280 * time.Millisecond
+	// Those timeouts are checked every retryCheckInterval, and sooner, down to minRetryCheckInterval, for an announcement.
+	retryCheckInterval    = 100 * time.Millisecond
+	minRetryCheckInterval = 20 * time.Millisecond
 	// A batch that a block has omitted goes straight to each later proposer, once it is minOmittedAge old.
 	minOmittedAge = 500 * time.Millisecond
 )
@@ -40,7 +43,8 @@ type dispatch struct {
 	firstTime, retryTime time.Duration
 	commitCount          uint64
 	// hasEchoed says that the batch has reached this node through a tree since the last attempt.
-	hasEchoed bool
+	hasEchoed   bool
+	isAnnounced bool
 }
 
 // EnterRound reports a new height or round. The slices of earlier rounds no longer count.
@@ -139,17 +143,43 @@ func (m *Mempool) forwardBatches() {
 // retryBatches sends again the batches that a root has dropped, and those that the pools are about to forget.
 func (m *Mempool) retryBatches() {
 	m.mutex.Lock()
-	m.forwarder.isRetryScheduled = false
 	var selected []*entry
-	now := m.config.Loop.GetMonotonicTime()
+	var announced []broadcast.Batch
+	now, checkDelay := m.config.Loop.GetMonotonicTime(), retryCheckInterval
+	announcementAge, isValidator := max(minAnnouncementAge, m.forwarder.echoTime*3/2), m.config.Overlay.GetTopology().IsValidator()
 	for _, queue := range m.firmQueues {
 		for _, pending := range queue.submitted {
-			if pending.dispatch.attemptCount > 0 && !pending.isIncluded && now >= pending.dispatch.retryTime {
+			sent := &pending.dispatch
+			if sent.attemptCount == 0 || pending.isIncluded {
+				continue
+			}
+			if now >= sent.retryTime {
 				selected = append(selected, pending)
+			}
+			if !isValidator || sent.hasEchoed || sent.isAnnounced {
+				continue
+			}
+			if delay := sent.firstTime + announcementAge - now; delay > 0 {
+				checkDelay = min(checkDelay, max(delay, minRetryCheckInterval))
+			} else {
+				sent.isAnnounced, announced = true, append(announced, pending.getBroadcastBatch())
 			}
 		}
 	}
+	if len(announced) > 0 {
+		m.config.Broadcast.Announce(announced)
+	}
+	m.forwarder.isRetryScheduled = false
+	m.scheduleRetry(checkDelay)
 	m.dispatchAndUnlock(selected)
+}
+
+// scheduleRetry requires m.mutex.
+func (m *Mempool) scheduleRetry(delay time.Duration) {
+	if !m.forwarder.isRetryScheduled && m.submittedBytes > 0 {
+		m.forwarder.isRetryScheduled = true
+		m.config.Loop.PostAfter(delay, m.retryBatches)
+	}
 }
 
 // dispatchAndUnlock sends each of selected to the roots of its next tree, and at the first retry to the proposer too.
@@ -181,10 +211,7 @@ func (m *Mempool) dispatchAndUnlock(selected []*entry) {
 		}
 	}
 	m.statistics.ForwardedBatches += uint64(len(selected))
-	if !m.forwarder.isRetryScheduled && m.submittedBytes > 0 {
-		m.forwarder.isRetryScheduled = true
-		m.config.Loop.PostAfter(retryCheckInterval, m.retryBatches)
-	}
+	m.scheduleRetry(retryCheckInterval)
 	m.mutex.Unlock()
 
 	m.sendBatches(noTree, dropped, []transport.PeerID{proposer})

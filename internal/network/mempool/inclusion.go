@@ -28,6 +28,9 @@ const (
 	// So a round examines at most maxExaminedBatches of each source, and starts no pass after maxRoundBatches in all.
 	maxExaminedBatches = 128
 	maxRoundBatches    = 4 * maxExaminedBatches
+	// Up to maxAdvanceOfferBytes of a round's offers also go to the next height's proposer. They bind a block that is
+	// due as soon as its height begins, when no later offer could arrive in time.
+	maxAdvanceOfferBytes = 32 << 10
 )
 
 // Round describes a height or round that the node has entered.
@@ -35,6 +38,8 @@ type Round struct {
 	Height   types.Height
 	Number   types.Round
 	Proposer transport.PeerID
+	// NextProposer is the probable proposer of round 0 of the next height.
+	NextProposer transport.PeerID
 	// DueAt is the monotonic time before which an honest proposer does not cut its block.
 	DueAt time.Duration
 	// IsAboutToPropose says that this node proposes this round, the next or the next height.
@@ -60,6 +65,9 @@ type inclusionState struct {
 	offers         []offer
 	// unsentKeys wait for the end of the pass or of their verification.
 	unsentKeys []broadcast.Key
+	// advanceOffers have been sent to NextProposer, and advanceBytes is the size of their batches.
+	advanceOffers []offer
+	advanceBytes  int
 }
 
 type sourceFirm struct {
@@ -80,6 +88,7 @@ func (s *inclusionState) getLead() time.Duration { return offerSlack + s.roundTr
 // startInclusion requires m.mutex.
 func (m *Mempool) startInclusion(round Round) {
 	roundTrip, isConnected := m.config.Network.GetRoundTrip(round.Proposer)
+	previous := m.inclusion
 	if m.inclusion = nil; !isConnected || round.FirmCount == 0 || round.Number >= schedule.FirstUnfilteredRound {
 		return
 	}
@@ -91,6 +100,11 @@ func (m *Mempool) startInclusion(round Round) {
 	}
 	if round.Number > 0 {
 		state.cutTime = max(round.DueAt, now+OfferTime+state.getLead())
+	} else if previous != nil && previous.Height+1 == round.Height && previous.NextProposer == round.Proposer {
+		for _, offered := range previous.advanceOffers {
+			offered.time += transport.GetSlowStartTime(previous.advanceBytes, roundTrip)
+			state.offers = append(state.offers, offered)
+		}
 	}
 	m.inclusion, state.firstPassTime = state, max(now, state.cutTime-state.getLead()-OfferTime)
 	m.config.Loop.PostAfter(state.firstPassTime-now, func() { m.runOfferPasses(state) })
@@ -163,7 +177,25 @@ func (m *Mempool) sendOffers() {
 			m.config.Broadcast.Offer(state.Proposer, state.unsentKeys)
 			m.statistics.OfferedBatches += uint64(len(state.unsentKeys))
 		}
+		m.sendAdvanceOffers(state)
 		state.unsentKeys = nil
+	}
+}
+
+// sendAdvanceOffers offers the batches of unsentKeys, which are the last of offers, to the next height's proposer.
+func (m *Mempool) sendAdvanceOffers(state *inclusionState) {
+	if !m.config.Network.IsConnected(state.NextProposer) {
+		return
+	}
+	var keys []broadcast.Key
+	for index, offered := range state.offers[len(state.offers)-len(state.unsentKeys):] {
+		if byteCount := state.advanceBytes + len(offered.batch.Bytes); byteCount <= maxAdvanceOfferBytes {
+			state.advanceOffers = append(state.advanceOffers, offer{batch: offered.batch, time: m.config.Loop.GetMonotonicTime()})
+			state.advanceBytes, keys = byteCount, append(keys, state.unsentKeys[index])
+		}
+	}
+	if len(keys) > 0 {
+		m.config.Broadcast.Offer(state.NextProposer, keys)
 	}
 }
 

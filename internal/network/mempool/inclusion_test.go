@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -100,5 +101,54 @@ func TestRuleEndsWithItsLastRound(t *testing.T) {
 		if count := cluster.countRefusals(); (count == 0) != (round == schedule.FirstUnfilteredRound) {
 			t.Errorf("%d validators refuse an empty block in round %d", count, round)
 		}
+	}
+}
+
+func TestBatchThatEveryRootDropsBindsTheProposerWithinHalfASecond(t *testing.T) {
+	cluster, batches := newVotingCluster(t), newBatches(1, 0, 0, 1, 10)
+	cluster.isDropped = func(message *simnet.Message) bool {
+		// The second byte of both messages is their tree.
+		return message.Channel == transport.Mempool || (message.Channel == transport.Broadcast && message.Payload[1] != byte(noTree))
+	}
+	entryIndex := slices.IndexFunc(cluster.nodes, func(node *testNode) bool {
+		return !node.overlay.GetTopology().RootTrees.Contains(broadcast.NewBatch(batches[0].Bytes).Key.GetTree()) && node != cluster.nodes[cluster.getNode(0)]
+	})
+	cluster.scheduler.RunFor(480 * time.Millisecond)
+	cluster.submitBatches(entryIndex, batches...)
+	cluster.scheduler.RunFor(520 * time.Millisecond)
+	if count := cluster.countRefusals(); count != 7 {
+		t.Errorf("%d validators refuse the omission, expected 7", count)
+	}
+}
+
+func TestBlockThatIsDueAtOnceAnswersForTheOffersOfThePreviousHeight(t *testing.T) {
+	cluster, batches := newVotingCluster(t), newBatches(1, 0, 0, 2, 10)
+	cluster.submitBatches(cluster.getNode(1), batches...)
+	cluster.runUntilIdle()
+	for _, node := range cluster.nodes {
+		node.isDueAtOnce = true
+	}
+	cluster.commitBlock()
+	// Neither this height's proposer nor the previous one has made an offer.
+	if count := cluster.countRefusals(batches[0]); count < 6 || cluster.countRefusals(batches...) != 0 {
+		t.Errorf("%d validators refuse the omission, expected at least 6, or some refuse the whole block", count)
+	}
+}
+
+func TestLaggingProposerKeepsAnOfferedBatchThatArrivesAfterItsNextCommit(t *testing.T) {
+	cluster, batches := newCluster(t, 8, 0), newBatches(1, 0, 0, 1, 10)
+	view := cluster.nodes[0].getView(cluster.validators)
+	proposer := cluster.nodes[view.PredictNextProposer(0)]
+	voter := cluster.nodes[(view.PredictNextProposer(0)+1)%len(cluster.nodes)]
+	cluster.isDropped = func(message *simnet.Message) bool {
+		if message.Channel == transport.Broadcast && message.From == proposer.endpoint && proposer.height == 0 {
+			cluster.scheduler.Schedule(0, func() { proposer.commitBlock(cluster.validators) })
+		}
+		return false
+	}
+	voter.broadcast.Announce([]broadcast.Batch{broadcast.NewBatch(batches[0].Bytes)})
+	cluster.runUntilIdle()
+	if taken := proposer.TakeBatches(2, 0, unlimited, unlimited); proposer.height != 1 || len(taken) != 1 {
+		t.Errorf("at height %d the proposer takes %d batches, expected 1 and 1", proposer.height, len(taken))
 	}
 }

@@ -55,11 +55,12 @@ func newBatches(firm types.FirmID, checkedHeight types.Height, number, count, ro
 // testNode is a mempool with the overlay and the broadcast service that it uses.
 type testNode struct {
 	*Mempool
-	overlay   *overlay.Overlay
-	broadcast *broadcast.Service
-	endpoint  *simnet.Endpoint
-	height    types.Height
-	committed map[types.Hash]bool
+	isDueAtOnce bool
+	overlay     *overlay.Overlay
+	broadcast   *broadcast.Service
+	endpoint    *simnet.Endpoint
+	height      types.Height
+	committed   map[types.Hash]bool
 	// firmCount turns the inclusion rule on.
 	firmCount int
 }
@@ -85,9 +86,14 @@ func (n *testNode) enterHeight(validators *types.ValidatorSet) {
 	proposer := validators.GetValidator(view.GetProposer(0)).NodeKey
 	n.overlay.SetView(view)
 	n.broadcast.SetView(view)
+	dueAt := n.config.Loop.GetMonotonicTime()
+	if !n.isDueAtOnce {
+		dueAt += time.Second
+	}
 	n.EnterRound(Round{
-		Height: view.GetHeight(), Proposer: proposer, IsAboutToPropose: proposer == n.endpoint.ID, DueAt: n.config.Loop.GetMonotonicTime() + time.Second,
+		Height: view.GetHeight(), Proposer: proposer, IsAboutToPropose: proposer == n.endpoint.ID, DueAt: dueAt,
 		MaxBlockBytes: int(view.Parameters.MaxBlockBytes), FirmCount: n.firmCount,
+		NextProposer: validators.GetValidator(view.PredictNextProposer(0)).NodeKey,
 	})
 }
 
