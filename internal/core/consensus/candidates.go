@@ -16,6 +16,8 @@ type BlockCheck struct {
 	OmitsEvidence bool
 	// OmitsTransfers says the same of the rule for transfers.
 	OmitsTransfers bool
+	// IsLarge says that the block uses over an eighth of the limit on bytes or on signatures.
+	IsLarge bool
 	// OpenDeadline is the earliest deadline of the block's actions that execution finds not yet reached, or 0.
 	OpenDeadline types.Time
 }

@@ -52,8 +52,10 @@ type Machine struct {
 	loadDelay time.Duration
 	// hasParentSlices says that the parent's proposal had slices, so this height's proposer probably streams some too.
 	hasParentSlices bool
-	height          heightState
-	round           roundState
+	// strictFromHeight is the height at which an overload counts as over.
+	strictFromHeight types.Height
+	height           heightState
+	round            roundState
 
 	presence presenceState
 	// complaints holds the quorums' complaints that no block has recorded, one for each firm.
@@ -83,6 +85,8 @@ type heightState struct {
 	// commit is a verified commit certificate, whose block may still be missing.
 	commit       *types.SignedStatement
 	isCommitting bool
+	// isLargeBlock is BlockCheck.IsLarge of the committed block.
+	isLargeBlock bool
 	candidates   []*candidate
 	tallies      map[tallyKey]*tally
 	hasAlarmed   bool
@@ -193,6 +197,7 @@ func (m *Machine) scheduleBlock(isFirstHeight bool) {
 		m.loadDelay = min(max(now-max(m.round.proposedAt, parentDueAt), 0), m.config.Timing.DecisionTimeout)
 		m.timerStartAt = max(m.dueAt, min(now, m.round.proposedAt)+interval)
 	}
+	m.recordOverload()
 	// After a parent from the future, a proposer that obtained it late would wait an interval longer than the others.
 	if m.cutAt = m.dueAt; !isFirstHeight {
 		cutAt := now

@@ -18,7 +18,7 @@ func (m *Machine) enterRound(number types.Round, admission *types.SignedStatemen
 	m.startRoundTimers()
 	m.dropOldTallies()
 	m.saveState(types.Hash{})
-	m.emitEffect(EnterRound{Position: m.GetPosition(), DueAt: m.cutAt, DroppedBlocks: m.dropOldCandidates()})
+	m.emitEffect(EnterRound{Position: m.GetPosition(), DueAt: m.cutAt, IsOverloaded: m.isOverloaded(), DroppedBlocks: m.dropOldCandidates()})
 	m.requestProposal()
 	if number > 0 && m.selfIndex >= 0 && m.selfIndex != m.round.proposer {
 		m.sendToIndexes([]int{m.round.proposer}, &LockMessage{Position: m.GetPosition(), Admission: *admission, Lock: m.height.lock})
@@ -167,7 +167,7 @@ func (m *Machine) tryCommit() bool {
 	if block == nil || block.check == nil {
 		return false
 	}
-	m.height.isCommitting = true
+	m.height.isCommitting, m.height.isLargeBlock = true, block.check.IsLarge
 	if block.check.Err != nil {
 		m.stopSigning(fmt.Errorf("%w at height %d: %w", ErrInvalidCertifiedBlock, commit.Height, block.check.Err))
 	} else {

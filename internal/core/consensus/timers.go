@@ -47,7 +47,9 @@ func (m *Machine) measureQuorumRoundTrip() (roundTrip time.Duration) {
 
 // isStrictRound reports whether the round can demote its proposer, and ends early if its block's parts are missing. In
 // later rounds the timeouts grow, and any proposal earns the decision timeout, so that a slow network still decides.
-func (m *Machine) isStrictRound() bool { return m.round.number < schedule.FirstUnfilteredRound }
+func (m *Machine) isStrictRound() bool {
+	return m.round.number < schedule.FirstUnfilteredRound && !m.isOverloaded()
+}
 
 // getProposalTimeout returns Timing.ProposalTimeout for the current round.
 func (m *Machine) getProposalTimeout() time.Duration {

@@ -92,7 +92,7 @@ func (a *Assembler) reportCheck(work *heightWork, entry *load, err error) {
 	entry.check = &consensus.BlockCheck{Err: err}
 	if err == nil {
 		entry.check.OmitsEvidence = a.config.Evidence.CheckInclusion(work.view, entry.block.Evidence) != nil
-		entry.check.OpenDeadline = a.findOpenDeadline(entry.block)
+		entry.check.OpenDeadline, entry.check.IsLarge = a.findOpenDeadline(entry.block), isLargeBlock(entry.block, &work.view.Parameters)
 		entry.check.OmitsTransfers = work.stream.hasSliceOutside(entry.manifest)
 		for _, hash := range getPartHashes(entry.manifest) {
 			if held := work.parts[hash]; held != nil {
@@ -115,4 +115,13 @@ func (a *Assembler) findOpenDeadline(block *types.Block) (earliest types.Time) {
 		}
 	}
 	return earliest
+}
+
+func isLargeBlock(block *types.Block, parameters *types.Parameters) bool {
+	const largeBlockDivisor = 8
+	var byteCount, signatureCount int
+	for _, slice := range block.Slices {
+		byteCount, signatureCount = byteCount+len(slice.Bytes), signatureCount+slice.GetSignatureCount()
+	}
+	return byteCount > int(parameters.MaxBlockBytes/largeBlockDivisor) || signatureCount > int(parameters.MaxBlockSignatures/largeBlockDivisor)
 }

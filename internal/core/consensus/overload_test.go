@@ -1,0 +1,37 @@
+package consensus_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+func TestOnlyALargeAndSlowBlockSuspendsStrictRounds(t *testing.T) {
+	for _, test := range []struct {
+		isLarge          bool
+		decisionTime     time.Duration
+		isStrictExpected bool
+	}{{true, time.Second, false}, {true, 100 * time.Millisecond, true}, {false, time.Second, true}} {
+		h := newHarness(t)
+		h.isWithheld = true
+		block := h.newBlock(1, 2)
+		h.propose(block, 2)
+		h.machine.HandleCheckedBlock(block.Header.Payload.GetHash(), consensus.BlockCheck{IsLarge: test.isLarge})
+		h.now += test.decisionTime
+		h.certify(block.Header.GetStatement(types.Precommit, 2))
+		next := *h.view
+		next.Context.Height++
+		h.machine.EnterHeight(&next, &types.SignedStatement{Statement: block.Header.GetStatement(types.Precommit, 2)})
+		var strictness []bool
+		for _, effect := range h.machine.TakeEffects() {
+			if entered, isEntry := effect.(consensus.EnterRound); isEntry {
+				strictness = append(strictness, !entered.IsOverloaded)
+			}
+		}
+		if len(strictness) != 1 || strictness[0] != test.isStrictExpected {
+			t.Errorf("%+v: the rounds of the next height have the strictness %v", test, strictness)
+		}
+	}
+}
