@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -21,7 +22,7 @@ func TestOnlyALargeAndSlowBlockSuspendsStrictRounds(t *testing.T) {
 		h.machine.HandleCheckedBlock(block.Header.Payload.GetHash(), consensus.BlockCheck{IsLarge: test.isLarge})
 		h.now += test.decisionTime
 		h.certify(block.Header.GetStatement(types.Precommit, 2))
-		next := *h.view
+		next := schedule.View{ChainID: h.view.ChainID, Context: h.view.Context, Parameters: h.view.Parameters, Validators: h.view.Validators, Protocol: h.view.Protocol}
 		next.Context.Height++
 		h.machine.EnterHeight(&next, &types.SignedStatement{Statement: block.Header.GetStatement(types.Precommit, 2)})
 		var strictness []bool

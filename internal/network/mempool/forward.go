@@ -30,8 +30,8 @@ const (
 
 // forwarder is the state of the entry role.
 type forwarder struct {
-	isScheduled, isRetryScheduled bool
-	nextPassTime                  time.Duration
+	isScheduled, isRetryScheduled, isOverloaded bool
+	nextPassTime                                time.Duration
 	// echoTime is the smoothed time that a batch takes to come back down its tree.
 	echoTime time.Duration
 }
@@ -51,7 +51,7 @@ type dispatch struct {
 func (m *Mempool) EnterRound(round Round) {
 	m.mutex.Lock()
 	m.isAboutToPropose, m.committedHeight = round.IsAboutToPropose, max(m.committedHeight, round.Height-1)
-	m.proposer = round.Proposer
+	m.proposer, m.forwarder.isOverloaded = round.Proposer, round.IsOverloaded
 	m.startInclusion(round)
 	var omitted []*types.Batch
 	now := m.config.Loop.GetMonotonicTime()
@@ -66,7 +66,7 @@ func (m *Mempool) EnterRound(round Round) {
 		}
 	}
 	m.mutex.Unlock()
-	if round.Proposer != m.config.Self {
+	if round.Proposer != m.config.Self && !round.IsOverloaded {
 		m.sendBatches(noTree, omitted, []transport.PeerID{round.Proposer})
 	}
 }
@@ -166,7 +166,7 @@ func (m *Mempool) retryBatches() {
 			}
 		}
 	}
-	if len(announced) > 0 {
+	if len(announced) > 0 && !m.forwarder.isOverloaded {
 		m.config.Broadcast.Announce(announced)
 	}
 	m.forwarder.isRetryScheduled = false
@@ -194,7 +194,7 @@ func (m *Mempool) dispatchAndUnlock(selected []*entry) {
 		sent := &pending.dispatch
 		if sent.hasEchoed {
 			sent.attemptCount, sent.hasEchoed = 0, false
-		} else if sent.attemptCount == 1 && m.config.Network.IsConnected(proposer) {
+		} else if sent.attemptCount == 1 && !m.forwarder.isOverloaded && m.config.Network.IsConnected(proposer) {
 			dropped = append(dropped, pending.batch)
 		}
 		tree, timeout := pending.key.GetTree().Add(sent.attemptCount), max(minEchoTimeout, 3*m.forwarder.echoTime)<<min(sent.attemptCount, 4)

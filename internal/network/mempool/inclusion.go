@@ -44,6 +44,8 @@ type Round struct {
 	DueAt time.Duration
 	// IsAboutToPropose says that this node proposes this round, the next or the next height.
 	IsAboutToPropose bool
+	// IsOverloaded turns the rule off, and keeps batches on the trees: every validator would pull one that only the proposer has.
+	IsOverloaded bool
 	// MaxBlockBytes is divided equally between FirmCount firms. A FirmCount of 0 turns the rule off, as in a follower.
 	MaxBlockBytes, FirmCount int
 }
@@ -89,7 +91,7 @@ func (s *inclusionState) getLead() time.Duration { return offerSlack + s.roundTr
 func (m *Mempool) startInclusion(round Round) {
 	roundTrip, isConnected := m.config.Network.GetRoundTrip(round.Proposer)
 	previous := m.inclusion
-	if m.inclusion = nil; !isConnected || round.FirmCount == 0 || round.Number >= schedule.FirstUnfilteredRound {
+	if m.inclusion = nil; !isConnected || round.FirmCount == 0 || round.IsOverloaded || round.Number >= schedule.FirstUnfilteredRound {
 		return
 	}
 	now := m.config.Loop.GetMonotonicTime()

@@ -40,6 +40,7 @@ func (r *Replica) announceRound(effect consensus.EnterRound) {
 	if _, isValidator := r.view.Validators.FindNodeKey(self); isValidator {
 		round.FirmCount = len(r.State.GetFirms())
 	}
+	round.IsOverloaded = effect.IsOverloaded
 	r.Mempool.EnterRound(round)
 }
 
