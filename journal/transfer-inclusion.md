@@ -48,3 +48,8 @@ An announcement costs a message to every validator, so it has a budget of 2 MiB 
 that is about 8 KiB of batches a second for each entry node; beyond it only the retry on the next tree remains. A root that echoes a batch
 to its entry node and few others prevents the announcement, which helps only a faulty proposer. Making a late proposer wait for offers was
 not built, because it would slow every height that is already late.
+
+With these changes, 3 of the 5,975 timely runs in seeds 1 to 60,000 still omitted a batch. In 47050 a faulty root
+echoed early to the entry node and late to the others. In 30473 and 44267 the block was due as its height began, and no offer of the
+previous height bound it. Passes end with the proposal; continuing them was not built, because every validator would
+then verify, in each slow height, the batches that arrived after the cut.

@@ -139,7 +139,10 @@ func TestLaggingProposerKeepsAnOfferedBatchThatArrivesAfterItsNextCommit(t *test
 	cluster, batches := newCluster(t, 8, 0), newBatches(1, 0, 0, 1, 10)
 	view := cluster.nodes[0].getView(cluster.validators)
 	proposer := cluster.nodes[view.PredictNextProposer(0)]
-	voter := cluster.nodes[(view.PredictNextProposer(0)+1)%len(cluster.nodes)]
+	// A proposer takes the batches of a root without a request.
+	voter := cluster.nodes[slices.IndexFunc(cluster.nodes, func(node *testNode) bool {
+		return node != proposer && node.overlay.GetTopology().RootTrees == 0
+	})]
 	cluster.isDropped = func(message *simnet.Message) bool {
 		if message.Channel == transport.Broadcast && message.From == proposer.endpoint && proposer.height == 0 {
 			cluster.scheduler.Schedule(0, func() { proposer.commitBlock(cluster.validators) })
