@@ -243,7 +243,7 @@ func TestRandomMembershipChangesNeverHaltTheChainOrChangeTheSupply(t *testing.T)
 					counts["new set"]++
 				}
 				for index, batch := range result.Results.GetBatches() {
-					if first, _ := result.Results.GetRangeAt(index); batch.Kind == types.ActionBatch && result.Results.GetOutcome(first).Status == types.StatusSettled {
+					if first, _ := result.Results.GetRangeAt(index); batch.Kind == types.ActionBatch && result.Results.GetOutcome(first).Status.IsAccepted() {
 						counts[fmt.Sprintf("%T", chaintest.Must(action.Decode(batch.Action)))]++
 					}
 				}
