@@ -143,8 +143,10 @@ With the data path of 0.2.0 at 15,000 transfers a second on the global network, 
 6.5 GB; 1,000 validators at 200 transfers a second took 170 s for 5 simulated seconds of load.
 
 **A lagging follower.** Of 159,921 runs with random faults at `10fb208`, 10 never held the whole history. The four that were examined had 200 ms blocks, a topology,
-and a state sync threshold of 1 height, against the default of 100. In the trace that was read, a node without a seat always lagged, so each
-snapshot opened a new gap. Runs on a topology now have a threshold of at least 6.
+and a state sync threshold of 1 height, against the default of 100. Wrong guess: each snapshot opened a new gap, so the threshold was raised to 6 there.
+That hid a fault that needs no low threshold. Backfill ran only while the node knew of at most one later height, and a distant follower of 200 ms
+blocks always knows of more, so it never fetched its history or repaired a damaged block. Backfill now waits only while the node is more than
+the catch-up window of 16 heights behind. The threshold is 1 again, and the three failing seeds of a later search (94009, 102919, 108119) pass.
 
 **Slow resumption.** The three late seeds above had not been recorded. The same runs had one, seed 70457. Its round 3 had a proposal, but the block died with the
 restarted proposer, and a validator that the timeout certificate needed waited 5 s for a decision. Such a round now ends at the proposal

@@ -33,7 +33,8 @@ func (s *Syncer) scheduleBackfill(delay time.Duration) { s.config.Loop.PostAfter
 
 func (s *Syncer) runBackfill() {
 	gaps := s.config.Store.GetMissingHeights()
-	if len(gaps) == 0 || s.GetTarget() > s.getTip()+1 || s.lacksOwnEpochProofs() {
+	// Catch-up goes first only while it has more than a window of blocks to fetch. A distant node is always a few heights behind.
+	if len(gaps) == 0 || s.GetTarget() > s.getTip()+maxCatchUpWindow || s.lacksOwnEpochProofs() {
 		s.scheduleBackfill(backfillRetryInterval)
 		return
 	}

@@ -37,3 +37,16 @@ func TestCatchUpPrefersNearSourcesAndCompletesFromDistantOnes(t *testing.T) {
 		t.Logf("near source %v: %v, %d near and %d distant bytes", hasNearSource, cluster.GetTime(), nearBytes, distantBytes)
 	}
 }
+
+func TestBackfillCompletesOnANodeThatAlwaysLags(t *testing.T) {
+	const lag = 4
+	cluster := startSnapshotCluster(t, 1, 10)
+	node := cluster.startNode(3, func(config *Config) { config.StateSyncLag = 20 })
+	cluster.waitUntil(2*time.Second, "state sync", node.isAtTip)
+	if len(node.store.GetMissingHeights()) == 0 {
+		t.Fatal("state sync left no missing heights")
+	}
+	// The node knows of these heights, but no peer has delivered them yet.
+	node.raiseTarget(node.getTip() + lag)
+	node.requireCompleteHistory()
+}

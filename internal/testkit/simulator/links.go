@@ -54,14 +54,10 @@ func (c *cluster) healLinks() {
 	}
 }
 
-const minDistantStateSyncLag = 6
-
 // placeNodes puts the nodes on random machines of topology, some on the same one.
 func (c *cluster) placeNodes(topology *simnet.Topology) {
 	c.network.Topology = topology
 	c.counts["run on a topology"]++
-	// A follower that is a block interval away always lags. With a lower threshold it would install snapshots for ever.
-	c.config.stateSyncLag = max(c.config.stateSyncLag, minDistantStateSyncLag)
 	for _, placed := range c.nodes {
 		machine := c.Random.IntN(2 * len(c.nodes))
 		placed.location = simnet.Location{Site: machine % simnet.SiteCount, Machine: machine}
