@@ -32,3 +32,13 @@ flood could displace them after the caller had been told that all was well.
   5 of 2,000 runs with 200 ms blocks missed the 20 heights. The ends now share by cost, three to one for the newest.
 - With a queue for each call, a call paid only for conflicts with its own votes. 32 calls of 2,000 conflicting votes then took 31 s
   of the loop. All calls now pay for the conflicts among them.
+
+**Repeated floods.** One simulator run missed the 20 heights after many floods. A temporary variant with 700 heights of 200 ms and a flood
+before each of 29 offenses missed them in 4 of 501 runs, for two reasons.
+
+| Cause | Change | Rejected |
+|---|---|---|
+| The burst of 1,024 refills at 2 a second, so floods around earlier offenses had drained it | A conviction refunds the debt, at 64 checks a second for all peers together | A faster refill for each peer, which a third of the validators could use up without ever being convicted |
+| 128 invalid votes between the two evicted the first from the detector. Nothing conflicted, so it waited behind the whole flood for its lazy check. One flood suffices (seed 31264) | An evicted vote in its sender's own name is checked at once | Keeping evicted votes comparable, which undoes the bound on a comparison |
+
+A sender can still drain its burst with more than 1,024 invalid votes between two convictions.

@@ -183,14 +183,16 @@ func (d *Detector) IsHighRound(observation *Observation) bool {
 	return cmp.Or(d.records[observation.Height], new(heightRecord)).isHighRound(observation.Round)
 }
 
-// EvictBeyond evicts one waiting observation of source at height if there are more than maxCount. That
-// bounds the cost of a comparison, and a new observation is never refused because of unverified ones.
-func (d *Detector) EvictBeyond(source transport.PeerID, height types.Height, maxCount int) {
+// EvictBeyond evicts one waiting observation of source at height if there are more than maxCount, and returns
+// it. That bounds the cost of a comparison, and a new observation is never refused because of unverified ones.
+func (d *Detector) EvictBeyond(source transport.PeerID, height types.Height, maxCount int) (evicted *Observation) {
 	if record := d.records[height]; record != nil && len(record.waiting[source]) > maxCount {
-		evicted := record.findEvictionCandidate(source)
+		evicted = record.findEvictionCandidate(source)
+		wasUrgent := evicted.IsUrgent
 		d.RemoveUnverified(evicted)
-		evicted.IsEvicted = true
+		evicted.IsEvicted, evicted.IsUrgent = true, wasUrgent
 	}
+	return evicted
 }
 
 // KeepSurplus keeps in memory a verified observation for which there is no room, until its signers have

@@ -47,6 +47,7 @@ func (s *Service) applyCommit(commit *appliedBlock) {
 	}
 	s.lastDecision, s.lastValidatorsHash = newDecision(header, &commit.NextContext), header.Context.ValidatorsHash
 	s.recordCommittedEvidence(header.Context.Height, commit.Block.Evidence, commit.Offenses)
+	s.scheduleRefunds(section.GetView().Validators, commit.Offenses)
 	if (header.Context.Height+types.Height(s.config.Self[0]))%maintenancePeriod == 0 {
 		s.removeExpired(section)
 		s.reportDiskError("sync evidence logs", errors.Join(s.statements.sync(), s.committed.log.sync(), s.pending.sync(), s.forks.save()))
@@ -56,6 +57,14 @@ func (s *Service) applyCommit(commit *appliedBlock) {
 	s.reportDiskError("remove expired statements", s.statements.removeBelow(section.GetFirstUnexpiredHeight()))
 	s.updateGauges()
 	s.runScheduler()
+}
+
+func (s *Service) scheduleRefunds(validators *types.ValidatorSet, offenses []types.Offense) {
+	for _, offense := range offenses {
+		if index, isValidator := validators.FindPublicKey(offense.Validator); isValidator {
+			s.scheduler.getSource(sourceID{peer: validators.GetValidator(index).NodeKey}).isRefundDue = true
+		}
+	}
 }
 
 // removeExpired frees the memory and the disk space of what can no longer matter.

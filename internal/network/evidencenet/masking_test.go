@@ -91,7 +91,7 @@ func TestReservedSlotsKeepAnEquivocationInTheMiddleOfAFlood(t *testing.T) {
 	flood := cluster.forgeVotes(10_000, 6, func(number int) types.Statement { return withNumberedValue(withRound(prevote, 5), number) })
 	cluster.observe(1, 6, slices.Insert(flood, len(flood)/2, cluster.sign(withValue(prevote, 1), 6), cluster.sign(withValue(prevote, 2), 6))...)
 	cluster.expectCommit(newOffense(6, prevote.Height, types.Equivocation))
-	if checkCount := cluster.getMetric(1, "signature_checks_total"); checkCount > 1100 {
+	if checkCount := cluster.getMetric(1, "invalid_statements_total"); checkCount > 1100 {
 		t.Errorf("10,000 invalid votes cost %v checks in 20 s", checkCount)
 	}
 }
@@ -103,6 +103,47 @@ func TestEquivocationBetweenInvalidVotesOfItsStepIsFoundInTime(t *testing.T) {
 	votes := slices.Insert(flood, len(flood)/2, cluster.sign(withValue(prevote, 1), 3), cluster.sign(withValue(prevote, 2), 3))
 	cluster.observe(1, 3, votes...)
 	cluster.expectCommit(newOffense(3, prevote.Height, types.Equivocation))
+}
+
+// The first vote leaves the detector before the second arrives, and an older flood fills the lazy queue.
+func TestFloodBetweenTwoVotesMasksNoEquivocation(t *testing.T) {
+	cluster := newTestCluster(t, 4, defaults, 3)
+	prevote := cluster.getNextPrevote(9000)
+	flood := cluster.forgeVotes(600, 3, func(int) types.Statement { return withRound(prevote, 5) })
+	for _, votes := range [][]types.SignedStatement{
+		flood[:300], {cluster.sign(withValue(prevote, 1), 3)}, flood[300:], {cluster.sign(withValue(prevote, 2), 3)},
+	} {
+		cluster.observe(1, 3, votes...)
+		cluster.scheduler.RunFor(50 * time.Millisecond)
+	}
+	cluster.expectCommit(newOffense(3, prevote.Height, types.Equivocation))
+}
+
+func TestFloodsAroundEarlierOffensesDelayNoLaterConviction(t *testing.T) {
+	cluster := newTestCluster(t, 4, defaults, 3)
+	for range 4 {
+		prevote := cluster.getNextPrevote(1)
+		flood := cluster.forgeVotes(800, 3, func(number int) types.Statement { return withNumberedValue(prevote, number) })
+		votes := slices.Insert(flood, len(flood)/2, cluster.sign(withValue(prevote, 1), 3), cluster.sign(withValue(prevote, 2), 3))
+		cluster.observe(1, 3, votes...)
+		cluster.expectCommit(newOffense(3, prevote.Height, types.Equivocation))
+	}
+}
+
+func TestRefundsOfAllConvictedValidatorsShareOneRate(t *testing.T) {
+	const heightCount, maxCheckCount = 20, 2*1024 + 1024 + 20*(64+2*2)
+	cluster := newTestCluster(t, 7, defaults, 5, 6)
+	for range heightCount / 4 {
+		prevote := cluster.getNextPrevote(1)
+		for _, offender := range cluster.faulty {
+			cluster.observe(1, offender, cluster.forgeVotes(900, offender, func(int) types.Statement { return withRound(prevote, 5) })...)
+			cluster.observe(2, offender, cluster.sign(withValue(prevote, 1), offender), cluster.sign(withValue(prevote, 2), offender))
+		}
+		cluster.runToHeight(cluster.getTip() + 4)
+	}
+	if checkCount := cluster.getMetric(1, "invalid_statements_total"); checkCount > maxCheckCount {
+		t.Errorf("9,000 invalid votes cost %v checks in 20 s, expected at most %d: two bursts and the refunds", checkCount, maxCheckCount)
+	}
 }
 
 func TestSurplusVotesDoNotUseUpTheForwardsOfAnEquivocation(t *testing.T) {

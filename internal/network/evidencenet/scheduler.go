@@ -46,6 +46,8 @@ var (
 	peerLimits = sourceLimits{tokensPerSecond: 2, tokenBurst: 64, queueLength: 2048, perHeight: 128}
 	// submissionLimits take the 25,000 votes of a returning validator at once.
 	submissionLimits = sourceLimits{tokensPerSecond: 256, tokenBurst: 8192, queueLength: maxOpenVotes, perHeight: types.MaxValidators}
+	// refundLimits bound the checks that all convicted validators together get back.
+	refundLimits = sourceLimits{tokensPerSecond: 64, tokenBurst: 1024}
 	// submissionPeer stands for all callers of Submit. It is no valid node key.
 	submissionPeer = transport.PeerID{0: 0xff, 31: 0xff}
 )
@@ -102,6 +104,8 @@ type source struct {
 	// discardedCount is the number of observations that were dropped while they waited.
 	discardedCount         int
 	isActive, isJobRunning bool
+	// isRefundDue is set when a block convicts the peer.
+	isRefundDue bool
 }
 
 type lazyObservation struct {
@@ -122,6 +126,7 @@ type scheduler struct {
 	// active holds the sources that have work, the next to be served first.
 	active           []*source
 	submissionBudget *sourceBudget
+	refunds          tokenBudget
 	lastQueueID      uint64
 	// promptClaims is the budget for evidence that is verified before it is due.
 	promptClaims ratelimit.Bucket
@@ -134,7 +139,7 @@ type scheduler struct {
 func newScheduler(shared *environment, run func()) *scheduler {
 	return &scheduler{
 		environment: shared, run: run, sources: map[sourceID]*source{}, submissionBudget: newSourceBudget(&submissionLimits),
-		lastQueueID: reservedQueueID, claimDelay: minClaimDelay + (maxClaimDelay-minClaimDelay)*shared.random.Float64(),
+		refunds: tokenBudget{limits: &refundLimits}, lastQueueID: reservedQueueID, claimDelay: minClaimDelay + (maxClaimDelay-minClaimDelay)*shared.random.Float64(),
 	}
 }
 
@@ -175,6 +180,19 @@ func (s *scheduler) removeIdleSources() {
 	maps.DeleteFunc(s.sources, func(_ sourceID, idle *source) bool {
 		return !idle.isActive && idle.submission == nil && idle.checks.bucket.GetRefillTime(now)+idle.comparisons.bucket.GetRefillTime(now) == 0
 	})
+}
+
+// refundChecks cancels the debt of a convicted peer, so that the floods around its earlier offenses do not delay
+// its next conviction. It waits until the last flood is examined, because that would spend the refund.
+func (s *scheduler) refundChecks(offender *source, now time.Duration) {
+	if !offender.isRefundDue || offender.ownUrgent.getLength() > 0 {
+		return
+	}
+	offender.isRefundDue = false
+	if tokens := min(-offender.checks.getTokens(now, urgentShare), s.refunds.getTokens(now, 1)); tokens > 0 {
+		s.refunds.spendTokens(now, tokens)
+		offender.checks.spendTokens(now, -tokens)
+	}
 }
 
 // startJob offers the job to each source in turn, and moves the first one that takes it to the end.
@@ -219,6 +237,7 @@ func (s *Service) runScheduler() {
 		scheduler.startJob(func(next *source) bool { return s.votes.startLazyJob(section, next, now) })
 	}
 	scheduler.active = slices.DeleteFunc(scheduler.active, func(next *source) bool {
+		scheduler.refundChecks(next, now)
 		next.isActive = next.hasWork()
 		return !next.isActive
 	})

@@ -107,7 +107,7 @@ func (c *voteChecker) handleObservation(section *evidence.Section, observation *
 		// Even without room it stays until its lazy check, so that its counterpart can meet it.
 		if c.detector.Insert(observation); !c.tryMakeDormant(observation) {
 			c.scheduleLazyCheck(observation)
-			c.detector.EvictBeyond(observation.Source, observation.Height, c.scheduler.getSourceOf(observation).limits.perHeight)
+			c.evictSurplus(observation)
 		}
 	case c.detector.HasRoom(observation):
 		c.detector.Insert(observation)
@@ -117,6 +117,18 @@ func (c *voteChecker) handleObservation(section *evidence.Section, observation *
 	default:
 		c.detector.KeepSurplus(observation)
 		c.metrics.droppedStatements.Inc()
+	}
+}
+
+// evictSurplus bounds what the source of added has in the detector at its height. No later counterpart can meet an
+// evicted vote until it is verified, so that check is urgent if the source is its signer.
+func (c *voteChecker) evictSurplus(added *evidence.Observation) {
+	evicted := c.detector.EvictBeyond(added.Source, added.Height, c.scheduler.getSourceOf(added).limits.perHeight)
+	if evicted == nil || evicted.IsUrgent {
+		return
+	}
+	if _, isOwn := findOwnSigner(evicted.Validators, evicted); isOwn {
+		c.scheduleUrgentCheck(evicted)
 	}
 }
 
