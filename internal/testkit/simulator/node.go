@@ -167,7 +167,7 @@ func (n *node) newReplicaConfig() replica.Config {
 	}
 	config.Hooks.OnSnapshot = func(types.Height) {
 		c.counts["state sync"]++
-		if c.resetPace(); c.config.isOnlyNamingChecked && c.adversary.realBlocks[n.view.Context.ParentHash] == nil {
+		if c.resetPace(); !process.IsStopped() && c.config.isOnlyNamingChecked && c.adversary.realBlocks[n.view.Context.ParentHash] == nil {
 			c.counts["forged snapshot installed"]++
 		}
 	}
