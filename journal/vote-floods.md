@@ -39,6 +39,6 @@ before each of 29 offenses missed them in 4 of 501 runs, for two reasons.
 | Cause | Change | Rejected |
 |---|---|---|
 | The burst of 1,024 refills at 2 a second, so floods around earlier offenses had drained it | A conviction refunds the debt, at 64 checks a second for all peers together | A faster refill for each peer, which a third of the validators could use up without ever being convicted |
-| 128 invalid votes between the two evicted the first from the detector. Nothing conflicted, so it waited behind the whole flood for its lazy check. One flood suffices (seed 31264) | An evicted vote in its sender's own name is checked at once | Keeping evicted votes comparable, which undoes the bound on a comparison |
+| 128 invalid votes between the two evicted the first from the detector. Nothing conflicted, so it waited behind the whole flood for its lazy check. One flood suffices (seed 31264) | Evicted votes in their sender's own name stay in an index by step, and a counterpart makes their check urgent | Checking each at once: a million valid votes cost 1,072 checks, against a limit of 150 |
 
 A sender can still drain its burst with more than 1,024 invalid votes between two convictions.

@@ -190,7 +190,8 @@ func (d *Detector) EvictBeyond(source transport.PeerID, height types.Height, max
 		evicted = record.findEvictionCandidate(source)
 		wasUrgent := evicted.IsUrgent
 		d.RemoveUnverified(evicted)
-		evicted.IsEvicted, evicted.IsUrgent = true, wasUrgent
+		evicted.IsEvicted = true
+		evicted.IsUrgent = wasUrgent
 	}
 	return evicted
 }

@@ -137,6 +137,9 @@ func TestRefundsOfAllConvictedValidatorsShareOneRate(t *testing.T) {
 		prevote := cluster.getNextPrevote(1)
 		for _, offender := range cluster.faulty {
 			cluster.observe(1, offender, cluster.forgeVotes(900, offender, func(int) types.Statement { return withRound(prevote, 5) })...)
+			cluster.scheduler.RunFor(50 * time.Millisecond)
+			cluster.observe(1, offender, cluster.forgeVotes(1, offender, func(int) types.Statement { return withValue(withRound(prevote, 5), 1) })...)
+			cluster.scheduler.RunFor(50 * time.Millisecond)
 			cluster.observe(2, offender, cluster.sign(withValue(prevote, 1), offender), cluster.sign(withValue(prevote, 2), offender))
 		}
 		cluster.runToHeight(cluster.getTip() + 4)

@@ -26,6 +26,7 @@ type voteChecker struct {
 	forwarder      *forwarder
 	admitClaim     func(*evidence.Claim) bool
 	storeStatement func(*evidence.Observation)
+	evicted        evictedVotes
 	// arrivalCount counts the unverified observations, and admittedCount the evidence that any gave.
 	arrivalCount, admittedCount uint64
 }
@@ -102,6 +103,7 @@ func (c *voteChecker) handleObservation(section *evidence.Section, observation *
 	for _, other := range c.findConflicts(observation) {
 		c.handleConflict(section, other, observation)
 	}
+	c.scheduleEvictedConflicts(observation)
 	switch {
 	case !observation.IsVerified:
 		// Even without room it stays until its lazy check, so that its counterpart can meet it.
@@ -120,15 +122,25 @@ func (c *voteChecker) handleObservation(section *evidence.Section, observation *
 	}
 }
 
-// evictSurplus bounds what the source of added has in the detector at its height. No later counterpart can meet an
-// evicted vote until it is verified, so that check is urgent if the source is its signer.
+// evictSurplus bounds what the source of added has in the detector at its height. An evicted vote in the source's own
+// name can still meet a counterpart of its step.
 func (c *voteChecker) evictSurplus(added *evidence.Observation) {
 	evicted := c.detector.EvictBeyond(added.Source, added.Height, c.scheduler.getSourceOf(added).limits.perHeight)
 	if evicted == nil || evicted.IsUrgent {
 		return
 	}
-	if _, isOwn := findOwnSigner(evicted.Validators, evicted); isOwn {
-		c.scheduleUrgentCheck(evicted)
+	if signerIndex, isOwn := findOwnSigner(evicted.Validators, evicted); isOwn {
+		c.scheduleEvictedConflicts(evicted)
+		c.evicted.addVote(evicted, signerIndex)
+	}
+}
+
+// scheduleEvictedConflicts makes the evicted counterparts of observation urgent. A valid one then finds observation.
+func (c *voteChecker) scheduleEvictedConflicts(observation *evidence.Observation) {
+	for _, other := range c.evicted.takeConflicts(observation) {
+		if needsLazyCheck(other) {
+			c.scheduleUrgentCheck(other)
+		}
 	}
 }
 
