@@ -22,6 +22,9 @@ const (
 	// initialBudgetShare is the share of the block's limits that is available at once; getBudgetShare
 	// opens the rest. See journal/block-streaming.md.
 	initialBudgetShare = 0.15
+	// blockBytesPerFirmSignature derives a firm's signature limit from MaxBlockBytes: half of a default block's signatures.
+	// At the mempool's cost of a signature that is half of the block, which is more than the inclusion rule owes a firm.
+	blockBytesPerFirmSignature = 512
 	// minStreamDuration is the shortest time in which a whole block is published.
 	minStreamDuration = 600 * time.Millisecond
 	// maxOvertime is how long a proposer that started late keeps streaming its backlog after the due time.
@@ -58,6 +61,8 @@ type draft struct {
 	// weight is the sum of the batches' weights, and of the slices' counts.
 	weight, signatureCount int
 	budget                 *types.BlockBudget
+	// firmSignatureCounts is by the firm of the first signer.
+	firmSignatureCounts map[types.FirmID]int
 }
 
 // NewBuilder returns a builder that cuts a slice every sliceInterval, hands its parts to assembler,
@@ -138,7 +143,7 @@ func (b *Builder) cutSlices(current *draft, budgetShare float64) bool {
 	for len(current.slices) < types.MaxBlockSlices && current.weight < maxBytes && current.signatureCount < maxSignatures {
 		batches := b.assembler.config.Mempool.TakeBatches(current.view.GetHeight(), current.round,
 			min(types.MaxSliceBytes, maxBytes-current.weight), maxSignatures-current.signatureCount)
-		batches = slices.DeleteFunc(b.omitExpiringActions(current, batches), func(batch *types.Batch) bool { return !current.budget.TryAdd(batch) })
+		batches = slices.DeleteFunc(b.omitExpiringActions(current, batches), func(batch *types.Batch) bool { return !current.tryAdd(batch) })
 		previousWeight := current.weight
 		for len(batches) > 0 && len(current.slices) < types.MaxBlockSlices {
 			batchCount := countSliceBatches(batches)
@@ -155,6 +160,20 @@ func (b *Builder) cutSlices(current *draft, budgetShare float64) bool {
 		}
 	}
 	return 10*current.weight > 9*maxBytes || 10*current.signatureCount > 9*maxSignatures
+}
+
+// tryAdd charges batch to the row budget and to its firm's signature limit, or returns false. Without that limit one firm
+// keeps every validator verifying until the block is due, which delays the votes.
+func (d *draft) tryAdd(batch *types.Batch) bool {
+	firm, limit := batch.Signers[0].Firm, int(d.view.Parameters.MaxBlockBytes/blockBytesPerFirmSignature)
+	if d.firmSignatureCounts[firm] >= limit || !d.budget.TryAdd(batch) {
+		return false
+	}
+	if d.firmSignatureCounts == nil {
+		d.firmSignatureCounts = map[types.FirmID]int{}
+	}
+	d.firmSignatureCounts[firm] += len(batch.Signers)
+	return true
 }
 
 func getSliceWeight(slice *types.Slice) int {
