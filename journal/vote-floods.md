@@ -42,3 +42,6 @@ before each of 29 offenses missed them in 4 of 501 runs, for two reasons.
 | 128 invalid votes between the two evicted the first from the detector. Nothing conflicted, so it waited behind the whole flood for its lazy check. One flood suffices (seed 31264) | Evicted votes in their sender's own name stay in an index by step, and a counterpart makes their check urgent | Checking each at once: a million valid votes cost 1,072 checks, against a limit of 150 |
 
 A sender can still drain its burst with more than 1,024 invalid votes between two convictions.
+
+A second search of 796 such runs found a miss that needs no flood: a proposal's signer was looked up in the current set, so a double proposal
+of the previous epoch was dropped if the set had changed. The evidence layer now looks it up in the set of its height.

@@ -140,15 +140,19 @@ func (m *Machine) observeUnverified(peer transport.PeerID, message Message) {
 	case *CertificateMessage:
 		statement = message.Certificate
 	case *ProposalMessage:
+		header := &message.Manifest.Header
+		statement.Statement, statement.Signature = header.GetStatement(types.Proposal, message.Round), message.Signature
+		if !message.IsForwarded && header.Context.ValidatorsHash != m.view.Validators.GetHash() {
+			break // Only the evidence layer has the set of another epoch, in which it looks up peer.
+		}
 		index, isValidator := m.view.Validators.FindNodeKey(peer)
 		if message.IsForwarded {
-			index = int(message.Manifest.Header.Payload.Proposer)
+			index = int(header.Payload.Proposer)
 		}
 		if !isValidator || index >= m.view.Validators.GetCount() {
 			return
 		}
-		statement.Statement = message.Manifest.Header.GetStatement(types.Proposal, message.Round)
-		statement.Aggregate = types.Aggregate{Signers: types.NewBitmap(m.view.Validators.GetCount(), index), Signature: message.Signature}
+		statement.Signers = types.NewBitmap(m.view.Validators.GetCount(), index)
 	default:
 		return
 	}

@@ -43,6 +43,7 @@ type intake struct {
 // Observe compares a proposal, vote or certificate with the statements that the node has seen. Nobody
 // may modify it afterwards. validatorsHash is that of the set under which the caller has verified it. If
 // that is zero, the signature is checked under the set of its height when it matters, at peer's expense.
+// A proposal without signers is then taken as peer's own.
 func (s *Service) Observe(peer transport.PeerID, statement types.SignedStatement, validatorsHash types.Hash) {
 	if statement.Type == types.Timeout {
 		return

@@ -42,7 +42,12 @@ func isExpired(section *evidence.Section, height types.Height) bool {
 // give a height another set than consensus uses, in which the same bitmap means other keys.
 func (c *voteChecker) enqueueObservation(section *evidence.Section, observation *evidence.Observation) {
 	if observation.ValidatorsHash.IsZero() {
-		observation.ValidatorsHash = getVoteValidators(section, observation.Height).GetHash()
+		validators := getVoteValidators(section, observation.Height)
+		if observation.ValidatorsHash = validators.GetHash(); observation.Type == types.Proposal && len(observation.Signers) == 0 {
+			if index, isValidator := validators.FindNodeKey(observation.Source); isValidator {
+				observation.Signers = types.NewBitmap(validators.GetCount(), index)
+			}
+		}
 	}
 	check, err := section.NewCheck(&observation.EvidenceStatement)
 	if err != nil || observation.Type == types.Timeout {

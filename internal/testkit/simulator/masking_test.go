@@ -68,3 +68,28 @@ func TestDoubleVoteOfADistrustedPeerCommits(t *testing.T) {
 		s.requireOneOffenseWithinTwentyHeights()
 	})
 }
+
+// A proposal has no bitmap, so its signer must be looked up in the set of its own height.
+func TestDoubleProposalOfAnEarlierSetCommits(t *testing.T) {
+	configure := func(config *clusterConfig) {
+		withByzantine(config)
+		config.parameters.EpochLength = 8
+	}
+	runScript(t, configure, func(s *script) {
+		s.adversary.strategy = strategy{voteRate: 1, reachRate: 1}
+		for s.enterHeight(s.height + 1); !s.findProposer(s.view, 0).isByzantine; {
+			s.enterHeight(s.height + 1)
+		}
+		oldView := s.view
+		s.enterHeight(s.height + 1)
+		s.showEquivocation(s.view)
+		s.requireOneOffenseWithinTwentyHeights()
+		s.requireCondition(s.view.Validators.GetHash() != oldView.Validators.GetHash(), "the conviction did not change the set")
+		for offset := range types.Time(2) {
+			manifest := types.NewBlock(oldView.Context, oldView.Context.ParentTime+1+offset, 3, nil, nil, nil).GetManifest()
+			s.deliver(s.adversary.signProposal(oldView, 0, manifest, nil), s.honest[0])
+		}
+		s.enterHeight(s.height + 21)
+		s.requireCondition(len(s.offenses.commitHeights) == 2, "committed %d offenses, expected 2", len(s.offenses.commitHeights))
+	})
+}
