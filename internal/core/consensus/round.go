@@ -200,8 +200,7 @@ func (m *Machine) hasProposerFailed() bool {
 	}
 	// A validator that is a quorum by itself awaits the timer. If it is convicted, it never proposes, and
 	// would otherwise pass through rounds without end while no proposer is reachable.
-	return (!m.isRunning(m.round.proposer) || m.round.abstainers.Contains(m.round.proposer)) &&
-		!m.view.Validators.IsQuorum(m.view.Validators.GetValidator(m.selfIndex).Power)
+	return m.hasProposerLeft() && !m.view.Validators.IsQuorum(m.view.Validators.GetValidator(m.selfIndex).Power)
 }
 
 // abstainIfFenced tells a peer that is at this node's position not to wait for its proposal or its vote.
