@@ -42,6 +42,45 @@ One run each unless listed, on a 32-core machine at a load of about 23. At 200 v
 
 `go test ./verify -v -run ReceiptSize -bench AgedReceipt -aged.out DIR` measures this, and writes the files for the page.
 
+### On real processes
+
+The chain, built at c9a66a3, has 200 validators of 40 firms, 10,000 accounts and epochs of 4 heights. Four validators run, with
+99.95% of the power; the other 196 are in the set but stopped. It was aged to 3,659 epochs with `block_interval_ms=10`, on a RAM disk.
+Meanwhile 120 stopped validators each ran `validator new-key` and `validator rotate`, one every 118 heights. The measurements use 1 s
+blocks and an ordinary disk. The nodes share 4 cores of a 32-core machine at a load of 30 to 125; a client has `GOMAXPROCS=4` and
+lists the four endpoints.
+
+This understates a real network: a certificate has at most 4 signers, not 134 or more, and a commit among four nodes on loopback is fast.
+
+The time runs from the start of the process, at a random phase of the block. The CLI is `transfer submit --receipts` with one row, until it
+exits. The SDK is a program that calls `Submit` 100 times a second for 4 s, until its first verified result; every row settled. `bench run` cannot
+measure this, because it reads balances and a commit proof before its clock starts. A first run has no state directory.
+
+| To the first receipt | Three runs, idle chain | Twelve runs beside another client at 100 a second | Target |
+|---|---|---|---|
+| CLI, first run | 0.76, 1.23, 1.26 s | 0.57 to 1.87 s | 3 s |
+| CLI, later | 1.20, 1.17, 0.50 s | 0.28 to 1.20 s | 1.5 s |
+| SDK, first run | 0.75, 1.43, 1.42 s | 0.53 to 1.30 s | 3 s |
+| SDK, later | 0.54, 0.87, 0.88 s | 0.19 to 1.09 s | 1.5 s |
+
+A first CLI run takes 0.7 s of CPU and a later one 0.3 s; the stored proofs have 102 kB. A receipt has 265 kB and 121 epoch proofs.
+`zuvaro verify` takes 0.44 to 0.51 s on it in six runs.
+
+| Node path, one run each | Time | Grows with |
+|---|---|---|
+| A wiped validator, until it votes | 18 s, against a target of 30 s | Epochs: it verifies and syncs each one's proof, in 5 to 7 ms |
+| A new follower, until it is ready at the tip | 25 s | The same |
+| Its backfill of 14,700 nearly empty heights | 93 s more | Heights: one block at a time, 160 a second |
+| `archive restore` of 14,000 heights | 29 s | Epochs and retained heights |
+| The restored follower, until it is ready at the tip | 19 s more | Heights after the archived snapshot. This archive had none, so it replayed from height 1 |
+| `archive verify` of 14,000 heights | 15 s | Heights |
+
+Two costs still follow the chain's age. At the measured rates, an empty node passes 30 s at 4,500 to 6,000 epochs. And this chain has
+few heights for its epochs: backfill of a year of 1 s blocks would take over two days on loopback, and longer with real round trips. The node
+votes and serves meanwhile. Neither extrapolation was run.
+
+Snapshots have 9 MB here, because no evidence has expired and the state still holds all 121 sets.
+
 On a devnet of 4 validators at 3,654 epochs without a change, with 1 s blocks:
 
 | Path | Time |
@@ -50,5 +89,3 @@ On a devnet of 4 validators at 3,654 epochs without a change, with 1 s blocks:
 | Balance, status, statement, evidence list and submit, checkpoint, status page | Under 0.1 s each |
 | The feed from height 1 | 0.9 s |
 | Node restart | 0.5 s |
-| `archive verify` of 8,000 heights and 2,000 epochs | 6 s, linear in the heights |
-| A wiped node, until it votes | 21 s: it verifies and syncs each epoch's proof, about 6 ms for each. This still grows with age |
