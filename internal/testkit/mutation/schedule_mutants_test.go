@@ -63,5 +63,5 @@ var scheduleMutants = []mutant{
 	{"timers ignore round trips", simulator, []patch{{timersFile, "max(m.height.quorumRoundTrip, min(proposerRoundTrip, maxProposerRoundTrip))", "0 * proposerRoundTrip"}}},
 	{"rows of a block have no bound", chainPackage, []patch{{"types/block_budget.go", " && b.rowCount <= b.MaxRows", ""}}},
 	{"rows of a firm have no bound", chainPackage, []patch{{"types/block_budget.go", " && b.firmRowCounts[firm] <= b.MaxFirmRows", ""}}},
-	{"proposer ignores the row budget", "./internal/node/assembly", []patch{{"internal/node/assembly/builder.go", "return !current.budget.TryAdd(batch)", "return false"}}},
+	{"proposer ignores the row budget", "./internal/node/assembly", []patch{{"internal/node/assembly/builder.go", " || !d.budget.TryAdd(batch)", ""}}},
 }
