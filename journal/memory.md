@@ -29,7 +29,7 @@ Thirty minutes at 15,000 a second at commit `60d5a57`, with two epoch changes, i
 in five minutes remained. Each snapshot's copy of the balances asked for huge pages, and the advice stays on the address range. The advised
 ranges grew from 82 to 120 MiB. There, one touch makes 2 MiB resident, although Go counts most of it as released. So only long-lived
 arrays should ask for huge pages. With that change (`401ed77`), the mean of 200 validators on 40 machines
-stayed at 256 MB for [the last 15 of 30 minutes](../docs/performance.md#30-minutes), and the largest rose by 3 MB. Those index two firms each, so the
+stayed at 256 MB for [the last 15 of 30 minutes](figures-0.2.0.md#30-minutes), and the largest rose by 3 MB. Those index two firms each, so the
 two runs do not isolate the change.
 
 **What still grows**, from reading each long-lived map and slice of a node:
