@@ -283,6 +283,46 @@ definite answer, and the p99 is that of the rows of each 2 s.
 - **Slow disks caused no stall**, unlike the third run's 8.3 s. While the quorum needed all four machines, two regular snapshots began, and
   the p99 stayed at about 2 s. But they overlapped that period by only 10 s and 6 s. One regular snapshot on a slow disk took 53 s.
 
+## The sixth run
+
+It ran once, on commit `7e78082`, the code of 0.3.0. `check` exited with 0 for both chains: no promise is broken.
+
+Two chains ran side by side under one plan, for 267 s. Each had 200 validators on 40 four-core virtual machines in four sites 40 ms
+apart (MTU 1500, 0.01% loss), a million accounts and an eight-core recorder. The machines' processors differ, and their network costs CPU.
+
+| Fault | Extent, as a share of the power |
+|---|---|
+| Faulty validators | Ten with 6% omitted evidence, flooded 30 offenses and sent three double votes: in each two-way partition, and just before the power loss of all |
+| Crash; later a power loss | 16% |
+| Slow disks | 15% for 45 s (100 operations and 10 MiB a second), during the flood, a pause of 12% for 10 s and the next fault |
+| Partitions | 21% for 30 s; 51% against 49% for about 13 s; one-way from 21%, and to 23%, for 9 s each. The clients reached both sides |
+| Lost disks | One machine's five validators, 4% |
+| Power loss of all | Frozen, unsynced writes dropped, all disks audited, page caches emptied |
+
+| Promise | 15,000 rows a second, `index.statements=true` | 5,000 a second, `--client-faults`, no statements |
+|---|---|---|
+| `one_order`, `exactly_once`, `atomic_groups`, `model_agreement`, `conservation`, `timeout_is_unknown`, `refusal_is_certain`, `valid_receipts`, `complete_record` | Kept: 4,086,050 acknowledged rows, 121,316 repeats | Kept: 1,460,895 rows, 417,894 repeats, 13,854 falsified values, 123 key rotations |
+| `current_reads` | Kept: 5,125 balance reads, 117 lookups | Kept: 8,065 and 748. Of the target firms' reads, 499 got no answer |
+| `complete_listings` | Not exercised | Kept: 281 feed listings |
+| `durability` | Kept: 184 heights on all 200 disks after the power loss, 225 at the end | Kept: 184 and 244 |
+| `quorum_required` | Kept: 382,329 rows sent without a quorum | Kept: 127,587 |
+| `no_false_accusation`, `offense_commits_once` | Kept: 33 of 33 offenses, each within one height | The same |
+| Clients see a new height after the partition without a quorum (5 s) | 2.0 s | 5.3 s, **missed** |
+| The same after the power loss of all (5 s) | 7.6 s, **missed** | 5.5 s, **missed** |
+| A restarted validator votes, 220 starts (10 s) | Median 3.1 s, at most 8.8 s | Median 2.9 s, at most 6.2 s |
+| A wiped validator votes (30 s) | At most 8.9 s | At most 9.1 s |
+
+Clients saw no other stall of 3 s. Not exercised: conflicting commits, 25,000 old votes, restored backups, skewed clocks and an epoch change.
+Twelve validators on one machine, at 3,000 rows a second with client faults and statements, also broke no promise (307,444 rows, 1,234 listings).
+
+- **The misses** each took several rounds. In one validator's log, the partition's height reached round 3, and the power loss's rounds 3 and 4.
+  In the second chain, one of those rounds ended after an honest proposer's block was refused for omitting transfers. The others were not examined.
+- **Repeats of old rows are slow.** The client faults repeat a tenth of the operations at a uniformly random age. Each needs a decoded block, and a
+  client has 16 such requests in flight. The second chain's recorder needed 106 s after its load to finish, and the first chain's 26 s.
+- **A rehearsal failed** `complete_record`, probably for that reason, which is why the second chain ran at 5,000 a second. With client faults at 15,000 a
+  second, 12 validators and the recorder on eight heavily shared cores (`48a4e34`) left 16,836 unknown answers unresolved after three minutes.
+  `check` then also reports the model, listings and conflicts, because it lacks those rows. With their outcomes read from a disk, it reports none of them.
+
 ## Review of changed tests
 
 | Test | Change | Finding |
@@ -293,3 +333,7 @@ definite answer, and the p99 is that of the rows of each 2 s.
 | `TestSubmitRefusesOrReportsEveryRow` | Another unwritable path | As strict. It now checks the cause, and that a missing directory is created |
 | The simulator's `checkFence` | Allows a vote at height h after one at (h+1, 0), if a rollback erased the commit of h | Sound: the vote must be above all earlier ones of h, and the checks for conflicting statements and agreement are unchanged |
 | `TestChainStopsForAnUpgradeAndResumes` | | It assumed that five commands take under 5 s, and two reads under 2 s; it now retries both. The reported failure did not recur in 50 runs under load, so the cause is inferred |
+| The broadcast tests of 0.3.0 | Rewritten for the new data path | Weaker: altered parts, the limits of a stream and of later heights, small sets and stopped relays were untested. `limits_test.go` restores them |
+| The mempool and API limit tests of 0.3.0 | Rewritten for the relay trees and fair shares | The required behaviour changed. A busy evidence client now gets half of a core, not a quarter |
+| `TestAdaptiveLingerCutsJobsWithoutMissingBlocks` | A higher job limit and a longer learning period | Not needed; both limits are restored |
+| `TestReservedSlotsKeepAnEquivocationInTheMiddleOfAFlood` | 1,100 checks instead of 120, by another counter | Follows the larger burst for a validator's own votes. The earlier counter read 2 of the 787 checks |
