@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"strconv"
 	"sync"
+	"syscall"
 )
 
 const (
@@ -58,6 +60,12 @@ func reserveRange(basePort, portCount int) (err error) {
 }
 
 func checkPortsAreFree(basePort, portCount int) error {
+	// A process that starts meanwhile would hold a copy of a listener until its exec, and keep the port busy.
+	// On other systems net.Listen takes this lock itself.
+	if runtime.GOOS == "linux" {
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
+	}
 	for port := basePort; port < basePort+portCount; port++ {
 		listener, err := net.Listen("tcp", net.JoinHostPort(loopbackHost, strconv.Itoa(port)))
 		if err != nil {
