@@ -198,7 +198,7 @@ func (f *firmCheck) appendCheckedEntries(checked []*entry) []*entry {
 // has found its references unused through requiredHeight.
 func (j *job) routeEntries(entries []*entry) {
 	defer j.releaseUncheckedRows(countRows(entries))
-	var used, undecided []*entry
+	var used, undecided, overdue []*entry
 	unused := entries[:0]
 	for _, e := range entries {
 		switch {
@@ -221,6 +221,8 @@ func (j *job) routeEntries(entries []*entry) {
 		default:
 			if err := e.checkReferenceDamage(); err != nil {
 				j.failEntries(StatusRefused, err, e)
+			} else if e.seemsOverdue() {
+				overdue = append(overdue, e)
 			} else {
 				unused = append(unused, e)
 			}
@@ -231,10 +233,10 @@ func (j *job) routeEntries(entries []*entry) {
 		j.steps.Go(func() { j.resolveUsedReferences(used) })
 	}
 	j.checkLater(undecided, min(max(time.Since(j.startTime)/8, minRetryDelay), maxBackoff))
-	if len(unused) > 0 {
-		j.setWindowOccupancy(unused, true)
-		j.signAndDeliver(unused)
+	if len(overdue) > 0 {
+		j.steps.Go(func() { j.refuseOverdueEntries(overdue) })
 	}
+	j.signAndDeliver(unused)
 }
 
 // checkLater checks entries again after delay.

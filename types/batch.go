@@ -24,7 +24,9 @@ const (
 )
 
 const (
-	batchVersion  = 1
+	// A batch has batchVersion2 exactly if it has Conditions.
+	batchVersion1, batchVersion2 = 1, 2
+
 	signatureSize = len(crypto.Ed25519Signature{})
 	signerSize    = 2 + len(crypto.Ed25519PublicKey{})
 )
@@ -40,8 +42,9 @@ type BatchBody struct {
 	Kind BatchKind
 	// CheckedHeight is a height up to which the signers found their references unused.
 	CheckedHeight Height
-	Signers       []Signer
-	Transfers     []Transfer
+	Conditions
+	Signers   []Signer
+	Transfers []Transfer
 	// RowSigners holds, in a group, the index into Signers for each row.
 	RowSigners []uint8
 	// ActionReference and Action are set in an action batch. Execution decodes Action.
@@ -60,8 +63,12 @@ type Batch struct {
 
 // Encode returns the canonical encoding of the body.
 func (b *BatchBody) Encode() []byte {
-	buffer := make([]byte, 0, 16+len(b.Signers)*(signerSize+signatureSize)+len(b.Transfers)*48+len(b.Action))
-	buffer = binary.BigEndian.AppendUint64(append(buffer, batchVersion, byte(b.Kind)), uint64(b.CheckedHeight))
+	buffer := make([]byte, 0, 16+conditionsSize+len(b.Signers)*(signerSize+signatureSize)+len(b.Transfers)*48+len(b.Action))
+	buffer = binary.BigEndian.AppendUint64(append(buffer, batchVersion1, byte(b.Kind)), uint64(b.CheckedHeight))
+	if b.HasConditions() {
+		buffer[0] = batchVersion2
+		buffer = AppendConditions(buffer, b.Conditions)
+	}
 	buffer = binary.AppendUvarint(buffer, uint64(len(b.Signers)))
 	for _, signer := range b.Signers {
 		buffer = append(binary.BigEndian.AppendUint16(buffer, uint16(signer.Firm)), signer.Key[:]...)
@@ -79,17 +86,27 @@ func (b *BatchBody) Encode() []byte {
 // getRowsOffset returns the offset of the first row in the encoding of a transfer batch or a group.
 func (b *BatchBody) getRowsOffset() int {
 	const versionKindAndHeightSize = 10
-	return versionKindAndHeightSize + codec.GetUvarintSize(uint64(len(b.Signers))) + len(b.Signers)*signerSize +
+	offset := versionKindAndHeightSize + codec.GetUvarintSize(uint64(len(b.Signers))) + len(b.Signers)*signerSize +
 		codec.GetUvarintSize(uint64(len(b.Transfers)))
+	if b.HasConditions() {
+		offset += conditionsSize
+	}
+	return offset
+}
+
+// HasConditions reports whether the batch has a deadline or a flag, which only protocol 2 allows.
+func (b *BatchBody) HasConditions() bool { return b.Conditions != Conditions{} }
+
+// GetRowSigner returns the signer that authorizes the row at index.
+func (b *BatchBody) GetRowSigner(index int) *Signer {
+	if b.Kind == GroupBatch {
+		return &b.Signers[b.RowSigners[index]]
+	}
+	return &b.Signers[0]
 }
 
 // GetRowFirm returns the firm that authorizes the row at index.
-func (b *BatchBody) GetRowFirm(index int) FirmID {
-	if b.Kind == GroupBatch {
-		return b.Signers[b.RowSigners[index]].Firm
-	}
-	return b.Signers[0].Firm
-}
+func (b *BatchBody) GetRowFirm(index int) FirmID { return b.GetRowSigner(index).Firm }
 
 // IsInWindow reports whether a block at height may include the batch.
 func (b *BatchBody) IsInWindow(height Height, referenceWindow uint64) bool {
@@ -103,10 +120,22 @@ func GetBatchSigningBytes(chainID, id Hash) []byte {
 
 // Sign signs the body with keys, which are in the order of Signers.
 func (b *BatchBody) Sign(chainID Hash, keys ...*crypto.Ed25519PrivateKey) (*Batch, error) {
+	signers := make([]crypto.Ed25519Signer, len(keys))
+	for index, key := range keys {
+		signers[index] = key
+	}
+	return b.SignWith(chainID, signers...)
+}
+
+// SignWith is Sign for keys that may be outside the process.
+func (b *BatchBody) SignWith(chainID Hash, keys ...crypto.Ed25519Signer) (*Batch, error) {
 	encoded := b.Encode()
 	message := GetBatchSigningBytes(chainID, crypto.HashBytes(encoded))
 	for _, key := range keys {
-		signature := key.Sign(message)
+		signature, err := key.SignMessage(message)
+		if err != nil {
+			return nil, err
+		}
 		encoded = append(encoded, signature[:]...)
 	}
 	return decodeBatchInPlace(encoded)
@@ -141,9 +170,20 @@ func DecodeBatchBody(data []byte) (*BatchBody, error) {
 	})
 }
 
+// readPrefix reads the fields before the signers.
+func (b *BatchBody) readPrefix(reader *codec.Reader) {
+	version := reader.ReadUint8()
+	if version != batchVersion1 && version != batchVersion2 {
+		reader.Fail("batch has version %d, expected %d or %d", version, batchVersion1, batchVersion2)
+	}
+	b.Kind, b.CheckedHeight = BatchKind(reader.ReadUint8()), readHeight(reader)
+	if version == batchVersion2 {
+		b.Conditions = readConditions(reader, b.Kind)
+	}
+}
+
 func (b *BatchBody) readFields(reader *codec.Reader) {
-	reader.ExpectVersion("batch", batchVersion)
-	b.Kind, b.CheckedHeight = BatchKind(reader.ReadUint8()), ReadHeight(reader)
+	b.readPrefix(reader)
 	b.Signers = make([]Signer, reader.ReadCount(MaxBatchSigners, signerSize))
 	for index := range b.Signers {
 		b.Signers[index].Firm = FirmID(reader.ReadUint16())

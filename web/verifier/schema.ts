@@ -47,6 +47,11 @@ export const OUTCOME_STATUSES = [
   "approved",
   "withdrawn",
   "applied",
+  "waiting",
+  "matched",
+  "debit_limit_exceeded",
+  "key_revoked",
+  "queue_full",
 ] as const;
 
 const u8 = createIntegerDecoder(8);

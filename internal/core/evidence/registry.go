@@ -13,6 +13,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -198,13 +199,13 @@ func DecodeRegistry(data []byte) (*Registry, error) {
 func readRegistry(reader *codec.Reader) *Registry {
 	reader.ExpectVersion("evidence registry", registryVersion)
 	registry := NewRegistry()
-	registry.firstUnexpiredHeight = types.ReadHeight(reader)
+	registry.firstUnexpiredHeight = wire.ReadHeight(reader)
 	for range reader.ReadCount(math.MaxInt32, 16) {
-		registry.checkpoints = append(registry.checkpoints, timeCheckpoint{height: types.ReadHeight(reader), time: types.ReadTime(reader)})
+		registry.checkpoints = append(registry.checkpoints, timeCheckpoint{height: wire.ReadHeight(reader), time: wire.ReadTime(reader)})
 	}
 	registry.readQuotas(reader)
 	for count := reader.ReadCount(math.MaxInt32, 8); count > 0 && reader.GetError() == nil; count-- {
-		registry.setChanges = append(registry.setChanges, setChange{firstHeight: types.ReadHeight(reader), validators: types.ReadValidatorSet(reader)})
+		registry.setChanges = append(registry.setChanges, setChange{firstHeight: wire.ReadHeight(reader), validators: wire.ReadValidatorSet(reader)})
 	}
 	registry.readIdentities(reader)
 	return registry

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -45,7 +46,7 @@ func (e *Execution) executeAction(batch *types.Batch, outcomeIndex int) types.St
 func (e *Execution) newActionExecution(batch *types.Batch, outcomeIndex int) *actionExecution {
 	return &actionExecution{
 		Execution: e, signer: batch.Signers[0], reference: batch.ActionReference, status: types.StatusSettled,
-		position: types.Position{Height: e.view.GetHeight(), Index: uint32(outcomeIndex)},
+		position: e.getPosition(outcomeIndex),
 	}
 }
 
@@ -81,16 +82,21 @@ func (e *actionExecution) executePayload(payload []byte) *Refusal {
 	if err != nil {
 		return newRefusal(types.StatusInvalidAction, "%v", err)
 	}
-	if e.directory == e.ledger.directory {
-		e.directory = e.directory.clone()
+	if isUnknownAction(payload, e.view.Protocol) {
+		return newRefusal(types.StatusInvalidAction, "the action needs protocol 2, and the chain runs protocol 1")
 	}
+	e.editDirectory()
 	if firm := e.getFirm(); !isPermittedInStatus(decoded, firm.Status) {
 		return newRefusal(types.StatusSuspended, "firm %q is %s", firm.Name, firm.Status)
 	}
 	e.accounts.reserveAccounts(2 * types.MaxGroupTransfers)
 	switch decoded := decoded.(type) {
 	case *action.SetKeys:
-		return e.getFirm().setKeys(decoded.Keys)
+		return e.changeKeys(decoded.Keys)
+	case *action.SetDebitLimit:
+		return e.setDebitLimit(decoded)
+	case *action.CancelWaiting:
+		return e.cancelWaiting(decoded.Reference)
 	case *action.SetApprovalThreshold:
 		return e.setApprovalThreshold(decoded)
 	case *action.OpenAccounts:
@@ -110,7 +116,9 @@ func (e *actionExecution) executePayload(payload []byte) *Refusal {
 	case *action.RetireValidator:
 		return e.retireValidator(decoded.Validator)
 	case *action.PostGroup:
-		return e.postGroup(decoded)
+		return e.postGroup(*decoded, false, crypto.HashBytes(payload))
+	case *action.PostGroupV1:
+		return e.postGroup(action.PostGroup{Rows: decoded.Rows, Deadline: decoded.Deadline}, true, types.Hash{})
 	case *action.ApproveGroup:
 		return e.approveGroup(decoded.Group)
 	case *action.WithdrawGroup:
@@ -121,11 +129,15 @@ func (e *actionExecution) executePayload(payload []byte) *Refusal {
 	panic(fmt.Sprintf("action of type %T has no rule", decoded))
 }
 
+func isUnknownAction(payload []byte, protocol types.ProtocolVersion) bool {
+	return protocol == types.Protocol1 && action.NeedsProtocol2(payload)
+}
+
 // isPermittedInStatus lets a suspended firm protect itself, and a removed firm also wind down. Both may
 // submit a proposal, whose authority is in its votes.
 func isPermittedInStatus(decoded action.Action, status FirmStatus) bool {
 	switch decoded.(type) {
-	case *action.SetKeys, *action.SetApprovalThreshold, *action.WithdrawGroup, *action.Enact:
+	case *action.SetKeys, *action.SetApprovalThreshold, *action.SetDebitLimit, *action.WithdrawGroup, *action.CancelWaiting, *action.Enact:
 		return true
 	case *action.OpenAccounts, *action.Mint, *action.PostBond:
 		return status == FirmActive

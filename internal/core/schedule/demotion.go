@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -53,7 +54,7 @@ func ReadPenalties(reader *codec.Reader) Penalties {
 	return codec.ReadList(reader, math.MaxUint16, func(reader *codec.Reader) Penalty {
 		return Penalty{
 			Firm: string(reader.ReadBytes(types.MaxNameLength)), level: reader.ReadUint8(),
-			EndHeight: types.ReadHeight(reader), complaintHeight: types.ReadHeight(reader),
+			EndHeight: wire.ReadHeight(reader), complaintHeight: wire.ReadHeight(reader),
 		}
 	})
 }

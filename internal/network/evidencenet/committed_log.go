@@ -10,6 +10,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -83,7 +84,7 @@ func encodeCommittedBlock(height types.Height, list []types.Evidence) []byte {
 
 func decodeCommittedBlock(payload []byte) (types.Height, []types.Evidence, error) {
 	reader := codec.NewReader(payload)
-	height, list := types.ReadHeight(reader), types.ReadEvidenceList(reader)
+	height, list := wire.ReadHeight(reader), wire.ReadEvidenceList(reader)
 	return height, list, reader.Finish()
 }
 

@@ -1,6 +1,8 @@
 package evidencenet
 
 import (
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -13,15 +15,26 @@ const (
 	maxVerifiedStatements = 4 * types.MaxBlockEvidence
 )
 
-// verifySignatures reports whether all statements of list are valid. It is safe for concurrent use.
-func (s *Service) verifySignatures(section *evidence.Section, list []types.Evidence) bool {
+// signatureCache spares the pairings of a block whose evidence this node has seen. It is safe for concurrent use.
+type signatureCache struct {
+	*environment
+	verifiedStatements *lru.Cache[types.Hash, struct{}]
+}
+
+func newSignatureCache(shared *environment) *signatureCache {
+	verifiedStatements, _ := lru.New[types.Hash, struct{}](maxVerifiedStatements) // Fails only for a size below 1.
+	return &signatureCache{environment: shared, verifiedStatements: verifiedStatements}
+}
+
+// verifySignatures reports whether all statements of list are valid.
+func (c *signatureCache) verifySignatures(section *evidence.Section, list []types.Evidence) bool {
 	var keys []types.Hash
 	var checks []types.SignatureCheck
 	isListed := map[types.Hash]bool{}
 	for index := range list {
 		for _, statement := range []*types.EvidenceStatement{&list[index].First, &list[index].Second} {
 			key := hashStatement(statement)
-			if isListed[key] || s.verifiedStatements.Contains(key) {
+			if isListed[key] || c.verifiedStatements.Contains(key) {
 				continue
 			}
 			check, err := section.NewCheck(statement)
@@ -33,11 +46,11 @@ func (s *Service) verifySignatures(section *evidence.Section, list []types.Evide
 	}
 	for start := 0; start < len(checks); start += signatureBatchSize {
 		end := min(start+signatureBatchSize, len(checks))
-		s.metrics.signatureChecks.Add(float64(end - start))
-		if !s.scheme.Verify(checks[start:end]...) {
+		c.metrics.signatureChecks.Add(float64(end - start))
+		if !c.scheme.Verify(checks[start:end]...) {
 			return false
 		}
-		s.markVerified(keys[start:end]...)
+		c.markVerified(keys[start:end]...)
 	}
 	return true
 }
@@ -46,8 +59,12 @@ func hashStatement(statement *types.EvidenceStatement) types.Hash {
 	return crypto.HashBytes(statement.AppendTo(make([]byte, 0, 256)))
 }
 
-func (s *Service) markVerified(keys ...types.Hash) {
+func (c *signatureCache) markVerified(keys ...types.Hash) {
 	for _, key := range keys {
-		s.verifiedStatements.Add(key, struct{}{})
+		c.verifiedStatements.Add(key, struct{}{})
 	}
+}
+
+func (c *signatureCache) isVerified(pair *types.Evidence) bool {
+	return c.verifiedStatements.Contains(hashStatement(&pair.First)) && c.verifiedStatements.Contains(hashStatement(&pair.Second))
 }

@@ -113,7 +113,10 @@ func (n *Network) establishLink(ctx context.Context, connection net.Conn, dialed
 			_ = connection.Close()
 		}
 	}()
-	socket, err := newSocket(connection, n.config.DeadLinkTimeout)
+	n.mutex.RLock()
+	peerCount := len(n.peers)
+	n.mutex.RUnlock()
+	socket, err := newSocket(connection, peerCount, n.config.DeadLinkTimeout)
 	if err != nil {
 		return err
 	}

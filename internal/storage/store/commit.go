@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -41,8 +42,8 @@ func (c *storedCommit) encode() []byte {
 
 func readStoredCommit(reader *codec.Reader) *storedCommit {
 	stored := &storedCommit{block: readLocation(reader), Commit: Commit{
-		Header: types.ReadHeader(reader), Certificate: types.ReadCertificate(reader),
-		NextContext: types.ReadContext(reader), Results: reader.ReadBytes(math.MaxInt32),
+		Header: wire.ReadHeader(reader), Certificate: wire.ReadCertificate(reader),
+		NextContext: wire.ReadContext(reader), Results: reader.ReadBytes(math.MaxInt32),
 	}}
 	if stored.GetHeight() == 0 {
 		reader.Fail("commit has height 0")
@@ -66,7 +67,7 @@ func (b *storedBlock) encode() []byte {
 }
 
 func readStoredBlock(reader *codec.Reader) *storedBlock {
-	stored := &storedBlock{manifest: types.ReadManifest(reader), evidence: types.ReadEvidenceList(reader)}
+	stored := &storedBlock{manifest: wire.ReadManifest(reader), evidence: wire.ReadEvidenceList(reader)}
 	for range stored.manifest.SliceHashes {
 		stored.sliceLocations = append(stored.sliceLocations, readLocation(reader))
 	}
@@ -84,5 +85,5 @@ func (c storedConfirm) encode() []byte {
 }
 
 func readStoredConfirm(reader *codec.Reader) storedConfirm {
-	return storedConfirm{height: types.ReadHeight(reader), aggregate: types.ReadAggregate(reader)}
+	return storedConfirm{height: wire.ReadHeight(reader), aggregate: wire.ReadAggregate(reader)}
 }

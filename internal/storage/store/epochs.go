@@ -9,6 +9,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/records"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -99,6 +100,6 @@ func (s *Store) readEpochProof(height types.Height) (*types.EpochProof, error) {
 	}
 	return codec.Decode(data[:size], func(reader *codec.Reader) *types.EpochProof {
 		reader.ExpectVersion("epoch proof", epochProofVersion)
-		return types.ReadEpochProof(reader)
+		return wire.ReadEpochProof(reader)
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -102,7 +103,7 @@ func (r Range) appendTo(buffer []byte) []byte {
 
 // readRange reads a non-empty range above previousHeight.
 func readRange(reader *codec.Reader, previousHeight types.Height) Range {
-	heights := Range{First: types.ReadHeight(reader), Last: types.ReadHeight(reader)}
+	heights := Range{First: wire.ReadHeight(reader), Last: wire.ReadHeight(reader)}
 	if heights.First <= previousHeight || heights.Last < heights.First {
 		reader.Fail("range %d to %d is empty or not above height %d", heights.First, heights.Last, previousHeight)
 	}

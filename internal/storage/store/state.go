@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -119,7 +120,7 @@ func (s *logState) encodeCheckpoint() []byte {
 func readCheckpoint(reader *codec.Reader) *logState {
 	reader.ExpectVersion("block log", logVersion)
 	state := newLogState()
-	state.tip, state.prunedHeight = types.ReadHeight(reader), types.ReadHeight(reader)
+	state.tip, state.prunedHeight = wire.ReadHeight(reader), wire.ReadHeight(reader)
 	state.votingState = append([]byte(nil), reader.ReadBytes(math.MaxInt32)...)
 	state.storedHeights = ReadRangeSet(reader)
 	var previous Range
@@ -131,7 +132,7 @@ func readCheckpoint(reader *codec.Reader) *logState {
 	}
 	for range reader.ReadCount(math.MaxInt32, 60) {
 		state.candidates = append(state.candidates, candidate{
-			height: types.ReadHeight(reader), hash: types.ReadHash(reader), block: readLocation(reader), firstSegment: reader.ReadUint32(),
+			height: wire.ReadHeight(reader), hash: wire.ReadHash(reader), block: readLocation(reader), firstSegment: reader.ReadUint32(),
 		})
 	}
 	return state

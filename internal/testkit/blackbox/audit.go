@@ -40,8 +40,9 @@ type StoredBlock struct {
 	Height types.Height
 	// NextContextHash covers the block hash, the results root and the state root.
 	NextContextHash types.Hash
-	// ExecutedCount is the number of transfers that use a reference.
-	ExecutedCount int
+	Time            types.Time
+	// ExecutedCount of the OutcomeCount outcomes are transfers that use a reference and have not expired.
+	ExecutedCount, OutcomeCount int
 	// Evidence holds, for each entry of the block, the offenses that it proves.
 	Evidence [][]Offense
 }
@@ -76,7 +77,7 @@ func auditValidator(cluster *devnet.Devnet, anchor *verify.Anchor, name string) 
 	if err != nil {
 		return disk, err
 	}
-	if disk.Blocks, err = readStoredBlocks(readOnlyFS{}, home.Config.DataDirectory, anchor, cluster.Genesis.Validators); err != nil {
+	if disk.Blocks, err = readStoredBlocks(readOnlyFS{}, home.Config.DataDirectory, anchor); err != nil {
 		return disk, err
 	}
 	if disk.Offenses, err = readOffenses(home.Directory); err != nil {
@@ -89,12 +90,20 @@ func auditValidator(cluster *devnet.Devnet, anchor *verify.Anchor, name string) 
 }
 
 // readStoredBlocks omits missing and damaged heights. An intact record that does not verify is an error.
-func readStoredBlocks(fileSystem vfs.FS, dataDirectory string, anchor *verify.Anchor, validators *types.ValidatorSet) (blocks []StoredBlock, err error) {
+func readStoredBlocks(fileSystem vfs.FS, dataDirectory string, anchor *verify.Anchor) (blocks []StoredBlock, err error) {
 	log, err := store.Open(fileSystem, dataDirectory, store.Options{})
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
+	proofs, err := log.GetEpochProofs()
+	if err != nil {
+		return nil, err
+	}
+	lightClient, err := anchor.FollowEpochProofs(proofs)
+	if err != nil {
+		return nil, err
+	}
 	for _, heights := range log.GetRanges() {
 		for height := heights.First; height <= heights.Last; height++ {
 			committed, err := log.ReadCommitted(height)
@@ -104,7 +113,7 @@ func readStoredBlocks(fileSystem vfs.FS, dataDirectory string, anchor *verify.An
 			if err != nil {
 				return nil, err
 			}
-			block, err := verifyStoredBlock(committed, anchor, validators)
+			block, err := verifyStoredBlock(committed, lightClient)
 			if err != nil {
 				return nil, fmt.Errorf("height %d: %w", height, err)
 			}
@@ -114,7 +123,7 @@ func readStoredBlocks(fileSystem vfs.FS, dataDirectory string, anchor *verify.An
 	return blocks, nil
 }
 
-func verifyStoredBlock(committed *store.Committed, anchor *verify.Anchor, validators *types.ValidatorSet) (stored StoredBlock, err error) {
+func verifyStoredBlock(committed *store.Committed, lightClient *verify.LightClient) (stored StoredBlock, err error) {
 	block, err := types.DecodeBlock(committed.Block.AppendTo(nil)) // Hashes the body again.
 	if err != nil {
 		return stored, err
@@ -123,23 +132,23 @@ func verifyStoredBlock(committed *store.Committed, anchor *verify.Anchor, valida
 	if err != nil {
 		return stored, err
 	}
-	next, commit := &committed.NextContext, block.Header.GetCommit(committed.Certificate)
+	next := &committed.NextContext
 	if next.ParentHash != block.Header.GetHash() || next.ResultsRoot != results.GetRoot() {
 		return stored, errors.New("the block or its results do not match the next context")
 	}
-	if err := commit.VerifyQuorum(types.BLSScheme{}, anchor.GetChainID(), validators); err != nil {
-		return stored, fmt.Errorf("commit certificate under the genesis validator set: %w", err)
+	if err := lightClient.VerifyCommit(&block.Header, committed.Certificate); err != nil {
+		return stored, fmt.Errorf("commit certificate: %w", err)
 	}
-	stored = StoredBlock{Height: block.GetHeight(), NextContextHash: next.GetHash()}
+	stored = StoredBlock{Height: block.GetHeight(), NextContextHash: next.GetHash(), Time: block.Header.Payload.Time, OutcomeCount: results.GetOutcomeCount()}
 	for index := range block.Evidence {
-		offenses, err := listProvedOffenses(anchor, &block.Evidence[index])
+		offenses, err := listProvedOffenses(lightClient, &block.Evidence[index])
 		if err != nil {
 			return stored, err
 		}
 		stored.Evidence = append(stored.Evidence, offenses)
 	}
 	for _, outcome := range results.GetOutcomes() {
-		if outcome.Kind == types.TransferOutcome && outcome.Status.UsesReference() {
+		if outcome.Kind == types.TransferOutcome && outcome.Status.UsesReference() && outcome.Status != types.StatusExpired {
 			stored.ExecutedCount++
 		}
 	}

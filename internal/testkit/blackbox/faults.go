@@ -41,7 +41,7 @@ var (
 	}
 )
 
-// clientFaultsScenario also sets RecordOptions.HasClientFaults.
+// clientFaultsScenario also sets RecordOptions.HasClientFaults and HasConditions.
 const clientFaultsScenario = "client-faults"
 
 var scenarioFaults = map[string][]fault{

@@ -1,13 +1,10 @@
 package scenario
 
 import (
-	"context"
 	"encoding/json"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -17,14 +14,9 @@ import (
 
 // TestMain lets the test binary serve as the validators' executable.
 func TestMain(m *testing.M) {
-	if len(os.Args) < 2 || os.Args[1] != "node" {
+	if !IsNodeProcess() {
 		m.Run()
-		return
-	}
-	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-	defer stop()
-	command := NewNodeCommand()
-	if command.SetArgs(os.Args[2:]); command.ExecuteContext(ctx) != nil {
+	} else if RunNodeProcess() != nil {
 		os.Exit(1)
 	}
 }
@@ -49,7 +41,11 @@ func TestScenariosKeepThePromises(t *testing.T) {
 			continue // Package blackbox tests them.
 		}
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			// The returning validator verifies about 65 missed blocks within the deadline of 20 heights, which is 4 s
+			// here. On two cores a second cluster takes the CPU that it needs.
+			if name != partitionReturnScenario.name {
+				t.Parallel()
+			}
 			options := NewDefaultOptions()
 			options.OutputDirectory, options.Log = t.TempDir(), t.Output()
 			options.ValidatorCount, options.AccountCount, options.Rate = 5, 500, 100

@@ -19,6 +19,7 @@ func newAccountCommand() *cobra.Command {
 		newAccountOpenCommand(),
 		newAccountCloseCommand(),
 		newAccountGetCommand(),
+		newAccountListCommand(),
 		newAccountStatementCommand(),
 	)
 }
@@ -30,6 +31,10 @@ type accountReport struct {
 	Asset   string          `json:"asset"`
 	Balance string          `json:"balance"`
 	Height  types.Height    `json:"height"`
+}
+
+func newAccountReport(account *client.Account) accountReport {
+	return accountReport{account.ID, account.Firm, account.Asset.GetCode(), account.Asset.FormatAmount(account.Balance), account.Height}
 }
 
 func newAccountGetCommand() *cobra.Command {
@@ -65,7 +70,7 @@ func newAccountGetCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		report := accountReport{account.ID, account.Firm, account.Asset.GetCode(), account.Asset.FormatAmount(account.Balance), account.Height}
+		report := newAccountReport(&account)
 		if isJSON {
 			return printJSON(command, report)
 		}

@@ -61,6 +61,13 @@ means 00:00 UTC. The closing balance comes last, and only if the entries add up 
 	return command
 }
 
+func formatRunningBalance(line *client.StatementLine) string {
+	if line.Shortfall > 0 {
+		return "-" + line.Asset.FormatAmount(line.Shortfall)
+	}
+	return line.Asset.FormatAmount(line.Balance)
+}
+
 // writeStatementCSV writes the balances as rows whose direction is opening and closing.
 func writeStatementCSV(ctx context.Context, output io.Writer, statement *client.Statement) error {
 	writer, asset := tablefile.NewWriter(output, append(slices.Clone(entryColumns), "balance")...), statement.Opening.Asset
@@ -73,7 +80,7 @@ func writeStatementCSV(ctx context.Context, output io.Writer, statement *client.
 			return errors.Join(err, writer.Flush())
 		}
 		report := newEntryReport(&line.Entry)
-		writer.WriteRow(append(report.getCells(), asset.FormatAmount(line.Balance))...)
+		writer.WriteRow(append(report.getCells(), formatRunningBalance(&line))...)
 	}
 	writeBalance("closing", &statement.Closing)
 	return writer.Flush()
@@ -100,7 +107,7 @@ func writeStatementJSON(ctx context.Context, output io.Writer, statement *client
 			return errors.Join(err, writer.Flush())
 		}
 		report := newEntryReport(&line.Entry)
-		report.Balance = asset.FormatAmount(line.Balance)
+		report.Balance = formatRunningBalance(&line)
 		text, err := json.Marshal(report)
 		if err != nil {
 			return err

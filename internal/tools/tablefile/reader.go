@@ -11,6 +11,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -50,6 +51,9 @@ type Options struct {
 	DecimalSeparator byte
 	// Assets are the declared assets. Any other has DefaultDecimals decimal places.
 	Assets []types.Asset
+	// TimeZone, if set, is that of a deadline which names none. Deadline, if set, is that of a row which has none.
+	TimeZone *time.Location
+	Deadline types.Time
 }
 
 // Layout reports how a file was read.
@@ -63,7 +67,9 @@ type Layout struct {
 
 // column describes one column of a file format.
 type column struct {
-	name       string
+	name string
+	// alias, if set, is another name of the column.
+	alias      string
 	isOptional bool
 	// mayBeEmpty marks a required column whose cells may be empty.
 	mayBeEmpty bool
