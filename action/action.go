@@ -45,20 +45,11 @@ var actionKinds = kindTable[Action]{
 	8:  {name: "rotate_validator", roles: types.RoleAdmin, create: newValue[RotateValidator, Action]},
 	9:  {name: "retire_validator", roles: types.RoleAdmin, create: newValue[RetireValidator, Action]},
 	10: {name: "set_approval_threshold", roles: types.RoleAdmin, create: newValue[SetApprovalThreshold, Action]},
-	11: {name: "post_group_v1", roles: types.RoleSubmit, create: newValue[PostGroupV1, Action]},
+	11: {name: "post_group", roles: types.RoleSubmit, create: newValue[PostGroup, Action]},
 	12: {name: "approve_group", roles: types.RoleApprove, create: newValue[ApproveGroup, Action]},
 	13: {name: "withdraw_group", roles: types.RoleSubmit | types.RoleApprove, create: newValue[WithdrawGroup, Action]},
 	14: {name: "enact", roles: types.RoleAdmin | types.RoleSubmit, create: newValue[Enact, Action]},
-	15: {name: "post_group", roles: types.RoleSubmit, create: newValue[PostGroup, Action]},
-	16: {name: "cancel_waiting", roles: types.RoleAdmin | types.RoleSubmit | types.RoleApprove, create: newValue[CancelWaiting, Action]},
-	17: {name: "set_debit_limit", roles: types.RoleAdmin, create: newValue[SetDebitLimit, Action]},
 }
-
-// lastProtocol1Kind is the highest kind that protocol 1 knows.
-const lastProtocol1Kind = 14
-
-// NeedsProtocol2 reports whether payload has a kind that protocol 1 treats as unknown.
-func NeedsProtocol2(payload []byte) bool { return len(payload) >= 2 && payload[1] > lastProtocol1Kind }
 
 // Encode returns the payload of an action batch. It fails for a value that Decode would refuse.
 func Encode(value Action) ([]byte, error) {

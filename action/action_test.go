@@ -39,9 +39,7 @@ func listActions() []Action {
 		&SetKeys{firmKeys}, &OpenAccounts{[]NewAccount{{7, usd}}}, &CloseAccount{7}, &Mint{movement}, &Burn{movement},
 		&PostBond{movement}, &WithdrawBond{movement}, &RotateValidator{validator}, &RetireValidator{"v1"}, &SetApprovalThreshold{5, usd},
 		&PostGroup{Rows: []GroupRow{{1, 2, 3, usd}}, Deadline: 9}, &ApproveGroup{GroupID{1}}, &WithdrawGroup{GroupID{2}},
-		listProposals()[0], listProposals()[1], &PostGroupV1{Rows: []GroupRow{{1, 2, 3, usd}}, Deadline: 9},
-		&PostGroup{Rows: []GroupRow{{1, 2, 3, usd}}, Deadline: 9, WaitsForFunds: true, IsNet: true}, &CancelWaiting{"r"},
-		&SetDebitLimit{firmKeys[0].PublicKey, 5, usd, 1000}, &SetDebitLimit{Amount: types.MaxAmount, Asset: usd},
+		listProposals()[0], listProposals()[1],
 	}
 }
 
@@ -77,8 +75,6 @@ func TestInvalidActionsAreNotEncoded(t *testing.T) {
 		"upper-case letters":     &Burn{Movement{Amount: 1}},
 		"is listed twice":        &SetKeys{append(firmKeys[:1:1], firmKeys...)},
 		"rows has 0 entries":     &PostGroup{Deadline: 1},
-		"period_ms is 999":       &SetDebitLimit{Asset: usd, PeriodMs: 999},
-		"must be 1 to 64 bytes":  &CancelWaiting{},
 		"votes twice":            votesTwice,
 		"printable ASCII":        hiddenTitle,
 		"changes has 0 entries":  newEnact(),

@@ -87,16 +87,7 @@ func (a *Enact) String() string {
 
 // Sign adds the vote of firm, made with its admin key.
 func (a *Enact) Sign(firm string, key *crypto.Ed25519PrivateKey) {
-	_ = a.SignWith(firm, key) // A key in memory never fails.
-}
-
-// SignWith is Sign for a key that may be outside the process.
-func (a *Enact) SignWith(firm string, key crypto.Ed25519Signer) error {
-	signature, err := key.SignMessage(GetVoteBytes(a.Proposal.ChainID, a.Proposal.GetHash(), firm))
-	if err == nil {
-		a.AddVote(Vote{Firm: firm, Key: key.GetPublicKey(), Signature: signature})
-	}
-	return err
+	a.AddVote(Vote{Firm: firm, Key: key.GetPublicKey(), Signature: key.Sign(GetVoteBytes(a.Proposal.ChainID, a.Proposal.GetHash(), firm))})
 }
 
 // AddVote adds vote, in place of an earlier one of the same firm.

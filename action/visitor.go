@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -103,18 +102,18 @@ func (v *visitor) visitAccount(value *types.AccountID) {
 }
 
 func (v *visitor) visitAsset(value *types.Asset) {
-	visitField(v, value, (*types.Asset).AppendTo, wire.ReadAsset)
+	visitField(v, value, (*types.Asset).AppendTo, types.ReadAsset)
 	v.recordError(value.Validate())
 }
 
 func (v *visitor) visitValidator(value *types.Validator) {
-	visitField(v, value, (*types.Validator).AppendTo, wire.ReadValidator)
+	visitField(v, value, (*types.Validator).AppendTo, types.ReadValidator)
 	v.recordError(errors.Join(value.Validate(), validatePrintable("address", value.Address, types.MaxAddressLength)))
 }
 
 func (v *visitor) visitKeys(keys *[]types.FirmKey) {
 	visitList(v, "keys", keys, 1, MaxFirmKeys, func(key *types.FirmKey, v *visitor) {
-		visitField(v, key, (*types.FirmKey).AppendTo, wire.ReadFirmKey)
+		visitField(v, key, (*types.FirmKey).AppendTo, types.ReadFirmKey)
 	})
 	for index, key := range *keys {
 		if key.Roles > types.KnownRoles || slices.ContainsFunc((*keys)[:index], func(earlier types.FirmKey) bool { return earlier.PublicKey == key.PublicKey }) {

@@ -114,51 +114,33 @@ func (c *Client) GetAccounts(ctx context.Context, ids []types.AccountID) ([]Acco
 		return nil, err
 	}
 	ownFirm, minHeight := c.selectOwnFirm(""), c.chain.getHeight()
-	accounts, err := readAccountChunks(ctx, c, ids, func(ctx context.Context, chunk []uint64) ([]Account, error) {
-		list, err := newAccountsRead(ownFirm, time.Duration(len(chunk))*accountReadTime, func(ctx context.Context, n *node) (*accountList, error) {
-			return c.readAccounts(ctx, n, &zuvarov1.GetAccountsRequest{Ids: chunk, IncludeProof: !c.getQuorum(ownFirm).isOwnNode(n)}, minHeight)
-		}).fetchAnswer(ctx, c)
-		if err != nil {
-			return nil, err
-		}
-		return list.accounts, nil
-	})
-	if err != nil {
-		return nil, err
+	requestedIDs := make([]uint64, len(ids))
+	for index, id := range ids {
+		requestedIDs[index] = uint64(id)
 	}
-	return selectAccounts(accounts, convertIntegers[uint64](ids)), nil
-}
-
-// readAccountChunks joins what readChunk returns for ascending chunks of the distinct ids.
-func readAccountChunks[T any](ctx context.Context, c *Client, ids []types.AccountID, readChunk func(context.Context, []uint64) ([]T, error)) ([]T, error) {
 	// The genesis accounts are leaves in order of id, so sorted ids need the fewest range proofs.
-	sortedIDs := convertIntegers[uint64](ids)
-	slices.Sort(sortedIDs)
-	chunks := slices.Collect(slices.Chunk(slices.Compact(sortedIDs), zuvarov1.MaxAccounts))
+	chunks := slices.Collect(slices.Chunk(slices.Compact(slices.Sorted(slices.Values(requestedIDs))), zuvarov1.MaxAccounts))
 	if len(chunks) > 1 {
-		measureRoundTrips(ctx, c.getReadNodes(c.selectOwnFirm("")))
+		measureRoundTrips(ctx, c.getReadNodes(ownFirm))
 	}
-	lists := make([][]T, len(chunks))
+	lists := make([][]Account, len(chunks))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxAccountRequests)
 	for chunkIndex, chunk := range chunks {
-		group.Go(func() (err error) {
-			lists[chunkIndex], err = readChunk(ctx, chunk)
+		group.Go(func() error {
+			list, err := newAccountsRead(ownFirm, time.Duration(len(chunk))*accountReadTime, func(ctx context.Context, n *node) (*accountList, error) {
+				return c.readAccounts(ctx, n, &zuvarov1.GetAccountsRequest{Ids: chunk, IncludeProof: !c.getQuorum(ownFirm).isOwnNode(n)}, minHeight)
+			}).fetchAnswer(ctx, c)
+			if err == nil {
+				lists[chunkIndex] = list.accounts
+			}
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return slices.Concat(lists...), nil
-}
-
-func convertIntegers[To, From ~uint64](values []From) []To {
-	converted := make([]To, len(values))
-	for index, value := range values {
-		converted[index] = To(value)
-	}
-	return converted
+	return selectAccounts(slices.Concat(lists...), requestedIDs), nil
 }
 
 // readAccounts asks n, and verifies the proof if message asks for one.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -49,7 +50,11 @@ type attemptEvent struct {
 func (c *Client) runAttempt(ctx context.Context, a *attempt, events chan<- attemptEvent) {
 	a.node.attemptCount.Add(1)
 	defer a.node.attemptCount.Add(-1)
+	releaseSlot := sync.OnceFunc(func() { <-c.admissionSlots })
+	defer releaseSlot()
+	defer time.AfterFunc(time.Until(a.answerTime), releaseSlot).Stop()
 	sendEvent := func(event attemptEvent) {
+		releaseSlot()
 		select {
 		case events <- event:
 		case <-ctx.Done():

@@ -3,7 +3,6 @@ package client
 import (
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -14,7 +13,6 @@ import (
 const (
 	maxRequestBatches = 128
 	maxRequestRows    = 2048
-	typicalRowBytes   = 48
 )
 
 // outgoingBatch is a batch on its way to a receipt.
@@ -22,8 +20,6 @@ type outgoingBatch struct {
 	// entries is one group or action, or transfers of one firm.
 	entries  []*entry
 	rowCount int
-	// conditions are those of a batch of transfers.
-	conditions types.Conditions
 	// data and lastHeight, the end of the window, are set by signing.
 	data       []byte
 	lastHeight types.Height
@@ -48,16 +44,15 @@ func packBatches(entries []*entry, maxBatch int) []*outgoingBatch {
 	var batches []*outgoingBatch
 	// A falsely declared reference can get its batch refused, so checked rows never share that batch.
 	type batchKey struct {
-		firm       *firm
-		isNew      bool
-		conditions types.Conditions
+		firm  *firm
+		isNew bool
 	}
-	openBatches, now := map[batchKey]*outgoingBatch{}, time.Now()
+	openBatches := map[batchKey]*outgoingBatch{}
 	for _, e := range entries {
-		key := batchKey{firm: e.rows[0].firm, isNew: e.isNew, conditions: getBatchConditions(e.conditions, now)}
+		key := batchKey{firm: e.rows[0].firm, isNew: e.isNew}
 		batch := openBatches[key]
 		if e.joint != nil || batch == nil || batch.rowCount == maxBatch {
-			batch = &outgoingBatch{wasChecked: !e.isNew, conditions: key.conditions}
+			batch = &outgoingBatch{wasChecked: !e.isNew}
 			if batches = append(batches, batch); e.joint == nil {
 				openBatches[key] = batch
 			}
@@ -69,11 +64,11 @@ func packBatches(entries []*entry, maxBatch int) []*outgoingBatch {
 
 // signAndDeliver starts the deliveries of entries whose references are unused.
 func (j *job) signAndDeliver(entries []*entry) {
-	if len(entries) == 0 {
-		return
+	coveredHeight := noHeightLimit
+	for _, e := range entries {
+		coveredHeight = min(coveredHeight, e.coveredHeight)
 	}
-	j.setWindowOccupancy(entries, true)
-	checkedHeight, err := j.chooseCheckedHeight(j.ctx, getCoveredHeight(entries))
+	checkedHeight, err := j.chooseCheckedHeight(j.ctx, coveredHeight)
 	if err != nil {
 		j.failEntries(StatusUnknown, err, entries...)
 		return
@@ -93,42 +88,27 @@ func (j *job) startDeliveries(batches []*outgoingBatch, checkedHeight types.Heig
 		}
 		requestBatches := batches[:count]
 		batches = batches[count:]
-		j.steps.Go(func() { j.deliverBatches(j.signBatches(requestBatches, checkedHeight)) })
-	}
-}
-
-// signBatches returns the batches that it has signed, and ends the entries of the others. A key outside the
-// process takes a round trip for each signature, so those overlap.
-func (j *job) signBatches(batches []*outgoingBatch, checkedHeight types.Height) []*outgoingBatch {
-	var group sync.WaitGroup
-	for _, batch := range batches {
-		signOrFail := func() {
-			if err := j.signBatch(batch, checkedHeight); err != nil {
-				j.failEntries(StatusUnknown, err, batch.entries...) // An earlier submission of a row may still execute.
+		j.steps.Go(func() {
+			for _, batch := range requestBatches {
+				j.signBatch(batch, checkedHeight)
 			}
-		}
-		if f := batch.entries[0].rows[0].firm; f != nil && f.Signer != nil {
-			group.Go(signOrFail)
-		} else {
-			signOrFail()
-		}
+			j.deliverBatches(requestBatches)
+		})
 	}
-	group.Wait()
-	return slices.DeleteFunc(slices.Clone(batches), func(batch *outgoingBatch) bool { return batch.data == nil })
 }
 
-// getWeight counts an action, which may be large, as the rows of its size.
+// getWeight counts an action, which may be large, as a full request.
 func (b *outgoingBatch) getWeight() int {
 	if joint := b.entries[0].joint; joint != nil && joint.body.Kind == types.ActionBatch {
-		return 1 + len(joint.body.Action)/typicalRowBytes
+		return maxRequestRows
 	}
 	return b.rowCount
 }
 
-func (c *Client) signBatch(batch *outgoingBatch, checkedHeight types.Height) error {
+func (c *Client) signBatch(batch *outgoingBatch, checkedHeight types.Height) {
 	signed, err := c.getSignedBatch(batch, checkedHeight)
 	if err != nil {
-		return fmt.Errorf("sign a batch of %d rows: %w", batch.rowCount, err)
+		panic(fmt.Sprintf("sign a batch of %d validated rows: %v", batch.rowCount, err))
 	}
 	batch.data, batch.lastHeight = signed.Bytes, signed.CheckedHeight+types.Height(c.genesis.Parameters.ReferenceWindow)
 	signingHeight := max(signed.CheckedHeight, c.chain.getHeight())
@@ -146,7 +126,6 @@ func (c *Client) signBatch(batch *outgoingBatch, checkedHeight types.Height) err
 	}
 	c.counters.signatures.Add(uint64(len(signed.Signers)))
 	c.counters.signedRows.Add(uint64(batch.rowCount))
-	return nil
 }
 
 func (c *Client) getSignedBatch(batch *outgoingBatch, checkedHeight types.Height) (*types.Batch, error) {
@@ -156,15 +135,15 @@ func (c *Client) getSignedBatch(batch *outgoingBatch, checkedHeight types.Height
 		}
 		body := joint.body
 		body.CheckedHeight = checkedHeight
-		return body.SignWith(c.chainID, joint.keys...)
+		return body.Sign(c.chainID, joint.keys...)
 	}
 	f := batch.entries[0].rows[0].firm
 	body := types.BatchBody{
-		Kind: types.TransferBatch, CheckedHeight: checkedHeight, Signers: []types.Signer{f.signer}, Conditions: batch.conditions,
+		Kind: types.TransferBatch, CheckedHeight: checkedHeight, Signers: []types.Signer{f.signer},
 		Transfers: make([]types.Transfer, len(batch.entries)),
 	}
 	for index, e := range batch.entries {
 		body.Transfers[index] = e.rows[0].transfer
 	}
-	return body.SignWith(c.chainID, f.signingKey)
+	return body.Sign(c.chainID, f.PrivateKey)
 }

@@ -23,9 +23,7 @@ type Client struct {
 	genesis *types.Genesis
 	chainID types.Hash
 	options Options
-	// hasExplicitTimeout says that Options.Timeout is not the default.
-	hasExplicitTimeout bool
-	firms              map[string]*firm
+	firms   map[string]*firm
 	// minOtherFirms is Config.MinOtherFirms with its default.
 	minOtherFirms int
 	// readKeys are presented with balance reads.
@@ -37,8 +35,10 @@ type Client struct {
 	// capacity has one unit for each row that may be pending.
 	capacity        *semaphore.Weighted
 	receiptRequests *semaphore.Weighted
-	resendBudget    resendBudget
-	window          admissionWindow
+	// admissionSlots has one element for each submission whose first answer is neither received nor overdue.
+	admissionSlots chan struct{}
+	resendBudget   resendBudget
+	window         admissionWindow
 
 	// lifetime ends with ErrClosed or a ForkError as its cause.
 	lifetime      context.Context
@@ -58,12 +58,10 @@ type Client struct {
 // firm is a firm whose key the client holds.
 type firm struct {
 	FirmKey
-	signer     types.Signer
-	signingKey crypto.Ed25519Signer
+	signer types.Signer
 	// trustedNodes are the nodes that may answer its reference checks, in order of preference.
 	trustedNodes []*node
 	checks       checkQueue
-	watcher      *watcher
 	// pendingRowCount counts the firm's rows without a result.
 	pendingRowCount atomic.Int64
 	// earlierReferences were used on the chain's predecessors.
@@ -96,7 +94,7 @@ func New(config Config, options Options) (*Client, error) {
 	if minOtherFirms < DefaultMinOtherFirms {
 		return nil, fmt.Errorf("client config has min_other_firms = %d, expected at least %d", minOtherFirms, DefaultMinOtherFirms)
 	}
-	parameters, hasExplicitTimeout := &config.Genesis.Parameters, options.Timeout != 0
+	parameters := &config.Genesis.Parameters
 	if err := options.applyDefaults(parameters); err != nil {
 		return nil, err
 	}
@@ -106,10 +104,9 @@ func New(config Config, options Options) (*Client, error) {
 	}
 	c := &Client{
 		genesis: config.Genesis, chainID: anchor.GetChainID(), options: options, firms: map[string]*firm{}, minOtherFirms: minOtherFirms,
-		hasExplicitTimeout: hasExplicitTimeout,
-		linger:             newLingerPolicy(options.Linger, options.MaxLinger, parameters.GetBlockInterval()),
-		capacity:           semaphore.NewWeighted(int64(options.MaxPending)), forkDirectory: config.ForkDirectory,
-		receiptRequests: semaphore.NewWeighted(getReceiptRequestLimit(len(config.Endpoints))),
+		linger:   newLingerPolicy(options.Linger, options.MaxLinger, parameters.GetBlockInterval()),
+		capacity: semaphore.NewWeighted(int64(options.MaxPending)), forkDirectory: config.ForkDirectory,
+		receiptRequests: semaphore.NewWeighted(maxReceiptRequests), admissionSlots: make(chan struct{}, maxUnansweredAttempts),
 	}
 	c.chain = newChainTracker(newEpochFollower(anchor, config.StateDirectory), c.stopAtFork)
 	if c.pool, err = newNodePool(config, options.HedgeDelay); err != nil {
@@ -123,19 +120,16 @@ func New(config Config, options Options) (*Client, error) {
 }
 
 func (c *Client) addKeys(keys []FirmKey) error {
-	var auditorKey *FirmKey
+	var auditorKey *crypto.Ed25519PrivateKey
 	for _, key := range keys {
 		if c.firms[key.Firm] != nil || (key.Firm == "" && auditorKey != nil) {
 			return fmt.Errorf("client config has two keys for firm %q, expected at most one", key.Firm)
 		}
-		if key.Firm == "" {
-			if _, err := key.getSigningKey(); err != nil {
-				return err
-			}
-			auditorKey = &key
+		if key.Firm == "" && key.PrivateKey != nil {
+			auditorKey = key.PrivateKey
 			continue
 		}
-		signer, signingKey, err := key.getSigner(c.genesis)
+		signer, err := key.getSigner(c.genesis)
 		if err != nil {
 			return err
 		}
@@ -147,15 +141,14 @@ func (c *Client) addKeys(keys []FirmKey) error {
 		if err != nil {
 			return err
 		}
-		f := &firm{FirmKey: key, signer: signer, signingKey: signingKey, trustedNodes: trustedNodes, earlierReferences: earlierReferences}
-		f.watcher = &watcher{Client: c, firm: f, rows: map[string][]*watchedRow{}}
+		f := &firm{FirmKey: key, signer: signer, trustedNodes: trustedNodes, earlierReferences: earlierReferences}
 		f.checks.lookUp = func(ctx context.Context, transfers []types.Transfer, minHeight types.Height) (*indexAnswer, error) {
 			return c.lookUpReferences(ctx, f, transfers, minHeight)
 		}
 		c.firms[key.Firm], c.readKeys = f, append(c.readKeys, key)
 	}
 	if auditorKey != nil {
-		c.readKeys = []FirmKey{*auditorKey}
+		c.readKeys = []FirmKey{{PrivateKey: auditorKey}}
 	}
 	return nil
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	stdcrypto "crypto"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -45,8 +44,6 @@ type FirmKey struct {
 	// FirmID is required for a firm that joined after genesis.
 	FirmID     *types.FirmID
 	PrivateKey *crypto.Ed25519PrivateKey
-	// Signer replaces PrivateKey for an Ed25519 key in an HSM or a key service. It must be safe for concurrent use.
-	Signer stdcrypto.Signer
 	// UsedReferences is the firm's reference file. It is required if the genesis names one, as that of a
 	// successor chain does. LoadConfig reads it from FIRM.references beside the genesis file.
 	UsedReferences []byte
@@ -195,19 +192,18 @@ func getGenesisFirm(genesis *types.Genesis, name string) *types.GenesisFirm {
 	return new(types.GenesisFirm)
 }
 
-// getSigner returns the identity under which k signs batches, and the key that signs them.
-func (k FirmKey) getSigner(genesis *types.Genesis) (types.Signer, crypto.Ed25519Signer, error) {
-	key, err := k.getSigningKey()
+// getSigner returns the identity under which key signs batches.
+func (k FirmKey) getSigner(genesis *types.Genesis) (types.Signer, error) {
 	firmID, isFounder := genesis.FindFirm(k.Firm)
 	switch {
-	case err != nil:
-		return types.Signer{}, nil, err
+	case k.PrivateKey == nil:
+		return types.Signer{}, fmt.Errorf("key of firm %q has no private key", k.Firm)
 	case !isFounder && k.FirmID == nil:
-		return types.Signer{}, nil, fmt.Errorf("firm %q is not in the genesis, so its key needs a firm_id", k.Firm)
+		return types.Signer{}, fmt.Errorf("firm %q is not in the genesis, so its key needs a firm_id", k.Firm)
 	case !isFounder:
 		firmID = *k.FirmID
 	case k.FirmID != nil && *k.FirmID != firmID:
-		return types.Signer{}, nil, fmt.Errorf("key of firm %q has firm_id %d, the genesis says %d", k.Firm, *k.FirmID, firmID)
+		return types.Signer{}, fmt.Errorf("key of firm %q has firm_id %d, the genesis says %d", k.Firm, *k.FirmID, firmID)
 	}
-	return types.Signer{Firm: firmID, Key: key.GetPublicKey()}, key, nil
+	return types.Signer{Firm: firmID, Key: k.PrivateKey.GetPublicKey()}, nil
 }

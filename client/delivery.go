@@ -21,6 +21,9 @@ const (
 	receiptRoundTripCount = 4
 	// maxAbandonedAttempts stalled requests stay open, in case they answer after all.
 	maxAbandonedAttempts = 2
+	// maxUnansweredAttempts makes a backlog wait in the client. In an entry node's queue it would exceed the
+	// hedge delay and be sent again.
+	maxUnansweredAttempts = 256
 	// maxAnswerDelay bounds the wait for a first answer, which the stalls of an outage would otherwise raise to a minute.
 	maxAnswerDelay = 2 * maxHedgeDelay
 	// maxBudgetDelay is the age from which a stalled attempt is abandoned even if the resend budget is empty.
@@ -56,10 +59,13 @@ func (j *job) deliverBatches(batches []*outgoingBatch) {
 	ticker := time.NewTicker(reviewInterval)
 	defer ticker.Stop()
 	for due := batches; d.pendingCount > 0; {
+		var admissionSlots chan<- struct{}
 		if len(due) > 0 {
-			d.sendBatches(due)
+			admissionSlots = d.admissionSlots
 		}
 		select {
+		case admissionSlots <- struct{}{}:
+			d.sendBatches(due)
 		case event := <-d.events:
 			d.handleEvent(event)
 			d.updateWindow()
@@ -105,13 +111,13 @@ func (d *delivery) updateWindow() {
 	}
 }
 
-// sendBatches starts an attempt.
+// sendBatches starts an attempt, which releases the admission slot that the caller has taken.
 func (d *delivery) sendBatches(due []*outgoingBatch) {
 	now, verifiedHeight := time.Now(), d.chain.getHeight()
 	if d.counters.submissions.Add(1); len(d.previousNodes) > 0 {
 		d.counters.resends.Add(1)
 	} else {
-		d.resendBudget.recordSubmission(len(due))
+		d.resendBudget.recordSubmission()
 	}
 	entryNode := d.pool.selectEntryNode(d.previousNodes, getEntryNodeCount(d.activeRowCount.Load()))
 	d.recordLatestNode(entryNode)
@@ -213,18 +219,14 @@ func (d *delivery) handOverToIndex(batch *outgoingBatch) {
 	d.markDone(batch)
 	if batch.refusalCount >= maxRefusalCount && 2*batch.refusalCount > batch.failureCount && d.getEntryQuorum(batch.entries[0]).isReachedBy(batch.refusingNodes) {
 		for _, e := range batch.entries {
-			d.setRefusal(e, batch.refusal)
+			e.refusal = batch.refusal
+			if e.coveredHeight != noHeightLimit {
+				// An earlier submission of the row may have signed any height that the check covered.
+				e.requiredHeight = max(e.requiredHeight, max(e.coveredHeight, e.signingHeight)+types.Height(d.genesis.Parameters.ReferenceWindow))
+			}
 		}
 	}
 	d.rechecks = append(d.rechecks, batch.entries...)
-}
-
-// setRefusal ends e with cause instead of another signing, once no batch can execute it any more.
-func (d *delivery) setRefusal(e *entry, cause error) {
-	if e.refusal = cause; e.coveredHeight != noHeightLimit {
-		// An earlier submission of the row may have signed any height that the check covered.
-		e.requiredHeight = max(e.requiredHeight, max(e.coveredHeight, e.signingHeight)+types.Height(d.genesis.Parameters.ReferenceWindow))
-	}
 }
 
 func (d *delivery) markDone(batch *outgoingBatch) {
@@ -258,11 +260,7 @@ func (d *delivery) handleOutcomes(a *attempt, batch *outgoingBatch, outcomes *ve
 	offset := 0
 	for _, e := range batch.entries {
 		leaves := outcomes.Outcomes[offset : offset+len(e.rows)]
-		if leaves[0].Status == types.StatusQueueFull {
-			// The leaves may be those of an earlier submission, so the batch can still execute.
-			d.setRefusal(e, fmt.Errorf("%w (%s at height %d); the reference is unused, so submit it again later", ErrQueueFull, types.StatusQueueFull, header.Context.Height))
-			d.rechecks = append(d.rechecks, e)
-		} else if slices.ContainsFunc(leaves, func(leaf types.Outcome) bool { return !leaf.Status.UsesReference() }) {
+		if slices.ContainsFunc(leaves, func(leaf types.Outcome) bool { return !leaf.Status.UsesReference() }) {
 			// Another batch has used a reference of the entry. The reference check finds that outcome.
 			e.mayHaveExecuted, d.rechecks = e.hasOverlappingBatches, append(d.rechecks, e)
 		} else {
@@ -340,7 +338,7 @@ func (c *Client) getReceiptTimeout() time.Duration {
 
 // mayResend charges the resend of a stalled attempt to the budget, unless the stall is too long for a false alarm.
 func (d *delivery) mayResend(a *attempt, now time.Time) bool {
-	return a.node.isStopped.Load() || now.Sub(a.startTime) >= maxBudgetDelay || d.resendBudget.takeResend(len(a.batches))
+	return a.node.isStopped.Load() || now.Sub(a.startTime) >= maxBudgetDelay || d.resendBudget.takeResend()
 }
 
 func (d *delivery) abandonAttempt(a *attempt, isSilent bool) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
-	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 )
 
 func TestDistantOwnNodeAnswersTheCheckAndANearNodeGetsTheBatch(t *testing.T) {
@@ -40,20 +39,5 @@ func TestSecondOwnNodeAnswersChecksWhileTheFirstIsDown(t *testing.T) {
 	f.settle(c, newRow(0, "after", 1))
 	if count := f.nodes[2].checkCount.Load() + f.nodes[3].checkCount.Load(); count > previousCount {
 		t.Errorf("other firms got %d checks while an own node was up", count-previousCount)
-	}
-}
-
-func TestNewClientAsksItsOtherOwnNodesBeforeOtherFirms(t *testing.T) {
-	t.Parallel()
-	// The order of the own nodes is random.
-	for range 8 {
-		f := newFixture(t, longWindow)
-		config := f.newConfig(0)
-		config.Endpoints[1].Firm = config.Endpoints[0].Firm
-		f.setFaults(nodeFaults{checkError: zuvarov1.ErrorCode_ERROR_CODE_HISTORY_UNAVAILABLE}, 0)
-		f.requireStatus(client.StatusSettled, f.settle(f.openClient(config, client.Options{HedgeDelay: time.Minute}), newRow(0, "first", 1))...)
-		if count := f.nodes[2].checkCount.Load() + f.nodes[3].checkCount.Load(); count > 0 {
-			t.Fatalf("other firms got %d checks while an own index was up", count)
-		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -31,9 +30,6 @@ type Draft struct {
 type DraftRow struct {
 	Signer   types.Signer
 	Transfer types.Transfer
-	// Deadline, WaitsForFunds and IsNet are as in Transfer.
-	Deadline             time.Time
-	WaitsForFunds, IsNet bool
 }
 
 type draftFile struct {
@@ -58,9 +54,6 @@ func (c *Client) CreateGroupDraft(ctx context.Context, rows []DraftRow) (*Draft,
 	body := &types.BatchBody{Kind: types.GroupBatch}
 	for _, row := range rows {
 		addGroupRow(body, row.Signer, row.Transfer)
-		if err := setGroupConditions(body, row.Deadline, row.WaitsForFunds, row.IsNet); err != nil {
-			return nil, err
-		}
 	}
 	return c.createDraft(ctx, body)
 }
@@ -151,17 +144,17 @@ func (d *Draft) getSigningBytes() []byte {
 
 // SignDraft adds the signatures of the client's keys and of extraKeys, after checking that the
 // references which they authorize are unused up to the draft's checked height, or later.
-func (c *Client) SignDraft(ctx context.Context, draft *Draft, extraKeys ...crypto.Ed25519Signer) error {
+func (c *Client) SignDraft(ctx context.Context, draft *Draft, extraKeys ...*crypto.Ed25519PrivateKey) error {
 	if draft.chainID != c.chainID {
 		return fmt.Errorf("draft is for chain %s, the client for chain %s", draft.chainID, c.chainID)
 	}
 	keys := slices.Clone(extraKeys)
 	for _, f := range c.firms {
-		keys = append(keys, f.signingKey)
+		keys = append(keys, f.PrivateKey)
 	}
-	keyBySigner := map[int]crypto.Ed25519Signer{}
+	keyBySigner := map[int]*crypto.Ed25519PrivateKey{}
 	for index, signer := range draft.body.Signers {
-		if keyIndex := slices.IndexFunc(keys, func(key crypto.Ed25519Signer) bool { return key.GetPublicKey() == signer.Key }); keyIndex >= 0 {
+		if keyIndex := slices.IndexFunc(keys, func(key *crypto.Ed25519PrivateKey) bool { return key.GetPublicKey() == signer.Key }); keyIndex >= 0 {
 			keyBySigner[index] = keys[keyIndex]
 		}
 	}
@@ -172,16 +165,12 @@ func (c *Client) SignDraft(ctx context.Context, draft *Draft, extraKeys ...crypt
 		return err
 	}
 	for index, key := range keyBySigner {
-		signature, err := key.SignMessage(draft.getSigningBytes())
-		if err != nil {
-			return err
-		}
-		draft.signatures[index] = signature
+		draft.signatures[index] = key.Sign(draft.getSigningBytes())
 	}
 	return nil
 }
 
-func (c *Client) checkDraftReferences(ctx context.Context, body *types.BatchBody, keyBySigner map[int]crypto.Ed25519Signer) error {
+func (c *Client) checkDraftReferences(ctx context.Context, body *types.BatchBody, keyBySigner map[int]*crypto.Ed25519PrivateKey) error {
 	ctx, cancel := c.newCallContext(ctx)
 	defer cancel()
 	if err := c.verifyHeight(ctx, body.CheckedHeight); err != nil {

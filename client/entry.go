@@ -25,9 +25,8 @@ type row struct {
 type entry struct {
 	rows []row
 	// joint is nil for a transfer, which shares its batch with others.
-	joint      *jointBatch
-	conditions types.Conditions
-	done       func([]Result)
+	joint *jointBatch
+	done  func([]Result)
 
 	// isNew skips the reference check before the first signing.
 	isNew bool
@@ -60,7 +59,7 @@ type entry struct {
 // jointBatch is the batch of a group or an action.
 type jointBatch struct {
 	body types.BatchBody
-	keys []crypto.Ed25519Signer
+	keys []*crypto.Ed25519PrivateKey
 	// signed replaces keys in a batch that other processes co-signed.
 	signed *types.Batch
 }
@@ -77,9 +76,7 @@ func (c *Client) newTransferEntry(transfer *Transfer) (*entry, error) {
 	e := &entry{isNew: transfer.IsNew}
 	e.rows = e.singleRow[:]
 	var err error
-	if e.rows[0], err = c.newRow(transfer); err == nil {
-		e.conditions, err = newConditions(types.TransferBatch, transfer.Deadline, transfer.WaitsForFunds, transfer.IsNet)
-	}
+	e.rows[0], err = c.newRow(transfer)
 	return e, err
 }
 
@@ -95,13 +92,9 @@ func (c *Client) newGroupEntry(transfers []Transfer) (*entry, error) {
 		}
 		e.rows[index], e.isNew = row, e.isNew && transfers[index].IsNew
 		if addGroupRow(&e.joint.body, row.firm.signer, row.transfer) == len(e.joint.keys) {
-			e.joint.keys = append(e.joint.keys, row.firm.signingKey)
-		}
-		if err := setGroupConditions(&e.joint.body, transfers[index].Deadline, transfers[index].WaitsForFunds, transfers[index].IsNet); err != nil {
-			return nil, err
+			e.joint.keys = append(e.joint.keys, row.firm.PrivateKey)
 		}
 	}
-	e.conditions = e.joint.body.Conditions
 	return e, checkDistinctReferences(&e.joint.body)
 }
 
@@ -130,7 +123,7 @@ func checkDistinctReferences(body *types.BatchBody) error {
 // newJointEntry returns the entry of a valid group or action. It checks the references of the firms
 // whose keys the client holds.
 func (c *Client) newJointEntry(joint *jointBatch) *entry {
-	e, transfers := &entry{joint: joint, conditions: joint.body.Conditions}, joint.body.Transfers
+	e, transfers := &entry{joint: joint}, joint.body.Transfers
 	if joint.body.Kind == types.ActionBatch {
 		transfers = []types.Transfer{{Reference: joint.body.ActionReference}}
 	}
@@ -205,15 +198,6 @@ func countRows(entries []*entry) (rowCount int) {
 	return rowCount
 }
 
-// getCoveredHeight returns the height through which the references of all entries are checked.
-func getCoveredHeight(entries []*entry) types.Height {
-	coveredHeight := noHeightLimit
-	for _, e := range entries {
-		coveredHeight = min(coveredHeight, e.coveredHeight)
-	}
-	return coveredHeight
-}
-
 // setWindowOccupancy adds the rows of entries to the admission window, or releases them. It is idempotent.
 func (c *Client) setWindowOccupancy(entries []*entry, occupiesWindow bool) {
 	rowCount := 0
@@ -239,9 +223,6 @@ func (e *entry) addToPendingRowCounts(delta int64) {
 
 // finishEntry reports the results and frees the entry's capacity.
 func (c *Client) finishEntry(e *entry, results []Result) {
-	if c.restartAfterTimeout(e, results) {
-		return
-	}
 	e.addToPendingRowCounts(-1)
 	e.done(results)
 	c.capacity.Release(int64(len(e.rows)))

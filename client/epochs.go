@@ -13,7 +13,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -59,7 +58,7 @@ func restoreEpochFile(lightClient *verify.LightClient, path string) error {
 	}
 	proofs, err := codec.Decode(data[:size], func(reader *codec.Reader) (proofs []*types.EpochProof) {
 		for reader.ExpectVersion("epoch file", epochFileVersion); reader.GetError() == nil && reader.GetRemainingCount() > 0; {
-			proofs = append(proofs, wire.ReadEpochProof(reader))
+			proofs = append(proofs, types.ReadEpochProof(reader))
 		}
 		return proofs
 	})

@@ -32,11 +32,7 @@ type request[T any] struct {
 	workTime time.Duration
 	// failsWithoutHistory ends the retries once every candidate has said that it lacks the history.
 	failsWithoutHistory bool
-	// isCostly makes each hedge delay add one node, and not double their number: a slow answer is more often an overload.
-	isCostly bool
-	// isLongPoll keeps the response time out of the hedge delay.
-	isLongPoll bool
-	send       func(context.Context, *node) (T, error)
+	send                func(context.Context, *node) (T, error)
 }
 
 type answer[T any] struct {
@@ -139,9 +135,7 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 	for len(startTimes) > 0 {
 		select {
 		case <-hedge.C:
-			if !r.isCostly {
-				hedgeCount++
-			}
+			hedgeCount++
 			askNodes(1 << min(hedgeCount, 3))
 		case <-retry.C:
 			if len(candidates) == 0 {
@@ -156,9 +150,7 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 			}
 			switch handleAnswer(answer) {
 			case acceptAnswer:
-				if !r.isLongPoll {
-					pool.recordResponseTime(answer.node, responseTime-r.workTime)
-				}
+				pool.recordResponseTime(answer.node, responseTime-r.workTime)
 				markSilentNodes(startTimes, max(hedgeDelay, 2*responseTime))
 				return nil
 			case abortPass:

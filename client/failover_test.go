@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -50,9 +49,14 @@ func TestNodeThatFallsSilentAfterAdmissionIsReplacedWithoutWaitingForBlocks(t *t
 	f.update(func() { f.isStalled = true })
 	c := f.newClient(0)
 	results := f.submitEach(c, newRows(0, "row-", 1))
-	hasAdmitted := func(node *fakeNode) bool { return node.admissionCount.Load() > 0 }
-	f.waitUntil(func() bool { return slices.ContainsFunc(f.nodes, hasAdmitted) })
-	f.setFaults(nodeFaults{isPaused: true}, slices.IndexFunc(f.nodes, hasAdmitted))
+	f.waitUntil(func() bool { return f.getSubmissionCount() > 0 })
+	time.Sleep(fakeBlockInterval)
+	for index, node := range f.nodes {
+		if node.submissionCount.Load() > 0 {
+			f.setFaults(nodeFaults{isPaused: true}, index)
+			break
+		}
+	}
 	f.waitUntil(func() bool { return f.getSubmissionCount() > 1 })
 	f.update(func() { f.isStalled = false })
 	f.flush(c)

@@ -27,9 +27,6 @@ type fakeChain struct {
 	positions map[types.Hash]types.Position
 	// uses holds every outcome that used a reference; a second one is a double payment.
 	uses map[referenceKey][]types.Position
-	// waitingRows wait for funds, and resolutions has the final outcomes of those that did.
-	waitingRows []types.Outcome
-	resolutions []types.Position
 	// isStalled stops blocks, and isCensoring empties them.
 	isStalled, isCensoring bool
 }
@@ -114,8 +111,6 @@ func getReferenceKey(leaf types.Outcome) referenceKey {
 	return referenceKey{firm: leaf.Firm, reference: leaf.GetReference()}
 }
 
-const maxFakeWaitingRows = 300
-
 // executeBatch settles every amount up to 1000.
 func (f *fakeChain) executeBatch(batch *types.Batch) []types.Outcome {
 	leaves, start := getLeaves(batch), f.positions[batch.ID]
@@ -130,14 +125,9 @@ func (f *fakeChain) executeBatch(batch *types.Batch) []types.Outcome {
 			leaf.Status = types.StatusDuplicateReference
 		case isGroupRefused:
 			leaf.Status = types.StatusGroupRefused
-		case batch.WaitsForFunds && leaf.Transfer.Amount > 1000 && len(f.waitingRows) >= maxFakeWaitingRows:
-			leaf.Status = types.StatusQueueFull
 		default:
 			if leaf.Status = types.StatusSettled; leaf.Transfer.Amount > 1000 {
 				leaf.Status = types.StatusInsufficientFunds
-			}
-			if leaf.Status == types.StatusInsufficientFunds && batch.WaitsForFunds {
-				leaf.Status, f.waitingRows = types.StatusWaiting, append(f.waitingRows, *leaf)
 			}
 			key := getReferenceKey(*leaf)
 			f.uses[key] = append(f.uses[key], types.Position{Height: start.Height, Index: start.Index + uint32(index)})

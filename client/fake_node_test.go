@@ -40,10 +40,6 @@ type nodeFaults struct {
 	firstIndexedHeight uint64
 	// hidesUses calls every reference unused.
 	hidesUses bool
-	// hidesResolutions says that every waiting row still waits.
-	hidesResolutions bool
-	// resolutionError fails each call for resolutions.
-	resolutionError zuvarov1.ErrorCode
 	// checkDelay precedes each reference check. checkError fails it, and rewriteCheck changes its answer.
 	checkDelay   time.Duration
 	checkError   zuvarov1.ErrorCode
@@ -61,14 +57,13 @@ type fakeNode struct {
 	zuvarov1connect.UnimplementedLedgerServiceHandler
 	zuvarov1connect.UnimplementedChainServiceHandler
 	zuvarov1connect.UnimplementedEvidenceServiceHandler
-	zuvarov1connect.UnimplementedWaitingServiceHandler
 	*fakeChain
-	server                                                  *httptest.Server
-	faults                                                  atomic.Pointer[nodeFaults]
-	checkCount, submissionCount, admissionCount, proofCount atomic.Int64
-	epochPageCount                                          atomic.Int64
-	isKilled                                                atomic.Bool
-	checkedBatchCount                                       atomic.Int64
+	server                                  *httptest.Server
+	faults                                  atomic.Pointer[nodeFaults]
+	checkCount, submissionCount, proofCount atomic.Int64
+	epochPageCount                          atomic.Int64
+	isKilled                                atomic.Bool
+	checkedBatchCount                       atomic.Int64
 }
 
 func newFakeNode(t testing.TB, chain *fakeChain) *fakeNode {
@@ -77,7 +72,6 @@ func newFakeNode(t testing.TB, chain *fakeChain) *fakeNode {
 	mux.Handle(zuvarov1connect.NewLedgerServiceHandler(n))
 	mux.Handle(zuvarov1connect.NewChainServiceHandler(n))
 	mux.Handle(zuvarov1connect.NewEvidenceServiceHandler(n))
-	mux.Handle(zuvarov1connect.NewWaitingServiceHandler(n))
 	n.server = httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		for n.faults.Load().isPaused && request.Context().Err() == nil {
 			time.Sleep(fakeBlockInterval)
@@ -165,7 +159,6 @@ func (n *fakeNode) SubmitBatches(ctx context.Context, request *connect.Request[z
 		}
 	}
 	err := stream.Send(response)
-	n.admissionCount.Add(1)
 	for ; err == nil && len(pending) > 0 && ctx.Err() == nil; time.Sleep(fakeBlockInterval / 4) {
 		if faults := n.faults.Load(); !faults.isPaused && !faults.hidesReceipts {
 			if response = n.takeResults(pending); len(response.GetResults()) > 0 {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -24,7 +22,6 @@ func (c *Client) ExecuteAction(ctx context.Context, firm, reference string, valu
 	case *action.PostGroup, *action.ApproveGroup, *action.WithdrawGroup:
 		result.reportUnsettledGroup()
 	}
-	_, result.isApproval = value.(*action.ApproveGroup)
 	return result, err
 }
 
@@ -58,41 +55,16 @@ func (c *Client) GetConsortium(ctx context.Context) (*zuvarov1.GetConsortiumResp
 }
 
 // ListGroups returns the posted groups that the client's firms are party to, at the response's height or a later one.
-// Each id is checked against the group's rows, deadline, flags and reference, so approving an id approves exactly what is listed.
-// It reads every page from the cursor of message on.
+// Each id is checked against the group's rows, deadline and reference, so approving an id approves exactly what is listed.
 func (c *Client) ListGroups(ctx context.Context, message *zuvarov1.ListGroupsRequest) (*zuvarov1.ListGroupsResponse, error) {
-	response, err := c.readGroupPage(ctx, message)
-	for err == nil && response.GetNextCursor() != 0 {
-		message = proto.CloneOf(message)
-		message.Cursor = response.GetNextCursor()
-		var page *zuvarov1.ListGroupsResponse
-		if page, err = c.readGroupPage(ctx, message); err != nil {
-			return nil, err
-		}
-		response.Groups, response.NextCursor = append(response.Groups, page.GetGroups()...), page.GetNextCursor()
-	}
-	return response, err
-}
-
-func (c *Client) readGroupPage(ctx context.Context, message *zuvarov1.ListGroupsRequest) (*zuvarov1.ListGroupsResponse, error) {
 	return readGovernance(ctx, c, "", func(ctx context.Context, n *node) (*zuvarov1.ListGroupsResponse, error) {
 		response, err := callAuthorized(ctx, c, n, n.Governance.ListGroups, message)
-		if cursor := response.GetNextCursor(); cursor != 0 && (cursor <= message.GetCursor() || len(response.GetGroups()) == 0) {
-			return nil, fmt.Errorf("%w: the cursor of the groups does not advance", verify.ErrInvalid)
-		}
 		for _, group := range response.GetGroups() {
 			if err := checkGroupID(group); err != nil {
 				return nil, fmt.Errorf("%w: group %.64q: %w", verify.ErrInvalid, group.GetId(), err)
 			}
 		}
 		return response, err
-	})
-}
-
-// ListDebitLimits returns the debit limits of the keys of the firm with firmName, and how much of each is used.
-func (c *Client) ListDebitLimits(ctx context.Context, firmName string) (*zuvarov1.ListDebitLimitsResponse, error) {
-	return readGovernance(ctx, c, firmName, func(ctx context.Context, n *node) (*zuvarov1.ListDebitLimitsResponse, error) {
-		return callAuthorized(ctx, c, n, n.Governance.ListDebitLimits, &zuvarov1.ListDebitLimitsRequest{Firm: firmName})
 	})
 }
 
@@ -109,19 +81,21 @@ func checkGroupID(group *zuvarov1.PostedGroup) error {
 	if err := id.UnmarshalText([]byte(group.GetId())); err != nil {
 		return err
 	}
-	post := action.PostGroup{Deadline: types.Time(group.GetDeadlineMs()), WaitsForFunds: group.GetWaitsForFunds(), IsNet: group.GetIsNet()}
+	post := action.PostGroup{Deadline: types.Time(group.GetDeadlineMs())}
 	for _, row := range group.GetRows() {
-		leg, err := parseGroupRow(row)
+		asset, err := parseAsset(row.GetAsset(), row.GetDecimals())
 		if err != nil {
 			return err
 		}
-		post.Rows = append(post.Rows, leg)
+		amount, err := asset.ParseAmount(row.GetAmount())
+		if err != nil {
+			return err
+		}
+		post.Rows = append(post.Rows, action.GroupRow{
+			Debit: types.AccountID(row.GetDebitAccount()), Credit: types.AccountID(row.GetCreditAccount()), Amount: amount, Asset: asset,
+		})
 	}
-	actual := post.GetID(id.GetPoster(), group.GetReference())
-	if group.GetIsLegacy() && !post.WaitsForFunds && !post.IsNet {
-		actual = (&action.PostGroupV1{Rows: post.Rows, Deadline: post.Deadline}).GetID(id.GetPoster(), group.GetReference())
-	}
-	if actual != id {
+	if actual := post.GetID(id.GetPoster(), group.GetReference()); actual != id {
 		return fmt.Errorf("its content has the id %s", actual)
 	}
 	return nil

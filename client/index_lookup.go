@@ -42,18 +42,7 @@ func (f *firm) getIndexNodes() []*node {
 		unlisted = unlisted[rand.IntN(excess+1):][:maxUnlistedNodes]
 	}
 	listed = moveToFront(sortByDistance(listed), func(n *node) bool { return n.isOwnedBy(f.Firm) })
-	listed = alternateOperators(moveToFront(listed, (*node).isHealthy))
-	// An own node may keep no index. Its refusal must lead to the next own node, and not through every other firm.
-	if len(listed) > 0 && listed[0].isOwnedBy(f.Firm) && !listed[0].hasReportedStatus() {
-		listed = moveToFront(listed, func(n *node) bool { return n.isOwnedBy(f.Firm) })
-	}
-	return append(listed, unlisted...)
-}
-
-func (n *node) hasReportedStatus() bool {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return n.hasStatus
+	return append(alternateOperators(moveToFront(listed, (*node).isHealthy)), unlisted...)
 }
 
 // lookUpReferences makes one pass over the index nodes of f. It fails unless it decides at least one reference.
@@ -101,23 +90,25 @@ func isUsedPosition(position types.Position) bool { return position.Height != 0 
 
 // proveUses returns those of one node's claimedUses that a receipt proves within one pass, by their index.
 func (c *Client) proveUses(ctx context.Context, f *firm, transfers []types.Transfer, claimedUses []types.Position) map[int]types.Position {
-	var claimedRows []*row
-	indexes := map[*row]int{}
+	var indexes []int
 	for index, position := range claimedUses {
 		if isUsedPosition(position) {
-			claimed := &row{transfer: transfers[index], firstUse: position}
-			claimedRows, indexes[claimed] = append(claimedRows, claimed), index
+			indexes = append(indexes, index)
 		}
 	}
 	provenUses := map[int]types.Position{}
-	for _, rows := range splitReceiptRequests(claimedRows, len(f.trustedNodes)) {
+	for chunk := range slices.Chunk(indexes, maxReceiptRequestRows) {
+		rows := make([]*row, len(chunk))
+		for offset, index := range chunk {
+			rows[offset] = &row{transfer: transfers[index], firstUse: claimedUses[index]}
+		}
 		results, err := c.newReceiptRequest(f, rows).runPass(ctx, c.pool)
 		if err != nil {
 			break
 		}
-		for offset, claimed := range rows {
+		for offset, index := range chunk {
 			if results[offset].HasReceipt() {
-				provenUses[indexes[claimed]] = claimed.firstUse
+				provenUses[index] = claimedUses[index]
 			}
 		}
 	}

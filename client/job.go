@@ -198,7 +198,7 @@ func (f *firmCheck) appendCheckedEntries(checked []*entry) []*entry {
 // has found its references unused through requiredHeight.
 func (j *job) routeEntries(entries []*entry) {
 	defer j.releaseUncheckedRows(countRows(entries))
-	var used, undecided, overdue []*entry
+	var used, undecided []*entry
 	unused := entries[:0]
 	for _, e := range entries {
 		switch {
@@ -221,8 +221,6 @@ func (j *job) routeEntries(entries []*entry) {
 		default:
 			if err := e.checkReferenceDamage(); err != nil {
 				j.failEntries(StatusRefused, err, e)
-			} else if e.seemsOverdue() {
-				overdue = append(overdue, e)
 			} else {
 				unused = append(unused, e)
 			}
@@ -233,10 +231,10 @@ func (j *job) routeEntries(entries []*entry) {
 		j.steps.Go(func() { j.resolveUsedReferences(used) })
 	}
 	j.checkLater(undecided, min(max(time.Since(j.startTime)/8, minRetryDelay), maxBackoff))
-	if len(overdue) > 0 {
-		j.steps.Go(func() { j.refuseOverdueEntries(overdue) })
+	if len(unused) > 0 {
+		j.setWindowOccupancy(unused, true)
+		j.signAndDeliver(unused)
 	}
-	j.signAndDeliver(unused)
 }
 
 // checkLater checks entries again after delay.

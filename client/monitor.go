@@ -45,7 +45,6 @@ func (c *Client) monitorNodes() {
 	probeTicker, crossCheckTicker := time.NewTicker(probeInterval), time.NewTicker(c.options.CrossCheckInterval)
 	defer probeTicker.Stop()
 	defer crossCheckTicker.Stop()
-	c.startProbes(probes, answers, 1)
 	for tickCount, crossCheckCount := 0, 0; ; {
 		select {
 		case <-c.lifetime.Done():

@@ -68,9 +68,7 @@ func getErrorCode(err error) zuvarov1.ErrorCode {
 	return zuvarov1.ErrorCode_ERROR_CODE_UNSPECIFIED
 }
 
-func isPermanent(err error) bool {
-	return slices.Contains(permanentCodes, getErrorCode(err)) || errors.Is(err, ErrSigning)
-}
+func isPermanent(err error) bool { return slices.Contains(permanentCodes, getErrorCode(err)) }
 
 func lacksHistory(err error) bool {
 	return getErrorCode(err) == zuvarov1.ErrorCode_ERROR_CODE_HISTORY_UNAVAILABLE
@@ -91,14 +89,13 @@ type Services struct {
 	Evidence   zuvarov1connect.EvidenceServiceClient
 	Query      zuvarov1connect.QueryServiceClient
 	Governance zuvarov1connect.GovernanceServiceClient
-	Waiting    zuvarov1connect.WaitingServiceClient
 }
 
 // node is one endpoint with what the client knows about its health.
 type node struct {
 	Endpoint
 	Services
-	*tokenCache
+	audience string
 	// isStopped says that the latest probe failed, or showed silence or lag for stoppedDelay.
 	isStopped atomic.Bool
 	// attemptCount submissions to the node are open.
@@ -118,6 +115,12 @@ type node struct {
 	// lagTarget is a verified height that the node has been below since lagStart.
 	lagTarget types.Height
 	lagStart  time.Time
+	tokens    map[string]token
+}
+
+type token struct {
+	text      string
+	renewalAt time.Time
 }
 
 // identifiedClient adds a credential to each call that has none, so that the node charges the call to the client's
@@ -143,7 +146,7 @@ func newNode(endpoint Endpoint, config *Config, plainClient *http.Client) (*node
 		return nil, fmt.Errorf("endpoint %s would carry transfers, credentials and reference checks beyond loopback without TLS; use https", endpoint.URL)
 	}
 	options := connect.WithClientOptions(connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
-	n := &node{Endpoint: endpoint, tokenCache: newTokenCache(audience)}
+	n := &node{Endpoint: endpoint, audience: audience, tokens: map[string]token{}}
 	var httpClient connect.HTTPClient = plainClient
 	if len(config.Keys) > 0 {
 		chainID, key := config.Genesis.GetChainID(), config.Keys[0]
@@ -154,7 +157,6 @@ func newNode(endpoint Endpoint, config *Config, plainClient *http.Client) (*node
 		Chain:      zuvarov1connect.NewChainServiceClient(httpClient, endpoint.URL, options),
 		Query:      zuvarov1connect.NewQueryServiceClient(httpClient, endpoint.URL, options),
 		Evidence:   zuvarov1connect.NewEvidenceServiceClient(httpClient, endpoint.URL, options),
-		Waiting:    zuvarov1connect.NewWaitingServiceClient(httpClient, endpoint.URL, options),
 		Governance: zuvarov1connect.NewGovernanceServiceClient(httpClient, endpoint.URL, options),
 	}
 	return n, nil
@@ -184,6 +186,29 @@ func (n *node) convertError(err error) error {
 		}
 	}
 	return fmt.Errorf("node %s: %w", n.URL, err)
+}
+
+// addCredentials adds a read credential for each of keys to header.
+func (n *node) addCredentials(header http.Header, chainID types.Hash, keys ...FirmKey) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	now, texts := time.Now(), make([]string, len(keys))
+	for index, key := range keys {
+		cached := n.tokens[key.Firm]
+		if !now.Before(cached.renewalAt) {
+			claims := credential.Claims{ChainID: chainID, Firm: key.Firm, Audience: n.audience, ExpiresAt: now.Add(credential.RecommendedLifetime)}
+			text, err := credential.SignToken(key.PrivateKey, claims)
+			if err != nil {
+				return err
+			}
+			// Round drops the monotonic reading: the token expires by the wall clock, also across a suspend.
+			cached = token{text: text, renewalAt: now.Add(credential.RecommendedLifetime / 5).Round(0)}
+			n.tokens[key.Firm] = cached
+		}
+		texts[index] = cached.text
+	}
+	header.Set("Authorization", credential.FormatHeader(texts...))
+	return nil
 }
 
 func (n *node) isHealthy() bool {
@@ -225,7 +250,7 @@ func (n *node) markDown(penalty time.Duration) {
 // recordFailure marks the node down unless err is an orderly answer about the request.
 func (n *node) recordFailure(err error) {
 	switch code := getErrorCode(err); {
-	case errors.Is(err, errUnprovenRefusal), errors.Is(err, ErrSigning):
+	case errors.Is(err, errUnprovenRefusal):
 	case errors.Is(err, verify.ErrInvalid) || errors.Is(err, types.ErrMalformed):
 		n.markDown(invalidProofPenalty)
 	case code == zuvarov1.ErrorCode_ERROR_CODE_UNSPECIFIED || code == zuvarov1.ErrorCode_ERROR_CODE_INTERNAL:

@@ -141,23 +141,11 @@ func (p *nodePool) selectEntryNode(previousNodes []*node, nodeCount int) *node {
 	if len(candidates) == 0 {
 		return findLeastRecentNode(nodes, previousNodes)
 	}
-	candidates, nearCount := rankEntryNodes(preferOtherOperators(candidates, previousNodes))
+	candidates, nearCount := rankEntryNodes(candidates)
 	if !candidates[0].isOwnedBy(p.soleFirm) {
 		nodeCount = max(nodeCount, 2) // If that firm withholds batches, those of the second node overtake them.
 	}
 	return candidates[p.selectionCount.Add(1)%uint64(min(nearCount, nodeCount))]
-}
-
-// preferOtherOperators omits from candidates the operators of those previousNodes that are down, unless none would remain.
-// Their other nodes have often failed too, which no probe has shown yet.
-func preferOtherOperators(candidates, previousNodes []*node) []*node {
-	others := slices.DeleteFunc(slices.Clone(candidates), func(candidate *node) bool {
-		return slices.ContainsFunc(previousNodes, func(n *node) bool { return n.Firm == candidate.Firm && !n.isHealthy() })
-	})
-	if len(others) == 0 {
-		return candidates
-	}
-	return others
 }
 
 // findLeastRecentNode returns the first of previousNodes that is healthy or among entryNodes.

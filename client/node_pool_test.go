@@ -59,22 +59,6 @@ func TestEntryNodesAreNearAndOfMoreOperatorsAsTheLoadGrows(t *testing.T) {
 	requireSelection(1<<20, far)
 }
 
-func TestResendLeavesTheOperatorOfANodeThatIsDown(t *testing.T) {
-	first, second, other := newMeasuredNode("own", time.Millisecond), newMeasuredNode("own", time.Millisecond), newMeasuredNode("other", time.Millisecond)
-	pool := &nodePool{soleFirm: "own", nodes: []*node{first, second, other}}
-	requireSelection := func(expected *node) {
-		t.Helper()
-		if n := pool.selectEntryNode([]*node{first}, 1); n != expected {
-			t.Fatalf("selected node %d, expected %d", slices.Index(pool.nodes, n), slices.Index(pool.nodes, expected))
-		}
-	}
-	requireSelection(second)
-	first.markDown(failurePenalty)
-	requireSelection(other)
-	other.markDown(failurePenalty)
-	requireSelection(second)
-}
-
 func TestRoundTripFallsAtOnceAndRisesSlowly(t *testing.T) {
 	n := newMeasuredNode("", time.Second)
 	n.recordRoundTrip(2 * time.Millisecond)

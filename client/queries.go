@@ -14,7 +14,7 @@ import (
 const historyReadTime = time.Second
 
 // GetTransfer returns the verified result of the transfer or action with which the firm with firmName
-// used reference, or ErrNotFound. For a row that waited, it is the latest. For a posted group that has ended, it is as in WatchResults.
+// used reference, or ErrNotFound. For a posted group that has ended, it is that of the first row.
 func (c *Client) GetTransfer(ctx context.Context, firmName, reference string) (Result, error) {
 	firmID, isKnown := c.findFirmID(firmName)
 	isProven := func(result Result) bool { return isKnown && isOnlyAnswer(result.GetOutcome()) }
@@ -25,9 +25,9 @@ func (c *Client) GetTransfer(ctx context.Context, firmName, reference string) (R
 }
 
 // isOnlyAnswer reports whether a lookup of the reference of outcome can have no other true result. An action shares
-// its reference with the outcomes that follow from it, such as the rows of a posted group, and an interim outcome with its resolution.
+// its reference with the outcomes that follow from it, such as the rows of a posted group.
 func isOnlyAnswer(outcome *types.Outcome) bool {
-	return outcome.Kind == types.TransferOutcome && !outcome.Status.IsInterim() && outcome.GroupIndex == 0 && (outcome.GroupSize == 0 || outcome.Status == types.StatusSettled)
+	return outcome.Kind == types.TransferOutcome && outcome.GroupIndex == 0 && (outcome.GroupSize == 0 || outcome.Status == types.StatusSettled)
 }
 
 // reportUnsettledGroup replaces the status of an action of protocol 1, in which a group that is only posted has "settled".

@@ -201,15 +201,8 @@ func (c *Client) checkReadKeys() error {
 func callAuthorized[M, T any](ctx context.Context, c *Client, n *node,
 	method func(context.Context, *connect.Request[M]) (*connect.Response[T], error), message *M,
 ) (*T, error) {
-	return callAs(ctx, c, n, method, message, c.readKeys...)
-}
-
-// callAs is callAuthorized with the credentials of keys.
-func callAs[M, T any](ctx context.Context, c *Client, n *node,
-	method func(context.Context, *connect.Request[M]) (*connect.Response[T], error), message *M, keys ...FirmKey,
-) (*T, error) {
 	call := connect.NewRequest(message)
-	if err := n.addCredentials(call.Header(), c.chainID, keys...); err != nil {
+	if err := n.addCredentials(call.Header(), c.chainID, c.readKeys...); err != nil {
 		return nil, err
 	}
 	return unwrapResponse(method(ctx, call))

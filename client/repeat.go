@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,21 +17,15 @@ import (
 const (
 	// maxReceiptRequestRows keeps a GetReceipts response near one megabyte.
 	maxReceiptRequestRows = 1024
-	// maxReceiptRequestHeights bounds the blocks that a node decodes for one request.
-	maxReceiptRequestHeights = 16
-	// A node is allowed receiptReadTime for its queue, as much again for the proofs of a full request, and blockReadTime for each block.
+	// receiptReadTime is the time allowed to a node for reading the blocks of one GetReceipts request.
 	receiptReadTime = time.Second
-	blockReadTime   = 50 * time.Millisecond
+	// maxReceiptRequests bounds the GetReceipts requests in flight, which read a node's disk.
+	maxReceiptRequests = 16
 )
-
-// getReceiptRequestLimit bounds the GetReceipts requests in flight. Each reads a node's disk, and they spread over the endpoints.
-func getReceiptRequestLimit(endpointCount int) int64 {
-	return int64(min(max(2*endpointCount, 16), 256))
-}
 
 var errNoIndexAccess = errors.New("the client holds no key with which to look up this row's reference")
 
-// resolveUsedReferences answers entries with the verified first outcomes of their references, or the resolutions of those that waited.
+// resolveUsedReferences answers entries with the verified first outcomes of their references.
 func (j *job) resolveUsedReferences(entries []*entry) {
 	rowsByFirm := map[*firm][]*row{}
 	for _, e := range entries {
@@ -43,8 +36,6 @@ func (j *job) resolveUsedReferences(entries []*entry) {
 		}
 	}
 	firstResults := j.fetchFirstResults(rowsByFirm)
-	j.resolveWaitingRows(entries, firstResults)
-	j.resolveWaitingRows(slices.DeleteFunc(slices.Clone(entries), func(e *entry) bool { return !e.isPartlyResolved(firstResults) }), firstResults)
 	for _, e := range entries {
 		j.finishEntry(e, e.compareWithFirstResults(firstResults))
 	}
@@ -59,7 +50,8 @@ func (j *job) fetchFirstResults(rowsByFirm map[*firm][]*row) map[*row]Result {
 	}
 	chunks, chunkCount := make(chan chunk), 0
 	for f, firmRows := range rowsByFirm {
-		for _, rows := range splitReceiptRequests(firmRows, len(f.trustedNodes)) {
+		slices.SortFunc(firmRows, func(a, b *row) int { return a.firstUse.Compare(b.firstUse) })
+		for rows := range slices.Chunk(firmRows, maxReceiptRequestRows) {
 			chunkCount++
 			go func() {
 				results, err := j.fetchReceipts(j.ctx, f, rows)
@@ -81,27 +73,6 @@ func (j *job) fetchFirstResults(rowsByFirm map[*firm][]*row) map[*row]Result {
 	return firstResults
 }
 
-// splitReceiptRequests sorts rows, and returns those of each request. The heights of one request start at the same of
-// nodeCount nodes in getReceiptNodes, so each block is decoded by one node.
-func splitReceiptRequests(rows []*row, nodeCount int) (requests [][]*row) {
-	getNodeIndex := func(r *row) types.Height { return r.firstUse.Height % types.Height(nodeCount) }
-	slices.SortFunc(rows, func(a, b *row) int {
-		return cmp.Or(cmp.Compare(getNodeIndex(a), getNodeIndex(b)), a.firstUse.Compare(b.firstUse))
-	})
-	for len(rows) > 0 {
-		count := 1
-		for heightCount := 1; count < min(len(rows), maxReceiptRequestRows) && getNodeIndex(rows[count]) == getNodeIndex(rows[0]); count++ {
-			if rows[count].firstUse.Height != rows[count-1].firstUse.Height {
-				if heightCount++; heightCount > maxReceiptRequestHeights {
-					break
-				}
-			}
-		}
-		requests, rows = append(requests, rows[:count]), rows[count:]
-	}
-	return requests
-}
-
 // fetchReceipts gets and verifies the outcome at the firstUse of each of f's rows.
 func (c *Client) fetchReceipts(ctx context.Context, f *firm, rows []*row) ([]Result, error) {
 	if c.receiptRequests.Acquire(ctx, 1) != nil {
@@ -114,15 +85,12 @@ func (c *Client) fetchReceipts(ctx context.Context, f *firm, rows []*row) ([]Res
 func (c *Client) newReceiptRequest(f *firm, rows []*row) request[[]Result] {
 	// A request that has lost a race may outlive the caller's ownership of rows.
 	message, claims := &zuvarov1.GetReceiptsRequest{}, make([]row, len(rows))
-	heights := map[types.Height]bool{}
 	for index, row := range rows {
-		heights[row.firstUse.Height] = true
 		message.Positions, claims[index] = append(message.Positions, convertPosition(row.firstUse)), *row
 	}
 	return request[[]Result]{
 		getCandidates: func() []*node { return c.getReceiptNodes(f, rows[0].firstUse.Height) },
-		workTime:      receiptReadTime + receiptReadTime*time.Duration(len(rows))/maxReceiptRequestRows + blockReadTime*time.Duration(len(heights)),
-		isCostly:      true,
+		workTime:      receiptReadTime * time.Duration(len(rows)) / maxReceiptRequestRows,
 		send: func(ctx context.Context, n *node) ([]Result, error) {
 			call := connect.NewRequest(message)
 			if err := n.addCredentials(call.Header(), c.chainID, f.FirmKey); err != nil {
@@ -132,8 +100,7 @@ func (c *Client) newReceiptRequest(f *firm, rows []*row) request[[]Result] {
 			if err != nil {
 				return nil, demoteRefusal(n.convertError(err))
 			}
-			results, err := c.verifyReceiptsAt(ctx, n, response.Msg, message.GetPositions())
-			return checkFirstUses(results, f.signer.Firm, claims), err
+			return c.verifyReceipts(ctx, n, response.Msg, f.signer.Firm, claims)
 		},
 	}
 }
@@ -146,30 +113,23 @@ func (c *Client) getReceiptNodes(f *firm, height types.Height) []*node {
 	return slices.Concat(nodes[first:trustedCount], nodes[:first], nodes[trustedCount:])
 }
 
-// verifyReceiptsAt returns the outcome at each of positions.
-func (c *Client) verifyReceiptsAt(ctx context.Context, n *node, response *zuvarov1.GetReceiptsResponse, positions []*zuvarov1.Position) ([]Result, error) {
-	if len(response.GetProofs()) != len(positions) || len(response.GetBlocks()) > len(positions) {
-		return nil, fmt.Errorf("%w: %d proofs and %d blocks for %d positions", verify.ErrInvalid, len(response.GetProofs()), len(response.GetBlocks()), len(positions))
+// verifyReceipts returns for each of rows the one outcome that uses its reference, or a lookalike. It returns StatusUnknown if
+// response proves that firstUse holds another outcome: that is the fault of an index, and not of n.
+func (c *Client) verifyReceipts(ctx context.Context, n *node, response *zuvarov1.GetReceiptsResponse, firmID types.FirmID, rows []row) ([]Result, error) {
+	if len(response.GetProofs()) != len(rows) || len(response.GetBlocks()) > len(rows) {
+		return nil, fmt.Errorf("%w: %d proofs and %d blocks for %d positions", verify.ErrInvalid, len(response.GetProofs()), len(response.GetBlocks()), len(rows))
 	}
 	results, err := c.verifyResults(ctx, n, response.GetBlocks(), response.GetProofs()...)
-	for index := range results {
-		if actual, expected := results[index].getPosition(), parsePosition(positions[index]); actual != expected {
-			return nil, fmt.Errorf("%w: got the outcome at %v, expected %v", verify.ErrInvalid, actual, expected)
-		}
-	}
-	return results, err
-}
-
-// checkFirstUses replaces each of results that does not use the reference of its row, or a lookalike, by StatusUnknown.
-// That is the fault of an index, and not of the node that sent the receipt.
-func checkFirstUses(results []Result, firmID types.FirmID, rows []row) []Result {
 	for index, result := range results {
 		row := &rows[index]
+		if position := (types.Position{Height: result.Height, Index: result.Index}); position != row.firstUse {
+			return nil, fmt.Errorf("%w: got the outcome at %v, expected %v", verify.ErrInvalid, position, row.firstUse)
+		}
 		if outcome := result.GetOutcome(); outcome.Firm != firmID || !row.transfer.GetReferenceQuery().IsUsedBy(outcome) {
 			results[index] = Result{Status: StatusUnknown, Err: fmt.Errorf("an index names %v for reference %q, but that outcome does not use it", row.firstUse, row.transfer.Reference)}
 		}
 	}
-	return results
+	return results, err
 }
 
 // compareWithFirstResults returns the first results if the whole entry repeats them. If any used
@@ -190,15 +150,14 @@ func (e *entry) compareWithFirstResults(firstResults map[*row]Result) []Result {
 			failure = first.Err
 		case isUsed:
 			field := e.getExpectedOutcome(index).FindDifferingField(first.GetOutcome())
-			start := first.getFirstPosition()
-			start.Index -= uint32(index)
+			start := types.Position{Height: first.Height, Index: first.Index - uint32(index)}
 			if field == "" && groupStart.Height != 0 && start != groupStart {
 				field = "group"
 			}
 			if field == "group" && ignoresGroup {
 				field = ""
 			}
-			if first.IsRepeat, groupStart = e.isRepeat(start.Height), start; field != "" {
+			if first.IsRepeat, groupStart = e.isRepeat(first.Height), start; field != "" {
 				conflict = &ConflictError{Reference: row.transfer.Reference, Field: field, First: first}
 				first = Result{Status: StatusRefused, Err: conflict}
 			}

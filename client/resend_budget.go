@@ -7,8 +7,6 @@ const (
 	submissionsPerResend = 10
 	// maxSavedResends covers the submissions in flight when their entry nodes stop together.
 	maxSavedResends = 256
-	// A submission counts once for every batchesPerUnit batches, because the nodes' work grows with them.
-	batchesPerUnit = 8
 )
 
 // resendBudget limits the resends that follow from a stall and not from an error. Under overload every
@@ -19,22 +17,17 @@ type resendBudget struct {
 	debt int
 }
 
-func countUnits(batchCount int) int {
-	return min((batchCount+batchesPerUnit-1)/batchesPerUnit, maxSavedResends)
-}
-
-func (b *resendBudget) recordSubmission(batchCount int) {
+func (b *resendBudget) recordSubmission() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.debt = max(b.debt-countUnits(batchCount), 0)
+	b.debt = max(b.debt-1, 0)
 }
 
-func (b *resendBudget) takeResend(batchCount int) (isAllowed bool) {
+func (b *resendBudget) takeResend() (isAllowed bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	cost := submissionsPerResend * countUnits(batchCount)
-	if isAllowed = b.debt+cost <= maxSavedResends*submissionsPerResend; isAllowed {
-		b.debt += cost
+	if isAllowed = b.debt+submissionsPerResend <= maxSavedResends*submissionsPerResend; isAllowed {
+		b.debt += submissionsPerResend
 	}
 	return isAllowed
 }

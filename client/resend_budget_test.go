@@ -7,12 +7,12 @@ import (
 
 func TestResendsBeyondTheBudgetNeedAStoppedNodeOrAnOldAttempt(t *testing.T) {
 	d, now := &delivery{job: &job{Client: new(Client)}}, time.Now()
-	a := &attempt{node: new(node), batches: make([]*outgoingBatch, 1), startTime: now}
+	a := &attempt{node: new(node), startTime: now}
 	for _, step := range []struct{ submissionCount, expectedCount int }{
 		{0, maxSavedResends}, {3 * submissionsPerResend, 3}, {2 * maxSavedResends * submissionsPerResend, maxSavedResends},
 	} {
 		for range step.submissionCount {
-			d.resendBudget.recordSubmission(1)
+			d.resendBudget.recordSubmission()
 		}
 		resendCount := 0
 		for resendCount <= maxSavedResends && d.mayResend(a, now) {
@@ -27,19 +27,5 @@ func TestResendsBeyondTheBudgetNeedAStoppedNodeOrAnOldAttempt(t *testing.T) {
 	}
 	if a.node.isStopped.Store(true); !d.mayResend(a, now) {
 		t.Error("an attempt on a stopped node may not be resent")
-	}
-}
-
-func TestLargeSubmissionsUseUpTheResendBudgetSooner(t *testing.T) {
-	for batchCount, expectedCount := range map[int]int{batchesPerUnit: maxSavedResends, 256: 8, 100_000: 1} {
-		d, now := &delivery{job: &job{Client: new(Client)}}, time.Now()
-		a := &attempt{node: new(node), batches: make([]*outgoingBatch, batchCount), startTime: now}
-		resendCount := 0
-		for resendCount <= maxSavedResends && d.mayResend(a, now) {
-			resendCount++
-		}
-		if resendCount != expectedCount {
-			t.Errorf("%d resends of %d batches are allowed, expected %d", resendCount, batchCount, expectedCount)
-		}
 	}
 }

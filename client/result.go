@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
@@ -13,8 +12,6 @@ import (
 const (
 	// StatusSettled means that the transfer moved its amount.
 	StatusSettled = "settled"
-	// StatusWaiting means that the transfer waits for funds, and has moved nothing. See Client.WatchResults.
-	StatusWaiting = "waiting"
 	// StatusRefused means that this submission did not execute and never will.
 	StatusRefused = "refused"
 	// StatusUnknown means that no answer arrived. Submitting the same row again is safe, and finds its outcome.
@@ -31,17 +28,13 @@ var (
 	ErrUnauthorized = errors.New("signing key is not authorized")
 	// ErrExpired means that the window of a batch ended before a block included it.
 	ErrExpired = errors.New("batch expired")
-	// ErrDeadlinePassed means that the chain had passed the deadline of a row before the client signed it.
-	ErrDeadlinePassed = errors.New("deadline has passed")
-	// ErrQueueFull means that a firm had too many rows that wait for funds or for matching. The reference is unused.
-	ErrQueueFull = errors.New("too many rows wait for funds or for matching")
 	// ErrNotFound means that the item does not exist.
 	ErrNotFound = errors.New("not found")
 	// ErrNoReceipt means that a result has no position, and so no receipt.
 	ErrNoReceipt = errors.New("result has no receipt")
 )
 
-// Result is the answer for one row or action. It is final unless IsInterim holds or Status is StatusUnknown.
+// Result is the final answer for one row or action.
 type Result struct {
 	// Status is StatusRefused, StatusUnknown, or the name of a types.Status that a verified receipt proves.
 	Status string
@@ -53,10 +46,7 @@ type Result struct {
 	IsRepeat bool
 	// Err is the cause of StatusRefused or StatusUnknown.
 	Err error
-	// InterimPosition is that of the interim outcome which this result has replaced, or zero.
-	InterimPosition types.Position
 
-	isApproval  bool
 	outcomes    *verify.OutcomeRange
 	offset      int
 	lightClient *verify.LightClient
@@ -64,16 +54,6 @@ type Result struct {
 
 // HasReceipt reports whether the result has a position and a verified receipt.
 func (r *Result) HasReceipt() bool { return r.outcomes != nil }
-
-// IsInterim reports whether the row waits for funds, or the posted group for an approval or for funds.
-func (r *Result) IsInterim() bool { return r.HasReceipt() && r.GetOutcome().Status.IsInterim() }
-
-func (r *Result) getPosition() types.Position {
-	return types.Position{Height: r.Height, Index: r.Index}
-}
-
-// getFirstPosition returns the position of the first use of the result's reference.
-func (r *Result) getFirstPosition() types.Position { return cmp.Or(r.InterimPosition, r.getPosition()) }
 
 // GetOutcome returns the verified outcome, or nil without a receipt. The caller must not modify it.
 func (r *Result) GetOutcome() *types.Outcome {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"math"
-	"math/big"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -68,19 +67,6 @@ type Statement struct {
 type StatementLine struct {
 	Entry
 	Balance types.Amount
-	// Shortfall is how far the balance is below zero, which it can be between the rows of a net group. Balance is then 0.
-	Shortfall types.Amount
-}
-
-// setBalance saturates at 2^64-1 in both directions, which only a net group of extreme amounts reaches.
-func (l *StatementLine) setBalance(balance *big.Int) {
-	magnitude := types.Amount(math.MaxUint64)
-	if balance.BitLen() <= 64 {
-		magnitude = types.Amount(new(big.Int).Abs(balance).Uint64())
-	}
-	if l.Balance, l.Shortfall = magnitude, 0; balance.Sign() < 0 {
-		l.Balance, l.Shortfall = 0, magnitude
-	}
 }
 
 // GetStatement returns the statement of an account. A range without an end reaches the current height.
@@ -170,7 +156,6 @@ func (s *Statement) ReadLines(ctx context.Context) iter.Seq2[StatementLine, erro
 
 func (s *Statement) visitLines(ctx context.Context, visit func(StatementLine) bool) (err error) {
 	line := StatementLine{Balance: s.Opening.Balance}
-	balance, amount := new(big.Int).SetUint64(uint64(line.Balance)), new(big.Int)
 	for page := s.firstPage; ; {
 		previous := line.Position
 		for _, message := range page.GetEntries() {
@@ -180,10 +165,11 @@ func (s *Statement) visitLines(ctx context.Context, visit func(StatementLine) bo
 			if line.Position.Compare(previous) <= 0 {
 				return fmt.Errorf("%w: a page repeats height %d, index %d", ErrInconsistentStatement, line.Position.Height, line.Position.Index)
 			}
-			if amount.SetUint64(uint64(line.Amount)); line.IsDebit {
-				amount.Neg(amount)
+			if line.IsDebit {
+				line.Balance -= line.Amount
+			} else {
+				line.Balance += line.Amount
 			}
-			line.setBalance(balance.Add(balance, amount))
 			if !visit(line) {
 				return nil
 			}
@@ -196,8 +182,8 @@ func (s *Statement) visitLines(ctx context.Context, visit func(StatementLine) bo
 			return err
 		}
 	}
-	if balance.Cmp(amount.SetUint64(uint64(s.Closing.Balance))) != 0 {
-		return fmt.Errorf("%w: the entries end at %d minor units, the closing balance is %d", ErrInconsistentStatement, balance, s.Closing.Balance)
+	if line.Balance != s.Closing.Balance {
+		return fmt.Errorf("%w: the entries end at %d minor units, the closing balance is %d", ErrInconsistentStatement, line.Balance, s.Closing.Balance)
 	}
 	return nil
 }

@@ -25,15 +25,6 @@ type Transfer struct {
 	// no check, which saves a round trip. It is off because a false declaration can pay twice: never set it
 	// for a reference that is read from a file or may have been submitted before. See journal/exactly-once.md.
 	IsNew bool
-
-	// Deadline, if set, is the time from which the row can no longer settle, rounded down to whole seconds.
-	// For a single row that does not wait, it is rounded down by up to 1/128 of the time until it.
-	// All rows of a group have the same Deadline, WaitsForFunds and IsNet.
-	Deadline time.Time
-	// WaitsForFunds gives the row StatusWaiting instead of "insufficient_funds". It needs a Deadline.
-	WaitsForFunds bool
-	// IsNet checks a group on its net effect on each account, instead of row by row.
-	IsNet bool
 }
 
 // Action is an administrative action, such as a governance vote.
@@ -54,7 +45,7 @@ type submissionQueue struct {
 
 // Submit queues one transfer, or an atomic group of 2 to 16. It blocks only while Options.MaxPending
 // rows are pending, and ctx bounds only that wait. Unless it returns an error, it calls done exactly
-// once with one result for each row; WatchResults follows a StatusWaiting. done runs on a goroutine of the client and must not block or
+// once with one result for each row. done runs on a goroutine of the client and must not block or
 // call Submit, Flush or Close.
 func (c *Client) Submit(ctx context.Context, rows []Transfer, done func([]Result)) error {
 	var e *entry
@@ -79,11 +70,11 @@ func (c *Client) Settle(ctx context.Context, rows ...Transfer) ([]Result, error)
 func (c *Client) SubmitAction(ctx context.Context, action Action) (Result, error) {
 	joint := &jointBatch{body: types.BatchBody{Kind: types.ActionBatch, ActionReference: action.Reference, Action: action.Payload}}
 	for _, key := range action.Signers {
-		signer, signingKey, err := key.getSigner(c.genesis)
+		signer, err := key.getSigner(c.genesis)
 		if err != nil {
 			return Result{}, err
 		}
-		joint.body.Signers, joint.keys = append(joint.body.Signers, signer), append(joint.keys, signingKey)
+		joint.body.Signers, joint.keys = append(joint.body.Signers, signer), append(joint.keys, key.PrivateKey)
 	}
 	body, err := types.DecodeBatchBody(joint.body.Encode())
 	if err != nil {
@@ -91,7 +82,6 @@ func (c *Client) SubmitAction(ctx context.Context, action Action) (Result, error
 	}
 	joint.body = *body
 	e := c.newJointEntry(joint)
-	e.conditions.Deadline = getPostDeadline(action.Payload)
 	if e.rows[0].firm == nil {
 		return Result{}, errors.New("the client has no key with which to check the reference of the action's first signer")
 	}
@@ -133,23 +123,14 @@ func (c *Client) enqueueEntry(ctx context.Context, e *entry, done func([]Result)
 	if err := c.capacity.Acquire(ctx, int64(len(e.rows))); err != nil {
 		return err
 	}
-	e.addToPendingRowCounts(1)
-	err := c.addToQueue(e)
-	if err != nil {
-		e.addToPendingRowCounts(-1)
-		c.capacity.Release(int64(len(e.rows)))
-	}
-	return err
-}
-
-// addToQueue fails only if the client is closed.
-func (c *Client) addToQueue(e *entry) error {
 	queue := &c.queue
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	if c.lifetime.Err() != nil {
+		c.capacity.Release(int64(len(e.rows)))
 		return context.Cause(c.lifetime)
 	}
+	e.addToPendingRowCounts(1)
 	queue.entries, queue.rowCount = append(queue.entries, e), queue.rowCount+len(e.rows)
 	if queue.rowCount >= min(maxJobRows, maxJobBatches*c.options.MaxBatch) {
 		c.startJob()
@@ -165,16 +146,6 @@ func (c *Client) flushQueue() {
 	if len(c.queue.entries) > 0 {
 		c.startJob()
 	}
-}
-
-// startTask runs task on a goroutine that Close waits for, unless the client is closed.
-func (c *Client) startTask(task func()) (isStarted bool) {
-	c.queue.mutex.Lock() // Close takes it between the end of the lifetime and its wait.
-	defer c.queue.mutex.Unlock()
-	if isStarted = c.lifetime.Err() == nil; isStarted {
-		c.tasks.Go(task)
-	}
-	return isStarted
 }
 
 // startJob hands the queued entries to a new job. The caller holds the queue's mutex.

@@ -65,7 +65,7 @@ func GetAudience(endpointURL string) (string, error) {
 }
 
 // SignToken returns the token for claims.
-func SignToken(key crypto.Ed25519Signer, claims Claims) (string, error) {
+func SignToken(key *crypto.Ed25519PrivateKey, claims Claims) (string, error) {
 	token := append([]byte(domainTag), claims.ChainID[:]...)
 	publicKey := key.GetPublicKey()
 	token = append(token, publicKey[:]...)
@@ -76,10 +76,7 @@ func SignToken(key crypto.Ed25519Signer, claims Claims) (string, error) {
 		}
 		token = append(append(token, byte(len(text))), text...)
 	}
-	signature, err := key.SignMessage(token)
-	if err != nil {
-		return "", fmt.Errorf("sign a read credential: %w", err)
-	}
+	signature := key.Sign(token)
 	return base64.RawURLEncoding.EncodeToString(append(token, signature[:]...)), nil
 }
 

@@ -81,8 +81,7 @@ miss was measured with both clients in one process, on a starved machine and bef
 Two runs of 130 s gave 1.09 s and, while the load average rose to 173, 3.05 s. They peaked at 1,270 MiB, and a heap profile put 620 MB
 in the reference window. One run with the statement index gave 1.60 s, and a later one 1.08 s.
 
-`go test ./internal/testkit/processtest -run '^$' -bench QuietFirm -benchtime 1x` gave the table, when its chain had 12 accounts and it had no
-strategies for the settlement calls or for waiting rows. The next section has the later runs. Four validators of two threads and all
+`go test ./internal/testkit/processtest -run '^$' -bench QuietFirm -benchtime 1x` gives the table. Four validators of two threads and all
 callers share 8 cores. Each node has a data limit of 1.5 GB. A strategy named after a call repeats its most expensive request from 64 workers
 with a credential and 64 without. The quiet firm pays for 6 s, 120 times through the SDK and 120 times through `SubmitBatch`; the worse p99 is shown.
 Connections use TLS unless stated. Other jobs shared the cores, most of all in each row's first run, where a node often got a third of the CPU time that it used in the later ones.
@@ -148,49 +147,12 @@ Connections use TLS unless stated. Other jobs shared the cores, most of all in e
 The main path still carried 200,000 transfers a second for 8 s on four validators, 31% of them from one firm, with a p99 of 1.19 s (one run, before the
 signature limit). That firm spent 37 ms in the `connection` lane of the node that was examined.
 
-## A million accounts, on an otherwise idle machine
-
-The chain now has a million accounts. There are 49 strategies, with six for the settlement calls and `waiting-rows`, which keeps a firm's queue
-full of rows that wait on many accounts and expire together. The TLS variant ran three times on each of two commits, alternately: 3c78e80, before the
-[bound on waiting rows](waiting-for-funds.md), and 530724d, 41 commits later. Four shards ran side by side on 32 AMD EPYC cores, each with its own chain and 8 cores:
-
-```sh
-go test -c -o quiet.test ./internal/testkit/processtest
-taskset -c 0-7 ./quiet.test -test.run '^$' -test.bench 'QuietFirm/^tls$/^[a-m]' -test.benchtime 1x
-# The other shards: ^[n-zA-E], ^[F-G] and ^[H-Z].
-```
-
-| Quiet p99 in s, beside | 3c78e80 | 530724d |
-|---|---|---|
-| `none` | 0.99, 1.01, 1.01 | 1.01, 1.01, 0.99 |
-| `waiting-rows` | **2.16, 1.70, 1.63** | 1.12, 1.17, 1.19 |
-| `handshakes` | **1.41**, 1.22, 1.23 | **1.34**, 1.07, **1.39** |
-| `handshakes-from-another-address` | 1.02, 1.03, 0.99 | 1.03, 1.00, 1.01 |
-| `every-call` | 1.20, 1.22, 1.26 | 1.28, 1.21, 1.19 |
-| `expanding-requests` | 1.21, 1.20, 1.16 | 1.17, 1.15, 1.16 |
-| `SubmitBatch` | 1.16, 1.17, 1.18 | 1.14, 1.15, 1.11 |
-| `single-row-batches` | 1.14, 1.20, 1.13 | 1.08, 1.08, 1.13 |
-| `wrong-signatures` | 1.02, 1.02, 1.02 | 0.99, 1.02, 1.02 |
-| The worst of the six settlement calls | 1.04, 1.04, 1.03 | 1.04, 1.04, 1.04 |
-| The worst of the other 34 | 1.11, 1.08, 1.08 | 1.06, 1.07, 1.08 |
-
-| Highest of all strategies | 3c78e80 | 530724d |
-|---|---|---|
-| Peak MiB | 665, 720, 726 (`waiting-rows`) | 571, 588, 585 (`evidence-from-another-address`) |
-| Slowest evidence call, s (`many-votes-from-another-address`) | 1.89, 1.90, 1.52 | 1.63, 1.80, 1.51 |
-
-No node exited. At 530724d, 48 strategies met the target of 1.3 s in every run, and `handshakes` missed it in two of three.
-
 ## Not covered
 
+- `wrong-signatures` missed the target in one of two runs. A firm that also calls anonymously holds two payment slots, which is both threads of these nodes.
 - A new connection has no credential yet, so it waits for the handshakes of its own address, and for one of every other busy address.
-  That is the likely cause of the `handshakes` miss, since the quiet firm connects from the noisy caller's address after the load has started. It was not profiled.
-- A firm that also calls anonymously holds two payment slots, which is both threads of these nodes. `wrong-signatures` missed the target in one
-  of two runs on the busy machine, and in none of six on the idle one.
 - TCP connections that are opened and closed without any data are not charged.
 - Anonymous callers at one address are told apart only by connection. Large vote submissions from the submitter's own address made its
   calls fail or take 15 s; that was not repeated after the last change.
 - An evidence address may work half of the time. The limiter that the arbiter replaced allowed a quarter.
-- Each chain starts with only five large blocks, so reads of its history are cheaper than on a real one.
-- A strategy lasts about 8 s, so the reference window is far from full, and a p99 is the second slowest of 120 calls. The runs of 130 s and the
-  variants without TLS and with the statement index were not repeated on the idle machine.
+- The chain had 12 accounts and five large blocks, so account proofs, previews and replays were cheaper than on a real one.

@@ -17,9 +17,7 @@ Judging parents later did not change the recovery from dropping relays much. In 
 to 9 had a p99 of 3.1, 4.6, 2.0, 2.7, 1.8 and 5.8 s before, and 2.4, 4.5, 1.5, 2.5, 3.6 and 5.6 s after. In the two worst, the trees take
 about 10 s from the first dropped batch to heal, and afterwards no round is lost.
 
-## Not repaired then
-
-[flow-control.md](flow-control.md) has the later repairs.
+## Not repaired
 
 - That recovery time, and [batches that only the proposer is sent](data-path-comparison.md#verdict).
 - With 4 to 40 sites of very unequal size, up to 28 of 1,200 honest claims exceed a parent's 32 children. The limit above adds up to 10.

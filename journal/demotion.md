@@ -60,46 +60,16 @@ The middle runs of `proposer-capture` and `resource-exhaustion` stalled in the s
 In `invalid-votes`, the validators that distrusted a proposer ignored its proposal, got it late by forwarding, and probably refused it; a distrusted proposer now has
 one proposal read each round. The faulty firms of `withholding` keep about half of their turns, because a block that few refuse demotes nobody.
 
-## Blocks that split the voters
+### Why `withholding` misses its target
 
-With 200 validators, `withholding` then had a p99 of 3.57 s. In most lost rounds the proposal came late, a minority refused it for an omitted batch, the others
-prevoted, and the faulty validators abstained. That gave neither a polka nor a quorum's complaint.
+With 80 validators and 8,000 transfers a second on a busy machine (p99 2.8 s), every round lost after start-up had a faulty proposer. In most, the
+proposal came late, 4 to 22 of the 52 honest validators refused it for an omitted batch, the others prevoted, and the faulty ones abstained.
+That gives neither a polka nor a quorum's complaint, and costs about 0.9 s. Two such rounds in a row exceed the target.
 
-| Option | Result |
+| Option | Why it was not built |
 |---|---|
-| A refuser prevotes after all once half of the power has | Not built: the proposer aims for a larger minority |
-| A complaint needs only over a third | Not built: the faulty firms and one slow validator could demote an honest firm |
-| Prevoters complain whenever a round gets no polka | Not built: 30% abstaining and one honest pause would do the same |
-| Two ages, of which the lower causes a complaint and the higher a refusal | Not built: a faulty entry node shows a batch to a few, at any age |
-| A refusal stands only if a majority refuses | Built, and **wrong**: the proposer shows its block to a third, which then withdraws. Omissions rose from 5 in 5,000 runs to 36 in 3,000 |
-| The same, and a validator that lacks the block objects too | Chosen |
+| A validator that refused prevotes after all, once half of the power has | The proposer aims for a larger minority instead |
+| A complaint needs only over a third | The faulty firms and one slow validator could demote an honest firm |
+| Prevoters complain too if a late proposal gets no polka | A timely block that omits a few batches splits the voters as well. It would still stop the scenario's strategy, and is the next thing to try |
 
-The price is a smaller margin. A censor needs a sixth of the power to accept its block by mistake, instead of a third. An honest proposer is demoted
-if a sixth objects by mistake, the faulty third joins, and the round then fails.
-
-## Cheaper lost rounds
-
-Demotion alone does not meet the target: a firm saves its one wasted turn for a run of faulty proposers. So each lost round must be short.
-
-`zuvaro-testkit simulate-load --fault waste`, `split` and `leave`, each with seeds 1 and 2: 40 validators, 300 transfers a second, 120 s, 30% of the power faulty. They
-waste turns, collect nothing and cast only confirms. The table has the mean and the worst p99 of those six runs, in seconds. Without faults the p99 is 1.01 and 1.26.
-A run has only a few long delays, so differences below 0.2 s are noise.
-
-| Change | Local | Global |
-|---|---|---|
-| None | 1.92, 3.44 | 4.89, 6.12 |
-| Only: a slow parent lengthens the timers by at most 200 ms, unless three heights were slow | 1.73, 2.16 | 4.69, 6.66 |
-| Only: voters allow for the fetch of a polka's block only if they know of a polka | 1.62, 1.89 | 4.55, 5.35 |
-| Only: rounds 3 and 4 keep the short timers | 1.92, 3.44 | 4.89, 6.12 |
-| Only: objections | 1.59, 1.90 | 4.25, 5.41 |
-| Objections, and a late abstention counts as silence | 1.65, 1.98 | 3.83, 5.21 |
-| Objections, and a quorum's complaint ends the round | 1.55, 1.89 | 3.49, 4.39 |
-| Objections, and the first retry of a vote after 200 ms | 1.73, 2.15 | 4.01, 6.13 |
-| All, and the parent's time counts without its round trips | 1.44, 1.59 | 3.24, 4.64 |
-| All, and timers start a quarter of an interval sooner after a late parent | 1.40, 1.62 | 2.84, 3.28 |
-
-The short timers of rounds 3 and 4 changed none of these runs. They are kept because a faulty proposer of round 3 otherwise costs 5 s.
-
-On the global network a lost round still costs about 1.05 s: 350 ms of allowance, and four round trips for the locks, the proposal, the complaints and the timeouts. Three faulty
-proposers in a row therefore exceed the target, which is 1.5 s above the wait without faults. Sending the timeout with the complaint would save one round trip. It was not built, because
-the faulty firms could then complete the timeout certificate and withhold the complaint.
+[performance.md](../docs/performance.md#faulty-firms) has the runs with 200 validators.

@@ -9,7 +9,7 @@ slowing transfers. These choices were made by reasoning and are checked by tests
 | Replay of a proposal | A sequence number: enacting one proposal voids the votes on every other | A deadline, and the hash remembered until then |
 | Signed bytes | JSON, which a person can read, but whose decoding would become a consensus rule | A binary encoding. The file is JSON, and the CLI prints what the bytes say. Titles are printable ASCII |
 | The accused's vote | Leaving it out of the votes only: a firm with a third could never be penalized | Out of the total too. Such a proposal has no other change, or under two thirds of all power could pass anything |
-| What a bond is tied to | The current key: rotation would escape | A membership for each key and power, kept until the evidence registry has expired its last height |
+| What a bond is tied to | The current key: rotation would escape | A tenure for each key and power, kept until the evidence registry has expired its last height |
 | A bond that falls short | Removing its validators at the cutoff: one parameter change could hand the chain to a few firms | They stay until a vote |
 | Funds of a pending group | Reserving them: a second balance in every leaf and in the transfer path | No reservation. A short account fails the approval, not the group |
 | Expiry of groups | A sweep in each block | Derived from the parent's time when read. Time only rises, so the state is final |

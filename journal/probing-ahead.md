@@ -24,5 +24,3 @@ Simulated global network, 48 validators with firms spread over the sites, 30 s, 
 
 The remaining wait is the first vanished proposer, which nothing predicts. A chain that loses no round sends no probe ahead.
 The second step at first gained nothing, because the probe ahead used up the round's only probe of its own proposer.
-
-[The tail when machines fail](failure-tail.md) later replaced the 30 s of probes after a lost round by suspicion from participation data.

@@ -187,7 +187,7 @@ The memory of that many open tables was not measured.
 | One hash table on disk | It would need one read instead of six, but a random write for every insert, and a second structure to recover |
 | Pruning old references | Exactly once would no longer hold for ever |
 
-The projection in [the table below](#the-projected-cost) takes 0.75 times the size ratio as a level's write amplification (3.5 to 5.4 were measured
+The projection in [storage.md](../docs/storage.md#cost-of-the-index) takes 0.75 times the size ratio as a level's write amplification (3.5 to 5.4 were measured
 at a ratio of 5.7), 13 ns of CPU for each byte written, and a time in proportion to the levels.
 
 ## Placement
@@ -227,23 +227,3 @@ with a ticker, so the worker now writes a probe file before it tries again.
 - **A merge operator keeps the lowest position.** Backfill runs downwards, and a client that skips the history check can
   use a reference again after the window. A read before each write would add the cost of a miss to every insert.
 - **The assignment uses the number of genesis firms.** With the current number, each admission would move every index.
-
-## The projected cost
-
-A check of an unused reference reads 64 bytes of a Bloom filter at each level of the index. Ascending references need no filter. Random ones, such
-as UETRs, stay off the disk while the page cache holds 1.7 bytes for each. Beyond that a call overlaps up to 16 reads.
-
-The curve is for random references of 32 bytes from a firm that sends 3,450 a second, as the largest does at 15,000. The first two rows are
-[measured](#a-billion-references), the first with shorter index values; the others, and values after ~, are projected from the number and the sizes of the levels.
-
-| References | Age | Disk | Filters | Levels | Check of 50, cached | With no page cache | Written a reference | CPU of inserts |
-|---|---|---|---|---|---|---|---|---|
-| 100 million | 8 hours | ~5.5 GB | ~0.17 GB | 3 | 0.6 ms | ~4 ms | ~0.4 kB | 0.015 cores |
-| 1 billion | 3 days | 55 GB | 1.7 GB | 4 | 0.9 to 1.2 ms | 4.8 to 6.3 ms | 0.57 kB, rising to ~0.9 | 0.025 cores, rising to ~0.04 |
-| 10 billion | 5 weeks | 0.55 TB | 17 GB | 5 | 1.5 ms | 8 ms | 1.3 kB | 0.06 cores |
-| 110 billion | 1 year | 6 TB | 190 GB | 6 | | 10 ms | 1.7 kB | 0.08 cores |
-| 1.1 trillion | 10 years | 60 TB | 1.9 TB | 6 | | 10 ms | 2.6 kB | 0.12 cores |
-
-There are at most six levels, so a check stays near 1% of a transfer's latency. A node that answers all of that firm's checks then needs an SSD
-for 10,000 to 20,000 random reads a second, and about a core for them on a virtual disk. The index took 107 MB of memory at
-a billion references, about as at 100 million. The open-file limit must be at least 8 for each GiB of the index.

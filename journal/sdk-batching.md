@@ -160,25 +160,3 @@ The limiters were removed one at a time in the same way:
 | Resend budget | 12 validators far beyond saturation: 26.0 / 20.2, 19.7 / 20.5, 30.8 / 25.4 | Yes, for its [gain near saturation](#resends-under-overload), which these runs did not repeat. It did not help here |
 | Admission window, and its exemption for small firms | [Measured before](saturation-scheduling.md#a-backlog-that-sustained-itself) | Yes |
 | One queue for a firm's checks | [Measured before](#after-an-outage) | Yes |
-
-## The limiters, once more
-
-The admission window came after the other limiters, and could have made them redundant. Each was switched off alone. Twelve validators and the client shared six
-cores of a quiet machine; the five variants ran at once, and changed cores between six runs of 12 s. Every run passed the model check. Medians:
-
-| Without | p99, s: a burst of 220,000/s | A burst of 24,000/s, one signature each | A pause of 5 s at 50,000/s: p50, p99 | Kept |
-|---|---|---|---|---|
-| Nothing | 5.7 | 4.4 | 2.8, 6.7 | |
-| The limit of 256 unanswered submissions | 5.4 | 4.0 | 2.7, 6.6 | No |
-| The resend budget | 5.6; slower in five runs of six, by 0.5 to 1.4 s | 4.7 | 2.7, 6.6 | Yes |
-| Both | 5.7 | 4.7 | 2.7, 6.4 | |
-| The linger of 1 ms a job | 5.7 | 4.7 | 3.3, 6.7; 27 transfers a signature instead of 35 | Yes |
-
-The budget's gain is near the noise: with the limit gone, the bursts were 0.3 s slower on average without it, in eight pairs of twelve. Three limiters remain: the admission window, the resend budget, and one queue for a firm's checks.
-
-## Hedged receipt requests
-
-In a rehearsal of the fault run, repeats of old rows kept every machine fully busy, with 14,310 `GetReceipts` calls in flight. A request was allowed 1 ms a row, but
-a node decodes a block for each height. So it went to 2, 4 and 8 further nodes, which decoded the same blocks. It now has 1 s and 50 ms a height more, and adds one node at a time.
-Its heights, at most 16, all start at the same node. One request for each height was not built: a repeated file of many heights would pay a round trip for each.
-The cost is that a silent node delays a repeat's receipt by 1.2 s instead of 0.1 s.

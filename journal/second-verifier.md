@@ -33,7 +33,7 @@ After these changes, seeds 1 and 2 (11,500 inputs each) gave no disagreement. Se
 | JSON | `JSON.parse` hides repeated members and rounds integers; a tokenizer library does neither | `jsonc-parser`, with comments off |
 | Status page | Rendering in the browser from the API costs the node an evidence list for each viewer. Rendering on the node allows one shared cache | On the node, with `html/template`, which also escapes all text |
 
-`go test -bench . ./internal/node/statuspage` with 40 firms, on a 32-core machine that was shared and overloaded: 2.8 ms to
+`go test -bench . ./web/status` with 40 firms, on a 32-core machine that was shared and overloaded: 2.8 ms to
 render the page, which happens at most every 2 s, and 60 µs to serve it from the cache.
 
 ## Wrong guesses

@@ -67,17 +67,4 @@ Decoding the signatures took 25%, most of it the square root of `R`; their sum 1
 | Sending the x coordinate of `R`, which replaces the square root by a check | It would save about a fifth, but adds 32 bytes a signature, and the library cannot build a point from coordinates |
 | Each validator skips a third of the signatures | A forged transfer would then need only a third of the power to commit, instead of two thirds |
 | Weights of 64 bits | About 5%, for a weaker bound than the usual one |
-| Field arithmetic with AVX-512 IFMA | No maintained library has it with these acceptance rules; see below |
-
-## Vector arithmetic of our own
-
-`8197ed8` decoded and weighted the points `R` eight at a time, in 200 lines of C with AVX-512 IFMA. Its tests compared it with the library on
-boundary encodings and every digit. Microseconds a signature, three alternating runs on a shared machine:
-
-| Signatures in a call | 45 | 256 | 2,048 |
-|---|---|---|---|
-| **The library** | 24.9, 26.4, 22.8 | 15.2, 14.9, 13.3 | 6.9, 7.4, 9.9 |
-| Vector arithmetic | 11.5, 12.1, 11.2 | 5.2, 5.0, 4.8 | 3.4, 3.9, 2.7 |
-
-With 200 validators and 35,000 a second offered, one run executed 23,500 a second on 0.41 cores a validator, against 17,500 on 0.54 with the library and `GOMAXPROCS=4`. `83abf5f` removed it: the system is
-written in Go on maintained libraries, and an error in that code could make validators on different processors disagree. [capacity.md](capacity.md) has the other changes.
+| Field arithmetic with AVX-512 IFMA | No maintained library has it with these acceptance rules |

@@ -165,18 +165,3 @@ Seed 2776 at `e5677ae` had another cause: a silent partition lost a late round's
 **Still failing** at `0fae7ba`: 6 of the 2,009 runs on timely links among seeds 1 to 20,000. In five (10444, 12312, 12735, 13107, 15034), faulty relays dropped batches or starved
 nodes, and a block omitted a batch 0.56 to 1.16 s old; their causes were not traced. In 12483, one of two honest validators lagged by three 200 ms heights, and the other complained
 as soon as its block arrived, which with the faulty keys is a quorum. Four more runs lost an honest proposer's round.
-
-## A million seeds
-
-At `530724d`, seeds 1 to 800,064 and the 200,016 from 1,000,000,000,000 took about 19 core-hours. None broke agreement, lost data or named an
-honest validator in evidence. Twelve failed, and fail at `5e8119c` too. Only the last was traced.
-
-| Failure | Seeds |
-|---|---|
-| A complaint against an honest proposer can be certified on timely links | 15596, 153996, 357906, 599352, 615328, 654537, 1000000163420 |
-| An honest validator is passed over on timely links | 29231, 294064 |
-| A block omits a batch that was admitted 0.9 to 1.0 s before it was due | 556656, 1000000082367 |
-| Not every honest node holds every block after 90 s | 793893 |
-
-In the last, with 200 ms blocks and a state sync threshold of 1 height (the default is 100), three nodes that did not vote were still installing one snapshot
-after another when the run ended. The validators committed normally.

@@ -53,24 +53,3 @@ With these changes, 3 of the 5,975 timely runs in seeds 1 to 60,000 still omitte
 echoed early to the entry node and late to the others. In 30473 and 44267 the block was due as its height began, and no offer of the
 previous height bound it. Passes end with the proposal; continuing them was not built, because every validator would
 then verify, in each slow height, the batches that arrived after the cut.
-
-## Closing those gaps
-
-A variant of the timely runs always has audited batches, and in 60% of the runs a censor with slow relays. It finds about twenty times as many failures a run.
-
-| Build | Failing runs | Cause of most |
-|---|---|---|
-| Before | 8 of 3,000 | A relay delivers a batch to its entry node alone |
-| A batch is announced if it is in no slice, whether or not it has echoed | 5 of 5,000 | An early proposal whose parts come late; no passes after a proposal |
-| A block is judged when it is complete, and passes last until the round ends; [objections](demotion.md#blocks-that-split-the-voters) | 1 of 3,000 | Pulls went round two parents that both waited |
-| A root of any tree pulls from the proposer; a cut follows the parent's certificate, not its proposal | 1 of 8,000 | Validators' timers differed by the parent's arrival |
-| Announcements pause during the votes on every block (for the highest rates) | 5 of 8,000 | An early proposal switched them off |
-| They pause only for a block of over 2 MiB; a distant validator objects earlier | 1 of 9,000 | See below |
-| Tried: offers start at once after a parent from the future, and only those that were sent bind | 29 of 12,000 | No offer binds a block that is proposed at once. Reverted |
-
-What remains needs three things at once: a parent from the future that reaches the next proposer and the voters at different times, so that an honest block is early;
-a faulty entry node that shows a batch to the voters alone; and abstention. An early block is judged by what could have been offered, so the honest proposer is then
-refused. Offering throughout the interval would close that, but scans the pool ten times a height.
-
-**Large blocks.** At 150,000 transfers a second, 166 of 200 validators refused an honest proposer on a slow machine, and the backlog took 10 s to drain. A large block is
-now refused only if a firm has less in it than it omits.

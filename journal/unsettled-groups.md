@@ -26,5 +26,5 @@ The reference index keeps the first use, on which duplicate detection and the ag
 in a table of their own, which costs nothing for plain transfers. The state answers first, since it has each poster's
 latest 512 groups.
 
-In the first version of the post, an expired group has no resolution, and `transfer get` adds the state from `ListGroups`.
-[waiting-results.md](waiting-results.md) covers rows that wait for funds.
+An expired group has no resolution: expiry follows from the time, and every outcome belongs to a batch. `transfer get` adds
+the state from `ListGroups`.

@@ -109,8 +109,8 @@ func (a Asset) AppendTo(buffer []byte) []byte {
 	return append(append(append(buffer, a.codeLength), a.code[:a.codeLength]...), a.decimals)
 }
 
-// readAsset reads a valid asset.
-func readAsset(reader *codec.Reader) (asset Asset) {
+// ReadAsset reads a valid asset.
+func ReadAsset(reader *codec.Reader) (asset Asset) {
 	asset.read(reader)
 	return asset
 }

@@ -97,17 +97,17 @@ func NewTime(wallTime time.Time) Time {
 // ToTime converts to a UTC time.Time.
 func (t Time) ToTime() time.Time { return time.UnixMilli(int64(t)).UTC() }
 
-// readHash reads 32 bytes.
-func readHash(reader *codec.Reader) (hash Hash) {
+// ReadHash reads 32 bytes.
+func ReadHash(reader *codec.Reader) (hash Hash) {
 	reader.ReadInto(hash[:])
 	return hash
 }
 
-// readHeight reads an 8-byte height of at most MaxExactInteger.
-func readHeight(reader *codec.Reader) Height { return Height(readExactInteger(reader)) }
+// ReadHeight reads an 8-byte height of at most MaxExactInteger.
+func ReadHeight(reader *codec.Reader) Height { return Height(readExactInteger(reader)) }
 
-// readTime reads an 8-byte time of at most MaxExactInteger.
-func readTime(reader *codec.Reader) Time { return Time(readExactInteger(reader)) }
+// ReadTime reads an 8-byte time of at most MaxExactInteger.
+func ReadTime(reader *codec.Reader) Time { return Time(readExactInteger(reader)) }
 
 func readExactInteger(reader *codec.Reader) uint64 {
 	value := reader.ReadUint64()

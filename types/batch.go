@@ -24,9 +24,7 @@ const (
 )
 
 const (
-	// A batch has batchVersion2 exactly if it has Conditions.
-	batchVersion1, batchVersion2 = 1, 2
-
+	batchVersion  = 1
 	signatureSize = len(crypto.Ed25519Signature{})
 	signerSize    = 2 + len(crypto.Ed25519PublicKey{})
 )
@@ -42,9 +40,8 @@ type BatchBody struct {
 	Kind BatchKind
 	// CheckedHeight is a height up to which the signers found their references unused.
 	CheckedHeight Height
-	Conditions
-	Signers   []Signer
-	Transfers []Transfer
+	Signers       []Signer
+	Transfers     []Transfer
 	// RowSigners holds, in a group, the index into Signers for each row.
 	RowSigners []uint8
 	// ActionReference and Action are set in an action batch. Execution decodes Action.
@@ -63,12 +60,8 @@ type Batch struct {
 
 // Encode returns the canonical encoding of the body.
 func (b *BatchBody) Encode() []byte {
-	buffer := make([]byte, 0, 16+conditionsSize+len(b.Signers)*(signerSize+signatureSize)+len(b.Transfers)*48+len(b.Action))
-	buffer = binary.BigEndian.AppendUint64(append(buffer, batchVersion1, byte(b.Kind)), uint64(b.CheckedHeight))
-	if b.HasConditions() {
-		buffer[0] = batchVersion2
-		buffer = AppendConditions(buffer, b.Conditions)
-	}
+	buffer := make([]byte, 0, 16+len(b.Signers)*(signerSize+signatureSize)+len(b.Transfers)*48+len(b.Action))
+	buffer = binary.BigEndian.AppendUint64(append(buffer, batchVersion, byte(b.Kind)), uint64(b.CheckedHeight))
 	buffer = binary.AppendUvarint(buffer, uint64(len(b.Signers)))
 	for _, signer := range b.Signers {
 		buffer = append(binary.BigEndian.AppendUint16(buffer, uint16(signer.Firm)), signer.Key[:]...)
@@ -86,27 +79,17 @@ func (b *BatchBody) Encode() []byte {
 // getRowsOffset returns the offset of the first row in the encoding of a transfer batch or a group.
 func (b *BatchBody) getRowsOffset() int {
 	const versionKindAndHeightSize = 10
-	offset := versionKindAndHeightSize + codec.GetUvarintSize(uint64(len(b.Signers))) + len(b.Signers)*signerSize +
+	return versionKindAndHeightSize + codec.GetUvarintSize(uint64(len(b.Signers))) + len(b.Signers)*signerSize +
 		codec.GetUvarintSize(uint64(len(b.Transfers)))
-	if b.HasConditions() {
-		offset += conditionsSize
-	}
-	return offset
-}
-
-// HasConditions reports whether the batch has a deadline or a flag, which only protocol 2 allows.
-func (b *BatchBody) HasConditions() bool { return b.Conditions != Conditions{} }
-
-// GetRowSigner returns the signer that authorizes the row at index.
-func (b *BatchBody) GetRowSigner(index int) *Signer {
-	if b.Kind == GroupBatch {
-		return &b.Signers[b.RowSigners[index]]
-	}
-	return &b.Signers[0]
 }
 
 // GetRowFirm returns the firm that authorizes the row at index.
-func (b *BatchBody) GetRowFirm(index int) FirmID { return b.GetRowSigner(index).Firm }
+func (b *BatchBody) GetRowFirm(index int) FirmID {
+	if b.Kind == GroupBatch {
+		return b.Signers[b.RowSigners[index]].Firm
+	}
+	return b.Signers[0].Firm
+}
 
 // IsInWindow reports whether a block at height may include the batch.
 func (b *BatchBody) IsInWindow(height Height, referenceWindow uint64) bool {
@@ -120,22 +103,10 @@ func GetBatchSigningBytes(chainID, id Hash) []byte {
 
 // Sign signs the body with keys, which are in the order of Signers.
 func (b *BatchBody) Sign(chainID Hash, keys ...*crypto.Ed25519PrivateKey) (*Batch, error) {
-	signers := make([]crypto.Ed25519Signer, len(keys))
-	for index, key := range keys {
-		signers[index] = key
-	}
-	return b.SignWith(chainID, signers...)
-}
-
-// SignWith is Sign for keys that may be outside the process.
-func (b *BatchBody) SignWith(chainID Hash, keys ...crypto.Ed25519Signer) (*Batch, error) {
 	encoded := b.Encode()
 	message := GetBatchSigningBytes(chainID, crypto.HashBytes(encoded))
 	for _, key := range keys {
-		signature, err := key.SignMessage(message)
-		if err != nil {
-			return nil, err
-		}
+		signature := key.Sign(message)
 		encoded = append(encoded, signature[:]...)
 	}
 	return decodeBatchInPlace(encoded)
@@ -170,20 +141,9 @@ func DecodeBatchBody(data []byte) (*BatchBody, error) {
 	})
 }
 
-// readPrefix reads the fields before the signers.
-func (b *BatchBody) readPrefix(reader *codec.Reader) {
-	version := reader.ReadUint8()
-	if version != batchVersion1 && version != batchVersion2 {
-		reader.Fail("batch has version %d, expected %d or %d", version, batchVersion1, batchVersion2)
-	}
-	b.Kind, b.CheckedHeight = BatchKind(reader.ReadUint8()), readHeight(reader)
-	if version == batchVersion2 {
-		b.Conditions = readConditions(reader, b.Kind)
-	}
-}
-
 func (b *BatchBody) readFields(reader *codec.Reader) {
-	b.readPrefix(reader)
+	reader.ExpectVersion("batch", batchVersion)
+	b.Kind, b.CheckedHeight = BatchKind(reader.ReadUint8()), ReadHeight(reader)
 	b.Signers = make([]Signer, reader.ReadCount(MaxBatchSigners, signerSize))
 	for index := range b.Signers {
 		b.Signers[index].Firm = FirmID(reader.ReadUint16())

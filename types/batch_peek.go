@@ -6,9 +6,10 @@ import "github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 // for an action, and if the first fields are malformed.
 func FindTransferFirm(encoded []byte) (FirmID, bool) {
 	reader := codec.NewReader(encoded)
-	var prefix BatchBody
-	prefix.readPrefix(reader)
+	reader.ExpectVersion("batch", batchVersion)
+	kind := BatchKind(reader.ReadUint8())
+	ReadHeight(reader)
 	reader.ReadCount(MaxBatchSigners, signerSize)
 	firm := FirmID(reader.ReadUint16())
-	return firm, reader.GetError() == nil && prefix.Kind != ActionBatch
+	return firm, reader.GetError() == nil && kind != ActionBatch
 }

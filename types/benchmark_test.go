@@ -7,7 +7,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -35,7 +34,7 @@ func BenchmarkDecodeSlice(b *testing.B) {
 	slice := types.NewSlice(newBenchmarkBatches(450))
 	b.ReportAllocs()
 	for b.Loop() {
-		chaintest.Must(wire.ReadSlice(codec.NewReader(slice.Bytes), slice.Hash))
+		chaintest.Must(types.ReadSlice(codec.NewReader(slice.Bytes), slice.Hash))
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(slice.Batches)*benchmarkRowCount), "ns/transfer")
 }

@@ -74,17 +74,17 @@ func (b *Block) AppendTo(buffer []byte) []byte {
 	return buffer
 }
 
-// readBlock reads a block whose body matches its header. The block aliases the reader's bytes.
-func readBlock(reader *codec.Reader) *Block {
+// ReadBlock reads a block whose body matches its header. The block aliases the reader's bytes.
+func ReadBlock(reader *codec.Reader) *Block {
 	reader.ExpectVersion("block", blockVersion)
-	header := readHeader(reader)
+	header := ReadHeader(reader)
 	report, participation := readScheduleData(reader)
-	evidence := readEvidenceList(reader)
+	evidence := ReadEvidenceList(reader)
 	slices := make([]*Slice, reader.ReadCount(MaxBlockSlices, 1))
 	for index := range slices {
 		var err error
 		data := reader.ReadBytes(MaxSliceBytes)
-		if slices[index], err = readSlice(codec.NewReader(data), crypto.HashBytes(data)); err != nil {
+		if slices[index], err = ReadSlice(codec.NewReader(data), crypto.HashBytes(data)); err != nil {
 			reader.Fail("slice %d: %w", index, err)
 			return nil
 		}
@@ -97,7 +97,7 @@ func readBlock(reader *codec.Reader) *Block {
 }
 
 // DecodeBlock decodes a block whose body matches its header.
-func DecodeBlock(data []byte) (*Block, error) { return codec.Decode(slices.Clone(data), readBlock) }
+func DecodeBlock(data []byte) (*Block, error) { return codec.Decode(slices.Clone(data), ReadBlock) }
 
 // Manifest names the parts of a block: its slices by SliceHashes, and its encoded evidence list, if
 // any, by the payload's EvidenceRoot.
@@ -114,13 +114,13 @@ func (m *Manifest) AppendTo(buffer []byte) []byte {
 	return appendHashes(binary.AppendUvarint(buffer, uint64(len(m.SliceHashes))), m.SliceHashes...)
 }
 
-// readManifest reads a manifest whose slice hashes, report and participation data match its header.
-func readManifest(reader *codec.Reader) *Manifest {
-	manifest := &Manifest{Header: readHeader(reader)}
+// ReadManifest reads a manifest whose slice hashes, report and participation data match its header.
+func ReadManifest(reader *codec.Reader) *Manifest {
+	manifest := &Manifest{Header: ReadHeader(reader)}
 	manifest.Report, manifest.Participation = readScheduleData(reader)
 	manifest.SliceHashes = make([]Hash, reader.ReadCount(MaxBlockSlices, crypto.HashSize))
 	for index := range manifest.SliceHashes {
-		manifest.SliceHashes[index] = readHash(reader)
+		manifest.SliceHashes[index] = ReadHash(reader)
 	}
 	payload := &manifest.Header.Payload
 	if payload.TransactionRoot != HashSliceList(manifest.SliceHashes) || payload.ParticipationHash != hashScheduleData(manifest.Report, manifest.Participation) {

@@ -9,12 +9,8 @@ const (
 	// An action costs actionBaseRows, and one more row for each actionBytesPerRow of its payload.
 	actionBaseRows    = 64
 	actionBytesPerRow = 16
-	// waitingRowCost is the cost of a row that may wait for funds, and be retried or expired later.
-	waitingRowCost = 4
 	// maxBatchRows is the highest cost of one batch, which must always fit an empty block.
-	maxBatchRows = max(actionBaseRows+MaxActionBytes/actionBytesPerRow, waitingRowCost*MaxBatchTransfers)
-	// MaxBatchWeight bounds Batch.GetWeight.
-	MaxBatchWeight = max(blockBytesPerRow*maxBatchRows, binary.MaxVarintLen32+MaxBatchBytes)
+	maxBatchRows = actionBaseRows + MaxActionBytes/actionBytesPerRow
 )
 
 // BlockBudget counts the rows of one block of protocol version 2, in total and for each firm. Rows bound the
@@ -53,12 +49,14 @@ func (b *BlockBudget) chargeBatches(batches []*Batch, sign int) bool {
 	}
 	for _, batch := range batches {
 		switch batch.Kind {
+		case ActionBatch:
+			chargeFirm(batch.Signers[0].Firm, batch.getRowCost())
 		case GroupBatch:
 			for row := range batch.Transfers {
-				chargeFirm(batch.GetRowFirm(row), batch.getTransferCost())
+				chargeFirm(batch.GetRowFirm(row), 1)
 			}
 		default:
-			chargeFirm(batch.Signers[0].Firm, batch.getRowCost())
+			chargeFirm(batch.Signers[0].Firm, len(batch.Transfers))
 		}
 	}
 	return isWithinLimits
@@ -68,18 +66,11 @@ func (b *Batch) getRowCost() int {
 	if b.Kind == ActionBatch {
 		return actionBaseRows + len(b.Action)/actionBytesPerRow
 	}
-	return len(b.Transfers) * b.getTransferCost()
-}
-
-func (b *Batch) getTransferCost() int {
-	if b.WaitsForFunds {
-		return waitingRowCost
-	}
-	return 1
+	return len(b.Transfers)
 }
 
 // GetWeight returns the part of Parameters.MaxBlockBytes that the batch uses, by its size in a slice or by its rows,
-// whichever is more. It is at most MaxBatchWeight, which is below MaxSliceBytes.
+// whichever is more. It is at most MaxSliceBytes.
 func (b *Batch) GetWeight() int {
 	return max(binary.MaxVarintLen32+len(b.Bytes), blockBytesPerRow*b.getRowCost())
 }

@@ -40,7 +40,7 @@ func (c *Complaint) AppendTo(buffer []byte) []byte {
 	return c.Aggregate.AppendTo(codec.AppendBytes(binary.BigEndian.AppendUint64(buffer, uint64(c.Height)), c.Firm))
 }
 
-// readComplaint reads a complaint. The result does not alias the reader's bytes.
-func readComplaint(reader *codec.Reader) Complaint {
-	return Complaint{Height: readHeight(reader), Firm: string(reader.ReadBytes(MaxNameLength)), Aggregate: readAggregate(reader)}
+// ReadComplaint reads a complaint. The result does not alias the reader's bytes.
+func ReadComplaint(reader *codec.Reader) Complaint {
+	return Complaint{Height: ReadHeight(reader), Firm: string(reader.ReadBytes(MaxNameLength)), Aggregate: ReadAggregate(reader)}
 }

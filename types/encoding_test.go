@@ -9,7 +9,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -43,17 +42,17 @@ func fuzzRoundTrip[T interface{ AppendTo([]byte) []byte }](f *testing.F, sample 
 
 func FuzzBlock(f *testing.F) {
 	_, block := newSampleBlock()
-	fuzzRoundTrip(f, block, wire.ReadBlock)
+	fuzzRoundTrip(f, block, types.ReadBlock)
 }
 
 func FuzzManifest(f *testing.F) {
 	_, block := newSampleBlock()
-	fuzzRoundTrip(f, block.GetManifest(), wire.ReadManifest)
+	fuzzRoundTrip(f, block.GetManifest(), types.ReadManifest)
 }
 
 func FuzzEpochProof(f *testing.F) {
 	fixture, block := newSampleBlock()
-	fuzzRoundTrip(f, &types.EpochProof{Header: block.Header, NextValidators: fixture.Genesis.Validators}, wire.ReadEpochProof)
+	fuzzRoundTrip(f, &types.EpochProof{Header: block.Header, NextValidators: fixture.Genesis.Validators}, types.ReadEpochProof)
 }
 
 func FuzzBatch(f *testing.F) {

@@ -55,13 +55,13 @@ func (p *EpochProof) AppendTo(buffer []byte) []byte {
 	return codec.AppendOptional(buffer, p.NextValidators)
 }
 
-// readEpochProof reads an epoch proof.
-func readEpochProof(reader *codec.Reader) *EpochProof {
-	proof := &EpochProof{Header: readHeader(reader), Commit: readCertificate(reader)}
+// ReadEpochProof reads an epoch proof.
+func ReadEpochProof(reader *codec.Reader) *EpochProof {
+	proof := &EpochProof{Header: ReadHeader(reader), Commit: ReadCertificate(reader)}
 	if reader.SkipPrefix(validatorChangesPrefix) {
 		proof.ValidatorChanges = readValidatorChanges(reader)
 	} else if reader.ReadBool() {
-		proof.NextValidators = readValidatorSet(reader)
+		proof.NextValidators = ReadValidatorSet(reader)
 	}
 	return proof
 }

@@ -41,9 +41,9 @@ func (s EvidenceStatement) AppendTo(buffer []byte) []byte {
 	return append(s.SignedStatement.AppendTo(buffer), s.ValidatorsHash[:]...)
 }
 
-// readEvidenceStatement reads an evidence statement.
-func readEvidenceStatement(reader *codec.Reader) EvidenceStatement {
-	return EvidenceStatement{SignedStatement: readSignedStatement(reader), ValidatorsHash: readHash(reader)}
+// ReadEvidenceStatement reads an evidence statement.
+func ReadEvidenceStatement(reader *codec.Reader) EvidenceStatement {
+	return EvidenceStatement{SignedStatement: ReadSignedStatement(reader), ValidatorsHash: ReadHash(reader)}
 }
 
 // Evidence is two signed statements that are claimed to contradict each other.
@@ -65,13 +65,13 @@ func (e *Evidence) AppendTo(buffer []byte) []byte {
 	return e.Second.AppendTo(e.First.AppendTo(buffer))
 }
 
-// readEvidence reads evidence.
-func readEvidence(reader *codec.Reader) Evidence {
+// ReadEvidence reads evidence.
+func ReadEvidence(reader *codec.Reader) Evidence {
 	var contexts *[2]Context
 	if reader.SkipPrefix(evidenceContextsPrefix) {
-		contexts = &[2]Context{readContext(reader), readContext(reader)}
+		contexts = &[2]Context{ReadContext(reader), ReadContext(reader)}
 	}
-	return Evidence{Contexts: contexts, First: readEvidenceStatement(reader), Second: readEvidenceStatement(reader)}
+	return Evidence{Contexts: contexts, First: ReadEvidenceStatement(reader), Second: ReadEvidenceStatement(reader)}
 }
 
 // EncodeEvidenceList returns the evidence section of a block.
@@ -79,12 +79,12 @@ func EncodeEvidenceList(list []Evidence) []byte {
 	return codec.AppendList(nil, list, (*Evidence).AppendTo)
 }
 
-// readEvidenceList reads the evidence section of a block.
-func readEvidenceList(reader *codec.Reader) []Evidence {
+// ReadEvidenceList reads the evidence section of a block.
+func ReadEvidenceList(reader *codec.Reader) []Evidence {
 	const minEvidenceSize = 256
 	var list []Evidence
 	for range reader.ReadCount(MaxBlockEvidence, minEvidenceSize) {
-		list = append(list, readEvidence(reader))
+		list = append(list, ReadEvidence(reader))
 	}
 	return list
 }

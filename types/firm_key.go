@@ -10,8 +10,8 @@ func AppendPublicKey(key *crypto.Ed25519PublicKey, buffer []byte) []byte {
 	return append(buffer, key[:]...)
 }
 
-// readPublicKey reads the 32 bytes of an Ed25519 public key.
-func readPublicKey(reader *codec.Reader) (key crypto.Ed25519PublicKey) {
+// ReadPublicKey reads the 32 bytes of an Ed25519 public key.
+func ReadPublicKey(reader *codec.Reader) (key crypto.Ed25519PublicKey) {
 	reader.ReadInto(key[:])
 	return key
 }
@@ -21,9 +21,9 @@ func (k *FirmKey) AppendTo(buffer []byte) []byte {
 	return append(AppendPublicKey(&k.PublicKey, buffer), byte(k.Roles))
 }
 
-// readFirmKey reads a key with its roles, which may be none.
-func readFirmKey(reader *codec.Reader) FirmKey {
-	key := FirmKey{PublicKey: readPublicKey(reader), Roles: Roles(reader.ReadUint8())}
+// ReadFirmKey reads a key with its roles, which may be none.
+func ReadFirmKey(reader *codec.Reader) FirmKey {
+	key := FirmKey{PublicKey: ReadPublicKey(reader), Roles: Roles(reader.ReadUint8())}
 	if key.Roles > KnownRoles {
 		reader.Fail("key %s has unknown roles %d", key.PublicKey, key.Roles)
 	}

@@ -40,16 +40,16 @@ func (c *Context) AppendTo(buffer []byte) []byte {
 	return appendHashes(buffer, c.StateRoot, c.ResultsRoot, c.HistoryRoot, c.ValidatorsHash, c.NextValidatorsHash, c.ParametersHash)
 }
 
-// readContext reads a context.
-func readContext(reader *codec.Reader) Context {
+// ReadContext reads a context.
+func ReadContext(reader *codec.Reader) Context {
 	version, validatorsEpoch := ContextVersion1, Epoch(0)
 	if reader.SkipPrefix(byte(ContextVersion2)) {
 		version, validatorsEpoch = ContextVersion2, Epoch(reader.ReadUint64())
 	}
 	return Context{
-		Version: version, ValidatorsEpoch: validatorsEpoch, Height: readHeight(reader), ParentHash: readHash(reader), ParentTime: readTime(reader),
-		StateRoot: readHash(reader), ResultsRoot: readHash(reader), HistoryRoot: readHash(reader),
-		ValidatorsHash: readHash(reader), NextValidatorsHash: readHash(reader), ParametersHash: readHash(reader),
+		Version: version, ValidatorsEpoch: validatorsEpoch, Height: ReadHeight(reader), ParentHash: ReadHash(reader), ParentTime: ReadTime(reader),
+		StateRoot: ReadHash(reader), ResultsRoot: ReadHash(reader), HistoryRoot: ReadHash(reader),
+		ValidatorsHash: ReadHash(reader), NextValidatorsHash: ReadHash(reader), ParametersHash: ReadHash(reader),
 	}
 }
 
@@ -111,11 +111,11 @@ func (p *Payload) AppendTo(buffer []byte) []byte {
 	return appendHashes(buffer, p.TransactionRoot, p.EvidenceRoot, p.ParticipationHash)
 }
 
-// readPayload reads a payload.
-func readPayload(reader *codec.Reader) Payload {
+// ReadPayload reads a payload.
+func ReadPayload(reader *codec.Reader) Payload {
 	return Payload{
-		Time: readTime(reader), Proposer: reader.ReadUint16(),
-		TransactionRoot: readHash(reader), EvidenceRoot: readHash(reader), ParticipationHash: readHash(reader),
+		Time: ReadTime(reader), Proposer: reader.ReadUint16(),
+		TransactionRoot: ReadHash(reader), EvidenceRoot: ReadHash(reader), ParticipationHash: ReadHash(reader),
 	}
 }
 
@@ -135,9 +135,9 @@ func (h *Header) AppendTo(buffer []byte) []byte {
 	return h.Payload.AppendTo(h.Context.AppendTo(buffer))
 }
 
-// readHeader reads a header.
-func readHeader(reader *codec.Reader) Header {
-	return Header{Context: readContext(reader), Payload: readPayload(reader)}
+// ReadHeader reads a header.
+func ReadHeader(reader *codec.Reader) Header {
+	return Header{Context: ReadContext(reader), Payload: ReadPayload(reader)}
 }
 
 // GetHash returns the block hash.

@@ -31,8 +31,7 @@ const (
 	StatusGroupRefused
 	// StatusApprovalRequired: the amount is above the firm's threshold, so it needs a pending group.
 	StatusApprovalRequired
-	// StatusInvalidAction to StatusBondLocked are the failures of actions; docs/statuses.md has their causes. A row can
-	// also have StatusExpired, after its deadline.
+	// StatusInvalidAction and the later statuses occur only in actions; docs/governance.md has their causes.
 	StatusInvalidAction
 	StatusNotFound
 	StatusAlreadyExists
@@ -46,28 +45,17 @@ const (
 	StatusPending
 	// StatusApproved: the approval is recorded, and the group still lacks another.
 	StatusApproved
-	// StatusWithdrawn: the group or the waiting row ended without settlement. The withdrawal and each row have it.
+	// StatusWithdrawn: the group ended without settlement. The withdrawal and each row have it.
 	StatusWithdrawn
 	// StatusApplied is in no block; see Outcome.GetReportedStatus.
 	StatusApplied
-	// StatusWaiting: the row or group waits for funds and has moved nothing. It is interim; see IsInterim.
-	StatusWaiting
-	// StatusMatched: the post repeats a trade that has settled, once, under the firm that posted it first.
-	StatusMatched
-	// StatusDebitLimitExceeded: the amount would take a key above its cumulative debit limit.
-	StatusDebitLimitExceeded
-	// StatusKeyRevoked: a key that authorized the row lost its role while the row waited.
-	StatusKeyRevoked
-	// StatusQueueFull: a firm has too many waiting rows, or too many rows in open posts. The reference stays unused.
-	StatusQueueFull
 )
 
 var statusNames = []string{
 	"", "settled", "unknown_account", "asset_mismatch", "insufficient_funds", "group_failed", "not_account_owner",
 	"suspended", "duplicate_reference", "repeated_batch", "unauthorized", "group_refused", "approval_required",
 	"invalid_action", "not_found", "already_exists", "not_permitted", "limit_exceeded", "expired", "no_quorum",
-	"insufficient_bond", "bond_locked", "pending", "approved", "withdrawn", "applied", "waiting", "matched",
-	"debit_limit_exceeded", "key_revoked", "queue_full",
+	"insufficient_bond", "bond_locked", "pending", "approved", "withdrawn", "applied",
 }
 
 // IsValid reports whether s is a defined status.
@@ -75,18 +63,16 @@ func (s Status) IsValid() bool { return s >= StatusSettled && int(s) < len(statu
 
 // IsInterim reports whether a later outcome with the same firm and reference, its resolution, can
 // supersede an outcome with this status.
-func (s Status) IsInterim() bool { return s == StatusPending || s == StatusWaiting }
+func (s Status) IsInterim() bool { return s == StatusPending }
 
 // IsAccepted reports whether an action with this status took effect.
 func (s Status) IsAccepted() bool {
-	return s == StatusSettled || (s >= StatusPending && s <= StatusMatched)
+	return s == StatusSettled || (s >= StatusPending && s <= StatusApplied)
 }
 
 // UsesReference reports whether an outcome with this status takes its reference for good.
 // The other statuses change nothing and give the transfer no position.
-func (s Status) UsesReference() bool {
-	return s < StatusDuplicateReference || (s > StatusGroupRefused && s != StatusQueueFull)
-}
+func (s Status) UsesReference() bool { return s < StatusDuplicateReference || s > StatusGroupRefused }
 
 // String returns the status's name.
 func (s Status) String() string { return getEnumName(statusNames, s) }
@@ -219,9 +205,9 @@ func DecodeOutcome(data []byte) (Outcome, error) {
 		outcome.Kind, outcome.Status, outcome.Firm = OutcomeKind(reader.ReadUint8()), Status(reader.ReadUint8()), FirmID(reader.ReadUint16())
 		outcome.GroupSize, outcome.GroupIndex = reader.ReadUint8(), reader.ReadUint8()
 		if outcome.Kind == ActionOutcome {
-			outcome.Action = &ActionSummary{Hash: readHash(reader), Reference: string(reader.ReadFixed(reader.GetRemainingCount()))}
+			outcome.Action = &ActionSummary{Hash: ReadHash(reader), Reference: string(reader.ReadFixed(reader.GetRemainingCount()))}
 		} else {
-			outcome.Transfer = readTransfer(reader)
+			outcome.Transfer = ReadTransfer(reader)
 		}
 		if err := outcome.Validate(); err != nil {
 			reader.Fail("%w", err)

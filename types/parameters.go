@@ -110,8 +110,8 @@ func (p *Parameters) AppendTo(buffer []byte) []byte {
 	return buffer
 }
 
-// readParameters reads valid parameters.
-func readParameters(reader *codec.Reader) Parameters {
+// ReadParameters reads valid parameters.
+func ReadParameters(reader *codec.Reader) Parameters {
 	var parameters Parameters
 	for _, field := range parameters.getFields() {
 		*field.value = reader.ReadUint64()

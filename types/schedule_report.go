@@ -51,7 +51,7 @@ func appendScheduleData(buffer []byte, report *ScheduleReport, participation *Ag
 
 func readScheduleData(reader *codec.Reader) (report *ScheduleReport, participation *Aggregate) {
 	if reader.SkipPrefix(scheduleReportPrefix) {
-		report = &ScheduleReport{Missing: slices.Clone(reader.ReadBytes(MaxBitmapBytes)), Complaints: codec.ReadList(reader, MaxBlockComplaints, readComplaint)}
+		report = &ScheduleReport{Missing: slices.Clone(reader.ReadBytes(MaxBitmapBytes)), Complaints: codec.ReadList(reader, MaxBlockComplaints, ReadComplaint)}
 	}
-	return report, codec.ReadOptional(reader, readAggregate)
+	return report, codec.ReadOptional(reader, ReadAggregate)
 }

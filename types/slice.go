@@ -33,11 +33,11 @@ func NewSlice(batches []*Batch) *Slice {
 
 // DecodeSlice decodes a slice.
 func DecodeSlice(data []byte) (*Slice, error) {
-	return readSlice(codec.NewReader(slices.Clone(data)), crypto.HashBytes(data))
+	return ReadSlice(codec.NewReader(slices.Clone(data)), crypto.HashBytes(data))
 }
 
-// readSlice reads the rest of outer, whose SHA-256 is hash, as a slice. The slice aliases the reader's bytes.
-func readSlice(outer *codec.Reader, hash Hash) (*Slice, error) {
+// ReadSlice reads the rest of outer, whose SHA-256 is hash, as a slice. The slice aliases the reader's bytes.
+func ReadSlice(outer *codec.Reader, hash Hash) (*Slice, error) {
 	data := outer.ReadFixed(outer.GetRemainingCount())
 	if len(data) > MaxSliceBytes {
 		return nil, fmt.Errorf("%w: slice has %d bytes, the limit is %d", ErrMalformed, len(data), MaxSliceBytes)

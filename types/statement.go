@@ -72,11 +72,11 @@ func (s Statement) AppendTo(buffer []byte) []byte {
 	return append(append(buffer, s.ContextHash[:]...), s.ValueHash[:]...)
 }
 
-// readStatement reads a valid statement.
-func readStatement(reader *codec.Reader) Statement {
-	statement := Statement{Type: StatementType(reader.ReadUint8()), Height: readHeight(reader), Round: Round(reader.ReadUint32())}
+// ReadStatement reads a valid statement.
+func ReadStatement(reader *codec.Reader) Statement {
+	statement := Statement{Type: StatementType(reader.ReadUint8()), Height: ReadHeight(reader), Round: Round(reader.ReadUint32())}
 	if statement.Type != Timeout {
-		statement.ParentTime, statement.ContextHash, statement.ValueHash = readTime(reader), readHash(reader), readHash(reader)
+		statement.ParentTime, statement.ContextHash, statement.ValueHash = ReadTime(reader), ReadHash(reader), ReadHash(reader)
 	}
 	if err := statement.Validate(); err != nil {
 		reader.Fail("%w", err)
@@ -105,8 +105,8 @@ func (a Aggregate) AppendTo(buffer []byte) []byte {
 	return append(codec.AppendBytes(buffer, a.Signers), a.Signature[:]...)
 }
 
-// readAggregate reads an aggregate. The result does not alias the reader's bytes.
-func readAggregate(reader *codec.Reader) Aggregate {
+// ReadAggregate reads an aggregate. The result does not alias the reader's bytes.
+func ReadAggregate(reader *codec.Reader) Aggregate {
 	aggregate := Aggregate{Signers: slices.Clone(reader.ReadBytes(MaxBitmapBytes))}
 	reader.ReadInto(aggregate.Signature[:])
 	return aggregate
@@ -124,9 +124,9 @@ func (c Certificate) AppendTo(buffer []byte) []byte {
 	return c.Aggregate.AppendTo(binary.BigEndian.AppendUint32(buffer, uint32(c.Round)))
 }
 
-// readCertificate reads a certificate.
-func readCertificate(reader *codec.Reader) Certificate {
-	return Certificate{Round: Round(reader.ReadUint32()), Aggregate: readAggregate(reader)}
+// ReadCertificate reads a certificate.
+func ReadCertificate(reader *codec.Reader) Certificate {
+	return Certificate{Round: Round(reader.ReadUint32()), Aggregate: ReadAggregate(reader)}
 }
 
 // SignedStatement is a statement with its signers: one for a vote, a quorum for a certificate.
@@ -145,7 +145,7 @@ func (s SignedStatement) AppendTo(buffer []byte) []byte {
 	return s.Aggregate.AppendTo(s.Statement.AppendTo(buffer))
 }
 
-// readSignedStatement reads a signed statement.
-func readSignedStatement(reader *codec.Reader) SignedStatement {
-	return SignedStatement{Statement: readStatement(reader), Aggregate: readAggregate(reader)}
+// ReadSignedStatement reads a signed statement.
+func ReadSignedStatement(reader *codec.Reader) SignedStatement {
+	return SignedStatement{Statement: ReadStatement(reader), Aggregate: ReadAggregate(reader)}
 }

@@ -64,8 +64,8 @@ func (t *Transfer) getEncodedSize() int {
 		int(t.Asset.codeLength) + len(t.Reference) + lengthAndDecimalsSize
 }
 
-// readTransfer reads a valid transfer.
-func readTransfer(reader *codec.Reader) (transfer Transfer) {
+// ReadTransfer reads a valid transfer.
+func ReadTransfer(reader *codec.Reader) (transfer Transfer) {
 	transfer.readFields(reader)
 	transfer.Reference = strings.Clone(transfer.Reference)
 	return transfer

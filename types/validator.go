@@ -53,8 +53,8 @@ func (v *Validator) AppendTo(buffer []byte) []byte {
 	return append(append(buffer, v.RegistrationKey[:]...), v.RegistrationSignature[:]...)
 }
 
-// readValidator reads a validator; NewValidatorSet validates it.
-func readValidator(reader *codec.Reader) Validator {
+// ReadValidator reads a validator; NewValidatorSet validates it.
+func ReadValidator(reader *codec.Reader) Validator {
 	validator := Validator{Name: reader.ReadString(MaxNameLength), Firm: reader.ReadString(MaxNameLength), Power: Power(reader.ReadUint64())}
 	reader.ReadInto(validator.PublicKey[:])
 	reader.ReadInto(validator.ProofOfPossession[:])
@@ -186,12 +186,12 @@ func (s *ValidatorSet) AppendTo(buffer []byte) []byte {
 	return codec.AppendList(buffer, s.validators, (*Validator).AppendTo)
 }
 
-// readValidatorSet reads a structurally valid set, or returns nil and fails the reader.
-func readValidatorSet(reader *codec.Reader) *ValidatorSet {
+// ReadValidatorSet reads a structurally valid set, or returns nil and fails the reader.
+func ReadValidatorSet(reader *codec.Reader) *ValidatorSet {
 	const minValidatorSize = 300
 	validators := make([]Validator, reader.ReadCount(MaxValidators, minValidatorSize))
 	for index := range validators {
-		validators[index] = readValidator(reader)
+		validators[index] = ReadValidator(reader)
 	}
 	set, err := NewValidatorSet(validators)
 	if err != nil {

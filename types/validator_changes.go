@@ -75,7 +75,7 @@ func (c *ValidatorChanges) AppendTo(buffer []byte) []byte {
 func readValidatorChanges(reader *codec.Reader) *ValidatorChanges {
 	removed := codec.ReadList(reader, MaxValidators, (*codec.Reader).ReadUint16)
 	inserted := codec.ReadList(reader, MaxValidators, func(reader *codec.Reader) InsertedValidator {
-		return InsertedValidator{Index: reader.ReadUint16(), Validator: readValidator(reader)}
+		return InsertedValidator{Index: reader.ReadUint16(), Validator: ReadValidator(reader)}
 	})
 	return &ValidatorChanges{Removed: append([]uint16{}, removed...), Inserted: append([]InsertedValidator{}, inserted...)}
 }

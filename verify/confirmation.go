@@ -2,7 +2,6 @@ package verify
 
 import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -20,13 +19,13 @@ func (p *CommitProof) AppendTo(buffer []byte) []byte {
 	return p.Commit.AppendTo(p.Header.AppendTo(buffer))
 }
 
-// readCommitProof reads a commit proof.
-func readCommitProof(reader *codec.Reader) *CommitProof {
-	return &CommitProof{Header: wire.ReadHeader(reader), Commit: wire.ReadCertificate(reader)}
+// ReadCommitProof reads a commit proof.
+func ReadCommitProof(reader *codec.Reader) *CommitProof {
+	return &CommitProof{Header: types.ReadHeader(reader), Commit: types.ReadCertificate(reader)}
 }
 
 // DecodeCommitProof decodes the canonical encoding.
-func DecodeCommitProof(data []byte) (*CommitProof, error) { return codec.Decode(data, readCommitProof) }
+func DecodeCommitProof(data []byte) (*CommitProof, error) { return codec.Decode(data, ReadCommitProof) }
 
 // Confirmation is the part of a receipt that all outcomes of one block share. Its confirm certificate
 // says that a quorum stores the block durably and agrees on NextContext, which holds the results root.
@@ -52,14 +51,11 @@ func (c *Confirmation) AppendTo(buffer []byte) []byte {
 // DecodeConfirmation decodes the canonical encoding.
 func DecodeConfirmation(data []byte) (*Confirmation, error) {
 	return codec.Decode(data, func(reader *codec.Reader) *Confirmation {
-		return &Confirmation{CommitProof: *readCommitProof(reader), NextContext: wire.ReadContext(reader), Confirm: wire.ReadAggregate(reader)}
+		return &Confirmation{CommitProof: *ReadCommitProof(reader), NextContext: types.ReadContext(reader), Confirm: types.ReadAggregate(reader)}
 	})
 }
 
 // DecodeEpochProof decodes the canonical encoding of an epoch proof.
 func DecodeEpochProof(data []byte) (*types.EpochProof, error) {
-	return codec.Decode(data, wire.ReadEpochProof)
+	return codec.Decode(data, types.ReadEpochProof)
 }
-
-// An archive entry embeds this encoding.
-func init() { codec.Register(readCommitProof) }

@@ -174,13 +174,3 @@ func TestReceiptsDerivedFromEveryRangeEqualDirectOnes(t *testing.T) {
 		}
 	}
 }
-
-func TestSecondProofOfAnEpochIsInvalid(t *testing.T) {
-	chain, client := newShortEpochChain(t)
-	chain.AppendEmptyBlocks(6)
-	second := *chain.EpochProofs[0]
-	second.Header.Context.Height++
-	if _, err := client.GetAnchor().FollowEpochProofs([]*types.EpochProof{chain.EpochProofs[0], &second}); !errors.Is(err, verify.ErrInvalid) {
-		t.Errorf("error is %v, expected %v", err, verify.ErrInvalid)
-	}
-}

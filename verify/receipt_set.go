@@ -10,7 +10,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -86,7 +85,7 @@ func readReceiptSetBlock(reader *codec.Reader) *receiptSetBlock {
 		block.indexes = append(block.indexes, int(reader.ReadUint32()))
 		return readEmbedded(reader, types.DecodeOutcome)
 	})
-	block.proof = readElements(reader, wire.ReadHash)
+	block.proof = readElements(reader, types.ReadHash)
 	return block
 }
 

@@ -109,9 +109,6 @@ var statusRemarks = map[types.Status]string{
 	types.StatusPending:   " (no money moved; the group's rows have receipts of their own once it ends)",
 	types.StatusApproved:  " (no money moved; the group's rows have receipts of their own once it ends)",
 	types.StatusWithdrawn: " (no money moved)",
-	types.StatusQueueFull: " (no money moved; the reference stayed unused, so a later attempt can have another outcome)",
-	types.StatusWaiting:   " (not settled, and no money moved; the final outcome has a receipt of its own)",
-	types.StatusMatched:   " (this post moved no money; its trade settled once, and the rows have receipts of their own)",
 }
 
 func (r *textReport) addOutcome(outcome *VerifiedOutcome) {
@@ -125,9 +122,7 @@ func (r *textReport) addOutcome(outcome *VerifiedOutcome) {
 		label, description := describeMovement(outcome.Kind, &outcome.Transfer)
 		r.addLine("%s:\t%s", label, description)
 	}
-	if outcome.GroupSize > 0 && outcome.Kind == types.ActionOutcome {
-		r.addLine("Trade:\t%d rows, from index %d", outcome.GroupSize, int(outcome.Index)-int(outcome.GroupIndex)-int(outcome.GroupSize))
-	} else if outcome.GroupSize > 0 {
+	if outcome.GroupSize > 0 {
 		r.addLine("Group:\trow %d of %d", int(outcome.GroupIndex)+1, outcome.GroupSize)
 	}
 }

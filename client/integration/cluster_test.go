@@ -4,7 +4,6 @@ package integration_test
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -12,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/cli"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
@@ -143,14 +141,4 @@ func (c *cluster) waitForHeight(height types.Height) {
 		_, err := reader.GetCommitProof(c.t.Context(), 0)
 		c.requireSuccess(err)
 	}
-}
-
-// executeAction executes value for firm under a fresh reference, and fails unless it takes effect.
-func (c *cluster) executeAction(firmClient *client.Client, firm int, value action.Action) client.Result {
-	c.t.Helper()
-	result, err := firmClient.ExecuteAction(c.t.Context(), getFirmName(firm), rand.Text(), value)
-	if c.requireSuccess(errors.Join(err, result.Err)); !result.GetOutcome().Status.IsAccepted() {
-		c.t.Fatalf("%T is %s", value, result.Status)
-	}
-	return result
 }

@@ -494,24 +494,6 @@ func TestOneFirmCannotShowAnotherOutcomeOfASettledGroup(t *testing.T) {
 	}
 }
 
-func TestOneFirmCannotShowAnEndedRowAsWaiting(t *testing.T) {
-	c, ctx := startCluster(t), t.Context()
-	own, row := c.newClient(0), newRow(0, "waits")
-	row.Transfer.Amount, row.Deadline, row.WaitsForFunds = openingBalance+1, time.Now().Add(time.Hour), true
-	_, err := own.Settle(ctx, row)
-	c.requireSuccess(err)
-	waiting, err := client.RunAuthorizedRead(ctx, own, 0, &zuvarov1.GetTransferRequest{Firm: row.Firm, Reference: "waits"}, readTransfer)
-	c.requireSuccess(err)
-	c.executeAction(own, 0, &action.CancelWaiting{Reference: "waits"})
-	f := c.startLyingFirm(c.loadFirmConfig().Keys[0], readCase{"waits", new(zuvarov1.GetTransferResponse), func(ctx context.Context, reader *client.Client) (string, error) {
-		result, err := reader.GetTransfer(ctx, row.Firm, "waits")
-		return result.Status, err
-	}})
-	if actual, err := f.readWithLie(ctx, newReplayLie("the interim outcome", waiting)); err != nil || actual != types.StatusWithdrawn.String() {
-		t.Errorf("the status is %q (error: %v), expected withdrawn", actual, err)
-	}
-}
-
 func TestAccusedFirmNeitherHidesNorAltersEvidence(t *testing.T) {
 	c := startCluster(t)
 	own := c.newClient(0)

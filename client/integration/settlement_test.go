@@ -108,18 +108,13 @@ func TestFirmSettlesWhileItsOwnNodeFails(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, []string{"v0"})
-			firmClient := c.newClient(0)
-			var load errgroup.Group
-			load.Go(func() error {
-				_, err := settleRows(t.Context(), firmClient, "row-", rowCount, 5*time.Millisecond)
-				return err
+			var fault errgroup.Group
+			fault.Go(func() error {
+				time.Sleep(300 * time.Millisecond)
+				return fail(c)
 			})
-			for deadline := time.Now().Add(time.Minute); firmClient.GetStatistics().SignedRowCount < rowCount/4; time.Sleep(time.Millisecond) {
-				if time.Now().After(deadline) {
-					t.Fatalf("the client signed fewer than %d rows in a minute", rowCount/4)
-				}
-			}
-			c.requireSuccess(errors.Join(fail(c), load.Wait()))
+			_, err := settleRows(t.Context(), c.newClient(0), "row-", rowCount, 5*time.Millisecond)
+			c.requireSuccess(errors.Join(err, fault.Wait()))
 			c.requireBalance(0, openingBalance-rowCount)
 		})
 	}

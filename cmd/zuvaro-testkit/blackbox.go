@@ -50,7 +50,6 @@ func newRecordCommand() *cobra.Command {
 	flags.IntVar(&options.MaxBatch, "max-batch", 0, "most transfers under one signature (default: the SDK's)")
 	flags.BoolVar(&options.HasClientFaults, "client-faults", false,
 		"add a lying API, slow own nodes, key rotations, unchecked and lookalike references, and noisy callers")
-	flags.BoolVar(&options.HasConditions, "conditions", false, "add deadlines, waiting for funds, cancellations, net groups, matching trades and debit limits")
 	flags.IntVar(&options.ReaderCount, "readers", options.ReaderCount, "number of concurrent readers")
 	flags.DurationVar(&options.DrainTimeout, "drain-timeout", options.DrainTimeout, "longest wait for the outcomes after the load")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("devnet"), command.MarkFlagRequired("out")))
@@ -92,17 +91,16 @@ func newAuditCommand() *cobra.Command {
 
 func newCheckCommand() *cobra.Command {
 	var outputPath string
-	var outageTexts, disruptionTexts []string
+	var outageTexts []string
 	command := &cobra.Command{
 		Use: "check RECORD AUDIT...", Args: cobra.MinimumNArgs(2),
 		Short: "Check a record and its audits against every promise, and report stalls and restart times",
 		RunE: func(command *cobra.Command, paths []string) error {
-			outages, outageErr := parseSpans("outage", outageTexts)
-			disruptions, err := parseSpans("disruption", disruptionTexts)
-			if err = errors.Join(outageErr, err); err != nil {
+			outages, err := parseOutages(outageTexts)
+			if err != nil {
 				return err
 			}
-			report, err := blackbox.CheckFiles(paths[0], paths[1:], outages, disruptions)
+			report, err := blackbox.CheckFiles(paths[0], paths[1:], outages)
 			if err != nil {
 				return err
 			}
@@ -121,18 +119,16 @@ func newCheckCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&outputPath, "out", "", "also write the report as JSON to `FILE`")
 	command.Flags().StringArrayVar(&outageTexts, "outage", nil, "`START-END` in Unix milliseconds, in which no quorum could communicate (repeatable)")
-	command.Flags().StringArrayVar(&disruptionTexts, "disruption", nil,
-		"`START-END` of any other fault and the recovery from it; a read may stay unanswered only then or in an outage (repeatable)")
 	return command
 }
 
-func parseSpans(flagName string, texts []string) (spans [][2]time.Time, err error) {
+func parseOutages(texts []string) (outages [][2]time.Time, err error) {
 	for _, text := range texts {
 		var startMs, endMs int64
 		if _, err := fmt.Sscanf(text+"\n", "%d-%d\n", &startMs, &endMs); err != nil || startMs >= endMs {
-			return nil, fmt.Errorf("--%s is %q, expected START-END in Unix milliseconds with START below END", flagName, text)
+			return nil, fmt.Errorf("--outage is %q, expected START-END in Unix milliseconds with START below END", text)
 		}
-		spans = append(spans, [2]time.Time{time.UnixMilli(startMs), time.UnixMilli(endMs)})
+		outages = append(outages, [2]time.Time{time.UnixMilli(startMs), time.UnixMilli(endMs)})
 	}
-	return spans, nil
+	return outages, nil
 }

@@ -19,7 +19,6 @@ func newSimulateLoadCommand() *cobra.Command {
 	var load simload.Load
 	var networkName string
 	var brokenPairRate float64
-	var hasTunnels bool
 	command := &cobra.Command{
 		Use: "simulate-load", Args: cobra.NoArgs,
 		Short: "Measure latency and traffic of many replicas on a simulated network",
@@ -33,9 +32,6 @@ func newSimulateLoadCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if hasTunnels {
-				cluster.StartTunnels()
-			}
 			report, err := cluster.Run(load)
 			if err == nil {
 				_, err = fmt.Fprint(command.OutOrStdout(), report)
@@ -46,8 +42,7 @@ func newSimulateLoadCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&networkName, "network", "global", "local, regional or global")
 	flags.Float64Var(&brokenPairRate, "broken-pairs", 0, "share of the pairs of validators that cannot connect")
-	flags.BoolVar(&hasTunnels, "tunnels", false, "charge each machine 0.15 ms for a message, and 3 ms for a path that was idle for 30 s")
-	flags.StringVar((*string)(&options.Fault), "fault", "", "what 30% of the power does: drop (relay no block data), censor (propose empty blocks), or waste, split or leave (waste turns)")
+	flags.StringVar((*string)(&options.Fault), "fault", "", "what 30% of the power does: drop (relay no block data) or censor (propose empty blocks)")
 	flags.IntVar(&options.ValidatorCount, "validators", 40, "number of validators")
 	flags.IntVar(&options.ValidatorsPerMachine, "validators-per-machine", 1, "number of validators that share a machine")
 	flags.BoolVar(&options.SpreadsFirms, "spread-firms", false, "spread each firm's validators over the sites")

@@ -2,19 +2,17 @@
 import { readFileSync, writeFileSync } from "node:fs";
 import { connectClient } from "./zuvaro.mjs";
 
-if (![11, 12].includes(process.argv.length)) {
-  console.error("usage: node pay.mjs URL[,URL...] FIRM KEY_FILE DEBIT CREDIT AMOUNT ASSET REFERENCE RECEIPT_FILE [WAIT_UNTIL]");
+if (process.argv.length !== 11) {
+  console.error("usage: node pay.mjs URL[,URL...] FIRM KEY_FILE DEBIT CREDIT AMOUNT ASSET REFERENCE RECEIPT_FILE");
   process.exit(2);
 }
-const [urls, firmName, keyPath, debitAccount, creditAccount, amount, assetCode, reference, receiptPath, waitUntil] = process.argv.slice(2);
-// With a time such as 2030-01-31T16:00:00Z, the transfer waits for funds until then.
-const conditions = waitUntil ? { deadline: new Date(waitUntil), waitsForFunds: true } : {};
+const [urls, firmName, keyPath, debitAccount, creditAccount, amount, assetCode, reference, receiptPath] = process.argv.slice(2);
 
 const { client, assets } = await connectClient(urls.split(","), firmName, JSON.parse(readFileSync(keyPath, "utf8")));
 const asset = assets.get(assetCode);
 if (!asset) throw new Error(`the chain has no asset ${assetCode}`);
 
-const [{ receipt_file: receipt, ...row }] = await client.settleTransfers([{ debitAccount, creditAccount, amount, asset, reference }], conditions);
+const [{ receipt_file: receipt, ...row }] = await client.settleTransfers([{ debitAccount, creditAccount, amount, asset, reference }]);
 if (receipt) writeFileSync(receiptPath, receipt);
 console.log(JSON.stringify(row));
 process.exitCode = row.status === "settled" ? 0 : 1;

@@ -19,9 +19,9 @@ expect_output() {
   fi
 }
 
-# pay_invoice AMOUNT REFERENCE [WAIT_UNTIL] pays from account 101 of firm00 to account 201.
+# pay_invoice AMOUNT REFERENCE pays from account 101 of firm00 to account 201.
 pay_invoice() {
-  node "$example_directory/pay.mjs" "$urls" firm00 "$devnet/keys/firm00.key" 101 201 "$1" USD "$2" "$work/receipt.json" "${@:3}"
+  node "$example_directory/pay.mjs" "$urls" firm00 "$devnet/keys/firm00.key" 101 201 "$1" USD "$2" "$work/receipt.json"
 }
 
 verify_receipt() { zuvaro verify --genesis "$devnet/genesis.json" "$work/receipt.json" --json; }
@@ -48,10 +48,5 @@ expect_output '"balance": "998750.00"' zuvaro account get 101 --devnet "$devnet"
 
 echo "== 6. Settle 500 transfers in batches of 10"
 expect_output '500 transfers, 500 credited' node "$example_directory/benchmark.mjs" "${urls%%,*}" "$devnet/keys/firm00.key" 500 10 1
-
-echo "== 7. A payment waits for funds, and its reference later gives the final outcome"
-expect_output '"status":"waiting"' pay_invoice 1500000.00 INV-2027-3 2100-01-01T00:00:00Z
-node "$example_directory/pay.mjs" "$urls" firm00 "$devnet/keys/firm00.key" 102 101 900000.00 USD funding "$work/receipt.json"
-expect_output '"status":"settled"' pay_invoice 1500000.00 INV-2027-3 2100-01-01T00:00:00Z
 
 echo "Every check passed."

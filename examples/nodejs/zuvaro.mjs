@@ -88,13 +88,11 @@ export class Client {
   }
 
   /** Returns a signed batch of `{debitAccount, creditAccount, amount, asset: {code, decimals}, reference}`. */
-  signBatch(transfers, checkedHeight, { deadline, waitsForFunds = false } = {}) {
-    if (waitsForFunds && !deadline) throw new RangeError("waitsForFunds needs a deadline");
-    const [version, kind, signerCount] = [deadline ? 2 : 1, 1, 1];
+  signBatch(transfers, checkedHeight) {
+    const [version, kind, signerCount] = [1, 1, 1];
     const body = Buffer.concat([
       Buffer.from([version, kind]),
       encodeUint(checkedHeight, 8),
-      ...(deadline ? [encodeUint(deadline.getTime(), 8), encodeUint(waitsForFunds ? 1 : 0, 1)] : []),
       encodeVarint(signerCount),
       encodeUint(this.firm.id, 2),
       this.publicKey,
@@ -131,10 +129,9 @@ export class Client {
 
   /**
    * Settles independent transfers exactly once, and returns the rows of SubmitBatch in their order.
-   * If it throws, the outcome is unknown: call it again with the same transfers. `conditions` are `deadline`, a Date,
-   * and `waitsForFunds`. A row with the status "waiting" is not final: a later call returns its latest outcome.
+   * If it throws, the outcome is unknown: call it again with the same transfers.
    */
-  async settleTransfers(transfers, { includeReceiptFiles = true, ...conditions } = {}) {
+  async settleTransfers(transfers, { includeReceiptFiles = true } = {}) {
     const references = transfers.map((transfer) => transfer.reference);
     const check = await this.callMethod("LedgerService/CheckReferences", { firm: this.firm.name, references }, (response) => {
       // Only an index that starts at height 1 shows that a reference was never used.
@@ -145,7 +142,7 @@ export class Client {
     const newIndexes = [...transfers.keys()].filter((index) => !usedIndexes.has(index));
     if (newIndexes.length > 0) {
       // Every retry sends these same bytes, which the chain executes at most once.
-      const batch = this.signBatch(newIndexes.map((index) => transfers[index]), check.covered_range.last_height, conditions);
+      const batch = this.signBatch(newIndexes.map((index) => transfers[index]), check.covered_range.last_height);
       const response = await this.callMethod("LedgerService/SubmitBatch", {
         batch: batch.toString("base64"),
         timeout_ms: SUBMIT_TIMEOUT_MS,

@@ -15,13 +15,7 @@ export interface FirmShare {
 }
 
 // These statuses do not use the reference, so the transfer can have another outcome as well.
-const NON_FINAL_STATUSES: ProvenOutcome["status"][] = [
-  "duplicate_reference",
-  "repeated_batch",
-  "unauthorized",
-  "group_refused",
-  "queue_full",
-];
+const NON_FINAL_STATUSES: ProvenOutcome["status"][] = ["duplicate_reference", "repeated_batch", "unauthorized", "group_refused"];
 
 const NON_FAILURE_SUMMARIES: Partial<Record<ProvenOutcome["status"], Row>> = {
   settled: ["Valid receipt: settled", "A quorum committed the block and confirmed this outcome."],
@@ -37,15 +31,7 @@ const NON_FAILURE_SUMMARIES: Partial<Record<ProvenOutcome["status"], Row>> = {
     "Valid receipt: approved, not settled",
     "The approval was recorded, which moved no money. The group's rows have receipts of their own once it ends.",
   ],
-  withdrawn: ["Valid receipt: withdrawn, not settled", "The payment or group was withdrawn. No money moved."],
-  waiting: [
-    "Valid receipt: waiting for funds, not settled",
-    "No money moved. The final outcome has a receipt of its own, under the same reference.",
-  ],
-  matched: [
-    "Valid receipt of a matching post: not a payment",
-    "This post moved no money. Its trade settled once, and the rows have receipts of their own.",
-  ],
+  withdrawn: ["Valid receipt: withdrawn, not settled", "The group was withdrawn. No money moved."],
 };
 
 export function formatShare(power: bigint, totalPower: bigint): string {
@@ -116,9 +102,7 @@ function describeOutcome(outcome: ProvenOutcome): Row[] {
     ["Reference", escapeInvisible((transfer ?? action)?.reference ?? "")],
     ["Firm", outcome.firm_name ?? `number ${outcome.firm}`],
   );
-  const { group_size: groupSize, group_index: groupIndex } = outcome;
-  if (groupSize > 0n && action) rows.push(["Trade", `${groupSize} rows, from index ${outcome.index - groupIndex - groupSize}`]);
-  else if (groupSize > 0n) rows.push(["Atomic group", `row ${groupIndex + 1n} of ${groupSize}`]);
+  if (outcome.group_size > 0n) rows.push(["Atomic group", `row ${outcome.group_index + 1n} of ${outcome.group_size}`]);
   return [...rows, ["Index in block", String(outcome.index)]];
 }
 

@@ -47,11 +47,6 @@ export const OUTCOME_STATUSES = [
   "approved",
   "withdrawn",
   "applied",
-  "waiting",
-  "matched",
-  "debit_limit_exceeded",
-  "key_revoked",
-  "queue_full",
 ] as const;
 
 const u8 = createIntegerDecoder(8);

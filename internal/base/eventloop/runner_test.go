@@ -3,28 +3,26 @@ package eventloop
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
+	"time"
 )
 
 func TestTasksRunInOrderAndCanceledTimersDoNot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		runner, done := NewRunner(), make(chan struct{})
-		var order []int
-		runner.Post(func() {
-			cancel := runner.PostAfter(0, func() { order = append(order, -1) })
-			synctest.Wait() // The timer has fired and queued its task.
-			cancel()
-			order = append(order, 1)
-			runner.RunInBackground(func() {}, func() { order = append(order, 3); close(done) })
-		})
-		runner.Post(func() { order = append(order, 2) })
-		runner.Start()
-		<-done
-		runner.Stop()
-		if !slices.Equal(order, []int{1, 2, 3}) {
-			t.Errorf("order is %v", order)
-		}
+	runner, done := NewRunner(), make(chan struct{})
+	var order []int
+	runner.Post(func() {
+		cancel := runner.PostAfter(0, func() { order = append(order, -1) })
+		time.Sleep(10 * time.Millisecond)
+		cancel()
+		order = append(order, 1)
+		runner.RunInBackground(func() {}, func() { order = append(order, 3); close(done) })
 	})
+	runner.Post(func() { order = append(order, 2) })
+	runner.Start()
+	<-done
+	runner.Stop()
+	if !slices.Equal(order, []int{1, 2, 3}) {
+		t.Errorf("order is %v", order)
+	}
 }
 
 func TestOnlyPeerWorkIsDroppedFromAFullQueue(t *testing.T) {

@@ -1,4 +1,4 @@
-// Package inbox gives every firm a fair share of the memory and the time of an event loop.
+// Package inbox gives every peer a fair share of the memory and the time of an event loop.
 package inbox
 
 import (
@@ -25,13 +25,11 @@ const (
 type Limits struct {
 	// MaxPeerBytes applies to each peer. A message is accepted while the peer is below it.
 	MaxPeerBytes int
-	// MaxBytes is shared by all owners, under ratelimit.FitsFairShare.
+	// MaxBytes is shared by all peers, under ratelimit.FitsFairShare.
 	MaxBytes int
-	// GetOwner returns a comparable value for the firm of a peer. If it is nil, each peer is its own owner.
-	GetOwner func(transport.PeerID) any
 }
 
-// Inbox holds the messages that wait for a loop. The owner that has lately used the loop least goes first, so peers
+// Inbox holds the messages that wait for a loop. The peer that has lately used the loop least goes first, so peers
 // that flood it or send costly messages delay another's message by at most one of theirs. It is thread-safe.
 type Inbox struct {
 	loop   eventloop.Loop
@@ -40,33 +38,25 @@ type Inbox struct {
 
 	mutex     sync.Mutex
 	queues    map[transport.PeerID]*peerQueue
-	owners    map[any]*owner
 	ready     readyHeap
 	byteCount int
 	turnCount uint64
 }
 
-type owner struct {
-	byteCount int
-	// rankTime is when the owner's past costs are forgotten.
-	rankTime time.Duration
-}
-
 type peerQueue struct {
-	owner     *owner
 	peer      transport.PeerID
 	payloads  [][]byte
 	byteCount int
 	// isActive is set while the queue is in the heap or its message is being handled.
 	isActive bool
-	// rankTime is the owner's when the queue entered the heap, and turn orders equal times.
+	// rankTime is when the peer's past costs are forgotten, and turn orders equal times.
 	rankTime time.Duration
 	turn     uint64
 }
 
 // New returns an inbox that calls handle on loop.
 func New(loop eventloop.Loop, limits Limits, handle transport.Handler) *Inbox {
-	return &Inbox{loop: loop, limits: limits, handle: handle, queues: map[transport.PeerID]*peerQueue{}, owners: map[any]*owner{}}
+	return &Inbox{loop: loop, limits: limits, handle: handle, queues: map[transport.PeerID]*peerQueue{}}
 }
 
 // Push queues payload, or returns false if the share of peer is full. It never blocks.
@@ -78,36 +68,20 @@ func (i *Inbox) Push(peer transport.PeerID, payload []byte) bool {
 		queue = &peerQueue{peer: peer}
 		i.queues[peer] = queue
 	}
-	if !queue.isActive {
-		queue.owner = i.getOwner(peer)
-	}
-	if queue.byteCount >= i.limits.MaxPeerBytes || !ratelimit.FitsFairShare(cost, queue.owner.byteCount, i.byteCount, i.limits.MaxBytes) {
+	if queue.byteCount >= i.limits.MaxPeerBytes || !ratelimit.FitsFairShare(cost, queue.byteCount, i.byteCount, i.limits.MaxBytes) {
 		return false
 	}
 	queue.payloads, queue.byteCount, i.byteCount = append(queue.payloads, payload), queue.byteCount+cost, i.byteCount+cost
-	if queue.owner.byteCount += cost; !queue.isActive {
+	if !queue.isActive {
 		i.scheduleTurn(queue)
 	}
 	return true
 }
 
-// getOwner requires i.mutex.
-func (i *Inbox) getOwner(peer transport.PeerID) *owner {
-	var key any = peer
-	if i.limits.GetOwner != nil {
-		key = i.limits.GetOwner(peer)
-	}
-	if i.owners[key] == nil {
-		i.owners[key] = new(owner)
-	}
-	return i.owners[key]
-}
-
 // scheduleTurn requires i.mutex. The loop holds one task for each queue in the heap.
 func (i *Inbox) scheduleTurn(queue *peerQueue) {
 	i.turnCount++
-	queue.owner.rankTime = max(queue.owner.rankTime, i.loop.GetMonotonicTime())
-	queue.isActive, queue.turn, queue.rankTime = true, i.turnCount, queue.owner.rankTime
+	queue.isActive, queue.turn, queue.rankTime = true, i.turnCount, max(queue.rankTime, i.loop.GetMonotonicTime())
 	heap.Push(&i.ready, queue)
 	i.loop.Post(i.runTurn)
 }
@@ -119,7 +93,6 @@ func (i *Inbox) runTurn() {
 	cost := len(payload) + messageOverheadBytes
 	queue.payloads[0] = nil
 	queue.payloads, queue.byteCount, i.byteCount = queue.payloads[1:], queue.byteCount-cost, i.byteCount-cost
-	queue.owner.byteCount -= cost
 	i.mutex.Unlock()
 
 	startTime := i.loop.GetMonotonicTime()
@@ -128,7 +101,7 @@ func (i *Inbox) runTurn() {
 
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	queue.isActive, queue.owner.rankTime = false, min(queue.owner.rankTime+costFactor*(now-startTime), now+maxPenalty)
+	queue.isActive, queue.rankTime = false, min(queue.rankTime+costFactor*(now-startTime), now+maxPenalty)
 	if len(queue.payloads) > 0 {
 		i.scheduleTurn(queue)
 	}

@@ -62,19 +62,3 @@ func TestCostlyPeersDelayAnotherByNoMessage(t *testing.T) {
 		t.Errorf("the honest peer's message was number %d, expected 60", slices.Index(senders, honest))
 	}
 }
-
-func TestFirmWithManyPeersGetsNoMoreLoopTimeThanAnother(t *testing.T) {
-	loop, handledCounts := new(manualLoop), map[byte]int{}
-	limits := inbox.Limits{MaxPeerBytes: 1 << 20, MaxBytes: 1 << 30, GetOwner: func(peer transport.PeerID) any { return peer[0] }}
-	queue := inbox.New(loop, limits, func(peer transport.PeerID, _ []byte) {
-		handledCounts[peer[0]]++
-		loop.now += 100 * time.Microsecond
-	})
-	for index := range 1000 {
-		queue.Push(transport.PeerID{1, byte(index % 10)}, nil)
-		queue.Push(transport.PeerID{2}, nil)
-	}
-	if loop.runTasks(200); handledCounts[2] < 90 {
-		t.Errorf("the firms had %v turns, expected about half each", handledCounts)
-	}
-}

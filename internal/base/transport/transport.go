@@ -10,10 +10,6 @@ import (
 // PeerID is the node key by which a link is authenticated.
 type PeerID = crypto.Ed25519PublicKey
 
-// MaxDirectFanout is the largest validator set in which a node sends to everyone at once. In a larger one, that takes a
-// core too long, and the first packet on each idle link is slow on networks that set up paths on demand.
-const MaxDirectFanout = 256
-
 // Channel multiplexes a link. A lower channel is sent first.
 type Channel uint8
 

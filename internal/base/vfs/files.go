@@ -111,7 +111,7 @@ func (w *chunkWriter) Write(data []byte) (writtenCount int, err error) {
 		writtenCount, w.offset = writtenCount+count, w.offset+int64(count)
 		if err == nil && w.offset%w.chunkBytes == 0 {
 			if err = w.file.Sync(); err == nil {
-				EvictFromPageCache(w.file, w.offset-w.chunkBytes, w.chunkBytes)
+				evictFromPageCache(w.file, w.offset-w.chunkBytes, w.chunkBytes)
 				err = w.afterChunk()
 			}
 		}

@@ -30,9 +30,9 @@ func (f osFile) Preallocate(offset, length int64) {
 	_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, offset, length)
 }
 
-// EvictFromPageCache is a hint to free the pages of a synced range, so that the next write reuses them.
+// evictFromPageCache is a hint to free the pages of a synced range, so that the next write reuses them.
 // journal/log-sync.md has the measurement.
-func EvictFromPageCache(file File, offset, length int64) {
+func evictFromPageCache(file File, offset, length int64) {
 	if opened, isOSFile := file.(osFile); isOSFile {
 		_ = unix.Fadvise(int(opened.Fd()), offset, length, unix.FADV_DONTNEED)
 	}

@@ -8,5 +8,4 @@ func (osFile) StartWriteback(_, _ int64) {}
 // Preallocate does nothing: only Linux has fallocate.
 func (osFile) Preallocate(_, _ int64) {}
 
-// EvictFromPageCache does nothing: only Linux has the hint.
-func EvictFromPageCache(File, int64, int64) {}
+func evictFromPageCache(File, int64, int64) {}

@@ -69,68 +69,24 @@ func BenchmarkBlock(b *testing.B) {
 		b.Run(fmt.Sprintf("accounts=%d/transfers=%d", size[0], size[1]), func(b *testing.B) {
 			fixture, random := newLargeFixture(size[0]), rand.New(rand.NewPCG(2, 2))
 			heapBefore, state := getLiveHeapMB(), fixture.NewState()
-			timeBlocks(b, state, size[1], func() *types.Block { return newZipfBlock(fixture, state, random, size[1]) })
-			b.ReportMetric(getLiveHeapMB()-heapBefore, "state-MB")
-			runtime.KeepAlive([]any{state, fixture})
-		})
-	}
-}
-
-func timeBlocks(b *testing.B, state *chain.State, blockTransferCount int, newBlock func() *types.Block) {
-	var slicing, finishing, committing, slowestCommit time.Duration
-	for b.Loop() {
-		block := newBlock()
-		start, execution := time.Now(), state.BeginBlock()
-		for _, slice := range block.Slices {
-			requireNoError(b, execution.AddSlice(slice))
-		}
-		sliced, result, finished := time.Now(), chaintest.Must(execution.Finish(block)), time.Now()
-		state.Commit(result)
-		slicing, finishing, committing = slicing+sliced.Sub(start), finishing+finished.Sub(sliced), committing+time.Since(finished)
-		slowestCommit = max(slowestCommit, time.Since(finished))
-	}
-	transferCount := float64(b.N * blockTransferCount)
-	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(float64(slicing)/transferCount, "slice-ns/transfer")
-	b.ReportMetric(float64(finishing)/transferCount, "finish-ns/transfer")
-	b.ReportMetric(float64(committing)/transferCount, "commit-ns/transfer")
-	b.ReportMetric(slowestCommit.Seconds()*1000, "slowest-commit-ms")
-}
-
-// BenchmarkWaitingBlock times blocks of 15,000 rows, of which 4,500 wait and 4,500 fund those of an earlier block.
-func BenchmarkWaitingBlock(b *testing.B) {
-	const transferCount, waitingCount, rowCount, lifetimeMs = 15_000, 4500, 50, 3_600_000
-	for _, waitBlocks := range []int{2, 60} {
-		b.Run(fmt.Sprint("wait-blocks=", waitBlocks), func(b *testing.B) {
-			fixture, random := newLargeFixture(1_000_000), rand.New(rand.NewPCG(2, 2))
-			heapBefore, state := getLiveHeapMB(), fixture.NewState()
-			// A waiting row takes one minor unit more than its account holds.
-			newBatch := func(height, index int, waits bool) *types.Batch {
-				firm := index % benchmarkFirmCount
-				body := types.BatchBody{Kind: types.TransferBatch, CheckedHeight: state.GetView().GetHeight() - 1}
-				body.Signers = []types.Signer{{Firm: types.FirmID(firm), Key: fixture.Genesis.Firms[firm].Keys[0].PublicKey}}
-				for row := range rowCount {
-					const firstAccount, turnCount, accountsPerTurn = 100_000, 128, 6000
-					account := fixture.Accounts[firstAccount+height%turnCount*accountsPerTurn+(index/benchmarkFirmCount*rowCount+row)*benchmarkFirmCount+firm].ID
-					current, _ := state.GetAccount(account)
-					transfer := chaintest.NewTransfer(fixture.Accounts[firm].ID, account, 1, fmt.Sprintf("%016x", random.Uint64()))
-					if waits {
-						transfer.Debit, transfer.Credit, transfer.Amount = account, transfer.Debit, current.Balance+1
-						body.Conditions = types.Conditions{Deadline: state.GetView().Context.ParentTime + lifetimeMs, WaitsForFunds: true}
-					}
-					body.Transfers = append(body.Transfers, transfer)
+			var slicing, finishing, committing, slowestCommit time.Duration
+			for b.Loop() {
+				block := newZipfBlock(fixture, state, random, size[1])
+				start, execution := time.Now(), state.BeginBlock()
+				for _, slice := range block.Slices {
+					requireNoError(b, execution.AddSlice(slice))
 				}
-				return chaintest.Must(types.DecodeBatch(append(body.Encode(), make([]byte, 64)...)))
+				sliced, result, finished := time.Now(), chaintest.Must(execution.Finish(block)), time.Now()
+				state.Commit(result)
+				slicing, finishing, committing = slicing+sliced.Sub(start), finishing+finished.Sub(sliced), committing+time.Since(finished)
+				slowestCommit = max(slowestCommit, time.Since(finished))
 			}
-			timeBlocks(b, state, transferCount, func() *types.Block {
-				block, height := newZipfBlock(fixture, state, random, transferCount-2*waitingCount), int(state.GetView().GetHeight())
-				var batches []*types.Batch
-				for index := range waitingCount / rowCount {
-					batches = append(batches, newBatch(height+waitBlocks, index, true), newBatch(height, index, false))
-				}
-				return types.NewBlock(block.Header.Context, block.Header.Payload.Time, 0, append(block.Slices, types.NewSlice(batches)), nil, nil)
-			})
-			b.ReportMetric(float64(state.GetWaitingSet().GetRowCount(0)), "waiting-rows-of-firm-0")
+			transferCount := float64(b.N * size[1])
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(float64(slicing)/transferCount, "slice-ns/transfer")
+			b.ReportMetric(float64(finishing)/transferCount, "finish-ns/transfer")
+			b.ReportMetric(float64(committing)/transferCount, "commit-ns/transfer")
+			b.ReportMetric(slowestCommit.Seconds()*1000, "slowest-commit-ms")
 			b.ReportMetric(getLiveHeapMB()-heapBefore, "state-MB")
 			runtime.KeepAlive([]any{state, fixture})
 		})

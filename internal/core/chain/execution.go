@@ -31,7 +31,6 @@ type Execution struct {
 	mutex          sync.Mutex
 	batches        *ledger.Execution
 	update         *ledger.Update
-	updateTime     types.Time
 	sliceHashes    []types.Hash
 	byteCount      uint64
 	signatureCount uint64
@@ -67,12 +66,10 @@ func (s *State) BeginBlock() *Execution {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	parent := s.head.Load()
-	return &Execution{state: s, parent: parent, budget: types.NewBlockBudget(&parent.view.Parameters), batches: s.beginBatches(parent)}
-}
-
-// beginBatches requires s.mutex.
-func (s *State) beginBatches(parent *head) *ledger.Execution {
-	return s.ledger.Begin(parent.view, parent.registry.GetFirstUnexpiredHeight(), s.scheme)
+	return &Execution{
+		state: s, parent: parent, budget: types.NewBlockBudget(&parent.view.Parameters),
+		batches: s.ledger.Begin(parent.view, parent.registry.GetFirstUnexpiredHeight(), s.scheme),
+	}
 }
 
 // ExecuteBlock runs BeginBlock, AddSlice for each slice of block, and Finish.
@@ -119,9 +116,6 @@ func (e *Execution) AddSlice(slice *types.Slice) error {
 	for _, batch := range slice.Batches {
 		if !batch.IsInWindow(height, parameters.ReferenceWindow) {
 			return fmt.Errorf("%w: height %d is outside the window of batch %s with checked height %d", ErrInvalidBlock, height, batch.ID, batch.CheckedHeight)
-		}
-		if batch.HasConditions() && e.parent.view.Protocol == types.Protocol1 {
-			return fmt.Errorf("%w: batch %s has a deadline or a flag, and height %d runs protocol 1", ErrInvalidBlock, batch.ID, height)
 		}
 	}
 	if e.parent.view.Protocol != types.Protocol1 && !e.budget.TryAdd(slice.Batches...) {
@@ -198,7 +192,7 @@ func (e *Execution) checkParticipation(participation *types.Aggregate) error {
 }
 
 // Finish runs CheckBlock and computes the Merkle roots. It may be called again, with any block that
-// has the same slices; one with another time executes them again.
+// has the same slices.
 func (e *Execution) Finish(block *types.Block) (*Result, error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -207,15 +201,8 @@ func (e *Execution) Finish(block *types.Block) (*Result, error) {
 	}
 	var next *head
 	err := e.readLedger(func() {
-		blockTime := block.Header.Payload.Time
-		if e.update != nil && e.updateTime != blockTime {
-			e.update, e.batches = nil, e.state.beginBatches(e.parent)
-			for _, slice := range block.Slices {
-				e.batches.ExecuteBatches(slice.Batches)
-			}
-		}
 		if e.update == nil {
-			e.update, e.updateTime, e.batches = e.batches.Finish(blockTime), blockTime, nil
+			e.update, e.batches = e.batches.Finish(), nil
 		}
 		next = e.parent.getSuccessor(block, e.update, e.checked.registry, e.checked.offenses)
 	})

@@ -52,7 +52,7 @@ func TestPendingGroupEndsInExactlyOneWay(t *testing.T) {
 		c.expectAction(laterStatus, 0, &action.WithdrawGroup{Group: id})
 		c.expectBalance(1, chaintest.OpeningBalance+paidAmount)
 		c.expectBalance(8, chaintest.OpeningBalance+9*paidAmount)
-		requireEqual(t, "state", c.listGroups(0)[0].GetState(c.state.GetView().Context.ParentTime), ending)
+		requireEqual(t, "state", c.state.GetFirms()[0].Groups[0].GetState(c.state.GetView().Context.ParentTime), ending)
 	}
 }
 
@@ -66,7 +66,7 @@ func TestProtocol1GroupActionsKeepTheirResults(t *testing.T) {
 	c := newConsortium(t)
 	c.Genesis.Version = 1
 	c.ChainID, c.state = c.Genesis.GetChainID(), c.NewState()
-	post := &action.PostGroupV1{Rows: newExchange(1).Rows, Deadline: types.MaxExactInteger}
+	post := newExchange(types.MaxExactInteger)
 	id := post.GetID(0, "r1")
 	for _, value := range []action.Action{post, &action.ApproveGroup{Group: id}, &action.WithdrawGroup{Group: id}} {
 		requireEqual(t, "outcome count", c.expectAction(types.StatusSettled, 0, value).Results.GetOutcomeCount(), 1)
@@ -100,14 +100,18 @@ func TestInvalidGroupsAreNotPosted(t *testing.T) {
 	c.expectAction(types.StatusNotFound, 0, &action.ApproveGroup{Group: action.GroupID{255}})
 }
 
-func TestVersion1GroupsAreBounded(t *testing.T) {
-	c, post := newConsortium(t), &action.PostGroupV1{Rows: newExchange(1).Rows, Deadline: types.MaxExactInteger}
-	c.commitPosts(0, ledger.MaxFirmVersion1Groups, post)
-	c.expectAction(types.StatusLimitExceeded, 0, post)
-	c.expectAction(types.StatusPending, 1, post)
-	approval := &action.ApproveGroup{Group: c.listGroups(0)[7].ID}
+func TestPostedGroupsAreBounded(t *testing.T) {
+	c := newConsortium(t)
+	batches := make([]*types.Batch, ledger.MaxFirmGroups)
+	for index := range batches {
+		batches[index] = c.signAction(getSigner(0), newExchange(types.MaxExactInteger))
+	}
+	chaintest.CommitBatches(c.state, batches...)
+	c.expectAction(types.StatusLimitExceeded, 0, newExchange(types.MaxExactInteger))
+	c.postGroup(1, newExchange(types.MaxExactInteger))
+	approval := &action.ApproveGroup{Group: c.state.GetFirms()[0].Groups[7].ID}
 	c.expectAction(types.StatusSettled, 1, approval)
-	c.expectAction(types.StatusPending, 0, post)
+	c.postGroup(0, newExchange(types.MaxExactInteger))
 	c.expectAction(types.StatusNotFound, 1, approval)
 }
 

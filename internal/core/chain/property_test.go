@@ -107,7 +107,7 @@ func (c *randomConsortium) drawBatch() *types.Batch {
 	owner, _ := c.state.FindFirm(validator.Firm)
 	account, _ := c.state.GetAccount(movement.Account)
 	var group action.GroupID
-	if groups := c.listGroups(drawElement(c.random, c.state.GetFirms()).ID); len(groups) > 0 {
+	if groups := drawElement(c.random, c.state.GetFirms()).Groups; len(groups) > 0 {
 		group = groups[len(groups)-1].ID
 	}
 	var value action.Action
@@ -153,8 +153,8 @@ func (c *randomConsortium) drawEvidence(view *schedule.View) []types.Evidence {
 	if err != nil {
 		return nil
 	}
-	for _, membership := range c.getDirectory().Memberships {
-		if membership.PublicKey == offenses[0].Validator && membership.Firm == offense.firm {
+	for _, tenure := range c.getDirectory().Tenures {
+		if tenure.PublicKey == offenses[0].Validator && tenure.Firm == offense.firm {
 			return list
 		}
 	}
@@ -211,7 +211,7 @@ func (c *randomConsortium) checkInvariants(result *chain.Result) {
 	for _, firm := range c.state.GetFirms() {
 		totals[chaintest.USD] += firm.Bond
 		requireEqual(c.t, "bond within the maximum", firm.Bond <= types.MaxAmount, true)
-		for group := range firm.GetGroups(0) {
+		for _, group := range firm.Groups {
 			if state := group.GetState(view.Context.ParentTime); c.groupStates[group.ID] == ledger.GroupPending {
 				c.groupStates[group.ID] = state
 			} else {

@@ -38,7 +38,7 @@ func (r *Replay) ApplyBlock(block *types.Block, encodedResults []byte, nextConte
 	if err != nil {
 		return nil, err
 	}
-	directory, err := r.ledger.ApplyResults(execution.batches, results, block.Header.Payload.Time)
+	directory, err := r.ledger.ApplyResults(execution.batches, results)
 	if err != nil {
 		return nil, err
 	}

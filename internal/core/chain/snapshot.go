@@ -10,7 +10,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
@@ -88,17 +87,17 @@ func (h *head) encode() []byte {
 
 func readHead(reader *codec.Reader) *head {
 	reader.ExpectVersion("snapshot", snapshotVersion)
-	view := &schedule.View{ChainID: wire.ReadHash(reader), Context: wire.ReadContext(reader)}
-	decoded := &head{view: view, parentContext: wire.ReadContext(reader)}
-	if view.Validators = wire.ReadValidatorSet(reader); reader.ReadBool() {
-		view.NextValidators = wire.ReadValidatorSet(reader)
+	view := &schedule.View{ChainID: types.ReadHash(reader), Context: types.ReadContext(reader)}
+	decoded := &head{view: view, parentContext: types.ReadContext(reader)}
+	if view.Validators = types.ReadValidatorSet(reader); reader.ReadBool() {
+		view.NextValidators = types.ReadValidatorSet(reader)
 	}
 	if view.GetHeight() == 0 {
 		reader.Fail("snapshot decides height 0")
 	}
 	decoded.history.blockCount = uint64(view.GetHeight() - 1)
 	for range bits.OnesCount64(decoded.history.blockCount) {
-		decoded.history.peaks = append(decoded.history.peaks, wire.ReadHash(reader))
+		decoded.history.peaks = append(decoded.history.peaks, types.ReadHash(reader))
 	}
 	if absent := reader.ReadBytes(types.MaxBitmapBytes); len(absent) > 0 {
 		view.Absent = slices.Clone(absent)

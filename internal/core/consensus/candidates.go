@@ -16,6 +16,8 @@ type BlockCheck struct {
 	OmitsEvidence bool
 	// OmitsTransfers says the same of the rule for transfers.
 	OmitsTransfers bool
+	// IsLarge says that the block uses over an eighth of the limit on bytes or on signatures.
+	IsLarge bool
 	// OpenDeadline is the earliest deadline of the block's actions that execution finds not yet reached, or 0.
 	OpenDeadline types.Time
 }
@@ -39,40 +41,28 @@ const blockRequestFanout = 3
 
 func (c *candidate) isValid() bool { return c != nil && c.check != nil && c.check.Err == nil }
 
-// candidateSet obtains and serves the candidates of the current height.
-type candidateSet struct {
-	*environment
-	blocks []*candidate
-	// parentManifest, which may be nil, serves a proposer that lacks the parent.
-	parentManifest *types.Manifest
-}
-
-func (c *candidateSet) startHeight() {
-	c.parentManifest, c.blocks = c.findCommittedManifest(c.parentCommit), nil
-}
-
-func (c *candidateSet) findCandidate(payloadHash types.Hash) *candidate {
-	index := slices.IndexFunc(c.blocks, func(block *candidate) bool { return block.payloadHash == payloadHash })
+func (m *Machine) findCandidate(payloadHash types.Hash) *candidate {
+	index := slices.IndexFunc(m.height.candidates, func(block *candidate) bool { return block.payloadHash == payloadHash })
 	if index < 0 {
 		return nil
 	}
-	return c.blocks[index]
+	return m.height.candidates[index]
 }
 
-func (c *candidateSet) addCandidate(payloadHash types.Hash) *candidate {
-	block := c.findCandidate(payloadHash)
+func (m *Machine) addCandidate(payloadHash types.Hash) *candidate {
+	block := m.findCandidate(payloadHash)
 	if block == nil {
 		block = &candidate{payloadHash: payloadHash, requestAt: never}
-		c.blocks = append(c.blocks, block)
+		m.height.candidates = append(m.height.candidates, block)
 	}
-	block.round = c.round.number
+	block.round = m.round.number
 	return block
 }
 
 // dropOldCandidates forgets the uncertified blocks of rounds before the previous one, and returns their payload hashes.
-func (c *candidateSet) dropOldCandidates() (dropped []types.Hash) {
-	c.blocks = slices.DeleteFunc(c.blocks, func(block *candidate) bool {
-		isOld := block.certificate == nil && block.round+1 < c.round.number
+func (m *Machine) dropOldCandidates() (dropped []types.Hash) {
+	m.height.candidates = slices.DeleteFunc(m.height.candidates, func(block *candidate) bool {
+		isOld := block.certificate == nil && block.round+1 < m.round.number
 		if isOld {
 			dropped = append(dropped, block.payloadHash)
 		}
@@ -81,95 +71,93 @@ func (c *candidateSet) dropOldCandidates() (dropped []types.Hash) {
 	return dropped
 }
 
-func (c *candidateSet) loadBlock(source transport.PeerID, manifest *types.Manifest, isStreamed bool) {
-	if block := c.addCandidate(manifest.Header.Payload.GetHash()); block.check == nil {
+func (m *Machine) loadBlock(source transport.PeerID, manifest *types.Manifest, isStreamed bool) {
+	if block := m.addCandidate(manifest.Header.Payload.GetHash()); block.check == nil {
 		block.manifest = manifest
-		c.emitEffect(LoadBlock{Manifest: manifest, Sources: []transport.PeerID{source}, IsStreamed: isStreamed})
+		m.emitEffect(LoadBlock{Manifest: manifest, Sources: []transport.PeerID{source}, IsStreamed: isStreamed})
 	}
 }
 
 // HandleStoredBlock offers the manifest of the locked block that was read from disk at start-up.
 func (m *Machine) HandleStoredBlock(manifest *types.Manifest) {
-	m.candidates.handleBlockResponse(m.config.Self, manifest)
+	m.handleBlockResponse(m.config.Self, manifest)
 }
 
 // HandleCheckedBlock reports that the block of a LoadBlock effect of this height is in hand.
 func (m *Machine) HandleCheckedBlock(payloadHash types.Hash, check BlockCheck) {
-	if block := m.candidates.findCandidate(payloadHash); block != nil && block.manifest != nil {
+	if block := m.findCandidate(payloadHash); block != nil && block.manifest != nil {
 		block.check, block.requestAt = &check, never
 		m.applyRules()
 	}
 }
 
 // requestBlock starts to obtain the block of a certificate that came from peer.
-func (c *candidateSet) requestBlock(peer transport.PeerID, certificate types.SignedStatement) {
-	block := c.addCandidate(certificate.ValueHash)
+func (m *Machine) requestBlock(peer transport.PeerID, certificate types.SignedStatement) {
+	block := m.addCandidate(certificate.ValueHash)
 	if block.certificate = &certificate; block.check != nil {
 		return
 	}
-	block.requestAt = min(block.requestAt, c.getNow()+lagDelay)
+	block.requestAt = min(block.requestAt, m.getNow()+lagDelay)
 	if block.manifest == nil {
-		c.sendToPeer(peer, &BlockRequest{Height: certificate.Height, PayloadHash: block.payloadHash})
+		m.sendToPeer(peer, &BlockRequest{Height: certificate.Height, PayloadHash: block.payloadHash})
 	}
 }
 
 // requestLockedBlock asks a peer that is locked on a block which the polka's signers have not supplied.
 // They do not store a block that they only prevoted, and the locked peer need not be one of them.
-func (c *candidateSet) requestLockedBlock(peer transport.PeerID, payloadHash types.Hash) {
-	if block := c.findCandidate(payloadHash); block != nil && block.check == nil && block.requestCount > 0 {
-		c.sendToPeer(peer, &BlockRequest{Height: c.view.GetHeight(), PayloadHash: payloadHash})
+func (m *Machine) requestLockedBlock(peer transport.PeerID, payloadHash types.Hash) {
+	if block := m.findCandidate(payloadHash); block != nil && block.check == nil && block.requestCount > 0 {
+		m.sendToPeer(peer, &BlockRequest{Height: m.view.GetHeight(), PayloadHash: payloadHash})
 	}
 }
 
-func (c *candidateSet) retryBlockRequests(now time.Duration) {
-	for _, block := range c.blocks {
+func (m *Machine) retryBlockRequests(now time.Duration) {
+	for _, block := range m.height.candidates {
 		if now < block.requestAt {
 			continue
 		}
 		signers := slices.Collect(block.certificate.Signers.GetIndexes())
 		targets := make([]int, min(blockRequestFanout, len(signers)))
 		for offset := range targets {
-			targets[offset] = signers[(max(c.selfIndex, 0)+block.requestCount*blockRequestFanout+offset)%len(signers)]
+			targets[offset] = signers[(max(m.selfIndex, 0)+block.requestCount*blockRequestFanout+offset)%len(signers)]
 		}
 		// The certificate goes along, because this node may be the only honest one that holds it.
-		c.sendToIndexes(targets, &CertificateMessage{Certificate: *block.certificate})
-		c.sendToIndexes(targets, &BlockRequest{Height: c.view.GetHeight(), PayloadHash: block.payloadHash})
+		m.sendToIndexes(targets, &CertificateMessage{Certificate: *block.certificate})
+		m.sendToIndexes(targets, &BlockRequest{Height: m.view.GetHeight(), PayloadHash: block.payloadHash})
 		block.requestCount++
 		block.requestAt = now + min(lagDelay*time.Duration(block.requestCount), maxRetryDelay)
 	}
 }
 
-func (c *candidateSet) getBlockRequestDeadline() time.Duration {
+func (m *Machine) getBlockRequestDeadline() time.Duration {
 	deadline := never
-	for _, block := range c.blocks {
+	for _, block := range m.height.candidates {
 		deadline = min(deadline, block.requestAt)
 	}
 	return deadline
 }
 
-func (c *candidateSet) handleBlockRequest(peer transport.PeerID, request *BlockRequest) {
-	if parent := c.parentManifest; parent != nil && parent.Header.Payload.GetHash() == request.PayloadHash {
-		c.sendToPeer(peer, &BlockResponse{Manifest: parent})
+func (m *Machine) handleBlockRequest(peer transport.PeerID, request *BlockRequest) {
+	if parent := m.height.parentManifest; parent != nil && parent.Header.Payload.GetHash() == request.PayloadHash {
+		m.sendToPeer(peer, &BlockResponse{Manifest: parent})
 	}
-	if request.Height < c.view.GetHeight() {
-		c.sendToPeer(peer, &StatusMessage{Position: c.GetPosition()})
-	} else if block := c.findCandidate(request.PayloadHash); block != nil && block.check != nil {
-		c.sendToPeer(peer, &BlockResponse{Manifest: block.manifest})
-	}
-}
-
-func (c *candidateSet) handleBlockResponse(peer transport.PeerID, manifest *types.Manifest) {
-	if manifest.Header.Context == c.view.Context && c.findCandidate(manifest.Header.Payload.GetHash()) != nil {
-		c.loadBlock(peer, manifest, false)
+	if request.Height < m.view.GetHeight() {
+		m.sendToPeer(peer, &StatusMessage{Position: m.GetPosition()})
+	} else if block := m.findCandidate(request.PayloadHash); block != nil && block.check != nil {
+		m.sendToPeer(peer, &BlockResponse{Manifest: block.manifest})
 	}
 }
 
-// hasProposedBlock reports whether this node has the round's proposal, and its parts or a certificate that others have them.
-func (c *candidateSet) hasProposedBlock() bool {
-	proposal := c.round.proposal
-	if proposal == nil {
-		return false
+func (m *Machine) handleBlockResponse(peer transport.PeerID, manifest *types.Manifest) {
+	if manifest.Header.Context == m.view.Context && m.findCandidate(manifest.Header.Payload.GetHash()) != nil {
+		m.loadBlock(peer, manifest, false)
 	}
-	block := c.findCandidate(c.round.payloadHash)
-	return proposal.Polka != nil || (block != nil && (block.check != nil || block.certificate != nil || c.config.IsBlockReceived(block.payloadHash)))
+}
+
+// isDeadlineOverdue reports whether a block would execute an action after its deadline by this node's clock. The tolerance
+// grows with the round, so that a slow network cannot keep every honest proposer's block from a polka.
+func (m *Machine) isDeadlineOverdue(deadline types.Time) bool {
+	tolerance := types.Time(m.view.Parameters.MaxClockDriftMs) * (types.Time(m.round.number) + 1)
+	now := m.config.Clock.GetWallTime()
+	return deadline != 0 && deadline < now && now-deadline > tolerance
 }

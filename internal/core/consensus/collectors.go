@@ -16,9 +16,9 @@ const (
 
 // addSiteCollectors returns the peers of collectors, and one more at each site if there are several. A vote step then
 // takes one long hop instead of two.
-func (e *environment) addSiteCollectors(collectors []int, position Position) []transport.PeerID {
-	peers := e.getPeersOf(collectors)
-	for _, peer := range e.config.GetSiteCollectors(position) {
+func (m *Machine) addSiteCollectors(collectors []int, position Position) []transport.PeerID {
+	peers := m.getPeersOf(collectors)
+	for _, peer := range m.config.GetSiteCollectors(position) {
 		if !slices.Contains(peers, peer) {
 			peers = append(peers, peer)
 		}
@@ -28,55 +28,31 @@ func (e *environment) addSiteCollectors(collectors []int, position Position) []t
 
 // getVoteRecipients returns the peers for attempt number retryCount of a vote of the current round. Retries
 // pass over the validators that this node has no link to.
-func (e *environment) getVoteRecipients(retryCount int) []transport.PeerID {
-	if !e.isGrouped() {
-		return e.getDirectRecipients(retryCount)
-	}
+func (m *Machine) getVoteRecipients(retryCount int) []transport.PeerID {
+	count := m.config.Timing.CollectorCount
 	if retryCount == 0 {
-		return e.getPeersOf(e.getOwnAggregators(aggregatorCount))
+		return m.addSiteCollectors(m.view.GetCollectors(m.round.number, count), m.GetPosition())
 	}
-	peers := e.getPeersOf(e.getOwnAggregators(retryAggregatorCount))
-	if retryCount > 1 {
-		peers = append(peers, e.getDirectRecipients(retryCount-1)...)
-	}
-	return peers
-}
-
-func (e *environment) getDirectRecipients(retryCount int) []transport.PeerID {
-	count := e.config.Timing.CollectorCount
-	if retryCount == 0 {
-		return e.addSiteCollectors(e.view.GetCollectors(e.round.number, count), e.GetPosition())
-	}
-	ranked := e.view.GetCollectors(e.round.number, e.view.Validators.GetCount())
-	ranked = slices.DeleteFunc(ranked, func(index int) bool { return !e.isReachable(index) })
+	ranked := m.view.GetCollectors(m.round.number, m.view.Validators.GetCount())
+	ranked = slices.DeleteFunc(ranked, func(index int) bool { return !m.isReachable(index) })
 	collectors := slices.Clone(ranked[:min(retryCollectorFactor*count, len(ranked))])
 	others := ranked[len(collectors):]
 	for offset := range min(count, len(others)) {
 		collectors = append(collectors, others[((retryCount-1)*count+offset)%len(others)])
 	}
-	return e.addSiteCollectors(collectors, e.GetPosition())
+	return m.addSiteCollectors(collectors, m.GetPosition())
 }
 
 // publishAsCollector sends a certificate to everyone if rank is that of a first collector, and otherwise to this node's
 // site if it collects for that. It returns false if neither holds.
-func (e *environment) publishAsCollector(message Message, rank int, position Position) bool {
+func (m *Machine) publishAsCollector(message Message, rank int, position Position) bool {
 	switch {
 	case rank >= 0:
-		e.sendAsCollector(message, rank)
-	case slices.Contains(e.config.GetSiteCollectors(position), e.config.Self):
-		e.sendToPeers(slices.DeleteFunc(e.getAllPeers(), func(peer transport.PeerID) bool { return !e.config.IsAtSite(peer) }), message)
+		m.sendAsCollector(message, rank)
+	case slices.Contains(m.config.GetSiteCollectors(position), m.config.Self):
+		m.sendToPeers(slices.DeleteFunc(m.getAllPeers(), func(peer transport.PeerID) bool { return !m.config.IsAtSite(peer) }), message)
 	default:
 		return false
 	}
 	return true
-}
-
-// getComplaintCollectors returns the collectors of a retried vote, since the first ones may be the proposer's accomplices,
-// and the next round's proposer, unless a large set would overload it.
-func (e *environment) getComplaintCollectors() []int {
-	collectors := e.view.GetCollectors(e.round.number, retryCollectorFactor*e.config.Timing.CollectorCount)
-	if successor := e.view.GetProposer(e.round.number + 1); !slices.Contains(collectors, successor) && !e.isGrouped() {
-		collectors = append(collectors, successor)
-	}
-	return collectors
 }

@@ -13,213 +13,141 @@ import (
 // ends. Otherwise it offers the block to those that lack it. So either a quorum complains, or the round can still
 // decide. A timeout proves nothing of the kind, since fences and abstentions cause it too. See journal/demotion.md.
 
-// complaintCollector judges each strict round's proposer, collects the complaints, and forwards the proposal to those that lack it.
-type complaintCollector struct {
-	*environment
-	guard      *signingGuard
-	timer      *roundTimer
-	deferred   *deferredQueue
-	candidates *candidateSet
-	votes      *voteCollector
-	rules      *roundRules
-
-	// certified holds the quorums' complaints that no block has recorded, one for each firm.
-	certified []types.Complaint
-	// tallies belongs to the current height, and is indexed by the first round that the firm proposes.
-	tallies [schedule.FirstUnfilteredRound]*tally
-	// contested is nil unless a majority has objected in a round of this height, and this node has not complained yet.
-	contested *contestedRound
-	roundJudgment
-}
-
-type contestedRound struct {
-	number     types.Round
-	recipients []int
-}
-
-// roundJudgment is discarded on a round change.
-type roundJudgment struct {
-	isJudged, isOffered, isOmissionReported bool
-	// hasComplained includes a complaint that waits in contested.
-	hasComplained bool
-	// requesters have complained to this node, and forwardedTo have been sent the proposal by it.
-	requesters, forwardedTo types.Bitmap
-}
-
-func (c *complaintCollector) resetValidators() { c.certified = nil }
-
-// startHeight forgets the complaints that the chain has recorded, or that have become too old.
-func (c *complaintCollector) startHeight() {
-	clear(c.tallies[:])
-	c.contested = nil
-	c.certified = slices.DeleteFunc(c.certified, func(complaint types.Complaint) bool { return c.view.CheckComplaint(&complaint) != nil })
-}
-
-func (c *complaintCollector) startRound() {
-	validatorCount := c.view.Validators.GetCount()
-	c.roundJudgment = roundJudgment{requesters: types.NewBitmap(validatorCount), forwardedTo: types.NewBitmap(validatorCount)}
-}
-
-func (c *complaintCollector) listForBlock() []types.Complaint {
-	return slices.Clone(c.certified[:min(len(c.certified), types.MaxBlockComplaints)])
-}
-
 // getJudgmentDeadline returns when tryJudgeProposer is next due.
-func (c *complaintCollector) getJudgmentDeadline() time.Duration {
-	if c.isJudged || !c.timer.isStrictRound() || !c.guard.canVote() {
+func (m *Machine) getJudgmentDeadline() time.Duration {
+	if m.round.isJudged || !m.isStrictRound() || !m.canVote() {
 		return never
 	}
-	return c.timer.getTimelyDeadline()
+	return m.getTimelyDeadline()
 }
 
 // tryJudgeProposer complains about the round's proposer at most once.
-func (c *complaintCollector) tryJudgeProposer() bool {
-	deadline := c.getJudgmentDeadline()
-	isUnacceptable := deadline != never && c.isProposalUnacceptable()
-	if !isUnacceptable && c.getNow() < deadline {
+func (m *Machine) tryJudgeProposer() bool {
+	deadline := m.getJudgmentDeadline()
+	isUnacceptable := deadline != never && m.isProposalUnacceptable()
+	if !isUnacceptable && m.getNow() < deadline {
 		return false
 	}
-	c.isJudged = true
-	if !c.isRoundCertified() && (isUnacceptable || !c.candidates.hasProposedBlock()) {
-		c.hasComplained, c.contested = true, nil
-		c.sendComplaint(c.round.proposer, c.getComplaintRecipients())
+	m.round.isJudged = true
+	if m.height.commit != nil || m.findPolka(m.round.number) != nil || (!isUnacceptable && m.hasProposedBlock()) {
+		return true
 	}
+	complaint := types.Complaint{Height: m.view.GetHeight(), Firm: m.getFirm(m.round.proposer)}
+	signature, err := m.config.Signer.SignComplaint(&complaint, m.view.Validators)
+	if err != nil {
+		m.stopSigning(err)
+		return true
+	}
+	complaint.Aggregate = types.Aggregate{Signers: types.NewBitmap(m.view.Validators.GetCount(), m.selfIndex), Signature: signature}
+	m.sendToIndexes(m.getComplaintCollectors(), &ComplaintMessage{Complaint: complaint})
+	m.handleComplaint(m.config.Self, complaint)
 	return true
 }
 
-// tryJoinObjection complains about a proposer to whose block a majority has objected, once its round has failed.
-func (c *complaintCollector) tryJoinObjection() bool {
-	if c.round.isObjectionUpheld && c.round.withdrawAt > 0 && !c.isOmissionReported {
-		c.isOmissionReported = true
-		c.emitEffect(ReportOmission{Proposer: c.round.proposer})
-	}
-	if c.contested == nil && c.round.isObjectionUpheld && !c.hasComplained && c.guard.canVote() {
-		c.hasComplained, c.contested = true, &contestedRound{number: c.round.number, recipients: c.getComplaintRecipients()}
-	}
-	contested := c.contested
-	if contested == nil || (contested.number == c.round.number && !c.votes.hasVoted(types.Timeout)) {
-		return false
-	}
-	if c.contested = nil; c.height.commit == nil && c.findPolka(contested.number) == nil && c.guard.canVote() {
-		c.sendComplaint(c.view.GetProposer(contested.number), contested.recipients)
-	}
-	return true
-}
+func (m *Machine) getFirm(index int) string { return m.view.Validators.GetValidator(index).Firm }
 
-func (c *complaintCollector) getComplaintRecipients() []int {
-	return append(c.getOwnAggregators(aggregatorCount), c.getComplaintCollectors()...)
-}
-
-func (c *complaintCollector) sendComplaint(proposer int, recipients []int) {
-	complaint := types.Complaint{Height: c.view.GetHeight(), Firm: c.getFirm(proposer)}
-	if c.guard.signComplaint(&complaint) {
-		c.sendToIndexes(recipients, &ComplaintMessage{Complaint: complaint})
-		c.handleComplaint(c.config.Self, complaint)
+// getComplaintCollectors returns the collectors of a retried vote, since the first ones may be the proposer's accomplices,
+// and the next round's proposer.
+func (m *Machine) getComplaintCollectors() []int {
+	collectors := m.view.GetCollectors(m.round.number, retryCollectorFactor*m.config.Timing.CollectorCount)
+	if successor := m.view.GetProposer(m.round.number + 1); !slices.Contains(collectors, successor) {
+		collectors = append(collectors, successor)
 	}
+	return collectors
 }
 
 // isProposalUnacceptable excludes a refusal because of this node's lock, which the proposer may not have been told of.
-func (c *complaintCollector) isProposalUnacceptable() bool {
-	if c.round.proposal == nil || c.votes.hasVoted(types.Prevote) {
+func (m *Machine) isProposalUnacceptable() bool {
+	if m.round.proposal == nil || m.round.ownVotes[types.Prevote] != nil {
 		return false
 	}
-	if c.round.isProposalRefused {
+	if m.round.isProposalRefused {
 		return true
 	}
-	block := c.candidates.findCandidate(c.round.payloadHash)
-	return block.check != nil && (block.check.Err != nil || (c.round.proposal.Polka == nil && !c.rules.isAcceptableNewBlock(block)))
+	block := m.findCandidate(m.round.payloadHash)
+	return block.check != nil && (block.check.Err != nil || (m.round.proposal.Polka == nil && !m.isAcceptableNewBlock(block)))
 }
 
 // handleComplaint collects a validator's own complaint, or keeps a quorum's for this node's next block.
-func (c *complaintCollector) handleComplaint(peer transport.PeerID, complaint types.Complaint) {
-	if complaint.Height == c.view.GetHeight()+1 {
-		c.deferred.deferMessage(peer, Position{Height: complaint.Height}, &ComplaintMessage{Complaint: complaint})
+func (m *Machine) handleComplaint(peer transport.PeerID, complaint types.Complaint) {
+	if complaint.Height == m.view.GetHeight()+1 {
+		m.deferMessage(peer, Position{Height: complaint.Height}, &ComplaintMessage{Complaint: complaint})
 	}
-	validators := c.view.Validators
+	validators := m.view.Validators
 	vote := types.SignedStatement{Aggregate: complaint.Aggregate}
 	index, isVoter := findVoter(validators, peer, vote)
-	if isVoter && complaint.Height == c.view.GetHeight() {
-		c.requesters.Add(index)
+	if isVoter && complaint.Height == m.view.GetHeight() {
+		m.round.requesters.Add(index)
 	}
-	if c.view.CheckComplaint(&complaint) != nil || c.findComplaint(complaint.Firm) >= 0 {
+	if m.view.CheckComplaint(&complaint) != nil || m.findComplaint(complaint.Firm) >= 0 {
 		return
 	}
 	if isVoter {
-		if votes := c.openComplaintTally(complaint); votes != nil {
+		if votes := m.openComplaintTally(complaint); votes != nil {
 			votes.addVote(index, vote)
 			if certificate := votes.buildCertificate(vote.Statement); certificate != nil {
 				complaint.Aggregate = certificate.Aggregate
-				c.addCertified(complaint)
-				c.sendToAll(&ComplaintMessage{Complaint: complaint})
+				m.complaints = append(m.complaints, complaint)
+				m.sendToAll(&ComplaintMessage{Complaint: complaint})
 			}
 		}
-	} else if complaint.Height >= c.validatorsSeenFrom {
-		if complaint.VerifyQuorum(c.config.Scheme, c.view.ChainID, validators) != nil {
-			c.distrustPeer(peer)
+	} else if complaint.Height >= m.validatorsSeenFrom {
+		if complaint.VerifyQuorum(m.config.Scheme, m.view.ChainID, validators) != nil {
+			m.distrustPeer(peer)
 		} else {
-			c.addCertified(complaint)
+			m.complaints = append(m.complaints, complaint)
 		}
-	}
-}
-
-func (c *complaintCollector) addCertified(complaint types.Complaint) {
-	c.certified = append(c.certified, complaint)
-	if complaint.Height == c.view.GetHeight() && complaint.Firm == c.getFirm(c.round.proposer) {
-		c.round.hasQuorumComplained = true
 	}
 }
 
 // openComplaintTally returns nil unless the complaint is about a proposer of a strict round of this height.
-func (c *complaintCollector) openComplaintTally(complaint types.Complaint) *tally {
+func (m *Machine) openComplaintTally(complaint types.Complaint) *tally {
 	for round := range types.Round(schedule.FirstUnfilteredRound) {
-		if complaint.Height != c.view.GetHeight() || complaint.Firm != c.getFirm(c.view.GetProposer(round)) {
+		if complaint.Height != m.view.GetHeight() || complaint.Firm != m.getFirm(m.view.GetProposer(round)) {
 			continue
 		}
-		if c.tallies[round] == nil {
-			votes, message := c.newTally(c.view.Validators), complaint.GetSigningBytes(c.view.ChainID, c.view.Validators)
+		if m.height.complaintTallies[round] == nil {
+			votes, message := m.newTally(m.view.Validators), complaint.GetSigningBytes(m.view.ChainID, m.view.Validators)
 			votes.getSigningBytes = func(types.Statement) []byte { return message }
 			votes.newMessage = func(vote types.SignedStatement) Message {
 				return &ComplaintMessage{Complaint: types.Complaint{Height: complaint.Height, Firm: complaint.Firm, Aggregate: vote.Aggregate}}
 			}
-			c.tallies[round] = votes
+			m.height.complaintTallies[round] = votes
 		}
-		return c.tallies[round]
+		return m.height.complaintTallies[round]
 	}
 	return nil
 }
 
-func (c *complaintCollector) findComplaint(firm string) int {
-	return slices.IndexFunc(c.certified, func(complaint types.Complaint) bool { return complaint.Firm == firm })
+func (m *Machine) findComplaint(firm string) int {
+	return slices.IndexFunc(m.complaints, func(complaint types.Complaint) bool { return complaint.Firm == firm })
+}
+
+// dropOldComplaints forgets those that the chain has recorded, or that have become too old.
+func (m *Machine) dropOldComplaints() {
+	m.complaints = slices.DeleteFunc(m.complaints, func(complaint types.Complaint) bool { return m.view.CheckComplaint(&complaint) != nil })
 }
 
 // forwardProposal offers a new block that this node has prevoted, but that has no polka when the timely part of the
 // round ends, to the collectors. Any holder passes it on to those that have complained to it, or timed out.
-func (c *complaintCollector) forwardProposal() {
-	round := &c.round
-	if !c.votes.hasVoted(types.Prevote) || round.proposal.Polka != nil || c.isRoundCertified() {
+func (m *Machine) forwardProposal() {
+	round := &m.round
+	if round.ownVotes[types.Prevote] == nil || round.proposal.Polka != nil || m.height.commit != nil || m.findPolka(round.number) != nil {
 		return
 	}
-	recipients := slices.AppendSeq(slices.Collect(c.requesters.GetIndexes()), c.votes.getTimedOut().GetIndexes())
-	if c.isJudged && !c.isOffered {
-		if recipients, c.isOffered = append(recipients, c.getOwnAggregators(aggregatorCount)...), true; !c.isGrouped() || c.isAggregator() {
-			recipients = append(recipients, c.getComplaintCollectors()...)
-		}
+	recipients := slices.Collect(round.requesters.GetIndexes())
+	if timeouts := m.height.tallies[tallyKey{types.Timeout, round.number}]; timeouts != nil {
+		recipients = slices.AppendSeq(recipients, timeouts.voters.GetIndexes())
+	}
+	if round.isJudged && !round.isOffered {
+		recipients, round.isOffered = append(recipients, m.getComplaintCollectors()...), true
 	}
 	recipients = slices.DeleteFunc(recipients, func(index int) bool {
-		isServed := c.forwardedTo.Contains(index)
-		c.forwardedTo.Add(index)
+		isServed := round.forwardedTo.Contains(index)
+		round.forwardedTo.Add(index)
 		return isServed || index == round.proposer
 	})
 	forwarded := *round.proposal
-	forwarded.IsForwarded, forwarded.IsRelayed = true, false
-	c.sendToIndexes(recipients, &forwarded)
-}
-
-func (c *complaintCollector) handleProposalRequest(peer transport.PeerID, request *ProposalRequest) {
-	index, isValidator := c.view.Validators.FindNodeKey(peer)
-	if order := request.Position.Compare(c.GetPosition()); order > 0 {
-		c.deferred.deferMessage(peer, request.Position, request)
-	} else if order == 0 && isValidator {
-		c.requesters.Add(index)
-	}
+	forwarded.IsForwarded = true
+	m.sendToIndexes(recipients, &forwarded)
 }

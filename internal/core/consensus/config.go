@@ -25,8 +25,6 @@ type Signer interface {
 	// Enable allows signing, above fence.
 	Enable(fence Position)
 	Sign(statement types.Statement, validators *types.ValidatorSet) (crypto.BLSSignature, error)
-	SignConfirm(confirm types.Statement, validators *types.ValidatorSet, branch Branch) (crypto.BLSSignature, error)
-	SignObjection(position Position, validators *types.ValidatorSet) (crypto.BLSSignature, error)
 	SignComplaint(complaint *types.Complaint, validators *types.ValidatorSet) (crypto.BLSSignature, error)
 }
 
@@ -36,20 +34,11 @@ type Confirmation struct {
 	Validators *types.ValidatorSet
 	// Certificate is nil if none is stored.
 	Certificate *types.Aggregate
-	// Branch is nil unless the block and its commit certificate are on this node's disk.
-	Branch *Branch
+	// IsBlockStored says that the block and its commit certificate are on this node's disk.
+	IsBlockStored bool
 }
 
-// Branch describes the stored chain from the height of a confirm upwards. Of two adjacent stored heights, the upper
-// is always the child of the lower, and has a later parent time.
-type Branch struct {
-	// LastHeight is the highest up to which every height is stored.
-	LastHeight types.Height
-	// ContextHashes holds the hash of the stored context at the confirm's height, and at each of the signer's jumps above it.
-	ContextHashes map[types.Height]types.Hash
-}
-
-// Config holds a machine's dependencies. None of them does I/O, and all but Signer only read.
+// Config holds a machine's dependencies. All of them are read-only oracles, except Signer.
 type Config struct {
 	Self   transport.PeerID
 	Scheme types.Scheme
@@ -58,9 +47,10 @@ type Config struct {
 	// Record is the stored signer record, or nil on an empty disk.
 	Record *VotingState
 	// Nonce is random and different at every start.
-	Nonce       types.Hash
-	Clock       Clock
-	IsConnected func(transport.PeerID) bool
+	Nonce            types.Hash
+	Clock            Clock
+	IsConnected      func(transport.PeerID) bool
+	FindConfirmation func(types.Height) (Confirmation, bool)
 	// RequiresEvidence reports whether a new block without evidence breaks this node's inclusion rule.
 	RequiresEvidence func(*schedule.View) bool
 	// GetRoundTrip returns the round trip of a live link.
@@ -71,9 +61,6 @@ type Config struct {
 	IsAtSite          func(transport.PeerID) bool
 	// GetLateBytes returns the size of the batches that have arrived after a slice of the current round named them.
 	GetLateBytes func() int
-	// IsOverloaded, if set, reports whether honest blocks miss the deadlines of strict rounds. The next height then has none,
-	// because each lost round would add work.
-	IsOverloaded func() bool
 	// IsBlockReceived reports whether a block that is still being checked lacks no part.
 	IsBlockReceived func(payloadHash types.Hash) bool
 	Timing          Timing
@@ -83,8 +70,6 @@ type Config struct {
 type Timing struct {
 	// CollectorCount is the number of validators to which a vote is sent first.
 	CollectorCount int
-	// MaxUngroupedValidators is the largest set whose votes go straight to the collectors. See groups.go.
-	MaxUngroupedValidators int
 	// ProposalTimeout is how long after a block is due round 0 waits for it and all its parts. It also bounds the wait
 	// for the answer to a proposerProbe.
 	ProposalTimeout time.Duration
@@ -101,8 +86,7 @@ type Timing struct {
 // NewDefaultTiming returns the timing of a local network. The machine adds the measured round trips.
 func NewDefaultTiming() Timing {
 	return Timing{
-		CollectorCount: 3, MaxUngroupedValidators: transport.MaxDirectFanout,
-		ProposalTimeout: 400 * time.Millisecond, DecisionTimeout: 2 * time.Second,
+		CollectorCount: 3, ProposalTimeout: 400 * time.Millisecond, DecisionTimeout: 2 * time.Second,
 		RetryDelay: 400 * time.Millisecond, LockWait: 40 * time.Millisecond, FenceGracePeriod: time.Second,
 	}
 }

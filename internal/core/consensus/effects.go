@@ -28,9 +28,8 @@ type SaveState struct {
 type EnterRound struct {
 	Position Position
 	// DueAt is the monotonic time at which the height's block is due.
-	DueAt           time.Duration
-	QuorumRoundTrip time.Duration
-	// IsOverloaded says that no round of the height is strict.
+	DueAt time.Duration
+	// IsOverloaded says that recent blocks were large and slow, so that no round is strict.
 	IsOverloaded bool
 	// DroppedBlocks are the payload hashes of loaded blocks that are no longer needed.
 	DroppedBlocks []types.Hash
@@ -54,13 +53,6 @@ type LoadBlock struct {
 type Commit struct {
 	PayloadHash types.Hash
 	Certificate types.Certificate
-}
-
-// LoadConfirmation asks to read the Confirmation of a committed height and, if there is one, to pass it with Requester
-// to HandleConfirmation before the next effect.
-type LoadConfirmation struct {
-	Height    types.Height
-	Requester transport.PeerID
 }
 
 // Confirmed reports a verified confirm certificate of a committed height.
@@ -88,28 +80,20 @@ type RunInBackground struct {
 	Work, Done func()
 }
 
-// ReportOmission says that this node has refused the block of the validator at index Proposer for omitting transfers, and
-// that a majority objects to it.
-type ReportOmission struct {
-	Proposer int
-}
-
 // Alarm reports a condition that needs an operator. After one with IsFatal the node must stop.
 type Alarm struct {
 	Cause   error
 	IsFatal bool
 }
 
-func (Send) isEffect()             {}
-func (SaveState) isEffect()        {}
-func (EnterRound) isEffect()       {}
-func (BuildBlock) isEffect()       {}
-func (LoadBlock) isEffect()        {}
-func (Commit) isEffect()           {}
-func (LoadConfirmation) isEffect() {}
-func (Confirmed) isEffect()        {}
-func (Observe) isEffect()          {}
-func (ReportPeerTip) isEffect()    {}
-func (ReportOmission) isEffect()   {}
-func (Alarm) isEffect()            {}
-func (RunInBackground) isEffect()  {}
+func (Send) isEffect()            {}
+func (SaveState) isEffect()       {}
+func (EnterRound) isEffect()      {}
+func (BuildBlock) isEffect()      {}
+func (LoadBlock) isEffect()       {}
+func (Commit) isEffect()          {}
+func (Confirmed) isEffect()       {}
+func (Observe) isEffect()         {}
+func (ReportPeerTip) isEffect()   {}
+func (Alarm) isEffect()           {}
+func (RunInBackground) isEffect() {}

@@ -41,9 +41,6 @@ type peerAnswer struct {
 	admission types.SignedStatement
 }
 
-// certificateHandler verifies and applies a certificate, and reports whether it was new.
-type certificateHandler func(peer transport.PeerID, certificate types.SignedStatement) bool
-
 func newFenceState(config Config) fenceState {
 	if config.Signer == nil {
 		return fenceState{phase: phaseFollowing, retryAt: never}
@@ -52,62 +49,65 @@ func newFenceState(config Config) fenceState {
 	return fenceState{answers: map[transport.PeerID]Position{}, selfCountAt: now + config.Timing.FenceGracePeriod, retryAt: now}
 }
 
-func (g *signingGuard) retryFence(now time.Duration) {
-	if now < g.fence.retryAt {
-		return
-	}
-	g.fence.retryAt = now + fenceRetryDelay
-	peers := slices.DeleteFunc(g.getAllPeers(), func(peer transport.PeerID) bool {
-		_, hasAnswered := g.fence.answers[peer]
-		return hasAnswered
-	})
-	g.sendToPeers(peers, &PositionRequest{Nonce: g.config.Nonce})
-	// A peer whose answer is still ahead is asked for what this node lacks.
-	for _, peer := range g.getAllPeers() {
-		if g.fence.answers[peer].Compare(g.GetPosition()) > 0 {
-			g.dispatcher.dispatchMessage(peer, &StatusMessage{Position: g.fence.answers[peer]})
-		}
-	}
+// IsRecovered reports whether this node is known to have caught up with what it may have signed before its start.
+func (m *Machine) IsRecovered() bool {
+	return m.fence.phase == phaseSigning || m.fence.phase == phaseFollowing
 }
 
-// askNewLink asks a peer whose link has just come up without waiting for the next retry.
-func (g *signingGuard) askNewLink(peer transport.PeerID) {
-	if g.fence.phase == phaseAsking {
-		g.sendToPeer(peer, &PositionRequest{Nonce: g.config.Nonce})
+// IsVoting reports whether this node is a validator that may vote at the current position.
+func (m *Machine) IsVoting() bool {
+	return m.fence.phase == phaseSigning && m.selfIndex >= 0 && !m.GetPosition().IsFencedBy(m.fence.position)
+}
+
+func (m *Machine) retryFence(now time.Duration) {
+	if now < m.fence.retryAt {
+		return
+	}
+	m.fence.retryAt = now + fenceRetryDelay
+	peers := slices.DeleteFunc(m.getAllPeers(), func(peer transport.PeerID) bool {
+		_, hasAnswered := m.fence.answers[peer]
+		return hasAnswered
+	})
+	m.sendToPeers(peers, &PositionRequest{Nonce: m.config.Nonce})
+	// A peer whose answer is still ahead is asked for what this node lacks.
+	for _, peer := range m.getAllPeers() {
+		if m.fence.answers[peer].Compare(m.GetPosition()) > 0 {
+			m.handleStatus(peer, m.fence.answers[peer])
+		}
 	}
 }
 
 // handlePositionRequest answers with the stored record. A node without one may have forgotten a
 // higher position, so it stays silent.
-func (g *signingGuard) handlePositionRequest(peer transport.PeerID, nonce types.Hash) {
-	if g.record != nil {
-		g.sendToPeer(peer, &PositionResponse{Nonce: nonce, Position: g.record.Position, Admission: g.record.Admission})
+func (m *Machine) handlePositionRequest(peer transport.PeerID, nonce types.Hash) {
+	if m.record != nil {
+		m.sendToPeer(peer, &PositionResponse{Nonce: nonce, Position: m.record.Position, Admission: m.record.Admission})
 	}
 }
 
-func (g *signingGuard) handlePositionResponse(peer transport.PeerID, response *PositionResponse) {
-	if _, hasAnswered := g.fence.answers[peer]; hasAnswered || g.fence.phase != phaseAsking || response.Nonce != g.config.Nonce {
+func (m *Machine) handlePositionResponse(peer transport.PeerID, response *PositionResponse) {
+	if _, hasAnswered := m.fence.answers[peer]; hasAnswered || m.fence.phase != phaseAsking || response.Nonce != m.config.Nonce {
 		return
 	}
-	g.fence.answers[peer] = response.Position
-	if response.Position.Height > g.view.GetHeight() {
-		g.emitEffect(ReportPeerTip{Peer: peer, Height: response.Position.Height - 1})
+	m.fence.answers[peer] = response.Position
+	if response.Position.Height > m.view.GetHeight() {
+		m.emitEffect(ReportPeerTip{Peer: peer, Height: response.Position.Height - 1})
 	}
-	if response.Admission != nil && response.Position.Compare(g.GetPosition()) > 0 {
-		g.fence.unapplied = append(g.fence.unapplied, peerAnswer{peer: peer, admission: *response.Admission})
+	if response.Admission != nil && response.Position.Compare(m.GetPosition()) > 0 {
+		m.fence.unapplied = append(m.fence.unapplied, peerAnswer{peer: peer, admission: *response.Admission})
 	}
 }
 
 // applyAnswers follows the certificates of the answers at the current height, and forwards each that
 // is new, because no other honest node may hold it.
-func (g *signingGuard) applyAnswers(handleCertificate certificateHandler) {
-	answers := g.fence.unapplied
-	g.fence.unapplied = nil
+func (m *Machine) applyAnswers() {
+	answers := m.fence.unapplied
+	m.fence.unapplied = nil
 	for _, answer := range answers {
-		if answer.admission.Height > g.view.GetHeight() {
-			g.fence.unapplied = append(g.fence.unapplied, answer)
-		} else if handleCertificate(answer.peer, answer.admission) {
-			g.sendToAll(&CertificateMessage{Certificate: answer.admission})
+		if answer.admission.Height > m.view.GetHeight() {
+			m.fence.unapplied = append(m.fence.unapplied, answer)
+		} else if m.handleCertificate(answer.peer, answer.admission) {
+			m.sendToAll(&CertificateMessage{Certificate: answer.admission})
 		}
 	}
 }
@@ -118,34 +118,34 @@ func (g *signingGuard) applyAnswers(handleCertificate certificateHandler) {
 //
 // To have signed above the fence, this validator saw a quorum at a position above the current one, in
 // one of these two sets. That quorum and the answering one share an honest validator.
-func (g *signingGuard) tryCompleteFence(handleCertificate certificateHandler) bool {
-	if g.fence.phase != phaseAsking {
+func (m *Machine) tryCompleteFence() bool {
+	if m.fence.phase != phaseAsking {
 		return false
 	}
-	before := g.GetPosition()
-	if g.applyAnswers(handleCertificate); g.GetPosition() != before {
+	before := m.GetPosition()
+	if m.applyAnswers(); m.GetPosition() != before {
 		return true
 	}
-	if g.record != nil && g.GetPosition().Compare(g.record.Position) < 0 {
+	if m.record != nil && m.GetPosition().Compare(m.record.Position) < 0 {
 		return false
 	}
-	if !g.hasAnsweringQuorum(g.view.Validators) || !g.hasAnsweringQuorum(g.view.GetValidatorsOfNextHeight()) {
+	if !m.hasAnsweringQuorum(m.view.Validators) || !m.hasAnsweringQuorum(m.view.GetValidatorsOfNextHeight()) {
 		return false
 	}
-	g.fence = fenceState{phase: phaseRebuilding, position: g.GetPosition(), retryAt: never}
-	if g.record != nil {
-		g.enableSigning()
+	m.fence = fenceState{phase: phaseRebuilding, position: m.GetPosition(), retryAt: never}
+	if m.record != nil {
+		m.enableSigning()
 	}
 	return true
 }
 
-func (g *signingGuard) hasAnsweringQuorum(validators *types.ValidatorSet) bool {
+func (m *Machine) hasAnsweringQuorum(validators *types.ValidatorSet) bool {
 	var power types.Power
 	for index := range validators.GetCount() {
 		validator := validators.GetValidator(index)
-		answer, hasAnswered := g.fence.answers[validator.NodeKey]
-		isSelf := validator.NodeKey == g.config.Self
-		if (hasAnswered && answer.Compare(g.GetPosition()) <= 0) || (isSelf && g.record != nil && g.getNow() >= g.fence.selfCountAt) {
+		answer, hasAnswered := m.fence.answers[validator.NodeKey]
+		isSelf := validator.NodeKey == m.config.Self
+		if (hasAnswered && answer.Compare(m.GetPosition()) <= 0) || (isSelf && m.record != nil && m.getNow() >= m.fence.selfCountAt) {
 			power += validator.Power
 		}
 	}
@@ -154,14 +154,14 @@ func (g *signingGuard) hasAnsweringQuorum(validators *types.ValidatorSet) bool {
 
 // recreateRecordIfDue ends an empty-disk start once the height after the fence is committed. Until
 // then a forgotten lock could still matter.
-func (g *signingGuard) recreateRecordIfDue() {
-	if g.fence.phase == phaseRebuilding && g.view.GetHeight() > g.fence.position.Height+1 {
-		g.record = NewVotingState()
-		g.enableSigning()
+func (m *Machine) recreateRecordIfDue() {
+	if m.fence.phase == phaseRebuilding && m.view.GetHeight() > m.fence.position.Height+1 {
+		m.record = NewVotingState()
+		m.enableSigning()
 	}
 }
 
-func (g *signingGuard) enableSigning() {
-	g.fence.phase = phaseSigning
-	g.config.Signer.Enable(g.fence.position)
+func (m *Machine) enableSigning() {
+	m.fence.phase = phaseSigning
+	m.config.Signer.Enable(m.fence.position)
 }

@@ -18,44 +18,41 @@ const (
 	recoveryStepCount = 4
 )
 
-// getMaxExcusedLag returns the number of heights that faulty proposers can pass without a validator's notice.
-func (s *protocolState) getMaxExcusedLag() types.Height { return s.getPresenceLead() + paceBurst }
-
 // isAwaitedAt reports whether a peer at position, of a later height, waits for this node's proposal.
-func (s *protocolState) isAwaitedAt(position Position) bool {
-	return position.Height > s.view.GetHeight() && s.selfIndex == s.view.PredictProposer(position.Height, 0)
+func (m *Machine) isAwaitedAt(position Position) bool {
+	return position.Height > m.view.GetHeight() && m.selfIndex == m.view.PredictProposer(position.Height, 0)
 }
 
 // scheduleLagCheck follows a message that is ahead of this node.
-func (q *deferredQueue) scheduleLagCheck(position Position) {
+func (m *Machine) scheduleLagCheck(position Position) {
 	delay := lagDelay
-	if q.isAwaitedAt(position) && (q.round.proposal == nil || position.Height > q.view.GetHeight()+1) {
+	if m.isAwaitedAt(position) && (m.round.proposal == nil || position.Height > m.view.GetHeight()+1) {
 		delay = 0
 	}
-	q.lagCheckAt = min(q.lagCheckAt, q.getNow()+delay)
+	m.lagCheckAt = min(m.lagCheckAt, m.getNow()+delay)
 }
 
 // checkLag asks peers that were ahead for what this node lacks. Each deferred message causes at most one request,
 // oldest first, so a false claim neither causes lasting traffic nor hides an honest peer. A proposer asks all
 // that await it, because its status also extends their timers.
-func (q *deferredQueue) checkLag(now time.Duration) {
-	if now < q.lagCheckAt {
+func (m *Machine) checkLag(now time.Duration) {
+	if now < m.lagCheckAt {
 		return
 	}
-	q.lagCheckAt = never
+	m.lagCheckAt = never
 	var peers []transport.PeerID
-	for index := range q.messages {
-		switch entry := &q.messages[index]; {
-		case entry.isSenderAsked || (q.height.isCommitting && entry.position.Height <= q.view.GetHeight()+1):
+	for index := range m.deferred {
+		switch entry := &m.deferred[index]; {
+		case entry.isSenderAsked || (m.height.isCommitting && entry.position.Height <= m.view.GetHeight()+1):
 		case slices.Contains(peers, entry.peer):
 			entry.isSenderAsked = true
-		case len(peers) < lagCheckFanout || q.isAwaitedAt(entry.position):
+		case len(peers) < lagCheckFanout || m.isAwaitedAt(entry.position):
 			peers, entry.isSenderAsked = append(peers, entry.peer), true
 		default:
-			q.lagCheckAt = now + lagDelay
+			m.lagCheckAt = now + lagDelay
 		}
 	}
-	q.sendToPeers(peers, &StatusMessage{Position: q.GetPosition()})
+	m.sendToPeers(peers, &StatusMessage{Position: m.GetPosition()})
 }
 
 // assistLaggingProposer gives time to a proposer of round 0 that is at an earlier height, and sends it the parent's
@@ -64,32 +61,23 @@ func (m *Machine) assistLaggingProposer(peer transport.PeerID, position Position
 	if position.Height >= m.view.GetHeight() || m.round.number > 0 || m.round.proposal != nil || peer != m.getPeer(m.round.proposer) {
 		return
 	}
-	m.timer.allowRecovery()
-	if m.candidates.parentManifest != nil && position.Height+1 == m.view.GetHeight() {
-		m.sendToPeer(peer, &BlockResponse{Manifest: m.candidates.parentManifest})
+	// The time counts from this node's entry into the height, so a false claim gains little.
+	recoveryTime := lagDelay + recoveryStepCount*(m.config.Timing.ProposalTimeout*timelyEighths/8+m.round.roundTrip) + m.loadDelay/2
+	m.round.timelyUntil = max(m.round.timelyUntil, m.height.enteredAt+recoveryTime)
+	if m.height.parentManifest != nil && position.Height+1 == m.view.GetHeight() {
+		m.sendToPeer(peer, &BlockResponse{Manifest: m.height.parentManifest})
 	}
-}
-
-// skipProposerInCatchUp takes a greater lag of the proposer, as after its outage, for an abstention.
-func (m *Machine) skipProposerInCatchUp(peer transport.PeerID, position Position) {
-	if height := m.view.GetHeight(); peer == m.getPeer(m.round.proposer) && position.Height < height && height-position.Height > m.getMaxExcusedLag() {
-		m.timeout.handleAbstention(peer, m.GetPosition())
-	}
-}
-
-// allowRecovery extends the round for a proposer that lacks the parent. The time counts from this node's entry into the
-// height, so a false claim gains little.
-func (t *roundTimer) allowRecovery() {
-	recoveryTime := lagDelay + recoveryStepCount*(t.config.Timing.ProposalTimeout*timelyEighths/8+t.roundTrip) + t.loadDelay/2
-	t.timelyUntil = max(t.timelyUntil, t.enteredAt+recoveryTime)
 }
 
 // findCommittedManifest returns the manifest of the block that commit certifies, or nil if consensus has not checked it.
-func (c *candidateSet) findCommittedManifest(commit *types.SignedStatement) *types.Manifest {
+func (m *Machine) findCommittedManifest(commit *types.SignedStatement) *types.Manifest {
 	if commit != nil {
-		if block := c.findCandidate(commit.ValueHash); block.isValid() && block.manifest.Header.Context.Height == commit.Height {
+		if block := m.findCandidate(commit.ValueHash); block.isValid() && block.manifest.Header.Context.Height == commit.Height {
 			return block.manifest
 		}
 	}
 	return nil
 }
+
+// GetCommitCertificate returns the certificate that decides the current height, or nil. The caller must not modify it.
+func (m *Machine) GetCommitCertificate() *types.SignedStatement { return m.height.commit }

@@ -2,7 +2,6 @@ package consensus_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -24,7 +23,7 @@ func (h *harness) commitBlocks(fetchTime time.Duration, isSuitable func() bool) 
 		h.now += fetchTime
 		h.deliver(int(h.getOthers()[0]), &consensus.BlockResponse{Manifest: block.GetManifest()})
 		h.view = chaintest.CommitBlock(state, block).NextView
-		h.machine.EnterHeight(h.view, &commit, nil)
+		h.machine.EnterHeight(h.view, &commit)
 		effects = h.machine.TakeEffects()
 	}
 	return effects
@@ -35,7 +34,6 @@ func TestProposerThatLacksTheParentGetsItsManifestAndMoreTime(t *testing.T) {
 	h.commitBlocks(0, func() bool { return h.view.GetProposer(0) != h.self && h.view.PredictNextProposer(0) != h.self })
 	status, expectedAt := &consensus.StatusMessage{Position: consensus.Position{Height: h.view.GetHeight() - 1}}, h.now+1150*time.Millisecond
 	h.expect(h.deliver(h.view.GetProposer(0), status), "precommit certificate of 9, *consensus.BlockResponse")
-	h.expect(strings.Join(h.tickAtDeadline(), ", "), "objection")
 	if sent := h.tickAtDeadline(); h.now != expectedAt || !slices.Equal(sent, []string{"complaint"}) {
 		t.Errorf("sent %q at %v, expected a complaint at %v", sent, h.now, expectedAt)
 	}
@@ -90,32 +88,4 @@ func TestReporterAsksSilentValidatorsWhichAnswerUnlessFarBehind(t *testing.T) {
 	peer := int(h.getOthers()[0])
 	h.expect(h.deliver(peer, &consensus.PresenceRequest{Height: h.view.GetHeight() + 4}), "*consensus.PresenceMessage")
 	h.expect(h.deliver(peer, &consensus.PresenceRequest{Height: h.view.GetHeight() + 5}), "")
-}
-
-func TestProposerThatIsCatchingUpIsNotAwaited(t *testing.T) {
-	const maxExcusedLag = 4
-	for _, lag := range []types.Height{maxExcusedLag, maxExcusedLag + 1} {
-		h := newFencedHarness(t)
-		h.commitBlocks(0, func() bool { return h.view.GetHeight() > lag && h.view.GetProposer(0) != h.self })
-		position := consensus.Position{Height: h.view.GetHeight() - lag}
-		effects := h.deliver(h.view.GetProposer(0), &consensus.PositionResponse{Position: position})
-		if hasTimedOut := effects == "timeout"; hasTimedOut != (lag > maxExcusedLag) {
-			t.Errorf("the answer of a proposer that is %d heights behind has the effects %q", lag, effects)
-		}
-	}
-}
-
-func TestProposerThatJoinsALaterRoundCutsAtOnceAfterAParentFromTheFuture(t *testing.T) {
-	h := newFencedHarness(t)
-	h.clockLag = 2000
-	h.commitBlocks(0, func() bool { return h.view.GetProposer(0) != h.self && h.view.GetProposer(1) == h.self })
-	h.certify(types.Statement{Type: types.Timeout, Height: h.view.GetHeight()})
-	h.now += consensus.NewDefaultTiming().LockWait
-	h.machine.HandleTick()
-	if effects, expected := h.machine.TakeEffects(), (consensus.BuildBlock{Round: 1, DueAt: h.now}); !slices.ContainsFunc(effects, func(effect consensus.Effect) bool {
-		build, _ := effect.(consensus.BuildBlock)
-		return build == expected
-	}) {
-		t.Errorf("effects are %+v, expected %+v", effects, expected)
-	}
 }

@@ -4,6 +4,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"time"
@@ -26,133 +27,206 @@ const never = time.Duration(math.MaxInt64)
 
 // Machine is one node's consensus state. It is not thread-safe. After each call the caller carries
 // out TakeEffects, and it calls HandleTick at GetDeadline.
-//
-// It only routes events. Each component has one job and its own state, and refers only to components listed before it.
 type Machine struct {
-	*environment
-	guard      *signingGuard
-	timer      *roundTimer
-	deferred   *deferredQueue
-	candidates *candidateSet
-	liveness   *livenessTracker
-	presence   *presenceTracker
-	aggregator *voteAggregator
-	confirms   *confirmCollector
-	votes      *voteCollector
-	prober     *prober
-	rules      *roundRules
-	sums       *sumCollector
-	proposer   *proposerRole
-	objections *objectionCollector
-	complaints *complaintCollector
-	timeout    *timeoutRule
-	// configuredTiming is Config.Timing before scaleForSet.
-	configuredTiming Timing
-	// isDistrustWaived says that a proposal of the round's distrusted proposer has been read.
+	config  Config
+	effects []Effect
+	// record is the latest signer record given to SaveState, or nil while there is none.
+	record *VotingState
+	fence  fenceState
+
+	view         *schedule.View
+	parentCommit *types.SignedStatement
+	// selfIndex is this node's index in the view's validators, or -1.
+	selfIndex int
+	// dueAt is when this height's block is due.
+	dueAt time.Duration
+	// timerStartAt is the earliest start of a round's timer. A backdated parent does not advance it, so that its
+	// proposer cannot shorten the next proposer's time.
+	timerStartAt time.Duration
+	// cutAt is dueAt for this node's own block. It is earlier if this node entered the height late.
+	cutAt time.Duration
+	pacer pacer
+	// loadDelay is how long the parent took from its proposal, or its due time if that was later, to its commit.
+	// It lengthens the timers,
+	// because under load validators finish a height further apart.
+	loadDelay time.Duration
+	// hasParentSlices says that the parent's proposal had slices, so this height's proposer probably streams some too.
+	hasParentSlices bool
+	// strictFromHeight is the height at which an overload counts as over.
+	strictFromHeight types.Height
+	height           heightState
+	round            roundState
+
+	presence presenceState
+	// complaints holds the quorums' complaints that no block has recorded, one for each firm.
+	complaints []types.Complaint
+	// validatorsSeenFrom is the first height at which this process had the current set.
+	validatorsSeenFrom types.Height
+	confirms           map[types.Height]*confirmCollection
+	confirmBudgets     map[transport.PeerID]ratelimit.Bucket
+	// sightings is indexed by validator.
+	sightings []sighting
+	// peersByPower lists the view's validators by descending power, then those that are about to join.
+	peersByPower    []transport.PeerID
+	deferred        []deferredMessage
+	deferredCounts  map[transport.PeerID]int
+	lagCheckAt      time.Duration
+	probes          probeState
+	distrustedUntil map[transport.PeerID]time.Duration
+	distrustCounts  map[transport.PeerID]int
+}
+
+// heightState is discarded on a commit.
+type heightState struct {
+	contextHash types.Hash
+	lock        *types.SignedStatement
+	// polkas holds one verified polka a round, in ascending order.
+	polkas []types.SignedStatement
+	// commit is a verified commit certificate, whose block may still be missing.
+	commit       *types.SignedStatement
+	isCommitting bool
+	// isLargeBlock is BlockCheck.IsLarge of the committed block.
+	isLargeBlock bool
+	candidates   []*candidate
+	tallies      map[tallyKey]*tally
+	hasAlarmed   bool
+	// parentManifest, which may be nil, and enteredAt serve a proposer that lacks the parent.
+	parentManifest *types.Manifest
+	enteredAt      time.Duration
+	// seenAt is when the last proposal or else the commit certificate arrived, or never.
+	seenAt          time.Duration
+	quorumRoundTrip time.Duration
+	// complaintTallies is indexed by the first round that the firm proposes.
+	complaintTallies [schedule.FirstUnfilteredRound]*tally
+}
+
+// roundState is discarded on a round change.
+type roundState struct {
+	number    types.Round
+	admission *types.SignedStatement
+	proposer  int
+	proposal  *ProposalMessage
+	// isProposalRefused says that its header alone breaks the inclusion rule. Its block is loaded only for a certificate.
+	isProposalRefused bool
+	// isPrevoteDelayed says that proposal is acceptable, and that its prevote waits for the pacer's token.
+	isPrevoteDelayed bool
+	// payloadHash is that of proposal, and proposedAt when it arrived, or when the pacer's token does if that is later.
+	payloadHash types.Hash
+	proposedAt  time.Duration
+	// timelyUntil is when the block must be in hand, for tryJudgeProposer.
+	timelyUntil, roundTrip          time.Duration
+	prevotedAt                      time.Duration
+	isStreamed, isJudged, isOffered bool
+	// isDistrustWaived says that a proposal of the distrusted proposer has been read.
 	isDistrustWaived bool
+	// requesters have complained to this node, and forwardedTo have been sent the proposal by it.
+	requesters, forwardedTo types.Bitmap
+	probe                   proposerProbe
+	// ownVotes holds this node's votes by statement type.
+	ownVotes  [types.Timeout + 1]*ownVote
+	proposing *proposerState
+	// abstainers is nil until a validator has said that it cannot vote in this round.
+	abstainers types.Bitmap
+	// hasReplayed says that the messages deferred until this position have been dispatched.
+	hasReplayed bool
 }
 
 // NewMachine returns a machine that does nothing until the first EnterHeight.
 func NewMachine(config Config) *Machine {
-	shared := &environment{config: config, distrust: distrustList{}}
-	m := &Machine{environment: shared, configuredTiming: config.Timing}
-	shared.dispatcher = m
-	m.guard = &signingGuard{environment: shared, record: config.Record, fence: newFenceState(config)}
-	m.timer = &roundTimer{environment: shared}
-	m.deferred = &deferredQueue{environment: shared, counts: map[transport.PeerID]int{}, lagCheckAt: never}
-	m.candidates = &candidateSet{environment: shared}
-	m.liveness = &livenessTracker{environment: shared}
-	m.presence = &presenceTracker{environment: shared, guard: m.guard, deferred: m.deferred}
-	m.aggregator = &voteAggregator{environment: shared}
-	m.confirms = &confirmCollector{
-		presence: m.presence, aggregator: m.aggregator,
-		environment: shared, guard: m.guard, timer: m.timer, deferred: m.deferred, isProposing: func() bool { return m.proposer.proposing != nil },
-		collections: map[types.Height]*confirmCollection{}, budgets: map[transport.PeerID]ratelimit.Bucket{},
+	return &Machine{
+		config: config, record: config.Record, fence: newFenceState(config), lagCheckAt: never,
+		confirms:       map[types.Height]*confirmCollection{},
+		confirmBudgets: map[transport.PeerID]ratelimit.Bucket{},
+		deferredCounts: map[transport.PeerID]int{}, distrustedUntil: map[transport.PeerID]time.Duration{},
+		distrustCounts: map[transport.PeerID]int{},
 	}
-	m.votes = &voteCollector{environment: shared, aggregator: m.aggregator, guard: m.guard, timer: m.timer, deferred: m.deferred}
-	m.prober = &prober{environment: shared, guard: m.guard, timer: m.timer, votes: m.votes, liveness: m.liveness, pending: map[transport.PeerID]pendingProbe{}}
-	m.rules = &roundRules{
-		environment: shared, guard: m.guard, timer: m.timer, deferred: m.deferred, candidates: m.candidates, liveness: m.liveness,
-		confirms: m.confirms, votes: m.votes, onNewRound: m.startRound,
-	}
-	m.votes.onCertificate = m.rules.applyCertificate
-	m.sums = &sumCollector{environment: shared, deferred: m.deferred, presence: m.presence, confirms: m.confirms, rules: m.rules, participationAt: never}
-	m.proposer = &proposerRole{environment: shared, guard: m.guard, timer: m.timer, deferred: m.deferred, candidates: m.candidates, rules: m.rules}
-	m.objections = &objectionCollector{environment: shared, guard: m.guard, timer: m.timer, deferred: m.deferred, candidates: m.candidates, votes: m.votes}
-	m.complaints = &complaintCollector{
-		environment: shared, guard: m.guard, timer: m.timer, deferred: m.deferred, candidates: m.candidates, votes: m.votes, rules: m.rules,
-	}
-	m.timeout = &timeoutRule{
-		environment: shared, guard: m.guard, timer: m.timer, candidates: m.candidates, liveness: m.liveness, votes: m.votes, prober: m.prober,
-	}
-	return m
 }
 
-// EnterHeight starts deciding view's height. The parent block and parentCommit must have been appended to the log;
-// the first effect syncs them. parentCommit is nil at height 1, and parent also if this node does not store that height.
-func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedStatement, parent *Confirmation) {
-	m.sums.sendParticipationEarly()
-	isFirstHeight := m.view == nil
-	hasNewValidators := isFirstHeight || m.view.Context.ValidatorsHash != view.Context.ValidatorsHash
-	if hasNewValidators || m.view.Context.NextValidatorsHash != view.Context.NextValidatorsHash {
+// TakeEffects returns and clears the effects of the calls so far.
+func (m *Machine) TakeEffects() []Effect {
+	effects := m.effects
+	m.effects = nil
+	return effects
+}
+
+// GetPosition returns the current height and round.
+func (m *Machine) GetPosition() Position { return Position{m.view.GetHeight(), m.round.number} }
+
+// EnterHeight starts deciding view's height. The parent block and parentCommit, which is nil at height
+// 1, must have been appended to the log; the first effect syncs them.
+func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedStatement) {
+	if m.view == nil || m.view.Context.ValidatorsHash != view.Context.ValidatorsHash || m.view.Context.NextValidatorsHash != view.Context.NextValidatorsHash {
 		m.peersByPower = listPeersByPower(view)
 	}
-	m.view, m.parentCommit, m.selfIndex = view, parentCommit, m.findSelf(view.Validators)
-	m.height = heightState{contextHash: view.Context.GetHash()}
-	if hasNewValidators {
-		m.validatorsSeenFrom, m.config.Timing = view.GetHeight(), m.configuredTiming.scaleForSet(view.Validators.GetCount())
-		m.presence.resetValidators()
-		m.complaints.resetValidators()
-		m.liveness.resetValidators()
+	if m.view == nil || m.view.Context.ValidatorsHash != view.Context.ValidatorsHash {
+		m.presence = presenceState{heights: make([]types.Height, view.Validators.GetCount())}
+		m.complaints, m.validatorsSeenFrom = nil, view.GetHeight()
+		m.sightings = make([]sighting, view.Validators.GetCount())
 	}
-	// Until enterRound, m.round is still the parent's last round.
-	m.timer.startHeight(isFirstHeight)
-	m.complaints.startHeight()
-	m.votes.startHeight()
-	m.aggregator.startHeight()
-	m.sums.startHeight()
-	m.candidates.startHeight()
-	m.liveness.recordSightings(m.candidates.parentManifest)
-	m.guard.recreateRecordIfDue()
-	m.rules.enterFirstRound()
-	m.confirms.confirmParent(parent)
-	m.presence.announcePresence()
+	now, interval := m.getNow(), view.Parameters.GetBlockInterval()
+	isFirstHeight := m.view == nil
+	if !isFirstHeight {
+		m.pacer.spendToken(now, interval)
+	}
+	m.view, m.parentCommit, m.selfIndex = view, parentCommit, m.findSelf(view.Validators)
+	m.scheduleBlock(isFirstHeight)
+	m.dropOldComplaints()
+	m.hasParentSlices = m.round.proposal != nil && len(m.round.proposal.Manifest.SliceHashes) > 0
+	m.height = heightState{
+		contextHash: view.Context.GetHash(), tallies: map[tallyKey]*tally{},
+		parentManifest: m.findCommittedManifest(parentCommit), enteredAt: now, seenAt: never, quorumRoundTrip: m.measureQuorumRoundTrip(),
+	}
+	m.recordSightings()
+	m.recreateRecordIfDue()
+	if m.record != nil && m.record.Position.Height == view.GetHeight() {
+		m.restoreLock()
+		m.enterRound(m.record.Position.Round, cmp.Or(m.record.Admission, parentCommit))
+	} else {
+		m.enterRound(0, parentCommit)
+	}
+	m.confirmParent()
+	m.announcePresence()
 	m.applyRules()
 }
 
-// startRound discards the components' state of the previous round.
-func (m *Machine) startRound() {
-	m.isDistrustWaived = false
-	m.deferred.startRound()
-	m.votes.startRound()
-	m.aggregator.startRound()
-	m.sums.startRound()
-	m.proposer.startRound()
-	m.objections.startRound()
-	m.complaints.startRound()
-	m.timeout.startRound()
-	m.timer.startRound()
-	m.prober.startRound()
+// scheduleBlock derives the times of the new height from the state of the parent's.
+func (m *Machine) scheduleBlock(isFirstHeight bool) {
+	now, interval, parentDueAt := m.getNow(), m.view.Parameters.GetBlockInterval(), m.dueAt
+	m.dueAt = max(now+m.getTimeUntilDue(), m.pacer.tokenAt)
+	if m.loadDelay, m.timerStartAt = 0, m.dueAt; m.round.proposal != nil {
+		m.loadDelay = min(max(now-max(m.round.proposedAt, parentDueAt), 0), m.config.Timing.DecisionTimeout)
+		m.timerStartAt = max(m.dueAt, min(now, m.round.proposedAt)+interval)
+	}
+	m.recordOverload()
+	// After a parent from the future, a proposer that obtained it late would wait an interval longer than the others.
+	if m.cutAt = m.dueAt; !isFirstHeight {
+		cutAt := now
+		if m.height.seenAt != never {
+			cutAt = max(now, m.height.seenAt+interval)
+		}
+		m.cutAt = min(m.dueAt, max(cutAt, m.pacer.tokenAt))
+	}
 }
 
-// IsRecovered reports whether this node is known to have caught up with what it may have signed before its start.
-func (m *Machine) IsRecovered() bool { return m.guard.isRecovered() }
-
-// IsVoting reports whether this node is a validator that may vote at the current position.
-func (m *Machine) IsVoting() bool { return m.guard.isVoting() }
+// getTimeUntilDue paces blocks from the parent's time, and never waits more than one interval.
+func (m *Machine) getTimeUntilDue() time.Duration {
+	interval := int64(m.view.Parameters.BlockIntervalMs)
+	remaining := int64(m.view.Context.ParentTime) + interval - int64(m.config.Clock.GetWallTime())
+	return time.Duration(min(max(remaining, 0), interval)) * time.Millisecond
+}
 
 // HandleMessage processes a message that peer sent over an authenticated link.
 func (m *Machine) HandleMessage(peer transport.PeerID, message Message) {
 	// The evidence layer has its own budget for each peer, so one invalid signature hides no offense from it.
 	m.observeUnverified(peer, message)
-	if m.isDistrusted(peer) {
+	if m.getNow() < m.distrustedUntil[peer] {
 		// Only some validators distrust a peer. If they ignored its proposal, its round would split them.
-		if _, isProposal := message.(*ProposalMessage); !isProposal || peer != m.getPeer(m.round.proposer) || m.isDistrustWaived {
+		if _, isProposal := message.(*ProposalMessage); !isProposal || peer != m.getPeer(m.round.proposer) || m.round.isDistrustWaived {
 			return
 		}
-		m.isDistrustWaived = true
+		m.round.isDistrustWaived = true
 	}
-	m.prober.recordProbeAnswer(peer)
+	m.recordProbeAnswer(peer)
 	m.dispatchMessage(peer, message)
 	m.applyRules()
 }
@@ -160,82 +234,116 @@ func (m *Machine) HandleMessage(peer transport.PeerID, message Message) {
 func (m *Machine) dispatchMessage(peer transport.PeerID, message Message) {
 	switch message := message.(type) {
 	case *ProposalMessage:
-		m.rules.handleProposal(peer, message)
+		m.handleProposal(peer, message)
 	case *VoteMessage:
-		if message.Vote.Type == types.Confirm {
-			m.presence.recordPresence(peer, message.Vote.Height+1)
-			m.confirms.handleConfirmVote(peer, message)
-		} else {
-			m.votes.handleVote(peer, message)
-		}
+		m.handleVote(peer, message)
 	case *CertificateMessage:
-		m.rules.handleCertificate(peer, message.Certificate)
-	case *GroupSumMessage:
-		m.sums.handleSum(peer, message)
+		m.handleCertificate(peer, message.Certificate)
 	case *LockMessage:
-		m.proposer.handleLock(peer, message)
+		m.handleLock(peer, message)
 	case *StatusMessage:
 		m.handleStatus(peer, message.Position)
 	case *AbstentionMessage:
-		m.timeout.handleAbstention(peer, message.Position)
+		m.handleAbstention(peer, message.Position)
 	case *PresenceMessage:
-		m.presence.recordPresence(peer, message.Height)
+		m.recordPresence(peer, message.Height)
 	case *ProposalRequest:
-		m.complaints.handleProposalRequest(peer, message)
+		m.handleProposalRequest(peer, message)
 	case *PresenceRequest:
-		m.presence.handlePresenceRequest(peer, message.Height)
-	case *ObjectionMessage:
-		m.objections.handleObjection(peer, message)
+		m.handlePresenceRequest(peer, message.Height)
 	case *ComplaintMessage:
-		m.complaints.handleComplaint(peer, message.Complaint)
+		m.handleComplaint(peer, message.Complaint)
 	case *BlockRequest:
-		m.candidates.handleBlockRequest(peer, message)
+		m.handleBlockRequest(peer, message)
 	case *BlockResponse:
-		m.candidates.handleBlockResponse(peer, message.Manifest)
+		m.handleBlockResponse(peer, message.Manifest)
 	case *ConfirmRequest:
-		m.confirms.handleConfirmRequest(peer, message.Height)
+		m.handleConfirmRequest(peer, message.Height)
 	case *PositionRequest:
-		m.guard.handlePositionRequest(peer, message.Nonce)
+		m.handlePositionRequest(peer, message.Nonce)
 	case *PositionResponse:
-		m.guard.handlePositionResponse(peer, message)
-		m.skipProposerInCatchUp(peer, message.Position)
+		m.handlePositionResponse(peer, message)
 	}
 }
 
 // HandleTick fires the timers that are due.
 func (m *Machine) HandleTick() {
 	now := m.getNow()
-	m.guard.retryFence(now)
-	m.votes.retryVotes(now)
-	m.confirms.retryConfirms(now)
-	m.aggregator.sendDueSums(now)
-	m.sums.sendParticipationIfDue(now)
-	m.candidates.retryBlockRequests(now)
-	m.deferred.checkLag(now)
-	m.prober.sendProbeIfDue(now)
-	m.presence.requestPresence(now)
+	m.retryFence(now)
+	m.retryVotes(now)
+	m.retryBlockRequests(now)
+	m.checkLag(now)
+	m.sendProbeIfDue(now)
+	m.requestPresence(now)
 	m.applyRules()
 }
 
 // GetDeadline returns the monotonic time of the next timer, and false if none is set.
 func (m *Machine) GetDeadline() (time.Duration, bool) {
-	deadline := min(m.deferred.lagCheckAt, m.guard.fence.retryAt, m.prober.roundProbe.sendAt, m.votes.getVoteRetryDeadline(), m.candidates.getBlockRequestDeadline(),
-		m.proposer.getProposerDeadline(), m.presence.getPresenceDeadline(), m.objections.getObjectionDeadline(), m.complaints.getJudgmentDeadline(), m.confirms.getConfirmRetryDeadline(),
-		m.aggregator.getSumDeadline(), m.sums.participationAt)
+	deadline := min(m.lagCheckAt, m.fence.retryAt, m.round.probe.sendAt, m.getVoteRetryDeadline(), m.getBlockRequestDeadline(),
+		m.getProposerDeadline(), m.getPresenceDeadline(), m.getJudgmentDeadline())
 	if m.round.isPrevoteDelayed {
-		deadline = min(deadline, m.timer.getPrevoteTime())
+		deadline = min(deadline, m.pacer.tokenAt)
 	}
-	if m.votes.canTimeOut() {
-		deadline = min(deadline, m.timeout.getRoundDeadline())
+	if m.canTimeOut() {
+		deadline = min(deadline, m.getRoundDeadline())
 	}
 	return deadline, deadline != never
 }
 
 // applyRules applies every rule whose condition holds, until none does.
 func (m *Machine) applyRules() {
-	for m.deferred.replayDeferred() || m.guard.tryCompleteFence(m.rules.handleCertificate) || m.rules.tryCommit() || m.proposer.tryPropose() ||
-		m.aggregator.tryDeliverOwnSum() || m.objections.tryObject() || m.rules.tryPrevote() ||
-		m.rules.tryPrecommit() || m.complaints.tryJudgeProposer() || m.complaints.tryJoinObjection() || m.timeout.tryTimeout() {
+	for m.replayDeferred() || m.tryCompleteFence() || m.tryCommit() || m.tryPropose() ||
+		m.tryPrevote() || m.tryPrecommit() || m.tryJudgeProposer() || m.tryTimeout() {
 	}
-	m.complaints.forwardProposal()
+	m.forwardProposal()
+}
+
+func (m *Machine) emitEffect(effect Effect) { m.effects = append(m.effects, effect) }
+
+func (m *Machine) getNow() time.Duration { return m.config.Clock.GetMonotonicTime() }
+
+func (m *Machine) findSelf(validators *types.ValidatorSet) int {
+	if m.config.Signer != nil {
+		return m.config.Signer.FindSelf(validators)
+	}
+	return -1
+}
+
+// saveState implements rule 7: it precedes every message of a new position or lock.
+func (m *Machine) saveState(lockedBlock types.Hash) {
+	// A record above the chain's tip, left by damage to the block log, stays until the tip reaches it.
+	if m.record == nil || m.GetPosition().Compare(m.record.Position) < 0 {
+		m.emitEffect(SaveState{})
+		return
+	}
+	jumps := m.record.Jumps
+	if m.config.Signer != nil {
+		var err error
+		if jumps, err = m.config.Signer.Advance(&m.view.Context, m.round.number, m.parentCommit); err != nil {
+			m.stopSigning(err)
+			return
+		}
+	}
+	m.record = (&VotingState{
+		Position: m.GetPosition(), ContextHash: m.height.contextHash, ParentTime: m.view.Context.ParentTime,
+		Admission: m.round.admission, Lock: m.height.lock, Jumps: jumps,
+	}).WithMinValidatorsEpoch(&m.view.Context, m.view.Parameters.EpochLength)
+	m.emitEffect(SaveState{State: m.record, LockedBlock: lockedBlock})
+}
+
+// signStatement returns this node's vote as the validator at index of validators.
+func (m *Machine) signStatement(statement types.Statement, validators *types.ValidatorSet, index int) (types.SignedStatement, bool) {
+	signature, err := m.config.Signer.Sign(statement, validators)
+	// The signer refuses the confirm of a height that it cannot yet link to its position. That is no fault of this node.
+	if err != nil && statement.Type != types.Confirm {
+		m.stopSigning(err)
+	}
+	aggregate := types.Aggregate{Signers: types.NewBitmap(validators.GetCount(), index), Signature: signature}
+	return types.SignedStatement{Statement: statement, Aggregate: aggregate}, err == nil
+}
+
+func (m *Machine) stopSigning(cause error) {
+	m.fence.phase, m.fence.retryAt = phaseStopped, never
+	m.emitEffect(Alarm{Cause: cause, IsFatal: true})
 }

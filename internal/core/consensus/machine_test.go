@@ -23,13 +23,12 @@ const validatorCount = 10
 // harness drives one machine as a validator that proposes none of the rounds 2 to 4 of height 1.
 // The test plays all other validators.
 type harness struct {
-	isOverloaded bool
-	t            testing.TB
-	view         *schedule.View
-	self         int
-	now          time.Duration
-	machine      *consensus.Machine
-	alarms       []error
+	t       testing.TB
+	view    *schedule.View
+	self    int
+	now     time.Duration
+	machine *consensus.Machine
+	alarms  []error
 	// hasOverdueEvidence makes every block, which has no evidence, break the inclusion rule.
 	hasOverdueEvidence bool
 	loadCount          int
@@ -63,25 +62,21 @@ func newHarnessWithOptions(t testing.TB, options chaintest.Options) *harness {
 	for slices.Contains([]int{h.view.GetProposer(2), h.view.GetProposer(3), h.view.GetProposer(4)}, h.self) {
 		h.self++
 	}
-	h.startMachine()
+	record := consensus.NewVotingState()
+	h.machine = consensus.NewMachine(consensus.Config{
+		Self: h.getPeer(h.self), Scheme: countingScheme{harness: h}, Signer: signer.New(modelscheme.Key(h.self), h.view.ChainID, h.view.Parameters.EpochLength, record, nil), Record: record,
+		Clock: h, Timing: consensus.NewDefaultTiming(), IsConnected: func(transport.PeerID) bool { return true },
+		FindConfirmation: func(types.Height) (consensus.Confirmation, bool) { return consensus.Confirmation{}, false },
+		GetRoundTrip:     func(transport.PeerID) (time.Duration, bool) { return h.roundTrip, true }, IsBlockReceived: func(types.Hash) bool { return false },
+		GetSiteCollectors: func(consensus.Position) []transport.PeerID { return nil }, GetLateBytes: func() int { return 0 },
+		RequiresEvidence: func(*schedule.View) bool { return h.hasOverdueEvidence },
+	})
+	h.machine.EnterHeight(h.view, nil)
 	for _, key := range h.getOthers() {
-		h.machine.HandleMessage(h.getPeer(int(key)), &consensus.PositionResponse{Position: consensus.NewVotingState().Position})
+		h.machine.HandleMessage(h.getPeer(int(key)), &consensus.PositionResponse{Position: record.Position})
 	}
 	h.machine.TakeEffects()
 	return h
-}
-
-// startMachine replaces the machine by one that has just started at the height of h.view.
-func (h *harness) startMachine() {
-	record := consensus.NewVotingState()
-	h.machine = consensus.NewMachine(consensus.Config{
-		Self: h.getPeer(h.self), Scheme: countingScheme{harness: h}, Signer: signer.New(modelscheme.Key(h.self), h.view.ChainID, h.view.Parameters.EpochLength, record), Record: record,
-		Clock: h, Timing: consensus.NewDefaultTiming(), IsConnected: func(transport.PeerID) bool { return true },
-		GetRoundTrip: func(transport.PeerID) (time.Duration, bool) { return h.roundTrip, true }, IsBlockReceived: func(types.Hash) bool { return false },
-		GetSiteCollectors: func(consensus.Position) []transport.PeerID { return nil }, GetLateBytes: func() int { return 0 },
-		RequiresEvidence: func(*schedule.View) bool { return h.hasOverdueEvidence }, IsOverloaded: func() bool { return h.isOverloaded },
-	})
-	h.machine.EnterHeight(h.view, nil, nil)
 }
 
 func (h *harness) getPeer(index int) transport.PeerID {
@@ -140,8 +135,6 @@ func describeMessage(message consensus.Message) string {
 		return fmt.Sprint(message.Certificate.Type, " certificate of ", message.Certificate.Signers.GetCount())
 	case *consensus.ComplaintMessage:
 		return "complaint"
-	case *consensus.ObjectionMessage:
-		return "objection"
 	case *consensus.LockMessage:
 		return fmt.Sprint("lock ", message.Lock != nil)
 	default:

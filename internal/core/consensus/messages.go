@@ -5,7 +5,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -30,8 +29,6 @@ const (
 	presenceRequestKind
 	complaintKind
 	proposalRequestKind
-	objectionKind
-	groupSumKind
 )
 
 // ProposalMessage is a round's proposal. The signed statement is computed from the manifest's header.
@@ -43,8 +40,6 @@ type ProposalMessage struct {
 	Polka *types.Certificate
 	// IsForwarded says that the sender passes on a new block of the proposer that the payload names.
 	IsForwarded bool
-	// IsRelayed says that the sender passes on the proposal to groups. It may not have the block yet.
-	IsRelayed bool
 }
 
 // VoteMessage is its sender's own prevote, precommit, confirm or timeout.
@@ -58,14 +53,6 @@ type VoteMessage struct {
 type CertificateMessage struct {
 	Certificate types.SignedStatement
 }
-
-// GroupSumMessage is the verified sum of votes of its sender's group.
-type GroupSumMessage struct {
-	Sum types.SignedStatement
-}
-
-// Encode implements Message.
-func (m *GroupSumMessage) Encode() []byte { return m.Sum.AppendTo([]byte{groupSumKind}) }
 
 // LockMessage tells the proposer of a round above 0 the sender's lock on entering it.
 type LockMessage struct {
@@ -126,19 +113,6 @@ type ComplaintMessage struct {
 // Encode implements Message.
 func (m *ComplaintMessage) Encode() []byte { return m.Complaint.AppendTo([]byte{complaintKind}) }
 
-// ObjectionMessage says that its signers lack the new block at Position, or find that it omits transfers. It is its sender's own, or a majority's.
-type ObjectionMessage struct {
-	Position Position
-	types.Aggregate
-	// IsRefusal says that the sender has the block. It is not signed.
-	IsRefusal bool
-}
-
-// Encode implements Message.
-func (m *ObjectionMessage) Encode() []byte {
-	return codec.AppendBool(m.AppendTo(m.Position.appendTo([]byte{objectionKind})), m.IsRefusal)
-}
-
 // ProposalRequest asks for the proposal of Position. The sender has no link to its proposer.
 type ProposalRequest struct {
 	Position Position
@@ -168,7 +142,7 @@ func (m *AbstentionMessage) Encode() []byte { return m.Position.appendTo([]byte{
 // Encode implements Message.
 func (m *ProposalMessage) Encode() []byte {
 	buffer := append(binary.BigEndian.AppendUint32([]byte{proposalKind}, uint32(m.Round)), m.Signature[:]...)
-	return codec.AppendBool(codec.AppendBool(codec.AppendOptional(m.Manifest.AppendTo(buffer), m.Polka), m.IsForwarded), m.IsRelayed)
+	return codec.AppendBool(codec.AppendOptional(m.Manifest.AppendTo(buffer), m.Polka), m.IsForwarded)
 }
 
 // Encode implements Message.
@@ -216,44 +190,40 @@ func readMessage(reader *codec.Reader) Message {
 	case proposalKind:
 		message := &ProposalMessage{Round: types.Round(reader.ReadUint32())}
 		reader.ReadInto(message.Signature[:])
-		message.Manifest, message.Polka = wire.ReadManifest(reader), codec.ReadOptional(reader, wire.ReadCertificate)
-		message.IsForwarded, message.IsRelayed = reader.ReadBool(), reader.ReadBool()
+		message.Manifest, message.Polka = types.ReadManifest(reader), codec.ReadOptional(reader, types.ReadCertificate)
+		message.IsForwarded = reader.ReadBool()
 		return message
 	case voteKind:
-		return &VoteMessage{Vote: wire.ReadSignedStatement(reader), IsRetry: reader.ReadBool()}
+		return &VoteMessage{Vote: types.ReadSignedStatement(reader), IsRetry: reader.ReadBool()}
 	case certificateKind:
-		return &CertificateMessage{Certificate: wire.ReadSignedStatement(reader)}
-	case groupSumKind:
-		return &GroupSumMessage{Sum: wire.ReadSignedStatement(reader)}
+		return &CertificateMessage{Certificate: types.ReadSignedStatement(reader)}
 	case lockKind:
 		return &LockMessage{
-			Position: readPosition(reader), Admission: wire.ReadSignedStatement(reader), Lock: codec.ReadOptional(reader, wire.ReadSignedStatement),
+			Position: readPosition(reader), Admission: types.ReadSignedStatement(reader), Lock: codec.ReadOptional(reader, types.ReadSignedStatement),
 		}
 	case statusKind:
 		return &StatusMessage{Position: readPosition(reader)}
 	case abstentionKind:
 		return &AbstentionMessage{Position: readPosition(reader)}
 	case presenceKind:
-		return &PresenceMessage{Height: wire.ReadHeight(reader)}
+		return &PresenceMessage{Height: types.ReadHeight(reader)}
 	case proposalRequestKind:
 		return &ProposalRequest{Position: readPosition(reader)}
 	case presenceRequestKind:
-		return &PresenceRequest{Height: wire.ReadHeight(reader)}
-	case objectionKind:
-		return &ObjectionMessage{Position: readPosition(reader), Aggregate: wire.ReadAggregate(reader), IsRefusal: reader.ReadBool()}
+		return &PresenceRequest{Height: types.ReadHeight(reader)}
 	case complaintKind:
-		return &ComplaintMessage{Complaint: wire.ReadComplaint(reader)}
+		return &ComplaintMessage{Complaint: types.ReadComplaint(reader)}
 	case blockRequestKind:
-		return &BlockRequest{Height: wire.ReadHeight(reader), PayloadHash: wire.ReadHash(reader)}
+		return &BlockRequest{Height: types.ReadHeight(reader), PayloadHash: types.ReadHash(reader)}
 	case blockResponseKind:
-		return &BlockResponse{Manifest: wire.ReadManifest(reader)}
+		return &BlockResponse{Manifest: types.ReadManifest(reader)}
 	case confirmRequestKind:
-		return &ConfirmRequest{Height: wire.ReadHeight(reader)}
+		return &ConfirmRequest{Height: types.ReadHeight(reader)}
 	case positionRequestKind:
-		return &PositionRequest{Nonce: wire.ReadHash(reader)}
+		return &PositionRequest{Nonce: types.ReadHash(reader)}
 	case positionResponseKind:
 		return &PositionResponse{
-			Nonce: wire.ReadHash(reader), Position: readPosition(reader), Admission: codec.ReadOptional(reader, wire.ReadSignedStatement),
+			Nonce: types.ReadHash(reader), Position: readPosition(reader), Admission: codec.ReadOptional(reader, types.ReadSignedStatement),
 		}
 	default:
 		reader.Fail("unknown consensus message kind %d", kind)

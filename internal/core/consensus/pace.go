@@ -30,14 +30,11 @@ func (p *pacer) spendToken(now, interval time.Duration) {
 	p.tokenAt = now + p.bucket.GetDelay(now, (paceBurst-1)*cost)
 }
 
-// getPrevoteTime returns the earliest time of a prevote. A polka or a commit certificate of the height
-// proves that honest validators had their token, and so ends the wait for it.
-func (t *roundTimer) getPrevoteTime() time.Duration {
-	if len(t.height.polkas) > 0 || t.height.commit != nil {
-		return t.round.withdrawAt
-	}
-	return max(t.pacer.tokenAt, t.round.withdrawAt)
+// isWaitingForToken reports whether it is too early to prevote. A polka or a commit certificate of the height
+// proves that honest validators had their token, and so ends the wait.
+func (m *Machine) isWaitingForToken() bool {
+	return m.getNow() < m.pacer.tokenAt && len(m.height.polkas) == 0 && m.height.commit == nil
 }
 
 // GetTokenTime returns when the pace allows a prevote at the current height.
-func (m *Machine) GetTokenTime() time.Duration { return m.timer.pacer.tokenAt }
+func (m *Machine) GetTokenTime() time.Duration { return m.pacer.tokenAt }

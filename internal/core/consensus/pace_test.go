@@ -28,7 +28,7 @@ func newHarnessAtHeight(t *testing.T, isSuitable func(*harness) bool) (h *harnes
 		result := chaintest.CommitBatches(state)
 		commit := chaintest.SignStatement(h.view, result.Block.Header.GetStatement(types.Precommit, 0), h.getOthers()...)
 		h.view = result.NextView
-		h.machine.EnterHeight(h.view, &commit, nil)
+		h.machine.EnterHeight(h.view, &commit)
 		effects = h.machine.TakeEffects()
 	}
 	return h, effects
@@ -70,7 +70,7 @@ func TestPolkaEndsTheWaitForAToken(t *testing.T) {
 
 func TestRoundTimerStartsWithTheToken(t *testing.T) {
 	h, _ := newCaughtUpHarness(t, false)
-	h.expect(strings.Join(h.tickAtDeadline(), ", "), "objection, complaint")
+	h.expect(strings.Join(h.tickAtDeadline(), ", "), "complaint")
 	if sent, expected := h.tickAtDeadline(), tokenPeriod+consensus.NewDefaultTiming().ProposalTimeout; h.now != expected || !slices.Equal(sent, []string{"timeout"}) {
 		t.Errorf("sent %q at %v, expected a timeout at %v", sent, h.now, expected)
 	}

@@ -3,15 +3,35 @@ package consensus
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// deferredMessage waits until this node reaches position.
+type deferredMessage struct {
+	peer     transport.PeerID
+	position Position
+	message  Message
+	// isSenderAsked says that a lag check has asked peer since the message arrived.
+	isSenderAsked bool
+}
+
 // maxDistrustDoublings caps the period at 16 minutes.
 const maxDistrustDoublings = 5
+
+func (m *Machine) getPeer(index int) transport.PeerID {
+	return m.view.Validators.GetValidator(index).NodeKey
+}
+
+func (m *Machine) getPeersOf(indexes []int) []transport.PeerID {
+	peers := make([]transport.PeerID, len(indexes))
+	for offset, index := range indexes {
+		peers[offset] = m.getPeer(index)
+	}
+	return peers
+}
 
 func getPeers(validators *types.ValidatorSet) []transport.PeerID {
 	peers := make([]transport.PeerID, validators.GetCount())
@@ -39,60 +59,47 @@ func listPeersByPower(view *schedule.View) (peers []transport.PeerID) {
 	return peers
 }
 
-func (e *environment) getAllPeers() []transport.PeerID { return slices.Clone(e.peersByPower) }
+func (m *Machine) getAllPeers() []transport.PeerID { return slices.Clone(m.peersByPower) }
 
 // sendAsCollector sends a certificate to everyone as the collector with rank. Each collector starts with
 // another share of the peers, so the first copies are all out in a fraction of one broadcast's time.
-func (e *environment) sendAsCollector(message Message, rank int) {
-	collectorCount := min(e.config.Timing.CollectorCount, len(e.peersByPower))
-	peers := make([]transport.PeerID, 0, len(e.peersByPower))
+func (m *Machine) sendAsCollector(message Message, rank int) {
+	collectorCount := min(m.config.Timing.CollectorCount, len(m.peersByPower))
+	peers := make([]transport.PeerID, 0, len(m.peersByPower))
 	for share := range collectorCount {
-		for index := (rank + share) % collectorCount; index < len(e.peersByPower); index += collectorCount {
-			peers = append(peers, e.peersByPower[index])
+		for index := (rank + share) % collectorCount; index < len(m.peersByPower); index += collectorCount {
+			peers = append(peers, m.peersByPower[index])
 		}
 	}
-	e.sendToPeers(peers, message)
+	m.sendToPeers(peers, message)
 }
 
-func (e *environment) isReachable(index int) bool {
-	return index == e.selfIndex || e.config.IsConnected(e.getPeer(index))
+func (m *Machine) isReachable(index int) bool {
+	return index == m.selfIndex || m.config.IsConnected(m.getPeer(index))
 }
 
 // sendToPeers takes ownership of peers.
-func (e *environment) sendToPeers(peers []transport.PeerID, message Message) {
-	if peers = slices.DeleteFunc(peers, func(peer transport.PeerID) bool { return peer == e.config.Self }); len(peers) > 0 {
-		e.emitEffect(Send{Peers: peers, Message: message})
+func (m *Machine) sendToPeers(peers []transport.PeerID, message Message) {
+	if peers = slices.DeleteFunc(peers, func(peer transport.PeerID) bool { return peer == m.config.Self }); len(peers) > 0 {
+		m.emitEffect(Send{Peers: peers, Message: message})
 	}
 }
 
-func (e *environment) sendToPeer(peer transport.PeerID, message Message) {
-	e.sendToPeers([]transport.PeerID{peer}, message)
+func (m *Machine) sendToPeer(peer transport.PeerID, message Message) {
+	m.sendToPeers([]transport.PeerID{peer}, message)
 }
 
-func (e *environment) sendToIndexes(indexes []int, message Message) {
-	e.sendToPeers(e.getPeersOf(indexes), message)
+func (m *Machine) sendToIndexes(indexes []int, message Message) {
+	m.sendToPeers(m.getPeersOf(indexes), message)
 }
 
-func (e *environment) sendToAll(message Message) { e.sendToPeers(e.getAllPeers(), message) }
-
-// distrustList holds the peers that have sent an invalid signature.
-type distrustList map[transport.PeerID]distrustEntry
-
-type distrustEntry struct {
-	endAt time.Duration
-	// doublingCount sets the length of the next period.
-	doublingCount int
-}
-
-func (e *environment) isDistrusted(peer transport.PeerID) bool {
-	return e.getNow() < e.distrust[peer].endAt
-}
+func (m *Machine) sendToAll(message Message) { m.sendToPeers(m.getAllPeers(), message) }
 
 // distrustPeer ignores a peer that sent an invalid signature, for twice as long at each repeat. An honest peer sends only what it has
 // signed or verified.
-func (e *environment) distrustPeer(peer transport.PeerID) {
-	if count := e.distrust[peer].doublingCount; !e.isDistrusted(peer) {
-		e.distrust[peer] = distrustEntry{endAt: e.getNow() + distrustPeriod<<count, doublingCount: min(count+1, maxDistrustDoublings)}
+func (m *Machine) distrustPeer(peer transport.PeerID) {
+	if count := m.distrustCounts[peer]; m.getNow() >= m.distrustedUntil[peer] {
+		m.distrustedUntil[peer], m.distrustCounts[peer] = m.getNow()+distrustPeriod<<count, min(count+1, maxDistrustDoublings)
 	}
 }
 
@@ -100,11 +107,17 @@ func (e *environment) distrustPeer(peer transport.PeerID) {
 func (m *Machine) HandleLinkChange(peer transport.PeerID, isUp bool) {
 	if isUp {
 		m.sendToPeer(peer, &StatusMessage{Position: m.GetPosition()})
-		m.guard.askNewLink(peer)
+		if m.fence.phase == phaseAsking {
+			m.sendToPeer(peer, &PositionRequest{Nonce: m.config.Nonce})
+		}
 		if m.round.proposal != nil && m.round.proposer == m.selfIndex {
 			m.sendToPeer(peer, m.round.proposal)
 		}
-		m.votes.resendVotes(peer)
+		for _, own := range m.getPendingVotes() {
+			if own.retryCount > 0 || !m.canVote() || slices.Contains(m.getVoteRecipients(0), peer) {
+				m.sendToPeer(peer, &VoteMessage{Vote: own.vote, IsRetry: true})
+			}
+		}
 	}
 	m.applyRules()
 }
@@ -118,19 +131,60 @@ func (m *Machine) handleStatus(peer transport.PeerID, position Position) {
 	}
 	m.sendMissingCertificates(peer, position)
 	m.assistLaggingProposer(peer, position)
-	m.skipProposerInCatchUp(peer, position)
 }
 
 // sendMissingCertificates sends a peer at position the certificates that move it to this node's position.
-func (e *environment) sendMissingCertificates(peer transport.PeerID, position Position) {
-	if position.Height+1 < e.view.GetHeight() {
-		e.sendToPeer(peer, &StatusMessage{Position: e.GetPosition()})
+func (m *Machine) sendMissingCertificates(peer transport.PeerID, position Position) {
+	if position.Height+1 < m.view.GetHeight() {
+		m.sendToPeer(peer, &StatusMessage{Position: m.GetPosition()})
 		return
 	}
-	if position.Height < e.view.GetHeight() && e.parentCommit != nil {
-		e.sendToPeer(peer, &CertificateMessage{Certificate: *e.parentCommit})
+	if position.Height < m.view.GetHeight() && m.parentCommit != nil {
+		m.sendToPeer(peer, &CertificateMessage{Certificate: *m.parentCommit})
 	}
-	if position.Compare(e.GetPosition()) < 0 && e.round.number > 0 {
-		e.sendToPeer(peer, &CertificateMessage{Certificate: *e.round.admission})
+	if position.Compare(m.GetPosition()) < 0 && m.round.number > 0 {
+		m.sendToPeer(peer, &CertificateMessage{Certificate: *m.round.admission})
 	}
+}
+
+// deferMessage keeps a message that is slightly ahead, which is normal around a commit or a round
+// change. A peer that is further ahead is reported for catch-up.
+func (m *Machine) deferMessage(peer transport.PeerID, position Position, message Message) {
+	if position.Height > m.view.GetHeight()+1 {
+		m.emitEffect(ReportPeerTip{Peer: peer, Height: position.Height - 1})
+	}
+	if m.deferredCounts[peer] >= maxDeferredPerPeer {
+		oldest := slices.IndexFunc(m.deferred, func(entry deferredMessage) bool { return entry.peer == peer })
+		m.deferred = slices.Delete(m.deferred, oldest, oldest+1)
+		m.deferredCounts[peer]--
+	}
+	m.deferredCounts[peer]++
+	m.deferred = append(m.deferred, deferredMessage{peer: peer, position: position, message: message})
+	m.scheduleLagCheck(position)
+}
+
+// replayDeferred dispatches the messages whose position has been reached, and reports whether there were any.
+func (m *Machine) replayDeferred() bool {
+	if m.round.hasReplayed {
+		return false
+	}
+	m.round.hasReplayed = true
+	var ready []deferredMessage
+	m.deferred = slices.DeleteFunc(m.deferred, func(entry deferredMessage) bool {
+		isReady := entry.position.Compare(m.GetPosition()) <= 0
+		if isReady {
+			ready = append(ready, entry)
+			m.deferredCounts[entry.peer]--
+		}
+		return isReady
+	})
+	if len(m.deferred) == 0 {
+		m.lagCheckAt = never
+	}
+	for _, entry := range ready {
+		if m.getNow() >= m.distrustedUntil[entry.peer] {
+			m.dispatchMessage(entry.peer, entry.message)
+		}
+	}
+	return len(ready) > 0
 }

@@ -2,20 +2,19 @@ package consensus
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
-	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 )
 
-// A probe is a PositionRequest, and any message is its answer. One of the first rounds ends early if its proposer is linked
-// but has left a probe unanswered. See journal/critical-path.md and journal/probing-ahead.md.
+// A probe is a PositionRequest, and any message is its answer. A strict round ends early if its proposer is linked but
+// has left a probe unanswered. See journal/critical-path.md and journal/probing-ahead.md.
 
 const (
-	// lookaheadHeights is the number of heights, from one with a lost round, at which all coming proposers are probed.
-	// Failures come together, and participation data shows them only two heights later.
-	lookaheadHeights = 2
+	// lookaheadPeriod is how long after a lost round the coming proposers are probed. Failures come together, and the
+	// chain takes about this long to record who is absent.
+	lookaheadPeriod = 30 * time.Second
 	// maxProbeAge is the age at which an unanswered probe is forgotten, because a new link may have lost it.
 	maxProbeAge = 3 * time.Second
 )
@@ -32,114 +31,90 @@ type proposerProbe struct {
 // pendingProbe is the time of the first and of the last probe since a peer's last message.
 type pendingProbe struct{ firstSentAt, lastSentAt time.Duration }
 
-// prober tells a proposer that has stopped from one that is slow.
-type prober struct {
-	*environment
-	guard    *signingGuard
-	timer    *roundTimer
-	votes    *voteCollector
-	liveness *livenessTracker
-
+// probeState outlives rounds and heights.
+type probeState struct {
 	pending        map[transport.PeerID]pendingProbe
-	lookaheadUntil types.Height
-	roundProbe     proposerProbe
+	lookaheadUntil time.Duration
 }
 
-// startRound follows that of the roundTimer.
-func (p *prober) startRound() {
-	p.roundProbe = proposerProbe{}
-	now := p.getNow()
-	maps.DeleteFunc(p.pending, func(_ transport.PeerID, probe pendingProbe) bool { return now-probe.lastSentAt > maxProbeAge })
-	if p.round.number > 0 && p.guard.canVote() {
-		p.lookaheadUntil = p.view.GetHeight() + lookaheadHeights
+// startProbing follows the entry into a round.
+func (m *Machine) startProbing() {
+	now := m.getNow()
+	maps.DeleteFunc(m.probes.pending, func(_ transport.PeerID, probe pendingProbe) bool { return now-probe.lastSentAt > maxProbeAge })
+	if m.round.number > 0 && m.canVote() {
+		m.probes.lookaheadUntil = now + lookaheadPeriod
 	}
-	if p.scheduleProbe(); p.round.number < firstLenientRound && len(p.listSuspectedProposers()) > 0 {
-		p.roundProbe.sendAt, p.roundProbe.isLookaheadDue = now, true
+	if m.scheduleProbe(); now < m.probes.lookaheadUntil && m.isStrictRound() {
+		m.round.probe.sendAt, m.round.probe.isLookaheadDue = now, true
 	}
-}
-
-// listSuspectedProposers returns the proposers that may have failed: the current and the next ones after a lost round,
-// and all of this and the next height that the latest participation data lacks.
-func (p *prober) listSuspectedProposers() (indexes []int) {
-	for round := range types.Round(firstLenientRound) {
-		indexes = append(indexes, p.view.GetProposer(max(round, p.round.number)), p.view.PredictNextProposer(round))
-	}
-	if indexes = slices.DeleteFunc(indexes, p.liveness.isParticipating); p.view.GetHeight() < p.lookaheadUntil {
-		indexes = slices.Concat(indexes, p.listNextProposers(), []int{p.round.proposer})
-	}
-	slices.Sort(indexes)
-	return slices.Compact(indexes)
 }
 
 // scheduleProbe restarts the wait for the proposer's next part. There is no probe after an empty parent, where
-// no part is expected, nor after the due time, when the round's own deadline is about as near.
-func (p *prober) scheduleProbe() {
-	probe := &p.roundProbe
-	probe.sendAt = p.getNow() + p.config.Timing.ProposalTimeout/2
-	if !p.timer.hasParentSlices || probe.isSent || p.round.proposer == p.selfIndex || probe.sendAt > p.timer.dueAt+p.timer.roundTrip {
+// no part is expected, nor so late that the round's own deadline is about as near: the answers would delay the proposal.
+func (m *Machine) scheduleProbe() {
+	probe, gap := &m.round.probe, m.config.Timing.ProposalTimeout/2
+	probe.sendAt = m.getNow() + gap + m.loadDelay
+	if !m.hasParentSlices || probe.isSent || m.round.proposer == m.selfIndex || probe.sendAt+gap > m.dueAt+2*m.round.roundTrip {
 		probe.sendAt = never
 	}
 }
 
-func (p *prober) sendProbeIfDue(now time.Duration) {
-	probe := &p.roundProbe
+func (m *Machine) sendProbeIfDue(now time.Duration) {
+	probe := &m.round.probe
 	if now < probe.sendAt {
 		return
 	}
-	if probe.sendAt = never; !p.votes.canTimeOut() || p.round.proposal != nil {
+	if probe.sendAt = never; !m.canTimeOut() || m.round.proposal != nil {
 		return
 	}
-	_, isPending := p.pending[p.getPeer(p.round.proposer)]
+	_, isPending := m.probes.pending[m.getPeer(m.round.proposer)]
 	switch {
 	case probe.isLookaheadDue:
 		probe.isLookaheadDue = false
-		p.probeValidators(p.listSuspectedProposers())
-		p.scheduleProbe()
+		m.probeValidator(m.round.proposer)
+		m.probeComingProposers()
+		m.scheduleProbe()
 	case !probe.isSent:
-		p.probeValidator(p.round.proposer)
+		m.probeValidator(m.round.proposer)
 		// An answer is overdue by then.
-		probe.isSent, probe.sendAt = true, now+p.timer.getNetworkDelay()+p.config.Timing.ProposalTimeout/8
+		probe.isSent, probe.sendAt = true, now+m.getNetworkDelay()+m.config.Timing.ProposalTimeout/8
 	case isPending:
-		p.probeValidators(p.listNextProposers()) // The waits for several stopped proposers then overlap.
+		m.probeComingProposers()
 	}
 }
 
-func (p *prober) listNextProposers() []int {
-	return []int{p.view.GetProposer(p.round.number + 1), p.view.GetProposer(p.round.number + 2), p.view.PredictNextProposer(0), p.view.PredictNextProposer(1)}
-}
-
-func (p *prober) probeValidators(indexes []int) {
-	for _, index := range indexes {
-		p.probeValidator(index)
+// probeComingProposers lets the waits for several stopped proposers overlap.
+func (m *Machine) probeComingProposers() {
+	for round := m.round.number + 1; round < schedule.FirstUnfilteredRound; round++ {
+		m.probeValidator(m.view.GetProposer(round))
 	}
+	m.probeValidator(m.view.PredictNextProposer(0))
 }
 
-func (p *prober) probeValidator(index int) {
-	// The probes of a large set would overload the proposer.
-	if index == p.selfIndex || !p.isReachable(index) || p.isGrouped() {
+func (m *Machine) probeValidator(index int) {
+	if index == m.selfIndex || !m.isReachable(index) {
 		return
 	}
-	peer, now := p.getPeer(index), p.getNow()
-	probe, isPending := p.pending[peer]
+	peer, now := m.getPeer(index), m.getNow()
+	probe, isPending := m.probes.pending[peer]
 	if !isPending {
 		probe.firstSentAt = now
 	}
+	if m.probes.pending == nil {
+		m.probes.pending = map[transport.PeerID]pendingProbe{}
+	}
 	probe.lastSentAt = now
-	p.pending[peer] = probe
-	p.sendToPeer(peer, &PositionRequest{Nonce: p.config.Nonce})
+	m.probes.pending[peer] = probe
+	m.sendToPeer(peer, &PositionRequest{Nonce: m.config.Nonce})
 }
 
 // getProbeDeadline returns when the proposer's silence ends the round.
-func (p *prober) getProbeDeadline() time.Duration {
-	probe, isPending := p.pending[p.getPeer(p.round.proposer)]
-	if !isPending || p.round.number >= firstLenientRound {
+func (m *Machine) getProbeDeadline() time.Duration {
+	probe, isPending := m.probes.pending[m.getPeer(m.round.proposer)]
+	if !isPending || !m.isStrictRound() {
 		return never
 	}
-	deadline := probe.firstSentAt + p.config.Timing.ProposalTimeout + p.timer.getNetworkDelay()
-	if p.timer.isOverloaded() {
-		deadline += p.timer.loadDelay
-	}
-	return deadline
+	return probe.firstSentAt + m.config.Timing.ProposalTimeout + m.getNetworkDelay()
 }
 
-func (p *prober) recordProbeAnswer(peer transport.PeerID) { delete(p.pending, peer) }
+func (m *Machine) recordProbeAnswer(peer transport.PeerID) { delete(m.probes.pending, peer) }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -20,28 +21,15 @@ type sighting struct {
 	unlinkedHeight types.Height
 }
 
-// livenessTracker knows which validators are running.
-type livenessTracker struct {
-	*environment
-	// sightings is indexed by validator.
-	sightings []sighting
-	// participants are the signers of the latest participation data of this set, or nil.
-	participants types.Bitmap
-}
-
-func (l *livenessTracker) resetValidators() {
-	l.sightings, l.participants = make([]sighting, l.view.Validators.GetCount()), nil
-}
-
-// recordSightings follows the entry into a height. parent may be nil.
-func (l *livenessTracker) recordSightings(parent *types.Manifest) {
-	height := l.view.GetHeight()
+// recordSightings follows the entry into a height.
+func (m *Machine) recordSightings() {
+	height := m.view.GetHeight()
 	var signers types.Bitmap
-	if parent != nil && parent.Participation != nil && height > l.validatorsSeenFrom {
-		signers, l.participants = parent.Participation.Signers, parent.Participation.Signers
+	if parent := m.height.parentManifest; parent != nil && parent.Participation != nil && height > m.validatorsSeenFrom {
+		signers = parent.Participation.Signers
 	}
-	for index := range l.sightings {
-		if seen := &l.sightings[index]; l.isReachable(index) {
+	for index := range m.sightings {
+		if seen := &m.sightings[index]; m.isReachable(index) {
 			*seen = sighting{linkedHeight: height}
 		} else if signers.Contains(index) && seen.linkedHeight+participationAge < height {
 			seen.unlinkedHeight = height
@@ -50,19 +38,23 @@ func (l *livenessTracker) recordSightings(parent *types.Manifest) {
 }
 
 // isRunning reports whether the validator at index is linked to this node, or takes part through other nodes.
-func (l *livenessTracker) isRunning(index int) bool {
-	seenHeight := l.sightings[index].unlinkedHeight
-	return l.isReachable(index) || (seenHeight > 0 && l.view.GetHeight() < seenHeight+maxSightingAge)
-}
-
-// isParticipating returns false if the latest participation data lacks the validator at index.
-func (l *livenessTracker) isParticipating(index int) bool {
-	return l.participants == nil || l.participants.Contains(index)
+func (m *Machine) isRunning(index int) bool {
+	seenHeight := m.sightings[index].unlinkedHeight
+	return m.isReachable(index) || (seenHeight > 0 && m.view.GetHeight() < seenHeight+maxSightingAge)
 }
 
 // requestProposal asks the collectors to forward the proposal of a running proposer that this node has no link to.
-func (l *livenessTracker) requestProposal() {
-	if proposer := l.round.proposer; l.selfIndex >= 0 && !l.isReachable(proposer) && l.isRunning(proposer) {
-		l.sendToPeers(l.getVoteRecipients(0), &ProposalRequest{Position: l.GetPosition()})
+func (m *Machine) requestProposal() {
+	if proposer := m.round.proposer; m.selfIndex >= 0 && !m.isReachable(proposer) && m.isRunning(proposer) {
+		m.sendToPeers(m.getVoteRecipients(0), &ProposalRequest{Position: m.GetPosition()})
+	}
+}
+
+func (m *Machine) handleProposalRequest(peer transport.PeerID, request *ProposalRequest) {
+	index, isValidator := m.view.Validators.FindNodeKey(peer)
+	if order := request.Position.Compare(m.GetPosition()); order > 0 {
+		m.deferMessage(peer, request.Position, request)
+	} else if order == 0 && isValidator {
+		m.round.requesters.Add(index)
 	}
 }

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
@@ -9,182 +8,231 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// roundRules are the rules of a round: entering it, the proposal, the prevote, the lock and the commit. They alone write
-// the protocolState of a height.
-type roundRules struct {
-	*environment
-	guard      *signingGuard
-	timer      *roundTimer
-	deferred   *deferredQueue
-	candidates *candidateSet
-	liveness   *livenessTracker
-	confirms   *confirmCollector
-	votes      *voteCollector
-	// onNewRound runs after the round has changed, and before any effect of it.
-	onNewRound func()
-}
-
-// enterFirstRound enters round 0 of a new height, or the round and the lock that the signer record has for it.
-func (r *roundRules) enterFirstRound() {
-	record := r.guard.record
-	if record == nil || record.Position.Height != r.view.GetHeight() {
-		r.enterRound(0, r.parentCommit)
-		return
-	}
-	if r.height.lock = record.Lock; r.height.lock != nil {
-		r.addPolka(r.config.Self, *r.height.lock)
-	}
-	r.enterRound(record.Position.Round, cmp.Or(record.Admission, r.parentCommit))
-}
-
 // enterRound moves to a round that admission justifies (rules 1, 6 and 7).
-func (r *roundRules) enterRound(number types.Round, admission *types.SignedStatement) {
-	r.round = roundState{number: number, admission: admission, proposer: r.view.GetProposer(number)}
-	r.onNewRound()
-	r.guard.saveState(types.Hash{})
-	r.emitEffect(EnterRound{
-		Position: r.GetPosition(), DueAt: r.timer.cutAt, QuorumRoundTrip: r.timer.quorumRoundTrip, IsOverloaded: r.timer.isOverloaded(),
-		DroppedBlocks: r.candidates.dropOldCandidates(),
-	})
-	r.liveness.requestProposal()
-	// A polka has passed through the aggregators, so their locks usually suffice.
-	if number > 0 && r.selfIndex >= 0 && r.selfIndex != r.round.proposer && (!r.isGroupsOnlyRound() || (r.height.lock != nil && r.isAggregator())) {
-		r.sendToIndexes([]int{r.round.proposer}, &LockMessage{Position: r.GetPosition(), Admission: *admission, Lock: r.height.lock})
+func (m *Machine) enterRound(number types.Round, admission *types.SignedStatement) {
+	validatorCount := m.view.Validators.GetCount()
+	m.round = roundState{
+		number: number, admission: admission, proposer: m.view.GetProposer(number),
+		requesters: types.NewBitmap(validatorCount), forwardedTo: types.NewBitmap(validatorCount),
+	}
+	m.startRoundTimers()
+	m.dropOldTallies()
+	m.saveState(types.Hash{})
+	m.emitEffect(EnterRound{Position: m.GetPosition(), DueAt: m.cutAt, IsOverloaded: m.isOverloaded(), DroppedBlocks: m.dropOldCandidates()})
+	m.requestProposal()
+	if number > 0 && m.selfIndex >= 0 && m.selfIndex != m.round.proposer {
+		m.sendToIndexes([]int{m.round.proposer}, &LockMessage{Position: m.GetPosition(), Admission: *admission, Lock: m.height.lock})
 	}
 }
 
-func (r *roundRules) handleProposal(peer transport.PeerID, message *ProposalMessage) {
+func (m *Machine) restoreLock() {
+	if m.height.lock = m.record.Lock; m.height.lock != nil {
+		m.addPolka(m.config.Self, *m.height.lock)
+	}
+}
+
+// canVote reports whether this node may propose, prevote and precommit at the current position.
+func (m *Machine) canVote() bool {
+	return m.isActive() && !m.GetPosition().IsFencedBy(m.fence.position)
+}
+
+// isActive reports whether this node takes part in the current height. A known commit certificate
+// does not end that: its block may be unobtainable until a later round supplies it.
+func (m *Machine) isActive() bool {
+	return m.fence.phase == phaseSigning && m.selfIndex >= 0 && !m.view.IsStopped && m.view.Protocol != types.Protocol1 && !m.height.isCommitting
+}
+
+func (m *Machine) handleProposal(peer transport.PeerID, message *ProposalMessage) {
 	header := &message.Manifest.Header
 	position := Position{header.Context.Height, message.Round}
-	if position.Compare(r.GetPosition()) > 0 {
-		r.deferred.deferMessage(peer, position, message)
+	if position.Compare(m.GetPosition()) > 0 {
+		m.deferMessage(peer, position, message)
 	}
 	// Only the proposer's own new block is forwarded. A re-proposal without its polka would be refused, and blame the proposer.
-	isFromProposer := peer == r.getPeer(r.round.proposer)
-	isForwarded := message.IsForwarded && message.Polka == nil && int(header.Payload.Proposer) == r.round.proposer
-	isRelayed := r.isUsableRelay(message)
-	if position != r.GetPosition() || !cmp.Or(isFromProposer, isForwarded, isRelayed) || header.Context != r.view.Context {
+	isFromProposer := peer == m.getPeer(m.round.proposer)
+	isForwarded := message.IsForwarded && message.Polka == nil && int(header.Payload.Proposer) == m.round.proposer
+	if position != m.GetPosition() || (!isFromProposer && !isForwarded) || header.Context != m.view.Context {
 		return
 	}
 	// The round's proposal is the first one. A repeat of it may only add the polka.
-	previous := r.round.proposal
+	previous := m.round.proposal
 	if previous != nil && (previous.Manifest.Header != *header || previous.Polka != nil || message.Polka == nil) {
-		if isForwarded && previous.Manifest.Header == *header && !r.round.isProposalRefused && !r.candidates.hasProposedBlock() {
-			r.candidates.loadBlock(peer, previous.Manifest, false)
+		if isForwarded && previous.Manifest.Header == *header && !m.round.isProposalRefused && !m.hasProposedBlock() {
+			m.loadBlock(peer, previous.Manifest, false)
 		}
 		return
 	}
-	proposal := r.getSignedProposal(message)
-	if peer != r.config.Self && proposal.Verify(r.config.Scheme, r.view.ChainID, r.view.Validators) != nil {
-		r.distrustPeer(peer)
+	proposal := m.getSignedProposal(message)
+	if peer != m.config.Self && proposal.Verify(m.config.Scheme, m.view.ChainID, m.view.Validators) != nil {
+		m.distrustPeer(peer)
 		return
 	}
-	if message.Polka != nil && !r.checkAttachedPolka(peer, header, *message.Polka) {
+	if message.Polka != nil && !m.checkAttachedPolka(peer, header, *message.Polka) {
 		return
 	}
-	r.observeVerified(peer, proposal, r.view.Validators)
-	r.round.proposal, r.round.payloadHash = message, header.Payload.GetHash()
-	r.relayProposal()
-	r.timer.recordProposal()
+	m.observeVerified(peer, proposal, m.view.Validators)
+	m.round.proposal, m.round.payloadHash = message, header.Payload.GetHash()
+	if m.height.commit == nil {
+		m.height.seenAt = m.getNow()
+	}
+	m.round.proposedAt = max(m.getNow(), m.pacer.tokenAt)
 	// Executing a block only to refuse it would make each round of a run of censors cost a whole backlog.
-	r.round.isProposalRefused = message.Polka == nil && header.Payload.EvidenceRoot.IsZero() &&
-		r.breaksInclusionRule(&BlockCheck{OmitsEvidence: r.config.RequiresEvidence(r.view)})
-	if !r.round.isProposalRefused {
-		r.candidates.loadBlock(peer, message.Manifest, message.Polka == nil && (isFromProposer || isRelayed))
+	m.round.isProposalRefused = message.Polka == nil && header.Payload.EvidenceRoot.IsZero() &&
+		m.breaksInclusionRule(&BlockCheck{OmitsEvidence: m.config.RequiresEvidence(m.view)})
+	if !m.round.isProposalRefused {
+		m.loadBlock(peer, message.Manifest, message.Polka == nil && isFromProposer)
 	}
 }
 
-func (s *protocolState) getSignedProposal(message *ProposalMessage) types.SignedStatement {
-	signers := types.NewBitmap(s.view.Validators.GetCount(), s.view.GetProposer(message.Round))
+func (m *Machine) getSignedProposal(message *ProposalMessage) types.SignedStatement {
+	signers := types.NewBitmap(m.view.Validators.GetCount(), m.view.GetProposer(message.Round))
 	return types.SignedStatement{
 		Statement: message.Manifest.Header.GetStatement(types.Proposal, message.Round),
 		Aggregate: types.Aggregate{Signers: signers, Signature: message.Signature},
 	}
 }
 
-func (r *roundRules) checkAttachedPolka(peer transport.PeerID, header *types.Header, certificate types.Certificate) bool {
+func (m *Machine) checkAttachedPolka(peer transport.PeerID, header *types.Header, certificate types.Certificate) bool {
 	polka := types.SignedStatement{Statement: header.GetStatement(types.Prevote, certificate.Round), Aggregate: certificate.Aggregate}
-	if known := r.findPolka(polka.Round); known != nil && known.Statement == polka.Statement {
+	if known := m.findPolka(polka.Round); known != nil && known.Statement == polka.Statement {
 		return true
 	}
-	if polka.Round > r.round.number || !r.verifyCertificate(peer, polka, r.view.Validators) {
+	if polka.Round > m.round.number || !m.verifyCertificate(peer, polka, m.view.Validators) {
 		return false
 	}
-	r.addPolka(peer, polka)
+	m.addPolka(peer, polka)
 	return true
 }
 
 // tryPrevote implements rule 2.
-func (r *roundRules) tryPrevote() bool {
-	proposal := r.round.proposal
-	if r.round.isPrevoteDelayed = false; proposal == nil || r.votes.hasVoted(types.Prevote) || !r.guard.canVote() {
+func (m *Machine) tryPrevote() bool {
+	proposal := m.round.proposal
+	if m.round.isPrevoteDelayed = false; proposal == nil || m.round.ownVotes[types.Prevote] != nil || !m.canVote() {
 		return false
 	}
-	statement := proposal.Manifest.Header.GetStatement(types.Prevote, r.round.number)
-	block := r.candidates.findCandidate(statement.ValueHash)
-	if !block.isValid() || !r.isAllowedByLock(statement.ValueHash, proposal.Polka) ||
-		(proposal.Polka == nil && !r.isAcceptableNewBlock(block)) {
+	statement := proposal.Manifest.Header.GetStatement(types.Prevote, m.round.number)
+	block := m.findCandidate(statement.ValueHash)
+	if !block.isValid() || !m.isAllowedByLock(statement.ValueHash, proposal.Polka) ||
+		(proposal.Polka == nil && !m.isAcceptableNewBlock(block)) {
 		return false
 	}
-	if r.round.isPrevoteDelayed = r.getNow() < r.timer.getPrevoteTime(); r.round.isPrevoteDelayed {
+	if m.round.isPrevoteDelayed = m.isWaitingForToken(); m.round.isPrevoteDelayed {
 		return false
 	}
-	r.timer.recordPrevote()
-	r.votes.castVote(statement)
+	m.round.prevotedAt = m.getNow()
+	m.castVote(statement)
 	return true
 }
 
-func (s *protocolState) isAllowedByLock(payloadHash types.Hash, polka *types.Certificate) bool {
-	lock := s.height.lock
+func (m *Machine) isAllowedByLock(payloadHash types.Hash, polka *types.Certificate) bool {
+	lock := m.height.lock
 	return lock == nil || lock.ValueHash == payloadHash || (polka != nil && polka.Round > lock.Round)
 }
 
-func (r *roundRules) isAcceptableNewBlock(block *candidate) bool {
+func (m *Machine) isAcceptableNewBlock(block *candidate) bool {
 	payload := &block.manifest.Header.Payload
-	latestTime := max(r.config.Clock.GetWallTime()+types.Time(r.view.Parameters.MaxClockDriftMs), r.view.Context.ParentTime+1)
-	return payload.Time <= latestTime && int(payload.Proposer) == r.round.proposer && !r.breaksInclusionRule(block.check) &&
-		!r.isDeadlineOverdue(block.check.OpenDeadline, payload.Time)
+	latestTime := max(m.config.Clock.GetWallTime()+types.Time(m.view.Parameters.MaxClockDriftMs), m.view.Context.ParentTime+1)
+	return payload.Time <= latestTime && int(payload.Proposer) == m.round.proposer && !m.breaksInclusionRule(block.check) &&
+		!m.isDeadlineOverdue(block.check.OpenDeadline)
 }
 
-func (r *roundRules) breaksInclusionRule(check *BlockCheck) bool {
-	return (check.OmitsTransfers && r.round.isObjectionUpheld) || (check.OmitsEvidence && !evidence.IsInclusionWaived(r.view, r.round.number))
+func (m *Machine) breaksInclusionRule(check *BlockCheck) bool {
+	if check.OmitsTransfers && m.isStrictRound() {
+		return true
+	}
+	return check.OmitsEvidence && !evidence.IsInclusionWaived(m.view, m.round.number)
 }
 
 // tryPrecommit implements rule 3. Only a polka of the current round changes the lock.
-func (r *roundRules) tryPrecommit() bool {
-	polka := r.findPolka(r.round.number)
-	if polka == nil || r.votes.hasVoted(types.Precommit) || !r.guard.canVote() || !r.candidates.findCandidate(polka.ValueHash).isValid() {
+func (m *Machine) tryPrecommit() bool {
+	polka := m.findPolka(m.round.number)
+	if polka == nil || m.round.ownVotes[types.Precommit] != nil || !m.canVote() || !m.findCandidate(polka.ValueHash).isValid() {
 		return false
 	}
-	r.height.lock = polka
-	r.guard.saveState(polka.ValueHash)
+	m.height.lock = polka
+	m.saveState(polka.ValueHash)
 	statement := polka.Statement
 	statement.Type = types.Precommit
-	r.votes.castVote(statement)
+	m.castVote(statement)
 	return true
 }
 
 // tryCommit implements rule 4.
-func (r *roundRules) tryCommit() bool {
-	commit := r.height.commit
-	if commit == nil || r.height.isCommitting {
+func (m *Machine) tryCommit() bool {
+	commit := m.height.commit
+	if commit == nil || m.height.isCommitting {
 		return false
 	}
-	block := r.candidates.findCandidate(commit.ValueHash)
+	block := m.findCandidate(commit.ValueHash)
 	if block == nil || block.check == nil {
 		return false
 	}
-	r.height.isCommitting = true
+	m.height.isCommitting, m.height.isLargeBlock = true, block.check.IsLarge
 	if block.check.Err != nil {
-		r.guard.stopSigning(fmt.Errorf("%w at height %d: %w", ErrInvalidCertifiedBlock, commit.Height, block.check.Err))
+		m.stopSigning(fmt.Errorf("%w at height %d: %w", ErrInvalidCertifiedBlock, commit.Height, block.check.Err))
 	} else {
-		r.emitEffect(Commit{PayloadHash: commit.ValueHash, Certificate: commit.GetCertificate()})
+		m.emitEffect(Commit{PayloadHash: commit.ValueHash, Certificate: commit.GetCertificate()})
 	}
 	return true
 }
 
-// isDeadlineOverdue reports whether a block can settle something after its deadline, by blockTime or by this node's clock.
-// The tolerance is the same in every round: on a slow network it is the proposer that keeps a growing distance from deadlines.
-func (r *roundRules) isDeadlineOverdue(deadline, blockTime types.Time) bool {
-	return deadline != 0 && (deadline <= blockTime || deadline+types.Time(r.view.Parameters.MaxClockDriftMs) < r.config.Clock.GetWallTime())
+func (m *Machine) canTimeOut() bool { return m.isActive() && m.round.ownVotes[types.Timeout] == nil }
+
+// tryTimeout implements rule 6. An early timeout is always safe, so the timer is not awaited in a
+// fenced round, after a refused proposal, if the proposer has stopped or abstains, or if no
+// quorum is left.
+func (m *Machine) tryTimeout() bool {
+	if !m.canTimeOut() || (m.getNow() < m.getRoundDeadline() && m.canVote() && !m.hasProposerFailed() && m.isQuorumLeft()) {
+		return false
+	}
+	m.castVote(types.Statement{Type: types.Timeout, Height: m.view.GetHeight(), Round: m.round.number})
+	return true
+}
+
+func (m *Machine) hasProposerFailed() bool {
+	if m.round.isProposalRefused {
+		return true
+	}
+	if proposal := m.round.proposal; proposal != nil {
+		check := m.findCandidate(m.round.payloadHash).check
+		// The prevote rule has run first, so a block in hand without a prevote was refused, unless the prevote is delayed.
+		return check != nil && m.round.ownVotes[types.Prevote] == nil && !m.round.isPrevoteDelayed
+	}
+	// A validator that is a quorum by itself awaits the timer. If it is convicted, it never proposes, and
+	// would otherwise pass through rounds without end while no proposer is reachable.
+	return m.hasProposerLeft() && !m.view.Validators.IsQuorum(m.view.Validators.GetValidator(m.selfIndex).Power)
+}
+
+// abstainIfFenced tells a peer that is at this node's position not to wait for its proposal or its vote.
+func (m *Machine) abstainIfFenced(peer transport.PeerID, position Position) {
+	if m.selfIndex >= 0 && !m.IsVoting() && position == m.GetPosition() {
+		m.sendToPeer(peer, &AbstentionMessage{Position: position})
+	}
+}
+
+func (m *Machine) handleAbstention(peer transport.PeerID, position Position) {
+	if index, isValidator := m.view.Validators.FindNodeKey(peer); isValidator && position == m.GetPosition() {
+		if m.round.abstainers == nil {
+			m.round.abstainers = types.NewBitmap(m.view.Validators.GetCount())
+		}
+		m.round.abstainers.Add(index)
+	}
+}
+
+// isQuorumLeft reports whether the running validators that have neither timed out nor abstained are
+// still a quorum.
+func (m *Machine) isQuorumLeft() bool {
+	var timedOut types.Bitmap
+	if timeouts := m.height.tallies[tallyKey{types.Timeout, m.round.number}]; timeouts != nil {
+		timedOut = timeouts.voters
+	} else if m.round.abstainers == nil {
+		return true
+	}
+	var power types.Power
+	for index := range m.view.Validators.GetCount() {
+		if !timedOut.Contains(index) && !m.round.abstainers.Contains(index) && m.isRunning(index) {
+			power += m.view.Validators.GetValidator(index).Power
+		}
+	}
+	return m.view.Validators.IsQuorum(power)
 }

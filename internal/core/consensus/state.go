@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -40,7 +39,7 @@ func (p Position) appendTo(buffer []byte) []byte {
 }
 
 func readPosition(reader *codec.Reader) Position {
-	return Position{Height: wire.ReadHeight(reader), Round: types.Round(reader.ReadUint32())}
+	return Position{Height: types.ReadHeight(reader), Round: types.Round(reader.ReadUint32())}
 }
 
 // VotingState is the signer record. It is stored as one atomic record, so a position is never on disk
@@ -84,7 +83,7 @@ func (j *Jump) appendTo(buffer []byte) []byte {
 }
 
 func readJump(reader *codec.Reader) Jump {
-	return Jump{Height: wire.ReadHeight(reader), ContextHash: wire.ReadHash(reader), ParentTime: wire.ReadTime(reader)}
+	return Jump{Height: types.ReadHeight(reader), ContextHash: types.ReadHash(reader), ParentTime: types.ReadTime(reader)}
 }
 
 // NewVotingState returns the record that is created together with a key.
@@ -115,14 +114,11 @@ func DecodeVotingState(data []byte) (*VotingState, error) {
 			reader.ExpectVersion("signer record", votingStateVersion1)
 		}
 		state := &VotingState{
-			Position: readPosition(reader), ContextHash: wire.ReadHash(reader), ParentTime: wire.ReadTime(reader),
-			Admission: codec.ReadOptional(reader, wire.ReadSignedStatement), Lock: codec.ReadOptional(reader, wire.ReadSignedStatement),
+			Position: readPosition(reader), ContextHash: types.ReadHash(reader), ParentTime: types.ReadTime(reader),
+			Admission: codec.ReadOptional(reader, types.ReadSignedStatement), Lock: codec.ReadOptional(reader, types.ReadSignedStatement),
 		}
 		if hasJumps {
 			state.Jumps = codec.ReadList(reader, MaxJumps, readJump)
-		}
-		if hasJumps && !hasEpoch && len(state.Jumps) == 0 {
-			reader.Fail("signer record of version %d has no jump", votingStateVersion2)
 		}
 		if hasEpoch {
 			state.MinValidatorsEpoch = new(types.Epoch(reader.ReadUint64()))

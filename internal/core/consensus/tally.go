@@ -10,13 +10,11 @@ import (
 // tally counts the votes of one step, at most one for each validator, and aggregates them. Votes are
 // not verified singly: each came over its signer's authenticated link, so it can mask nobody else's.
 type tally struct {
-	environment *environment
-	scheme      types.Scheme
-	validators  *types.ValidatorSet
-	voters      types.Bitmap
-	groups      map[types.Statement]*voteGroup
-	// isEnough reports whether votes of a power are summed.
-	isEnough func(types.Power) bool
+	machine    *Machine
+	scheme     types.Scheme
+	validators *types.ValidatorSet
+	voters     types.Bitmap
+	groups     map[types.Statement]*voteGroup
 	// getSigningBytes returns what the votes for a statement sign.
 	getSigningBytes func(types.Statement) []byte
 	// newMessage returns the message of a vote. Dispatching it again lets its handler use the result of a background check.
@@ -43,10 +41,10 @@ type talliedVote struct {
 	isSuspect bool
 }
 
-func (e *environment) newTally(validators *types.ValidatorSet) *tally {
-	chainID := e.view.ChainID
+func (m *Machine) newTally(validators *types.ValidatorSet) *tally {
+	chainID := m.view.ChainID
 	return &tally{
-		environment: e, scheme: e.config.Scheme, validators: validators, isEnough: validators.IsQuorum,
+		machine: m, scheme: m.config.Scheme, validators: validators,
 		voters: types.NewBitmap(validators.GetCount()), groups: map[types.Statement]*voteGroup{},
 		getSigningBytes: func(statement types.Statement) []byte { return statement.GetSigningBytes(chainID) },
 		newMessage:      func(vote types.SignedStatement) Message { return &VoteMessage{Vote: vote} },
@@ -72,7 +70,7 @@ func (t *tally) addVote(index int, vote types.SignedStatement) {
 // quorum. It costs one pairing check. If that fails, the invalid votes are found in the background.
 func (t *tally) buildCertificate(statement types.Statement) *types.SignedStatement {
 	group := t.groups[statement]
-	if group == nil || !t.isEnough(group.power) {
+	if group == nil || !t.validators.IsQuorum(group.power) {
 		return nil
 	}
 	if !group.hasInvalidVote && len(group.unverified) > 0 {
@@ -80,7 +78,7 @@ func (t *tally) buildCertificate(statement types.Statement) *types.SignedStateme
 		if group.hasInvalidVote = !t.certifyVotes(statement, group, votes); !group.hasInvalidVote {
 			group.verified, group.unverified, group.verifiedPower = votes, nil, group.power
 		}
-	} else if len(group.verified) > group.certifiedCount && t.isEnough(group.verifiedPower) {
+	} else if len(group.verified) > group.certifiedCount && t.validators.IsQuorum(group.verifiedPower) {
 		// Valid votes can fail together only if their keys sum to infinity. Another vote changes the sum.
 		t.certifyVotes(statement, group, group.verified)
 	}
@@ -119,7 +117,7 @@ func (t *tally) startCheck(statement types.Statement, group *voteGroup) {
 	subsets := t.takeSubsets(group)
 	areValid := make([]bool, len(subsets))
 	group.isChecking = true
-	t.environment.emitEffect(RunInBackground{
+	t.machine.emitEffect(RunInBackground{
 		Work: func() {
 			for offset, subset := range subsets {
 				_, areValid[offset] = t.sumVotes(group.message, subset)
@@ -131,11 +129,11 @@ func (t *tally) startCheck(statement types.Statement, group *voteGroup) {
 			}
 			if group.isChecking = false; len(group.verified) > 0 {
 				first := group.verified[0]
-				aggregate := newSingleAggregate(t.validators, first.index, first.signature)
-				t.environment.dispatcher.dispatchMessage(t.validators.GetValidator(first.index).NodeKey, t.newMessage(types.SignedStatement{Statement: statement, Aggregate: aggregate}))
+				aggregate := types.Aggregate{Signers: types.NewBitmap(t.validators.GetCount(), first.index), Signature: first.signature}
+				t.machine.dispatchMessage(t.validators.GetValidator(first.index).NodeKey, t.newMessage(types.SignedStatement{Statement: statement, Aggregate: aggregate}))
 			}
 			t.startCheck(statement, group)
-			t.environment.dispatcher.applyRules()
+			t.machine.applyRules()
 		},
 	})
 }
@@ -170,7 +168,7 @@ func (t *tally) recordCheck(group *voteGroup, subset []talliedVote, isValid bool
 			group.unverified = append(group.unverified, vote)
 		default:
 			group.power -= validator.Power
-			t.environment.distrustPeer(validator.NodeKey)
+			t.machine.distrustPeer(validator.NodeKey)
 		}
 	}
 }

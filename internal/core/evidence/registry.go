@@ -13,7 +13,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -199,13 +198,13 @@ func DecodeRegistry(data []byte) (*Registry, error) {
 func readRegistry(reader *codec.Reader) *Registry {
 	reader.ExpectVersion("evidence registry", registryVersion)
 	registry := NewRegistry()
-	registry.firstUnexpiredHeight = wire.ReadHeight(reader)
+	registry.firstUnexpiredHeight = types.ReadHeight(reader)
 	for range reader.ReadCount(math.MaxInt32, 16) {
-		registry.checkpoints = append(registry.checkpoints, timeCheckpoint{height: wire.ReadHeight(reader), time: wire.ReadTime(reader)})
+		registry.checkpoints = append(registry.checkpoints, timeCheckpoint{height: types.ReadHeight(reader), time: types.ReadTime(reader)})
 	}
 	registry.readQuotas(reader)
 	for count := reader.ReadCount(math.MaxInt32, 8); count > 0 && reader.GetError() == nil; count-- {
-		registry.setChanges = append(registry.setChanges, setChange{firstHeight: wire.ReadHeight(reader), validators: wire.ReadValidatorSet(reader)})
+		registry.setChanges = append(registry.setChanges, setChange{firstHeight: types.ReadHeight(reader), validators: types.ReadValidatorSet(reader)})
 	}
 	registry.readIdentities(reader)
 	return registry

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -50,8 +49,8 @@ func (s Summary) AppendTo(buffer []byte) []byte {
 // ReadSummary reads a summary that aliases the reader's bytes.
 func ReadSummary(reader *codec.Reader) Summary {
 	summary := Summary{
-		Conflict:      verify.Conflict{Class: types.EvidenceClass(reader.ReadUint8()), Height: wire.ReadHeight(reader)},
-		HasForkReport: reader.ReadBool(), ValidatorsHash: wire.ReadHash(reader), Culprits: reader.ReadBytes(types.MaxBitmapBytes),
+		Conflict:      verify.Conflict{Class: types.EvidenceClass(reader.ReadUint8()), Height: types.ReadHeight(reader)},
+		HasForkReport: reader.ReadBool(), ValidatorsHash: types.ReadHash(reader), Culprits: reader.ReadBytes(types.MaxBitmapBytes),
 	}
 	if class := summary.Conflict.Class; class < types.Lunatic || class > types.Amnesia {
 		reader.Fail("summary has class %d", class)

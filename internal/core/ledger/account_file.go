@@ -13,7 +13,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -49,9 +48,7 @@ func WriteAccountsFile(writer io.Writer, accounts []types.Account, saltSeed cryp
 			}
 			assetIndexes[account.Asset], assets = uint16(len(assets)), append(assets, account.Asset)
 		}
-		records[index] = accountRecord{
-			id: account.ID, balance: account.Balance, firm: account.Firm, assetIndex: assetIndexes[account.Asset], isClosed: account.IsClosed,
-		}
+		records[index] = accountRecord{account.ID, account.Balance, account.Firm, assetIndexes[account.Asset], account.IsClosed}
 	}
 	if len(records) > MaxAccounts || len(assets) > MaxAssets {
 		return types.Hash{}, fmt.Errorf("%d accounts of %d assets exceed the limits %d and %d", len(records), len(assets), MaxAccounts, MaxAssets)
@@ -96,7 +93,7 @@ func readAccountsFile(reader io.Reader) (*accountsFile, types.Hash, error) {
 		file := new(accountsFile)
 		header.ExpectVersion("accounts file", accountsFileVersion)
 		header.ReadInto(file.saltSeed[:])
-		file.assets = codec.ReadList(header, MaxAssets, func(header *codec.Reader) Asset { return Asset{Asset: wire.ReadAsset(header)} })
+		file.assets = codec.ReadList(header, MaxAssets, func(header *codec.Reader) Asset { return Asset{Asset: types.ReadAsset(header)} })
 		return file
 	})
 	if err == nil {

@@ -16,8 +16,6 @@ type accountRecord struct {
 	firm       types.FirmID
 	assetIndex uint16
 	isClosed   bool
-	// mayHaveQueue is set if an entry waits in the account, and possibly afterwards. It saves lookups and is not replicated.
-	mayHaveQueue bool
 }
 
 func (r *accountRecord) toAccount(assets []Asset) types.Account {

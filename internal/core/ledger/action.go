@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
-	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -46,7 +45,7 @@ func (e *Execution) executeAction(batch *types.Batch, outcomeIndex int) types.St
 func (e *Execution) newActionExecution(batch *types.Batch, outcomeIndex int) *actionExecution {
 	return &actionExecution{
 		Execution: e, signer: batch.Signers[0], reference: batch.ActionReference, status: types.StatusSettled,
-		position: e.getPosition(outcomeIndex),
+		position: types.Position{Height: e.view.GetHeight(), Index: uint32(outcomeIndex)},
 	}
 }
 
@@ -82,21 +81,16 @@ func (e *actionExecution) executePayload(payload []byte) *Refusal {
 	if err != nil {
 		return newRefusal(types.StatusInvalidAction, "%v", err)
 	}
-	if isUnknownAction(payload, e.view.Protocol) {
-		return newRefusal(types.StatusInvalidAction, "the action needs protocol 2, and the chain runs protocol 1")
+	if e.directory == e.ledger.directory {
+		e.directory = e.directory.clone()
 	}
-	e.editDirectory()
 	if firm := e.getFirm(); !isPermittedInStatus(decoded, firm.Status) {
 		return newRefusal(types.StatusSuspended, "firm %q is %s", firm.Name, firm.Status)
 	}
 	e.accounts.reserveAccounts(2 * types.MaxGroupTransfers)
 	switch decoded := decoded.(type) {
 	case *action.SetKeys:
-		return e.changeKeys(decoded.Keys)
-	case *action.SetDebitLimit:
-		return e.setDebitLimit(decoded)
-	case *action.CancelWaiting:
-		return e.cancelWaiting(decoded.Reference)
+		return e.getFirm().setKeys(decoded.Keys)
 	case *action.SetApprovalThreshold:
 		return e.setApprovalThreshold(decoded)
 	case *action.OpenAccounts:
@@ -116,9 +110,7 @@ func (e *actionExecution) executePayload(payload []byte) *Refusal {
 	case *action.RetireValidator:
 		return e.retireValidator(decoded.Validator)
 	case *action.PostGroup:
-		return e.postGroup(*decoded, false, crypto.HashBytes(payload))
-	case *action.PostGroupV1:
-		return e.postGroup(action.PostGroup{Rows: decoded.Rows, Deadline: decoded.Deadline}, true, types.Hash{})
+		return e.postGroup(decoded)
 	case *action.ApproveGroup:
 		return e.approveGroup(decoded.Group)
 	case *action.WithdrawGroup:
@@ -129,15 +121,11 @@ func (e *actionExecution) executePayload(payload []byte) *Refusal {
 	panic(fmt.Sprintf("action of type %T has no rule", decoded))
 }
 
-func isUnknownAction(payload []byte, protocol types.ProtocolVersion) bool {
-	return protocol == types.Protocol1 && action.NeedsProtocol2(payload)
-}
-
 // isPermittedInStatus lets a suspended firm protect itself, and a removed firm also wind down. Both may
 // submit a proposal, whose authority is in its votes.
 func isPermittedInStatus(decoded action.Action, status FirmStatus) bool {
 	switch decoded.(type) {
-	case *action.SetKeys, *action.SetApprovalThreshold, *action.SetDebitLimit, *action.WithdrawGroup, *action.CancelWaiting, *action.Enact:
+	case *action.SetKeys, *action.SetApprovalThreshold, *action.WithdrawGroup, *action.Enact:
 		return true
 	case *action.OpenAccounts, *action.Mint, *action.PostBond:
 		return status == FirmActive

@@ -20,9 +20,9 @@ func GetRequiredBond(parameters *types.Parameters, power types.Power) types.Amou
 // latest fixed set and its power in the roster.
 func (d *Directory) GetRequiredBond(firm string) types.Amount {
 	powers := map[string]types.Power{}
-	for index := range d.Memberships {
-		if membership := &d.Memberships[index]; membership.Firm == firm && membership.LastHeight == 0 {
-			powers[membership.Name] = membership.Power
+	for index := range d.Tenures {
+		if tenure := &d.Tenures[index]; tenure.Firm == firm && tenure.LastHeight == 0 {
+			powers[tenure.Name] = tenure.Power
 		}
 	}
 	for index := range d.Roster.GetCount() {
@@ -37,12 +37,12 @@ func (d *Directory) GetRequiredBond(firm string) types.Amount {
 	return GetRequiredBond(&d.Parameters, total)
 }
 
-// GetLockingHeight returns the last height of the latest ended membership of firm that evidence can still
+// GetLockingHeight returns the last height of the latest ended tenure of firm that evidence can still
 // name, or 0. The firm withdraws nothing until there is none.
 func (d *Directory) GetLockingHeight(firm string, firstUnexpiredHeight types.Height) (height types.Height) {
-	for index := range d.Memberships {
-		if membership := &d.Memberships[index]; membership.Firm == firm && !membership.IsExpired(firstUnexpiredHeight) {
-			height = max(height, membership.LastHeight)
+	for index := range d.Tenures {
+		if tenure := &d.Tenures[index]; tenure.Firm == firm && !tenure.IsExpired(firstUnexpiredHeight) {
+			height = max(height, tenure.LastHeight)
 		}
 	}
 	return height

@@ -21,16 +21,14 @@ type Directory struct {
 	Auditors  []crypto.Ed25519PublicKey
 	// Roster holds the validators from which the next cutoff selects a set.
 	Roster *types.ValidatorSet
-	// Memberships ties every consensus key that evidence can still name to its firm's bond.
-	Memberships []Membership
+	// Tenures ties every consensus key that evidence can still name to its firm's bond.
+	Tenures []Tenure
 	// Enacted holds the enacted proposals whose deadlines had not passed at the last enactment.
 	Enacted []EnactedProposal
 	// Stop is the last scheduled stop. Its Height is 0 if there is none.
 	Stop action.ScheduleStop
 
 	hash types.Hash
-	// editor changes the trees of this clone.
-	editor *treeEditor
 }
 
 // FirmStatus is a firm's standing in the consortium.
@@ -60,12 +58,8 @@ type Firm struct {
 	// AccountAllowance is the number of accounts that the firm may still open.
 	AccountAllowance uint64
 	Thresholds       []ApprovalThreshold
-	// DebitLimits is in ascending order of Key. It keeps the limits of revoked keys, in case they are added again.
-	DebitLimits []DebitLimit
-
-	// version1Groups holds the firm's latest posts of version 1, oldest first, pending or not.
-	version1Groups []*PendingGroup
-	posts          postSet
+	// Groups holds the firm's latest posted groups, oldest first, pending or not.
+	Groups []*PendingGroup
 }
 
 // defaultAccountAllowance keeps one firm from filling every node's memory. Governance can raise it.
@@ -127,14 +121,13 @@ func newDirectory(genesis *types.Genesis) (*Directory, error) {
 			return nil, err
 		}
 	}
-	directory.recordMemberships(genesis.Validators, 0)
+	directory.recordTenures(genesis.Validators, 0)
 	return directory, nil
 }
 
 func (d *Directory) clone() *Directory {
 	cloned := *d
-	cloned.editor = new(treeEditor)
-	cloned.Firms, cloned.Assets, cloned.Memberships = slices.Clone(d.Firms), slices.Clone(d.Assets), slices.Clone(d.Memberships)
+	cloned.Firms, cloned.Assets, cloned.Tenures = slices.Clone(d.Firms), slices.Clone(d.Assets), slices.Clone(d.Tenures)
 	return &cloned
 }
 
@@ -155,16 +148,11 @@ func (d *Directory) findAsset(asset types.Asset) (int, bool) {
 
 // GetKeyRoles returns the roles that key has in firm, which are none if either is unknown.
 func (d *Directory) GetKeyRoles(firm types.FirmID, key crypto.Ed25519PublicKey) types.Roles {
-	if int(firm) >= len(d.Firms) {
-		return 0
-	}
-	return d.Firms[firm].getKeyRoles(key)
-}
-
-func (f *Firm) getKeyRoles(key crypto.Ed25519PublicKey) types.Roles {
-	for index := range f.Keys {
-		if f.Keys[index].PublicKey == key {
-			return f.Keys[index].Roles
+	if int(firm) < len(d.Firms) {
+		for index, keys := 0, d.Firms[firm].Keys; index < len(keys); index++ {
+			if keys[index].PublicKey == key {
+				return keys[index].Roles
+			}
 		}
 	}
 	return 0
@@ -172,15 +160,9 @@ func (f *Firm) getKeyRoles(key crypto.Ed25519PublicKey) types.Roles {
 
 // IsAuthorized reports whether every signer of batch is a key of its firm with the needed role.
 func (d *Directory) IsAuthorized(batch *types.Batch) bool {
-	return d.isAuthorizedIn(batch, types.Protocol2)
-}
-
-func (d *Directory) isAuthorizedIn(batch *types.Batch, protocol types.ProtocolVersion) bool {
 	roles := types.RoleSubmit
 	if batch.Kind == types.ActionBatch {
-		if roles = action.GetRoles(batch.Action); isUnknownAction(batch.Action, protocol) {
-			roles = action.GetRoles(nil)
-		}
+		roles = action.GetRoles(batch.Action)
 	}
 	for index := range batch.Signers {
 		if signer := &batch.Signers[index]; d.GetKeyRoles(signer.Firm, signer.Key)&roles == 0 {

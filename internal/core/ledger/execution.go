@@ -27,14 +27,6 @@ type Execution struct {
 	scheme               types.Scheme
 	// signatureActionCounts counts each firm's actions that verify signatures during execution.
 	signatureActionCounts map[types.FirmID]int
-	waiting               WaitingSet
-	queueHeads            map[types.AccountID]queueHead
-	// resolutions holds the window's entries for the waiting rows that have ended.
-	resolutions entryList
-	// charges holds what the block has debited under each debit limit.
-	charges map[limitID]types.Amount
-	// legs is scratch space for one instruction.
-	legs [types.MaxGroupTransfers]leg
 }
 
 // executionBuffers is the memory that each committed execution passes to the next.
@@ -56,20 +48,8 @@ func (l *Ledger) Begin(view *schedule.View, firstUnexpiredHeight types.Height, s
 		ledger: l, view: view, firstUnexpiredHeight: firstUnexpiredHeight, directory: l.directory, scheme: scheme,
 		accounts:   accountOverlay{base: &l.accounts, accountCount: len(l.accounts.records)},
 		references: windowOverlay{base: &l.window}, hasProtocol1Keys: l.window.hasProtocol1Keys(),
-		results: newResults(key), waiting: *l.GetWaitingSet(),
+		results: newResults(key),
 	}
-}
-
-// editDirectory returns the execution's own copy of the directory.
-func (e *Execution) editDirectory() *Directory {
-	if e.directory == e.ledger.directory {
-		e.directory = e.directory.clone()
-	}
-	return e.directory
-}
-
-func (e *Execution) getPosition(outcomeIndex int) types.Position {
-	return types.Position{Height: e.view.GetHeight(), Index: uint32(outcomeIndex)}
 }
 
 // ExecuteBatches executes batches in order. Each gets outcomes, so nothing can fail.
@@ -86,9 +66,6 @@ func (e *Execution) ExecuteBatches(batches []*types.Batch) {
 		e.executeRun(batches[:batchCount], rowCount)
 		batches = batches[batchCount:]
 	}
-	if e.waiting.editor != nil {
-		e.waiting.getHash() // Finish then hashes only what changes after this slice.
-	}
 }
 
 // acquireBuffers takes over the memory of the last committed execution, unless another execution has.
@@ -104,12 +81,10 @@ func (e *Execution) acquireBuffers() {
 
 func (e *Execution) executeRun(batches []*types.Batch, rowCount int) {
 	accounts := e.resolveRowAccounts(batches, rowCount)
-	e.loadQueueHeads(accounts)
 	referenceHashes := e.hashReferences(batches, rowCount)
 	e.references.prefetchKeys(batches, referenceHashes)
 	for _, batch := range batches {
 		count := len(batch.Transfers)
-		e.prefetchWaitingRows(batch, referenceHashes[:count])
 		e.executeBatch(batch, referenceHashes[:count], accounts[:2*count])
 		referenceHashes, accounts = referenceHashes[count:], accounts[2*count:]
 	}
@@ -139,48 +114,19 @@ func (e *Execution) executeBatch(batch *types.Batch, referenceHashes []types.Has
 	if !e.useKeys(batch, referenceHashes, statuses, first) {
 		return
 	}
-	e.settleBatch(batch, accounts, statuses, first)
-	if statuses = e.results.statuses[first:][:len(statuses)]; slices.Contains(statuses, types.StatusQueueFull) {
-		e.releaseReferences(statuses)
+	settleRow := func(row int) types.Status {
+		return e.settleTransfer(&batch.Transfers[row], accounts[2*row], accounts[2*row+1], batch.GetRowFirm(row), false)
 	}
-}
-
-// releaseReferences takes back the references of the rows with StatusQueueFull. statuses are those of the last batch.
-func (e *Execution) releaseReferences(statuses []types.Status) {
-	addedCount := 0
-	for _, status := range statuses {
-		addedCount += toInteger(status != types.StatusDuplicateReference)
-	}
-	e.references.lockTable(addedCount)
-	defer e.references.unlockTable()
-	added := e.references.removeLastEntries(addedCount)
-	for entry := range addedCount {
-		if index := int(added.getOutcomeIndex(entry)); e.results.statuses[index] != types.StatusQueueFull {
-			e.references.addKey(added.getKey(entry), index)
-		}
-	}
-}
-
-// settleBatch runs the action, or each row that statuses does not mark as a duplicate. first is the index of statuses[0].
-func (e *Execution) settleBatch(batch *types.Batch, accounts []*overlayAccount, statuses []types.Status, first int) {
-	firm, isExpired := batch.Signers[0].Firm, batch.Deadline != 0 && e.view.Context.ParentTime >= batch.Deadline
-	switch {
-	case batch.Kind == types.ActionBatch:
+	switch batch.Kind {
+	case types.ActionBatch:
 		status := e.executeAction(batch, first) // It may append effects, which moves statuses.
 		e.results.statuses[first] = status
-	case batch.Kind == types.GroupBatch && !isExpired:
-		e.settleRows(batch, 0, len(statuses), accounts, statuses, first)
+	case types.GroupBatch:
+		e.settleAtomically(batch.Transfers, statuses, settleRow)
 	default:
-		isPlain := !isExpired && !batch.WaitsForFunds && !e.hasDebitLimits(firm)
 		for row, status := range statuses {
-			switch {
-			case status == types.StatusDuplicateReference:
-			case isPlain:
-				statuses[row] = e.settleTransfer(&batch.Transfers[row], accounts[2*row], accounts[2*row+1], firm)
-			case isExpired:
-				statuses[row] = types.StatusExpired
-			default:
-				e.settleRows(batch, row, 1, accounts, statuses, first)
+			if status != types.StatusDuplicateReference {
+				statuses[row] = settleRow(row)
 			}
 		}
 	}
@@ -199,7 +145,7 @@ func (e *Execution) useKeys(batch *types.Batch, referenceHashes []types.Hash, st
 	case !e.references.useKey(new(getBatchKey(&batch.ID)), first):
 		fillStatuses(statuses, types.StatusRepeatedBatch)
 		return false
-	case !e.directory.isAuthorizedIn(batch, e.view.Protocol):
+	case !e.directory.IsAuthorized(batch):
 		fillStatuses(statuses, types.StatusUnauthorized)
 		return false
 	case batch.Kind == types.ActionBatch:
@@ -242,23 +188,56 @@ func (e *Execution) useGroupKeys(batch *types.Batch, referenceHashes []types.Has
 	return true
 }
 
-// Finish closes the block, which has blockTime, computes the Merkle trees and ends the execution.
-func (e *Execution) Finish(blockTime types.Time) *Update {
-	if e.closeBlock(blockTime); len(e.resolutions) > 0 {
-		e.references.lockTable(e.resolutions.getCount() + 1)
-		e.visitResolutionKeys(e.references.entries.getCount(), e.references.addKey)
-		e.references.unlockTable()
+// settleAtomically calls settleRow for each of transfers, and reverses the earlier ones if one fails.
+func (e *Execution) settleAtomically(transfers []types.Transfer, statuses []types.Status, settleRow func(row int) types.Status) {
+	for row := range transfers {
+		if statuses[row] = settleRow(row); statuses[row] == types.StatusSettled {
+			continue
+		}
+		for _, transfer := range transfers[:row] {
+			// The order does not matter: intermediate values may wrap, and the final ones are exact.
+			e.accounts.getAccount(transfer.Credit).balance -= transfer.Amount
+			e.accounts.getAccount(transfer.Debit).balance += transfer.Amount
+		}
+		fillStatuses(statuses[:row], types.StatusGroupFailed)
+		fillStatuses(statuses[row+1:], types.StatusGroupFailed)
+		return
 	}
+}
+
+// settleTransfer moves the amount on the authority of firm, or changes nothing and returns the cause.
+// isApproved says that the firm's approval threshold has been met already.
+func (e *Execution) settleTransfer(transfer *types.Transfer, debit, credit *overlayAccount, firm types.FirmID, isApproved bool) types.Status {
+	firms := e.directory.Firms
+	switch {
+	case !debit.isOpen() || !credit.isOpen():
+		return types.StatusUnknownAccount
+	case debit.firm != firm:
+		return types.StatusNotAccountOwner
+	case firms[firm].Status == FirmSuspended || (firms[credit.firm].Status != FirmActive && credit.firm != firm):
+		return types.StatusSuspended
+	case debit.assetIndex != credit.assetIndex || e.directory.Assets[debit.assetIndex].Asset != transfer.Asset:
+		return types.StatusAssetMismatch
+	case !isApproved && firms[firm].IsAboveThreshold(transfer.Asset, transfer.Amount):
+		return types.StatusApprovalRequired
+	case debit.balance < transfer.Amount:
+		return types.StatusInsufficientFunds
+	}
+	// The supply bounds the sum of both balances, so the credit cannot overflow.
+	debit.balance -= transfer.Amount
+	credit.balance += transfer.Amount
+	debit.state, credit.state = overlayModified, overlayModified
+	return types.StatusSettled
+}
+
+// Finish computes the Merkle trees and ends the execution.
+func (e *Execution) Finish() *Update {
 	if e.directory != e.ledger.directory {
 		e.directory.seal()
 	}
-	update := &Update{
-		Results: e.results, Directory: e.directory, ledger: e.ledger, references: e.references, readAccountCount: e.accounts.usedCount,
-		waiting: new(e.waiting),
-	}
+	update := &Update{Results: e.results, Directory: e.directory, ledger: e.ledger, references: e.references, readAccountCount: e.accounts.usedCount}
 	hashOutcomes := func() {
 		e.results.GetRoot()
-		update.waiting.getHash()
 		block := newHeightEntries(e.view.GetHeight(), e.references.entries)
 		update.heights = e.ledger.window.getHeightsAfter(block, e.directory.Parameters.ReferenceWindow)
 	}

@@ -12,9 +12,6 @@ func isAdminKey(key types.FirmKey) bool { return key.Roles&types.RoleAdmin != 0 
 func (f *Firm) setKeys(changes []types.FirmKey) *Refusal {
 	keys := slices.Clone(f.Keys)
 	for _, change := range changes {
-		if isAdminKey(change) && f.IsLimited(change.PublicKey) {
-			return newRefusal(types.StatusNotPermitted, "key %s has a debit limit, which the admin role could lift; remove the limit first", change.PublicKey)
-		}
 		oldCount := len(keys)
 		keys = slices.DeleteFunc(keys, func(key types.FirmKey) bool { return key.PublicKey == change.PublicKey })
 		if change.Roles != 0 {

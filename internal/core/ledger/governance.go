@@ -134,9 +134,6 @@ func (e *actionExecution) applyChange(change action.Change) *Refusal {
 	case *action.ReplaceAdminKeys:
 		return d.changeFirm(change.Firm, func(firm *Firm) *Refusal {
 			firm.Keys = slices.DeleteFunc(slices.Clone(firm.Keys), isAdminKey)
-			// The holder of a stolen admin key must not block its replacement with a limit on the new key.
-			first, end := firm.findKeyLimits(change.PublicKey)
-			firm.DebitLimits = slices.Delete(slices.Clone(firm.DebitLimits), first, end)
 			return firm.setKeys([]types.FirmKey{{PublicKey: change.PublicKey, Roles: types.RoleAdmin}})
 		})
 	case *action.SetParameter:

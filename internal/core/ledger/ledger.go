@@ -5,7 +5,6 @@
 package ledger
 
 import (
-	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"fmt"
@@ -24,9 +23,6 @@ type Ledger struct {
 	tree      accountTree
 	window    referenceWindow
 	directory *Directory
-	// waiting can have stale entries, and getCompactedWaiting returns it without them.
-	waiting             *WaitingSet
-	getCompactedWaiting func() *WaitingSet
 	// spareBuffers is nil while an execution uses them.
 	spareBuffers atomic.Pointer[executionBuffers]
 	// The counts of the last block with batches size the buffers of the next execution.
@@ -56,7 +52,6 @@ func New(genesis *types.Genesis, accountsFile io.Reader) (*Ledger, error) {
 // are those in content.records.
 func assembleLedger(content *Snapshot, indexesWindow bool) (*Ledger, error) {
 	ledger := &Ledger{saltSeed: content.saltSeed, directory: content.directory}
-	ledger.setWaiting(cmp.Or(content.waiting, new(WaitingSet)))
 	for index := range content.records {
 		if record := &content.records[index]; int(record.firm) >= len(ledger.directory.Firms) {
 			return nil, fmt.Errorf("account %d belongs to unknown firm %d", record.id, record.firm)
@@ -65,11 +60,6 @@ func assembleLedger(content *Snapshot, indexesWindow bool) (*Ledger, error) {
 	ledger.accounts.records = content.records
 	if err := ledger.accounts.indexRecords(0); err != nil {
 		return nil, err
-	}
-	for _, entry := range ledger.waiting.byAccount.getValuesFrom(treeKey{}) {
-		if index, isFound := ledger.accounts.findIndex(entry.Account); isFound {
-			content.records[index].mayHaveQueue = true
-		}
 	}
 	ledger.tree = accountTree{table: &ledger.accounts, saltCipher: newSaltCipher(ledger.deriveSaltKey("zuvaro/account-salts/v1", nil))}
 	ledger.tree.buildLevels(ledger.directory.Assets)
@@ -102,29 +92,18 @@ type Roots struct {
 	Remainder types.Hash
 }
 
-func (l *Ledger) hashRemainder(directory *Directory, heights []heightEntries, waiting *WaitingSet) types.Hash {
+func (l *Ledger) hashRemainder(directory *Directory, heights []heightEntries) types.Hash {
 	windowHash := hashHeights(heights)
-	data := slices.Concat(l.saltSeed[:], directory.hash[:], windowHash[:])
-	if waiting.isUsed() {
-		data = append(data, new(waiting.getHash())[:]...)
-	}
-	return crypto.HashTagged("zuvaro/ledger/v1", data)
+	return crypto.HashTagged("zuvaro/ledger/v1", slices.Concat(l.saltSeed[:], directory.hash[:], windowHash[:]))
 }
 
 // GetRoots returns the roots of the committed state.
 func (l *Ledger) GetRoots() Roots {
-	return Roots{Accounts: l.tree.getRoot(), Remainder: l.hashRemainder(l.directory, l.window.heights, l.waiting)}
+	return Roots{Accounts: l.tree.getRoot(), Remainder: l.hashRemainder(l.directory, l.window.heights)}
 }
 
 // GetDirectory returns the committed directory.
 func (l *Ledger) GetDirectory() *Directory { return l.directory }
-
-// GetWaitingSet returns the committed waiting set.
-func (l *Ledger) GetWaitingSet() *WaitingSet { return l.getCompactedWaiting() }
-
-func (l *Ledger) setWaiting(waiting *WaitingSet) {
-	l.waiting, l.getCompactedWaiting = waiting, waiting.deferCompaction()
-}
 
 // GetAccount returns the account with id, open or closed.
 func (l *Ledger) GetAccount(id types.AccountID) (types.Account, bool) {
@@ -150,13 +129,10 @@ func (l *Ledger) FindBatch(id types.Hash) (types.Position, bool) {
 	return l.window.findKey(new(getBatchKey(&id)))
 }
 
-// FindReference returns the position of the outcome that answers query, if it is in the window or still waits.
+// FindReference returns the position of the outcome that answers query, if it is in the window.
 func (l *Ledger) FindReference(firm types.FirmID, query types.ReferenceQuery) (types.Position, bool) {
 	if types.ValidateReference(query.Reference) != nil {
 		return types.Position{}, false
-	}
-	if entry, row := l.GetWaitingSet().FindRow(firm, query.Reference); entry != nil {
-		return entry.getRowPosition(row), true
 	}
 	return l.window.findRow(firm, query)
 }
@@ -174,12 +150,11 @@ type Update struct {
 	buffers          *executionBuffers
 	readAccountCount int
 	heights          []heightEntries
-	waiting          *WaitingSet
 }
 
 // GetRoots returns the roots after Apply(u, directory).
 func (u *Update) GetRoots(directory *Directory) Roots {
-	return Roots{Accounts: u.tree.root, Remainder: u.ledger.hashRemainder(directory, u.heights, u.waiting)}
+	return Roots{Accounts: u.tree.root, Remainder: u.ledger.hashRemainder(directory, u.heights)}
 }
 
 // Apply commits update, which was computed on the current state, and invalidates all other updates and
@@ -189,12 +164,11 @@ func (l *Ledger) Apply(update *Update, directory *Directory) {
 	l.tree.applyUpdate(update.tree)
 	l.window.installHeights(update.heights, &update.references)
 	l.directory = directory
-	l.setWaiting(update.waiting)
 	if entryCount := update.references.entries.getCount(); entryCount > 0 {
 		l.lastAccountCount, l.lastEntryCount = update.readAccountCount, entryCount
 		l.spareBuffers.Store(update.buffers)
 	}
-	update.changes, update.references, update.buffers, update.heights, update.waiting = nil, windowOverlay{}, nil, nil, nil
+	update.changes, update.references, update.buffers, update.heights = nil, windowOverlay{}, nil, nil
 }
 
 func (l *Ledger) applyAccounts(changes []changedAccount, accountCount int) {
@@ -202,8 +176,7 @@ func (l *Ledger) applyAccounts(changes []changedAccount, accountCount int) {
 	l.accounts.records = resizeArray(l.accounts.records, accountCount)
 	for index := range changes {
 		if change, record := &changes[index], &l.accounts.records[changes[index].index]; int(change.index) < oldCount {
-			// A Snapshot may be reading the other fields.
-			record.balance, record.isClosed, record.mayHaveQueue = change.balance, change.isClosed, change.mayHaveQueue
+			record.balance, record.isClosed = change.balance, change.isClosed // A Snapshot may be reading the other fields.
 		} else {
 			*record = change.accountRecord
 		}

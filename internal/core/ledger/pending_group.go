@@ -8,10 +8,10 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// MaxFirmVersion1Groups bounds the posts of version 1 kept for one poster. A new one evicts the oldest that has ended.
-const MaxFirmVersion1Groups = 512
+// MaxFirmGroups bounds the groups kept for one poster. A new one evicts the oldest that has ended.
+const MaxFirmGroups = 512
 
-// GroupState is the stage of a posted group. Once it is not open, it never changes again.
+// GroupState is the stage of a posted group. It leaves GroupPending once, and never changes again.
 type GroupState uint8
 
 // The group states.
@@ -20,81 +20,35 @@ const (
 	GroupSettled
 	GroupWithdrawn
 	GroupExpired
-	// GroupWaiting is fully approved, and waits for funds.
-	GroupWaiting
-	// GroupFailed has waited, and then failed for another cause than funds.
-	GroupFailed
 )
 
 // String returns the state's name.
 func (s GroupState) String() string {
-	return [...]string{"pending", "settled", "withdrawn", "expired", "waiting", "failed"}[s]
+	return [...]string{"pending", "settled", "withdrawn", "expired"}[s]
 }
 
-// IsOpen reports whether a group in this state can still settle.
-func (s GroupState) IsOpen() bool { return s == GroupPending || s == GroupWaiting }
-
-// PendingGroup is the immutable record of one post.
+// PendingGroup is an immutable posted group.
 type PendingGroup struct {
 	ID        action.GroupID
 	Reference string
 	action.PostGroup
-	// IsVersion1 marks an action.PostGroupV1.
-	IsVersion1 bool
-	groupProgress
-	// Sequence orders the posts of one firm, and endSequence their ends. Both are 0 in version 1.
-	Sequence, endSequence uint64
-
-	// hash is set only in version 1.
-	hash types.Hash
-}
-
-// groupProgress is the part of a record that the matching posts of a trade share.
-type groupProgress struct {
-	// Trade is the ID of the first post.
-	Trade action.GroupID
-	// EffectiveDeadline is the earliest deadline of the posts, and canWait and canNet are the flags that all have.
-	EffectiveDeadline types.Time
-	canWait, canNet   bool
 	// Approvals holds at most two keys of each debited firm.
 	Approvals []types.Signer
-	// End is the position of the action that ended the group or, if no action did, of its first row.
-	End      types.Position
-	firstRow types.Position
-	// state becomes GroupExpired only with the group's outcomes, so never in version 1.
-	state GroupState
-}
+	// End is the position of the action that settled or withdrew the group. The outcomes of its rows follow it,
+	// except after a withdrawal of protocol 1.
+	End types.Position
 
-func (p *groupProgress) getConditions() types.Conditions {
-	return types.Conditions{Deadline: p.EffectiveDeadline, WaitsForFunds: p.canWait, IsNet: p.canNet}
+	// state is never GroupExpired, which follows from the time alone.
+	state GroupState
+	hash  types.Hash
 }
 
 // GetState returns the state for a block whose parent has parentTime.
 func (g *PendingGroup) GetState(parentTime types.Time) GroupState {
-	if g.state.IsOpen() && parentTime >= g.EffectiveDeadline {
+	if g.state == GroupPending && parentTime >= g.Deadline {
 		return GroupExpired
 	}
 	return g.state
-}
-
-// GetRowsPosition returns the position of the final outcome of the first row, or zero if there is none yet. A group that
-// was withdrawn in protocol 1 has no rows there.
-func (g *PendingGroup) GetRowsPosition() types.Position {
-	if g.IsVersion1 && g.End.Height != 0 {
-		return types.Position{Height: g.End.Height, Index: g.End.Index + 1}
-	}
-	return g.firstRow
-}
-
-func (g *PendingGroup) getVersion1Fields() *action.PostGroupV1 {
-	return &action.PostGroupV1{Rows: g.Rows, Deadline: g.Deadline}
-}
-
-func (g *PendingGroup) computeID(poster types.FirmID) action.GroupID {
-	if g.IsVersion1 {
-		return g.getVersion1Fields().GetID(poster, g.Reference)
-	}
-	return g.GetID(poster, g.Reference)
 }
 
 func (g *PendingGroup) seal() *PendingGroup {
@@ -128,4 +82,137 @@ func (d *Directory) countApprovals(approvals []types.Signer, firm types.FirmID) 
 		}
 	}
 	return count
+}
+
+// getDebitFirms returns the owner of each row's debit account. Accounts are never deleted.
+func (e *actionExecution) getDebitFirms(rows []action.GroupRow) []types.FirmID {
+	firms := make([]types.FirmID, len(rows))
+	for index, row := range rows {
+		firms[index] = e.accounts.getAccount(row.Debit).firm
+	}
+	return firms
+}
+
+func (e *actionExecution) postGroup(post *action.PostGroup) *Refusal {
+	firm, now := e.getFirm(), e.view.Context.ParentTime
+	if now >= post.Deadline {
+		return newRefusal(types.StatusExpired, "the deadline %s has passed", post.Deadline.ToTime())
+	}
+	isParty := false
+	for _, row := range post.Rows {
+		for _, id := range []types.AccountID{row.Debit, row.Credit} {
+			account, refusal := e.requireAssetAccount(id, row.Asset, false)
+			if refusal != nil {
+				return refusal
+			}
+			isParty = isParty || account.firm == firm.ID
+		}
+	}
+	if !isParty {
+		return newRefusal(types.StatusNotAccountOwner, "firm %q owns no account of the group", firm.Name)
+	}
+	group := &PendingGroup{ID: post.GetID(firm.ID, e.reference), Reference: e.reference, PostGroup: *post}
+	if slices.ContainsFunc(firm.Groups, func(earlier *PendingGroup) bool { return earlier.ID == group.ID }) {
+		return newRefusal(types.StatusAlreadyExists, "group %s is already posted", group.ID)
+	}
+	groups := slices.Clone(firm.Groups)
+	if len(groups) == MaxFirmGroups {
+		index := slices.IndexFunc(groups, func(earlier *PendingGroup) bool { return earlier.GetState(now) != GroupPending })
+		if index < 0 {
+			return newRefusal(types.StatusLimitExceeded, "firm %q has %d pending groups", firm.Name, MaxFirmGroups)
+		}
+		groups = slices.Delete(groups, index, index+1)
+	}
+	refusal := e.addApproval(group, types.StatusPending)
+	if refusal == nil {
+		firm.Groups = append(groups, group.seal())
+	}
+	return refusal
+}
+
+// updateGroup runs update on a copy of the pending group with id, and stores the copy if it succeeds.
+// The acting firm must be debited by the group or, with isPosterAllowed, be its poster.
+func (e *actionExecution) updateGroup(id action.GroupID, isPosterAllowed bool, update func(*PendingGroup) *Refusal) *Refusal {
+	groups, index := e.directory.findGroup(id)
+	if index < 0 {
+		return newRefusal(types.StatusNotFound, "group %s is not posted, or ended long ago", id)
+	}
+	group := *groups[index]
+	if !slices.Contains(e.getDebitFirms(group.Rows), e.signer.Firm) && (!isPosterAllowed || id.GetPoster() != e.signer.Firm) {
+		return newRefusal(types.StatusNotAccountOwner, "group %s debits no account of firm %q", id, e.getFirm().Name)
+	}
+	if state := group.GetState(e.view.Context.ParentTime); state == GroupExpired {
+		return newRefusal(types.StatusExpired, "group %s has expired", id)
+	} else if state != GroupPending {
+		return newRefusal(types.StatusNotPermitted, "group %s is %s", id, state)
+	}
+	refusal := update(&group)
+	if refusal == nil {
+		e.directory.Firms[id.GetPoster()].Groups = slices.Replace(slices.Clone(groups), index, index+1, group.seal())
+	}
+	return refusal
+}
+
+func (e *actionExecution) approveGroup(id action.GroupID) *Refusal {
+	return e.updateGroup(id, false, func(group *PendingGroup) *Refusal { return e.addApproval(group, types.StatusApproved) })
+}
+
+func (e *actionExecution) withdrawGroup(id action.GroupID) *Refusal {
+	return e.updateGroup(id, true, func(group *PendingGroup) *Refusal {
+		group.state, group.End = GroupWithdrawn, e.position
+		if e.view.Protocol >= types.Protocol2 {
+			e.status = types.StatusWithdrawn
+			e.appendGroupRows(group, types.StatusWithdrawn)
+		}
+		return nil
+	})
+}
+
+// addApproval records the signer's approval in group, and settles the group if none is missing.
+// Otherwise the action gets unsettledStatus.
+func (e *actionExecution) addApproval(group *PendingGroup, unsettledStatus types.Status) *Refusal {
+	debitFirms := e.getDebitFirms(group.Rows)
+	group.Approvals = slices.DeleteFunc(slices.Clone(group.Approvals), func(signer types.Signer) bool {
+		return signer == e.signer || !e.directory.canApprove(signer)
+	})
+	if slices.Contains(debitFirms, e.signer.Firm) && e.directory.countApprovals(group.Approvals, e.signer.Firm) < 2 {
+		group.Approvals = append(group.Approvals, e.signer)
+	}
+	if len(e.directory.GetMissingFirms(group, debitFirms)) > 0 {
+		if e.view.Protocol >= types.Protocol2 {
+			e.status = unsettledStatus
+		}
+		return nil
+	}
+	transfers, statuses := group.getTransfers(), make([]types.Status, len(group.Rows))
+	e.settleAtomically(transfers, statuses, func(row int) types.Status {
+		transfer := &transfers[row]
+		return e.settleTransfer(transfer, e.accounts.resolveAccount(transfer.Debit), e.accounts.resolveAccount(transfer.Credit), debitFirms[row], true)
+	})
+	for row, status := range statuses {
+		if status != types.StatusSettled && status != types.StatusGroupFailed {
+			return newRefusal(status, "row %d of the group cannot settle", row+1)
+		}
+	}
+	e.appendGroupRows(group, types.StatusSettled)
+	group.state, group.End = GroupSettled, e.position
+	return nil
+}
+
+func (g *PendingGroup) getTransfers() []types.Transfer {
+	transfers := make([]types.Transfer, len(g.Rows))
+	for index, row := range g.Rows {
+		transfers[index] = types.Transfer{Debit: row.Debit, Credit: row.Credit, Amount: row.Amount, Asset: row.Asset, Reference: g.Reference}
+	}
+	return transfers
+}
+
+// appendGroupRows adds the final outcome of each row, under the poster's firm and reference.
+func (e *actionExecution) appendGroupRows(group *PendingGroup, status types.Status) {
+	for row, transfer := range group.getTransfers() {
+		e.results.appendEffect(types.Outcome{
+			Kind: types.TransferOutcome, Status: status, Firm: group.ID.GetPoster(),
+			GroupSize: uint8(len(group.Rows)), GroupIndex: uint8(row), Transfer: transfer,
+		})
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -28,34 +27,19 @@ func (l *Ledger) BeginReplay(lastHeight types.Height) *Replay {
 	return &Replay{ledger: l, lastHeight: lastHeight, changedAccounts: make([]uint64, len(l.accounts.records)/64+1)}
 }
 
-// ApplyResults applies the results of the block with blockTime that execution was begun for, and returns the
-// directory after it. The caller passes that, after convictions and cutoff, to SetDirectory.
-func (r *Replay) ApplyResults(execution *Execution, results *Results, blockTime types.Time) (*Directory, error) {
+// ApplyResults applies the results of the block that execution was begun for, and returns the
+// directory after its batches. The caller passes that, after convictions and cutoff, to SetDirectory.
+func (r *Replay) ApplyResults(execution *Execution, results *Results) (*Directory, error) {
 	r.entries = r.entries[:0]
-	keepsKeys := !hasExpiredAt(r.lastHeight, execution.view.GetHeight(), execution.directory)
-	applyBatch, isRepeated := r.settleBatch, execution.changesUnstoredState(results)
-	if isRepeated {
-		applyBatch = repeatBatch
-	}
 	for batchIndex, batch := range results.GetBatches() {
 		first, count := results.GetRangeAt(batchIndex)
 		statuses := results.statuses[first : first+count]
-		if keepsKeys {
+		if !hasExpiredAt(r.lastHeight, execution.view.GetHeight(), execution.directory) {
 			r.appendKeys(execution, batch, statuses, first)
 		}
-		if err := applyBatch(execution, batch, statuses, first); err != nil {
+		if err := r.settleBatch(execution, batch, statuses, first); err != nil {
 			return nil, err
 		}
-	}
-	if isRepeated {
-		if execution.closeBlock(blockTime); !slices.Equal(execution.results.statuses, results.statuses) {
-			return nil, fmt.Errorf("the stored statuses of height %d are not those of its batches", execution.view.GetHeight())
-		}
-		r.applyOverlay(execution)
-		r.ledger.setWaiting(new(execution.waiting))
-	}
-	if keepsKeys {
-		execution.visitResolutionKeys(r.entries.getCount(), func(key *windowKey, outcomeIndex int) { r.entries = r.entries.appendEntry(key, outcomeIndex) })
 	}
 	if err := r.addAmounts(); err != nil {
 		return nil, err
@@ -86,14 +70,14 @@ func (r *Replay) appendKeys(execution *Execution, batch *types.Batch, statuses [
 	}
 	r.entries = r.entries.appendEntry(new(getBatchKey(&batch.ID)), first)
 	switch {
-	case statuses[0] == types.StatusUnauthorized && !execution.directory.isAuthorizedIn(batch, execution.view.Protocol):
-	case batch.Kind != types.TransferBatch && (slices.Contains(statuses, types.StatusDuplicateReference) || statuses[0] == types.StatusQueueFull):
+	case statuses[0] == types.StatusUnauthorized && !execution.directory.IsAuthorized(batch):
+	case batch.Kind != types.TransferBatch && slices.Contains(statuses, types.StatusDuplicateReference):
 	case batch.Kind == types.ActionBatch:
 		r.entries = r.entries.appendEntry(execution.getActionKey(batch), first)
 	default:
 		referenceHashes := execution.hashReferences([]*types.Batch{batch}, len(statuses))
 		for row, status := range statuses {
-			if status.UsesReference() {
+			if status != types.StatusDuplicateReference {
 				r.entries = r.entries.appendEntry(getHashKey(&referenceHashes[row]), first+row)
 			}
 		}
@@ -141,41 +125,13 @@ func (r *Replay) repeatAction(execution *Execution, batch *types.Batch, outcomeI
 	if refusal := execution.newActionExecution(batch, outcomeIndex).executePayload(batch.Action); refusal != nil {
 		return fmt.Errorf("the settled action at index %d is refused: %s", outcomeIndex, refusal.Reason)
 	}
-	r.applyOverlay(execution)
-	return nil
-}
-
-// changesUnstoredState reports whether the block can change the waiting set or the usage of a debit limit, which
-// results do not hold.
-func (e *Execution) changesUnstoredState(results *Results) bool {
-	return !e.waiting.byDeadline.isEmpty() || slices.ContainsFunc(e.directory.Firms, func(firm Firm) bool { return len(firm.DebitLimits) > 0 }) ||
-		slices.ContainsFunc(results.batches, func(batch *types.Batch) bool { return batch.WaitsForFunds || action.NeedsProtocol2(batch.Action) })
-}
-
-// repeatBatch executes batch again. It takes from statuses only which rows were refused, and whether an action was.
-func repeatBatch(execution *Execution, batch *types.Batch, statuses []types.Status, first int) error {
-	if count := execution.results.GetOutcomeCount(); count != first {
-		return fmt.Errorf("batch %s has its stored outcomes at index %d, expected %d", batch.ID, first, count)
-	}
-	repeated := execution.results.appendBatch(batch)
-	copy(repeated, statuses)
-	if slices.ContainsFunc(repeated, types.Status.UsesReference) && (batch.Kind != types.ActionBatch || statuses[0].IsAccepted()) {
-		if !execution.directory.isAuthorizedIn(batch, execution.view.Protocol) {
-			return fmt.Errorf("batch %s has stored outcomes, but is not authorized", batch.ID)
-		}
-		execution.settleBatch(batch, execution.resolveRowAccounts([]*types.Batch{batch}, len(batch.Transfers)), repeated, first)
-	}
-	return nil
-}
-
-// applyOverlay writes the accounts that execution has changed.
-func (r *Replay) applyOverlay(execution *Execution) {
 	changes := execution.accounts.sortChanges(&execution.buffers)
 	r.ledger.applyAccounts(changes, execution.accounts.accountCount)
 	r.changedAccounts = resizeArray(r.changedAccounts, execution.accounts.accountCount/64+1)
 	for index := range changes {
 		r.markChanged(changes[index].index)
 	}
+	return nil
 }
 
 func (r *Replay) markChanged(index uint32) { r.changedAccounts[index/64] |= 1 << (index % 64) }

@@ -15,7 +15,7 @@ import (
 const saltSize = len(types.Salt{})
 
 // Results are the outcomes of one block, in order. They are immutable and safe for concurrent use.
-// Only statuses and effects are held; the rest of each outcome is in the block.
+// Only statuses and the effects of actions are held; the rest of each outcome is in the block.
 type Results struct {
 	// saltKey derives the salt of each outcome: the AES encryption of its 128-bit index.
 	saltKey       saltKey
@@ -24,11 +24,8 @@ type Results struct {
 	// firstIndexes[i] is the index of the first outcome of batches[i].
 	firstIndexes []uint32
 	statuses     []types.Status
-	// effects is in ascending order of index.
-	effects []effect
-	// closingCount is the number of outcomes at the end that belong to no batch. Each effect after isClosing is one.
-	closingCount int
-	isClosing    bool
+	// effects holds, by outcome index, the unsalted outcomes that follow an action's own.
+	effects map[int]*types.Outcome
 
 	// builder, saltStream and salts exist from the first hashed leaf until tree is set.
 	builder    *crypto.MerkleBuilder
@@ -38,12 +35,6 @@ type Results struct {
 	tree       *crypto.PrunedMerkleTree
 	indexOnce  sync.Once
 	batchIndex map[types.Hash]int
-}
-
-// effect is an unsalted outcome that follows an action's own, or is a closing outcome.
-type effect struct {
-	types.Outcome
-	index int
 }
 
 func newResults(key saltKey) *Results {
@@ -58,24 +49,13 @@ func (r *Results) appendBatch(batch *types.Batch) []types.Status {
 	return r.statuses[first:]
 }
 
-// appendEffect adds an outcome to the last batch, which is an action, or after beginClosing to no batch.
-func (r *Results) appendEffect(outcome types.Outcome) {
-	r.effects, r.statuses = append(r.effects, effect{outcome, len(r.statuses)}), append(r.statuses, outcome.Status)
-	r.closingCount += toInteger(r.isClosing)
-}
-
-// beginClosing ends the batches.
-func (r *Results) beginClosing() { r.isClosing = true }
-
-func (r *Results) getClosingEffects() []effect { return r.effects[len(r.effects)-r.closingCount:] }
-
-// findEffect returns the effect at index, or nil.
-func (r *Results) findEffect(index int) *types.Outcome {
-	offset := sort.Search(len(r.effects), func(offset int) bool { return r.effects[offset].index >= index })
-	if offset == len(r.effects) || r.effects[offset].index != index {
-		return nil
+// appendEffect adds an outcome to the last batch, which is an action.
+func (r *Results) appendEffect(effect types.Outcome) {
+	if r.effects == nil {
+		r.effects = map[int]*types.Outcome{}
 	}
-	return &r.effects[offset].Outcome
+	r.effects[len(r.statuses)] = &effect
+	r.statuses = append(r.statuses, effect.Status)
 }
 
 // hashLeaves hashes the outcomes that have no leaf yet. The last batch must have all of its outcomes.
@@ -83,8 +63,7 @@ func (r *Results) hashLeaves() {
 	if r.builder == nil {
 		r.builder, r.saltStream = new(crypto.MerkleBuilder), cipher.NewCTR(r.getSaltCipher(), make([]byte, saltSize))
 	}
-	closingFirst, _ := r.GetClosingRange()
-	for batchIndex := r.findBatch(r.builder.GetLeafCount()); r.builder.GetLeafCount() < closingFirst; batchIndex++ {
+	for batchIndex := r.findBatch(r.builder.GetLeafCount()); r.builder.GetLeafCount() < len(r.statuses); batchIndex++ {
 		first, count := r.GetRangeAt(batchIndex)
 		r.salts = append(r.salts[:0], make([]byte, count*saltSize)...)
 		r.saltStream.XORKeyStream(r.salts, r.salts)
@@ -95,9 +74,6 @@ func (r *Results) hashLeaves() {
 		for offset := range count {
 			r.builder.AddLeaf(r.hashOutcome(first + offset))
 		}
-	}
-	for r.builder.GetLeafCount() < len(r.statuses) {
-		r.builder.AddLeaf(r.hashOutcome(r.builder.GetLeafCount()))
 	}
 }
 
@@ -142,17 +118,13 @@ func (r *Results) fillOutcome(outcome *types.Outcome, batchIndex, index int) {
 		summary := &types.ActionSummary{Reference: batch.ActionReference, Hash: crypto.HashBytes(batch.Action)}
 		*outcome = types.Outcome{Kind: types.ActionOutcome, Status: r.statuses[index], Firm: batch.Signers[0].Firm, Action: summary}
 	default:
-		*outcome = *r.findEffect(index)
+		*outcome = *r.effects[index]
 	}
 }
 
 // GetOutcome returns the outcome at index, with its salt.
 func (r *Results) GetOutcome(index int) (outcome types.Outcome) {
-	if closingFirst, _ := r.GetClosingRange(); index >= closingFirst {
-		outcome = r.getClosingEffects()[index-closingFirst].Outcome
-	} else {
-		r.fillOutcome(&outcome, r.findBatch(index), index)
-	}
+	r.fillOutcome(&outcome, r.findBatch(index), index)
 	outcome.Salt = types.Salt(r.GetSalts(index, 1))
 	return outcome
 }
@@ -177,11 +149,6 @@ func (r *Results) GetFirmOutcomes(isSelected func(types.FirmID) bool) iter.Seq2[
 				if (hasOneFirm || isSelected(outcome.Firm)) && !yield(index, &outcome) {
 					return
 				}
-			}
-		}
-		for _, closing := range r.getClosingEffects() {
-			if outcome = closing.Outcome; isSelected(outcome.Firm) && !yield(closing.index, &outcome) {
-				return
 			}
 		}
 	}
@@ -212,17 +179,11 @@ func (r *Results) GetBatches() []*types.Batch { return r.batches }
 
 // GetRangeAt returns the first index and the number of the outcomes of GetBatches()[batchIndex].
 func (r *Results) GetRangeAt(batchIndex int) (first, count int) {
-	first, end := int(r.firstIndexes[batchIndex]), len(r.statuses)-r.closingCount
+	first, end := int(r.firstIndexes[batchIndex]), len(r.statuses)
 	if batchIndex+1 < len(r.batches) {
 		end = int(r.firstIndexes[batchIndex+1])
 	}
 	return first, end - first
-}
-
-// GetClosingRange returns the first index and the number of the outcomes that follow those of the batches: the waiting
-// rows and the groups that the block has released or expired.
-func (r *Results) GetClosingRange() (first, count int) {
-	return len(r.statuses) - r.closingCount, r.closingCount
 }
 
 // GetBatchRange is GetRangeAt for the first batch with id. The first call indexes all batches.

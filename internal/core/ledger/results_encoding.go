@@ -5,32 +5,26 @@ import (
 	"fmt"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// Results have version 2 exactly if they have closing outcomes.
-const resultsVersion1, resultsVersion2 = 1, 2
+const resultsVersion = 1
 
-// The bounds of the effects of one action and of the closing outcomes. A group has a notice for at most each of its accounts.
-const (
-	maxActionEffects  = 3 * types.MaxGroupTransfers
-	maxClosingEffects = 3 * (MaxExpiredRows + 2*MaxRetriedRows + maxFirms*types.MaxGroupTransfers)
-)
-
-// Encode returns what DecodeResults needs besides the block: the salt key, the effects of each action, the closing
-// outcomes, and each status other than settled with the number of settled outcomes before it.
+// Encode returns what DecodeResults needs besides the block: the salt key, the effects of each action,
+// and each status other than settled with the number of settled outcomes before it.
 func (r *Results) Encode() []byte {
-	buffer, effects := append([]byte{resultsVersion1}, r.saltKey[:]...), r.effects
+	buffer := append([]byte{resultsVersion}, r.saltKey[:]...)
 	for batchIndex, batch := range r.batches {
-		if batch.Kind == types.ActionBatch {
-			_, count := r.GetRangeAt(batchIndex)
-			buffer, effects = codec.AppendList(buffer, effects[:count-1], (*effect).appendTo), effects[count-1:]
+		if batch.Kind != types.ActionBatch {
+			continue
 		}
-	}
-	if len(effects) > 0 {
-		buffer[0] = resultsVersion2
-		buffer = codec.AppendList(buffer, effects, (*effect).appendTo)
+		first, count := r.GetRangeAt(batchIndex)
+		buffer = binary.AppendUvarint(buffer, uint64(count-1))
+		for index := first + 1; index < first+count; index++ {
+			effect := r.effects[index]
+			buffer = binary.BigEndian.AppendUint16(append(buffer, byte(effect.Kind), effect.GroupSize, effect.GroupIndex), uint16(effect.Firm))
+			buffer = effect.Transfer.AppendTo(buffer)
+		}
 	}
 	next := 0
 	for index, status := range r.statuses {
@@ -45,24 +39,19 @@ func (r *Results) Encode() []byte {
 // authentic only if GetRoot equals the ResultsRoot of the next context.
 func DecodeResults(block *types.Block, data []byte) (*Results, error) {
 	results, err := codec.Decode(data, func(reader *codec.Reader) *Results {
-		hasClosing := reader.SkipPrefix(resultsVersion2)
-		if !hasClosing {
-			reader.ExpectVersion("results", resultsVersion1)
-		}
+		reader.ExpectVersion("results", resultsVersion)
 		var key saltKey
 		reader.ReadInto(key[:])
 		results := newResults(key)
 		for _, slice := range block.Slices {
 			for _, batch := range slice.Batches {
 				fillStatuses(results.appendBatch(batch), types.StatusSettled)
-				if batch.Kind == types.ActionBatch {
-					results.readEffects(reader, maxActionEffects)
+				if batch.Kind != types.ActionBatch {
+					continue
 				}
-			}
-		}
-		if results.beginClosing(); hasClosing {
-			if results.readEffects(reader, maxClosingEffects); results.closingCount == 0 {
-				reader.Fail("results of version %d have no closing outcome", resultsVersion2)
+				for _, effect := range codec.ReadList(reader, types.MaxGroupTransfers, readEffect) {
+					results.appendEffect(effect)
+				}
 			}
 		}
 		results.readStatuses(reader)
@@ -74,31 +63,15 @@ func DecodeResults(block *types.Block, data []byte) (*Results, error) {
 	return results, nil
 }
 
-// appendTo appends all but the status.
-func (e *effect) appendTo(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint16(append(buffer, byte(e.Kind), e.GroupSize, e.GroupIndex), uint16(e.Firm))
-	if e.Action != nil {
-		return codec.AppendBytes(append(buffer, e.Action.Hash[:]...), e.Action.Reference)
+func readEffect(reader *codec.Reader) types.Outcome {
+	effect := types.Outcome{
+		Kind: types.OutcomeKind(reader.ReadUint8()), GroupSize: reader.ReadUint8(), GroupIndex: reader.ReadUint8(),
+		Firm: types.FirmID(reader.ReadUint16()), Transfer: types.ReadTransfer(reader), Status: types.StatusSettled,
 	}
-	return e.Transfer.AppendTo(buffer)
-}
-
-func (r *Results) readEffects(reader *codec.Reader, maxCount int) {
-	for count := reader.ReadCount(maxCount, 1); count > 0 && reader.GetError() == nil; count-- {
-		outcome := types.Outcome{
-			Kind: types.OutcomeKind(reader.ReadUint8()), GroupSize: reader.ReadUint8(), GroupIndex: reader.ReadUint8(),
-			Firm: types.FirmID(reader.ReadUint16()), Status: types.StatusSettled,
-		}
-		if outcome.Kind == types.ActionOutcome {
-			outcome.Action = &types.ActionSummary{Hash: wire.ReadHash(reader), Reference: reader.ReadString(types.MaxReferenceLength)}
-		} else {
-			outcome.Transfer = wire.ReadTransfer(reader)
-		}
-		if err := outcome.Validate(); err != nil {
-			reader.Fail("effect: %w", err)
-		}
-		r.appendEffect(outcome)
+	if effect.Kind != types.TransferOutcome && effect.Kind != types.CreditOutcome && effect.Kind != types.DebitOutcome {
+		reader.Fail("effect has kind %d", uint8(effect.Kind))
 	}
+	return effect
 }
 
 func (r *Results) readStatuses(reader *codec.Reader) {
@@ -110,8 +83,8 @@ func (r *Results) readStatuses(reader *codec.Reader) {
 		}
 		next += int(settledCount)
 		r.statuses[next] = status
-		if outcome := r.findEffect(next); outcome != nil {
-			outcome.Status = status
+		if effect := r.effects[next]; effect != nil {
+			effect.Status = status
 		}
 	}
 }

@@ -27,14 +27,14 @@ func (d *Directory) editRoster(first, end int, replacements ...types.Validator) 
 // checkRegistration checks that firm claims the keys of validator, and that the consensus key is not
 // tied to another bond. The caller checks the proof of possession.
 func (d *Directory) checkRegistration(firm *Firm, validator *types.Validator) *Refusal {
-	for index := range d.Memberships {
-		membership := &d.Memberships[index]
-		isSameValidator := membership.Firm == validator.Firm && membership.Name == validator.Name
-		if isSameValidator && membership.IsConvicted {
+	for index := range d.Tenures {
+		tenure := &d.Tenures[index]
+		isSameValidator := tenure.Firm == validator.Firm && tenure.Name == validator.Name
+		if isSameValidator && tenure.IsConvicted {
 			return newRefusal(types.StatusNotPermitted, "validator %q is convicted", validator.Name)
 		}
-		if !isSameValidator && membership.PublicKey == validator.PublicKey {
-			return newRefusal(types.StatusAlreadyExists, "the consensus key belongs to validator %q of firm %q", membership.Name, membership.Firm)
+		if !isSameValidator && tenure.PublicKey == validator.PublicKey {
+			return newRefusal(types.StatusAlreadyExists, "the consensus key belongs to validator %q of firm %q", tenure.Name, tenure.Firm)
 		}
 	}
 	if d.GetKeyRoles(firm.ID, validator.RegistrationKey)&types.RoleAdmin == 0 ||

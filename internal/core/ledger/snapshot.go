@@ -9,7 +9,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -22,7 +21,6 @@ type Snapshot struct {
 	records  []accountRecord
 	balances []types.Amount
 	heights  []heightEntries
-	waiting  *WaitingSet
 }
 
 const closedBit = types.MaxAmount + 1
@@ -34,7 +32,7 @@ func (l *Ledger) CaptureSnapshot() *Snapshot {
 	for index := range records {
 		balances[index] = records[index].balance | closedBit*types.Amount(toInteger(records[index].isClosed))
 	}
-	return &Snapshot{saltSeed: l.saltSeed, directory: l.directory, records: records, balances: balances, heights: l.window.heights, waiting: l.waiting}
+	return &Snapshot{saltSeed: l.saltSeed, directory: l.directory, records: records, balances: balances, heights: l.window.heights}
 }
 
 func (s *Snapshot) getRecord(index int) accountRecord {
@@ -47,9 +45,6 @@ func (s *Snapshot) GetAccounts() []types.Account {
 	return listAccounts(len(s.records), s.getRecord, s.directory.Assets)
 }
 
-// GetWaitingRowCount is WaitingSet.GetRowCount.
-func (s *Snapshot) GetWaitingRowCount(firm types.FirmID) int { return s.waiting.GetRowCount(firm) }
-
 // DeriveSaltSeed returns a new secret from the ledger's salt seed and the public value label.
 func (s *Snapshot) DeriveSaltSeed(label types.Hash) crypto.Seed {
 	return crypto.Seed(crypto.HashTagged("zuvaro/successor-salts/v1", slices.Concat(s.saltSeed[:], label[:])))
@@ -60,9 +55,6 @@ func (s *Snapshot) Write(writer *bufio.Writer) {
 	header := codec.AppendList(s.directory.AppendTo(slices.Clone(s.saltSeed[:])), s.heights, func(block *heightEntries, buffer []byte) []byte {
 		return binary.BigEndian.AppendUint64(buffer, uint64(block.height))
 	})
-	if s.waiting.isUsed() {
-		header = s.waiting.appendTo(header)
-	}
 	WriteSection(writer, header)
 	writeRecords(writer, len(s.records), s.getRecord)
 	for _, block := range s.heights {
@@ -103,10 +95,7 @@ func readSnapshotHeader(reader *codec.Reader) *Snapshot {
 		return nil
 	}
 	content.heights = codec.ReadList(reader, int(content.directory.Parameters.ReferenceWindow), func(reader *codec.Reader) heightEntries {
-		return heightEntries{height: wire.ReadHeight(reader)}
+		return heightEntries{height: types.ReadHeight(reader)}
 	})
-	if reader.GetRemainingCount() > 0 {
-		content.waiting = readWaitingSet(reader)
-	}
 	return content
 }

@@ -216,11 +216,3 @@ func (o *windowOverlay) addKey(key *windowKey, outcomeIndex int) {
 	w.pendingCount++
 	o.entries = o.entries.appendEntry(key, outcomeIndex)
 }
-
-// removeLastEntries returns the last count entries, whose slots stay in the table like those of an abandoned execution.
-func (o *windowOverlay) removeLastEntries(count int) entryList {
-	length := len(o.entries) - count*entrySize
-	removed := slices.Clone(o.entries[length:])
-	o.entries = o.entries[:length]
-	return removed
-}

@@ -137,7 +137,7 @@ func (e *Execution) isDuplicate(key *windowKey, batch *types.Batch, row int) boo
 	if e.view.Protocol == types.Protocol1 {
 		return e.references.isUsed(key)
 	}
-	return e.references.hasDuplicateRow(key) || (!e.waiting.byReference.isEmpty() && e.waiting.hasRow(batch.GetRowFirm(row), key)) ||
+	return e.references.hasDuplicateRow(key) ||
 		(e.hasProtocol1Keys && e.references.isUsed(new(getReferenceKey(batch.GetRowFirm(row), batch.GetRowReference(row)))))
 }
 

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -54,7 +53,7 @@ func ReadPenalties(reader *codec.Reader) Penalties {
 	return codec.ReadList(reader, math.MaxUint16, func(reader *codec.Reader) Penalty {
 		return Penalty{
 			Firm: string(reader.ReadBytes(types.MaxNameLength)), level: reader.ReadUint8(),
-			EndHeight: wire.ReadHeight(reader), complaintHeight: wire.ReadHeight(reader),
+			EndHeight: types.ReadHeight(reader), complaintHeight: types.ReadHeight(reader),
 		}
 	})
 }

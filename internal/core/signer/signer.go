@@ -15,6 +15,15 @@ import (
 // ErrRefused is the cause of every refusal.
 var ErrRefused = errors.New("signer refused")
 
+// Branch is the stored chain below the signer's position. Of two adjacent stored heights, the upper is always
+// the child of the lower, and has a later parent time.
+type Branch interface {
+	// IsStored reports whether every height from first to last is stored.
+	IsStored(first, last types.Height) bool
+	// FindContextHash returns the hash of the context of a stored height.
+	FindContextHash(height types.Height) (types.Hash, bool)
+}
+
 // Signer signs at most one proposal, prevote and precommit at each position, all with the context of
 // one chain. Only the position is stored: after a restart the fence treats it as fully used, which
 // saves a sync for each signature. It is thread-safe.
@@ -23,6 +32,7 @@ type Signer struct {
 	// keys has a second entry around a rotation. One record and one fence cover both.
 	keys        []types.SigningKey
 	chainID     types.Hash
+	branch      Branch
 	epochLength types.EpochLength
 
 	position    consensus.Position
@@ -38,8 +48,8 @@ type Signer struct {
 }
 
 // New returns a signer that signs nothing until Enable. record is nil on an empty disk.
-func New(key types.SigningKey, chainID types.Hash, epochLength types.EpochLength, record *consensus.VotingState) *Signer {
-	signer := &Signer{keys: []types.SigningKey{key}, chainID: chainID, epochLength: epochLength}
+func New(key types.SigningKey, chainID types.Hash, epochLength types.EpochLength, record *consensus.VotingState, branch Branch) *Signer {
+	signer := &Signer{keys: []types.SigningKey{key}, chainID: chainID, epochLength: epochLength, branch: branch}
 	if record != nil {
 		signer.position, signer.contextHash, signer.parentTime = record.Position, record.ContextHash, record.ParentTime
 		signer.fence, signer.jumps = record.Position, record.Jumps
@@ -114,31 +124,15 @@ func (s *Signer) isHandoverDenied(context *types.Context) bool {
 		(s.minValidatorsEpoch > 0 && s.epochLength.IsCutoffHeight(context.Height) && context.ClaimsValidatorsSince(s.minValidatorsEpoch-1))
 }
 
-// GetJumps returns the jumps that a confirm must agree with. The caller must not modify them.
-func (s *Signer) GetJumps() []consensus.Jump {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.jumps
-}
-
-// Sign signs a proposal, prevote, precommit or timeout with the key that is in validators, or repeats an identical signature.
+// Sign signs statement with the key that is in validators, or repeats an identical signature.
 func (s *Signer) Sign(statement types.Statement, validators *types.ValidatorSet) (crypto.BLSSignature, error) {
-	return s.signOnBranch(statement, validators, consensus.Branch{})
-}
-
-// SignConfirm signs the confirm of the first height of branch with the key that is in validators.
-func (s *Signer) SignConfirm(confirm types.Statement, validators *types.ValidatorSet, branch consensus.Branch) (crypto.BLSSignature, error) {
-	return s.signOnBranch(confirm, validators, branch)
-}
-
-func (s *Signer) signOnBranch(statement types.Statement, validators *types.ValidatorSet, branch consensus.Branch) (crypto.BLSSignature, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	_, key := s.findKey(validators)
 	if key == nil {
 		return crypto.BLSSignature{}, fmt.Errorf("%w: the set of height %d has none of its keys", ErrRefused, statement.Height)
 	}
-	if reason := s.findRefusalReason(statement, branch); reason != "" {
+	if reason := s.findRefusalReason(statement); reason != "" {
 		return crypto.BLSSignature{}, fmt.Errorf("%w: %s of height %d, round %d %s", ErrRefused, statement.Type, statement.Height, statement.Round, reason)
 	}
 	if statement.Type <= types.Precommit {
@@ -150,31 +144,21 @@ func (s *Signer) signOnBranch(statement types.Statement, validators *types.Valid
 // SignComplaint signs complaint with the key that is in validators. A complaint has its own signing domain, so it
 // can contradict nothing.
 func (s *Signer) SignComplaint(complaint *types.Complaint, validators *types.ValidatorSet) (crypto.BLSSignature, error) {
-	return s.signUnguarded(complaint.GetSigningBytes(s.chainID, validators), complaint.Height, validators)
-}
-
-// SignObjection is like SignComplaint, for an objection to the block at position.
-func (s *Signer) SignObjection(position consensus.Position, validators *types.ValidatorSet) (crypto.BLSSignature, error) {
-	return s.signUnguarded(consensus.GetObjectionSigningBytes(s.chainID, position), position.Height, validators)
-}
-
-// signUnguarded signs a message that is no statement.
-func (s *Signer) signUnguarded(message []byte, height types.Height, validators *types.ValidatorSet) (crypto.BLSSignature, error) {
 	_, key := s.findKey(validators)
 	if key == nil {
-		return crypto.BLSSignature{}, fmt.Errorf("%w: the set of height %d has none of its keys", ErrRefused, height)
+		return crypto.BLSSignature{}, fmt.Errorf("%w: the set of height %d has none of its keys", ErrRefused, complaint.Height)
 	}
-	return key.Sign(message), nil
+	return key.Sign(complaint.GetSigningBytes(s.chainID, validators)), nil
 }
 
-func (s *Signer) findRefusalReason(statement types.Statement, branch consensus.Branch) string {
+func (s *Signer) findRefusalReason(statement types.Statement) string {
 	switch {
 	case !s.isEnabled:
 		return "precedes the restart fence"
 	case statement.Validate() != nil:
 		return "is malformed"
 	case statement.Type == types.Confirm:
-		return s.findConfirmRefusalReason(statement, branch)
+		return s.findConfirmRefusalReason(statement)
 	case s.position != consensus.Position{Height: statement.Height, Round: statement.Round}:
 		return "is not at the signer's position"
 	case statement.Type == types.Timeout:
@@ -191,9 +175,9 @@ func (s *Signer) findRefusalReason(statement types.Statement, branch consensus.B
 // findConfirmRefusalReason ties the confirm of a stored height to all that the key has signed. A run of heights
 // between two jumps is one chain with rising times. So if the stored chain leads from the height to the position,
 // the confirm can contradict only a run that ended in a jump, and then it contradicts that jump's context too.
-func (s *Signer) findConfirmRefusalReason(confirm types.Statement, branch consensus.Branch) string {
+func (s *Signer) findConfirmRefusalReason(confirm types.Statement) string {
 	if confirm.Height >= s.position.Height || confirm.ParentTime >= s.parentTime ||
-		(confirm.Height+1 == s.position.Height && confirm.ValueHash != s.contextHash) || branch.LastHeight+1 < s.position.Height {
+		(confirm.Height+1 == s.position.Height && confirm.ValueHash != s.contextHash) || !s.branch.IsStored(confirm.Height, s.position.Height-1) {
 		return "does not lead to the signer's context"
 	}
 	if len(s.jumps) == consensus.MaxJumps && confirm.Height <= s.jumps[0].Height {
@@ -204,7 +188,7 @@ func (s *Signer) findConfirmRefusalReason(confirm types.Statement, branch consen
 			if confirm.ParentTime <= jump.ParentTime {
 				return fmt.Sprintf("has a parent time that is not above that of height %d", jump.Height)
 			}
-		} else if contextHash := branch.ContextHashes[jump.Height]; contextHash != jump.ContextHash {
+		} else if contextHash, _ := s.branch.FindContextHash(jump.Height); contextHash != jump.ContextHash {
 			return fmt.Sprintf("is on a branch with another context of height %d", jump.Height)
 		}
 	}

@@ -35,25 +35,14 @@ type branch struct {
 	replaced map[types.Height]*types.Context
 }
 
+func (b *branch) IsStored(first, _ types.Height) bool { return first >= b.first }
+
 func (b *branch) getContext(height types.Height) *types.Context {
 	return cmp.Or(b.replaced[height], getContext(height))
 }
 
-// describeFrom returns what a replica reads for the confirm of height. Below first, only that height itself is stored.
-func (b *branch) describeFrom(height types.Height, jumps []consensus.Jump) consensus.Branch {
-	described := consensus.Branch{LastHeight: 1000, ContextHashes: map[types.Height]types.Hash{}}
-	if height < b.first {
-		described.LastHeight = height
-	}
-	for _, jump := range jumps {
-		described.ContextHashes[jump.Height] = b.getContext(jump.Height).GetHash()
-	}
-	return described
-}
-
-func (b *branch) signConfirm(guard *signer.Signer, confirm types.Statement) error {
-	_, err := guard.SignConfirm(confirm, validators, b.describeFrom(confirm.Height, guard.GetJumps()))
-	return err
+func (b *branch) FindContextHash(height types.Height) (types.Hash, bool) {
+	return b.getContext(height).GetHash(), true
 }
 
 func getParentCommit(height types.Height) *types.SignedStatement {
@@ -66,7 +55,7 @@ func advanceSigner(guard *signer.Signer, context *types.Context, round types.Rou
 }
 
 func newEnabledSigner(t *testing.T, height types.Height) *signer.Signer {
-	guard := signer.New(modelscheme.Key(0), types.Hash{}, epochLength, consensus.NewVotingState())
+	guard := signer.New(modelscheme.Key(0), types.Hash{}, epochLength, consensus.NewVotingState(), &branch{first: 1})
 	guard.Enable(consensus.Position{Height: 1})
 	if err := advanceSigner(guard, getContext(height), 0); err != nil {
 		t.Fatal(err)
@@ -95,7 +84,7 @@ func TestConcurrentConflictingRequestsReleaseOneSignature(t *testing.T) {
 
 func TestSignerRefusesEveryClassOfEvidence(t *testing.T) {
 	guard := newEnabledSigner(t, 5)
-	otherContext, stored := getContext(5), &branch{first: 1}
+	otherContext := getContext(5)
 	otherContext.StateRoot[0] = 1
 	sign := func(statement types.Statement) error {
 		_, err := guard.Sign(statement, validators)
@@ -107,22 +96,21 @@ func TestSignerRefusesEveryClassOfEvidence(t *testing.T) {
 		"time that does not rise":    advanceSigner(guard, &types.Context{Height: 6, ParentTime: 5000}, 0),
 		"vote with another context":  sign((&types.Header{Context: *otherContext}).GetStatement(types.Precommit, 0)),
 		"vote in an unsaved round":   sign(getPrevote(5, 1, 0)),
-		"confirm of another context": stored.signConfirm(guard, getContext(4).GetConfirmStatement(otherContext)),
-		"confirm without a branch":   sign(getContext(4).GetConfirmStatement(getContext(5))),
-		"confirm of an open height":  stored.signConfirm(guard, getContext(5).GetConfirmStatement(getContext(6))),
+		"confirm of another context": sign(getContext(4).GetConfirmStatement(otherContext)),
+		"confirm of an open height":  sign(getContext(5).GetConfirmStatement(getContext(6))),
 	} {
 		if !errors.Is(err, signer.ErrRefused) {
 			t.Errorf("%s gives %v", name, err)
 		}
 	}
-	if err := stored.signConfirm(guard, getContext(4).GetConfirmStatement(getContext(5))); err != nil {
+	if err := sign(getContext(4).GetConfirmStatement(getContext(5))); err != nil {
 		t.Errorf("confirm of the parent gives %v", err)
 	}
 }
 
 func TestRestartedSignerStaysAboveItsRecord(t *testing.T) {
 	record := &consensus.VotingState{Position: consensus.Position{Height: 5, Round: 2}, ContextHash: getContext(5).GetHash(), ParentTime: 5000}
-	guard := signer.New(modelscheme.Key(0), types.Hash{}, epochLength, record)
+	guard := signer.New(modelscheme.Key(0), types.Hash{}, epochLength, record, &branch{first: 1})
 	if _, err := guard.Sign(types.Statement{Type: types.Timeout, Height: 5, Round: 2}, validators); err == nil {
 		t.Error("signer signs before Enable")
 	}
@@ -156,14 +144,14 @@ func TestSignerUsesTheKeyThatIsInTheSet(t *testing.T) {
 }
 
 // restartSigner advances a new signer through heights, and returns one that starts from its stored record.
-func restartSigner(heights ...types.Height) *signer.Signer {
-	guard, record := signer.New(modelscheme.Key(0), types.Hash{}, epochLength, consensus.NewVotingState()), new(consensus.VotingState)
+func restartSigner(stored *branch, heights ...types.Height) *signer.Signer {
+	guard, record := signer.New(modelscheme.Key(0), types.Hash{}, epochLength, consensus.NewVotingState(), stored), new(consensus.VotingState)
 	for _, height := range heights {
 		context := getContext(height)
 		jumps := chaintest.Must(guard.Advance(context, 0, getParentCommit(height)))
 		record = &consensus.VotingState{Position: consensus.Position{Height: height}, ContextHash: context.GetHash(), ParentTime: context.ParentTime, Jumps: jumps}
 	}
-	guard = signer.New(modelscheme.Key(0), types.Hash{}, epochLength, chaintest.Must(consensus.DecodeVotingState(record.Encode())))
+	guard = signer.New(modelscheme.Key(0), types.Hash{}, epochLength, chaintest.Must(consensus.DecodeVotingState(record.Encode())), stored)
 	guard.Enable(record.Position)
 	return guard
 }
@@ -184,8 +172,8 @@ func TestConfirmOfASkippedHeightCannotContradictEarlierVotes(t *testing.T) {
 		"parent of another signed context":        {branch{first: 4, replaced: forked}, 4, false},
 		"later height of the branch after a fork": {branch{first: 5, replaced: forked}, 7, true},
 	} {
-		guard := restartSigner(4, 5, 20, 21, 40, 41)
-		err := test.stored.signConfirm(guard, test.stored.getContext(test.height).GetConfirmStatement(test.stored.getContext(test.height+1)))
+		guard := restartSigner(&test.stored, 4, 5, 20, 21, 40, 41)
+		_, err := guard.Sign(test.stored.getContext(test.height).GetConfirmStatement(test.stored.getContext(test.height+1)), validators)
 		if (err == nil) != test.isAllowed {
 			t.Errorf("%s gives %v", name, err)
 		}
@@ -197,9 +185,9 @@ func TestSignerConfirmsNothingBelowTheJumpsThatItHolds(t *testing.T) {
 	for index := range types.Height(consensus.MaxJumps + 2) {
 		heights = append(heights, 10*(index+1))
 	}
-	guard, stored := restartSigner(heights...), &branch{first: 1}
+	guard := restartSigner(&branch{first: 1}, heights...)
 	for height, isAllowed := range map[types.Height]bool{15: false, 20: false, 21: true} {
-		if err := stored.signConfirm(guard, getContext(height).GetConfirmStatement(getContext(height+1))); (err == nil) != isAllowed {
+		if _, err := guard.Sign(getContext(height).GetConfirmStatement(getContext(height+1)), validators); (err == nil) != isAllowed {
 			t.Errorf("height %d gives %v", height, err)
 		}
 	}
@@ -216,7 +204,7 @@ func TestNoAcceptedContextsDenyAHandover(t *testing.T) {
 			if context.NextValidatorsHash[0] = byte(random.IntN(2)); random.IntN(4) > 0 {
 				context.Version, context.ValidatorsEpoch = types.ContextVersion2, types.Epoch(random.IntN(6))
 			}
-			guard := signer.New(modelscheme.Key(0), types.Hash{}, epochLength, chaintest.Must(consensus.DecodeVotingState(record.Encode())))
+			guard := signer.New(modelscheme.Key(0), types.Hash{}, epochLength, chaintest.Must(consensus.DecodeVotingState(record.Encode())), nil)
 			if advanceSigner(guard, context, 0) != nil {
 				continue
 			}

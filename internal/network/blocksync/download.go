@@ -114,7 +114,6 @@ func (s *Syncer) handleChunk(sender *peer, chunk *chunkResponse) {
 	}
 	active.objectBytes, active.chunks[chunk.chunkIndex] = chunk.objectBytes, chunk.data
 	active.receivedCount++
-	s.config.Shares.Refund(sender.id, len(chunk.data))
 	chunkCount := int((active.objectBytes + chunkBytes - 1) / chunkBytes)
 	if active.receivedCount == chunkCount {
 		s.finishDownload(active, nil)

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -100,7 +99,7 @@ func (s *Syncer) advanceEpochProofs() {
 func (s *Syncer) addEpochProofs(epoch types.Epoch, data []byte) ([]*types.EpochProof, error) {
 	var added []*types.EpochProof
 	for reader := codec.NewReader(data); reader.GetRemainingCount() > 0; epoch++ {
-		proof := wire.ReadEpochProof(reader)
+		proof := types.ReadEpochProof(reader)
 		if err := reader.GetError(); err != nil {
 			return added, err
 		}

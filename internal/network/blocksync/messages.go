@@ -5,14 +5,14 @@ import (
 	"math"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
 	messageVersion = 1
-	chunkBytes     = limits.SyncChunkBytes
+	// chunkBytes is the size of every chunk of an object but the last. A chunk occupies a 1 Gbit/s
+	// link for 2 ms, which bounds how long it can delay a vote.
+	chunkBytes = 256 << 10
 )
 
 type messageType uint8
@@ -135,21 +135,21 @@ func readMessage(reader *codec.Reader) message {
 	case statusRequestType:
 		return &statusRequest{isSubscription: reader.ReadBool()}
 	case statusResponseType:
-		status := &statusResponse{codec.ReadOptional(reader, wire.ReadSignedStatement), wire.ReadHeight(reader), readByteCount(reader)}
+		status := &statusResponse{codec.ReadOptional(reader, types.ReadSignedStatement), types.ReadHeight(reader), readByteCount(reader)}
 		if status.tipCommit != nil && status.tipCommit.Type != types.Precommit {
 			reader.Fail("tip certificate has type %s, expected precommit", status.tipCommit.Type)
 		}
 		return status
 	case chunkRequestType:
-		return &chunkRequest{reader.ReadUint32(), objectKey{objectKind(reader.ReadUint8()), uint64(wire.ReadHeight(reader))}, reader.ReadUint32()}
+		return &chunkRequest{reader.ReadUint32(), objectKey{objectKind(reader.ReadUint8()), uint64(types.ReadHeight(reader))}, reader.ReadUint32()}
 	case chunkResponseType:
 		return &chunkResponse{reader.ReadUint32(), reader.ReadUint32(), readByteCount(reader), reader.ReadBytes(chunkBytes)}
 	case barrierRequestType:
 		return &barrierRequest{nonce: reader.ReadUint64()}
 	case barrierResponseType:
-		return &barrierResponse{nonce: reader.ReadUint64(), tip: wire.ReadHeight(reader)}
+		return &barrierResponse{nonce: reader.ReadUint64(), tip: types.ReadHeight(reader)}
 	case confirmAnnouncementType:
-		return &confirmAnnouncement{height: wire.ReadHeight(reader), confirm: wire.ReadAggregate(reader)}
+		return &confirmAnnouncement{height: types.ReadHeight(reader), confirm: types.ReadAggregate(reader)}
 	default:
 		reader.Fail("unknown sync message type %d", kind)
 		return nil

@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -14,9 +12,16 @@ import (
 const (
 	// maxCommitObjectBytes bounds a commitProof without results: two contexts and three certificates.
 	maxCommitObjectBytes = 4 << 10
+	// maxResultsBytes bounds encoded results. They are tiny for transfers, but the rows of posted groups
+	// make them up to 2.5 times as large as the slices.
+	maxResultsBytes = 3 * types.MaxBlockBytesLimit
+	// maxEvidenceSectionBytes bounds types.MaxBlockEvidence entries with the largest bitmaps, and
+	// maxEvidenceContextsBytes the contexts that the rare evidence of a denied handover adds.
+	maxEvidenceSectionBytes  = types.MaxBlockEvidence * 2 * (types.MaxBitmapBytes + 256)
+	maxEvidenceContextsBytes = types.MaxBlockEvidence * 2 * 256
 	// largestBlockObjectBytes bounds any blockObject. A faulty source can fill that much memory, so it
 	// applies to one download at a time, and only after the usual limit has failed repeatedly.
-	largestBlockObjectBytes = limits.MaxCommittedBlockBytes
+	largestBlockObjectBytes = types.MaxBlockBytesLimit + maxResultsBytes + maxEvidenceSectionBytes + maxEvidenceContextsBytes
 )
 
 // commitProof is a stored commit with the certificates that authenticate its next context.
@@ -40,10 +45,10 @@ func (p *commitProof) appendTo(buffer []byte) []byte {
 func readCommitProof(reader *codec.Reader) *commitProof {
 	return &commitProof{
 		commit: store.Commit{
-			Header: wire.ReadHeader(reader), Certificate: wire.ReadCertificate(reader),
-			NextContext: wire.ReadContext(reader), Results: reader.ReadBytes(limits.MaxResultsBytes),
+			Header: types.ReadHeader(reader), Certificate: types.ReadCertificate(reader),
+			NextContext: types.ReadContext(reader), Results: reader.ReadBytes(maxResultsBytes),
 		},
-		confirm: codec.ReadOptional(reader, wire.ReadAggregate), successor: codec.ReadOptional(reader, wire.ReadSignedStatement),
+		confirm: codec.ReadOptional(reader, types.ReadAggregate), successor: codec.ReadOptional(reader, types.ReadSignedStatement),
 	}
 }
 
@@ -54,7 +59,7 @@ type provenBlock struct {
 }
 
 func readProvenBlock(reader *codec.Reader) *provenBlock {
-	proven := &provenBlock{commitProof: readCommitProof(reader), block: wire.ReadBlock(reader)}
+	proven := &provenBlock{commitProof: readCommitProof(reader), block: types.ReadBlock(reader)}
 	if reader.GetError() == nil && proven.block.Header != proven.commit.Header {
 		reader.Fail("block and commit of height %d have different headers", proven.getHeight())
 	}
@@ -63,7 +68,7 @@ func readProvenBlock(reader *codec.Reader) *provenBlock {
 
 // getMaxBlockObjectBytes is the usual limit: slices of maxBlockBytes, and results of the same size.
 func getMaxBlockObjectBytes(maxBlockBytes uint64) int64 {
-	return 2*int64(maxBlockBytes) + limits.UsualEvidenceSectionBytes
+	return 2*int64(maxBlockBytes) + maxEvidenceSectionBytes
 }
 
 // checkValidatorSet refuses a proof that was verified under another set than the one that context names.

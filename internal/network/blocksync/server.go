@@ -17,8 +17,6 @@ const (
 	maxQueuedRequests = (maxPeerDownloads + 2) * maxChunksInFlight
 	// serveBurst is how far ahead of its rate a budget may be spent.
 	serveBurst = 100 * time.Millisecond
-	// busyRateDivisor divides the total rate while Config.IsBusy.
-	busyRateDivisor = 4
 	// minRequestBytes is what a request costs at least, for the disk access that it may cause.
 	minRequestBytes = 64 << 10
 	// The object cache holds encoded blocks between the requests for their chunks.
@@ -94,9 +92,6 @@ func (s *Syncer) serveNextRequest(client *peer) {
 		s.sendMessage(client, response)
 		now, cost := s.config.Loop.GetMonotonicTime(), max(readBytes, minRequestBytes)
 		client.byteBudget.Spend(now, ratelimit.GetCost(cost, s.config.PeerBytesPerSecond))
-		if s.config.IsBusy != nil && s.config.IsBusy() {
-			cost *= busyRateDivisor
-		}
 		s.server.totalBudget.Spend(now, ratelimit.GetCost(cost, s.config.TotalBytesPerSecond))
 		if delay := max(client.byteBudget.GetDelay(now, serveBurst), s.server.totalBudget.GetDelay(now, serveBurst)); delay > 0 {
 			s.config.Loop.PostAfter(delay, func() { s.serveNextRequest(client) })

@@ -17,7 +17,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/flowcontrol"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -78,10 +77,6 @@ type Config struct {
 	OfferCollectionTime time.Duration
 	// MaxSnapshotBytes bounds a snapshot download.
 	MaxSnapshotBytes int64
-	// IsBusy, if set, reports whether consensus needs the node's capacity. It is thread-safe.
-	IsBusy func() bool
-	// Shares may be nil.
-	Shares *flowcontrol.Shares
 	// PeerBytesPerSecond and TotalBytesPerSecond bound what is served to one peer and to all.
 	PeerBytesPerSecond, TotalBytesPerSecond int64
 	// BackfillBytesPerSecond bounds the download of history.

@@ -44,7 +44,7 @@ func TestCatchUpPassesABlockWhoseResultsAreLargerThanItsSlices(t *testing.T) {
 	rows := slices.Repeat([]action.GroupRow{{Debit: 0, Credit: 0, Amount: modelchain.OpeningBalance, Asset: genesis.BondAsset}}, types.MaxGroupTransfers)
 	body := types.BatchBody{
 		Kind: types.ActionBatch, Signers: []types.Signer{{Firm: 0, Key: key.GetPublicKey()}},
-		Action: modelchain.Must(action.Encode(&action.PostGroupV1{Rows: rows, Deadline: types.MaxExactInteger})),
+		Action: modelchain.Must(action.Encode(&action.PostGroup{Rows: rows, Deadline: types.MaxExactInteger})),
 	}
 	var blockSlices []*types.Slice
 	for byteCount := 0; ; {
@@ -102,8 +102,8 @@ func TestOneHonestPeerSufficesAmongLyingAndSilentOnes(t *testing.T) {
 			return original
 		})
 		node := cluster.startNode(7, func(config *Config) { config.StateSyncLag = 5 })
-		for _, faultyPeer := range peers[1:] {
-			node.ReportPeerTip(faultyPeer.config.Self, 1<<40)
+		for _, liar := range peers[1:] {
+			node.ReportPeerTip(liar.config.Self, 1<<40)
 		}
 		cluster.waitUntil(15*time.Second, fmt.Sprint("catch-up with seed ", seed), node.isAtTip)
 		if cluster.RunFor(5 * time.Second); node.GetTarget() != tip {
@@ -358,27 +358,6 @@ func TestServingIsBoundedForEachPeer(t *testing.T) {
 	}
 	if receivedBytes > 6*bytesPerSecond || len(server.getPeer(flooder.ID).requests) > maxQueuedRequests || !honest.isAtTip() {
 		t.Fatalf("flooder received %d bytes in 5 s; honest peer is at height %d of 3", receivedBytes, honest.getTip())
-	}
-}
-
-func TestBusyNodeServesAFractionOfItsRate(t *testing.T) {
-	const bytesPerSecond = 4 << 20
-	cluster, isBusy := newTestCluster(t, 1, 2, 10), false
-	cluster.rowCount = 3000
-	server := cluster.startNode(0, func(config *Config) {
-		config.TotalBytesPerSecond, config.IsBusy = bytesPerSecond, func() bool { return isBusy }
-	})
-	cluster.extendChain(3, server)
-	flooder, receivedBytes := cluster.network.Attach(cluster.NewProcess(), transport.PeerID{9}), map[bool]int{}
-	flooder.Handlers[transport.Sync] = func(_ transport.PeerID, payload []byte) { receivedBytes[isBusy] += len(payload) }
-	for _, isBusy = range []bool{false, true} {
-		for range 5000 {
-			flooder.Send(server.config.Self, transport.Sync, encodeMessage(&chunkRequest{key: objectKey{blockObject, 1}}))
-			cluster.RunFor(time.Millisecond)
-		}
-	}
-	if receivedBytes[true] == 0 || receivedBytes[true] > receivedBytes[false]/3 {
-		t.Errorf("the flooder received %d bytes from the busy node, and %d from the idle one", receivedBytes[true], receivedBytes[false])
 	}
 }
 

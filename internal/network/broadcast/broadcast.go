@@ -13,23 +13,23 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/inbox"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/flowcontrol"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
-	// MaxPartBytes bounds one part.
-	MaxPartBytes = limits.MaxPartBytes
+	// MaxPartBytes bounds one part. It is above types.MaxSliceBytes for the evidence part.
+	MaxPartBytes = 16 << 20
 	// maxStreamParts bounds the parts of one round: the slices and a few others.
 	maxStreamParts = types.MaxBlockSlices + 8
 	// mutePeriod is how long the messages of a peer that sent an invalid one are dropped unread.
 	mutePeriod = 30 * time.Second
 )
+
+var inboxLimits = inbox.Limits{MaxPeerBytes: 32 << 20, MaxBytes: 128 << 20}
 
 // Part is a complete part whose Hash is the SHA-256 of Data. Nobody may modify Data.
 type Part struct {
@@ -48,8 +48,6 @@ type Config struct {
 	Loop    eventloop.Loop
 	Network transport.Network
 	Overlay *overlay.Overlay
-	// Shares may be nil.
-	Shares  *flowcontrol.Shares
 	ChainID types.Hash
 	NodeKey *crypto.Ed25519PrivateKey
 	// OnPart receives each part of the current height up to the current round, in any order.
@@ -69,13 +67,11 @@ type Service struct {
 	counters counters
 	// These are read off the loop.
 	lateBytes, proposerPullBytes, offerDeadline atomic.Int64
-	isFlooded                                   atomic.Bool
 
 	view             *schedule.View
 	round            types.Round
 	proposer         transport.PeerID
 	isAboutToPropose bool
-	isBusy           bool
 	// positionCount counts the heights and rounds that this node has entered.
 	positionCount    int
 	offeredKeyCounts map[transport.PeerID]int
@@ -87,6 +83,7 @@ type Service struct {
 	parts   map[types.Hash]*partState
 	future  futureBuffer
 	puller  puller
+	server  server
 
 	announcementBudget ratelimit.Bucket
 }
@@ -102,7 +99,7 @@ func New(config Config) *Service {
 		config: config, self: config.NodeKey.GetPublicKey(), mutedUntil: map[transport.PeerID]time.Duration{},
 		pool: newPool(), streams: map[streamKey]*stream{}, parts: map[types.Hash]*partState{}, puller: newPuller(),
 	}
-	s.inbox = inbox.New(config.Loop, inbox.Limits{MaxPeerBytes: limits.BroadcastInboxBytes, MaxBytes: 128 << 20, GetOwner: config.Shares.GetOwner}, s.processMessage)
+	s.inbox = inbox.New(config.Loop, inboxLimits, s.processMessage)
 	return s
 }
 
@@ -128,40 +125,31 @@ func (s *Service) SetRound(round types.Round) {
 	})
 }
 
-// IsFlooded reports whether the last commit left far more in the pool than the votes on a block let arrive. It does not use the loop.
-func (s *Service) IsFlooded() bool { return s.isFlooded.Load() }
-
 // HandleCommit takes the batches of block out of the pool. It precedes the SetView of the next height.
 func (s *Service) HandleCommit(block *types.Block) {
 	s.config.Loop.Post(func() {
 		for _, slice := range block.Slices {
 			s.commitSlice(slice)
 		}
-		s.isFlooded.Store(s.pool.byteCount > floodedPoolBytes)
-		s.avoidFloodingParents()
 		s.flushOutboxes()
 	})
 }
 
 func (s *Service) commitSlice(slice *types.Slice) {
-	var entries []*poolEntry
 	part := s.parts[slice.Hash]
 	switch {
 	case part != nil && part.data != nil && part.keys != nil:
-		entries = s.findPartEntries(part)
-		s.auditParents(entries)
+		s.pool.retireEntries(part.keys, s.positionCount)
+		s.auditParents(part.keys)
 	case part != nil && part.isReceivedWhole:
-		entries = s.poolSliceBatches(splitSlice(part.data))
-		s.relaySliceBatches(entries)
+		batches := splitSlice(part.data)
+		s.relaySliceBatches(s.poolSliceBatches(batches))
+		for _, batch := range batches {
+			s.pool.retireEntries([]Key{batch.Key}, s.positionCount)
+		}
 	case s.pool.byteCount > 0:
 		for _, batch := range slice.Batches {
-			entries = append(entries, s.pool.entries[NewBatch(batch.Bytes).Key])
-		}
-	}
-	for index, used := range entries {
-		if used != nil {
-			s.pool.retireEntry(used, s.positionCount)
-			used.Bytes = slice.Batches[index].Bytes // This frees the pool's own copy.
+			s.pool.retireEntries([]Key{NewBatch(batch.Bytes).Key}, s.positionCount)
 		}
 	}
 }
@@ -219,7 +207,7 @@ func (s *Service) enterPosition() {
 	s.positionCount++
 	s.discardObsoleteParts()
 	s.pool.expireEntries(s.getNow(), s.positionCount)
-	s.puller.admittedBytes, s.puller.rebuiltBytes = 0, map[transport.PeerID]int{}
+	s.server.servedBytes, s.puller.admittedBytes, s.puller.rebuiltBytes = nil, 0, map[transport.PeerID]int{}
 	s.offeredKeyCounts = map[transport.PeerID]int{}
 	s.proposerPullBytes.Store(0)
 	s.lateBytes.Store(0)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/flowcontrol"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -70,25 +69,17 @@ func TestValidatorsRouteAroundRelaysThatDropEverything(t *testing.T) {
 	}
 }
 
-func TestBatchThatOnlyTheProposerHasGoesThroughTheRootsAndBlamesNoParent(t *testing.T) {
+func TestBatchThatOnlyTheProposerHasIsPulledByTheRootsAndBlamesNoParent(t *testing.T) {
 	cluster := newCluster(t, 96, simnet.NewGlobalTopology())
 	var parents [][6]transport.PeerID
 	for _, node := range cluster.nodes {
 		parents = append(parents, node.config.Overlay.GetTopology().Parents)
 	}
-	answeredPeers := map[*simnet.Endpoint]bool{}
-	cluster.network.Intercept = func(sent *simnet.Message) bool {
-		if decoded, err := decodeMessage(sent.Payload); sent.From == cluster.getProposer(0).endpoint && sent.Channel == transport.Broadcast && err == nil &&
-			decoded.tree == noTree && len(decoded.batches)+len(decoded.partResponses) > 0 {
-			answeredPeers[sent.To] = true
-		}
-		return true
-	}
 	part := cluster.publishSlice(0, 0, cluster.newBatches(12, 1000))
 	cluster.expectParts(400*time.Millisecond, part)
 	cluster.commitParts(part)
 	cluster.scheduler.RunFor(3 * time.Second)
-	if askerCount := len(answeredPeers); askerCount > 40 {
+	if askerCount := len(cluster.getProposer(0).server.servedBytes); askerCount > 40 {
 		t.Errorf("%d validators pulled from the proposer", askerCount)
 	}
 	for index, node := range cluster.nodes {
@@ -214,17 +205,8 @@ func TestMemoryAndServingAreBounded(t *testing.T) {
 		t.Errorf("one parent filled %d bytes of the pool", node.pool.byteCount)
 	}
 	node.HandleMessage(stranger, (&message{tree: noTree, requestedKeys: slices.Repeat([]Key{node.pool.order[0].Key}, 1000)}).encode())
-	cluster.scheduler.RunFor(time.Millisecond)
-	var servedBytes int64
-	for _, usage := range node.config.Shares.GetUsages() {
-		servedBytes += usage.ChargedBytes[flowcontrol.Answers]
-	}
-	if servedBytes == 0 || servedBytes > 5<<20 || !node.chargeAnswer(parent, 1000) {
-		t.Errorf("one peer was served %d bytes, or left nothing to another", servedBytes)
-	}
-	node.HandleCommit(new(types.Block))
-	if cluster.scheduler.RunFor(100 * time.Millisecond); node.config.Overlay.GetTopology().Parents[0] == parent {
-		t.Error("the parent that overfilled its share is still used")
+	if cluster.scheduler.RunFor(time.Millisecond); node.server.servedBytes[stranger] > sharedBytesPerSecond*2/3 || !node.chargeAnswer(parent, 1000) {
+		t.Errorf("one peer was served %d bytes, or left nothing to another", node.server.servedBytes[stranger])
 	}
 	cluster.scheduler.RunFor(PoolLifetime)
 	if cluster.enterHeight(2); len(node.pool.entries) > 0 || node.pool.byteCount != 0 {

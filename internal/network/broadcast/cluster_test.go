@@ -13,7 +13,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/flowcontrol"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
@@ -54,7 +53,7 @@ func newCluster(t testing.TB, validatorCount int, topology *simnet.Topology) *te
 		node.endpoint.Label, node.endpoint.Location = index, simnet.Location{Site: index / 4 % simnet.SiteCount, Machine: index / 4}
 		loop := node.process.NewLoop()
 		trees := overlay.New(overlay.Config{Loop: loop, Network: node.endpoint, Self: key.GetPublicKey()})
-		node.Service = New(Config{Loop: loop, Network: node.endpoint, Overlay: trees, Shares: flowcontrol.NewShares(loop.GetMonotonicTime), NodeKey: key, OnPart: func(part Part) { node.parts = append(node.parts, part) }})
+		node.Service = New(Config{Loop: loop, Network: node.endpoint, Overlay: trees, NodeKey: key, OnPart: func(part Part) { node.parts = append(node.parts, part) }})
 		node.endpoint.Handlers[transport.Broadcast], node.endpoint.Handlers[transport.Overlay] = node.HandleMessage, trees.HandleMessage
 		cluster.nodes = append(cluster.nodes, node)
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -112,8 +111,8 @@ func (p *signedPart) isSignedBy(chainID types.Hash, proposer transport.PeerID) b
 func decodeSignedPart(encoded []byte) (*signedPart, error) {
 	return codec.Decode(encoded, func(reader *codec.Reader) *signedPart {
 		decoded := &signedPart{
-			streamKey: streamKey{wire.ReadHeight(reader), types.Round(reader.ReadUint32())},
-			index:     reader.ReadUint32(), hash: wire.ReadHash(reader), body: readBody(reader), encoded: encoded,
+			streamKey: streamKey{types.ReadHeight(reader), types.Round(reader.ReadUint32())},
+			index:     reader.ReadUint32(), hash: types.ReadHash(reader), body: readBody(reader), encoded: encoded,
 		}
 		reader.ReadFixed(signatureBytes)
 		return decoded
@@ -199,9 +198,9 @@ func (m *message) readRecord(reader *codec.Reader) {
 	case kind == offerRecord && m.offeredKeys == nil:
 		m.offeredKeys = readKeys(reader)
 	case kind == partRequestRecord && len(m.partRequests) == 0:
-		m.partRequests = append(m.partRequests, partRequest{hash: wire.ReadHash(reader), needsData: reader.ReadBool()})
+		m.partRequests = append(m.partRequests, partRequest{hash: types.ReadHash(reader), needsData: reader.ReadBool()})
 	case kind == partResponseRecord && len(m.partResponses) == 0:
-		m.partResponses = append(m.partResponses, partResponse{hash: wire.ReadHash(reader), body: readBody(reader)})
+		m.partResponses = append(m.partResponses, partResponse{hash: types.ReadHash(reader), body: readBody(reader)})
 	default:
 		reader.Fail("record of kind %d is unknown or repeated", kind)
 	}

@@ -41,10 +41,10 @@ func (s *Service) Offer(proposer transport.PeerID, keys []Key) {
 }
 
 // Announce offers every validator the batches of this entry node that their tree has not delivered, so that no relay is
-// needed. It does nothing if they exceed the budget, or in a large set.
+// needed. It does nothing if they exceed the budget.
 func (s *Service) Announce(batches []Batch) {
 	s.config.Loop.Post(func() {
-		if s.view == nil || s.isLargeSet() || len(batches) > maxOfferKeys {
+		if s.view == nil || len(batches) > maxOfferKeys {
 			return
 		}
 		byteCount := announcementOverheadBytes

@@ -19,8 +19,6 @@ type partState struct {
 	data []byte
 	// keys is nil unless the part is a slice whose batches are known. They are unproven while data is nil.
 	keys []Key
-	// entries caches the lookups of keys, and must be nil after keys changes.
-	entries []*poolEntry
 	// keySource has stated keys, and is charged for the work that they cause.
 	keySource transport.PeerID
 	// isReceivedWhole says that a peer has sent the data, so that the pool may lack its batches.
@@ -43,15 +41,6 @@ func (s *Service) getPart(hash types.Hash, position streamKey) *partState {
 		part.position = position
 	}
 	return part
-}
-
-// findPartEntries returns the pool's entry for each key of part, or nil where it has none.
-func (s *Service) findPartEntries(part *partState) []*poolEntry {
-	if part.keys == nil {
-		return nil
-	}
-	part.entries = s.pool.findEntries(part.keys, part.entries)
-	return part.entries
 }
 
 // Retain serves data, whose SHA-256 is hash, to peers until the height after height is decided.
@@ -89,7 +78,7 @@ func (s *Service) assembleSignedPart(signed *signedPart, proposer transport.Peer
 	// The proposer of the previous round may not replace the keys of the current one.
 	isOverruled := len(signed.keys) > 0 && part.keys != nil && signed.round < part.position.round
 	if !isOverruled && s.applyBody(part, signed.body, proposer) && part.data == nil {
-		s.startPull(part, []transport.PeerID{proposer}, s.getPullDelay(false))
+		s.startPull(part, []transport.PeerID{proposer}, s.puller.delay)
 	}
 }
 
@@ -106,7 +95,7 @@ func (s *Service) applyBody(part *partState, content body, source transport.Peer
 		return true
 	}
 	s.forgetMissingBatches(part)
-	if part.keys, part.entries, part.keySource = content.keys, nil, source; s.noteMissingBatches(part) == 0 {
+	if part.keys, part.keySource = content.keys, source; s.noteMissingBatches(part) == 0 {
 		s.rebuildPart(part)
 	}
 	return true
@@ -117,13 +106,13 @@ func (s *Service) rebuildPart(part *partState) {
 	if part.data != nil {
 		return
 	}
-	entries, size := s.findPartEntries(part), codec.GetUvarintSize(uint64(len(part.keys)))
-	for _, held := range entries {
-		if held == nil {
+	entries, size := make([]*poolEntry, len(part.keys)), codec.GetUvarintSize(uint64(len(part.keys)))
+	for index, key := range part.keys {
+		if entries[index] = s.pool.entries[key]; entries[index] == nil {
 			s.noteMissingBatches(part) // It has expired meanwhile.
 			return
 		}
-		size += codec.GetUvarintSize(uint64(len(held.Bytes))) + len(held.Bytes)
+		size += codec.GetUvarintSize(uint64(len(entries[index].Bytes))) + len(entries[index].Bytes)
 	}
 	// Keys can repeat, so a few of them can describe far more than a block.
 	if s.puller.rebuiltBytes[part.keySource] += size; size > types.MaxSliceBytes || s.puller.rebuiltBytes[part.keySource] > maxRebuiltBlocks*int(s.view.Parameters.MaxBlockBytes) {

@@ -22,10 +22,6 @@ const (
 	maxRetryDelay = 2 * time.Second
 	// treeAttemptCount requests go to parents, which are near, before one goes to a node that must have the part.
 	treeAttemptCount = 2
-	// In a large set the trees are deeper, so a pull waits at least largeSetPullDelay. Only roots ask a holder in the first
-	// largeSetTreeAttemptCount attempts, or a batch that one root lacks would bring every validator to the proposer.
-	largeSetPullDelay        = 150 * time.Millisecond
-	largeSetTreeAttemptCount = overlay.TreeCount
 	// From keyAttemptCount on, every other request asks for a part's data, in case its keys are false.
 	keyAttemptCount = 4
 	// maxPullSources bounds the peers that a pull remembers as having its part.
@@ -83,20 +79,6 @@ func (p *puller) enterHeight(now time.Duration) {
 	maps.DeleteFunc(p.requestTimes, func(_ transport.PeerID, requestTime time.Duration) bool { return now >= requestTime+answerTimeout })
 }
 
-func (s *Service) isLargeSet() bool { return s.view.Validators.GetCount() > transport.MaxDirectFanout }
-
-// getPullDelay returns how long the trees get before a request. isFetched says that the part has been proposed.
-func (s *Service) getPullDelay(isFetched bool) time.Duration {
-	switch {
-	case s.isLargeSet() && s.config.Overlay.GetTopology().RootTrees == 0:
-		return max(s.puller.delay, largeSetPullDelay)
-	case isFetched:
-		return min(s.puller.delay, maxFetchDelay)
-	default:
-		return s.puller.delay
-	}
-}
-
 func (p *puller) isAsked(peer transport.PeerID) bool {
 	_, isAsked := p.requestTimes[peer]
 	return isAsked
@@ -117,7 +99,7 @@ func (s *Service) Fetch(height types.Height, hashes []types.Hash, sources []tran
 			return
 		}
 		if delay > 0 {
-			delay = max(delay, s.getPullDelay(true))
+			delay = max(delay, min(s.puller.delay, maxFetchDelay))
 		}
 		for _, hash := range hashes {
 			part := s.getPart(hash, streamKey{height, s.round})
@@ -170,11 +152,10 @@ func (s *Service) cancelPull(part *partState) {
 
 // noteMissingBatches registers the batches of part that the pool lacks, and returns their number.
 func (s *Service) noteMissingBatches(part *partState) (missingCount int) {
-	for index, held := range s.findPartEntries(part) {
-		if held != nil {
+	for _, key := range part.keys {
+		if s.pool.entries[key] != nil {
 			continue
 		}
-		key := part.keys[index]
 		missing := s.puller.missingBatches[key]
 		if missing == nil {
 			missing = &missingBatch{notedTime: s.getNow()}
@@ -260,8 +241,11 @@ func (s *Service) requestPart(part *partState) {
 // getRetryDelay lets another parent be asked soon, because it is near. The last one may have to wait for the holder's
 // answer to its own request.
 func (s *Service) getRetryDelay(state *pull, holder transport.PeerID) time.Duration {
-	delay := s.getPullDelay(state.isFetched) + minPullDelay
-	if state.attemptCount >= treeAttemptCount || s.config.Overlay.GetTopology().RootTrees != 0 {
+	delay := s.puller.delay
+	if state.isFetched {
+		delay = min(delay, maxFetchDelay)
+	}
+	if delay += minPullDelay; state.attemptCount >= treeAttemptCount || s.config.Overlay.GetTopology().RootTrees != 0 {
 		roundTrip, _ := s.config.Network.GetRoundTrip(holder)
 		delay = max(delay, minPullDelay+roundTrip*9/8)
 	}
@@ -272,17 +256,10 @@ func (s *Service) getRetryDelay(state *pull, holder transport.PeerID) time.Durat
 	return state.retryDelay
 }
 
-// selectTarget takes the distinct parents of the other trees in turn. A root of any tree asks holder, so that
-// the requests of a site end there even if the root of tree is faulty.
+// selectTarget takes the distinct parents of the other trees in turn. A root has no nearer source than holder.
 func (s *Service) selectTarget(state *pull, tree overlay.Tree, holder transport.PeerID) transport.PeerID {
 	topology := s.config.Overlay.GetTopology()
-	if state.asksSourceFirst || topology.RootTrees != 0 {
-		return holder
-	}
-	if s.isLargeSet() && topology.IsValidator() && state.attemptCount < largeSetTreeAttemptCount {
-		return topology.Parents[tree.Add(state.attemptCount+1)]
-	}
-	if state.attemptCount >= treeAttemptCount {
+	if state.asksSourceFirst || state.attemptCount >= treeAttemptCount || topology.RootTrees.Contains(tree) {
 		return holder
 	}
 	parents := append(make([]transport.PeerID, 0, overlay.TreeCount), topology.Parents[tree])
@@ -330,7 +307,6 @@ func (s *Service) handlePartResponse(peer transport.PeerID, response partRespons
 	if !s.applyBody(part, response.body, peer) {
 		return errInvalidData
 	}
-	s.config.Shares.Refund(peer, len(response.data))
 	// A peer answers with keys only if it has their batches.
 	if part.data == nil && part.keys != nil {
 		s.sendRequest(peer, &message{requestedKeys: s.listMissingKeys(part.pull)})

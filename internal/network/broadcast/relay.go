@@ -14,10 +14,6 @@ const (
 	// to maxBundleBytes. Only the proposer needs them sooner, and it is sent them at once.
 	maxBundleDelay = 110 * time.Millisecond
 	maxBundleBytes = 128 << 10
-	// A broad load of over busyBlockCost means busy relays. The proposer then gets batches down the trees like everyone, so that
-	// no slice names one that still waits in a slow root, and bundles leave after busyBundleDelay.
-	busyBlockCost   = 2 << 20
-	busyBundleDelay = 50 * time.Millisecond
 	// detourDelay is how long a batch that is sent to another tree than its own waits for its arrival by its own.
 	// Otherwise one peer could send every batch down every tree.
 	detourDelay = 150 * time.Millisecond
@@ -32,12 +28,9 @@ type treeState struct {
 	// isDue says that the outbox leaves at the end of the current task. Otherwise cancelFlush is set if it is not empty.
 	isDue       bool
 	cancelFlush func()
-	// lastParent is the latest parent that has sent a batch, at lastBatchTime.
-	lastParent    transport.PeerID
-	lastBatchTime time.Duration
-	suspicion     *suspicion
-	// droppedBytes counts the batches of parents that found no space since the last commit.
-	droppedBytes int
+	// lastParent is the latest parent that has sent a message.
+	lastParent transport.PeerID
+	suspicion  *suspicion
 }
 
 // Relay sends batches down tree, of which this node is a root. The caller has verified them.
@@ -65,24 +58,10 @@ func (s *Service) relayAsRoot(tree overlay.Tree, batches []Batch) {
 		return
 	}
 	fresh := s.storeBatches(s.self, tree, batches)
-	if len(fresh) > 0 && !s.isBusy && s.proposer != s.self && s.config.Overlay.IsAtSite(s.proposer) {
+	if len(fresh) > 0 && s.proposer != s.self && s.config.Overlay.IsAtSite(s.proposer) {
 		s.sendBatches(s.proposer, fresh)
 	}
 	s.flushOutboxes()
-}
-
-// RecordBroadCost reports flowcontrol.GetBroadCost of the last block. A flood of a few firms must not count as busy: it
-// fills the trees, and the other firms' batches then need the direct path to the proposer.
-func (s *Service) RecordBroadCost(cost int) {
-	s.config.Loop.Post(func() { s.isBusy = cost > busyBlockCost })
-}
-
-func (s *Service) getBundleDelay() time.Duration {
-	delay := maxBundleDelay
-	if s.isBusy {
-		delay = busyBundleDelay
-	}
-	return min(delay, s.view.Parameters.GetBlockInterval()/4)
 }
 
 // sendBatches sends batches outside the trees, in messages of about maxBundleBytes.
@@ -114,26 +93,18 @@ func (s *Service) isRoot(peer transport.PeerID) bool {
 }
 
 // handleBatches takes batches from a parent, from a peer that was asked, and as a proposer from the roots of its site.
-// From the proposer it takes those that a part lacks.
 func (s *Service) handleBatches(peer transport.PeerID, tree overlay.Tree, encoded [][]byte) {
 	if len(encoded) == 0 {
 		return
 	}
-	isExpected := s.isParent(peer, tree)
-	if isExpected {
-		s.trees[tree].lastParent, s.trees[tree].lastBatchTime, s.trees[tree].isDue = peer, s.getNow(), true
-	} else {
-		tree, isExpected = noTree, s.puller.isAsked(peer) || (s.proposer == s.self && s.isRoot(peer))
-	}
-	if !isExpected && peer != s.proposer {
+	if s.isParent(peer, tree) {
+		s.trees[tree].lastParent, s.trees[tree].isDue = peer, true
+	} else if tree = noTree; !s.puller.isAsked(peer) && (s.proposer != s.self || !s.isRoot(peer)) {
 		return
 	}
 	batches := make([]Batch, len(encoded))
 	for index := range encoded {
 		batches[index] = NewBatch(encoded[index])
-	}
-	if !isExpected {
-		batches = slices.DeleteFunc(batches, func(batch Batch) bool { return s.puller.missingBatches[batch.Key] == nil })
 	}
 	s.storeBatches(peer, tree, batches)
 }
@@ -143,8 +114,6 @@ func (s *Service) handleBatches(peer transport.PeerID, tree overlay.Tree, encode
 func (s *Service) storeBatches(source transport.PeerID, tree overlay.Tree, batches []Batch) (unused []Batch) {
 	var completed []*partState
 	var answers peerGroups[Batch]
-	unused = make([]Batch, 0, len(batches))
-	var neededBytes, droppedBytes int
 	for _, batch := range batches {
 		if tree != noTree {
 			s.trees[tree].clearSuspicion(batch.Key)
@@ -153,16 +122,10 @@ func (s *Service) storeBatches(source transport.PeerID, tree overlay.Tree, batch
 		if held == nil {
 			if held = s.addBatch(source, batch); held == nil {
 				s.counters.droppedBatches.Add(1)
-				droppedBytes += len(batch.Bytes)
 				continue
-			}
-			if tree != noTree || s.proposer == s.self || s.puller.missingBatches[batch.Key] != nil {
-				neededBytes += len(batch.Bytes)
 			}
 			// Beside a proposer, a node gets a batch that no tree brings and no part needs only in answer to an offer.
 			held.isOffered = tree == noTree && s.proposer != s.self && s.puller.missingBatches[batch.Key] == nil
-		} else if tree != noTree && !held.receivedTrees.Contains(tree) {
-			neededBytes += len(batch.Bytes) // A parent cannot know what this node has pulled.
 		}
 		if missing := s.puller.missingBatches[batch.Key]; missing != nil {
 			completed = append(completed, s.resolveMissingBatch(batch, missing, tree != noTree, &answers)...)
@@ -176,13 +139,6 @@ func (s *Service) storeBatches(source transport.PeerID, tree overlay.Tree, batch
 		if held.retiredUntil == 0 {
 			unused = append(unused, held.Batch)
 		}
-	}
-	if tree != noTree && source != s.self {
-		// This node may lag, so that its pool does not drain. The next commit judges the parent instead.
-		neededBytes, s.trees[tree].droppedBytes = neededBytes+droppedBytes, s.trees[tree].droppedBytes+droppedBytes
-	}
-	if source != s.self {
-		s.config.Shares.Refund(source, neededBytes)
 	}
 	// Other nodes wait for these messages, so they precede the work on the parts.
 	s.flushOutboxes()
@@ -228,7 +184,7 @@ func (s *Service) flushOutboxes() {
 			state.isDue = false
 			s.flushOutbox(tree)
 		} else if state.outboxBytes > 0 && state.cancelFlush == nil {
-			state.cancelFlush = s.config.Loop.PostAfter(s.getBundleDelay(), func() { s.flushOutbox(tree) })
+			state.cancelFlush = s.config.Loop.PostAfter(min(maxBundleDelay, s.view.Parameters.GetBlockInterval()/4), func() { s.flushOutbox(tree) })
 		}
 	}
 }

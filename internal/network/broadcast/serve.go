@@ -2,21 +2,43 @@ package broadcast
 
 import (
 	"slices"
+	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/flowcontrol"
 )
 
-// maxWaiters bounds the peers that are sent a batch when it arrives.
-const maxWaiters = 32
+const (
+	// In each round a peer is served ownShareBytes, and more only from a budget that all peers share. It covers the
+	// repairs after a few failed relays at the highest rate, and leaves most of a 1 Gbit/s uplink.
+	ownShareBytes        = 256 << 10
+	sharedBytesPerSecond = 48 << 20
+	sharedBurst          = time.Second
+	// maxWaiters bounds the peers that are sent a batch when it arrives.
+	maxWaiters = 32
+)
 
-// chargeAnswer reports whether peer may be sent byteCount more bytes.
+// server is the accounting of the answers to pulls.
+type server struct {
+	servedBytes  map[transport.PeerID]int
+	sharedBudget ratelimit.Bucket
+}
+
+// chargeAnswer reports whether peer may be sent byteCount more bytes. The more it has had in this round, the fuller the
+// shared budget must be, so peers that ask without need use it up only for themselves.
 func (s *Service) chargeAnswer(peer transport.PeerID, byteCount int) bool {
-	if !s.config.Shares.TryCharge(peer, flowcontrol.Answers, byteCount) {
-		s.counters.refusedAnswers.Add(1)
-		return false
+	servedBytes := s.server.servedBytes[peer]
+	if servedBytes >= ownShareBytes {
+		burst := sharedBurst - ratelimit.GetCost(servedBytes, sharedBytesPerSecond)
+		if burst < 0 || !s.server.sharedBudget.TrySpend(s.getNow(), ratelimit.GetCost(byteCount, sharedBytesPerSecond), burst) {
+			s.counters.refusedAnswers.Add(1)
+			return false
+		}
 	}
-	if peer == s.proposer {
+	if s.server.servedBytes == nil {
+		s.server.servedBytes = map[transport.PeerID]int{}
+	}
+	if s.server.servedBytes[peer] += byteCount; peer == s.proposer {
 		s.proposerPullBytes.Add(int64(byteCount))
 	}
 	return true

@@ -74,29 +74,13 @@ func (s *Service) publishPart(signed *signedPart, data []byte) {
 		}
 	}
 	s.sendMessage(&message{tree: noTree, signedParts: [][]byte{signed.encoded}}, roots...)
-	s.pushDirectBatches(entries)
 	s.relaySignedPart(s.addToStream(signed), noTree)
 	own := s.getPart(signed.hash, signed.streamKey)
 	s.completePart(own, data)
-	own.keys, own.entries = signed.keys, entries
+	own.keys = signed.keys
 	s.relaySliceBatches(entries)
 	s.flushOutboxes()
 	s.counters.publishedParts.Add(1)
-}
-
-// pushDirectBatches sends the roots those batches of a published slice that no tree or root has brought. Otherwise every
-// validator would stop executing at that slice until the roots' pulls were answered.
-func (s *Service) pushDirectBatches(entries []*poolEntry) {
-	var direct peerGroups[Batch]
-	for _, held := range entries {
-		roots := s.config.Overlay.GetTopology().Roots[held.Key.GetTree()]
-		if held.receivedTrees == 0 && (held.share == nil || !slices.Contains(roots, held.share.source)) {
-			for _, root := range roots {
-				direct.addValue(root, held.Batch)
-			}
-		}
-	}
-	direct.visitAll(s.sendBatches)
 }
 
 // poolSliceBatches returns the entries of the batches of a complete slice, and adds those that the pool lacks.
@@ -187,7 +171,6 @@ func (s *Service) handleSignedPart(peer transport.PeerID, tree overlay.Tree, enc
 	if !signed.isSignedBy(s.config.ChainID, proposer) {
 		return errInvalidSignature
 	}
-	s.config.Shares.Refund(peer, len(encoded))
 	signed.encoded = bytes.Clone(encoded) // The part must not retain the rest of its message.
 	s.relaySignedPart(s.addToStream(signed), tree)
 	s.flushOutboxes()

@@ -20,98 +20,130 @@ const (
 	unpreviewedEntryCount = 2
 )
 
-// blockRules answers what consensus asks about the evidence of a block.
-type blockRules struct {
-	*environment
-	scheduler  *scheduler
-	signatures *signatureCache
-	claims     *claimChecker
-	gossip     *gossiper
-	// preview belongs to the loop.
-	preview receivedPreview
+func (s *Service) getPositionLocked(view *schedule.View) (chainPosition, error) {
+	position := s.refreshLocked()
+	if height := position.section.GetView().GetHeight(); height != view.GetHeight() {
+		return position, fmt.Errorf("%w: view has height %d, expected %d", ErrStaleView, view.GetHeight(), height)
+	}
+	return position, nil
 }
 
 // SelectEvidence returns the evidence section of a new block for view.
-func (b *blockRules) SelectEvidence(view *schedule.View) []types.Evidence {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	position, err := b.getPositionLocked(view)
+func (s *Service) SelectEvidence(view *schedule.View) []types.Evidence {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	position, err := s.getPositionLocked(view)
 	if err != nil {
 		return nil
 	}
-	b.current.hasSelected = true
+	s.current.hasSelected = true
 	switch {
-	case b.pool.GetIdentityCount() == 0:
+	case s.pool.GetIdentityCount() == 0:
 		return nil
-	case b.getRoundLocked(view) > 0:
+	case s.getRoundLocked(view) > 0:
 		// The cause of the lost round may be evidence that others have held for longer than this node.
-		return b.pool.FillSection(position.registry.BeginSection(view), types.MaxBlockEvidence)
-	case len(position.preview) > 0 && !b.pool.HasBacklog():
+		return s.pool.FillSection(position.registry.BeginSection(view), types.MaxBlockEvidence)
+	case len(position.preview) > 0 && !s.pool.HasBacklog():
 		return position.preview
 	}
-	return b.pool.FillSection(position.registry.BeginSection(view), unpreviewedEntryCount)
+	return s.pool.FillSection(position.registry.BeginSection(view), unpreviewedEntryCount)
 }
 
 // VerifyEvidence checks a block's evidence: first its admissibility, and then every signature that
 // the node has not verified before. It can take seconds, so the caller runs it off the consensus loop.
-func (b *blockRules) VerifyEvidence(view *schedule.View, list []types.Evidence) error {
+func (s *Service) VerifyEvidence(view *schedule.View, list []types.Evidence) error {
 	if len(list) == 0 {
 		return nil
 	}
-	b.mutex.Lock()
-	position, err := b.getPositionLocked(view)
-	b.mutex.Unlock()
+	s.mutex.Lock()
+	position, err := s.getPositionLocked(view)
+	s.mutex.Unlock()
 	if err != nil {
 		return err
 	}
 	if err := position.registry.BeginSection(view).AddAll(list); err != nil {
 		return err
 	}
-	isValid := b.signatures.verifySignatures(position.section, list)
-	b.config.Loop.PostAfter(proposedEvidenceDelay, func() { b.claims.admitProposedEvidence(list) })
+	isValid := s.verifySignatures(position.section, list)
+	s.config.Loop.PostAfter(proposedEvidenceDelay, func() { s.admitProposedEvidence(list) })
 	if !isValid {
 		return fmt.Errorf("evidence of block %d: %w", view.GetHeight(), types.ErrInvalidSignature)
 	}
 	return nil
 }
 
+// admitProposedEvidence keeps the verified entries of a block that was not committed. So a proposer
+// cannot make validators verify its offenses, behind one invalid entry, without being convicted.
+func (s *Service) admitProposedEvidence(list []types.Evidence) {
+	section := s.getSection()
+	for index := range list {
+		entry := &list[index]
+		if !s.verifiedStatements.Contains(hashStatement(&entry.First)) || !s.verifiedStatements.Contains(hashStatement(&entry.Second)) {
+			continue
+		}
+		if claim, err := section.Analyze(entry); err == nil {
+			s.admitClaim(claim)
+		}
+	}
+}
+
 // CheckInclusion applies the inclusion rule to the evidence of a new block. After an error the
 // validator must not prevote for it, unless evidence.IsInclusionWaived holds for the round.
-func (b *blockRules) CheckInclusion(view *schedule.View, list []types.Evidence) error {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	position, err := b.getPositionLocked(view)
-	if err != nil || b.pool.CheckInclusion(position.section) == nil {
+func (s *Service) CheckInclusion(view *schedule.View, list []types.Evidence) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	position, err := s.getPositionLocked(view)
+	if err != nil || s.pool.CheckInclusion(position.section) == nil {
 		return err
 	}
 	section := position.registry.BeginSection(view)
 	if err := section.AddAll(list); err != nil {
 		return err
 	}
-	if err = b.pool.CheckInclusion(section); err != nil {
-		b.metrics.refusedBlocks.Inc()
+	if err = s.pool.CheckInclusion(section); err != nil {
+		s.metrics.refusedBlocks.Inc()
 	}
 	return err
 }
 
 // HasOverdueEvidence reports whether the inclusion rule refuses a new block for view that has no evidence.
-func (b *blockRules) HasOverdueEvidence(view *schedule.View) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	position, err := b.getPositionLocked(view)
-	return err == nil && b.pool.CheckInclusion(position.section) != nil
+func (s *Service) HasOverdueEvidence(view *schedule.View) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	position, err := s.getPositionLocked(view)
+	return err == nil && s.pool.CheckInclusion(position.section) != nil
 }
 
 // HandleRound reports that consensus entered round. Overdue evidence goes to its proposer and, once
 // a round has been lost, to the next one.
-func (b *blockRules) HandleRound(view *schedule.View, round types.Round) {
-	b.intake.reserveRound(view, round)
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.roundHeight, b.round = view.GetHeight(), round; b.pool.GetIdentityCount() > 0 {
-		b.config.Loop.TryPost(func() { b.gossip.pushOverdue(view, round, round+min(round, 1)) })
+func (s *Service) HandleRound(view *schedule.View, round types.Round) {
+	s.intake.reserveRound(view, round)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.roundHeight, s.round = view.GetHeight(), round; s.pool.GetIdentityCount() > 0 {
+		s.config.Loop.TryPost(func() { s.pushOverdue(view, round, round+min(round, 1)) })
 	}
-	if round == 0 && isFirstProposer(view, b.config.Self) {
-		b.config.Loop.PostAfter(view.Parameters.GetBlockInterval()/previewDelayDivisor, func() { b.sendPreview(view) })
+	if round == 0 && isFirstProposer(view, s.config.Self) {
+		s.config.Loop.PostAfter(view.Parameters.GetBlockInterval()/previewDelayDivisor, func() { s.sendPreview(view) })
 	}
+}
+
+func (s *Service) getRoundLocked(view *schedule.View) types.Round {
+	if s.roundHeight != view.GetHeight() {
+		return 0
+	}
+	return s.round
+}
+
+// isProposingSoon reports whether this node builds the current round's block or the next one.
+func (s *Service) isProposingSoon(view *schedule.View) bool {
+	s.mutex.Lock()
+	round := s.getRoundLocked(view)
+	s.mutex.Unlock()
+	next := view.GetProposer(round + 1)
+	if round == 0 {
+		next = view.PredictNextProposer(0)
+	}
+	self, isValidator := view.Validators.FindNodeKey(s.config.Self)
+	return isValidator && (self == view.GetProposer(round) || self == next)
 }

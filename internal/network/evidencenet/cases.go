@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -66,26 +65,18 @@ type Status struct {
 	ForkCount int
 }
 
-// caseCatalog presents committed evidence, the pool and the fork proofs as cases.
-type caseCatalog struct {
-	*environment
-	committed *committedLog
-	pending   *pendingLog
-	forks     *forkStore
-}
-
 // GetStatus returns the current counts without waiting for the loop.
-func (c *caseCatalog) GetStatus() (status Status) {
-	c.withPool(func(pool *evidence.Pool, _ *evidence.Section) { status.PendingCount = pool.GetIdentityCount() })
-	status.ForkCount = len(c.forks.list())
+func (s *Service) GetStatus() (status Status) {
+	s.withPool(func(pool *evidence.Pool, _ *evidence.Section) { status.PendingCount = pool.GetIdentityCount() })
+	status.ForkCount = len(s.forks.list())
 	return status
 }
 
 // callOnLoop runs function on the loop, and waits for its result or the end of ctx.
-func callOnLoop[T any](ctx context.Context, loop eventloop.Loop, function func() (T, error)) (T, error) {
+func callOnLoop[T any](ctx context.Context, s *Service, function func() (T, error)) (T, error) {
 	var value, zero T
 	done := make(chan error, 1)
-	if !loop.TryPost(func() {
+	if !s.config.Loop.TryPost(func() {
 		var err error
 		value, err = function()
 		done <- err
@@ -110,87 +101,87 @@ type CaseList struct {
 
 // ListCases returns up to MaxListedCases cases after the first offset. Committed evidence comes first,
 // in order of commit, then pending evidence, and then the other stored fork proofs.
-func (c *caseCatalog) ListCases(ctx context.Context, offset int) (CaseList, error) {
-	return callOnLoop(ctx, c.config.Loop, func() (CaseList, error) { return c.listCases(max(offset, 0)) })
+func (s *Service) ListCases(ctx context.Context, offset int) (CaseList, error) {
+	return callOnLoop(ctx, s, func() (CaseList, error) { return s.listCases(max(offset, 0)) })
 }
 
-func (c *caseCatalog) listCases(offset int) (CaseList, error) {
-	entries, isPending := c.listPoolEntries(), map[caseID]bool{}
+func (s *Service) listCases(offset int) (CaseList, error) {
+	entries, isPending := s.listPoolEntries(), map[caseID]bool{}
 	for _, entry := range entries {
 		isPending[newCaseID(&entry.Claim.Evidence)] = true
 	}
-	forks := slices.DeleteFunc(slices.Clone(c.forks.list()), func(proof *verifiedFile) bool {
-		_, isCommitted := c.committed.heightByID[proof.id]
+	forks := slices.DeleteFunc(slices.Clone(s.forks.list()), func(proof *verifiedFile) bool {
+		_, isCommitted := s.committed.heightByID[proof.id]
 		return isCommitted || isPending[proof.id]
 	})
-	firstFork := c.committed.entryCount + len(entries)
-	list := CaseList{TotalCount: firstFork + len(forks), DamagedCount: c.getDamagedCount()}
+	firstFork := s.committed.entryCount + len(entries)
+	list := CaseList{TotalCount: firstFork + len(forks), DamagedCount: s.getDamagedCount()}
 	for number := offset; number < list.TotalCount && len(list.Cases) < MaxListedCases; number++ {
 		switch {
-		case number < c.committed.entryCount:
-			committed, err := c.committed.readEntry(number)
+		case number < s.committed.entryCount:
+			committed, err := s.committed.readEntry(number)
 			if err != nil {
 				return CaseList{}, err
 			}
-			list.Cases = append(list.Cases, c.describeOwnEvidence(committed))
+			list.Cases = append(list.Cases, s.describeOwnEvidence(committed))
 		case number < firstFork:
-			list.Cases = append(list.Cases, c.describeOwnEvidence(&entries[number-c.committed.entryCount].Claim.Evidence))
+			list.Cases = append(list.Cases, s.describeOwnEvidence(&entries[number-s.committed.entryCount].Claim.Evidence))
 		default:
 			proof := forks[number-firstFork]
-			list.Cases = append(list.Cases, c.newCase(new(proof.file.GetEvidence()), proof.verdict))
+			list.Cases = append(list.Cases, s.newCase(new(proof.file.GetEvidence()), proof.verdict))
 		}
 	}
 	return list, nil
 }
 
 // ExportCase returns the self-contained file of the case with id.
-func (c *caseCatalog) ExportCase(ctx context.Context, id string) (*verify.EvidenceFile, error) {
+func (s *Service) ExportCase(ctx context.Context, id string) (*verify.EvidenceFile, error) {
 	var key caseID
 	if err := crypto.DecodeHex(key[:], []byte(id)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCaseNotFound, err)
 	}
-	return callOnLoop(ctx, c.config.Loop, func() (*verify.EvidenceFile, error) { return c.exportCase(key) })
+	return callOnLoop(ctx, s, func() (*verify.EvidenceFile, error) { return s.exportCase(key) })
 }
 
-func (c *caseCatalog) exportCase(id caseID) (*verify.EvidenceFile, error) {
-	for _, proof := range c.forks.list() {
+func (s *Service) exportCase(id caseID) (*verify.EvidenceFile, error) {
+	for _, proof := range s.forks.list() {
 		if proof.id == id {
 			return proof.file, nil
 		}
 	}
-	if committed, err := c.committed.findEntry(id); err != nil {
+	if committed, err := s.committed.findEntry(id); err != nil {
 		return nil, err
 	} else if committed != nil {
-		return c.config.LightClient.NewEvidenceFile(committed)
+		return s.config.LightClient.NewEvidenceFile(committed)
 	}
-	for _, entry := range c.listPoolEntries() {
+	for _, entry := range s.listPoolEntries() {
 		if newCaseID(&entry.Claim.Evidence) == id {
-			return c.config.LightClient.NewEvidenceFile(&entry.Claim.Evidence)
+			return s.config.LightClient.NewEvidenceFile(&entry.Claim.Evidence)
 		}
 	}
-	if count := c.getDamagedCount(); count > 0 {
+	if count := s.getDamagedCount(); count > 0 {
 		return nil, fmt.Errorf("%w: %x; it may be in one of %d records that are %w", ErrCaseNotFound, id, count, errDamaged)
 	}
 	return nil, fmt.Errorf("%w: %x", ErrCaseNotFound, id)
 }
 
-func (c *caseCatalog) getDamagedCount() int {
-	return c.committed.getDamagedCount() + c.pending.damagedCount + c.forks.damagedCount
+func (s *Service) getDamagedCount() int {
+	return s.committed.getDamagedCount() + s.pending.damagedCount + s.forks.damagedCount
 }
 
 // describeOwnEvidence returns the case of verified evidence under sets of the node's own chain.
-func (c *caseCatalog) describeOwnEvidence(verified *types.Evidence) Case {
-	return c.newCase(verified, c.config.LightClient.DescribeEvidence(verified))
+func (s *Service) describeOwnEvidence(verified *types.Evidence) Case {
+	return s.newCase(verified, s.config.LightClient.DescribeEvidence(verified))
 }
 
-func (c *caseCatalog) newCase(verified *types.Evidence, verdict verify.Verdict) Case {
+func (s *Service) newCase(verified *types.Evidence, verdict verify.Verdict) Case {
 	id := newCaseID(verified)
 	described := Case{ID: hex.EncodeToString(id[:]), Verdict: verdict, State: Committed}
-	if height, isCommitted := c.committed.heightByID[id]; isCommitted {
+	if height, isCommitted := s.committed.heightByID[id]; isCommitted {
 		described.CommittedHeight = height
 		return described
 	}
-	c.withPool(func(pool *evidence.Pool, section *evidence.Section) {
+	s.withPool(func(pool *evidence.Pool, section *evidence.Section) {
 		described.State = getState(pool, section, verified, verdict.Height)
 	})
 	return described
@@ -216,8 +207,8 @@ func getState(pool *evidence.Pool, section *evidence.Section, verified *types.Ev
 }
 
 // ListPending returns the identities that wait for a block, in order of arrival.
-func (c *caseCatalog) ListPending() (identities []types.Offense) {
-	c.withPool(func(pool *evidence.Pool, _ *evidence.Section) {
+func (s *Service) ListPending() (identities []types.Offense) {
+	s.withPool(func(pool *evidence.Pool, _ *evidence.Section) {
 		for _, entry := range pool.GetEntries() {
 			identities = append(identities, entry.Identities...)
 		}
@@ -226,8 +217,8 @@ func (c *caseCatalog) ListPending() (identities []types.Offense) {
 }
 
 // ListForkProofs returns the stored fork proofs.
-func (c *caseCatalog) ListForkProofs() (files []*verify.EvidenceFile) {
-	for _, proof := range c.forks.list() {
+func (s *Service) ListForkProofs() (files []*verify.EvidenceFile) {
+	for _, proof := range s.forks.list() {
 		files = append(files, proof.file)
 	}
 	return files

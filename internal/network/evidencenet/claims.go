@@ -30,39 +30,27 @@ type queuedClaim struct {
 	dueAt    time.Duration
 }
 
-// claimChecker verifies the evidence that peers send, and is the only way into the pool.
-type claimChecker struct {
-	*environment
-	scheduler   *scheduler
-	signatures  *signatureCache
-	pending     *pendingLog
-	forks       *forkStore
-	gossip      *gossiper
-	submissions *submissionTable
-	redundant   redundantOffenses
-}
-
-func (c *claimChecker) enqueueClaim(view *schedule.View, peer transport.PeerID, received *types.Evidence) {
-	source, interval := c.scheduler.getSource(sourceID{peer: peer}), min(view.Parameters.GetBlockInterval(), maxClaimInterval)
+func (s *Service) enqueueClaim(view *schedule.View, peer transport.PeerID, received *types.Evidence) {
+	source, interval := s.scheduler.getSource(sourceID{peer: peer}), min(view.Parameters.GetBlockInterval(), maxClaimInterval)
 	if len(source.claims) >= maxQueuedClaims {
 		return
 	}
-	dueAt := c.config.Loop.GetMonotonicTime() + time.Duration(c.scheduler.claimDelay*float64(interval))
+	dueAt := s.config.Loop.GetMonotonicTime() + time.Duration(s.scheduler.claimDelay*float64(interval))
 	source.claims = append(source.claims, queuedClaim{evidence: new(*received), dueAt: dueAt})
 }
 
 // startClaimJob verifies a batch of the evidence that source sent, if any is due.
-func (c *claimChecker) startClaimJob(section *evidence.Section, source *source, now time.Duration) bool {
+func (s *Service) startClaimJob(section *evidence.Section, source *source, now time.Duration) bool {
 	if len(source.claims) == 0 {
 		return false
 	}
-	isDue := source.claims[0].dueAt <= now || c.isProposingSoon(section.GetView())
+	isDue := source.claims[0].dueAt <= now || s.isProposingSoon(section.GetView())
 	var claims []*evidence.Claim
 	if isDue {
-		claims = c.takeClaims(section, source, signatureBatchSize/2)
-	} else if prompt := &c.scheduler.promptClaims; len(source.claims) <= promptClaimBurst &&
+		claims = s.takeClaims(section, source, signatureBatchSize/2)
+	} else if prompt := &s.scheduler.promptClaims; len(source.claims) <= promptClaimBurst &&
 		prompt.GetRefillTime(now) <= ratelimit.GetCost[float64](promptClaimBurst-1, promptClaimsPerSecond) {
-		claims = c.takeClaims(section, source, 1)
+		claims = s.takeClaims(section, source, 1)
 		prompt.Spend(now, ratelimit.GetCost(float64(len(claims)), promptClaimsPerSecond))
 	}
 	if len(claims) == 0 {
@@ -73,14 +61,14 @@ func (c *claimChecker) startClaimJob(section *evidence.Section, source *source, 
 		list[index] = claim.Evidence
 	}
 	var isValid bool
-	c.scheduler.runJob(func() { isValid = c.signatures.verifySignatures(section, list) }, func() {
+	s.scheduler.runJob(func() { isValid = s.verifySignatures(section, list) }, func() {
 		if !isValid {
 			source.claims = nil
-			c.mutePeer(source.id.peer, types.ErrInvalidSignature)
+			s.mutePeer(source.id.peer, types.ErrInvalidSignature)
 			return
 		}
 		for _, claim := range claims {
-			c.admitClaim(claim)
+			s.admitClaim(claim)
 		}
 	})
 	return true
@@ -88,10 +76,10 @@ func (c *claimChecker) startClaimJob(section *evidence.Section, source *source, 
 
 // takeClaims dequeues up to maxCount claims without a common identity. It drops those whose identities
 // another proof has marked since they were queued.
-func (c *claimChecker) takeClaims(section *evidence.Section, source *source, maxCount int) (claims []*evidence.Claim) {
+func (s *Service) takeClaims(section *evidence.Section, source *source, maxCount int) (claims []*evidence.Claim) {
 	isTaken := map[types.Offense]bool{}
 	for len(source.claims) > 0 && len(claims) < maxCount {
-		if claim := c.findNewClaim(section, source.claims[0].evidence); claim != nil {
+		if claim := s.findNewClaim(section, source.claims[0].evidence); claim != nil {
 			if slices.ContainsFunc(claim.Identities, func(identity types.Offense) bool { return isTaken[identity] }) {
 				break
 			}
@@ -106,52 +94,27 @@ func (c *claimChecker) takeClaims(section *evidence.Section, source *source, max
 }
 
 // admitClaim takes evidence whose signatures are verified. Only here is an identity marked.
-func (c *claimChecker) admitClaim(claim *evidence.Claim) (isAdmitted bool) {
+func (s *Service) admitClaim(claim *evidence.Claim) (isAdmitted bool) {
 	var entry *evidence.PoolEntry
 	var identityCount int
-	c.withPool(func(pool *evidence.Pool, section *evidence.Section) {
+	s.withPool(func(pool *evidence.Pool, section *evidence.Section) {
 		if entry = pool.Add(section, claim); entry != nil {
 			identityCount = len(entry.Identities)
 		}
 	})
-	c.submissions.reportClaim(claim, entry != nil)
+	s.submissions.reportClaim(claim, entry != nil)
 	if entry == nil {
 		return false
 	}
 	if claim.IsFork() {
-		c.forks.checkFork(&claim.Evidence)
+		s.checkFork(&claim.Evidence)
 	}
-	c.signatures.markVerified(hashStatement(&claim.Evidence.First), hashStatement(&claim.Evidence.Second))
-	c.pending.addEvidence(&claim.Evidence)
-	c.gossip.scheduleAnnouncement(entry)
-	c.metrics.admittedEvidence.Inc()
-	c.updatePendingGauge()
-	c.logger.Warn("evidence admitted", "class", claim.Conflict.Class, "height", claim.Conflict.Height, "identity_count", identityCount)
+	s.markVerified(hashStatement(&claim.Evidence.First), hashStatement(&claim.Evidence.Second))
+	s.pending.addEvidence(&claim.Evidence)
+	s.gossip.unannounced = append(s.gossip.unannounced, entry)
+	s.scheduleAnnouncement()
+	s.metrics.admittedEvidence.Inc()
+	s.updateGauges()
+	s.logger.Warn("evidence admitted", "class", claim.Conflict.Class, "height", claim.Conflict.Height, "identity_count", identityCount)
 	return true
-}
-
-// handleEvidence queues evidence that claims a new identity. Evidence that is stale, or that names a
-// set which this node does not know yet, is dropped without a penalty.
-func (c *claimChecker) handleEvidence(section *evidence.Section, peer transport.PeerID, received *types.Evidence) {
-	if !c.chargeBytes(peer, identityCostBytes*min(received.First.Signers.GetCount(), received.Second.Signers.GetCount())) {
-		return
-	}
-	if c.findNewClaim(section, received) != nil {
-		c.enqueueClaim(section.GetView(), peer, received)
-	}
-}
-
-// admitProposedEvidence keeps the verified entries of a block that was not committed. So a proposer
-// cannot make validators verify its offenses, behind one invalid entry, without being convicted.
-func (c *claimChecker) admitProposedEvidence(list []types.Evidence) {
-	section := c.getSection()
-	for index := range list {
-		entry := &list[index]
-		if !c.signatures.isVerified(entry) {
-			continue
-		}
-		if claim, err := section.Analyze(entry); err == nil {
-			c.admitClaim(claim)
-		}
-	}
 }

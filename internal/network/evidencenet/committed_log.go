@@ -10,7 +10,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -84,7 +83,7 @@ func encodeCommittedBlock(height types.Height, list []types.Evidence) []byte {
 
 func decodeCommittedBlock(payload []byte) (types.Height, []types.Evidence, error) {
 	reader := codec.NewReader(payload)
-	height, list := wire.ReadHeight(reader), wire.ReadEvidenceList(reader)
+	height, list := types.ReadHeight(reader), types.ReadEvidenceList(reader)
 	return height, list, reader.Finish()
 }
 

@@ -1,7 +1,6 @@
 package evidencenet
 
 import (
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -11,14 +10,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
-)
-
-// A message for more than transport.MaxDirectFanout peers goes to stagePeerCount of them in each stageInterval.
-const (
-	stagePeerCount = 8
-	stageInterval  = time.Second
 )
 
 // environment is what every part of the Service uses: the dependencies, the pool with the position of
@@ -36,9 +28,6 @@ type environment struct {
 	mutex   sync.Mutex
 	pool    *evidence.Pool
 	current chainPosition
-	// round is the one that consensus last entered, at roundHeight.
-	roundHeight types.Height
-	round       types.Round
 }
 
 // chainPosition is the replicated state for deciding one height. Nobody modifies section.
@@ -126,29 +115,13 @@ func (e *environment) sendReply(message *Message, peer transport.PeerID) {
 // sendMessage returns the size of the encoded message.
 func (e *environment) sendMessage(message *Message, peers ...transport.PeerID) int {
 	payload := message.Encode()
-	if len(peers) > transport.MaxDirectFanout {
-		e.sendInStages(payload, slices.Clone(peers))
-	} else {
-		e.sendPayload(payload, peers)
-	}
-	return len(payload)
-}
-
-// sendInStages serves a large set, in which many nodes that send to all at once would stall consensus.
-func (e *environment) sendInStages(payload []byte, peers []transport.PeerID) {
-	count := min(len(peers), stagePeerCount)
-	if e.sendPayload(payload, peers[:count]); count < len(peers) {
-		e.config.Loop.PostAfter(stageInterval, func() { e.sendInStages(payload, peers[count:]) })
-	}
-}
-
-func (e *environment) sendPayload(payload []byte, peers []transport.PeerID) {
 	for _, peer := range peers {
 		if peer != e.config.Self {
 			e.config.Network.Send(peer, transport.Evidence, payload)
 			e.metrics.sentBytes.Add(float64(len(payload)))
 		}
 	}
+	return len(payload)
 }
 
 // choosePeers returns up to count random connected validators and configured peers.
@@ -172,53 +145,4 @@ func (e *environment) choosePeers(view *schedule.View, count int) []transport.Pe
 func (e *environment) reportDamage(err error) {
 	e.metrics.damage.Inc()
 	e.logger.Error("evidence storage is damaged", "error", err)
-}
-
-func (e *environment) getPositionLocked(view *schedule.View) (chainPosition, error) {
-	position := e.refreshLocked()
-	if height := position.section.GetView().GetHeight(); height != view.GetHeight() {
-		return position, fmt.Errorf("%w: view has height %d, expected %d", ErrStaleView, view.GetHeight(), height)
-	}
-	return position, nil
-}
-
-func (e *environment) getRoundLocked(view *schedule.View) types.Round {
-	if e.roundHeight != view.GetHeight() {
-		return 0
-	}
-	return e.round
-}
-
-// isProposingSoon reports whether this node builds the current round's block or the next one.
-func (e *environment) isProposingSoon(view *schedule.View) bool {
-	e.mutex.Lock()
-	round := e.getRoundLocked(view)
-	e.mutex.Unlock()
-	next := view.GetProposer(round + 1)
-	if round == 0 {
-		next = view.PredictNextProposer(0)
-	}
-	self, isValidator := view.Validators.FindNodeKey(e.config.Self)
-	return isValidator && (self == view.GetProposer(round) || self == next)
-}
-
-// readOwnCertificates returns the commit of height with its commit certificate and, if the store has
-// one, its confirm certificate. The commit is nil if the store lacks it. It is safe for concurrent use.
-func (e *environment) readOwnCertificates(height types.Height) (*store.Commit, []types.SignedStatement) {
-	commit, err := e.config.Store.ReadCommit(height)
-	if err != nil {
-		return nil, nil
-	}
-	certificates := []types.SignedStatement{commit.Header.GetCommit(commit.Certificate)}
-	if confirm, err := e.config.Store.ReadConfirm(height); err == nil && confirm != nil {
-		statement := commit.Header.Context.GetConfirmStatement(&commit.NextContext)
-		certificates = append(certificates, types.SignedStatement{Statement: statement, Aggregate: *confirm})
-	}
-	return commit, certificates
-}
-
-func (e *environment) mutePeer(peer transport.PeerID, cause error) {
-	e.intake.mutePeer(peer, e.config.Loop.GetMonotonicTime())
-	e.metrics.mutedPeers.Inc()
-	e.logger.Info("peer sent an invalid evidence message", "peer", peer, "error", cause, "mute_duration", muteDuration)
 }

@@ -46,7 +46,6 @@ func (f *forkStore) list() []*verifiedFile {
 
 func (f *forkStore) add(proof *verifiedFile) {
 	f.proofs.Store(new(append(slices.Clip(f.list()), proof)))
-	f.metrics.forkProofs.Set(float64(len(f.list())))
 }
 
 func openForkStore(shared *environment, directory string) (*forkStore, error) {
@@ -113,25 +112,26 @@ func (f *forkStore) save() error {
 }
 
 // checkFork raises the alarm if verified evidence is a pair of conflicting finality certificates.
-func (f *forkStore) checkFork(verified *types.Evidence) {
-	verdict := f.config.LightClient.DescribeEvidence(verified)
-	if !verdict.IsFork || !f.hasRoomFor(&verdict) {
+func (s *Service) checkFork(verified *types.Evidence) {
+	verdict := s.config.LightClient.DescribeEvidence(verified)
+	if !verdict.IsFork || !s.forks.hasRoomFor(&verdict) {
 		return
 	}
-	if file, err := f.config.LightClient.NewEvidenceFile(verified); err == nil {
-		f.raiseForkAlarm(newVerifiedFile(file, verdict))
+	if file, err := s.config.LightClient.NewEvidenceFile(verified); err == nil {
+		s.raiseForkAlarm(newVerifiedFile(file, verdict))
 	}
 }
 
 // raiseForkAlarm stores proof. The node stays on its own branch.
-func (f *forkStore) raiseForkAlarm(proof *verifiedFile) {
+func (s *Service) raiseForkAlarm(proof *verifiedFile) {
 	verdict := &proof.verdict
-	if !f.hasRoomFor(verdict) {
+	if !s.forks.hasRoomFor(verdict) {
 		return
 	}
-	f.add(proof)
-	f.unsaved = append(f.unsaved, proof)
-	f.reportDiskError("write fork proof", f.save())
-	f.logger.Error("FORK ALARM: conflicting certificates", "class", verdict.Class, "height", verdict.Height,
-		"culprit_count", len(verdict.Culprits), "culprit_power", verdict.CulpritPower, "total_power", verdict.TotalPower, "path", f.getPath(verdict))
+	s.forks.add(proof)
+	s.updateGauges()
+	s.forks.unsaved = append(s.forks.unsaved, proof)
+	s.reportDiskError("write fork proof", s.forks.save())
+	s.logger.Error("FORK ALARM: conflicting certificates", "class", verdict.Class, "height", verdict.Height,
+		"culprit_count", len(verdict.Culprits), "culprit_power", verdict.CulpritPower, "total_power", verdict.TotalPower, "path", s.forks.getPath(verdict))
 }

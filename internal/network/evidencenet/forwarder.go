@@ -37,11 +37,12 @@ const (
 // votes that conflict, at least one does, so it reaches the holder of the other.
 type forwarder struct {
 	*environment
-	detector  *evidence.Detector
-	queue     []*evidence.Observation
-	history   []forward
-	budgets   map[forwardBudgetKey]*ratelimit.Bucket
-	sendTimer timer
+	detector     *evidence.Detector
+	queue        []*evidence.Observation
+	history      []forward
+	budgets      map[forwardBudgetKey]*ratelimit.Bucket
+	nextResyncAt time.Duration
+	sendTimer    timer
 }
 
 // forwardBudgetKey gives each signer a second budget for old heights and high rounds, so that statements
@@ -83,15 +84,14 @@ func (f *forwarder) chargeSigners(observation *evidence.Observation, now time.Du
 }
 
 // forwardQueue sends votes to every validator, because only a few collectors hold a counterpart.
-// Consensus sends proposals and certificates to everyone, so a few random peers suffice for those. In a large set a validator
-// leaves its own votes to its aggregators, or each lost round would use every link.
+// Consensus sends proposals and certificates to everyone, so a few random peers suffice for those.
 func (f *forwarder) forwardQueue() {
 	now, view := f.config.Loop.GetMonotonicTime(), f.getSection().GetView()
 	var votes, widespread []types.EvidenceStatement
 	for _, observation := range f.queue {
 		if observation.Type == types.Proposal || observation.IsQuorum() {
 			widespread = append(widespread, observation.EvidenceStatement)
-		} else if observation.Source != f.config.Self || view.Validators.GetCount() <= transport.MaxDirectFanout {
+		} else {
 			votes = append(votes, observation.EvidenceStatement)
 			f.history = append(f.history, forward{statement: observation.EvidenceStatement, sentAt: now})
 		}
@@ -122,4 +122,32 @@ func (f *forwarder) listForwards(age time.Duration) (statements []types.Evidence
 		}
 	}
 	return statements
+}
+
+// checkCatchUp repairs what a partition or a restart dropped, in both directions, when the node
+// commits a block long after its time. A wrong clock causes only needless requests.
+func (s *Service) checkCatchUp(view *schedule.View, blockTime types.Time) {
+	now, wallTime := s.config.Loop.GetMonotonicTime(), s.config.Loop.GetWallTime()
+	age := time.Duration(min(max(wallTime, blockTime)-blockTime, types.Time(maxResyncAge.Milliseconds()))) * time.Millisecond
+	if age < max(minCatchUpAge, catchUpIntervals*view.Parameters.GetBlockInterval()) || now < s.forwarder.nextResyncAt {
+		return
+	}
+	s.forwarder.nextResyncAt, age = now+resyncInterval, min(age+resyncInterval, maxResyncAge)
+	// The delay lets the links to all peers come back.
+	s.config.Loop.PostAfter(2*forwardDelay, func() {
+		view := s.getSection().GetView()
+		s.sendMessage(&Message{ResyncAge: age}, s.choosePeers(view, math.MaxInt)...)
+		s.forwarder.sendStatements(view, s.forwarder.listForwards(age), math.MaxInt)
+		s.gossip.unannounced = s.listPoolEntries()
+		s.announceNewEvidence()
+	})
+}
+
+func (s *Service) handleResync(peer transport.PeerID, age time.Duration) {
+	for chunk := range slices.Chunk(s.forwarder.listForwards(age), maxMessageItems) {
+		s.sendReply(&Message{Forwarded: chunk}, peer)
+	}
+	if entries := s.listPoolEntries(); len(entries) > 0 {
+		s.sendReply(&Message{Announced: s.summarizeEntries(s.sampleEntries(entries))}, peer)
+	}
 }

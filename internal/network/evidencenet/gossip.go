@@ -1,7 +1,6 @@
 package evidencenet
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -28,36 +27,84 @@ const (
 	pushAge = evidence.InclusionDelay - 2
 )
 
-// gossiper announces the pool's evidence, and requests and serves what a node lacks.
-type gossiper struct {
-	*environment
-	pending   *pendingLog
-	forwarder *forwarder
-
+type gossipState struct {
 	unannounced []*evidence.PoolEntry
 	// requested holds the encoded summaries that were requested since requestTimer started.
 	requested    map[string]bool
 	delayed      map[transport.PeerID][]evidence.Summary
 	delayedPeers []transport.PeerID
-	nextResyncAt time.Duration
 
 	announceTimer, repeatTimer, requestTimer timer
 }
 
+// HandleMessage takes a message of the evidence channel. One over the peer's budget is dropped unread.
+func (s *Service) HandleMessage(peer transport.PeerID, payload []byte) {
+	const messageCostBytes = 256
+	s.metrics.receivedBytes.Add(float64(len(payload)))
+	if !s.chargeBytes(peer, messageCostBytes+len(payload)) || !s.config.Loop.TryPost(func() { s.processMessage(peer, payload) }) {
+		s.metrics.droppedMessages.Inc()
+	}
+}
+
+func (s *Service) mutePeer(peer transport.PeerID, cause error) {
+	s.intake.mutePeer(peer, s.config.Loop.GetMonotonicTime())
+	s.metrics.mutedPeers.Inc()
+	s.logger.Info("peer sent an invalid evidence message", "peer", peer, "error", cause, "mute_duration", muteDuration)
+}
+
+func (s *Service) processMessage(peer transport.PeerID, payload []byte) {
+	if !s.chargeBytes(peer, 0) {
+		s.metrics.droppedMessages.Inc()
+		return
+	}
+	message, err := DecodeMessage(payload)
+	if err != nil {
+		s.mutePeer(peer, err)
+		return
+	}
+	section := s.getSection()
+	s.handleAnnouncements(peer, message.Announced)
+	s.handleRequests(peer, message.Requested)
+	for index := range message.Evidence {
+		s.handleEvidence(section, peer, &message.Evidence[index])
+	}
+	s.handlePreview(section.GetView(), peer, message.Preview)
+	for _, statement := range message.Forwarded {
+		s.votes.enqueueObservation(section, &evidence.Observation{EvidenceStatement: statement, Source: peer, IsRelayed: true})
+	}
+	if message.ResyncAge > 0 {
+		s.handleResync(peer, message.ResyncAge)
+	}
+	if len(message.Evidence)+len(message.Preview)+len(message.Forwarded) > 0 {
+		s.startTimer(&s.scheduler.nextRun, 0, s.runScheduler)
+	}
+}
+
+// handleEvidence queues evidence that claims a new identity. Evidence that is stale, or that names a
+// set which this node does not know yet, is dropped without a penalty.
+func (s *Service) handleEvidence(section *evidence.Section, peer transport.PeerID, received *types.Evidence) {
+	if !s.chargeBytes(peer, identityCostBytes*min(received.First.Signers.GetCount(), received.Second.Signers.GetCount())) {
+		return
+	}
+	if s.findNewClaim(section, received) != nil {
+		s.enqueueClaim(section.GetView(), peer, received)
+	}
+}
+
 // forEachSummary calls visit, under the mutex, with the identities of each summary that peer can pay for.
-func (g *gossiper) forEachSummary(peer transport.PeerID, summaries []evidence.Summary, visit func(*evidence.Pool, *evidence.Section, evidence.Summary, []types.Offense)) {
+func (s *Service) forEachSummary(peer transport.PeerID, summaries []evidence.Summary, visit func(*evidence.Pool, *evidence.Section, evidence.Summary, []types.Offense)) {
 	for _, summary := range summaries {
-		if !g.chargeBytes(peer, identityCostBytes*summary.Culprits.GetCount()) {
+		if !s.chargeBytes(peer, identityCostBytes*summary.Culprits.GetCount()) {
 			return
 		}
-		g.withPool(func(pool *evidence.Pool, section *evidence.Section) {
+		s.withPool(func(pool *evidence.Pool, section *evidence.Section) {
 			visit(pool, section, summary, section.ExpandSummary(&summary))
 		})
 	}
 }
 
-func (g *gossiper) selectMissing(peer transport.PeerID, summaries []evidence.Summary) (missing []evidence.Summary) {
-	g.forEachSummary(peer, summaries, func(pool *evidence.Pool, section *evidence.Section, summary evidence.Summary, identities []types.Offense) {
+func (s *Service) selectMissing(peer transport.PeerID, summaries []evidence.Summary) (missing []evidence.Summary) {
+	s.forEachSummary(peer, summaries, func(pool *evidence.Pool, section *evidence.Section, summary evidence.Summary, identities []types.Offense) {
 		if pool.IsAnyNew(section, identities) {
 			missing = append(missing, summary)
 		}
@@ -65,42 +112,43 @@ func (g *gossiper) selectMissing(peer transport.PeerID, summaries []evidence.Sum
 	return missing
 }
 
-func (g *gossiper) handleAnnouncements(peer transport.PeerID, summaries []evidence.Summary) {
+func (s *Service) handleAnnouncements(peer transport.PeerID, summaries []evidence.Summary) {
+	gossip := &s.gossip
 	var requests []evidence.Summary
-	for _, summary := range g.selectMissing(peer, summaries) {
-		if g.requested == nil {
-			g.requested, g.delayed = map[string]bool{}, map[transport.PeerID][]evidence.Summary{}
-			g.startTimer(&g.requestTimer, requestTimeout, g.sendDelayedRequests)
+	for _, summary := range s.selectMissing(peer, summaries) {
+		if gossip.requested == nil {
+			gossip.requested, gossip.delayed = map[string]bool{}, map[transport.PeerID][]evidence.Summary{}
+			s.startTimer(&gossip.requestTimer, requestTimeout, s.sendDelayedRequests)
 		}
-		if key := string(summary.AppendTo(nil)); !g.requested[key] {
-			g.requested[key], requests = true, append(requests, summary)
-		} else if len(g.delayed[peer]) < maxDelayedRequests {
-			if len(g.delayed[peer]) == 0 {
-				g.delayedPeers = append(g.delayedPeers, peer)
+		if key := string(summary.AppendTo(nil)); !gossip.requested[key] {
+			gossip.requested[key], requests = true, append(requests, summary)
+		} else if len(gossip.delayed[peer]) < maxDelayedRequests {
+			if len(gossip.delayed[peer]) == 0 {
+				gossip.delayedPeers = append(gossip.delayedPeers, peer)
 			}
-			g.delayed[peer] = append(g.delayed[peer], summary)
+			gossip.delayed[peer] = append(gossip.delayed[peer], summary)
 		}
 	}
-	g.sendRequests(peer, requests)
+	s.sendRequests(peer, requests)
 }
 
-func (g *gossiper) sendDelayedRequests() {
-	for _, peer := range g.delayedPeers {
-		g.sendRequests(peer, g.selectMissing(peer, g.delayed[peer]))
+func (s *Service) sendDelayedRequests() {
+	for _, peer := range s.gossip.delayedPeers {
+		s.sendRequests(peer, s.selectMissing(peer, s.gossip.delayed[peer]))
 	}
-	g.requested, g.delayed, g.delayedPeers = nil, nil, nil
+	s.gossip.requested, s.gossip.delayed, s.gossip.delayedPeers = nil, nil, nil
 }
 
-func (g *gossiper) sendRequests(peer transport.PeerID, summaries []evidence.Summary) {
+func (s *Service) sendRequests(peer transport.PeerID, summaries []evidence.Summary) {
 	for chunk := range slices.Chunk(summaries, maxMessageItems) {
-		g.sendMessage(&Message{Requested: chunk}, peer)
+		s.sendMessage(&Message{Requested: chunk}, peer)
 	}
 }
 
-func (g *gossiper) handleRequests(peer transport.PeerID, summaries []evidence.Summary) {
+func (s *Service) handleRequests(peer transport.PeerID, summaries []evidence.Summary) {
 	var list []types.Evidence
 	isListed := map[*evidence.PoolEntry]bool{}
-	g.forEachSummary(peer, summaries, func(pool *evidence.Pool, _ *evidence.Section, _ evidence.Summary, identities []types.Offense) {
+	s.forEachSummary(peer, summaries, func(pool *evidence.Pool, _ *evidence.Section, _ evidence.Summary, identities []types.Offense) {
 		for _, identity := range identities {
 			if entry := pool.FindEntry(identity); entry != nil && !isListed[entry] {
 				list, isListed[entry] = append(list, entry.Claim.Evidence), true
@@ -108,7 +156,7 @@ func (g *gossiper) handleRequests(peer transport.PeerID, summaries []evidence.Su
 		}
 	})
 	for chunk := range slices.Chunk(list, maxMessageItems) {
-		g.sendReply(&Message{Evidence: chunk}, peer)
+		s.sendReply(&Message{Evidence: chunk}, peer)
 	}
 }
 
@@ -121,28 +169,27 @@ func appendValidators(peers []transport.PeerID, view *schedule.View, indexes ...
 	return peers
 }
 
-func (g *gossiper) scheduleAnnouncement(entry *evidence.PoolEntry) {
-	g.unannounced = append(g.unannounced, entry)
-	g.startTimer(&g.announceTimer, announceDelay, g.announceNewEvidence)
+func (s *Service) scheduleAnnouncement() {
+	s.startTimer(&s.gossip.announceTimer, announceDelay, s.announceNewEvidence)
 }
 
 // announceNewEvidence syncs the pending log, and then tells random peers and the next proposers.
-func (g *gossiper) announceNewEvidence() {
-	if len(g.unannounced) == 0 {
+func (s *Service) announceNewEvidence() {
+	if len(s.gossip.unannounced) == 0 {
 		return
 	}
-	g.reportDiskError("sync pending evidence", g.pending.sync())
-	view := g.getSection().GetView()
-	peers := appendValidators(g.choosePeers(view, announceFanout), view, view.GetProposer(0), view.PredictNextProposer(0))
-	for chunk := range slices.Chunk(g.summarizeEntries(g.unannounced), maxMessageItems) {
-		g.sendMessage(&Message{Announced: chunk}, peers...)
+	s.reportDiskError("sync pending evidence", s.pending.sync())
+	view := s.getSection().GetView()
+	peers := appendValidators(s.choosePeers(view, announceFanout), view, view.GetProposer(0), view.PredictNextProposer(0))
+	for chunk := range slices.Chunk(s.summarizeEntries(s.gossip.unannounced), maxMessageItems) {
+		s.sendMessage(&Message{Announced: chunk}, peers...)
 	}
-	g.unannounced = nil
-	g.startTimer(&g.repeatTimer, repeatInterval, g.repeatAnnouncements)
+	s.gossip.unannounced = nil
+	s.startTimer(&s.gossip.repeatTimer, repeatInterval, s.repeatAnnouncements)
 }
 
-func (g *gossiper) summarizeEntries(entries []*evidence.PoolEntry) (summaries []evidence.Summary) {
-	g.withPool(func(*evidence.Pool, *evidence.Section) {
+func (s *Service) summarizeEntries(entries []*evidence.PoolEntry) (summaries []evidence.Summary) {
+	s.withPool(func(*evidence.Pool, *evidence.Section) {
 		for _, entry := range entries {
 			if len(entry.Identities) > 0 {
 				summaries = append(summaries, entry.Summarize())
@@ -153,25 +200,25 @@ func (g *gossiper) summarizeEntries(entries []*evidence.PoolEntry) (summaries []
 }
 
 // sampleEntries returns all of entries that fit one message, or else a random choice of them.
-func (g *gossiper) sampleEntries(entries []*evidence.PoolEntry) []*evidence.PoolEntry {
-	g.random.Shuffle(len(entries), func(left, right int) { entries[left], entries[right] = entries[right], entries[left] })
+func (s *Service) sampleEntries(entries []*evidence.PoolEntry) []*evidence.PoolEntry {
+	s.random.Shuffle(len(entries), func(left, right int) { entries[left], entries[right] = entries[right], entries[left] })
 	return entries[:min(len(entries), maxMessageItems)]
 }
 
-func (g *gossiper) repeatAnnouncements() {
-	entries := g.listPoolEntries()
+func (s *Service) repeatAnnouncements() {
+	entries := s.listPoolEntries()
 	if len(entries) == 0 {
 		return
 	}
-	g.sendMessage(&Message{Announced: g.summarizeEntries(g.sampleEntries(entries))}, g.choosePeers(g.getSection().GetView(), repeatFanout)...)
-	g.startTimer(&g.repeatTimer, repeatInterval, g.repeatAnnouncements)
+	s.sendMessage(&Message{Announced: s.summarizeEntries(s.sampleEntries(entries))}, s.choosePeers(s.getSection().GetView(), repeatFanout)...)
+	s.startTimer(&s.gossip.repeatTimer, repeatInterval, s.repeatAnnouncements)
 }
 
 // pushOverdue sends the admissible evidence that the inclusion rule enforces, or soon will, to the
 // proposers of rounds.
-func (g *gossiper) pushOverdue(view *schedule.View, rounds ...types.Round) {
+func (s *Service) pushOverdue(view *schedule.View, rounds ...types.Round) {
 	var overdue []*evidence.PoolEntry
-	g.withPool(func(pool *evidence.Pool, section *evidence.Section) {
+	s.withPool(func(pool *evidence.Pool, section *evidence.Section) {
 		isAdmissible := func(identity types.Offense) bool { return section.CheckIdentity(identity) == nil }
 		for _, entry := range pool.GetEntries() {
 			if entry.GetHeldHeightCount(view.GetHeight()) >= pushAge && slices.ContainsFunc(entry.Identities, isAdmissible) {
@@ -183,40 +230,12 @@ func (g *gossiper) pushOverdue(view *schedule.View, rounds ...types.Round) {
 		return
 	}
 	message := new(Message)
-	for _, entry := range g.sampleEntries(overdue) {
+	for _, entry := range s.sampleEntries(overdue) {
 		message.Evidence = append(message.Evidence, entry.Claim.Evidence)
 	}
 	var proposers []transport.PeerID
 	for _, round := range rounds {
 		proposers = appendValidators(proposers, view, view.GetProposer(round))
 	}
-	g.sendMessage(message, proposers...)
-}
-
-// checkCatchUp repairs what a partition or a restart dropped, in both directions, when the node
-// commits a block long after its time. A wrong clock causes only needless requests.
-func (g *gossiper) checkCatchUp(view *schedule.View, blockTime types.Time) {
-	now, wallTime := g.config.Loop.GetMonotonicTime(), g.config.Loop.GetWallTime()
-	age := time.Duration(min(max(wallTime, blockTime)-blockTime, types.Time(maxResyncAge.Milliseconds()))) * time.Millisecond
-	if age < max(minCatchUpAge, catchUpIntervals*view.Parameters.GetBlockInterval()) || now < g.nextResyncAt {
-		return
-	}
-	g.nextResyncAt, age = now+resyncInterval, min(age+resyncInterval, maxResyncAge)
-	// The delay lets the links to all peers come back.
-	g.config.Loop.PostAfter(2*forwardDelay, func() {
-		view := g.getSection().GetView()
-		g.sendMessage(&Message{ResyncAge: age}, g.choosePeers(view, math.MaxInt)...)
-		g.forwarder.sendStatements(view, g.forwarder.listForwards(age), math.MaxInt)
-		g.unannounced = g.listPoolEntries()
-		g.announceNewEvidence()
-	})
-}
-
-func (g *gossiper) handleResync(peer transport.PeerID, age time.Duration) {
-	for chunk := range slices.Chunk(g.forwarder.listForwards(age), maxMessageItems) {
-		g.sendReply(&Message{Forwarded: chunk}, peer)
-	}
-	if entries := g.listPoolEntries(); len(entries) > 0 {
-		g.sendReply(&Message{Announced: g.summarizeEntries(g.sampleEntries(entries))}, peer)
-	}
+	s.sendMessage(message, proposers...)
 }

@@ -5,16 +5,14 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
 	messageVersion = 1
-	// maxMessageItems bounds each list of a message.
-	maxMessageItems = limits.MaxEvidenceMessageItems
+	// maxMessageItems bounds each list of a message. With 4,096 validators a message stays under 256 KiB.
+	maxMessageItems = 128
 	// maxResyncAge bounds how far back a returning node asks for forwarded votes.
 	maxResyncAge = time.Hour
 )
@@ -51,9 +49,9 @@ func DecodeMessage(payload []byte) (*Message, error) {
 		message := &Message{
 			Announced: codec.ReadList(reader, maxMessageItems, evidence.ReadSummary),
 			Requested: codec.ReadList(reader, maxMessageItems, evidence.ReadSummary),
-			Evidence:  codec.ReadList(reader, maxMessageItems, wire.ReadEvidence),
-			Preview:   codec.ReadList(reader, maxPreviewEntries, wire.ReadEvidence),
-			Forwarded: codec.ReadList(reader, maxMessageItems, wire.ReadEvidenceStatement),
+			Evidence:  codec.ReadList(reader, maxMessageItems, types.ReadEvidence),
+			Preview:   codec.ReadList(reader, maxPreviewEntries, types.ReadEvidence),
+			Forwarded: codec.ReadList(reader, maxMessageItems, types.ReadEvidenceStatement),
 		}
 		ageMs := reader.ReadUvarint()
 		if ageMs > uint64(maxResyncAge.Milliseconds()) {

@@ -3,7 +3,6 @@ package evidencenet
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
 )
 
 type metrics struct {
@@ -48,8 +47,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 }
 
-func (e *environment) updatePendingGauge() {
-	e.withPool(func(pool *evidence.Pool, _ *evidence.Section) {
-		e.metrics.pendingIdentities.Set(float64(pool.GetIdentityCount()))
-	})
+func (s *Service) updateGauges() {
+	status := s.GetStatus()
+	s.metrics.pendingIdentities.Set(float64(status.PendingCount))
+	s.metrics.forkProofs.Set(float64(status.ForkCount))
 }

@@ -2,7 +2,6 @@ package evidencenet
 
 import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -35,9 +34,9 @@ func openPendingLog(directory *logDirectory, detector *evidence.Detector) (*pend
 		visitRecord: func(_ recordLocation, payload []byte) error {
 			reader := codec.NewReader(payload)
 			if pending.recordCount++; reader.ReadBool() {
-				content.evidence = append(content.evidence, wire.ReadEvidence(reader))
+				content.evidence = append(content.evidence, types.ReadEvidence(reader))
 			} else {
-				content.statements = append(content.statements, wire.ReadEvidenceStatement(reader))
+				content.statements = append(content.statements, types.ReadEvidenceStatement(reader))
 			}
 			return reader.Finish()
 		},

@@ -32,34 +32,34 @@ func isFirstProposer(view *schedule.View, peer transport.PeerID) bool {
 }
 
 // sendPreview fixes the evidence of this node's block for view, and sends it to every peer.
-func (b *blockRules) sendPreview(view *schedule.View) {
+func (s *Service) sendPreview(view *schedule.View) {
 	var list []types.Evidence
-	b.mutex.Lock()
-	if position, err := b.getPositionLocked(view); err == nil && !position.hasSelected && b.getRoundLocked(view) == 0 && !b.pool.HasBacklog() {
-		list = b.pool.FillSection(position.registry.BeginSection(view), previewEntryCount)
-		b.current.preview = list
+	s.mutex.Lock()
+	if position, err := s.getPositionLocked(view); err == nil && !position.hasSelected && s.getRoundLocked(view) == 0 && !s.pool.HasBacklog() {
+		list = s.pool.FillSection(position.registry.BeginSection(view), previewEntryCount)
+		s.current.preview = list
 	}
-	b.mutex.Unlock()
+	s.mutex.Unlock()
 	if len(list) > 0 {
-		b.sendMessage(&Message{Preview: list[:min(len(list), maxPreviewEntries)]}, b.choosePeers(view, math.MaxInt)...)
+		s.sendMessage(&Message{Preview: list[:min(len(list), maxPreviewEntries)]}, s.choosePeers(view, math.MaxInt)...)
 	}
 }
 
 // handlePreview takes one preview a height, from the proposer of round 0.
-func (b *blockRules) handlePreview(view *schedule.View, peer transport.PeerID, list []types.Evidence) {
-	if len(list) > 0 && b.preview.view != view && isFirstProposer(view, peer) {
-		b.preview = receivedPreview{view: view, list: list}
+func (s *Service) handlePreview(view *schedule.View, peer transport.PeerID, list []types.Evidence) {
+	if len(list) > 0 && s.preview.view != view && isFirstProposer(view, peer) {
+		s.preview = receivedPreview{view: view, list: list}
 	}
 }
 
 // startPreviewJob puts the valid statements of a waiting preview into verifiedStatements.
-func (b *blockRules) startPreviewJob() bool {
-	preview := b.preview
+func (s *Service) startPreviewJob() bool {
+	preview := s.preview
 	if preview.list == nil {
 		return false
 	}
-	b.preview.list = nil
+	s.preview.list = nil
 	// An error is reported when the block is checked, if the block has the same evidence.
-	b.scheduler.runJob(func() { _ = b.VerifyEvidence(preview.view, preview.list) }, func() {})
+	s.scheduler.runJob(func() { _ = s.VerifyEvidence(preview.view, preview.list) }, func() {})
 	return true
 }

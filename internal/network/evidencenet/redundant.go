@@ -22,8 +22,8 @@ type conflictKey struct {
 }
 
 // findNewClaim returns the claim of received if it adds an identity, and otherwise nil.
-func (c *claimChecker) findNewClaim(section *evidence.Section, received *types.Evidence) *evidence.Claim {
-	cache, first, second := &c.redundant, &received.First, &received.Second
+func (s *Service) findNewClaim(section *evidence.Section, received *types.Evidence) *evidence.Claim {
+	cache, first, second := &s.redundant, &received.First, &received.Second
 	if height := section.GetView().GetHeight(); cache.height != height || len(cache.offenders) >= maxRedundantConflicts {
 		*cache = redundantOffenses{height: height, offenders: map[conflictKey]types.Bitmap{}}
 	}
@@ -33,14 +33,14 @@ func (c *claimChecker) findNewClaim(section *evidence.Section, received *types.E
 	isCacheable := first.ValidatorsHash == second.ValidatorsHash && !section.IsFinalityCertificate(first)
 	if !isCacheable || !coversCommonSigners(cache.offenders[key], first.Signers, second.Signers) {
 		claim, err := section.Analyze(received)
-		if err == nil && c.isNew(claim) {
+		if err == nil && s.isNew(claim) {
 			return claim
 		}
 		if err == nil && isCacheable {
 			cache.offenders[key] = addCommonSigners(cache.offenders[key], first.Signers, second.Signers)
 		}
 	}
-	c.metrics.redundantEvidence.Inc()
+	s.metrics.redundantEvidence.Inc()
 	return nil
 }
 

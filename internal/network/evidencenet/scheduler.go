@@ -120,7 +120,7 @@ func (s *source) hasWork() bool {
 // scheduler shares the loop and the one background job fairly between sources.
 type scheduler struct {
 	*environment
-	// run does one share of the waiting work. It is called after each job.
+	// run is called after each job.
 	run     func()
 	sources map[sourceID]*source
 	// active holds the sources that have work, the next to be served first.
@@ -217,24 +217,24 @@ func (s *scheduler) runJob(work, done func()) {
 
 // runScheduler does one bounded share of the waiting work, and arranges to run again if any remains.
 func (s *Service) runScheduler() {
-	section, now, scheduler, votes := s.getSection(), s.config.Loop.GetMonotonicTime(), s.scheduler, s.votes
-	s.follower.followChain(section)
+	section, now, scheduler := s.getSection(), s.config.Loop.GetMonotonicTime(), s.scheduler
+	s.followChain(section)
 	for _, observation := range s.intake.takeObservations() {
-		votes.enqueueObservation(section, observation)
+		s.votes.enqueueObservation(section, observation)
 	}
 	hasMore := false
 	// Submissions share a budget, so a short one goes first.
 	byLength := func(left, right *source) int { return left.uncompared.getLength() - right.uncompared.getLength() }
 	for _, next := range slices.SortedStableFunc(slices.Values(scheduler.active), byLength) {
-		hasMore = votes.compareObservations(section, next, now) || hasMore
+		hasMore = s.votes.compareObservations(section, next, now) || hasMore
 	}
 	// Jobs that can yield evidence come before the folding of other votes. A submitter waits for all of its votes.
 	startPriorityJob := func(next *source) bool {
-		return s.claims.startClaimJob(section, next, now) || votes.startUrgentJob(section, next, now) ||
-			(next.submission != nil && votes.startLazyJob(section, next, now))
+		return s.startClaimJob(section, next, now) || s.votes.startUrgentJob(section, next, now) ||
+			(next.submission != nil && s.votes.startLazyJob(section, next, now))
 	}
 	if !scheduler.isJobRunning && !s.startPreviewJob() && !scheduler.startJob(startPriorityJob) {
-		scheduler.startJob(func(next *source) bool { return votes.startLazyJob(section, next, now) })
+		scheduler.startJob(func(next *source) bool { return s.votes.startLazyJob(section, next, now) })
 	}
 	scheduler.active = slices.DeleteFunc(scheduler.active, func(next *source) bool {
 		scheduler.refundChecks(next, now)

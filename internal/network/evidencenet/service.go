@@ -12,7 +12,9 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
@@ -64,69 +66,98 @@ type Config struct {
 }
 
 // Service is a node's evidence component. Its exported methods are safe for concurrent use.
-//
-// It composes components that each have one job. The embedded ones have the methods that consensus and the API call.
 type Service struct {
 	*environment
-	*blockRules
-	*caseCatalog
-	*submissionHandler
+	// verifiedStatements spares the pairings of a block whose evidence this node has seen.
+	verifiedStatements *lru.Cache[types.Hash, struct{}]
+	// round is the one that consensus last entered, at roundHeight. The mutex guards both.
+	roundHeight types.Height
+	round       types.Round
 
 	// The remaining fields belong to the loop.
+	detector    *evidence.Detector
+	statements  *statementLog
+	pending     *pendingLog
+	committed   *committedLog
+	forks       *forkStore
 	scheduler   *scheduler
-	follower    *chainFollower
 	votes       *voteChecker
-	claims      *claimChecker
-	gossip      *gossiper
+	forwarder   *forwarder
 	submissions *submissionTable
+	gossip      gossipState
+	redundant   redundantOffenses
+	preview     receivedPreview
+	flushTimer  timer
+	// skippedHeights wait for their commits; see noteSkippedHeight.
+	skippedHeights     []types.Height
+	lastDecision       evidence.Decision
+	lastValidatorsHash types.Hash
 }
 
 // New opens the service's files and resumes the gossip of pending evidence. State must be at the
 // store's tip.
 func New(config Config) (*Service, error) {
-	shared := &environment{
+	service := &Service{environment: &environment{
 		config: config, scheme: config.LightClient.GetAnchor().GetScheme(), pool: evidence.NewPool(),
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), metrics: newMetrics(config.Metrics),
 		random: rand.New(rand.NewChaCha8(crypto.HashBytes(fmt.Append(config.Self[:], config.Seed)))),
-	}
-	service := &Service{environment: shared, follower: &chainFollower{environment: shared}}
-	service.scheduler = newScheduler(shared, service.runScheduler)
-	content, err := service.follower.openFiles()
+	}}
+	service.verifiedStatements, _ = lru.New[types.Hash, struct{}](maxVerifiedStatements) // Fails only for a size below 1.
+	service.scheduler = newScheduler(service.environment, service.runScheduler)
+	content, err := service.openFiles()
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open evidence directory %s: %w", config.Directory, err), service.Close())
 	}
-	service.buildComponents()
+	service.forwarder = &forwarder{environment: service.environment, detector: service.detector, budgets: map[forwardBudgetKey]*ratelimit.Bucket{}}
+	service.votes = &voteChecker{
+		environment: service.environment, detector: service.detector, scheduler: service.scheduler, forwarder: service.forwarder,
+		admitClaim: service.admitClaim, storeStatement: service.storeStatement,
+	}
+	service.submissions = &submissionTable{environment: service.environment, scheduler: service.scheduler, votes: service.votes, answer: service.answerSubmission}
 	service.restorePending(service.getSection(), content)
-	service.updatePendingGauge()
+	service.updateGauges()
 	config.Loop.Post(func() {
 		service.runScheduler()
-		service.gossip.announceNewEvidence()
-		service.follower.committed.repairGaps()
+		service.announceNewEvidence()
+		service.committed.repairGaps()
 	})
 	return service, nil
 }
 
-// buildComponents requires the follower's files to be open.
-func (s *Service) buildComponents() {
-	shared, follower, signatures := s.environment, s.follower, newSignatureCache(s.environment)
-	pending, forks := follower.pending, follower.forks
-	forwards := &forwarder{environment: shared, detector: follower.detector, budgets: map[forwardBudgetKey]*ratelimit.Bucket{}}
-	s.gossip = &gossiper{environment: shared, pending: pending, forwarder: forwards}
-	s.claims = &claimChecker{environment: shared, scheduler: s.scheduler, signatures: signatures, pending: pending, forks: forks, gossip: s.gossip}
-	s.votes = &voteChecker{
-		environment: shared, detector: follower.detector, scheduler: s.scheduler, forwarder: forwards,
-		admitClaim: s.claims.admitClaim, storeStatement: follower.storeStatement,
+func (s *Service) openFiles() (content pendingContent, err error) {
+	directory, err := openLogDirectory(s.environment, s.config.Directory)
+	if err != nil {
+		return content, err
 	}
-	follower.scheduler, follower.votes, follower.forwarder, follower.gossip = s.scheduler, s.votes, forwards, s.gossip
-	s.blockRules = &blockRules{environment: shared, scheduler: s.scheduler, signatures: signatures, claims: s.claims, gossip: s.gossip}
-	s.caseCatalog = &caseCatalog{environment: shared, committed: follower.committed, pending: pending, forks: forks}
-	s.submissions = &submissionTable{environment: shared, scheduler: s.scheduler, votes: s.votes}
-	s.submissionHandler = &submissionHandler{
-		environment: shared, submissions: s.submissions, scheduler: s.scheduler, follower: follower, claims: s.claims, catalog: s.caseCatalog,
-		pending: pending, forks: forks,
+	statementDirectory, err := openLogDirectory(s.environment, filepath.Join(s.config.Directory, "statements"))
+	if err != nil {
+		return content, err
 	}
-	s.claims.submissions, s.submissions.answer = s.submissions, s.answerSubmission
+	s.statements = &statementLog{directory: statementDirectory}
+	if s.forks, err = openForkStore(s.environment, filepath.Join(s.config.Directory, "forks")); err != nil {
+		return content, err
+	}
+	nextHeight := s.getSection().GetView().GetHeight()
+	if s.committed, err = openCommittedLog(directory, nextHeight-1); err != nil {
+		return content, err
+	}
+	s.recoverCommittedEvidence(nextHeight - 1)
+	s.detector = evidence.NewDetector(nextHeight, s.loadHeight)
+	s.pending, content, err = openPendingLog(directory, s.detector)
+	return content, err
 }
 
 // Close writes what is buffered and closes the files. The caller stops the loop first.
-func (s *Service) Close() error { return s.follower.closeFiles() }
+func (s *Service) Close() error {
+	var errs []error
+	if s.statements != nil {
+		errs = append(errs, s.statements.close())
+	}
+	if s.committed != nil {
+		errs = append(errs, s.committed.log.close())
+	}
+	if s.pending != nil {
+		errs = append(errs, s.pending.log.close())
+	}
+	return errors.Join(errs...)
+}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -49,7 +48,7 @@ func (s *storedStatement) encode() []byte {
 }
 
 func readStoredStatement(reader *codec.Reader) storedStatement {
-	stored := storedStatement{EvidenceStatement: wire.ReadEvidenceStatement(reader), isVerified: reader.ReadBool()}
+	stored := storedStatement{EvidenceStatement: types.ReadEvidenceStatement(reader), isVerified: reader.ReadBool()}
 	if !stored.isVerified {
 		reader.ReadInto(stored.source[:])
 	}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -16,8 +15,8 @@ import (
 
 // Limits of one submission.
 const (
-	MaxSubmittedFiles = limits.MaxSubmittedFiles
-	MaxSubmittedVotes = limits.MaxSubmittedVotes
+	MaxSubmittedFiles = 8
+	MaxSubmittedVotes = 32_768
 )
 
 // Submission is what anyone may show to a node.
@@ -70,30 +69,18 @@ type openSubmission struct {
 	done       chan struct{}
 }
 
-// submissionHandler verifies submissions, starts them in the table and answers them.
-type submissionHandler struct {
-	*environment
-	submissions *submissionTable
-	scheduler   *scheduler
-	follower    *chainFollower
-	claims      *claimChecker
-	catalog     *caseCatalog
-	pending     *pendingLog
-	forks       *forkStore
-}
-
 // Submit compares proofs and votes with each other and with what the node has seen, and waits for
 // the evidence that results. It verifies proof files on the calling goroutine, so the caller bounds
 // the concurrent calls. It fails with ErrInvalidSubmission, ErrOverloaded or ErrNotStored.
-func (h *submissionHandler) Submit(ctx context.Context, submission Submission) (SubmitResult, error) {
-	open, err := h.prepareSubmission(submission)
+func (s *Service) Submit(ctx context.Context, submission Submission) (SubmitResult, error) {
+	open, err := s.prepareSubmission(submission)
 	if err == nil && submission.WaitForAdmission != nil {
 		err = submission.WaitForAdmission(len(open.votes) > 0)
 	}
 	if err != nil {
 		return SubmitResult{}, err
 	}
-	if _, err := callOnLoop(ctx, h.config.Loop, func() (struct{}, error) { return struct{}{}, h.startSubmission(open) }); err != nil {
+	if _, err := callOnLoop(ctx, s, func() (struct{}, error) { return struct{}{}, s.startSubmission(open) }); err != nil {
 		return SubmitResult{}, err
 	}
 	select {
@@ -120,13 +107,13 @@ func (o *openSubmission) getResult() (SubmitResult, error) {
 
 func (o *openSubmission) getCaseCount() int { return len(o.proofs) + len(o.found) }
 
-func (h *submissionHandler) prepareSubmission(submission Submission) (*openSubmission, error) {
+func (s *Service) prepareSubmission(submission Submission) (*openSubmission, error) {
 	fileCount, voteCount := len(submission.ProofFiles), len(submission.Votes)
 	if fileCount > MaxSubmittedFiles || voteCount > MaxSubmittedVotes || fileCount+voteCount == 0 {
 		return nil, fmt.Errorf("%w: it has %d files and %d votes, expected at most %d and %d, and at least one of either",
 			ErrInvalidSubmission, fileCount, voteCount, MaxSubmittedFiles, MaxSubmittedVotes)
 	}
-	section := h.getSection()
+	section := s.getSection()
 	open := &openSubmission{votes: slices.Clip(submission.Votes), done: make(chan struct{})}
 	for index, vote := range submission.Votes {
 		if vote.Type == types.Timeout {
@@ -141,14 +128,14 @@ func (h *submissionHandler) prepareSubmission(submission Submission) (*openSubmi
 	}
 	var branches []*verify.Branch
 	for index, data := range submission.ProofFiles {
-		branch, err := h.verifyFile(open, data)
+		branch, err := s.verifyFile(open, data)
 		if err != nil {
 			open.invalidErr = fmt.Errorf("%w: file %d: %w", ErrInvalidSubmission, index+1, err)
 		} else if branch != nil {
 			branches = append(branches, branch)
 		}
 	}
-	h.compareBranches(section, open, branches)
+	s.compareBranches(section, open, branches)
 	return open, nil
 }
 
@@ -163,8 +150,8 @@ func (o *openSubmission) countDeferred(section *evidence.Section, height types.H
 }
 
 // verifyFile adds an evidence file to open, or returns the branch of a commit proof or receipt.
-func (h *submissionHandler) verifyFile(open *openSubmission, data []byte) (*verify.Branch, error) {
-	anchor := h.config.LightClient.GetAnchor()
+func (s *Service) verifyFile(open *openSubmission, data []byte) (*verify.Branch, error) {
+	anchor := s.config.LightClient.GetAnchor()
 	if envelope, err := verify.DecodeEnvelope(data); err == nil && envelope.Kind == verify.EvidenceKind {
 		file, err := verify.DecodeEvidenceFile(data)
 		if err != nil {
@@ -184,15 +171,15 @@ func (h *submissionHandler) verifyFile(open *openSubmission, data []byte) (*veri
 	}
 	branch, err := file.VerifyBranch(anchor)
 	if err != nil && file.ChainID == anchor.GetChainID() {
-		h.salvageCertificates(open, file)
+		s.salvageCertificates(open, file)
 	}
 	return branch, err
 }
 
 // salvageCertificates takes as unverified votes the certificates of an invalid file that can still be
 // evidence: a cutoff header that names a set with a rogue key is signed by a real quorum.
-func (h *submissionHandler) salvageCertificates(open *openSubmission, file *verify.ProofFile) {
-	own, length := h.config.LightClient.GetEpochProofs(), h.config.LightClient.GetAnchor().GetEpochLength()
+func (s *Service) salvageCertificates(open *openSubmission, file *verify.ProofFile) {
+	own, length := s.config.LightClient.GetEpochProofs(), s.config.LightClient.GetAnchor().GetEpochLength()
 	for _, proof := range file.EpochProofs {
 		if epoch := length.GetEpoch(proof.Header.Context.Height); epoch >= types.Epoch(len(own)) || own[epoch].Header != proof.Header {
 			open.votes = append(open.votes, proof.Header.GetCommit(proof.Commit))
@@ -203,7 +190,7 @@ func (h *submissionHandler) salvageCertificates(open *openSubmission, file *veri
 }
 
 // compareBranches compares each branch with the others, and with the node's chain at its height or the tip.
-func (h *submissionHandler) compareBranches(section *evidence.Section, open *openSubmission, branches []*verify.Branch) {
+func (s *Service) compareBranches(section *evidence.Section, open *openSubmission, branches []*verify.Branch) {
 	compare := func(first, second *verify.Branch) {
 		if file, verdict := verify.CompareBranches(first, second); file != nil {
 			open.proofs = append(open.proofs, newVerifiedFile(file, verdict))
@@ -218,45 +205,45 @@ func (h *submissionHandler) compareBranches(section *evidence.Section, open *ope
 	for _, branch := range branches {
 		open.countDeferred(section, branch.GetHeight())
 		open.certificates = append(open.certificates, branch.GetCertificates()...)
-		if commit, certificates := h.readOwnCertificates(min(branch.GetHeight(), tip)); commit != nil {
-			if own, err := h.config.LightClient.NewBranch(&commit.Header.Context, certificates...); err == nil {
+		if commit, certificates := s.readOwnCertificates(min(branch.GetHeight(), tip)); commit != nil {
+			if own, err := s.config.LightClient.NewBranch(&commit.Header.Context, certificates...); err == nil {
 				compare(own, branch)
 			}
 		}
 	}
 }
 
-func (h *submissionHandler) startSubmission(open *openSubmission) error {
-	if err := h.submissions.makeRoom(len(open.votes)); err != nil {
+func (s *Service) startSubmission(open *openSubmission) error {
+	if err := s.submissions.makeRoom(len(open.votes)); err != nil {
 		return err
 	}
-	section := h.getSection()
-	h.follower.followChain(section)
+	section := s.getSection()
+	s.followChain(section)
 	for _, proof := range open.proofs {
 		if proof.verdict.IsFork {
-			h.forks.raiseForkAlarm(proof)
+			s.raiseForkAlarm(proof)
 		}
 		if claim, err := section.Analyze(new(proof.file.GetEvidence())); err == nil {
-			h.claims.admitClaim(claim)
+			s.admitClaim(claim)
 		}
 	}
-	h.submissions.add(section, open)
-	h.scheduler.run()
+	s.submissions.add(section, open)
+	s.runScheduler()
 	return nil
 }
 
-func (h *submissionHandler) answerSubmission(open *openSubmission) {
+func (s *Service) answerSubmission(open *openSubmission) {
 	// Pending evidence and deferred proofs must survive a crash once their submitter has an answer.
-	if err := errors.Join(h.pending.sync(), h.forks.save()); err != nil {
-		h.reportDiskError("sync submitted evidence", err)
+	if err := errors.Join(s.pending.sync(), s.forks.save()); err != nil {
+		s.reportDiskError("sync submitted evidence", err)
 		open.isNotStored = true
 	}
 	for _, proof := range open.proofs {
-		open.addCase(h.catalog.newCase(new(proof.file.GetEvidence()), proof.verdict), proof.file)
+		open.addCase(s.newCase(new(proof.file.GetEvidence()), proof.verdict), proof.file)
 	}
 	for _, found := range open.found {
-		if file, err := h.config.LightClient.NewEvidenceFile(found); err == nil {
-			open.addCase(h.catalog.describeOwnEvidence(found), file)
+		if file, err := s.config.LightClient.NewEvidenceFile(found); err == nil {
+			open.addCase(s.describeOwnEvidence(found), file)
 		}
 	}
 	slices.SortStableFunc(open.result.Cases, func(left, right Case) int { return cmp.Compare(getAnswerRank(left), getAnswerRank(right)) })

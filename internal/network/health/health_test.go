@@ -31,21 +31,21 @@ func newValidators(t *testing.T) *types.ValidatorSet {
 
 func TestDiagnose(t *testing.T) {
 	current, ahead := Answer{State: State{100, true}}, Answer{State: State{200, true}}
-	faulty, wiped, slowClock := Answer{State{1 << 40, true}, time.Hour}, Answer{State: State{100, false}}, Answer{current.State, 5 * time.Second}
+	liar, wiped, slowClock := Answer{State{1 << 40, true}, time.Hour}, Answer{State: State{100, false}}, Answer{current.State, 5 * time.Second}
 	for name, test := range map[string]struct {
 		isStalled       bool
 		peers           []Answer
 		expectedVerdict Verdict
 		expectedText    string
 	}{
-		"one firm missing":                {false, []Answer{current, current}, Settling, "[] [{firm3 10 [v3 (no answer)]}]"},
-		"one faulty peer changes nothing": {false, []Answer{current, current, faulty}, Settling, "[] []"},
-		"own clock is off":                {false, []Answer{slowClock, slowClock, slowClock}, Settling, "clock differs"},
-		"behind while it catches up":      {false, []Answer{ahead, ahead, ahead}, NodeProblem, "height 200"},
-		"cut off":                         {true, nil, NodeProblem, "cut off"},
-		"half the power answers":          {true, []Answer{current}, NetworkStalled, "no quorum"},
-		"signer records lost":             {true, []Answer{current, wiped, wiped}, NetworkStalled, "v2 (not voting)"},
-		"everyone answers but no block":   {true, []Answer{current, current, current}, NetworkStalled, "clocks, disks"},
+		"one firm missing":              {false, []Answer{current, current}, Settling, "[] [{firm3 10 [v3 (no answer)]}]"},
+		"one liar changes nothing":      {false, []Answer{current, current, liar}, Settling, "[] []"},
+		"own clock is off":              {false, []Answer{slowClock, slowClock, slowClock}, Settling, "clock differs"},
+		"behind while it catches up":    {false, []Answer{ahead, ahead, ahead}, NodeProblem, "height 200"},
+		"cut off":                       {true, nil, NodeProblem, "cut off"},
+		"half the power answers":        {true, []Answer{current}, NetworkStalled, "no quorum"},
+		"signer records lost":           {true, []Answer{current, wiped, wiped}, NetworkStalled, "v2 (not voting)"},
+		"everyone answers but no block": {true, []Answer{current, current, current}, NetworkStalled, "clocks, disks"},
 	} {
 		observation := Observation{State: current.State, IsStalled: test.isStalled, Validators: newValidators(t), Answers: map[transport.PeerID]Answer{}}
 		for index, answer := range test.peers {

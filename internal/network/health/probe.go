@@ -10,7 +10,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -50,7 +49,7 @@ func (m message) encode() []byte {
 func decodeMessage(payload []byte) (message, error) {
 	return codec.Decode(payload, func(reader *codec.Reader) message {
 		reader.ExpectVersion("health message", messageVersion)
-		return message{reader.ReadUint64(), reader.ReadBool(), State{wire.ReadHeight(reader), reader.ReadBool()}, wire.ReadTime(reader)}
+		return message{reader.ReadUint64(), reader.ReadBool(), State{types.ReadHeight(reader), reader.ReadBool()}, types.ReadTime(reader)}
 	})
 }
 

@@ -54,8 +54,6 @@ type Report struct {
 	PassedOverFirms []schedule.PassedOverFirm `json:"passed_over_firms,omitempty"`
 	// OmissionCounts holds, by firm, the proposals that the node has refused since its start because they omitted transfers.
 	OmissionCounts map[string]int `json:"omission_counts,omitempty"`
-	// ThrottleCounts holds, by firm, how often its nodes were over their share of this node since its start.
-	ThrottleCounts map[string]int `json:"throttle_counts,omitempty"`
 	// VotingValidators holds the names of the validators in VotingPower.
 	VotingValidators map[string]bool `json:"-"`
 }
@@ -89,7 +87,6 @@ type Observation struct {
 	Validators      *types.ValidatorSet
 	PassedOverFirms []schedule.PassedOverFirm
 	OmissionCounts  map[string]int
-	ThrottleCounts  map[string]int
 	Answers         map[transport.PeerID]Answer
 
 	HasSeenFork, IsNamed, HasSeenForeignContext bool
@@ -108,7 +105,6 @@ func Diagnose(observation Observation) *Report {
 	networkHeight := selectByPower(members, o.Validators.GetTotalPower()/3, func(m member) types.Height { return m.Height })
 	report := &Report{
 		Node: o.Name, Height: o.State.Height, Round: o.Round, BlockAgeMs: o.BlockAge.Milliseconds(), PassedOverFirms: o.PassedOverFirms, OmissionCounts: o.OmissionCounts,
-		ThrottleCounts:     o.ThrottleCounts,
 		DiskAvailableBytes: o.DiskAvailableBytes, TotalPower: o.Validators.GetTotalPower(), Alarms: []string{}, MissingFirms: []MissingFirm{},
 	}
 	for _, m := range members {

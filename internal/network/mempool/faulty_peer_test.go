@@ -40,9 +40,9 @@ func TestLargeMessagesOfOtherPeersDelayABatchByOneSmallJob(t *testing.T) {
 	small, _ := encodeForwardMessage(noTree, []*types.Batch{batch})
 	large := slices.Concat(small, slices.Repeat(small[messageHeaderBytes:], types.MaxBatchBytes/len(small)))
 	for index := range floodingPeerCount {
-		queued.pushMessage(transport.PeerID{1, byte(index)}, noTree, large, 0, defaultMaxReceivedBytes)
+		queued.push(source{peer: transport.PeerID{1, byte(index)}}, item{payload: large, cost: len(large)}, 0, defaultMaxReceivedBytes)
 	}
-	queued.pushMessage(transport.PeerID{}, noTree, small, 0, defaultMaxReceivedBytes)
+	queued.push(source{}, item{payload: small, cost: len(small)}, 0, defaultMaxReceivedBytes)
 	received := New(Config{}).splitItems(queued.takeItems(targetJobBytes, 0))
 	if len(received) > targetJobBytes/signatureCostBytes || !slices.ContainsFunc(received, func(next receivedBatch) bool { return next.sender.source == source{} }) {
 		t.Errorf("the first job has %d batches, expected at most %d and one of every peer", len(received), targetJobBytes/signatureCostBytes)

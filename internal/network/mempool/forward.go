@@ -14,22 +14,13 @@ const (
 	// minWindowBytes is the smallest window of a firm: what may be sent and not yet seen in a slice. The window grows
 	// by the bytes that proposers include, so a backlog stays here instead of in every validator's pool.
 	minWindowBytes = 512 << 10
-	// While blocks are full, that is 1/fullWindowDivisor of what a block takes from the firm, and at least minFullWindowBytes.
-	fullWindowDivisor  = 8
-	minFullWindowBytes = 16 << 10
 	// forwardInterval is the least time between two passes, whose batches share messages.
 	forwardInterval = 5 * time.Millisecond
 	// A batch that has not come back down its tree is sent to the next tree after minEchoTimeout, or three times
 	// the usual time if that is longer. The timeout doubles with each attempt.
 	minEchoTimeout = 300 * time.Millisecond
-	// A batch that is in no slice is announced to every validator, once, after minAnnouncementAge or announcementRoundTrips
-	// to the farthest root. Its echo proves nothing: a faulty relay can deliver it to its entry node alone.
-	minAnnouncementAge     = 280 * time.Millisecond
-	announcementRoundTrips = 3.5
-	// The votes on a block of over minLargeBlockCost can outlast that age.
-	minLargeBlockCost = 1 << 20
-	// maxRootRoundTrip bounds the delay that a root causes by seeming distant.
-	maxRootRoundTrip = 250 * time.Millisecond
+	// Such a batch is also announced to every validator, once, after minAnnouncementAge or one and a half times the usual time.
+	minAnnouncementAge = 280 * time.Millisecond
 	// Those timeouts are checked every retryCheckInterval, and sooner, down to minRetryCheckInterval, for an announcement.
 	retryCheckInterval    = 100 * time.Millisecond
 	minRetryCheckInterval = 20 * time.Millisecond
@@ -41,18 +32,11 @@ const (
 type forwarder struct {
 	isScheduled, isRetryScheduled, isOverloaded bool
 	nextPassTime                                time.Duration
-	// isDecidingLargeBlock holds from the proposal of a large block to the end of its round, and streamTime is that end.
-	isDecidingLargeBlock bool
-	streamTime           time.Duration
-	// previousCost is that of the previous round's slices. On a congested network, most of a block follows its proposal.
-	previousCost int
 	// echoTime is the smoothed time that a batch takes to come back down its tree.
 	echoTime time.Duration
-	// echoedSendTimes holds, for each tree, when the latest batch was sent that has come back down it at the first attempt.
-	echoedSendTimes [overlay.TreeCount]time.Duration
 }
 
-// dispatch is the forwarding state of a submitted batch.
+// dispatch is the journey of a submitted batch.
 type dispatch struct {
 	// attemptCount is 0 while the batch waits for its firm's window.
 	attemptCount         int
@@ -61,8 +45,6 @@ type dispatch struct {
 	// hasEchoed says that the batch has reached this node through a tree since the last attempt.
 	hasEchoed   bool
 	isAnnounced bool
-	// isPending says that the batch counts in its firm's echoWindow.
-	isPending bool
 }
 
 // EnterRound reports a new height or round. The slices of earlier rounds no longer count.
@@ -70,20 +52,15 @@ func (m *Mempool) EnterRound(round Round) {
 	m.mutex.Lock()
 	m.isAboutToPropose, m.committedHeight = round.IsAboutToPropose, max(m.committedHeight, round.Height-1)
 	m.proposer, m.forwarder.isOverloaded = round.Proposer, round.IsOverloaded
-	m.allocation, m.forwarder.previousCost, m.streamedCost = round.Allocation, m.streamedCost, 0
 	m.startInclusion(round)
 	var omitted []*types.Batch
 	now := m.config.Loop.GetMonotonicTime()
-	if m.forwarder.isDecidingLargeBlock {
-		m.forwarder.streamTime, m.forwarder.isDecidingLargeBlock = now, false
-	}
 	for _, queue := range m.firmQueues {
 		for _, pending := range queue.submitted {
 			if pending.isIncluded {
 				pending.isIncluded, queue.inFlightBytes = false, queue.inFlightBytes+getCost(pending.batch)
 			}
-			if sent := &pending.dispatch; sent.attemptCount > 0 && sent.commitCount < m.statistics.CommitCount && now >= sent.firstTime+minOmittedAge &&
-				!m.allocation.IsBacklogged(queue.firm) {
+			if sent := &pending.dispatch; sent.attemptCount > 0 && sent.commitCount < m.statistics.CommitCount && now >= sent.firstTime+minOmittedAge {
 				omitted = append(omitted, pending.batch)
 			}
 		}
@@ -102,7 +79,7 @@ func (m *Mempool) MarkIncluded(height types.Height, slice *types.Slice) {
 		return
 	}
 	for _, batch := range slice.Batches {
-		if m.streamedCost += getCost(batch); m.inclusion != nil {
+		if m.inclusion != nil {
 			m.inclusion.streamedCosts[batch.Signers[0].Firm] += getCost(batch)
 		}
 		if included := m.entries[batch.ID]; included != nil {
@@ -112,34 +89,23 @@ func (m *Mempool) MarkIncluded(height types.Height, slice *types.Slice) {
 	m.scheduleForwarding()
 }
 
-// GetStreamedCost returns the cost of the slices that have arrived in the current round.
-func (m *Mempool) GetStreamedCost() int {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.streamedCost
-}
-
 // markEchoed requires m.mutex.
 func (m *Mempool) markEchoed(batches []broadcast.Batch) {
 	now := m.config.Loop.GetMonotonicTime()
 	for _, batch := range batches {
 		if own := m.entriesByKey[batch.Key]; own != nil && own.dispatch.attemptCount > 0 && !own.dispatch.hasEchoed {
 			own.dispatch.hasEchoed, own.dispatch.retryTime = true, now+broadcast.PoolLifetime
-			own.acknowledge()
 			// The time of a retried batch includes the timeout, which would then feed on itself.
 			if own.dispatch.attemptCount == 1 {
 				m.forwarder.echoTime += (min(now-own.dispatch.firstTime, time.Second) - m.forwarder.echoTime) / 8
-				sendTime := &m.forwarder.echoedSendTimes[batch.Key.GetTree()]
-				*sendTime = max(*sendTime, own.dispatch.firstTime)
 			}
 		}
 	}
-	m.scheduleForwarding()
 }
 
 // scheduleForwarding starts a pass at once after an idle period, and otherwise after forwardInterval.
 func (m *Mempool) scheduleForwarding() {
-	if m.forwarder.isScheduled || !slices.ContainsFunc(m.firmQueues, m.canForward) {
+	if m.forwarder.isScheduled || !slices.ContainsFunc(m.firmQueues, (*firmQueue).canForward) {
 		return
 	}
 	m.forwarder.isScheduled = true
@@ -150,13 +116,8 @@ func (m *Mempool) scheduleForwarding() {
 	}
 }
 
-func (m *Mempool) canForward(queue *firmQueue) bool {
-	// A broad overload makes every echo late, and holding batches back would only leave blocks short.
-	if queue.forwardIndex >= len(queue.submitted) || (!queue.echoWindow.isOpen() && !m.forwarder.isOverloaded) {
-		return false
-	}
-	spareBytes := min(max(m.allocation.GetFirmCost(queue.firm)/fullWindowDivisor, minFullWindowBytes), minWindowBytes)
-	return queue.inFlightBytes < spareBytes+max(queue.includedBytes, queue.previousIncludedBytes)
+func (q *firmQueue) canForward() bool {
+	return q.forwardIndex < len(q.submitted) && q.inFlightBytes < minWindowBytes+max(q.includedBytes, q.previousIncludedBytes)
 }
 
 // forwardBatches fills the window of every firm, one batch of each firm in turn.
@@ -164,22 +125,14 @@ func (m *Mempool) forwardBatches() {
 	m.mutex.Lock()
 	now := m.config.Loop.GetMonotonicTime()
 	m.forwarder.isScheduled, m.forwarder.nextPassTime = false, now+forwardInterval
-	period, isValidator := m.getAnnouncementAge(), m.config.Overlay.GetTopology().IsValidator()
-	for _, queue := range m.firmQueues {
-		queue.echoWindow.decay(now, period)
-	}
 	var selected []*entry
-	isBlocked := func(queue *firmQueue) bool { return !m.canForward(queue) }
+	isBlocked := func(queue *firmQueue) bool { return !queue.canForward() }
 	for active := slices.DeleteFunc(slices.Clone(m.firmQueues), isBlocked); len(active) > 0; active = slices.DeleteFunc(active, isBlocked) {
 		for _, queue := range active {
 			next := queue.submitted[queue.forwardIndex]
 			if queue.forwardIndex++; next.dispatch.attemptCount == 0 {
 				next.dispatch.firstTime, next.dispatch.commitCount = now, m.statistics.CommitCount
 				queue.inFlightBytes += getCost(next.batch)
-				// A follower is in no tree.
-				if next.dispatch.isPending = isValidator; isValidator {
-					queue.echoWindow.pendingBytes += len(next.batch.Bytes)
-				}
 				selected = append(selected, next)
 			}
 		}
@@ -193,7 +146,7 @@ func (m *Mempool) retryBatches() {
 	var selected []*entry
 	var announced []broadcast.Batch
 	now, checkDelay := m.config.Loop.GetMonotonicTime(), retryCheckInterval
-	announcementAge, isValidator := m.getAnnouncementAge(), m.config.Overlay.GetTopology().IsValidator()
+	announcementAge, isValidator := max(minAnnouncementAge, m.forwarder.echoTime*3/2), m.config.Overlay.GetTopology().IsValidator()
 	for _, queue := range m.firmQueues {
 		for _, pending := range queue.submitted {
 			sent := &pending.dispatch
@@ -203,10 +156,10 @@ func (m *Mempool) retryBatches() {
 			if now >= sent.retryTime {
 				selected = append(selected, pending)
 			}
-			if !isValidator || sent.isAnnounced || m.allocation.IsBacklogged(queue.firm) {
+			if !isValidator || sent.hasEchoed || sent.isAnnounced {
 				continue
 			}
-			if delay := m.forwarder.getWaitStart(sent, now) + announcementAge - now; delay > 0 {
+			if delay := sent.firstTime + announcementAge - now; delay > 0 {
 				checkDelay = min(checkDelay, max(delay, minRetryCheckInterval))
 			} else {
 				sent.isAnnounced, announced = true, append(announced, pending.getBroadcastBatch())
@@ -219,31 +172,6 @@ func (m *Mempool) retryBatches() {
 	m.forwarder.isRetryScheduled = false
 	m.scheduleRetry(checkDelay)
 	m.dispatchAndUnlock(selected)
-}
-
-// getWaitStart returns the time since which a slice could have taken the batch. The votes on a large block take longer than
-// the announcement age, so that every entry node would otherwise announce its echoed batches at every height.
-func (f *forwarder) getWaitStart(sent *dispatch, now time.Duration) time.Duration {
-	switch {
-	case !sent.hasEchoed:
-		return sent.firstTime
-	case f.isDecidingLargeBlock:
-		return now
-	default:
-		return max(sent.firstTime, f.streamTime)
-	}
-}
-
-// getAnnouncementAge exceeds the time that a batch waits for a slice, even between two heights.
-func (m *Mempool) getAnnouncementAge() time.Duration {
-	var longest time.Duration
-	for _, roots := range m.config.Overlay.GetTopology().Roots {
-		for _, root := range roots {
-			roundTrip, _ := m.config.Network.GetRoundTrip(root)
-			longest = max(longest, min(roundTrip, maxRootRoundTrip))
-		}
-	}
-	return max(minAnnouncementAge, time.Duration(announcementRoundTrips*float64(longest)))
 }
 
 // scheduleRetry requires m.mutex.
@@ -266,10 +194,10 @@ func (m *Mempool) dispatchAndUnlock(selected []*entry) {
 		sent := &pending.dispatch
 		if sent.hasEchoed {
 			sent.attemptCount, sent.hasEchoed = 0, false
-		} else if sent.attemptCount == 1 && !m.forwarder.isOverloaded && !m.allocation.IsBacklogged(pending.queue.firm) && m.config.Network.IsConnected(proposer) {
+		} else if sent.attemptCount == 1 && !m.forwarder.isOverloaded && m.config.Network.IsConnected(proposer) {
 			dropped = append(dropped, pending.batch)
 		}
-		tree, timeout := m.forwarder.selectTree(pending), max(minEchoTimeout, 3*m.forwarder.echoTime)<<min(sent.attemptCount, 4)
+		tree, timeout := pending.key.GetTree().Add(sent.attemptCount), max(minEchoTimeout, 3*m.forwarder.echoTime)<<min(sent.attemptCount, 4)
 		if !topology.IsValidator() {
 			timeout = broadcast.PoolLifetime // A follower is in no tree.
 		}
@@ -293,18 +221,6 @@ func (m *Mempool) dispatchAndUnlock(selected []*entry) {
 			m.config.Broadcast.Relay(tree, relayed[tree])
 		}
 	}
-}
-
-// selectTree takes the trees in turn. Roots fail together, so the first retry passes over the trees that have not
-// delivered a batch of this node that is as recent, if there is one that has.
-func (f *forwarder) selectTree(pending *entry) overlay.Tree {
-	first, sent := pending.key.GetTree(), &pending.dispatch
-	for offset := 1; sent.attemptCount == 1 && offset < overlay.TreeCount; offset++ {
-		if f.echoedSendTimes[first.Add(offset)] >= sent.firstTime {
-			return first.Add(offset)
-		}
-	}
-	return first.Add(sent.attemptCount)
 }
 
 func (m *Mempool) sendBatches(tree overlay.Tree, batches []*types.Batch, peers []transport.PeerID) {

@@ -7,7 +7,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
-	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
@@ -29,7 +28,7 @@ type source struct {
 	isRelay bool
 }
 
-// item is a message of an entry node, or the batches from the pool that name one firm.
+// item is a message of an entry node, or batches from the pool.
 type item struct {
 	sender *sourceQueue
 	tree   overlay.Tree
@@ -38,7 +37,6 @@ type item struct {
 	batches []broadcast.Batch
 	// lacksKeys is set once payload has been split into batches, which the job hashes.
 	lacksKeys bool
-	firm      types.FirmID
 	cost      int
 }
 
@@ -73,9 +71,7 @@ type inbox struct {
 
 type sourceQueue struct {
 	source
-	items []*item
-	// firmItems indexes the items of a relay, which take turns, so that one firm's backlog does not hold up the others.
-	firmItems   map[types.FirmID]*item
+	items       []item
 	queuedBytes int
 	waste       ratelimit.Bucket
 }
@@ -93,57 +89,21 @@ func (q *sourceQueue) mute(now, period time.Duration) {
 	q.waste.Spend(now, max(wasteBurst+period-q.waste.GetRefillTime(now), 0))
 }
 
-// reserveSpace charges cost to from, or returns nil if it is throttled or has filled its share of limit.
-func (i *inbox) reserveSpace(from source, cost int, now time.Duration, limit int) *sourceQueue {
+// push queues added, or returns false if its source is throttled or has filled its share of limit.
+func (i *inbox) push(from source, added item, now time.Duration, limit int) bool {
+	if i.queues[from] == nil {
+		i.queues[from] = &sourceQueue{source: from}
+	}
 	sender := i.queues[from]
-	if sender == nil {
-		sender = &sourceQueue{source: from, firmItems: map[types.FirmID]*item{}}
-		i.queues[from] = sender
-	}
-	if sender.isThrottled(now) || !ratelimit.FitsFairShare(cost, sender.queuedBytes, i.queuedBytes, limit) {
-		return nil
-	}
-	sender.queuedBytes += cost
-	i.queuedBytes += cost
-	return sender
-}
-
-func (i *inbox) releaseSpace(held *item, cost int) {
-	held.cost -= cost
-	held.sender.queuedBytes -= cost
-	i.queuedBytes -= cost
-}
-
-func (i *inbox) addItem(added *item) {
-	if added.sender.items = append(added.sender.items, added); len(added.sender.items) == 1 {
-		i.ready = append(i.ready, added.sender)
-	}
-}
-
-// pushMessage queues the message of an entry node, and reports whether it had space.
-func (i *inbox) pushMessage(peer transport.PeerID, tree overlay.Tree, payload []byte, now time.Duration, limit int) bool {
-	cost := len(payload) + itemOverheadBytes
-	sender := i.reserveSpace(source{peer: peer}, cost, now, limit)
-	if sender != nil {
-		i.addItem(&item{sender: sender, tree: tree, payload: payload, cost: cost})
-	}
-	return sender != nil
-}
-
-// pushPooled queues a batch that peer has relayed, and reports whether it had space.
-func (i *inbox) pushPooled(peer transport.PeerID, batch broadcast.Batch, now time.Duration, limit int) bool {
-	sender := i.reserveSpace(source{peer: peer, isRelay: true}, len(batch.Bytes), now, limit)
-	if sender == nil {
+	added.sender, added.cost = sender, added.cost+itemOverheadBytes
+	if sender.isThrottled(now) || !ratelimit.FitsFairShare(added.cost, sender.queuedBytes, i.queuedBytes, limit) {
 		return false
 	}
-	firm, _ := types.FindTransferFirm(batch.Bytes)
-	lane := sender.firmItems[firm]
-	if lane == nil {
-		lane = &item{sender: sender, tree: noTree, firm: firm}
-		sender.firmItems[firm] = lane
-		i.addItem(lane)
+	sender.queuedBytes += added.cost
+	i.queuedBytes += added.cost
+	if sender.items = append(sender.items, added); len(sender.items) == 1 {
+		i.ready = append(i.ready, sender)
 	}
-	lane.batches, lane.cost = append(lane.batches, batch), lane.cost+len(batch.Bytes)
 	return true
 }
 
@@ -151,21 +111,15 @@ func (i *inbox) pushPooled(peer transport.PeerID, batch broadcast.Batch, now tim
 func (i *inbox) takeItems(targetBytes int, now time.Duration) (items []item) {
 	for takenBytes := 0; takenBytes < targetBytes && len(i.ready) > 0; {
 		sender := i.ready[0]
-		first, isThrottled := sender.items[0], sender.isThrottled(now)
+		first, isThrottled := &sender.items[0], sender.isThrottled(now)
 		if !isThrottled {
 			prefix, jobBytes := first.takePrefix()
-			if items, takenBytes = append(items, prefix), takenBytes+jobBytes; sender.isRelay {
-				for _, batch := range prefix.batches {
-					i.releaseSpace(first, len(batch.Bytes))
-				}
-			}
+			items, takenBytes = append(items, prefix), takenBytes+jobBytes
 		}
 		if isThrottled || len(first.batches) == 0 {
-			i.releaseSpace(first, first.cost)
-			delete(sender.firmItems, first.firm)
-			sender.items[0], sender.items = nil, sender.items[1:]
-		} else if sender.isRelay {
-			sender.items = append(sender.items[1:], first)
+			sender.queuedBytes -= first.cost
+			i.queuedBytes -= first.cost
+			*first, sender.items = item{}, sender.items[1:]
 		}
 		if i.ready = i.ready[1:]; len(sender.items) > 0 {
 			i.ready = append(i.ready, sender)

@@ -6,7 +6,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/flowcontrol"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -20,15 +19,11 @@ const (
 	// offerSlack is the proposer's time to verify an offered batch, beside one and a half round trips to get it.
 	offerSlack    = 120 * time.Millisecond
 	offerInterval = 100 * time.Millisecond
-	// passDuration is how long after the due time an undecided round keeps looking for overdue batches.
-	passDuration = 2 * time.Second
 	// OfferTime bounds the time from the start of a pass to its offer. A proposer after round 0 waits for that.
 	OfferTime = 40 * time.Millisecond
 	// A block that is more than 1/fullBlockDivisor full owes each firm only that part of an equal share, because an honest
 	// proposer that started late streams no more.
 	fullBlockDivisor = 3
-	// A block that is more than 1/largeBlockDivisor full may omit half of what a firm has waiting.
-	largeBlockDivisor = 8
 	// In a backlog everything is overdue, and verifying and offering it all would overload every validator and the proposer.
 	// So a round examines at most maxExaminedBatches of each source, and starts no pass after maxRoundBatches in all.
 	maxExaminedBatches = 128
@@ -53,7 +48,6 @@ type Round struct {
 	IsOverloaded bool
 	// MaxBlockBytes is divided equally between FirmCount firms. A FirmCount of 0 turns the rule off, as in a follower.
 	MaxBlockBytes, FirmCount int
-	Allocation               flowcontrol.Allocation
 }
 
 // inclusionState is the voter's side of the rule in one round.
@@ -64,7 +58,7 @@ type inclusionState struct {
 	cutTime time.Duration
 	// firstPassTime is when this node first looks for overdue batches, and proposalTime is 0 until the proposal arrives.
 	firstPassTime, proposalTime time.Duration
-	hasBlock                    bool
+	hasPassed                   bool
 	// streamedCosts holds each firm's part of the slices so far, and examinedCosts what each source was trusted with.
 	streamedCosts  map[types.FirmID]int
 	examinedCosts  map[sourceFirm]int
@@ -97,7 +91,7 @@ func (s *inclusionState) getLead() time.Duration { return offerSlack + s.roundTr
 func (m *Mempool) startInclusion(round Round) {
 	roundTrip, isConnected := m.config.Network.GetRoundTrip(round.Proposer)
 	previous := m.inclusion
-	if m.inclusion = nil; !isConnected || round.FirmCount == 0 || round.IsOverloaded || m.config.Broadcast.IsFlooded() || round.Number >= schedule.FirstUnfilteredRound {
+	if m.inclusion = nil; !isConnected || round.FirmCount == 0 || round.IsOverloaded || round.Number >= schedule.FirstUnfilteredRound {
 		return
 	}
 	now := m.config.Loop.GetMonotonicTime()
@@ -121,8 +115,8 @@ func (m *Mempool) startInclusion(round Round) {
 func (m *Mempool) runOfferPasses(state *inclusionState) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	// An offer at or after the due time binds a late proposer, or the next height's.
-	if now := m.config.Loop.GetMonotonicTime(); m.inclusion == state && now < state.cutTime+passDuration {
+	// An offer at or after the due time matters only if the proposer is late.
+	if now := m.config.Loop.GetMonotonicTime(); m.inclusion == state && (state.proposalTime == 0 || !state.hasPassed) && now < state.cutTime+time.Second {
 		m.findOverdueBatches(state, now)
 		m.config.Loop.PostAfter(offerInterval, func() { m.runOfferPasses(state) })
 	}
@@ -130,7 +124,7 @@ func (m *Mempool) runOfferPasses(state *inclusionState) {
 
 // findOverdueBatches starts a pass for the batches that were overdue at passTime.
 func (m *Mempool) findOverdueBatches(state *inclusionState, passTime time.Duration) {
-	if len(state.isExamined) >= maxRoundBatches {
+	if state.hasPassed = true; len(state.isExamined) >= maxRoundBatches {
 		return
 	}
 	m.config.Broadcast.VisitUnordered(passTime-overdueAge-state.roundTrip, func(peer transport.PeerID, batches []broadcast.Batch) {
@@ -150,7 +144,7 @@ func (s *inclusionState) selectUnexamined(peer transport.PeerID, batches []broad
 	var firms []types.FirmID
 	candidates := map[types.FirmID][]broadcast.Batch{}
 	for _, batch := range batches {
-		if firm, isTransfer := types.FindTransferFirm(batch.Bytes); isTransfer && len(candidates[firm]) < limit && !s.isExamined[batch.Key] && !s.Allocation.IsBacklogged(firm) {
+		if firm, isTransfer := types.FindTransferFirm(batch.Bytes); isTransfer && len(candidates[firm]) < limit && !s.isExamined[batch.Key] {
 			if candidates[firm] == nil {
 				firms = append(firms, firm)
 			}
@@ -207,28 +201,18 @@ func (m *Mempool) sendAdvanceOffers(state *inclusionState) {
 	}
 }
 
-// HandleProposal reports that the current round's new block has been proposed.
-func (m *Mempool) HandleProposal(height types.Height) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.forwarder.isDecidingLargeBlock = max(m.streamedCost, m.forwarder.previousCost) > minLargeBlockCost
-	if state := m.inclusion; state != nil && state.Height == height && state.proposalTime == 0 {
-		state.proposalTime = m.config.Loop.GetMonotonicTime()
-	}
-}
-
-// HandleProposedBlock reports that this block is in hand, and returns the time to wait before OmitsTransfers. A block that
-// precedes the first offer is judged by what could have been offered before its prevote, which is not before tokenTime.
-func (m *Mempool) HandleProposedBlock(height types.Height, tokenTime time.Duration) time.Duration {
+// HandleProposal reports that the current round's new block has been proposed, and returns the time to wait before
+// OmitsTransfers. A proposal that precedes the first offer is judged by what could have been offered in time.
+func (m *Mempool) HandleProposal(height types.Height) time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	state := m.inclusion
-	if state == nil || state.Height != height || state.hasBlock {
+	if state == nil || state.Height != height || state.proposalTime > 0 {
 		return 0
 	}
 	now := m.config.Loop.GetMonotonicTime()
-	if state.hasBlock = true; now < state.firstPassTime {
-		m.findOverdueBatches(state, min(now, max(now, tokenTime)-state.getLead()))
+	if state.proposalTime = now; now < state.firstPassTime {
+		m.findOverdueBatches(state, now-state.getLead())
 		return OfferTime
 	}
 	if state.cutTime < state.firstPassTime+OfferTime+state.getLead() {
@@ -287,18 +271,10 @@ func (m *Mempool) OmitsTransfers(block *types.Block) bool {
 	}
 	// The proposer of a large block is busy, and verifies later.
 	lastOfferTime -= time.Duration(totalCost) * time.Second / 2 / time.Duration(state.MaxBlockBytes)
-	// A delayed proposer backdates its block to precede a deadline in it, but defers batches by its clock.
-	proposerTime := max(block.Header.Payload.Time, m.config.Loop.GetWallTime())
-	// A proposer that lags omits the newest batches of every firm. Building a large block again would delay them more than
-	// the next height does, so it is refused only if a firm has less in it than it omits.
-	isLarge, omittedCosts := totalCost > state.MaxBlockBytes/largeBlockDivisor, map[types.FirmID]int{}
 	for _, offered := range offers {
-		batch, firm := offered.batch, offered.batch.Signers[0].Firm
-		if offered.time <= lastOfferTime && !isIncluded[batch.ID] && firmCosts[firm]+getCost(batch) <= share &&
-			m.config.CheckBatch(batch) == nil && !m.config.IsDeferred(batch, proposerTime) {
-			if omittedCosts[firm] += getCost(batch); !isLarge || omittedCosts[firm] > firmCosts[firm] {
-				return true
-			}
+		if batch := offered.batch; offered.time <= lastOfferTime && !isIncluded[batch.ID] &&
+			firmCosts[batch.Signers[0].Firm]+getCost(batch) <= share && m.config.CheckBatch(batch) == nil {
+			return true
 		}
 	}
 	return false

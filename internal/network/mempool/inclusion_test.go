@@ -30,8 +30,7 @@ func (c *testCluster) countRefusals(batches ...*types.Batch) (refusalCount int) 
 	block := &types.Block{Header: types.Header{Context: types.Context{Height: c.nodes[0].height + 1}}, Slices: []*types.Slice{{Batches: batches}}}
 	var delay time.Duration
 	for _, node := range c.nodes {
-		node.HandleProposal(block.GetHeight())
-		delay = max(delay, node.HandleProposedBlock(block.GetHeight(), 0))
+		delay = max(delay, node.HandleProposal(block.GetHeight()))
 	}
 	c.scheduler.RunFor(delay)
 	for _, node := range c.nodes {
@@ -88,30 +87,6 @@ func TestOmissionOfAnInvalidBatchOrBeyondAShareIsAccepted(t *testing.T) {
 	shareCount := int(types.NewDefaultParameters().MaxBlockBytes) / testFirmCount / getCost(flood[0])
 	if cluster.countRefusals(flood[:shareCount]...) != 0 || cluster.countRefusals(flood[:1]...) == 0 {
 		t.Errorf("a block with %d of a firm's batches is refused, or one with a single batch is not", shareCount)
-	}
-}
-
-func TestRulePausesWhileThePoolIsFlooded(t *testing.T) {
-	for batchCount, expectedCount := range map[int]int{10: 7, 200: 0} {
-		cluster := newVotingCluster(t)
-		cluster.submitBatches(cluster.getNode(1), newBatches(1, 0, 0, 1, 1)...)
-		// An honest entry node sends less than this, so the roots relay the batches themselves.
-		for index := range batchCount {
-			batch := broadcast.NewBatch(newBatches(types.FirmID(2+index%20), 0, index, 1, 1000)[0].Bytes)
-			for _, node := range cluster.nodes {
-				if node.overlay.GetTopology().RootTrees.Contains(batch.Key.GetTree()) {
-					node.broadcast.Relay(batch.Key.GetTree(), []broadcast.Batch{batch})
-				}
-			}
-		}
-		cluster.scheduler.RunFor(2 * time.Second)
-		cluster.commitBlock()
-		cluster.scheduler.RunFor(100 * time.Millisecond)
-		cluster.commitBlock()
-		cluster.scheduler.RunFor(time.Second)
-		if count := cluster.countRefusals(); count != expectedCount {
-			t.Errorf("with %d batches left in the pool, %d validators refuse an empty block, expected %d", batchCount, count, expectedCount)
-		}
 	}
 }
 
@@ -178,34 +153,5 @@ func TestLaggingProposerKeepsAnOfferedBatchThatArrivesAfterItsNextCommit(t *test
 	cluster.runUntilIdle()
 	if taken := proposer.TakeBatches(2, 0, unlimited, unlimited); proposer.height != 1 || len(taken) != 1 {
 		t.Errorf("at height %d the proposer takes %d batches, expected 1 and 1", proposer.height, len(taken))
-	}
-}
-
-func TestBatchThatEchoesToItsEntryNodeAloneBindsTheProposer(t *testing.T) {
-	cluster, batches := newVotingCluster(t), newBatches(1, 0, 0, 1, 10)
-	entry := cluster.nodes[cluster.getNode(1)].endpoint
-	cluster.isDropped = func(message *simnet.Message) bool {
-		return message.Channel == transport.Broadcast && message.To != entry && message.From != entry
-	}
-	cluster.scheduler.RunFor(450 * time.Millisecond)
-	cluster.submitBatches(cluster.getNode(1), batches...)
-	cluster.scheduler.RunFor(550 * time.Millisecond)
-	if count := cluster.countRefusals(); count != 7 {
-		t.Errorf("%d validators refuse an empty block, expected 7", count)
-	}
-}
-
-func TestLargeBlockMayOmitLessOfAFirmThanItHolds(t *testing.T) {
-	cluster, batches := newVotingCluster(t), newBatches(1, 0, 0, 4, 10)
-	cluster.submitBatches(cluster.getNode(1), batches...)
-	cluster.scheduler.RunFor(2 * time.Second)
-	filling := newBatches(2, 0, 0, 50, 1000)
-	for includedCount, isRefused := range map[int]bool{0: true, 1: true, 3: false} {
-		if count := cluster.countRefusals(slices.Concat(filling, batches[:includedCount])...); (count > 0) != isRefused {
-			t.Errorf("%d validators refuse a large block with %d of a firm's 4 batches", count, includedCount)
-		}
-	}
-	if cluster.countRefusals(batches[:3]...) == 0 {
-		t.Error("no validator refuses a small block with 3 of a firm's 4 batches")
 	}
 }

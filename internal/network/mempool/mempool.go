@@ -15,7 +15,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/flowcontrol"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -55,15 +54,11 @@ type Config struct {
 	Self      transport.PeerID
 	Overlay   *overlay.Overlay
 	Broadcast *broadcast.Service
-	// Shares may be nil.
-	Shares *flowcontrol.Shares
 	// VerifyBatches is signatures.Verifier.VerifyBatches.
 	VerifyBatches func([]*types.Batch) (invalidIndexes []int)
 	// CheckBatch reports why the next block cannot include a batch. It must be thread-safe and
 	// must not call the Mempool.
 	CheckBatch func(*types.Batch) error
-	// IsDeferred is chain.State.IsDeferred. By default no batch is deferred.
-	IsDeferred func(batch *types.Batch, blockTime types.Time) bool
 	// MaxSubmittedBytes bounds the batches submitted to this node. The default is 48 MiB.
 	MaxSubmittedBytes int
 	// MaxReceivedBytes bounds the verified batches forwarded to this node, and separately the
@@ -86,10 +81,6 @@ type Mempool struct {
 	firmQueues                                  []*firmQueue
 	submittedBytes, receivedBytes, relayedBytes int
 
-	allocation flowcontrol.Allocation
-	// streamedCost sums the slices of the current round so far.
-	streamedCost int
-
 	proposal  proposalPosition
 	forwarder forwarder
 	inbox     inbox
@@ -100,9 +91,6 @@ type Mempool struct {
 
 // New returns an empty Mempool.
 func New(config Config) *Mempool {
-	if config.IsDeferred == nil {
-		config.IsDeferred = func(*types.Batch, types.Time) bool { return false }
-	}
 	if config.MaxSubmittedBytes <= 0 {
 		config.MaxSubmittedBytes = defaultMaxSubmittedBytes
 	}

@@ -21,8 +21,6 @@ type Statistics struct {
 	// CommitCount counts the calls of HandleCommit.
 	CommitCount uint64
 
-	// BlockCostLimit is the highest cost of a block in the current round.
-	BlockCostLimit                                 int
 	PendingBatches                                 int
 	SubmittedBytes, ReceivedBytes, UnverifiedBytes int
 }
@@ -32,7 +30,7 @@ func (m *Mempool) GetStatistics() Statistics {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	statistics := m.statistics
-	statistics.PendingBatches, statistics.BlockCostLimit = len(m.entries), m.allocation.BlockCost
+	statistics.PendingBatches = len(m.entries)
 	statistics.SubmittedBytes, statistics.ReceivedBytes, statistics.UnverifiedBytes = m.submittedBytes, m.receivedBytes, m.inbox.queuedBytes
 	return statistics
 }
@@ -41,7 +39,6 @@ var (
 	batchesMetric         = prometheus.NewDesc("zuvaro_mempool_batches_total", "Batches by event.", []string{"event"}, nil)
 	droppedMessagesMetric = prometheus.NewDesc("zuvaro_mempool_dropped_messages_total", "Dropped forward messages by cause.", []string{"cause"}, nil)
 	pendingBatchesMetric  = prometheus.NewDesc("zuvaro_mempool_pending_batches", "Verified batches that are stored.", nil, nil)
-	blockCostLimitMetric  = prometheus.NewDesc("zuvaro_block_cost_limit_bytes", "Highest cost of a block that this node expects to be decided in time.", nil, nil)
 	queuedBytesMetric     = prometheus.NewDesc("zuvaro_mempool_queued_bytes", "Bytes charged to each queue.", []string{"queue"}, nil)
 )
 
@@ -69,7 +66,6 @@ func (m *Mempool) Collect(metrics chan<- prometheus.Metric) {
 	emitCounter(batchesMetric, statistics.ExpiredBatches, "expired")
 	emitCounter(droppedMessagesMetric, statistics.DroppedMessages, "queue_full")
 	emitCounter(droppedMessagesMetric, statistics.InvalidMessages, "invalid")
-	emitGauge(blockCostLimitMetric, statistics.BlockCostLimit)
 	emitGauge(pendingBatchesMetric, statistics.PendingBatches)
 	emitGauge(queuedBytesMetric, statistics.SubmittedBytes, "submitted")
 	emitGauge(queuedBytesMetric, statistics.ReceivedBytes, "received")

@@ -5,16 +5,18 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/flowcontrol"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// signatureCostBytes also covers the fixed memory of an entry.
-const signatureCostBytes = flowcontrol.SignatureCostBytes
+// signatureCostBytes makes one signature as expensive as its share of a default block:
+// 16 MiB / 65,536 signatures. It also covers the fixed memory of an entry.
+const signatureCostBytes = 256
 
 // getCost returns the size of batch in the unit of all limits and shares of this package.
-func getCost(batch *types.Batch) int { return flowcontrol.GetBatchCost(batch) }
+func getCost(batch *types.Batch) int {
+	return batch.GetWeight() + signatureCostBytes*len(batch.Signers)
+}
 
 // entry is a batch with verified signatures.
 type entry struct {
@@ -29,8 +31,6 @@ type entry struct {
 	isIncluded bool
 	// expiryTime applies unless the batch is submitted.
 	expiryTime time.Duration
-	// isDirect says that an entry node has sent the batch to this node as a proposer, and no tree has brought it yet.
-	isDirect bool
 	// relayedTrees holds the trees down which this node has relayed a peer's copy of the batch.
 	relayedTrees overlay.TreeSet
 	// takeGeneration is the proposal's generation in which TakeBatches consumed the batch, or 0.
@@ -47,7 +47,7 @@ func (e *entry) isInFlight() bool { return e.dispatch.attemptCount > 0 && !e.isI
 
 // markIncluded acknowledges a forwarded batch, which opens its firm's window.
 func (e *entry) markIncluded() {
-	if e.acknowledge(); e.isInFlight() {
+	if e.isInFlight() {
 		e.isIncluded = true
 		e.queue.includedBytes += getCost(e.batch)
 		e.queue.inFlightBytes -= getCost(e.batch)
@@ -66,15 +66,12 @@ type firmQueue struct {
 
 	// takeIndex is the cursor of TakeBatches in all, and takenBytes the firm's share of the proposal.
 	takeIndex, takenBytes int
-	// takenDirectBytes is the part of takenBytes that was direct.
-	takenDirectBytes int
-	hasSkippedEntry  bool
+	hasSkippedEntry       bool
 
 	// forwardIndex is the cursor of the forwarder in submitted.
 	forwardIndex int
 	// inFlightBytes are forwarded and not yet seen in a slice.
 	inFlightBytes int
-	echoWindow    echoWindow
 	// includedBytes counts the submitted batches seen in slices since the last commit, and
 	// previousIncludedBytes those of the height before.
 	includedBytes, previousIncludedBytes int
@@ -109,7 +106,6 @@ func (m *Mempool) compactQueues() {
 		queue.takeIndex, queue.forwardIndex = 0, 0
 		for _, pending := range queue.all {
 			if pending.isRemoved {
-				pending.acknowledge()
 				delete(m.entries, pending.batch.ID)
 				delete(m.entriesByKey, pending.key)
 				continue

@@ -2,11 +2,11 @@ package mempool
 
 import (
 	"errors"
-	"math"
 	"math/bits"
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
@@ -22,10 +22,7 @@ const (
 	// maxHeightsAhead is how far above this node's last commit a received batch's checked height may be.
 	maxHeightsAhead = 4
 	// maxRelayedBytes bounds, for each tree of which this node is a root, the uncommitted batches that it has relayed.
-	maxRelayedBytes = 16 << 20
-	// While blocks are full, the roots relay what relayedBlockCount blocks take from a firm, and a proposer verifies
-	// what verifiedBlockCount blocks do.
-	relayedBlockCount, verifiedBlockCount = 4, 2
+	maxRelayedBytes = 8 << 20
 	// receivedLifetime is how long a batch of a peer is kept. It is below the pool's, so that a root relays it again
 	// when the entry node sends it again.
 	receivedLifetime = broadcast.PoolLifetime / 2
@@ -44,8 +41,6 @@ type receivedBatch struct {
 	decoded *types.Batch
 }
 
-func (b *receivedBatch) isDirect() bool { return b.tree == noTree && !b.sender.isRelay }
-
 // HandleMessage queues the message of an entry node for verification in the background. It drops the message if the
 // share of peer is full, or if this node is neither the root nor the proposer that peer takes it for.
 func (m *Mempool) HandleMessage(peer transport.PeerID, payload []byte) {
@@ -56,10 +51,7 @@ func (m *Mempool) HandleMessage(peer transport.PeerID, payload []byte) {
 		tree = overlay.Tree(payload[1])
 	}
 	if tree != noTree || m.isAboutToPropose {
-		if !m.inbox.pushMessage(peer, tree, payload, m.config.Loop.GetMonotonicTime(), m.config.MaxReceivedBytes) {
-			m.statistics.DroppedMessages++
-		}
-		m.startVerification()
+		m.pushItem(source{peer: peer}, item{tree: tree, payload: payload, cost: len(payload)})
 	}
 }
 
@@ -77,19 +69,27 @@ func (m *Mempool) HandlePooledBatches(peer transport.PeerID, batches []broadcast
 
 // verifyPooledBatches queues the batches that are not stored, and passes the entries of the others to visitStored. It requires m.mutex.
 func (m *Mempool) verifyPooledBatches(peer transport.PeerID, batches []broadcast.Batch, visitStored func(*entry)) {
-	now, hasDropped := m.config.Loop.GetMonotonicTime(), false
-	for _, batch := range batches {
+	next, expiryTime := item{tree: noTree}, m.config.Loop.GetMonotonicTime()+receivedLifetime
+	for index, batch := range batches {
 		if known := m.entriesByKey[batch.Key]; known != nil {
-			known.expiryTime, known.isDirect = now+receivedLifetime, false
+			known.expiryTime = expiryTime
 			visitStored(known)
-		} else if !m.inbox.pushPooled(peer, batch, now, m.config.MaxReceivedBytes) {
-			hasDropped = true
+		} else {
+			next.batches, next.cost = append(next.batches, batch), next.cost+len(batch.Bytes)
+		}
+		if next.cost >= targetMessageBytes || (next.cost > 0 && index == len(batches)-1) {
+			m.pushItem(source{peer: peer, isRelay: true}, next)
+			next = item{tree: noTree}
 		}
 	}
-	if hasDropped {
+}
+
+func (m *Mempool) pushItem(from source, added item) {
+	if m.inbox.push(from, added, m.config.Loop.GetMonotonicTime(), m.config.MaxReceivedBytes) {
+		m.startVerification()
+	} else {
 		m.statistics.DroppedMessages++
 	}
-	m.startVerification()
 }
 
 // startVerification verifies the next items together. Items accumulate while the jobs
@@ -138,9 +138,6 @@ func (m *Mempool) decodeBatches(received []receivedBatch) (kept []receivedBatch)
 			continue
 		}
 		if !isKnown {
-			if m.exceedsBacklog(&next) {
-				continue
-			}
 			var err error
 			if next.decoded, err = types.DecodeBatch(next.Bytes); err != nil {
 				m.muteSource(next.sender)
@@ -153,34 +150,6 @@ func (m *Mempool) decodeBatches(received []receivedBatch) (kept []receivedBatch)
 		isSeen[next.Key], kept = true, append(kept, next)
 	}
 	return kept
-}
-
-// exceedsBacklog reports whether the firm that a batch names has more waiting here than the next blocks will take.
-func (m *Mempool) exceedsBacklog(received *receivedBatch) bool {
-	firm, isTransfer := types.FindTransferFirm(received.Bytes)
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	queue := m.firms[firm]
-	if !isTransfer || queue == nil || m.hasBacklogSpace(queue, received.tree) {
-		return false
-	}
-	if m.removeInadmissible(queue); m.hasBacklogSpace(queue, received.tree) {
-		return false
-	}
-	m.statistics.DroppedBatches++
-	return true
-}
-
-func (m *Mempool) hasBacklogSpace(queue *firmQueue, tree overlay.Tree) bool {
-	firmCost := m.allocation.GetFirmCost(queue.firm)
-	if tree == noTree {
-		return queue.receivedBytes < verifiedBlockCount*firmCost
-	}
-	return queue.relayedBytes < relayedBlockCount*firmCost*m.countRootTrees()/overlay.TreeCount
-}
-
-func (m *Mempool) countRootTrees() int {
-	return bits.OnesCount8(uint8(m.config.Overlay.GetTopology().RootTrees))
 }
 
 // checkAdmission reports whether the next blocks can include a decoded batch and its firm has space, and charges its source if not.
@@ -197,8 +166,8 @@ func (m *Mempool) checkAdmission(received *receivedBatch) bool {
 	if err == nil {
 		m.statistics.DroppedBatches++
 	}
-	// A relay cannot know what a block has just taken, or how much space this node has.
-	if !received.sender.isRelay || (err != nil && !errors.Is(err, chain.ErrBatchCommitted)) {
+	// A relay cannot know what a block has just taken.
+	if !received.sender.isRelay || !errors.Is(err, chain.ErrBatchCommitted) {
 		received.sender.chargeWaste(m.config.Loop.GetMonotonicTime(), len(received.Bytes))
 	}
 	return false
@@ -207,21 +176,12 @@ func (m *Mempool) checkAdmission(received *receivedBatch) bool {
 // hasReceivedSpace keeps space for the batches that the next block can take. Voters refuse a block that omits one, so a
 // firm that could fill its share with others would cost an honest proposer its round.
 func (m *Mempool) hasReceivedSpace(received *receivedBatch) bool {
-	batch, limit := received.decoded, min(m.config.MaxReceivedBytes, (verifiedBlockCount+1)*m.getBlockCostLimit())
-	maxFirmBytes, divisor := math.MaxInt, 1
-	// Every batch is early for a root that lags, so a root keeps more of them.
-	if isEarly := batch.CheckedHeight > m.committedHeight; isEarly && received.tree == noTree {
-		divisor = 4
-	} else if isEarly || received.isDirect() {
-		divisor = 2
-	}
-	if limit /= divisor; divisor > 1 && received.tree == noTree {
-		maxFirmBytes = verifiedBlockCount * m.allocation.GetFirmCost(batch.Signers[0].Firm) / divisor
+	batch, limit := received.decoded, m.config.MaxReceivedBytes
+	if batch.CheckedHeight > m.committedHeight {
+		limit /= 2
 	}
 	fitsShare := func() bool {
-		queue, cost := m.getFirmQueue(batch), getCost(batch)
-		return m.hasBacklogSpace(queue, received.tree) && queue.receivedBytes+cost <= maxFirmBytes &&
-			m.allocation.FitsBuffer(queue.firm, cost, queue.receivedBytes, m.receivedBytes, limit)
+		return ratelimit.FitsFairShare(getCost(batch), m.getFirmQueue(batch).receivedBytes, m.receivedBytes, limit)
 	}
 	if !fitsShare() {
 		m.removeInadmissible(m.getFirmQueue(batch))
@@ -247,8 +207,8 @@ func (m *Mempool) removeInadmissible(queue *firmQueue) {
 }
 
 func (m *Mempool) hasRelaySpace(queue *firmQueue, batch *types.Batch) bool {
-	limit := min(maxRelayedBytes, relayedBlockCount*m.getBlockCostLimit()/overlay.TreeCount) * m.countRootTrees()
-	return m.allocation.FitsBuffer(queue.firm, getCost(batch), queue.relayedBytes, m.relayedBytes, limit)
+	limit := maxRelayedBytes * bits.OnesCount8(uint8(m.config.Overlay.GetTopology().RootTrees))
+	return ratelimit.FitsFairShare(getCost(batch), queue.relayedBytes, m.relayedBytes, limit)
 }
 
 // verifyBatches drops the decoded batches that have an invalid signature.
@@ -289,7 +249,7 @@ func (m *Mempool) admitBatches(verified []receivedBatch) {
 		stored := m.entriesByKey[received.Key]
 		if stored == nil && received.decoded != nil && m.entries[received.decoded.ID] == nil && m.hasReceivedSpace(&received) {
 			stored = m.addEntry(received.decoded, received.Key)
-			stored.expiryTime, stored.isDirect = now+receivedLifetime, received.isDirect()
+			stored.expiryTime = now + receivedLifetime
 			stored.queue.receivedBytes += getCost(stored.batch)
 			m.receivedBytes += getCost(stored.batch)
 			m.statistics.ReceivedBatches++
@@ -297,12 +257,8 @@ func (m *Mempool) admitBatches(verified []receivedBatch) {
 				continue
 			}
 		}
-		if stored != nil && !received.isDirect() {
-			stored.isDirect = false
-		}
 		if stored != nil && received.tree != noTree && m.markRelayed(stored, received.tree) {
 			relayed[received.tree] = append(relayed[received.tree], stored.getBroadcastBatch())
-			m.config.Shares.Refund(received.sender.peer, len(received.Bytes))
 		} else if !received.sender.isRelay {
 			received.sender.chargeWaste(now, len(received.Bytes))
 		}
@@ -322,7 +278,7 @@ func (m *Mempool) markRelayed(stored *entry, tree overlay.Tree) bool {
 		return false
 	}
 	if stored.relayedTrees == 0 {
-		if !m.hasRelaySpace(stored.queue, stored.batch) || !m.hasBacklogSpace(stored.queue, tree) {
+		if !m.hasRelaySpace(stored.queue, stored.batch) {
 			return false
 		}
 		stored.queue.relayedBytes += getCost(stored.batch)

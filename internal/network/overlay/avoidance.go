@@ -10,8 +10,6 @@ const (
 	// A parent that fails is avoided for minAvoidance, and four times as long at each repeat, up to maxAvoidance.
 	minAvoidance = 30 * time.Second
 	maxAvoidance = 30 * time.Minute
-	// A parent that relays nothing is not merely slow, and minSilentAvoidance applies instead.
-	minSilentAvoidance = 8 * time.Minute
 )
 
 // avoidance is a local choice, and no accusation: the peer may have had a faulty parent itself.
@@ -24,46 +22,19 @@ func (a *avoidance) isActive(now time.Duration) bool { return now < a.endTime }
 // AvoidParent makes this node choose other parents than id for a time.
 func (o *Overlay) AvoidParent(id transport.PeerID) {
 	o.config.Loop.Post(func() {
-		o.avoidPeer(id, minAvoidance)
-		o.updateTopology()
-	})
-}
-
-// AvoidSilentParent avoids id for longer, and the other validators of its firm too, unless that is this node's firm. Each of
-// them would otherwise cost a further height as the next parent.
-func (o *Overlay) AvoidSilentParent(id transport.PeerID) {
-	o.config.Loop.Post(func() {
-		o.avoidPeer(id, minSilentAvoidance)
-		if firm := o.getFirm(id); firm != o.getFirm(o.config.Self) {
-			for _, validator := range o.view.Validators.GetValidators() {
-				if validator.Firm == firm {
-					o.avoidPeer(validator.NodeKey, minSilentAvoidance)
-				}
-			}
+		now, avoided := o.config.Loop.GetMonotonicTime(), &o.getPeer(id).avoidance
+		if avoided.isActive(now) {
+			return
 		}
+		if now > avoided.endTime+maxAvoidance {
+			avoided.duration = 0
+		}
+		avoided.duration = min(max(4*avoided.duration, minAvoidance), maxAvoidance)
+		avoided.endTime = now + avoided.duration
+		o.limitAvoidedPeers(now)
+		o.counters.avoidedParents.Add(1)
 		o.updateTopology()
 	})
-}
-
-func (o *Overlay) getFirm(id transport.PeerID) string {
-	if index, isValidator := o.view.Validators.FindNodeKey(id); isValidator {
-		return o.view.Validators.GetValidator(index).Firm
-	}
-	return ""
-}
-
-func (o *Overlay) avoidPeer(id transport.PeerID, minDuration time.Duration) {
-	now, avoided := o.config.Loop.GetMonotonicTime(), &o.getPeer(id).avoidance
-	if avoided.isActive(now) {
-		return
-	}
-	if now > avoided.endTime+maxAvoidance {
-		avoided.duration = 0
-	}
-	avoided.duration = min(max(4*avoided.duration, minDuration), maxAvoidance)
-	avoided.endTime = now + avoided.duration
-	o.limitAvoidedPeers(now)
-	o.counters.avoidedParents.Add(1)
 }
 
 // limitAvoidedPeers keeps the avoided peers to half of the set, so that a node whose own links are at fault does not

@@ -23,8 +23,6 @@ const (
 	minUpdateInterval = 20 * time.Millisecond
 	// refreshInterval is the period at which round trips are read again, and one peer is told this node's roles again.
 	refreshInterval = time.Second
-	// In a set above transport.MaxDirectFanout, whose links are mostly idle, only every largeSetRefreshFactor-th refresh does.
-	largeSetRefreshFactor = 16
 )
 
 // Tree is the index of a tree.
@@ -171,9 +169,7 @@ func (o *Overlay) refreshTopology() {
 	if o.updateTopology(); o.view == nil {
 		return
 	}
-	if o.refreshCount++; len(o.ranking) > transport.MaxDirectFanout && (o.refreshCount+int(o.config.Self[2]))%largeSetRefreshFactor != 0 {
-		return
-	}
+	o.refreshCount++
 	if next := o.peers[(o.refreshCount+int(o.config.Self[0])<<8+int(o.config.Self[1]))%len(o.peers)]; next.isConnected {
 		o.sendRoles(next, next.sent)
 	}

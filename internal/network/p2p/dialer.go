@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"net"
-	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
@@ -28,9 +26,6 @@ const (
 	// After a start, the second dialer of a pair waits at least minDialDeferral and at most maxDialDeferral.
 	minDialDeferral = 100 * time.Millisecond
 	maxDialDeferral = 2 * time.Second
-	// pacedDialInterval separates the other dials of a node with more than transport.MaxDirectFanout peers. Handshakes on a
-	// saturated machine time out, and leave round trips that the relay trees take for distance.
-	pacedDialInterval = 30 * time.Millisecond
 )
 
 // peerState is the dial schedule of a listed peer. It is guarded by Network.mutex.
@@ -85,7 +80,6 @@ func (n *Network) startDueDials(ctx context.Context, now time.Time) (wakeTime ti
 	}
 	var oldestFailed *peerState
 	var oldestFailedID transport.PeerID
-	var due []transport.PeerID
 	for id, state := range n.peers {
 		switch {
 		case state.address == "" || state.isDialing || n.links[id] != nil:
@@ -98,15 +92,8 @@ func (n *Network) startDueDials(ctx context.Context, now time.Time) (wakeTime ti
 		case n.isDialDeferred(id, now):
 			wakeAt(now.Add(minDialDeferral))
 		default:
-			due = append(due, id)
+			n.startDial(ctx, id, state)
 		}
-	}
-	started := n.paceDials(due, now)
-	for _, id := range started {
-		n.startDial(ctx, id, n.peers[id])
-	}
-	if len(started) < len(due) {
-		wakeAt(n.nextPacedDial)
 	}
 	if oldestFailed != nil {
 		if oldestFailed.dialTime.After(now) {
@@ -120,29 +107,6 @@ func (n *Network) startDueDials(ctx context.Context, now time.Time) (wakeTime ti
 		wakeAt(n.nextBudgetedDial)
 	}
 	return wakeTime, isPending
-}
-
-// paceDials returns those of due that may be dialed now. It requires n.mutex.
-func (n *Network) paceDials(due []transport.PeerID, now time.Time) []transport.PeerID {
-	if len(n.peers) <= transport.MaxDirectFanout {
-		return due
-	}
-	if len(due) == 0 || n.nextPacedDial.After(now) {
-		return nil
-	}
-	n.nextPacedDial = now.Add(pacedDialInterval)
-	index := max(slices.IndexFunc(due, func(id transport.PeerID) bool { return isFirstDialer(n.self, id) }), 0)
-	return due[index : index+1]
-}
-
-// drawPacedPeriod returns 0, or in a large set about the time to dial every peer. If each peer redials a slow node that
-// seldom, it gets handshakes no faster than it would start them. It requires n.mutex.
-func (n *Network) drawPacedPeriod() time.Duration {
-	if len(n.peers) <= transport.MaxDirectFanout {
-		return 0
-	}
-	period := time.Duration(len(n.peers)) * pacedDialInterval
-	return period/2 + rand.N(period)
 }
 
 // isFirstDialer is true for exactly one node of each pair, and for about half of the peers of each node.
@@ -183,14 +147,14 @@ func (n *Network) finishDial(state *peerState, address string, err error) {
 	defer n.mutex.Unlock()
 	state.isDialing = false
 	if err != nil && state.address == address && !errors.Is(err, context.Canceled) {
-		state.dialTime, state.hasFailed = time.Now().Add(max(redialDelay, n.drawPacedPeriod())), true
+		state.dialTime, state.hasFailed = time.Now().Add(redialDelay), true
 	}
 }
 
 // startDialBurst gives every failed peer one immediate attempt. A connect in progress is replaced,
 // because it waits for a retransmission. It requires n.mutex.
 func (n *Network) startDialBurst(now time.Time) {
-	if now.Sub(n.lastRedialBurst) < max(minBurstInterval, n.drawPacedPeriod()) {
+	if now.Sub(n.lastRedialBurst) < minBurstInterval {
 		return
 	}
 	n.lastRedialBurst = now

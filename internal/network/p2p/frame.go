@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/flowcontrol"
 )
 
 // A frame is: channel (1 byte) | bytes of the message that remain, this frame's included (4 bytes) |
@@ -83,8 +82,6 @@ func (queues *sendQueues) appendFrames(frames []byte) []byte {
 type frameReader struct {
 	source  io.Reader
 	limits  *[transport.ChannelCount]ChannelLimits
-	shares  *flowcontrol.Shares
-	peer    transport.PeerID
 	header  [frameHeaderBytes]byte
 	partial [transport.ChannelCount]partialMessage
 }
@@ -92,51 +89,26 @@ type frameReader struct {
 type partialMessage struct {
 	payload        []byte
 	remainingBytes int
-	// release is set while a message of several frames has a buffer, and discardedBytes is its size if it got none.
-	release        func()
-	discardedBytes int
 }
 
-func (m *partialMessage) releaseBuffer() {
-	if m.release != nil {
-		m.release()
-	}
-	*m = partialMessage{}
-}
-
-func (r *frameReader) releaseBuffers() {
-	for channel := range r.partial {
-		r.partial[channel].releaseBuffer()
-	}
-}
-
-func (r *frameReader) startMessage(message *partialMessage, byteCount int) {
-	if byteCount > maxFragmentBytes {
-		if message.release = r.shares.ReserveBuffer(r.peer, byteCount); message.release == nil {
-			message.discardedBytes, byteCount = byteCount, maxFragmentBytes
-		}
-	}
-	message.payload = make([]byte, 0, min(byteCount, maxPreallocatedBytes))
-}
-
-// readMessage returns the next complete message of any channel, or only the size of one that had no buffer.
-func (r *frameReader) readMessage() (_ transport.Channel, payload []byte, discardedBytes int, _ error) {
+// readMessage returns the next complete message of any channel.
+func (r *frameReader) readMessage() (transport.Channel, []byte, error) {
 	for {
 		if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
-			return 0, nil, 0, err
+			return 0, nil, err
 		}
 		channel, declaredBytes := transport.Channel(r.header[0]), binary.BigEndian.Uint32(r.header[1:])
 		if channel >= transport.ChannelCount {
-			return 0, nil, 0, fmt.Errorf("%w: unknown channel %d", errInvalidFrame, channel)
+			return 0, nil, fmt.Errorf("%w: unknown channel %d", errInvalidFrame, channel)
 		}
 		if limit := r.limits[channel].MaxMessageBytes; int64(declaredBytes) > int64(limit) {
-			return 0, nil, 0, fmt.Errorf("%w: message of %d bytes on channel %v, limit %d", errInvalidFrame, declaredBytes, channel, limit)
+			return 0, nil, fmt.Errorf("%w: message of %d bytes on channel %v, limit %d", errInvalidFrame, declaredBytes, channel, limit)
 		}
 		message, remainingBytes := &r.partial[channel], int(declaredBytes)
 		if message.remainingBytes == 0 {
-			r.startMessage(message, remainingBytes)
+			message.payload = make([]byte, 0, min(remainingBytes, maxPreallocatedBytes))
 		} else if remainingBytes != message.remainingBytes {
-			return 0, nil, 0, fmt.Errorf("%w: %d bytes remain on channel %v, expected %d", errInvalidFrame, remainingBytes, channel, message.remainingBytes)
+			return 0, nil, fmt.Errorf("%w: %d bytes remain on channel %v, expected %d", errInvalidFrame, remainingBytes, channel, message.remainingBytes)
 		}
 		offset, fragmentBytes := len(message.payload), min(remainingBytes, maxFragmentBytes)
 		if offset+fragmentBytes > cap(message.payload) {
@@ -144,15 +116,12 @@ func (r *frameReader) readMessage() (_ transport.Channel, payload []byte, discar
 		}
 		message.payload = message.payload[:offset+fragmentBytes]
 		if _, err := io.ReadFull(r.source, message.payload[offset:]); err != nil {
-			return 0, nil, 0, err
-		}
-		if message.discardedBytes > 0 {
-			message.payload = message.payload[:0]
+			return 0, nil, err
 		}
 		if message.remainingBytes = remainingBytes - fragmentBytes; message.remainingBytes == 0 {
-			payload, discardedBytes = message.payload, message.discardedBytes
-			message.releaseBuffer()
-			return channel, payload, discardedBytes, nil
+			payload := message.payload
+			message.payload = nil
+			return channel, payload, nil
 		}
 	}
 }

@@ -3,12 +3,9 @@ package p2p
 import (
 	"bytes"
 	"errors"
-	"slices"
 	"testing"
-	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/flowcontrol"
 )
 
 const testMaxMessageBytes = 4 * maxPreallocatedBytes
@@ -29,22 +26,9 @@ func encodeFrames(channel transport.Channel, payload []byte) []byte {
 
 func TestMessageAboveThePreallocationIsReassembled(t *testing.T) {
 	expected := bytes.Repeat([]byte("0123456"), testMaxMessageBytes/7)
-	channel, payload, _, err := newTestReader(encodeFrames(transport.Sync, expected)).readMessage()
+	channel, payload, err := newTestReader(encodeFrames(transport.Sync, expected)).readMessage()
 	if err != nil || channel != transport.Sync || !bytes.Equal(payload, expected) {
 		t.Fatalf("read %d bytes on channel %d with error %v", len(payload), channel, err)
-	}
-}
-
-func TestMessageBeyondItsFirmsBufferIsDiscarded(t *testing.T) {
-	reader := newTestReader(slices.Concat(encodeFrames(transport.Sync, make([]byte, testMaxMessageBytes)), encodeFrames(transport.Sync, []byte("next"))))
-	reader.shares = flowcontrol.NewShares(func() time.Duration { return 0 })
-	for reader.shares.ReserveBuffer(reader.peer, testMaxMessageBytes) != nil {
-	}
-	if _, payload, discardedBytes, err := reader.readMessage(); err != nil || len(payload) > 0 || discardedBytes != testMaxMessageBytes {
-		t.Errorf("read %d bytes and discarded %d, with error %v", len(payload), discardedBytes, err)
-	}
-	if _, payload, _, err := reader.readMessage(); err != nil || string(payload) != "next" {
-		t.Errorf("the next message is %q, with error %v", payload, err)
 	}
 }
 
@@ -55,7 +39,7 @@ func TestInvalidFramesAreRefused(t *testing.T) {
 		"oversized message":  {0, 0xff, 0xff, 0xff, 0xff},
 		"wrong continuation": append(bytes.Clone(firstFragment), encodeFrames(transport.Sync, []byte("x"))...),
 	} {
-		if _, _, _, err := newTestReader(encoded).readMessage(); !errors.Is(err, errInvalidFrame) {
+		if _, _, err := newTestReader(encoded).readMessage(); !errors.Is(err, errInvalidFrame) {
 			t.Errorf("%s: error is %v", name, err)
 		}
 	}
@@ -66,7 +50,7 @@ func FuzzFrameReader(f *testing.F) {
 	f.Add(encodeFrames(transport.Evidence, make([]byte, maxFragmentBytes+1)))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		for reader, remainingBytes := newTestReader(encoded), len(encoded); ; {
-			channel, payload, _, err := reader.readMessage()
+			channel, payload, err := reader.readMessage()
 			if err != nil {
 				return
 			}

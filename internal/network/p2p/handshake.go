@@ -113,10 +113,7 @@ func (n *Network) establishLink(ctx context.Context, connection net.Conn, dialed
 			_ = connection.Close()
 		}
 	}()
-	n.mutex.RLock()
-	peerCount := len(n.peers)
-	n.mutex.RUnlock()
-	socket, err := newSocket(connection, peerCount, n.config.DeadLinkTimeout)
+	socket, err := newSocket(connection, n.config.DeadLinkTimeout)
 	if err != nil {
 		return err
 	}

@@ -3,16 +3,13 @@ package p2p
 import (
 	"crypto/tls"
 	"errors"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 )
-
-// admissionRetryDelay is how long a link whose firm is over its share is not read.
-const admissionRetryDelay = 20 * time.Millisecond
 
 // link is one authenticated connection. It has a permanent reader goroutine, and a writer goroutine
 // only while messages are queued.
@@ -115,21 +112,17 @@ func (n *Network) reportLinkChange(peer transport.PeerID, isUp bool) {
 }
 
 func (n *Network) readMessages(link *link) error {
-	reader := frameReader{source: link.stream, limits: &n.limits, shares: n.config.Shares, peer: link.peer}
-	defer reader.releaseBuffers()
+	reader := frameReader{source: link.stream, limits: &n.limits}
+	var buckets [transport.ChannelCount]ratelimit.Bucket
+	startTime := time.Now()
 	for {
-		channel, payload, discardedBytes, err := reader.readMessage()
+		channel, payload, err := reader.readMessage()
 		if err != nil {
 			return err
 		}
-		// TCP then slows the sender, so its excess costs this node nothing.
-		for !n.config.Shares.AdmitMessage(link.peer, len(payload)+discardedBytes) {
-			if time.Sleep(admissionRetryDelay); !link.isOpen() {
-				return net.ErrClosed
-			}
-		}
 		counters := &n.counters.channels[channel]
-		if discardedBytes > 0 {
+		// Dropping, unlike delaying, does not hold up the other channels of the link.
+		if !n.limits[channel].chargeInbound(&buckets[channel], len(payload), time.Since(startTime)) {
 			counters.rateLimited.Add(1)
 			continue
 		}

@@ -25,7 +25,7 @@ type channelCounters struct {
 type ChannelStatistics struct {
 	SentMessages, SentBytes         uint64
 	ReceivedMessages, ReceivedBytes uint64
-	// DroppedMessages counts the refusals of Send, and the received messages that had no buffer.
+	// DroppedMessages counts the refusals of Send and of the inbound rate limit.
 	DroppedMessages uint64
 }
 

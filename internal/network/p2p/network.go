@@ -16,7 +16,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/flowcontrol"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -48,8 +47,6 @@ type Config struct {
 	// DeadLinkTimeout closes a link whose sent bytes stay unacknowledged for this long.
 	// The default is 4 s.
 	DeadLinkTimeout time.Duration
-	// Shares is charged for every received message. It may be nil.
-	Shares *flowcontrol.Shares
 	// ChannelLimits overrides GetDefaultChannelLimits for the listed channels.
 	ChannelLimits map[transport.Channel]ChannelLimits
 	Logger        *slog.Logger
@@ -81,7 +78,6 @@ type Network struct {
 	links            map[transport.PeerID]*link
 	lastRedialBurst  time.Time
 	nextBudgetedDial time.Time
-	nextPacedDial    time.Time
 	isClosed         bool
 }
 

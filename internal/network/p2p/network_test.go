@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -17,7 +16,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/flowcontrol"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -381,12 +379,7 @@ func TestVoteOvertakesQueuedBulkData(t *testing.T) {
 	connectMesh(t, sender, receiver)
 	sender.Send(receiver.peer.ID, transport.Consensus, nil) // Blocks the receiver's reader.
 	sender.Send(receiver.peer.ID, transport.Broadcast, make([]byte, 16<<20))
-	waitUntil(t, "a part of the bulk message has left the queue", func() bool {
-		link := sender.getLink(receiver.peer.ID)
-		link.mutex.Lock()
-		defer link.mutex.Unlock()
-		return link.queues[transport.Broadcast].queuedBytes < 16<<20
-	})
+	time.Sleep(50 * time.Millisecond)
 	sender.Send(receiver.peer.ID, transport.Consensus, []byte("vote"))
 	close(resume)
 	if <-channels; <-channels != transport.Consensus {
@@ -394,35 +387,27 @@ func TestVoteOvertakesQueuedBulkData(t *testing.T) {
 	}
 }
 
-func TestPeerOverItsShareIsNotReadAndLosesNothing(t *testing.T) {
-	const messageCount, messageBytes = 11, 1 << 20
-	var now atomic.Int64
-	shares := flowcontrol.NewShares(func() time.Duration { return time.Duration(now.Load()) })
-	sender, other, receiver := startNode(t, 1), startNode(t, 3), startNode(t, 2, func(config *Config) { config.Shares = shares })
-	connectMesh(t, sender, other, receiver)
-	for range messageCount {
-		sender.Send(receiver.peer.ID, transport.Sync, make([]byte, messageBytes))
-	}
-	waitUntil(t, "the sender is over its share", func() bool {
-		return slices.ContainsFunc(slices.Collect(maps.Values(shares.GetUsages())), func(usage flowcontrol.Usage) bool { return usage.RefusalCounts[flowcontrol.Intake] > 0 })
-	})
-	receivedCount := len(receiver.messages)
-	if receivedCount != 8 {
-		t.Fatalf("received %d messages, expected a burst of 8", receivedCount)
-	}
-	for range receivedCount {
-		<-receiver.messages
-	}
-	expectDelivery(t, other, receiver)
-	now.Store(int64(time.Second))
-	waitUntil(t, "the other messages arrive", func() bool { return len(receiver.messages) == messageCount-receivedCount })
-}
-
-func TestOversizedMessageClosesTheLink(t *testing.T) {
+func TestInboundLimitsApplyToOneChannel(t *testing.T) {
 	sender, receiver := startNode(t, 1), startNode(t, 2, func(config *Config) {
-		config.ChannelLimits = map[transport.Channel]ChannelLimits{transport.Evidence: {MaxMessageBytes: 1000}}
+		config.ChannelLimits = map[transport.Channel]ChannelLimits{
+			transport.Evidence: {MaxMessageBytes: 1000, InboundBytesPerSecond: 1, InboundBurstBytes: 10 * (744 + messageOverheadBytes)},
+		}
 	})
 	connectMesh(t, sender, receiver)
+	for range 100 {
+		sender.Send(receiver.peer.ID, transport.Evidence, make([]byte, 744))
+	}
+	waitUntil(t, "all messages are counted", func() bool {
+		statistics := receiver.GetChannelStatistics(transport.Evidence)
+		return statistics.ReceivedMessages == uint64(len(receiver.messages)) && statistics.ReceivedMessages+statistics.DroppedMessages == 100
+	})
+	if count := len(receiver.messages); count < 10 || count > 11 {
+		t.Fatalf("received %d messages, expected a burst of 10", count)
+	}
+	for len(receiver.messages) > 0 {
+		<-receiver.messages
+	}
+	expectDelivery(t, sender, receiver)
 	sender.Send(receiver.peer.ID, transport.Evidence, make([]byte, 1001))
 	waitUntil(t, "the oversized message closes the link", func() bool { return receiver.downCount.Load() == 1 })
 }

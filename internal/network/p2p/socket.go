@@ -3,26 +3,15 @@ package p2p
 import (
 	"crypto/tls"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"syscall"
 	"time"
 )
 
-// A keep-alive only reclaims an idle link to a vanished peer. A link in use is checked by Config.DeadLinkTimeout, which
-// costs no packet. The idle time is minKeepAliveIdle, or keepAliveIdlePerPeer for each peer if that is longer.
-const (
-	minKeepAliveIdle     = 2 * time.Minute
-	keepAliveIdlePerPeer = 500 * time.Millisecond
-)
-
-// drawKeepAlive spreads the probes of links that came up together. With TCP_USER_TIMEOUT, Linux closes the link
-// one Interval after its first unanswered probe.
-func drawKeepAlive(peerCount int, deadLinkTimeout time.Duration) net.KeepAliveConfig {
-	idle := max(minKeepAliveIdle, time.Duration(peerCount)*keepAliveIdlePerPeer)
-	return net.KeepAliveConfig{Enable: true, Idle: idle + rand.N(idle/2), Interval: deadLinkTimeout}
-}
+// keepAliveIdle is long because it only reclaims idle links to vanished peers. A link in use is
+// checked by Config.DeadLinkTimeout, which costs no packet.
+const keepAliveIdle = 2 * time.Minute
 
 // buffer holds maxWriteBytes of frames with their TLS record overhead.
 type buffer [maxWriteBytes + 1024]byte
@@ -43,12 +32,12 @@ type socket struct {
 	records    []byte // Non-nil while writeRecords collects.
 }
 
-func newSocket(connection net.Conn, peerCount int, deadLinkTimeout time.Duration) (*socket, error) {
+func newSocket(connection net.Conn, deadLinkTimeout time.Duration) (*socket, error) {
 	tcpConnection, isTCP := connection.(*net.TCPConn)
 	if !isTCP {
 		return nil, fmt.Errorf("connection has type %T, expected *net.TCPConn", connection)
 	}
-	if err := tcpConnection.SetKeepAliveConfig(drawKeepAlive(peerCount, deadLinkTimeout)); err != nil {
+	if err := tcpConnection.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveIdle, Interval: time.Second}); err != nil {
 		return nil, err
 	}
 	raw, err := tcpConnection.SyscallConn()

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"net/http"
 
 	"connectrpc.com/connect"
 
@@ -47,9 +46,19 @@ func (s *service) readAccount(ctx context.Context, caller *caller, id types.Acco
 // GetAccounts implements zuvarov1connect.LedgerServiceHandler.
 func (s *service) GetAccounts(ctx context.Context, request *connect.Request[zuvarov1.GetAccountsRequest],
 ) (*connect.Response[zuvarov1.GetAccountsResponse], error) {
-	caller, ids, err := s.admitAccountRead(ctx, request.Header(), request.Msg.Ids)
+	if err := checkCount("ids", len(request.Msg.Ids), zuvarov1.MaxAccounts); err != nil {
+		return nil, err
+	}
+	caller, err := s.requireCaller(ctx, request.Header())
 	if err != nil {
 		return nil, err
+	}
+	if err := getCall(ctx).chargeMemory(len(request.Msg.Ids) * readAccountBytes); err != nil {
+		return nil, err
+	}
+	ids := make([]types.AccountID, len(request.Msg.Ids))
+	for index, id := range request.Msg.Ids {
+		ids[index] = types.AccountID(id)
 	}
 	if request.Msg.IncludeProof {
 		return s.proveAccounts(ctx, caller, ids, request.Msg.Consistency)
@@ -66,22 +75,6 @@ func (s *service) GetAccounts(ctx context.Context, request *connect.Request[zuva
 		}
 	}
 	return connect.NewResponse(response), nil
-}
-
-// admitAccountRead checks the limit and the credential of a read of requestedIDs, and charges its memory.
-func (s *service) admitAccountRead(ctx context.Context, header http.Header, requestedIDs []uint64) (*caller, []types.AccountID, error) {
-	if err := checkCount("ids", len(requestedIDs), zuvarov1.MaxAccounts); err != nil {
-		return nil, nil, err
-	}
-	caller, err := s.requireCaller(ctx, header)
-	if err != nil {
-		return nil, nil, err
-	}
-	ids := make([]types.AccountID, len(requestedIDs))
-	for index, id := range requestedIDs {
-		ids[index] = types.AccountID(id)
-	}
-	return caller, ids, getCall(ctx).chargeMemory(len(ids) * readAccountBytes)
 }
 
 // proveAccounts is GetAccounts with a proof.

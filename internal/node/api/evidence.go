@@ -9,7 +9,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/evidencenet"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -50,7 +49,7 @@ func decodeEvidenceSubmission(request *zuvarov1.SubmitEvidenceRequest) (submissi
 	}
 	submission.Votes = make([]types.SignedStatement, len(request.Votes))
 	for index, encoded := range request.Votes {
-		if submission.Votes[index], err = codec.Decode(encoded, wire.ReadSignedStatement); err != nil {
+		if submission.Votes[index], err = codec.Decode(encoded, types.ReadSignedStatement); err != nil {
 			return submission, newError(codeInvalidEvidence, "vote %d: %v", index+1, err)
 		}
 	}

@@ -16,13 +16,13 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/evidencenet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/node/statuspage"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
+	"github.com/zuvaro-exchange-union/zuvaro/web/status"
 )
 
 const (
@@ -100,11 +100,10 @@ func NewHandler(dependencies Dependencies) http.Handler {
 	mux.Handle(zuvarov1connect.NewLedgerServiceHandler(s, options))
 	mux.Handle(zuvarov1connect.NewChainServiceHandler(s, options))
 	mux.Handle(zuvarov1connect.NewQueryServiceHandler(s, options))
-	mux.Handle(zuvarov1connect.NewWaitingServiceHandler(s, options))
 	mux.Handle(zuvarov1connect.NewEvidenceServiceHandler(s, options))
 	mux.Handle(zuvarov1connect.NewGovernanceServiceHandler(&governanceService{s}, options))
 	if s.StatusPage != nil {
-		statuspage.RegisterHandlers(mux, statuspage.Source{GetSnapshot: s.getStatusSnapshot, ListLatestEvidence: s.listLatestEvidence})
+		status.RegisterHandlers(mux, status.Source{GetSnapshot: s.getStatusSnapshot, ListLatestEvidence: s.listLatestEvidence})
 	}
 	return &gate{service: s, next: mux, errorWriter: connect.NewErrorWriter(options)}
 }

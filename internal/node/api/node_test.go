@@ -69,7 +69,6 @@ type testNode struct {
 	url          string
 	httpClient   *http.Client
 	ledger       zuvarov1connect.LedgerServiceClient
-	waiting      zuvarov1connect.WaitingServiceClient
 	chain        zuvarov1connect.ChainServiceClient
 	query        zuvarov1connect.QueryServiceClient
 
@@ -116,7 +115,6 @@ func startTestNode(t testing.TB, configure ...func(*testNode, *Dependencies)) *t
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	t.Cleanup(transport.CloseIdleConnections)
 	node.httpClient = &http.Client{Transport: transport}
-	node.waiting = zuvarov1connect.NewWaitingServiceClient(node.httpClient, node.url)
 	node.ledger = zuvarov1connect.NewLedgerServiceClient(node.httpClient, node.url, connect.WithGRPC())
 	node.chain = zuvarov1connect.NewChainServiceClient(node.httpClient, node.url)
 	node.query = zuvarov1connect.NewQueryServiceClient(node.httpClient, node.url)

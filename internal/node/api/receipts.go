@@ -72,20 +72,19 @@ func (s *service) GetTransfer(ctx context.Context, request *connect.Request[zuva
 	if err != nil {
 		return nil, err
 	}
-	response := &zuvarov1.GetTransferResponse{Transfer: s.convertTransfer(outcome), Block: confirmed.toMessage(), Proof: outcome.toMessage()}
+	transfer := &outcome.Transfer
+	response := &zuvarov1.GetTransferResponse{
+		Transfer: &zuvarov1.Transfer{
+			Position: convertPosition(position), Firm: s.getFirmName(outcome.Firm), Reference: outcome.GetReference(),
+			DebitAccount: uint64(transfer.Debit), CreditAccount: uint64(transfer.Credit), Amount: uint64(transfer.Amount),
+			Asset: transfer.Asset.GetCode(), Status: outcome.GetReportedStatus().String(),
+		},
+		Block: confirmed.toMessage(), Proof: outcome.toMessage(),
+	}
 	if request.Msg.IncludeReceiptFile {
 		response.ReceiptFile = s.encodeReceiptFile(confirmed, outcome)
 	}
 	return connect.NewResponse(response), nil
-}
-
-func (s *service) convertTransfer(outcome *provenOutcome) *zuvarov1.Transfer {
-	transfer := &outcome.Transfer
-	return &zuvarov1.Transfer{
-		Position: convertPosition(outcome.position), Firm: s.getFirmName(outcome.Firm), Reference: outcome.GetReference(),
-		DebitAccount: uint64(transfer.Debit), CreditAccount: uint64(transfer.Credit), Amount: uint64(transfer.Amount),
-		Asset: transfer.Asset.GetCode(), Status: outcome.GetReportedStatus().String(),
-	}
 }
 
 func (s *service) locateTransfer(ctx context.Context, caller *caller, request *zuvarov1.GetTransferRequest) (types.Position, error) {
@@ -167,28 +166,10 @@ func (s *service) proveOutcomeTo(caller *caller, block *history.Block, index uin
 		return nil, newError(codeNotFound, "height %d has %d outcomes, so none has index %d", block.GetHeight(), count, index)
 	}
 	outcome := proveOutcome(block, index)
-	if !s.canReadOutcome(caller, &outcome.Outcome) && !hasMatchingPost(caller, block, int(index), &outcome.Outcome) {
+	if !s.canReadOutcome(caller, &outcome.Outcome) {
 		return nil, newError(codePermissionDenied, "the caller is not party to the outcome at height %d, index %d", block.GetHeight(), index)
 	}
 	return outcome, nil
-}
-
-// hasMatchingPost reports whether row, at index, is of a trade that the caller has posted too, and so knows. The notices of
-// the later posts follow the rows.
-func hasMatchingPost(caller *caller, block *history.Block, index int, row *types.Outcome) bool {
-	if row.Kind != types.TransferOutcome || row.GroupSize == 0 {
-		return false
-	}
-	for index += int(row.GroupSize - row.GroupIndex); index < block.Results.GetOutcomeCount(); index++ {
-		notice := block.Results.GetOutcome(index)
-		if notice.Kind != types.ActionOutcome || notice.GroupSize == 0 {
-			break
-		}
-		if caller.canReadReferences(notice.Firm) {
-			return true
-		}
-	}
-	return false
 }
 
 // orderByHeight returns the indexes of positions by ascending height, so that each block is read once.

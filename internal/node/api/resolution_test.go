@@ -2,14 +2,12 @@ package api
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
-	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -57,39 +55,15 @@ func TestReferenceOfAPostedGroupLeadsToItsRows(t *testing.T) {
 	}
 	expectOutcomes()
 
-	node.commitPosts(ledger.MaxFirmEndedPosts, &action.PostGroup{Deadline: trade.Deadline, Rows: []action.GroupRow{{Amount: 1, Asset: chaintest.USD}}})
+	evicting := make([]*types.Batch, ledger.MaxFirmGroups-1)
+	for index := range evicting {
+		evicting[index] = node.signAction(0, fmt.Sprint("later-", index), trade)
+	}
+	node.commitBatches(evicting...)
 	node.passReferenceWindow()
 	expectOutcomes()
 
 	node.isCutOff.Store(true)
 	_, err := node.getTransfer("waits")
 	expectErrorCode(t, err, codeNodeBehind)
-}
-
-// commitPosts commits count posts of firm 0, with the references later-0 and following.
-func (n *testNode) commitPosts(count int, post *action.PostGroup) {
-	var batches []*types.Batch
-	for index := range count {
-		if batches = append(batches, n.signAction(0, fmt.Sprint("later-", index), post)); len(batches) == 512 || index == count-1 {
-			n.commitBatches(batches...)
-			batches = nil
-		}
-	}
-}
-
-func TestGroupsAreListedInPagesAndFoundByReference(t *testing.T) {
-	node := startTestNode(t)
-	node.commitPosts(700, &action.PostGroup{Deadline: trade.Deadline, Rows: slices.Repeat(trade.Rows, types.MaxGroupTransfers/len(trade.Rows))})
-	node.commitBatches(node.signAction(1, "later-3", trade))
-	listGroups := func(request *zuvarov1.ListGroupsRequest) *zuvarov1.ListGroupsResponse {
-		return chaintest.Must(callMethod(zuvarov1connect.NewGovernanceServiceClient(node.httpClient, node.url).ListGroups, request, node.signFirmToken(1)))
-	}
-	first := listGroups(new(zuvarov1.ListGroupsRequest))
-	second := listGroups(&zuvarov1.ListGroupsRequest{Cursor: first.NextCursor})
-	if len(first.Groups) != 625 || len(second.Groups) != 76 || second.Groups[0].Reference != "later-625" || second.NextCursor != 0 {
-		t.Errorf("pages have %d and %d groups, expected 625 and 76", len(first.Groups), len(second.Groups))
-	}
-	if groups := listGroups(&zuvarov1.ListGroupsRequest{Reference: "later-3"}).Groups; len(groups) != 2 {
-		t.Errorf("groups of one reference are %v, expected one of each firm", groups)
-	}
 }

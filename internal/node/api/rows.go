@@ -54,31 +54,5 @@ func (s *service) describeRows(ctx context.Context, batch *submittedBatch, block
 			row.FirstReference = first
 		}
 	}
-	s.describeResolvedRows(ctx, batch.Batch, rows, func(row *zuvarov1.RowResult, outcome *provenOutcome, block *receiptBlock) {
-		if row.ReceiptFile = ""; includeFiles {
-			blocks[block.GetHeight()] = block
-			addFile(row, outcome)
-		}
-	})
 	return rows, nil
-}
-
-// describeResolvedRows gives the rows that have stopped waiting their final status and position, and passes them to
-// addFile. If the node cannot find those, the rows stay waiting, which is never a final answer.
-func (s *service) describeResolvedRows(ctx context.Context, batch *types.Batch, rows []*zuvarov1.RowResult,
-	addFile func(*zuvarov1.RowResult, *provenOutcome, *receiptBlock),
-) {
-	var waitingRows []*zuvarov1.RowResult
-	var outcomes []firstOutcome
-	for index := range batch.Transfers {
-		if row := rows[index]; row.Status == types.StatusWaiting.String() {
-			position := types.Position{Height: types.Height(row.Position.Height), Index: row.Position.Index}
-			waitingRows, outcomes = append(waitingRows, row), append(outcomes, firstOutcome{batch.GetRowFirm(index), row.Reference, position})
-		}
-	}
-	_ = s.visitResolutions(ctx, outcomes, 0, func(index int, outcome *provenOutcome, block *receiptBlock) {
-		row := waitingRows[index]
-		row.Status, row.Position = outcome.Status.String(), convertPosition(outcome.position)
-		addFile(row, outcome, block)
-	})
 }

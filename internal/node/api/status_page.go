@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/health"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/node/statuspage"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/web/status"
 )
 
 // StatusPage is what the status page needs from a node beyond the other Dependencies.
@@ -31,9 +31,9 @@ type StatusPage struct {
 const settlingReportLifetime = 10 * time.Second
 
 // getStatusSnapshot reads the chain while it advances, and then probes the validators less often.
-func (s *service) getStatusSnapshot() statuspage.Snapshot {
+func (s *service) getStatusSnapshot() status.Snapshot {
 	page := s.StatusPage
-	snapshot := statuspage.Snapshot{
+	snapshot := status.Snapshot{
 		ChainName: page.ChainName, NodeName: page.NodeName, ChainID: s.chainID,
 		MeanInterval: page.GetMeanInterval(), Participation: s.getParticipation(), ForkCount: s.Evidence.GetStatus().ForkCount,
 	}

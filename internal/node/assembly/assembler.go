@@ -51,7 +51,6 @@ type Assembler struct {
 	work   *heightWork
 	// jobCount is the number of running background jobs that prepare slices.
 	jobCount int
-	busy     busyClock
 	// receivedPayload is the payload hash of the last loaded block that had all its parts.
 	receivedPayload atomic.Pointer[types.Hash]
 }
@@ -82,7 +81,6 @@ func (a *Assembler) SetView(view *schedule.View) {
 func (a *Assembler) postAtHeight(height types.Height, task func(*heightWork)) {
 	a.config.Loop.Post(func() {
 		if a.work.view.GetHeight() == height {
-			defer a.startWork()()
 			task(a.work)
 			a.advanceWork()
 		}

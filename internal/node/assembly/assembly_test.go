@@ -59,7 +59,6 @@ func newHarness() *harness {
 	h.mempool = mempool.New(mempool.Config{
 		Overlay: trees, Broadcast: service,
 		Loop: h.process.NewLoop(), Network: network, Self: nodeKey.GetPublicKey(), VerifyBatches: h.verifier.VerifyBatches, CheckBatch: state.CheckBatch,
-		IsDeferred: state.IsDeferred,
 	})
 	h.assembler = assembly.New(assembly.Config{
 		Loop: h.process.NewLoop(), State: state, Store: chaintest.Must(store.Open(crashfs.New(), "data", store.Options{LogID: 1})),

@@ -10,7 +10,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/flowcontrol"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/mempool"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -62,8 +61,8 @@ type draft struct {
 	// weight is the sum of the batches' weights, and of the slices' counts.
 	weight, signatureCount int
 	budget                 *types.BlockBudget
-	// firmSignatureCounts and firmCosts are by the firm of the first signer.
-	firmSignatureCounts, firmCosts map[types.FirmID]int
+	// firmSignatureCounts is by the firm of the first signer.
+	firmSignatureCounts map[types.FirmID]int
 }
 
 // NewBuilder returns a builder that cuts a slice every sliceInterval, hands its parts to assembler,
@@ -141,18 +140,10 @@ func (b *Builder) cutSlices(current *draft, budgetShare float64) bool {
 	maxBytes, maxSignatures := int(budgetShare*float64(parameters.MaxBlockBytes)), int(budgetShare*float64(parameters.MaxBlockSignatures))
 	// However small the limits are, the largest batch must be able to enter a block.
 	maxBytes, maxSignatures = max(maxBytes, types.MaxSliceBytes), max(maxSignatures, types.MaxBatchSigners)
-	allocation := b.assembler.config.Mempool.GetAllocation()
-	// The acceptable cost only grows with further batches.
-	getMaxCost := func() int {
-		return max(min(int(budgetShare*float64(allocation.GetBlockCost())), allocation.GetAcceptableCost(current.firmCosts, parameters, budgetShare)), types.MaxSliceBytes)
-	}
-	maxCost := getMaxCost()
-	for len(current.slices) < types.MaxBlockSlices && current.weight < maxBytes && current.signatureCount < maxSignatures && current.getCost() < maxCost {
-		batches := b.assembler.config.Mempool.TakeBatchesWithin(current.view.GetHeight(), current.round, mempool.TakeLimits{
-			MaxBytes: min(types.MaxSliceBytes, maxBytes-current.weight), MaxSignatures: maxSignatures - current.signatureCount, MaxCost: maxCost - current.getCost(),
-			BlockTime: b.loop.GetWallTime() + types.Time(max(0, current.dueAt-b.loop.GetMonotonicTime()).Milliseconds()),
-		})
-		batches = slices.DeleteFunc(batches, func(batch *types.Batch) bool { return !current.tryAdd(batch) })
+	for len(current.slices) < types.MaxBlockSlices && current.weight < maxBytes && current.signatureCount < maxSignatures {
+		batches := b.assembler.config.Mempool.TakeBatches(current.view.GetHeight(), current.round,
+			min(types.MaxSliceBytes, maxBytes-current.weight), maxSignatures-current.signatureCount)
+		batches = slices.DeleteFunc(b.omitExpiringActions(current, batches), func(batch *types.Batch) bool { return !current.tryAdd(batch) })
 		previousWeight := current.weight
 		for len(batches) > 0 && len(current.slices) < types.MaxBlockSlices {
 			batchCount := countSliceBatches(batches)
@@ -164,14 +155,12 @@ func (b *Builder) cutSlices(current *draft, budgetShare float64) bool {
 				current.signatureCount += slice.GetSignatureCount()
 			}
 		}
-		if maxCost = getMaxCost(); current.weight-previousWeight < types.MaxSliceBytes-types.MaxBatchWeight {
+		if current.weight-previousWeight < types.MaxSliceBytes-types.MaxBatchBytes {
 			break
 		}
 	}
-	return 10*current.weight > 9*maxBytes || 10*current.signatureCount > 9*maxSignatures || 10*current.getCost() > 9*maxCost
+	return 10*current.weight > 9*maxBytes || 10*current.signatureCount > 9*maxSignatures
 }
-
-func (d *draft) getCost() int { return d.weight + flowcontrol.SignatureCostBytes*d.signatureCount }
 
 // tryAdd charges batch to the row budget and to its firm's signature limit, or returns false. Without that limit one firm
 // keeps every validator verifying until the block is due, which delays the votes.
@@ -181,10 +170,9 @@ func (d *draft) tryAdd(batch *types.Batch) bool {
 		return false
 	}
 	if d.firmSignatureCounts == nil {
-		d.firmSignatureCounts, d.firmCosts = map[types.FirmID]int{}, map[types.FirmID]int{}
+		d.firmSignatureCounts = map[types.FirmID]int{}
 	}
 	d.firmSignatureCounts[firm] += len(batch.Signers)
-	d.firmCosts[firm] += flowcontrol.GetBatchCost(batch)
 	return true
 }
 
@@ -194,6 +182,18 @@ func getSliceWeight(slice *types.Slice) int {
 		weight += batch.GetWeight()
 	}
 	return weight
+}
+
+// omitExpiringActions removes each action whose deadline falls between the parent's time and this block's.
+// Execution knows only the parent's time, which after a stall is long past. A later block takes the
+// action, and refuses it as expired.
+func (b *Builder) omitExpiringActions(current *draft, batches []*types.Batch) []*types.Batch {
+	directory, _ := b.assembler.config.State.GetDirectory()
+	blockTime := b.loop.GetWallTime() + types.Time(max(0, current.dueAt-b.loop.GetMonotonicTime()).Milliseconds())
+	return slices.DeleteFunc(batches, func(batch *types.Batch) bool {
+		deadline, isFound := directory.FindDeadline(batch)
+		return isFound && current.view.Context.ParentTime < deadline && deadline <= blockTime
+	})
 }
 
 // countSliceBatches returns the length of the longest non-empty prefix of batches within targetSliceBytes.

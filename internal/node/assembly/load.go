@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -70,7 +69,7 @@ func (a *Assembler) advanceLoad(work *heightWork, entry *load) {
 
 func (a *Assembler) checkWithEvidence(work *heightWork, entry *load, block *types.Block, section []byte) {
 	var err error
-	if block.Evidence, err = codec.Decode(section, wire.ReadEvidenceList); err == nil && len(block.Evidence) == 0 {
+	if block.Evidence, err = codec.Decode(section, types.ReadEvidenceList); err == nil && len(block.Evidence) == 0 {
 		err = errors.New("evidence root is not zero, but the evidence list is empty")
 	}
 	if err != nil {
@@ -93,7 +92,7 @@ func (a *Assembler) reportCheck(work *heightWork, entry *load, err error) {
 	entry.check = &consensus.BlockCheck{Err: err}
 	if err == nil {
 		entry.check.OmitsEvidence = a.config.Evidence.CheckInclusion(work.view, entry.block.Evidence) != nil
-		entry.check.OpenDeadline = a.config.State.FindOpenDeadline(entry.block)
+		entry.check.OpenDeadline, entry.check.IsLarge = a.findOpenDeadline(entry.block), isLargeBlock(entry.block, &work.view.Parameters)
 		entry.check.OmitsTransfers = work.stream.hasSliceOutside(entry.manifest)
 		for _, hash := range getPartHashes(entry.manifest) {
 			if held := work.parts[hash]; held != nil {
@@ -102,4 +101,27 @@ func (a *Assembler) reportCheck(work *heightWork, entry *load, err error) {
 		}
 	}
 	a.config.OnChecked(&entry.manifest.Header, entry.block, *entry.check)
+}
+
+// findOpenDeadline returns the earliest deadline of block's actions that is after the parent's time, or 0.
+func (a *Assembler) findOpenDeadline(block *types.Block) (earliest types.Time) {
+	directory, _ := a.config.State.GetDirectory()
+	for _, slice := range block.Slices {
+		for _, batch := range slice.Batches {
+			deadline, isFound := directory.FindDeadline(batch)
+			if isFound && deadline > block.Header.Context.ParentTime && (earliest == 0 || deadline < earliest) {
+				earliest = deadline
+			}
+		}
+	}
+	return earliest
+}
+
+func isLargeBlock(block *types.Block, parameters *types.Parameters) bool {
+	const largeBlockDivisor = 8
+	var byteCount, signatureCount int
+	for _, slice := range block.Slices {
+		byteCount, signatureCount = byteCount+len(slice.Bytes), signatureCount+slice.GetSignatureCount()
+	}
+	return byteCount > int(parameters.MaxBlockBytes/largeBlockDivisor) || signatureCount > int(parameters.MaxBlockSignatures/largeBlockDivisor)
 }

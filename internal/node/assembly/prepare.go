@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -30,12 +29,10 @@ func (a *Assembler) startJobs(work *heightWork) {
 		for byteCount := 0; byteCount < targetJobBytes && len(work.queue) > 0; work.queue = work.queue[1:] {
 			entries, byteCount = append(entries, work.queue[0]), byteCount+len(work.queue[0].data)
 		}
-		endWork := a.startWork()
 		a.config.Loop.RunInBackground(func() {
 			a.decodeSlices(work.view.GetHeight(), entries)
 			a.verifySlices(entries)
 		}, func() {
-			defer endWork()
 			a.jobCount--
 			for _, entry := range entries {
 				entry.isPrepared = true
@@ -48,7 +45,7 @@ func (a *Assembler) startJobs(work *heightWork) {
 func (a *Assembler) decodeSlices(height types.Height, entries []*part) {
 	for _, entry := range entries {
 		if entry.slice == nil {
-			entry.slice, entry.err = wire.ReadSlice(codec.NewReader(entry.data), entry.hash)
+			entry.slice, entry.err = types.ReadSlice(codec.NewReader(entry.data), entry.hash)
 		}
 		if entry.err == nil {
 			a.config.Mempool.MarkIncluded(height, entry.slice)

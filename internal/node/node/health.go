@@ -131,7 +131,7 @@ func (n *node) observeHealth(answers map[transport.PeerID]health.Answer) health.
 		Validators: view.Validators, PassedOverFirms: view.ListPassedOverFirms(), Answers: answers, IsInProtocol1: n.isInProtocol1(),
 		HasSeenFork: n.replica.Evidence.GetStatus().ForkCount > 0, IsNamed: n.isNamed(), HasSeenForeignContext: status.HasSeenForeignContext,
 	}
-	observation.OmissionCounts, observation.ThrottleCounts = n.metrics.omissionCounts.copyCounts(), n.shares.CountRefusals()
+	observation.OmissionCounts = n.metrics.omissionCounts.copyCounts()
 	observation.DiskAvailableBytes, observation.DiskSizeBytes = getDiskSpace(n.home.Config.DataDirectory)
 	if observation.LacksValidatorKey = n.lacksValidatorKey(); n.certificate != nil {
 		notBefore, notAfter := n.certificate.GetValidity()
@@ -142,30 +142,10 @@ func (n *node) observeHealth(answers map[transport.PeerID]health.Answer) health.
 	return observation
 }
 
-// mayProbeUnasked is false in a large set. All its nodes notice a stall at once, and their probes would prolong it.
-func (n *node) mayProbeUnasked() bool {
-	return n.replica.State.GetView().Validators.GetCount() <= transport.MaxDirectFanout
-}
-
-// getLinkedPowerRatio returns the share of the power that is this node's, or linked to it.
-func (n *node) getLinkedPowerRatio() float64 {
-	validators, self := n.replica.State.GetView().Validators, n.home.NodeKey.GetPublicKey()
-	var linkedPower types.Power
-	for _, validator := range validators.GetValidators() {
-		if validator.NodeKey == self || n.network.IsConnected(validator.NodeKey) {
-			linkedPower += validator.Power
-		}
-	}
-	return float64(linkedPower) / float64(validators.GetTotalPower())
-}
-
 // getPresentPowerRatio reads the chain while it advances, and probes the validators only in a stall.
 func (n *node) getPresentPowerRatio() float64 {
 	if _, participation := n.commits.getLastCommit(); participation > 0 && !n.isStalled() {
 		return participation
-	}
-	if !n.mayProbeUnasked() {
-		return n.getLinkedPowerRatio()
 	}
 	report := n.buildHealthReport()
 	return float64(report.VotingPower) / float64(report.TotalPower)

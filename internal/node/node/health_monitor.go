@@ -34,7 +34,7 @@ func (n *node) logHealthChanges(ctx context.Context) {
 		}
 		if isStalled := n.isStalled(); isStalled && time.Now().After(nextDiagnosisTime) {
 			isStallLogged, nextDiagnosisTime = true, time.Now().Add(stallLogInterval)
-			n.logStall()
+			n.logStall(n.buildHealthReport())
 		} else if !isStalled && isStallLogged {
 			isStallLogged, nextDiagnosisTime = false, time.Now()
 			n.logger.Info("blocks are committed again", "height", n.replica.State.GetView().GetHeight()-1)
@@ -42,14 +42,7 @@ func (n *node) logHealthChanges(ctx context.Context) {
 	}
 }
 
-func (n *node) logStall() {
-	if !n.mayProbeUnasked() {
-		position := n.replica.GetStatus().Position
-		n.logger.Warn("no block is committed", "diagnosis", "Run zuvaro status for the cause.", "height", position.Height-1, "round", position.Round,
-			"linked_power_ratio", n.getLinkedPowerRatio())
-		return
-	}
-	report := n.buildHealthReport()
+func (n *node) logStall(report *health.Report) {
 	var missingFirms []string
 	for _, firm := range report.MissingFirms {
 		missingFirms = append(missingFirms, firm.Firm)

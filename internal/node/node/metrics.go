@@ -63,7 +63,7 @@ func (m *metrics) observeCommit(result *chain.Result) {
 // registerCollectors adds the metrics that are read from the components at each scrape.
 func (n *node) registerCollectors() {
 	n.metrics.registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector(),
-		n.network, n.shares, n.replica.Overlay, n.replica.Mempool, n.replica.Broadcast)
+		n.network, n.replica.Overlay, n.replica.Mempool, n.replica.Broadcast)
 	n.registerStorageMetrics()
 	factory, getStatus := promauto.With(n.metrics.registry), n.replica.GetStatus
 	addGauge := func(name, help string, getValue func() float64) {

@@ -27,7 +27,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/flowcontrol"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/health"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/p2p"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/api"
@@ -51,8 +50,6 @@ type Options struct {
 	// WrapNetwork and WrapEvidence decorate what the replica sends and how it treats evidence.
 	WrapNetwork  func(transport.Network) transport.Network
 	WrapEvidence func(assembly.EvidenceSource) assembly.EvidenceSource
-	// WrapBlockLimit is that of replica.Config.
-	WrapBlockLimit func(limit int) int
 	// InterceptMessage sees each received message first. If it returns true, the replica does not get it.
 	InterceptMessage func(peer transport.PeerID, channel transport.Channel, payload []byte) bool
 	// OnStart receives the replica once it is open.
@@ -71,7 +68,6 @@ type node struct {
 	certificate *api.Certificate
 	loops       []*eventloop.Runner
 	network     *p2p.Network
-	shares      *flowcontrol.Shares
 	replica     *replica.Replica
 	history     *history.History
 	index       *index.Index
@@ -209,8 +205,8 @@ func (n *node) openReplica(halt func(error)) (err error) {
 	replicaConfig := replica.Config{
 		Genesis: n.home.Genesis, Scheme: types.BLSScheme{}, NodeKey: n.home.NodeKey,
 		OpenAccountsFile: func() (io.ReadCloser, error) { return os.Open(settings.AccountsFile) },
-		FS:               vfs.OS{}, DataDirectory: settings.DataDirectory, Network: n.network, Shares: n.shares, NewLoop: n.newLoop,
-		Seed: crypto.GenerateSeed(), Logger: n.logger, WrapEvidence: n.options.WrapEvidence, WrapBlockLimit: n.options.WrapBlockLimit, Metrics: n.metrics.registry,
+		FS:               vfs.OS{}, DataDirectory: settings.DataDirectory, Network: n.network, NewLoop: n.newLoop,
+		Seed: crypto.GenerateSeed(), Logger: n.logger, WrapEvidence: n.options.WrapEvidence, Metrics: n.metrics.registry,
 		Timing: settings.Consensus.GetTiming(), SliceInterval: settings.Consensus.SliceInterval.Duration,
 		SnapshotInterval: types.Height(settings.Consensus.SnapshotInterval), Store: settings.Storage.GetStoreOptions(),
 		Hooks: replica.Hooks{

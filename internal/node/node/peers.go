@@ -4,22 +4,18 @@ import (
 	"cmp"
 	"net"
 	"slices"
-	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/flowcontrol"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/health"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/p2p"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func (n *node) openNetwork(listener net.Listener) (err error) {
-	startTime := time.Now()
-	n.shares = flowcontrol.NewShares(func() time.Duration { return time.Since(startTime) })
 	n.network, err = p2p.New(p2p.Config{
-		ChainID: n.home.Genesis.GetChainID(), NodeKey: n.home.NodeKey, Listener: listener, Shares: n.shares, Logger: n.logger,
+		ChainID: n.home.Genesis.GetChainID(), NodeKey: n.home.NodeKey, Listener: listener, Logger: n.logger,
 		OnMessage: func(peer transport.PeerID, channel transport.Channel, payload []byte) {
 			if channel == transport.Health {
 				n.prober.HandleMessage(peer, payload)

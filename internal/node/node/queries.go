@@ -34,10 +34,7 @@ func (n *node) newReplayer() *history.Replayer {
 
 // openQueries opens what the API reads besides the state.
 func (n *node) openQueries() (err error) {
-	n.history = history.New(history.Config{
-		Store: n.replica.Store.GetFullHistory(), Confirms: n.replica.Confirms, Height: n.replica.State.GetView().GetHeight() - 1,
-		RequestConfirm: n.replica.RequestConfirm,
-	})
+	n.history = history.New(history.Config{Store: n.replica.Store.GetFullHistory(), Height: n.replica.State.GetView().GetHeight() - 1, RequestConfirm: n.replica.RequestConfirm})
 	scope, err := n.getIndexScope()
 	if err != nil {
 		return err
@@ -55,7 +52,7 @@ func (n *node) openQueries() (err error) {
 
 func (n *node) openReferenceService() {
 	n.predecessorFiles = references.LoadPredecessorFiles(n.home.Genesis, filepath.Dir(n.home.Config.GenesisFile), n.index.IndexesFirm, n.logger)
-	n.referenceService = references.NewService(references.Config{Shares: n.shares,
+	n.referenceService = references.NewService(references.Config{
 		Local:   references.Local{State: n.replica.State, Index: n.index, PredecessorFiles: n.predecessorFiles},
 		Network: n.network, GenesisFirmCount: len(n.home.Genesis.Firms), WaitForHeight: n.history.WaitForHeight,
 	})

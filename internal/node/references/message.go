@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -44,7 +43,7 @@ func (r *request) appendTo(buffer []byte) []byte {
 }
 
 func readRequest(reader *codec.Reader) *request {
-	r := &request{firm: types.FirmID(reader.ReadUint16()), height: wire.ReadHeight(reader)}
+	r := &request{firm: types.FirmID(reader.ReadUint16()), height: types.ReadHeight(reader)}
 	r.queries = codec.ReadList(reader, maxRequestQueries, func(reader *codec.Reader) types.ReferenceQuery {
 		query := types.ReferenceQuery{Reference: reader.ReadString(types.MaxReferenceLength), Terms: reader.ReadUint64()}
 		if err := types.ValidateReference(query.Reference); err != nil {
@@ -70,7 +69,7 @@ func (r *request) appendAnswer(buffer []byte, uses []Use) []byte {
 func (r *request) readAnswer(reader *codec.Reader) []Use {
 	uses := make([]Use, len(r.queries))
 	for next := 0; reader.GetRemainingCount() > 0 && reader.GetError() == nil; {
-		index, position := int(reader.ReadUint16()), types.Position{Height: wire.ReadHeight(reader), Index: reader.ReadUint32()}
+		index, position := int(reader.ReadUint16()), types.Position{Height: types.ReadHeight(reader), Index: reader.ReadUint32()}
 		if index < next || index >= len(uses) || position.Height > r.height {
 			reader.Fail("query %d has a use at height %d, expected a query from %d to %d and a height up to %d", index, position.Height, next, len(uses)-1, r.height)
 			break

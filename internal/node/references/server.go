@@ -9,7 +9,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/flowcontrol"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -59,7 +58,6 @@ func (s *Service) enqueueRequest(peer transport.PeerID, id uint64, body []byte) 
 	}
 	queue.requests = append(queue.requests, queuedRequest{id: id, body: body, deadline: time.Now().Add(requestTimeout)})
 	queue.queuedBytes += cost
-	s.config.Shares.Refund(peer, len(body)+flowcontrol.MessageOverheadBytes) // The queue has its own budget.
 }
 
 // findQueue returns nil unless body starts with a firm that this node indexes. It requires the mutex.

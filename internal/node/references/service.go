@@ -10,14 +10,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/flowcontrol"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // Config configures a Service.
 type Config struct {
-	// Shares may be nil.
-	Shares  *flowcontrol.Shares
 	Local   Local
 	Network transport.Network
 	// GenesisFirmCount decides which firms keep each index.
@@ -74,7 +71,6 @@ func (s *Service) HandleMessage(peer transport.PeerID, payload []byte) {
 	} else if open := s.lookups[id]; open != nil {
 		if firm, isAsked := open.unansweredPeers[peer]; isAsked {
 			delete(open.unansweredPeers, peer)
-			s.config.Shares.Refund(peer, len(payload)+flowcontrol.MessageOverheadBytes)
 			open.responses <- response{firm: firm, isAnswer: kind == answerKind, body: body}
 		}
 	}

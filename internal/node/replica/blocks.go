@@ -28,7 +28,7 @@ func (r *Replica) handlePart(part broadcast.Part) {
 
 func (r *Replica) handleBuilt(position consensus.Position, slices []*types.Slice, evidence []types.Evidence) {
 	r.postAt(position.Height, func() {
-		blockTime := r.State.ChooseBlockTime(slices, r.loop.GetWallTime())
+		blockTime := max(r.loop.GetWallTime(), r.view.Context.ParentTime+1)
 		block := types.NewBlock(r.view.Context, blockTime, uint16(r.view.GetProposer(position.Round)), slices, evidence, r.machine.GetParticipation())
 		r.machine.HandleBuiltBlock(position.Round, block.WithReport(r.machine.GetScheduleReport()).GetManifest())
 	})
@@ -45,14 +45,14 @@ func (r *Replica) handleChecked(header *types.Header, block *types.Block, check 
 			r.machine.HandleCheckedBlock(payloadHash, check)
 			return
 		}
-		if r.isOfCurrentProposer(header) {
-			if delay := r.Mempool.HandleProposedBlock(header.Context.Height, r.machine.GetTokenTime()); delay > 0 {
-				r.loop.PostAfter(delay, func() { r.handleChecked(header, block, check) })
-				return
-			}
+		if delay := r.height.inclusionCheckAt - r.loop.GetMonotonicTime(); delay > 0 {
+			r.loop.PostAfter(delay, func() { r.handleChecked(header, block, check) })
+			return
 		}
-		check.OmitsTransfers = r.isOfCurrentProposer(header) && (check.OmitsTransfers || r.Mempool.OmitsTransfers(block) || r.isTooCostly(block))
-		if !check.OmitsTransfers && r.isOfCurrentProposer(header) {
+		check.OmitsTransfers = r.isOfCurrentProposer(header) && (check.OmitsTransfers || r.Mempool.OmitsTransfers(block))
+		if check.OmitsTransfers {
+			r.reportOmission(header)
+		} else if r.isOfCurrentProposer(header) {
 			r.judgeAgainAtToken(block, check)
 		}
 		r.reportStage(StageChecked, header.Payload.Time)
@@ -64,10 +64,11 @@ func (r *Replica) handleChecked(header *types.Header, block *types.Block, check 
 	})
 }
 
-func (r *Replica) reportOmission(proposer *types.Validator) {
-	r.config.Logger.Info("refused a block that omits transfers", "height", r.view.GetHeight(), "proposer", proposer.Name)
+func (r *Replica) reportOmission(header *types.Header) {
+	r.config.Logger.Info("refused a block that omits transfers", "height", header.Context.Height,
+		"proposer", r.view.Validators.GetValidator(int(header.Payload.Proposer)).Name)
 	if r.config.Hooks.OnOmission != nil {
-		r.config.Hooks.OnOmission(proposer.Firm)
+		r.config.Hooks.OnOmission(r.view.Validators.GetValidator(int(header.Payload.Proposer)).Firm)
 	}
 }
 
@@ -81,6 +82,7 @@ func (r *Replica) judgeAgainAtToken(block *types.Block, check consensus.BlockChe
 	r.loop.PostAfter(tokenTime-r.loop.GetMonotonicTime()-time.Millisecond, func() {
 		r.postAt(position.Height, func() {
 			if check.OmitsTransfers = r.machine.GetPosition() == position && r.Mempool.OmitsTransfers(block); check.OmitsTransfers {
+				r.reportOmission(&block.Header)
 				r.machine.HandleCheckedBlock(block.Header.Payload.GetHash(), check)
 			}
 		})

@@ -20,13 +20,12 @@ func (r *Replica) enterHeight(parentCommit *types.SignedStatement) {
 	r.reportForeignCutoff()
 	r.height = heightState{blocks: map[types.Hash]*types.Block{}, results: map[types.Hash]*chain.Result{}}
 	r.assembler.SetView(r.view)
-	r.config.Shares.SetValidators(r.view.Validators)
 	r.Overlay.SetView(r.view)
 	r.Broadcast.SetView(r.view)
 	if r.config.Hooks.OnView != nil {
 		r.config.Hooks.OnView(r.view)
 	}
-	r.machine.EnterHeight(r.view, parentCommit, r.readConfirmation(r.view.GetHeight()-1))
+	r.machine.EnterHeight(r.view, parentCommit)
 	r.runEffects()
 	r.Syncer.HandleCommit()
 	for _, done := range waiters {
@@ -80,7 +79,6 @@ func (r *Replica) tryCommit() {
 	if r.haltOnError(r.Store.AppendBlock(block)) || r.haltOnError(r.Store.AppendCommit(commit)) || r.haltOnError(r.recordEpoch(result, decision.Certificate)) {
 		return
 	}
-	r.recordCommittedCost(block)
 	r.State.Commit(result)
 	r.rememberCommit(result)
 	r.Evidence.HandleCommit(result, decision.Certificate)

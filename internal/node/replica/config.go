@@ -15,7 +15,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/blocksync"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/flowcontrol"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/assembly"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -46,8 +45,6 @@ type Config struct {
 	FS            vfs.FS
 	DataDirectory string
 	Network       transport.Network
-	// Shares holds the accounts to which Network charges what it receives. It may be nil.
-	Shares *flowcontrol.Shares
 	// NewLoop is called once for each component. No loop may run a task before Open returns.
 	NewLoop func() eventloop.Loop
 	// Seed is secret and different at every start. Nonces and random choices derive from it.
@@ -65,8 +62,6 @@ type Config struct {
 	// Store and Sync give the options of those components; Open sets their dependencies.
 	Store store.Options
 	Sync  blocksync.Config
-	// WrapBlockLimit, if set, replaces the limit on the cost of a round's block.
-	WrapBlockLimit func(limit int) int
 	// WrapEvidence, if set, decorates the evidence layer as block assembly sees it.
 	WrapEvidence func(assembly.EvidenceSource) assembly.EvidenceSource
 }

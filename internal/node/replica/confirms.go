@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
@@ -13,71 +11,53 @@ import (
 const recentCommitCount = 8
 
 type recentCommit struct {
-	statement  types.Statement
-	validators *types.ValidatorSet
-	blockTime  types.Time
-	// isConfirmed says that recordConfirm has stored and published the height's certificate.
-	isConfirmed bool
+	consensus.Confirmation
+	blockTime types.Time
 }
 
 func (r *Replica) rememberCommit(result *chain.Result) {
 	height := result.Block.GetHeight()
 	delete(r.recent, height-recentCommitCount)
-	r.recent[height] = &recentCommit{
-		statement: result.View.Context.GetConfirmStatement(&result.NextView.Context), validators: result.View.Validators,
-		blockTime: result.Block.Header.Payload.Time,
-	}
+	r.recent[height] = &recentCommit{blockTime: result.Block.Header.Payload.Time, Confirmation: consensus.Confirmation{
+		Statement:  result.View.Context.GetConfirmStatement(&result.NextView.Context),
+		Validators: result.View.Validators, IsBlockStored: true,
+	}}
 }
 
-// loadConfirmation carries out the effect, and then those of the machine's answer.
-func (r *Replica) loadConfirmation(effect consensus.LoadConfirmation) {
-	if confirmation := r.readConfirmation(effect.Height); confirmation != nil {
-		r.machine.HandleConfirmation(effect.Requester, confirmation)
-		r.runEffects()
-	}
-}
-
-// readConfirmation returns nil if this node does not store height.
-func (r *Replica) readConfirmation(height types.Height) *consensus.Confirmation {
+// findConfirmation is the machine's view of the committed chain.
+func (r *Replica) findConfirmation(height types.Height) (consensus.Confirmation, bool) {
 	if recent := r.recent[height]; recent != nil {
-		confirmation := &consensus.Confirmation{Statement: recent.statement, Validators: recent.validators}
-		confirmation.Certificate, confirmation.Branch = r.Confirms.Find(height), r.readBranch(recent.statement)
-		return confirmation
+		return recent.Confirmation, true
 	}
 	commit, err := r.Store.ReadCommit(height)
 	if err != nil {
-		return nil
+		return consensus.Confirmation{}, false
 	}
 	validators, err := r.LightClient.GetContextValidators(&commit.Header.Context)
 	if err != nil {
-		return nil
+		return consensus.Confirmation{}, false
 	}
-	confirmation := &consensus.Confirmation{Statement: commit.Header.Context.GetConfirmStatement(&commit.NextContext), Validators: validators}
-	confirmation.Certificate, _ = r.Store.ReadConfirm(height)
-	// A backfilled block may not be synced yet.
-	if confirmation.Certificate == nil && r.Store.GetRanges().Contains(height) && r.isOnOwnBranch(height) && r.Store.Sync() == nil {
-		confirmation.Branch = r.readBranch(confirmation.Statement)
+	confirmation := consensus.Confirmation{Statement: commit.Header.Context.GetConfirmStatement(&commit.NextContext), Validators: validators}
+	if confirmation.Certificate, _ = r.Store.ReadConfirm(height); confirmation.Certificate == nil {
+		// A backfilled block may not be synced yet.
+		confirmation.IsBlockStored = r.Store.GetRanges().Contains(height) && r.isOnOwnBranch(height) && r.Store.Sync() == nil
 	}
-	return confirmation
+	return confirmation, true
 }
 
-// readBranch reads what the signer needs to check confirm. It returns nil in a follower, and if the height is not stored.
-func (r *Replica) readBranch(confirm types.Statement) *consensus.Branch {
-	ranges := r.Store.GetRanges()
-	index := slices.IndexFunc(ranges, func(stored store.Range) bool { return stored.First <= confirm.Height && confirm.Height <= stored.Last })
-	if r.signer == nil || index < 0 {
-		return nil
+// storedBranch is the signer's view of the block log.
+type storedBranch struct{ store *store.Store }
+
+func (b storedBranch) IsStored(first, last types.Height) bool {
+	return len(store.RangeSet{{First: first, Last: last}}.Subtract(b.store.GetRanges())) == 0
+}
+
+func (b storedBranch) FindContextHash(height types.Height) (types.Hash, bool) {
+	commit, err := b.store.ReadCommit(height)
+	if err != nil {
+		return types.Hash{}, false
 	}
-	branch := &consensus.Branch{LastHeight: ranges[index].Last, ContextHashes: map[types.Height]types.Hash{confirm.Height: confirm.ContextHash}}
-	for _, jump := range r.signer.GetJumps() {
-		if jump.Height <= confirm.Height {
-			continue
-		}
-		if commit, err := r.Store.ReadCommit(jump.Height); err == nil {
-			branch.ContextHashes[jump.Height] = commit.Header.Context.GetHash()
-		}
-	}
-	return branch
+	return commit.Header.Context.GetHash(), true
 }
 
 // isOnOwnBranch reports whether the stored block of height was executed here, or is linked to genesis.
@@ -91,13 +71,12 @@ func (r *Replica) isOnOwnBranch(height types.Height) bool {
 // because a lost one can be collected again.
 func (r *Replica) recordConfirm(height types.Height, certificate types.Aggregate) {
 	if recent := r.recent[height]; recent != nil {
-		if recent.isConfirmed {
+		if recent.Certificate != nil {
 			return
 		}
-		recent.isConfirmed = true
+		recent.Certificate = &certificate
 		r.reportStage(StageConfirmed, recent.blockTime)
 	}
-	r.Confirms.Add(height, certificate)
 	if r.config.Hooks.OnConfirm != nil {
 		r.config.Hooks.OnConfirm(height, certificate)
 	}

@@ -17,15 +17,15 @@ func (r *Replica) buildDataPath() {
 	self, network, relayLoop := r.config.NodeKey.GetPublicKey(), r.config.Network, r.config.NewLoop()
 	r.Overlay = overlay.New(overlay.Config{Loop: relayLoop, Network: network, Self: self})
 	r.Broadcast = broadcast.New(broadcast.Config{
-		Loop: relayLoop, Network: network, Overlay: r.Overlay, Shares: r.config.Shares, ChainID: r.view.ChainID, NodeKey: r.config.NodeKey, OnPart: r.handlePart,
+		Loop: relayLoop, Network: network, Overlay: r.Overlay, ChainID: r.view.ChainID, NodeKey: r.config.NodeKey, OnPart: r.handlePart,
 		OnBatches: func(source transport.PeerID, batches []broadcast.Batch, isProposing bool) {
 			r.Mempool.HandlePooledBatches(source, batches, isProposing)
 		},
 	})
 	r.Signatures = signatures.NewVerifier(r.view.ChainID)
 	r.Mempool = mempool.New(mempool.Config{
-		Loop: r.config.NewLoop(), Network: network, Overlay: r.Overlay, Broadcast: r.Broadcast, Shares: r.config.Shares, Self: self,
-		VerifyBatches: r.Signatures.VerifyBatches, CheckBatch: r.State.CheckBatch, IsDeferred: r.State.IsDeferred,
+		Loop: r.config.NewLoop(), Network: network, Overlay: r.Overlay, Broadcast: r.Broadcast, Self: self,
+		VerifyBatches: r.Signatures.VerifyBatches, CheckBatch: r.State.CheckBatch,
 	})
 }
 
@@ -34,15 +34,13 @@ func (r *Replica) announceRound(effect consensus.EnterRound) {
 	self, number := r.config.NodeKey.GetPublicKey(), effect.Position.Round
 	round := mempool.Round{
 		Height: effect.Position.Height, Number: number, Proposer: r.view.Validators.GetValidator(r.view.GetProposer(number)).NodeKey,
-		DueAt: effect.DueAt, IsAboutToPropose: r.view.IsAboutToPropose(self, number),
+		DueAt: effect.DueAt, IsAboutToPropose: r.view.IsAboutToPropose(self, number), MaxBlockBytes: int(r.view.Parameters.MaxBlockBytes),
 		NextProposer: r.view.Validators.GetValidator(r.view.PredictNextProposer(0)).NodeKey,
 	}
-	// In a large set, the offers of the inclusion rule would overload any proposer that is slightly late.
-	if _, isValidator := r.view.Validators.FindNodeKey(self); isValidator && r.view.Validators.GetCount() <= transport.MaxDirectFanout {
+	if _, isValidator := r.view.Validators.FindNodeKey(self); isValidator {
 		round.FirmCount = len(r.State.GetFirms())
 	}
-	round.IsOverloaded, round.Allocation = effect.IsOverloaded, r.allocateRound(effect)
-	round.MaxBlockBytes = min(int(r.view.Parameters.MaxBlockBytes), round.Allocation.BlockCost)
+	round.IsOverloaded = effect.IsOverloaded
 	r.Mempool.EnterRound(round)
 }
 

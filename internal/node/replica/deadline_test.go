@@ -1,7 +1,6 @@
 package replica_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -43,7 +42,7 @@ func TestFirstBlockAfterAStallSettlesOnlyGroupsBeforeTheirDeadline(t *testing.T)
 		cluster.start(2)
 		cluster.start(3)
 		waitForApproval()
-		if actual := slices.Collect(state.GetFirms()[0].GetGroups(0))[0].GetState(state.GetView().Context.ParentTime); actual != expected {
+		if actual := state.GetFirms()[0].Groups[0].GetState(state.GetView().Context.ParentTime); actual != expected {
 			t.Errorf("group with a lifetime of %s is %s, expected %s", lifetime, actual, expected)
 		}
 	}

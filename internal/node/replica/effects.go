@@ -18,7 +18,7 @@ func (r *Replica) runStep(event func()) {
 	}
 	event()
 	r.runEffects()
-	r.recordCertificate(r.machine.GetCommitCertificate())
+	r.certified.Store(r.machine.GetCommitCertificate())
 	r.tryCommit()
 	r.setTimer()
 	r.publishStatus()
@@ -50,15 +50,12 @@ func (r *Replica) runEffect(effect consensus.Effect) {
 	case consensus.LoadBlock:
 		r.reportStage(StageProposal, effect.Manifest.Header.Payload.Time)
 		if r.isOfCurrentProposer(&effect.Manifest.Header) {
-			r.recordProposal()
-			r.Mempool.HandleProposal(r.view.GetHeight())
+			r.height.inclusionCheckAt = max(r.height.inclusionCheckAt, r.loop.GetMonotonicTime()+r.Mempool.HandleProposal(r.view.GetHeight()))
 		}
 		r.assembler.Load(effect.Manifest, effect.Sources, effect.IsStreamed)
 	case consensus.Commit:
 		r.reportStage(StageDecided, r.height.blocks[effect.PayloadHash].Header.Payload.Time)
 		r.recordDecision(effect)
-	case consensus.LoadConfirmation:
-		r.loadConfirmation(effect)
 	case consensus.Confirmed:
 		r.recordConfirm(effect.Height, effect.Certificate)
 	case consensus.Observe:
@@ -67,8 +64,6 @@ func (r *Replica) runEffect(effect consensus.Effect) {
 		r.Syncer.ReportPeerTip(effect.Peer, effect.Height)
 	case consensus.RunInBackground:
 		r.loop.RunInBackground(effect.Work, func() { r.runStep(effect.Done) })
-	case consensus.ReportOmission:
-		r.reportOmission(r.view.Validators.GetValidator(effect.Proposer))
 	case consensus.Alarm:
 		r.raiseAlarm(effect)
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -79,34 +78,5 @@ func TestNobodyTimesOutWhileRoundTripsAreBelowTheProposalTimeout(t *testing.T) {
 				t.Errorf("%d timeouts were sent with a one-way delay of %s, for one validator only: %t", timeoutCount, delay, isOneDistant)
 			}
 		}
-	}
-}
-
-func TestProposerThatHasMissedAConfirmIsProbedBeforeItsTurn(t *testing.T) {
-	cluster := newTestCluster(t, 7)
-	cluster.waitUntil(time.Minute, "no height 38", func() bool { return len(cluster.blocks) >= 38 })
-	// The paused validator's first turn is turnDistance heights away. The blocks are empty, so no slice is expected of it.
-	const turnDistance = 3
-	var view *schedule.View
-	var paused int
-	cluster.waitUntil(time.Minute, "no suitable schedule", func() bool {
-		view = cluster.nodes[0].replica.State.GetView()
-		paused = view.PredictProposer(view.GetHeight()+turnDistance, 0)
-		for offset := range types.Height(turnDistance) {
-			if view.PredictProposer(view.GetHeight()+offset, 0) == paused {
-				return false
-			}
-		}
-		return paused != 0
-	})
-	cluster.nodes[paused].process.SetPaused(true)
-	getBlockTime := func(height types.Height) time.Time {
-		state := cluster.nodes[0].replica.State
-		cluster.waitUntil(10*time.Second, "no commit", func() bool { return state.GetView().GetHeight() > height })
-		return state.GetView().Context.ParentTime.ToTime()
-	}
-	parentTime := getBlockTime(view.GetHeight() + turnDistance - 1)
-	if interval := getBlockTime(view.GetHeight() + turnDistance).Sub(parentTime); interval > 1050*time.Millisecond {
-		t.Errorf("block interval at the paused proposer's turn is %s, expected at most 1.05 s", interval)
 	}
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/inbox"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
@@ -28,17 +27,18 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/mempool"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/assembly"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
+// consensusInboxLimits hold about 2,000 votes of each peer. An honest peer sends about ten messages a height.
+var consensusInboxLimits = inbox.Limits{MaxPeerBytes: 512 << 10, MaxBytes: 128 << 20}
+
 // Replica is one validator or follower. Its exported fields and methods are thread-safe.
 type Replica struct {
 	State       *chain.State
 	Store       *store.Store
-	Confirms    *history.ConfirmCache
 	LightClient *verify.LightClient
 	Overlay     *overlay.Overlay
 	Mempool     *mempool.Mempool
@@ -56,10 +56,8 @@ type Replica struct {
 	certified atomic.Pointer[types.SignedStatement]
 
 	// The remaining fields belong to the consensus loop.
-	loop    eventloop.Loop
-	machine *consensus.Machine
-	// signer is nil in a follower.
-	signer      *signer.Signer
+	loop        eventloop.Loop
+	machine     *consensus.Machine
 	view        *schedule.View
 	height      heightState
 	recent      map[types.Height]*recentCommit
@@ -71,7 +69,6 @@ type Replica struct {
 	// foreignCutoff is the epoch proof that recordEpoch has replaced, until it is reported.
 	foreignCutoff *types.EpochProof
 	snapshots     snapshotSchedule
-	flow          flowState
 }
 
 // heightState is discarded on a commit. Its maps are keyed by payload hash.
@@ -81,6 +78,8 @@ type heightState struct {
 	// decision is the commit that waits for its block's result, and waiters the catch-up calls that wait for it.
 	decision *consensus.Commit
 	waiters  []func(error)
+	// inclusionCheckAt is the time from which the mempool can judge the current proposal.
+	inclusionCheckAt time.Duration
 }
 
 // Open recovers the data directory and queues the start on the loops.
@@ -94,7 +93,7 @@ func Open(config Config) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Replica{config: config, Store: log, Confirms: history.NewConfirmCache(), recent: map[types.Height]*recentCommit{}}
+	r := &Replica{config: config, Store: log, recent: map[types.Height]*recentCommit{}}
 	r.snapshots.ignoresReplayBytes = config.IgnoresReplayBytes
 	if err := r.buildComponents(); err != nil {
 		return nil, errors.Join(err, log.Close())
@@ -113,24 +112,23 @@ func (r *Replica) buildComponents() error {
 	}
 	r.State.EnforceStops(r.config.CompletedUpgrades)
 	r.loop, r.view = r.config.NewLoop(), r.State.GetView()
-	r.inbox = inbox.New(r.loop, inbox.Limits{MaxPeerBytes: limits.ConsensusInboxBytes, MaxBytes: 128 << 20, GetOwner: r.config.Shares.GetOwner}, r.handleConsensusMessage)
+	r.inbox = inbox.New(r.loop, consensusInboxLimits, r.handleConsensusMessage)
 	r.status.Store(&Status{Position: consensus.Position{Height: r.view.GetHeight()}, HasSignerRecord: record != nil})
 	if err := r.buildServices(); err != nil {
 		return err
 	}
 	machineConfig := consensus.Config{
 		Self: r.config.NodeKey.GetPublicKey(), Scheme: r.config.Scheme, Record: record, Nonce: r.deriveSecret("fence"),
-		Clock: r.loop, IsConnected: r.config.Network.IsConnected, Timing: r.config.Timing,
+		Clock: r.loop, IsConnected: r.config.Network.IsConnected, FindConfirmation: r.findConfirmation, Timing: r.config.Timing,
 		RequiresEvidence: r.assembler.RequiresEvidence, GetRoundTrip: r.config.Network.GetRoundTrip, IsBlockReceived: r.assembler.HasAllParts,
 		GetSiteCollectors: r.getSiteCollectors, IsAtSite: r.Overlay.IsAtSite, GetLateBytes: r.Broadcast.GetLateBytes,
-		IsOverloaded: func() bool { return r.flow.limiter.IsOverloaded(r.view) },
 	}
 	if r.config.ValidatorKey != nil {
-		r.signer = signer.New(r.config.ValidatorKey, r.view.ChainID, r.view.Parameters.EpochLength, record)
+		guard := signer.New(r.config.ValidatorKey, r.view.ChainID, r.view.Parameters.EpochLength, record, storedBranch{r.Store})
 		if r.config.NextValidatorKey != nil {
-			r.signer.AddKey(r.config.NextValidatorKey)
+			guard.AddKey(r.config.NextValidatorKey)
 		}
-		machineConfig.Signer = r.signer
+		machineConfig.Signer = guard
 	}
 	r.machine = consensus.NewMachine(machineConfig)
 	r.postStep(func() {
@@ -162,7 +160,6 @@ func (r *Replica) buildServices() (err error) {
 func (r *Replica) newSyncer() *blocksync.Syncer {
 	config, seed := r.config.Sync, r.deriveSecret("sync")
 	config.Loop, config.Network, config.Logger = r.config.NewLoop(), r.config.Network, r.config.Logger
-	config.Shares, config.IsBusy = r.config.Shares, r.flow.isBusy.Load
 	config.Store, config.Genesis, config.Scheme, config.LightClient = r.Store, r.config.Genesis, r.config.Scheme, r.LightClient
 	config.Self, config.Seed = r.config.NodeKey.GetPublicKey(), binary.BigEndian.Uint64(seed[:])
 	config.GetView, config.IsRecovered = r.State.GetView, func() bool { return r.GetStatus().IsRecovered }

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -82,7 +84,6 @@ func (r *Replica) writeSnapshotChunks(save *snapshotSave) {
 	var hasMore bool
 	var err error
 	var elapsed time.Duration
-	var byteCount int64
 	r.loop.RunInBackground(func() {
 		if save.writer == nil {
 			snapshot := r.State.CaptureSnapshot()
@@ -93,7 +94,7 @@ func (r *Replica) writeSnapshotChunks(save *snapshotSave) {
 		}
 		startTime := r.loop.GetMonotonicTime()
 		hasMore, err = save.writer.WriteChunk()
-		elapsed, byteCount = r.loop.GetMonotonicTime()-startTime, save.writer.GetByteCount()
+		elapsed = r.loop.GetMonotonicTime() - startTime
 	}, func() {
 		save.chunkCount, save.writeTime, r.snapshots.isSaving = save.chunkCount+1, save.writeTime+elapsed, hasMore
 		switch {
@@ -101,7 +102,7 @@ func (r *Replica) writeSnapshotChunks(save *snapshotSave) {
 			r.loop.PostAfter(min(snapshotPauseFactor*elapsed, maxSnapshotPause), func() { r.writeSnapshotChunks(save) })
 			return
 		case err == nil:
-			r.snapshots.snapshotBytes = byteCount
+			r.snapshots.snapshotBytes = save.chunkCount * cmp.Or(r.config.Store.SnapshotChunkBytes, vfs.ChunkBytes)
 		case !errors.Is(err, store.ErrSnapshotCanceled):
 			r.config.Logger.Warn("snapshot was not saved", "error", err)
 		}

@@ -6,7 +6,6 @@ import (
 	"math"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -52,12 +51,12 @@ func (e *entry) appendTo(buffer []byte) []byte {
 }
 
 func readEntry(reader *codec.Reader) *entry {
-	decoded := &entry{Commit: store.Commit{Header: wire.ReadHeader(reader), Certificate: wire.ReadCertificate(reader)}}
+	decoded := &entry{Commit: store.Commit{Header: types.ReadHeader(reader), Certificate: types.ReadCertificate(reader)}}
 	decoded.encodedBlock, decoded.Results = reader.ReadBytes(math.MaxInt32), reader.ReadBytes(math.MaxInt32)
-	if decoded.NextContext = wire.ReadContext(reader); reader.ReadBool() {
-		decoded.confirm = new(wire.ReadAggregate(reader))
+	if decoded.NextContext = types.ReadContext(reader); reader.ReadBool() {
+		decoded.confirm = new(types.ReadAggregate(reader))
 	} else {
-		decoded.successor = readCommitProof(reader)
+		decoded.successor = verify.ReadCommitProof(reader)
 	}
 	return decoded
 }
@@ -102,5 +101,3 @@ func (e *entry) verifyContent(lightClient *verify.LightClient) (*store.Committed
 	}
 	return &store.Committed{Commit: e.Commit, Block: block, Confirm: e.confirm}, nil
 }
-
-var readCommitProof = codec.MustFind[func(*codec.Reader) *verify.CommitProof]()

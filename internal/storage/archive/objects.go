@@ -11,7 +11,6 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -124,7 +123,7 @@ func addEpochProof(ctx context.Context, bucket Bucket, lightClient *verify.Light
 		var proof *types.EpochProof
 		proof, err = codec.Decode(data, func(reader *codec.Reader) *types.EpochProof {
 			reader.ExpectVersion("epoch proof", formatVersion)
-			proof := wire.ReadEpochProof(reader)
+			proof := types.ReadEpochProof(reader)
 			if proof.Header.Context.Height != cutoffHeight {
 				reader.Fail("the proof is of height %d", proof.Header.Context.Height)
 			}

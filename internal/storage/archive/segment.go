@@ -13,9 +13,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/limits"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -25,7 +23,8 @@ import (
 const (
 	// minFrameBytes is the uncompressed size from which a frame ends.
 	minFrameBytes = 128 << 10
-	maxFrameBytes = limits.MaxArchiveFrameBytes
+	// maxFrameBytes allows the largest block with its evidence and results, which can be 2.5 times its size.
+	maxFrameBytes = 5 * types.MaxBlockBytesLimit
 	frameInfoSize = 4 + 4 + crypto.HashSize
 	trailerSize   = 4 + crypto.HashSize
 )
@@ -141,14 +140,14 @@ func (s *segmentReader) readTable() error {
 	}
 	s.frames, err = codec.Decode(table, func(reader *codec.Reader) (frames []frameInfo) {
 		reader.ExpectVersion("segment", formatVersion)
-		first, offset := wire.ReadHeight(reader), int64(0)
+		first, offset := types.ReadHeight(reader), int64(0)
 		next := first
 		for reader.GetRemainingCount() > 0 {
 			heightCount, length := types.Height(reader.ReadUint32()), int64(reader.ReadUint32())
 			if heightCount == 0 || length > maxFrameBytes {
 				reader.Fail("frame has %d heights and %d bytes", heightCount, length)
 			}
-			frames = append(frames, frameInfo{store.Range{First: next, Last: next + heightCount - 1}, offset, length, wire.ReadHash(reader)})
+			frames = append(frames, frameInfo{store.Range{First: next, Last: next + heightCount - 1}, offset, length, types.ReadHash(reader)})
 			next, offset = next+heightCount, offset+length
 		}
 		if (store.Range{First: first, Last: next - 1}) != s.heights || offset+int64(len(table))+trailerSize != s.Size() {

@@ -9,12 +9,41 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
+// maxCachedConfirms bounds the confirm states in memory, of about 200 bytes each.
+const maxCachedConfirms = 1024
+
+type confirmState struct {
+	// aggregate is nil while the certificate is missing.
+	aggregate       *types.Aggregate
+	nextRequestTime time.Time
+}
+
 // HandleConfirm publishes the verified confirm certificate of height. It may precede HandleCommit.
 func (h *History) HandleConfirm(height types.Height, confirm types.Aggregate) {
-	h.config.Confirms.Add(height, confirm)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.notifyWaiters()
+	if h.addConfirm(height, &confirm) {
+		h.notifyWaiters()
+	}
+}
+
+func (h *History) getConfirmState(height types.Height) *confirmState {
+	state, isCached := h.confirms.Get(height)
+	if !isCached {
+		state = new(confirmState)
+		h.confirms.Add(height, state)
+	}
+	return state
+}
+
+// addConfirm keeps the first certificate of a height, so that clients see one and verify it once.
+func (h *History) addConfirm(height types.Height, confirm *types.Aggregate) (isNew bool) {
+	state := h.getConfirmState(height)
+	if state.aggregate != nil {
+		return false
+	}
+	state.aggregate, h.confirmedHeight = confirm, max(h.confirmedHeight, height)
+	return true
 }
 
 // GetConfirmedHeight returns the highest committed height whose confirm certificate the node has
@@ -22,22 +51,20 @@ func (h *History) HandleConfirm(height types.Height, confirm types.Aggregate) {
 func (h *History) GetConfirmedHeight() types.Height {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return min(h.config.Confirms.getHighestHeight(), h.height)
+	return min(h.confirmedHeight, h.height)
 }
 
 // FindConfirm returns the confirm certificate of a committed height. If it is missing, FindConfirm
 // requests it when that is due, and returns nil with the delay after which to call again.
 func (h *History) FindConfirm(height types.Height) (confirm *types.Aggregate, retryDelay time.Duration) {
-	if confirm = h.config.Confirms.Find(height); confirm != nil {
-		return confirm, 0
-	}
 	h.mutex.Lock()
-	requestTime, _ := h.nextRequestTimes.Get(height)
-	if retryDelay = time.Until(requestTime); retryDelay > 0 {
+	state := h.getConfirmState(height)
+	confirm, retryDelay = state.aggregate, time.Until(state.nextRequestTime)
+	if confirm != nil || retryDelay > 0 {
 		h.mutex.Unlock()
-		return nil, retryDelay
+		return confirm, retryDelay
 	}
-	h.delayRequest(height)
+	state.nextRequestTime = time.Now().Add(h.config.ConfirmRetryInterval)
 	h.mutex.Unlock()
 
 	// A certificate that cannot be read is collected again, like one that was never stored.
@@ -47,11 +74,6 @@ func (h *History) FindConfirm(height types.Height) (confirm *types.Aggregate, re
 	}
 	h.config.RequestConfirm(height)
 	return nil, h.config.ConfirmRetryInterval
-}
-
-// delayRequest requires h.mutex.
-func (h *History) delayRequest(height types.Height) {
-	h.nextRequestTimes.Add(height, time.Now().Add(h.config.ConfirmRetryInterval))
 }
 
 // WaitForConfirmation returns both certificates of height, or ErrBehind when ctx ends.

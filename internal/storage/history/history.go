@@ -39,8 +39,6 @@ type Store interface {
 // Config holds the dependencies of a History.
 type Config struct {
 	Store Store
-	// Confirms is the cache that the node shares with consensus. The default is a new one.
-	Confirms *ConfirmCache
 	// Height is the last height that the state has committed. After damage it can be below the tip of Store.
 	Height types.Height
 	// RequestConfirm asks the network for the missing confirm certificate of a committed height. It
@@ -58,12 +56,12 @@ type History struct {
 	config Config
 	loader *blockLoader
 
-	mutex        sync.Mutex
-	height       types.Height
-	recentBlocks [recentBlockCount]*Block
-	// nextRequestTimes holds when the missing confirm certificate of a height may be requested.
-	nextRequestTimes *simplelru.LRU[types.Height, time.Time]
-	// changed is closed and replaced at each new height and each confirm certificate.
+	mutex           sync.Mutex
+	height          types.Height
+	confirmedHeight types.Height
+	recentBlocks    [recentBlockCount]*Block
+	confirms        *simplelru.LRU[types.Height, *confirmState]
+	// changed is closed and replaced at each new height and each new confirm certificate.
 	changed chan struct{}
 }
 
@@ -72,15 +70,12 @@ func New(config Config) *History {
 	if config.ConfirmRetryInterval <= 0 {
 		config.ConfirmRetryInterval = time.Second
 	}
-	if config.Confirms == nil {
-		config.Confirms = NewConfirmCache()
-	}
 	if config.CacheBytes <= 0 {
 		config.CacheBytes = defaultCacheBytes
 	}
 	return &History{
 		config: config, loader: newBlockLoader(config.Store, config.CacheBytes), height: config.Height,
-		nextRequestTimes: newLRU[time.Time](maxCachedConfirms), changed: make(chan struct{}),
+		confirms: newLRU[*confirmState](maxCachedConfirms), changed: make(chan struct{}),
 	}
 }
 
@@ -92,9 +87,9 @@ func (h *History) HandleCommit(result *chain.Result, certificate types.Certifica
 	defer h.mutex.Unlock()
 	h.recentBlocks[height%recentBlockCount] = block
 	h.height = max(h.height, height)
-	h.delayRequest(height)
+	h.getConfirmState(height).nextRequestTime = time.Now().Add(h.config.ConfirmRetryInterval)
 	if block.Participation != nil {
-		h.config.Confirms.Add(height-1, *block.Participation)
+		h.addConfirm(height-1, block.Participation)
 	}
 	h.notifyWaiters()
 }

@@ -5,7 +5,6 @@ import (
 	"math"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -42,8 +41,8 @@ func (c *storedCommit) encode() []byte {
 
 func readStoredCommit(reader *codec.Reader) *storedCommit {
 	stored := &storedCommit{block: readLocation(reader), Commit: Commit{
-		Header: wire.ReadHeader(reader), Certificate: wire.ReadCertificate(reader),
-		NextContext: wire.ReadContext(reader), Results: reader.ReadBytes(math.MaxInt32),
+		Header: types.ReadHeader(reader), Certificate: types.ReadCertificate(reader),
+		NextContext: types.ReadContext(reader), Results: reader.ReadBytes(math.MaxInt32),
 	}}
 	if stored.GetHeight() == 0 {
 		reader.Fail("commit has height 0")
@@ -67,7 +66,7 @@ func (b *storedBlock) encode() []byte {
 }
 
 func readStoredBlock(reader *codec.Reader) *storedBlock {
-	stored := &storedBlock{manifest: wire.ReadManifest(reader), evidence: wire.ReadEvidenceList(reader)}
+	stored := &storedBlock{manifest: types.ReadManifest(reader), evidence: types.ReadEvidenceList(reader)}
 	for range stored.manifest.SliceHashes {
 		stored.sliceLocations = append(stored.sliceLocations, readLocation(reader))
 	}
@@ -85,5 +84,5 @@ func (c storedConfirm) encode() []byte {
 }
 
 func readStoredConfirm(reader *codec.Reader) storedConfirm {
-	return storedConfirm{height: wire.ReadHeight(reader), aggregate: wire.ReadAggregate(reader)}
+	return storedConfirm{height: types.ReadHeight(reader), aggregate: types.ReadAggregate(reader)}
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/records"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -100,6 +99,6 @@ func (s *Store) readEpochProof(height types.Height) (*types.EpochProof, error) {
 	}
 	return codec.Decode(data[:size], func(reader *codec.Reader) *types.EpochProof {
 		reader.ExpectVersion("epoch proof", epochProofVersion)
-		return wire.ReadEpochProof(reader)
+		return types.ReadEpochProof(reader)
 	})
 }

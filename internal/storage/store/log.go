@@ -23,8 +23,6 @@ const (
 	// journal/log-sync.md has the measurements.
 	writebackBytes     = 32 << 10
 	preallocationBytes = 4 << 20
-	// Only the last cachedBytes of the log stay in the page cache, so that appends reuse its pages.
-	cachedBytes = 16 << 20
 )
 
 // segmentLog appends records to the active segment. Store.mutex guards the fields that change.
@@ -41,7 +39,6 @@ type segmentLog struct {
 	syncedSize       int64
 	writebackSize    int64
 	preallocatedSize int64
-	evictedSize      int64
 	isDirty          bool // A record that needs durability was appended since the last sync began.
 	isNameDurable    bool
 	buffer           []byte
@@ -123,10 +120,6 @@ func (l *segmentLog) syncUnlocked(mutex *sync.Mutex) error {
 	l.isDirty = false
 	mutex.Unlock()
 	err := l.syncFile()
-	if end := (size - cachedBytes) / vfs.ChunkBytes * vfs.ChunkBytes; err == nil && end > l.evictedSize {
-		vfs.EvictFromPageCache(l.file, 0, end) // A large page across the last end has stayed.
-		l.evictedSize = end
-	}
 	mutex.Lock()
 	if err != nil {
 		return l.recordError(err)
@@ -151,9 +144,7 @@ func (l *segmentLog) syncFile() error {
 
 // startNextSegment syncs the active segment first, so only the last segment can have a torn tail.
 func (l *segmentLog) startNextSegment() error {
-	err := l.syncFile()
-	vfs.EvictFromPageCache(l.file, 0, l.size)
-	if err := errors.Join(err, l.closeFile()); err != nil {
+	if err := errors.Join(l.syncFile(), l.closeFile()); err != nil {
 		return l.recordError(err)
 	}
 	return l.createSegment(l.segment + 1)
@@ -162,7 +153,7 @@ func (l *segmentLog) startNextSegment() error {
 func (l *segmentLog) createSegment(segment uint32) (err error) {
 	l.file, err = l.fileSystem.Create(l.getSegmentPath(segment))
 	l.segment, l.isNameDurable = segment, false
-	l.size, l.syncedSize, l.writebackSize, l.preallocatedSize, l.evictedSize = 0, 0, 0, 0, 0
+	l.size, l.syncedSize, l.writebackSize, l.preallocatedSize = 0, 0, 0, 0
 	return l.recordError(err)
 }
 

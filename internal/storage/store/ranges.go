@@ -7,7 +7,6 @@ import (
 	"sort"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -103,7 +102,7 @@ func (r Range) appendTo(buffer []byte) []byte {
 
 // readRange reads a non-empty range above previousHeight.
 func readRange(reader *codec.Reader, previousHeight types.Height) Range {
-	heights := Range{First: wire.ReadHeight(reader), Last: wire.ReadHeight(reader)}
+	heights := Range{First: types.ReadHeight(reader), Last: types.ReadHeight(reader)}
 	if heights.First <= previousHeight || heights.Last < heights.First {
 		reader.Fail("range %d to %d is empty or not above height %d", heights.First, heights.Last, previousHeight)
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -184,7 +183,7 @@ func (r *logReader) readBlock(at location) (*types.Block, error) {
 		if err != nil {
 			return nil, err
 		}
-		if block.Slices[index], err = wire.ReadSlice(codec.NewReader(data), stored.manifest.SliceHashes[index]); err != nil {
+		if block.Slices[index], err = types.ReadSlice(codec.NewReader(data), stored.manifest.SliceHashes[index]); err != nil {
 			return nil, err
 		}
 	}

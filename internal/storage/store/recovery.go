@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/records"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -176,7 +175,7 @@ func (r *recovery) applyRecord(kind recordKind, at location, payload []byte) err
 		}
 		return r.addConfirm(confirm.height, at)
 	case pruneRecord:
-		return applyDecoded(payload, wire.ReadHeight, func(height types.Height) { r.state.pruneHeights(height) })
+		return applyDecoded(payload, types.ReadHeight, func(height types.Height) { r.state.pruneHeights(height) })
 	case indexRecord, records.SyncMark, sliceRecord:
 	default:
 		return fmt.Errorf("unknown record kind %d", kind)

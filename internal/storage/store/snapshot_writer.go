@@ -10,12 +10,10 @@ import (
 // SnapshotWriter performs a SaveSnapshot in steps, so that its caller sets the pace.
 type SnapshotWriter struct {
 	store *Store
-	// resume and stop control the coroutine that writes. They, err and byteCount require store.snapshotMutex.
+	// resume and stop control the coroutine that writes. They and err require store.snapshotMutex.
 	resume func() (struct{}, bool)
 	stop   func()
 	err    error
-	// byteCount is the size of the snapshot, once it is encoded.
-	byteCount int64
 }
 
 // BeginSnapshot returns a writer that has written nothing yet. BeginSnapshot, SaveSnapshot and Close cancel
@@ -26,7 +24,7 @@ func (s *Store) BeginSnapshot(kind SnapshotKind, height types.Height, snapshot i
 	s.cancelSnapshot()
 	writer := &SnapshotWriter{store: s, err: ErrSnapshotCanceled}
 	writer.resume, writer.stop = iter.Pull(func(yield func(struct{}) bool) {
-		writer.byteCount, writer.err = s.writeSnapshot(kind, height, snapshot, func() error {
+		writer.err = s.writeSnapshot(kind, height, snapshot, func() error {
 			if !yield(struct{}{}) {
 				return ErrSnapshotCanceled
 			}
@@ -46,13 +44,6 @@ func (w *SnapshotWriter) WriteChunk() (hasMore bool, err error) {
 		return true, nil
 	}
 	return false, w.err
-}
-
-// GetByteCount returns the size of a snapshot whose last chunk is written.
-func (w *SnapshotWriter) GetByteCount() int64 {
-	w.store.snapshotMutex.Lock()
-	defer w.store.snapshotMutex.Unlock()
-	return w.byteCount
 }
 
 // Cancel ends an incomplete save with ErrSnapshotCanceled, and removes its file.

@@ -51,19 +51,18 @@ func (s *Store) SaveSnapshot(height types.Height, snapshot io.WriterTo) error {
 	s.snapshotMutex.Lock()
 	defer s.snapshotMutex.Unlock()
 	s.cancelSnapshot()
-	_, err := s.writeSnapshot(RegularSnapshot, height, snapshot, func() error { return nil })
-	return err
+	return s.writeSnapshot(RegularSnapshot, height, snapshot, func() error { return nil })
 }
 
 // writeSnapshot requires s.snapshotMutex, except during afterChunk.
-func (s *Store) writeSnapshot(kind SnapshotKind, height types.Height, snapshot io.WriterTo, afterChunk func() error) (byteCount int64, err error) {
+func (s *Store) writeSnapshot(kind SnapshotKind, height types.Height, snapshot io.WriterTo, afterChunk func() error) error {
 	if err := s.Sync(); err != nil {
-		return 0, err
+		return err
 	}
-	err = errors.Join(s.removeSnapshots(RegularSnapshot+vfs.TemporarySuffix, 0), s.removeSnapshots(RestartSnapshot+vfs.TemporarySuffix, 0))
+	err := errors.Join(s.removeSnapshots(RegularSnapshot+vfs.TemporarySuffix, 0), s.removeSnapshots(RestartSnapshot+vfs.TemporarySuffix, 0))
 	if err == nil {
-		err = vfs.WriteAtomicallyInChunks(s.fileSystem, s.getSnapshotPath(kind, height), func(writer io.Writer) (err error) {
-			byteCount, err = snapshot.WriteTo(writer)
+		err = vfs.WriteAtomicallyInChunks(s.fileSystem, s.getSnapshotPath(kind, height), func(writer io.Writer) error {
+			_, err := snapshot.WriteTo(writer)
 			return err
 		}, s.options.SnapshotChunkBytes, afterChunk)
 	}
@@ -73,9 +72,9 @@ func (s *Store) writeSnapshot(kind SnapshotKind, height types.Height, snapshot i
 		err = errors.Join(s.removeSnapshots(RegularSnapshot, s.options.SnapshotCount), s.removeSnapshots(RestartSnapshot, 0))
 	}
 	if err != nil {
-		return 0, fmt.Errorf("save snapshot of height %d: %w", height, err)
+		return fmt.Errorf("save snapshot of height %d: %w", height, err)
 	}
-	return byteCount, nil
+	return nil
 }
 
 func (s *Store) getSnapshotPath(kind SnapshotKind, height types.Height) string {

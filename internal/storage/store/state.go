@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -120,7 +119,7 @@ func (s *logState) encodeCheckpoint() []byte {
 func readCheckpoint(reader *codec.Reader) *logState {
 	reader.ExpectVersion("block log", logVersion)
 	state := newLogState()
-	state.tip, state.prunedHeight = wire.ReadHeight(reader), wire.ReadHeight(reader)
+	state.tip, state.prunedHeight = types.ReadHeight(reader), types.ReadHeight(reader)
 	state.votingState = append([]byte(nil), reader.ReadBytes(math.MaxInt32)...)
 	state.storedHeights = ReadRangeSet(reader)
 	var previous Range
@@ -132,7 +131,7 @@ func readCheckpoint(reader *codec.Reader) *logState {
 	}
 	for range reader.ReadCount(math.MaxInt32, 60) {
 		state.candidates = append(state.candidates, candidate{
-			height: wire.ReadHeight(reader), hash: wire.ReadHash(reader), block: readLocation(reader), firstSegment: reader.ReadUint32(),
+			height: types.ReadHeight(reader), hash: types.ReadHash(reader), block: readLocation(reader), firstSegment: reader.ReadUint32(),
 		})
 	}
 	return state

@@ -40,9 +40,8 @@ type StoredBlock struct {
 	Height types.Height
 	// NextContextHash covers the block hash, the results root and the state root.
 	NextContextHash types.Hash
-	Time            types.Time
-	// ExecutedCount of the OutcomeCount outcomes are transfers that use a reference and have not expired.
-	ExecutedCount, OutcomeCount int
+	// ExecutedCount is the number of transfers that use a reference.
+	ExecutedCount int
 	// Evidence holds, for each entry of the block, the offenses that it proves.
 	Evidence [][]Offense
 }
@@ -77,7 +76,7 @@ func auditValidator(cluster *devnet.Devnet, anchor *verify.Anchor, name string) 
 	if err != nil {
 		return disk, err
 	}
-	if disk.Blocks, err = readStoredBlocks(readOnlyFS{}, home.Config.DataDirectory, anchor); err != nil {
+	if disk.Blocks, err = readStoredBlocks(readOnlyFS{}, home.Config.DataDirectory, anchor, cluster.Genesis.Validators); err != nil {
 		return disk, err
 	}
 	if disk.Offenses, err = readOffenses(home.Directory); err != nil {
@@ -90,20 +89,12 @@ func auditValidator(cluster *devnet.Devnet, anchor *verify.Anchor, name string) 
 }
 
 // readStoredBlocks omits missing and damaged heights. An intact record that does not verify is an error.
-func readStoredBlocks(fileSystem vfs.FS, dataDirectory string, anchor *verify.Anchor) (blocks []StoredBlock, err error) {
+func readStoredBlocks(fileSystem vfs.FS, dataDirectory string, anchor *verify.Anchor, validators *types.ValidatorSet) (blocks []StoredBlock, err error) {
 	log, err := store.Open(fileSystem, dataDirectory, store.Options{})
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
-	proofs, err := log.GetEpochProofs()
-	if err != nil {
-		return nil, err
-	}
-	lightClient, err := anchor.FollowEpochProofs(proofs)
-	if err != nil {
-		return nil, err
-	}
 	for _, heights := range log.GetRanges() {
 		for height := heights.First; height <= heights.Last; height++ {
 			committed, err := log.ReadCommitted(height)
@@ -113,7 +104,7 @@ func readStoredBlocks(fileSystem vfs.FS, dataDirectory string, anchor *verify.An
 			if err != nil {
 				return nil, err
 			}
-			block, err := verifyStoredBlock(committed, lightClient)
+			block, err := verifyStoredBlock(committed, anchor, validators)
 			if err != nil {
 				return nil, fmt.Errorf("height %d: %w", height, err)
 			}
@@ -123,7 +114,7 @@ func readStoredBlocks(fileSystem vfs.FS, dataDirectory string, anchor *verify.An
 	return blocks, nil
 }
 
-func verifyStoredBlock(committed *store.Committed, lightClient *verify.LightClient) (stored StoredBlock, err error) {
+func verifyStoredBlock(committed *store.Committed, anchor *verify.Anchor, validators *types.ValidatorSet) (stored StoredBlock, err error) {
 	block, err := types.DecodeBlock(committed.Block.AppendTo(nil)) // Hashes the body again.
 	if err != nil {
 		return stored, err
@@ -132,23 +123,23 @@ func verifyStoredBlock(committed *store.Committed, lightClient *verify.LightClie
 	if err != nil {
 		return stored, err
 	}
-	next := &committed.NextContext
+	next, commit := &committed.NextContext, block.Header.GetCommit(committed.Certificate)
 	if next.ParentHash != block.Header.GetHash() || next.ResultsRoot != results.GetRoot() {
 		return stored, errors.New("the block or its results do not match the next context")
 	}
-	if err := lightClient.VerifyCommit(&block.Header, committed.Certificate); err != nil {
-		return stored, fmt.Errorf("commit certificate: %w", err)
+	if err := commit.VerifyQuorum(types.BLSScheme{}, anchor.GetChainID(), validators); err != nil {
+		return stored, fmt.Errorf("commit certificate under the genesis validator set: %w", err)
 	}
-	stored = StoredBlock{Height: block.GetHeight(), NextContextHash: next.GetHash(), Time: block.Header.Payload.Time, OutcomeCount: results.GetOutcomeCount()}
+	stored = StoredBlock{Height: block.GetHeight(), NextContextHash: next.GetHash()}
 	for index := range block.Evidence {
-		offenses, err := listProvedOffenses(lightClient, &block.Evidence[index])
+		offenses, err := listProvedOffenses(anchor, &block.Evidence[index])
 		if err != nil {
 			return stored, err
 		}
 		stored.Evidence = append(stored.Evidence, offenses)
 	}
 	for _, outcome := range results.GetOutcomes() {
-		if outcome.Kind == types.TransferOutcome && outcome.Status.UsesReference() && outcome.Status != types.StatusExpired {
+		if outcome.Kind == types.TransferOutcome && outcome.Status.UsesReference() {
 			stored.ExecutedCount++
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -25,18 +24,6 @@ type checker struct {
 	executions []*Submission
 	// heights describes each height with an acknowledgement.
 	heights map[types.Height]*acknowledgedHeight
-	// chain holds one stored block of each audited height.
-	chain map[types.Height]StoredBlock
-	// laterOutcomes are the model's outcomes for waiting rows and trades, in the total order. resolutions has
-	// the answer that ends each waiting row and each post.
-	laterOutcomes []positionedOutcome
-	resolutions   map[firmReference]Answer
-	// executedCounts has, for each height, the executed rows and laterOutcomes that did not expire.
-	executedCounts map[types.Height]int
-	// earliestVotes holds, for a height, an offset before which its block cannot have had a quorum's votes.
-	earliestVotes map[types.Height]time.Duration
-	// validatorSets holds the sets of those heights, by their hash.
-	validatorSets map[types.Hash]*types.ValidatorSet
 	// progress orders the acknowledgements and reads in time.
 	progress timeline
 }
@@ -51,8 +38,6 @@ func Check(record *Record, audits []*Audit) (*Report, error) {
 	c := &checker{
 		Report: &Report{Violations: map[Promise]*Violations{}, Counts: map[string]int{}}, record: record, genesis: genesis,
 		powers: map[string]types.Power{}, references: map[uint32]*referenceHistory{}, heights: map[types.Height]*acknowledgedHeight{},
-		validatorSets: map[types.Hash]*types.ValidatorSet{}, chain: collectChain(audits),
-		executedCounts: map[types.Height]int{}, resolutions: map[firmReference]Answer{},
 	}
 	if c.anchor, err = verify.NewGenesisAnchor(genesis, types.BLSScheme{}); err != nil {
 		return nil, err
@@ -75,15 +60,12 @@ func Check(record *Record, audits []*Audit) (*Report, error) {
 	c.checkAnswers()
 	c.checkOrder()
 	c.checkReceipts()
-	c.checkModel()
-	c.checkResolutions()
 	c.checkReads()
-	c.checkUnansweredReads()
 	c.checkListings()
+	c.checkModel()
 	c.checkConservation()
 	c.checkOutages()
-	c.checkDisks(audits)
-	c.checkEvidence(c.chain, audits)
+	c.checkEvidence(c.checkDisks(audits), audits)
 	c.measureRecovery(audits)
 	if len(c.executions) == 0 || len(record.Reads) == 0 || len(audits) == 0 {
 		c.addViolation(CompleteRecord, "%d executions, %d reads and %d audits, expected some of each", len(c.executions), len(record.Reads), len(audits))
@@ -104,35 +86,21 @@ func (c *checker) validateInput(audits []*Audit) error {
 	}
 	for index, submission := range record.Submissions {
 		if len(submission.Rows) == 0 || len(submission.Answers) != len(submission.Rows) ||
-			(submission.Resolution != nil && len(submission.Resolution.Answers) != len(submission.Rows)) ||
 			slices.ContainsFunc(submission.Rows, func(row Row) bool { return int(row.AssetIndex) >= len(record.AssetCodes) }) {
 			return fmt.Errorf("submission %d has %d rows and %d answers, or an unknown asset", index, len(submission.Rows), len(submission.Answers))
 		}
 	}
 	for _, receipt := range record.Receipts {
-		if uint(receipt.SubmissionIndex) >= uint(len(record.Submissions)) || uint(receipt.RowIndex) >= uint(len(record.Submissions[receipt.SubmissionIndex].Rows)) ||
-			(receipt.IsResolution && record.Submissions[receipt.SubmissionIndex].Resolution == nil) {
+		if uint(receipt.SubmissionIndex) >= uint(len(record.Submissions)) || uint(receipt.RowIndex) >= uint(len(record.Submissions[receipt.SubmissionIndex].Rows)) {
 			return fmt.Errorf("a receipt names row %d of submission %d, which does not exist", receipt.RowIndex, receipt.SubmissionIndex)
 		}
 	}
 	return nil
 }
 
-// isQuorumOf does not use the product's threshold, which is under test.
-func isQuorumOf(validators *types.ValidatorSet, power types.Power) bool {
-	return 3*power > 2*validators.GetTotalPower()
-}
-
-func (c *checker) isQuorum(power types.Power) bool { return isQuorumOf(c.genesis.Validators, power) }
-
-// getPower returns 0 for a name that is not in validators.
-func getPower(validators *types.ValidatorSet, name string) types.Power {
-	for _, validator := range validators.GetValidators() {
-		if validator.Name == name {
-			return validator.Power
-		}
-	}
-	return 0
+// isQuorum does not use the product's threshold, which is under test.
+func (c *checker) isQuorum(power types.Power) bool {
+	return 3*power > 2*c.genesis.Validators.GetTotalPower()
 }
 
 func (c *checker) sumPower(names map[string]bool) (power types.Power) {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/ledgermodel"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -17,17 +16,15 @@ type referenceHistory struct {
 	// execution is the submission that was acknowledged first, or nil. The reference is its row rowIndex.
 	execution *Submission
 	rowIndex  int
-	// isPastDeadline says that a submission was refused for its deadline.
-	isPastDeadline bool
 }
 
 func (h *referenceHistory) getAnswer() Answer { return h.execution.Answers[h.rowIndex] }
 
 type acknowledgedHeight struct {
-	firstEnd time.Duration
-	// nextContextHash and validators come from a verified receipt; they are zero without one.
+	firstEnd      time.Duration
+	executedCount int
+	// nextContextHash comes from a verified receipt; it is zero without one.
 	nextContextHash types.Hash
-	validators      *types.ValidatorSet
 }
 
 // checkAnswers checks that all answers for one reference describe one execution.
@@ -46,11 +43,6 @@ func (c *checker) checkAnswers() {
 			c.addViolation(CompleteRecord, "reference %d has no definite outcome", number)
 		case answer.Cause == ConflictCause && (history.execution == nil || slices.Equal(history.execution.Rows, submission.Rows)):
 			c.addViolation(ExactlyOnce, "reference %d was refused as a conflict, but no other content executed under it", number)
-		case answer.Cause == DeadlineCause:
-			history.isPastDeadline = true
-			if c.Counts["refusals_for_the_deadline"]++; history.execution != nil && history.getAnswer().Status != ledgermodel.Expired {
-				c.addViolation(Deadlines, "reference %d was refused for its deadline, but executed as %+v", number, history.getAnswer())
-			}
 		case answer.Status == client.StatusRefused && answer.Cause != ConflictCause && history.execution != nil && slices.Equal(history.execution.Rows, submission.Rows):
 			if c.Counts["refusals_of_rows_that_executed"]++; history.execution.Start < submission.Start && history.execution.End < submission.End {
 				c.addViolation(RefusalIsCertain, "reference %d was refused at %v, but an earlier submission of it executed as %+v", number, submission.End, history.getAnswer())
@@ -97,36 +89,20 @@ func (c *checker) addRow(submission *Submission, rowIndex int) {
 	if answer.Height == 0 {
 		return
 	}
-	if submission.Resolution == nil || !submission.Resolution.IsOnlyReceipt {
-		c.addAcknowledgement(answer.Height, submission.End)
+	c.Counts["acknowledged_rows"]++
+	height := c.heights[answer.Height]
+	if height == nil {
+		height = &acknowledgedHeight{firstEnd: submission.End}
+		c.heights[answer.Height] = height
 	}
-	if submission.Resolution != nil {
-		c.addAcknowledgement(submission.Resolution.Answers[rowIndex].Height, submission.Resolution.End)
-	}
+	height.firstEnd = min(height.firstEnd, submission.End)
 	if history.execution == nil {
-		c.countExecution(answer)
+		height.executedCount++
 	} else if history.getAnswer() != answer || !slices.Equal(history.execution.Rows, submission.Rows) {
 		c.addViolation(ExactlyOnce, "%+v was acknowledged as %+v, and %+v as %+v", history.execution.Rows[history.rowIndex], history.getAnswer(), row, answer)
 	}
 	if history.execution == nil || submission.End < history.execution.End {
 		history.execution, history.rowIndex = submission, rowIndex
-	}
-}
-
-func (c *checker) addAcknowledgement(height types.Height, end time.Duration) {
-	c.Counts["acknowledged_rows"]++
-	acknowledged := c.heights[height]
-	if acknowledged == nil {
-		acknowledged = &acknowledgedHeight{firstEnd: end}
-		c.heights[height] = acknowledged
-	}
-	acknowledged.firstEnd = min(acknowledged.firstEnd, end)
-}
-
-// countExecution omits an expiry, which a submission that timed out can get after its resend was refused for the deadline.
-func (c *checker) countExecution(answer Answer) {
-	if answer.Status != ledgermodel.Expired {
-		c.executedCounts[answer.Height]++
 	}
 }
 

@@ -34,40 +34,29 @@ func (c *checker) groupAudits(audits []*Audit) []*clusterAudit {
 	return slices.SortedFunc(maps.Values(groups), func(a, b *clusterAudit) int { return cmp.Compare(a.offset, b.offset) })
 }
 
-func collectChain(audits []*Audit) map[types.Height]StoredBlock {
-	chain := map[types.Height]StoredBlock{}
-	for _, audit := range audits {
-		for _, disk := range audit.Disks {
-			for _, block := range disk.Blocks {
-				if _, isKnown := chain[block.Height]; !isKnown {
-					chain[block.Height] = block
-				}
-			}
-		}
-	}
-	return chain
-}
-
 // checkDisks checks that all disks hold one chain, which is the acknowledged one, and that a quorum
-// stores each acknowledged height. A validator without an audit stores nothing.
-func (c *checker) checkDisks(audits []*Audit) {
-	for _, block := range c.chain {
-		c.checkStoredBlock(block)
-	}
+// stores each acknowledged height. A validator without an audit stores nothing. It returns that chain.
+func (c *checker) checkDisks(audits []*Audit) map[types.Height]StoredBlock {
+	chain := map[types.Height]StoredBlock{}
 	for _, audit := range c.groupAudits(audits) {
 		storedPowers := map[types.Height]types.Power{}
 		for name, disk := range audit.disks {
 			for _, block := range disk.Blocks {
-				if first := c.chain[block.Height]; !reflect.DeepEqual(first, block) {
+				first, isKnown := chain[block.Height]
+				if !isKnown {
+					chain[block.Height] = block
+					c.checkStoredBlock(block)
+				} else if !reflect.DeepEqual(first, block) {
 					c.addViolation(OneOrder, "%s stores %+v, another disk %+v", name, block, first)
 				}
-				if acknowledged := c.heights[block.Height]; acknowledged != nil && acknowledged.validators != nil && acknowledged.nextContextHash == block.NextContextHash {
-					storedPowers[block.Height] += getPower(acknowledged.validators, name)
+				if acknowledged := c.heights[block.Height]; acknowledged != nil && acknowledged.nextContextHash == block.NextContextHash {
+					storedPowers[block.Height] += c.powers[name]
 				}
 			}
 		}
 		c.checkDurability(audit, storedPowers)
 	}
+	return chain
 }
 
 func (c *checker) checkStoredBlock(block StoredBlock) {
@@ -81,22 +70,22 @@ func (c *checker) checkStoredBlock(block StoredBlock) {
 	if acknowledged.nextContextHash != (types.Hash{}) && acknowledged.nextContextHash != block.NextContextHash {
 		c.addViolation(OneOrder, "the stored block %d is not the acknowledged one", block.Height)
 	}
-	if knownCount := c.executedCounts[block.Height]; block.ExecutedCount != knownCount {
-		c.addViolation(ExactlyOnce, "block %d executed %d rows, clients know of %d", block.Height, block.ExecutedCount, knownCount)
+	if block.ExecutedCount != acknowledged.executedCount {
+		c.addViolation(ExactlyOnce, "block %d executed %d rows, clients know of %d", block.Height, block.ExecutedCount, acknowledged.executedCount)
 	}
 }
 
 func (c *checker) checkDurability(audit *clusterAudit, storedPowers map[types.Height]types.Power) {
+	totalPower := c.genesis.Validators.GetTotalPower()
 	summary := AuditSummary{Label: audit.label, DiskCount: len(audit.disks), MinPowerShare: 1}
 	for _, height := range slices.Sorted(maps.Keys(c.heights)) {
 		if height > c.progress.getHeightBefore(audit.offset) {
 			break
 		}
-		validators := cmp.Or(c.heights[height].validators, c.genesis.Validators)
-		power, totalPower := storedPowers[height], validators.GetTotalPower()
+		power := storedPowers[height]
 		summary.HeightCount++
 		summary.MinPowerShare = min(summary.MinPowerShare, float64(power)/float64(totalPower))
-		if !isQuorumOf(validators, power) {
+		if !c.isQuorum(power) {
 			c.addViolation(Durability, "audit %q finds the acknowledged height %d on %d of %d power", audit.label, height, power, totalPower)
 		}
 	}

@@ -26,22 +26,6 @@ func (c *checker) checkEvidence(chain map[types.Height]StoredBlock, audits []*Au
 	}
 	c.Counts["sent_offenses"], c.Counts["committed_offenses"] = len(sentHeights), len(commitHeights)
 	c.checkEvidenceLists(sentHeights)
-	c.checkRemovals(sentHeights)
-}
-
-// checkRemovals checks that only offenders lose power.
-func (c *checker) checkRemovals(sentHeights map[Offense]types.Height) {
-	isOffender := map[string]bool{}
-	for offense := range sentHeights {
-		isOffender[offense.Validator] = true
-	}
-	for _, validators := range c.validatorSets {
-		for name, genesisPower := range c.powers {
-			if power := getPower(validators, name); power != genesisPower && !isOffender[name] {
-				c.addViolation(NoFalseAccusation, "a validator set gives %s, which declared no offense, the power %d instead of %d", name, power, genesisPower)
-			}
-		}
-	}
 }
 
 // collectSentHeights returns the height at which each offense was first sent.

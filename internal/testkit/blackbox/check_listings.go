@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/ledgermodel"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -35,34 +34,22 @@ func (c *checker) listEntries(listing Listing) (entries []ListedEntry) {
 		return execution.Answers[len(execution.Answers)-1].Compare(from)
 	})
 	for _, execution := range c.executions[firstIndex:] {
-		if execution.Answers[0].Compare(listing.Until) >= 0 {
-			break
-		}
 		for index, row := range execution.Rows {
-			entries = c.appendEntries(entries, listing, positionedOutcome{execution.Answers[index].Position, ledgermodel.Outcome{
-				Transfer: c.record.getTransfer(row), Firm: uint16(row.Firm), Reference: c.record.getReference(row), Status: execution.Answers[index].Status,
-			}})
-		}
-	}
-	for _, outcome := range c.laterOutcomes {
-		entries = c.appendEntries(entries, listing, outcome)
-	}
-	slices.SortStableFunc(entries, func(a, b ListedEntry) int { return a.Compare(b.Position) })
-	return entries
-}
-
-// appendEntries appends the debit and the credit of outcome, if they belong in listing.
-func (c *checker) appendEntries(entries []ListedEntry, listing Listing, outcome positionedOutcome) []ListedEntry {
-	if outcome.Status != client.StatusSettled || outcome.Compare(listing.From) < 0 || outcome.Compare(listing.Until) >= 0 {
-		return entries
-	}
-	debit, credit := types.AccountID(outcome.Debit), types.AccountID(outcome.Credit)
-	for side, ids := range [2][2]types.AccountID{{debit, credit}, {credit, debit}} {
-		if c.accounts[ids[0]].Firm == listing.Firm && (!listing.IsStatement || listing.AccountID == ids[0]) {
-			entries = append(entries, ListedEntry{
-				Position: outcome.Position, Account: ids[0], Counterparty: ids[1], IsDebit: side == 0, Amount: types.Amount(outcome.Amount),
-				AssetCode: outcome.Asset, Firm: c.getFirmName(types.FirmID(outcome.Firm)), Reference: outcome.Reference,
-			})
+			answer := execution.Answers[index]
+			if answer.Compare(listing.Until) >= 0 {
+				return entries
+			}
+			if answer.Status != client.StatusSettled || answer.Compare(listing.From) < 0 {
+				continue
+			}
+			for side, ids := range [2][2]types.AccountID{{row.Debit, row.Credit}, {row.Credit, row.Debit}} {
+				if c.accounts[ids[0]].Firm == listing.Firm && (!listing.IsStatement || listing.AccountID == ids[0]) {
+					entries = append(entries, ListedEntry{
+						Position: answer.Position, Account: ids[0], Counterparty: ids[1], IsDebit: side == 0, Amount: row.Amount,
+						AssetCode: c.record.AssetCodes[row.AssetIndex], Firm: c.getFirmName(row.Firm), Reference: c.record.getReference(row),
+					})
+				}
+			}
 		}
 	}
 	return entries

@@ -2,60 +2,26 @@ package blackbox
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/ledgermodel"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// modelStep is an execution or an action.
-type modelStep struct {
-	types.Position
-	execution *Submission
-	action    *Action
-}
-
-func (c *checker) listModelSteps() []modelStep {
-	steps := make([]modelStep, 0, len(c.executions)+len(c.record.Actions))
-	for _, execution := range c.executions {
-		steps = append(steps, modelStep{Position: execution.Answers[0].Position, execution: execution})
-	}
-	for _, action := range c.record.Actions {
-		steps = append(steps, modelStep{Position: action.Answer.Position, action: action})
-	}
-	slices.SortStableFunc(steps, func(a, b modelStep) int { return a.Compare(b.Position) })
-	return steps
-}
-
-// checkModel replays the executions and actions in the model, block by block with the stored times, and compares every
-// status, read and final balance. A row that executed twice, or after its refusal, makes the balances differ.
+// checkModel replays the executions in the model, and compares every status, read and final balance. A
+// row that executed twice, or after its refusal, makes the balances differ.
 func (c *checker) checkModel() {
 	record := c.record
 	model := make(ledgermodel.Ledger, len(record.Accounts))
 	for index, account := range record.Accounts {
-		model[uint64(account.ID)] = ledgermodel.Account{
-			Asset: record.AssetCodes[account.AssetIndex], Balance: uint64(record.OpeningBalances[index]), Firm: uint16(account.Firm),
-		}
+		model[uint64(account.ID)] = ledgermodel.Account{Asset: record.AssetCodes[account.AssetIndex], Balance: uint64(record.OpeningBalances[index])}
 	}
-	c.findEarliestVotes()
 	reads := slices.SortedFunc(slices.Values(record.Reads), func(a, b Read) int { return cmp.Compare(a.Height, b.Height) })
-	steps, chain := c.listModelSteps(), ledgermodel.NewChain(model, len(c.genesis.Firms), c.genesis.Parameters.BlockIntervalMs, 0)
-	for _, height := range c.listModelHeights(steps) {
-		for ; len(reads) > 0 && reads[0].Height < height; reads = reads[1:] {
+	for _, execution := range c.executions {
+		for ; len(reads) > 0 && reads[0].Height < execution.Answers[0].Height; reads = reads[1:] {
 			c.compareRead(model, reads[0])
 		}
-		block := c.chain[height]
-		chain.StartBlock(uint64(block.Time))
-		for ; len(steps) > 0 && steps[0].Height == height; steps = steps[1:] {
-			if steps[0].action != nil {
-				c.replayAction(chain, steps[0].action)
-			} else {
-				c.replayExecution(chain, steps[0].execution)
-			}
-		}
-		closing := chain.CloseBlock()
-		c.addLaterOutcomes(types.Position{Height: height, Index: uint32(block.OutcomeCount - len(closing))}, closing)
+		c.replayExecution(model, execution)
 	}
 	for _, read := range reads {
 		c.compareRead(model, read)
@@ -72,32 +38,17 @@ func (c *checker) checkModel() {
 	}
 }
 
-// listModelHeights returns the heights with a step or a stored block. Those without a block break Durability.
-func (c *checker) listModelHeights(steps []modelStep) []types.Height {
-	heights := slices.Collect(maps.Keys(c.chain))
-	for _, step := range steps {
-		if _, isStored := c.chain[step.Height]; !isStored {
-			heights = append(heights, step.Height)
-		}
-	}
-	slices.Sort(heights)
-	return slices.Compact(heights)
-}
-
-func (c *checker) replayExecution(chain *ledgermodel.Chain, execution *Submission) {
-	rows, conditions := make([]ledgermodel.Row, len(execution.Rows)), execution.Rows[0].Conditions
+func (c *checker) replayExecution(model ledgermodel.Ledger, execution *Submission) {
+	group := make([]ledgermodel.Transfer, len(execution.Rows))
 	for index, row := range execution.Rows {
-		if rows[index] = (ledgermodel.Row{Transfer: c.record.getTransfer(row), Signer: row.getSigner()}); conditions.WaitsForFunds {
-			rows[index].Reference = c.record.getReference(row)
+		group[index] = ledgermodel.Transfer{
+			Debit: uint64(row.Debit), Credit: uint64(row.Credit), Amount: uint64(row.Amount), Asset: c.record.AssetCodes[row.AssetIndex],
 		}
 	}
-	for index, expected := range chain.Execute(rows, conditions) {
+	for index, expected := range model.Execute(group) {
 		if answer := execution.Answers[index]; answer.Status != expected {
 			c.addViolation(ModelAgreement, "%+v has the answer %+v, expected %s", execution.Rows[index], answer, expected)
 		}
-	}
-	if c.checkDeadline(execution.Answers[0], conditions.Deadline); conditions.IsNet {
-		c.Counts["net_groups_"+execution.Answers[0].Status]++
 	}
 }
 

@@ -1,11 +1,6 @@
 package blackbox
 
-import (
-	"slices"
-
-	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/ledgermodel"
-	"github.com/zuvaro-exchange-union/zuvaro/types"
-)
+import "github.com/zuvaro-exchange-union/zuvaro/types"
 
 // checkReads checks that no read is older than an acknowledgement or a read that ended before its start,
 // and that lookups agree with the acknowledgements.
@@ -18,19 +13,8 @@ func (c *checker) checkReads() {
 		}
 		c.Counts["lookups"]++
 		var expected Answer
-		history := c.references[read.ReferenceNumber]
-		if history != nil && history.execution == nil && history.isPastDeadline && read.Answer.Status == ledgermodel.Expired {
-			continue
-		}
-		if history != nil && history.execution != nil && history.execution.Rows[history.rowIndex].Spelling == read.Spelling {
+		if history := c.references[read.ReferenceNumber]; history != nil && history.execution != nil && history.execution.Rows[history.rowIndex].Spelling == read.Spelling {
 			expected = history.getAnswer()
-			if final := c.getResolution(history.execution.Rows[history.rowIndex]); final.Height != 0 && (final.Height <= known || read.Answer == final) {
-				if read.Answer == expected {
-					c.addViolation(CurrentReads, "%s found reference %d waiting at %v, after its end %+v was final", read.Validator, read.ReferenceNumber, read.Start, final)
-					continue
-				}
-				expected = final
-			}
 		}
 		switch {
 		case read.Answer == expected:
@@ -55,25 +39,6 @@ func (c *checker) checkBalanceRead(read Read, knownHeight types.Height) {
 		account := c.accounts[read.AccountIDs[0]]
 		if expected := (Owner{account.ID, c.getFirmName(account.Firm), c.record.AssetCodes[account.AssetIndex]}); *read.Owner != expected {
 			c.addViolation(ModelAgreement, "%s described an account as %+v, expected %+v", read.Validator, *read.Owner, expected)
-		}
-	}
-}
-
-// checkUnansweredReads checks that the faulty firm and slow own nodes block no read, unless another fault adds to them.
-// A watch has no timeout, so no fault excuses its failure.
-func (c *checker) checkUnansweredReads() {
-	if count := c.record.FaultCounts[failedWatchesCount]; count > 0 {
-		c.addViolation(CompleteRecord, "%d watches of open clients ended without a final outcome", count)
-	}
-	faults := slices.Concat(c.record.Outages, c.record.Disruptions)
-	for _, read := range c.record.Reads {
-		if read.Owner != nil && !slices.ContainsFunc(faults, read.overlaps) {
-			c.Counts["target_balance_reads_outside_faults"]++
-		}
-	}
-	for _, read := range c.record.UnansweredReads {
-		if c.Counts["target_reads_unanswered"]++; !slices.ContainsFunc(faults, read.overlaps) {
-			c.addViolation(AvailableReads, "the read from %v to %v, outside every declared fault, failed: %s", read.Start, read.End, read.Error)
 		}
 	}
 }

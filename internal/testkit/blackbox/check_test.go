@@ -38,7 +38,7 @@ func TestEveryDoctoredRecordIsCaught(t *testing.T) {
 		"order against real time":       {OneOrder, "first sent after", func(f *fixture) { f.Submissions[groupIndex].Interval = newInterval(4, 5) }},
 		"certified receipts of a fork": {OneOrder, "different contexts", func(f *fixture) {
 			f.fork.AppendBlock(f.buildOutcomes(t, lastIndex, paymentIndex)...)
-			f.Receipts = append(f.Receipts, Receipt{lastIndex, 0, f.fork.NewReceiptFile(3, 0).Encode(), false})
+			f.Receipts = append(f.Receipts, Receipt{lastIndex, 0, f.fork.NewReceiptFile(3, 0).Encode()})
 		}},
 		"disks disagree": {OneOrder, "another disk", func(f *fixture) { f.audit.Disks[3].Blocks[1].NextContextHash[0]++ }},
 		"disks hold another block": {OneOrder, "not the acknowledged one", func(f *fixture) {
@@ -64,8 +64,6 @@ func TestEveryDoctoredRecordIsCaught(t *testing.T) {
 		"statement omits an entry":        {CompleteListings, "from entry 0", func(f *fixture) { f.Listings[0].Entries = f.Listings[0].Entries[1:] }},
 		"feed names another payer":        {CompleteListings, "from entry 1", func(f *fixture) { f.Listings[1].Entries[1].Firm = "other" }},
 		"feed ends early":                 {CurrentReads, "before an acknowledged entry", func(f *fixture) { f.Listings[1].IsCurrent = true }},
-		"read is blocked without a fault": {AvailableReads, "no quorum", func(f *fixture) { f.Disruptions = nil }},
-		"watch fails during a fault":      {CompleteRecord, "open clients", func(f *fixture) { f.FaultCounts = map[string]int{failedWatchesCount: 1} }},
 		"money is created":                {Conservation, "by 1 minor", func(f *fixture) { f.FinalBalances[0]++ }},
 		"money was lost before the run":   {Conservation, "by -1 minor", func(f *fixture) { f.OpeningBalances[0]-- }},
 		"stale but consistent balance":    {CurrentReads, "height 1", func(f *fixture) { f.Reads[0].Height, f.Reads[0].Balances[0] = 1, 40 }},
@@ -167,7 +165,7 @@ func TestFilesOfAnotherKindChainOrLengthAreRefused(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, os.WriteFile(getPath("truncated"), data[:len(data)-1], 0o600))
 	for name, isValid := range map[string]bool{"audit": true, "record": false, "foreign": false, "truncated": false} {
-		if _, err := CheckFiles(getPath("record"), []string{getPath(name)}, nil, nil); (err == nil) != isValid {
+		if _, err := CheckFiles(getPath("record"), []string{getPath(name)}, nil); (err == nil) != isValid {
 			t.Errorf("audit file %q gives error %v", name, err)
 		}
 	}

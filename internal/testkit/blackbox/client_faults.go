@@ -279,11 +279,15 @@ func (f *clientFaults) drawConfig(target *targetFirm, random *rand.Rand) client.
 func (f *clientFaults) setRoles(ctx context.Context, key client.FirmKey, roles types.Roles) error {
 	publicKey := key.PrivateKey.GetPublicKey()
 	reference := fmt.Sprintf("roles-%d-%x", roles, publicKey[:16])
-	result, err := executeUntilKnown(ctx, f.clients[1], key.Firm, reference, &action.SetKeys{Keys: []types.FirmKey{{PublicKey: publicKey, Roles: roles}}})
-	if err == nil && !result.GetOutcome().Status.IsAccepted() {
-		err = fmt.Errorf("action %s of firm %s has the status %q", reference, key.Firm, result.Status)
+	for {
+		result, err := f.clients[1].ExecuteAction(ctx, key.Firm, reference, &action.SetKeys{Keys: []types.FirmKey{{PublicKey: publicKey, Roles: roles}}})
+		if err == nil && result.HasReceipt() && result.GetOutcome().Status.IsAccepted() {
+			return nil
+		}
+		if err != nil || result.HasReceipt() || wait.ForDelay(ctx, targetReadInterval) != nil {
+			return errors.Join(fmt.Errorf("action %s of firm %s has the status %q", reference, key.Firm, result.Status), err, result.Err)
+		}
 	}
-	return err
 }
 
 func (f *clientFaults) close() error {

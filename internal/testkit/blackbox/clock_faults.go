@@ -22,10 +22,7 @@ var clockFaults = []fault{
 	}},
 	{"skew every clock", func(s *scenario, ctx context.Context) error {
 		skew, correct := skewClocks(s, s.cluster.ListNames(""))
-		startOffset := s.recorder.GetOffset()
-		err := runSteps(ctx, skew, s.waitForFaultDuration, correct)
-		s.recorder.addInterval(&s.recorder.record.ClockFaults, Interval{startOffset, s.recorder.GetOffset()})
-		return err
+		return runSteps(ctx, skew, s.waitForFaultDuration, correct)
 	}},
 }
 

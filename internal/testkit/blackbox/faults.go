@@ -41,7 +41,7 @@ var (
 	}
 )
 
-// clientFaultsScenario also sets RecordOptions.HasClientFaults and HasConditions.
+// clientFaultsScenario also sets RecordOptions.HasClientFaults.
 const clientFaultsScenario = "client-faults"
 
 var scenarioFaults = map[string][]fault{

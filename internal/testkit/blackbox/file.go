@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-const fileVersion = 3
+const fileVersion = 2
 
 func getFileHeader(value any) string { return fmt.Sprintf("%T version %d", value, fileVersion) }
 
@@ -58,13 +58,15 @@ func decodeFile[T Record | Audit](input io.Reader) (*T, error) {
 	return value, err
 }
 
-// CheckFiles is Check for files. Each of outages and disruptions is a start and an end, which it adds to those of the record.
-func CheckFiles(recordPath string, auditPaths []string, outages, disruptions [][2]time.Time) (*Report, error) {
+// CheckFiles is Check for files. Each of outages is a start and an end at which no quorum was running.
+func CheckFiles(recordPath string, auditPaths []string, outages [][2]time.Time) (*Report, error) {
 	record, err := ReadFile[Record](recordPath)
 	if err != nil {
 		return nil, err
 	}
-	record.Outages, record.Disruptions = record.appendIntervals(record.Outages, outages), record.appendIntervals(record.Disruptions, disruptions)
+	for _, outage := range outages {
+		record.Outages = append(record.Outages, Interval{outage[0].Sub(record.StartTime), outage[1].Sub(record.StartTime)})
+	}
 	audits := make([]*Audit, len(auditPaths))
 	for index, path := range auditPaths {
 		if audits[index], err = ReadFile[Audit](path); err != nil {
@@ -72,11 +74,4 @@ func CheckFiles(recordPath string, auditPaths []string, outages, disruptions [][
 		}
 	}
 	return Check(record, audits)
-}
-
-func (r *Record) appendIntervals(intervals []Interval, spans [][2]time.Time) []Interval {
-	for _, span := range spans {
-		intervals = append(intervals, Interval{span[0].Sub(r.StartTime), span[1].Sub(r.StartTime)})
-	}
-	return intervals
 }

@@ -58,15 +58,15 @@ func newFixture(t testing.TB) *fixture {
 		Accounts:        []Account{{ID: 1, GenesisBalance: 100}, {ID: 2}},
 		OpeningBalances: []types.Amount{100, 0}, FinalBalances: []types.Amount{48, 52},
 		Submissions: []*Submission{
-			paymentIndex:   {newInterval(0, 1), []Row{newRow(1, 1, 2, 60)}, []Answer{newAcknowledgement(1, 0, "settled")}, nil},
-			overdraftIndex: {newInterval(0, 1), []Row{newRow(2, 1, 2, 50)}, []Answer{newAcknowledgement(1, 1, "insufficient_funds")}, nil},
-			timedOutIndex:  {newInterval(0, 1), []Row{newRow(3, 2, 1, 5)}, []Answer{{Status: "unknown", Cause: TimeoutCause}}, nil},
+			paymentIndex:   {newInterval(0, 1), []Row{newRow(1, 1, 2, 60)}, []Answer{newAcknowledgement(1, 0, "settled")}},
+			overdraftIndex: {newInterval(0, 1), []Row{newRow(2, 1, 2, 50)}, []Answer{newAcknowledgement(1, 1, "insufficient_funds")}},
+			timedOutIndex:  {newInterval(0, 1), []Row{newRow(3, 2, 1, 5)}, []Answer{{Status: "unknown", Cause: TimeoutCause}}},
 			groupIndex: {newInterval(2, 3), []Row{newRow(4, 2, 1, 7), newRow(5, 1, 2, 3)},
-				[]Answer{newAcknowledgement(2, 1, "settled"), newAcknowledgement(2, 2, "settled")}, nil},
-			resendIndex:   {newInterval(2, 3), []Row{newRow(3, 2, 1, 5)}, []Answer{newAcknowledgement(2, 0, "settled")}, nil},
-			conflictIndex: {newInterval(2, 3), []Row{newRow(1, 1, 2, 61)}, []Answer{{Status: "refused", Cause: ConflictCause}}, nil},
-			repeatIndex:   {newInterval(2, 3), []Row{newRow(1, 1, 2, 60)}, []Answer{newAcknowledgement(1, 0, "settled")}, nil},
-			lastIndex:     {newInterval(7, 12), []Row{newRow(6, 1, 2, 1)}, []Answer{newAcknowledgement(3, 0, "settled")}, nil},
+				[]Answer{newAcknowledgement(2, 1, "settled"), newAcknowledgement(2, 2, "settled")}},
+			resendIndex:   {newInterval(2, 3), []Row{newRow(3, 2, 1, 5)}, []Answer{newAcknowledgement(2, 0, "settled")}},
+			conflictIndex: {newInterval(2, 3), []Row{newRow(1, 1, 2, 61)}, []Answer{{Status: "refused", Cause: ConflictCause}}},
+			repeatIndex:   {newInterval(2, 3), []Row{newRow(1, 1, 2, 60)}, []Answer{newAcknowledgement(1, 0, "settled")}},
+			lastIndex:     {newInterval(7, 12), []Row{newRow(6, 1, 2, 1)}, []Answer{newAcknowledgement(3, 0, "settled")}},
 		},
 		Reads: []Read{
 			{Interval: newInterval(4, 5), Height: 2, AccountIDs: []types.AccountID{1}, Balances: []types.Amount{49}},
@@ -83,14 +83,13 @@ func newFixture(t testing.TB) *fixture {
 				newEntry(2, 1, 2, true, 7, "r4"), newEntry(2, 1, 1, false, 7, "r4"),
 			}},
 		},
-		UnansweredReads: []UnansweredRead{{newInterval(9, 11), "timeout"}, {newInterval(3, 4), "no quorum"}}, Disruptions: []Interval{newInterval(4, 5)},
 		CheckedReceiptCount: 7, Outages: []Interval{newInterval(6, 10)},
 	}
 	var blocks []StoredBlock
 	for _, indexes := range [][]int{{paymentIndex, overdraftIndex}, {resendIndex, groupIndex}, {lastIndex}} {
 		f.fork = f.chain.Clone()
 		block := f.chain.AppendBlock(f.buildOutcomes(t, indexes...)...)
-		f.Receipts = append(f.Receipts, Receipt{indexes[0], 0, f.chain.NewReceiptFile(block.GetHeight(), 0).Encode(), false})
+		f.Receipts = append(f.Receipts, Receipt{indexes[0], 0, f.chain.NewReceiptFile(block.GetHeight(), 0).Encode()})
 		blocks = append(blocks, StoredBlock{Height: block.GetHeight(), NextContextHash: block.NextContext.GetHash(), ExecutedCount: len(block.Outcomes)})
 	}
 	offense := Offense{f.chain.Genesis.Validators.GetValidator(3).Name, 1, types.Equivocation.String()}

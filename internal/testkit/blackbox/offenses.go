@@ -55,12 +55,12 @@ func readOffenses(homeDirectory string) (offenses []SentOffense, err error) {
 }
 
 // listProvedOffenses verifies evidence as an outsider does, and returns the offenses that it proves.
-func listProvedOffenses(lightClient *verify.LightClient, evidence *types.Evidence) (offenses []Offense, err error) {
-	file, err := lightClient.NewEvidenceFile(evidence)
+func listProvedOffenses(anchor *verify.Anchor, evidence *types.Evidence) (offenses []Offense, err error) {
+	file, err := anchor.NewLightClient().NewEvidenceFile(evidence)
 	if err != nil {
 		return nil, err
 	}
-	verdict := verify.CheckProofs(lightClient.GetAnchor(), file.Encode())
+	verdict := verify.CheckProofs(anchor, file.Encode())
 	if verdict.Result != verify.CulpritsNamed && verdict.Result != verify.ForkUnattributed {
 		return nil, fmt.Errorf("evidence has the verdict %s: %s", verdict.Result, verdict.Reason)
 	}

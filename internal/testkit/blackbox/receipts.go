@@ -32,19 +32,13 @@ type acknowledgement struct {
 	submission      *Submission
 	submissionIndex int
 	results         []client.Result
-	isResolution    bool
 }
 
-// startReceiptCollector leaves all cores but one to the clients; the queue absorbs any backlog.
+// startReceiptCollector leaves half of the cores to the clients; the queue absorbs any backlog.
 func startReceiptCollector(record *Record) *receiptCollector {
 	c := &receiptCollector{record: record, seenConfirmations: map[string]bool{}}
 	c.hasWork = sync.NewCond(&c.mutex)
-	c.addWorkers(1)
-	return c
-}
-
-func (c *receiptCollector) addWorkers(count int) {
-	for range count {
+	for range max(1, runtime.GOMAXPROCS(0)/2) {
 		c.workers.Go(func() {
 			for next, isFound := c.takeNext(); isFound; next, isFound = c.takeNext() {
 				for rowIndex := range next.results {
@@ -53,13 +47,14 @@ func (c *receiptCollector) addWorkers(count int) {
 			}
 		})
 	}
+	return c
 }
 
 // add never blocks.
-func (c *receiptCollector) add(next acknowledgement) {
+func (c *receiptCollector) add(submission *Submission, submissionIndex int, results []client.Result) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.queue = append(c.queue, next)
+	c.queue = append(c.queue, acknowledgement{submission, submissionIndex, results})
 	c.hasWork.Signal()
 }
 
@@ -78,8 +73,7 @@ func (c *receiptCollector) takeNext() (next acknowledgement, isFound bool) {
 
 func (c *receiptCollector) collectReceipt(source acknowledgement, rowIndex int) {
 	data, _ := source.results[rowIndex].BuildReceiptFile() // After an error, the empty file is kept and rejected.
-	receipt := Receipt{source.submissionIndex, rowIndex, data, source.isResolution}
-	file, err := c.record.decodeReceipt(receipt, source.submission)
+	file, err := c.record.decodeReceipt(data, source.submission, rowIndex)
 	var confirmation []byte
 	if err == nil {
 		confirmation = file.GetConfirmation().AppendTo(nil)
@@ -92,13 +86,12 @@ func (c *receiptCollector) collectReceipt(source acknowledgement, rowIndex int) 
 	c.checkedCount++
 	if err != nil || !c.seenConfirmations[string(confirmation)] {
 		c.seenConfirmations[string(confirmation)] = true
-		c.receipts = append(c.receipts, receipt)
+		c.receipts = append(c.receipts, Receipt{source.submissionIndex, rowIndex, data})
 	}
 }
 
 // finish waits for the backlog, and returns the kept files and the number of all checked ones.
 func (c *receiptCollector) finish() ([]Receipt, int) {
-	c.addWorkers(runtime.GOMAXPROCS(0) / 2)
 	c.mutex.Lock()
 	c.isFinished = true
 	c.hasWork.Broadcast()
@@ -107,15 +100,15 @@ func (c *receiptCollector) finish() ([]Receipt, int) {
 	return c.receipts, c.checkedCount
 }
 
-// decodeReceipt checks that source places the row, with its answer, under the file's results root. It
+// decodeReceipt checks that data places the row, with its answer, under the file's results root. It
 // verifies no signature, and leaves the strict parser, which is eight times slower, to the kept files.
-func (r *Record) decodeReceipt(source Receipt, submission *Submission) (*verify.ProofFile, error) {
-	file, rowIndex := new(verify.ProofFile), source.RowIndex
-	err := json.Unmarshal(source.File, file)
+func (r *Record) decodeReceipt(data []byte, submission *Submission, rowIndex int) (*verify.ProofFile, error) {
+	file := new(verify.ProofFile)
+	err := json.Unmarshal(data, file)
 	if err != nil || file.Receipt == nil {
 		return nil, errors.Join(errors.New("the file is no receipt"), err)
 	}
-	receipt, row, answer := file.Receipt, submission.Rows[rowIndex], submission.getAnswers(source.IsResolution)[rowIndex]
+	receipt, row, answer := file.Receipt, submission.Rows[rowIndex], submission.Answers[rowIndex]
 	outcome := &receipt.Outcome
 	expected := types.Transfer{
 		Debit: row.Debit, Credit: row.Credit, Amount: row.Amount, Asset: outcome.Transfer.Asset, Reference: r.getReference(row),

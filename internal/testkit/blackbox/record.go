@@ -1,7 +1,7 @@
 // Package blackbox checks the promises of docs/guarantees.md from outside a running cluster. A Recorder
 // logs what clients send and receive, AuditDisks reads stopped validators' disks, and Check compares
-// both with an independent ledger model. All three assume that no validator joins, that nothing else moves
-// money during the run, and that faulty validators hold under a third of the power and call DeclareOffense.
+// both with an independent ledger model. All three assume the genesis validator set, no other writer
+// during the run, and that faulty validators hold under a third of the power and call DeclareOffense.
 package blackbox
 
 import (
@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/ledgermodel"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -26,7 +25,6 @@ type Record struct {
 	// FinalBalances is nil if the final read failed.
 	FinalBalances []types.Amount
 	Submissions   []*Submission
-	Actions       []*Action
 	Reads         []Read
 	Listings      []Listing
 	// Receipts holds one file for each distinct pair of certificates, and every file whose outcome or
@@ -36,12 +34,6 @@ type Record struct {
 	EvidenceLists       []EvidenceList
 	// Outages are the intervals in which the fault injector knows that no quorum could communicate.
 	Outages []Interval
-	// Disruptions are the intervals from the start of any other fault of a validator or the network until the recovery from it.
-	Disruptions []Interval
-	// ClockFaults are the intervals in which a third of the power or more had a wrong clock.
-	ClockFaults []Interval
-	// UnansweredReads are the reads of target firms that failed or timed out, and the failed waits for a final outcome.
-	UnansweredReads []UnansweredRead
 	// FaultCounts says how often each client fault occurred, and FalsifiedFields how often each field of the API was changed.
 	FaultCounts, FalsifiedFields map[string]int
 }
@@ -63,10 +55,6 @@ type Row struct {
 	AssetIndex      uint16
 	// Spelling is an index of spellings, or previousSpelling.
 	Spelling uint8
-	// KeyNumber is not 0 in a row that a key with a debit limit signs.
-	KeyNumber uint16
-	// Conditions are equal in all rows of a group.
-	ledgermodel.Conditions
 }
 
 // spellings are the lookalike forms of a reference.
@@ -87,58 +75,12 @@ type Interval struct {
 	Start, End time.Duration
 }
 
-func (i Interval) overlaps(other Interval) bool { return i.Start <= other.End && other.Start <= i.End }
-
 // Submission is one call of Client.Submit: a transfer, or an atomic group.
 type Submission struct {
 	Interval
 	Rows []Row
 	// Answers has one element for each of Rows.
 	Answers []Answer
-	// Resolution is set once the client has learned how rows with the status waiting ended.
-	Resolution *Resolution
-}
-
-// Resolution holds the final answers for waiting rows, which arrived at End.
-type Resolution struct {
-	End     time.Duration
-	Answers []Answer
-	// IsOnlyReceipt says that the submission was a repeat, which got the position of the waiting outcomes without their receipts.
-	IsOnlyReceipt bool
-}
-
-// ActionKind selects what an Action does.
-type ActionKind uint8
-
-// The kinds of action.
-const (
-	PostAction ActionKind = iota
-	ApproveAction
-	WithdrawAction
-	CancelAction
-	SetLimitAction
-	RotateKeyAction
-)
-
-// interimStatus is the status of a post of which a repeat told only that it had been pending or waiting.
-const interimStatus = "interim"
-
-// Action is an executed action that bears on settlement.
-type Action struct {
-	Kind   ActionKind
-	Signer ledgermodel.Key
-	Answer Answer
-	// Reference is that of the trade, or of the row to cancel. Poster names the post to approve or withdraw.
-	Reference string
-	Poster    uint16
-	// Transfers and Conditions are those of a post. Its Resolution is its final result, if it had to wait for one.
-	Transfers  []ledgermodel.Transfer
-	Conditions ledgermodel.Conditions
-	Resolution Answer
-	// Key gets a limit of Amount of AssetCode in PeriodMs, or is replaced by the key with the next number.
-	Key              ledgermodel.Key
-	AssetCode        string
-	Amount, PeriodMs uint64
 }
 
 // Cause classifies the error of an answer without a position.
@@ -150,7 +92,6 @@ const (
 	TimeoutCause
 	ConflictCause
 	OtherCause
-	DeadlineCause
 )
 
 // Answer is the result of one row. It is an acknowledgement if it has a position.
@@ -175,12 +116,6 @@ type Read struct {
 	ReferenceNumber uint32
 	Spelling        uint8
 	Answer          Answer
-}
-
-// UnansweredRead is a read that ended with Error.
-type UnansweredRead struct {
-	Interval
-	Error string
 }
 
 // Owner is what an answer says about an account besides its balance.
@@ -215,8 +150,6 @@ type ListedEntry struct {
 type Receipt struct {
 	SubmissionIndex, RowIndex int
 	File                      []byte
-	// IsResolution says that the file proves the row's final answer, after it has waited.
-	IsResolution bool
 }
 
 // EvidenceList holds the offenses in the evidence, pending or committed, that one validator listed at the end of the run.
@@ -233,18 +166,3 @@ func (r *Record) getReference(row Row) string {
 }
 
 func (s *Submission) isAcknowledged() bool { return len(s.Answers) > 0 && s.Answers[0].Height != 0 }
-
-func (s *Submission) getAnswers(isResolution bool) []Answer {
-	if isResolution {
-		return s.Resolution.Answers
-	}
-	return s.Answers
-}
-
-func (r *Record) getTransfer(row Row) ledgermodel.Transfer {
-	return ledgermodel.Transfer{Debit: uint64(row.Debit), Credit: uint64(row.Credit), Amount: uint64(row.Amount), Asset: r.AssetCodes[row.AssetIndex]}
-}
-
-func (r Row) getSigner() ledgermodel.Key {
-	return ledgermodel.Key{Firm: uint16(r.Firm), Number: uint32(r.KeyNumber)}
-}

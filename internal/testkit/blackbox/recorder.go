@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -34,8 +33,6 @@ type RecordOptions struct {
 	// HasClientFaults adds one firm's API that falsifies its answers, slow own nodes, key rotations, rows that
 	// skip the reference check, lookalike references and noisy callers.
 	HasClientFaults bool
-	// HasConditions adds rows with deadlines, waiting for funds, cancellations, net groups, trades and debit limits.
-	HasConditions bool
 }
 
 // NewRecordOptions returns the defaults.
@@ -49,22 +46,18 @@ type Recorder struct {
 	options      RecordOptions
 	clientConfig client.Config
 	assets       []types.Asset
-	// hasStatements is the nodes' index.statements.
-	hasStatements bool
 	// clients[0] has a short timeout, so that every stall produces unknown answers.
 	clients  []*client.Client
 	receipts *receiptCollector
 	// faults is nil without RecordOptions.HasClientFaults.
 	faults *clientFaults
-	// desk is nil without RecordOptions.HasConditions.
-	desk *desk
 	// lastSubmitted and lastAcknowledged give the readers their targets.
 	lastSubmitted, lastAcknowledged             atomic.Pointer[Submission]
 	firstAcknowledgedHeight, acknowledgedHeight atomic.Uint64
 	// heightAcknowledged is closed and replaced whenever acknowledgedHeight rises.
 	heightAcknowledged atomic.Pointer[chan struct{}]
 
-	// mutex guards the fields below, and the record's actions, reads, listings, intervals and fault counts.
+	// mutex guards the fields below, and the record's Reads, Listings, Outages and FaultCounts.
 	mutex        sync.Mutex
 	record       *Record
 	pendingCount int
@@ -122,7 +115,6 @@ func (r *Recorder) loadGenesis() error {
 	if err != nil {
 		return err
 	}
-	r.hasStatements = home.Config.Index.Statements
 	file, err := os.Open(home.Config.AccountsFile)
 	if err != nil {
 		return err
@@ -159,17 +151,7 @@ func (r *Recorder) Run(ctx context.Context, stop <-chan struct{}) (*Record, erro
 		readers.Go(func() { faultErr = r.faults.runUntilCanceled(readContext) })
 	}
 	load := newWorkload(r.record, r.options.Seed)
-	var deskErr error
-	if r.options.HasConditions {
-		r.desk = newDesk(r, load)
-		r.addPendingCount(1)
-		readers.Go(func() {
-			defer r.addPendingCount(-1)
-			deskErr = r.desk.runUntilStopped(readContext, stop)
-		})
-	}
 	err := r.submitLoad(ctx, load, stop)
-	r.receipts.addWorkers(runtime.GOMAXPROCS(0) / 2)
 
 	ctx, cancel := context.WithTimeout(ctx, r.options.DrainTimeout)
 	defer cancel()
@@ -182,7 +164,7 @@ func (r *Recorder) Run(ctx context.Context, stop <-chan struct{}) (*Record, erro
 		r.record.FinalBalances, err = r.readAllBalances(ctx)
 		r.listEvidence(ctx)
 	}
-	err = errors.Join(err, errors.Join(readerErrors...), faultErr, deskErr, r.closeClients())
+	err = errors.Join(err, errors.Join(readerErrors...), faultErr, r.closeClients())
 	r.record.Receipts, r.record.CheckedReceiptCount = r.receipts.finish()
 	return r.record, err
 }
@@ -191,16 +173,7 @@ func (r *Recorder) closeClients() (err error) {
 	if r.faults != nil {
 		err = r.faults.close()
 	}
-	if r.desk != nil {
-		err = errors.Join(err, r.desk.close())
-	}
 	return errors.Join(err, closeClients(r.clients...))
-}
-
-func (r *Recorder) addPendingCount(count int) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.pendingCount += count
 }
 
 func (r *Recorder) addFaultCount(name string, count int) {
@@ -218,10 +191,8 @@ func (r *Recorder) GetAcknowledgedHeight() types.Height {
 }
 
 // AddOutage declares that no quorum could communicate during outage.
-func (r *Recorder) AddOutage(outage Interval) { r.addInterval(&r.record.Outages, outage) }
-
-func (r *Recorder) addInterval(intervals *[]Interval, added Interval) {
+func (r *Recorder) AddOutage(outage Interval) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	*intervals = append(*intervals, added)
+	r.record.Outages = append(r.record.Outages, outage)
 }

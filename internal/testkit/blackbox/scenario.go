@@ -14,7 +14,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -55,8 +54,6 @@ type ScenarioOptions struct {
 	MaxBatch int
 	// HasClientFaults is RecordOptions.HasClientFaults.
 	HasClientFaults bool
-	// HasConditions is RecordOptions.HasConditions.
-	HasConditions bool
 	// SetClockOffsets shifts the wall clocks of the named validators, and corrects all others.
 	SetClockOffsets func(map[string]time.Duration) error
 	Launch          devnet.LaunchOptions
@@ -73,9 +70,7 @@ func ListScenarios() []string { return slices.Sorted(maps.Keys(scenarioFaults)) 
 // recorded load, and checks the record. It leaves the genesis, the record, the audits, the logs and
 // report.json in the output directory. A broken promise is an error beside the report.
 func RunScenario(ctx context.Context, name string, options ScenarioOptions) (*Report, error) {
-	if name == clientFaultsScenario {
-		options.HasClientFaults, options.HasConditions = true, true
-	}
+	options.HasClientFaults = options.HasClientFaults || name == clientFaultsScenario
 	return runFaults(ctx, name, scenarioFaults[name], options)
 }
 
@@ -122,16 +117,12 @@ func createCluster(options ScenarioOptions) (*devnet.Devnet, error) {
 			return nil, err
 		}
 	}
-	overrides := []string{fmt.Sprintf("consensus.snapshot_interval=%d", scenarioSnapshotInterval)}
-	// An entry node with the payer's index stops a repeat that the client missed. Every node has that index with
-	// statements, and by default in a small devnet.
-	if options.HasClientFaults {
-		overrides = append(overrides, fmt.Sprintf("index.statements=%t", options.Seed%2 == 1), "index.all_firms=false")
-	}
+	// A statement node indexes every firm, so no run has both statements and entry nodes without the index.
+	hasStatements := options.HasClientFaults && options.Seed%2 == 1
 	directory := filepath.Join(options.OutputDirectory, "devnet")
 	err = devnet.Init(directory, devnet.InitOptions{
 		Validators: validators, Accounts: generateAccounts(validators, options.AccountCount), Parameters: parameters,
-		Overrides: overrides,
+		Overrides: []string{fmt.Sprintf("consensus.snapshot_interval=%d", scenarioSnapshotInterval), fmt.Sprintf("index.statements=%t", hasStatements)},
 	})
 	if err != nil {
 		return nil, err
@@ -177,7 +168,6 @@ func (s *scenario) run(ctx context.Context, faults []fault) (*Record, error) {
 	recordOptions := NewRecordOptions()
 	recordOptions.Rate, recordOptions.Seed, recordOptions.DrainTimeout = s.options.Rate, s.options.Seed, recoveryTimeout
 	recordOptions.MaxBatch, recordOptions.HasClientFaults = s.options.MaxBatch, s.options.HasClientFaults
-	recordOptions.HasConditions = s.options.HasConditions
 	var err error
 	if s.recorder, err = NewRecorder(ctx, s.cluster, recordOptions); err != nil {
 		return nil, err
@@ -198,18 +188,11 @@ func (s *scenario) injectFaults(ctx context.Context, faults []fault) error {
 	if err := s.waitForAcknowledgement(ctx); err != nil {
 		return err
 	}
-	if s.options.HasClientFaults { // A read that is blocked from the start times out before the first disruption.
-		if err := wait.ForDelay(ctx, targetReadTimeout+s.options.FaultDuration); err != nil {
-			return err
-		}
-	}
 	for range s.options.RoundCount {
 		for _, index := range s.random.Perm(len(faults)) {
 			next := faults[index]
 			fmt.Fprintf(s.options.Progress, "%6d ms: %s\n", s.recorder.GetOffset().Milliseconds(), next.description)
-			startOffset := s.recorder.GetOffset()
 			err := runSteps(ctx, func(ctx context.Context) error { return next.inject(s, ctx) }, s.waitUntilVoting, s.waitForAcknowledgement)
-			s.recorder.addInterval(&s.recorder.record.Disruptions, Interval{startOffset, s.recorder.GetOffset()})
 			if err != nil {
 				return fmt.Errorf("%s: %w", next.description, err)
 			}

@@ -12,18 +12,11 @@ import (
 
 func TestMain(m *testing.M) { devnettest.Main(m) }
 
-// newSmallOptions is newSerialOptions for a test that runs in parallel with others.
 func newSmallOptions(t *testing.T) ScenarioOptions {
-	t.Parallel()
-	return newSerialOptions(t)
-}
-
-// newSerialOptions suits a test whose load saturates two cores. The load is open loop, so two such tests in
-// parallel enlarge each other's backlog, and take longer than in sequence.
-func newSerialOptions(t *testing.T) ScenarioOptions {
 	if testing.Short() {
 		t.Skip("starts validator processes")
 	}
+	t.Parallel()
 	return ScenarioOptions{
 		OutputDirectory: t.TempDir(), ValidatorCount: 4, Seed: 1, Rate: 200, RoundCount: 1, FaultDuration: time.Second,
 		Launch: devnettest.NewLaunchOptions(), Progress: t.Output(),
@@ -47,7 +40,7 @@ func TestChaosBreaksNoPromise(t *testing.T) {
 	options := newSmallOptions(t)
 	expectNoViolation(t, scenarioFaults["chaos"], options)
 	paths, _ := filepath.Glob(filepath.Join(options.OutputDirectory, "*"+AuditFileSuffix))
-	report, err := CheckFiles(filepath.Join(options.OutputDirectory, RecordFileName), paths, nil, nil)
+	report, err := CheckFiles(filepath.Join(options.OutputDirectory, RecordFileName), paths, nil)
 	if err != nil || report.GetError() != nil || len(report.Audits) != 2 {
 		t.Fatalf("the saved files give %+v and error %v, expected two audits and no violation", report, err)
 	}
@@ -85,7 +78,7 @@ func TestAnySingleDeadValidatorLeavesReadsAndWritesCorrect(t *testing.T) {
 
 // The chain takes 510 signatures a second and the clients offer 1,500, so batches expire and are signed again.
 func TestOverloadWithCrashingEntryNodesGivesEachRowOneOutcome(t *testing.T) {
-	options := newSerialOptions(t)
+	options := newSmallOptions(t)
 	options.Rate, options.MaxBatch, options.FaultDuration = 1500, 1, 200*time.Millisecond
 	options.Parameters = map[string]uint64{"block_interval_ms": 500, "max_block_signatures": 255, "reference_window": 8}
 	if report := expectNoViolation(t, newKillFaults(options)[:2], options); report.Counts["status_unknown"] == 0 {

@@ -11,9 +11,8 @@ import (
 )
 
 const (
-	targetReaderCount   = 2
-	targetReadKindCount = 8
-	targetReadInterval  = 50 * time.Millisecond
+	targetReaderCount  = 2
+	targetReadInterval = 50 * time.Millisecond
 	// targetReadTimeout exceeds the time that the SDK gives a silent node for a read of history.
 	targetReadTimeout = 15 * time.Second
 	// maxListedHeights bounds the age of the first height of a past read.
@@ -22,71 +21,50 @@ const (
 	maxFeedPageCount = 3
 )
 
-// readAsTarget records one random read of the SDK, through the proxies of target. A key rotation closes a client
-// and revokes its key, so the read then continues with the next client.
-func (f *clientFaults) readAsTarget(runContext context.Context, target *targetFirm, random *rand.Rand) {
-	if f.GetAcknowledgedHeight() == 0 {
+// readAsTarget records the answer of one random read of the SDK, through the proxies of target.
+func (f *clientFaults) readAsTarget(ctx context.Context, target *targetFirm, random *rand.Rand) {
+	lastHeight, firstHeight := f.GetAcknowledgedHeight(), types.Height(f.firstAcknowledgedHeight.Load())
+	if lastHeight == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(runContext, targetReadTimeout)
+	ctx, cancel := context.WithTimeout(ctx, targetReadTimeout)
 	defer cancel()
-	for startOffset, kind := f.GetOffset(), random.IntN(targetReadKindCount); ; {
-		c := target.getClient()
-		err := f.runTargetRead(ctx, c, target, kind, random)
-		if err == nil || runContext.Err() != nil {
-			return
-		}
-		if ctx.Err() != nil || c == target.getClient() {
-			f.addUnansweredRead(startOffset, err)
-			return
-		}
-	}
-}
-
-// addUnansweredRead records a read that fails now.
-func (r *Recorder) addUnansweredRead(startOffset time.Duration, cause error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.record.UnansweredReads = append(r.record.UnansweredReads, UnansweredRead{Interval{startOffset, r.GetOffset()}, cause.Error()})
-}
-
-// runTargetRead records the answer of a read of kind, which is below targetReadKindCount.
-func (f *clientFaults) runTargetRead(ctx context.Context, c *client.Client, target *targetFirm, kind int, random *rand.Rand) (err error) {
-	lastHeight, firstHeight := f.GetAcknowledgedHeight(), types.Height(f.firstAcknowledgedHeight.Load())
-	id := target.accountIDs[random.IntN(len(target.accountIDs))]
+	c, id := target.getClient(), target.accountIDs[random.IntN(len(target.accountIDs))]
 	height := lastHeight - types.Height(random.IntN(min(maxListedHeights, int(lastHeight-firstHeight)+1)))
 	read := Read{Validator: "the client of " + f.cluster.Genesis.Firms[target.id].Name, Interval: Interval{Start: f.GetOffset()}}
 	var account client.Account
-	switch {
-	case kind == 0:
+	var err error
+	switch random.IntN(8) {
+	case 0:
 		account, err = c.GetAccount(ctx, id)
-	case kind == 1:
+	case 1:
 		account, _, err = c.ProveBalance(ctx, id, 0)
-	case kind == 2:
+	case 2:
 		var accounts []client.Account
 		if accounts, err = c.GetAccounts(ctx, []types.AccountID{id}); len(accounts) == 1 {
 			account = accounts[0]
 		}
-	case kind == 3 && f.hasStatements:
+	case 3:
 		read.RequestedHeight = height
 		account, err = c.GetBalance(ctx, id, height)
-	case kind == 4 && f.hasStatements:
-		return f.addListing(f.readStatement(ctx, c, Listing{Interval: read.Interval, Firm: target.id, IsStatement: true, AccountID: id}, height))
-	case kind == 5:
-		return f.addListing(f.readFeed(ctx, c, Listing{Interval: read.Interval, Firm: target.id}, height))
+	case 4:
+		f.addListing(f.readStatement(ctx, c, Listing{Interval: read.Interval, Firm: target.id, IsStatement: true, AccountID: id}, height))
+		return
+	case 5:
+		f.addListing(f.readFeed(ctx, c, Listing{Interval: read.Interval, Firm: target.id}, height))
+		return
 	default:
 		if submission := target.lastAcknowledged.Load(); submission != nil {
 			err = f.lookUpRow(ctx, c, &read, submission.Rows[0])
 			f.addTargetRead(read, err)
 		}
-		return err
+		return
 	}
 	if errors.Is(err, client.ErrNotFound) { // The account exists, so Check rejects the zero answer.
 		err = nil
 	}
 	read.describeAccount(id, account)
 	f.addTargetRead(read, err)
-	return err
 }
 
 func (r *Read) describeAccount(id types.AccountID, account client.Account) {
@@ -98,17 +76,19 @@ func (f *clientFaults) addTargetRead(read Read, err error) {
 	if err == nil {
 		f.addRead(read)
 		f.addFaultCount("target_reads", 1)
+	} else {
+		f.addFaultCount("target_reads_unanswered", 1)
 	}
 }
 
-func (f *clientFaults) addListing(listing Listing, err error) error {
+func (f *clientFaults) addListing(listing Listing, err error) {
 	if listing.End = f.GetOffset(); err != nil && !errors.Is(err, client.ErrInconsistentStatement) {
-		return err
+		f.addFaultCount("target_reads_unanswered", 1)
+		return
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.record.Listings = append(f.record.Listings, listing)
-	return nil
 }
 
 func newListedEntry(entry client.Entry) ListedEntry {

@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/ledgermodel"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -40,26 +39,15 @@ func newWorkload(record *Record, seed uint64) *workload {
 		pool.accountIndexes = append(pool.accountIndexes, index)
 	}
 	w.pools = slices.DeleteFunc(w.pools, func(pool accountPool) bool { return len(pool.accountIndexes) == 0 })
-	w.bindRanks()
+	for index := range w.pools {
+		w.pools[index].ranks = rand.NewZipf(w.random, accountZipfExponent, 1, uint64(len(w.pools[index].accountIndexes)-1))
+	}
 	for _, account := range record.Accounts {
 		if account.ID == w.absentAccountID {
 			w.absentAccountID++
 		}
 	}
 	return w
-}
-
-func (w *workload) bindRanks() {
-	for index := range w.pools {
-		w.pools[index].ranks = rand.NewZipf(w.random, accountZipfExponent, 1, uint64(len(w.pools[index].accountIndexes)-1))
-	}
-}
-
-// fork returns a workload for another goroutine, with the same busy accounts. Its reference numbers are not to be used.
-func (w *workload) fork() *workload {
-	forked := &workload{record: w.record, random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), pools: slices.Clone(w.pools)}
-	forked.bindRanks()
-	return forked
 }
 
 // drawOperation returns a transfer or a group with unused references.
@@ -78,10 +66,15 @@ func (w *workload) drawOperation() []Row {
 func (w *workload) drawRow() Row {
 	poolIndex := w.random.IntN(len(w.pools))
 	debitIndex := w.drawAccountIndex(poolIndex)
-	debit := w.record.Accounts[debitIndex]
+	debit, maxAmount := w.record.Accounts[debitIndex], uint64(w.record.OpeningBalances[debitIndex])
+	if w.random.Float64() < largeAmountShare {
+		maxAmount = 2 * min(maxAmount, 1<<61)
+	} else {
+		maxAmount /= 1000
+	}
 	w.lastReferenceNumber++
 	row := Row{
-		Debit: debit.ID, Credit: w.record.Accounts[w.drawAccountIndex(poolIndex)].ID, Amount: w.drawAmount(debitIndex, largeAmountShare),
+		Debit: debit.ID, Credit: w.record.Accounts[w.drawAccountIndex(poolIndex)].ID, Amount: types.Amount(1 + w.random.Uint64N(maxAmount+1)),
 		ReferenceNumber: w.lastReferenceNumber, Firm: debit.Firm, AssetIndex: debit.AssetIndex,
 	}
 	switch draw := w.random.Float64(); {
@@ -91,17 +84,6 @@ func (w *workload) drawRow() Row {
 		row.Credit = w.record.Accounts[w.drawAccountIndex((poolIndex+1)%len(w.pools))].ID
 	}
 	return row
-}
-
-// drawAmount returns up to twice the opening balance of the account with a probability of largeShare, and otherwise a thousandth.
-func (w *workload) drawAmount(accountIndex int, largeShare float64) types.Amount {
-	maxAmount := uint64(w.record.OpeningBalances[accountIndex])
-	if w.random.Float64() < largeShare {
-		maxAmount = 2 * min(maxAmount, 1<<57) // The rows of a group sum to less than 2^63.
-	} else {
-		maxAmount /= 1000
-	}
-	return types.Amount(1 + w.random.Uint64N(maxAmount+1))
 }
 
 func (w *workload) drawAccountIndex(poolIndex int) int {
@@ -117,10 +99,9 @@ func alterAmount(rows []Row) []Row {
 }
 
 // canRespell selects the operations that may be repeated in another spelling. They never get another
-// amount, because a row with both changes is a second payment. A row with a deadline gets neither change,
-// because it can expire without a client's knowledge.
+// amount, because a row with both changes is a second payment.
 func canRespell(rows []Row) bool {
-	return len(rows) == 1 && rows[0].Deadline == 0 && rows[0].ReferenceNumber%2 == 1 && rows[0].Spelling != previousSpelling
+	return len(rows) == 1 && rows[0].ReferenceNumber%2 == 1 && rows[0].Spelling != previousSpelling
 }
 
 func (w *workload) respellRow(row Row) []Row {
@@ -133,6 +114,5 @@ func (w *workload) newDistinctLookalike(lastRow Row) []Row {
 	w.lastReferenceNumber++
 	// alterAmount never bridges the difference in amount.
 	lastRow.ReferenceNumber, lastRow.Spelling, lastRow.Amount = w.lastReferenceNumber, previousSpelling, lastRow.Amount+1000
-	lastRow.KeyNumber, lastRow.Conditions = 0, ledgermodel.Conditions{}
 	return []Row{lastRow}
 }

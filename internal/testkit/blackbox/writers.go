@@ -60,9 +60,6 @@ func (r *Recorder) submitLoad(ctx context.Context, load *workload, stop <-chan s
 
 func (r *Recorder) submitOperation(ctx context.Context, load *workload) error {
 	random, rows, clientIndex := load.random, load.drawOperation(), 0
-	if r.desk != nil {
-		rows = r.desk.addConditions(load, rows)
-	}
 	if random.Float64() >= shortTimeoutShare {
 		clientIndex = 1 + random.IntN(clientCount-1)
 	}
@@ -81,7 +78,7 @@ func (r *Recorder) submitOperation(ctx context.Context, load *workload) error {
 	if draw >= repeatShare {
 		rows = r.record.Submissions[random.IntN(len(r.record.Submissions))].Rows
 	}
-	if random.Float64() < conflictShare && rows[0].Deadline == 0 && (r.faults == nil || !canRespell(rows)) {
+	if random.Float64() < conflictShare && (r.faults == nil || !canRespell(rows)) {
 		rows = alterAmount(rows)
 	}
 	return r.submitRows(ctx, r.drawSubmitter(random, (clientIndex+1+random.IntN(clientCount-1))%clientCount, rows), rows)
@@ -111,14 +108,10 @@ func (r *Recorder) drawLookalike(load *workload, rows []Row) []Row {
 
 // drawSubmitter returns the client with clientIndex, or one of the client faults.
 func (r *Recorder) drawSubmitter(random *rand.Rand, clientIndex int, rows []Row) submitter {
-	if key := r.desk.findLease(rows[0]); key != nil {
-		return key.client.Submit
-	}
 	if r.faults == nil {
 		return r.clients[clientIndex].Submit
 	}
-	// The model does not know a target's keys, whose revocation would end a waiting row.
-	if target := r.faults.findTarget(rows); target != nil && !rows[0].WaitsForFunds && random.Float64() < targetShare {
+	if target := r.faults.findTarget(rows); target != nil && random.Float64() < targetShare {
 		r.addFaultCount("target_submissions", 1)
 		return target.Submit
 	}
@@ -165,24 +158,16 @@ func (r *Recorder) submitRows(ctx context.Context, submit submitter, rows []Row)
 		transfers[index] = client.Transfer{Firm: r.cluster.Genesis.Firms[row.Firm].Name, Transfer: types.Transfer{
 			Debit: row.Debit, Credit: row.Credit, Amount: row.Amount, Asset: r.assets[row.AssetIndex],
 			Reference: r.record.getReference(row),
-		}, WaitsForFunds: row.WaitsForFunds, IsNet: row.IsNet}
-		if row.Deadline != 0 {
-			transfers[index].Deadline = time.UnixMilli(int64(row.Deadline))
-		}
+		}}
 	}
-	r.addPendingCount(1)
+	r.mutex.Lock()
+	r.pendingCount++
+	r.mutex.Unlock()
 	submission, submissionIndex := &Submission{Rows: rows, Interval: Interval{Start: r.GetOffset()}}, len(r.record.Submissions)
 	err := submit(ctx, transfers, func(results []client.Result) {
-		defer r.addPendingCount(-1)
 		r.recordAnswers(submission, results)
 		if submission.isAcknowledged() {
-			r.receipts.add(acknowledgement{submission, submissionIndex, results, submission.Resolution != nil})
-		}
-		if results[0].Status != client.StatusUnknown {
-			r.desk.releaseLease(rows[0])
-		}
-		if results[0].Status == client.StatusWaiting {
-			r.desk.watchRows(acknowledgement{submission, submissionIndex, results, true})
+			r.receipts.add(submission, submissionIndex, results)
 		}
 	})
 	if err == nil {
@@ -193,15 +178,13 @@ func (r *Recorder) submitRows(ctx context.Context, submit submitter, rows []Row)
 }
 
 func (r *Recorder) recordAnswers(submission *Submission, results []client.Result) {
-	submission.End, submission.Answers = r.GetOffset(), newAnswers(results)
-	if results[0].InterimPosition.Height != 0 {
-		submission.Resolution = &Resolution{End: submission.End, Answers: newAnswers(results), IsOnlyReceipt: true}
-		for index := range results {
-			submission.Answers[index] = Answer{Position: results[index].InterimPosition, Status: client.StatusWaiting}
-		}
+	submission.End, submission.Answers = r.GetOffset(), make([]Answer, len(results))
+	for index := range results {
+		submission.Answers[index] = newAnswer(&results[index])
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.pendingCount--
 	if results[0].Status == client.StatusUnknown {
 		r.unknownOperations = append(r.unknownOperations, submission.Rows)
 	}
@@ -218,14 +201,6 @@ func (r *Recorder) recordAnswers(submission *Submission, results []client.Result
 	}
 }
 
-func newAnswers(results []client.Result) []Answer {
-	answers := make([]Answer, len(results))
-	for index := range results {
-		answers[index] = newAnswer(&results[index])
-	}
-	return answers
-}
-
 func newAnswer(result *client.Result) Answer {
 	answer := Answer{Position: types.Position{Height: result.Height, Index: result.Index}, Status: result.Status}
 	switch err := result.Err; {
@@ -233,8 +208,6 @@ func newAnswer(result *client.Result) Answer {
 		answer.Cause = TimeoutCause
 	case errors.Is(err, client.ErrReferenceUsed):
 		answer.Cause = ConflictCause
-	case errors.Is(err, client.ErrDeadlinePassed):
-		answer.Cause = DeadlineCause
 	case err != nil:
 		answer.Cause = OtherCause
 	}

@@ -13,7 +13,7 @@ const module = "github.com/zuvaro-exchange-union/zuvaro/"
 // layers lists directories from the top. A package may import its own layer and lower ones.
 // internal/base and the remaining public packages are below all of these.
 var layers = []string{
-	"cmd", "examples", "internal/testkit", "internal/tools", "internal/node", "internal/network", "internal/storage", "internal/core", "client", "verify",
+	"cmd", "internal/testkit", "internal/tools", "internal/node", "web", "internal/network", "internal/storage", "internal/core", "client", "verify",
 }
 
 func getLayer(path string) int {
@@ -44,7 +44,7 @@ func TestImportsPointDown(t *testing.T) {
 
 func TestProductLinksNoTestKit(t *testing.T) {
 	for _, path := range listPackages(t, "-deps", module+"cmd/zuvaro") {
-		if strings.HasPrefix(path, module+"internal/testkit") || strings.Contains(path, "pkcs11") {
+		if strings.HasPrefix(path, module+"internal/testkit") {
 			t.Errorf("zuvaro links %s", path)
 		}
 	}

@@ -17,61 +17,60 @@ const (
 	machineFile     = "internal/core/consensus/machine.go"
 	proposerFile    = "internal/core/consensus/proposer.go"
 	roundFile       = "internal/core/consensus/round.go"
-	signingFile     = "internal/core/consensus/signing.go"
 	stateFile       = "internal/core/consensus/state.go"
 )
 
 var mutants = []mutant{
 	{"lock is ignored", simulator, []patch{{roundFile, "return lock == nil ||", "return true ||"}}},
 	{"any polka releases the lock", simulator, []patch{{roundFile, " && polka.Round > lock.Round", ""}}},
-	{"lock is not restored after a restart", simulator, []patch{{roundFile, "r.height.lock = record.Lock; ", ""}}},
-	{"lock is not stored before the precommit", simulator, []patch{{roundFile, "r.guard.saveState(polka.ValueHash)", ""}}},
+	{"lock is not restored after a restart", simulator, []patch{{machineFile, "m.restoreLock()", ""}}},
+	{"lock is not stored before the precommit", simulator, []patch{{roundFile, "m.saveState(polka.ValueHash)", ""}}},
 	{"two thirds is a quorum", simulator, []patch{{"types/validator.go", "3*power > 2*s.totalPower", "3*power >= 2*s.totalPower"}}},
 	{"certificates need no quorum", simulator, []patch{{"types/scheme.go", "!validators.IsQuorum(power)", "power == 0"}}},
 	{"log is not synced before sending", simulator, []patch{{"internal/node/replica/effects.go", "err = r.Store.Sync()", ""}}},
-	{"position is stored without its certificate", simulator, []patch{{signingFile, "Admission: g.round.admission, ", ""}}},
+	{"position is stored without its certificate", simulator, []patch{{machineFile, "Admission: m.round.admission, ", ""}}},
 	{"block time has no upper bound", simulator, []patch{{roundFile, "payload.Time <= latestTime", "latestTime > 0"}}},
 
 	{"fence asks nobody", simulator, []patch{{fenceFile, "return validators.IsQuorum(power)", "return true"}}},
-	{"fence does not ask the next set", simulator, []patch{{fenceFile, " || !g.hasAnsweringQuorum(g.view.GetValidatorsOfNextHeight())", ""}}},
-	{"fence counts answers that are ahead", simulator, []patch{{fenceFile, " && answer.Compare(g.GetPosition()) <= 0", " && answer.Height > 0"}}},
-	{"fence accepts an old nonce", simulator, []patch{{fenceFile, " || response.Nonce != g.config.Nonce", ""}}},
+	{"fence does not ask the next set", simulator, []patch{{fenceFile, " || !m.hasAnsweringQuorum(m.view.GetValidatorsOfNextHeight())", ""}}},
+	{"fence counts answers that are ahead", simulator, []patch{{fenceFile, " && answer.Compare(m.GetPosition()) <= 0", " && answer.Height > 0"}}},
+	{"fence accepts an old nonce", simulator, []patch{{fenceFile, " || response.Nonce != m.config.Nonce", ""}}},
 	{"fence omits the next round", simulator, []patch{{stateFile, "fence.Round + 1}", "fence.Round}"}}},
 	{"fence omits the next height", simulator, []patch{{stateFile, " || p == Position{fence.Height + 1, 0}", ""}}},
 	{"fence does not forward certificates", simulator, []patch{
-		{fenceFile, "g.sendToAll(&CertificateMessage{Certificate: answer.admission})", ""},
+		{fenceFile, "m.sendToAll(&CertificateMessage{Certificate: answer.admission})", ""},
 	}},
-	{"empty disk counts itself", simulator, []patch{{fenceFile, "isSelf && g.record != nil", "isSelf"}}},
+	{"empty disk counts itself", simulator, []patch{{fenceFile, "isSelf && m.record != nil", "isSelf"}}},
 	{"empty disk answers", simulator, []patch{{
-		fenceFile, "Admission: g.record.Admission})",
-		"Admission: g.record.Admission})\n} else {\ng.sendToPeer(peer, &PositionResponse{Nonce: nonce, Position: g.GetPosition()})",
+		fenceFile, "Admission: m.record.Admission})",
+		"Admission: m.record.Admission})\n} else {\nm.sendToPeer(peer, &PositionResponse{Nonce: nonce, Position: m.GetPosition()})",
 	}}},
 	{"empty disk votes after the fence", simulator, []patch{{
-		fenceFile, "if g.record != nil {\n\t\tg.enableSigning()", "if g.record == nil {\ng.record = NewVotingState()\ng.saveState(types.Hash{})\n}\n{\ng.enableSigning()",
+		fenceFile, "if m.record != nil {\n\t\tm.enableSigning()", "if m.record == nil {\nm.record = NewVotingState()\nm.saveState(types.Hash{})\n}\n{\nm.enableSigning()",
 	}}},
-	{"empty disk votes one height early", simulator, []patch{{fenceFile, "g.fence.position.Height+1 {", "g.fence.position.Height {"}}},
+	{"empty disk votes one height early", simulator, []patch{{fenceFile, "m.fence.position.Height+1 {", "m.fence.position.Height {"}}},
 
 	{"late polka changes the lock", simulator, []patch{{
-		"internal/core/consensus/certificates.go", "r.height.polkas = slices.Insert(r.height.polkas, index, polka)",
-		"r.height.polkas = slices.Insert(r.height.polkas, index, polka)\nif r.height.lock == nil || polka.Round > r.height.lock.Round {\nr.height.lock = &polka\n}",
+		"internal/core/consensus/certificates.go", "m.height.polkas = slices.Insert(m.height.polkas, index, polka)",
+		"m.height.polkas = slices.Insert(m.height.polkas, index, polka)\nif m.height.lock == nil || polka.Round > m.height.lock.Round {\nm.height.lock = &polka\n}",
 	}}},
 	{"proposer does not send the admitting certificate", simulator, []patch{
-		{proposerFile, "p.sendToAll(&CertificateMessage{Certificate: *p.round.admission})", ""},
+		{proposerFile, "m.sendToAll(&CertificateMessage{Certificate: *m.round.admission})", ""},
 	}},
 
 	{"committed offenses are admitted again", simulator, []patch{{"internal/core/evidence/section.go", "getHeightBits(key)&heightBit != 0", "getHeightBits(key)&heightBit != 0 && false"}}},
-	{"action executes after its deadline", "./internal/core/consensus", []patch{{roundFile, "return deadline != 0 &&", "return false &&"}}},
-	{"omitted transfers are accepted", simulator, []patch{{objectionsFile, "block.check.OmitsTransfers && o.canObject()", "false"}}},
+	{"action executes after its deadline", "./internal/core/consensus", []patch{{"internal/core/consensus/candidates.go", "return deadline != 0 &&", "return false &&"}}},
+	{"omitted transfers are accepted", simulator, []patch{{roundFile, "check.OmitsTransfers && m.isStrictRound()", "false"}}},
 	{"overdue batches are not offered", "./internal/network/mempool", []patch{{"internal/network/mempool/inclusion.go", "m.config.Broadcast.Offer(state.Proposer, state.unsentKeys)", ""}}},
 	{"a firm is owed more than its share", "./internal/network/mempool", []patch{{"internal/network/mempool/inclusion.go", "+getCost(batch) <= share", " <= 100*share"}}},
 	{"rebuilt slice is not checked", "./internal/network/broadcast", []patch{{"internal/network/broadcast/parts.go", "crypto.HashBytes(data) != part.hash", "false"}}},
-	{"inclusion rule is not applied", simulator, []patch{{roundFile, "(check.OmitsEvidence &&", "(false &&"}}},
+	{"inclusion rule is not applied", simulator, []patch{{roundFile, "return check.OmitsEvidence &&", "return false &&"}}},
 
 	{"votes of a distrusted peer are not compared", simulator, []patch{
-		{machineFile, "m.observeUnverified(peer, message)", "if !m.isDistrusted(peer) {\nm.observeUnverified(peer, message)\n}"},
+		{machineFile, "m.observeUnverified(peer, message)", "if m.getNow() >= m.distrustedUntil[peer] {\nm.observeUnverified(peer, message)\n}"},
 	}},
 	{"verified statement gets the set of its height", simulator, []patch{{voteCheckerFile, "if observation.ValidatorsHash.IsZero() {", "if !observation.IsRelayed {"}}},
-	{"live steps have no reserved slots", evidenceService, []patch{{"internal/network/evidencenet/block.go", "b.intake.reserveRound(view, round)", ""}}},
+	{"live steps have no reserved slots", evidenceService, []patch{{"internal/network/evidencenet/block.go", "s.intake.reserveRound(view, round)", ""}}},
 	{"votes are checked in order of arrival", evidenceService, []patch{{"internal/network/evidencenet/observation_queue.go", "q.balance < 0 {", "false {"}}},
 	{"queue ends share by count", evidenceService, []patch{{voteCheckerFile, "return tokens - sender", "return 1 + 0*tokens*sender"}}},
 	{"own conflicting votes have no larger burst", evidenceService, []patch{{"internal/network/evidencenet/scheduler.go", "ownShare = 16", "ownShare = 1"}}},
@@ -89,7 +88,7 @@ var mutants = []mutant{
 	{"distant quota applies to version 1", evidenceRules, []patch{{sectionFile, "return s.view.Protocol >= types.Protocol2 && ", "return "}}},
 	{"pool holds many distant offenses", evidenceRules, []patch{{"internal/core/evidence/pool.go", "return errDistantOffense", ""}}},
 	{"distant offenses of version 1 stay", evidenceRules, []patch{{sectionFile, "section.registry.removeRetiredOffenses(section.lastNearHeight)", ""}}},
-	{"statements of expired sets stay", evidenceService, []patch{{"internal/network/evidencenet/commit.go", "f.removeExpired(section)", ""}}},
+	{"statements of expired sets stay", evidenceService, []patch{{"internal/network/evidencenet/commit.go", "s.removeExpired(section)", ""}}},
 
 	{"API reads without the barrier", blackBox, []patch{{"internal/node/api/consistency.go", "_, err := s.waitUntilCurrent(ctx)", "err := ctx.Err()"}}},
 	{"used reference executes again", blackBox, []patch{{
@@ -101,7 +100,7 @@ var mutants = []mutant{
 	{"certificate of a forged set is applied", "./internal/node/replica", []patch{{"internal/network/blocksync/proof.go", "p.validatorsHash != context.ValidatorsHash", "false"}}},
 	{"damaged epoch proofs are not fetched", simulator, []patch{{"internal/network/blocksync/discovery.go", " || s.lacksOwnEpochProofs()", ""}}},
 	{"unlinked backfilled blocks are confirmed", simulator, []patch{{"internal/node/replica/confirms.go", " && r.isOnOwnBranch(height)", ""}}},
-	{"heights below a gap are confirmed", signer, []patch{{signerFile, " || branch.LastHeight+1 < s.position.Height", ""}}},
+	{"heights below a gap are confirmed", signer, []patch{{signerFile, " || !s.branch.IsStored(confirm.Height, s.position.Height-1)", ""}}},
 	{"confirm ignores the time of earlier votes", signer, []patch{{signerFile, "confirm.ParentTime <= jump.ParentTime", "false"}}},
 	{"confirm ignores the context of earlier votes", signer, []patch{{signerFile, "contextHash != jump.ContextHash", "contextHash.IsZero()"}}},
 	{"backfill does not check times", simulator, []patch{{"internal/network/blocksync/backfill.go", "header.Payload.Time <= header.Context.ParentTime || ", ""}}},

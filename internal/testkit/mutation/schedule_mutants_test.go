@@ -7,11 +7,9 @@ const (
 
 	absenceFile      = "internal/core/schedule/absence.go"
 	chainAbsenceFile = "internal/core/chain/absence.go"
-	objectionsFile   = "internal/core/consensus/objections.go"
 	complaintsFile   = "internal/core/consensus/complaints.go"
 	demotionFile     = "internal/core/schedule/demotion.go"
 	timersFile       = "internal/core/consensus/timers.go"
-	timeoutFile      = "internal/core/consensus/timeout.go"
 	lagFile          = "internal/core/consensus/lag.go"
 	paceFile         = "internal/core/consensus/pace.go"
 	presenceFile     = "internal/core/consensus/presence.go"
@@ -19,12 +17,12 @@ const (
 
 // scheduleMutants remove the rules of the pace, the fair schedule, demotion and bounded cost.
 var scheduleMutants = []mutant{
-	{"prevote needs no token", simulator, []patch{{paceFile, "max(t.pacer.tokenAt, t.round.withdrawAt)", "t.round.withdrawAt"}}},
-	{"delayed prevote counts as a refusal", simulator, []patch{{timeoutFile, " && !t.round.isPrevoteDelayed", ""}}},
-	{"backdated parent shortens the next round", simulator, []patch{{timersFile, "t.timerStartAt = max(t.dueAt, min(now, t.proposedAt)+interval*3/4)", ""}}},
-	{"cut and round timer need no token", consensusPackage, []patch{{timersFile, "max(now+t.getTimeUntilDue(), t.pacer.tokenAt)", "now + t.getTimeUntilDue()"}}},
-	{"decision timer needs no token", consensusPackage, []patch{{timersFile, "t.proposedAt = max(t.getNow(), t.pacer.tokenAt)", "t.proposedAt = t.getNow()"}}},
-	{"polka does not end the wait for a token", consensusPackage, []patch{{paceFile, "len(t.height.polkas) > 0 || ", ""}}},
+	{"prevote needs no token", simulator, []patch{{paceFile, "return m.getNow() < m.pacer.tokenAt", "return false"}}},
+	{"delayed prevote counts as a refusal", simulator, []patch{{roundFile, " && !m.round.isPrevoteDelayed", ""}}},
+	{"backdated parent shortens the next round", simulator, []patch{{machineFile, "m.timerStartAt = max(m.dueAt, min(now, m.round.proposedAt)+interval)", ""}}},
+	{"cut and round timer need no token", consensusPackage, []patch{{machineFile, "max(now+m.getTimeUntilDue(), m.pacer.tokenAt)", "now + m.getTimeUntilDue()"}}},
+	{"decision timer needs no token", consensusPackage, []patch{{roundFile, "max(m.getNow(), m.pacer.tokenAt)", "m.getNow()"}}},
+	{"polka does not end the wait for a token", consensusPackage, []patch{{paceFile, " && len(m.height.polkas) == 0", ""}}},
 	{"catch-up leaves a debt of tokens", consensusPackage, []patch{{paceFile, "min(cost, paceBurst*cost-p.bucket.GetRefillTime(now))", "cost"}}},
 
 	{"participation data decides absence", simulator, []patch{{chainAbsenceFile, "if view.Protocol == types.Protocol1 {", "if true {"}}},
@@ -37,13 +35,13 @@ var scheduleMutants = []mutant{
 	{"redraw rotates the circle", schedulePackage, []patch{{"internal/core/schedule/view.go", "point *= retryFactor", "point += retryFactor"}}},
 	{"reports outlive their validator set", chainPackage, []patch{{chainAbsenceFile, "next.Validators.GetHash() == view.Validators.GetHash()", "true"}}},
 	{"state root omits the reports", chainPackage, []patch{{"internal/core/chain/head.go", "remainder = view.Reports.AppendTo(remainder)", ""}}},
-	{"validators do not announce themselves", simulator, []patch{{presenceFile, "p.heights[index] = max(p.heights[index], height)", "_ = index"}}},
-	{"reporter does not ask silent validators", consensusPackage, []patch{{presenceFile, "now + requestDelay", "never - requestDelay"}}},
-	{"proposer reports without waiting", consensusPackage, []patch{{presenceFile, " && p.getNow()-p.polls[index].startedAt >= minPresenceWait", ""}}},
+	{"validators do not announce themselves", simulator, []patch{{presenceFile, "m.presence.heights[index] = max(m.presence.heights[index], height)", "_ = index"}}},
+	{"reporter does not ask silent validators", consensusPackage, []patch{{presenceFile, "now + presenceRequestDelay", "never"}}},
+	{"proposer reports without waiting", consensusPackage, []patch{{presenceFile, " && m.getNow()-m.presence.polls[index].startedAt >= minPresenceWait", ""}}},
 
-	{"lagging proposer gets no time", consensusPackage, []patch{{lagFile, "t.enteredAt+recoveryTime", "0*recoveryTime"}}},
-	{"lagging proposer waits a whole interval after a parent from the future", consensusPackage, []patch{{proposerFile, "DueAt: p.timer.getCutTime()", "DueAt: p.timer.dueAt"}}},
-	{"lagging proposer asks only three peers", consensusPackage, []patch{{lagFile, " || q.isAwaitedAt(entry.position):", ":"}}},
+	{"lagging proposer gets no time", consensusPackage, []patch{{lagFile, "m.height.enteredAt+recoveryTime", "0*recoveryTime"}}},
+	{"lagging proposer waits a whole interval after a parent from the future", consensusPackage, []patch{{proposerFile, "DueAt: m.cutAt", "DueAt: m.dueAt"}}},
+	{"lagging proposer asks only three peers", consensusPackage, []patch{{lagFile, " || m.isAwaitedAt(entry.position):", ":"}}},
 	{"lagging proposer asks late", consensusPackage, []patch{{lagFile, "delay = 0", ""}}},
 	{"lag check asks the same peers again", consensusPackage, []patch{{lagFile, "case entry.isSenderAsked || ", "case "}}},
 	{"catch-up waits for withheld parts", "./internal/node/assembly", []patch{{"internal/node/assembly/load.go", "return work.parts[hash] == nil }", "return false }"}}},
@@ -56,17 +54,13 @@ var scheduleMutants = []mutant{
 	{"a complaint counts twice", chainPackage, []patch{{demotionFile, "complaint.Height <= v.Penalties[index].complaintHeight", "false"}}},
 	{"a complaint needs no quorum", chainPackage, []patch{{"types/complaint.go", " || !validators.IsQuorum(validators.SumPower(c.Signers))", ""}}},
 	{"state root omits the penalties", chainPackage, []patch{{"internal/core/chain/head.go", "remainder = view.Penalties.AppendTo(remainder)", ""}}},
-	{"withheld parts earn the decision timeout", simulator, []patch{{timeoutFile, "(timer.hasShortTimers() || t.hasProposerLeft())", "t.hasProposerLeft()"}}},
-	{"a block that died with its proposer earns the decision timeout", simulator, []patch{{timeoutFile, " || t.hasProposerLeft()", ""}}},
-	{"a block without a polka earns the decision timeout", simulator, []patch{{timeoutFile, "case timer.hasShortTimers() && ", "case false && "}}},
-	{"timeouts go only to the first collectors", simulator, []patch{{"internal/core/consensus/votes.go", "widened := v.getVoteRecipients(1);", "widened := v.getVoteRecipients(0);"}}},
-	{"complaints go only to the first collectors", simulator, []patch{{"internal/core/consensus/collectors.go", "retryCollectorFactor*e.config.Timing.CollectorCount)\n\tif successor", "e.config.Timing.CollectorCount)\n\tif successor"}}},
-	{"a minority's refusal is not withdrawn", simulator, []patch{{objectionsFile, "o.timer.getWithdrawalTime(o.getNow())", "never"}}},
-	{"a validator without the block does not object", simulator, []patch{{objectionsFile, "o.sendObjection(false)", ""}}},
-	{"prevoters do not join a majority's objection", simulator, []patch{{complaintsFile, "c.sendComplaint(c.view.GetProposer(contested.number), contested.recipients)", ""}}},
-	{"a proposer may leave late", simulator, []patch{{timeoutFile, " && t.timer.mayProposerLeave()", ""}}},
-	{"proposals are not forwarded", simulator, []patch{{complaintsFile, "c.sendToIndexes(recipients, &forwarded)", ""}}},
-	{"timers ignore round trips", simulator, []patch{{timersFile, "max(t.quorumRoundTrip, min(proposerRoundTrip, maxProposerRoundTrip))", "0 * proposerRoundTrip"}}},
+	{"withheld parts earn the decision timeout", simulator, []patch{{timersFile, "(m.isStrictRound() || m.hasProposerLeft())", "m.hasProposerLeft()"}}},
+	{"a block that died with its proposer earns the decision timeout", simulator, []patch{{timersFile, " || m.hasProposerLeft()", ""}}},
+	{"a block without a polka earns the decision timeout", simulator, []patch{{timersFile, "case m.isStrictRound() && round.ownVotes", "case false && round.ownVotes"}}},
+	{"timeouts go only to the first collectors", simulator, []patch{{"internal/core/consensus/votes.go", "recipients = m.getVoteRecipients(1)", ""}}},
+	{"complaints go only to the first collectors", simulator, []patch{{complaintsFile, "retryCollectorFactor*m.config", "m.config"}}},
+	{"proposals are not forwarded", simulator, []patch{{complaintsFile, "m.sendToIndexes(recipients, &forwarded)", ""}}},
+	{"timers ignore round trips", simulator, []patch{{timersFile, "max(m.height.quorumRoundTrip, min(proposerRoundTrip, maxProposerRoundTrip))", "0 * proposerRoundTrip"}}},
 	{"rows of a block have no bound", chainPackage, []patch{{"types/block_budget.go", " && b.rowCount <= b.MaxRows", ""}}},
 	{"rows of a firm have no bound", chainPackage, []patch{{"types/block_budget.go", " && b.firmRowCounts[firm] <= b.MaxFirmRows", ""}}},
 	{"proposer ignores the row budget", "./internal/node/assembly", []patch{{"internal/node/assembly/builder.go", " || !d.budget.TryAdd(batch)", ""}}},

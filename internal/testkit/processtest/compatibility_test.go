@@ -30,15 +30,6 @@ const (
 	fixtureExport = "founding export --home %s --name second --founders firm00 --out %s"
 )
 
-var fixtureKeys = []client.KeyFile{{Firm: "firm00", Path: "keys/firm00.key"}, {Firm: "firm01", Path: "keys/firm01.key"}}
-
-// writeSingleNodeConfig writes a client config that trusts the node at url alone.
-func writeSingleNodeConfig(t *testing.T, path, genesisPath, url string, keys ...client.KeyFile) {
-	requireNoError(t, client.ConfigFile{
-		GenesisPath: genesisPath, Keys: keys, Endpoints: []client.Endpoint{{URL: url, IsOwn: true, TrustedBy: []string{client.AnyFirm}}},
-	}.Save(path))
-}
-
 func TestWriteFormatFixture(t *testing.T) {
 	if *newFixtureName == "" {
 		t.Skip("adds a fixture only with -write-format-fixture NAME")
@@ -55,8 +46,6 @@ func TestWriteFormatFixture(t *testing.T) {
 	options.Overrides = append(options.Overrides, "consensus.snapshot_interval=10", "storage.log_segment_bytes=16384", "index.statements=true",
 		"archive.location=archive", "archive.segment_heights=10", "archive.snapshot_interval_heights=10")
 	c := &consortium{Devnet: devnettest.Start(t, options), t: t}
-	// The second validator is convicted and leaves, so the client must rely on the first alone.
-	writeSingleNodeConfig(t, filepath.Join(c.Directory, devnet.ClientConfigFileName), c.getGenesisPath(), c.Nodes[0].GetAPIURL(), fixtureKeys...)
 	c.runOnline(0, "evidence submit --votes %s --out %s", c.writeConflictingVotes(1), getPath("evidence"))
 	requireNoError(t, os.WriteFile(getPath("payments.csv"), []byte(fixturePayments), 0o600))
 	c.runOnline(1, "transfer submit %s --out %s", getPath("payments.csv"), getPath("results.csv"))
@@ -65,9 +54,6 @@ func TestWriteFormatFixture(t *testing.T) {
 	c.runOnline(0, "transfer get --firm firm00 --reference single --receipt %s", getPath("receipt.json"))
 	c.runOnline(0, "account get 101 --proof %s", getPath("balance.json"))
 	c.waitForConsortium(`^firm01 .* frozen`)
-	waitForHeights(t, c.Devnet, 22)
-	c.writeSettlementFeatures(getPath(fixtureReceiptDirectory))
-	// The archive and a snapshot then have them too.
 	waitForHeights(t, c.Devnet, 22)
 	c.stopNodes(c.ListNames("")...)
 
@@ -86,7 +72,7 @@ func TestFilesOfEveryReleaseStillOpen(t *testing.T) {
 	}
 	for _, release := range releases {
 		t.Run(release.Name(), func(t *testing.T) {
-			f := formatFixture{t: t, release: release.Name(), directory: t.TempDir()}
+			f := formatFixture{t: t, directory: t.TempDir()}
 			requireNoError(t, os.CopyFS(f.directory, os.DirFS(filepath.Join(fixturesDirectory, release.Name()))))
 			for _, path := range f.listFiles("*/*.key") {
 				requireNoError(t, os.Chmod(path, 0o600))
@@ -104,8 +90,8 @@ func TestFilesOfEveryReleaseStillOpen(t *testing.T) {
 
 // formatFixture is a temporary copy of the files of one release.
 type formatFixture struct {
-	t                  *testing.T
-	release, directory string
+	t         *testing.T
+	directory string
 }
 
 func (f formatFixture) getPath(name string) string { return filepath.Join(f.directory, name) }
@@ -214,7 +200,10 @@ func (f formatFixture) checkRunningNode() {
 	t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context kills it.
 
 	configPath := f.getPath("client.toml")
-	writeSingleNodeConfig(t, configPath, "home/genesis.json", "http://"+apiAddress, fixtureKeys...)
+	requireNoError(t, client.ConfigFile{
+		GenesisPath: "home/genesis.json", Endpoints: []client.Endpoint{{URL: "http://" + apiAddress, IsOwn: true, TrustedBy: []string{client.AnyFirm}}},
+		Keys: []client.KeyFile{{Firm: "firm00", Path: "keys/firm00.key"}, {Firm: "firm01", Path: "keys/firm01.key"}},
+	}.Save(configPath))
 	expectText(t, runCommand(t, 0, "account statement 101 --config %s", configPath), "single", "leg-2", "999988.50")
 	expectText(t, runCommand(t, 0, "group list --config %s", configPath), "pending")
 	expectText(t, runCommand(t, 0, "governance status --config %s", configPath), "GILT", "frozen")
@@ -228,9 +217,6 @@ func (f formatFixture) checkRunningNode() {
 		if repeat := repeats[index]; repeat["repeat"] != "true" || repeat["height"] != first["height"] || repeat["index"] != first["index"] {
 			t.Errorf("row %d has the result %v, expected a repeat of %v", index+1, repeat, first)
 		}
-	}
-	if f.release != "0.1.0" && f.release != "0.2.0" {
-		f.checkSettlementFeatures(configPath)
 	}
 	// A node replaces what it cannot read, so only its log tells that it did read everything.
 	logText := f.readFile(log.Name())

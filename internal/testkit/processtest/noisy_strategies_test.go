@@ -36,9 +36,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
-// firm00 has extraAccountCount empty accounts, from the id firstExtraAccount on.
-const firstExtraAccount, extraAccountCount = 1_000_000, 1_000_000
-
 // chainHistory is what firm00 has committed before any strategy starts.
 type chainHistory struct {
 	// Batches has a full batch, and Positions an outcome, of each large block.
@@ -136,49 +133,31 @@ func (n noisyCaller) getCostlyRequests() map[string][]proto.Message {
 		check.References = append(check.References, "Prüfung "+rand.Text()+rand.Text())
 	}
 	key, positions := n.key.GetPublicKey(), slices.Repeat(n.Positions, zuvarov1.MaxReceiptPositions/len(n.Positions))
-	// The ids are spread over the accounts tree, so that their proofs share little.
-	var ids []uint64
-	for range zuvarov1.MaxAccounts {
-		ids = append(ids, firstExtraAccount+mathrand.Uint64N(extraAccountCount))
-	}
-	resolutions := &zuvarov1.FindResolutionsRequest{Firm: "firm00"}
-	for _, position := range positions {
-		resolutions.Outcomes = append(resolutions.Outcomes, &zuvarov1.InterimOutcome{Reference: newReference(), Position: position})
-	}
 	requests := map[string][]proto.Message{
-		rpc.LedgerServiceListAccountsProcedure: {
-			&zuvarov1.ListAccountsRequest{Firm: "firm00", PageSize: zuvarov1.MaxPageSize},
-			&zuvarov1.ListAccountsRequest{Firm: "firm00", Cursor: extraAccountCount / 2, PageSize: zuvarov1.MaxPageSize},
-		},
-		rpc.LedgerServiceFindUnknownAccountsProcedure: {&zuvarov1.FindUnknownAccountsRequest{Ids: ids}},
-		rpc.GovernanceServiceListDebitLimitsProcedure: {&zuvarov1.ListDebitLimitsRequest{Firm: "firm00"}},
-		rpc.WaitingServiceListWaitingProcedure:        {&zuvarov1.ListWaitingRequest{Firm: "firm00", PageSize: zuvarov1.MaxPageSize}},
-		rpc.WaitingServiceFindResolutionsProcedure:    {resolutions},
-		rpc.LedgerServiceCheckReferencesProcedure:     {check},
-		rpc.LedgerServiceGetReceiptsProcedure:         {&zuvarov1.GetReceiptsRequest{Positions: positions}},
-		rpc.LedgerServiceGetAccountProcedure:          {&zuvarov1.GetAccountRequest{Id: 101}},
-		rpc.LedgerServiceGetAccountsProcedure:         {&zuvarov1.GetAccountsRequest{Ids: ids, IncludeProof: true}},
-		rpc.LedgerServiceListAssetsProcedure:          {nil},
-		rpc.LedgerServiceListFirmsProcedure:           {nil},
-		rpc.ChainServiceGetStatusProcedure:            {&zuvarov1.GetStatusRequest{IncludeParticipation: true}},
-		rpc.ChainServiceListEpochProofsProcedure:      {nil},
-		rpc.ChainServiceGetValidatorSetProcedure:      {nil},
-		rpc.EvidenceServiceSubmitEvidenceProcedure:    {&zuvarov1.SubmitEvidenceRequest{ProofFiles: slices.Repeat([]string{n.ProofFile}, zuvarov1.MaxEvidenceFiles)}},
-		rpc.EvidenceServiceListEvidenceProcedure:      {nil},
-		rpc.EvidenceServiceExportEvidenceProcedure:    {&zuvarov1.ExportEvidenceRequest{Id: strings.Repeat("a", 1<<19)}},
-		rpc.GovernanceServiceGetConsortiumProcedure:   {nil},
-		rpc.GovernanceServicePreviewActionProcedure:   {&zuvarov1.PreviewActionRequest{Firm: "firm00", Key: key[:], Payload: make([]byte, types.MaxActionBytes)}},
-		rpc.GovernanceServiceListGroupsProcedure:      {&zuvarov1.ListGroupsRequest{IncludeEnded: true}},
+		rpc.LedgerServiceCheckReferencesProcedure:   {check},
+		rpc.LedgerServiceGetReceiptsProcedure:       {&zuvarov1.GetReceiptsRequest{Positions: positions}},
+		rpc.LedgerServiceGetAccountProcedure:        {&zuvarov1.GetAccountRequest{Id: 101}},
+		rpc.LedgerServiceGetAccountsProcedure:       {&zuvarov1.GetAccountsRequest{Ids: slices.Repeat([]uint64{101}, zuvarov1.MaxAccounts), IncludeProof: true}},
+		rpc.LedgerServiceListAssetsProcedure:        {nil},
+		rpc.LedgerServiceListFirmsProcedure:         {nil},
+		rpc.ChainServiceGetStatusProcedure:          {&zuvarov1.GetStatusRequest{IncludeParticipation: true}},
+		rpc.ChainServiceListEpochProofsProcedure:    {nil},
+		rpc.ChainServiceGetValidatorSetProcedure:    {nil},
+		rpc.EvidenceServiceSubmitEvidenceProcedure:  {&zuvarov1.SubmitEvidenceRequest{ProofFiles: slices.Repeat([]string{n.ProofFile}, zuvarov1.MaxEvidenceFiles)}},
+		rpc.EvidenceServiceListEvidenceProcedure:    {nil},
+		rpc.EvidenceServiceExportEvidenceProcedure:  {&zuvarov1.ExportEvidenceRequest{Id: strings.Repeat("a", 1<<19)}},
+		rpc.GovernanceServiceGetConsortiumProcedure: {nil},
+		rpc.GovernanceServicePreviewActionProcedure: {&zuvarov1.PreviewActionRequest{Firm: "firm00", Key: key[:], Payload: make([]byte, types.MaxActionBytes)}},
+		rpc.GovernanceServiceListGroupsProcedure:    {&zuvarov1.ListGroupsRequest{IncludeEnded: true}},
 	}
 	for index, position := range n.Positions {
 		for procedure, request := range map[string]proto.Message{
-			rpc.LedgerServiceSubmitBatchProcedure:      &zuvarov1.SubmitBatchRequest{Batch: n.Batches[index]},
-			rpc.LedgerServiceGetTransferProcedure:      &zuvarov1.GetTransferRequest{Position: position, IncludeReceiptFile: true},
-			rpc.QueryServiceGetBalanceProcedure:        &zuvarov1.GetBalanceRequest{Id: 101, Height: position.Height, IncludeProof: index%2 == 0},
-			rpc.QueryServiceGetStatementProcedure:      &zuvarov1.GetStatementRequest{Id: 101, LastHeight: position.Height},
-			rpc.QueryServiceReadFeedProcedure:          &zuvarov1.ReadFeedRequest{Firm: "firm00", Cursor: position, IncludeProofs: true},
-			rpc.WaitingServiceReadResolutionsProcedure: &zuvarov1.ReadResolutionsRequest{Firm: "firm00", Cursor: position, PageSize: zuvarov1.MaxPageSize},
-			rpc.ChainServiceGetCommitProcedure:         &zuvarov1.GetCommitRequest{Height: position.Height, IncludeProofFile: index%2 == 0},
+			rpc.LedgerServiceSubmitBatchProcedure: &zuvarov1.SubmitBatchRequest{Batch: n.Batches[index]},
+			rpc.LedgerServiceGetTransferProcedure: &zuvarov1.GetTransferRequest{Position: position, IncludeReceiptFile: true},
+			rpc.QueryServiceGetBalanceProcedure:   &zuvarov1.GetBalanceRequest{Id: 101, Height: position.Height, IncludeProof: index%2 == 0},
+			rpc.QueryServiceGetStatementProcedure: &zuvarov1.GetStatementRequest{Id: 101, LastHeight: position.Height},
+			rpc.QueryServiceReadFeedProcedure:     &zuvarov1.ReadFeedRequest{Firm: "firm00", Cursor: position, IncludeProofs: true},
+			rpc.ChainServiceGetCommitProcedure:    &zuvarov1.GetCommitRequest{Height: position.Height, IncludeProofFile: index%2 == 0},
 		} {
 			requests[procedure] = append(requests[procedure], request)
 		}
@@ -252,20 +231,6 @@ func (n noisyCaller) repeatFullBatches(areReferencesChecked bool) {
 	n.repeatConcurrently(64, func() {
 		n.post(rpc.LedgerServiceSubmitBatchProcedure, n.token,
 			encodeMessage(&zuvarov1.SubmitBatchRequest{Batch: n.signBatch(n.getHeight(), types.MaxBatchTransfers), ReferencesChecked: areReferencesChecked}))
-	})
-}
-
-// repeatWaitingBatches keeps the firm's queue full of rows that wait on many accounts, and that expire together.
-func (n noisyCaller) repeatWaitingBatches() {
-	n.repeatConcurrently(16, func() {
-		body := types.BatchBody{Kind: types.TransferBatch, CheckedHeight: types.Height(n.getHeight()), Signers: []types.Signer{{Firm: n.firm, Key: n.key.GetPublicKey()}}}
-		body.WaitsForFunds, body.Deadline = true, types.Time(time.Now().Truncate(time.Second).Add(3*time.Second).UnixMilli())
-		for range types.MaxBatchTransfers {
-			debit := types.AccountID(firstExtraAccount + mathrand.Uint64N(extraAccountCount))
-			body.Transfers = append(body.Transfers, chaintest.NewTransfer(debit, 301, 1, newReference()))
-		}
-		batch := chaintest.Must(body.Sign(n.chainID, n.key))
-		n.post(rpc.LedgerServiceSubmitBatchProcedure, n.token, encodeMessage(&zuvarov1.SubmitBatchRequest{Batch: batch.Bytes, ReferencesChecked: true}))
 	})
 }
 
@@ -404,12 +369,6 @@ func listNoisyStrategies() []noisyStrategy {
 				}
 				n.post(rpc.LedgerServiceSubmitBatchesProcedure, n.token, encodeSubmission(request))
 			})
-		}},
-		noisyStrategy{"waiting-rows", func(n noisyCaller) {
-			n.repeatWaitingBatches()
-			for _, procedure := range []string{rpc.WaitingServiceListWaitingProcedure, rpc.WaitingServiceReadResolutionsProcedure} {
-				n.repeatMessages(16, procedure, n.getCostlyRequests()[procedure])
-			}
 		}},
 		noisyStrategy{"full-batches", func(n noisyCaller) { n.repeatFullBatches(false) }},
 		noisyStrategy{"full-batches-without-lookup", func(n noisyCaller) { n.repeatFullBatches(true) }},

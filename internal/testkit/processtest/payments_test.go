@@ -120,12 +120,3 @@ func TestRowIsNotSentBeforeItsOffset(t *testing.T) {
 		t.Errorf("the row settled after %v, expected at least %v", elapsed, offset)
 	}
 }
-
-func TestDryRunReportsUnknownCreditAccounts(t *testing.T) {
-	cluster := devnettest.Start(t, devnettest.NewInitOptions(t, 4))
-	path := writeTemporaryFile(t, "payments.csv", paymentHeader+"101,201,1,USD,a,\n101,299,1,USD,b,\n")
-	output := devnettest.Run(t, 0, "transfer", "submit", path, "--devnet", cluster.Directory, "--dry-run")
-	expectText(t, output.Stderr, "line 3: credit_account 299 does not exist")
-	expectText(t, output.Stdout, "Warnings: 1,")
-	expectText(t, devnettest.Run(t, 0, "account", "list", "--devnet", cluster.Directory).Stdout, "\n101,firm00,USD,1000000.00,", "\n401,firm03,USD,")
-}

@@ -19,7 +19,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	rpc "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -42,7 +41,6 @@ func BenchmarkQuietFirm(b *testing.B) {
 		b.Run(variant, func(b *testing.B) {
 			options := devnettest.NewInitOptions(b, 4)
 			options.Parameters, options.Overrides = types.NewDefaultParameters(), []string{fmt.Sprint("index.statements=", variant == "statements"), "metrics.enable_profiling=true"}
-			options.Accounts = listQuietFirmAccounts()
 			if variant != "plain" {
 				options.Hosts, options.BasePort = []string{"127.0.0.1"}, 23_400+os.Getpid()%100*12
 			}
@@ -58,18 +56,6 @@ func BenchmarkQuietFirm(b *testing.B) {
 			}
 		})
 	}
-}
-
-// listQuietFirmAccounts gives each of the four firms a funded account, and firm00 its extra ones.
-func listQuietFirmAccounts() (accounts []tablefile.Account) {
-	asset := chaintest.NewTransfer(0, 0, 0, "").Asset
-	for firm := range types.AccountID(4) {
-		accounts = append(accounts, tablefile.Account{ID: firm*100 + 101, Firm: fmt.Sprintf("firm%02d", firm), Asset: asset, Balance: 1 << 40})
-	}
-	for offset := range types.AccountID(extraAccountCount) {
-		accounts = append(accounts, tablefile.Account{ID: firstExtraAccount + offset, Firm: "firm00", Asset: asset})
-	}
-	return accounts
 }
 
 // commitLargeBlocks commits about 80,000 rows in each of five blocks.

@@ -40,10 +40,6 @@ func newEncodings(chain *proofchain.Chain) []encoding {
 		newBatchEncoding(chain, "signed transfer batch", types.BatchBody{Kind: types.TransferBatch, Transfers: []types.Transfer{first, second}}, 0),
 		newBatchEncoding(chain, "signed group", types.BatchBody{Kind: types.GroupBatch, Transfers: []types.Transfer{first, second}, RowSigners: []uint8{0, 1}}, 0, 3),
 		newBatchEncoding(chain, "signed action", types.BatchBody{Kind: types.ActionBatch, ActionReference: "mint-1", Action: []byte("action")}, 0),
-		newBatchEncoding(chain, "signed net group that waits for funds", types.BatchBody{
-			Kind: types.GroupBatch, Transfers: []types.Transfer{first, second}, RowSigners: []uint8{0, 1},
-			Conditions: types.Conditions{Deadline: 1893456000000, WaitsForFunds: true, IsNet: true},
-		}, 0, 3),
 	)
 }
 
@@ -62,9 +58,6 @@ func newBatchEncoding(chain *proofchain.Chain, name string, body types.BatchBody
 		panic(err)
 	}
 	value := map[string]any{"checked_height": body.CheckedHeight, "signers": body.Signers, "ed25519_seeds": seeds}
-	if body.Conditions != (types.Conditions{}) {
-		value["conditions"] = body.Conditions
-	}
 	if body.Kind == types.ActionBatch {
 		value["reference"], value["action"] = body.ActionReference, hex.EncodeToString(body.Action)
 	} else {

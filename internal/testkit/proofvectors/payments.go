@@ -63,13 +63,6 @@ func (g *evidenceGenerator) addPaymentFiles() map[string]string {
 	refused.Status, ofOtherFirm.Firm = types.StatusDuplicateReference, 1
 	posting := types.Outcome{Kind: types.ActionOutcome, Status: types.StatusSettled, Action: &types.ActionSummary{Reference: "trade-1"}}
 
-	withStatus := func(reference string, status types.Status) types.Outcome {
-		outcome := proofchain.NewOutcome(reference, 70)
-		outcome.Status = status
-		return outcome
-	}
-	notice := types.Outcome{Kind: types.ActionOutcome, Status: types.StatusMatched, Firm: 1, GroupSize: 2, Action: &types.ActionSummary{Reference: "trade-2"}}
-
 	branch := newEvidenceChain(2)
 	addFile("paid-at-2", branch.NewReceiptFile(2, 0))
 	g.files["payments/paid-at-2-copy.json"] = append([]byte("\uFEFF"), g.files[paths["paid-at-2"]]...)
@@ -82,13 +75,6 @@ func (g *evidenceGenerator) addPaymentFiles() map[string]string {
 		{{"paid-at-3", payment}, {"posted-at-3", posting}, {"minted-at-3", newMint("mint-1")}, {"minted-at-3-by-same-action", newMint("mint-1")}},
 		{{"refused-at-4", refused}, {"other-firm-paid-at-4", ofOtherFirm}, {"first-leg-at-4", newLeg("trade-1", 0)}, {"second-leg-at-4", newLeg("trade-1", 1)}},
 		{{"paid-at-5", payment}, {"other-leg-at-5", newLeg("INV-2", 0)}, {"paid-as-leg-at-5", newLeg("INV-1", 1)}, {"minted-at-5", newMint("mint-1")}},
-		{
-			{"waiting-at-6", withStatus("W-1", types.StatusWaiting)}, {"other-waiting-at-6", withStatus("W-2", types.StatusWaiting)},
-			{"above-limit-at-6", withStatus("W-3", types.StatusDebitLimitExceeded)}, {"key-revoked-at-6", withStatus("W-4", types.StatusKeyRevoked)},
-			{"released-at-6", withStatus("W-1", types.StatusSettled)}, {"expired-at-6", withStatus("W-2", types.StatusExpired)},
-			{"matched-first-leg-at-6", newLeg("trade-2", 0)}, {"matched-second-leg-at-6", newLeg("trade-2", 1)}, {"matching-notice-at-6", notice},
-			{"queue-full-at-6", withStatus("W-5", types.StatusQueueFull)},
-		},
 	} {
 		var outcomes []types.Outcome
 		for _, entry := range block {
@@ -127,8 +113,6 @@ func (g *evidenceGenerator) addPaymentCases() {
 	addPair(noConflict, "The legs of a pending group share the poster's reference.", "first-leg-at-4", "second-leg-at-4")
 	addPair(noConflict, "The posting of a group moves no money.", "posted-at-3", "first-leg-at-4")
 	addPair(noConflict, "One action can have several credits.", "minted-at-3-by-same-action", "minted-at-3")
-	addPair(noConflict, "The interim and the final receipt of a row that waited for funds.", "waiting-at-6", "released-at-6")
-	addPair(noConflict, "The notice of a matching post moves no money.", "matched-first-leg-at-6", "matching-notice-at-6")
 
 	addAudit := func(expected AuditExpectation, description string, paths ...string) {
 		g.manifest.Audits = append(g.manifest.Audits, AuditCase{Description: description, Files: paths, AuditExpectation: expected})
@@ -137,10 +121,6 @@ func (g *evidenceGenerator) addPaymentCases() {
 		return AuditExpectation{SettledCount: settledCount, Forks: forks}
 	}
 	lunatic := types.Lunatic.String()
-	addAudit(AuditExpectation{}, "No status of these receipts is a payment.",
-		getPaths("waiting-at-6", "other-waiting-at-6", "expired-at-6", "above-limit-at-6", "key-revoked-at-6", "matching-notice-at-6", "queue-full-at-6")...)
-	addAudit(AuditExpectation{SettledCount: 3}, "A row that waited and the legs of a matched trade each count once.",
-		getPaths("waiting-at-6", "released-at-6", "matched-first-leg-at-6", "matched-second-leg-at-6", "matching-notice-at-6")...)
 	addAudit(AuditExpectation{SettledCount: 4, Copies: getPaths("paid-at-2-copy")}, "One branch, with a copy that has other bytes.",
 		getPaths("paid-at-2", "first-leg-at-4", "paid-at-2-copy", "posted-at-3", "refused-at-4", "second-leg-at-4", "other-firm-paid-at-4")...)
 	addAudit(AuditExpectation{SettledCount: 5, DoublePayments: [][]string{getPaths("paid-at-2", "paid-at-3", "paid-at-5"), getPaths("minted-at-3", "minted-at-5")}},

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -66,8 +65,6 @@ type attackPlan struct {
 	Name string
 	// Rate is that of the honest load, by which floods are scaled.
 	Rate float64
-	// AwaitsLoad delays the attack until the validator receives its first batch.
-	AwaitsLoad bool
 }
 
 func isAttackHeight(height types.Height) bool { return height%attackPeriodHeights < attackHeights }
@@ -81,7 +78,7 @@ func newAttackScenario(name, summary string, definedAttack attack) definition {
 }
 
 // assignFaultyFirms chooses the faulty firms, and gives their accounts to honest ones, so that the whole rate is honest.
-func (r *run) assignFaultyFirms(init *devnet.InitOptions, workloadDirectory string) error {
+func (r *run) assignFaultyFirms(init *devnet.InitOptions) error {
 	firmPowers, totalPower := map[string]types.Power{}, types.Power(0)
 	for _, validator := range init.Validators {
 		firmPowers[validator.Firm] += validator.Power
@@ -104,7 +101,7 @@ func (r *run) assignFaultyFirms(init *devnet.InitOptions, workloadDirectory stri
 		return errors.New("no firm holds under a third of the power; use more validators or another seed")
 	}
 	honestFirms := slices.DeleteFunc(firms, func(firm string) bool { return slices.Contains(r.faultyFirms, firm) })
-	path := filepath.Join(workloadDirectory, bench.AccountsFileName)
+	path := filepath.Join(r.getWorkPath(workloadName), bench.AccountsFileName)
 	return tablefile.WriteFile(path, []string{"account", "firm", "asset", "balance"}, func(writer *tablefile.Writer) {
 		for index := range init.Accounts {
 			account := &init.Accounts[index]
@@ -116,17 +113,13 @@ func (r *run) assignFaultyFirms(init *devnet.InitOptions, workloadDirectory stri
 	})
 }
 
-func (r *run) listFaultyFirmValidators() (faulty []int) {
+func (r *run) executeAttack(name string, definedAttack attack) error {
+	var faulty []int
 	for index, validator := range r.validators.GetValidators() {
 		if slices.Contains(r.faultyFirms, validator.Firm) {
 			faulty = append(faulty, index)
 		}
 	}
-	return faulty
-}
-
-func (r *run) executeAttack(name string, definedAttack attack) error {
-	faulty := r.listFaultyFirmValidators()
 	if err := r.startCluster(faulty); err != nil {
 		return err
 	}
@@ -173,25 +166,6 @@ func (r *run) checkActs() error {
 		return errors.New("no faulty validator has acted")
 	}
 	return r.checkOffenseCount(r.getWitness(), 0)
-}
-
-// getFaultyFirmIndex returns the index of the validator's firm among the faulty ones.
-func (p *process) getFaultyFirmIndex() int {
-	var firms []string
-	for _, index := range p.plan.Load().Faulty {
-		if firm := p.validators.GetValidator(index).Firm; !slices.Contains(firms, firm) {
-			firms = append(firms, firm)
-		}
-	}
-	return slices.Index(firms, p.validators.GetValidator(p.self).Firm)
-}
-
-// liftBlockLimit makes an attacker send, relay and propose as much as the chain's parameters allow.
-func (p *process) liftBlockLimit(limit int) int {
-	if p.attacker.Load() != nil && isAttackHeight(p.getHeight()) {
-		return math.MaxInt32
-	}
-	return limit
 }
 
 // recordAct notes that the validator has misbehaved.

@@ -2,10 +2,13 @@ package scenario
 
 import (
 	"bytes"
+	"encoding/json"
 	"io"
 	"regexp"
 	"testing"
 	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/blackbox"
 )
 
 // Package blackbox runs these faults on nodes that log no signature, so only this test finds two
@@ -14,6 +17,7 @@ func TestRestoredAndWipedValidatorsSignNoConflictingStatements(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts a cluster of processes")
 	}
+	t.Parallel()
 	var log bytes.Buffer
 	options := NewDefaultOptions()
 	options.OutputDirectory, options.Log = t.TempDir(), io.MultiWriter(&log, t.Output())
@@ -23,5 +27,30 @@ func TestRestoredAndWipedValidatorsSignNoConflictingStatements(t *testing.T) {
 	}
 	if !regexp.MustCompile(`compared [1-9]\d* pairs`).Match(log.Bytes()) {
 		t.Error("the scenario compared no signed statements")
+	}
+}
+
+func TestLyingAPISkewedClocksAndKeyRotationsCauseNoWrongAnswer(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts a cluster of processes")
+	}
+	t.Parallel()
+	options := NewDefaultOptions()
+	options.OutputDirectory, options.Log = t.TempDir(), t.Output()
+	options.ValidatorCount, options.AccountCount, options.Rate, options.BlockInterval = 5, 240, 100, 100*time.Millisecond
+	if _, err := Run(t.Context(), clientFaultsScenario.name, options); err != nil {
+		t.Fatal(err)
+	}
+	var report blackbox.Report
+	if err := json.Unmarshal(readOutput(t, options.OutputDirectory, "report.json"), &report); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{
+		"falsified_values", "key_rotations", "skewed_clocks", "target_submissions", "target_reads", "listed_entries",
+		"unchecked_submissions", "lookalike_repeats", "lookalikes_with_another_amount", "noisy_calls_http_200",
+	} {
+		if report.Counts[name] == 0 {
+			t.Errorf("the count %s is 0", name)
+		}
 	}
 }

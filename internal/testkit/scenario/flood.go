@@ -15,7 +15,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/evidencenet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -258,7 +257,7 @@ func (p *process) runFlood(ctx context.Context, current *plan) error {
 	rank, faultyCount := slices.Index(current.Faulty, p.self), len(current.Faulty)
 	source := &flooder{next: rank, stride: faultyCount, statements: make([]types.EvidenceStatement, 0, floodFamilyCount*floodFamilySize)}
 	for reader := codec.NewReader(data); reader.GetRemainingCount() > 0; {
-		source.statements = append(source.statements, wire.ReadEvidenceStatement(reader))
+		source.statements = append(source.statements, types.ReadEvidenceStatement(reader))
 	}
 	var honest []int
 	for index := range p.validators.GetCount() {

@@ -101,8 +101,6 @@ func (n *sideNetwork) isLost(current *plan, split *splitPlan, message consensus.
 func (p *process) interceptMessage(peer transport.PeerID, channel transport.Channel, payload []byte) bool {
 	if active := p.attacker.Load(); active != nil {
 		(*active).observeReceived(peer, channel, payload)
-	} else if channel == transport.Broadcast || channel == transport.Mempool {
-		p.hasSeenLoad.Store(true)
 	}
 	payload, isForTwin := bytes.CutPrefix(payload, twinPrefix)
 	if twin := p.twin.Load(); isForTwin && twin != nil {

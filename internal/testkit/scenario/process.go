@@ -5,11 +5,9 @@ import (
 	"errors"
 	"log/slog"
 	"os"
-	"os/signal"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -45,18 +43,6 @@ func NewNodeCommand() *cobra.Command {
 	return command
 }
 
-// IsNodeProcess reports whether a scenario started this executable as a validator.
-func IsNodeProcess() bool { return len(os.Args) > 1 && os.Args[1] == "node" }
-
-// RunNodeProcess runs NewNodeCommand until SIGTERM, in an executable without a root command, such as a test binary.
-func RunNodeProcess() error {
-	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-	defer stop()
-	command := NewNodeCommand()
-	command.SetArgs(os.Args[2:])
-	return command.ExecuteContext(ctx)
-}
-
 // process is the production node of one validator, inside the network and the behavior of the plan.
 type process struct {
 	home       *config.Home
@@ -72,9 +58,7 @@ type process struct {
 	twin     atomic.Pointer[replica.Replica]
 	attacker atomic.Pointer[attacker]
 	actOnce  sync.Once
-	// hasSeenLoad is set by the first message of the data path, which is silent on an idle chain.
-	hasSeenLoad atomic.Bool
-	recorder    signatureRecorder
+	recorder signatureRecorder
 }
 
 func runProcess(ctx context.Context, home *config.Home, logger *slog.Logger) error {
@@ -106,7 +90,6 @@ func runProcess(ctx context.Context, home *config.Home, logger *slog.Logger) err
 		},
 	}
 	if p.isFaulty {
-		options.WrapBlockLimit = p.liftBlockLimit
 		options.WrapEvidence = func(source assembly.EvidenceSource) assembly.EvidenceSource {
 			return &censor{EvidenceSource: source, process: p}
 		}
@@ -161,7 +144,7 @@ func (p *process) followPlan(ctx context.Context, group *errgroup.Group) error {
 			isFlooding = true
 			group.Go(func() error { return p.runFlood(ctx, current) })
 		}
-		if !isAttacking && current.Attack != nil && (!current.Attack.AwaitsLoad || p.hasSeenLoad.Load()) {
+		if !isAttacking && current.Attack != nil {
 			isAttacking = true
 			group.Go(func() error { return p.runAttacker(ctx, current.Attack.Name) })
 		}

@@ -76,15 +76,6 @@ func (r *run) getWorkPath(name string) string {
 	return filepath.Join(r.OutputDirectory, workDirectoryName, name)
 }
 
-func readInitOptions(workloadDirectory string) (init devnet.InitOptions, err error) {
-	init.Parameters = types.NewDefaultParameters()
-	if init.Validators, err = tablefile.ReadFile(filepath.Join(workloadDirectory, bench.ValidatorsFileName), tablefile.Options{}, tablefile.ReadValidators); err != nil {
-		return init, err
-	}
-	init.Accounts, err = tablefile.ReadFile(filepath.Join(workloadDirectory, bench.AccountsFileName), tablefile.Options{}, tablefile.ReadAccounts)
-	return init, err
-}
-
 func (r *run) createCluster(entry definition) (err error) {
 	workload := bench.NewGenerateOptions()
 	workload.ValidatorCount, workload.AccountCount, workload.Seed = r.ValidatorCount, r.AccountCount, r.Seed
@@ -92,13 +83,17 @@ func (r *run) createCluster(entry definition) (err error) {
 	if _, err := bench.Generate(r.getWorkPath(workloadName), workload); err != nil {
 		return err
 	}
-	init, err := readInitOptions(r.getWorkPath(workloadName))
-	if err != nil {
+	init := devnet.InitOptions{Parameters: types.NewDefaultParameters()}
+	init.Parameters.BlockIntervalMs = uint64(r.BlockInterval.Milliseconds())
+	getWorkloadPath := func(name string) string { return filepath.Join(r.getWorkPath(workloadName), name) }
+	if init.Validators, err = tablefile.ReadFile(getWorkloadPath(bench.ValidatorsFileName), tablefile.Options{}, tablefile.ReadValidators); err != nil {
 		return err
 	}
-	init.Parameters.BlockIntervalMs = uint64(r.BlockInterval.Milliseconds())
+	if init.Accounts, err = tablefile.ReadFile(getWorkloadPath(bench.AccountsFileName), tablefile.Options{}, tablefile.ReadAccounts); err != nil {
+		return err
+	}
 	if entry.attack != nil {
-		if err := r.assignFaultyFirms(&init, r.getWorkPath(workloadName)); err != nil {
+		if err := r.assignFaultyFirms(&init); err != nil {
 			return err
 		}
 	}

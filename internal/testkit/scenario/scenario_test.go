@@ -1,10 +1,13 @@
 package scenario
 
 import (
+	"context"
 	"encoding/json"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -14,9 +17,14 @@ import (
 
 // TestMain lets the test binary serve as the validators' executable.
 func TestMain(m *testing.M) {
-	if !IsNodeProcess() {
+	if len(os.Args) < 2 || os.Args[1] != "node" {
 		m.Run()
-	} else if RunNodeProcess() != nil {
+		return
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
+	command := NewNodeCommand()
+	if command.SetArgs(os.Args[2:]); command.ExecuteContext(ctx) != nil {
 		os.Exit(1)
 	}
 }
@@ -41,11 +49,7 @@ func TestScenariosKeepThePromises(t *testing.T) {
 			continue // Package blackbox tests them.
 		}
 		t.Run(name, func(t *testing.T) {
-			// The returning validator verifies about 65 missed blocks within the deadline of 20 heights, which is 4 s
-			// here. On two cores a second cluster takes the CPU that it needs.
-			if name != partitionReturnScenario.name {
-				t.Parallel()
-			}
+			t.Parallel()
 			options := NewDefaultOptions()
 			options.OutputDirectory, options.Log = t.TempDir(), t.Output()
 			options.ValidatorCount, options.AccountCount, options.Rate = 5, 500, 100

@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wire"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -63,7 +62,7 @@ func (r *run) readSignedStatements(validator int) ([]types.Statement, error) {
 	var statements []types.Statement
 	// The last record can be one that the node is still writing.
 	for reader := codec.NewReader(data); reader.GetRemainingCount() > 0; {
-		if statement := wire.ReadStatement(reader); reader.GetError() == nil {
+		if statement := types.ReadStatement(reader); reader.GetError() == nil {
 			statements = append(statements, statement)
 		}
 	}

@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -12,18 +11,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// maxProposalDelay makes a proposal late, but not so late that its round is over before it arrives.
-const maxProposalDelay = 450 * time.Millisecond
-
-// getProposalDelay is the same for all recipients. Every other late proposal has nearly the longest delay, and the others
-// search for one that splits the voters.
-func getProposalDelay(height types.Height) time.Duration {
-	random := rand.New(rand.NewPCG(uint64(height), 0))
-	if random.IntN(2) == 0 {
-		return maxProposalDelay - 30*time.Millisecond
-	}
-	return time.Duration(random.Int64N(int64(maxProposalDelay)))
-}
+// proposalDelay makes a proposal late, but not so late that its round is over before it arrives.
+const proposalDelay = 420 * time.Millisecond
 
 var withholdingScenario = newAttackScenario(
 	"withholding", "Faulty firms waste their turns in four ways, drop what they should relay, and stay silent as collectors",
@@ -69,7 +58,7 @@ func (w *withholder) filterSent(peer transport.PeerID, channel transport.Channel
 		return view.GetProposer(round) == w.self && w.chooseWaste(view, round) != withholdParts
 	}
 	switch message := decodeSent(channel, payload).(type) {
-	case *consensus.CertificateMessage, *consensus.BlockResponse, *consensus.ComplaintMessage, *consensus.ObjectionMessage:
+	case *consensus.CertificateMessage, *consensus.BlockResponse, *consensus.ComplaintMessage:
 		return false
 	case *consensus.VoteMessage:
 		// Its prevote would tell the collectors that its block exists.
@@ -87,7 +76,7 @@ func (w *withholder) filterProposal(peer transport.PeerID, payload []byte, kind 
 	}
 	switch kind {
 	case withholdParts, delayProposal:
-		time.AfterFunc(getProposalDelay(w.getHeight()), func() { w.network.Send(peer, transport.Consensus, payload) })
+		time.AfterFunc(proposalDelay, func() { w.network.Send(peer, transport.Consensus, payload) })
 		return false
 	case showToOne:
 		return peer == w.getPeer(w.plan.Load().Indexers[0])

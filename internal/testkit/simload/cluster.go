@@ -10,7 +10,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/flowcontrol"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/replica"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
@@ -40,13 +39,11 @@ type Node struct {
 	*replica.Replica
 	Process  *simnet.Process
 	Endpoint *simnet.Endpoint
-	Shares   *flowcontrol.Shares
 	Firm     types.FirmID
 	Fault    Fault
 
 	// TakesNoLoad keeps Run from submitting batches to the node.
 	TakesNoLoad bool
-	isCutOff    bool
 	// pending holds the batches that were submitted here and have no confirm certificate here yet.
 	pending []*submission
 }
@@ -65,8 +62,6 @@ type Cluster struct {
 	blockHashes    []types.Hash
 	submissions    map[types.Hash]*submission
 	referenceCount uint64
-	// closingLinks holds the links that have lost a message to CutOff, and whether they have closed.
-	closingLinks map[link]bool
 	// report is nil outside the measured time of Run.
 	report *Report
 	err    error
@@ -83,8 +78,8 @@ func NewCluster(options Options) (*Cluster, error) {
 	if err := parameters.Validate(); err != nil {
 		return nil, err
 	}
-	if !options.Fault.isKnown() {
-		return nil, fmt.Errorf("options.Fault is %q, which is unknown", options.Fault)
+	if options.Fault != NoFault && options.Fault != DroppingRelays && options.Fault != CensoringProposers {
+		return nil, fmt.Errorf("options.Fault is %q, expected %q, %q or none", options.Fault, DroppingRelays, CensoringProposers)
 	}
 	if options.ValidatorsPerMachine < 1 {
 		return nil, fmt.Errorf("ValidatorsPerMachine is %d, expected at least 1", options.ValidatorsPerMachine)
@@ -127,7 +122,7 @@ func (o *Options) getLocation(index int) simnet.Location {
 
 func (c *Cluster) startNode(index int, firm types.FirmID, fault Fault, location simnet.Location) {
 	nodeKey, disk, storeOptions := modelchain.GetNodeKey(index), crashfs.New(), store.Options{LogID: 1}
-	started := &Node{Process: c.NewProcess(), Shares: flowcontrol.NewShares(c.GetTime), Firm: firm, Fault: fault}
+	started := &Node{Process: c.NewProcess(), Firm: firm, Fault: fault}
 	started.Endpoint = c.Network.Attach(started.Process, nodeKey.GetPublicKey())
 	started.Endpoint.Label, started.Endpoint.Location = index, location
 	if err := replica.CreateSignerRecord(disk, dataDirectory, storeOptions); err != nil {
@@ -136,7 +131,7 @@ func (c *Cluster) startNode(index int, firm types.FirmID, fault Fault, location 
 	config := replica.Config{
 		Genesis: c.Chain.Genesis, Scheme: modelscheme.Scheme{}, NodeKey: nodeKey, ValidatorKey: modelscheme.Key(index),
 		OpenAccountsFile: func() (io.ReadCloser, error) { return io.NopCloser(c.Chain.OpenAccountsFile()), nil },
-		FS:               disk, DataDirectory: dataDirectory, Network: started.Endpoint, Shares: started.Shares, NewLoop: started.newLoop,
+		FS:               disk, DataDirectory: dataDirectory, Network: started.Endpoint, NewLoop: started.newLoop,
 		Store: storeOptions, SnapshotInterval: 1 << 30,
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], c.Random.Uint64())
@@ -147,18 +142,21 @@ func (c *Cluster) startNode(index int, firm types.FirmID, fault Fault, location 
 	config.Hooks.OnHalt = func(cause error) { c.err = fmt.Errorf("validator %d halted: %w", index, cause) }
 	started.Replica = modelchain.Must(replica.Open(config))
 	for channel := range transport.ChannelCount {
-		started.Endpoint.Handlers[channel] = func(peer transport.PeerID, payload []byte) {
-			// A real link delays such a message instead.
-			if started.Shares.AdmitMessage(peer, len(payload)) {
-				started.HandleMessage(peer, channel, payload)
-			}
-		}
+		started.Endpoint.Handlers[channel] = func(peer transport.PeerID, payload []byte) { started.HandleMessage(peer, channel, payload) }
 	}
 	c.Nodes = append(c.Nodes, started)
 }
 
+// StopNode ends a validator's process. Its peers notice at once.
+func (c *Cluster) StopNode(stopped *Node) {
+	stopped.Process.Stop()
+	for _, peer := range c.Nodes {
+		peer.HandleLinkChange(stopped.Endpoint.ID, false)
+	}
+}
+
 func (c *Cluster) interceptMessage(message *simnet.Message) bool {
-	if sender := c.Nodes[message.From.Label]; sender.dropsMessage(message) || c.crossesCut(message) || (c.isWasting(sender) && !c.filterWaste(sender, message)) {
+	if c.Nodes[message.From.Label].dropsMessage(message) {
 		return false
 	}
 	if c.report != nil {

@@ -10,7 +10,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// Fault is the misbehaviour of the faulty validators. No client submits to them.
+// Fault is the misbehaviour of the faulty validators. They vote correctly, and no client submits to them.
 type Fault string
 
 // The faults.
@@ -20,11 +20,6 @@ const (
 	DroppingRelays Fault = "drop"
 	// CensoringProposers propose empty blocks.
 	CensoringProposers Fault = "censor"
-	// WastingProposers waste each turn in a random way, collect nothing, and cast no vote but confirms.
-	WastingProposers Fault = "waste"
-	// SplittingProposers do so only by late proposals, and LeavingProposers only by late abstentions.
-	SplittingProposers Fault = "split"
-	LeavingProposers   Fault = "leave"
 )
 
 // faultyPowerPercent bounds the power of the faulty validators.

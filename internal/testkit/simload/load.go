@@ -28,7 +28,6 @@ type Load struct {
 }
 
 type submission struct {
-	batch      *types.Batch
 	submitTime time.Duration
 	// height is 0 until a block includes the batch. report is nil for a batch of the warm-up.
 	height types.Height
@@ -93,7 +92,7 @@ func (c *Cluster) submitBatch(entry *Node, transferCount int) {
 	}
 	// A refused batch stays unconfirmed.
 	if entry.Mempool.Submit(batch) == nil {
-		submitted.batch, c.submissions[batch.ID], entry.pending = batch, submitted, append(entry.pending, submitted)
+		c.submissions[batch.ID], entry.pending = submitted, append(entry.pending, submitted)
 	}
 }
 

@@ -98,9 +98,7 @@ func (e *Endpoint) Send(peer transport.PeerID, channel transport.Channel, payloa
 		}
 		draw, extraDelay := scheduler.Random.Float64(), e.ExtraDelay+recipient.ExtraDelay
 		deliver := network.Deliver
-		if network.Topology != nil && network.Topology.Tunnels != nil {
-			deliver = network.tunnelMessage
-		} else if network.Topology != nil {
+		if network.Topology != nil {
 			deliver = network.transmitMessage
 		}
 		if draw >= network.LossRate {

@@ -153,7 +153,6 @@ func (a *adversary) addManifest(manifest *types.Manifest) {
 	height := manifest.Header.Context.Height
 	if a.findManifest(height, manifest.Header.Payload.GetHash()) == nil {
 		a.manifests[height] = append(a.manifests[height], manifest)
-		a.cluster.commits.proposalTimes[manifest.Header.Payload.GetHash()] = a.cluster.GetTime()
 	}
 }
 

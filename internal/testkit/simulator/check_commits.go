@@ -19,17 +19,15 @@ type commitAudit struct {
 	// proofs holds the first commit of each height by an honest node.
 	proofs map[types.Height]*verify.ProofFile
 	// fork is the lowest pair of conflicting commits by honest nodes, or nil.
-	fork                           []*verify.ProofFile
-	tip, acknowledgedHeight        types.Height
-	minClockOffset, maxClockOffset time.Duration
-	// proposalTimes holds, by payload hash, when each block was first proposed.
-	proposalTimes map[types.Hash]time.Duration
+	fork                    []*verify.ProofFile
+	tip, acknowledgedHeight types.Height
+	maxClockOffset          time.Duration
 }
 
 func newCommitAudit() commitAudit {
 	return commitAudit{
 		views: map[types.Height]*schedule.View{}, viewsByContext: map[types.Hash]*schedule.View{},
-		proofs: map[types.Height]*verify.ProofFile{}, proposalTimes: map[types.Hash]time.Duration{},
+		proofs: map[types.Height]*verify.ProofFile{},
 	}
 }
 

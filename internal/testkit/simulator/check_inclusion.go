@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -62,18 +61,10 @@ func (c *cluster) checkInclusion(block *types.Block) {
 		case isIncluded:
 			c.counts["batch included on timely links"]++
 		case dueTime < overdueTime || proposal.round >= firstExemptRound:
-		case c.isNearDeadline(admitted.Batch, block):
 		default:
 			c.fail("block %d of %v omits a batch that %v admitted at %v, %v before the block was due", block.GetHeight(),
 				c.findBuilder(c.commits.views[block.GetHeight()], &block.Header), admitted.entry, admitted.admissionTime, dueTime-admitted.admissionTime)
 		}
 		return isIncluded
 	})
-}
-
-// isNearDeadline reports whether block, which has just been committed, may leave batch to a later one.
-func (c *cluster) isNearDeadline(batch *types.Batch, block *types.Block) bool {
-	parentTime := block.Header.Context.ParentTime
-	now := max(block.Header.Payload.Time, simnet.StartTime+types.Time(c.GetTime().Milliseconds()))
-	return batch.Deadline > parentTime && batch.Deadline <= max(now, 2*now-parentTime-2*types.Time(c.config.parameters.BlockIntervalMs))
 }

@@ -39,8 +39,6 @@ type clusterConfig struct {
 	diskAuditRate float64
 	// isOnlyNamingChecked excuses every halt, because a faulty quorum can give a node any history.
 	isOnlyNamingChecked bool
-	// hasVoteGroups makes the validators vote as those of a large set do.
-	hasVoteGroups bool
 }
 
 // keySet is a set of identities.

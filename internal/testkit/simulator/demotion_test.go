@@ -140,24 +140,3 @@ func TestSilentCollectorsNeitherProlongAWastedRoundNorPreventItsComplaint(t *tes
 		s.requireCondition(s.view.Demoted.Contains(proposer), "the proposer is not demoted at height %d", s.height)
 	})
 }
-
-// No complaint arrives, so only the timer ends the round. The first collectors get no timeout either.
-func TestWithheldSliceCostsOneProposalTimeoutWithoutAComplaint(t *testing.T) {
-	runAttackScript(t, withThreeByzantineOfTen, func(s *script) {
-		s.takeNextTurn()
-		dueTime, collectors := s.GetTime(), s.view.GetCollectors(0, 3)
-		s.filterMessage = func(message *simnet.Message) bool {
-			switch decoded := decodeConsensusMessage(message).(type) {
-			case *consensus.VoteMessage:
-				return decoded.Vote.Type != types.Timeout || !slices.Contains(collectors, s.getValidatorIndex(s.nodes[message.To.Label]))
-			case *consensus.ComplaintMessage:
-				return false
-			default:
-				return true
-			}
-		}
-		s.sendBlock(types.NewBlock(s.view.Context, s.view.Context.ParentTime+1, uint16(s.view.GetProposer(0)), []*types.Slice{{Hash: types.Hash{1}}}, nil, nil), s.honest...)
-		s.awaitRound(1, s.honest...)
-		s.requireCondition(s.GetTime()-dueTime < 500*time.Millisecond, "the round ended %v after its due time", s.GetTime()-dueTime)
-	})
-}

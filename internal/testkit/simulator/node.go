@@ -147,10 +147,6 @@ func (n *node) newReplicaConfig() replica.Config {
 		// Simulated chains are so short that catch-up would end during the default wait for offers.
 		Sync: blocksync.Config{StateSyncLag: c.config.stateSyncLag, OfferCollectionTime: time.Microsecond}, Store: n.getStoreOptions(),
 	}
-	if c.config.hasVoteGroups {
-		config.Timing = consensus.NewDefaultTiming()
-		config.Timing.MaxUngroupedValidators = 0
-	}
 	binary.BigEndian.PutUint64(config.Seed[:], c.Random.Uint64())
 	if n.hasKey {
 		config.ValidatorKey = n.getKey()
@@ -279,7 +275,6 @@ func (n *node) setClockOffset(offset time.Duration) {
 		n.process.ClockOffset = offset
 	}
 	n.cluster.commits.maxClockOffset = max(n.cluster.commits.maxClockOffset, offset)
-	n.cluster.commits.minClockOffset = min(n.cluster.commits.minClockOffset, offset)
 }
 
 // auditedNetwork shows the checkers each consensus message that a replica releases, even one that no

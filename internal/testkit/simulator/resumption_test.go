@@ -10,16 +10,9 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// The validators have the proposal of a late round, whose decision timeout is at least 5 s, but only its proposer had the block.
+// The validators have the proposal of a late round, whose decision timeout is 5 s, but only its proposer had the block.
 func TestLateRoundWhoseBlockDiedWithItsProposerEndsEarly(t *testing.T) {
-	// Round 5 is the first in which any proposal earns that timeout.
-	for _, round := range []types.Round{schedule.FirstUnfilteredRound, 5} {
-		testBlockThatDiesWithItsProposer(t, round)
-	}
-}
-
-func testBlockThatDiesWithItsProposer(t *testing.T, round types.Round) {
-	t.Helper()
+	const round = schedule.FirstUnfilteredRound
 	for _, isRestarted := range []bool{false, true} {
 		runScript(t, nil, func(s *script) {
 			proposer := s.findProposer(s.view, round)

@@ -48,7 +48,6 @@ func (c *cluster) runSteps(seed uint64, steps func(*cluster)) (result Result) {
 		c.counts["height"] = int(c.commits.tip)
 		result = Result{Seed: seed, Violation: c.violation, Digest: c.digest, Counts: c.counts, SimulatedTime: c.GetTime()}
 	}()
-	c.workload.usesSettlement = seed >= FirstSettlementSeed
 	steps(c)
 	return result
 }

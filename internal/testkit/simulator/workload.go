@@ -1,10 +1,13 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/ledgermodel"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -15,8 +18,6 @@ type workload struct {
 	// batches holds what clients have submitted, which the adversary can replay.
 	batches   []*types.Batch
 	isStopped bool
-	// usesSettlement adds the batches of workload_settlement.go.
-	usesSettlement bool
 }
 
 // makeRequests makes one request about every meanGap until the workload is stopped.
@@ -43,16 +44,13 @@ func (w *workload) newBatch(checkedHeight types.Height) *types.Batch {
 	debit := types.AccountID(c.Random.IntN(accountCount))
 	transfers := make([]types.Transfer, 1+c.Random.IntN(4))
 	for index := range transfers {
+		w.referenceCount++
 		transfers[index] = types.Transfer{
-			Debit: debit, Credit: types.AccountID(c.Random.IntN(accountCount + 1)), Reference: w.newReference(),
+			Debit: debit, Credit: types.AccountID(c.Random.IntN(accountCount + 1)), Reference: fmt.Sprint(w.referenceCount),
 			Amount: 1 + types.Amount(c.Random.Uint64N(uint64(modelchain.OpeningBalance))),
 		}
 	}
-	batch := c.chain.SignTransfers(checkedHeight, transfers...)
-	if w.usesSettlement && c.drawChance(0.6) {
-		return w.addConditions(batch)
-	}
-	return batch
+	return c.chain.SignTransfers(checkedHeight, transfers...)
 }
 
 // newConflictingBatch returns another batch with the references of batch.
@@ -84,12 +82,6 @@ func (w *workload) submitTransfers(entry *node) {
 	batch := w.newBatch(entry.getTip())
 	w.batches = append(w.batches, batch)
 	_ = entry.replica.Mempool.Submit(batch) // A refusal is a legitimate answer.
-	if w.usesSettlement && c.drawChance(0.5) {
-		for _, other := range w.newSettlementBatches(entry.getTip()) {
-			w.batches = append(w.batches, other)
-			_ = entry.replica.Mempool.Submit(other)
-		}
-	}
 	if !c.drawChance(0.3) {
 		return
 	}
@@ -114,4 +106,37 @@ func (w *workload) readCurrentHeight(entry *node, done func()) {
 		}
 		done()
 	})
+}
+
+// checkLedger replays the history that holder stores on the simple model, and compares every status
+// and the final balances. No reference may execute twice.
+func (w *workload) checkLedger(holder *node) {
+	c := w.cluster
+	model, usedReferences := ledgermodel.Ledger{}, map[string]bool{}
+	var ids []types.AccountID
+	for _, account := range c.chain.Accounts {
+		model[uint64(account.ID)], ids = ledgermodel.Account{Balance: uint64(account.Balance)}, append(ids, account.ID)
+	}
+	accounts, tip := holder.replica.State.GetAccounts(ids)
+	for height := types.Height(1); height <= tip; height++ {
+		committed := modelchain.Must(holder.replica.Store.ReadCommitted(height))
+		for _, outcome := range modelchain.Must(ledger.DecodeResults(committed.Block, committed.Results)).GetOutcomes() {
+			transfer := &outcome.Transfer
+			if outcome.Kind != types.TransferOutcome || (usedReferences[transfer.Reference] && !outcome.Status.UsesReference()) {
+				continue
+			}
+			expected := model.Execute([]ledgermodel.Transfer{{Debit: uint64(transfer.Debit), Credit: uint64(transfer.Credit), Amount: uint64(transfer.Amount)}})[0]
+			if usedReferences[transfer.Reference] || outcome.Status.String() != expected || transfer.Reference == forgedReference {
+				c.fail("reference %s has status %s at height %d; expected %s, and used before is %t",
+					transfer.Reference, outcome.Status, height, expected, usedReferences[transfer.Reference])
+			}
+			usedReferences[transfer.Reference] = true
+			c.counts["transfer"]++
+		}
+	}
+	for _, account := range accounts {
+		if expected := model[uint64(account.ID)].Balance; uint64(account.Balance) != expected {
+			c.fail("account %d has balance %d at height %d, expected %d", account.ID, account.Balance, tip, expected)
+		}
+	}
 }

@@ -79,7 +79,7 @@ var runFiles = map[string]string{
 }
 
 func TestCheckFindsEveryKindOfWrongAnswer(t *testing.T) {
-	expectCheckResults(t, runFiles, []alteration{
+	for _, test := range []struct{ original, altered, expectedCause string }{
 		{"", "", ""},
 		{"2,settled,7,3", "2,settled,8,3", "row 1 has status settled, but the model gives insufficient_funds"},
 		{"2,settled,7,3", "2,settled,8,0", "overlap"},
@@ -90,62 +90,9 @@ func TestCheckFindsEveryKindOfWrongAnswer(t *testing.T) {
 		{"5,refused,,,\n", "", "4 results for 5 rows"},
 		{"2,9.00", "2,9.01", "account 2"},
 		{"2,9.00\n", "", "expected 2"},
-	})
-}
-
-// In waitFiles, rows 1 and 2 wait at height 7, and row 3 funds the first at height 8. The second expires at height 9.
-var waitFiles = map[string]string{
-	AccountsFileName:    runFiles[AccountsFileName],
-	TransfersFileName:   "debit_account,credit_account,amount,asset,reference\n1,2,4,USD,a\n1,2,3,USD,b\n2,1,5,USD,c\n",
-	WaitsFileName:       "row,timeout_ms\n1,2000\n2,2000\n",
-	ResultsFileName:     "row,status,height,index,latency_ms\n1,settled,8,1,1\n2,expired,9,0,1\n3,settled,8,0,1\n",
-	WaitResultsFileName: "row,deadline_ms,waiting_height,waiting_index\n1,9000,7,0\n2,9000,7,1\n",
-	BlockTimesFileName:  "height,time_ms,block_interval_ms\n6,6000,1000\n7,7000,1000\n8,8000,1000\n9,9001,1000\n",
-	BalancesFileName:    runFiles[BalancesFileName],
-}
-
-func TestCheckFindsWrongAnswersForWaitingRows(t *testing.T) {
-	expectCheckResults(t, waitFiles, []alteration{
-		{"", "", ""},
-		{"1,settled,8,1", "1,settled,9,1", "row 1 ended as settled"},
-		{"2,expired", "2,settled", "the model ends it as expired"},
-		{"1,9000,7,0", "1,9000,7,2", "row 2 ended as expired"},
-		{"1,9000,7,0", "1,8000,7,0", "row 1 ended as settled"},
-		{"1,9000,7,0", "1,9000,0,0", "the model gives waiting"},
-		{"9,9001", "9,8999", "1 rows still wait"},
-		{"2,2000", "4,2000", "row is 4"},
-	})
-}
-
-func TestWaitShareKeepsTheAccountsAndFundsEachWaitingRowLater(t *testing.T) {
-	directory, plain := generateWorkload(t, func(*GenerateOptions) {})
-	_, w := generateWorkload(t, func(options *GenerateOptions) { options.WaitShare, options.Duration = 0.3, time.Minute })
-	debts, waitingCount := map[types.AccountID]types.Amount{}, 0
-	for index, r := range w.rows {
-		if w.mayWait(index) {
-			debts[r.debit] += r.amount
-			waitingCount++
-		} else if debt := debts[r.credit]; debt > 0 {
-			if debts[r.credit] -= r.amount; debt == r.amount {
-				delete(debts, r.credit)
-			}
-		}
-	}
-	if share := float64(waitingCount) / float64(len(w.rows)); share < 0.28 || share > 0.32 || len(debts) > 0 || !slices.Equal(w.accounts, plain.accounts) {
-		t.Errorf("a share of %.3f waits, %d accounts are not funded, or the accounts changed", share, len(debts))
-	}
-	if _, err := os.Stat(filepath.Join(directory, WaitsFileName)); err == nil {
-		t.Errorf("the default workload has %s", WaitsFileName)
-	}
-}
-
-// alteration replaces original in every file. Check must then fail with expectedCause, or pass if that is empty.
-type alteration struct{ original, altered, expectedCause string }
-
-func expectCheckResults(t *testing.T, files map[string]string, alterations []alteration) {
-	for _, test := range alterations {
+	} {
 		directory := t.TempDir()
-		for name, content := range files {
+		for name, content := range runFiles {
 			if err := os.WriteFile(filepath.Join(directory, name), []byte(strings.Replace(content, test.original, test.altered, 1)), 0o600); err != nil {
 				t.Fatal(err)
 			}

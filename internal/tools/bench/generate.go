@@ -23,8 +23,6 @@ const (
 	AccountsFileName   = "accounts.csv"
 	TransfersFileName  = "transfers.csv"
 	FaultsFileName     = "faults.csv"
-	// WaitsFileName lists the rows that wait for funds, if there are any.
-	WaitsFileName = "waits.csv"
 )
 
 const (
@@ -47,8 +45,6 @@ type GenerateOptions struct {
 	GroupShare float64
 	// FailureShare is the share of rows that are made to fail.
 	FailureShare float64
-	// WaitShare is the share of rows that wait for funds. As many further rows fund them.
-	WaitShare float64
 	// TopFirmShare is the first firm's share of the rows; 0 leaves it to the Zipf law.
 	TopFirmShare float64
 	// BurstRate, if not 0, replaces Rate for BurstDuration from BurstStart.
@@ -80,8 +76,6 @@ func (o *GenerateOptions) Validate() error {
 		return fmt.Errorf("rate %v and burst rate %v must be at most 10,000,000 and give at least one row in %v", o.Rate, o.BurstRate, o.Duration)
 	case !isShare(o.GroupShare) || !isShare(o.FailureShare) || !isShare(o.TopFirmShare):
 		return errors.New("the group, failure and top firm shares must be at least 0 and below 1")
-	case !(o.WaitShare >= 0 && o.WaitShare <= maxWaitShare):
-		return fmt.Errorf("wait share is %v, expected 0 to %v", o.WaitShare, maxWaitShare)
 	case o.BurstRate > 0 && (o.BurstStart < 0 || o.BurstDuration <= 0 || o.BurstStart+o.BurstDuration > o.Duration):
 		return fmt.Errorf("the burst from %v for %v is not within the duration %v", o.BurstStart, o.BurstDuration, o.Duration)
 	}
@@ -114,7 +108,7 @@ func Generate(outputDirectory string, options GenerateOptions) (rowCount int, er
 		tablefile.WriteFile(filepath.Join(outputDirectory, TransfersFileName),
 			[]string{"debit_account", "credit_account", "amount", "asset", "reference", "group", "offset_ms"}, generator.writeRows),
 	)
-	return generator.rowCount, errors.Join(err, generator.writeWaits(filepath.Join(outputDirectory, WaitsFileName)))
+	return generator.rowCount, err
 }
 
 type rowGenerator struct {
@@ -122,9 +116,6 @@ type rowGenerator struct {
 	population *population
 	random     *rand.Rand
 	rowCount   int
-	// waitingRows holds the index of each row that waits, and fundings the transfers that have yet to fund them.
-	waitingRows []int
-	fundings    []funding
 }
 
 func (g *rowGenerator) writeRows(writer *tablefile.Writer) {
@@ -135,26 +126,19 @@ func (g *rowGenerator) writeRows(writer *tablefile.Writer) {
 	totalCount := dueCounts[len(dueCounts)-1]
 	for millisecond, dueCount := range dueCounts {
 		offset := strconv.Itoa(millisecond)
-		writeRow := func(row types.Transfer, group string) {
-			row.Reference = fmt.Sprintf("%016X", permuteBits(g.options.Seed<<40+uint64(g.rowCount), 64))
-			writer.WriteRow(formatUint(row.Debit), formatUint(row.Credit), row.Asset.FormatAmount(row.Amount),
-				row.Asset.GetCode(), row.Reference, group, offset)
-			g.rowCount++
-		}
 		for g.rowCount < dueCount {
-			if row, isDrawn := g.drawWaitOrFunding(time.Duration(millisecond)*time.Millisecond, totalCount-g.rowCount); isDrawn {
-				writeRow(row, "")
-				continue
-			}
-			size, group, spareCount := 1, "", totalCount-g.rowCount-len(g.fundings)
-			if spareCount >= 2 && g.random.Float64() < groupProbability {
-				size = min(2+int(g.random.ExpFloat64()*1.44), types.MaxGroupTransfers, spareCount)
+			size, group := 1, ""
+			if totalCount-g.rowCount >= 2 && g.random.Float64() < groupProbability {
+				size = min(2+int(g.random.ExpFloat64()*1.44), types.MaxGroupTransfers, totalCount-g.rowCount)
 				group = "g" + strconv.Itoa(g.rowCount+1)
 			}
 			// The rows of a group alternate in direction between two firms, as in delivery versus payment.
 			firms := [2]int{g.population.drawFirm(g.random), g.population.drawFirm(g.random)}
 			for index := range size {
-				writeRow(g.drawTransfer(firms[index%2], firms[1-index%2]), group)
+				row := g.drawTransfer(firms[index%2], firms[1-index%2])
+				writer.WriteRow(formatUint(row.Debit), formatUint(row.Credit), row.Asset.FormatAmount(row.Amount),
+					row.Asset.GetCode(), row.Reference, group, offset)
+				g.rowCount++
 			}
 		}
 	}
@@ -166,8 +150,10 @@ func (g *rowGenerator) drawTransfer(debitFirm, creditFirm int) types.Transfer {
 	transfer := types.Transfer{
 		Debit:  population.drawAccount(debitFirm, asset),
 		Credit: population.drawAccount(creditFirm, asset),
-		Amount: g.drawAmount(),
-		Asset:  population.assets[asset],
+		// Log-normal with a median of 200.00.
+		Amount:    1 + types.Amount(20_000*math.Exp(1.5*g.random.NormFloat64())),
+		Asset:     population.assets[asset],
+		Reference: fmt.Sprintf("%016X", permuteBits(g.options.Seed<<40+uint64(g.rowCount), 64)),
 	}
 	switch failure := g.random.Float64() / g.options.FailureShare; {
 	case failure < 0.2:
@@ -178,11 +164,6 @@ func (g *rowGenerator) drawTransfer(debitFirm, creditFirm int) types.Transfer {
 		transfer.Amount += overdraftAmount
 	}
 	return transfer
-}
-
-// drawAmount is log-normal with a median of 200.00.
-func (g *rowGenerator) drawAmount() types.Amount {
-	return 1 + types.Amount(20_000*math.Exp(1.5*g.random.NormFloat64()))
 }
 
 // computeDueCounts returns, for each millisecond, the number of rows scheduled up to it. The rate swings

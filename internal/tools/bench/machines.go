@@ -51,7 +51,6 @@ type reportedResult struct {
 	Height    types.Height
 	Index     uint32
 	LatencyMs float32
-	Wait      waitResult
 }
 
 // peerLink is the connection between the coordinator and one worker.
@@ -146,9 +145,6 @@ func (r *runner) mergeWorkerReports() ([]partReport, error) {
 		}
 		for offset, reported := range report.Results {
 			r.replay.results[rows[offset]] = result{unique.Make(reported.Status), reported.Height, reported.Index, reported.LatencyMs}
-			if r.replay.workload.mayWait(rows[offset]) {
-				r.replay.waits[rows[offset]] = reported.Wait
-			}
 		}
 		if report.HasRepeat {
 			r.replay.firstError.CompareAndSwap(nil, new(fmt.Errorf("machine at %s: %w", address, errRepeat)))
@@ -179,11 +175,7 @@ func (r *runner) runWorker(ctx context.Context) error {
 	}
 	for _, row := range r.replay.listRows(r.replay.localFirms) {
 		answer := &r.replay.results[row]
-		reported := reportedResult{Status: answer.getStatus(), Height: answer.height, Index: answer.index, LatencyMs: answer.latencyMs}
-		if r.replay.workload.mayWait(row) {
-			reported.Wait = r.replay.waits[row]
-		}
-		report.Results = append(report.Results, reported)
+		report.Results = append(report.Results, reportedResult{answer.getStatus(), answer.height, answer.index, answer.latencyMs})
 	}
 	if cause := r.replay.firstError.Load(); cause != nil {
 		report.FirstError, report.HasRepeat = (*cause).Error(), errors.Is(*cause, errRepeat)

@@ -9,13 +9,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-const (
-	// accountZipfExponent skews the choice among a firm's accounts of one asset.
-	accountZipfExponent = 1.1
-	// The busyAccountCount busiest accounts of a pool are well funded. A nearly empty account has less than lowBalanceBound.
-	busyAccountCount = 10
-	lowBalanceBound  = 100_000
-)
+// accountZipfExponent skews the choice among a firm's accounts of one asset.
+const accountZipfExponent = 1.1
 
 // population is the generated firms and accounts, with the distributions that traffic is drawn from.
 type population struct {
@@ -26,22 +21,16 @@ type population struct {
 	firmBounds, assetBounds []float64
 	// pools is indexed by firm*len(assets) + asset.
 	pools []accountPool
-	// isReserved marks the accounts that only waiting rows and their fundings use. It is nil without such rows.
-	isReserved map[types.AccountID]bool
 }
 
 // accountPool is a run of account indexes of one firm and asset, busiest first.
 type accountPool struct {
 	firstIndex, count int
 	ranks             *rand.Zipf
-	reservedIDs       []types.AccountID
 }
 
 func newPopulation(validators []tablefile.Validator, options GenerateOptions) *population {
 	p := &population{seed: options.Seed}
-	if options.WaitShare > 0 {
-		p.isReserved = map[types.AccountID]bool{}
-	}
 	for _, validator := range validators {
 		p.firms = append(p.firms, validator.Firm)
 	}
@@ -58,7 +47,7 @@ func newPopulation(validators []tablefile.Validator, options GenerateOptions) *p
 		for _, assetShare := range assetShares {
 			share += firmShare * assetShare
 			count := len(p.pools) + 1 + int(math.Round(share*float64(spareCount))) - firstIndex
-			p.pools = append(p.pools, accountPool{firstIndex, count, rand.NewZipf(random, accountZipfExponent, 1, uint64(count-1)), nil})
+			p.pools = append(p.pools, accountPool{firstIndex, count, rand.NewZipf(random, accountZipfExponent, 1, uint64(count-1))})
 			firstIndex += count
 		}
 	}
@@ -78,13 +67,10 @@ func (p *population) writeAccounts(writer *tablefile.Writer) {
 		firm, asset := p.firms[poolIndex/len(p.assets)], p.assets[poolIndex%len(p.assets)]
 		for rank := range pool.count {
 			balance := 10_000_000 + random.Uint64N(90_000_000) + 100_000_000_000/uint64(rank+1)
-			id := getAccountID(pool.firstIndex + rank)
-			if rank >= busyAccountCount && random.IntN(20) == 0 {
-				if balance = random.Uint64N(lowBalanceBound); p.isReserved != nil && rank >= pool.count/2 {
-					p.isReserved[id], p.pools[poolIndex].reservedIDs = true, append(p.pools[poolIndex].reservedIDs, id)
-				}
+			if rank >= 10 && random.IntN(20) == 0 {
+				balance = random.Uint64N(100_000)
 			}
-			writer.WriteRow(formatUint(id), firm, asset.GetCode(), asset.FormatAmount(types.Amount(balance)))
+			writer.WriteRow(formatUint(getAccountID(pool.firstIndex+rank)), firm, asset.GetCode(), asset.FormatAmount(types.Amount(balance)))
 		}
 	}
 }
@@ -95,11 +81,7 @@ func (p *population) drawAsset(random *rand.Rand) int { return drawIndex(p.asset
 
 func (p *population) drawAccount(firm, asset int) types.AccountID {
 	pool := &p.pools[firm*len(p.assets)+asset]
-	for {
-		if id := getAccountID(pool.firstIndex + int(pool.ranks.Uint64())); !p.isReserved[id] {
-			return id
-		}
-	}
+	return getAccountID(pool.firstIndex + int(pool.ranks.Uint64()))
 }
 
 // getAccountID scatters account indexes over 12-digit identifiers, so that busy accounts are not neighbors.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 	"unique"
@@ -26,9 +25,6 @@ type replay struct {
 	// localFirms are the firms whose rows this machine submits.
 	localFirms []types.FirmID
 	results    []result
-	// waits parallels results if rows may wait for funds. openWaits counts those without a final result.
-	waits     []waitResult
-	openWaits sync.WaitGroup
 	// resultCount is the number of rows that have their result.
 	resultCount atomic.Int64
 	// firstError is the cause of the first row without a receipt.
@@ -37,9 +33,6 @@ type replay struct {
 
 func newReplay(w *workload) *replay {
 	r := &replay{workload: w, starts: w.listGroupStarts(), signers: make([]types.FirmID, len(w.rows)), results: make([]result, len(w.rows))}
-	if w.waitTimeouts != nil {
-		r.waits = make([]waitResult, len(w.rows))
-	}
 	compareOffsets := func(a, b int) int { return cmp.Compare(w.rows[a].offset, w.rows[b].offset) }
 	if !slices.IsSortedFunc(r.starts, compareOffsets) {
 		slices.SortStableFunc(r.starts, compareOffsets)
@@ -139,13 +132,7 @@ func (r *replay) submitRows(ctx context.Context, firmClient, groupClient *client
 				c = groupClient
 			}
 		}
-		var err error
-		if r.workload.mayWait(first) {
-			err = r.submitWaitingRow(ctx, c, first, rows[0], startTime)
-		} else {
-			err = c.Submit(ctx, rows, func(answers []client.Result) { r.recordResults(first, answers, time.Since(startTime)) })
-		}
-		if err != nil {
+		if err := c.Submit(ctx, rows, func(answers []client.Result) { r.recordResults(first, answers, time.Since(startTime)) }); err != nil {
 			return fmt.Errorf("submit row %d: %w", first+1, err)
 		}
 	}

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -176,10 +175,7 @@ func (r *runner) clearOutputs() error {
 	if directory := r.getOutputPath(LocalDevnetName); r.DevnetDirectory == "" && devnet.Exists(directory) {
 		return fmt.Errorf("%s is the cluster of an earlier run; remove it or choose another --out", directory)
 	}
-	for _, name := range []string{
-		ResultsFileName, BalancesFileName, SummaryFileName, TimelineFileName, CostsFileName, UsageFileName, OpeningBalancesFileName,
-		WaitResultsFileName, BlockTimesFileName,
-	} {
+	for _, name := range []string{ResultsFileName, BalancesFileName, SummaryFileName, TimelineFileName, CostsFileName, UsageFileName, OpeningBalancesFileName} {
 		if err := os.Remove(r.getOutputPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -264,9 +260,8 @@ func (r *runner) replayLocalRows(ctx context.Context, startTime time.Time) (repo
 		statistics := c.GetStatistics()
 		report.SignatureCount, report.SignedRowCount = report.SignatureCount+statistics.SignatureCount, report.SignedRowCount+statistics.SignedRowCount
 	}
-	err = wait.ForGroup(ctx, &r.replay.openWaits)
 	report.LoadCPUTime = getOwnCPUTime() - startCPUTime
-	return report, err
+	return report, nil
 }
 
 // measureReplay replays the rows while it applies the faults and samples the validators' usage.
@@ -322,7 +317,6 @@ func (r *runner) measureReplay(parent context.Context) (*Summary, error) {
 		total.LoadCPUTime += report.LoadCPUTime
 	}
 	summary := summarizeResults(r.replay.workload, r.replay.results)
-	summary.Waiting = r.replay.summarizeWaits()
 	summary.TransfersPerSignature, summary.Machines = computeRatio(float64(total.SignedRowCount), float64(total.SignatureCount)), r.summarizeMachines()
 	summary.ValidatorCPUSeconds, summary.MaxValidatorRSSBytes, summary.MeasuredValidatorCount = r.usage.getTotals()
 	summary.ValidatorCPUSeconds = computeRatio(summary.ValidatorCPUSeconds, 1)
@@ -391,10 +385,9 @@ func (r *runner) writeOutputs(ctx context.Context, summary *Summary, opening []t
 	writeErr := errors.Join(writeResults(r.getOutputPath(ResultsFileName), results), writeTimeline(r.getOutputPath(TimelineFileName), w, results),
 		r.usage.writeCosts(r.getOutputPath(CostsFileName)), r.usage.writeSamples(r.getOutputPath(UsageFileName)))
 	final, checkErr := r.saveBalances(ctx, BalancesFileName)
-	waits, waitErr := r.saveWaitRecord(ctx)
-	if checkErr = errors.Join(checkErr, waitErr); checkErr == nil {
+	if checkErr == nil {
 		r.logf("checking against the ledger model")
-		checkErr = checkRun(w, results, waits, opening, final)
+		checkErr = checkRun(w, results, opening, final)
 	}
 	if cause := r.replay.firstError.Load(); cause != nil && errors.Is(*cause, errRepeat) {
 		checkErr = *cause

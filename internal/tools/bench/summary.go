@@ -51,8 +51,6 @@ type Summary struct {
 	StatusCounts           map[string]int `json:"status_counts"`
 	// ModelCheck is "passed", or the first disagreement with the ledger model.
 	ModelCheck string `json:"model_check"`
-	// Waiting is set for a workload with rows that wait for funds.
-	Waiting *WaitSummary `json:"waiting,omitempty"`
 	// Machines is set for a run from several machines.
 	Machines []MachineSummary `json:"machines,omitempty"`
 }
@@ -116,10 +114,6 @@ func (s *Summary) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "Transfers    %d (%d refused, %d unknown), %.0f executed a second, %.1f a signature\n",
 		s.TransferCount, s.RefusedCount, s.UnknownCount, s.ExecutedPerSecond, s.TransfersPerSignature)
 	fmt.Fprintf(output, "Latency      p50 %.0f ms, p99 %.0f ms, p99.9 %.0f ms, max %.0f ms\n", s.P50Ms, s.P99Ms, s.P999Ms, s.MaxMs)
-	if w := s.Waiting; w != nil {
-		fmt.Fprintf(output, "  Waiting    p50 %.0f ms, p99 %.0f ms for %d transfers, of which %d waited for funds\n", w.P50Ms, w.P99Ms, w.RowCount, w.WaitedCount)
-		fmt.Fprintf(output, "  Others     p50 %.0f ms, p99 %.0f ms\n", w.OtherP50Ms, w.OtherP99Ms)
-	}
 	for _, machine := range s.Machines {
 		fmt.Fprintf(output, "  Machine    p50 %.0f ms, p99 %.0f ms for %d transfers of %s and %d more firms\n",
 			machine.P50Ms, machine.P99Ms, machine.TransferCount, machine.Firms[0], len(machine.Firms)-1)

@@ -25,8 +25,6 @@ type workload struct {
 	assets   []types.Asset
 	// references is the concatenation of all rows' references.
 	references string
-	// waitTimeouts is nil, or has for each row how long after its scheduled time it may wait for funds.
-	waitTimeouts []time.Duration
 }
 
 type row struct {
@@ -79,11 +77,8 @@ func loadWorkload(directory string, assets []types.Asset, referencePrefix string
 		func(input io.Reader, options tablefile.Options) (tablefile.Layout, error) {
 			return tablefile.ScanTransfers(input, options, addRow)
 		})
-	if err != nil {
-		return nil, err
-	}
 	w.references = references.String()
-	return w, w.loadWaits(filepath.Join(directory, WaitsFileName))
+	return w, err
 }
 
 func (w *workload) getTransfer(index int) types.Transfer {

@@ -19,7 +19,6 @@ func newAccountCommand() *cobra.Command {
 		newAccountOpenCommand(),
 		newAccountCloseCommand(),
 		newAccountGetCommand(),
-		newAccountListCommand(),
 		newAccountStatementCommand(),
 	)
 }
@@ -31,10 +30,6 @@ type accountReport struct {
 	Asset   string          `json:"asset"`
 	Balance string          `json:"balance"`
 	Height  types.Height    `json:"height"`
-}
-
-func newAccountReport(account *client.Account) accountReport {
-	return accountReport{account.ID, account.Firm, account.Asset.GetCode(), account.Asset.FormatAmount(account.Balance), account.Height}
 }
 
 func newAccountGetCommand() *cobra.Command {
@@ -70,7 +65,7 @@ func newAccountGetCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		report := newAccountReport(&account)
+		report := accountReport{account.ID, account.Firm, account.Asset.GetCode(), account.Asset.FormatAmount(account.Balance), account.Height}
 		if isJSON {
 			return printJSON(command, report)
 		}

@@ -61,13 +61,6 @@ means 00:00 UTC. The closing balance comes last, and only if the entries add up 
 	return command
 }
 
-func formatRunningBalance(line *client.StatementLine) string {
-	if line.Shortfall > 0 {
-		return "-" + line.Asset.FormatAmount(line.Shortfall)
-	}
-	return line.Asset.FormatAmount(line.Balance)
-}
-
 // writeStatementCSV writes the balances as rows whose direction is opening and closing.
 func writeStatementCSV(ctx context.Context, output io.Writer, statement *client.Statement) error {
 	writer, asset := tablefile.NewWriter(output, append(slices.Clone(entryColumns), "balance")...), statement.Opening.Asset
@@ -80,7 +73,7 @@ func writeStatementCSV(ctx context.Context, output io.Writer, statement *client.
 			return errors.Join(err, writer.Flush())
 		}
 		report := newEntryReport(&line.Entry)
-		writer.WriteRow(append(report.getCells(), formatRunningBalance(&line))...)
+		writer.WriteRow(append(report.getCells(), asset.FormatAmount(line.Balance))...)
 	}
 	writeBalance("closing", &statement.Closing)
 	return writer.Flush()
@@ -107,7 +100,7 @@ func writeStatementJSON(ctx context.Context, output io.Writer, statement *client
 			return errors.Join(err, writer.Flush())
 		}
 		report := newEntryReport(&line.Entry)
-		report.Balance = formatRunningBalance(&line)
+		report.Balance = asset.FormatAmount(line.Balance)
 		text, err := json.Marshal(report)
 		if err != nil {
 			return err

@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -70,20 +69,14 @@ func runOffline(run func(command *cobra.Command, arguments []string) error) func
 	return func(command *cobra.Command, arguments []string) error { return newUsageError(run(command, arguments)) }
 }
 
-// parseDeadline parses a time as in a payment file, or a positive duration from now.
-func parseDeadline(text string) (types.Time, error) { return parseDeadlineIn(text, nil) }
-
-// parseDeadlineIn is parseDeadline with a default time zone, which may be nil.
-func parseDeadlineIn(text string, zone *time.Location) (types.Time, error) {
+// parseDeadline parses an RFC 3339 time, or a positive duration from now.
+func parseDeadline(text string) (types.Time, error) {
 	if duration, err := time.ParseDuration(text); err == nil && duration > 0 {
 		return types.NewTime(time.Now().Add(duration)), nil
 	}
-	if deadline, err := time.Parse(time.RFC3339, text); err == nil && deadline.Unix() > 0 {
-		return types.NewTime(deadline), nil // It keeps the milliseconds, which the id of a posted group covers.
-	}
-	deadline, err := tablefile.ParseTime(text, zone)
+	deadline, err := time.Parse(time.RFC3339, text)
 	if err != nil {
-		return 0, fmt.Errorf("--deadline %q is neither a time such as 2030-01-31T16:00:00Z nor a duration such as 72h: %w", text, err)
+		return 0, fmt.Errorf("--deadline %q is neither a time such as 2030-01-31T16:00:00Z nor a duration such as 72h", text)
 	}
 	return types.NewTime(deadline), nil
 }

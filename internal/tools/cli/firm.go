@@ -19,10 +19,14 @@ func newFirmCommand() *cobra.Command {
 	setKeys.Long = "ROLES is a list such as submit,read, or none to revoke the key. The roles are " + action.FormatRoles(types.KnownRoles) + "."
 	setThreshold := newActionCommand("set-threshold {AMOUNT | none} ASSET", "Require a pending group and two keys for a debit above an amount", cobra.ExactArgs(2),
 		func(r *actionRun, arguments []string) (action.Action, error) {
-			amount, asset, err := r.parseAmountOrNone(arguments[0], arguments[1])
-			return &action.SetApprovalThreshold{Amount: amount, Asset: asset}, err
+			asset, err := r.findAsset(arguments[1])
+			threshold := &action.SetApprovalThreshold{Asset: asset, Amount: types.MaxAmount}
+			if err == nil && !strings.EqualFold(arguments[0], "none") {
+				threshold.Amount, err = asset.ParseAmount(arguments[0])
+			}
+			return threshold, err
 		})
-	return newCommandGroup("firm", "Manage a firm's keys, approval thresholds and debit limits", setKeys, setThreshold, newSetLimitCommand(), newLimitsCommand())
+	return newCommandGroup("firm", "Manage a firm's keys and approval thresholds", setKeys, setThreshold)
 }
 
 // splitAssignment splits text at its first "=". form names the expected text in the error.

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -17,9 +16,7 @@ import (
 var groupNotes = map[string]string{
 	types.StatusPending.String():   "posting moved no money; transfer get with this reference shows the rows once the group has ended",
 	types.StatusApproved.String():  "this approval moved no money, because another was still missing; see group list",
-	types.StatusWithdrawn.String(): "the rows have ended, and moved no money",
-	types.StatusWaiting.String():   "the group is fully approved and waits for funds; no money has moved",
-	types.StatusMatched.String():   "the trade had already settled under a matching post, and nothing was paid again",
+	types.StatusWithdrawn.String(): "the group has ended, and moved no money",
 	types.StatusApplied.String():   "this receipt does not show whether the group has ended; see group list --all",
 }
 
@@ -44,10 +41,9 @@ func newGroupCommand() *cobra.Command {
 
 func newGroupPostCommand() *cobra.Command {
 	var deadline string
-	var waitsForFunds, isNet bool
 	command := newActionCommand("post DEBIT:CREDIT:AMOUNT:ASSET... --deadline TIME --reference TEXT", "Post a group, and approve it for the firm",
 		cobra.RangeArgs(1, types.MaxGroupTransfers), func(r *actionRun, arguments []string) (action.Action, error) {
-			post := &action.PostGroup{Rows: make([]action.GroupRow, len(arguments)), WaitsForFunds: waitsForFunds, IsNet: isNet}
+			post := &action.PostGroup{Rows: make([]action.GroupRow, len(arguments))}
 			var err error
 			for index, text := range arguments {
 				if post.Rows[index], err = r.parseGroupRow(text); err != nil {
@@ -59,9 +55,6 @@ func newGroupPostCommand() *cobra.Command {
 		})
 	command.Example = "  zuvaro group post 101:201:9950.00:USD 202:102:100:GILT30 --deadline 2030-01-31T16:00:00Z --reference trade-17 --config client.toml"
 	command.Flags().StringVar(&deadline, "deadline", "", "RFC 3339 `TIME`, or a duration such as 2h; only a time makes a rerun identical")
-	command.Flags().BoolVar(&waitsForFunds, "wait-for-funds", false, "once approved, let the group wait for funds until the deadline")
-	command.Flags().BoolVar(&isNet, "net", false, "check the group on its net effect on each account")
-	command.Long = "Posts of several firms with the same reference and rows are one trade, which settles once."
 	requireFlags(command, "deadline")
 	return requireReference(command)
 }
@@ -81,9 +74,9 @@ func (r *actionRun) parseGroupRow(text string) (action.GroupRow, error) {
 
 func newGroupListCommand() *cobra.Command {
 	var includeEnded, isJSON bool
-	command := &cobra.Command{Use: "list [GROUP_ID]", Short: "Print the open groups that the firm is party to, or one group", Args: cobra.MaximumNArgs(1)}
+	command := &cobra.Command{Use: "list [GROUP_ID]", Short: "Print the pending groups that the firm is party to, or one group", Args: cobra.MaximumNArgs(1)}
 	flags := addClientFlags(command, defaultReadTimeout)
-	command.Flags().BoolVar(&includeEnded, "all", false, "include groups that have ended")
+	command.Flags().BoolVar(&includeEnded, "all", false, "include groups that have settled, been withdrawn or expired")
 	command.Flags().BoolVar(&isJSON, "json", false, "print the groups as JSON")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		c, _, err := flags.openClient()
@@ -110,10 +103,6 @@ func newGroupListCommand() *cobra.Command {
 	return command
 }
 
-func formatGroupDeadline(group *zuvarov1.PostedGroup) string {
-	return types.Time(cmp.Or(group.GetEffectiveDeadlineMs(), group.GetDeadlineMs())).ToTime().Format(time.RFC3339)
-}
-
 func printGroup(command *cobra.Command, group *zuvarov1.PostedGroup) {
 	state := group.GetState()
 	if position := group.GetEndPosition(); position != nil {
@@ -121,18 +110,9 @@ func printGroup(command *cobra.Command, group *zuvarov1.PostedGroup) {
 	} else if missing := group.GetMissingFirms(); len(missing) > 0 {
 		state += ", waiting for " + strings.Join(missing, ", ")
 	}
-	conditions := "deadline " + formatGroupDeadline(group)
-	if group.GetWaitsForFunds() {
-		conditions += ", may wait for funds"
-	}
-	if group.GetIsNet() {
-		conditions += ", net"
-	}
 	output := command.OutOrStdout()
-	fmt.Fprintf(output, "Group %s: %s\n  posted by %s as %q, %s\n", group.GetId(), state, group.GetPoster(), group.GetReference(), conditions)
-	if tradeID := group.GetTradeId(); tradeID != "" && tradeID != group.GetId() {
-		fmt.Fprintf(output, "  matches group %s\n", tradeID)
-	}
+	fmt.Fprintf(output, "Group %s: %s\n  posted by %s as %q, deadline %s\n", group.GetId(), state, group.GetPoster(), group.GetReference(),
+		types.Time(group.GetDeadlineMs()).ToTime().Format(time.RFC3339))
 	for _, row := range group.GetRows() {
 		fmt.Fprintf(output, "  %s %s from account %d to account %d\n", row.GetAmount(), row.GetAsset(), row.GetDebitAccount(), row.GetCreditAccount())
 	}

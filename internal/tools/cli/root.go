@@ -20,8 +20,6 @@ const (
 	exitFailure = 1
 	// exitUsage means that the arguments or an input file were refused, and nothing was done.
 	exitUsage = 2
-	// exitOpen means that no row of a payment file has failed, but some still wait.
-	exitOpen = 3
 )
 
 func newRootCommand() *cobra.Command {

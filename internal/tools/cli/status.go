@@ -135,7 +135,7 @@ func fetchReport(ctx context.Context, address string) (*health.Report, error) {
 	return report, nil
 }
 
-func writeFirmCounts(table io.Writer, heading string, counts map[string]int) {
+func writeOmissions(table io.Writer, counts map[string]int) {
 	firms := slices.SortedFunc(maps.Keys(counts), func(left, right string) int {
 		return cmp.Or(cmp.Compare(counts[right], counts[left]), cmp.Compare(left, right))
 	})
@@ -143,7 +143,7 @@ func writeFirmCounts(table io.Writer, heading string, counts map[string]int) {
 		firms[index] = fmt.Sprintf("%s (%d)", firm, counts[firm])
 	}
 	if len(firms) > 0 {
-		fmt.Fprintf(table, "%s, since the node's start: %s\n", heading, strings.Join(firms, ", "))
+		fmt.Fprintf(table, "Omitted\tproposals refused for leaving out transfers, since the node's start: %s\n", strings.Join(firms, ", "))
 	}
 }
 
@@ -177,8 +177,7 @@ func writeReport(output io.Writer, report *health.Report) error {
 	fmt.Fprintf(table, "Power\t%s answers and %s can vote; a quorum needs more than 66.7%%\n",
 		formatShare(report.AnsweringPower, report.TotalPower), formatShare(report.VotingPower, report.TotalPower))
 	fmt.Fprintf(table, "Clock\t%+d ms from the other validators\nDisk\t%.1f GB free\n", report.ClockOffsetMs, float64(report.DiskAvailableBytes)/1e9)
-	writeFirmCounts(table, "Throttled\tmessages delayed or unanswered for exceeding the firm's share", report.ThrottleCounts)
-	writeFirmCounts(table, "Omitted\tproposals refused for leaving out transfers", report.OmissionCounts)
+	writeOmissions(table, report.OmissionCounts)
 	writePassedOverFirms(table, report)
 	if len(report.MissingFirms) == 0 {
 		fmt.Fprintln(table, "\nNo firm is missing.")

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,25 +29,20 @@ const (
 
 func newTransferCommand() *cobra.Command {
 	return newCommandGroup("transfer", "Settle transfers and fetch their receipts",
-		newTransferCancelCommand(),
 		newTransferGetCommand(),
 		newTransferSubmitCommand(),
-		newTransferWaitingCommand(),
 	)
 }
 
 // transferSubmission is one run of transfer submit.
 type transferSubmission struct {
-	command                  *cobra.Command
-	clientFlags              *clientFlags
-	resultsPath              string
-	receiptsDirectory        string
-	receiptSetPath           string
-	decimalSeparator         string
-	deadline, timeZone, firm string
-	waitsUntilFinal          bool
-	isDryRun                 bool
-	warningCount             int
+	command           *cobra.Command
+	clientFlags       *clientFlags
+	resultsPath       string
+	receiptsDirectory string
+	receiptSetPath    string
+	decimalSeparator  string
+	isDryRun          bool
 }
 
 func newTransferSubmitCommand() *cobra.Command {
@@ -57,14 +51,12 @@ func newTransferSubmitCommand() *cobra.Command {
 		Use:   "submit CSV",
 		Short: "Validate a payment file, then settle it; a rerun pays nothing twice",
 		Long: `Validates a whole payment file, then settles it. The file has the columns debit_account,
-credit_account, amount, asset and reference, and optionally group, deadline, wait_for_funds,
-net_group and match. A row whose reference was executed before returns its outcome, so after any
-interruption, run the same file again.
+credit_account, amount, asset and reference, and optionally group. A row whose reference was
+executed before returns that first outcome, so after any interruption, run the same file again.
 
 Exit status 0: every row settled, now or earlier.
 Exit status 1: some rows did not settle, or their outcome is unknown.
-Exit status 2: the file or the arguments were refused, and nothing was sent.
-Exit status 3: no row failed, but some wait for funds or for matching; see --wait.`,
+Exit status 2: the file or the arguments were refused, and nothing was sent.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.FixedCompletions([]string{"csv", "tsv", "txt"}, cobra.ShellCompDirectiveFilterFileExt),
 		RunE:              func(_ *cobra.Command, arguments []string) error { return s.submitFile(arguments[0]) },
@@ -75,10 +67,6 @@ Exit status 3: no row failed, but some wait for funds or for matching; see --wai
 	addDirectoryFlag(s.command, &s.receiptsDirectory, "receipts", "write each row's receipt to this `DIR`")
 	addFileFlag(s.command, &s.receiptSetPath, "receipt-set", receiptSetExtension, "write all receipts as one compact set to this `FILE`")
 	s.command.Flags().BoolVar(&s.isDryRun, "dry-run", false, "show how the file is read and its totals, and send nothing")
-	s.command.Flags().StringVar(&s.deadline, "deadline", "", "deadline of the rows that have none: a `TIME`, or a duration such as 2h")
-	s.command.Flags().StringVar(&s.timeZone, "time-zone", "", "`ZONE` of the deadlines that name none, such as Europe/Zurich or +01:00")
-	s.command.Flags().StringVar(&s.firm, "firm", "", "sign only as the firm with this `NAME`")
-	s.command.Flags().BoolVar(&s.waitsUntilFinal, "wait", false, "return only once no row waits for funds or for matching")
 	registerDecimalSeparatorFlag(s.command.Flags(), &s.decimalSeparator)
 	return s.command
 }
@@ -94,37 +82,18 @@ func (s *transferSubmission) submitFile(path string) error {
 	file, err := s.validateFile(c, clientConfig, path)
 	if err == nil && s.isDryRun {
 		err = file.WritePreview(s.command.OutOrStdout())
-		verdict := "The file is valid."
-		if s.warningCount > 0 {
-			verdict = fmt.Sprintf("The file is valid. Warnings: %d, listed above.", s.warningCount)
-		}
-		fmt.Fprintf(s.command.OutOrStdout(), "\n%s Nothing was sent.\n", verdict)
+		fmt.Fprintln(s.command.OutOrStdout(), "\nThe file is valid. Nothing was sent.")
 	} else if err == nil {
 		err = s.settleFile(c, file)
 	}
 	return errors.Join(err, c.Close())
 }
 
-func (s *transferSubmission) parseFileOptions() (options tablefile.Options, err error) {
-	options.DecimalSeparator, err = parseDecimalSeparator(s.decimalSeparator)
-	if err == nil && s.timeZone != "" {
-		options.TimeZone, err = tablefile.ParseTimeZone(s.timeZone)
-	}
-	if err == nil && s.deadline != "" {
-		options.Deadline, err = parseDeadlineIn(s.deadline, options.TimeZone)
-	}
-	return options, err
-}
-
 // validateFile reports a fault in the file before it reports that no node answers.
 func (s *transferSubmission) validateFile(c *client.Client, clientConfig client.Config, path string) (*payment.File, error) {
-	options, err := s.parseFileOptions()
+	decimalSeparator, err := parseDecimalSeparator(s.decimalSeparator)
 	if err != nil {
 		return nil, newUsageError(err)
-	}
-	keys := slices.DeleteFunc(slices.Clone(clientConfig.Keys), func(key client.FirmKey) bool { return s.firm != "" && key.Firm != s.firm })
-	if len(keys) == 0 && s.firm != "" {
-		return nil, newUsageError(fmt.Errorf("the client config has no key for --firm %q", s.firm))
 	}
 	timeout := contactTimeout
 	if s.isDryRun {
@@ -132,14 +101,11 @@ func (s *transferSubmission) validateFile(c *client.Client, clientConfig client.
 	}
 	ctx, cancel := context.WithTimeout(s.command.Context(), timeout)
 	defer cancel()
-	var networkErr error
-	if options.Assets, networkErr = c.ListAssets(ctx); networkErr != nil {
-		options.Assets = devnet.ListAssets(clientConfig.Genesis)
+	assets, networkErr := c.ListAssets(ctx)
+	if networkErr != nil {
+		assets = devnet.ListAssets(clientConfig.Genesis)
 	}
-	file, err := payment.ReadFile(path, options, keys)
-	if _, parseErr := time.ParseDuration(s.deadline); err == nil && parseErr == nil {
-		err = file.CheckRelativeDeadline(options.Deadline)
-	}
+	file, err := payment.ReadFile(path, tablefile.Options{DecimalSeparator: decimalSeparator, Assets: assets}, clientConfig.Keys)
 	if err != nil {
 		return nil, newUsageError(fmt.Errorf("the file was refused, and nothing was sent:\n%w", err))
 	}
@@ -153,15 +119,9 @@ func (s *transferSubmission) validateFile(c *client.Client, clientConfig client.
 		return nil, newUsageError(fmt.Errorf("the file was refused, and nothing was sent:\n%w", err))
 	}
 	warnings := file.ListWarnings()
-	if networkErr == nil && s.isDryRun {
-		var creditWarnings []string
-		creditWarnings, networkErr = file.CheckCreditAccounts(s.command.Context(), c)
-		warnings = append(warnings, creditWarnings...)
-	}
 	if networkErr != nil {
-		warnings = append(warnings, "no node answered, so the accounts were not checked")
+		warnings = append(warnings, "no node answered, so the debit accounts were not checked")
 	}
-	s.warningCount = len(warnings)
 	for _, warning := range warnings {
 		fmt.Fprintf(s.command.ErrOrStderr(), "Warning: %s\n", warning)
 	}
@@ -174,7 +134,6 @@ func (s *transferSubmission) settleFile(c *client.Client, file *payment.File) er
 		return newUsageError(err)
 	}
 	settlement, rowCount := &payment.Settlement{File: file, ReceiptsDirectory: s.receiptsDirectory, ReceiptSetPath: s.receiptSetPath}, len(file.Rows)
-	settlement.WaitsUntilFinal = s.waitsUntilFinal
 	stopProgress := trackProgress(s.command.ErrOrStderr(), "Answered", rowCount, settlement.ResultCount.Load)
 	err = settlement.Run(s.command.Context(), c)
 	stopProgress()
@@ -187,18 +146,8 @@ func (s *transferSubmission) settleFile(c *client.Client, file *payment.File) er
 	if unknownCount := settlement.CountStatus(client.StatusUnknown); unknownCount > 0 {
 		return fmt.Errorf("the outcome of %d rows is unknown, and they may still settle; run the same file again, which pays nothing twice", unknownCount)
 	}
-	openCount := settlement.CountOpenRows()
-	var openErr error
-	if openCount > 0 {
-		openErr = fmt.Errorf("%d of %d rows wait, and may settle until their deadline; run the same file again, or with --wait, for their outcomes", openCount, rowCount)
-	}
-	if failedCount := rowCount - settlement.CountSettledRows() - openCount; failedCount > 0 {
-		return errors.Join(fmt.Errorf("%d of %d rows did not settle; a new reference makes a new payment, so give one only to a row whose reference has not paid",
-			failedCount, rowCount), openErr)
-	}
-	if openErr != nil {
-		fmt.Fprintf(s.command.OutOrStdout(), "%v.\n", openErr)
-		return &exitError{code: exitOpen}
+	if unsettledCount := rowCount - settlement.CountStatus(client.StatusSettled); unsettledCount > 0 {
+		return fmt.Errorf("%d of %d rows did not settle; a new reference makes a new payment, so give one only to a row whose reference has not paid", unsettledCount, rowCount)
 	}
 	return nil
 }

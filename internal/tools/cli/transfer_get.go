@@ -14,11 +14,11 @@ import (
 
 // transferLookup is one run of transfer get.
 type transferLookup struct {
-	clientFlags             *clientFlags
-	firm, reference         string
-	position                positionFlag
-	receiptPath             string
-	isJSON, waitsUntilFinal bool
+	clientFlags     *clientFlags
+	firm, reference string
+	position        positionFlag
+	receiptPath     string
+	isJSON          bool
 }
 
 func newTransferGetCommand() *cobra.Command {
@@ -26,7 +26,7 @@ func newTransferGetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "get {--firm NAME --reference TEXT | --position HEIGHT:INDEX}",
 		Short: "Fetch and verify the receipt of a transfer",
-		Long:  "The reference of a posted group gives its rows once it has ended. --receipt and --json give the first row.",
+		Long:  "The reference of a posted group gives its rows once it has settled or been withdrawn. --receipt and --json give the first row.",
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return l.printTransfer(command) },
 	}
@@ -36,7 +36,6 @@ func newTransferGetCommand() *cobra.Command {
 	command.Flags().Var(&l.position, "position", "position of the transfer")
 	addFileFlag(command, &l.receiptPath, "receipt", "json", "write the receipt to this `FILE`")
 	command.Flags().BoolVar(&l.isJSON, "json", false, "print the result as zuvaro verify --json does")
-	command.Flags().BoolVar(&l.waitsUntilFinal, "wait", false, "wait for the final outcome of a row that waits for funds, or of a posted group")
 	command.MarkFlagsRequiredTogether("firm", "reference")
 	command.MarkFlagsOneRequired("reference", "position")
 	command.MarkFlagsMutuallyExclusive("reference", "position")
@@ -55,19 +54,13 @@ func (l *transferLookup) printTransfer(command *cobra.Command) error {
 	} else {
 		result, err = c.GetTransferAt(command.Context(), l.position.Position)
 	}
-	if err == nil && l.waitsUntilFinal {
-		var results []client.Result
-		if results, err = c.WaitUntilFinal(command.Context(), result); err == nil {
-			result, err = results[0], results[0].Err
-		}
-	}
 	if err != nil {
 		return err
 	}
 	if err := printReceipt(command, c, &result, l.receiptPath, l.isJSON); err != nil || l.isJSON || l.position.Height != 0 {
 		return err
 	}
-	if result.IsInterim() && result.GetOutcome().Kind == types.ActionOutcome {
+	if result.GetOutcome().Status.IsInterim() {
 		return l.printPostedGroup(command, c)
 	}
 	return printFurtherRows(command, c, &result)
@@ -93,7 +86,7 @@ func printReceipt(command *cobra.Command, c *client.Client, result *client.Resul
 
 // printPostedGroup prints the present state of the group, which has no outcome if the group has expired.
 func (l *transferLookup) printPostedGroup(command *cobra.Command, c *client.Client) error {
-	response, err := c.ListGroups(command.Context(), &zuvarov1.ListGroupsRequest{IncludeEnded: true, Reference: l.reference})
+	response, err := c.ListGroups(command.Context(), &zuvarov1.ListGroupsRequest{IncludeEnded: true})
 	if err != nil {
 		return fmt.Errorf("read the state of the posted group: %w", err)
 	}
@@ -108,7 +101,7 @@ func (l *transferLookup) printPostedGroup(command *cobra.Command, c *client.Clie
 // printFurtherRows prints the other rows of a posted group, which share the reference of first.
 func printFurtherRows(command *cobra.Command, c *client.Client, first *client.Result) error {
 	outcome := first.GetOutcome()
-	for row := uint32(1); outcome.Kind == types.TransferOutcome && outcome.GroupIndex == 0 && row < uint32(outcome.GroupSize); row++ {
+	for row := uint32(1); outcome.GroupIndex == 0 && row < uint32(outcome.GroupSize); row++ {
 		result, err := c.GetTransferAt(command.Context(), types.Position{Height: first.Height, Index: first.Index + row})
 		// Each row of a co-signed group has its own reference, and may be another firm's to read.
 		if err != nil {

@@ -209,19 +209,3 @@ func TestSuccessorLetsNoKeyPayMoreThanBefore(t *testing.T) {
 		}
 	}
 }
-
-func TestSuccessorLiftsNoDebitLimitAndReportsWaitingRows(t *testing.T) {
-	fixture := chaintest.NewFixture(chaintest.Options{})
-	state, signer := fixture.NewState(), chaintest.GetSigners(0)[0]
-	limited := types.FirmKey{PublicKey: chaintest.GetKey(50).GetPublicKey(), Roles: types.RoleSubmit | types.RoleApprove | types.RoleRead}
-	chaintest.CommitBatches(state, fixture.SignAction(signer, 0, "a", &action.SetKeys{Keys: []types.FirmKey{limited}}),
-		fixture.SignAction(signer, 0, "b", &action.SetDebitLimit{Key: limited.PublicKey, Asset: chaintest.USD, PeriodMs: action.MinLimitPeriodMs}),
-		fixture.SignBody(types.BatchBody{
-			Kind: types.TransferBatch, Conditions: types.Conditions{Deadline: types.MaxExactInteger, WaitsForFunds: true},
-			Transfers: []types.Transfer{chaintest.NewTransfer(0, 1, types.MaxAmount, "c")},
-		}, signer))
-	charter, notes, err := ExportSuccessor(state.CaptureSnapshot(), SuccessorOptions{Name: "second", Founders: []string{"firm00"}}, new(bytes.Buffer))
-	if limited.Roles = types.RoleRead; err != nil || len(notes) != 2 || !slices.Contains(charter.Predecessor.Firms[0].Keys, limited) {
-		t.Fatalf("the export gives the charter %+v, the notes %q and the error %v", charter, notes, err)
-	}
-}

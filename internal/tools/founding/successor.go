@@ -37,9 +37,6 @@ func ExportSuccessor(snapshot *chain.Snapshot, options SuccessorOptions, account
 	}
 	for index := range directory.Firms {
 		firm, firmNotes := inheritFirm(&directory.Firms[index], options, view.Context.ParentTime)
-		if rowCount := snapshot.GetWaitingRowCount(types.FirmID(index)); rowCount > 0 {
-			firmNotes = append(firmNotes, fmt.Sprintf("%d waiting rows of firm %s are dropped unsettled, and their references stay used", rowCount, firm.Name))
-		}
 		predecessor.Firms, notes = append(predecessor.Firms, firm), append(notes, firmNotes...)
 	}
 	for _, name := range slices.Sorted(maps.Keys(options.Forfeitures)) {
@@ -60,8 +57,7 @@ func ExportSuccessor(snapshot *chain.Snapshot, options SuccessorOptions, account
 
 // inheritFirm returns firm as a genesis firm. A genesis cannot suspend or remove a firm or freeze a bond, so
 // such a firm has no keys unless it is a founder; governance can give it one again. Nor can it hold an approval
-// threshold, so a firm that had one loses the submit role, with which one key could pay any amount. Likewise a key
-// with a debit limit loses the roles that debit.
+// threshold, so a firm that had one loses the submit role, with which one key could pay any amount.
 func inheritFirm(firm *ledger.Firm, options SuccessorOptions, now types.Time) (inherited types.GenesisFirm, notes []string) {
 	inherited = types.GenesisFirm{Name: firm.Name, Bond: firm.Bond}
 	if file := options.ReferenceFiles[firm.ID]; file != nil {
@@ -76,10 +72,6 @@ func inheritFirm(firm *ledger.Firm, options SuccessorOptions, now types.Time) (i
 		if key.Roles&types.RoleFollow != 0 {
 			notes = append(notes, fmt.Sprintf("firm %s must grant key %s the follow role again", firm.Name, key.PublicKey))
 		}
-		if firm.IsLimited(key.PublicKey) {
-			key.Roles &^= types.RoleSubmit | types.RoleApprove
-			notes = append(notes, fmt.Sprintf("firm %s must set the debit limits of key %s, and then grant its roles again", firm.Name, key.PublicKey))
-		}
 		if key.Roles &= keptRoles; key.Roles != 0 {
 			inherited.Keys = append(inherited.Keys, key)
 		}
@@ -93,7 +85,7 @@ func inheritFirm(firm *ledger.Firm, options SuccessorOptions, now types.Time) (i
 		inherited.Keys = nil
 		notes = append(notes, fmt.Sprintf("firm %s was suspended, was removed or had a frozen bond, so it has no key until a proposal gives it one", firm.Name))
 	}
-	if slices.ContainsFunc(slices.Collect(firm.GetGroups(0)), func(group *ledger.PendingGroup) bool { return group.GetState(now).IsOpen() }) {
+	if slices.ContainsFunc(firm.Groups, func(group *ledger.PendingGroup) bool { return group.GetState(now) == ledger.GroupPending }) {
 		notes = append(notes, fmt.Sprintf("the pending groups of firm %s are dropped", firm.Name))
 	}
 	return inherited, notes

@@ -7,9 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"slices"
-	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
@@ -27,8 +25,6 @@ type File struct {
 	owners map[types.AccountID]string
 	// firms are the firms that can sign. The first signs for a debit account that does not exist.
 	firms []string
-	// posters has the firm that posts each matched trade, by its group label.
-	posters map[string]string
 }
 
 // ReadFile reads and validates a payment file, to be signed with keys.
@@ -66,36 +62,8 @@ func (f *File) FindOwners(ctx context.Context, c *client.Client) error {
 	return nil
 }
 
-// CheckCreditAccounts asks the ledger about the credit accounts, and names the rows whose account does not exist.
-func (f *File) CheckCreditAccounts(ctx context.Context, c *client.Client) (warnings []string, err error) {
-	ids := make([]types.AccountID, len(f.Rows))
-	for index := range f.Rows {
-		ids[index] = f.Rows[index].Credit
-	}
-	unknownIDs, err := c.FindUnknownAccounts(ctx, ids)
-	if err != nil {
-		return nil, fmt.Errorf("check the credit accounts: %w", err)
-	}
-	rowCount := 0
-	for index := range f.Rows {
-		row := &f.Rows[index]
-		if _, isUnknown := slices.BinarySearch(unknownIDs, row.Credit); isUnknown {
-			if rowCount++; rowCount <= maxListedRows {
-				warnings = append(warnings, fmt.Sprintf("line %d: credit_account %d does not exist or is closed, so the row cannot settle", row.Line, row.Credit))
-			}
-		}
-	}
-	if rowCount > maxListedRows {
-		warnings = append(warnings, fmt.Sprintf("%d more rows have a credit_account that does not exist or is closed", rowCount-maxListedRows))
-	}
-	return warnings, nil
-}
-
-func (f *File) getSigner(row *tablefile.TransferRow) string {
-	if row.IsMatched {
-		return f.posters[row.Group]
-	}
-	if owner, isKnown := f.owners[row.Debit]; isKnown {
+func (f *File) getSigner(debit types.AccountID) string {
+	if owner, isKnown := f.owners[debit]; isKnown {
 		return owner
 	}
 	return f.firms[0]
@@ -104,13 +72,10 @@ func (f *File) getSigner(row *tablefile.TransferRow) string {
 // CheckSigners refuses a row whose owner's key is missing, and a reference that one firm would sign twice.
 // Before FindOwners, all rows count as one firm's.
 func (f *File) CheckSigners() error {
-	if err := f.selectPosters(); err != nil {
-		return tablefile.AddPath(f.Path, err)
-	}
 	for index := range f.Rows {
-		if row := &f.Rows[index]; !slices.Contains(f.firms, f.getSigner(row)) {
+		if row := &f.Rows[index]; !slices.Contains(f.firms, f.getSigner(row.Debit)) {
 			return tablefile.AddPath(f.Path, &tablefile.LineError{Line: row.Line, Cause: fmt.Errorf(
-				"debit_account %d belongs to %s, whose key is not in the client config", row.Debit, f.getSigner(row))})
+				"debit_account %d belongs to %s, whose key is not in the client config", row.Debit, f.getSigner(row.Debit))})
 		}
 	}
 	return tablefile.AddPath(f.Path, tablefile.CheckRepeatedReferences(f.Rows, f.getSigner))
@@ -125,28 +90,9 @@ func (f *File) ListWarnings() []string {
 	if index := slices.IndexFunc(f.Rows, func(row tablefile.TransferRow) bool { return !slices.Contains(f.declaredAssets, row.Asset) }); index >= 0 {
 		warnings = append(warnings, fmt.Sprintf("line %d: the ledger has no asset %s, so its rows cannot settle", f.Rows[index].Line, f.Rows[index].Asset.GetCode()))
 	}
-	if index := slices.IndexFunc(f.Rows, func(row tablefile.TransferRow) bool { return f.owners[row.Debit] == "" && !row.IsMatched }); f.owners != nil && index >= 0 {
+	if index := slices.IndexFunc(f.Rows, func(row tablefile.TransferRow) bool { return f.owners[row.Debit] == "" }); f.owners != nil && index >= 0 {
 		warnings = append(warnings, fmt.Sprintf("line %d: debit_account %d does not exist or is another firm's, so its rows cannot settle",
 			f.Rows[index].Line, f.Rows[index].Debit))
 	}
-	now := types.NewTime(time.Now())
-	if index := slices.IndexFunc(f.Rows, func(row tablefile.TransferRow) bool { return row.Deadline != 0 && row.Deadline <= now }); index >= 0 {
-		warnings = append(warnings, fmt.Sprintf("line %d: the deadline %s has passed, so the row can only show an earlier outcome",
-			f.Rows[index].Line, formatDeadline(f.Rows[index].Deadline)))
-	}
 	return warnings
-}
-
-// splitGroups iterates over the groups and the single rows, each with the index of its first row.
-func (f *File) splitGroups() iter.Seq2[int, []tablefile.TransferRow] {
-	return func(yield func(int, []tablefile.TransferRow) bool) {
-		for first, end := 0, 1; first < len(f.Rows); end++ {
-			if end == len(f.Rows) || !f.Rows[end].ContinuesGroup {
-				if !yield(first, f.Rows[first:end]) {
-					return
-				}
-				first = end
-			}
-		}
-	}
 }

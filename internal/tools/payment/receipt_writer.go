@@ -1,7 +1,6 @@
 package payment
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,7 +10,6 @@ import (
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
@@ -27,9 +25,9 @@ type receiptWriter struct {
 	// directory gets one file for each receipt, and setPath gets set at the end. Either may be "".
 	directory, setPath string
 	set                verify.ReceiptSetBuilder
-	// slots has one unit for each row without a result, and for each repeat in queue: a repeat has a proof
+	// slots has one element for each row without a result, and for each repeat in queue: a repeat has a proof
 	// of its own, of 800 bytes. Other results share the proof of their batch, and delay no payment.
-	slots *semaphore.Weighted
+	slots chan struct{}
 	// queue has room for every row, so it never blocks a callback of the client.
 	queue   chan client.Result
 	workers errgroup.Group
@@ -40,23 +38,17 @@ func startReceiptWriter(directory, setPath string, rowCount, slotCount int) *rec
 	if directory == "" && setPath == "" {
 		return nil
 	}
-	w := &receiptWriter{directory: directory, setPath: setPath, slots: semaphore.NewWeighted(int64(slotCount)), queue: make(chan client.Result, rowCount)}
+	w := &receiptWriter{directory: directory, setPath: setPath, slots: make(chan struct{}, slotCount), queue: make(chan client.Result, rowCount)}
 	for range min(runtime.GOMAXPROCS(0), maxReceiptWorkers) {
 		w.workers.Go(w.drainQueue)
 	}
 	return w
 }
 
-// reserveSlots blocks until rowCount more rows may be submitted.
-func (w *receiptWriter) reserveSlots(rowCount int) {
+// reserveSlot blocks until one more row may be submitted.
+func (w *receiptWriter) reserveSlot() {
 	if w != nil {
-		_ = w.slots.Acquire(context.Background(), int64(rowCount)) // That context never ends.
-	}
-}
-
-func (w *receiptWriter) releaseSlots(rowCount int) {
-	if w != nil {
-		w.slots.Release(int64(rowCount))
+		w.slots <- struct{}{}
 	}
 }
 
@@ -66,7 +58,7 @@ func (w *receiptWriter) enqueueResult(result client.Result) {
 		return
 	}
 	if w.queue <- result; !result.IsRepeat {
-		w.releaseSlots(1)
+		<-w.slots
 	}
 }
 
@@ -104,7 +96,7 @@ func (w *receiptWriter) drainQueue() (err error) {
 			err = w.writeReceipt(&result)
 		}
 		if result.IsRepeat {
-			w.releaseSlots(1)
+			<-w.slots
 		}
 	}
 	return err

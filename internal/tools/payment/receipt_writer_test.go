@@ -4,8 +4,6 @@ import (
 	"os"
 	"testing"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 )
 
@@ -14,7 +12,7 @@ func TestRowWithoutReceiptReleasesItsSlotAndWritesNoFile(t *testing.T) {
 	directory := t.TempDir()
 	writer := startReceiptWriter(directory, "", rowCount, slotCount)
 	for index := range rowCount {
-		writer.reserveSlots(1)
+		writer.reserveSlot()
 		writer.enqueueResult(client.Result{Status: client.StatusUnknown, IsRepeat: index%2 == 0})
 	}
 	err := writer.waitForFiles()
@@ -24,12 +22,12 @@ func TestRowWithoutReceiptReleasesItsSlotAndWritesNoFile(t *testing.T) {
 }
 
 func TestOnlyAnUnwrittenRepeatKeepsItsSlot(t *testing.T) {
-	writer := &receiptWriter{slots: semaphore.NewWeighted(3), queue: make(chan client.Result, 3)} // It has no workers.
+	writer := &receiptWriter{slots: make(chan struct{}, 3), queue: make(chan client.Result, 3)} // It has no workers.
 	for _, isRepeat := range []bool{false, true, false} {
-		writer.reserveSlots(1)
+		writer.reserveSlot()
 		writer.enqueueResult(client.Result{IsRepeat: isRepeat})
 	}
-	if writer.slots.TryAcquire(3) || !writer.slots.TryAcquire(2) {
-		t.Error("expected exactly 1 of 3 slots in use")
+	if len(writer.slots) != 1 {
+		t.Errorf("%d slots are in use, expected 1", len(writer.slots))
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
-	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -35,10 +35,10 @@ func (f *File) WritePreview(output io.Writer) error {
 		f.Layout.HeaderLine, separator, decimals, len(f.Rows), groupCount)
 
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "ROW\tDEBIT\tCREDIT\tAMOUNT\tASSET\tREFERENCE\tGROUP\tCONDITIONS")
+	fmt.Fprintln(table, "ROW\tDEBIT\tCREDIT\tAMOUNT\tASSET\tREFERENCE\tGROUP")
 	for index, row := range f.Rows[:min(len(f.Rows), maxListedRows)] {
-		fmt.Fprintf(table, "%d\t%d\t%d\t%s\t%s\t%s\t%s\t%s\n", index+1, row.Debit, row.Credit, row.Asset.FormatAmount(row.Amount),
-			row.Asset.GetCode(), row.Reference, strings.Trim(strconv.Quote(row.Group), `"`), describeConditions(&row))
+		fmt.Fprintf(table, "%d\t%d\t%d\t%s\t%s\t%s\t%s\n", index+1, row.Debit, row.Credit, row.Asset.FormatAmount(row.Amount),
+			row.Asset.GetCode(), row.Reference, strings.Trim(strconv.Quote(row.Group), `"`))
 	}
 	if len(f.Rows) > maxListedRows {
 		fmt.Fprintf(table, "(%d more rows)\n", len(f.Rows)-maxListedRows)
@@ -46,21 +46,6 @@ func (f *File) WritePreview(output io.Writer) error {
 	fmt.Fprintln(table, "\nASSET\tROWS\tTOTAL")
 	f.writeTotals(table, func(index int) string { return f.Rows[index].Asset.GetCode() })
 	return table.Flush()
-}
-
-func formatDeadline(deadline types.Time) string { return deadline.ToTime().Format(time.RFC3339) }
-
-func describeConditions(row *tablefile.TransferRow) string {
-	var parts []string
-	for _, condition := range []struct {
-		isSet bool
-		text  string
-	}{{row.Deadline != 0, "until " + formatDeadline(row.Deadline)}, {row.WaitsForFunds, "waits for funds"}, {row.IsNet, "net"}, {row.IsMatched, "match"}} {
-		if condition.isSet {
-			parts = append(parts, condition.text)
-		}
-	}
-	return strings.Join(parts, ", ")
 }
 
 // writeTotals writes one line with row count and sum for each label. Rows with one label have one asset.
@@ -101,7 +86,7 @@ func (s *Settlement) WriteSummary(output io.Writer) error {
 		if result.isRepeat {
 			repeatCount++
 		}
-		if result.isSettled() {
+		if result.getStatus() == client.StatusSettled {
 			continue
 		}
 		if unsettledCount++; unsettledCount <= maxListedRows {
@@ -110,7 +95,7 @@ func (s *Settlement) WriteSummary(output io.Writer) error {
 		}
 	}
 	if unsettledCount > maxListedRows {
-		fmt.Fprintf(table, "(%d more rows have not settled; --out lists all)\n", unsettledCount-maxListedRows)
+		fmt.Fprintf(table, "(%d more rows did not settle; --out lists all)\n", unsettledCount-maxListedRows)
 	}
 	if repeatCount > 0 {
 		fmt.Fprintf(table, "%d of %d rows were executed by an earlier submission. They show that outcome, and nothing was paid again.\n",

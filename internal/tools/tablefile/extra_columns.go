@@ -18,7 +18,6 @@ var (
 		`cancel|approv|authori[sz]|recurr|frequen|install?ment|condition|revers|withhold|discount|currency|\b(time|day|when|due|pay|payon|payat|settle|settlement|` +
 		`notbefore|before|after|until|delay|offset|release|hold|held|skip|ignore|exclude|void|status|state|paid|draft|test|dry|action|direction|sign|side|` +
 		`priority|urgent|repeat|times|count|quantity|qty|multiplier|scale|unit|units|fx|rate|fees?|charges?|ccy|depends|requires)\b`)
-	conditionNamePattern = regexp.MustCompile(`\b(net|netted|waits?|waiting|queued?|matched)\b`)
 	// instructionCellPattern matches a date or a flag, whatever the language of the column's name.
 	instructionCellPattern = regexp.MustCompile(`(?i)^(\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.](\d\d|\d{4})|\d\d?[- ]\pL{3,9}[- ]\d{2,4})([ T].*)?$|` +
 		`^(yes|no|true|false|ja|nein|oui|non|hold|cancell?ed)$`)
@@ -38,8 +37,8 @@ func splitWords(name string) string {
 
 // extraColumn is a column of a payment file that is neither read nor a memo.
 type extraColumn struct {
-	cellIndex                           int
-	isGroup, isInstruction, isCondition bool
+	cellIndex              int
+	isGroup, isInstruction bool
 }
 
 // extraColumnChecker refuses a cell that would change a payment if it were not ignored. It reports each column once.
@@ -55,7 +54,7 @@ func (c *extraColumnChecker) classifyColumns(table *tableReader) {
 		isGroup := groupNamePattern.MatchString(words)
 		isMemo := strings.Contains(words, "memo") || (!isGroup && memoNamePattern.MatchString(words))
 		if !isMemo && !slices.Contains(table.cellIndexes, cellIndex) {
-			c.columns = append(c.columns, extraColumn{cellIndex, isGroup, instructionNamePattern.MatchString(words), conditionNamePattern.MatchString(words)})
+			c.columns = append(c.columns, extraColumn{cellIndex, isGroup, instructionNamePattern.MatchString(words)})
 		}
 	}
 }
@@ -69,13 +68,10 @@ func (c *extraColumnChecker) checkRow(table *tableReader) error {
 		switch cell := table.current.getCell(column.cellIndex); {
 		case cell == "" || strings.EqualFold(cell, table.getCell(assetColumn)):
 			continue
-		case column.isCondition && flagValues[strings.ToLower(cell)]:
-			cause = "may ask for netting, waiting or matching; rename it to net_group, wait_for_funds or match if it does"
 		case column.isGroup:
 			cause = "may mark rows that must settle all or none; rename it to group if it does"
 		case column.isInstruction || instructionCellPattern.MatchString(cell):
-			cause = "may say how or when to pay, but every row would be paid now and as it stands; remove the rows that must not be, " +
-				"or rename it to deadline if it is the latest time to settle"
+			cause = "may say how or when to pay, but every row would be paid now and as it stands; remove the rows that must not be"
 		default:
 			continue
 		}

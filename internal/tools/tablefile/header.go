@@ -79,7 +79,7 @@ func matchHeader(cells []string, columns []column) header {
 	matched := header{cellIndexes: slices.Repeat([]int{-1}, len(columns))}
 	for cellIndex, cell := range cells {
 		name := normalizeColumnName(cell)
-		index := slices.IndexFunc(columns, func(c column) bool { return normalizeColumnName(c.name) == name || (name != "" && c.alias == name) })
+		index := slices.IndexFunc(columns, func(c column) bool { return normalizeColumnName(c.name) == name })
 		switch {
 		case index < 0 && name != "":
 			matched.ignoredColumns = append(matched.ignoredColumns, strings.TrimSpace(cell))

@@ -11,7 +11,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -51,9 +50,6 @@ type Options struct {
 	DecimalSeparator byte
 	// Assets are the declared assets. Any other has DefaultDecimals decimal places.
 	Assets []types.Asset
-	// TimeZone, if set, is that of a deadline which names none. Deadline, if set, is that of a row which has none.
-	TimeZone *time.Location
-	Deadline types.Time
 }
 
 // Layout reports how a file was read.
@@ -67,9 +63,7 @@ type Layout struct {
 
 // column describes one column of a file format.
 type column struct {
-	name string
-	// alias, if set, is another name of the column.
-	alias      string
+	name       string
 	isOptional bool
 	// mayBeEmpty marks a required column whose cells may be empty.
 	mayBeEmpty bool

@@ -103,10 +103,10 @@ func (r *referenceReader) checkRounding() error {
 }
 
 // CheckRepeatedReferences refuses a row that the ledger would take for a duplicate of another row of its firm.
-func CheckRepeatedReferences(rows []TransferRow, getFirm func(*TransferRow) string) error {
+func CheckRepeatedReferences(rows []TransferRow, getFirm func(types.AccountID) string) error {
 	type identity struct{ firm, reference string }
-	err := findRepeatedKeys(rows, func(row *TransferRow) identity { return identity{getFirm(row), row.Reference} }, func(row, first *TransferRow) error {
-		return fmt.Errorf("reference %q is repeated from line %d; each transfer of %s needs its own reference", row.Reference, first.Line, getFirm(row))
+	err := findRepeatedKeys(rows, func(row *TransferRow) identity { return identity{getFirm(row.Debit), row.Reference} }, func(row, first *TransferRow) error {
+		return fmt.Errorf("reference %q is repeated from line %d; each transfer of %s needs its own reference", row.Reference, first.Line, getFirm(row.Debit))
 	})
 	if err != nil {
 		return err
@@ -124,9 +124,6 @@ func findRepeatedKeys[K comparable](rows []TransferRow, getKey func(*TransferRow
 	firstIndexes := make(map[K]int, len(rows))
 	var errs []error
 	for index := 0; index < len(rows) && len(errs) < maxReportedErrors; index++ {
-		if rows[index].IsMatched && rows[index].ContinuesGroup {
-			continue // The legs of a trade share one reference.
-		}
 		key := getKey(&rows[index])
 		if first, isUsed := firstIndexes[key]; isUsed {
 			errs = append(errs, &LineError{rows[index].Line, describeRepeat(&rows[index], &rows[first])})

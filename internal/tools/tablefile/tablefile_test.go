@@ -82,7 +82,7 @@ func TestAmountsAreExact(t *testing.T) {
 		{"1,234", "KWD", ',', 1234},
 	}
 	for _, test := range tests {
-		options := Options{DecimalSeparator: test.decimalSeparator, Assets: testOptions.Assets}
+		options := Options{test.decimalSeparator, testOptions.Assets}
 		actual, err := readTransfers(fmt.Sprintf("%s1,2,%q,%s,a", paymentHeader, test.amount, test.asset), options)
 		if err != nil || actual[0].Amount != test.expected {
 			t.Errorf("%s %s: transfers = %v, error = %v, expected %d", test.amount, test.asset, actual, err, test.expected)
@@ -142,7 +142,7 @@ func TestReferencesAreUniqueWithinAFirm(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	err = CheckRepeatedReferences(rows, func(row *TransferRow) string { return fmt.Sprint("firm", row.Debit%2) })
+	err = CheckRepeatedReferences(rows, func(id types.AccountID) string { return fmt.Sprint("firm", id%2) })
 	expectRefusal(t, err, 4, "repeated from line 2")
 }
 

@@ -31,10 +31,6 @@ const (
 	referenceColumn
 	groupColumn
 	offsetColumn
-	deadlineColumn
-	waitColumn
-	netColumn
-	matchColumn
 )
 
 var transferColumns = []column{
@@ -45,23 +41,16 @@ var transferColumns = []column{
 	referenceColumn: {name: "reference"},
 	groupColumn:     {name: "group", isOptional: true},
 	offsetColumn:    {name: "offset_ms", isOptional: true},
-	deadlineColumn:  {name: "deadline", isOptional: true},
-	waitColumn:      {name: "wait_for_funds", alias: "wait", isOptional: true},
-	netColumn:       {name: "net_group", alias: "netting", isOptional: true},
-	matchColumn:     {name: "match", alias: "matching", isOptional: true},
 }
 
 // TransferRow is one data row of a payment file or a workload.
 type TransferRow struct {
 	types.Transfer
-	types.Conditions
 	Line int
 	// Group is the label of the row's atomic group, or "".
 	Group string
 	// ContinuesGroup marks a row that is in one atomic group with the row before it.
 	ContinuesGroup bool
-	// IsMatched marks a leg of a trade that settles once the other firms have posted the same legs and reference.
-	IsMatched bool
 	// Offset is the row's scheduled time, from the start of the run.
 	Offset time.Duration
 }
@@ -69,19 +58,13 @@ type TransferRow struct {
 // ScanTransfers calls handleRow for each valid row. If it returns an error, the file is refused as a whole.
 func ScanTransfers(input io.Reader, options Options, handleRow func(TransferRow) error) (Layout, error) {
 	assets := newAssetTable(options.Assets)
-	var first TransferRow
-	groupSize := 0
-	conditions := conditionReader{timeZone: options.TimeZone, defaultDeadline: options.Deadline}
+	previousGroup, groupSize := "", 0
 	var extraColumns extraColumnChecker
 	var references referenceReader
 	layout, err := readTable(input, transferColumns, options, func(table *tableReader) error {
-		row := TransferRow{Line: table.current.line, Group: table.getCell(groupColumn), Conditions: conditions.parseConditions(table)}
-		row.Reference = references.parseReference(table)
-		if row.IsMatched = table.parseFlag(matchColumn); row.IsMatched && row.Group == "" {
-			row.Group = row.Reference
-		}
-		if row.ContinuesGroup = row.Group != "" && row.Group == first.Group; !row.ContinuesGroup {
-			first, groupSize = row, 0
+		row := TransferRow{Line: table.current.line, Group: table.getCell(groupColumn)}
+		if row.ContinuesGroup = row.Group != "" && row.Group == previousGroup; !row.ContinuesGroup {
+			previousGroup, groupSize = row.Group, 0
 		}
 		if groupSize++; groupSize == types.MaxGroupTransfers+1 {
 			return fmt.Errorf("group %.80q has more than %d rows", row.Group, types.MaxGroupTransfers)
@@ -98,6 +81,7 @@ func ScanTransfers(input io.Reader, options Options, handleRow func(TransferRow)
 		if row.Amount = types.Amount(table.parseQuantity(int(row.Asset.GetDecimals()))); row.Amount == 0 {
 			table.recordCellError(amountColumn, errors.New("is zero; delete the row"))
 		}
+		row.Reference = references.parseReference(table)
 		if text := table.getCell(offsetColumn); text != "" {
 			var err error
 			row.Offset, err = ParseOffset(text)
@@ -106,7 +90,7 @@ func ScanTransfers(input io.Reader, options Options, handleRow func(TransferRow)
 		if table.rowError != nil {
 			return table.rowError
 		}
-		if err := cmp.Or(row.Transfer.Validate(), checkConditions(&row, &first)); err != nil {
+		if err := row.Validate(); err != nil {
 			return err
 		}
 		return handleRow(row)
@@ -171,8 +155,7 @@ func (s groupStarts) addGroup(row *TransferRow) error {
 func checkGroupSizes(rows []TransferRow) error {
 	var errs []error
 	for index := 0; index < len(rows) && len(rows) > 1 && len(errs) < maxReportedErrors; index++ {
-		if row := &rows[index]; row.Group != "" && !row.ContinuesGroup && (!row.IsMatched || row.Group != row.Reference) &&
-			(index+1 == len(rows) || !rows[index+1].ContinuesGroup) {
+		if row := &rows[index]; row.Group != "" && !row.ContinuesGroup && (index+1 == len(rows) || !rows[index+1].ContinuesGroup) {
 			errs = append(errs, &LineError{row.Line, fmt.Errorf(
 				"group %.80q has only one row; repeat the label on every row of the group, or remove it from a payment that stands alone", row.Group)})
 		}

@@ -728,12 +728,8 @@ func (x *Tally) GetEligiblePower() uint64 {
 type ListGroupsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Selects one group, in hexadecimal; empty selects all.
-	Id           string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	IncludeEnded bool   `protobuf:"varint,2,opt,name=include_ended,json=includeEnded,proto3" json:"include_ended,omitempty"`
-	// Selects the groups that were posted with this reference; empty selects all.
-	Reference string `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
-	// The next_cursor of the previous page.
-	Cursor        uint64 `protobuf:"varint,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	IncludeEnded  bool   `protobuf:"varint,2,opt,name=include_ended,json=includeEnded,proto3" json:"include_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -782,26 +778,10 @@ func (x *ListGroupsRequest) GetIncludeEnded() bool {
 	return false
 }
 
-func (x *ListGroupsRequest) GetReference() string {
-	if x != nil {
-		return x.Reference
-	}
-	return ""
-}
-
-func (x *ListGroupsRequest) GetCursor() uint64 {
-	if x != nil {
-		return x.Cursor
-	}
-	return 0
-}
-
 type ListGroupsResponse struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Groups []*PostedGroup         `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
-	// Not 0 if more groups may follow. A page ends once it has 10,000 rows.
-	NextCursor    uint64 `protobuf:"varint,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Groups        []*PostedGroup         `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -850,35 +830,21 @@ func (x *ListGroupsResponse) GetGroups() []*PostedGroup {
 	return nil
 }
 
-func (x *ListGroupsResponse) GetNextCursor() uint64 {
-	if x != nil {
-		return x.NextCursor
-	}
-	return 0
-}
-
 type PostedGroup struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Poster    string                 `protobuf:"bytes,2,opt,name=poster,proto3" json:"poster,omitempty"`
 	Reference string                 `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
-	// "pending" (for an approval), "waiting" (for funds), "settled", "withdrawn", "expired" or "failed".
+	// "pending", "settled", "withdrawn" or "expired".
 	State      string       `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	DeadlineMs uint64       `protobuf:"varint,5,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	Rows       []*PostedRow `protobuf:"bytes,6,rep,name=rows,proto3" json:"rows,omitempty"`
 	// The firms whose approval a pending group lacks.
 	MissingFirms []string `protobuf:"bytes,7,rep,name=missing_firms,json=missingFirms,proto3" json:"missing_firms,omitempty"`
-	// The action that ended the group, which the outcomes of its rows follow; without such an action, its first row.
+	// The action that settled or withdrew the group. The outcomes of its rows follow it.
 	EndPosition   *Position `protobuf:"bytes,8,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
-	WaitsForFunds bool      `protobuf:"varint,9,opt,name=waits_for_funds,json=waitsForFunds,proto3" json:"waits_for_funds,omitempty"`
-	IsNet         bool      `protobuf:"varint,10,opt,name=is_net,json=isNet,proto3" json:"is_net,omitempty"`
-	// The post has the format of release 0.2.0, and matches no other.
-	IsLegacy bool `protobuf:"varint,11,opt,name=is_legacy,json=isLegacy,proto3" json:"is_legacy,omitempty"`
-	// The id of the first of the matching posts, and their earliest deadline.
-	TradeId             string `protobuf:"bytes,12,opt,name=trade_id,json=tradeId,proto3" json:"trade_id,omitempty"`
-	EffectiveDeadlineMs uint64 `protobuf:"varint,13,opt,name=effective_deadline_ms,json=effectiveDeadlineMs,proto3" json:"effective_deadline_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PostedGroup) Reset() {
@@ -967,41 +933,6 @@ func (x *PostedGroup) GetEndPosition() *Position {
 	return nil
 }
 
-func (x *PostedGroup) GetWaitsForFunds() bool {
-	if x != nil {
-		return x.WaitsForFunds
-	}
-	return false
-}
-
-func (x *PostedGroup) GetIsNet() bool {
-	if x != nil {
-		return x.IsNet
-	}
-	return false
-}
-
-func (x *PostedGroup) GetIsLegacy() bool {
-	if x != nil {
-		return x.IsLegacy
-	}
-	return false
-}
-
-func (x *PostedGroup) GetTradeId() string {
-	if x != nil {
-		return x.TradeId
-	}
-	return ""
-}
-
-func (x *PostedGroup) GetEffectiveDeadlineMs() uint64 {
-	if x != nil {
-		return x.EffectiveDeadlineMs
-	}
-	return 0
-}
-
 type PostedRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DebitAccount  uint64                 `protobuf:"varint,1,opt,name=debit_account,json=debitAccount,proto3" json:"debit_account,omitempty"`
@@ -1076,181 +1007,6 @@ func (x *PostedRow) GetDecimals() uint32 {
 		return x.Decimals
 	}
 	return 0
-}
-
-type ListDebitLimitsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Firm          string                 `protobuf:"bytes,1,opt,name=firm,proto3" json:"firm,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListDebitLimitsRequest) Reset() {
-	*x = ListDebitLimitsRequest{}
-	mi := &file_zuvaro_v1_governance_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListDebitLimitsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListDebitLimitsRequest) ProtoMessage() {}
-
-func (x *ListDebitLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_governance_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListDebitLimitsRequest.ProtoReflect.Descriptor instead.
-func (*ListDebitLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_governance_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *ListDebitLimitsRequest) GetFirm() string {
-	if x != nil {
-		return x.Firm
-	}
-	return ""
-}
-
-type ListDebitLimitsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Limits        []*DebitLimit          `protobuf:"bytes,2,rep,name=limits,proto3" json:"limits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListDebitLimitsResponse) Reset() {
-	*x = ListDebitLimitsResponse{}
-	mi := &file_zuvaro_v1_governance_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListDebitLimitsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListDebitLimitsResponse) ProtoMessage() {}
-
-func (x *ListDebitLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_governance_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListDebitLimitsResponse.ProtoReflect.Descriptor instead.
-func (*ListDebitLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_governance_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *ListDebitLimitsResponse) GetHeight() uint64 {
-	if x != nil {
-		return x.Height
-	}
-	return 0
-}
-
-func (x *ListDebitLimitsResponse) GetLimits() []*DebitLimit {
-	if x != nil {
-		return x.Limits
-	}
-	return nil
-}
-
-// DebitLimit caps what a key debits of an asset in any period. Amounts are decimals such as "12.50".
-type DebitLimit struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In hexadecimal.
-	Key      string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Asset    string `protobuf:"bytes,2,opt,name=asset,proto3" json:"asset,omitempty"`
-	Amount   string `protobuf:"bytes,3,opt,name=amount,proto3" json:"amount,omitempty"`
-	PeriodMs uint64 `protobuf:"varint,4,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`
-	// The debits that count against the limit in the next block.
-	UsedAmount    string `protobuf:"bytes,5,opt,name=used_amount,json=usedAmount,proto3" json:"used_amount,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DebitLimit) Reset() {
-	*x = DebitLimit{}
-	mi := &file_zuvaro_v1_governance_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DebitLimit) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DebitLimit) ProtoMessage() {}
-
-func (x *DebitLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_governance_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DebitLimit.ProtoReflect.Descriptor instead.
-func (*DebitLimit) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_governance_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *DebitLimit) GetKey() string {
-	if x != nil {
-		return x.Key
-	}
-	return ""
-}
-
-func (x *DebitLimit) GetAsset() string {
-	if x != nil {
-		return x.Asset
-	}
-	return ""
-}
-
-func (x *DebitLimit) GetAmount() string {
-	if x != nil {
-		return x.Amount
-	}
-	return ""
-}
-
-func (x *DebitLimit) GetPeriodMs() uint64 {
-	if x != nil {
-		return x.PeriodMs
-	}
-	return 0
-}
-
-func (x *DebitLimit) GetUsedAmount() string {
-	if x != nil {
-		return x.UsedAmount
-	}
-	return ""
 }
 
 var File_zuvaro_v1_governance_proto protoreflect.FileDescriptor
@@ -1332,17 +1088,13 @@ const file_zuvaro_v1_governance_proto_rawDesc = "" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\x12\x1f\n" +
 	"\vvoted_power\x18\x02 \x01(\x04R\n" +
 	"votedPower\x12%\n" +
-	"\x0eeligible_power\x18\x03 \x01(\x04R\religiblePower\"~\n" +
+	"\x0eeligible_power\x18\x03 \x01(\x04R\religiblePower\"H\n" +
 	"\x11ListGroupsRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
-	"\rinclude_ended\x18\x02 \x01(\bR\fincludeEnded\x12\x1c\n" +
-	"\treference\x18\x03 \x01(\tR\treference\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\x04R\x06cursor\"}\n" +
+	"\rinclude_ended\x18\x02 \x01(\bR\fincludeEnded\"\\\n" +
 	"\x12ListGroupsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12.\n" +
-	"\x06groups\x18\x02 \x03(\v2\x16.zuvaro.v1.PostedGroupR\x06groups\x12\x1f\n" +
-	"\vnext_cursor\x18\x03 \x01(\x04R\n" +
-	"nextCursor\"\xbc\x03\n" +
+	"\x06groups\x18\x02 \x03(\v2\x16.zuvaro.v1.PostedGroupR\x06groups\"\x91\x02\n" +
 	"\vPostedGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06poster\x18\x02 \x01(\tR\x06poster\x12\x1c\n" +
@@ -1352,38 +1104,18 @@ const file_zuvaro_v1_governance_proto_rawDesc = "" +
 	"deadlineMs\x12(\n" +
 	"\x04rows\x18\x06 \x03(\v2\x14.zuvaro.v1.PostedRowR\x04rows\x12#\n" +
 	"\rmissing_firms\x18\a \x03(\tR\fmissingFirms\x126\n" +
-	"\fend_position\x18\b \x01(\v2\x13.zuvaro.v1.PositionR\vendPosition\x12&\n" +
-	"\x0fwaits_for_funds\x18\t \x01(\bR\rwaitsForFunds\x12\x15\n" +
-	"\x06is_net\x18\n" +
-	" \x01(\bR\x05isNet\x12\x1b\n" +
-	"\tis_legacy\x18\v \x01(\bR\bisLegacy\x12\x19\n" +
-	"\btrade_id\x18\f \x01(\tR\atradeId\x122\n" +
-	"\x15effective_deadline_ms\x18\r \x01(\x04R\x13effectiveDeadlineMs\"\xa1\x01\n" +
+	"\fend_position\x18\b \x01(\v2\x13.zuvaro.v1.PositionR\vendPosition\"\xa1\x01\n" +
 	"\tPostedRow\x12#\n" +
 	"\rdebit_account\x18\x01 \x01(\x04R\fdebitAccount\x12%\n" +
 	"\x0ecredit_account\x18\x02 \x01(\x04R\rcreditAccount\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\tR\x06amount\x12\x14\n" +
 	"\x05asset\x18\x04 \x01(\tR\x05asset\x12\x1a\n" +
-	"\bdecimals\x18\x05 \x01(\rR\bdecimals\",\n" +
-	"\x16ListDebitLimitsRequest\x12\x12\n" +
-	"\x04firm\x18\x01 \x01(\tR\x04firm\"`\n" +
-	"\x17ListDebitLimitsResponse\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x04R\x06height\x12-\n" +
-	"\x06limits\x18\x02 \x03(\v2\x15.zuvaro.v1.DebitLimitR\x06limits\"\x8a\x01\n" +
-	"\n" +
-	"DebitLimit\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\tR\x06amount\x12\x1b\n" +
-	"\tperiod_ms\x18\x04 \x01(\x04R\bperiodMs\x12\x1f\n" +
-	"\vused_amount\x18\x05 \x01(\tR\n" +
-	"usedAmount2\xe0\x02\n" +
+	"\bdecimals\x18\x05 \x01(\rR\bdecimals2\x86\x02\n" +
 	"\x11GovernanceService\x12R\n" +
 	"\rGetConsortium\x12\x1f.zuvaro.v1.GetConsortiumRequest\x1a .zuvaro.v1.GetConsortiumResponse\x12R\n" +
 	"\rPreviewAction\x12\x1f.zuvaro.v1.PreviewActionRequest\x1a .zuvaro.v1.PreviewActionResponse\x12I\n" +
 	"\n" +
-	"ListGroups\x12\x1c.zuvaro.v1.ListGroupsRequest\x1a\x1d.zuvaro.v1.ListGroupsResponse\x12X\n" +
-	"\x0fListDebitLimits\x12!.zuvaro.v1.ListDebitLimitsRequest\x1a\".zuvaro.v1.ListDebitLimitsResponseBBZ@github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1;zuvarov1b\x06proto3"
+	"ListGroups\x12\x1c.zuvaro.v1.ListGroupsRequest\x1a\x1d.zuvaro.v1.ListGroupsResponseBBZ@github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1;zuvarov1b\x06proto3"
 
 var (
 	file_zuvaro_v1_governance_proto_rawDescOnce sync.Once
@@ -1397,56 +1129,50 @@ func file_zuvaro_v1_governance_proto_rawDescGZIP() []byte {
 	return file_zuvaro_v1_governance_proto_rawDescData
 }
 
-var file_zuvaro_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_zuvaro_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_zuvaro_v1_governance_proto_goTypes = []any{
-	(*GetConsortiumRequest)(nil),    // 0: zuvaro.v1.GetConsortiumRequest
-	(*GetConsortiumResponse)(nil),   // 1: zuvaro.v1.GetConsortiumResponse
-	(*Consortium)(nil),              // 2: zuvaro.v1.Consortium
-	(*Member)(nil),                  // 3: zuvaro.v1.Member
-	(*RosterEntry)(nil),             // 4: zuvaro.v1.RosterEntry
-	(*IssuedAsset)(nil),             // 5: zuvaro.v1.IssuedAsset
-	(*PreviewActionRequest)(nil),    // 6: zuvaro.v1.PreviewActionRequest
-	(*PreviewActionResponse)(nil),   // 7: zuvaro.v1.PreviewActionResponse
-	(*Tally)(nil),                   // 8: zuvaro.v1.Tally
-	(*ListGroupsRequest)(nil),       // 9: zuvaro.v1.ListGroupsRequest
-	(*ListGroupsResponse)(nil),      // 10: zuvaro.v1.ListGroupsResponse
-	(*PostedGroup)(nil),             // 11: zuvaro.v1.PostedGroup
-	(*PostedRow)(nil),               // 12: zuvaro.v1.PostedRow
-	(*ListDebitLimitsRequest)(nil),  // 13: zuvaro.v1.ListDebitLimitsRequest
-	(*ListDebitLimitsResponse)(nil), // 14: zuvaro.v1.ListDebitLimitsResponse
-	(*DebitLimit)(nil),              // 15: zuvaro.v1.DebitLimit
-	nil,                             // 16: zuvaro.v1.Consortium.ParametersEntry
-	nil,                             // 17: zuvaro.v1.Member.KeysEntry
-	nil,                             // 18: zuvaro.v1.Member.ApprovalThresholdsEntry
-	(*Position)(nil),                // 19: zuvaro.v1.Position
+	(*GetConsortiumRequest)(nil),  // 0: zuvaro.v1.GetConsortiumRequest
+	(*GetConsortiumResponse)(nil), // 1: zuvaro.v1.GetConsortiumResponse
+	(*Consortium)(nil),            // 2: zuvaro.v1.Consortium
+	(*Member)(nil),                // 3: zuvaro.v1.Member
+	(*RosterEntry)(nil),           // 4: zuvaro.v1.RosterEntry
+	(*IssuedAsset)(nil),           // 5: zuvaro.v1.IssuedAsset
+	(*PreviewActionRequest)(nil),  // 6: zuvaro.v1.PreviewActionRequest
+	(*PreviewActionResponse)(nil), // 7: zuvaro.v1.PreviewActionResponse
+	(*Tally)(nil),                 // 8: zuvaro.v1.Tally
+	(*ListGroupsRequest)(nil),     // 9: zuvaro.v1.ListGroupsRequest
+	(*ListGroupsResponse)(nil),    // 10: zuvaro.v1.ListGroupsResponse
+	(*PostedGroup)(nil),           // 11: zuvaro.v1.PostedGroup
+	(*PostedRow)(nil),             // 12: zuvaro.v1.PostedRow
+	nil,                           // 13: zuvaro.v1.Consortium.ParametersEntry
+	nil,                           // 14: zuvaro.v1.Member.KeysEntry
+	nil,                           // 15: zuvaro.v1.Member.ApprovalThresholdsEntry
+	(*Position)(nil),              // 16: zuvaro.v1.Position
 }
 var file_zuvaro_v1_governance_proto_depIdxs = []int32{
 	2,  // 0: zuvaro.v1.GetConsortiumResponse.consortium:type_name -> zuvaro.v1.Consortium
 	3,  // 1: zuvaro.v1.Consortium.firms:type_name -> zuvaro.v1.Member
 	4,  // 2: zuvaro.v1.Consortium.roster:type_name -> zuvaro.v1.RosterEntry
 	5,  // 3: zuvaro.v1.Consortium.assets:type_name -> zuvaro.v1.IssuedAsset
-	16, // 4: zuvaro.v1.Consortium.parameters:type_name -> zuvaro.v1.Consortium.ParametersEntry
-	17, // 5: zuvaro.v1.Member.keys:type_name -> zuvaro.v1.Member.KeysEntry
-	18, // 6: zuvaro.v1.Member.approval_thresholds:type_name -> zuvaro.v1.Member.ApprovalThresholdsEntry
+	13, // 4: zuvaro.v1.Consortium.parameters:type_name -> zuvaro.v1.Consortium.ParametersEntry
+	14, // 5: zuvaro.v1.Member.keys:type_name -> zuvaro.v1.Member.KeysEntry
+	15, // 6: zuvaro.v1.Member.approval_thresholds:type_name -> zuvaro.v1.Member.ApprovalThresholdsEntry
 	8,  // 7: zuvaro.v1.PreviewActionResponse.tally:type_name -> zuvaro.v1.Tally
 	2,  // 8: zuvaro.v1.PreviewActionResponse.consortium:type_name -> zuvaro.v1.Consortium
 	11, // 9: zuvaro.v1.ListGroupsResponse.groups:type_name -> zuvaro.v1.PostedGroup
 	12, // 10: zuvaro.v1.PostedGroup.rows:type_name -> zuvaro.v1.PostedRow
-	19, // 11: zuvaro.v1.PostedGroup.end_position:type_name -> zuvaro.v1.Position
-	15, // 12: zuvaro.v1.ListDebitLimitsResponse.limits:type_name -> zuvaro.v1.DebitLimit
-	0,  // 13: zuvaro.v1.GovernanceService.GetConsortium:input_type -> zuvaro.v1.GetConsortiumRequest
-	6,  // 14: zuvaro.v1.GovernanceService.PreviewAction:input_type -> zuvaro.v1.PreviewActionRequest
-	9,  // 15: zuvaro.v1.GovernanceService.ListGroups:input_type -> zuvaro.v1.ListGroupsRequest
-	13, // 16: zuvaro.v1.GovernanceService.ListDebitLimits:input_type -> zuvaro.v1.ListDebitLimitsRequest
-	1,  // 17: zuvaro.v1.GovernanceService.GetConsortium:output_type -> zuvaro.v1.GetConsortiumResponse
-	7,  // 18: zuvaro.v1.GovernanceService.PreviewAction:output_type -> zuvaro.v1.PreviewActionResponse
-	10, // 19: zuvaro.v1.GovernanceService.ListGroups:output_type -> zuvaro.v1.ListGroupsResponse
-	14, // 20: zuvaro.v1.GovernanceService.ListDebitLimits:output_type -> zuvaro.v1.ListDebitLimitsResponse
-	17, // [17:21] is the sub-list for method output_type
-	13, // [13:17] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	16, // 11: zuvaro.v1.PostedGroup.end_position:type_name -> zuvaro.v1.Position
+	0,  // 12: zuvaro.v1.GovernanceService.GetConsortium:input_type -> zuvaro.v1.GetConsortiumRequest
+	6,  // 13: zuvaro.v1.GovernanceService.PreviewAction:input_type -> zuvaro.v1.PreviewActionRequest
+	9,  // 14: zuvaro.v1.GovernanceService.ListGroups:input_type -> zuvaro.v1.ListGroupsRequest
+	1,  // 15: zuvaro.v1.GovernanceService.GetConsortium:output_type -> zuvaro.v1.GetConsortiumResponse
+	7,  // 16: zuvaro.v1.GovernanceService.PreviewAction:output_type -> zuvaro.v1.PreviewActionResponse
+	10, // 17: zuvaro.v1.GovernanceService.ListGroups:output_type -> zuvaro.v1.ListGroupsResponse
+	15, // [15:18] is the sub-list for method output_type
+	12, // [12:15] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_zuvaro_v1_governance_proto_init() }
@@ -1461,7 +1187,7 @@ func file_zuvaro_v1_governance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zuvaro_v1_governance_proto_rawDesc), len(file_zuvaro_v1_governance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -495,8 +495,7 @@ func (x *SubmitBatchResponse) GetResult() *BatchResult {
 type RowResult struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Reference string                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
-	// The result code. A repeat has the status of its first outcome or, if that was "waiting", of the
-	// final one once the node has it. "waiting" is not final; GetTransfer returns the latest outcome.
+	// The result code. A repeat has the status of its first outcome.
 	Status string `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	// Unset if the row has no position.
 	Position *Position `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
@@ -1520,227 +1519,6 @@ func (x *AccountRange) GetProof() []byte {
 	return nil
 }
 
-type ListAccountsRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Firm  string                 `protobuf:"bytes,1,opt,name=firm,proto3" json:"firm,omitempty"`
-	// The next_cursor of the previous page, from any node; 0 selects the first page.
-	Cursor uint32 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// The most accounts in the page; 0 selects the limit.
-	PageSize      uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListAccountsRequest) Reset() {
-	*x = ListAccountsRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListAccountsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListAccountsRequest) ProtoMessage() {}
-
-func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
-func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{23}
-}
-
-func (x *ListAccountsRequest) GetFirm() string {
-	if x != nil {
-		return x.Firm
-	}
-	return ""
-}
-
-func (x *ListAccountsRequest) GetCursor() uint32 {
-	if x != nil {
-		return x.Cursor
-	}
-	return 0
-}
-
-func (x *ListAccountsRequest) GetPageSize() uint32 {
-	if x != nil {
-		return x.PageSize
-	}
-	return 0
-}
-
-type ListAccountsResponse struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	// In order of opening. A page other than the last may be empty.
-	Accounts []*Account `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	// 0 in the last page.
-	NextCursor    uint32 `protobuf:"varint,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListAccountsResponse) Reset() {
-	*x = ListAccountsResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListAccountsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListAccountsResponse) ProtoMessage() {}
-
-func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
-func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *ListAccountsResponse) GetHeight() uint64 {
-	if x != nil {
-		return x.Height
-	}
-	return 0
-}
-
-func (x *ListAccountsResponse) GetAccounts() []*Account {
-	if x != nil {
-		return x.Accounts
-	}
-	return nil
-}
-
-func (x *ListAccountsResponse) GetNextCursor() uint32 {
-	if x != nil {
-		return x.NextCursor
-	}
-	return 0
-}
-
-type FindUnknownAccountsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []uint64               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FindUnknownAccountsRequest) Reset() {
-	*x = FindUnknownAccountsRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FindUnknownAccountsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FindUnknownAccountsRequest) ProtoMessage() {}
-
-func (x *FindUnknownAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FindUnknownAccountsRequest.ProtoReflect.Descriptor instead.
-func (*FindUnknownAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *FindUnknownAccountsRequest) GetIds() []uint64 {
-	if x != nil {
-		return x.Ids
-	}
-	return nil
-}
-
-type FindUnknownAccountsResponse struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	// In request order.
-	Ids           []uint64 `protobuf:"varint,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FindUnknownAccountsResponse) Reset() {
-	*x = FindUnknownAccountsResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[26]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FindUnknownAccountsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FindUnknownAccountsResponse) ProtoMessage() {}
-
-func (x *FindUnknownAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[26]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FindUnknownAccountsResponse.ProtoReflect.Descriptor instead.
-func (*FindUnknownAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{26}
-}
-
-func (x *FindUnknownAccountsResponse) GetHeight() uint64 {
-	if x != nil {
-		return x.Height
-	}
-	return 0
-}
-
-func (x *FindUnknownAccountsResponse) GetIds() []uint64 {
-	if x != nil {
-		return x.Ids
-	}
-	return nil
-}
-
 type ListAssetsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1749,7 +1527,7 @@ type ListAssetsRequest struct {
 
 func (x *ListAssetsRequest) Reset() {
 	*x = ListAssetsRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[27]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1539,7 @@ func (x *ListAssetsRequest) String() string {
 func (*ListAssetsRequest) ProtoMessage() {}
 
 func (x *ListAssetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[27]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1552,7 @@ func (x *ListAssetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAssetsRequest.ProtoReflect.Descriptor instead.
 func (*ListAssetsRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 type ListAssetsResponse struct {
@@ -1787,7 +1565,7 @@ type ListAssetsResponse struct {
 
 func (x *ListAssetsResponse) Reset() {
 	*x = ListAssetsResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[28]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1577,7 @@ func (x *ListAssetsResponse) String() string {
 func (*ListAssetsResponse) ProtoMessage() {}
 
 func (x *ListAssetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[28]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1590,7 @@ func (x *ListAssetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAssetsResponse.ProtoReflect.Descriptor instead.
 func (*ListAssetsResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListAssetsResponse) GetHeight() uint64 {
@@ -1841,7 +1619,7 @@ type Asset struct {
 
 func (x *Asset) Reset() {
 	*x = Asset{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[29]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1631,7 @@ func (x *Asset) String() string {
 func (*Asset) ProtoMessage() {}
 
 func (x *Asset) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[29]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1644,7 @@ func (x *Asset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asset.ProtoReflect.Descriptor instead.
 func (*Asset) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Asset) GetCode() string {
@@ -1898,7 +1676,7 @@ type ListFirmsRequest struct {
 
 func (x *ListFirmsRequest) Reset() {
 	*x = ListFirmsRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[30]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +1688,7 @@ func (x *ListFirmsRequest) String() string {
 func (*ListFirmsRequest) ProtoMessage() {}
 
 func (x *ListFirmsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[30]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +1701,7 @@ func (x *ListFirmsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFirmsRequest.ProtoReflect.Descriptor instead.
 func (*ListFirmsRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 type ListFirmsResponse struct {
@@ -1936,7 +1714,7 @@ type ListFirmsResponse struct {
 
 func (x *ListFirmsResponse) Reset() {
 	*x = ListFirmsResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[31]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +1726,7 @@ func (x *ListFirmsResponse) String() string {
 func (*ListFirmsResponse) ProtoMessage() {}
 
 func (x *ListFirmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[31]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +1739,7 @@ func (x *ListFirmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFirmsResponse.ProtoReflect.Descriptor instead.
 func (*ListFirmsResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListFirmsResponse) GetHeight() uint64 {
@@ -1990,7 +1768,7 @@ type Firm struct {
 
 func (x *Firm) Reset() {
 	*x = Firm{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[32]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +1780,7 @@ func (x *Firm) String() string {
 func (*Firm) ProtoMessage() {}
 
 func (x *Firm) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[32]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +1793,7 @@ func (x *Firm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Firm.ProtoReflect.Descriptor instead.
 func (*Firm) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Firm) GetId() uint32 {
@@ -2150,21 +1928,7 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"firstIndex\x12\x19\n" +
 	"\bfirm_ids\x18\x02 \x03(\rR\afirmIds\x12\x14\n" +
 	"\x05salts\x18\x03 \x01(\fR\x05salts\x12\x14\n" +
-	"\x05proof\x18\x04 \x01(\fR\x05proof\"^\n" +
-	"\x13ListAccountsRequest\x12\x12\n" +
-	"\x04firm\x18\x01 \x01(\tR\x04firm\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\rR\x06cursor\x12\x1b\n" +
-	"\tpage_size\x18\x03 \x01(\rR\bpageSize\"\x7f\n" +
-	"\x14ListAccountsResponse\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x04R\x06height\x12.\n" +
-	"\baccounts\x18\x02 \x03(\v2\x12.zuvaro.v1.AccountR\baccounts\x12\x1f\n" +
-	"\vnext_cursor\x18\x03 \x01(\rR\n" +
-	"nextCursor\".\n" +
-	"\x1aFindUnknownAccountsRequest\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\x04R\x03ids\"G\n" +
-	"\x1bFindUnknownAccountsResponse\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\x04R\x03ids\"\x13\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\"\x13\n" +
 	"\x11ListAssetsRequest\"V\n" +
 	"\x12ListAssetsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12(\n" +
@@ -2180,7 +1944,7 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\x04Firm\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
-	"\fis_suspended\x18\x03 \x01(\bR\visSuspended2\x8c\a\n" +
+	"\fis_suspended\x18\x03 \x01(\bR\visSuspended2\xd5\x05\n" +
 	"\rLedgerService\x12T\n" +
 	"\rSubmitBatches\x12\x1f.zuvaro.v1.SubmitBatchesRequest\x1a .zuvaro.v1.SubmitBatchesResponse0\x01\x12L\n" +
 	"\vSubmitBatch\x12\x1d.zuvaro.v1.SubmitBatchRequest\x1a\x1e.zuvaro.v1.SubmitBatchResponse\x12X\n" +
@@ -2189,9 +1953,7 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\vGetTransfer\x12\x1d.zuvaro.v1.GetTransferRequest\x1a\x1e.zuvaro.v1.GetTransferResponse\x12I\n" +
 	"\n" +
 	"GetAccount\x12\x1c.zuvaro.v1.GetAccountRequest\x1a\x1d.zuvaro.v1.GetAccountResponse\x12L\n" +
-	"\vGetAccounts\x12\x1d.zuvaro.v1.GetAccountsRequest\x1a\x1e.zuvaro.v1.GetAccountsResponse\x12O\n" +
-	"\fListAccounts\x12\x1e.zuvaro.v1.ListAccountsRequest\x1a\x1f.zuvaro.v1.ListAccountsResponse\x12d\n" +
-	"\x13FindUnknownAccounts\x12%.zuvaro.v1.FindUnknownAccountsRequest\x1a&.zuvaro.v1.FindUnknownAccountsResponse\x12I\n" +
+	"\vGetAccounts\x12\x1d.zuvaro.v1.GetAccountsRequest\x1a\x1e.zuvaro.v1.GetAccountsResponse\x12I\n" +
 	"\n" +
 	"ListAssets\x12\x1c.zuvaro.v1.ListAssetsRequest\x1a\x1d.zuvaro.v1.ListAssetsResponse\x12F\n" +
 	"\tListFirms\x12\x1b.zuvaro.v1.ListFirmsRequest\x1a\x1c.zuvaro.v1.ListFirmsResponseBBZ@github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1;zuvarov1b\x06proto3"
@@ -2208,107 +1970,98 @@ func file_zuvaro_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_zuvaro_v1_ledger_proto_rawDescData
 }
 
-var file_zuvaro_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_zuvaro_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_zuvaro_v1_ledger_proto_goTypes = []any{
-	(*SubmitBatchesRequest)(nil),        // 0: zuvaro.v1.SubmitBatchesRequest
-	(*SubmitBatchesResponse)(nil),       // 1: zuvaro.v1.SubmitBatchesResponse
-	(*BatchResult)(nil),                 // 2: zuvaro.v1.BatchResult
-	(*BatchOutcomes)(nil),               // 3: zuvaro.v1.BatchOutcomes
-	(*FirstOutcome)(nil),                // 4: zuvaro.v1.FirstOutcome
-	(*SubmitBatchRequest)(nil),          // 5: zuvaro.v1.SubmitBatchRequest
-	(*SubmitBatchResponse)(nil),         // 6: zuvaro.v1.SubmitBatchResponse
-	(*RowResult)(nil),                   // 7: zuvaro.v1.RowResult
-	(*CheckReferencesRequest)(nil),      // 8: zuvaro.v1.CheckReferencesRequest
-	(*CheckReferencesResponse)(nil),     // 9: zuvaro.v1.CheckReferencesResponse
-	(*UsedReference)(nil),               // 10: zuvaro.v1.UsedReference
-	(*GetReceiptsRequest)(nil),          // 11: zuvaro.v1.GetReceiptsRequest
-	(*GetReceiptsResponse)(nil),         // 12: zuvaro.v1.GetReceiptsResponse
-	(*GetTransferRequest)(nil),          // 13: zuvaro.v1.GetTransferRequest
-	(*GetTransferResponse)(nil),         // 14: zuvaro.v1.GetTransferResponse
-	(*ReadConsistency)(nil),             // 15: zuvaro.v1.ReadConsistency
-	(*Account)(nil),                     // 16: zuvaro.v1.Account
-	(*GetAccountRequest)(nil),           // 17: zuvaro.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),          // 18: zuvaro.v1.GetAccountResponse
-	(*GetAccountsRequest)(nil),          // 19: zuvaro.v1.GetAccountsRequest
-	(*GetAccountsResponse)(nil),         // 20: zuvaro.v1.GetAccountsResponse
-	(*AccountsProof)(nil),               // 21: zuvaro.v1.AccountsProof
-	(*AccountRange)(nil),                // 22: zuvaro.v1.AccountRange
-	(*ListAccountsRequest)(nil),         // 23: zuvaro.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),        // 24: zuvaro.v1.ListAccountsResponse
-	(*FindUnknownAccountsRequest)(nil),  // 25: zuvaro.v1.FindUnknownAccountsRequest
-	(*FindUnknownAccountsResponse)(nil), // 26: zuvaro.v1.FindUnknownAccountsResponse
-	(*ListAssetsRequest)(nil),           // 27: zuvaro.v1.ListAssetsRequest
-	(*ListAssetsResponse)(nil),          // 28: zuvaro.v1.ListAssetsResponse
-	(*Asset)(nil),                       // 29: zuvaro.v1.Asset
-	(*ListFirmsRequest)(nil),            // 30: zuvaro.v1.ListFirmsRequest
-	(*ListFirmsResponse)(nil),           // 31: zuvaro.v1.ListFirmsResponse
-	(*Firm)(nil),                        // 32: zuvaro.v1.Firm
-	(*ConfirmedBlock)(nil),              // 33: zuvaro.v1.ConfirmedBlock
-	(*Error)(nil),                       // 34: zuvaro.v1.Error
-	(*Position)(nil),                    // 35: zuvaro.v1.Position
-	(*OutcomeProof)(nil),                // 36: zuvaro.v1.OutcomeProof
-	(*HeightRange)(nil),                 // 37: zuvaro.v1.HeightRange
-	(*Transfer)(nil),                    // 38: zuvaro.v1.Transfer
+	(*SubmitBatchesRequest)(nil),    // 0: zuvaro.v1.SubmitBatchesRequest
+	(*SubmitBatchesResponse)(nil),   // 1: zuvaro.v1.SubmitBatchesResponse
+	(*BatchResult)(nil),             // 2: zuvaro.v1.BatchResult
+	(*BatchOutcomes)(nil),           // 3: zuvaro.v1.BatchOutcomes
+	(*FirstOutcome)(nil),            // 4: zuvaro.v1.FirstOutcome
+	(*SubmitBatchRequest)(nil),      // 5: zuvaro.v1.SubmitBatchRequest
+	(*SubmitBatchResponse)(nil),     // 6: zuvaro.v1.SubmitBatchResponse
+	(*RowResult)(nil),               // 7: zuvaro.v1.RowResult
+	(*CheckReferencesRequest)(nil),  // 8: zuvaro.v1.CheckReferencesRequest
+	(*CheckReferencesResponse)(nil), // 9: zuvaro.v1.CheckReferencesResponse
+	(*UsedReference)(nil),           // 10: zuvaro.v1.UsedReference
+	(*GetReceiptsRequest)(nil),      // 11: zuvaro.v1.GetReceiptsRequest
+	(*GetReceiptsResponse)(nil),     // 12: zuvaro.v1.GetReceiptsResponse
+	(*GetTransferRequest)(nil),      // 13: zuvaro.v1.GetTransferRequest
+	(*GetTransferResponse)(nil),     // 14: zuvaro.v1.GetTransferResponse
+	(*ReadConsistency)(nil),         // 15: zuvaro.v1.ReadConsistency
+	(*Account)(nil),                 // 16: zuvaro.v1.Account
+	(*GetAccountRequest)(nil),       // 17: zuvaro.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),      // 18: zuvaro.v1.GetAccountResponse
+	(*GetAccountsRequest)(nil),      // 19: zuvaro.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),     // 20: zuvaro.v1.GetAccountsResponse
+	(*AccountsProof)(nil),           // 21: zuvaro.v1.AccountsProof
+	(*AccountRange)(nil),            // 22: zuvaro.v1.AccountRange
+	(*ListAssetsRequest)(nil),       // 23: zuvaro.v1.ListAssetsRequest
+	(*ListAssetsResponse)(nil),      // 24: zuvaro.v1.ListAssetsResponse
+	(*Asset)(nil),                   // 25: zuvaro.v1.Asset
+	(*ListFirmsRequest)(nil),        // 26: zuvaro.v1.ListFirmsRequest
+	(*ListFirmsResponse)(nil),       // 27: zuvaro.v1.ListFirmsResponse
+	(*Firm)(nil),                    // 28: zuvaro.v1.Firm
+	(*ConfirmedBlock)(nil),          // 29: zuvaro.v1.ConfirmedBlock
+	(*Error)(nil),                   // 30: zuvaro.v1.Error
+	(*Position)(nil),                // 31: zuvaro.v1.Position
+	(*OutcomeProof)(nil),            // 32: zuvaro.v1.OutcomeProof
+	(*HeightRange)(nil),             // 33: zuvaro.v1.HeightRange
+	(*Transfer)(nil),                // 34: zuvaro.v1.Transfer
 }
 var file_zuvaro_v1_ledger_proto_depIdxs = []int32{
-	33, // 0: zuvaro.v1.SubmitBatchesResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
+	29, // 0: zuvaro.v1.SubmitBatchesResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
 	2,  // 1: zuvaro.v1.SubmitBatchesResponse.results:type_name -> zuvaro.v1.BatchResult
 	3,  // 2: zuvaro.v1.BatchResult.outcomes:type_name -> zuvaro.v1.BatchOutcomes
-	34, // 3: zuvaro.v1.BatchResult.error:type_name -> zuvaro.v1.Error
+	30, // 3: zuvaro.v1.BatchResult.error:type_name -> zuvaro.v1.Error
 	4,  // 4: zuvaro.v1.BatchResult.first_outcomes:type_name -> zuvaro.v1.FirstOutcome
-	35, // 5: zuvaro.v1.BatchOutcomes.first_position:type_name -> zuvaro.v1.Position
-	35, // 6: zuvaro.v1.FirstOutcome.position:type_name -> zuvaro.v1.Position
-	36, // 7: zuvaro.v1.FirstOutcome.proof:type_name -> zuvaro.v1.OutcomeProof
+	31, // 5: zuvaro.v1.BatchOutcomes.first_position:type_name -> zuvaro.v1.Position
+	31, // 6: zuvaro.v1.FirstOutcome.position:type_name -> zuvaro.v1.Position
+	32, // 7: zuvaro.v1.FirstOutcome.proof:type_name -> zuvaro.v1.OutcomeProof
 	7,  // 8: zuvaro.v1.SubmitBatchResponse.rows:type_name -> zuvaro.v1.RowResult
-	33, // 9: zuvaro.v1.SubmitBatchResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
+	29, // 9: zuvaro.v1.SubmitBatchResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
 	2,  // 10: zuvaro.v1.SubmitBatchResponse.result:type_name -> zuvaro.v1.BatchResult
-	35, // 11: zuvaro.v1.RowResult.position:type_name -> zuvaro.v1.Position
-	37, // 12: zuvaro.v1.CheckReferencesResponse.covered_range:type_name -> zuvaro.v1.HeightRange
+	31, // 11: zuvaro.v1.RowResult.position:type_name -> zuvaro.v1.Position
+	33, // 12: zuvaro.v1.CheckReferencesResponse.covered_range:type_name -> zuvaro.v1.HeightRange
 	10, // 13: zuvaro.v1.CheckReferencesResponse.used_references:type_name -> zuvaro.v1.UsedReference
-	35, // 14: zuvaro.v1.UsedReference.position:type_name -> zuvaro.v1.Position
-	35, // 15: zuvaro.v1.GetReceiptsRequest.positions:type_name -> zuvaro.v1.Position
-	33, // 16: zuvaro.v1.GetReceiptsResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
-	36, // 17: zuvaro.v1.GetReceiptsResponse.proofs:type_name -> zuvaro.v1.OutcomeProof
-	35, // 18: zuvaro.v1.GetTransferRequest.position:type_name -> zuvaro.v1.Position
-	38, // 19: zuvaro.v1.GetTransferResponse.transfer:type_name -> zuvaro.v1.Transfer
-	33, // 20: zuvaro.v1.GetTransferResponse.block:type_name -> zuvaro.v1.ConfirmedBlock
-	36, // 21: zuvaro.v1.GetTransferResponse.proof:type_name -> zuvaro.v1.OutcomeProof
+	31, // 14: zuvaro.v1.UsedReference.position:type_name -> zuvaro.v1.Position
+	31, // 15: zuvaro.v1.GetReceiptsRequest.positions:type_name -> zuvaro.v1.Position
+	29, // 16: zuvaro.v1.GetReceiptsResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
+	32, // 17: zuvaro.v1.GetReceiptsResponse.proofs:type_name -> zuvaro.v1.OutcomeProof
+	31, // 18: zuvaro.v1.GetTransferRequest.position:type_name -> zuvaro.v1.Position
+	34, // 19: zuvaro.v1.GetTransferResponse.transfer:type_name -> zuvaro.v1.Transfer
+	29, // 20: zuvaro.v1.GetTransferResponse.block:type_name -> zuvaro.v1.ConfirmedBlock
+	32, // 21: zuvaro.v1.GetTransferResponse.proof:type_name -> zuvaro.v1.OutcomeProof
 	15, // 22: zuvaro.v1.GetAccountRequest.consistency:type_name -> zuvaro.v1.ReadConsistency
 	16, // 23: zuvaro.v1.GetAccountResponse.account:type_name -> zuvaro.v1.Account
 	15, // 24: zuvaro.v1.GetAccountsRequest.consistency:type_name -> zuvaro.v1.ReadConsistency
 	16, // 25: zuvaro.v1.GetAccountsResponse.accounts:type_name -> zuvaro.v1.Account
 	21, // 26: zuvaro.v1.GetAccountsResponse.proof:type_name -> zuvaro.v1.AccountsProof
 	22, // 27: zuvaro.v1.AccountsProof.ranges:type_name -> zuvaro.v1.AccountRange
-	16, // 28: zuvaro.v1.ListAccountsResponse.accounts:type_name -> zuvaro.v1.Account
-	29, // 29: zuvaro.v1.ListAssetsResponse.assets:type_name -> zuvaro.v1.Asset
-	32, // 30: zuvaro.v1.ListFirmsResponse.firms:type_name -> zuvaro.v1.Firm
-	0,  // 31: zuvaro.v1.LedgerService.SubmitBatches:input_type -> zuvaro.v1.SubmitBatchesRequest
-	5,  // 32: zuvaro.v1.LedgerService.SubmitBatch:input_type -> zuvaro.v1.SubmitBatchRequest
-	8,  // 33: zuvaro.v1.LedgerService.CheckReferences:input_type -> zuvaro.v1.CheckReferencesRequest
-	11, // 34: zuvaro.v1.LedgerService.GetReceipts:input_type -> zuvaro.v1.GetReceiptsRequest
-	13, // 35: zuvaro.v1.LedgerService.GetTransfer:input_type -> zuvaro.v1.GetTransferRequest
-	17, // 36: zuvaro.v1.LedgerService.GetAccount:input_type -> zuvaro.v1.GetAccountRequest
-	19, // 37: zuvaro.v1.LedgerService.GetAccounts:input_type -> zuvaro.v1.GetAccountsRequest
-	23, // 38: zuvaro.v1.LedgerService.ListAccounts:input_type -> zuvaro.v1.ListAccountsRequest
-	25, // 39: zuvaro.v1.LedgerService.FindUnknownAccounts:input_type -> zuvaro.v1.FindUnknownAccountsRequest
-	27, // 40: zuvaro.v1.LedgerService.ListAssets:input_type -> zuvaro.v1.ListAssetsRequest
-	30, // 41: zuvaro.v1.LedgerService.ListFirms:input_type -> zuvaro.v1.ListFirmsRequest
-	1,  // 42: zuvaro.v1.LedgerService.SubmitBatches:output_type -> zuvaro.v1.SubmitBatchesResponse
-	6,  // 43: zuvaro.v1.LedgerService.SubmitBatch:output_type -> zuvaro.v1.SubmitBatchResponse
-	9,  // 44: zuvaro.v1.LedgerService.CheckReferences:output_type -> zuvaro.v1.CheckReferencesResponse
-	12, // 45: zuvaro.v1.LedgerService.GetReceipts:output_type -> zuvaro.v1.GetReceiptsResponse
-	14, // 46: zuvaro.v1.LedgerService.GetTransfer:output_type -> zuvaro.v1.GetTransferResponse
-	18, // 47: zuvaro.v1.LedgerService.GetAccount:output_type -> zuvaro.v1.GetAccountResponse
-	20, // 48: zuvaro.v1.LedgerService.GetAccounts:output_type -> zuvaro.v1.GetAccountsResponse
-	24, // 49: zuvaro.v1.LedgerService.ListAccounts:output_type -> zuvaro.v1.ListAccountsResponse
-	26, // 50: zuvaro.v1.LedgerService.FindUnknownAccounts:output_type -> zuvaro.v1.FindUnknownAccountsResponse
-	28, // 51: zuvaro.v1.LedgerService.ListAssets:output_type -> zuvaro.v1.ListAssetsResponse
-	31, // 52: zuvaro.v1.LedgerService.ListFirms:output_type -> zuvaro.v1.ListFirmsResponse
-	42, // [42:53] is the sub-list for method output_type
-	31, // [31:42] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	25, // 28: zuvaro.v1.ListAssetsResponse.assets:type_name -> zuvaro.v1.Asset
+	28, // 29: zuvaro.v1.ListFirmsResponse.firms:type_name -> zuvaro.v1.Firm
+	0,  // 30: zuvaro.v1.LedgerService.SubmitBatches:input_type -> zuvaro.v1.SubmitBatchesRequest
+	5,  // 31: zuvaro.v1.LedgerService.SubmitBatch:input_type -> zuvaro.v1.SubmitBatchRequest
+	8,  // 32: zuvaro.v1.LedgerService.CheckReferences:input_type -> zuvaro.v1.CheckReferencesRequest
+	11, // 33: zuvaro.v1.LedgerService.GetReceipts:input_type -> zuvaro.v1.GetReceiptsRequest
+	13, // 34: zuvaro.v1.LedgerService.GetTransfer:input_type -> zuvaro.v1.GetTransferRequest
+	17, // 35: zuvaro.v1.LedgerService.GetAccount:input_type -> zuvaro.v1.GetAccountRequest
+	19, // 36: zuvaro.v1.LedgerService.GetAccounts:input_type -> zuvaro.v1.GetAccountsRequest
+	23, // 37: zuvaro.v1.LedgerService.ListAssets:input_type -> zuvaro.v1.ListAssetsRequest
+	26, // 38: zuvaro.v1.LedgerService.ListFirms:input_type -> zuvaro.v1.ListFirmsRequest
+	1,  // 39: zuvaro.v1.LedgerService.SubmitBatches:output_type -> zuvaro.v1.SubmitBatchesResponse
+	6,  // 40: zuvaro.v1.LedgerService.SubmitBatch:output_type -> zuvaro.v1.SubmitBatchResponse
+	9,  // 41: zuvaro.v1.LedgerService.CheckReferences:output_type -> zuvaro.v1.CheckReferencesResponse
+	12, // 42: zuvaro.v1.LedgerService.GetReceipts:output_type -> zuvaro.v1.GetReceiptsResponse
+	14, // 43: zuvaro.v1.LedgerService.GetTransfer:output_type -> zuvaro.v1.GetTransferResponse
+	18, // 44: zuvaro.v1.LedgerService.GetAccount:output_type -> zuvaro.v1.GetAccountResponse
+	20, // 45: zuvaro.v1.LedgerService.GetAccounts:output_type -> zuvaro.v1.GetAccountsResponse
+	24, // 46: zuvaro.v1.LedgerService.ListAssets:output_type -> zuvaro.v1.ListAssetsResponse
+	27, // 47: zuvaro.v1.LedgerService.ListFirms:output_type -> zuvaro.v1.ListFirmsResponse
+	39, // [39:48] is the sub-list for method output_type
+	30, // [30:39] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_zuvaro_v1_ledger_proto_init() }
@@ -2323,7 +2076,7 @@ func file_zuvaro_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zuvaro_v1_ledger_proto_rawDesc), len(file_zuvaro_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,9 +20,9 @@ const (
 	MaxReferences = 10_000
 	// MaxReceiptPositions bounds the positions of GetReceipts.
 	MaxReceiptPositions = 4096
-	// MaxAccounts bounds the ids of GetAccounts and FindUnknownAccounts.
+	// MaxAccounts bounds the ids of GetAccounts.
 	MaxAccounts = 20_000
-	// MaxPageSize bounds the elements in a page of any call.
+	// MaxPageSize bounds the outcomes in a page of GetStatement and ReadFeed.
 	MaxPageSize = 10_000
 	// MaxEvidenceFiles bounds the proof files of SubmitEvidence.
 	MaxEvidenceFiles = 4

@@ -42,9 +42,6 @@ const (
 	// GovernanceServiceListGroupsProcedure is the fully-qualified name of the GovernanceService's
 	// ListGroups RPC.
 	GovernanceServiceListGroupsProcedure = "/zuvaro.v1.GovernanceService/ListGroups"
-	// GovernanceServiceListDebitLimitsProcedure is the fully-qualified name of the GovernanceService's
-	// ListDebitLimits RPC.
-	GovernanceServiceListDebitLimitsProcedure = "/zuvaro.v1.GovernanceService/ListDebitLimits"
 )
 
 // GovernanceServiceClient is a client for the zuvaro.v1.GovernanceService service.
@@ -55,8 +52,6 @@ type GovernanceServiceClient interface {
 	PreviewAction(context.Context, *connect.Request[v1.PreviewActionRequest]) (*connect.Response[v1.PreviewActionResponse], error)
 	// ListGroups returns the posted groups that the caller is party to; for an auditor, all.
 	ListGroups(context.Context, *connect.Request[v1.ListGroupsRequest]) (*connect.Response[v1.ListGroupsResponse], error)
-	// ListDebitLimits returns the debit limits of a firm's keys. It requires that firm's or an auditor's credential.
-	ListDebitLimits(context.Context, *connect.Request[v1.ListDebitLimitsRequest]) (*connect.Response[v1.ListDebitLimitsResponse], error)
 }
 
 // NewGovernanceServiceClient constructs a client for the zuvaro.v1.GovernanceService service. By
@@ -88,21 +83,14 @@ func NewGovernanceServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(governanceServiceMethods.ByName("ListGroups")),
 			connect.WithClientOptions(opts...),
 		),
-		listDebitLimits: connect.NewClient[v1.ListDebitLimitsRequest, v1.ListDebitLimitsResponse](
-			httpClient,
-			baseURL+GovernanceServiceListDebitLimitsProcedure,
-			connect.WithSchema(governanceServiceMethods.ByName("ListDebitLimits")),
-			connect.WithClientOptions(opts...),
-		),
 	}
 }
 
 // governanceServiceClient implements GovernanceServiceClient.
 type governanceServiceClient struct {
-	getConsortium   *connect.Client[v1.GetConsortiumRequest, v1.GetConsortiumResponse]
-	previewAction   *connect.Client[v1.PreviewActionRequest, v1.PreviewActionResponse]
-	listGroups      *connect.Client[v1.ListGroupsRequest, v1.ListGroupsResponse]
-	listDebitLimits *connect.Client[v1.ListDebitLimitsRequest, v1.ListDebitLimitsResponse]
+	getConsortium *connect.Client[v1.GetConsortiumRequest, v1.GetConsortiumResponse]
+	previewAction *connect.Client[v1.PreviewActionRequest, v1.PreviewActionResponse]
+	listGroups    *connect.Client[v1.ListGroupsRequest, v1.ListGroupsResponse]
 }
 
 // GetConsortium calls zuvaro.v1.GovernanceService.GetConsortium.
@@ -120,11 +108,6 @@ func (c *governanceServiceClient) ListGroups(ctx context.Context, req *connect.R
 	return c.listGroups.CallUnary(ctx, req)
 }
 
-// ListDebitLimits calls zuvaro.v1.GovernanceService.ListDebitLimits.
-func (c *governanceServiceClient) ListDebitLimits(ctx context.Context, req *connect.Request[v1.ListDebitLimitsRequest]) (*connect.Response[v1.ListDebitLimitsResponse], error) {
-	return c.listDebitLimits.CallUnary(ctx, req)
-}
-
 // GovernanceServiceHandler is an implementation of the zuvaro.v1.GovernanceService service.
 type GovernanceServiceHandler interface {
 	// GetConsortium returns the firms with their keys and bonds, the validator roster and the parameters.
@@ -133,8 +116,6 @@ type GovernanceServiceHandler interface {
 	PreviewAction(context.Context, *connect.Request[v1.PreviewActionRequest]) (*connect.Response[v1.PreviewActionResponse], error)
 	// ListGroups returns the posted groups that the caller is party to; for an auditor, all.
 	ListGroups(context.Context, *connect.Request[v1.ListGroupsRequest]) (*connect.Response[v1.ListGroupsResponse], error)
-	// ListDebitLimits returns the debit limits of a firm's keys. It requires that firm's or an auditor's credential.
-	ListDebitLimits(context.Context, *connect.Request[v1.ListDebitLimitsRequest]) (*connect.Response[v1.ListDebitLimitsResponse], error)
 }
 
 // NewGovernanceServiceHandler builds an HTTP handler from the service implementation. It returns
@@ -162,12 +143,6 @@ func NewGovernanceServiceHandler(svc GovernanceServiceHandler, opts ...connect.H
 		connect.WithSchema(governanceServiceMethods.ByName("ListGroups")),
 		connect.WithHandlerOptions(opts...),
 	)
-	governanceServiceListDebitLimitsHandler := connect.NewUnaryHandler(
-		GovernanceServiceListDebitLimitsProcedure,
-		svc.ListDebitLimits,
-		connect.WithSchema(governanceServiceMethods.ByName("ListDebitLimits")),
-		connect.WithHandlerOptions(opts...),
-	)
 	return "/zuvaro.v1.GovernanceService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case GovernanceServiceGetConsortiumProcedure:
@@ -176,8 +151,6 @@ func NewGovernanceServiceHandler(svc GovernanceServiceHandler, opts ...connect.H
 			governanceServicePreviewActionHandler.ServeHTTP(w, r)
 		case GovernanceServiceListGroupsProcedure:
 			governanceServiceListGroupsHandler.ServeHTTP(w, r)
-		case GovernanceServiceListDebitLimitsProcedure:
-			governanceServiceListDebitLimitsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -197,8 +170,4 @@ func (UnimplementedGovernanceServiceHandler) PreviewAction(context.Context, *con
 
 func (UnimplementedGovernanceServiceHandler) ListGroups(context.Context, *connect.Request[v1.ListGroupsRequest]) (*connect.Response[v1.ListGroupsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zuvaro.v1.GovernanceService.ListGroups is not implemented"))
-}
-
-func (UnimplementedGovernanceServiceHandler) ListDebitLimits(context.Context, *connect.Request[v1.ListDebitLimitsRequest]) (*connect.Response[v1.ListDebitLimitsResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zuvaro.v1.GovernanceService.ListDebitLimits is not implemented"))
 }

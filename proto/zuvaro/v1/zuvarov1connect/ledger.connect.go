@@ -54,12 +54,6 @@ const (
 	// LedgerServiceGetAccountsProcedure is the fully-qualified name of the LedgerService's GetAccounts
 	// RPC.
 	LedgerServiceGetAccountsProcedure = "/zuvaro.v1.LedgerService/GetAccounts"
-	// LedgerServiceListAccountsProcedure is the fully-qualified name of the LedgerService's
-	// ListAccounts RPC.
-	LedgerServiceListAccountsProcedure = "/zuvaro.v1.LedgerService/ListAccounts"
-	// LedgerServiceFindUnknownAccountsProcedure is the fully-qualified name of the LedgerService's
-	// FindUnknownAccounts RPC.
-	LedgerServiceFindUnknownAccountsProcedure = "/zuvaro.v1.LedgerService/FindUnknownAccounts"
 	// LedgerServiceListAssetsProcedure is the fully-qualified name of the LedgerService's ListAssets
 	// RPC.
 	LedgerServiceListAssetsProcedure = "/zuvaro.v1.LedgerService/ListAssets"
@@ -86,10 +80,6 @@ type LedgerServiceClient interface {
 	GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error)
 	// GetAccounts returns many accounts, all at one height. It requires a credential.
 	GetAccounts(context.Context, *connect.Request[v1.GetAccountsRequest]) (*connect.Response[v1.GetAccountsResponse], error)
-	// ListAccounts returns one page of a firm's open accounts. It requires that firm's or an auditor's credential.
-	ListAccounts(context.Context, *connect.Request[v1.ListAccountsRequest]) (*connect.Response[v1.ListAccountsResponse], error)
-	// FindUnknownAccounts reports which accounts of any firm do not exist or are closed. It requires a credential.
-	FindUnknownAccounts(context.Context, *connect.Request[v1.FindUnknownAccountsRequest]) (*connect.Response[v1.FindUnknownAccountsResponse], error)
 	// ListAssets is public.
 	ListAssets(context.Context, *connect.Request[v1.ListAssetsRequest]) (*connect.Response[v1.ListAssetsResponse], error)
 	// ListFirms is public.
@@ -149,18 +139,6 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("GetAccounts")),
 			connect.WithClientOptions(opts...),
 		),
-		listAccounts: connect.NewClient[v1.ListAccountsRequest, v1.ListAccountsResponse](
-			httpClient,
-			baseURL+LedgerServiceListAccountsProcedure,
-			connect.WithSchema(ledgerServiceMethods.ByName("ListAccounts")),
-			connect.WithClientOptions(opts...),
-		),
-		findUnknownAccounts: connect.NewClient[v1.FindUnknownAccountsRequest, v1.FindUnknownAccountsResponse](
-			httpClient,
-			baseURL+LedgerServiceFindUnknownAccountsProcedure,
-			connect.WithSchema(ledgerServiceMethods.ByName("FindUnknownAccounts")),
-			connect.WithClientOptions(opts...),
-		),
 		listAssets: connect.NewClient[v1.ListAssetsRequest, v1.ListAssetsResponse](
 			httpClient,
 			baseURL+LedgerServiceListAssetsProcedure,
@@ -178,17 +156,15 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // ledgerServiceClient implements LedgerServiceClient.
 type ledgerServiceClient struct {
-	submitBatches       *connect.Client[v1.SubmitBatchesRequest, v1.SubmitBatchesResponse]
-	submitBatch         *connect.Client[v1.SubmitBatchRequest, v1.SubmitBatchResponse]
-	checkReferences     *connect.Client[v1.CheckReferencesRequest, v1.CheckReferencesResponse]
-	getReceipts         *connect.Client[v1.GetReceiptsRequest, v1.GetReceiptsResponse]
-	getTransfer         *connect.Client[v1.GetTransferRequest, v1.GetTransferResponse]
-	getAccount          *connect.Client[v1.GetAccountRequest, v1.GetAccountResponse]
-	getAccounts         *connect.Client[v1.GetAccountsRequest, v1.GetAccountsResponse]
-	listAccounts        *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
-	findUnknownAccounts *connect.Client[v1.FindUnknownAccountsRequest, v1.FindUnknownAccountsResponse]
-	listAssets          *connect.Client[v1.ListAssetsRequest, v1.ListAssetsResponse]
-	listFirms           *connect.Client[v1.ListFirmsRequest, v1.ListFirmsResponse]
+	submitBatches   *connect.Client[v1.SubmitBatchesRequest, v1.SubmitBatchesResponse]
+	submitBatch     *connect.Client[v1.SubmitBatchRequest, v1.SubmitBatchResponse]
+	checkReferences *connect.Client[v1.CheckReferencesRequest, v1.CheckReferencesResponse]
+	getReceipts     *connect.Client[v1.GetReceiptsRequest, v1.GetReceiptsResponse]
+	getTransfer     *connect.Client[v1.GetTransferRequest, v1.GetTransferResponse]
+	getAccount      *connect.Client[v1.GetAccountRequest, v1.GetAccountResponse]
+	getAccounts     *connect.Client[v1.GetAccountsRequest, v1.GetAccountsResponse]
+	listAssets      *connect.Client[v1.ListAssetsRequest, v1.ListAssetsResponse]
+	listFirms       *connect.Client[v1.ListFirmsRequest, v1.ListFirmsResponse]
 }
 
 // SubmitBatches calls zuvaro.v1.LedgerService.SubmitBatches.
@@ -226,16 +202,6 @@ func (c *ledgerServiceClient) GetAccounts(ctx context.Context, req *connect.Requ
 	return c.getAccounts.CallUnary(ctx, req)
 }
 
-// ListAccounts calls zuvaro.v1.LedgerService.ListAccounts.
-func (c *ledgerServiceClient) ListAccounts(ctx context.Context, req *connect.Request[v1.ListAccountsRequest]) (*connect.Response[v1.ListAccountsResponse], error) {
-	return c.listAccounts.CallUnary(ctx, req)
-}
-
-// FindUnknownAccounts calls zuvaro.v1.LedgerService.FindUnknownAccounts.
-func (c *ledgerServiceClient) FindUnknownAccounts(ctx context.Context, req *connect.Request[v1.FindUnknownAccountsRequest]) (*connect.Response[v1.FindUnknownAccountsResponse], error) {
-	return c.findUnknownAccounts.CallUnary(ctx, req)
-}
-
 // ListAssets calls zuvaro.v1.LedgerService.ListAssets.
 func (c *ledgerServiceClient) ListAssets(ctx context.Context, req *connect.Request[v1.ListAssetsRequest]) (*connect.Response[v1.ListAssetsResponse], error) {
 	return c.listAssets.CallUnary(ctx, req)
@@ -265,10 +231,6 @@ type LedgerServiceHandler interface {
 	GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error)
 	// GetAccounts returns many accounts, all at one height. It requires a credential.
 	GetAccounts(context.Context, *connect.Request[v1.GetAccountsRequest]) (*connect.Response[v1.GetAccountsResponse], error)
-	// ListAccounts returns one page of a firm's open accounts. It requires that firm's or an auditor's credential.
-	ListAccounts(context.Context, *connect.Request[v1.ListAccountsRequest]) (*connect.Response[v1.ListAccountsResponse], error)
-	// FindUnknownAccounts reports which accounts of any firm do not exist or are closed. It requires a credential.
-	FindUnknownAccounts(context.Context, *connect.Request[v1.FindUnknownAccountsRequest]) (*connect.Response[v1.FindUnknownAccountsResponse], error)
 	// ListAssets is public.
 	ListAssets(context.Context, *connect.Request[v1.ListAssetsRequest]) (*connect.Response[v1.ListAssetsResponse], error)
 	// ListFirms is public.
@@ -324,18 +286,6 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("GetAccounts")),
 		connect.WithHandlerOptions(opts...),
 	)
-	ledgerServiceListAccountsHandler := connect.NewUnaryHandler(
-		LedgerServiceListAccountsProcedure,
-		svc.ListAccounts,
-		connect.WithSchema(ledgerServiceMethods.ByName("ListAccounts")),
-		connect.WithHandlerOptions(opts...),
-	)
-	ledgerServiceFindUnknownAccountsHandler := connect.NewUnaryHandler(
-		LedgerServiceFindUnknownAccountsProcedure,
-		svc.FindUnknownAccounts,
-		connect.WithSchema(ledgerServiceMethods.ByName("FindUnknownAccounts")),
-		connect.WithHandlerOptions(opts...),
-	)
 	ledgerServiceListAssetsHandler := connect.NewUnaryHandler(
 		LedgerServiceListAssetsProcedure,
 		svc.ListAssets,
@@ -364,10 +314,6 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetAccountHandler.ServeHTTP(w, r)
 		case LedgerServiceGetAccountsProcedure:
 			ledgerServiceGetAccountsHandler.ServeHTTP(w, r)
-		case LedgerServiceListAccountsProcedure:
-			ledgerServiceListAccountsHandler.ServeHTTP(w, r)
-		case LedgerServiceFindUnknownAccountsProcedure:
-			ledgerServiceFindUnknownAccountsHandler.ServeHTTP(w, r)
 		case LedgerServiceListAssetsProcedure:
 			ledgerServiceListAssetsHandler.ServeHTTP(w, r)
 		case LedgerServiceListFirmsProcedure:
@@ -407,14 +353,6 @@ func (UnimplementedLedgerServiceHandler) GetAccount(context.Context, *connect.Re
 
 func (UnimplementedLedgerServiceHandler) GetAccounts(context.Context, *connect.Request[v1.GetAccountsRequest]) (*connect.Response[v1.GetAccountsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zuvaro.v1.LedgerService.GetAccounts is not implemented"))
-}
-
-func (UnimplementedLedgerServiceHandler) ListAccounts(context.Context, *connect.Request[v1.ListAccountsRequest]) (*connect.Response[v1.ListAccountsResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zuvaro.v1.LedgerService.ListAccounts is not implemented"))
-}
-
-func (UnimplementedLedgerServiceHandler) FindUnknownAccounts(context.Context, *connect.Request[v1.FindUnknownAccountsRequest]) (*connect.Response[v1.FindUnknownAccountsResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zuvaro.v1.LedgerService.FindUnknownAccounts is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) ListAssets(context.Context, *connect.Request[v1.ListAssetsRequest]) (*connect.Response[v1.ListAssetsResponse], error) {
