@@ -69,7 +69,10 @@ func (c *Client) runAttempt(ctx context.Context, a *attempt, events chan<- attem
 // receiveResults returns the cause of the stream's end, which is never nil.
 func (c *Client) receiveResults(ctx context.Context, a *attempt, report func([]batchResult)) error {
 	// Only a trusted index decides about a used reference, so the proofs of an entry node would be discarded.
-	message := &zuvarov1.SubmitBatchesRequest{Batches: make([][]byte, len(a.batches)), OmitFirstOutcomeProofs: true, ReferencesChecked: a.batches[0].wasChecked}
+	message := &zuvarov1.SubmitBatchesRequest{Batches: make([][]byte, len(a.batches)), OmitFirstOutcomeProofs: true}
+	if a.batches[0].wasChecked {
+		message.CheckedRule = types.ReferenceRule
+	}
 	for index, batch := range a.batches {
 		message.Batches[index] = batch.data
 	}

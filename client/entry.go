@@ -18,6 +18,8 @@ type row struct {
 	firstUse types.Position
 	// isUndecided says that the latest check had neither a quorum nor a receipt for the reference.
 	isUndecided bool
+	// isReferenceOriginal is Transfer.IsReferenceOriginal.
+	isReferenceOriginal bool
 }
 
 // entry is the unit that gets its results together: one transfer, one group or one action. One
@@ -69,7 +71,7 @@ func (c *Client) newRow(transfer *Transfer) (row, error) {
 	if firm == nil {
 		return row{}, fmt.Errorf("the client has no key for firm %q", transfer.Firm)
 	}
-	return row{firm: firm, transfer: transfer.Transfer}, transfer.Transfer.Validate()
+	return row{firm: firm, transfer: transfer.Transfer, isReferenceOriginal: transfer.IsReferenceOriginal}, transfer.Transfer.Validate()
 }
 
 func (c *Client) newTransferEntry(transfer *Transfer) (*entry, error) {

@@ -142,7 +142,7 @@ func (n *fakeNode) SubmitBatches(ctx context.Context, request *connect.Request[z
 			return newCallError(zuvarov1.ErrorCode_ERROR_CODE_INVALID_SIGNATURE)
 		}
 		isRefused := faults.refusal != nil && (faults.refusedFirm == nil || *faults.refusedFirm == batch.Signers[0].Firm)
-		if request.Msg.GetReferencesChecked() {
+		if request.Msg.GetCheckedRule() == types.ReferenceRule {
 			n.checkedBatchCount.Add(1)
 		}
 		if faults.forgedStatus != 0 {
@@ -217,7 +217,7 @@ func (n *fakeNode) CheckReferences(_ context.Context, request *connect.Request[z
 		return nil, newCallError(zuvarov1.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
 	}
 	covered := &zuvarov1.HeightRange{FirstHeight: max(n.faults.Load().firstIndexedHeight, 1), LastHeight: uint64(view.GetHeight())}
-	response := &zuvarov1.CheckReferencesResponse{CoveredRange: covered}
+	response := &zuvarov1.CheckReferencesResponse{CoveredRange: covered, ReferenceRule: types.ReferenceRule}
 	if n.faults.Load().hidesUses {
 		return connect.NewResponse(response), nil
 	}

@@ -125,6 +125,10 @@ func (c *Client) askIndex(ctx context.Context, n *node, f *firm, message *zuvaro
 	if err != nil {
 		return nil, err
 	}
+	if rule := response.Msg.GetReferenceRule(); rule < types.ReferenceRule {
+		return nil, &NodeError{URL: n.URL, Code: zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND, Message: fmt.Sprintf(
+			"the answer has reference_rule %d, expected at least %d, so it may omit lookalikes; upgrade the node", rule, types.ReferenceRule)}
+	}
 	covered := response.Msg.GetCoveredRange()
 	if covered.GetFirstHeight() != 1 || covered.GetLastHeight() < message.GetMinHeight() {
 		// A NodeError leaves the node healthy: it can take batches while it rebuilds its index.

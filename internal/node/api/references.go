@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -36,7 +38,7 @@ func (s *service) CheckReferences(ctx context.Context, request *connect.Request[
 	if err := getCall(ctx).chargeMemory(len(message.References) * submittedRowBytes); err != nil {
 		return nil, err
 	}
-	queries, err := types.JoinQueries(message.References, message.Terms)
+	queries, err := parseReferenceQueries(message)
 	if err != nil {
 		return nil, newError(codeInvalidRequest, "%v", err)
 	}
@@ -45,6 +47,9 @@ func (s *service) CheckReferences(ctx context.Context, request *connect.Request[
 		return nil, err
 	}
 	response := &zuvarov1.CheckReferencesResponse{CoveredRange: convertRange(covered)}
+	if !slices.ContainsFunc(queries, func(query types.ReferenceQuery) bool { return query.Terms == 0 }) {
+		response.ReferenceRule = types.ReferenceRule
+	}
 	for index, position := range positions {
 		if position.Height != 0 {
 			response.UsedReferences = append(response.UsedReferences,
@@ -52,6 +57,28 @@ func (s *service) CheckReferences(ctx context.Context, request *connect.Request[
 		}
 	}
 	return connect.NewResponse(response), nil
+}
+
+func parseReferenceQueries(message *zuvarov1.CheckReferencesRequest) ([]types.ReferenceQuery, error) {
+	if len(message.Transfers) == 0 {
+		return types.JoinQueries(message.References, message.Terms)
+	}
+	if len(message.Terms) > 0 || len(message.Transfers) != len(message.References) {
+		return nil, fmt.Errorf("transfers has %d elements and terms %d, expected one for each of the %d references and none",
+			len(message.Transfers), len(message.Terms), len(message.References))
+	}
+	queries := make([]types.ReferenceQuery, len(message.References))
+	for index, terms := range message.Transfers {
+		if terms.AmountMinorUnits == 0 {
+			return nil, fmt.Errorf("element %d of transfers has no amount_minor_units", index)
+		}
+		transfer := types.Transfer{
+			Debit: types.AccountID(terms.DebitAccount), Credit: types.AccountID(terms.CreditAccount),
+			Amount: types.Amount(terms.AmountMinorUnits), Reference: message.References[index],
+		}
+		queries[index] = transfer.GetReferenceQuery()
+	}
+	return queries, nil
 }
 
 func (s *service) getLocalReferences() references.Local {

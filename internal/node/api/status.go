@@ -13,10 +13,11 @@ import (
 // GetStatus implements zuvarov1connect.ChainServiceHandler.
 func (s *service) GetStatus(_ context.Context, request *connect.Request[zuvarov1.GetStatusRequest]) (*connect.Response[zuvarov1.GetStatusResponse], error) {
 	confirmedHeight := s.History.GetConfirmedHeight()
-	view := s.State.GetView()
+	directory, view := s.State.GetDirectory()
 	response := &zuvarov1.GetStatusResponse{
 		ChainId: s.chainID.String(), Height: uint64(view.GetHeight() - 1), BlockTimeMs: int64(view.Context.ParentTime),
 		ConfirmedHeight: uint64(confirmedHeight), IsReady: true, Validator: s.ValidatorName, NodeTimeMs: wallclock.GetTime().UnixMilli(),
+		ConvictedFirms: directory.ListConvictedFirms(),
 	}
 	if err := s.CheckReadiness(); err != nil {
 		response.IsReady, response.NotReadyReason = false, err.Error()

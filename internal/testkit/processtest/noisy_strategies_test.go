@@ -228,9 +228,13 @@ func (n noisyCaller) repeatHandshakes() {
 }
 
 func (n noisyCaller) repeatFullBatches(areReferencesChecked bool) {
+	var checkedRule uint32
+	if areReferencesChecked {
+		checkedRule = types.ReferenceRule
+	}
 	n.repeatConcurrently(64, func() {
 		n.post(rpc.LedgerServiceSubmitBatchProcedure, n.token,
-			encodeMessage(&zuvarov1.SubmitBatchRequest{Batch: n.signBatch(n.getHeight(), types.MaxBatchTransfers), ReferencesChecked: areReferencesChecked}))
+			encodeMessage(&zuvarov1.SubmitBatchRequest{Batch: n.signBatch(n.getHeight(), types.MaxBatchTransfers), CheckedRule: checkedRule}))
 	})
 }
 
@@ -363,7 +367,7 @@ func listNoisyStrategies() []noisyStrategy {
 		}},
 		noisyStrategy{"single-row-batches", func(n noisyCaller) {
 			n.repeatConcurrently(8, func() {
-				request, height := &zuvarov1.SubmitBatchesRequest{ReferencesChecked: true}, n.getHeight()
+				request, height := &zuvarov1.SubmitBatchesRequest{CheckedRule: types.ReferenceRule}, n.getHeight()
 				for range zuvarov1.MaxSubmitBatches {
 					request.Batches = append(request.Batches, n.signBatch(height, 1))
 				}

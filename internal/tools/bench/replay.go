@@ -127,7 +127,7 @@ func (r *replay) submitRows(ctx context.Context, firmClient, groupClient *client
 		}
 		rows = rows[:0]
 		for index, end := first, r.workload.getGroupEnd(first); index < end; index++ {
-			rows = append(rows, client.Transfer{Firm: r.firms[r.signers[index]], Transfer: r.workload.getTransfer(index)})
+			rows = append(rows, client.Transfer{Firm: r.firms[r.signers[index]], Transfer: r.workload.getTransfer(index), IsReferenceOriginal: true})
 			if !isLocal[r.signers[index]] {
 				c = groupClient
 			}

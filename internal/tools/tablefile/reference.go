@@ -3,71 +3,13 @@ package tablefile
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"strings"
-	"unicode/utf8"
 
-	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
-
-const (
-	// spreadsheetDigitCount is the number of significant digits that a spreadsheet keeps.
-	spreadsheetDigitCount = 15
-	// maxPatternLength is the length of the longest text that the patterns below are meant to match.
-	maxPatternLength = 24
-	monthPattern     = `(Jan|Feb|Mar|Mrz|Mär|Apr|May|Mai|Jun|Jul|Aug|Sep|Oct|Okt|Nov|Dec|Dez)`
-	restoreAdvice    = "restore the original, or start the cell with an apostrophe if this is the original"
-)
-
-var (
-	errorValuePattern = regexp.MustCompile(`^(#(#+|[^\d]+0?[!?]|N/?[AVDB]|Н/Д)|Err:\d{3}|NaN|nan|NULL|null|None|undefined|N/A)$`)
-	datePattern       = regexp.MustCompile(`^(\d\d?/\d\d?/(\d\d|\d{4})|\d\d\.\d\d\.(\d\d|\d{4})|\d\d?(-|\. )` + monthPattern + `(-\d\d)?|` + monthPattern + `[- ]\d\d)( \d\d?:\d\d)?$`)
-
-	errErrorValue = errors.New("is the error value of a formula or an export; " + restoreAdvice)
-)
-
-func isErrorValue(text string) bool {
-	return text != "" && strings.IndexByte("#ENnu", text[0]) >= 0 && errorValuePattern.MatchString(text)
-}
-
-// checkReferenceDamage refuses what a spreadsheet leaves of a reference that cannot be derived from it any more.
-// The ledger would take it for a new payment.
-func checkReferenceDamage(reference string) error {
-	mayBeConverted := len(reference) <= maxPatternLength && strings.ContainsAny(reference, "+-./, ") &&
-		(isDigits(reference[:1]) || reference[0] == '+' || reference[0] == '-' || len(reference) <= len("Mär-27"))
-	switch {
-	case isErrorValue(reference):
-		return errErrorValue
-	case lookalike.HasExponent(reference):
-		return lookalike.ErrExponent
-	case mayBeConverted && datePattern.MatchString(reference):
-		return errors.New("is a date as a spreadsheet writes it, probably in place of other text; " + restoreAdvice)
-	case isMisdecoded(reference):
-		return errors.New("was probably opened with the wrong encoding; " + restoreAdvice)
-	}
-	return nil
-}
-
-// isMisdecoded reports whether text has a replacement character, or is UTF-8 that was read as Windows-1252.
-func isMisdecoded(text string) bool {
-	if utf8.RuneCountInString(text) == len(text) {
-		return false
-	}
-	original, err := charmap.Windows1252.NewEncoder().String(text)
-	return strings.ContainsRune(text, utf8.RuneError) || (err == nil && utf8.ValidString(original))
-}
-
-func isLongNumber(reference string) bool {
-	return len(reference) > spreadsheetDigitCount && reference[0] != '0' && isDigits(reference)
-}
-
-func mayBeRounded(reference string) bool {
-	return isLongNumber(reference) && strings.Trim(reference[spreadsheetDigitCount:], "0") == ""
-}
 
 // referenceReader reads the references of one file.
 type referenceReader struct {
@@ -76,22 +18,26 @@ type referenceReader struct {
 	hasExactLongNumber bool
 }
 
-// parseReference returns the current row's reference in NFC. It keeps a leading apostrophe, unless only this reader
-// needs it to take the reference as undamaged.
-func (r *referenceReader) parseReference(table *tableReader) string {
-	reference := norm.NFC.String(table.getCell(referenceColumn))
-	if marked, isMarked := strings.CutPrefix(reference, "'"); isMarked && !lookalike.HasExponent(marked) &&
-		(checkReferenceDamage(marked) != nil || mayBeRounded(marked)) {
+// ParseReference returns the reference that a payment file pays under if its cell holds text. It is in NFC. It keeps a
+// leading apostrophe, unless that only marks the rest as undamaged; before an exponent it always stays.
+func ParseReference(text string) string {
+	reference := norm.NFC.String(strings.TrimSpace(text))
+	if marked, isMarked := strings.CutPrefix(reference, "'"); isMarked && !lookalike.HasExponent(marked) && lookalike.CheckDamage(marked) != nil {
 		return marked
 	}
-	table.recordCellError(referenceColumn, checkReferenceDamage(reference))
-	if !mayBeRounded(reference) {
-		r.hasExactLongNumber = r.hasExactLongNumber || isLongNumber(reference)
-	} else if r.roundedError == nil {
-		r.roundedError = &LineError{table.current.line, fmt.Errorf("reference %q, like every long number in its column, has only zeros after "+
-			"%d digits, so a spreadsheet has probably rounded it; %s", reference, spreadsheetDigitCount, restoreAdvice)}
-	}
 	return reference
+}
+
+// parseReference returns the current row's reference, and refuses a damaged one.
+func (r *referenceReader) parseReference(table *tableReader) string {
+	cell := norm.NFC.String(table.getCell(referenceColumn))
+	if err := lookalike.CheckDamage(cell); !errors.Is(err, lookalike.ErrRounded) {
+		table.recordCellError(referenceColumn, err)
+		r.hasExactLongNumber = r.hasExactLongNumber || lookalike.IsLongNumber(cell)
+	} else if r.roundedError == nil {
+		r.roundedError = &LineError{table.current.line, fmt.Errorf("reference %q, like every long number in its column, %w", cell, err)}
+	}
+	return ParseReference(cell)
 }
 
 // checkRounding must follow the last row.

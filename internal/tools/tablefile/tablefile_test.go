@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -198,7 +199,7 @@ func FuzzReadPayments(f *testing.F) {
 		}
 		clean := paymentHeader
 		for _, row := range transfers {
-			if checkReferenceDamage(row.Reference) != nil || mayBeRounded(row.Reference) {
+			if lookalike.CheckDamage(row.Reference) != nil {
 				row.Reference = "'" + row.Reference
 			}
 			clean += fmt.Sprintf("%d,%d,%s,%s,\"%s\"\n", row.Debit, row.Credit, row.Asset.FormatAmount(row.Amount),

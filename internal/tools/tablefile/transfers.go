@@ -72,8 +72,8 @@ func ScanTransfers(input io.Reader, options Options, handleRow func(TransferRow)
 		if err := extraColumns.checkRow(table); err != nil {
 			return err
 		}
-		if isErrorValue(row.Group) {
-			table.recordCellError(groupColumn, errErrorValue)
+		if lookalike.IsErrorValue(row.Group) {
+			table.recordCellError(groupColumn, lookalike.ErrErrorValue)
 		}
 		row.Debit = types.AccountID(table.parseIdentifier(debitColumn))
 		row.Credit = types.AccountID(table.parseIdentifier(creditColumn))

@@ -89,8 +89,10 @@ type GetStatusResponse struct {
 	// The heights that the index covers for all of indexed_firms.
 	IndexedRange  *HeightRange   `protobuf:"bytes,10,opt,name=indexed_range,json=indexedRange,proto3" json:"indexed_range,omitempty"`
 	Participation *Participation `protobuf:"bytes,11,opt,name=participation,proto3" json:"participation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The names of the firms that have a convicted validator.
+	ConvictedFirms []string `protobuf:"bytes,12,rep,name=convicted_firms,json=convictedFirms,proto3" json:"convicted_firms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -196,6 +198,13 @@ func (x *GetStatusResponse) GetIndexedRange() *HeightRange {
 func (x *GetStatusResponse) GetParticipation() *Participation {
 	if x != nil {
 		return x.Participation
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetConvictedFirms() []string {
+	if x != nil {
+		return x.ConvictedFirms
 	}
 	return nil
 }
@@ -760,7 +769,7 @@ const file_zuvaro_v1_chain_proto_rawDesc = "" +
 	"\n" +
 	"\x15zuvaro/v1/chain.proto\x12\tzuvaro.v1\x1a\x16zuvaro/v1/common.proto\"G\n" +
 	"\x10GetStatusRequest\x123\n" +
-	"\x15include_participation\x18\x01 \x01(\bR\x14includeParticipation\"\xbc\x03\n" +
+	"\x15include_participation\x18\x01 \x01(\bR\x14includeParticipation\"\xe5\x03\n" +
 	"\x11GetStatusResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\"\n" +
@@ -774,7 +783,8 @@ const file_zuvaro_v1_chain_proto_rawDesc = "" +
 	"\rindexed_firms\x18\t \x03(\tR\findexedFirms\x12;\n" +
 	"\rindexed_range\x18\n" +
 	" \x01(\v2\x16.zuvaro.v1.HeightRangeR\findexedRange\x12>\n" +
-	"\rparticipation\x18\v \x01(\v2\x18.zuvaro.v1.ParticipationR\rparticipation\"\x9f\x01\n" +
+	"\rparticipation\x18\v \x01(\v2\x18.zuvaro.v1.ParticipationR\rparticipation\x12'\n" +
+	"\x0fconvicted_firms\x18\f \x03(\tR\x0econvictedFirms\"\x9f\x01\n" +
 	"\rParticipation\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12!\n" +
 	"\fsigned_power\x18\x02 \x01(\x04R\vsignedPower\x12\x1f\n" +

@@ -29,11 +29,14 @@ type SubmitBatchesRequest struct {
 	TimeoutMs uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Leaves only the position in each first outcome, so that the results wait for no read of an old block.
 	OmitFirstOutcomeProofs bool `protobuf:"varint,3,opt,name=omit_first_outcome_proofs,json=omitFirstOutcomeProofs,proto3" json:"omit_first_outcome_proofs,omitempty"`
-	// States that the signers found every reference unused up to its batch's checked height, on this
-	// chain and on its predecessors. Otherwise a node that does not index the firm asks nodes that do.
+	// Ignored, because it does not name the rule of the check. See checked_rule.
 	ReferencesChecked bool `protobuf:"varint,4,opt,name=references_checked,json=referencesChecked,proto3" json:"references_checked,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The reference_rule under which the signers found every row unused up to its batch's checked height, on this
+	// chain and on its predecessors, and found no reference damaged. Unless it is the node's rule or a later one,
+	// the node checks all of that, if need be on other nodes.
+	CheckedRule   uint32 `protobuf:"varint,5,opt,name=checked_rule,json=checkedRule,proto3" json:"checked_rule,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitBatchesRequest) Reset() {
@@ -92,6 +95,13 @@ func (x *SubmitBatchesRequest) GetReferencesChecked() bool {
 		return x.ReferencesChecked
 	}
 	return false
+}
+
+func (x *SubmitBatchesRequest) GetCheckedRule() uint32 {
+	if x != nil {
+		return x.CheckedRule
+	}
+	return 0
 }
 
 type SubmitBatchesResponse struct {
@@ -365,8 +375,9 @@ type SubmitBatchRequest struct {
 	TimeoutMs uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Adds a self-contained receipt file to each row.
 	IncludeReceiptFiles bool `protobuf:"varint,3,opt,name=include_receipt_files,json=includeReceiptFiles,proto3" json:"include_receipt_files,omitempty"`
-	// As in SubmitBatchesRequest.
-	ReferencesChecked bool `protobuf:"varint,4,opt,name=references_checked,json=referencesChecked,proto3" json:"references_checked,omitempty"`
+	// Both as in SubmitBatchesRequest.
+	ReferencesChecked bool   `protobuf:"varint,4,opt,name=references_checked,json=referencesChecked,proto3" json:"references_checked,omitempty"`
+	CheckedRule       uint32 `protobuf:"varint,5,opt,name=checked_rule,json=checkedRule,proto3" json:"checked_rule,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -427,6 +438,13 @@ func (x *SubmitBatchRequest) GetReferencesChecked() bool {
 		return x.ReferencesChecked
 	}
 	return false
+}
+
+func (x *SubmitBatchRequest) GetCheckedRule() uint32 {
+	if x != nil {
+		return x.CheckedRule
+	}
+	return 0
 }
 
 type SubmitBatchResponse struct {
@@ -495,7 +513,8 @@ func (x *SubmitBatchResponse) GetResult() *BatchResult {
 type RowResult struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Reference string                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
-	// The result code. A repeat has the status of its first outcome.
+	// The result code. A repeat has the status of its first outcome. "too_many_lookalikes" is no
+	// outcome: the reference is unused, and the row can be signed again after one reference window.
 	Status string `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	// Unset if the row has no position.
 	Position *Position `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
@@ -600,7 +619,9 @@ type CheckReferencesRequest struct {
 	MinHeight uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
 	// Empty, or the terms of each reference's row; docs/references.md defines them. With terms, a reference
 	// also counts as used if a lookalike of it was used with the same terms.
-	Terms         []uint64 `protobuf:"fixed64,4,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	Terms []uint64 `protobuf:"fixed64,4,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	// Replaces terms for a client that does not compute them: one element for each reference.
+	Transfers     []*TransferTerms `protobuf:"bytes,5,rep,name=transfers,proto3" json:"transfers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,19 +684,90 @@ func (x *CheckReferencesRequest) GetTerms() []uint64 {
 	return nil
 }
 
+func (x *CheckReferencesRequest) GetTransfers() []*TransferTerms {
+	if x != nil {
+		return x.Transfers
+	}
+	return nil
+}
+
+// TransferTerms holds the fields that two rows must share for a lookalike to count as a use.
+type TransferTerms struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	DebitAccount     uint64                 `protobuf:"varint,1,opt,name=debit_account,json=debitAccount,proto3" json:"debit_account,omitempty"`
+	CreditAccount    uint64                 `protobuf:"varint,2,opt,name=credit_account,json=creditAccount,proto3" json:"credit_account,omitempty"`
+	AmountMinorUnits uint64                 `protobuf:"varint,3,opt,name=amount_minor_units,json=amountMinorUnits,proto3" json:"amount_minor_units,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *TransferTerms) Reset() {
+	*x = TransferTerms{}
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransferTerms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransferTerms) ProtoMessage() {}
+
+func (x *TransferTerms) ProtoReflect() protoreflect.Message {
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransferTerms.ProtoReflect.Descriptor instead.
+func (*TransferTerms) Descriptor() ([]byte, []int) {
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *TransferTerms) GetDebitAccount() uint64 {
+	if x != nil {
+		return x.DebitAccount
+	}
+	return 0
+}
+
+func (x *TransferTerms) GetCreditAccount() uint64 {
+	if x != nil {
+		return x.CreditAccount
+	}
+	return 0
+}
+
+func (x *TransferTerms) GetAmountMinorUnits() uint64 {
+	if x != nil {
+		return x.AmountMinorUnits
+	}
+	return 0
+}
+
 type CheckReferencesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A reference that is not listed is unused in this range. Only a range that starts at height 1
 	// justifies last_height as the checked height of a batch.
 	CoveredRange   *HeightRange     `protobuf:"bytes,1,opt,name=covered_range,json=coveredRange,proto3" json:"covered_range,omitempty"`
 	UsedReferences []*UsedReference `protobuf:"bytes,2,rep,name=used_references,json=usedReferences,proto3" json:"used_references,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The rule of the answer: 2 or more if it includes lookalikes. With 0, as for a request without terms
+	// and transfers, it includes only identical references, and does not justify a payment.
+	ReferenceRule uint32 `protobuf:"varint,3,opt,name=reference_rule,json=referenceRule,proto3" json:"reference_rule,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckReferencesResponse) Reset() {
 	*x = CheckReferencesResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[9]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +779,7 @@ func (x *CheckReferencesResponse) String() string {
 func (*CheckReferencesResponse) ProtoMessage() {}
 
 func (x *CheckReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[9]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +792,7 @@ func (x *CheckReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReferencesResponse.ProtoReflect.Descriptor instead.
 func (*CheckReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CheckReferencesResponse) GetCoveredRange() *HeightRange {
@@ -717,6 +809,13 @@ func (x *CheckReferencesResponse) GetUsedReferences() []*UsedReference {
 	return nil
 }
 
+func (x *CheckReferencesResponse) GetReferenceRule() uint32 {
+	if x != nil {
+		return x.ReferenceRule
+	}
+	return 0
+}
+
 type UsedReference struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index of the reference in the request.
@@ -728,7 +827,7 @@ type UsedReference struct {
 
 func (x *UsedReference) Reset() {
 	*x = UsedReference{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[10]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +839,7 @@ func (x *UsedReference) String() string {
 func (*UsedReference) ProtoMessage() {}
 
 func (x *UsedReference) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[10]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +852,7 @@ func (x *UsedReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedReference.ProtoReflect.Descriptor instead.
 func (*UsedReference) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UsedReference) GetReferenceIndex() uint32 {
@@ -779,7 +878,7 @@ type GetReceiptsRequest struct {
 
 func (x *GetReceiptsRequest) Reset() {
 	*x = GetReceiptsRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[11]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +890,7 @@ func (x *GetReceiptsRequest) String() string {
 func (*GetReceiptsRequest) ProtoMessage() {}
 
 func (x *GetReceiptsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[11]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +903,7 @@ func (x *GetReceiptsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptsRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptsRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetReceiptsRequest) GetPositions() []*Position {
@@ -825,7 +924,7 @@ type GetReceiptsResponse struct {
 
 func (x *GetReceiptsResponse) Reset() {
 	*x = GetReceiptsResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[12]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +936,7 @@ func (x *GetReceiptsResponse) String() string {
 func (*GetReceiptsResponse) ProtoMessage() {}
 
 func (x *GetReceiptsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[12]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +949,7 @@ func (x *GetReceiptsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptsResponse.ProtoReflect.Descriptor instead.
 func (*GetReceiptsResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetReceiptsResponse) GetBlocks() []*ConfirmedBlock {
@@ -881,7 +980,7 @@ type GetTransferRequest struct {
 
 func (x *GetTransferRequest) Reset() {
 	*x = GetTransferRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[13]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +992,7 @@ func (x *GetTransferRequest) String() string {
 func (*GetTransferRequest) ProtoMessage() {}
 
 func (x *GetTransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[13]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1005,7 @@ func (x *GetTransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransferRequest.ProtoReflect.Descriptor instead.
 func (*GetTransferRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetTransferRequest) GetPosition() *Position {
@@ -950,7 +1049,7 @@ type GetTransferResponse struct {
 
 func (x *GetTransferResponse) Reset() {
 	*x = GetTransferResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[14]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1061,7 @@ func (x *GetTransferResponse) String() string {
 func (*GetTransferResponse) ProtoMessage() {}
 
 func (x *GetTransferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[14]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1074,7 @@ func (x *GetTransferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransferResponse.ProtoReflect.Descriptor instead.
 func (*GetTransferResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetTransferResponse) GetTransfer() *Transfer {
@@ -1018,7 +1117,7 @@ type ReadConsistency struct {
 
 func (x *ReadConsistency) Reset() {
 	*x = ReadConsistency{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[15]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1129,7 @@ func (x *ReadConsistency) String() string {
 func (*ReadConsistency) ProtoMessage() {}
 
 func (x *ReadConsistency) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[15]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1142,7 @@ func (x *ReadConsistency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsistency.ProtoReflect.Descriptor instead.
 func (*ReadConsistency) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadConsistency) GetMinHeight() uint64 {
@@ -1071,7 +1170,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[16]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1182,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[16]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1195,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Account) GetId() uint64 {
@@ -1158,7 +1257,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[17]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1269,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[17]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1282,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetAccountRequest) GetId() uint64 {
@@ -1210,7 +1309,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[18]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1321,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[18]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1334,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetAccountResponse) GetHeight() uint64 {
@@ -1264,7 +1363,7 @@ type GetAccountsRequest struct {
 
 func (x *GetAccountsRequest) Reset() {
 	*x = GetAccountsRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[19]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1375,7 @@ func (x *GetAccountsRequest) String() string {
 func (*GetAccountsRequest) ProtoMessage() {}
 
 func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[19]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1388,7 @@ func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetAccountsRequest) GetIds() []uint64 {
@@ -1326,7 +1425,7 @@ type GetAccountsResponse struct {
 
 func (x *GetAccountsResponse) Reset() {
 	*x = GetAccountsResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[20]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1437,7 @@ func (x *GetAccountsResponse) String() string {
 func (*GetAccountsResponse) ProtoMessage() {}
 
 func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[20]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1450,7 @@ func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetAccountsResponse) GetHeight() uint64 {
@@ -1391,7 +1490,7 @@ type AccountsProof struct {
 
 func (x *AccountsProof) Reset() {
 	*x = AccountsProof{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[21]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1502,7 @@ func (x *AccountsProof) String() string {
 func (*AccountsProof) ProtoMessage() {}
 
 func (x *AccountsProof) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[21]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1515,7 @@ func (x *AccountsProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsProof.ProtoReflect.Descriptor instead.
 func (*AccountsProof) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AccountsProof) GetConfirmation() []byte {
@@ -1463,7 +1562,7 @@ type AccountRange struct {
 
 func (x *AccountRange) Reset() {
 	*x = AccountRange{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[22]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1574,7 @@ func (x *AccountRange) String() string {
 func (*AccountRange) ProtoMessage() {}
 
 func (x *AccountRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[22]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1587,7 @@ func (x *AccountRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRange.ProtoReflect.Descriptor instead.
 func (*AccountRange) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AccountRange) GetFirstIndex() uint32 {
@@ -1527,7 +1626,7 @@ type ListAssetsRequest struct {
 
 func (x *ListAssetsRequest) Reset() {
 	*x = ListAssetsRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[23]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1638,7 @@ func (x *ListAssetsRequest) String() string {
 func (*ListAssetsRequest) ProtoMessage() {}
 
 func (x *ListAssetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[23]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1651,7 @@ func (x *ListAssetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAssetsRequest.ProtoReflect.Descriptor instead.
 func (*ListAssetsRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 type ListAssetsResponse struct {
@@ -1565,7 +1664,7 @@ type ListAssetsResponse struct {
 
 func (x *ListAssetsResponse) Reset() {
 	*x = ListAssetsResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[24]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1676,7 @@ func (x *ListAssetsResponse) String() string {
 func (*ListAssetsResponse) ProtoMessage() {}
 
 func (x *ListAssetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[24]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1689,7 @@ func (x *ListAssetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAssetsResponse.ProtoReflect.Descriptor instead.
 func (*ListAssetsResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListAssetsResponse) GetHeight() uint64 {
@@ -1619,7 +1718,7 @@ type Asset struct {
 
 func (x *Asset) Reset() {
 	*x = Asset{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[25]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1730,7 @@ func (x *Asset) String() string {
 func (*Asset) ProtoMessage() {}
 
 func (x *Asset) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[25]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1743,7 @@ func (x *Asset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asset.ProtoReflect.Descriptor instead.
 func (*Asset) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Asset) GetCode() string {
@@ -1676,7 +1775,7 @@ type ListFirmsRequest struct {
 
 func (x *ListFirmsRequest) Reset() {
 	*x = ListFirmsRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[26]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1787,7 @@ func (x *ListFirmsRequest) String() string {
 func (*ListFirmsRequest) ProtoMessage() {}
 
 func (x *ListFirmsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[26]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1800,7 @@ func (x *ListFirmsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFirmsRequest.ProtoReflect.Descriptor instead.
 func (*ListFirmsRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 type ListFirmsResponse struct {
@@ -1714,7 +1813,7 @@ type ListFirmsResponse struct {
 
 func (x *ListFirmsResponse) Reset() {
 	*x = ListFirmsResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[27]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1825,7 @@ func (x *ListFirmsResponse) String() string {
 func (*ListFirmsResponse) ProtoMessage() {}
 
 func (x *ListFirmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[27]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1838,7 @@ func (x *ListFirmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFirmsResponse.ProtoReflect.Descriptor instead.
 func (*ListFirmsResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListFirmsResponse) GetHeight() uint64 {
@@ -1768,7 +1867,7 @@ type Firm struct {
 
 func (x *Firm) Reset() {
 	*x = Firm{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[28]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1879,7 @@ func (x *Firm) String() string {
 func (*Firm) ProtoMessage() {}
 
 func (x *Firm) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[28]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1892,7 @@ func (x *Firm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Firm.ProtoReflect.Descriptor instead.
 func (*Firm) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Firm) GetId() uint32 {
@@ -1821,13 +1920,14 @@ var File_zuvaro_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16zuvaro/v1/ledger.proto\x12\tzuvaro.v1\x1a\x16zuvaro/v1/common.proto\"\xb9\x01\n" +
+	"\x16zuvaro/v1/ledger.proto\x12\tzuvaro.v1\x1a\x16zuvaro/v1/common.proto\"\xdc\x01\n" +
 	"\x14SubmitBatchesRequest\x12\x18\n" +
 	"\abatches\x18\x01 \x03(\fR\abatches\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x129\n" +
 	"\x19omit_first_outcome_proofs\x18\x03 \x01(\bR\x16omitFirstOutcomeProofs\x12-\n" +
-	"\x12references_checked\x18\x04 \x01(\bR\x11referencesChecked\"|\n" +
+	"\x12references_checked\x18\x04 \x01(\bR\x11referencesChecked\x12!\n" +
+	"\fchecked_rule\x18\x05 \x01(\rR\vcheckedRule\"|\n" +
 	"\x15SubmitBatchesResponse\x121\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x19.zuvaro.v1.ConfirmedBlockR\x06blocks\x120\n" +
 	"\aresults\x18\x02 \x03(\v2\x16.zuvaro.v1.BatchResultR\aresults\"\xcc\x01\n" +
@@ -1845,13 +1945,14 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\fFirstOutcome\x12\x1b\n" +
 	"\trow_index\x18\x01 \x01(\rR\browIndex\x12/\n" +
 	"\bposition\x18\x02 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\x12-\n" +
-	"\x05proof\x18\x03 \x01(\v2\x17.zuvaro.v1.OutcomeProofR\x05proof\"\xac\x01\n" +
+	"\x05proof\x18\x03 \x01(\v2\x17.zuvaro.v1.OutcomeProofR\x05proof\"\xcf\x01\n" +
 	"\x12SubmitBatchRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x122\n" +
 	"\x15include_receipt_files\x18\x03 \x01(\bR\x13includeReceiptFiles\x12-\n" +
-	"\x12references_checked\x18\x04 \x01(\bR\x11referencesChecked\"\xa2\x01\n" +
+	"\x12references_checked\x18\x04 \x01(\bR\x11referencesChecked\x12!\n" +
+	"\fchecked_rule\x18\x05 \x01(\rR\vcheckedRule\"\xa2\x01\n" +
 	"\x13SubmitBatchResponse\x12(\n" +
 	"\x04rows\x18\x01 \x03(\v2\x14.zuvaro.v1.RowResultR\x04rows\x121\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x19.zuvaro.v1.ConfirmedBlockR\x06blocks\x12.\n" +
@@ -1863,7 +1964,7 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\tis_repeat\x18\x04 \x01(\bR\bisRepeat\x12'\n" +
 	"\x0fdiffering_field\x18\x05 \x01(\tR\x0edifferingField\x12!\n" +
 	"\freceipt_file\x18\x06 \x01(\tR\vreceiptFile\x12'\n" +
-	"\x0ffirst_reference\x18\a \x01(\tR\x0efirstReference\"\x81\x01\n" +
+	"\x0ffirst_reference\x18\a \x01(\tR\x0efirstReference\"\xb9\x01\n" +
 	"\x16CheckReferencesRequest\x12\x12\n" +
 	"\x04firm\x18\x01 \x01(\tR\x04firm\x12\x1e\n" +
 	"\n" +
@@ -1871,10 +1972,16 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"references\x12\x1d\n" +
 	"\n" +
 	"min_height\x18\x03 \x01(\x04R\tminHeight\x12\x14\n" +
-	"\x05terms\x18\x04 \x03(\x06R\x05terms\"\x99\x01\n" +
+	"\x05terms\x18\x04 \x03(\x06R\x05terms\x126\n" +
+	"\ttransfers\x18\x05 \x03(\v2\x18.zuvaro.v1.TransferTermsR\ttransfers\"\x89\x01\n" +
+	"\rTransferTerms\x12#\n" +
+	"\rdebit_account\x18\x01 \x01(\x04R\fdebitAccount\x12%\n" +
+	"\x0ecredit_account\x18\x02 \x01(\x04R\rcreditAccount\x12,\n" +
+	"\x12amount_minor_units\x18\x03 \x01(\x04R\x10amountMinorUnits\"\xc0\x01\n" +
 	"\x17CheckReferencesResponse\x12;\n" +
 	"\rcovered_range\x18\x01 \x01(\v2\x16.zuvaro.v1.HeightRangeR\fcoveredRange\x12A\n" +
-	"\x0fused_references\x18\x02 \x03(\v2\x18.zuvaro.v1.UsedReferenceR\x0eusedReferences\"i\n" +
+	"\x0fused_references\x18\x02 \x03(\v2\x18.zuvaro.v1.UsedReferenceR\x0eusedReferences\x12%\n" +
+	"\x0ereference_rule\x18\x03 \x01(\rR\rreferenceRule\"i\n" +
 	"\rUsedReference\x12'\n" +
 	"\x0freference_index\x18\x01 \x01(\rR\x0ereferenceIndex\x12/\n" +
 	"\bposition\x18\x02 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\"G\n" +
@@ -1970,7 +2077,7 @@ func file_zuvaro_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_zuvaro_v1_ledger_proto_rawDescData
 }
 
-var file_zuvaro_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_zuvaro_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_zuvaro_v1_ledger_proto_goTypes = []any{
 	(*SubmitBatchesRequest)(nil),    // 0: zuvaro.v1.SubmitBatchesRequest
 	(*SubmitBatchesResponse)(nil),   // 1: zuvaro.v1.SubmitBatchesResponse
@@ -1981,87 +2088,89 @@ var file_zuvaro_v1_ledger_proto_goTypes = []any{
 	(*SubmitBatchResponse)(nil),     // 6: zuvaro.v1.SubmitBatchResponse
 	(*RowResult)(nil),               // 7: zuvaro.v1.RowResult
 	(*CheckReferencesRequest)(nil),  // 8: zuvaro.v1.CheckReferencesRequest
-	(*CheckReferencesResponse)(nil), // 9: zuvaro.v1.CheckReferencesResponse
-	(*UsedReference)(nil),           // 10: zuvaro.v1.UsedReference
-	(*GetReceiptsRequest)(nil),      // 11: zuvaro.v1.GetReceiptsRequest
-	(*GetReceiptsResponse)(nil),     // 12: zuvaro.v1.GetReceiptsResponse
-	(*GetTransferRequest)(nil),      // 13: zuvaro.v1.GetTransferRequest
-	(*GetTransferResponse)(nil),     // 14: zuvaro.v1.GetTransferResponse
-	(*ReadConsistency)(nil),         // 15: zuvaro.v1.ReadConsistency
-	(*Account)(nil),                 // 16: zuvaro.v1.Account
-	(*GetAccountRequest)(nil),       // 17: zuvaro.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),      // 18: zuvaro.v1.GetAccountResponse
-	(*GetAccountsRequest)(nil),      // 19: zuvaro.v1.GetAccountsRequest
-	(*GetAccountsResponse)(nil),     // 20: zuvaro.v1.GetAccountsResponse
-	(*AccountsProof)(nil),           // 21: zuvaro.v1.AccountsProof
-	(*AccountRange)(nil),            // 22: zuvaro.v1.AccountRange
-	(*ListAssetsRequest)(nil),       // 23: zuvaro.v1.ListAssetsRequest
-	(*ListAssetsResponse)(nil),      // 24: zuvaro.v1.ListAssetsResponse
-	(*Asset)(nil),                   // 25: zuvaro.v1.Asset
-	(*ListFirmsRequest)(nil),        // 26: zuvaro.v1.ListFirmsRequest
-	(*ListFirmsResponse)(nil),       // 27: zuvaro.v1.ListFirmsResponse
-	(*Firm)(nil),                    // 28: zuvaro.v1.Firm
-	(*ConfirmedBlock)(nil),          // 29: zuvaro.v1.ConfirmedBlock
-	(*Error)(nil),                   // 30: zuvaro.v1.Error
-	(*Position)(nil),                // 31: zuvaro.v1.Position
-	(*OutcomeProof)(nil),            // 32: zuvaro.v1.OutcomeProof
-	(*HeightRange)(nil),             // 33: zuvaro.v1.HeightRange
-	(*Transfer)(nil),                // 34: zuvaro.v1.Transfer
+	(*TransferTerms)(nil),           // 9: zuvaro.v1.TransferTerms
+	(*CheckReferencesResponse)(nil), // 10: zuvaro.v1.CheckReferencesResponse
+	(*UsedReference)(nil),           // 11: zuvaro.v1.UsedReference
+	(*GetReceiptsRequest)(nil),      // 12: zuvaro.v1.GetReceiptsRequest
+	(*GetReceiptsResponse)(nil),     // 13: zuvaro.v1.GetReceiptsResponse
+	(*GetTransferRequest)(nil),      // 14: zuvaro.v1.GetTransferRequest
+	(*GetTransferResponse)(nil),     // 15: zuvaro.v1.GetTransferResponse
+	(*ReadConsistency)(nil),         // 16: zuvaro.v1.ReadConsistency
+	(*Account)(nil),                 // 17: zuvaro.v1.Account
+	(*GetAccountRequest)(nil),       // 18: zuvaro.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),      // 19: zuvaro.v1.GetAccountResponse
+	(*GetAccountsRequest)(nil),      // 20: zuvaro.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),     // 21: zuvaro.v1.GetAccountsResponse
+	(*AccountsProof)(nil),           // 22: zuvaro.v1.AccountsProof
+	(*AccountRange)(nil),            // 23: zuvaro.v1.AccountRange
+	(*ListAssetsRequest)(nil),       // 24: zuvaro.v1.ListAssetsRequest
+	(*ListAssetsResponse)(nil),      // 25: zuvaro.v1.ListAssetsResponse
+	(*Asset)(nil),                   // 26: zuvaro.v1.Asset
+	(*ListFirmsRequest)(nil),        // 27: zuvaro.v1.ListFirmsRequest
+	(*ListFirmsResponse)(nil),       // 28: zuvaro.v1.ListFirmsResponse
+	(*Firm)(nil),                    // 29: zuvaro.v1.Firm
+	(*ConfirmedBlock)(nil),          // 30: zuvaro.v1.ConfirmedBlock
+	(*Error)(nil),                   // 31: zuvaro.v1.Error
+	(*Position)(nil),                // 32: zuvaro.v1.Position
+	(*OutcomeProof)(nil),            // 33: zuvaro.v1.OutcomeProof
+	(*HeightRange)(nil),             // 34: zuvaro.v1.HeightRange
+	(*Transfer)(nil),                // 35: zuvaro.v1.Transfer
 }
 var file_zuvaro_v1_ledger_proto_depIdxs = []int32{
-	29, // 0: zuvaro.v1.SubmitBatchesResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
+	30, // 0: zuvaro.v1.SubmitBatchesResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
 	2,  // 1: zuvaro.v1.SubmitBatchesResponse.results:type_name -> zuvaro.v1.BatchResult
 	3,  // 2: zuvaro.v1.BatchResult.outcomes:type_name -> zuvaro.v1.BatchOutcomes
-	30, // 3: zuvaro.v1.BatchResult.error:type_name -> zuvaro.v1.Error
+	31, // 3: zuvaro.v1.BatchResult.error:type_name -> zuvaro.v1.Error
 	4,  // 4: zuvaro.v1.BatchResult.first_outcomes:type_name -> zuvaro.v1.FirstOutcome
-	31, // 5: zuvaro.v1.BatchOutcomes.first_position:type_name -> zuvaro.v1.Position
-	31, // 6: zuvaro.v1.FirstOutcome.position:type_name -> zuvaro.v1.Position
-	32, // 7: zuvaro.v1.FirstOutcome.proof:type_name -> zuvaro.v1.OutcomeProof
+	32, // 5: zuvaro.v1.BatchOutcomes.first_position:type_name -> zuvaro.v1.Position
+	32, // 6: zuvaro.v1.FirstOutcome.position:type_name -> zuvaro.v1.Position
+	33, // 7: zuvaro.v1.FirstOutcome.proof:type_name -> zuvaro.v1.OutcomeProof
 	7,  // 8: zuvaro.v1.SubmitBatchResponse.rows:type_name -> zuvaro.v1.RowResult
-	29, // 9: zuvaro.v1.SubmitBatchResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
+	30, // 9: zuvaro.v1.SubmitBatchResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
 	2,  // 10: zuvaro.v1.SubmitBatchResponse.result:type_name -> zuvaro.v1.BatchResult
-	31, // 11: zuvaro.v1.RowResult.position:type_name -> zuvaro.v1.Position
-	33, // 12: zuvaro.v1.CheckReferencesResponse.covered_range:type_name -> zuvaro.v1.HeightRange
-	10, // 13: zuvaro.v1.CheckReferencesResponse.used_references:type_name -> zuvaro.v1.UsedReference
-	31, // 14: zuvaro.v1.UsedReference.position:type_name -> zuvaro.v1.Position
-	31, // 15: zuvaro.v1.GetReceiptsRequest.positions:type_name -> zuvaro.v1.Position
-	29, // 16: zuvaro.v1.GetReceiptsResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
-	32, // 17: zuvaro.v1.GetReceiptsResponse.proofs:type_name -> zuvaro.v1.OutcomeProof
-	31, // 18: zuvaro.v1.GetTransferRequest.position:type_name -> zuvaro.v1.Position
-	34, // 19: zuvaro.v1.GetTransferResponse.transfer:type_name -> zuvaro.v1.Transfer
-	29, // 20: zuvaro.v1.GetTransferResponse.block:type_name -> zuvaro.v1.ConfirmedBlock
-	32, // 21: zuvaro.v1.GetTransferResponse.proof:type_name -> zuvaro.v1.OutcomeProof
-	15, // 22: zuvaro.v1.GetAccountRequest.consistency:type_name -> zuvaro.v1.ReadConsistency
-	16, // 23: zuvaro.v1.GetAccountResponse.account:type_name -> zuvaro.v1.Account
-	15, // 24: zuvaro.v1.GetAccountsRequest.consistency:type_name -> zuvaro.v1.ReadConsistency
-	16, // 25: zuvaro.v1.GetAccountsResponse.accounts:type_name -> zuvaro.v1.Account
-	21, // 26: zuvaro.v1.GetAccountsResponse.proof:type_name -> zuvaro.v1.AccountsProof
-	22, // 27: zuvaro.v1.AccountsProof.ranges:type_name -> zuvaro.v1.AccountRange
-	25, // 28: zuvaro.v1.ListAssetsResponse.assets:type_name -> zuvaro.v1.Asset
-	28, // 29: zuvaro.v1.ListFirmsResponse.firms:type_name -> zuvaro.v1.Firm
-	0,  // 30: zuvaro.v1.LedgerService.SubmitBatches:input_type -> zuvaro.v1.SubmitBatchesRequest
-	5,  // 31: zuvaro.v1.LedgerService.SubmitBatch:input_type -> zuvaro.v1.SubmitBatchRequest
-	8,  // 32: zuvaro.v1.LedgerService.CheckReferences:input_type -> zuvaro.v1.CheckReferencesRequest
-	11, // 33: zuvaro.v1.LedgerService.GetReceipts:input_type -> zuvaro.v1.GetReceiptsRequest
-	13, // 34: zuvaro.v1.LedgerService.GetTransfer:input_type -> zuvaro.v1.GetTransferRequest
-	17, // 35: zuvaro.v1.LedgerService.GetAccount:input_type -> zuvaro.v1.GetAccountRequest
-	19, // 36: zuvaro.v1.LedgerService.GetAccounts:input_type -> zuvaro.v1.GetAccountsRequest
-	23, // 37: zuvaro.v1.LedgerService.ListAssets:input_type -> zuvaro.v1.ListAssetsRequest
-	26, // 38: zuvaro.v1.LedgerService.ListFirms:input_type -> zuvaro.v1.ListFirmsRequest
-	1,  // 39: zuvaro.v1.LedgerService.SubmitBatches:output_type -> zuvaro.v1.SubmitBatchesResponse
-	6,  // 40: zuvaro.v1.LedgerService.SubmitBatch:output_type -> zuvaro.v1.SubmitBatchResponse
-	9,  // 41: zuvaro.v1.LedgerService.CheckReferences:output_type -> zuvaro.v1.CheckReferencesResponse
-	12, // 42: zuvaro.v1.LedgerService.GetReceipts:output_type -> zuvaro.v1.GetReceiptsResponse
-	14, // 43: zuvaro.v1.LedgerService.GetTransfer:output_type -> zuvaro.v1.GetTransferResponse
-	18, // 44: zuvaro.v1.LedgerService.GetAccount:output_type -> zuvaro.v1.GetAccountResponse
-	20, // 45: zuvaro.v1.LedgerService.GetAccounts:output_type -> zuvaro.v1.GetAccountsResponse
-	24, // 46: zuvaro.v1.LedgerService.ListAssets:output_type -> zuvaro.v1.ListAssetsResponse
-	27, // 47: zuvaro.v1.LedgerService.ListFirms:output_type -> zuvaro.v1.ListFirmsResponse
-	39, // [39:48] is the sub-list for method output_type
-	30, // [30:39] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	32, // 11: zuvaro.v1.RowResult.position:type_name -> zuvaro.v1.Position
+	9,  // 12: zuvaro.v1.CheckReferencesRequest.transfers:type_name -> zuvaro.v1.TransferTerms
+	34, // 13: zuvaro.v1.CheckReferencesResponse.covered_range:type_name -> zuvaro.v1.HeightRange
+	11, // 14: zuvaro.v1.CheckReferencesResponse.used_references:type_name -> zuvaro.v1.UsedReference
+	32, // 15: zuvaro.v1.UsedReference.position:type_name -> zuvaro.v1.Position
+	32, // 16: zuvaro.v1.GetReceiptsRequest.positions:type_name -> zuvaro.v1.Position
+	30, // 17: zuvaro.v1.GetReceiptsResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
+	33, // 18: zuvaro.v1.GetReceiptsResponse.proofs:type_name -> zuvaro.v1.OutcomeProof
+	32, // 19: zuvaro.v1.GetTransferRequest.position:type_name -> zuvaro.v1.Position
+	35, // 20: zuvaro.v1.GetTransferResponse.transfer:type_name -> zuvaro.v1.Transfer
+	30, // 21: zuvaro.v1.GetTransferResponse.block:type_name -> zuvaro.v1.ConfirmedBlock
+	33, // 22: zuvaro.v1.GetTransferResponse.proof:type_name -> zuvaro.v1.OutcomeProof
+	16, // 23: zuvaro.v1.GetAccountRequest.consistency:type_name -> zuvaro.v1.ReadConsistency
+	17, // 24: zuvaro.v1.GetAccountResponse.account:type_name -> zuvaro.v1.Account
+	16, // 25: zuvaro.v1.GetAccountsRequest.consistency:type_name -> zuvaro.v1.ReadConsistency
+	17, // 26: zuvaro.v1.GetAccountsResponse.accounts:type_name -> zuvaro.v1.Account
+	22, // 27: zuvaro.v1.GetAccountsResponse.proof:type_name -> zuvaro.v1.AccountsProof
+	23, // 28: zuvaro.v1.AccountsProof.ranges:type_name -> zuvaro.v1.AccountRange
+	26, // 29: zuvaro.v1.ListAssetsResponse.assets:type_name -> zuvaro.v1.Asset
+	29, // 30: zuvaro.v1.ListFirmsResponse.firms:type_name -> zuvaro.v1.Firm
+	0,  // 31: zuvaro.v1.LedgerService.SubmitBatches:input_type -> zuvaro.v1.SubmitBatchesRequest
+	5,  // 32: zuvaro.v1.LedgerService.SubmitBatch:input_type -> zuvaro.v1.SubmitBatchRequest
+	8,  // 33: zuvaro.v1.LedgerService.CheckReferences:input_type -> zuvaro.v1.CheckReferencesRequest
+	12, // 34: zuvaro.v1.LedgerService.GetReceipts:input_type -> zuvaro.v1.GetReceiptsRequest
+	14, // 35: zuvaro.v1.LedgerService.GetTransfer:input_type -> zuvaro.v1.GetTransferRequest
+	18, // 36: zuvaro.v1.LedgerService.GetAccount:input_type -> zuvaro.v1.GetAccountRequest
+	20, // 37: zuvaro.v1.LedgerService.GetAccounts:input_type -> zuvaro.v1.GetAccountsRequest
+	24, // 38: zuvaro.v1.LedgerService.ListAssets:input_type -> zuvaro.v1.ListAssetsRequest
+	27, // 39: zuvaro.v1.LedgerService.ListFirms:input_type -> zuvaro.v1.ListFirmsRequest
+	1,  // 40: zuvaro.v1.LedgerService.SubmitBatches:output_type -> zuvaro.v1.SubmitBatchesResponse
+	6,  // 41: zuvaro.v1.LedgerService.SubmitBatch:output_type -> zuvaro.v1.SubmitBatchResponse
+	10, // 42: zuvaro.v1.LedgerService.CheckReferences:output_type -> zuvaro.v1.CheckReferencesResponse
+	13, // 43: zuvaro.v1.LedgerService.GetReceipts:output_type -> zuvaro.v1.GetReceiptsResponse
+	15, // 44: zuvaro.v1.LedgerService.GetTransfer:output_type -> zuvaro.v1.GetTransferResponse
+	19, // 45: zuvaro.v1.LedgerService.GetAccount:output_type -> zuvaro.v1.GetAccountResponse
+	21, // 46: zuvaro.v1.LedgerService.GetAccounts:output_type -> zuvaro.v1.GetAccountsResponse
+	25, // 47: zuvaro.v1.LedgerService.ListAssets:output_type -> zuvaro.v1.ListAssetsResponse
+	28, // 48: zuvaro.v1.LedgerService.ListFirms:output_type -> zuvaro.v1.ListFirmsResponse
+	40, // [40:49] is the sub-list for method output_type
+	31, // [31:40] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_zuvaro_v1_ledger_proto_init() }
@@ -2076,7 +2185,7 @@ func file_zuvaro_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zuvaro_v1_ledger_proto_rawDesc), len(file_zuvaro_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

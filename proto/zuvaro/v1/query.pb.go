@@ -435,7 +435,10 @@ type GetStatementResponse struct {
 	// In ascending position, a debit before its credit.
 	Entries []*Entry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Unset in the last page.
-	NextCursor    *StatementCursor `protobuf:"bytes,5,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	NextCursor *StatementCursor `protobuf:"bytes,5,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	// In the first page: end_time_ms is in the future, so later blocks may add entries to the period.
+	// If it is not, the node waits for a block at or after it, or answers ERROR_CODE_NODE_BEHIND.
+	IsProvisional bool `protobuf:"varint,6,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +506,13 @@ func (x *GetStatementResponse) GetNextCursor() *StatementCursor {
 		return x.NextCursor
 	}
 	return nil
+}
+
+func (x *GetStatementResponse) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
+	}
+	return false
 }
 
 type ReadFeedRequest struct {
@@ -704,14 +714,15 @@ const file_zuvaro_v1_query_proto_rawDesc = "" +
 	"\x06cursor\x18\a \x01(\v2\x1a.zuvaro.v1.StatementCursorR\x06cursor\"p\n" +
 	"\x0fStatementCursor\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.zuvaro.v1.HeightRangeR\x05range\x12/\n" +
-	"\bposition\x18\x02 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\"\x89\x02\n" +
+	"\bposition\x18\x02 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\"\xb0\x02\n" +
 	"\x14GetStatementResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.zuvaro.v1.HeightRangeR\x05range\x12,\n" +
 	"\aopening\x18\x02 \x01(\v2\x12.zuvaro.v1.AccountR\aopening\x12,\n" +
 	"\aclosing\x18\x03 \x01(\v2\x12.zuvaro.v1.AccountR\aclosing\x12*\n" +
 	"\aentries\x18\x04 \x03(\v2\x10.zuvaro.v1.EntryR\aentries\x12;\n" +
 	"\vnext_cursor\x18\x05 \x01(\v2\x1a.zuvaro.v1.StatementCursorR\n" +
-	"nextCursor\"\xae\x01\n" +
+	"nextCursor\x12%\n" +
+	"\x0eis_provisional\x18\x06 \x01(\bR\risProvisional\"\xae\x01\n" +
 	"\x0fReadFeedRequest\x12\x12\n" +
 	"\x04firm\x18\x01 \x01(\tR\x04firm\x12+\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x13.zuvaro.v1.PositionR\x06cursor\x12\x1b\n" +

@@ -1,0 +1,157 @@
+package lookalike
+
+import (
+	"errors"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/charmap"
+)
+
+const (
+	// spreadsheetDigitCount is the number of significant digits that a spreadsheet keeps.
+	spreadsheetDigitCount = 15
+	// maxDateLength is the length of the longest text that the date patterns are meant to match.
+	maxDateLength = 32
+	timePattern   = `(?: \d\d?[:.]\d\d(?:[:.]\d\d)?(?: ?[AaPp][Mm])?)?$`
+	restoreAdvice = "restore the original, or start it with an apostrophe if this is the original"
+)
+
+// The refusals of CheckDamage. Each continues a sentence that starts with the reference.
+var (
+	ErrExponent   = errors.New("has an exponent, so a spreadsheet has probably dropped digits; " + restoreAdvice)
+	ErrRounded    = errors.New("has only zeros after 15 digits, so a spreadsheet has probably rounded it; " + restoreAdvice)
+	ErrErrorValue = errors.New("is the error value of a formula or an export; " + restoreAdvice)
+	ErrDate       = errors.New("is a date as a spreadsheet writes it, probably in place of other text; " + restoreAdvice)
+	ErrMisdecoded = errors.New("was probably opened with the wrong encoding; " + restoreAdvice)
+)
+
+var (
+	// exponentPattern leaves out codes such as 12E3, which no program prints for a number.
+	exponentPattern   = regexp.MustCompile(`^[+-]?(\d+([.,]\d*)?[eE]\+\d+|\d[.,]\d+[eE]-?\d+|\d[eE]-\d\d)$`)
+	errorValuePattern = regexp.MustCompile(`^(#(#+|[^\d]+0?[!?]|N/?[AVDB]|Н/Д)|Err:\d{3}|NaN|nan|NULL|null|None|undefined|N/A)$`)
+
+	numericDatePattern   = regexp.MustCompile(`^(\d{1,4})([-/]|\. ?)(\d\d?)([-/]|\. ?)(\d{1,4})\.?` + timePattern)
+	namedMonthPattern    = regexp.MustCompile(`^(?:\d\d?(?:[-/.]|\. )(\pL+)\.?(?:[-/. ]\d\d(?:\d\d)?)?|(\pL+)(?:\.?[-/ ]|\.)\d\d)` + timePattern)
+	eastAsianDatePattern = regexp.MustCompile(`^(\d{4}[年년] ?\d\d?[月월]|(\d{4}[年년] ?)?\d\d?[月월] ?\d\d?[日일])$`)
+
+	// monthNames has the abbreviations of English, German, French, Spanish, Portuguese, Italian, Dutch, the
+	// Scandinavian languages, Polish and Russian, with one line for each month.
+	monthNames = strings.Fields(`
+		jan janv ene gen sty янв
+		feb févr fev lut фев
+		mar mrz mär mars mrt мар
+		apr avr abr kwi апр
+		may mai mag mei maj май
+		jun juin giu cze июн
+		jul juil lug lip июл
+		aug août ago sie авг
+		sep sept set wrz сен
+		oct okt out ott paź окт
+		nov lis ноя
+		dec dez déc dic des gru дек`)
+)
+
+// CheckDamage refuses what a spreadsheet leaves of a reference that cannot be derived from it any more. The ledger
+// would take it for a new payment. It is no consensus rule. A reference that starts with an apostrophe always passes.
+func CheckDamage(reference string) error {
+	switch {
+	case reference == "" || reference[0] == '\'':
+		return nil
+	case IsErrorValue(reference):
+		return ErrErrorValue
+	case HasExponent(reference):
+		return ErrExponent
+	case IsLongNumber(reference) && strings.Trim(reference[spreadsheetDigitCount:], "0") == "":
+		return ErrRounded
+	case isFormattedDate(reference):
+		return ErrDate
+	case IsMisdecoded(reference):
+		return ErrMisdecoded
+	}
+	return nil
+}
+
+// HasExponent reports whether reference is a number as a spreadsheet abbreviates it.
+func HasExponent(reference string) bool {
+	return reference != "" && reference[0] <= '9' && strings.ContainsAny(reference, "eE") && strings.ContainsAny(reference, "+-.,") &&
+		strings.Trim(reference, "0123456789+-.,eE") == "" && exponentPattern.MatchString(reference)
+}
+
+// IsErrorValue reports whether text is what a formula or an export writes in place of a value.
+func IsErrorValue(text string) bool {
+	return text != "" && strings.IndexByte("#ENnu", text[0]) >= 0 && errorValuePattern.MatchString(text)
+}
+
+// IsLongNumber reports whether reference is a number with more digits than a spreadsheet keeps.
+func IsLongNumber(reference string) bool {
+	return len(reference) > spreadsheetDigitCount && reference[0] != '0' && !strings.ContainsFunc(reference, isNotDigit)
+}
+
+func isNotDigit(character rune) bool { return character < '0' || character > '9' }
+
+// isFormattedDate reports whether text is a date in the format of a locale. ISO 8601 is the form of originals.
+func isFormattedDate(text string) bool {
+	const maxMonthFirstLength = len("févr.-27 12:00:00")
+	// The patterns are slow, so texts whose first characters fit none of them are excluded first.
+	digitCount := strings.IndexFunc(text, isNotDigit)
+	if len(text) > maxDateLength || digitCount < 0 || digitCount == 3 || digitCount > 4 {
+		return false
+	}
+	if digitCount == 0 {
+		nameLength := strings.IndexAny(text, "-/. ")
+		return len(text) <= maxMonthFirstLength && nameLength > 0 && isMonthName(text[:nameLength]) && namedMonthPattern.MatchString(text)
+	}
+	if parts := numericDatePattern.FindStringSubmatch(text); parts != nil {
+		return parts[2] == parts[4] && isNumericDate(parts[1], parts[3], parts[5], parts[2])
+	}
+	if parts := namedMonthPattern.FindStringSubmatch(text); parts != nil {
+		return isMonthName(parts[1])
+	}
+	return eastAsianDatePattern.MatchString(text)
+}
+
+// isMonthName accepts lower case after the first letter only. No spreadsheet writes a code such as MAR-27.
+func isMonthName(name string) bool {
+	_, firstLength := utf8.DecodeRuneInString(name)
+	return name[firstLength:] == strings.ToLower(name[firstLength:]) && slices.Contains(monthNames, strings.ToLower(name))
+}
+
+func isNumericDate(first, second, third, separator string) bool {
+	isAtMost := func(digits string, limit int) bool {
+		number, _ := strconv.Atoi(digits)
+		return len(digits) <= 2 && number >= 1 && number <= limit
+	}
+	if len(first) == 4 {
+		isISO := separator == "-" && len(second) == 2 && len(third) == 2
+		return !isISO && (first[:2] == "19" || first[:2] == "20") && isAtMost(second, 12) && isAtMost(third, 31)
+	}
+	return (len(third) == 2 || len(third) == 4) && isAtMost(first, 31) && isAtMost(second, 31) && (isAtMost(first, 12) || isAtMost(second, 12))
+}
+
+// IsMisdecoded reports whether text has a replacement character, or is UTF-8 that was read as Windows-1252, -1250,
+// -1251 or Mac Roman.
+func IsMisdecoded(text string) bool {
+	if utf8.RuneCountInString(text) == len(text) {
+		return false
+	}
+	for _, encoding := range []*charmap.Charmap{charmap.Windows1252, charmap.Windows1250, charmap.Windows1251, charmap.Macintosh} {
+		original, err := encoding.NewEncoder().String(text)
+		if err == nil && !utf8.ValidString(original) && utf8.RuneCountInString(original) < len(original) {
+			original += "\xa0" // The last byte reads as a no-break space, which programs trim.
+		}
+		// Genuine text in the other encodings' scripts can be valid UTF-8 by chance, but then of rare characters.
+		if err == nil && utf8.ValidString(original) && (encoding == charmap.Windows1252 || !strings.ContainsFunc(original, isRareCharacter)) {
+			return true
+		}
+	}
+	return strings.ContainsRune(text, utf8.RuneError)
+}
+
+// isRareCharacter excludes the Latin and Cyrillic letters of European languages, dashes, quotes and the euro sign.
+func isRareCharacter(character rune) bool {
+	return character > 'ž' && (character < 'Ѐ' || character > 'џ') && (character < '‐' || character > '€')
+}

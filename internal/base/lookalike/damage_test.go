@@ -1,0 +1,35 @@
+package lookalike_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
+)
+
+func TestCheckDamage(t *testing.T) {
+	for expected, references := range map[error][]string{
+		lookalike.ErrExponent:   {"1.23457E+17", "1,2E+17"},
+		lookalike.ErrRounded:    {"123456789012345000", "1234567890123450"},
+		lookalike.ErrErrorValue: {"#NAME?", "#REF!", "#¡VALOR!", "NaN"},
+		lookalike.ErrDate: {
+			"15-Mar", "15. Mär", "Feb-27", "08/01/2027", "1/8/27", "09.01.2027", "8-1-2027", "9.1.2027", "8. 1. 2027", "2027/1/10", "2027.01.08.",
+			"2027-1-8", "feb-27", "mars-27", "févr.-27", "15-janv.", "15.мар", "янв.27", "1/8/2027 14:30:15", "1/8/2027 2:30 PM", "3月15日",
+		},
+		lookalike.ErrMisdecoded: {"MÃ¼ller-1", "M√ºller-1", "MĂĽller-2", "MГјller", "РЎС‡РµС‚-1", "MÃ¼ller-Ã", "voilÃ\u00a0", "M\uFFFDller"},
+		nil: {
+			"INV-1", "3-15", "2027-02", "2027-01-08", "2027-01-08 14:30:15", "2027-01-08-7", "MAR-27", "mar-271", "may", "1.2.3", "13-13-2027",
+			"1-2/2027", "7731/1/10", "123456789012345", "123456789012345678", "012345678901234500", "12E3", "#1234",
+			"Müller-à", "l’école", "IRMÃ", "Счет-1", "Łódź", "Größe", "請求書-1",
+		},
+	} {
+		for _, reference := range references {
+			if err := lookalike.CheckDamage(reference); !errors.Is(err, expected) {
+				t.Errorf("CheckDamage(%q) = %v, expected %v", reference, err, expected)
+			}
+			if err := lookalike.CheckDamage("'" + reference); err != nil {
+				t.Errorf("CheckDamage refuses %q after an apostrophe: %v", reference, err)
+			}
+		}
+	}
+}
