@@ -75,6 +75,13 @@ func (b *ReceiptSetBuilder) AddEncodedSet(data []byte) error {
 	return nil
 }
 
+// GetChainID returns the chain of the receipts, or zero if there are none.
+func (b *ReceiptSetBuilder) GetChainID() types.Hash {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.chainID
+}
+
 // addOutcome requires the mutex.
 func (b *ReceiptSetBuilder) addOutcome(commitFile *ProofFile, confirmation *Confirmation, outcome *types.Outcome, proof RangeProof) error {
 	if b.blocks == nil {

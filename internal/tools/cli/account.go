@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -87,7 +87,7 @@ func readBalance(ctx context.Context, c *client.Client, id types.AccountID, heig
 	if err != nil {
 		return account, err
 	}
-	return account, os.WriteFile(proofPath, file.Encode(), 0o600)
+	return account, outputfile.WriteProof(proofPath, file.Encode(), 0o600)
 }
 
 // parseAccountID returns a usage error unless text is an unsigned 64-bit integer.

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 
@@ -13,8 +12,10 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/keyfile"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
 // actionRun is one run of a command that submits an action.
@@ -129,6 +130,9 @@ func (r *actionRun) executeAction(value action.Action) error {
 		report.Status, report.Reason = preview.GetStatus(), preview.GetReason()
 		return r.printReport(report)
 	}
+	if err := r.checkReceiptPath(); err != nil {
+		return newUsageError(fmt.Errorf("nothing was submitted: %w", err))
+	}
 	result, err := r.client.ExecuteAction(ctx, r.key.Firm, r.reference, value)
 	if err != nil {
 		return fmt.Errorf("%w; to learn the outcome, rerun with --reference %s", err, r.reference)
@@ -163,6 +167,23 @@ func (r *actionRun) explainResult(value action.Action, result *client.Result) st
 	return ""
 }
 
+// checkReceiptPath accepts an existing file only if it is the receipt of an earlier run with this reference.
+func (r *actionRun) checkReceiptPath() error {
+	if r.receiptPath == "" {
+		return nil
+	}
+	signer, _ := r.client.GetSigner(r.key.Firm) // The client has this key.
+	err := outputfile.Check(r.receiptPath, func(existing []byte) bool {
+		file, err := verify.DecodeProofFile(existing)
+		return err == nil && file.Receipt != nil && file.ChainID == r.client.GetGenesis().GetChainID() &&
+			file.Receipt.Outcome.Firm == signer.Firm && file.Receipt.Outcome.GetReference() == r.reference
+	})
+	if err != nil {
+		return err
+	}
+	return outputfile.CheckDirectory(r.receiptPath)
+}
+
 func (r *actionRun) writeReceipt(result *client.Result) error {
 	if r.receiptPath == "" || !result.HasReceipt() {
 		return nil
@@ -171,7 +192,10 @@ func (r *actionRun) writeReceipt(result *client.Result) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(r.receiptPath, receipt, 0o600)
+	if err := outputfile.WriteProof(r.receiptPath, receipt, 0o600); err != nil {
+		return &exitError{exitFailure, err} // Not exitUsage: the action was submitted.
+	}
+	return nil
 }
 
 // printReport returns an error with exitFailure unless the action took effect.

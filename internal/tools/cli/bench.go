@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/bench"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -108,6 +109,10 @@ others, which take --join, and checks all results.`,
 
 func runBenchmark(command *cobra.Command, options bench.RunOptions, profilePath string) error {
 	if profilePath != "" {
+		const gzipPrefix = "\x1f\x8b"
+		if err := outputfile.Check(profilePath, outputfile.MatchPrefix(gzipPrefix)); err != nil {
+			return newUsageError(err)
+		}
 		profile, err := os.Create(profilePath)
 		if err != nil {
 			return newUsageError(err)

@@ -2,11 +2,12 @@ package cli
 
 import (
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
 func newCheckpointCommand() *cobra.Command {
@@ -38,7 +39,11 @@ Earlier heights still need the genesis.`,
 		if err != nil {
 			return err
 		}
-		if err := os.WriteFile(outputPath, checkpoint.Encode(), 0o644); err != nil {
+		isCheckpointOfChain := func(existing []byte) bool {
+			envelope, err := verify.DecodeEnvelope(existing)
+			return err == nil && envelope.Kind == verify.CheckpointKind && envelope.ChainID == checkpoint.ChainID
+		}
+		if err := outputfile.Write(outputPath, checkpoint.Encode(), 0o644, isCheckpointOfChain); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Checkpoint of epoch %d, from height %d, with %d validators\nValidators hash: %s\n", checkpoint.Epoch,

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -51,12 +53,15 @@ func readDocuments[T any](paths []string) (documents []*T, err error) {
 	return documents, err
 }
 
+// writeDocument replaces only a document of the same type.
 func writeDocument(path string, document any) error {
 	data, err := json.MarshalIndent(document, "", "  ")
 	if err != nil {
 		return err
 	}
-	return replaceFile(path, append(data, '\n'))
+	return outputfile.Write(path, append(data, '\n'), 0o600, func(existing []byte) bool {
+		return types.DecodeJSONFile(existing, reflect.New(reflect.Indirect(reflect.ValueOf(document)).Type()).Interface()) == nil
+	})
 }
 
 // replaceFile writes data to path atomically, readable by the owner only.

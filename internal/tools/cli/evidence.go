@@ -15,6 +15,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -175,7 +176,7 @@ func newEvidenceExportCommand() *cobra.Command {
 			_, err = command.OutOrStdout().Write(file)
 			return err
 		}
-		if err := os.WriteFile(outputPath, file, 0o644); err != nil {
+		if err := outputfile.WriteProof(outputPath, file, 0o644); err != nil {
 			return err
 		}
 		return verify.CheckProofs(anchor, file).WriteText(command.OutOrStdout())

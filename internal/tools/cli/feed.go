@@ -37,8 +37,9 @@ func newFeedCommand() *cobra.Command {
 		Long: `Prints every debit and credit of a firm's accounts, each verified against its receipt, as CSV or as
 JSON lines. It stops at the current end of the chain unless --follow is set.
 
---cursor-file is updated after each page is written, so the next run continues with no gap. Only a
-crash between the two repeats that page; height, index and direction identify an entry.`,
+--cursor-file is updated after each page is written and, if the output is a file, synced. So the next
+run continues with no gap. Only a crash between the two repeats that page; height, index and direction
+identify an entry.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return f.readFeed(command) },
 	}
@@ -81,6 +82,11 @@ func (f *feedReader) readFeed(command *cobra.Command) error {
 		}
 		if err := writeEntries(page.Entries); err != nil {
 			return err
+		}
+		if f.cursorPath != "" && len(page.Entries) > 0 {
+			if err := syncOutput(command.OutOrStdout()); err != nil {
+				return fmt.Errorf("sync standard output: %w", err)
+			}
 		}
 		f.cursor.Position = page.NextCursor
 		if err := f.saveCursor(); err != nil || (page.IsCurrent && !f.follow) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
 )
 
 func newGovernanceCommand() *cobra.Command {
@@ -109,8 +111,15 @@ func writeProposal(command *cobra.Command, path string, enact *action.Enact) err
 	if err != nil {
 		return err
 	}
+	isProposal := func(existing []byte) bool {
+		_, err := action.DecodeFile(bytes.TrimPrefix(existing, []byte("\uFEFF")))
+		return err == nil
+	}
+	if err := outputfile.Write(path, data, 0o600, isProposal); err != nil {
+		return err
+	}
 	printProposal(command, enact)
-	return replaceFile(path, data)
+	return nil
 }
 
 func printProposal(command *cobra.Command, enact *action.Enact) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -54,7 +55,7 @@ func newReceiptExportCommand() *cobra.Command {
 			_, err = command.OutOrStdout().Write(receipt)
 			return err
 		}
-		if err := os.WriteFile(outputPath, receipt, 0o600); err != nil {
+		if err := outputfile.WriteProof(outputPath, receipt, 0o600); err != nil {
 			return err
 		}
 		return verdict.WriteText(command.OutOrStdout())

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
 )
 
 // The exit codes of every command.
@@ -52,10 +53,14 @@ func newRootCommand() *cobra.Command {
 func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
 	root := newRootCommand()
 	root.SetArgs(arguments)
-	root.SetOut(stdout)
+	output := &standardOutput{writer: stdout}
+	root.SetOut(output)
 	root.SetErr(stderr)
 	wrapRunErrors(root)
 	command, err := root.ExecuteContextC(ctx)
+	if err == nil && output.err != nil {
+		err = &exitError{exitFailure, fmt.Errorf("write standard output: %w", output.err)}
+	}
 	if err == nil {
 		return 0
 	}
@@ -98,6 +103,9 @@ func wrapRunErrors(command *cobra.Command) {
 		command.RunE = func(command *cobra.Command, arguments []string) error {
 			err := run(command, arguments)
 			if _, hasCode := errors.AsType[*exitError](err); err != nil && !hasCode {
+				if errors.Is(err, outputfile.ErrOtherContent) {
+					return newUsageError(err)
+				}
 				return &exitError{exitFailure, err}
 			}
 			return err

@@ -12,10 +12,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/payment"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
@@ -129,7 +130,7 @@ func (s *transferSubmission) validateFile(c *client.Client, clientConfig client.
 }
 
 func (s *transferSubmission) settleFile(c *client.Client, file *payment.File) error {
-	resultsFile, err := s.createOutputs(file.Path)
+	resultsFile, err := s.createOutputs(file.Path, c.GetGenesis().GetChainID())
 	if err != nil {
 		return newUsageError(err)
 	}
@@ -153,13 +154,13 @@ func (s *transferSubmission) settleFile(c *client.Client, file *payment.File) er
 }
 
 // createOutputs runs before anything is sent, so that a wrong path costs nothing. It returns nil without --out.
-func (s *transferSubmission) createOutputs(inputPath string) (*os.File, error) {
+func (s *transferSubmission) createOutputs(inputPath string, chainID types.Hash) (*os.File, error) {
 	if s.receiptsDirectory != "" {
 		if err := os.MkdirAll(s.receiptsDirectory, 0o700); err != nil {
 			return nil, err
 		}
 	}
-	if err := s.checkReceiptSetPath(); err != nil {
+	if err := s.checkReceiptSetPath(chainID); err != nil {
 		return nil, err
 	}
 	if s.resultsPath == "" {
@@ -169,6 +170,9 @@ func (s *transferSubmission) createOutputs(inputPath string) (*os.File, error) {
 	if outputInfo, err := os.Stat(s.resultsPath); err == nil && inputErr == nil && os.SameFile(inputInfo, outputInfo) {
 		return nil, fmt.Errorf("--out %s is the payment file itself; choose another name", s.resultsPath)
 	}
+	if err := outputfile.Check(s.resultsPath, outputfile.MatchPrefix(payment.ResultsHeader)); err != nil {
+		return nil, err
+	}
 	if err := os.MkdirAll(filepath.Dir(s.resultsPath), 0o700); err != nil {
 		return nil, err
 	}
@@ -176,19 +180,18 @@ func (s *transferSubmission) createOutputs(inputPath string) (*os.File, error) {
 }
 
 // checkReceiptSetPath refuses a path that cannot be written, or whose replacement would destroy another kind of file.
-func (s *transferSubmission) checkReceiptSetPath() error {
+func (s *transferSubmission) checkReceiptSetPath(chainID types.Hash) error {
 	if s.receiptSetPath == "" {
 		return nil
 	}
-	if _, err := os.Stat(s.receiptSetPath); (err == nil && !isReceiptSet(s.receiptSetPath)) || filepath.Clean(s.receiptSetPath) == filepath.Clean(s.resultsPath) {
+	if filepath.Clean(s.receiptSetPath) == filepath.Clean(s.resultsPath) {
+		return fmt.Errorf("--receipt-set and --out are both %s; choose another name", s.receiptSetPath)
+	}
+	if _, err := os.Stat(s.receiptSetPath); err == nil && !isReceiptSet(s.receiptSetPath) {
 		return fmt.Errorf("--receipt-set %s is another file than a receipt set; choose another name", s.receiptSetPath)
 	}
 	if err := os.MkdirAll(filepath.Dir(s.receiptSetPath), 0o700); err != nil {
 		return err
 	}
-	temporaryPath := s.receiptSetPath + vfs.TemporarySuffix
-	if err := os.WriteFile(temporaryPath, nil, 0o600); err != nil {
-		return err
-	}
-	return os.Remove(temporaryPath)
+	return payment.CheckReceiptSet(s.receiptSetPath, chainID)
 }

@@ -2,11 +2,11 @@ package cli
 
 import (
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -73,7 +73,7 @@ func printReceipt(command *cobra.Command, c *client.Client, result *client.Resul
 		return err
 	}
 	if path != "" {
-		if err := os.WriteFile(path, receipt, 0o600); err != nil {
+		if err := outputfile.WriteProof(path, receipt, 0o600); err != nil {
 			return fmt.Errorf("write the receipt: %w", err)
 		}
 	}

@@ -1,18 +1,20 @@
 package payment
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -31,6 +33,8 @@ type receiptWriter struct {
 	// queue has room for every row, so it never blocks a callback of the client.
 	queue   chan client.Result
 	workers errgroup.Group
+	// numberedPaths has the path of each position whose usual file holds another proof.
+	numberedPaths sync.Map
 }
 
 // startReceiptWriter returns nil if directory and setPath are "".
@@ -71,22 +75,7 @@ func (w *receiptWriter) waitForFiles() error {
 	if err := w.workers.Wait(); err != nil || w.setPath == "" {
 		return err
 	}
-	return w.writeSet()
-}
-
-// writeSet keeps the receipts that the file holds, so that neither an interrupted rerun nor another payment file loses any.
-func (w *receiptWriter) writeSet() error {
-	content, err := os.ReadFile(w.setPath)
-	if err == nil {
-		err = w.set.AddEncodedSet(content)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("add to the receipt set %s: %w", w.setPath, err)
-	}
-	return vfs.WriteAtomically(vfs.OS{}, w.setPath, func(writer io.Writer) error {
-		_, err := w.set.WriteTo(writer)
-		return err
-	})
+	return addToReceiptSet(w.setPath, &w.set)
 }
 
 // drainQueue keeps releasing slots after an error, so that a full disk does not stop the settlement.
@@ -112,7 +101,43 @@ func (w *receiptWriter) writeReceipt(result *client.Result) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(getReceiptPath(w.directory, getPosition(result)), receipt, 0o600)
+	position := getPosition(result)
+	path := getReceiptPath(w.directory, position)
+	// A receipt of another chain or branch can have the same position.
+	for number := 2; ; number++ {
+		if err := writeReceiptFile(path, receipt); !errors.Is(err, outputfile.ErrOtherContent) {
+			return err
+		}
+		path = fmt.Sprintf("%s-%d.json", strings.TrimSuffix(getReceiptPath(w.directory, position), ".json"), number)
+		w.numberedPaths.Store(position, path)
+	}
+}
+
+// writeReceiptFile creates path without a sync. It replaces only the same receipt, or what a crash has left of a file.
+func writeReceiptFile(path string, receipt []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err == nil {
+		_, err = file.Write(receipt)
+		return errors.Join(err, file.Close())
+	}
+	existing, readErr := os.ReadFile(path)
+	switch {
+	case readErr != nil:
+		return errors.Join(err, readErr)
+	case bytes.Equal(existing, receipt):
+		return nil
+	case !json.Valid(existing):
+		return os.WriteFile(path, receipt, 0o600)
+	}
+	return outputfile.WriteProof(path, receipt, 0o600)
+}
+
+// getWrittenPath returns the file of the receipt of position.
+func (w *receiptWriter) getWrittenPath(position types.Position) string {
+	if path, isNumbered := w.numberedPaths.Load(position); isNumbered {
+		return path.(string)
+	}
+	return getReceiptPath(w.directory, position)
 }
 
 // getReceiptPath returns HEIGHT-INDEX.json in directory, so that the receipts of different payment files

@@ -18,6 +18,9 @@ import (
 // maxListedRows bounds the rows that a report lists one by one.
 const maxListedRows = 20
 
+// ResultsHeader is the first line that WriteResults writes.
+const ResultsHeader = "row,status,height,index,latency_ms,line,reference,repeat,receipt,detail"
+
 // WritePreview shows how the file was read: its layout, its first rows and its totals by asset.
 func (f *File) WritePreview(output io.Writer) error {
 	groupCount := 0
@@ -106,7 +109,7 @@ func (s *Settlement) WriteSummary(output io.Writer) error {
 
 // WriteResults writes one CSV row for each row of the file.
 func (s *Settlement) WriteResults(output io.Writer) error {
-	writer := tablefile.NewWriter(output, "row", "status", "height", "index", "latency_ms", "line", "reference", "repeat", "receipt", "detail")
+	writer := tablefile.NewWriter(output, strings.Split(ResultsHeader, ",")...)
 	for index := range s.results {
 		result, row := &s.results[index], &s.File.Rows[index]
 		var height, position, latency, receiptPath string
@@ -114,7 +117,7 @@ func (s *Settlement) WriteResults(output io.Writer) error {
 			height, position = strconv.FormatUint(uint64(result.position.Height), 10), strconv.FormatUint(uint64(result.position.Index), 10)
 			latency = strconv.FormatUint(uint64(result.latencyMilliseconds), 10)
 			if s.ReceiptsDirectory != "" {
-				receiptPath = getReceiptPath(s.ReceiptsDirectory, result.position)
+				receiptPath = s.receipts.getWrittenPath(result.position)
 			}
 		}
 		writer.WriteRow(strconv.Itoa(index+1), result.getStatus(), height, position, latency, strconv.Itoa(row.Line), row.Reference,

@@ -28,7 +28,8 @@ type Settlement struct {
 	// ResultCount counts the rows that have their result.
 	ResultCount atomic.Int64
 
-	results []rowResult
+	results  []rowResult
+	receipts *receiptWriter
 }
 
 // rowResult is what the reports need of a client.Result, whose proof is up to 25 times as large.
@@ -65,6 +66,7 @@ func (s *Settlement) Run(ctx context.Context, c *client.Client) error {
 	s.results = make([]rowResult, len(rows))
 	defer context.AfterFunc(ctx, func() { _ = c.Close() })() // The caller's own Close reports a fork.
 	receipts := startReceiptWriter(s.ReceiptsDirectory, s.ReceiptSetPath, len(rows), MaxPendingRows)
+	s.receipts = receipts
 	var pending sync.WaitGroup
 	var group []client.Transfer
 	runStartTime := time.Now()

@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"io"
+	"os"
+)
+
+// standardOutput keeps a write error, so that no command exits with 0 after its result was lost.
+type standardOutput struct {
+	writer io.Writer
+	err    error
+}
+
+func (o *standardOutput) Write(data []byte) (int, error) {
+	byteCount, err := o.writer.Write(data)
+	if err != nil {
+		o.err = err
+	}
+	return byteCount, err
+}
+
+// syncOutput makes what was written to output durable, if that is a regular file.
+func syncOutput(output io.Writer) error {
+	if wrapper, isWrapped := output.(*standardOutput); isWrapped {
+		output = wrapper.writer
+	}
+	file, isFile := output.(interface {
+		Stat() (os.FileInfo, error)
+		Sync() error
+	})
+	if !isFile {
+		return nil
+	}
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	return file.Sync()
+}
