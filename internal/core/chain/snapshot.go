@@ -2,6 +2,7 @@ package chain
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -17,6 +18,9 @@ import (
 )
 
 const snapshotVersion = 1
+
+// ErrOtherChain means that a snapshot names another chain id than that of the genesis.
+var ErrOtherChain = errors.New("it belongs to another chain")
 
 // Snapshot is an immutable copy of a State. It contains the secret salt seed and every balance.
 type Snapshot struct {
@@ -122,17 +126,27 @@ func RestoreState(genesis *types.Genesis, reader io.Reader, scheme types.Scheme,
 // that is 0. It makes the same checks, but does not prepare the reference window for lookups.
 func RestoreReplayBase(genesis *types.Genesis, reader io.Reader, scheme types.Scheme, expected types.Context, replayHeight types.Height) (*State, error) {
 	state, err := readSnapshot(genesis.GetChainID(), reader, scheme, replayHeight)
-	if err == nil && state.GetView().Context != expected {
+	if err != nil {
+		return nil, err
+	}
+	if state.GetView().Context != expected {
 		return nil, fmt.Errorf("snapshot does not have the certified context of height %d", expected.Height)
 	}
-	return state, err
+	if replayHeight == 0 {
+		state.ledger.IndexWindow()
+	}
+	return state, nil
 }
 
 // ReadSnapshot reads what Snapshot.WriteTo wrote, to the end of reader, and recomputes
 // GetView().Context from it. Every byte affects that context, so the state is authentic exactly if the
-// context is. RestoreState checks that.
+// context is. It is for a trusted reader; RestoreState is for any other.
 func ReadSnapshot(genesis *types.Genesis, reader io.Reader, scheme types.Scheme) (*State, error) {
-	return readSnapshot(genesis.GetChainID(), reader, scheme, 0)
+	state, err := readSnapshot(genesis.GetChainID(), reader, scheme, 0)
+	if err == nil {
+		state.ledger.IndexWindow()
+	}
+	return state, err
 }
 
 func readSnapshot(chainID types.Hash, reader io.Reader, scheme types.Scheme, replayHeight types.Height) (_ *State, err error) {
@@ -146,7 +160,7 @@ func readSnapshot(chainID types.Hash, reader io.Reader, scheme types.Scheme, rep
 		return nil, err
 	}
 	if decoded.view.ChainID != chainID {
-		return nil, fmt.Errorf("it belongs to chain %s, expected %s", decoded.view.ChainID, chainID)
+		return nil, fmt.Errorf("%w: %s, expected %s", ErrOtherChain, decoded.view.ChainID, chainID)
 	}
 	content, err := ledger.ReadSnapshot(reader, replayHeight)
 	if err != nil {

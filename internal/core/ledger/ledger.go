@@ -45,12 +45,16 @@ func New(genesis *types.Genesis, accountsFile io.Reader) (*Ledger, error) {
 	if err := file.bindToGenesis(directory); err != nil {
 		return nil, err
 	}
-	return assembleLedger(&Snapshot{saltSeed: file.saltSeed, records: file.records, directory: directory.seal()}, true)
+	ledger, err := assembleLedger(&Snapshot{saltSeed: file.saltSeed, records: file.records, directory: directory.seal()})
+	if err == nil {
+		ledger.IndexWindow()
+	}
+	return ledger, err
 }
 
-// assembleLedger builds the indexes and the tree over content, and keeps its slices. The balances
+// assembleLedger builds the account index and the tree over content, and keeps its slices. The balances
 // are those in content.records.
-func assembleLedger(content *Snapshot, indexesWindow bool) (*Ledger, error) {
+func assembleLedger(content *Snapshot) (*Ledger, error) {
 	ledger := &Ledger{saltSeed: content.saltSeed, directory: content.directory}
 	for index := range content.records {
 		if record := &content.records[index]; int(record.firm) >= len(ledger.directory.Firms) {
@@ -63,10 +67,14 @@ func assembleLedger(content *Snapshot, indexesWindow bool) (*Ledger, error) {
 	}
 	ledger.tree = accountTree{table: &ledger.accounts, saltCipher: newSaltCipher(ledger.deriveSaltKey("zuvaro/account-salts/v1", nil))}
 	ledger.tree.buildLevels(ledger.directory.Assets)
-	if ledger.window.heights = content.heights; indexesWindow {
-		initializeWindow(&ledger.window, content.heights, len(content.records))
-	}
+	ledger.window.heights = content.heights
 	return ledger, nil
+}
+
+// IndexWindow prepares the reference window for lookups. The roots must be authentic, because forged
+// keys can fill a segment of the table.
+func (l *Ledger) IndexWindow() {
+	initializeWindow(&l.window, l.window.heights, len(l.accounts.records))
 }
 
 // saltKey is an AES-128 key from which salts are derived.

@@ -145,6 +145,6 @@ func (r *Replay) Finish() error {
 		}
 	}
 	l.tree.rehashAccounts(r.changedAccounts, l.directory.Assets)
-	initializeWindow(&l.window, l.window.heights, len(l.accounts.records))
+	l.IndexWindow()
 	return nil
 }

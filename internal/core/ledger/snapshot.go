@@ -63,8 +63,8 @@ func (s *Snapshot) Write(writer *bufio.Writer) {
 }
 
 // ReadSnapshot rebuilds a ledger from what Snapshot.Write wrote. Every byte affects GetRoots, which
-// the caller must authenticate before any other use. Unless replayHeight is 0, the only other use is a
-// Replay to that height: the window has no table, and lacks the keys that will have expired.
+// the caller must authenticate before any other use. If replayHeight is 0, the next use is IndexWindow.
+// Otherwise it is a Replay to that height, and the window lacks the keys that will have expired.
 func ReadSnapshot(reader io.Reader, replayHeight types.Height) (*Ledger, error) {
 	content, err := DecodeSection(reader, readSnapshotHeader)
 	if err != nil {
@@ -85,7 +85,7 @@ func ReadSnapshot(reader io.Reader, replayHeight types.Height) (*Ledger, error) 
 			block.entries = nil
 		}
 	}
-	return assembleLedger(content, replayHeight == 0)
+	return assembleLedger(content)
 }
 
 func readSnapshotHeader(reader *codec.Reader) *Snapshot {

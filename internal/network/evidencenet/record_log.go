@@ -19,7 +19,7 @@ const (
 	maxBufferedBytes = 64 << 20
 )
 
-// errDamaged means that stored bytes failed their checksum.
+// errDamaged means that stored bytes failed their checksum or, together with syscall.EIO, are unreadable.
 var errDamaged = errors.New("damaged on disk")
 
 // recordLog is one append-only file with the framing and the recovery of the block log. The file is
@@ -128,7 +128,9 @@ func (l *recordLog) read(at recordLocation) ([]byte, error) {
 	data := make([]byte, records.HeaderSize+at.length)
 	if at.offset >= l.written.Size {
 		copy(data, l.buffer[at.offset-l.written.Size:])
-	} else if _, err := l.file.ReadAt(data, at.offset); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.EIO) {
+	} else if err := records.ReadWithRetries(l.file, data, at.offset); errors.Is(err, syscall.EIO) {
+		return nil, fmt.Errorf("%w: %w", err, errDamaged)
+	} else if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	payload, isValid := l.framing.ParseRecord(data, at.offset, dataRecord)

@@ -39,6 +39,9 @@ func (s *Scanner) Replay(mayBeTorn bool, visitRecord func(Header, []byte) error,
 		if next, isFound := s.findHeader(damage.Start + 1); isFound {
 			damage.End = next.Offset
 		}
+		if s.err != nil {
+			break
+		}
 		if damage.End-damage.Start == HeaderSize {
 			damage.Kind = SyncMark
 		} else if isHeaderValid && header.GetEndOffset() == damage.End {
@@ -56,7 +59,7 @@ func RewriteUnsynced(file vfs.File, extent Extent) error {
 	buffer := make([]byte, min(extent.Size-extent.SyncedSize, scanWindowBytes))
 	for offset := extent.SyncedSize; offset < extent.Size; offset += scanWindowBytes {
 		chunk := buffer[:min(extent.Size-offset, scanWindowBytes)]
-		if _, err := file.ReadAt(chunk, offset); err != nil {
+		if err := ReadWithRetries(file, chunk, offset); err != nil {
 			return err
 		}
 		if _, err := file.WriteAt(chunk, offset); err != nil {

@@ -4,19 +4,23 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"io"
 	"syscall"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 )
 
 const (
-	scanWindowBytes = 1 << 20
+	scanWindowBytes  = 1 << 20
+	readAttemptCount = 3
 	// PageSize is the unit in which a disk fails and a file is written back.
 	PageSize = 4096
 )
 
 // Scanner reads the records of one file in order, and finds the next one after invalid bytes.
-// The first read error is kept in err; results are meaningless after it.
+// The first read error is kept in err; results are meaningless after it. Unreadable bytes may be intact, so they
+// count neither as damage nor as a torn tail.
 type Scanner struct {
 	file         *vfs.Reader
 	path         string
@@ -56,26 +60,22 @@ func (s *Scanner) readBytes(offset, length int64) []byte {
 			s.window = make([]byte, windowSize)
 		}
 		s.window, s.windowOffset = s.window[:windowSize], offset
-		if s.fillWindow(); s.err != nil {
+		if err := ReadWithRetries(s.file, s.window, offset); err != nil {
+			s.err = fmt.Errorf("the log is unreadable from byte %d on, and was left unchanged: %w", offset, err)
 			return nil
 		}
 	}
 	return s.window[offset-s.windowOffset:][:length]
 }
 
-// fillWindow reads an unreadable page as zeros, so that a media error is handled like other damage.
-func (s *Scanner) fillWindow() {
-	for start := 0; start < len(s.window); {
-		count, err := s.file.ReadAt(s.window[start:], s.windowOffset+int64(start))
-		if !errors.Is(err, syscall.EIO) {
-			s.err = err
-			return
+// ReadWithRetries fills data from offset, and tries again after syscall.EIO.
+func ReadWithRetries(file io.ReaderAt, data []byte, offset int64) (err error) {
+	for range readAttemptCount {
+		if _, err = file.ReadAt(data, offset); !errors.Is(err, syscall.EIO) {
+			break
 		}
-		start += count
-		end := min(len(s.window), start+PageSize-int((s.windowOffset+int64(start))%PageSize))
-		clear(s.window[start:end])
-		start = end
 	}
+	return err
 }
 
 func (s *Scanner) readHeader(offset int64) (header Header, isValid bool) {

@@ -91,7 +91,7 @@ func (s *Store) readEpochProof(height types.Height) (*types.EpochProof, error) {
 	path := s.getHeightPath(epochDirectoryName, height, epochProofSuffix)
 	data, err := vfs.ReadFile(s.fileSystem, path)
 	if err != nil {
-		return nil, err
+		return nil, convertMediaError(err)
 	}
 	size := len(data) - 4
 	if size < 0 || binary.BigEndian.Uint32(data[size:]) != records.ComputeChecksum(data[:size]) {

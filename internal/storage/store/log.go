@@ -184,7 +184,7 @@ func newDamageError(path string, offset int64) error {
 	return fmt.Errorf("%s at byte %d: %w", path, offset, ErrDamaged)
 }
 
-// readBytes returns ErrDamaged only for lost data, not for a transient error such as EMFILE.
+// readBytes returns ErrDamaged only for lost or unreadable data, not for a lack of resources such as EMFILE.
 func (r *logReader) readBytes(segment uint32, offset int64, length int) (data []byte, err error) {
 	if r.file == nil || r.segment != segment {
 		r.close()
@@ -193,12 +193,21 @@ func (r *logReader) readBytes(segment uint32, offset int64, length int) (data []
 	}
 	if err == nil {
 		data = make([]byte, length)
-		_, err = r.file.ReadAt(data, offset)
+		err = records.ReadWithRetries(r.file, data, offset)
 	}
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
 		err = newDamageError(r.log.getSegmentPath(segment), offset)
 	}
-	return data, err
+	return data, convertMediaError(err)
+}
+
+// convertMediaError makes syscall.EIO match ErrDamaged too, so that another copy is fetched. The stored
+// bytes may still be intact, so no caller removes them.
+func convertMediaError(err error) error {
+	if errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: %w", err, ErrDamaged)
+	}
+	return err
 }
 
 func (r *logReader) readRecord(kind recordKind, at location) ([]byte, error) {

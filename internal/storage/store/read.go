@@ -97,7 +97,7 @@ func (s *Store) readParticipation(height types.Height) (participation *types.Agg
 }
 
 // CheckHeight reads every record of height and verifies its checksum, so that damage makes the height
-// missing. It decodes no slice, and returns the number of bytes read.
+// missing, and a missing height that proves intact is stored again. It decodes no slice, and returns the number of bytes read.
 func (s *Store) CheckHeight(height types.Height) (byteCount int64, err error) {
 	err = s.readHeight(height, func(reader *logReader, entry heightEntry, commit *storedCommit) error {
 		checkRecords := func(kind recordKind, locations ...location) (err error) {
@@ -117,7 +117,15 @@ func (s *Store) CheckHeight(height types.Height) (byteCount int64, err error) {
 		if err != nil {
 			return err
 		}
-		return checkRecords(sliceRecord, block.sliceLocations...)
+		if err := checkRecords(sliceRecord, block.sliceLocations...); err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if height > s.state.prunedHeight {
+			s.state.storedHeights.AddRange(Range{height, height})
+		}
+		return nil
 	})
 	return byteCount, err
 }

@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"syscall"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/records"
@@ -20,7 +22,7 @@ type recovery struct {
 	droppedExtents []extent
 	// damagedRegions holds the invalid bytes that were found in synced data.
 	damagedRegions []damagedRegion
-	// replayed, checkpointSize and lastRecordKind describe the segment that was replayed last.
+	// replayed, checkpointSize and lastRecordKind describe the segment that was replayed last. The kind is never a sync mark.
 	replayed       records.Extent
 	checkpointSize int64
 	lastRecordKind recordKind
@@ -56,20 +58,47 @@ func (s *Store) recoverLog() error {
 			return err
 		}
 	}
-	if r.replayed.Size == 0 { // The last segment was created, but its checkpoint never became durable.
-		tornSegment := segments[len(segments)-1]
-		if err := s.fileSystem.Remove(s.log.getSegmentPath(tornSegment)); err != nil {
+	lastSegment := segments[len(segments)-1]
+	switch {
+	case r.replayed.Size > 0:
+		err = r.resumeSegment(lastSegment)
+	case len(segments) > 1: // The last segment was created, but its checkpoint never became durable.
+		err = previous.resumeBeforeTornSegment(segments[len(segments)-2], lastSegment)
+	default:
+		if lastSegment > 1 {
+			s.reportDamage(fmt.Errorf("the segments before %s are missing", s.log.getSegmentPath(lastSegment)))
+		}
+		if err := s.fileSystem.Remove(s.log.getSegmentPath(lastSegment)); err != nil {
 			return err
 		}
-		if segments, r = segments[:len(segments)-1], &previous; len(segments) == 0 {
-			return s.createLog(tornSegment)
-		}
+		return s.createLog(lastSegment)
 	}
-	r.reportMissingSegments()
-	if err := r.resumeSegment(segments[len(segments)-1]); err != nil {
+	if err != nil {
 		return err
 	}
 	return s.dropDamagedCandidates(segments[startIndex])
+}
+
+// resumeBeforeTornSegment resumes segment and removes tornSegment. Until segment ends with a durable sync mark,
+// tornSegment is the only proof that damaged bytes in it had been synced. Without damage the removal comes
+// first, because a torn mark in a segment that is not the last would count as damage.
+func (r *recovery) resumeBeforeTornSegment(segment, tornSegment uint32) error {
+	removeTornSegment := func() error {
+		if err := r.fileSystem.Remove(r.log.getSegmentPath(tornSegment)); err != nil {
+			return err
+		}
+		return r.fileSystem.SyncDirectory(r.log.directory)
+	}
+	if r.damageCount > 0 {
+		if err := r.resumeSegment(segment); err != nil {
+			return err
+		}
+		return removeTornSegment()
+	}
+	if err := removeTornSegment(); err != nil {
+		return err
+	}
+	return r.resumeSegment(segment)
 }
 
 // dropDamagedCandidates reads the candidates that have bytes before firstReplayedSegment. AppendBlock does
@@ -79,11 +108,33 @@ func (s *Store) dropDamagedCandidates(firstReplayedSegment uint32) error {
 		if stored.firstSegment >= firstReplayedSegment {
 			continue
 		}
-		if _, err := s.ReadCandidate(stored.hash); err != nil && !errors.Is(err, ErrDamaged) {
+		if _, err := s.ReadCandidate(stored.hash); isReadFailure(err) {
 			return err
 		}
 	}
 	return nil
+}
+
+// restoreIntactHeights reads the missing heights whose records are indexed. A transient read error of an
+// earlier process may have marked them, and no peer need have another copy.
+func (s *Store) restoreIntactHeights() {
+	var indexed RangeSet
+	for _, sealed := range s.state.index.extents {
+		indexed.AddRange(sealed.Range)
+	}
+	for _, height := range slices.Sorted(maps.Keys(s.state.index.activeEntries)) {
+		indexed.AddRange(Range{height, height})
+	}
+	for _, missing := range indexed.Subtract(s.state.storedHeights) {
+		for height := missing.First; height <= missing.Last; height++ {
+			_, _ = s.CheckHeight(height) // A height that fails stays missing.
+		}
+	}
+}
+
+// isReadFailure reports whether err is an error that proves no damage.
+func isReadFailure(err error) bool {
+	return errors.Is(err, syscall.EIO) || (err != nil && !errors.Is(err, ErrDamaged))
 }
 
 func (s *Store) createLog(segment uint32) error {
@@ -135,7 +186,10 @@ func (r *recovery) replaySegment(segment uint32, isLast bool) error {
 		return err
 	}
 	if !isLast && r.lastRecordKind != indexRecord {
-		r.state.votingState = nil // The end of a sealed segment is lost.
+		r.state.votingState = nil
+		if !r.isDamaged(location{segment: segment, offset: r.replayed.Size - 1}) {
+			r.reportDamage(fmt.Errorf("the end of the sealed segment %s is missing", r.log.getSegmentPath(segment)))
+		}
 	}
 	return nil
 }
@@ -147,7 +201,9 @@ func (r *recovery) isDamaged(at location) bool {
 }
 
 func (r *recovery) applyRecord(kind recordKind, at location, payload []byte) error {
-	r.lastRecordKind = kind
+	if kind != records.SyncMark {
+		r.lastRecordKind = kind
+	}
 	switch kind {
 	case checkpointRecord:
 		r.checkpointSize = at.getEndOffset()
@@ -173,7 +229,9 @@ func (r *recovery) applyRecord(kind recordKind, at location, payload []byte) err
 		if err != nil {
 			return err
 		}
-		return r.addConfirm(confirm.height, at)
+		if err := r.addConfirm(confirm.height, at); isReadFailure(err) {
+			return err
+		}
 	case pruneRecord:
 		return applyDecoded(payload, types.ReadHeight, func(height types.Height) { r.state.pruneHeights(height) })
 	case indexRecord, records.SyncMark, sliceRecord:
@@ -215,6 +273,7 @@ func (r *recovery) reportMissingSegments() {
 
 // resumeSegment cuts the torn tail of segment and makes the rest durable.
 func (r *recovery) resumeSegment(segment uint32) (err error) {
+	r.reportMissingSegments()
 	log := r.log
 	if log.file, err = r.fileSystem.OpenForWriting(log.getSegmentPath(segment)); err != nil {
 		return err
@@ -229,8 +288,13 @@ func (r *recovery) resumeSegment(segment uint32) (err error) {
 	if err := log.syncFile(); err != nil {
 		return err
 	}
-	if err := log.appendSyncMark(log.size); err != nil || len(r.damagedRegions) == 0 {
+	if err := log.appendSyncMark(log.size); err != nil || r.damageCount == 0 {
 		return err
+	}
+	if r.state.votingState == nil { // The next Open may not see the damage, and must not return an older state.
+		if _, err := log.appendRecord(votingStateRecord, nil); err != nil {
+			return err
+		}
 	}
 	// The mark may be the only proof that the damaged bytes had been synced. Without it, the next Open
 	// would discard them and all later records as a torn tail.

@@ -14,7 +14,11 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-const snapshotDirectoryName = "snapshots"
+const (
+	snapshotDirectoryName = "snapshots"
+	// orphanedSnapshotSuffix marks a snapshot of a height that the log has lost. It is kept for an auditor, and never read.
+	orphanedSnapshotSuffix = ".orphaned"
+)
 
 // SnapshotKind is the suffix of a snapshot's file name. All kinds have the same format.
 type SnapshotKind string
@@ -123,4 +127,29 @@ func (s *Store) RemoveSnapshot(height types.Height) error {
 		return err
 	}
 	return vfs.RemoveIfExists(s.fileSystem, s.getSnapshotPath(RestartSnapshot, height))
+}
+
+// retireOrphanedSnapshots handles the snapshots above the tip. Each was saved after a sync of its commit, so it
+// proves that the log has lost synced records, which may include a later voting state.
+func (s *Store) retireOrphanedSnapshots() error {
+	for _, kind := range []SnapshotKind{RegularSnapshot, RestartSnapshot} {
+		heights, err := s.listHeights(snapshotDirectoryName, string(kind))
+		if err != nil {
+			return err
+		}
+		for _, height := range heights {
+			if height <= s.state.tip {
+				continue
+			}
+			path := s.getSnapshotPath(kind, height)
+			s.reportDamage(fmt.Errorf("the log ends at height %d, below the snapshot %s", s.state.tip, path))
+			if err := errors.Join(s.AppendVotingState(nil), s.Sync()); err != nil {
+				return err
+			}
+			if err := errors.Join(s.fileSystem.Rename(path, path+orphanedSnapshotSuffix), s.fileSystem.SyncDirectory(filepath.Dir(path))); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -26,7 +26,7 @@ const DefaultSegmentBytes = 128 << 20
 var (
 	// ErrNotFound means that the store does not hold the height, candidate or snapshot.
 	ErrNotFound = errors.New("not in the store")
-	// ErrDamaged means that stored bytes failed their checksum. It also matches ErrNotFound.
+	// ErrDamaged means that stored bytes failed their checksum or are unreadable. It also matches ErrNotFound.
 	ErrDamaged = fmt.Errorf("damaged on disk, so %w", ErrNotFound)
 	// ErrConflict means that the store holds a different block for the height.
 	ErrConflict = errors.New("conflicts with the stored commit")
@@ -76,6 +76,7 @@ type Store struct {
 
 // Open locks directory, creates it if necessary, and recovers the log. It discards a torn tail, reports
 // other damage through GetMissingHeights and GetVotingState, and makes all that it keeps durable.
+// It fails, and changes no file, if the part of the log that it replays is unreadable.
 func Open(fileSystem vfs.FS, directory string, options Options) (*Store, error) {
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, DefaultSegmentBytes)
 	options.SnapshotCount = cmp.Or(options.SnapshotCount, 2)
@@ -96,7 +97,11 @@ func Open(fileSystem vfs.FS, directory string, options Options) (*Store, error) 
 	store.log = &segmentLog{
 		fileSystem: fileSystem, directory: filepath.Join(directory, logDirectoryName), segmentBytes: options.SegmentBytes,
 	}
-	if err := store.recoverLog(); err != nil {
+	if err = store.recoverLog(); err == nil {
+		store.restoreIntactHeights()
+		err = store.retireOrphanedSnapshots()
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", directory, err), store.log.closeFile(), lock.Close())
 	}
 	return store, nil
@@ -156,7 +161,7 @@ func (s *Store) rotateSegment() error {
 	return err
 }
 
-// AppendVotingState appends the signer's opaque, non-empty record. The latest one wins.
+// AppendVotingState appends the signer's opaque record. The latest one wins, and nil drops the record.
 func (s *Store) AppendVotingState(state []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -147,10 +147,18 @@ func TestConcurrentAppendsSyncsAndReads(t *testing.T) {
 	requireDurable(t, openStore(t, fileSystem.CrashLosingUnsynced(), smallSegmentBytes), progress{60, 60})
 }
 
+// openStoreWithTip returns a new store in which snapshots up to tip have their commit.
+func openStoreWithTip(t *testing.T, fileSystem vfs.FS, tip types.Height) *Store {
+	t.Helper()
+	store := openStore(t, fileSystem, 0)
+	requireNoError(t, store.ResetTip(getTestChain()[tip].Commit))
+	return store
+}
+
 func TestSnapshotsKeepTheNewestAndSurviveACrashAtEveryWrite(t *testing.T) {
 	for crashIndex, isComplete := 1, false; !isComplete; crashIndex++ {
 		fileSystem := crashfs.New()
-		store := openStore(t, fileSystem, 0)
+		store := openStoreWithTip(t, fileSystem, 4)
 		requireNoError(t, errors.Join(store.SaveSnapshot(1, strings.NewReader("a")), store.SaveSnapshot(2, strings.NewReader("aa"))))
 		fileSystem.CrashAtWrite(crashIndex)
 		isComplete = store.SaveSnapshot(3, strings.NewReader("aaa")) == nil
@@ -185,7 +193,7 @@ func TestChunkedSnapshotSurvivesACrashAtEveryWrite(t *testing.T) {
 	for _, kind := range []SnapshotKind{RegularSnapshot, RestartSnapshot} {
 		for crashIndex, isComplete := 1, false; !isComplete; crashIndex++ {
 			fileSystem := crashfs.New()
-			store := openStore(t, fileSystem, 0)
+			store := openStoreWithTip(t, fileSystem, 3)
 			store.options.SnapshotChunkBytes = 4
 			requireNoError(t, errors.Join(saveInChunks(store, RegularSnapshot, 1), saveInChunks(store, RestartSnapshot, 2)))
 			fileSystem.CrashAtWrite(crashIndex)
@@ -211,7 +219,7 @@ func TestChunkedSnapshotSurvivesACrashAtEveryWrite(t *testing.T) {
 func TestSnapshotWriterCompletesOrIsCanceled(t *testing.T) {
 	content := bytes.Repeat([]byte("abcdefg"), 3*vfs.ChunkBytes/7)
 	fileSystem := crashfs.New()
-	store := openStore(t, fileSystem, 0)
+	store := openStoreWithTip(t, fileSystem, 5)
 	requireChunk := func(writer *SnapshotWriter, expectsMore bool, expectedErr error) {
 		t.Helper()
 		if hasMore, err := writer.WriteChunk(); hasMore != expectsMore || !errors.Is(err, expectedErr) {

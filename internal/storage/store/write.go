@@ -138,7 +138,10 @@ func (s *Store) AppendConfirm(height types.Height, confirm types.Aggregate) erro
 	if err != nil {
 		return err
 	}
-	return s.addConfirm(height, confirmLocation)
+	if err := s.addConfirm(height, confirmLocation); !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	return nil
 }
 
 // addConfirm makes the entry of height active again if it is sealed. It requires s.mutex.
@@ -152,7 +155,6 @@ func (s *Store) addConfirm(height types.Height, confirm location) error {
 	entry, err := reader.readEntry(reference)
 	if errors.Is(err, ErrDamaged) {
 		s.markMissing(height, err)
-		return nil
 	}
 	if err == nil {
 		entry.confirm = confirm

@@ -18,6 +18,7 @@ type faults struct {
 	isCrashed       bool
 	capacity        int64
 	syncError       error
+	readFault       func(path string, offset, length int64) error
 }
 
 func (f *faults) countWrite() error {
@@ -66,6 +67,13 @@ func (f *FS) SetSyncError(err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.faults.syncError = err
+}
+
+// SetReadFault makes each read fail with the error that readFault returns for it, if any. A nil readFault ends that.
+func (f *FS) SetReadFault(readFault func(path string, offset, length int64) error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.faults.readFault = readFault
 }
 
 // GetUsedBytes returns the sum of the file sizes.

@@ -119,6 +119,11 @@ func (h *handle) ReadAt(buffer []byte, offset int64) (count int, err error) {
 		if offset < 0 {
 			return fs.ErrInvalid
 		}
+		if readFault := h.fileSystem.faults.readFault; readFault != nil {
+			if err := readFault(h.path, offset, int64(len(buffer))); err != nil {
+				return err
+			}
+		}
 		count = copy(buffer, h.file.data[min(offset, int64(len(h.file.data))):])
 		return nil
 	})
