@@ -64,7 +64,7 @@ func newHarnessWithOptions(t testing.TB, options chaintest.Options) *harness {
 	}
 	record := consensus.NewVotingState()
 	h.machine = consensus.NewMachine(consensus.Config{
-		Self: h.getPeer(h.self), Scheme: countingScheme{harness: h}, Signer: signer.New(modelscheme.Key(h.self), h.view.ChainID, h.view.Parameters.EpochLength, record, nil), Record: record,
+		Self: h.getPeer(h.self), Scheme: countingScheme{harness: h}, Signer: signer.New(modelscheme.Key(h.self), h.getPeer(h.self), h.view.ChainID, h.view.Parameters.EpochLength, record, nil), Record: record,
 		Clock: h, Timing: consensus.NewDefaultTiming(), IsConnected: func(transport.PeerID) bool { return true },
 		FindConfirmation: func(types.Height) (consensus.Confirmation, bool) { return consensus.Confirmation{}, false },
 		GetRoundTrip:     func(transport.PeerID) (time.Duration, bool) { return h.roundTrip, true }, IsBlockReceived: func(types.Hash) bool { return false },

@@ -30,7 +30,9 @@ type Branch interface {
 type Signer struct {
 	mutex sync.Mutex
 	// keys has a second entry around a rotation. One record and one fence cover both.
-	keys        []types.SigningKey
+	keys []types.SigningKey
+	// nodeKey identifies the signer's entry of a validator set.
+	nodeKey     crypto.Ed25519PublicKey
 	chainID     types.Hash
 	branch      Branch
 	epochLength types.EpochLength
@@ -48,8 +50,10 @@ type Signer struct {
 }
 
 // New returns a signer that signs nothing until Enable. record is nil on an empty disk.
-func New(key types.SigningKey, chainID types.Hash, epochLength types.EpochLength, record *consensus.VotingState, branch Branch) *Signer {
-	signer := &Signer{keys: []types.SigningKey{key}, chainID: chainID, epochLength: epochLength, branch: branch}
+func New(
+	key types.SigningKey, nodeKey crypto.Ed25519PublicKey, chainID types.Hash, epochLength types.EpochLength, record *consensus.VotingState, branch Branch,
+) *Signer {
+	signer := &Signer{keys: []types.SigningKey{key}, nodeKey: nodeKey, chainID: chainID, epochLength: epochLength, branch: branch}
 	if record != nil {
 		signer.position, signer.contextHash, signer.parentTime = record.Position, record.ContextHash, record.ParentTime
 		signer.fence, signer.jumps = record.Position, record.Jumps
@@ -63,15 +67,17 @@ func New(key types.SigningKey, chainID types.Hash, epochLength types.EpochLength
 // AddKey adds the key that a rotation makes the validator's. It must precede all other calls.
 func (s *Signer) AddKey(key types.SigningKey) { s.keys = append(s.keys, key) }
 
-// FindSelf returns the index in validators of one of the signer's keys, or -1.
+// FindSelf returns the index in validators of this node's entry, or -1 if there is none or the signer lacks its key.
 func (s *Signer) FindSelf(validators *types.ValidatorSet) int {
 	index, _ := s.findKey(validators)
 	return index
 }
 
+// findKey selects the entry by the node key, because another validator can register a retired consensus key.
 func (s *Signer) findKey(validators *types.ValidatorSet) (int, types.SigningKey) {
+	index, isMember := validators.FindNodeKey(s.nodeKey)
 	for _, key := range s.keys {
-		if index, isFound := validators.FindPublicKey(key.GetPublicKey()); isFound {
+		if isMember && key.GetPublicKey() == validators.GetValidator(index).PublicKey {
 			return index, key
 		}
 	}
@@ -124,13 +130,13 @@ func (s *Signer) isHandoverDenied(context *types.Context) bool {
 		(s.minValidatorsEpoch > 0 && s.epochLength.IsCutoffHeight(context.Height) && context.ClaimsValidatorsSince(s.minValidatorsEpoch-1))
 }
 
-// Sign signs statement with the key that is in validators, or repeats an identical signature.
+// Sign signs statement with the key of this node's entry in validators, or repeats an identical signature.
 func (s *Signer) Sign(statement types.Statement, validators *types.ValidatorSet) (crypto.BLSSignature, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	_, key := s.findKey(validators)
 	if key == nil {
-		return crypto.BLSSignature{}, fmt.Errorf("%w: the set of height %d has none of its keys", ErrRefused, statement.Height)
+		return crypto.BLSSignature{}, fmt.Errorf("%w: the set of height %d has no entry with its node key and one of its consensus keys", ErrRefused, statement.Height)
 	}
 	if reason := s.findRefusalReason(statement); reason != "" {
 		return crypto.BLSSignature{}, fmt.Errorf("%w: %s of height %d, round %d %s", ErrRefused, statement.Type, statement.Height, statement.Round, reason)
@@ -141,12 +147,12 @@ func (s *Signer) Sign(statement types.Statement, validators *types.ValidatorSet)
 	return key.Sign(statement.GetSigningBytes(s.chainID)), nil
 }
 
-// SignComplaint signs complaint with the key that is in validators. A complaint has its own signing domain, so it
+// SignComplaint signs complaint with the key of this node's entry in validators. A complaint has its own signing domain, so it
 // can contradict nothing.
 func (s *Signer) SignComplaint(complaint *types.Complaint, validators *types.ValidatorSet) (crypto.BLSSignature, error) {
 	_, key := s.findKey(validators)
 	if key == nil {
-		return crypto.BLSSignature{}, fmt.Errorf("%w: the set of height %d has none of its keys", ErrRefused, complaint.Height)
+		return crypto.BLSSignature{}, fmt.Errorf("%w: the set of height %d has no entry with its node key and one of its consensus keys", ErrRefused, complaint.Height)
 	}
 	return key.Sign(complaint.GetSigningBytes(s.chainID, validators)), nil
 }

@@ -20,6 +20,8 @@ const epochLength types.EpochLength = 10
 
 var validators = chaintest.NewFixture(chaintest.Options{}).Genesis.Validators
 
+var nodeKey = chaintest.GetNodeKey(0).GetPublicKey()
+
 func getContext(height types.Height) *types.Context {
 	return &types.Context{Height: height, ParentTime: types.Time(1000 * height)}
 }
@@ -55,7 +57,7 @@ func advanceSigner(guard *signer.Signer, context *types.Context, round types.Rou
 }
 
 func newEnabledSigner(t *testing.T, height types.Height) *signer.Signer {
-	guard := signer.New(modelscheme.Key(0), types.Hash{}, epochLength, consensus.NewVotingState(), &branch{first: 1})
+	guard := signer.New(modelscheme.Key(0), nodeKey, types.Hash{}, epochLength, consensus.NewVotingState(), &branch{first: 1})
 	guard.Enable(consensus.Position{Height: 1})
 	if err := advanceSigner(guard, getContext(height), 0); err != nil {
 		t.Fatal(err)
@@ -110,7 +112,7 @@ func TestSignerRefusesEveryClassOfEvidence(t *testing.T) {
 
 func TestRestartedSignerStaysAboveItsRecord(t *testing.T) {
 	record := &consensus.VotingState{Position: consensus.Position{Height: 5, Round: 2}, ContextHash: getContext(5).GetHash(), ParentTime: 5000}
-	guard := signer.New(modelscheme.Key(0), types.Hash{}, epochLength, record, &branch{first: 1})
+	guard := signer.New(modelscheme.Key(0), nodeKey, types.Hash{}, epochLength, record, &branch{first: 1})
 	if _, err := guard.Sign(types.Statement{Type: types.Timeout, Height: 5, Round: 2}, validators); err == nil {
 		t.Error("signer signs before Enable")
 	}
@@ -131,7 +133,7 @@ func TestRestartedSignerStaysAboveItsRecord(t *testing.T) {
 
 func TestSignerUsesTheKeyThatIsInTheSet(t *testing.T) {
 	guard, statement := newEnabledSigner(t, 5), getPrevote(5, 0, 0)
-	rotated := chaintest.Must(types.NewValidatorSet([]types.Validator{chaintest.NewValidator("v000", 0, 9, 1)}))
+	rotated := chaintest.Must(types.NewValidatorSet([]types.Validator{newRotatedValidator()}))
 	if _, err := guard.Sign(statement, rotated); err == nil || guard.FindSelf(rotated) != -1 {
 		t.Fatal("the signer signs for a set without its key")
 	}
@@ -145,13 +147,13 @@ func TestSignerUsesTheKeyThatIsInTheSet(t *testing.T) {
 
 // restartSigner advances a new signer through heights, and returns one that starts from its stored record.
 func restartSigner(stored *branch, heights ...types.Height) *signer.Signer {
-	guard, record := signer.New(modelscheme.Key(0), types.Hash{}, epochLength, consensus.NewVotingState(), stored), new(consensus.VotingState)
+	guard, record := signer.New(modelscheme.Key(0), nodeKey, types.Hash{}, epochLength, consensus.NewVotingState(), stored), new(consensus.VotingState)
 	for _, height := range heights {
 		context := getContext(height)
 		jumps := chaintest.Must(guard.Advance(context, 0, getParentCommit(height)))
 		record = &consensus.VotingState{Position: consensus.Position{Height: height}, ContextHash: context.GetHash(), ParentTime: context.ParentTime, Jumps: jumps}
 	}
-	guard = signer.New(modelscheme.Key(0), types.Hash{}, epochLength, chaintest.Must(consensus.DecodeVotingState(record.Encode())), stored)
+	guard = signer.New(modelscheme.Key(0), nodeKey, types.Hash{}, epochLength, chaintest.Must(consensus.DecodeVotingState(record.Encode())), stored)
 	guard.Enable(record.Position)
 	return guard
 }
@@ -204,7 +206,7 @@ func TestNoAcceptedContextsDenyAHandover(t *testing.T) {
 			if context.NextValidatorsHash[0] = byte(random.IntN(2)); random.IntN(4) > 0 {
 				context.Version, context.ValidatorsEpoch = types.ContextVersion2, types.Epoch(random.IntN(6))
 			}
-			guard := signer.New(modelscheme.Key(0), types.Hash{}, epochLength, chaintest.Must(consensus.DecodeVotingState(record.Encode())), nil)
+			guard := signer.New(modelscheme.Key(0), nodeKey, types.Hash{}, epochLength, chaintest.Must(consensus.DecodeVotingState(record.Encode())), nil)
 			if advanceSigner(guard, context, 0) != nil {
 				continue
 			}
@@ -246,5 +248,32 @@ func TestSignerFollowsAChainThroughHandoversAndAnUpgradeAtAnyHeight(t *testing.T
 		if parent.ValidatorsEpoch != 5 {
 			t.Errorf("upgrade at height %d: the last set is in force since epoch %d, expected 5", upgradeHeight, parent.ValidatorsEpoch)
 		}
+	}
+}
+
+// newRotatedValidator returns the signer's entry after a rotation from key 0 to key 9.
+func newRotatedValidator() types.Validator {
+	validator := chaintest.NewValidator("v000", 0, 9, 1)
+	validator.NodeKey = nodeKey
+	return validator
+}
+
+func TestSignerIgnoresAnotherValidatorsEntryWithItsRetiredKey(t *testing.T) {
+	guard, statement := newEnabledSigner(t, 5), getPrevote(5, 0, 0)
+	guard.AddKey(modelscheme.Key(9))
+	claimant := chaintest.NewValidator("v003", 3, 0, 1)
+	claimant.NodeKey = chaintest.GetNodeKey(3).GetPublicKey()
+
+	set := chaintest.Must(types.NewValidatorSet([]types.Validator{newRotatedValidator(), claimant}))
+	if expected, _ := set.FindNodeKey(nodeKey); guard.FindSelf(set) != expected {
+		t.Errorf("FindSelf returns %d, expected %d", guard.FindSelf(set), expected)
+	}
+	if signature, err := guard.Sign(statement, set); err != nil || signature != modelscheme.Key(9).Sign(statement.GetSigningBytes(types.Hash{})) {
+		t.Errorf("the signature is not that of the current key; the error is %v", err)
+	}
+
+	set = chaintest.Must(types.NewValidatorSet([]types.Validator{claimant}))
+	if _, err := guard.Sign(statement, set); !errors.Is(err, signer.ErrRefused) || guard.FindSelf(set) != -1 {
+		t.Errorf("in a set without the node, FindSelf returns %d and Sign returns %v", guard.FindSelf(set), err)
 	}
 }

@@ -124,7 +124,7 @@ func (r *Replica) buildComponents() error {
 		GetSiteCollectors: r.getSiteCollectors, IsAtSite: r.Overlay.IsAtSite, GetLateBytes: r.Broadcast.GetLateBytes,
 	}
 	if r.config.ValidatorKey != nil {
-		guard := signer.New(r.config.ValidatorKey, r.view.ChainID, r.view.Parameters.EpochLength, record, storedBranch{r.Store})
+		guard := signer.New(r.config.ValidatorKey, machineConfig.Self, r.view.ChainID, r.view.Parameters.EpochLength, record, storedBranch{r.Store})
 		if r.config.NextValidatorKey != nil {
 			guard.AddKey(r.config.NextValidatorKey)
 		}
