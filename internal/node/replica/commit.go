@@ -58,6 +58,9 @@ func (r *Replica) applyBlock(block *types.Block, certificate types.Certificate, 
 		r.raiseAlarm(consensus.Alarm{Cause: fmt.Errorf("%w: %w at height %d", ErrStateDiverged, consensus.ErrForeignContext, context.Height)})
 		done(ErrStateDiverged)
 	case *context != r.view.Context:
+		if context.Height == r.view.GetHeight() {
+			r.raiseAlarm(consensus.Alarm{Cause: fmt.Errorf("%w: block %d has another parent", consensus.ErrForeignContext, context.Height)})
+		}
 		done(fmt.Errorf("block %d does not follow this node's height %d", context.Height, r.view.GetHeight()-1))
 	default:
 		r.height.waiters = append(r.height.waiters, done)
