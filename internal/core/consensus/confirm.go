@@ -150,7 +150,8 @@ func (m *Machine) GetParticipation() *types.Aggregate {
 }
 
 // RequestConfirm collects the missing confirm certificate of a committed height. The caller repeats
-// it until a Confirmed effect arrives; the first request goes to a few validators, later ones to all.
+// it until a Confirmed effect arrives; the first request goes to a few validators, later ones to all
+// of that height, which can sign, and to the current ones, which may hold the certificate.
 func (m *Machine) RequestConfirm(height types.Height) {
 	collection := m.openCollection(height)
 	if collection == nil || m.getNow() < collection.nextRequestAt {
@@ -160,9 +161,17 @@ func (m *Machine) RequestConfirm(height types.Height) {
 		m.emitEffect(Confirmed{Height: height, Certificate: *collection.Certificate})
 		return
 	}
-	peers := getPeers(collection.Validators)
-	if collection.requestCount == 0 {
-		peers = m.getPeersOf(m.view.GetParentConfirmCollectors(m.config.Timing.CollectorCount))
+	peers := m.getPeersOf(m.view.GetParentConfirmCollectors(m.config.Timing.CollectorCount))
+	if collection.requestCount > 0 {
+		peers = append(getPeers(collection.Validators), slices.DeleteFunc(m.getAllPeers(), func(peer transport.PeerID) bool {
+			_, isMember := collection.Validators.FindNodeKey(peer)
+			return isMember
+		})...)
+	}
+	if !collection.IsBlockStored {
+		// Backfill may have linked the block since the collection was opened.
+		confirmation, _ := m.config.FindConfirmation(height)
+		collection.IsBlockStored = confirmation.IsBlockStored
 	}
 	collection.requestCount++
 	collection.nextRequestAt = m.getNow() + min(minConfirmRequestGap*time.Duration(collection.requestCount), maxRetryDelay)
@@ -185,6 +194,7 @@ func (m *Machine) handleConfirmRequest(peer transport.PeerID, height types.Heigh
 	m.confirmBudgets[peer] = budget
 	confirmation, isFound := m.config.FindConfirmation(height)
 	if !isFound {
+		m.emitEffect(SendArchivedConfirm{Peer: peer, Height: height})
 		return
 	}
 	if confirmation.Certificate != nil {

@@ -61,6 +61,12 @@ type Confirmed struct {
 	Certificate types.Aggregate
 }
 
+// SendArchivedConfirm asks to send Peer the confirm certificate of Height, which is not in the log, if the archive has it.
+type SendArchivedConfirm struct {
+	Peer   transport.PeerID
+	Height types.Height
+}
+
 // Observe passes a signed statement to the evidence layer.
 type Observe struct {
 	Peer      transport.PeerID
@@ -86,14 +92,15 @@ type Alarm struct {
 	IsFatal bool
 }
 
-func (Send) isEffect()            {}
-func (SaveState) isEffect()       {}
-func (EnterRound) isEffect()      {}
-func (BuildBlock) isEffect()      {}
-func (LoadBlock) isEffect()       {}
-func (Commit) isEffect()          {}
-func (Confirmed) isEffect()       {}
-func (Observe) isEffect()         {}
-func (ReportPeerTip) isEffect()   {}
-func (Alarm) isEffect()           {}
-func (RunInBackground) isEffect() {}
+func (Send) isEffect()                {}
+func (SaveState) isEffect()           {}
+func (EnterRound) isEffect()          {}
+func (BuildBlock) isEffect()          {}
+func (LoadBlock) isEffect()           {}
+func (Commit) isEffect()              {}
+func (Confirmed) isEffect()           {}
+func (SendArchivedConfirm) isEffect() {}
+func (Observe) isEffect()             {}
+func (ReportPeerTip) isEffect()       {}
+func (Alarm) isEffect()               {}
+func (RunInBackground) isEffect()     {}

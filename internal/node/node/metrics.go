@@ -79,6 +79,8 @@ func (n *node) registerCollectors() {
 		func() float64 { return float64(n.replica.State.GetView().Context.ParentTime) / 1000 })
 	addGauge("zuvaro_voting", "1 if this node is a validator above its restart fence.", func() float64 { return convertFlag(getStatus().IsVoting) })
 	addGauge("zuvaro_signer_record", "1 if this node has a signer record.", func() float64 { return convertFlag(getStatus().HasSignerRecord) })
+	addGauge("zuvaro_unconfirmed_heights", "Stored heights whose confirm certificate is being collected again.",
+		func() float64 { return float64(getStatus().UnconfirmedHeightCount) })
 	addGauge("zuvaro_foreign_context_seen", "1 if a quorum certified a state other than this node's.",
 		func() float64 { return convertFlag(getStatus().HasSeenForeignContext) })
 	addCounter("zuvaro_lost_rounds_total", "Rounds above 0 entered.", func() float64 { return float64(getStatus().LostRoundCount) })

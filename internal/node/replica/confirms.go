@@ -1,14 +1,19 @@
 package replica
 
 import (
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// recentCommitCount is the number of heights whose confirmation is answered without reading the disk.
-const recentCommitCount = 8
+const (
+	// recentCommitCount is the number of heights whose confirmation is answered without reading the disk.
+	recentCommitCount = 8
+	// maxArchiveReads bounds the confirm requests that wait for the archive. Further ones are dropped, and repeated by their senders.
+	maxArchiveReads = 8
+)
 
 type recentCommit struct {
 	consensus.Confirmation
@@ -45,6 +50,28 @@ func (r *Replica) findConfirmation(height types.Height) (consensus.Confirmation,
 	return confirmation, true
 }
 
+// sendArchivedConfirm answers a peer's request for the confirm certificate of a pruned height.
+func (r *Replica) sendArchivedConfirm(request consensus.SendArchivedConfirm) {
+	if request.Height > r.Store.GetPrunedHeight() || r.archiveReadCount >= maxArchiveReads {
+		return
+	}
+	r.archiveReadCount++
+	var message consensus.Message
+	r.loop.RunInBackground(func() {
+		history := r.Store.GetFullHistory()
+		if commit, err := history.ReadCommit(request.Height); err == nil {
+			if confirm, _ := history.ReadConfirm(request.Height); confirm != nil {
+				statement := commit.Header.Context.GetConfirmStatement(&commit.NextContext)
+				message = &consensus.CertificateMessage{Certificate: types.SignedStatement{Statement: statement, Aggregate: *confirm}}
+			}
+		}
+	}, func() {
+		if r.archiveReadCount--; message != nil && !r.isHalted() {
+			r.runEffect(consensus.Send{Peers: []transport.PeerID{request.Peer}, Message: message})
+		}
+	})
+}
+
 // storedBranch is the signer's view of the block log.
 type storedBranch struct{ store *store.Store }
 
@@ -67,8 +94,8 @@ func (r *Replica) isOnOwnBranch(height types.Height) bool {
 	return height > r.baseHeight || len(gaps) == 0 || gaps[0].First > height
 }
 
-// recordConfirm stores and publishes a verified confirm certificate. It needs no sync of its own,
-// because a lost one can be collected again.
+// recordConfirm stores and publishes a verified confirm certificate. That of a new height needs no sync
+// of its own, because confirmRepair collects it again after a power loss.
 func (r *Replica) recordConfirm(height types.Height, certificate types.Aggregate) {
 	if recent := r.recent[height]; recent != nil {
 		if recent.Certificate != nil {
@@ -81,5 +108,7 @@ func (r *Replica) recordConfirm(height types.Height, certificate types.Aggregate
 		r.config.Hooks.OnConfirm(height, certificate)
 	}
 	r.Syncer.HandleConfirm(height, certificate)
-	r.haltOnError(r.Store.AppendConfirm(height, certificate))
+	if !r.haltOnError(r.Store.AppendConfirm(height, certificate)) {
+		r.closeConfirmGap(height)
+	}
 }

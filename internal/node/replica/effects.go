@@ -58,6 +58,8 @@ func (r *Replica) runEffect(effect consensus.Effect) {
 		r.recordDecision(effect)
 	case consensus.Confirmed:
 		r.recordConfirm(effect.Height, effect.Certificate)
+	case consensus.SendArchivedConfirm:
+		r.sendArchivedConfirm(effect)
 	case consensus.Observe:
 		r.observeStatement(effect)
 	case consensus.ReportPeerTip:

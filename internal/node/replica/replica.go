@@ -69,6 +69,9 @@ type Replica struct {
 	// foreignCutoff is the epoch proof that recordEpoch has replaced, until it is reported.
 	foreignCutoff *types.EpochProof
 	snapshots     snapshotSchedule
+	confirmRepair confirmRepair
+	// archiveReadCount is the number of peers' confirm requests that wait for the archive.
+	archiveReadCount int
 }
 
 // heightState is discarded on a commit. Its maps are keyed by payload hash.
@@ -94,6 +97,7 @@ func Open(config Config) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{config: config, Store: log, recent: map[types.Height]*recentCommit{}}
+	r.confirmRepair.gaps = map[types.Height]*confirmGap{}
 	r.snapshots.ignoresReplayBytes = config.IgnoresReplayBytes
 	if err := r.buildComponents(); err != nil {
 		return nil, errors.Join(err, log.Close())
@@ -135,6 +139,7 @@ func (r *Replica) buildComponents() error {
 		r.enterHeight(parentCommit)
 		r.restoreLockedBlock(record)
 		r.Syncer.Start()
+		r.runConfirmRepair()
 	})
 	return nil
 }
@@ -222,7 +227,12 @@ func (r *Replica) handleConsensusMessage(peer transport.PeerID, payload []byte) 
 // HandleLinkChange reports that the link to peer went up or down.
 func (r *Replica) HandleLinkChange(peer transport.PeerID, isUp bool) {
 	r.Overlay.HandleLinkChange(peer, isUp)
-	r.loop.TryPost(func() { r.runStep(func() { r.machine.HandleLinkChange(peer, isUp) }) })
+	r.loop.TryPost(func() {
+		if isUp {
+			r.confirmRepair.resetBackoff()
+		}
+		r.runStep(func() { r.machine.HandleLinkChange(peer, isUp) })
+	})
 }
 
 // RequestConfirm collects the missing confirm certificate of a committed height, for Hooks.OnConfirm.

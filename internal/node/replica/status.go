@@ -29,6 +29,8 @@ type Status struct {
 	HasSignerRecord       bool
 	// HasSeenForeignContext says that a quorum certified a context other than this node's.
 	HasSeenForeignContext bool
+	// UnconfirmedHeightCount is the number of stored heights whose confirm certificate is known to be missing.
+	UnconfirmedHeightCount int
 	// HaltCause is nil while the replica runs.
 	HaltCause error
 	// LostRoundCount and SyncCount count the round changes and the log syncs since the start.
@@ -37,7 +39,7 @@ type Status struct {
 
 func (r *Replica) publishStatus() {
 	status := r.counters
-	status.Position = r.machine.GetPosition()
+	status.Position, status.UnconfirmedHeightCount = r.machine.GetPosition(), len(r.confirmRepair.gaps)
 	status.IsRecovered, status.IsVoting = r.machine.IsRecovered() && !r.isHalted(), r.machine.IsVoting() && !r.isHalted()
 	if previous := r.GetStatus(); status != previous {
 		if status.IsVoting && !previous.IsVoting {

@@ -50,7 +50,10 @@ func TestBackfilledBlockIsConfirmedOnlyOnceItIsLinkedToTheOlderHistory(t *testin
 			return hasConfirmed
 		}
 		// What the validator signed before its wipe is not what this test asks about.
-		wiped.signatures.statements, wiped.signatures.countBeforeStart, s.votes = nil, 0, newVoteAudit()
+		for _, statement := range wiped.signatures.statements {
+			s.votes.signers[statement] &^= newKeySet(wiped.identity)
+		}
+		wiped.signatures.statements, wiped.signatures.countBeforeStart = nil, 0
 		s.filterMessage = func(message *simnet.Message) bool { return message.Channel != transport.Sync }
 		s.requireCondition(!requestConfirm(), "confirmed height %d above a gap", s.height)
 		s.dropSteps(types.Confirm)
