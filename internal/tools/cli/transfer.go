@@ -106,7 +106,8 @@ func (s *transferSubmission) validateFile(c *client.Client, clientConfig client.
 	if networkErr != nil {
 		assets = devnet.ListAssets(clientConfig.Genesis)
 	}
-	file, err := payment.ReadFile(path, tablefile.Options{DecimalSeparator: decimalSeparator, Assets: assets}, clientConfig.Keys)
+	options := tablefile.Options{DecimalSeparator: decimalSeparator, Assets: assets, IsAssetListPartial: networkErr != nil}
+	file, err := payment.ReadFile(path, options, clientConfig.Keys)
 	if err != nil {
 		return nil, newUsageError(fmt.Errorf("the file was refused, and nothing was sent:\n%w", err))
 	}
@@ -121,7 +122,7 @@ func (s *transferSubmission) validateFile(c *client.Client, clientConfig client.
 	}
 	warnings := file.ListWarnings()
 	if networkErr != nil {
-		warnings = append(warnings, "no node answered, so the debit accounts were not checked")
+		warnings = append(warnings, fmt.Sprintf("no node answered, so the debit accounts were not checked: %v", networkErr))
 	}
 	for _, warning := range warnings {
 		fmt.Fprintf(s.command.ErrOrStderr(), "Warning: %s\n", warning)

@@ -20,18 +20,19 @@ type File struct {
 	Rows   []tablefile.TransferRow
 	Layout tablefile.Layout
 
-	declaredAssets []types.Asset
+	declaredAssets     []types.Asset
+	isAssetListPartial bool
 	// owners holds the debit accounts that exist; it is nil before FindOwners.
 	owners map[types.AccountID]string
-	// firms are the firms that can sign. The first signs for a debit account that does not exist.
+	// firms are the firms that can sign. A single one also signs for a debit account that it does not know.
 	firms []string
 }
 
 // ReadFile reads and validates a payment file, to be signed with keys.
 func ReadFile(path string, options tablefile.Options, keys []client.FirmKey) (*File, error) {
-	file := &File{Path: path, declaredAssets: options.Assets}
+	file := &File{Path: path, declaredAssets: options.Assets, isAssetListPartial: options.IsAssetListPartial}
 	for _, key := range keys {
-		if key.Firm != "" {
+		if key.Firm != "" && !slices.Contains(file.firms, key.Firm) {
 			file.firms = append(file.firms, key.Firm)
 		}
 	}
@@ -62,23 +63,36 @@ func (f *File) FindOwners(ctx context.Context, c *client.Client) error {
 	return nil
 }
 
+// getSigner returns "" if the signer is not known. A row's firm is part of its identity, so it must be the same in
+// every run: a guess would change once the account is opened, and a rerun would then execute a row that had failed.
 func (f *File) getSigner(debit types.AccountID) string {
-	if owner, isKnown := f.owners[debit]; isKnown {
+	if owner, isKnown := f.owners[debit]; isKnown || len(f.firms) > 1 {
 		return owner
 	}
 	return f.firms[0]
 }
 
-// CheckSigners refuses a row whose owner's key is missing, and a reference that one firm would sign twice.
-// Before FindOwners, all rows count as one firm's.
+// CheckSigners refuses a row whose signer is not known or has no key, and a reference that one firm would sign twice.
+// Before FindOwners, only the rows of one debit account are known to have one signer among several firms.
 func (f *File) CheckSigners() error {
-	for index := range f.Rows {
-		if row := &f.Rows[index]; !slices.Contains(f.firms, f.getSigner(row.Debit)) {
-			return tablefile.AddPath(f.Path, &tablefile.LineError{Line: row.Line, Cause: fmt.Errorf(
-				"debit_account %d belongs to %s, whose key is not in the client config", row.Debit, f.getSigner(row.Debit))})
-		}
+	getSigner := f.getSigner
+	if f.owners == nil && len(f.firms) > 1 {
+		getSigner = func(debit types.AccountID) string { return fmt.Sprintf("account %d", debit) }
 	}
-	return tablefile.AddPath(f.Path, tablefile.CheckRepeatedReferences(f.Rows, f.getSigner))
+	for index := 0; index < len(f.Rows) && f.owners != nil; index++ {
+		row := &f.Rows[index]
+		signer := getSigner(row.Debit)
+		if slices.Contains(f.firms, signer) {
+			continue
+		}
+		cause := fmt.Errorf("debit_account %d belongs to %s, whose key is not in the client config", row.Debit, signer)
+		if signer == "" {
+			cause = fmt.Errorf("debit_account %d does not exist, or belongs to none of the %d firms of the client config, so no firm can sign the row",
+				row.Debit, len(f.firms))
+		}
+		return tablefile.AddPath(f.Path, &tablefile.LineError{Line: row.Line, Cause: cause})
+	}
+	return tablefile.AddPath(f.Path, tablefile.CheckRepeatedReferences(f.Rows, getSigner))
 }
 
 // ListWarnings describes what is valid in the file but probably not intended.
@@ -88,7 +102,11 @@ func (f *File) ListWarnings() []string {
 		warnings = append(warnings, fmt.Sprintf("the columns %q are ignored", f.Layout.IgnoredColumns))
 	}
 	if index := slices.IndexFunc(f.Rows, func(row tablefile.TransferRow) bool { return !slices.Contains(f.declaredAssets, row.Asset) }); index >= 0 {
-		warnings = append(warnings, fmt.Sprintf("line %d: the ledger has no asset %s, so its rows cannot settle", f.Rows[index].Line, f.Rows[index].Asset.GetCode()))
+		format := "line %d: the ledger has no asset %s, so its rows cannot settle"
+		if f.isAssetListPartial {
+			format = "line %d: the genesis has no asset %s, so its decimal places were not checked"
+		}
+		warnings = append(warnings, fmt.Sprintf(format, f.Rows[index].Line, f.Rows[index].Asset.GetCode()))
 	}
 	if index := slices.IndexFunc(f.Rows, func(row tablefile.TransferRow) bool { return f.owners[row.Debit] == "" }); f.owners != nil && index >= 0 {
 		warnings = append(warnings, fmt.Sprintf("line %d: debit_account %d does not exist or is another firm's, so its rows cannot settle",

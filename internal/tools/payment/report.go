@@ -51,28 +51,34 @@ func (f *File) WritePreview(output io.Writer) error {
 	return table.Flush()
 }
 
-// writeTotals writes one line with row count and sum for each label. Rows with one label have one asset.
+// writeTotals writes one line with row count and sum for each label. Rows with one label have one asset code, but
+// inferred decimal places can differ among them.
 func (f *File) writeTotals(table io.Writer, getLabel func(index int) string) {
 	type total struct {
-		asset    types.Asset
 		rowCount int
-		sum      big.Int // A sum of amounts can exceed 64 bits.
+		// sums is indexed by decimal places. A sum of amounts can exceed 64 bits.
+		sums [types.MaxAssetDecimals + 1]big.Int
 	}
 	totals, amount := map[string]*total{}, new(big.Int)
 	for index := range f.Rows {
 		label := getLabel(index)
 		if totals[label] == nil {
-			totals[label] = &total{asset: f.Rows[index].Asset}
+			totals[label] = new(total)
 		}
-		entry := totals[label]
-		entry.rowCount++
-		entry.sum.Add(&entry.sum, amount.SetUint64(uint64(f.Rows[index].Amount)))
+		totals[label].rowCount++
+		sum := &totals[label].sums[f.Rows[index].Asset.GetDecimals()]
+		sum.Add(sum, amount.SetUint64(uint64(f.Rows[index].Amount)))
 	}
 	for _, label := range slices.Sorted(maps.Keys(totals)) {
-		entry := totals[label]
-		decimals := int(entry.asset.GetDecimals())
-		scale := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(decimals)), nil)
-		fmt.Fprintf(table, "%s\t%d\t%s\n", label, entry.rowCount, new(big.Rat).SetFrac(&entry.sum, scale).FloatString(decimals))
+		entry, sum, maxDecimals := totals[label], new(big.Rat), 0
+		for decimals := range entry.sums {
+			if entry.sums[decimals].Sign() > 0 {
+				scale := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(decimals)), nil)
+				sum.Add(sum, new(big.Rat).SetFrac(&entry.sums[decimals], scale))
+				maxDecimals = decimals
+			}
+		}
+		fmt.Fprintf(table, "%s\t%d\t%s\n", label, entry.rowCount, sum.FloatString(maxDecimals))
 	}
 }
 

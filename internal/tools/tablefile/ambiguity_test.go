@@ -120,7 +120,7 @@ func TestColumnThatSaysHowOrWhenToPayIsRefused(t *testing.T) {
 	expectRefusals(t, cases)
 	totals := map[string]types.Amount{}
 	for name, cell := range map[string]string{
-		"memo": "2030-01-01", "Notes": "no", "Invoice date": "2026-12-01", "created_at": "2026-12-01", "Beneficiary": "Acme", "Cost center": "4711",
+		"memo": "2030-01-01", "Notes": "Rent", "Invoice date": "2026-12-01", "created_at": "2026-12-01", "Beneficiary": "Acme", "Cost center": "4711",
 		"Account holder": "Acme", "Corporate client": "Acme", "value_date": "", "Group ID": "", "Currency": "usd", "": "1",
 	} {
 		totals[addColumn(name, cell)] = 1000

@@ -12,15 +12,20 @@ import (
 // The patterns of names match the output of splitWords, in this order of precedence. The word "memo" overrides them.
 var (
 	groupNamePattern = regexp.MustCompile(`group|grupp|grupo|groep|atomic|bundle|allornone|all or none|\b(batch|link|linked|legs?|dvp|pvp|grp)\b`)
-	memoNamePattern  = regexp.MustCompile(`\bnot(es?|iz|izen|as?)\b|comment|kommentar|descri|remark|bemerkung|narrative|purpose|zweck|libelle|` +
-		`\b(details?|text|name|invoice|created|exported|modified|updated|issued?)\b`)
+	// recordTimeNamePattern matches the time of a past event, which is no instruction.
+	recordTimeNamePattern  = regexp.MustCompile(`^(last |date |time )?(of )?(invoice|created|creation|exported|export|modified|updated|issued?)( date| time| at| on)*$`)
 	instructionNamePattern = regexp.MustCompile(`date\b|datum|fecha|valuta|fallig|faellig|echeance|schedul|execut|ausfuhr|effective|expir|deadline|cutoff|` +
-		`cancel|approv|authori[sz]|recurr|frequen|install?ment|condition|revers|withhold|discount|currency|\b(time|day|when|due|pay|payon|payat|settle|settlement|` +
+		`cancel|approv|authori[sz]|recurr|frequen|install?ment|condition|revers|withhold|discount|currency|instruct|\b(time|day|when|due|pay|payon|payat|settle|settlement|` +
 		`notbefore|before|after|until|delay|offset|release|hold|held|skip|ignore|exclude|void|status|state|paid|draft|test|dry|action|direction|sign|side|` +
 		`priority|urgent|repeat|times|count|quantity|qty|multiplier|scale|unit|units|fx|rate|fees?|charges?|ccy|depends|requires)\b`)
-	// instructionCellPattern matches a date or a flag, whatever the language of the column's name.
-	instructionCellPattern = regexp.MustCompile(`(?i)^(\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.](\d\d|\d{4})|\d\d?[- ]\pL{3,9}[- ]\d{2,4})([ T].*)?$|` +
-		`^(yes|no|true|false|ja|nein|oui|non|hold|cancell?ed)$`)
+	memoNamePattern = regexp.MustCompile(`\bnot(es?|iz|izen|as?)\b|comment|kommentar|descri|remark|bemerkung|narrative|purpose|zweck|libelle|` +
+		`\b(details?|text|name|invoice|created|exported|modified|updated|issued?)\b`)
+	// identifierNamePattern matches a whole name that identifies a party or a row.
+	identifierNamePattern = regexp.MustCompile(`^((account|bank|beneficiary|payee|payer|recipient|sender|debtor|creditor|counterparty|holder|corporate|` +
+		`client|customer|supplier|vendor|company|cost|center|centre|department|project|order|iban|bic|address|email|id|no|nr|number|row|line|index) ?)+$`)
+
+	dateCellPattern = regexp.MustCompile(`(?i)^(\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.](\d\d|\d{4})|\d\d?[- ]\pL{3,9}[- ]\d{2,4})([ T].*)?$`)
+	flagCellPattern = regexp.MustCompile(`(?i)^(yes|no|true|false|ja|nein|oui|non|(on )?hold|cancell?ed|void|paid|do not pay)$`)
 
 	wordBoundaryPattern = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
 	wordPattern         = regexp.MustCompile(`[\pL\pM]+`)
@@ -37,11 +42,30 @@ func splitWords(name string) string {
 
 // extraColumn is a column of a payment file that is neither read nor a memo.
 type extraColumn struct {
-	cellIndex              int
-	isGroup, isInstruction bool
+	cellIndex int
+	isGroup   bool
+	// isInformation reports whether a filled cell may be ignored.
+	isInformation func(cell string) bool
 }
 
-// extraColumnChecker refuses a cell that would change a payment if it were not ignored. It reports each column once.
+// getInformationRule returns extraColumn.isInformation for the words of a column's name. An unknown name allows no cell.
+func getInformationRule(words string) func(cell string) bool {
+	isText := func(cell string) bool { return !flagCellPattern.MatchString(cell) }
+	switch {
+	case recordTimeNamePattern.MatchString(words):
+		return isText
+	case groupNamePattern.MatchString(words) || instructionNamePattern.MatchString(words):
+	case memoNamePattern.MatchString(words):
+		return isText
+	case identifierNamePattern.MatchString(words):
+		return func(cell string) bool { return isText(cell) && !dateCellPattern.MatchString(cell) }
+	case words == "" || words == "unnamed": // The row numbers of an export.
+		return isDigits
+	}
+	return func(string) bool { return false }
+}
+
+// extraColumnChecker refuses a cell that could change a payment if it were not ignored. It reports each column once.
 type extraColumnChecker struct {
 	columns       []extraColumn
 	isInitialized bool
@@ -51,10 +75,8 @@ func (c *extraColumnChecker) classifyColumns(table *tableReader) {
 	c.isInitialized = true
 	for cellIndex, name := range table.header {
 		words := splitWords(name)
-		isGroup := groupNamePattern.MatchString(words)
-		isMemo := strings.Contains(words, "memo") || (!isGroup && memoNamePattern.MatchString(words))
-		if !isMemo && !slices.Contains(table.cellIndexes, cellIndex) {
-			c.columns = append(c.columns, extraColumn{cellIndex, isGroup, instructionNamePattern.MatchString(words)})
+		if !strings.Contains(words, "memo") && !slices.Contains(table.cellIndexes, cellIndex) {
+			c.columns = append(c.columns, extraColumn{cellIndex, groupNamePattern.MatchString(words), getInformationRule(words)})
 		}
 	}
 }
@@ -70,7 +92,7 @@ func (c *extraColumnChecker) checkRow(table *tableReader) error {
 			continue
 		case column.isGroup:
 			cause = "may mark rows that must settle all or none; rename it to group if it does"
-		case column.isInstruction || instructionCellPattern.MatchString(cell):
+		case !column.isInformation(cell):
 			cause = "may say how or when to pay, but every row would be paid now and as it stands; remove the rows that must not be"
 		default:
 			continue

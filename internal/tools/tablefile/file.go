@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 )
 
@@ -57,6 +58,9 @@ func ScanRows(input io.Reader, columnNames []string, handleRow func(cells []stri
 	return err
 }
 
+// formulaPattern matches the start of a formula in a cell, also in the cells that another list separator makes of it.
+var formulaPattern = regexp.MustCompile(`(^|[;\t\r\n])([ "]*[=+\-@])`)
+
 // Writer writes CSV in which no cell can run as a spreadsheet formula.
 type Writer struct {
 	csv   *csv.Writer
@@ -70,12 +74,15 @@ func NewWriter(output io.Writer, columnNames ...string) *Writer {
 	return writer
 }
 
-// WriteRow writes one row; a cell that starts like a formula gets a leading apostrophe. Flush reports errors.
+// WriteRow writes one row; what starts like a formula gets a leading apostrophe. Flush reports errors.
 func (w *Writer) WriteRow(cells ...string) {
 	w.cells = append(w.cells[:0], cells...)
 	for index, cell := range cells {
-		if cell != "" && strings.IndexByte("=+-@\t\r", cell[0]) >= 0 {
-			w.cells[index] = "'" + cell
+		if strings.ContainsAny(cell, "=+-@") {
+			w.cells[index] = formulaPattern.ReplaceAllString(cell, "$1'$2")
+		}
+		if cell != "" && (cell[0] == '\t' || cell[0] == '\r') {
+			w.cells[index] = "'" + w.cells[index]
 		}
 	}
 	_ = w.csv.Write(w.cells)

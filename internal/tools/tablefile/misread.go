@@ -73,19 +73,20 @@ func (t *tableReader) isQuantityBare(cells []string) bool {
 	return nextStart == start+len(cells[index])+1
 }
 
-// checkSplitQuantity refuses a row that is also complete if its quantity includes the following cells.
+// checkSplitQuantity refuses a row that is also complete if its quantity includes the following cells, or the number
+// that starts the last of them.
 func (t *tableReader) checkSplitQuantity() error {
-	if !t.current.isQuantityBare || !isNumberPart(t.current.cells[t.cellIndexes[t.quantityColumn]+1]) {
+	if !t.current.isQuantityBare || getLeadingNumber(t.current.cells[t.cellIndexes[t.quantityColumn]+1]) == "" {
 		return nil
 	}
 	// A search for the decimal separator reuses the memory of the current cells.
 	cells, first := slices.Clone(t.current.cells), t.cellIndexes[t.quantityColumn]
 	var err error
-	for last := first + 1; last < min(len(cells), first+maxQuantityCellCount) && isNumberPart(cells[last]); last++ {
+	for last := first + 1; last < min(len(cells), first+maxQuantityCellCount) && getLeadingNumber(cells[last]) != ""; last++ {
 		if !t.isCompleteWithout(last - first) {
 			continue
 		}
-		joined := strings.Join(cells[first:last+1], ",")
+		joined := strings.Join(cells[first:last], ",") + "," + getLeadingNumber(cells[last])
 		_, isGrouped := splitDecimal(joined, '.')
 		if _, isDecimal := splitDecimal(joined, ','); isGrouped || (isDecimal && t.mayUseDecimalComma()) {
 			err = fmt.Errorf("%s %.80q and what follows it may be the one number %.80q, split at an unquoted comma; "+
@@ -95,7 +96,10 @@ func (t *tableReader) checkSplitQuantity() error {
 	return err
 }
 
-func isNumberPart(cell string) bool { return cell != "" && strings.Trim(cell, "0123456789.") == "" }
+// getLeadingNumber returns the digits and points that start cell, up to the last digit.
+func getLeadingNumber(cell string) string {
+	return strings.TrimRight(strings.TrimSuffix(cell, strings.TrimLeft(cell, "0123456789.")), ".")
+}
 
 // isCompleteWithout reports whether the current row has its required cells if cellCount cells after the quantity are removed.
 func (t *tableReader) isCompleteWithout(cellCount int) bool {

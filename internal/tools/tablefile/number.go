@@ -15,8 +15,8 @@ var (
 	negativePattern = regexp.MustCompile(`^[-−–]\s*[\d.,]|\d\s*-$|^\(.*\d.*\)$`)
 	// groupedPattern matches thousands grouping and Indian grouping, with "_" as the separator.
 	groupedPattern = regexp.MustCompile(`^[1-9]\d{0,2}(_\d{3})+$|^[1-9]\d?(_\d{2})+_\d{3}$`)
-	groupReplacer  = strings.NewReplacer(
-		",", "_", ".", "_", " ", "_", "\u00a0", "_", "\u202f", "_", "\u2009", "_", "'", "_", "’", "_", "_", "?")
+	// groupReplacer unifies the kinds of space and of apostrophe.
+	groupReplacer = strings.NewReplacer("\u00a0", " ", "\u202f", " ", "\u2009", " ", "’", "'", "_", "?")
 
 	errExponent = errors.New("an exponent may have lost digits; format the column as text and enter the value again")
 )
@@ -26,11 +26,14 @@ type decimal struct {
 	whole, fraction string
 }
 
-// splitDecimal reads text with the given decimal separator, allowing digit grouping before it.
+// splitDecimal reads text with the given decimal separator, allowing digit grouping with one character before it.
 func splitDecimal(text string, separator byte) (decimal, bool) {
 	whole, fraction, _ := strings.Cut(strings.TrimPrefix(text, "+"), string(rune(separator)))
 	if !isDigits(whole) {
 		whole = groupReplacer.Replace(whole)
+		if index := strings.IndexAny(whole, ",. '"); index >= 0 {
+			whole = strings.ReplaceAll(whole, whole[index:index+1], "_")
+		}
 		if !groupedPattern.MatchString(whole) {
 			return decimal{}, false
 		}
@@ -86,13 +89,17 @@ func classifyDecimal(text string) byte {
 
 // parseQuantity returns the current row's quantity in minor units.
 func (t *tableReader) parseQuantity(decimalPlaces int) uint64 {
-	number, err := t.readDecimal(t.getCell(t.quantityColumn), decimalPlaces)
-	var units uint64
-	if err == nil {
-		units, err = number.convertToMinorUnits(decimalPlaces)
-	}
+	units, err := t.readQuantity(decimalPlaces)
 	t.recordCellError(t.quantityColumn, err)
 	return units
+}
+
+func (t *tableReader) readQuantity(decimalPlaces int) (uint64, error) {
+	number, err := t.readDecimal(t.getCell(t.quantityColumn), decimalPlaces)
+	if err != nil {
+		return 0, err
+	}
+	return number.convertToMinorUnits(decimalPlaces)
 }
 
 func (t *tableReader) readDecimal(text string, decimalPlaces int) (decimal, error) {
@@ -117,6 +124,7 @@ func (t *tableReader) readDecimal(text string, decimalPlaces int) (decimal, erro
 		return t.readDecimal(text, decimalPlaces)
 	case t.layout.Separator == ',' && withPoint.fraction != "" && decimalPlaces >= len(withPoint.fraction):
 		// The documented format: "1.234" in a comma-separated file, for an asset with three decimal places.
+		t.usesDefaultSeparator = true
 		return withPoint, nil
 	default:
 		return decimal{}, errors.New("is ambiguous: no other number in the file shows whether the separator marks decimals or thousands; " +
@@ -155,13 +163,14 @@ func (t *tableReader) checkGrouping(text string, number decimal, decimalPlaces i
 
 // findDecimalSeparator searches from the current row on for a quantity that determines the decimal separator.
 func (t *tableReader) findDecimalSeparator() bool {
-	return t.findQuantity(func(text string, line int) bool {
+	t.isSeparatorUndecidable = t.isSeparatorUndecidable || !t.findQuantity(func(text string, line int) bool {
 		separator := classifyDecimal(text)
 		if separator != 0 {
 			t.layout.DecimalSeparator, t.decimalLine = separator, line
 		}
 		return separator != 0
 	})
+	return !t.isSeparatorUndecidable
 }
 
 // findQuantity reports whether isMatch accepts a quantity from the current row on.

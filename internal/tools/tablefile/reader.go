@@ -50,6 +50,9 @@ type Options struct {
 	DecimalSeparator byte
 	// Assets are the declared assets. Any other has DefaultDecimals decimal places.
 	Assets []types.Asset
+	// IsAssetListPartial lets a payment in another asset have the decimal places that its amount needs. Such
+	// rows are only for display.
+	IsAssetListPartial bool
 }
 
 // Layout reports how a file was read.
@@ -92,6 +95,10 @@ type tableReader struct {
 	csv            *csv.Reader
 	// decimalLine is the line that determined layout.DecimalSeparator, or 0 if Options did.
 	decimalLine int
+	// isSeparatorUndecidable is set once a search for the decimal separator has reached the end of the file.
+	isSeparatorUndecidable bool
+	// usesDefaultSeparator is set once a quantity was read with a decimal point that no quantity had determined.
+	usesDefaultSeparator bool
 	// showsGrouping is set once a quantity has used a point or a comma for digit grouping beyond doubt.
 	showsGrouping bool
 	// lookahead holds rows that were read to determine the number format.
@@ -128,18 +135,20 @@ func readTable(input io.Reader, columns []column, options Options, handleRow fun
 	if rowCount == 0 {
 		return table.layout, &LineError{table.layout.HeaderLine, errNoDataRow}
 	}
+	if table.usesDefaultSeparator {
+		table.layout.DecimalSeparator = '.'
+	}
 	return table.layout, errors.Join(errs...)
 }
 
 func newTableReader(input io.Reader, columns []column, options Options) (*tableReader, error) {
-	buffered := bufio.NewReaderSize(input, maxHeaderOffset)
+	buffered := bufio.NewReaderSize(lineEndNormalizer{bufio.NewReader(input)}, maxHeaderOffset)
 	start, err := buffered.Peek(maxHeaderOffset)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	source := &rowLimiter{input: buffered, hasBareCarriageReturns: !bytes.ContainsRune(start, '\n')}
+	source := &rowLimiter{input: buffered}
 	start = bytes.Clone(start)
-	source.normalizeLineEnds(start)
 	header, err := findHeader(start, columns)
 	if err != nil {
 		return nil, err
@@ -260,7 +269,7 @@ func (t *tableReader) mayHaveSplitQuantity() bool {
 	if t.quantityColumn < 0 {
 		return false
 	}
-	return t.layout.Separator == ',' && isNumberPart(t.current.cells[t.cellIndexes[t.quantityColumn]+1])
+	return t.layout.Separator == ',' && getLeadingNumber(t.current.cells[t.cellIndexes[t.quantityColumn]+1]) != ""
 }
 
 // isTotalsRow reports whether an incomplete row is labeled as a total or has a quantity but an empty first and second column.
@@ -291,8 +300,6 @@ func (t *tableReader) recordCellError(column int, err error) {
 type rowLimiter struct {
 	input   io.Reader
 	rowSize int
-	// hasBareCarriageReturns marks a file whose lines end in CR alone.
-	hasBareCarriageReturns bool
 }
 
 func (l *rowLimiter) Read(buffer []byte) (int, error) {
@@ -301,12 +308,25 @@ func (l *rowLimiter) Read(buffer []byte) (int, error) {
 	}
 	count, err := l.input.Read(buffer)
 	l.rowSize += count
-	l.normalizeLineEnds(buffer[:count])
 	return count, err
 }
 
-func (l *rowLimiter) normalizeLineEnds(text []byte) {
-	if l.hasBareCarriageReturns {
-		copy(text, bytes.ReplaceAll(text, []byte{'\r'}, []byte{'\n'}))
+// lineEndNormalizer replaces each CR that no LF follows with LF.
+type lineEndNormalizer struct{ input *bufio.Reader }
+
+func (n lineEndNormalizer) Read(buffer []byte) (int, error) {
+	count, err := n.input.Read(buffer)
+	for index, character := range buffer[:count] {
+		if character != '\r' {
+			continue
+		}
+		following := buffer[index+1 : count]
+		if len(following) == 0 && err == nil {
+			following, err = n.input.Peek(1)
+		}
+		if len(following) == 0 || following[0] != '\n' {
+			buffer[index] = '\n'
+		}
 	}
+	return count, err
 }

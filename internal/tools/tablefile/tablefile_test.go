@@ -83,7 +83,7 @@ func TestAmountsAreExact(t *testing.T) {
 		{"1,234", "KWD", ',', 1234},
 	}
 	for _, test := range tests {
-		options := Options{test.decimalSeparator, testOptions.Assets}
+		options := Options{DecimalSeparator: test.decimalSeparator, Assets: testOptions.Assets}
 		actual, err := readTransfers(fmt.Sprintf("%s1,2,%q,%s,a", paymentHeader, test.amount, test.asset), options)
 		if err != nil || actual[0].Amount != test.expected {
 			t.Errorf("%s %s: transfers = %v, error = %v, expected %d", test.amount, test.asset, actual, err, test.expected)

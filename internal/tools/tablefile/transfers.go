@@ -78,13 +78,18 @@ func ScanTransfers(input io.Reader, options Options, handleRow func(TransferRow)
 		row.Debit = types.AccountID(table.parseIdentifier(debitColumn))
 		row.Credit = types.AccountID(table.parseIdentifier(creditColumn))
 		row.Asset = table.parseAsset(assetColumn, assets)
+		if options.IsAssetListPartial && !slices.Contains(options.Assets, row.Asset) {
+			row.Asset = table.inferDecimals(row.Asset)
+		}
 		if row.Amount = types.Amount(table.parseQuantity(int(row.Asset.GetDecimals()))); row.Amount == 0 {
 			table.recordCellError(amountColumn, errors.New("is zero; delete the row"))
 		}
 		row.Reference = references.parseReference(table)
 		if text := table.getCell(offsetColumn); text != "" {
 			var err error
-			row.Offset, err = ParseOffset(text)
+			if row.Offset, err = ParseOffset(text); table.mayGroupWithPoint(text) {
+				err = errors.New("is ambiguous, because the file may use a point for digit grouping; write whole milliseconds with digits only")
+			}
 			table.recordCellError(offsetColumn, err)
 		}
 		if table.rowError != nil {
@@ -170,6 +175,22 @@ func ParseOffset(text string) (time.Duration, error) {
 		return 0, fmt.Errorf("is not a number of milliseconds from 0 to %d", maxOffset.Milliseconds())
 	}
 	return time.Duration(milliseconds * float64(time.Millisecond)), nil
+}
+
+func (t *tableReader) mayGroupWithPoint(text string) bool {
+	return strings.Contains(text, ".") && t.mayUseDecimalComma() && (t.layout.DecimalSeparator == ',' || t.layout.Separator == ';')
+}
+
+// inferDecimals returns asset with the decimal places that the current row's amount needs, if there are any.
+func (t *tableReader) inferDecimals(asset types.Asset) types.Asset {
+	for step := range types.MaxAssetDecimals + 1 {
+		decimalPlaces := (DefaultDecimals + step) % (types.MaxAssetDecimals + 1)
+		if _, err := t.readQuantity(decimalPlaces); err == nil {
+			inferred, _ := types.NewAsset(asset.GetCode(), uint8(decimalPlaces)) // An invalid code has been reported.
+			return inferred
+		}
+	}
+	return asset
 }
 
 // assetTable maps upper-case codes to declared assets.

@@ -1,0 +1,97 @@
+package tablefile
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+func TestNumberHasOneGroupingCharacter(t *testing.T) {
+	expectRefusals(t, []refusalCase{
+		{semicolonHeader + "1;2;2,000.500;KWD;a\n1;2;1 234,567;KWD;b\n", 3, "one number format"},
+		{semicolonHeader + "1;2;12,50;USD;a\n1;2;4'750.500;USD;b\n", 3, "one number format"},
+		{semicolonHeader + "1;2;1 234'567.00;USD;a\n", 2, "not a number"},
+	})
+	_, err := readTransfers(semicolonHeader+"1;2;1 234,567;KWD;a\n", Options{DecimalSeparator: '.', Assets: testOptions.Assets})
+	expectRefusal(t, err, 2, "not a number")
+	expectTotals(t, map[string]types.Amount{
+		semicolonHeader + "1;2;1 234,567;KWD;a\n":         1234567,
+		semicolonHeader + "1;2;1\u00a0234 567,00;USD;a\n": 123456700,
+	})
+}
+
+func TestOffsetWithAPointIsRefusedBesideDecimalCommas(t *testing.T) {
+	const header = "debit_account;credit_account;amount;asset;reference;offset_ms\n"
+	expectRefusals(t, []refusalCase{{header + "1;2;5;USD;a;60.000\n1;2;5,50;USD;b;\n", 2, "ambiguous"}})
+	expectTotals(t, map[string]types.Amount{header + "1;2;5;USD;a;0.500\n1;2;5.50;USD;b;60000\n": 1050})
+}
+
+func TestSplitAmountWithASuffixIsRefused(t *testing.T) {
+	var cases []refusalCase
+	for _, amount := range []string{"4,750.00 USD", "4,750.00CR", "4,750.00$", "4,750.00-", "4,750.-", "4,750 (2 items)", "1,234,567.00 USD", "12,50 EUR"} {
+		cases = append(cases, refusalCase{amountLastHeader + "memo,note\n1,2,USD,a," + amount + "\n", 2, "one number"})
+	}
+	expectRefusals(t, append(cases, refusalCase{amountLastHeader + "memo\n1,2,USD,a,4,750.00 USD,\n", 2, "7 cells"}))
+	_, err := ReadAccounts(strings.NewReader("account,firm,asset,balance,note\n1,a,USD,4,750.00 USD\n"), Options{})
+	expectRefusal(t, err, 2, "one number")
+	expectTotals(t, map[string]types.Amount{amountLastHeader + "memo\n1,2,USD,a,4.00,750 chairs\n1,2,USD,b,4,12 High Street\n": 800})
+}
+
+func TestLineEndsMayBeMixed(t *testing.T) {
+	text := strings.TrimSuffix(memoHeader, "\n") + "\r1,2,1,USD,a,x\r1,2,2,USD,b,\"x\ny\"\r1,2,4,USD,c,x\n1,2,8,USD,d,x\r\n"
+	expectTotals(t, map[string]types.Amount{text: 1500})
+	// Beyond the header's buffer, each CR is the last byte of a read.
+	const rowCount = maxHeaderOffset / 8
+	rows, _, err := ReadPayments(iotest.OneByteReader(strings.NewReader(text+strings.Repeat("1,2,1,USD,e,x\r\n1,2,1,USD,f,x\r", rowCount/2))), Options{})
+	if err != nil || len(rows) != 4+rowCount || rows[len(rows)-1].Line != 6+rowCount {
+		t.Errorf("got %d rows and the error %v, expected %d rows up to line %d", len(rows), err, 4+rowCount, 6+rowCount)
+	}
+}
+
+func TestColumnIsIgnoredOnlyIfItsNameSaysThatItIsInformation(t *testing.T) {
+	var cases []refusalCase
+	for name, cell := range map[string]string{
+		"invoice_status": "open", "Invoice due date": "2031-03-01", "Invoice paid": "x", "Invoice approved": "-", "Status description": "on hold",
+		"Status name": "stopped", "Notes": "hold", "Invoice": "cancelled", "Anweisung": "nicht zahlen", "Handling": "wait for the goods", "": "do not pay",
+		"Gesperrt": "1", "Customer": "2031-03-01", "Client instruction": "wait", "Pay beneficiary": "later",
+	} {
+		cases = append(cases, refusalCase{addColumn(name, cell), 2, "how or when to pay"})
+	}
+	expectRefusals(t, cases)
+	totals := map[string]types.Amount{}
+	for name, cell := range map[string]string{
+		"Status memo": "hold", "Invoice no.": "4711", "Date created": "2026-12-01", "Description": "Rent", "Customer ID": "C-1", "IBAN": "DE02", "#": "1",
+	} {
+		totals[addColumn(name, cell)] = 1000
+	}
+	expectTotals(t, totals)
+}
+
+func TestAmountsWithThreeDecimalPlacesAreReadInLinearTime(t *testing.T) {
+	const rowCount = 50_000 // A search from each row takes over ten minutes.
+	deadline := time.Now().Add(time.Minute)
+	layout, err := ScanTransfers(strings.NewReader(paymentHeader+strings.Repeat("1,2,1.250,KWD,a\n", rowCount)), testOptions, func(row TransferRow) error {
+		if row.Amount != 1250 || time.Now().After(deadline) {
+			return fmt.Errorf("amount %d at %v, expected 1250 before %v", row.Amount, time.Now(), deadline)
+		}
+		return nil
+	})
+	if err != nil || layout.DecimalSeparator != '.' {
+		t.Errorf("decimal separator %q, error %v; expected a point", layout.DecimalSeparator, err)
+	}
+}
+
+func TestNoCellIsAFormulaUnderAnotherSeparator(t *testing.T) {
+	for cell, expected := range map[string]string{
+		"INV-1;=1+1;": "INV-1;'=1+1;", "a; @b;+c": "a;' @b;'+c", "a;\"=1\"": `"a;'""=1"""`, "a\t-1": "a\t'-1", "a;b=1": "a;b=1", " =1": "' =1",
+	} {
+		var output strings.Builder
+		if err := NewWriter(&output, cell).Flush(); err != nil || output.String() != expected+"\n" {
+			t.Errorf("%q was written as %q with the error %v, expected %q", cell, output.String(), err, expected)
+		}
+	}
+}
