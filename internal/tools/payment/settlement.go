@@ -75,7 +75,8 @@ func (s *Settlement) Run(ctx context.Context, c *client.Client) error {
 			_ = wait.ForDelay(ctx, offset-time.Since(runStartTime))
 		}
 		receipts.reserveSlot()
-		group = append(group, client.Transfer{Firm: s.File.getSigner(rows[index].Debit), Transfer: rows[index].Transfer})
+		// The file's reader has refused every damaged reference that has no text marker.
+		group = append(group, client.Transfer{Firm: s.File.getSigner(rows[index].Debit), Transfer: rows[index].Transfer, IsReferenceOriginal: true})
 		if index+1 < len(rows) && rows[index+1].ContinuesGroup {
 			continue
 		}

@@ -95,3 +95,7 @@ func TestNoCellIsAFormulaUnderAnotherSeparator(t *testing.T) {
 		}
 	}
 }
+
+func TestMisdecodedLastLetterOfAReferenceIsNotTrimmed(t *testing.T) {
+	expectRefusals(t, []refusalCase{{paymentHeader + "1,2,5,USD,voilÃ\u00a0\n", 2, "encoding"}})
+}

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -219,7 +220,7 @@ func (t *tableReader) readRecord() (record, bool) {
 			if !utf8.ValidString(cell) {
 				row.err = errNotUTF8
 			}
-			cells[index] = strings.TrimSpace(cell)
+			cells[index] = trimCell(cell)
 			isEmpty = isEmpty && cells[index] == ""
 		}
 		if !isEmpty {
@@ -227,6 +228,16 @@ func (t *tableReader) readRecord() (record, bool) {
 		}
 	}
 	return record{}, false
+}
+
+// trimCell removes the spaces around cell, except a no-break space that is the second half of a misdecoded letter.
+func trimCell(cell string) string {
+	const noBreakSpace = "\u00a0"
+	trimmed := strings.TrimSpace(cell)
+	if len(trimmed) < len(cell) && strings.Contains(cell, trimmed+noBreakSpace) && lookalike.IsMisdecoded(trimmed+noBreakSpace) {
+		return trimmed + noBreakSpace
+	}
+	return trimmed
 }
 
 func (t *tableReader) describeReadError(err error) record {
