@@ -46,6 +46,9 @@ type Config struct {
 	Signer Signer
 	// Record is the stored signer record, or nil on an empty disk.
 	Record *VotingState
+	// IsKeyDerived says that the key was derived from a seed, so that it has signed unless the chain is new. Without a
+	// Record, the machine creates one once every other validator has said that it has committed nothing.
+	IsKeyDerived bool
 	// Nonce is random and different at every start.
 	Nonce            types.Hash
 	Clock            Clock

@@ -31,9 +31,11 @@ type fenceState struct {
 	// answers holds each peer's first answer to this start's nonce.
 	answers map[transport.PeerID]Position
 	// unapplied holds the answers above this node's position whose certificate it cannot check yet.
-	unapplied   []peerAnswer
-	selfCountAt time.Duration
-	retryAt     time.Duration
+	unapplied []peerAnswer
+	// genesisPeers have said that they are at height 1. It is nil unless Config.IsKeyDerived.
+	genesisPeers map[transport.PeerID]bool
+	selfCountAt  time.Duration
+	retryAt      time.Duration
 }
 
 type peerAnswer struct {
@@ -46,7 +48,11 @@ func newFenceState(config Config) fenceState {
 		return fenceState{phase: phaseFollowing, retryAt: never}
 	}
 	now := config.Clock.GetMonotonicTime()
-	return fenceState{answers: map[transport.PeerID]Position{}, selfCountAt: now + config.Timing.FenceGracePeriod, retryAt: now}
+	fence := fenceState{answers: map[transport.PeerID]Position{}, selfCountAt: now + config.Timing.FenceGracePeriod, retryAt: now}
+	if config.IsKeyDerived && config.Record == nil {
+		fence.genesisPeers = map[transport.PeerID]bool{}
+	}
+	return fence
 }
 
 // IsRecovered reports whether this node is known to have caught up with what it may have signed before its start.
@@ -56,7 +62,12 @@ func (m *Machine) IsRecovered() bool {
 
 // IsVoting reports whether this node is a validator that may vote at the current position.
 func (m *Machine) IsVoting() bool {
-	return m.fence.phase == phaseSigning && m.selfIndex >= 0 && !m.GetPosition().IsFencedBy(m.fence.position)
+	return m.isSigningMember() && !m.GetPosition().IsFencedBy(m.fence.position)
+}
+
+// isSigningMember reports whether this node is a recovered validator of the current height, and has the height's rules.
+func (m *Machine) isSigningMember() bool {
+	return m.fence.phase == phaseSigning && m.selfIndex >= 0 && !m.view.IsStopped && m.view.Protocol != types.Protocol1
 }
 
 func (m *Machine) retryFence(now time.Duration) {
@@ -69,6 +80,9 @@ func (m *Machine) retryFence(now time.Duration) {
 		return hasAnswered
 	})
 	m.sendToPeers(peers, &PositionRequest{Nonce: m.config.Nonce})
+	if m.isAwaitingFirstRecord() {
+		m.sendToAll(&StatusMessage{Position: m.GetPosition()})
+	}
 	// A peer whose answer is still ahead is asked for what this node lacks.
 	for _, peer := range m.getAllPeers() {
 		if m.fence.answers[peer].Compare(m.GetPosition()) > 0 {
@@ -90,6 +104,7 @@ func (m *Machine) handlePositionResponse(peer transport.PeerID, response *Positi
 		return
 	}
 	m.fence.answers[peer] = response.Position
+	m.recordGenesisPeer(peer, response.Position)
 	if response.Position.Height > m.view.GetHeight() {
 		m.emitEffect(ReportPeerTip{Peer: peer, Height: response.Position.Height - 1})
 	}
@@ -158,6 +173,22 @@ func (m *Machine) recreateRecordIfDue() {
 	if m.fence.phase == phaseRebuilding && m.view.GetHeight() > m.fence.position.Height+1 {
 		m.record = NewVotingState()
 		m.enableSigning()
+	}
+}
+
+func (m *Machine) isAwaitingFirstRecord() bool {
+	return m.fence.genesisPeers != nil && m.record == nil && m.view.GetHeight() == 1
+}
+
+// recordGenesisPeer creates the first record of a derived key once all other validators are at height 1. A silent
+// one may hold a chain that this key has signed. The fence follows as for any record.
+func (m *Machine) recordGenesisPeer(peer transport.PeerID, position Position) {
+	if _, isValidator := m.view.Validators.FindNodeKey(peer); !isValidator || position.Height != 1 || !m.isAwaitingFirstRecord() {
+		return
+	}
+	if m.fence.genesisPeers[peer] = true; len(m.fence.genesisPeers) == m.view.Validators.GetCount()-1 {
+		m.record = NewVotingState()
+		m.saveState(types.Hash{})
 	}
 }
 

@@ -123,6 +123,7 @@ func (m *Machine) HandleLinkChange(peer transport.PeerID, isUp bool) {
 }
 
 func (m *Machine) handleStatus(peer transport.PeerID, position Position) {
+	m.recordGenesisPeer(peer, position)
 	if position.Height > m.view.GetHeight() {
 		m.emitEffect(ReportPeerTip{Peer: peer, Height: position.Height - 1})
 	}

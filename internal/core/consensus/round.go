@@ -39,7 +39,7 @@ func (m *Machine) canVote() bool {
 // isActive reports whether this node takes part in the current height. A known commit certificate
 // does not end that: its block may be unobtainable until a later round supplies it.
 func (m *Machine) isActive() bool {
-	return m.fence.phase == phaseSigning && m.selfIndex >= 0 && !m.view.IsStopped && m.view.Protocol != types.Protocol1 && !m.height.isCommitting
+	return m.isSigningMember() && !m.height.isCommitting
 }
 
 func (m *Machine) handleProposal(peer transport.PeerID, message *ProposalMessage) {

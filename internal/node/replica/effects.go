@@ -80,7 +80,9 @@ func (r *Replica) saveState(effect consensus.SaveState) error {
 		err = r.Store.AppendBlock(block)
 	}
 	if err == nil && effect.State != nil {
-		if !r.counters.HasSignerRecord && r.config.ValidatorKey != nil {
+		if !r.counters.HasSignerRecord && effect.State.Position.Height == 1 {
+			r.config.Logger.Info("created the first signer record, because every validator is at genesis")
+		} else if !r.counters.HasSignerRecord && r.config.ValidatorKey != nil {
 			r.config.Logger.Warn("recreated the signer record after an empty-disk start", "height", effect.State.Position.Height)
 		}
 		r.counters.HasSignerRecord = true

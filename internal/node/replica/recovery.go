@@ -3,6 +3,8 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
+	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
@@ -27,6 +29,23 @@ func CreateSignerRecord(fileSystem vfs.FS, dataDirectory string, options store.O
 		err = log.AppendVotingState(consensus.NewVotingState().Encode())
 	}
 	return errors.Join(err, log.Close())
+}
+
+// derivedKeyFileName marks a data directory for consensus.Config.IsKeyDerived.
+const derivedKeyFileName = "DERIVED_KEY"
+
+// MarkKeyAsDerived prepares the data directory of a key that was derived from a seed, instead of CreateSignerRecord. The same
+// seed gives the same key on a replaced machine, so the validator creates its record only if all others are at genesis.
+func MarkKeyAsDerived(fileSystem vfs.FS, dataDirectory string) error {
+	if err := fileSystem.CreateDirectory(dataDirectory); err != nil {
+		return err
+	}
+	return vfs.WriteFileAtomically(fileSystem, filepath.Join(dataDirectory, derivedKeyFileName), nil)
+}
+
+func (r *Replica) isKeyDerived() (bool, error) {
+	names, err := r.config.FS.ListDirectory(r.config.DataDirectory)
+	return slices.Contains(names, derivedKeyFileName), err
 }
 
 // readRecord returns the signer record, or nil if the disk has none.

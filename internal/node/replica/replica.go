@@ -110,6 +110,10 @@ func (r *Replica) buildComponents() error {
 	if err != nil {
 		return err
 	}
+	isKeyDerived, err := r.isKeyDerived()
+	if err != nil {
+		return err
+	}
 	parentCommit, err := r.recoverState()
 	if err != nil {
 		return err
@@ -122,7 +126,7 @@ func (r *Replica) buildComponents() error {
 		return err
 	}
 	machineConfig := consensus.Config{
-		Self: r.config.NodeKey.GetPublicKey(), Scheme: r.config.Scheme, Record: record, Nonce: r.deriveSecret("fence"),
+		Self: r.config.NodeKey.GetPublicKey(), Scheme: r.config.Scheme, Record: record, IsKeyDerived: isKeyDerived, Nonce: r.deriveSecret("fence"),
 		Clock: r.loop, IsConnected: r.config.Network.IsConnected, FindConfirmation: r.findConfirmation, Timing: r.config.Timing,
 		RequiresEvidence: r.assembler.RequiresEvidence, GetRoundTrip: r.config.Network.GetRoundTrip, IsBlockReceived: r.assembler.HasAllParts,
 		GetSiteCollectors: r.getSiteCollectors, IsAtSite: r.Overlay.IsAtSite, GetLateBytes: r.Broadcast.GetLateBytes,
