@@ -58,6 +58,17 @@ func (d *pageData) describeVerdict() (tone, headline string) {
 	}
 }
 
+// FormatMissingValidators lists names, each with its cause if a probe has given one.
+func (d pageData) FormatMissingValidators(names []string) string {
+	entries := slices.Clone(names)
+	for index, name := range names {
+		if cause := d.MissingCauses[name]; cause != "" {
+			entries[index] = fmt.Sprintf("%s (%s)", name, cause)
+		}
+	}
+	return formatNames(entries)
+}
+
 func newPresence(participation *zuvarov1.Participation) presence {
 	p := presence{PresentPower: participation.SignedPower, QuorumPower: 2*participation.TotalPower/3 + 1, TotalPower: participation.TotalPower}
 	p.HasQuorum, p.Margin = p.PresentPower >= p.QuorumPower, max(p.PresentPower, p.QuorumPower)-min(p.PresentPower, p.QuorumPower)

@@ -33,17 +33,17 @@ const securityPolicy = "default-src 'none'; script-src 'self'; style-src 'self';
 var files embed.FS
 
 var pageTemplate = template.Must(template.New("page.gohtml").Funcs(template.FuncMap{
-	"formatDuration": formatDuration, "formatNames": formatNames, "formatCulprits": formatCulprits,
+	"formatDuration": formatDuration, "formatCulprits": formatCulprits,
 }).ParseFS(files, "page.gohtml"))
 
 // Snapshot is all that the page shows besides evidence. Every field is public.
 type Snapshot struct {
 	ChainName, NodeName string
 	ChainID             types.Hash
-	// Verdict, Explanation and Alarms are those of zuvaro status.
-	Verdict     health.Verdict
-	Explanation string
-	Alarms      []string
+	// Verdict, Explanation, Alarms and Notices are those of zuvaro status.
+	Verdict         health.Verdict
+	Explanation     string
+	Alarms, Notices []string
 	// IsStopped says that governance has stopped the chain for an upgrade.
 	IsStopped bool
 	Height    types.Height
@@ -52,6 +52,8 @@ type Snapshot struct {
 	MeanInterval, TargetInterval time.Duration
 	// Participation has height 0 if it comes from a probe of the validators instead of a block.
 	Participation *zuvarov1.Participation
+	// MissingCauses holds the probe's cause for each missing validator, by name. It is nil for a block.
+	MissingCauses map[string]string
 	ForkCount     int
 }
 

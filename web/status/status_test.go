@@ -62,6 +62,8 @@ func (n *fakeNode) renderPage() string {
 func TestPageStatesVerdictAndQuorum(t *testing.T) {
 	stopped, forked := newFakeNode(health.NodeProblem, 3, 3), newFakeNode(health.Settling, 3, 3)
 	stopped.snapshot.IsStopped, forked.snapshot.ForkCount = true, 1
+	restarted := newFakeNode(health.NetworkStalled, 4, 2)
+	restarted.snapshot.MissingCauses = map[string]string{"v2": health.IncompleteFence.String(), "v3": "no answer"}
 	for _, test := range []struct {
 		node          *fakeNode
 		expectedTexts []string
@@ -72,6 +74,7 @@ func TestPageStatesVerdictAndQuorum(t *testing.T) {
 		{newFakeNode(health.NodeProblem, 4, 1), []string{"behind or cut off"}},
 		{stopped, []string{"Stopped for an upgrade"}},
 		{forked, []string{"Fork alarm"}},
+		{restarted, []string{"v2 (restarted, waits for a quorum)", "v3 (no answer)"}},
 	} {
 		page := test.node.renderPage()
 		for _, expected := range test.expectedTexts {

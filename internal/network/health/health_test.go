@@ -30,8 +30,8 @@ func newValidators(t *testing.T) *types.ValidatorSet {
 }
 
 func TestDiagnose(t *testing.T) {
-	current, ahead := Answer{State: State{100, true}}, Answer{State: State{200, true}}
-	liar, wiped, slowClock := Answer{State{1 << 40, true}, time.Hour}, Answer{State: State{100, false}}, Answer{current.State, 5 * time.Second}
+	current, ahead := Answer{State: State{Height: 100, CanVote: true}}, Answer{State: State{Height: 200, CanVote: true}}
+	liar, wiped, slowClock := Answer{State{Height: 1 << 40, CanVote: true}, time.Hour}, Answer{State: State{Height: 100}}, Answer{current.State, 5 * time.Second}
 	for name, test := range map[string]struct {
 		isStalled       bool
 		peers           []Answer
@@ -78,17 +78,18 @@ func TestProbeCountsOnlyFreshAnswersOfAskedPeers(t *testing.T) {
 			for _, sender := range []transport.PeerID{peer, peer, {9}} {
 				prober.HandleMessage(sender, answer)
 			}
-		}), func() State { return State{types.Height(peer[0]), true} }).HandleMessage(transport.PeerID{}, question)
+		}), func() State { return State{types.Height(peer[0]), false, MissingUpgrade, true} }).HandleMessage(transport.PeerID{}, question)
 	}), nil)
 	prober.Probe(newValidators(t))
 	answers := prober.Probe(newValidators(t))
-	if len(answers) != 2 || answers[transport.PeerID{2}].State != (State{2, true}) || questionCount != 3 {
+	if len(answers) != 2 || answers[transport.PeerID{2}].State != (State{2, false, MissingUpgrade, true}) || questionCount != 3 {
 		t.Errorf("two probes sent %d questions and returned %v", questionCount, answers)
 	}
 }
 
 func FuzzDecodeMessage(f *testing.F) {
-	f.Add(message{7, true, State{100, true}, 1 << 40}.encode())
+	f.Add(message{false, 7, true, State{Height: 100, CanVote: true}, 1 << 40}.encode())
+	f.Add(message{true, 7, true, State{100, false, MissingKey, true}, 1 << 40}.encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if decoded, err := decodeMessage(payload); err == nil && !bytes.Equal(decoded.encode(), payload) {
 			t.Errorf("%x is not the canonical encoding of %+v", payload, decoded)

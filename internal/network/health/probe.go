@@ -14,16 +14,49 @@ import (
 )
 
 const (
-	messageVersion = 1
+	// An answer of detailedVersion adds State.Obstacle and State.LacksHistory. Questions have basicVersion.
+	basicVersion    = 1
+	detailedVersion = 2
 	// probeTimeout is how long a peer has to answer, and how long the answers are reused.
 	probeTimeout = time.Second
 )
 
+// Obstacle is the reason for which a validator cannot vote.
+type Obstacle uint8
+
+// The obstacles. A peer of an earlier release reports none.
+const (
+	UnknownObstacle Obstacle = iota
+	IncompleteFence
+	MissingSignerRecord
+	MissingUpgrade
+	MissingKey
+)
+
+// String returns the cause that a report shows after the validator's name.
+func (o Obstacle) String() string {
+	switch o {
+	case IncompleteFence:
+		return "restarted, waits for a quorum"
+	case MissingSignerRecord:
+		return "no signer record"
+	case MissingUpgrade:
+		return "not upgraded"
+	case MissingKey:
+		return "lacks its key"
+	default:
+		return "not voting"
+	}
+}
+
 // State is what a node says about itself.
 type State struct {
 	Height types.Height
-	// CanVote is false while the node is a follower, has no signer record, or has not completed its restart fence.
-	CanVote bool
+	// CanVote is false while the node has an Obstacle.
+	CanVote  bool
+	Obstacle Obstacle
+	// LacksHistory says that the node has not backfilled every height yet.
+	LacksHistory bool
 }
 
 // Answer is a peer's State with the difference between the own clock and the peer's.
@@ -34,22 +67,36 @@ type Answer struct {
 
 // message is a question or, with isAnswer, the answer to the question with the same nonce.
 type message struct {
-	nonce    uint64
-	isAnswer bool
-	state    State
-	time     types.Time
+	isDetailed bool
+	nonce      uint64
+	isAnswer   bool
+	state      State
+	time       types.Time
 }
 
 func (m message) encode() []byte {
-	buffer := codec.AppendBool(binary.BigEndian.AppendUint64([]byte{messageVersion}, m.nonce), m.isAnswer)
+	buffer := codec.AppendBool(binary.BigEndian.AppendUint64([]byte{basicVersion}, m.nonce), m.isAnswer)
 	buffer = codec.AppendBool(binary.BigEndian.AppendUint64(buffer, uint64(m.state.Height)), m.state.CanVote)
-	return binary.BigEndian.AppendUint64(buffer, uint64(m.time))
+	if buffer = binary.BigEndian.AppendUint64(buffer, uint64(m.time)); m.isDetailed {
+		buffer = codec.AppendBool(append(buffer, byte(m.state.Obstacle)), m.state.LacksHistory)
+		buffer[0] = detailedVersion
+	}
+	return buffer
 }
 
 func decodeMessage(payload []byte) (message, error) {
 	return codec.Decode(payload, func(reader *codec.Reader) message {
-		reader.ExpectVersion("health message", messageVersion)
-		return message{reader.ReadUint64(), reader.ReadBool(), State{types.ReadHeight(reader), reader.ReadBool()}, types.ReadTime(reader)}
+		isDetailed := reader.SkipPrefix(detailedVersion)
+		if !isDetailed {
+			reader.ExpectVersion("health message", basicVersion)
+		}
+		decoded := message{
+			isDetailed, reader.ReadUint64(), reader.ReadBool(), State{Height: types.ReadHeight(reader), CanVote: reader.ReadBool()}, types.ReadTime(reader),
+		}
+		if isDetailed {
+			decoded.state.Obstacle, decoded.state.LacksHistory = Obstacle(reader.ReadUint8()), reader.ReadBool()
+		}
+		return decoded
 	})
 }
 
@@ -88,7 +135,11 @@ func (p *Prober) HandleMessage(peer transport.PeerID, payload []byte) {
 		return
 	}
 	if !received.isAnswer {
-		p.network.Send(peer, transport.Health, message{received.nonce, true, p.getState(), types.NewTime(time.Now())}.encode())
+		// A peer uses the first answer that it can decode, so releases can be mixed during a rolling restart.
+		state := p.getState()
+		for _, isDetailed := range []bool{true, false} {
+			p.network.Send(peer, transport.Health, message{isDetailed, received.nonce, true, state, types.NewTime(time.Now())}.encode())
+		}
 		return
 	}
 	p.mutex.Lock()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
@@ -35,6 +36,8 @@ type Report struct {
 	Explanation string  `json:"explanation"`
 	// Alarms need an operator whatever the verdict is.
 	Alarms []string `json:"alarms"`
+	// Notices are facts that need no action by this node's operator.
+	Notices []string `json:"notices,omitempty"`
 
 	Node   string       `json:"node"`
 	Height types.Height `json:"height"`
@@ -54,8 +57,8 @@ type Report struct {
 	PassedOverFirms []schedule.PassedOverFirm `json:"passed_over_firms,omitempty"`
 	// OmissionCounts holds, by firm, the proposals that the node has refused since its start because they omitted transfers.
 	OmissionCounts map[string]int `json:"omission_counts,omitempty"`
-	// VotingValidators holds the names of the validators in VotingPower.
-	VotingValidators map[string]bool `json:"-"`
+	// MissingCauses holds, by name, the cause for each validator that is not in VotingPower.
+	MissingCauses map[string]string `json:"-"`
 }
 
 // MissingFirm is a firm with validators that contribute nothing to VotingPower.
@@ -93,6 +96,11 @@ type Observation struct {
 	DiskAvailableBytes, DiskSizeBytes           uint64
 	// LacksValidatorKey says that Validators has this node, but with a key that the node does not hold.
 	LacksValidatorKey bool
+	// IsOutsideSet says that the node has a validator key, and that Validators does not have the node.
+	IsOutsideSet bool
+	// MissingHeights describes the heights that the node lacks if State.LacksHistory. IsBackfillStalled says that none has arrived lately.
+	MissingHeights    string
+	IsBackfillStalled bool
 	// CertificateTimeLeft is the part of CertificateLifetime for which clients still accept the API certificate. Both are 0 without TLS.
 	CertificateTimeLeft, CertificateLifetime time.Duration
 }
@@ -114,6 +122,7 @@ func Diagnose(observation Observation) *Report {
 	report.countVotingPower(o, networkHeight)
 	report.Verdict, report.Explanation = report.explainVerdict(o, networkHeight)
 	report.addAlarms(o)
+	report.addNotices(o)
 	return report
 }
 
@@ -153,6 +162,19 @@ func (o *Observation) listAnsweringMembers() (members []member) {
 	return members
 }
 
+// listValidators returns the names and the power of the validators that isSelected accepts.
+func (o *Observation) listValidators(isSelected func(answer Answer, hasAnswered bool) bool) (names string, power types.Power) {
+	var selected []string
+	for _, validator := range o.Validators.GetValidators() {
+		if isSelected(o.findAnswer(&validator)) {
+			selected, power = append(selected, validator.Name), power+validator.Power
+		}
+	}
+	return strings.Join(selected, ", "), power
+}
+
+func lacksHistory(answer Answer, _ bool) bool { return answer.LacksHistory }
+
 // selectByPower returns the highest value that members with more than threshold power reach, or zero.
 func selectByPower[T cmp.Ordered](members []member, threshold types.Power, getValue func(member) T) (value T) {
 	slices.SortFunc(members, func(a, b member) int { return cmp.Compare(getValue(b), getValue(a)) })
@@ -166,7 +188,7 @@ func selectByPower[T cmp.Ordered](members []member, threshold types.Power, getVa
 }
 
 func (r *Report) countVotingPower(o *Observation, networkHeight types.Height) {
-	r.VotingValidators = map[string]bool{}
+	r.MissingCauses = map[string]string{}
 	for _, validator := range o.Validators.GetValidators() {
 		var cause string
 		switch answer, hasAnswered := o.findAnswer(&validator); {
@@ -175,12 +197,12 @@ func (r *Report) countVotingPower(o *Observation, networkHeight types.Height) {
 		case answer.Height+MaxLag < networkHeight:
 			cause = fmt.Sprintf("behind at height %d", answer.Height)
 		case !answer.CanVote:
-			cause = "not voting"
+			cause = answer.Obstacle.String()
 		default:
 			r.VotingPower += validator.Power
-			r.VotingValidators[validator.Name] = true
 			continue
 		}
+		r.MissingCauses[validator.Name] = cause
 		index := slices.IndexFunc(r.MissingFirms, func(firm MissingFirm) bool { return firm.Firm == validator.Firm })
 		if index < 0 {
 			index, r.MissingFirms = len(r.MissingFirms), append(r.MissingFirms, MissingFirm{Firm: validator.Firm})
@@ -196,27 +218,59 @@ func (r *Report) explainVerdict(o *Observation, networkHeight types.Height) (Ver
 	switch {
 	case o.IsStalled && o.DiskSizeBytes > 0 && o.DiskAvailableBytes < fullDiskBytes:
 		return NodeProblem, fullDiskExplanation
+	case o.IsStalled && o.State.Height < networkHeight && (o.HasSeenFork || o.HasSeenForeignContext):
+		return NodeProblem, fmt.Sprintf("The network is at height %d, on a branch that does not continue this node's chain. "+
+			"This node does not catch up. Keep its data, and see docs/runbooks.md.", networkHeight)
+	case o.IsStopped:
+		return NodeProblem, "The firms voted to stop the chain for an upgrade that this node lacks. Install the new version and restart this node."
 	case o.State.Height+MaxLag < networkHeight:
 		return NodeProblem, fmt.Sprintf("This node is behind: the network is at height %d. It catches up by itself; if its height does not rise, read its log.", networkHeight)
 	case o.IsInProtocol1:
 		return NodeProblem, Protocol1Advice
-	case o.IsStopped:
-		return NodeProblem, "The firms voted to stop the chain at this height for an upgrade. Install the new version and restart this node."
 	case !o.IsStalled:
 		return Settling, "Blocks are being committed."
 	case 3*r.AnsweringPower < r.TotalPower || len(o.Answers) == 0:
 		return NodeProblem, "This node is cut off: it hears too few validators to know the state of the network. " +
 			"Check its links and firewall. If other firms' nodes say the same, most of the network is down."
 	case !o.Validators.IsQuorum(r.AnsweringPower):
-		return NetworkStalled, "There is no quorum: the firms below are down or cut off. Settlement resumes by itself when they return."
+		return NetworkStalled, "There is no quorum: the validators that give no answer are down or cut off. Settlement resumes by itself when they return."
 	case !o.Validators.IsQuorum(r.VotingPower):
-		return NetworkStalled, "A quorum answers, but too few of them vote. They are recovering or, if this lasts, have lost their signer records."
+		return NetworkStalled, "A quorum answers, but too few of them vote. " + o.explainMissingVotes()
 	default:
 		return NetworkStalled, "A quorum answers and can vote, but commits nothing. Check the validators' clocks, disks and load."
 	}
 }
 
+func (o *Observation) explainMissingVotes() string {
+	sumPower := func(obstacle Obstacle) types.Power {
+		_, power := o.listValidators(func(answer Answer, _ bool) bool { return answer.Obstacle == obstacle })
+		return power
+	}
+	silentNames, _ := o.listValidators(func(_ Answer, hasAnswered bool) bool { return !hasAnswered })
+	switch {
+	case sumPower(MissingUpgrade) > 0:
+		return "The chain has stopped for an upgrade, and resumes when the validators that are not upgraded have installed it."
+	case sumPower(MissingSignerRecord) > 0 && silentNames != "":
+		return "Some have no signer record. First bring back " + silentNames + ": a validator that gives no answer may hold the only copy of later blocks."
+	case !o.Validators.IsQuorum(o.Validators.GetTotalPower() - sumPower(MissingSignerRecord)):
+		return "A third of the power or more have lost their signer records, so the chain does not resume by itself; see docs/runbooks.md."
+	default:
+		return "Each missing validator is listed with its cause. One that has restarted votes again by itself."
+	}
+}
+
+func (r *Report) addNotices(o *Observation) {
+	if o.IsOutsideSet {
+		r.Notices = append(r.Notices, "This node has a validator key, but is not in the current validator set.")
+	}
+	if names, _ := o.listValidators(lacksHistory); names != "" {
+		r.Notices = append(r.Notices, "Replace no other disk while these validators are backfilling their history: "+names+".")
+	}
+}
+
 func (r *Report) addAlarms(o *Observation) {
+	// Faulty validators alone cannot raise an alarm on another node.
+	_, backfillingPower := o.listValidators(lacksHistory)
 	for _, alarm := range []struct {
 		isRaised bool
 		text     string
@@ -224,6 +278,10 @@ func (r *Report) addAlarms(o *Observation) {
 		{o.HasSeenFork, "This node holds proof of a fork."},
 		{o.IsNamed, "Committed evidence names this validator."},
 		{o.HasSeenForeignContext, "A quorum certified a state that differs from this node's."},
+		{o.State.LacksHistory && !o.IsBackfillStalled, "This node lacks heights, and is backfilling them. Replace no other disk until it has finished."},
+		{o.State.LacksHistory && o.IsBackfillStalled, "This node lacks heights that no peer supplies: " + o.MissingHeights +
+			". Bring back a node or an archive that has them, and replace no other disk."},
+		{!o.State.LacksHistory && 3*backfillingPower >= r.TotalPower, "A third of the power or more lacks heights. Do not replace this node's disk."},
 		{o.LacksValidatorKey, "This node is a validator, but cannot vote: validator_key_file is not set, or is not the key in the validator set."},
 		{o.CertificateLifetime > 0 && o.CertificateTimeLeft <= 0, "The API certificate has expired or is not valid yet, so every client fails. Replace it, and send the node SIGHUP."},
 		{o.CertificateTimeLeft > 0 && o.CertificateTimeLeft < o.CertificateLifetime/10, "The API certificate expires soon. Replace it, and send the node SIGHUP."},

@@ -42,10 +42,11 @@ func (s *service) getStatusSnapshot() status.Snapshot {
 		page.report, page.reportTime, page.reportForkCount = page.Diagnose(), time.Now(), snapshot.ForkCount
 	}
 	report := page.report
-	snapshot.Verdict, snapshot.Explanation, snapshot.Alarms = report.Verdict, report.Explanation, report.Alarms
+	snapshot.Verdict, snapshot.Explanation, snapshot.Alarms, snapshot.Notices = report.Verdict, report.Explanation, report.Alarms, report.Notices
 	if validators := s.State.GetView().Validators; needsProbe {
+		snapshot.MissingCauses = report.MissingCauses
 		snapshot.Participation = summarizeParticipation(0, validators, func(index int) bool {
-			return report.VotingValidators[validators.GetValidator(index).Name]
+			return report.MissingCauses[validators.GetValidator(index).Name] == ""
 		})
 	}
 	view := s.State.GetView()

@@ -65,7 +65,7 @@ type APIConfig struct {
 
 // MetricsConfig configures the listener for Prometheus metrics and health checks.
 type MetricsConfig struct {
-	ListenAddress string `toml:"listen_address" comment:"Serves /metrics, /livez, /readyz and /statusz, without authentication. Empty disables it."`
+	ListenAddress string `toml:"listen_address" comment:"Serves /metrics, /livez, /readyz, /servingz and /statusz, without authentication. Empty disables it."`
 	// EnableProfiling serves net/http/pprof on the metrics listener. It is off because any local user can
 	// then slow the node; turn it on to find where CPU time or memory goes. See journal/defaults.md.
 	EnableProfiling bool `toml:"enable_profiling" comment:"Serves /debug/pprof/ to clients on loopback."`

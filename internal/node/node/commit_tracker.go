@@ -13,6 +13,8 @@ const clockSampleCount = 31
 
 // commitTracker remembers what the health checks need from recent commits.
 type commitTracker struct {
+	backfill backfillTracker
+
 	mutex sync.Mutex
 	// lastCommitTime is zero until this process commits a block.
 	lastCommitTime time.Time

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/health"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -34,11 +35,11 @@ func (n *node) isInProtocol1() bool { return n.replica.State.GetView().Protocol 
 // checkReadiness returns why this node cannot settle a batch soon, or nil.
 func (n *node) checkReadiness() error {
 	status := n.replica.GetStatus()
-	switch target := n.replica.Syncer.GetTarget(); {
+	switch {
 	case status.HaltCause != nil:
 		return status.HaltCause
-	case target >= status.Position.Height+health.MaxLag:
-		return fmt.Errorf("catching up: height %d of %d", status.Position.Height-1, target)
+	case n.isCatchingUp():
+		return fmt.Errorf("catching up: height %d of %d", status.Position.Height-1, n.replica.Syncer.GetTarget())
 	case n.isInProtocol1():
 		return fmt.Errorf("not upgraded: %s", health.Protocol1Advice)
 	case !status.IsRecovered:
@@ -86,27 +87,48 @@ func (n *node) checkLiveness() error {
 }
 
 func (n *node) getHealthState() health.State {
-	status := n.replica.GetStatus()
-	return health.State{
-		Height:  n.replica.State.GetView().GetHeight() - 1,
-		CanVote: n.home.ValidatorKey != nil && !n.lacksValidatorKey() && status.HasSignerRecord && status.IsRecovered && !n.isInProtocol1(),
+	view, status := n.replica.State.GetView(), n.replica.GetStatus()
+	state := health.State{Height: view.GetHeight() - 1, LacksHistory: len(n.listMissingHeights()) > 0}
+	switch {
+	case n.home.ValidatorKey == nil || n.lacksValidatorKey():
+		state.Obstacle = health.MissingKey
+	case view.IsStopped || n.isInProtocol1():
+		state.Obstacle = health.MissingUpgrade
+	case !status.HasSignerRecord:
+		state.Obstacle = health.MissingSignerRecord
+	case !status.IsRecovered:
+		state.Obstacle = health.IncompleteFence
+	default:
+		state.CanVote = true
 	}
+	return state
+}
+
+func (n *node) isCatchingUp() bool {
+	return n.replica.Syncer.GetTarget() >= n.replica.GetStatus().Position.Height+health.MaxLag
+}
+
+func (n *node) holdsConsensusKey(publicKey crypto.BLSPublicKey) bool {
+	return slices.ContainsFunc([]*crypto.BLSPrivateKey{n.home.ValidatorKey, n.home.NextValidatorKey}, func(key *crypto.BLSPrivateKey) bool {
+		return key != nil && key.GetPublicKey() == publicKey
+	})
 }
 
 // lacksValidatorKey reports whether the current set has this node, with a key that it does not hold.
 func (n *node) lacksValidatorKey() bool {
 	validators := n.replica.State.GetView().Validators
 	index, isMember := validators.FindNodeKey(n.home.NodeKey.GetPublicKey())
-	return isMember && !slices.ContainsFunc([]*crypto.BLSPrivateKey{n.home.ValidatorKey, n.home.NextValidatorKey}, func(key *crypto.BLSPrivateKey) bool {
-		return key != nil && key.GetPublicKey() == validators.GetValidator(index).PublicKey
-	})
+	return isMember && !n.holdsConsensusKey(validators.GetValidator(index).PublicKey)
 }
 
-// isNamed reports whether committed evidence has taken this validator's roles.
+// isNamed reports whether committed evidence has convicted this validator, which then leaves the set.
 func (n *node) isNamed() bool {
 	view := n.replica.State.GetView()
-	index, isMember := view.Validators.FindNodeKey(n.home.NodeKey.GetPublicKey())
-	return isMember && view.Excluded.Contains(index)
+	if index, isMember := view.Validators.FindNodeKey(n.home.NodeKey.GetPublicKey()); isMember {
+		return view.Excluded.Contains(index)
+	}
+	directory, _ := n.replica.State.GetDirectory()
+	return slices.ContainsFunc(directory.Tenures, func(tenure ledger.Tenure) bool { return tenure.IsConvicted && n.holdsConsensusKey(tenure.PublicKey) })
 }
 
 // getDiskSpace returns zeros if the file system of directory cannot be queried.
@@ -133,7 +155,13 @@ func (n *node) observeHealth(answers map[transport.PeerID]health.Answer) health.
 	}
 	observation.OmissionCounts = n.metrics.omissionCounts.copyCounts()
 	observation.DiskAvailableBytes, observation.DiskSizeBytes = getDiskSpace(n.home.Config.DataDirectory)
-	if observation.LacksValidatorKey = n.lacksValidatorKey(); n.certificate != nil {
+	observation.MissingHeights, observation.IsBackfillStalled = describeHeights(n.listMissingHeights()), n.commits.backfill.isStalled()
+	// The set of a node that is catching up can precede its admission or a rotation of its key.
+	if !n.isCatchingUp() {
+		_, isMember := view.Validators.FindNodeKey(observation.Self)
+		observation.LacksValidatorKey, observation.IsOutsideSet = n.lacksValidatorKey(), n.home.ValidatorKey != nil && !isMember
+	}
+	if n.certificate != nil {
 		notBefore, notAfter := n.certificate.GetValidity()
 		if observation.CertificateLifetime = notAfter.Sub(notBefore); n.certificate.CheckValidity() == nil {
 			observation.CertificateTimeLeft = time.Until(notAfter)
@@ -151,9 +179,11 @@ func (n *node) getPresentPowerRatio() float64 {
 	return float64(report.VotingPower) / float64(report.TotalPower)
 }
 
-func registerHealthHandlers(mux *http.ServeMux, checkLiveness, checkReadiness func() error, buildReport func() *health.Report) {
+func registerHealthHandlers(mux *http.ServeMux, checkLiveness, checkServing, checkHistory func() error, buildReport func() *health.Report) {
 	mux.Handle("GET /livez", newHealthHandler(checkLiveness))
-	mux.Handle("GET /readyz", newHealthHandler(checkReadiness))
+	mux.Handle("GET /servingz", newHealthHandler(checkServing))
+	// Tools for rolling maintenance wait for /readyz before they go on to the next node.
+	mux.Handle("GET /readyz", newHealthHandler(func() error { return errors.Join(checkServing(), checkHistory()) }))
 	mux.HandleFunc("GET /statusz", func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(writer).Encode(buildReport()) // Fails only if the client has gone.

@@ -25,6 +25,7 @@ func (n *node) logHealthChanges(ctx context.Context) {
 	var isStallLogged bool
 	// A node that has just started has committed no block yet.
 	for nextDiagnosisTime := time.Now().Add(minStallTime); wait.ForDelay(ctx, healthCheckInterval) == nil; {
+		n.commits.backfill.observeMissingCount(countHeights(n.listMissingHeights()), n.isCatchingUp())
 		previous := alarms
 		alarms = health.Diagnose(n.observeHealth(nil)).Alarms
 		for _, alarm := range alarms {

@@ -110,6 +110,8 @@ func (n *node) registerHealthGauges(addGauge func(name, help string, getValue fu
 	addGauge("zuvaro_stalled", "1 if this node has committed no block for several block intervals.", func() float64 { return convertFlag(n.isStalled()) })
 	addGauge("zuvaro_present_power_ratio", "Share of the power that confirmed the last block or, in a stall, that answers and can vote.", n.getPresentPowerRatio)
 	addGauge("zuvaro_validator_named", "1 if committed evidence names this validator.", func() float64 { return convertFlag(n.isNamed()) })
+	addGauge("zuvaro_history_incomplete", "1 if this node lacks heights that are not in its archive.", func() float64 { return convertFlag(n.checkHistory() != nil) })
+	addGauge("zuvaro_backfill_stalled", "1 if no peer has supplied any of these heights lately.", func() float64 { return convertFlag(n.commits.backfill.isStalled()) })
 	addGauge("zuvaro_clock_offset_seconds", "Median of this node's clock minus the block time, at recent commits.",
 		func() float64 { return n.commits.getClockOffset().Seconds() })
 	n.metrics.registry.MustRegister(scheduleCollector(n.replica.State.GetView))
@@ -145,12 +147,7 @@ func (n *node) registerStorageMetrics() {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getHeight()) })
 	}
 	addGauge("zuvaro_pruned_height", "Height up to which history is only in the archive.", blockStore.GetPrunedHeight)
-	addGauge("zuvaro_missing_heights", "Heights up to the tip that wait for backfill.", func() (count types.Height) {
-		for _, missing := range blockStore.GetMissingHeights() {
-			count += missing.Last - missing.First + 1
-		}
-		return count
-	})
+	addGauge("zuvaro_missing_heights", "Heights up to the tip that wait for backfill.", func() types.Height { return countHeights(blockStore.GetMissingHeights()) })
 	addGauge("zuvaro_index_first_height", "First height that the index covers.", func() types.Height { return n.index.GetCoverage().First })
 	addGauge("zuvaro_index_last_height", "Last height that the index covers.", func() types.Height { return n.index.GetCoverage().Last })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "zuvaro_store_damage_total", Help: "Times that stored data was found damaged."},

@@ -57,7 +57,8 @@ func newFullDiskHandler(settings *config.Config, cause error) *http.ServeMux {
 	mux, registry := http.NewServeMux(), prometheus.NewRegistry()
 	registerDiskGauges(registry, settings.DataDirectory)
 	mux.Handle("/metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	registerHealthHandlers(mux, func() error { return nil }, func() error { return fmt.Errorf("the disk is full: %w", cause) }, func() *health.Report {
+	passCheck := func() error { return nil }
+	registerHealthHandlers(mux, passCheck, func() error { return fmt.Errorf("the disk is full: %w", cause) }, passCheck, func() *health.Report {
 		availableBytes, _ := getDiskSpace(settings.DataDirectory)
 		return health.NewFullDiskReport(settings.Name, availableBytes, cause)
 	})

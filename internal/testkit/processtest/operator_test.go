@@ -80,7 +80,7 @@ func TestOperatorsResumeAChainThatLostItsSignerRecords(t *testing.T) {
 	for _, action := range []string{"kill", "wipe", "restart"} {
 		devnettest.Run(t, 0, "devnet", action, "--dir", cluster.Directory, "v002", "v003")
 	}
-	waitForStatus(t, cluster, "v000", "STALLED: THE NETWORK", "signer records", "v002 (not voting)")
+	waitForStatus(t, cluster, "v000", "STALLED: THE NETWORK", "signer records", "v002 (no signer record)")
 
 	recreate := []string{"node", "recreate-signer-record", "--home", cluster.GetHomeDirectory("v002"), "--accept-double-signing-risk"}
 	devnettest.Run(t, 1, recreate...) // The node is running.

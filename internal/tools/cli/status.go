@@ -170,6 +170,9 @@ func writeReport(output io.Writer, report *health.Report) error {
 	for _, alarm := range report.Alarms {
 		fmt.Fprintf(table, "ALARM: %s\n", alarm)
 	}
+	for _, notice := range report.Notices {
+		fmt.Fprintf(table, "NOTICE: %s\n", notice)
+	}
 	if report.TotalPower == 0 {
 		return table.Flush()
 	}

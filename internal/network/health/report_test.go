@@ -1,0 +1,41 @@
+package health
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+)
+
+func TestReportGivesTheCauseOfMissingVotesAndHistory(t *testing.T) {
+	voting, backfilling := State{Height: 100, CanVote: true}, State{Height: 100, CanVote: true, LacksHistory: true}
+	wiped, restarted := State{Height: 100, Obstacle: MissingSignerRecord}, State{Height: 100, Obstacle: IncompleteFence}
+	ahead := State{Height: 200, CanVote: true}
+	for name, test := range map[string]struct {
+		own                          Observation
+		peers                        []State
+		expectedText, unexpectedText string
+	}{
+		"restarted without a quorum":     {Observation{State: restarted, IsStalled: true}, []State{voting}, "v0 (restarted, waits for a quorum)", "firms below are down"},
+		"records lost and one is silent": {Observation{State: restarted, IsStalled: true}, []State{wiped, wiped}, "First bring back v3", "runbooks"},
+		"records lost and all answer":    {Observation{State: voting, IsStalled: true}, []State{wiped, wiped, voting}, "lost their signer records", "bring back"},
+		"all have restarted":             {Observation{State: restarted, IsStalled: true}, []State{restarted, restarted, wiped}, "by itself", "runbooks"},
+		"on another branch":              {Observation{State: voting, IsStalled: true, HasSeenForeignContext: true}, []State{ahead, ahead}, "does not catch up", "by itself"},
+		"own backfill":                   {Observation{State: backfilling}, []State{voting, voting, voting}, "alarms [This node lacks heights, and is", "no peer"},
+		"no source for backfill":         {Observation{State: backfilling, IsBackfillStalled: true, MissingHeights: "1 to 9"}, nil, "no peer supplies: 1 to 9", "and is backfilling"},
+		"one peer backfills":             {Observation{State: voting}, []State{backfilling, voting, voting}, "their history: v1.] alarms []", "A third"},
+		"two peers backfill":             {Observation{State: voting}, []State{backfilling, backfilling, voting}, "alarms [A third of the power", "This node lacks"},
+	} {
+		observation := test.own
+		observation.Validators, observation.Answers = newValidators(t), map[transport.PeerID]Answer{}
+		for index, state := range test.peers {
+			observation.Answers[transport.PeerID{byte(index + 1)}] = Answer{State: state}
+		}
+		report := Diagnose(observation)
+		text := fmt.Sprintf("%s %v notices %v alarms %v", report.Explanation, report.MissingFirms, report.Notices, report.Alarms)
+		if !strings.Contains(text, test.expectedText) || strings.Contains(text, test.unexpectedText) {
+			t.Errorf("%s: the report is %q, expected %q and not %q", name, text, test.expectedText, test.unexpectedText)
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package node
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// backfillStallTime without a backfilled height means that no peer supplies one.
+	backfillStallTime = 30 * time.Second
+	// maxDescribedRanges bounds the ranges in a message.
+	maxDescribedRanges = 4
+)
+
+// listMissingHeights returns the heights up to the tip that are neither in the log nor in the node's archive.
+func (n *node) listMissingHeights() store.RangeSet {
+	missing := n.replica.Store.GetMissingHeights()
+	if n.archiver != nil && n.archiver.GetArchivedHeight() > 0 {
+		missing.RemoveRange(store.Range{First: 1, Last: n.archiver.GetArchivedHeight()})
+	}
+	return missing
+}
+
+// checkHistory fails while the node does not count as a copy of the chain's history.
+func (n *node) checkHistory() error {
+	if missing := n.listMissingHeights(); len(missing) > 0 {
+		return fmt.Errorf("backfilling: this node lacks heights %s", describeHeights(missing))
+	}
+	return nil
+}
+
+func countHeights(heights store.RangeSet) (count types.Height) {
+	for _, run := range heights {
+		count += run.Last - run.First + 1
+	}
+	return count
+}
+
+func describeHeights(heights store.RangeSet) string {
+	var parts []string
+	for _, run := range heights[:min(len(heights), maxDescribedRanges)] {
+		parts = append(parts, fmt.Sprintf("%d to %d", run.First, run.Last))
+	}
+	if len(heights) > maxDescribedRanges {
+		parts = append(parts, fmt.Sprintf("and %d more", countHeights(heights[maxDescribedRanges:])))
+	}
+	return strings.Join(parts, ", ")
+}
+
+// backfillTracker tells a backfill that advances from one that no peer serves.
+type backfillTracker struct {
+	mutex        sync.Mutex
+	missingCount types.Height
+	progressTime time.Time
+}
+
+// observeMissingCount takes a periodic sample. isSuspended says that catch-up has priority over backfill.
+func (t *backfillTracker) observeMissingCount(missingCount types.Height, isSuspended bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if isSuspended || t.missingCount == 0 || missingCount < t.missingCount {
+		t.progressTime = time.Now()
+	}
+	t.missingCount = missingCount
+}
+
+func (t *backfillTracker) isStalled() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.missingCount > 0 && time.Since(t.progressTime) > backfillStallTime
+}

@@ -1,0 +1,97 @@
+package processtest
+
+import (
+	"bytes"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
+)
+
+func (c *consortium) waitForOperatorPage(index int, path string, expectedCode int, expectedText string) {
+	c.t.Helper()
+	waitUntil(c.t, path+" has "+expectedText, func() bool {
+		statusCode, body := fetchOperatorPage(c.Nodes[index], path)
+		return statusCode == expectedCode && strings.Contains(body, expectedText)
+	})
+}
+
+// waitForHeightOf waits until the node at index has the height of the node at sourceIndex, on a stalled chain.
+func (c *consortium) waitForHeightOf(index, sourceIndex int) {
+	c.t.Helper()
+	_, metrics := fetchOperatorPage(c.Nodes[sourceIndex], "/metrics")
+	c.waitForOperatorPage(index, "/metrics", http.StatusOK, findText(c.t, `(\nzuvaro_height \d+\n)`, metrics))
+}
+
+func TestNodeThatLacksHeightsServesButIsNotReady(t *testing.T) {
+	const reference = "reference-in-the-damaged-block"
+	options := devnettest.NewInitOptions(t, 1)
+	options.Parameters.BlockIntervalMs, options.Overrides = 20, []string{"consensus.snapshot_interval=10"}
+	c := &consortium{Devnet: devnettest.Start(t, options), t: t}
+	c.runOnline(0, "transfer submit %s", writeTemporaryFile(t, "payment.csv", paymentHeader+"101,102,1,USD,"+reference+",\n"))
+	waitForHeights(t, c.Devnet, 50)
+	c.waitForOperatorPage(0, "/readyz", http.StatusOK, "ok")
+	c.stopNodes("v000")
+
+	segments, _ := filepath.Glob(filepath.Join(c.getDataDirectory("v000"), "log", "*"))
+	content, err := os.ReadFile(segments[0])
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(segments[0], bytes.ReplaceAll(content, []byte(reference), bytes.ToUpper([]byte(reference))), 0o600))
+	c.startNodes("v000")
+	c.waitForOperatorPage(0, "/readyz", http.StatusServiceUnavailable, "this node lacks heights")
+	c.waitForOperatorPage(0, "/servingz", http.StatusOK, "ok")
+	c.waitForOperatorPage(0, "/metrics", http.StatusOK, "zuvaro_history_incomplete 1")
+	expectText(t, c.runOnline(1, "status"), "ALARM: This node lacks heights", "backfilling their history: v000")
+}
+
+func TestConvictedValidatorKeepsItsAlarmAfterItLeavesTheSet(t *testing.T) {
+	options := devnettest.NewInitOptions(t, 4)
+	options.Parameters.BlockIntervalMs, options.Parameters.EpochLength = 100, 50
+	c := &consortium{Devnet: devnettest.Start(t, options), t: t}
+	c.runOnline(0, "evidence submit --votes %s --out %s", c.writeConflictingVotes(3), t.TempDir())
+	waitForStatus(t, c.Devnet, "v003", "is not in the current validator set", "ALARM: Committed evidence names this validator")
+	c.waitForOperatorPage(3, "/metrics", http.StatusOK, "zuvaro_validator_named 1")
+}
+
+func TestStatusNamesTheValidatorsThatHaveNotUpgraded(t *testing.T) {
+	c := startConsortium(t)
+	c.scheduleStop("v2")
+	waitForStatus(t, c.Devnet, "v000", "stop the chain for an upgrade")
+	for _, name := range []string{"v000", "v001"} {
+		editConfig(t, c.GetHomeDirectory(name), `completed_upgrades=["v2"]`)
+	}
+	requireNoError(t, c.Restart(t.Context(), "v000", "v001"))
+	waitForStatus(t, c.Devnet, "v000", "has stopped for an upgrade", "50.0% can vote", "v002 (not upgraded)", "v003 (not upgraded)")
+	c.waitForOperatorPage(2, "/metrics", http.StatusOK, "zuvaro_voting 0")
+}
+
+func TestSignerRecordIsNotRecreatedWhileAnotherValidatorMayHoldLaterBlocks(t *testing.T) {
+	const recreate = "node recreate-signer-record --accept-double-signing-risk --home %s"
+	c := startConsortium(t)
+	c.stopNodes("v003")
+	c.settlePayment("1.00")
+	c.stopNodes("v000", "v001", "v002")
+	requireNoError(t, c.Wipe("v000", "v001"))
+	requireNoError(t, c.Start(t.Context(), "v000", "v001", "v003"))
+	waitForStatus(t, c.Devnet, "v003", "First bring back v002", "v000 (no signer record)", "v003 (restarted, waits for a quorum)")
+	home := c.GetHomeDirectory("v000")
+	c.waitForHeightOf(0, 3)
+	c.stopNodes("v000")
+	expectText(t, runCommand(t, 1, recreate, home), "no answer from v002,")
+	expectText(t, runCommand(t, 1, recreate+" --lost-validators v009", home), "not in the validator set")
+
+	// A validator that answers is not lost, whatever the operator declares.
+	requireNoError(t, c.Start(t.Context(), "v002"))
+	waitForStatus(t, c.Devnet, "v002", "STALLED: THE NETWORK")
+	expectText(t, runCommand(t, 1, recreate+" --lost-validators v002", home), "let it catch up first")
+
+	requireNoError(t, c.Start(t.Context(), "v000"))
+	c.waitForHeightOf(0, 2)
+	c.stopNodes("v000", "v001")
+	runCommand(t, 0, recreate+" --lost-validators v001", home)
+	c.startNodes("v000")
+	expectBalance(t, c.Directory, "201", "1000001.00")
+}
