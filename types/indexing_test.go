@@ -1,58 +1,54 @@
 package types_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-func TestEveryGenesisFirmHasAndKeepsSixIndexes(t *testing.T) {
-	for firmCount := 1; firmCount <= 50; firmCount++ {
-		expectedCount := min(6, firmCount)
-		indexCounts := make([]int, firmCount)
-		for firm := range types.FirmID(firmCount) {
-			firms := types.GetIndexingFirms(firm, firmCount)
-			if len(firms) != expectedCount || firms[0] != firm {
-				t.Fatalf("firm %d of %d is indexed by %v", firm, firmCount, firms)
-			}
-			for _, indexingFirm := range firms {
-				indexCounts[indexingFirm]++
-			}
-		}
-		if slices.Max(indexCounts) != expectedCount {
-			t.Fatalf("index counts of %d firms are %v", firmCount, indexCounts)
+const indexOperator = 7
+
+// listAssignedNodes returns the numbers of those among nodeCount validators of indexOperator that keep the index of firm.
+func listAssignedNodes(firm types.FirmID, nodeCount int) (numbers []int) {
+	var names []string
+	for number := range nodeCount {
+		names = append(names, fmt.Sprintf("v%03d", number))
+	}
+	for number, name := range names {
+		node := types.IndexNode{Firm: indexOperator, Name: name, SiblingNames: slices.Delete(slices.Clone(names), number, number+1)}
+		if node.IsAssigned(firm) {
+			numbers = append(numbers, number)
 		}
 	}
-	// Data directories and client configs rely on the order.
-	if firms := types.GetIndexingFirms(0, 40); !slices.Equal(firms, []types.FirmID{0, 13, 26, 6, 19, 32}) {
-		t.Fatalf("firm 0 of 40 is indexed by %v", firms)
+	return numbers
+}
+
+func TestAnIndexIsOnEveryOwnNodeAndOnOneNodeOfEachOtherFirm(t *testing.T) {
+	const firmCount = 4000
+	for nodeCount := 1; nodeCount <= 8; nodeCount++ {
+		indexCounts := make([]int, nodeCount)
+		for firm := range types.FirmID(firmCount) {
+			numbers, expectedCount := listAssignedNodes(firm, nodeCount), 1
+			if firm == indexOperator {
+				expectedCount = nodeCount
+			}
+			if len(numbers) != expectedCount {
+				t.Fatalf("%d of %d nodes index firm %d, expected %d", len(numbers), nodeCount, firm, expectedCount)
+			}
+			indexCounts[numbers[0]]++
+		}
+		if 4*slices.Max(indexCounts) > 5*slices.Min(indexCounts) {
+			t.Fatalf("the nodes of a firm keep %v indexes", indexCounts)
+		}
 	}
 }
 
-func TestAnIndexIsOnEveryOwnNodeAndOnOneNodeOfEachOtherIndexingFirm(t *testing.T) {
-	const firmCount, operator = 40, 7
-	for nodeCount := 1; nodeCount <= 8; nodeCount++ {
-		indexCounts := make([]int, nodeCount)
-		for firm := range types.FirmID(firmCount + 1) {
-			copyCount, expectedCount := 0, 0
-			for rank := range nodeCount {
-				if (types.IndexNode{Firm: operator, Rank: rank, NodeCount: nodeCount}).IsAssigned(firm, firmCount) {
-					copyCount++
-					indexCounts[rank]++
-				}
-			}
-			if firm == operator {
-				expectedCount = nodeCount
-			} else if slices.Contains(types.GetIndexingFirms(firm, firmCount), operator) {
-				expectedCount = 1
-			}
-			if copyCount != expectedCount {
-				t.Fatalf("%d of %d nodes index firm %d, expected %d", copyCount, nodeCount, firm, expectedCount)
-			}
-		}
-		if slices.Max(indexCounts)-slices.Min(indexCounts) > 1 {
-			t.Fatalf("the nodes of a firm keep %v indexes", indexCounts)
+func TestAJoiningValidatorMovesIndexesOnlyToItself(t *testing.T) {
+	for firm := range types.FirmID(200) {
+		if before, after := listAssignedNodes(firm, 4), listAssignedNodes(firm, 5); before[0] != after[0] && after[0] != 4 {
+			t.Errorf("the index of firm %d moves from node %d to node %d", firm, before[0], after[0])
 		}
 	}
 }

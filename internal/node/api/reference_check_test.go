@@ -73,7 +73,7 @@ func TestWithoutAnyIndexOnlyCheckedReferencesAreAdmitted(t *testing.T) {
 		configure func(*testNode, *Dependencies)
 	}{
 		"firm is not indexed":       {3, func(*testNode, *Dependencies) {}},
-		"reference file is missing": {0, func(_ *testNode, d *Dependencies) { d.PredecessorFiles = references.PredecessorFiles{0: nil} }},
+		"reference file is missing": {0, func(_ *testNode, d *Dependencies) { d.PredecessorFiles = references.PredecessorFiles{0: {}} }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			node := startTestNode(t, testCase.configure)

@@ -74,6 +74,8 @@ type node struct {
 	// predecessorFiles and referenceService check the references of submissions.
 	predecessorFiles references.PredecessorFiles
 	referenceService *references.Service
+	// attemptedPredecessorFirms are those whose reference file this node has tried to read.
+	attemptedPredecessorFirms []types.FirmID
 	// archiver is nil without an archive.
 	archiver      *archive.Archiver
 	archiveSource archive.Source
@@ -192,6 +194,7 @@ func (n *node) runUntilHalt(parent context.Context) (err error) {
 		return nil
 	})
 	group.Go(func() error { n.runArchiver(groupContext); return nil })
+	group.Go(func() error { n.followIndexScope(groupContext); return nil })
 	group.Go(func() error { return n.serveAPI(groupContext) })
 	group.Go(func() error { return n.operator.setHandler(groupContext, n.newOperatorHandler()) })
 	group.Go(func() error { n.logHealthChanges(groupContext); return nil })
@@ -239,17 +242,6 @@ func (n *node) newLoop() eventloop.Loop {
 	loop := eventloop.NewRunner()
 	n.loops = append(n.loops, loop)
 	return loop
-}
-
-// findOwnValidator returns this node's entry and its set, which is the current one or else the genesis one.
-// Both are nil if neither set has the node.
-func (n *node) findOwnValidator() (*types.Validator, *types.ValidatorSet) {
-	for _, validators := range []*types.ValidatorSet{n.replica.State.GetView().Validators, n.home.Genesis.Validators} {
-		if index, isFound := validators.FindNodeKey(n.home.NodeKey.GetPublicKey()); isFound {
-			return validators.GetValidator(index), validators
-		}
-	}
-	return nil, nil
 }
 
 func (n *node) handleCommit(result *chain.Result, certificate types.Certificate) {

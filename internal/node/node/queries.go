@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
@@ -35,9 +34,9 @@ func (n *node) newReplayer() *history.Replayer {
 // openQueries opens what the API reads besides the state.
 func (n *node) openQueries() (err error) {
 	n.history = history.New(history.Config{Store: n.replica.Store.GetFullHistory(), Height: n.replica.State.GetView().GetHeight() - 1, RequestConfirm: n.replica.RequestConfirm})
-	scope, err := n.getIndexScope()
-	if err != nil {
-		return err
+	scope, unknownNames := n.getIndexScope()
+	if len(unknownNames) > 0 {
+		n.logger.Warn("index.firms names unknown firms, which are indexed once this node has committed their admission", "firms", unknownNames)
 	}
 	indexConfig := index.Config{
 		Directory: filepath.Join(n.home.Config.DataDirectory, "index"), Store: n.replica.Store, Genesis: n.home.Genesis, Scope: scope,
@@ -51,26 +50,10 @@ func (n *node) openQueries() (err error) {
 }
 
 func (n *node) openReferenceService() {
-	n.predecessorFiles = references.LoadPredecessorFiles(n.home.Genesis, filepath.Dir(n.home.Config.GenesisFile), n.index.IndexesFirm, n.logger)
+	n.predecessorFiles = references.NewPredecessorFiles(n.home.Genesis)
+	n.loadPredecessorFiles()
 	n.referenceService = references.NewService(references.Config{
 		Local:   references.Local{State: n.replica.State, Index: n.index, PredecessorFiles: n.predecessorFiles},
-		Network: n.network, GenesisFirmCount: len(n.home.Genesis.Firms), WaitForHeight: n.history.WaitForHeight,
+		Network: n.network, WaitForHeight: n.history.WaitForHeight,
 	})
-}
-
-func (n *node) getIndexScope() (index.Scope, error) {
-	scope := index.Scope{AllFirms: n.home.Config.Index.AllFirms, SkipsOwnFirm: n.home.Config.Index.SkipOwnFirm}
-	if validator, validators := n.findOwnValidator(); validator != nil {
-		if firm, isFound := n.replica.State.FindFirm(validator.Firm); isFound {
-			scope.Node = new(validators.GetIndexNode(validator, firm.ID))
-		}
-	}
-	for _, name := range n.home.Config.Index.Firms {
-		firm, isFound := n.replica.State.FindFirm(name)
-		if !isFound {
-			return scope, &config.KeyError{Key: "index.firms", Problem: "names the unknown firm " + name, Fix: "remove it until this node has committed the firm's admission"}
-		}
-		scope.ExtraFirms = append(scope.ExtraFirms, firm.ID)
-	}
-	return scope, nil
 }

@@ -4,9 +4,7 @@ package references
 
 import (
 	"context"
-	"log/slog"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
@@ -18,36 +16,6 @@ type Use struct {
 	types.Position
 	// IsOnPredecessor marks a use on a chain that this chain succeeds. It has no position.
 	IsOnPredecessor bool
-}
-
-// PredecessorFiles has an entry for each firm whose genesis entry names a reference file. It is nil if
-// this node lacks the file.
-type PredecessorFiles map[types.FirmID]*referencefile.File
-
-// LoadPredecessorFiles reads from directory the files of the firms that isIndexed selects. An unusable file
-// is logged, and this node then vouches for no reference of that firm.
-func LoadPredecessorFiles(genesis *types.Genesis, directory string, isIndexed func(types.FirmID) bool, logger *slog.Logger) PredecessorFiles {
-	files := PredecessorFiles{}
-	for id := range types.FirmID(len(genesis.Firms)) {
-		firm := &genesis.Firms[id]
-		if firm.UsedReferencesHash.IsZero() {
-			continue
-		}
-		if files[id] = nil; !isIndexed(id) {
-			continue
-		}
-		var file referencefile.File
-		data, err := referencefile.Read(directory, firm)
-		if err == nil {
-			file, err = referencefile.Decode(data, firm)
-		}
-		if err != nil {
-			logger.Warn("cannot check the references of a firm; put its reference file beside the genesis file and restart", "firm", firm.Name, "error", err)
-			continue
-		}
-		files[id] = &file
-	}
-	return files
 }
 
 // Local is what one node knows about references. It is safe for concurrent use.
@@ -102,12 +70,12 @@ func (l Local) FindUses(ctx context.Context, firm types.FirmID, queries []types.
 		l.Index = nil
 		positions, covered, _ = l.FindPositions(ctx, firm, queries) // Only the index can fail.
 	}
-	file, hasPredecessor := l.PredecessorFiles[firm]
+	file, isFileMissing := l.PredecessorFiles.GetFile(firm)
 	uses = make([]Use, len(queries))
 	for index, query := range queries {
 		if uses[index].IsOnPredecessor = file != nil && file.CheckUnused(query) != nil; !uses[index].IsOnPredecessor {
 			uses[index].Position = positions[index]
 		}
 	}
-	return uses, covered.First == 1 && covered.Last >= height && (file != nil || !hasPredecessor)
+	return uses, covered.First == 1 && covered.Last >= height && !isFileMissing
 }

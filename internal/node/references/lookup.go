@@ -10,20 +10,21 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
 	// hedgeDelay is the silence after which the next tier of nodes is asked.
 	hedgeDelay = 250 * time.Millisecond
-	// ownFirmTimeout is how long the firm's own nodes have before two other firms decide.
+	// ownFirmTimeout is how long the firm's own nodes have before other firms decide.
 	ownFirmTimeout = time.Second
 	// lookupTimeout bounds one request to all tiers.
 	lookupTimeout = ownFirmTimeout + requestTimeout
 )
 
-// ErrNoAgreement means that neither a node of the firm answered, nor the nodes of two other firms alike.
-var ErrNoAgreement = errors.New("no node of that firm answered, and no two other firms that index it agreed")
+// ErrNoAgreement means that neither a node of the firm answered, nor the nodes of enough other firms alike.
+var ErrNoAgreement = errors.New("no node of that firm answered, and no two or more other firms with over a third of the power agreed")
 
 // lookup is one open request. The mutex of the service guards unansweredPeers.
 type lookup struct {
@@ -40,7 +41,7 @@ type response struct {
 }
 
 // FetchUses returns the use up to height, or on a predecessor, for each of firm's queries. It accepts the answer
-// of one of the firm's own validators, or equal answers of two other firms, and never that of one other firm.
+// of one of the firm's own validators, or equal answers of other firms that meet the types.WitnessRule.
 func (s *Service) FetchUses(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery, height types.Height) ([]Use, error) {
 	var uses []Use
 	for chunk := range slices.Chunk(queries, maxRequestQueries) {
@@ -54,8 +55,12 @@ func (s *Service) FetchUses(ctx context.Context, firm types.FirmID, queries []ty
 }
 
 func (s *Service) fetchAgreedAnswer(ctx context.Context, sent *request) ([]Use, error) {
-	count := tally{request: sent, ownFirm: s.config.Local.State.GetFirms()[sent.firm].Name, firmByAnswer: map[string]string{}}
-	tiers := s.listTiers(sent.firm, count.ownFirm)
+	directory, view := s.config.Local.State.GetDirectory()
+	count := tally{
+		request: sent, ownFirm: directory.Firms[sent.firm].Name, firmsByAnswer: map[string][]string{},
+		rule: types.NewWitnessRule(view.Validators, directory.ListConvictedFirms()),
+	}
+	tiers := s.listTiers(&count, directory, view.Validators)
 	id, open := s.openLookup(len(slices.Concat(tiers...)))
 	defer s.closeLookup(id)
 	payload := sent.appendTo(encodeHeader(requestKind, id))
@@ -88,42 +93,34 @@ func (s *Service) fetchAgreedAnswer(ctx context.Context, sent *request) ([]Use, 
 	return count.uses, nil
 }
 
-// listTiers returns the connected validators to ask, in nonempty tiers: one of the firm's own; its others, and
-// those that are assigned its index; the other nodes of those firms, which may have kept an earlier assignment.
-// If too few of these firms run a validator, as on a successor chain, all other validators come last.
-func (s *Service) listTiers(firm types.FirmID, firmName string) [][]*types.Validator {
-	state := s.config.Local.State
-	validators, firms := state.GetView().Validators, state.GetFirms()
-	indexingFirms := map[string]types.FirmID{}
-	for _, id := range types.GetIndexingFirms(firm, s.config.GenesisFirmCount) {
-		indexingFirms[firms[id].Name] = id
+// listTiers returns the connected validators to ask, in nonempty tiers: one of the firm's own; its others, and the
+// assigned nodes of enough random firms to decide; the remaining assigned nodes; and the other nodes, which may have
+// kept an earlier assignment.
+func (s *Service) listTiers(count *tally, directory *ledger.Directory, validators *types.ValidatorSet) [][]*types.Validator {
+	firmIDs := map[string]types.FirmID{}
+	for index := range directory.Firms {
+		firmIDs[directory.Firms[index].Name] = directory.Firms[index].ID
 	}
-	var own, assigned, unassigned, others []*types.Validator
-	runsValidator := map[string]bool{}
-	for index := range validators.GetValidators() {
-		validator := &validators.GetValidators()[index]
-		id, isIndexing := indexingFirms[validator.Firm]
-		if isIndexing {
-			runsValidator[validator.Firm] = true
-		}
-		switch {
+	var own, witnesses, assigned, unassigned []*types.Validator
+	var witnessFirms []string
+	hasEnoughWitnesses := false
+	for _, index := range rand.Perm(validators.GetCount()) {
+		switch validator := validators.GetValidator(index); {
 		case !s.config.Network.IsConnected(validator.NodeKey):
-		case validator.Firm == firmName:
+		case validator.Firm == count.ownFirm:
 			own = append(own, validator)
-		case !isIndexing:
-			others = append(others, validator)
-		case validators.GetIndexNode(validator, id).IsAssigned(firm, s.config.GenesisFirmCount):
+		case count.rule.GetFirmPower(validator.Firm) == 0:
+		case !validators.GetIndexNode(validator, firmIDs[validator.Firm]).IsAssigned(count.request.firm):
+			unassigned = append(unassigned, validator)
+		case hasEnoughWitnesses:
 			assigned = append(assigned, validator)
 		default:
-			unassigned = append(unassigned, validator)
+			witnesses, witnessFirms = append(witnesses, validator), append(witnessFirms, validator.Firm)
+			hasEnoughWitnesses = count.rule.IsMetBy(witnessFirms, 0)
 		}
 	}
-	if runsValidator[firmName] || len(runsValidator) >= 2 {
-		others = nil
-	}
-	rand.Shuffle(len(own), func(left, right int) { own[left], own[right] = own[right], own[left] })
 	firstCount := min(len(own), 1)
-	tiers := [][]*types.Validator{own[:firstCount], append(assigned, own[firstCount:]...), unassigned, others}
+	tiers := [][]*types.Validator{own[:firstCount], append(witnesses, own[firstCount:]...), assigned, unassigned}
 	return slices.DeleteFunc(tiers, func(tier []*types.Validator) bool { return len(tier) == 0 })
 }
 
@@ -152,12 +149,13 @@ func (s *Service) sendRequest(open *lookup, validator *types.Validator, payload 
 type tally struct {
 	request *request
 	ownFirm string
+	rule    *types.WitnessRule
 	// openCount requests have no response, and ownOpenCount of these went to ownFirm.
 	openCount, ownOpenCount int
 	isOwnFirmLate           bool
-	// firmByAnswer has the first other firm that gave each encoded answer.
-	firmByAnswer map[string]string
-	// uses is the answer of ownFirm if isOwnAnswer is set, and otherwise one on which two firms agree, or nil.
+	// firmsByAnswer has the other firms that gave each encoded answer.
+	firmsByAnswer map[string][]string
+	// uses is the answer of ownFirm if isOwnAnswer is set, and otherwise one whose firms meet the rule, or nil.
 	uses        []Use
 	isOwnAnswer bool
 }
@@ -173,14 +171,15 @@ func (t *tally) addResponse(received response) {
 		t.ownOpenCount--
 	}
 	uses, err := codec.Decode(received.body, t.request.readAnswer)
-	switch firstFirm, isRepeated := t.firmByAnswer[string(received.body)]; {
+	switch answer := string(received.body); {
 	case !received.isAnswer || err != nil:
 	case received.firm == t.ownFirm:
 		t.uses, t.isOwnAnswer = uses, true
-	case !isRepeated:
-		t.firmByAnswer[string(received.body)] = received.firm
-	case firstFirm != received.firm && t.uses == nil:
-		t.uses = uses
+	default:
+		t.firmsByAnswer[answer] = append(t.firmsByAnswer[answer], received.firm)
+		if t.uses == nil && t.rule.IsMetBy(t.firmsByAnswer[answer], 0) {
+			t.uses = uses
+		}
 	}
 }
 
@@ -189,5 +188,5 @@ func (t *tally) isDecided() bool {
 }
 
 func (t *tally) newError() error {
-	return fmt.Errorf("%w (%d different answers, %d silent nodes)", ErrNoAgreement, len(t.firmByAnswer), t.openCount)
+	return fmt.Errorf("%w (%d different answers, %d silent nodes)", ErrNoAgreement, len(t.firmsByAnswer), t.openCount)
 }

@@ -15,7 +15,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-const testFirmCount = 12
+// Among testFirmCount firms of equal power, two hold exactly a third.
+const testFirmCount = 6
 
 var (
 	testQueries = []types.ReferenceQuery{{Reference: "a"}}
@@ -52,7 +53,7 @@ func newScriptedNetwork(validatorCount int, scripts map[types.FirmID]script) *sc
 			network.scripts[validator.NodeKey] = firmScript
 		}
 	}
-	network.service = NewService(Config{Local: Local{State: fixture.NewState()}, Network: network, GenesisFirmCount: testFirmCount})
+	network.service = NewService(Config{Local: Local{State: fixture.NewState()}, Network: network})
 	return network
 }
 
@@ -76,9 +77,7 @@ func (n *scriptedNetwork) Send(peer transport.PeerID, _ transport.Channel, paylo
 	})
 }
 
-func TestOnlyTheOwnFirmOrTwoOthersDecide(t *testing.T) {
-	firms := types.GetIndexingFirms(0, testFirmCount)
-	own, first, second, third := firms[0], firms[1], firms[2], firms[3]
+func TestOnlyTheOwnFirmOrOthersWithOverAThirdOfThePowerDecide(t *testing.T) {
 	slowlyUsed, beyondHeight := answersUsed, script{kind: answerKind, use: Use{Position: types.Position{Height: 11}}}
 	slowlyUsed.delay = ownFirmTimeout / 2
 	onPredecessor := script{kind: answerKind, use: Use{IsOnPredecessor: true}}
@@ -87,23 +86,22 @@ func TestOnlyTheOwnFirmOrTwoOthersDecide(t *testing.T) {
 		// expected is nil if there must be no answer.
 		expected *Use
 	}{
-		"own firm alone":                 {map[types.FirmID]script{own: answersUsed}, &testUse},
-		"slow own firm against two":      {map[types.FirmID]script{own: slowlyUsed, first: answersUnused, second: answersUnused}, &testUse},
-		"silent own firm":                {map[types.FirmID]script{own: isSilent, first: answersUnused, second: answersUnused}, &Use{}},
-		"own firm rebuilds its index":    {map[types.FirmID]script{own: declines, first: answersUsed, second: answersUsed}, &testUse},
-		"fast firm hides a use":          {map[types.FirmID]script{first: answersUnused, second: answersUsed, third: answersUsed}, &testUse},
-		"one firm invents a use":         {map[types.FirmID]script{first: onPredecessor, second: answersUnused, third: answersUnused}, &Use{}},
-		"one firm is silent":             {map[types.FirmID]script{first: isSilent, second: onPredecessor, third: onPredecessor}, &onPredecessor.use},
-		"two nodes of one other firm":    {map[types.FirmID]script{first: answersUnused}, nil},
-		"one other firm after a timeout": {map[types.FirmID]script{own: isSilent, first: answersUnused, second: isSilent}, nil},
-		"declines are no answers":        {map[types.FirmID]script{own: declines, first: answersUnused, second: declines}, nil},
-		"two firms disagree":             {map[types.FirmID]script{first: answersUnused, second: answersUsed}, nil},
-		"invalid answers":                {map[types.FirmID]script{own: beyondHeight, first: beyondHeight, second: beyondHeight}, nil},
-		"firms without the assignment":   {map[types.FirmID]script{1: answersUnused, 3: answersUnused}, nil},
+		"own firm alone":                  {map[types.FirmID]script{0: answersUsed}, &testUse},
+		"slow own firm against three":     {map[types.FirmID]script{0: slowlyUsed, 1: answersUnused, 2: answersUnused, 3: answersUnused}, &testUse},
+		"silent own firm":                 {map[types.FirmID]script{0: isSilent, 1: answersUnused, 2: answersUnused, 3: answersUnused}, &Use{}},
+		"own firm rebuilds its index":     {map[types.FirmID]script{0: declines, 1: answersUsed, 2: answersUsed, 3: answersUsed}, &testUse},
+		"two fast firms hide a use":       {map[types.FirmID]script{1: answersUnused, 2: answersUnused, 3: answersUsed, 4: answersUsed, 5: answersUsed}, &testUse},
+		"two firms invent a use":          {map[types.FirmID]script{1: onPredecessor, 2: onPredecessor, 3: answersUnused, 4: answersUnused, 5: answersUnused}, &Use{}},
+		"two firms are silent":            {map[types.FirmID]script{1: isSilent, 2: isSilent, 3: onPredecessor, 4: onPredecessor, 5: onPredecessor}, &onPredecessor.use},
+		"four nodes of two other firms":   {map[types.FirmID]script{1: answersUnused, 2: answersUnused}, nil},
+		"two other firms after a timeout": {map[types.FirmID]script{0: isSilent, 1: answersUnused, 2: answersUnused, 3: isSilent}, nil},
+		"declines are no answers":         {map[types.FirmID]script{0: declines, 1: answersUnused, 2: answersUnused, 3: declines}, nil},
+		"three firms disagree":            {map[types.FirmID]script{1: answersUnused, 2: answersUnused, 3: answersUsed}, nil},
+		"invalid answers":                 {map[types.FirmID]script{0: beyondHeight, 1: beyondHeight, 2: beyondHeight, 3: beyondHeight}, nil},
 	} {
 		network := newScriptedNetwork(2*testFirmCount, testCase.scripts)
 		synctest.Test(t, func(t *testing.T) {
-			uses, err := network.service.FetchUses(t.Context(), own, testQueries, 10)
+			uses, err := network.service.FetchUses(t.Context(), 0, testQueries, 10)
 			if testCase.expected == nil && !errors.Is(err, ErrNoAgreement) {
 				t.Errorf("%s: uses = %v with error %v, expected ErrNoAgreement", name, uses, err)
 			} else if testCase.expected != nil && !slices.Equal(uses, []Use{*testCase.expected}) {
@@ -114,7 +112,7 @@ func TestOnlyTheOwnFirmOrTwoOthersDecide(t *testing.T) {
 }
 
 func TestHealthyOwnFirmGetsOneRequestForEachChunk(t *testing.T) {
-	network := newScriptedNetwork(2*testFirmCount, map[types.FirmID]script{0: answersUsed, 4: answersUsed, 8: answersUsed})
+	network := newScriptedNetwork(2*testFirmCount, map[types.FirmID]script{0: answersUsed, 2: answersUsed, 4: answersUsed})
 	queries := make([]types.ReferenceQuery, maxRequestQueries+1)
 	for index := range queries {
 		queries[index].Reference = fmt.Sprint(index)
@@ -127,7 +125,7 @@ func TestHealthyOwnFirmGetsOneRequestForEachChunk(t *testing.T) {
 	})
 }
 
-func TestAnyTwoFirmsDecideIfTheIndexingFirmsRunNoValidators(t *testing.T) {
+func TestOtherFirmsDecideForAFirmWithoutAValidator(t *testing.T) {
 	network := newScriptedNetwork(2, map[types.FirmID]script{0: answersUsed, 1: answersUsed})
 	synctest.Test(t, func(t *testing.T) {
 		if uses, err := network.service.FetchUses(t.Context(), 2, testQueries, 10); !slices.Equal(uses, []Use{testUse}) {

@@ -53,7 +53,8 @@ func startServer(t *testing.T) (*Service, responseChannel) {
 		os.WriteFile(filepath.Join(directory, "firm02.references"), file[:1], 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	files, responses := LoadPredecessorFiles(fixture.Genesis, directory, referenceIndex.IndexesFirm, slog.New(slog.DiscardHandler)), make(responseChannel, 64)
+	files, responses := NewPredecessorFiles(fixture.Genesis), make(responseChannel, 64)
+	files.LoadFiles(fixture.Genesis, directory, referenceIndex.IndexesFirm, slog.New(slog.DiscardHandler))
 	service := NewService(Config{
 		Local: Local{State: state, Index: referenceIndex, PredecessorFiles: files}, Network: responses,
 		WaitForHeight: func(ctx context.Context, height types.Height) error {

@@ -17,8 +17,6 @@ import (
 type Config struct {
 	Local   Local
 	Network transport.Network
-	// GenesisFirmCount decides which firms keep each index.
-	GenesisFirmCount int
 	// WaitForHeight is history.History.WaitForHeight.
 	WaitForHeight func(context.Context, types.Height) error
 }

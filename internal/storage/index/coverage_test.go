@@ -11,12 +11,19 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// reopenWithoutHistory gives the index an empty store, so that it cannot backfill, and returns the full one.
+// newStoreWithoutHistory returns a store that has the commits without their blocks, so that an index cannot backfill.
+func (f *fixture) newStoreWithoutHistory() *store.Store {
+	log := chaintest.Must(store.Open(crashfs.New(), "data", store.Options{}))
+	for height := range f.GetHeight() {
+		requireNoError(f.t, log.ResetTip(*chaintest.Must(f.config.Store.ReadCommit(height + 1))))
+	}
+	return log
+}
+
+// reopenWithoutHistory gives the index such a store, and returns the full one.
 func (f *fixture) reopenWithoutHistory(scope Scope) (fullStore *store.Store) {
 	fullStore = f.config.Store
-	f.reopenIndex(func() {
-		f.config.Scope, f.config.Store = scope, chaintest.Must(store.Open(crashfs.New(), "data", store.Options{}))
-	})
+	f.reopenIndex(func() { f.config.Scope, f.config.Store = scope, f.newStoreWithoutHistory() })
 	return fullStore
 }
 
@@ -46,16 +53,19 @@ func TestAddedFirmIsBackfilledWhileTheOthersKeepTheirCoverage(t *testing.T) {
 	f.commitHeights(5)
 	f.requireComplete()
 
-	// Firm 1 has missed heights 11 to 15.
+	// Firm 1 has missed heights 11 to 15, and keeps the earlier ones.
 	f.reopenWithoutHistory(Scope{AllFirms: true})
-	f.requireLastHeights(map[types.FirmID]types.Height{0: 15, 1: 0, 2: 15, 3: 15})
+	f.requireLastHeights(map[types.FirmID]types.Height{0: 15, 1: 10, 2: 15, 3: 15})
 	f.reopenIndex(func() { f.config.Store = fullStore })
 	f.requireComplete()
 }
 
 func TestDatabaseKeepsTheFirmsThatAreNowAssignedToAnotherNode(t *testing.T) {
-	// Among four firms, the third node of firm 2 is assigned the indexes of 2 and 3.
-	scope := Scope{Node: &types.IndexNode{Firm: 2, Rank: 2, NodeCount: 3}}
+	// This node of firm 2 is assigned the indexes of 2 and 3.
+	scope := Scope{Node: &types.IndexNode{Firm: 2, SiblingNames: []string{"sibling"}}, KeepsStoredFirms: true}
+	for scope.Node.IsAssigned(0) || scope.Node.IsAssigned(1) || !scope.Node.IsAssigned(3) {
+		scope.Node.Name += "x"
+	}
 	f := newFixture(t, scope)
 	if f.index.IndexesFirm(0) || f.index.IndexesFirm(1) {
 		t.Fatal("a new database has a firm that is assigned to another node")

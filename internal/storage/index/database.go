@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
@@ -13,21 +12,22 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 )
 
 // formatVersion must rise with every change of keys or values; an index of another version is rebuilt.
 const formatVersion = 4
 
+// databaseFormat avoids the columnar blocks of later formats, which cost half as much CPU again to compact.
+const databaseFormat = pebble.FormatVirtualSSTables
+
 // The first byte of a key names its table.
 const (
-	// coverageTable has one key, whose value is the identity of the index and its indexed heights.
+	// coverageTable has one key, whose value is the identity of the index, its last block and its indexed heights.
 	coverageTable = 'c'
-	// scopeTable has one key, whose value is the firms and the earlier firms of the coverage.
+	// scopeTable has one key, whose value is the firms of the scope and those of each group of the coverage.
 	scopeTable = 's'
 	// referenceTable maps firm || folded reference to a list of uses.
 	referenceTable = 'r'
@@ -54,12 +54,6 @@ const (
 	writeStallDelay  = 10 * time.Millisecond
 )
 
-// The attempts to open the database span 1.5 s.
-const (
-	minOpenRetryDelay = 100 * time.Millisecond
-	maxOpenRetryDelay = 800 * time.Millisecond
-)
-
 // getMaxOpenFiles bounds the open tables, and separately the open filter files, to an eighth of the process's limit.
 func getMaxOpenFiles() int {
 	var limit syscall.Rlimit
@@ -76,8 +70,7 @@ func (x *Index) newDatabaseOptions(monitor *databaseMonitor, filters *filterFile
 	}
 	options := &pebble.Options{
 		DisableWAL: true, Merger: tableMerger, Logger: monitor, MaxOpenFiles: getMaxOpenFiles(), FS: filters.fileSystem,
-		// The columnar blocks of later formats cost half as much CPU again to compact.
-		FormatMajorVersion: pebble.FormatVirtualSSTables,
+		FormatMajorVersion: databaseFormat,
 		// Pebble subtracts its memtables from the cache: one mutable, one flushing and one that iterators hold.
 		CacheSize: x.config.CacheBytes + 3*memtableSize, MemTableSize: uint64(memtableSize),
 		L0CompactionThreshold: l0CompactionThreshold, LBaseMaxBytes: 256 << 20,
@@ -91,7 +84,8 @@ func (x *Index) newDatabaseOptions(monitor *databaseMonitor, filters *filterFile
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				monitor.Errorf("%s", info)
-				x.isCorrupt.Store(true)
+				monitor.isDamaged.Store(true)
+				monitor.fail(info.Details)
 			},
 			BackgroundError: func(err error) {
 				monitor.fail(err)
@@ -110,39 +104,6 @@ func (x *Index) newDatabaseOptions(monitor *databaseMonitor, filters *filterFile
 	}
 	options.EnsureDefaults()
 	return options
-}
-
-func (x *Index) lockAndOpenDatabase() (err error) {
-	if err := (vfs.OS{}).CreateDirectory(x.config.Directory); err != nil {
-		return err
-	}
-	if x.lock, err = (vfs.OS{}).Lock(filepath.Join(x.config.Directory, "LOCK")); err != nil {
-		return err
-	}
-	if err := x.openOrRecreateDatabase(); err != nil {
-		return errors.Join(err, x.lock.Close())
-	}
-	return nil
-}
-
-// openOrRecreateDatabase discards a database only if its files are at fault: it fails to open in every attempt, for
-// another cause than a lack of resources or rights, while the directory accepts a new file.
-func (x *Index) openOrRecreateDatabase() error {
-	for retryDelay := minOpenRetryDelay; ; retryDelay *= 2 {
-		err := x.openDatabase()
-		switch {
-		case err == nil || isResourceExhausted(err) || errors.Is(err, fs.ErrPermission):
-			return err
-		case errors.Is(err, errOtherIdentity):
-			return x.recreateDatabase(err)
-		case retryDelay <= maxOpenRetryDelay:
-			x.config.sleep(retryDelay)
-		case x.probeDiskSpace() != nil:
-			return err
-		default:
-			return x.recreateDatabase(err)
-		}
-	}
 }
 
 // getDatabasePath names the format version, so that a new one is built beside the database of the previous release.
@@ -172,57 +133,27 @@ func (x *Index) removeEmptyLogs() (err error) {
 }
 
 func (x *Index) openDatabase() error {
+	monitor := newDatabaseMonitor(x.config.Logger)
+	x.monitor = monitor // Lookups do not read it while the database is closed.
 	if err := x.removeEmptyLogs(); err != nil {
 		return err
 	}
-	monitor := newDatabaseMonitor(x.config.Logger)
-	fileSystem := errorfs.Wrap(directorySyncGuard{FS: x.fileSystem, monitor: monitor}, errorfs.InjectorFunc(monitor.checkOperation))
-	filters := newFilterFiles(x.getDatabasePath(), fileSystem, monitor)
+	guardedFileSystem := readGuard{FS: directorySyncGuard{FS: x.fileSystem, monitor: monitor}, monitor: monitor}
+	filters := newFilterFiles(x.getDatabasePath(), errorfs.Wrap(guardedFileSystem, errorfs.InjectorFunc(monitor.checkOperation)), monitor)
 	options := x.newDatabaseOptions(monitor, filters)
 	database, err := pebble.Open(x.getDatabasePath(), options)
 	if err != nil {
-		return err
+		return errors.Join(err, monitor.getFailure())
 	}
 	current, err := x.loadCoverage(database)
-	if err != nil {
+	if err = errors.Join(err, monitor.getFailure()); err != nil {
 		return errors.Join(err, database.Close())
 	}
 	x.databaseMutex.Lock()
 	defer x.databaseMutex.Unlock()
-	x.database, x.options, x.monitor, x.closeFilterFiles = database, options, monitor, filters.startCleaner()
+	x.database, x.options, x.closeFilterFiles = database, options, filters.startCleaner()
 	x.setCoverage(current)
 	return nil
-}
-
-// repairDatabase replaces a database that is damaged, has failed or is closed.
-func (x *Index) repairDatabase() (isReplaced bool, err error) {
-	switch {
-	case x.isCorrupt.Load():
-		return true, x.recreateDatabase(errors.New("the database is damaged"))
-	case x.database == nil:
-		if err := x.probeDiskSpace(); isResourceExhausted(err) {
-			return false, err
-		}
-		return true, x.openOrRecreateDatabase()
-	case x.monitor.getFailure() != nil:
-		_ = x.closeDatabase() // Its unflushed heights are indexed again.
-		return false, x.monitor.getFailure()
-	default:
-		return false, nil
-	}
-}
-
-// probeDiskSpace writes and deletes a small file. A pebble.Open that fails on a write leaks a goroutine
-// with a ticker, so it must not be retried at every commit while the disk is full.
-func (x *Index) probeDiskSpace() error {
-	const probeBytes = 64 << 10
-	path := filepath.Join(x.config.Directory, "probe")
-	file, err := x.fileSystem.Create(path, pebblevfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(make([]byte, probeBytes))
-	return errors.Join(err, file.Close(), x.fileSystem.Remove(path))
 }
 
 // waitForWriteCapacity waits until flushes and compactions have caught up, or returns why they will not.
@@ -236,16 +167,6 @@ func (x *Index) waitForWriteCapacity(ctx context.Context) error {
 			return err
 		}
 	}
-}
-
-func (x *Index) recreateDatabase(cause error) error {
-	x.config.Logger.Warn("rebuilding the index", "directory", x.config.Directory, "cause", cause)
-	_ = x.closeDatabase() // Its content is discarded.
-	if err := os.RemoveAll(x.getDatabasePath()); err != nil {
-		return err
-	}
-	x.isCorrupt.Store(false)
-	return x.openDatabase()
 }
 
 // flushAndCloseDatabase only logs a failure of the database, because that loses no more than progress.

@@ -33,13 +33,15 @@ type AccountEntry struct {
 // IndexesEntries reports whether the index holds the entries of the accounts of its firms.
 func (x *Index) IndexesEntries() bool { return x.config.FindAccount != nil }
 
-// addEntries writes, for each account that a block changed, its entries and their sum.
-func (x *Index) addEntries(batch *pebble.Batch, header *types.Header, outcomes iter.Seq2[int, *types.Outcome]) error {
+// addEntries writes, for each account that a block changed, its entries and their sum, unless previous has them.
+func (x *Index) addEntries(batch *pebble.Batch, header *types.Header, outcomes iter.Seq2[int, *types.Outcome], previous *coverage) error {
+	height := header.Context.Height
+	lacksFirm, isVisited := previous.selectFirmsWithout(height), previous.visitedHeights.Contains(height)
 	var entries []AccountEntry
 	for index, outcome := range outcomes {
 		for entry := range outcome.GetEntries() {
 			// The state can be behind the store, and then does not know the owner of a new account.
-			if account, isKnown := x.config.FindAccount(entry.Account); !isKnown || x.firms.contains(account.Firm) {
+			if account, isKnown := x.config.FindAccount(entry.Account); !isKnown || lacksFirm(account.Firm) {
 				entries = append(entries, AccountEntry{Entry: entry, Position: types.Position{Index: uint32(index)}})
 			}
 		}
@@ -51,7 +53,6 @@ func (x *Index) addEntries(batch *pebble.Batch, header *types.Header, outcomes i
 	slices.SortFunc(order, func(left, right int) int {
 		return cmp.Or(cmp.Compare(entries[left].Account, entries[right].Account), cmp.Compare(left, right))
 	})
-	height := header.Context.Height
 	var key, value []byte
 	for len(order) > 0 {
 		account, change := entries[order[0]].Account, int64(0)
@@ -62,6 +63,14 @@ func (x *Index) addEntries(batch *pebble.Batch, header *types.Header, outcomes i
 		}
 		binary.BigEndian.PutUint64(value, uint64(change))
 		key = appendAccountKey(key[:0], entryTable, account, height)
+		// An earlier visit has written the accounts whose owner it did not know, and no change may be summed twice.
+		if isVisited {
+			if stored, err := readValue(x.database, key...); err != nil {
+				return err
+			} else if stored != nil {
+				continue
+			}
+		}
 		if err := batch.Set(key, value, nil); err != nil {
 			return err
 		}

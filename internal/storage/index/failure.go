@@ -23,6 +23,10 @@ type databaseMonitor struct {
 	fail    context.CancelCauseFunc
 	// isClosing fails the writes of tables, because Pebble's Close waits for compactions, which can exceed closeTimeout.
 	isClosing atomic.Bool
+	// isDamaged is set once a checksum or the format proves that a file is damaged.
+	isDamaged atomic.Bool
+	// failedRead is the first read that returned an I/O error, or nil.
+	failedRead atomic.Pointer[failedRead]
 }
 
 func newDatabaseMonitor(logger *slog.Logger) *databaseMonitor {
@@ -31,6 +35,14 @@ func newDatabaseMonitor(logger *slog.Logger) *databaseMonitor {
 }
 
 func (m *databaseMonitor) getFailure() error { return context.Cause(m.failure) }
+
+// recordRead fails the database if err, the result of read, is an I/O error.
+func (m *databaseMonitor) recordRead(read failedRead, err error) {
+	if isIOError(err) && !isResourceExhausted(err) {
+		m.failedRead.CompareAndSwap(nil, &read)
+		m.fail(err)
+	}
+}
 
 // checkOperation lets syncs pass: they change no content, and Pebble panics if that of a directory returns an error.
 func (m *databaseMonitor) checkOperation(operation errorfs.Op) error {
@@ -57,6 +69,12 @@ func (m *databaseMonitor) Errorf(format string, arguments ...any) {
 // state in memory undefined, which is harmless once nothing reads or writes through it.
 func (m *databaseMonitor) Fatalf(format string, arguments ...any) {
 	m.fail(fmt.Errorf(format, arguments...))
+}
+
+// isIOError reports whether a system call has failed for another cause than a missing file.
+func isIOError(err error) bool {
+	errno, isErrno := errors.AsType[syscall.Errno](err)
+	return isErrno && errno != syscall.ENOENT
 }
 
 // isResourceExhausted reports whether err is a lack of space, file descriptors or memory, which says nothing about the files.

@@ -59,12 +59,8 @@ func TestFullDiskStopsOnlyTheIndexUntilSpaceReturns(t *testing.T) {
 					f.requireComplete()
 					return
 				}
+				f.reopenIndex(func() {})
 				requireNoError(t, f.index.Close())
-				if x, err := Open(f.config); err == nil {
-					requireNoError(t, x.Close())
-				} else if !errors.Is(err, syscall.ENOSPC) {
-					t.Fatalf("Open returned %v, expected ENOSPC", err)
-				}
 				disk.isFull.Store(false)
 				fullStore := f.reopenWithoutHistory(f.config.Scope)
 				if coverage := f.index.GetCoverage(); coverage.First != 1 || coverage.Last < 5 {
@@ -90,8 +86,10 @@ func TestLackOfFileDescriptorsDoesNotDiscardTheIndex(t *testing.T) {
 		}
 		return nil
 	}))
-	if _, err := Open(exhausted); !errors.Is(err, syscall.EMFILE) {
-		t.Fatalf("Open returned %v, expected EMFILE", err)
+	exhausted.retryInterval, exhausted.unreadableTimeout = time.Millisecond, time.Nanosecond
+	f.index = chaintest.Must(Open(exhausted))
+	if err := f.index.GetFailure(); !errors.Is(err, syscall.EMFILE) {
+		t.Fatalf("GetFailure returned %v, expected EMFILE", err)
 	}
 	f.reopenIndex(func() {})
 	f.requireLastHeights(map[types.FirmID]types.Height{0: 5})
@@ -176,7 +174,7 @@ func TestRetriesOnAFullDiskLeakNoGoroutines(t *testing.T) {
 	disk.isFull.Store(true)
 	goroutineCount := runtime.NumGoroutine()
 	for range retryCount {
-		if _, err := f.index.repairDatabase(); !errors.Is(err, syscall.ENOSPC) {
+		if err := f.index.repairDatabase(); !errors.Is(err, syscall.ENOSPC) {
 			t.Fatalf("repairDatabase returned %v, expected ENOSPC", err)
 		}
 	}
@@ -193,7 +191,7 @@ func TestOneFailedOperationDuringOpenDoesNotDiscardTheIndex(t *testing.T) {
 	for failingIndex, hasFailed := int64(1), true; hasFailed; failingIndex++ {
 		var operationCount atomic.Int64
 		f.reopenIndex(func() {
-			f.config.sleep = func(time.Duration) {}
+			f.config.retryInterval = time.Millisecond
 			f.config.fileSystem = errorfs.Wrap(pebblevfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 				if operation.Kind != errorfs.OpFileClose && operationCount.Add(1) == failingIndex {
 					return syscall.EIO
@@ -209,6 +207,7 @@ func TestOneFailedOperationDuringOpenDoesNotDiscardTheIndex(t *testing.T) {
 func TestFailedDirectorySyncStopsOnlyTheIndex(t *testing.T) {
 	f := newFixture(t, Scope{AllFirms: true})
 	var remainingFailureCount atomic.Int64
+	f.config.retryInterval = time.Millisecond
 	f.reopenIndex(func() {
 		f.config.fileSystem = errorfs.Wrap(pebblevfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileSync && strings.HasPrefix(filepath.Base(operation.Path), "pebble-") && remainingFailureCount.Add(-1) >= 0 {
@@ -223,8 +222,8 @@ func TestFailedDirectorySyncStopsOnlyTheIndex(t *testing.T) {
 		f.requireComplete()
 		f.reopenIndex(func() {})
 	}
+	f.requireComplete()
 	if remainingFailureCount.Load() >= 0 {
 		t.Error("not every sync has failed")
 	}
-	f.requireComplete()
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -25,7 +26,8 @@ import (
 const (
 	// commitQueueLength bounds the blocks that wait in memory. Others are read back from the store.
 	commitQueueLength = 4
-	// closeTimeout bounds the wait for a disk that does not respond.
+	// openTimeout and closeTimeout bound the wait for a disk that does not respond.
+	openTimeout  = 10 * time.Second
 	closeTimeout = 10 * time.Second
 )
 
@@ -42,10 +44,10 @@ type Config struct {
 	Directory string
 	Store     *store.Store
 	Genesis   *types.Genesis
-	// Scope selects the firms. An added firm is backfilled while the others stay available.
+	// Scope selects the firms until SetScope. An added firm is backfilled while the others stay available.
 	Scope Scope
 	// FindAccount, if set, adds the entries of the accounts of the selected firms, which statements need.
-	// It is chain.State.GetAccount. A change from or to nil rebuilds the index, as then does a change of scope.
+	// It is chain.State.GetAccount. A change from or to nil rebuilds the index.
 	FindAccount func(types.AccountID) (types.Account, bool)
 	// CacheBytes bounds the block cache, which is allocated as it is used. The default is DefaultCacheBytes.
 	CacheBytes int64
@@ -53,25 +55,32 @@ type Config struct {
 	Logger *slog.Logger
 	// fileSystem, if set, replaces that of the operating system in tests.
 	fileSystem pebblevfs.FS
-	// sleep, if set, replaces time.Sleep between attempts to open the database in tests.
-	sleep func(time.Duration)
+	// retryInterval and unreadableTimeout, if set, replace idleInterval and defaultUnreadableTimeout in tests.
+	retryInterval, unreadableTimeout time.Duration
 }
 
 // Index is an open index. It is safe for concurrent use.
 type Index struct {
-	config Config
-	// firms does not change after Open.
-	firms      *firmSet
-	lock       io.Closer
-	fileSystem pebblevfs.FS
-	commits    chan *chain.Result
+	config   Config
+	identity []byte
+	// firms are those of appliedScope, which the worker updates from requestedScope.
+	firms          atomic.Pointer[firmSet]
+	requestedScope atomic.Pointer[Scope]
+	fileSystem     pebblevfs.FS
+	commits        chan *chain.Result
 
 	stopWorker context.CancelFunc
 	workerDone chan struct{}
 	closeError error
-	isCorrupt  atomic.Bool
-	buffer     referenceBuffer
-	// unflushedHeightCount belongs to the worker.
+	// failure is the cause for which the database is closed.
+	failure atomic.Pointer[error]
+	buffer  referenceBuffer
+
+	// These fields belong to the worker.
+	lock                 io.Closer
+	appliedScope         *Scope
+	lastBlock            indexedBlock
+	unreadableSince      time.Time
 	unflushedHeightCount int
 
 	// databaseMutex is held for reading during a lookup, and for writing to replace the database.
@@ -87,30 +96,42 @@ type Index struct {
 	coverageChanged chan struct{}
 }
 
-// Open opens or creates the index and starts to add the heights of the store that it lacks.
+// Open opens or creates the index and starts to add the heights of the store that it lacks. It fails only if
+// another process has the directory. After any other error the index is unavailable, and is opened in the background.
 func Open(config Config) (*Index, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
-	if config.sleep == nil {
-		config.sleep = time.Sleep
-	}
+	config.retryInterval, config.unreadableTimeout = cmp.Or(config.retryInterval, idleInterval), cmp.Or(config.unreadableTimeout, defaultUnreadableTimeout)
 	x := &Index{
 		fileSystem: cmp.Or(config.fileSystem, pebblevfs.Default),
 		config:     config, lookupSlots: make(chan struct{}, maxConcurrentLookups),
 		commits: make(chan *chain.Result, commitQueueLength), workerDone: make(chan struct{}), coverageChanged: make(chan struct{}),
+		appliedScope: &config.Scope, coverage: new(coverage), monitor: newDatabaseMonitor(config.Logger),
 	}
-	if err := x.lockAndOpenDatabase(); err != nil {
+	x.identity = x.computeIdentity(identityTag, nil)
+	x.requestedScope.Store(x.appliedScope)
+	x.firms.Store(config.Scope.getFirmSet(new(firmSet)))
+	if err := x.lockDirectory(); errors.Is(err, vfs.ErrLocked) {
 		return nil, fmt.Errorf("open index %s: %w", config.Directory, err)
 	}
 	ctx, stopWorker := context.WithCancel(context.Background())
 	x.stopWorker = stopWorker
+	firstAttemptDone := make(chan struct{})
 	go func() {
 		defer close(x.workerDone)
+		_ = x.repairDatabase() // The worker retries, and logs the error.
+		close(firstAttemptDone)
 		x.runWorker(ctx)
-		x.closeError = errors.Join(x.flushAndCloseDatabase(), x.lock.Close())
+		if x.closeError = x.flushAndCloseDatabase(); x.lock != nil {
+			x.closeError = errors.Join(x.closeError, x.lock.Close())
+		}
 	}()
+	select {
+	case <-firstAttemptDone:
+	case <-time.After(openTimeout):
+	}
 	return x, nil
 }
 
@@ -134,7 +155,7 @@ func (x *Index) HandleCommit(result *chain.Result) {
 }
 
 // IndexesFirm reports whether firm is in the index's scope.
-func (x *Index) IndexesFirm(firm types.FirmID) bool { return x.firms.contains(firm) }
+func (x *Index) IndexesFirm(firm types.FirmID) bool { return x.firms.Load().contains(firm) }
 
 // GetCoverage returns the highest run of consecutive heights that are indexed for every firm, or the zero
 // Range. It starts at height 1 unless the index is being rebuilt, or the store or a firm is being backfilled.

@@ -26,7 +26,7 @@ var sentinelKey = []byte{referenceTable, 0xff, 0xff, 0xff}
 func (x *Index) saveProgress() (flushed <-chan struct{}, err error) {
 	x.unflushedHeightCount = 0
 	if err = x.ingestReferences(); err == nil {
-		err = x.database.Set([]byte{coverageTable}, x.getCoverage().encodeHeights(), pebble.NoSync)
+		err = x.database.Set([]byte{coverageTable}, x.encodeHeights(x.getCoverage()), pebble.NoSync)
 	}
 	if err == nil {
 		flushed, err = x.database.AsyncFlush()

@@ -21,8 +21,14 @@ const resolutionTable = 'f'
 // therefore never flushed without them. Writing one again is harmless.
 func (x *Index) addBlock(ctx context.Context, header *types.Header, results *ledger.Results) error {
 	height := header.Context.Height
+	if x.database == nil {
+		return nil
+	}
+	if height > x.lastBlock.height {
+		x.lastBlock = indexedBlock{height: height, time: header.Payload.Time, hash: header.GetHash()}
+	}
 	for index, outcome := range results.GetResolutions() {
-		if x.database == nil || !x.IndexesFirm(outcome.Firm) {
+		if !x.IndexesFirm(outcome.Firm) {
 			continue
 		}
 		position := appendPosition(nil, types.Position{Height: height, Index: uint32(index)})

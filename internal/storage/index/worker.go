@@ -1,10 +1,11 @@
 package index
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +19,8 @@ import (
 const (
 	// idleInterval is the delay before the worker retries after an error or notices a backfilled height.
 	idleInterval = 500 * time.Millisecond
+	// errorLogInterval separates two log lines about failed attempts.
+	errorLogInterval = 5 * time.Second
 	// The flush interval bounds the heights that are indexed again after a crash. Within these limits it is half
 	// of the reference window, so that the state remembers the lost references and checks need not wait.
 	minFlushIntervalHeights = 16
@@ -35,13 +38,13 @@ var readyChannel = func() chan time.Time {
 
 // runWorker indexes new commits first, and otherwise the heights of the store that the index lacks.
 func (x *Index) runWorker(ctx context.Context) {
-	ticker := time.NewTicker(idleInterval)
+	ticker := time.NewTicker(x.config.retryInterval)
 	defer ticker.Stop()
-	logCompletion := sync.OnceFunc(func() { x.config.Logger.Info("the index is complete", "last_height", x.GetCoverage().Last) })
 	removeProtocol1Database := sync.OnceFunc(x.removeProtocol1Database)
-	for isBehind := true; ctx.Err() == nil; {
+	var nextErrorLogTime time.Time
+	for isBehind, isComplete := true, false; ctx.Err() == nil; {
 		catchUp := ticker.C
-		if isBehind && len(x.commits) == 0 {
+		if isBehind && len(x.commits) == 0 && x.database != nil {
 			catchUp = readyChannel
 		}
 		var err error
@@ -56,16 +59,27 @@ func (x *Index) runWorker(ctx context.Context) {
 			}
 			isBehind = true // addNextStoredHeight looks for a gap.
 		case <-catchUp:
-			if isBehind, err = x.addNextStoredHeight(ctx); !isBehind && err == nil && x.GetCoverage().First == 1 {
-				logCompletion()
+			if x.database == nil {
+				isBehind, isComplete, err = true, false, x.repairDatabase()
+			} else if isBehind, err = x.addNextStoredHeight(ctx); !isBehind && err == nil && !isComplete && x.GetCoverage().First == 1 {
+				isComplete = true
+				x.config.Logger.Info("the index is complete", "last_height", x.GetCoverage().Last)
+				x.removeUnreadableDatabases()
 			}
 		}
-		if isReplaced, repairErr := x.repairDatabase(); isReplaced || repairErr != nil {
-			isBehind, err = true, repairErr
+		if isChanged, scopeErr := x.applyScope(); isChanged {
+			isBehind, isComplete, err = true, false, cmp.Or(scopeErr, err)
 		}
-		if err != nil && ctx.Err() == nil {
-			isBehind = false
-			x.config.Logger.Error("indexing failed and will be retried", "error", err)
+		if err = cmp.Or(x.closeFailedDatabase(), err); err == nil || ctx.Err() != nil {
+			continue
+		}
+		if isBehind = false; time.Now().After(nextErrorLogTime) {
+			nextErrorLogTime = time.Now().Add(errorLogInterval)
+			if errors.Is(err, errLogBehind) {
+				x.config.Logger.Info("the index is ahead of the log", "detail", err.Error())
+			} else {
+				x.config.Logger.Error("indexing failed and will be retried", "error", err.Error())
+			}
 		}
 	}
 }
@@ -77,7 +91,7 @@ func (x *Index) findLastGap(heights store.RangeSet) store.Range {
 
 // followsShortGap reports whether indexing height now would split the coverage, as after a crash.
 func (x *Index) followsShortGap(height types.Height) bool {
-	heights := x.getCoverage().earlierHeights
+	heights := x.getCoverage().listScopeHeights()[0]
 	if height == 1 || heights.Contains(height-1) {
 		return false
 	}
@@ -86,12 +100,13 @@ func (x *Index) followsShortGap(height types.Height) bool {
 }
 
 // findNextHeight returns the stored height to index next, or 0. A long gap is filled downwards, so that
-// recent heights come first.
+// recent heights come first. The firms that lack the fewest heights come before the others.
 func (x *Index) findNextHeight() types.Height {
-	current := x.getCoverage()
-	gap := x.findLastGap(current.earlierHeights)
-	if gap == (store.Range{}) && !slices.Equal(current.heights, current.earlierHeights) {
-		gap = x.findLastGap(current.heights)
+	var gap store.Range
+	for _, heights := range x.getCoverage().listScopeHeights() {
+		if gap = x.findLastGap(heights); gap != (store.Range{}) {
+			break
+		}
 	}
 	if gap.Last-gap.First < maxAscendingHeights {
 		return gap.First
@@ -101,7 +116,7 @@ func (x *Index) findNextHeight() types.Height {
 
 func (x *Index) addNextStoredHeight(ctx context.Context) (isAdded bool, err error) {
 	height := x.findNextHeight()
-	if height == 0 || x.database == nil {
+	if height == 0 {
 		return false, nil
 	}
 	committed, err := x.config.Store.GetFullHistory().ReadCommitted(height)
@@ -120,7 +135,7 @@ func (x *Index) selectOutcomes(results *ledger.Results) iter.Seq2[int, *types.Ou
 	if x.IndexesEntries() {
 		return results.GetOutcomes()
 	}
-	return results.GetFirmOutcomes(x.firms.contains)
+	return results.GetFirmOutcomes(x.firms.Load().contains)
 }
 
 // addHeight indexes one height, and saves the progress when that is due.
@@ -132,14 +147,10 @@ func (x *Index) addHeight(ctx context.Context, header *types.Header, outcomes it
 	if err := x.waitForWriteCapacity(ctx); err != nil {
 		return err
 	}
-	lacksFirm := x.firms.contains
-	if previous.earlierHeights.Contains(height) {
-		lacksFirm = func(firm types.FirmID) bool { return x.firms.contains(firm) && !previous.earlierFirms.contains(firm) }
-	}
-	current := previous.withHeight(height)
+	lacksFirm, current := previous.selectFirmsWithout(height), previous.withHeight(height)
 	x.buffer.addReferences(height, outcomes, lacksFirm)
 	if x.IndexesEntries() {
-		if err := x.commitBatch(header, outcomes, current); err != nil {
+		if err := x.commitBatch(header, outcomes, previous, current); err != nil {
 			return fmt.Errorf("index height %d: %w", height, err)
 		}
 	}
@@ -154,16 +165,16 @@ func (x *Index) addHeight(ctx context.Context, header *types.Header, outcomes it
 
 // commitBatch writes the entries of one height, its buffered references and the new coverage atomically.
 // Entries are summed, so they must never be flushed without their coverage, nor that without the references.
-func (x *Index) commitBatch(header *types.Header, outcomes iter.Seq2[int, *types.Outcome], current *coverage) error {
+func (x *Index) commitBatch(header *types.Header, outcomes iter.Seq2[int, *types.Outcome], previous, current *coverage) error {
 	batch := x.database.NewBatch()
 	defer batch.Close()
 	defer x.buffer.clearRecords()
 	err := x.buffer.visitSorted(func(key, value []byte) error { return batch.Merge(key, value, nil) })
 	if err == nil {
-		err = x.addEntries(batch, header, outcomes)
+		err = x.addEntries(batch, header, outcomes, previous)
 	}
 	if err == nil {
-		err = batch.Set([]byte{coverageTable}, current.encodeHeights(), nil)
+		err = batch.Set([]byte{coverageTable}, x.encodeHeights(current), nil)
 	}
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)

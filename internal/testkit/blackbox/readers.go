@@ -84,7 +84,7 @@ func (r *Recorder) readOnce(ctx context.Context, c *client.Client, node devnet.N
 func (r *Recorder) isIndexedBy(node devnet.Node, firm types.FirmID) bool {
 	genesis := r.cluster.Genesis
 	nodeFirm, _ := genesis.FindFirm(node.Firm)
-	return genesis.Validators.GetIndexNode(&types.Validator{Name: node.Name, Firm: node.Firm}, nodeFirm).IsAssigned(firm, len(genesis.Firms))
+	return genesis.Validators.GetIndexNode(&types.Validator{Name: node.Name, Firm: node.Firm}, nodeFirm).IsAssigned(firm)
 }
 
 func (r *Recorder) lookUpRow(ctx context.Context, c *client.Client, read *Read, row Row) error {

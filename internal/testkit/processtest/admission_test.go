@@ -2,7 +2,6 @@ package processtest
 
 import (
 	"net/http"
-	"slices"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -47,17 +46,18 @@ func TestUncheckedReferencePaysOnceThroughNodesWithoutTheIndex(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs eight validators through a reference window")
 	}
-	const firmCount, referenceWindow = 8, 20
-	options := devnettest.NewInitOptions(t, firmCount)
+	const firmCount, referenceWindow = 7, 20
+	options := devnettest.NewInitOptions(t, firmCount+1)
 	for index := range options.Validators {
-		options.Validators[index].Firm, options.Validators[index].Power = chaintest.GetFirmName(types.FirmID(index)), 10
+		options.Validators[index].Firm, options.Validators[index].Power = chaintest.GetFirmName(types.FirmID(min(index, firmCount-1))), 10
 	}
 	options.Parameters.BlockIntervalMs, options.Parameters.ReferenceWindow = 100, referenceWindow
 	options.Overrides = []string{"index.all_firms=false", "index.firms=[]"} // A small devnet indexes more than is assigned.
 	c := &consortium{Devnet: devnettest.Start(t, options), t: t}
-	entryNode := c.Nodes[firmCount-1]
-	if slices.Contains(types.GetIndexingFirms(0, firmCount), firmCount-1) {
-		t.Fatalf("node %s indexes firm00", entryNode.Name)
+	// One of the two validators of the last firm does not index firm00.
+	entryNode, sibling := c.Nodes[firmCount-1], c.Nodes[firmCount]
+	if (types.IndexNode{Firm: firmCount - 1, Name: entryNode.Name, SiblingNames: []string{sibling.Name}}).IsAssigned(0) {
+		entryNode = sibling
 	}
 	expectSettled := func(reference string, isRepeat bool) types.Height {
 		t.Helper()

@@ -128,7 +128,6 @@ func (f *founding) writeHome(member Node) error {
 	nodeConfig.Peer.ListenAddress = getListenAddress(member.PeerAddress)
 	nodeConfig.API.ListenAddress = getListenAddress(member.APIAddress)
 	nodeConfig.Metrics.ListenAddress = getListenAddress(member.MetricsAddress)
-	nodeConfig.Index.Firms = f.listExtraIndexFirms(member)
 	nodeConfig.Index.AllFirms = len(f.nodes) < minValidatorsPerIndexingFirm*f.validatorFirmCount
 	nodeConfig.Index.SkipOwnFirm = len(f.options.Hosts) > 0 && f.countEarlierSiblings(member) >= maxOwnIndexesPerHost
 	if f.authority != nil {
@@ -166,23 +165,6 @@ func (f *founding) countEarlierSiblings(member Node) (count int) {
 		}
 	}
 	return count
-}
-
-// listExtraIndexFirms returns the firms that member indexes beyond a node's default. There are none unless
-// some firms have no validator: the default would then leave indexes with too few copies.
-func (f *founding) listExtraIndexFirms(member Node) []string {
-	if len(f.firms) == f.validatorFirmCount {
-		return nil
-	}
-	var extraFirms []string
-	ownFirm, _ := f.genesis.FindFirm(member.Firm)
-	indexNode := f.genesis.Validators.GetIndexNode(&types.Validator{Name: member.Name, Firm: member.Firm}, ownFirm)
-	for index, firm := range f.firms {
-		if indexNode.IsAssigned(types.FirmID(index%f.validatorFirmCount), f.validatorFirmCount) {
-			extraFirms = append(extraFirms, firm)
-		}
-	}
-	return extraFirms
 }
 
 // placeNodes gives each validator its host and ports. All validators of a firm share a host, unless there

@@ -1,0 +1,70 @@
+package node
+
+import (
+	"context"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// scopeCheckInterval is the time after which the index follows a change of the validators or the firms.
+const scopeCheckInterval = 250 * time.Millisecond
+
+// findOwnValidator returns this node's entry and its set, or nils. A node on the roster thus builds its index
+// before it enters the current set. A node that has left both, or is still at the genesis, may be in no set.
+func (n *node) findOwnValidator() (*types.Validator, *types.ValidatorSet) {
+	directory, view := n.replica.State.GetDirectory()
+	for _, validators := range []*types.ValidatorSet{view.Validators, directory.Roster, n.home.Genesis.Validators} {
+		if index, isFound := validators.FindNodeKey(n.home.NodeKey.GetPublicKey()); isFound {
+			return validators.GetValidator(index), validators
+		}
+	}
+	return nil, nil
+}
+
+// getIndexScope returns the scope under the current state, and the names in index.firms that this state does not know.
+func (n *node) getIndexScope() (scope index.Scope, unknownNames []string) {
+	settings := &n.home.Config.Index
+	scope = index.Scope{AllFirms: settings.AllFirms, SkipsOwnFirm: settings.SkipOwnFirm, KeepsStoredFirms: n.home.ValidatorKey != nil}
+	if validator, validators := n.findOwnValidator(); validator != nil {
+		if firm, isFound := n.replica.State.FindFirm(validator.Firm); isFound {
+			scope.Node = new(validators.GetIndexNode(validator, firm.ID))
+		}
+	}
+	for _, name := range settings.Firms {
+		if firm, isFound := n.replica.State.FindFirm(name); isFound {
+			scope.ExtraFirms = append(scope.ExtraFirms, firm.ID)
+		} else {
+			unknownNames = append(unknownNames, name)
+		}
+	}
+	return scope, unknownNames
+}
+
+// followIndexScope keeps the index and the predecessor's files in step with the state until ctx ends.
+func (n *node) followIndexScope(ctx context.Context) {
+	var appliedScope index.Scope
+	for wait.ForDelay(ctx, scopeCheckInterval) == nil {
+		if scope, _ := n.getIndexScope(); !reflect.DeepEqual(scope, appliedScope) {
+			appliedScope = scope
+			n.index.SetScope(scope)
+		}
+		n.loadPredecessorFiles()
+	}
+}
+
+// loadPredecessorFiles tries the file of each indexed firm once.
+func (n *node) loadPredecessorFiles() {
+	n.predecessorFiles.LoadFiles(n.home.Genesis, filepath.Dir(n.home.Config.GenesisFile), func(firm types.FirmID) bool {
+		isNew := n.index.IndexesFirm(firm) && !slices.Contains(n.attemptedPredecessorFirms, firm)
+		if isNew {
+			n.attemptedPredecessorFirms = append(n.attemptedPredecessorFirms, firm)
+		}
+		return isNew
+	}, n.logger)
+}

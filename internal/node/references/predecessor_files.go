@@ -1,0 +1,55 @@
+package references
+
+import (
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// PredecessorFiles has an entry for each firm whose genesis entry names a reference file. It holds nil while
+// this node lacks the file.
+type PredecessorFiles map[types.FirmID]*atomic.Pointer[referencefile.File]
+
+// NewPredecessorFiles returns the entries of genesis, without their files.
+func NewPredecessorFiles(genesis *types.Genesis) PredecessorFiles {
+	files := PredecessorFiles{}
+	for id := range types.FirmID(len(genesis.Firms)) {
+		if !genesis.Firms[id].UsedReferencesHash.IsZero() {
+			files[id] = new(atomic.Pointer[referencefile.File])
+		}
+	}
+	return files
+}
+
+// LoadFiles reads from directory the missing files of the firms that isIndexed selects. An unusable file
+// is logged, and this node then vouches for no reference of that firm. It may run during lookups.
+func (f PredecessorFiles) LoadFiles(genesis *types.Genesis, directory string, isIndexed func(types.FirmID) bool, logger *slog.Logger) {
+	for id, entry := range f {
+		if entry.Load() != nil || !isIndexed(id) {
+			continue
+		}
+		var file referencefile.File
+		firm := &genesis.Firms[id]
+		data, err := referencefile.Read(directory, firm)
+		if err == nil {
+			file, err = referencefile.Decode(data, firm)
+		}
+		if err != nil {
+			logger.Warn("cannot check the references of a firm; put its reference file beside the genesis file and restart", "firm", firm.Name, "error", err)
+			continue
+		}
+		entry.Store(&file)
+	}
+}
+
+// GetFile returns the file of firm or nil, and whether the firm has one that this node lacks.
+func (f PredecessorFiles) GetFile(firm types.FirmID) (file *referencefile.File, isMissing bool) {
+	entry := f[firm]
+	if entry == nil {
+		return nil, false
+	}
+	file = entry.Load()
+	return file, file == nil
+}
