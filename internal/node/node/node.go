@@ -3,7 +3,6 @@
 package node
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -25,7 +24,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/health"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/p2p"
@@ -94,19 +92,6 @@ type node struct {
 // CreateSignerRecord creates the signer record of a new key in dataDirectory.
 func CreateSignerRecord(dataDirectory string) error {
 	return replica.CreateSignerRecord(vfs.OS{}, dataDirectory, store.Options{})
-}
-
-// HasUnusedSignerRecord reports whether dataDirectory holds a record as CreateSignerRecord left it, and no block.
-func HasUnusedSignerRecord(dataDirectory string) bool {
-	if _, err := os.Stat(dataDirectory); err != nil {
-		return false // store.Open would create it.
-	}
-	log, err := store.Open(vfs.OS{}, dataDirectory, store.Options{})
-	if err != nil {
-		return false
-	}
-	isUnused := log.GetTip() == 0 && bytes.Equal(log.GetVotingState(), consensus.NewVotingState().Encode())
-	return log.Close() == nil && isUnused
 }
 
 // Run runs the node of home until ctx ends, which is not an error, or until the node halts. A full

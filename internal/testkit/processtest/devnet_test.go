@@ -55,10 +55,11 @@ func TestReplacedHostRejoinsWithoutANewSignerRecord(t *testing.T) {
 	requireNoError(t, lost.Kill(t.Context(), "v1"))
 	replacement := startHost("localhost")
 	requireNoError(t, replacement.WaitUntilCommitting(t.Context(), time.Minute, "v1"))
-	for cluster, expectedLacksRecord := range map[*devnet.Devnet]bool{lost: false, replacement: true} {
+	waitForStatus(t, replacement, "v1", "No firm is missing")
+	for cluster, expectedIsFirstStart := range map[*devnet.Devnet]bool{lost: true, replacement: false} {
 		log, err := os.ReadFile(cluster.GetLogPath("v1"))
-		if requireNoError(t, err); strings.Contains(string(log), "no signer record") != expectedLacksRecord {
-			t.Errorf("expected a start without a signer record: %v; the log is:\n%s", expectedLacksRecord, log)
+		if requireNoError(t, err); strings.Contains(string(log), "created the first signer record") != expectedIsFirstStart {
+			t.Errorf("expected a first signer record: %v; the log is:\n%s", expectedIsFirstStart, log)
 		}
 	}
 }

@@ -172,9 +172,6 @@ func (d *Devnet) ReadLogTail(name string) string {
 
 // Start starts those of the nodes that do not run. It does not wait for them.
 func (d *Devnet) Start(ctx context.Context, names ...string) error {
-	if err := d.discardLateSignerRecords(ctx, names); err != nil {
-		return err
-	}
 	return d.applyToNodes(names, func(node Node, p process) error {
 		if p.getPID() != 0 {
 			return nil

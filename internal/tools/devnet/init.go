@@ -15,7 +15,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/keyfile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/node/node"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -150,7 +149,7 @@ func (f *founding) writeHome(member Node) error {
 		os.Link(f.getPath(accountsFileName), filepath.Join(home, accountsFileName)),
 		keyfile.Write(filepath.Join(home, nodeConfig.NodeKeyFile), keyfile.Ed25519, f.secrets.deriveNodeSeed(member.Name)),
 		keyfile.Write(filepath.Join(home, nodeConfig.ValidatorKeyFile), keyfile.BLS, f.secrets.deriveValidatorSeed(member.Name)),
-		node.CreateSignerRecord(filepath.Join(home, nodeConfig.DataDirectory)),
+		f.prepareFirstStart(filepath.Join(home, nodeConfig.DataDirectory)),
 	)
 }
 
