@@ -61,9 +61,10 @@ func (h *head) getProtocol() types.ProtocolVersion {
 	return types.Protocol1
 }
 
+// isStopped also holds above the stop, because a snapshot can take a node past it.
 func (h *head) isStopped() bool {
 	stop := h.directory.Stop
-	return h.stopPolicy.isEnforced && h.view.GetHeight() == stop.Height && stop.Upgrade != types.Protocol2Upgrade &&
+	return h.stopPolicy.isEnforced && stop.Height > 0 && h.view.GetHeight() >= stop.Height && stop.Upgrade != types.Protocol2Upgrade &&
 		!slices.Contains(h.stopPolicy.completedUpgrades, stop.Upgrade)
 }
 
