@@ -313,7 +313,8 @@ func (m *Machine) findSelf(validators *types.ValidatorSet) int {
 // saveState implements rule 7: it precedes every message of a new position or lock.
 func (m *Machine) saveState(lockedBlock types.Hash) {
 	// A record above the chain's tip, left by damage to the block log, stays until the tip reaches it.
-	if m.record == nil || m.GetPosition().Compare(m.record.Position) < 0 {
+	// In protocol 1 this release does not vote, and leaves the record to release 0.2.0, which cannot read a jump.
+	if m.record == nil || m.GetPosition().Compare(m.record.Position) < 0 || m.view.Protocol == types.Protocol1 {
 		m.emitEffect(SaveState{})
 		return
 	}
