@@ -30,6 +30,7 @@ var (
 	errNotAdmitted      = errors.New("the node key is neither a listed peer nor an admitted follower")
 	errDuplicateLink    = errors.New("a link to this peer is already up")
 	errReplacedLink     = errors.New("replaced by a newer connection")
+	errEvictedFollower  = errors.New("its group has more than its share of MaxFollowers")
 	errTooManyFollowers = errors.New("the number of followers has reached MaxFollowers")
 )
 
@@ -163,6 +164,9 @@ func (n *Network) exchangeHellos(link *link) error {
 	if isArbiter {
 		link.id = mathrand.Uint64() // Needs uniqueness, not secrecy
 	}
+	if n.config.GetFollowerGroup != nil {
+		link.followerGroup = n.config.GetFollowerGroup(link.peer)
+	}
 	link.isWriting = true // Holds back the writer until the hello is out.
 	if err := n.installLink(link, isArbiter, received.LinkID); err != nil {
 		return err
@@ -197,7 +201,7 @@ func (n *Network) installLink(link *link, isArbiter bool, lostLinkID uint64) err
 	switch {
 	case n.isClosed:
 		return net.ErrClosed
-	case state == nil && previous == nil && n.countFollowers() >= n.config.MaxFollowers:
+	case state == nil && previous == nil && !n.reserveFollowerSlot(link.followerGroup):
 		return errTooManyFollowers
 	case isArbiter && previous.isOpen() && previous.peerIncarnation == link.peerIncarnation && previous.id != lostLinkID:
 		return errDuplicateLink
@@ -218,12 +222,25 @@ func (n *Network) installLink(link *link, isArbiter bool, lostLinkID uint64) err
 	return nil
 }
 
-func (n *Network) countFollowers() int {
-	followerCount := 0
-	for id := range n.links {
-		if n.peers[id] == nil {
+// reserveFollowerSlot reports whether a follower of group may connect. At the limit it closes a link of the largest
+// group, unless group would then be larger than that one. It requires n.mutex.
+func (n *Network) reserveFollowerSlot(group string) bool {
+	followerCount, groupCounts := 0, map[string]int{}
+	var evicted *link
+	for id, link := range n.links {
+		if n.peers[id] == nil && link.isOpen() {
 			followerCount++
+			if groupCounts[link.followerGroup]++; evicted == nil || groupCounts[link.followerGroup] > groupCounts[evicted.followerGroup] {
+				evicted = link
+			}
 		}
 	}
-	return followerCount
+	if followerCount < n.config.MaxFollowers {
+		return true
+	}
+	if groupCounts[evicted.followerGroup] < groupCounts[group]+2 {
+		return false
+	}
+	evicted.close(errEvictedFollower)
+	return true
 }

@@ -16,6 +16,7 @@ import (
 type link struct {
 	network         *Network
 	peer            transport.PeerID
+	followerGroup   string
 	id              uint64
 	peerIncarnation uint64
 	socket          *socket

@@ -42,6 +42,8 @@ type Config struct {
 	// AdmitFollower, if set, decides whether a key that SetPeers does not list may connect.
 	// It is called concurrently, and again for the connected followers on every SetPeers.
 	AdmitFollower func(peer transport.PeerID) bool
+	// GetFollowerGroup, if set, names the party that authorized a follower's key. Groups share MaxFollowers equally.
+	GetFollowerGroup func(peer transport.PeerID) string
 	// MaxFollowers bounds the links admitted by AdmitFollower. The default is 64.
 	MaxFollowers int
 	// DeadLinkTimeout closes a link whose sent bytes stay unacknowledged for this long.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net"
 	"slices"
+	"strings"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
@@ -26,24 +27,36 @@ func (n *node) openNetwork(listener net.Listener) (err error) {
 			}
 		},
 		OnLinkChange:  func(peer transport.PeerID, isUp bool) { n.replica.HandleLinkChange(peer, isUp) },
-		AdmitFollower: n.admitFollower,
+		AdmitFollower: func(key transport.PeerID) bool { return n.getFollowerGroup(key) != "" }, GetFollowerGroup: n.getFollowerGroup,
 	})
 	n.prober = health.NewProber(n.network, n.getHealthState)
 	return err
 }
 
-// admitFollower reports whether the chain entitles a node key to see every transfer: an auditor's key,
-// the key of a validator that waits for its first epoch, or a key with the follow role in a firm that
-// runs a validator and so sees every transfer already.
-func (n *node) admitFollower(key transport.PeerID) bool {
+// getFollowerGroup returns the firms that give key the follow role, or "" if none does. Only an active firm
+// that runs a validator can, because it sees every transfer already.
+func (n *node) getFollowerGroup(key transport.PeerID) string {
 	directory, _ := n.replica.State.GetDirectory()
-	if _, isOnRoster := directory.Roster.FindNodeKey(key); isOnRoster || slices.Contains(directory.Auditors, key) {
-		return true
+	var firms []string
+	for _, validator := range n.replica.State.GetView().Validators.GetValidators() {
+		if firm, isFound := directory.FindFirm(validator.Firm); isFound && firm.Status == ledger.FirmActive && directory.GetKeyRoles(firm.ID, key)&types.RoleFollow != 0 {
+			firms = append(firms, validator.Firm)
+		}
 	}
-	return slices.ContainsFunc(n.replica.State.GetView().Validators.GetValidators(), func(validator types.Validator) bool {
-		firm, isFound := directory.FindFirm(validator.Firm)
-		return isFound && firm.Status == ledger.FirmActive && directory.GetKeyRoles(firm.ID, key)&types.RoleFollow != 0
-	})
+	slices.Sort(firms)
+	return strings.Join(slices.Compact(firms), ",")
+}
+
+// listVotedPeers lists the keys that the genesis or a vote entitles to every transfer: the auditors, and the roster, which has
+// the validators that wait for their first epoch. They are never dialed, and do not compete with the firms' followers for links.
+func listVotedPeers(directory *ledger.Directory) (peers []p2p.Peer) {
+	for _, key := range directory.Auditors {
+		peers = append(peers, p2p.Peer{ID: key})
+	}
+	for _, validator := range directory.Roster.GetValidators() {
+		peers = append(peers, p2p.Peer{ID: validator.NodeKey})
+	}
+	return peers
 }
 
 // updatePeers links this node with the validators of the previous, the current and the next epoch,
@@ -65,7 +78,8 @@ func (n *node) updatePeers(view *schedule.View) {
 	}
 	length := view.Parameters.EpochLength
 	previous, _ := n.replica.LightClient.GetValidators(max(length.GetFirstHeight(length.GetEpoch(view.GetHeight()))-1, 1))
-	n.network.SetPeers(listPeers(n.home.Config.Peer.AddressOverrides, n.bootstrapPeers, previous, view.Validators, view.NextValidators, latest))
+	dialedPeers := listPeers(n.home.Config.Peer.AddressOverrides, n.bootstrapPeers, previous, view.Validators, view.NextValidators, latest)
+	n.network.SetPeers(append(listVotedPeers(directory), dialedPeers...))
 }
 
 // listPeers lists the validators of sets, which may be nil, and then bootstrapPeers. Of two entries
