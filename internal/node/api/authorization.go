@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,26 +13,52 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/credential"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wallclock"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const maxCachedTokens = 1024
 
-// caller holds the rights of a call. The zero value is an anonymous caller.
+// caller holds the keys of a call. Their rights are always those of the current state, because a call can wait for later
+// blocks. The zero value is an anonymous caller.
 type caller struct {
-	isAuditor bool
-	roles     map[types.FirmID]types.Roles
+	state       *chain.State
+	auditorKeys []crypto.Ed25519PublicKey
+	firmKeys    []callerKey
+}
+
+type callerKey struct {
+	types.Signer
+	// initialRoles are the key's roles when the caller was identified.
+	initialRoles types.Roles
+}
+
+func (c *caller) isAuditor() bool { return slices.ContainsFunc(c.auditorKeys, c.state.IsAuditor) }
+
+func (c *caller) getRoles(firm types.FirmID) (roles types.Roles) {
+	for _, key := range c.firmKeys {
+		if key.Firm == firm {
+			roles |= c.state.GetKeyRoles(firm, key.Key)
+		}
+	}
+	return roles
+}
+
+// hasChangedRights reports whether a block since the identification has changed the rights of a key.
+func (c *caller) hasChangedRights() bool {
+	return slices.ContainsFunc(c.auditorKeys, func(key crypto.Ed25519PublicKey) bool { return !c.state.IsAuditor(key) }) ||
+		slices.ContainsFunc(c.firmKeys, func(key callerKey) bool { return c.state.GetKeyRoles(key.Firm, key.Key) != key.initialRoles })
 }
 
 // canReadAccounts reports whether the caller may see the accounts of firm and what settled on them.
 func (c *caller) canReadAccounts(firm types.FirmID) bool {
-	return c.isAuditor || c.roles[firm]&types.RoleRead != 0
+	return c.isAuditor() || c.getRoles(firm)&types.RoleRead != 0
 }
 
 // canReadReferences reports whether the caller may see what firm has signed. Every role may, because
 // a signer must check its references first.
 func (c *caller) canReadReferences(firm types.FirmID) bool {
-	return c.isAuditor || c.roles[firm] != 0
+	return c.isAuditor() || c.getRoles(firm) != 0
 }
 
 // canReadOutcome reports whether the caller is party to outcome. Only its signer is party to a failed
@@ -53,7 +80,9 @@ func (s *service) requireCaller(ctx context.Context, header http.Header) (*calle
 	if header.Get("Authorization") == "" {
 		return nil, newError(codeInvalidCredential, "this call requires a read credential in the Authorization header")
 	}
-	return s.identifyCaller(ctx, header)
+	identified, err := s.identifyCaller(ctx, header)
+	getCall(ctx).requiredCaller = identified
+	return identified, err
 }
 
 // identifyCaller returns the rights that the tokens in header give under the current state.
@@ -66,7 +95,7 @@ func (s *service) identifyCaller(ctx context.Context, header http.Header) (*call
 	if err != nil {
 		return nil, newError(codeInvalidCredential, "%v", err)
 	}
-	identified := &caller{roles: map[types.FirmID]types.Roles{}}
+	identified := &caller{state: s.State}
 	for _, text := range tokens {
 		token, err := s.tokens.verifyToken(text)
 		if err == nil {
@@ -101,7 +130,7 @@ func (s *service) addRights(identified *caller, token verifiedToken) error {
 		if !s.State.IsAuditor(token.key) {
 			return newError(codePermissionDenied, "key %s is not an auditor key at height %d", token.key, s.History.GetHeight())
 		}
-		identified.isAuditor = true
+		identified.auditorKeys = append(identified.auditorKeys, token.key)
 		return nil
 	}
 	firm, exists := s.State.FindFirm(token.claims.Firm)
@@ -109,7 +138,7 @@ func (s *service) addRights(identified *caller, token verifiedToken) error {
 	if !exists || roles == 0 {
 		return newError(codePermissionDenied, "key %s is not a key of firm %q at height %d", token.key, token.claims.Firm, s.History.GetHeight())
 	}
-	identified.roles[firm.ID] |= roles
+	identified.firmKeys = append(identified.firmKeys, callerKey{types.Signer{Firm: firm.ID, Key: token.key}, roles})
 	return nil
 }
 

@@ -53,6 +53,10 @@ type call struct {
 	isAdmitted bool
 	// responseBytes is the memory that is charged for the message being sent.
 	responseBytes int
+	// requiredCaller is the result of requireCaller.
+	requiredCaller *caller
+	// signerBarrier is the one read barrier of a submission with unknown signers.
+	signerBarrier barrierResult
 
 	mutex   sync.Mutex
 	phase   callPhase

@@ -49,7 +49,7 @@ func (s *service) getFirmName(id types.FirmID) string {
 func (s *service) findFirm(name string) (types.FirmID, error) {
 	firm, exists := s.State.FindFirm(name)
 	if !exists {
-		return 0, newError(codeInvalidRequest, "no firm is named %.80q at height %d", name, s.History.GetHeight())
+		return 0, unknownFirmError{newError(codeInvalidRequest, "no firm is named %.80q at height %d", name, s.History.GetHeight())}
 	}
 	return firm.ID, nil
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/credential"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/fairshare"
 	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
-	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
@@ -59,7 +58,7 @@ func (g *gate) identifyTenant(request *http.Request) fairshare.Tenant {
 	if tokens, err := credential.ParseHeader(request.Header.Get("Authorization")); err == nil && len(tokens) > 0 {
 		token, err := g.tokens.verifyToken(tokens[0])
 		switch {
-		case err != nil || g.checkClaims(request.Context(), token.claims) != nil || g.addRights(&caller{roles: map[types.FirmID]types.Roles{}}, token) != nil:
+		case err != nil || g.checkClaims(request.Context(), token.claims) != nil || g.addRights(new(caller), token) != nil:
 		case token.claims.Firm == "":
 			return fairshare.Tenant{Name: fmt.Sprintf("(auditor %.8s)", token.key)}
 		default:

@@ -96,7 +96,7 @@ func (s *governanceService) findPreviewSigner(caller *caller, request *zuvarov1.
 		return types.Signer{}, err
 	}
 	signer := types.Signer{Firm: firm, Key: crypto.Ed25519PublicKey(request.Key)}
-	if roles := caller.roles[firm]; roles == 0 || s.State.GetKeyRoles(firm, signer.Key)&^roles != 0 {
+	if roles := caller.getRoles(firm); roles == 0 || s.State.GetKeyRoles(firm, signer.Key)&^roles != 0 {
 		return types.Signer{}, newError(codePermissionDenied, "the preview requires a credential of firm %q with the roles of key %s", request.Firm, signer.Key)
 	}
 	return signer, nil
