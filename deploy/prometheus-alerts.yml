@@ -9,6 +9,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} holds proof of conflicting commits."
 
+      - alert: ZuvaroInvalidEvidence
+        expr: zuvaro_evidence_invalid_entries > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A block on {{ $labels.instance }} holds evidence with an invalid signature, which may have frozen an honest firm's bond."
+
       - alert: ZuvaroOwnValidatorNamed
         expr: zuvaro_validator_named == 1
         labels: {severity: critical}

@@ -2,6 +2,7 @@ package types
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
@@ -38,6 +39,15 @@ func (c *Context) AppendTo(buffer []byte) []byte {
 	buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(c.Height)), c.ParentHash[:]...)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(c.ParentTime))
 	return appendHashes(buffer, c.StateRoot, c.ResultsRoot, c.HistoryRoot, c.ValidatorsHash, c.NextValidatorsHash, c.ParametersHash)
+}
+
+// Validate checks that ReadContext returns the context from its encoding. One that was decoded from JSON may fail.
+func (c *Context) Validate() error {
+	decoded, err := codec.Decode(c.AppendTo(nil), ReadContext)
+	if err == nil && decoded != *c {
+		return fmt.Errorf("%w: context of height %d has a field that its version does not encode", ErrMalformed, c.Height)
+	}
+	return err
 }
 
 // ReadContext reads a context.

@@ -275,6 +275,9 @@ func deriveNextValidators(proof *types.EpochProof, current *types.ValidatorSet, 
 	if next.GetHash() != context.NextValidatorsHash {
 		return nil, newInvalidError("the next validators have hash %s, the header names %s", next.GetHash(), context.NextValidatorsHash)
 	}
+	if next.GetHash() == current.GetHash() {
+		return current, nil // A copy for each proof would take memory that the size of a file does not bound.
+	}
 	return next, nil
 }
 

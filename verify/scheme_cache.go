@@ -18,6 +18,13 @@ func NewCachingScheme(scheme types.Scheme) types.Scheme {
 	return &cachingScheme{Scheme: scheme, validCalls: map[types.Hash]bool{}}
 }
 
+// WithCachingScheme returns a copy of the anchor whose scheme is a NewCachingScheme of its own.
+func (a *Anchor) WithCachingScheme() *Anchor {
+	caching := *a
+	caching.scheme = NewCachingScheme(a.scheme)
+	return &caching
+}
+
 type cachingScheme struct {
 	types.Scheme
 

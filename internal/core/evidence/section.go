@@ -30,6 +30,8 @@ var (
 	ErrCommitted    = errors.New("offense is already committed")
 	ErrOverQuota    = errors.New("offender has used its evidence quota")
 	ErrSectionLimit = errors.New("evidence section is full")
+	// ErrInvalidSignature means that a block's evidence is admissible, but that a statement of it does not verify.
+	ErrInvalidSignature = fmt.Errorf("statement has an %w", types.ErrInvalidSignature)
 	// errDistantOffense lasts for epochs, so no pool keeps such an offense.
 	errDistantOffense = fmt.Errorf("%w: it has an offense beyond the next epoch already", ErrOverQuota)
 )
@@ -136,8 +138,13 @@ func (s *Section) NewCheck(statement *types.EvidenceStatement) (types.SignatureC
 	return statement.NewCheck(s.view.ChainID, validators)
 }
 
-// Analyze derives the identities that evidence claims, without a pairing.
+// Analyze derives the identities that evidence claims, without a pairing. What it accepts, ReadEvidence reads back.
 func (s *Section) Analyze(evidence *types.Evidence) (*Claim, error) {
+	if contexts := evidence.Contexts; contexts != nil {
+		if err := errors.Join(contexts[0].Validate(), contexts[1].Validate()); err != nil {
+			return nil, err
+		}
+	}
 	claim := &Claim{Evidence: *evidence}
 	var signers [2]verify.Signers
 	for index, statement := range []*types.EvidenceStatement{&evidence.First, &evidence.Second} {

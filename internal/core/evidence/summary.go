@@ -49,11 +49,15 @@ func (s Summary) AppendTo(buffer []byte) []byte {
 // ReadSummary reads a summary that aliases the reader's bytes.
 func ReadSummary(reader *codec.Reader) Summary {
 	summary := Summary{
-		Conflict:      verify.Conflict{Class: types.EvidenceClass(reader.ReadUint8()), Height: types.ReadHeight(reader)},
+		Conflict:      verify.Conflict{Class: types.EvidenceClass(reader.ReadUint8()), Height: types.Height(reader.ReadUint64())},
 		HasForkReport: reader.ReadBool(), ValidatorsHash: types.ReadHash(reader), Culprits: reader.ReadBytes(types.MaxBitmapBytes),
 	}
 	if class := summary.Conflict.Class; class < types.Lunatic || class > types.Amnesia {
 		reader.Fail("summary has class %d", class)
+	}
+	// Two confirms of one height conflict at the next.
+	if height := summary.Conflict.Height; height > types.MaxExactInteger+1 {
+		reader.Fail("summary has height %d, expected at most 2^53", height)
 	}
 	return summary
 }

@@ -1,6 +1,7 @@
 package blocksync
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -74,16 +75,48 @@ func (s *Syncer) runBackfill() {
 	})
 }
 
-// storeHistory keeps the stored heights one chain with rising times, on which the signer relies. It refuses a block whose
-// time does not rise, which only a faulty quorum certifies, and to close a gap whose two ends are on different branches.
+// storeHistory keeps the stored heights one chain with rising times, on which the signer relies. It refuses a block whose time
+// does not rise or whose participation data is false, which only a faulty quorum certifies, and to close a gap whose two ends are on different branches.
 func (s *Syncer) storeHistory(committed *store.Committed) error {
 	if header := &committed.Header; header.Payload.Time <= header.Context.ParentTime || header.Payload.Time != committed.NextContext.ParentTime {
 		return fmt.Errorf("time %d of block %d %w of its parent or its child", header.Payload.Time, committed.GetHeight(), store.ErrConflict)
 	}
-	if parent, err := s.config.Store.ReadCommit(committed.GetHeight() - 1); err == nil && parent.NextContext != committed.Header.Context {
-		return fmt.Errorf("block %d %w of its parent", committed.GetHeight(), store.ErrConflict)
+	if parent, err := s.config.Store.ReadCommit(committed.GetHeight() - 1); err == nil {
+		if parent.NextContext != committed.Header.Context {
+			return fmt.Errorf("block %d %w of its parent", committed.GetHeight(), store.ErrConflict)
+		}
+		if err := s.checkParticipation(parent, committed.Block.Participation); err != nil {
+			return err
+		}
+	}
+	// For a height without a confirm record, this is the participation data of the child.
+	participation, err := s.config.Store.ReadConfirm(committed.GetHeight())
+	if err != nil {
+		return err
+	}
+	if verified := committed.Confirm; verified == nil || participation == nil || !bytes.Equal(verified.AppendTo(nil), participation.AppendTo(nil)) {
+		if err := s.checkParticipation(&committed.Commit, participation); err != nil {
+			return err
+		}
 	}
 	return s.config.Store.Backfill(committed)
+}
+
+// checkParticipation verifies the participation data, if any, of the child of commit. The store returns that as the confirm
+// certificate of commit. It signs the context of commit, so it can be checked only when the second of the two is stored.
+func (s *Syncer) checkParticipation(commit *store.Commit, participation *types.Aggregate) error {
+	if participation == nil {
+		return nil
+	}
+	validators, err := s.config.LightClient.GetContextValidators(&commit.Header.Context)
+	if err != nil {
+		return err
+	}
+	confirm := types.SignedStatement{Statement: commit.Header.Context.GetConfirmStatement(&commit.NextContext), Aggregate: *participation}
+	if err := s.verifyCertificate(confirm, validators); err != nil {
+		return fmt.Errorf("participation data of block %d %w of its parent: %w", commit.GetHeight()+1, store.ErrConflict, err)
+	}
+	return nil
 }
 
 func (s *Syncer) finishBackfill(finished *download, isStored bool) {

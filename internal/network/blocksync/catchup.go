@@ -159,6 +159,10 @@ func (s *Syncer) finishBlock(slot *blockSlot, err error) {
 		s.recordFailure(source, fmt.Errorf("%w: block %d was not applied: %w", errUnavailable, height, err))
 		delete(s.catchUp.slots, height)
 		s.catchUp.hasRefusedBlock = true
+		if commit := &slot.proven.commit; commit.Header.Context != s.config.GetView().Context {
+			s.reportPeerCommit(&commit.Header, commit.Certificate)
+			s.suspectFork(source, height)
+		}
 	} else if slot.proven.confirm != nil {
 		s.deliverVerifiedConfirm(slot.proven.commitProof)
 	}

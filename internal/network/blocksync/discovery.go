@@ -57,6 +57,7 @@ func (s *Syncer) runProbeTimer() {
 		s.probePeers(probeFanout)
 	}
 	s.renewSubscriptions(view, isSilent)
+	s.advanceForkSearches()
 	s.advanceSync()
 }
 
@@ -78,6 +79,9 @@ func (s *Syncer) handleStatus(sender *peer, status *statusResponse) {
 	}
 	sender.claimedTip, sender.unverifiedTip = status.tipCommit.Height, status.tipCommit
 	sender.snapshotHeight, sender.snapshotBytes = status.snapshotHeight, status.snapshotBytes
+	if status.tipCommit.Height <= s.getTip() {
+		s.compareLowerTip(sender, status.tipCommit)
+	}
 	s.verifyTip(sender)
 	s.advanceSync()
 }
@@ -99,7 +103,9 @@ func (s *Syncer) verifyTip(source *peer) {
 	}
 	source.unverifiedTip, source.isVerifyingTip = nil, true
 	s.config.Loop.RunInBackground(func() { err = claim.VerifyQuorum(s.config.Scheme, s.chainID, validators) }, func() {
-		source.isVerifyingTip = false
+		if source.isVerifyingTip = false; err != nil {
+			s.suspectFork(source, claim.Height)
+		}
 		switch current, _ := s.config.LightClient.GetValidators(claim.Height); {
 		case current != validators: // The epoch proof was replaced during the check.
 		case err == nil:

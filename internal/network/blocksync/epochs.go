@@ -72,16 +72,20 @@ func (s *Syncer) advanceEpochProofs() {
 	}
 	s.catchUp.epochDownloadCount++
 	var added []*types.EpochProof
-	var isDisputed bool
+	var isInvalid, isDisputed bool
 	s.fetchVerified(source, objectKey{epochProofsObject, uint64(epoch)}, maxEpochProofsBytes, func(chunks [][]byte) (err error) {
 		added, err = s.addEpochProofs(epoch, slices.Concat(chunks...))
-		if isDisputed = err != nil && s.hasPeersEpochProof(); isDisputed {
+		isInvalid = err != nil
+		if isDisputed = isInvalid && s.hasPeersEpochProof(); isDisputed {
 			return fmt.Errorf("%w on this branch: %w", errUnavailable, err)
 		}
 		return err
 	}, func(bool) {
 		if s.catchUp.epochDownloadCount--; isDisputed {
 			s.handleDispute(source)
+		}
+		if isInvalid {
+			s.suspectFork(source, source.claimedTip)
 		}
 		for _, proof := range added {
 			if s.config.OnEpochProof != nil {

@@ -51,6 +51,7 @@ type peer struct {
 	disputeEnd    time.Duration
 	hintedTip     types.Height
 	isHintPending bool
+	suspicion     forkSuspicion
 
 	downloadCount int
 	failureCount  int

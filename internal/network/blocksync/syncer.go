@@ -55,7 +55,7 @@ type Config struct {
 	// GetView returns the view of the next height to decide. It is thread-safe.
 	GetView func() *schedule.View
 	// ApplyBlock validates, executes and stores the block after the tip. The certificate is verified
-	// under the set of the node's own context. If the height is committed already, the result is ignored.
+	// under the set of the node's own context, which the block's header may not name. If the height is committed already, the result is ignored.
 	ApplyBlock func(block *types.Block, certificate types.Certificate, done func(error))
 	// InstallSnapshot replaces the state with a verified one, and makes it and its commit durable.
 	InstallSnapshot func(state *chain.State, commit store.Commit, done func(error))
@@ -68,6 +68,9 @@ type Config struct {
 	// OnForeignCommit, if set, receives a commit certificate for which this node has another context:
 	// backfill has found that the snapshot it installed is from another branch of a fork.
 	OnForeignCommit func(peer transport.PeerID, commit types.SignedStatement)
+	// OnPeerCommit and OnPeerStatement, if set, receive unverified certificates of a peer whose chain may differ from this node's.
+	OnPeerCommit    func(commit *verify.CommitProof)
+	OnPeerStatement func(peer transport.PeerID, statement types.SignedStatement)
 	// OnEpochProof, if set, receives each proof that the syncer added to the light client.
 	OnEpochProof func(proof *types.EpochProof)
 

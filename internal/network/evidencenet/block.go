@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -64,10 +65,10 @@ func (s *Service) VerifyEvidence(view *schedule.View, list []types.Evidence) err
 	if err := position.registry.BeginSection(view).AddAll(list); err != nil {
 		return err
 	}
-	isValid := s.verifySignatures(position.section, list)
+	isValid := s.verifySignatures(position.section.FindValidators, list...)
 	s.config.Loop.PostAfter(proposedEvidenceDelay, func() { s.admitProposedEvidence(list) })
 	if !isValid {
-		return fmt.Errorf("evidence of block %d: %w", view.GetHeight(), types.ErrInvalidSignature)
+		return fmt.Errorf("evidence of block %d: %w", view.GetHeight(), evidence.ErrInvalidSignature)
 	}
 	return nil
 }

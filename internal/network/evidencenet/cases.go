@@ -19,6 +19,7 @@ var (
 	ErrInvalidSubmission = errors.New("invalid evidence submission")
 	ErrOverloaded        = errors.New("evidence queue is full")
 	ErrNotStored         = errors.New("this node cannot write its evidence directory")
+	ErrNotCompared       = errors.New("this node cannot compare it with its chain")
 )
 
 // MaxListedCases bounds the cases of one result.
@@ -40,6 +41,8 @@ const (
 	// Reported evidence cannot enter a block: a broken parent link, or statements under a validator set
 	// of another branch. It verifies offline.
 	Reported CaseState = "reported"
+	// Invalid evidence is in a block, but its signatures do not verify. It names nobody, and has no file.
+	Invalid CaseState = "invalid"
 )
 
 // Case is one piece of evidence as users see it.
@@ -51,6 +54,8 @@ type Case struct {
 	CommittedHeight types.Height
 	// File is nil in the result of ListCases.
 	File *verify.EvidenceFile
+
+	evidence *types.Evidence
 }
 
 type caseID [16]byte
@@ -102,7 +107,9 @@ type CaseList struct {
 // ListCases returns up to MaxListedCases cases after the first offset. Committed evidence comes first,
 // in order of commit, then pending evidence, and then the other stored fork proofs.
 func (s *Service) ListCases(ctx context.Context, offset int) (CaseList, error) {
-	return callOnLoop(ctx, s, func() (CaseList, error) { return s.listCases(max(offset, 0)) })
+	list, err := callOnLoop(ctx, s, func() (CaseList, error) { return s.listCases(max(offset, 0)) })
+	s.markInvalidCases(list.Cases)
+	return list, err
 }
 
 func (s *Service) listCases(offset int) (CaseList, error) {
@@ -140,7 +147,14 @@ func (s *Service) ExportCase(ctx context.Context, id string) (*verify.EvidenceFi
 	if err := crypto.DecodeHex(key[:], []byte(id)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCaseNotFound, err)
 	}
-	return callOnLoop(ctx, s, func() (*verify.EvidenceFile, error) { return s.exportCase(key) })
+	file, err := callOnLoop(ctx, s, func() (*verify.EvidenceFile, error) { return s.exportCase(key) })
+	if err != nil {
+		return nil, err
+	}
+	if err := s.checkFile(file); err != nil {
+		return nil, fmt.Errorf("%w: %x is no evidence: %w", ErrCaseNotFound, key, err)
+	}
+	return file, nil
 }
 
 func (s *Service) exportCase(id caseID) (*verify.EvidenceFile, error) {
@@ -176,7 +190,7 @@ func (s *Service) describeOwnEvidence(verified *types.Evidence) Case {
 
 func (s *Service) newCase(verified *types.Evidence, verdict verify.Verdict) Case {
 	id := newCaseID(verified)
-	described := Case{ID: hex.EncodeToString(id[:]), Verdict: verdict, State: Committed}
+	described := Case{ID: hex.EncodeToString(id[:]), Verdict: verdict, State: Committed, evidence: verified}
 	if height, isCommitted := s.committed.heightByID[id]; isCommitted {
 		described.CommittedHeight = height
 		return described

@@ -61,7 +61,7 @@ func (s *Service) startClaimJob(section *evidence.Section, source *source, now t
 		list[index] = claim.Evidence
 	}
 	var isValid bool
-	s.scheduler.runJob(func() { isValid = s.verifySignatures(section, list) }, func() {
+	s.scheduler.runJob(func() { isValid = s.verifySignatures(section.FindValidators, list...) }, func() {
 		if !isValid {
 			source.claims = nil
 			s.mutePeer(source.id.peer, types.ErrInvalidSignature)
@@ -93,8 +93,11 @@ func (s *Service) takeClaims(section *evidence.Section, source *source, maxCount
 	return claims
 }
 
-// admitClaim takes evidence whose signatures are verified. Only here is an identity marked.
+// admitClaim verifies claim if it adds an identity or answers a submission. Only here is an identity marked.
 func (s *Service) admitClaim(claim *evidence.Claim) (isAdmitted bool) {
+	if (!s.isNew(claim) && len(s.submissions.listRecipients(claim, false)) == 0) || !s.verifyClaim(s.getSection(), claim) {
+		return false
+	}
 	var entry *evidence.PoolEntry
 	var identityCount int
 	s.withPool(func(pool *evidence.Pool, section *evidence.Section) {
@@ -102,14 +105,15 @@ func (s *Service) admitClaim(claim *evidence.Claim) (isAdmitted bool) {
 			identityCount = len(entry.Identities)
 		}
 	})
-	s.submissions.reportClaim(claim, entry != nil)
+	for _, open := range s.submissions.listRecipients(claim, entry != nil) {
+		open.found = append(open.found, &claim.Evidence)
+	}
 	if entry == nil {
 		return false
 	}
 	if claim.IsFork() {
 		s.checkFork(&claim.Evidence)
 	}
-	s.markVerified(hashStatement(&claim.Evidence.First), hashStatement(&claim.Evidence.Second))
 	s.pending.addEvidence(&claim.Evidence)
 	s.gossip.unannounced = append(s.gossip.unannounced, entry)
 	s.scheduleAnnouncement()

@@ -48,6 +48,8 @@ type testCluster struct {
 	faulty    []int
 	// isCensor says whether a validator omits evidence from the block of view.
 	isCensor func(index int, view *schedule.View) bool
+	// uncheckedEvidence, unless it is nil, is proposed while it is admissible, and passes the check of every block.
+	uncheckedEvidence *types.Evidence
 	// commitHeights holds the height that committed each identity.
 	commitHeights map[types.Offense]types.Height
 	startCount    int
@@ -80,7 +82,17 @@ func (c censor) SelectEvidence(view *schedule.View) []types.Evidence {
 	if c.cluster.isCensor != nil && c.cluster.isCensor(c.index, view) {
 		return nil
 	}
+	if entry := c.cluster.uncheckedEvidence; entry != nil && len(c.cluster.commitHeights) == 0 {
+		return []types.Evidence{*entry}
+	}
 	return c.EvidenceSource.SelectEvidence(view)
+}
+
+func (c censor) VerifyEvidence(view *schedule.View, list []types.Evidence) error {
+	if c.cluster.uncheckedEvidence != nil {
+		return nil
+	}
+	return c.EvidenceSource.VerifyEvidence(view, list)
 }
 
 func (c *testCluster) start(index int) {

@@ -105,7 +105,7 @@ func (s *Service) revisitSkippedHeights(section *evidence.Section, appliedHeight
 		if height < section.GetFirstUnexpiredHeight() || height == appliedHeight {
 			continue
 		}
-		if commit, certificates := s.readOwnCertificates(height); commit != nil && height < appliedHeight {
+		if commit, certificates, err := readCertificates(s.config.Store, height); err == nil && height < appliedHeight {
 			s.applyDecision(section, &commit.Header, &commit.NextContext, certificates...)
 		} else {
 			s.skippedHeights = append(s.skippedHeights, height)
@@ -160,8 +160,8 @@ func (s *Service) loadHeight(height types.Height) (evidence.Decision, []*evidenc
 	if height >= section.GetView().GetHeight() {
 		return evidence.Decision{}, observations
 	}
-	commit, certificates := s.readOwnCertificates(height)
-	if commit == nil {
+	commit, certificates, err := readCertificates(s.config.Store, height)
+	if err != nil {
 		return evidence.Decision{}, observations
 	}
 	for _, certificate := range certificates {
@@ -172,19 +172,24 @@ func (s *Service) loadHeight(height types.Height) (evidence.Decision, []*evidenc
 	return newDecision(&commit.Header, &commit.NextContext), observations
 }
 
-// readOwnCertificates returns the commit of height with its commit certificate and, if the store has
-// one, its confirm certificate. The commit is nil if the store lacks it. It is safe for concurrent use.
-func (s *Service) readOwnCertificates(height types.Height) (*store.Commit, []types.SignedStatement) {
-	commit, err := s.config.Store.ReadCommit(height)
+// commitReader is the block store, with or without its archive.
+type commitReader interface {
+	ReadCommit(height types.Height) (*store.Commit, error)
+	ReadConfirm(height types.Height) (*types.Aggregate, error)
+}
+
+// readCertificates returns the commit of height with its commit certificate and, if history has one, its confirm certificate.
+func readCertificates(history commitReader, height types.Height) (*store.Commit, []types.SignedStatement, error) {
+	commit, err := history.ReadCommit(height)
 	if err != nil {
-		return nil, nil
+		return nil, nil, err
 	}
 	certificates := []types.SignedStatement{commit.Header.GetCommit(commit.Certificate)}
-	if confirm, err := s.config.Store.ReadConfirm(height); err == nil && confirm != nil {
+	if confirm, err := history.ReadConfirm(height); err == nil && confirm != nil {
 		statement := commit.Header.Context.GetConfirmStatement(&commit.NextContext)
 		certificates = append(certificates, types.SignedStatement{Statement: statement, Aggregate: *confirm})
 	}
-	return commit, certificates
+	return commit, certificates, nil
 }
 
 // storeStatement queues a verified or dormant observation for the disk.
@@ -211,6 +216,7 @@ func (s *Service) recordCommittedEvidence(height types.Height, list []types.Evid
 			s.metrics.committedOffenses.WithLabelValues(offense.Class.String()).Inc()
 		}
 	}
+	s.raiseInvalidEntryAlarms(height, s.listInvalidEntries(list))
 	for index := range list {
 		s.checkFork(&list[index])
 	}

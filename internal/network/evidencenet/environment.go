@@ -11,13 +11,16 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
 // environment is what every part of the Service uses: the dependencies, the pool with the position of
 // the chain, timers and peers.
 type environment struct {
-	config  Config
-	scheme  types.Scheme
+	config Config
+	scheme types.Scheme
+	// anchor is that of the light client. It does not repeat the signature checks of epoch proofs for each file.
+	anchor  *verify.Anchor
 	logger  *slog.Logger
 	metrics *metrics
 	intake  intake

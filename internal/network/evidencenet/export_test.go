@@ -11,7 +11,7 @@ func (s *Service) StartSubmission(submission Submission) (getResult func() (Subm
 	return func() (SubmitResult, bool, error) {
 		select {
 		case <-open.done:
-			result, err := open.getResult()
+			result, err := s.getResult(open)
 			return result, true, err
 		default:
 			return SubmitResult{}, false, nil
@@ -20,4 +20,8 @@ func (s *Service) StartSubmission(submission Submission) (getResult func() (Subm
 }
 
 // ListCasesNow is ListCases for a caller between two tasks.
-func (s *Service) ListCasesNow(offset int) (CaseList, error) { return s.listCases(offset) }
+func (s *Service) ListCasesNow(offset int) (CaseList, error) {
+	list, err := s.listCases(offset)
+	s.markInvalidCases(list.Cases)
+	return list, err
+}

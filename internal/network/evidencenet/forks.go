@@ -117,7 +117,7 @@ func (s *Service) checkFork(verified *types.Evidence) {
 	if !verdict.IsFork || !s.forks.hasRoomFor(&verdict) {
 		return
 	}
-	if file, err := s.config.LightClient.NewEvidenceFile(verified); err == nil {
+	if file, err := s.config.LightClient.NewEvidenceFile(verified); err == nil && s.checkFile(file) == nil {
 		s.raiseForkAlarm(newVerifiedFile(file, verdict))
 	}
 }

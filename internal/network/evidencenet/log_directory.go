@@ -52,11 +52,19 @@ func (d *logDirectory) getPath(name string, logID uint64) string {
 }
 
 // openLog visits the records of the log with name, and then those that only its file of the earlier format has.
+// A record that visitor cannot decode counts as damage, so that it never stops a start.
 func (d *logDirectory) openLog(name string, visitor recordVisitor) (*recordLog, error) {
 	if _, exists := d.logIDs[name]; !exists {
 		d.logIDs[name] = d.config.LogID
 	}
 	log := &recordLog{directory: d, name: name, framing: records.Framing{LogID: d.logIDs[name]}}
+	decodeRecord := visitor.visitRecord
+	visitor.visitRecord = func(at recordLocation, payload []byte) error {
+		if decodeRecord(at, payload) != nil {
+			log.handleDamage(log.getPath(), at.offset, visitor)
+		}
+		return nil
+	}
 	legacyContent, err := vfs.ReadFile(d.config.FS, log.getLegacyPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		err = log.recoverFile(visitor)

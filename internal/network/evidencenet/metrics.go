@@ -6,8 +6,8 @@ import (
 )
 
 type metrics struct {
-	pendingIdentities, forkProofs prometheus.Gauge
-	committedOffenses             *prometheus.CounterVec
+	pendingIdentities, forkProofs, invalidEntries prometheus.Gauge
+	committedOffenses                             *prometheus.CounterVec
 
 	admittedEvidence, redundantEvidence, refusedBlocks                          prometheus.Counter
 	storedStatements, forwardedStatements, invalidStatements, droppedStatements prometheus.Counter
@@ -27,6 +27,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return &metrics{
 		pendingIdentities: newGauge("pending_identities", "Offenses and fork reports that wait for a block."),
 		forkProofs:        newGauge("fork_proofs", "Stored proofs of conflicting certificates. Any value above 0 is the fork alarm."),
+		invalidEntries:    newGauge("invalid_entries", "Committed evidence with an invalid signature. Any value above 0 is an alarm."),
 		committedOffenses: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "committed_offenses_total", Help: "Offenses in the blocks that this process committed.",
 		}, []string{"class"}),

@@ -32,13 +32,18 @@ func openPendingLog(directory *logDirectory, detector *evidence.Detector) (*pend
 	var err error
 	pending.log, err = directory.openLog("pending", recordVisitor{
 		visitRecord: func(_ recordLocation, payload []byte) error {
-			reader := codec.NewReader(payload)
-			if pending.recordCount++; reader.ReadBool() {
-				content.evidence = append(content.evidence, types.ReadEvidence(reader))
+			pending.recordCount++
+			reader, extended := codec.NewReader(payload), content
+			if reader.ReadBool() {
+				extended.evidence = append(content.evidence, types.ReadEvidence(reader))
 			} else {
-				content.statements = append(content.statements, types.ReadEvidenceStatement(reader))
+				extended.statements = append(content.statements, types.ReadEvidenceStatement(reader))
 			}
-			return reader.Finish()
+			err := reader.Finish()
+			if err == nil {
+				content = extended
+			}
+			return err
 		},
 		visitDamage: func() { pending.damagedCount++ },
 	})
@@ -69,10 +74,8 @@ func (l *pendingLog) addStatement(statement *types.EvidenceStatement) {
 // restorePending refills the pool and the detector. The registry filters what was committed since.
 func (s *Service) restorePending(section *evidence.Section, content pendingContent) {
 	for index := range content.evidence {
-		if claim, err := section.Analyze(&content.evidence[index]); err == nil {
-			if entry := s.pool.Add(section, claim); entry != nil {
-				s.gossip.unannounced = append(s.gossip.unannounced, entry)
-			}
+		if claim, err := section.Analyze(&content.evidence[index]); err == nil && s.pool.IsNew(section, claim) && s.verifyClaim(section, claim) {
+			s.gossip.unannounced = append(s.gossip.unannounced, s.pool.Add(section, claim))
 		}
 	}
 	for _, statement := range content.statements {

@@ -40,6 +40,9 @@ type BlockStore interface {
 	ReadCommit(height types.Height) (*store.Commit, error)
 	ReadCommitted(height types.Height) (*store.Committed, error)
 	ReadConfirm(height types.Height) (*types.Aggregate, error)
+	GetRanges() store.RangeSet
+	GetMissingHeights() store.RangeSet
+	GetFullHistory() store.FullHistory
 }
 
 // Config holds the dependencies of a Service.
@@ -88,6 +91,8 @@ type Service struct {
 	redundant   redundantOffenses
 	preview     receivedPreview
 	flushTimer  timer
+	// invalidIDs holds the committed entries whose signatures do not verify.
+	invalidIDs map[caseID]bool
 	// skippedHeights wait for their commits; see noteSkippedHeight.
 	skippedHeights     []types.Height
 	lastDecision       evidence.Decision
@@ -98,12 +103,12 @@ type Service struct {
 // store's tip.
 func New(config Config) (*Service, error) {
 	service := &Service{environment: &environment{
-		config: config, scheme: config.LightClient.GetAnchor().GetScheme(), pool: evidence.NewPool(),
+		config: config, scheme: config.LightClient.GetAnchor().GetScheme(), anchor: config.LightClient.GetAnchor().WithCachingScheme(), pool: evidence.NewPool(),
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), metrics: newMetrics(config.Metrics),
 		random: rand.New(rand.NewChaCha8(crypto.HashBytes(fmt.Append(config.Self[:], config.Seed)))),
 	}}
 	service.verifiedStatements, _ = lru.New[types.Hash, struct{}](maxVerifiedStatements) // Fails only for a size below 1.
-	service.scheduler = newScheduler(service.environment, service.runScheduler)
+	service.scheduler, service.invalidIDs = newScheduler(service.environment, service.runScheduler), map[caseID]bool{}
 	content, err := service.openFiles()
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open evidence directory %s: %w", config.Directory, err), service.Close())
@@ -120,6 +125,7 @@ func New(config Config) (*Service, error) {
 		service.runScheduler()
 		service.announceNewEvidence()
 		service.committed.repairGaps()
+		service.auditCommittedLog(1)
 	})
 	return service, nil
 }

@@ -75,9 +75,10 @@ func (l *statementLog) getSegment(height types.Height) (*statementSegment, error
 	var payloads [][]byte
 	var err error
 	segment.log, err = l.directory.openLog(getSegmentName(number), recordVisitor{visitRecord: func(_ recordLocation, payload []byte) error {
-		payloads = append(payloads, payload)
 		statement, err := codec.Decode(payload, readStoredStatement)
-		segment.byHeight[statement.Height] = append(segment.byHeight[statement.Height], statement)
+		if err == nil {
+			payloads, segment.byHeight[statement.Height] = append(payloads, payload), append(segment.byHeight[statement.Height], statement)
+		}
 		return err
 	}})
 	if err != nil {

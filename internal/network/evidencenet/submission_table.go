@@ -54,6 +54,8 @@ func (t *submissionTable) add(section *evidence.Section, open *openSubmission) {
 	t.open = append(t.open, open)
 	for _, certificate := range open.certificates {
 		open.statements[certificate.Statement] = true
+	}
+	for _, certificate := range slices.Concat(open.ownCertificates, open.certificates) {
 		t.votes.enqueueObservation(section, &evidence.Observation{EvidenceStatement: certificate, Source: submissionPeer, IsVerified: true})
 	}
 	if len(open.votes) == 0 {
@@ -74,15 +76,16 @@ func compareSteps(left, right types.SignedStatement) int {
 	return cmp.Or(cmp.Compare(left.Height, right.Height), cmp.Compare(left.Round, right.Round), cmp.Compare(left.Type, right.Type), bytes.Compare(left.Signers, right.Signers))
 }
 
-// reportClaim adds verified evidence to the open submissions that hold one of its statements.
+// listRecipients returns the open submissions that hold a statement of claim and have room for its case.
 // Evidence without a new identity is reported only as the answer to a submission that has no other.
-func (t *submissionTable) reportClaim(claim *evidence.Claim, isNew bool) {
+func (t *submissionTable) listRecipients(claim *evidence.Claim, isNew bool) (recipients []*openSubmission) {
 	for _, open := range t.open {
 		isInvolved := open.statements[claim.Evidence.First.Statement] || open.statements[claim.Evidence.Second.Statement]
 		if caseCount := open.getCaseCount(); isInvolved && caseCount < MaxListedCases && (isNew || caseCount == 0) {
-			open.found = append(open.found, &claim.Evidence)
+			recipients = append(recipients, open)
 		}
 	}
+	return recipients
 }
 
 // finishExamined answers the submissions whose votes are all examined, and those past their deadline. One
@@ -106,7 +109,7 @@ func (t *submissionTable) finishSubmissions(isFinished func(*openSubmission) boo
 			for _, observation := range open.observations {
 				t.votes.discardObservation(open.source, observation)
 			}
-			open.result.UnexaminedCount = open.source.discardedCount + open.source.uncompared.getLength()
+			open.result.UnexaminedCount += open.source.discardedCount + open.source.uncompared.getLength()
 			t.metrics.droppedStatements.Add(float64(open.source.uncompared.getLength()))
 			t.scheduler.removeSource(open.source)
 		}

@@ -36,11 +36,11 @@ type SubmitResult struct {
 	// Cases has the forks first, starting with the strongest evidence between the proof files, and between
 	// each of them and the node's chain. Each case has its File.
 	Cases []Case
-	// DeferredCount is the number of proofs and votes above the node's tip. It compares them again
-	// when it commits their heights.
+	// DeferredCount is the number of proofs and votes whose heights the node has yet to commit
+	// or to backfill. It keeps them, and compares them again then.
 	DeferredCount int
-	// UnexaminedCount is the number of votes that the node discarded for lack of time or room. If it is
-	// not 0 and there is no case, Submit fails with ErrOverloaded.
+	// UnexaminedCount is the number of items that the node discarded for lack of time, room or history. If it is
+	// not 0 and there is no case, Submit fails with ErrOverloaded or ErrNotCompared.
 	UnexaminedCount int
 	// ExpiredCount is the number of votes that were ignored because their height has expired.
 	ExpiredCount int
@@ -52,9 +52,13 @@ type openSubmission struct {
 	proofs       []*verifiedFile
 	certificates []types.EvidenceStatement
 	votes        []types.SignedStatement
+	// ownCertificates are those of the node's archive that votes are compared with.
+	ownCertificates []types.EvidenceStatement
 	// invalidErr is why a proof file does not verify. Its certificates may still be evidence.
-	invalidErr  error
-	isNotStored bool
+	invalidErr error
+	// uncomparedErr is why an item could be neither compared nor kept.
+	uncomparedErr error
+	isNotStored   bool
 
 	// source holds the work on observations, which are the votes. It is nil if there is none.
 	source       *source
@@ -71,7 +75,7 @@ type openSubmission struct {
 
 // Submit compares proofs and votes with each other and with what the node has seen, and waits for
 // the evidence that results. It verifies proof files on the calling goroutine, so the caller bounds
-// the concurrent calls. It fails with ErrInvalidSubmission, ErrOverloaded or ErrNotStored.
+// the concurrent calls. It fails with ErrInvalidSubmission, ErrOverloaded, ErrNotStored or ErrNotCompared.
 func (s *Service) Submit(ctx context.Context, submission Submission) (SubmitResult, error) {
 	open, err := s.prepareSubmission(submission)
 	if err == nil && submission.WaitForAdmission != nil {
@@ -88,21 +92,31 @@ func (s *Service) Submit(ctx context.Context, submission Submission) (SubmitResu
 	case <-ctx.Done():
 		return SubmitResult{}, ctx.Err()
 	}
-	return open.getResult()
+	return s.getResult(open)
 }
 
-func (o *openSubmission) getResult() (SubmitResult, error) {
+// getResult returns the answer to a finished submission, without any case that an outsider would refuse.
+func (s *Service) getResult(o *openSubmission) (SubmitResult, error) {
+	o.result.Cases = slices.DeleteFunc(o.result.Cases, func(found Case) bool { return s.checkFile(found.File) != nil })
 	if o.isNotStored {
 		return SubmitResult{}, fmt.Errorf("%w: submit to another node, or again later", ErrNotStored)
 	}
 	if o.invalidErr != nil && len(o.result.Cases) == 0 {
 		return SubmitResult{}, o.invalidErr
 	}
+	if o.uncomparedErr != nil && len(o.result.Cases) == 0 {
+		return SubmitResult{}, fmt.Errorf("%w; submit to another node, or again later", o.uncomparedErr)
+	}
 	if o.result.UnexaminedCount > 0 && len(o.result.Cases) == 0 {
 		return SubmitResult{}, fmt.Errorf("%w: %d of %d votes were not examined; submit them again, in smaller calls",
 			ErrOverloaded, o.result.UnexaminedCount, len(o.observations))
 	}
 	return o.result, nil
+}
+
+// refuseItems records that count items can be neither compared nor kept. cause is an ErrNotCompared.
+func (o *openSubmission) refuseItems(count int, cause error) {
+	o.result.UnexaminedCount, o.uncomparedErr = o.result.UnexaminedCount+count, cause
 }
 
 func (o *openSubmission) getCaseCount() int { return len(o.proofs) + len(o.found) }
@@ -122,20 +136,19 @@ func (s *Service) prepareSubmission(submission Submission) (*openSubmission, err
 		if _, err := vote.NewCheck(section.GetView().ChainID, getVoteValidators(section, vote.Height)); err != nil && vote.Height >= section.GetFirstUnexpiredHeight() {
 			return nil, fmt.Errorf("%w: vote %d: %w", ErrInvalidSubmission, index+1, err)
 		}
-		if open.countDeferred(section, vote.Height); isExpired(section, vote.Height) {
+		if s.countDeferred(open, section, vote.Height); isExpired(section, vote.Height) {
 			open.result.ExpiredCount++
 		}
 	}
-	var branches []*verify.Branch
+	s.readPrunedCertificates(section, open)
+	comparison := &fileComparison{Service: s, section: section, open: open}
 	for index, data := range submission.ProofFiles {
-		branch, err := s.verifyFile(open, data)
-		if err != nil {
+		if err := comparison.compareFile(data); errors.Is(err, ErrNotCompared) {
+			open.refuseItems(1, fmt.Errorf("file %d: %w", index+1, err))
+		} else if err != nil {
 			open.invalidErr = fmt.Errorf("%w: file %d: %w", ErrInvalidSubmission, index+1, err)
-		} else if branch != nil {
-			branches = append(branches, branch)
 		}
 	}
-	s.compareBranches(section, open, branches)
 	return open, nil
 }
 
@@ -143,73 +156,10 @@ func getVoteValidators(section *evidence.Section, height types.Height) *types.Va
 	return cmp.Or(section.GetValidators(height), section.GetView().NextValidators, section.GetView().Validators)
 }
 
-func (o *openSubmission) countDeferred(section *evidence.Section, height types.Height) {
-	if height >= section.GetView().GetHeight() {
-		o.result.DeferredCount++
-	}
-}
-
-// verifyFile adds an evidence file to open, or returns the branch of a commit proof or receipt.
-func (s *Service) verifyFile(open *openSubmission, data []byte) (*verify.Branch, error) {
-	anchor := s.config.LightClient.GetAnchor()
-	if envelope, err := verify.DecodeEnvelope(data); err == nil && envelope.Kind == verify.EvidenceKind {
-		file, err := verify.DecodeEvidenceFile(data)
-		if err != nil {
-			return nil, err
-		}
-		verdict := file.Check(anchor)
-		if verdict.GetExitCode() != 0 {
-			return nil, fmt.Errorf("verdict is %s: %s", verdict.Result, verdict.Reason)
-		}
-		open.proofs = append(open.proofs, newVerifiedFile(file, verdict))
-		open.certificates = append(open.certificates, file.First.Statement, file.Second.Statement)
-		return nil, nil
-	}
-	file, err := verify.DecodeProofFile(data)
-	if err != nil {
-		return nil, err
-	}
-	branch, err := file.VerifyBranch(anchor)
-	if err != nil && file.ChainID == anchor.GetChainID() {
-		s.salvageCertificates(open, file)
-	}
-	return branch, err
-}
-
-// salvageCertificates takes as unverified votes the certificates of an invalid file that can still be
-// evidence: a cutoff header that names a set with a rogue key is signed by a real quorum.
-func (s *Service) salvageCertificates(open *openSubmission, file *verify.ProofFile) {
-	own, length := s.config.LightClient.GetEpochProofs(), s.config.LightClient.GetAnchor().GetEpochLength()
-	for _, proof := range file.EpochProofs {
-		if epoch := length.GetEpoch(proof.Header.Context.Height); epoch >= types.Epoch(len(own)) || own[epoch].Header != proof.Header {
-			open.votes = append(open.votes, proof.Header.GetCommit(proof.Commit))
-			break
-		}
-	}
-	open.votes = append(open.votes, file.GetStatements()...)
-}
-
-// compareBranches compares each branch with the others, and with the node's chain at its height or the tip.
-func (s *Service) compareBranches(section *evidence.Section, open *openSubmission, branches []*verify.Branch) {
-	compare := func(first, second *verify.Branch) {
-		if file, verdict := verify.CompareBranches(first, second); file != nil {
-			open.proofs = append(open.proofs, newVerifiedFile(file, verdict))
-		}
-	}
-	for index, branch := range branches {
-		for _, earlier := range branches[:index] {
-			compare(earlier, branch)
-		}
-	}
-	tip := section.GetView().GetHeight() - 1
-	for _, branch := range branches {
-		open.countDeferred(section, branch.GetHeight())
-		open.certificates = append(open.certificates, branch.GetCertificates()...)
-		if commit, certificates := s.readOwnCertificates(min(branch.GetHeight(), tip)); commit != nil {
-			if own, err := s.config.LightClient.NewBranch(&commit.Header.Context, certificates...); err == nil {
-				compare(own, branch)
-			}
-		}
+// countDeferred counts an item of height if the node compares it later: when it commits or backfills that height.
+func (s *Service) countDeferred(open *openSubmission, section *evidence.Section, height types.Height) {
+	if height >= section.GetView().GetHeight() || (!isExpired(section, height) && s.config.Store.GetMissingHeights().Contains(height)) {
+		open.result.DeferredCount++
 	}
 }
 

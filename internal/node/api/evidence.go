@@ -84,7 +84,7 @@ func convertEvidenceError(err error) error {
 		return newError(codeInvalidEvidence, "%v", err)
 	case errors.Is(err, evidencenet.ErrOverloaded):
 		return newError(codeOverloaded, "%v", err)
-	case errors.Is(err, evidencenet.ErrNotStored):
+	case errors.Is(err, evidencenet.ErrNotStored), errors.Is(err, evidencenet.ErrNotCompared):
 		return newError(codeNodeBehind, "%v", err)
 	case errors.Is(err, evidencenet.ErrCaseNotFound):
 		return newError(codeNotFound, "on this node, %.200v", err)

@@ -57,6 +57,9 @@ type Assembler struct {
 
 // heightWork is discarded at the next height.
 type heightWork struct {
+	// certifiedPayload is the payload hash of the block of LoadCertified.
+	certifiedPayload types.Hash
+
 	view   *schedule.View
 	round  types.Round
 	parts  map[types.Hash]*part
@@ -157,6 +160,13 @@ func (a *Assembler) LoadWhole(block *types.Block) {
 		}
 		a.startLoad(work, block.GetManifest())
 	})
+}
+
+// LoadCertified is LoadWhole for a block whose commit certificate catch-up has verified. An invalid signature in its
+// evidence does not make it invalid, because the chain cannot be followed without it.
+func (a *Assembler) LoadCertified(block *types.Block) {
+	a.postAtHeight(block.GetHeight(), func(work *heightWork) { work.certifiedPayload = block.Header.Payload.GetHash() })
+	a.LoadWhole(block)
 }
 
 // Execute computes the result of a block that was reported valid, for OnExecuted.

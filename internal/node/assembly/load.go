@@ -7,6 +7,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -81,7 +82,13 @@ func (a *Assembler) checkWithEvidence(work *heightWork, entry *load, block *type
 		if err = entry.run.execution.CheckBlock(block); err == nil {
 			err = a.config.Evidence.VerifyEvidence(work.view, block.Evidence)
 		}
-	}, func() { a.reportCheck(work, entry, err) })
+	}, func() {
+		// Execution does not depend on these signatures, and the evidence service raises the alarm at the commit.
+		if entry.payloadHash == work.certifiedPayload && errors.Is(err, evidence.ErrInvalidSignature) {
+			err = nil
+		}
+		a.reportCheck(work, entry, err)
+	})
 }
 
 func (a *Assembler) reportCheck(work *heightWork, entry *load, err error) {

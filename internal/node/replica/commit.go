@@ -49,7 +49,7 @@ func (r *Replica) recordDecision(decision consensus.Commit) {
 
 // applyBlock commits a block whose certificate catch-up has verified.
 func (r *Replica) applyBlock(block *types.Block, certificate types.Certificate, done func(error)) {
-	r.observeStatement(consensus.Observe{Peer: r.config.NodeKey.GetPublicKey(), Statement: block.Header.GetCommit(certificate), ValidatorsHash: block.Header.Context.ValidatorsHash})
+	r.observeCertifiedBlock(&block.Header, certificate)
 	switch context := &block.Header.Context; {
 	case context.Height < r.view.GetHeight():
 		done(nil)
@@ -65,7 +65,7 @@ func (r *Replica) applyBlock(block *types.Block, certificate types.Certificate, 
 	default:
 		r.height.waiters = append(r.height.waiters, done)
 		r.recordDecision(consensus.Commit{PayloadHash: block.Header.Payload.GetHash(), Certificate: certificate})
-		r.assembler.LoadWhole(block)
+		r.assembler.LoadCertified(block)
 	}
 }
 

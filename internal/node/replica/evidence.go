@@ -4,8 +4,11 @@ import (
 	"encoding/binary"
 	"path/filepath"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/blocksync"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/evidencenet"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func (r *Replica) openEvidence() (*evidencenet.Service, error) {
@@ -29,4 +32,22 @@ func (r *Replica) reportForeignCutoff() {
 		r.observeStatement(consensus.Observe{Peer: r.config.NodeKey.GetPublicKey(), Statement: proof.Header.GetCommit(proof.Commit)})
 		r.Syncer.HandleReplacedEpochProof()
 	}
+}
+
+// addForkCallbacks passes to the evidence layer what the syncer's search for a fork finds.
+func (r *Replica) addForkCallbacks(config *blocksync.Config) {
+	config.OnPeerCommit = r.Evidence.CompareCommit
+	config.OnPeerStatement = func(peer transport.PeerID, statement types.SignedStatement) {
+		r.Evidence.Observe(peer, statement, types.Hash{})
+	}
+}
+
+// observeCertifiedBlock shows the evidence layer the commit certificate of a block from catch-up. The syncer has verified it
+// under the set of the node's own context, so for a block with another context it counts as unverified.
+func (r *Replica) observeCertifiedBlock(header *types.Header, certificate types.Certificate) {
+	var validatorsHash types.Hash
+	if header.Context == r.view.Context {
+		validatorsHash = r.view.Validators.GetHash()
+	}
+	r.Evidence.Observe(r.config.NodeKey.GetPublicKey(), header.GetCommit(certificate), validatorsHash)
 }

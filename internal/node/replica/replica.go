@@ -194,6 +194,7 @@ func (r *Replica) newSyncer() *blocksync.Syncer {
 			r.postStep(func() { r.config.Hooks.OnNewValidators(r.view) })
 		}
 	}
+	r.addForkCallbacks(&config)
 	return blocksync.New(config)
 }
 

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -83,6 +83,8 @@ type Report struct {
 	LastBlockTime types.Time `json:"last_block_time"`
 	// ArchivedHeight is the last height that the manifest lists.
 	ArchivedHeight types.Height `json:"archived_height"`
+	// InvalidEvidenceHeights lists the blocks that a quorum certified with evidence whose signatures do not verify.
+	InvalidEvidenceHeights []types.Height `json:"invalid_evidence_heights,omitempty"`
 }
 
 // Verify checks every certificate and batch signature, executes every block, and compares the results
@@ -248,13 +250,16 @@ func (v *verifier) checkSignatures(archived *entry) (*types.Block, error) {
 func (v *verifier) executeHeight(ctx context.Context, segment store.Range, committed *store.Committed) error {
 	height := committed.GetHeight()
 	result, err := v.state.ExecuteBlock(committed.Block)
-	if err == nil && (result.NextView.Context != committed.NextContext || !bytes.Equal(result.Results.Encode(), committed.Results)) {
+	if err == nil && (result.NextView.Context != committed.NextContext || !hasCertifiedResults(committed)) {
 		err = errors.New("execution gives another state or other results than the archive holds")
 	}
 	if err != nil {
 		return newSegmentError(segment, height, newInvalidError(err))
 	}
 	v.state.Commit(result)
+	if v.hasInvalidEvidence(committed.Block) {
+		v.report.InvalidEvidenceHeights = append(v.report.InvalidEvidenceHeights, height)
+	}
 	if index := slices.IndexFunc(v.manifest.Snapshots, func(info SnapshotInfo) bool { return info.Height == height }); index >= 0 {
 		if _, _, err := readSnapshot(ctx, v.Bucket, v.Genesis, v.Scheme, v.manifest.Snapshots[index], committed.NextContext); err != nil {
 			return err
@@ -269,6 +274,22 @@ func (v *verifier) executeHeight(ctx context.Context, segment store.Range, commi
 		v.options.ReportProgress(v.report)
 	}
 	return nil
+}
+
+// hasCertifiedResults compares roots, not bytes: no certificate covers the salt key of a block without outcomes.
+func hasCertifiedResults(committed *store.Committed) bool {
+	results, err := ledger.DecodeResults(committed.Block, committed.Results)
+	return err == nil && results.GetRoot() == committed.NextContext.ResultsRoot
+}
+
+// hasInvalidEvidence reports whether a signature in the evidence of an executed block fails.
+func (v *verifier) hasInvalidEvidence(block *types.Block) bool {
+	return slices.ContainsFunc(block.Evidence, func(entry types.Evidence) bool {
+		return slices.ContainsFunc([]types.EvidenceStatement{entry.First, entry.Second}, func(statement types.EvidenceStatement) bool {
+			validators, isFound := v.lightClient.FindValidators(statement.ValidatorsHash)
+			return isFound && statement.Verify(v.Scheme, v.manifest.ChainID, validators) != nil
+		})
+	})
 }
 
 // checkPendingSnapshots checks the hashes of the snapshots whose heights are not archived yet.

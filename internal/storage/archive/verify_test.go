@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -33,7 +34,7 @@ func TestVerifySelectsHeights(t *testing.T) {
 		for height := test.expectedFirst; height <= test.expectedLast; height++ {
 			expected.TransferCount += uint64(height % 3 * 3)
 		}
-		if report != expected {
+		if !reflect.DeepEqual(report, expected) {
 			t.Errorf("report is %+v, expected %+v", report, expected)
 		}
 	}

@@ -143,8 +143,15 @@ func (g *Generator) CommitBatches(batches ...*types.Batch) *Height {
 	for start := 0; start < len(batches); start += batchesPerSlice {
 		blockSlices = append(blockSlices, types.NewSlice(batches[start:min(len(batches), start+batchesPerSlice)]))
 	}
+	return g.commitBlock(blockSlices, nil)
+}
+
+// CommitEvidence commits and certifies the next block, with list and no batch. It checks no signature of list.
+func (g *Generator) CommitEvidence(list ...types.Evidence) *Height { return g.commitBlock(nil, list) }
+
+func (g *Generator) commitBlock(blockSlices []*types.Slice, list []types.Evidence) *Height {
 	view := g.State.GetView()
-	block := types.NewBlock(view.Context, view.Context.ParentTime+1000, 0, blockSlices, nil, g.participation)
+	block := types.NewBlock(view.Context, view.Context.ParentTime+1000, 0, blockSlices, list, g.participation)
 	result := chaintest.CommitBlock(g.State, block)
 	confirm := g.signStatement(view, view.Context.GetConfirmStatement(&result.NextView.Context))
 	generated := &Height{Result: result, Committed: store.Committed{Block: block, Confirm: &confirm, Commit: store.Commit{

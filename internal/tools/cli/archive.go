@@ -119,6 +119,9 @@ func printArchiveVerdict(command *cobra.Command, report archive.Report, problem 
 		text += fmt.Sprintf("\nThe archive ends at height %d. Block %d is of %s, %v ago. If the chain is further on, the archive lags or was rolled back.",
 			report.ArchivedHeight, report.LastHeight, blockTime.UTC().Format(time.RFC3339), time.Since(blockTime).Round(time.Second))
 	}
+	if heights := report.InvalidEvidenceHeights; len(heights) > 0 {
+		text += fmt.Sprintf("\nINVALID EVIDENCE ALARM: the blocks %v hold evidence whose signatures do not verify, so their convictions are false.", heights)
+	}
 	if problem == nil && maxAge > 0 && (report.LastHeight == 0 || time.Since(report.LastBlockTime.ToTime()) > maxAge) {
 		problem = fmt.Errorf("the last verified height, %d, is older than --max-age %v", report.LastHeight, maxAge)
 	}

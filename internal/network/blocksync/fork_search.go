@@ -1,0 +1,159 @@
+package blocksync
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+const (
+	// maxForkSearches bounds the concurrent searches. Each has one download at a time.
+	maxForkSearches = 4
+	// A search that a timeout ends is repeated after forkSearchRetryDelay, up to maxForkSearchAttempts in all.
+	forkSearchRetryDelay  = time.Second
+	maxForkSearchAttempts = 4
+	// forkSearchInterval separates two searches of one peer.
+	forkSearchInterval = 10 * time.Second
+)
+
+// forkSuspicion is a peer's pending search for the first cutoff at which its chain differs from this node's.
+type forkSuspicion struct {
+	// tip is the height that the peer had claimed. It is 0 if no search is pending.
+	tip          types.Height
+	attemptCount int
+	startTime    time.Duration
+	isRunning    bool
+}
+
+// forkSearch is a running search. The cutoffs below epoch low are equal, and those from high on differ or are missing.
+type forkSearch struct {
+	source    *peer
+	own       []*types.EpochProof
+	low, high int
+	// stride is the distance of the next probe from high. It doubles, because most forks are recent.
+	stride int
+	// foreign is the peer's cutoff of epoch high, if it has one.
+	foreign *types.EpochProof
+}
+
+// suspectFork schedules a search after source has sent data that does not follow this node's chain. Data of another
+// branch fails under this node's validator sets exactly as forged data does, so only the search tells them apart.
+func (s *Syncer) suspectFork(source *peer, claimedTip types.Height) {
+	source.suspicion.tip = max(source.suspicion.tip, claimedTip)
+	s.advanceForkSearches()
+}
+
+func (s *Syncer) advanceForkSearches() {
+	now := s.config.Loop.GetMonotonicTime()
+	var due []*peer
+	runningCount := 0
+	for _, entry := range s.peers.list {
+		if suspicion := &entry.suspicion; suspicion.isRunning {
+			runningCount++
+		} else if suspicion.tip > 0 && suspicion.startTime <= now {
+			due = append(due, entry)
+		}
+	}
+	for ; len(due) > 0 && runningCount < maxForkSearches; runningCount++ {
+		index := s.random.IntN(len(due))
+		own := s.config.LightClient.GetEpochProofs()
+		due[index].suspicion.isRunning = true
+		s.probeCutoff(&forkSearch{source: due[index], own: own, high: len(own), stride: 1})
+		due = slices.Delete(due, index, index+1)
+	}
+}
+
+// probeCutoff narrows search by one of the peer's cutoff headers. It verifies none: only the first that differs is signed
+// by a set that this node knows.
+func (s *Syncer) probeCutoff(search *forkSearch) {
+	if search.low == search.high {
+		s.fetchComparableCommit(search)
+		return
+	}
+	epoch := max((search.low+search.high)/2, search.high-search.stride)
+	search.stride = min(2*search.stride, len(search.own))
+	s.startDownload(search.source, objectKey{epochProofsObject, uint64(epoch)}, maxEpochProofsBytes, func(chunks [][]byte, err error) {
+		var proof *types.EpochProof
+		if err == nil {
+			reader := codec.NewReader(slices.Concat(chunks...))
+			proof, err = types.ReadEpochProof(reader), reader.GetError()
+		}
+		switch {
+		case errors.Is(err, errUnavailable):
+			search.high, search.foreign = epoch, nil
+		case err != nil:
+			s.finishForkSearch(search.source, err)
+			return
+		case proof.Header == search.own[epoch].Header:
+			search.low = epoch + 1
+		default:
+			search.high, search.foreign = epoch, proof
+		}
+		s.probeCutoff(search)
+	})
+}
+
+// fetchComparableCommit reports the first cutoff that differs, if any, and then the peer's commit of the highest height
+// that both chains have under one validator set. Commits above the first difference differ in their context, which names
+// their signers.
+func (s *Syncer) fetchComparableCommit(search *forkSearch) {
+	source := search.source
+	height := min(s.getTip(), source.suspicion.tip-1) // A peer serves a commit only with its successor.
+	if proof := search.foreign; proof != nil {
+		s.reportPeerCommit(&proof.Header, proof.Commit)
+		height = min(height, search.own[search.high].Header.Context.Height+1)
+	}
+	if height == 0 {
+		s.finishForkSearch(source, nil)
+		return
+	}
+	s.startDownload(source, objectKey{commitObject, uint64(height)}, maxCommitObjectBytes, func(chunks [][]byte, err error) {
+		var proof *commitProof
+		if err == nil {
+			proof, err = codec.Decode(slices.Concat(chunks...), readCommitProof)
+		}
+		if err == nil && proof.getHeight() == height {
+			if s.reportPeerCommit(&proof.commit.Header, proof.commit.Certificate); proof.successor != nil {
+				s.reportPeerStatement(source, *proof.successor)
+			}
+		}
+		s.finishForkSearch(source, err)
+	})
+}
+
+func (s *Syncer) finishForkSearch(source *peer, err error) {
+	suspicion, now := source.suspicion, s.config.Loop.GetMonotonicTime()
+	source.suspicion = forkSuspicion{startTime: now + forkSearchInterval}
+	if errors.Is(err, errTimeout) && suspicion.attemptCount+1 < maxForkSearchAttempts {
+		source.suspicion = forkSuspicion{tip: suspicion.tip, attemptCount: suspicion.attemptCount + 1, startTime: now + forkSearchRetryDelay}
+	}
+	s.advanceForkSearches()
+}
+
+// compareLowerTip suspects a fork if claim, a peer's tip that is not above this node's, is for another block than the stored one.
+func (s *Syncer) compareLowerTip(source *peer, claim *types.SignedStatement) {
+	if source.suspicion.tip > 0 || source.suspicion.startTime > s.config.Loop.GetMonotonicTime() {
+		return
+	}
+	ownContext, isKnown := s.findContext(claim.Height + 1)
+	if isKnown && ownContext.ParentHash != types.HashBlock(claim.ContextHash, claim.ValueHash) {
+		s.reportPeerStatement(source, *claim)
+		s.suspectFork(source, claim.Height)
+	}
+}
+
+func (s *Syncer) reportPeerCommit(header *types.Header, certificate types.Certificate) {
+	if s.config.OnPeerCommit != nil {
+		s.config.OnPeerCommit(&verify.CommitProof{Header: *header, Commit: certificate})
+	}
+}
+
+func (s *Syncer) reportPeerStatement(source *peer, statement types.SignedStatement) {
+	if s.config.OnPeerStatement != nil {
+		s.config.OnPeerStatement(source.id, statement)
+	}
+}
