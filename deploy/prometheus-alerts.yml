@@ -55,6 +55,20 @@ groups:
         annotations:
           summary: "Only {{ $value | humanizePercentage }} of the power is present."
 
+      - alert: ZuvaroHistoryUnavailable
+        expr: zuvaro_backfill_stalled == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} lacks heights that no peer supplies. Run zuvaro status."
+
+      - alert: ZuvaroHistoryIncomplete
+        expr: zuvaro_history_incomplete == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is backfilling its history. Replace no other disk."
+
       - alert: ZuvaroDiskLow
         expr: zuvaro_disk_available_bytes / zuvaro_disk_size_bytes < 0.1
         for: 5m
