@@ -6,12 +6,17 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/blocksync"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/evidencenet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
+// openEvidence opens the evidence layer, and directs to it what the syncer's search for a fork will find.
 func (r *Replica) openEvidence() (*evidencenet.Service, error) {
+	r.config.Sync.OnPeerCommit = func(commit *verify.CommitProof) { r.Evidence.CompareCommit(commit) }
+	r.config.Sync.OnPeerStatement = func(peer transport.PeerID, statement types.SignedStatement) {
+		r.observeStatement(consensus.Observe{Peer: peer, Statement: statement})
+	}
 	seed, logID := r.deriveSecret("evidence"), r.deriveSecret("evidence-log")
 	return evidencenet.New(evidencenet.Config{
 		Loop: r.config.NewLoop(), Network: r.config.Network, FS: r.config.FS, Directory: filepath.Join(r.config.DataDirectory, "evidence"),
@@ -31,14 +36,6 @@ func (r *Replica) reportForeignCutoff() {
 		r.foreignCutoff = nil
 		r.observeStatement(consensus.Observe{Peer: r.config.NodeKey.GetPublicKey(), Statement: proof.Header.GetCommit(proof.Commit)})
 		r.Syncer.HandleReplacedEpochProof()
-	}
-}
-
-// addForkCallbacks passes to the evidence layer what the syncer's search for a fork finds.
-func (r *Replica) addForkCallbacks(config *blocksync.Config) {
-	config.OnPeerCommit = r.Evidence.CompareCommit
-	config.OnPeerStatement = func(peer transport.PeerID, statement types.SignedStatement) {
-		r.Evidence.Observe(peer, statement, types.Hash{})
 	}
 }
 

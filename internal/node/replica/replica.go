@@ -194,7 +194,6 @@ func (r *Replica) newSyncer() *blocksync.Syncer {
 			r.postStep(func() { r.config.Hooks.OnNewValidators(r.view) })
 		}
 	}
-	r.addForkCallbacks(&config)
 	return blocksync.New(config)
 }
 
