@@ -57,9 +57,14 @@ func (q ReferenceQuery) IsDuplicateOf(other ReferenceQuery) bool {
 		(q.Terms != 0 && q.Terms == other.Terms && lookalike.Fold(q.Reference) == lookalike.Fold(other.Reference))
 }
 
-// IsUsedBy reports whether outcome answers q. The caller compares the firm.
+// IsUsedBy reports whether outcome answers q. The caller compares the firm. The outcome of a pending group's post does
+// not show its rows, so with a lookalike reference it can answer any terms.
 func (q ReferenceQuery) IsUsedBy(outcome *Outcome) bool {
-	return outcome.Status.UsesReference() && q.IsDuplicateOf(outcome.GetReferenceQuery())
+	used := outcome.GetReferenceQuery()
+	if outcome.Status == StatusPending {
+		used.Terms = q.Terms
+	}
+	return outcome.Status.UsesReference() && q.IsDuplicateOf(used)
 }
 
 // JoinQueries returns the queries of a CheckReferences request. Without terms, they ask only for identical references.

@@ -24,6 +24,7 @@ const (
 	codeUnauthorizedSigner = zuvarov1.ErrorCode_ERROR_CODE_UNAUTHORIZED_SIGNER
 	codeBatchExpired       = zuvarov1.ErrorCode_ERROR_CODE_BATCH_EXPIRED
 	codeReferenceUsed      = zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_USED
+	codeReferenceDamaged   = zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_DAMAGED
 	codeOverloaded         = zuvarov1.ErrorCode_ERROR_CODE_OVERLOADED
 	codeNodeBehind         = zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND
 	codeOutcomeUnknown     = zuvarov1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
@@ -43,6 +44,7 @@ var connectCodes = map[zuvarov1.ErrorCode]connect.Code{
 	codeUnauthorizedSigner: connect.CodePermissionDenied,
 	codeBatchExpired:       connect.CodeFailedPrecondition,
 	codeReferenceUsed:      connect.CodeAlreadyExists,
+	codeReferenceDamaged:   connect.CodeInvalidArgument,
 	codeOverloaded:         connect.CodeResourceExhausted,
 	codeNodeBehind:         connect.CodeUnavailable,
 	codeOutcomeUnknown:     connect.CodeDeadlineExceeded,

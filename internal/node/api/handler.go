@@ -55,8 +55,8 @@ type Dependencies struct {
 	// CheckReadiness returns why the node cannot settle a batch soon, such as that it is catching up.
 	// The node admits no batch meanwhile, so that clients use another one.
 	CheckReadiness func() error
-	// ValidatorName is empty for a follower.
-	ValidatorName string
+	// GetValidatorName returns an empty name on a follower, and until the state has the validator.
+	GetValidatorName func() string
 
 	// The remaining fields are optional.
 	Logger     *slog.Logger

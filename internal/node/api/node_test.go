@@ -100,7 +100,7 @@ func startTestNode(t testing.TB, configure ...func(*testNode, *Dependencies)) *t
 		FetchReferenceUses: func(context.Context, types.FirmID, []types.ReferenceQuery, types.Height) ([]references.Use, error) {
 			return nil, references.ErrNoAgreement
 		},
-		ValidatorName: "v000", CatchUpTimeout: testCatchUpTimeout,
+		GetValidatorName: func() string { return "v000" }, CatchUpTimeout: testCatchUpTimeout,
 	}
 	node.dependencies.Replayer = history.NewReplayer(node.dependencies.History, history.ReplayConfig{
 		Genesis: node.Genesis, Scheme: modelscheme.Scheme{},

@@ -1,10 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -48,15 +50,23 @@ func (c *submission) checkReferences(ctx context.Context, batches ...*submittedB
 	for _, batch := range batches {
 		batch.check.isStarted = true
 	}
+	lastProtocol1Height := c.State.GetLastProtocol1Height()
 	for _, rows := range groupRowsByFirm(getDecodedBatches(batches), nil) {
-		var height types.Height
+		height, isChecked := lastProtocol1Height, c.areReferencesChecked
 		for _, batchIndex := range rows.batchIndexes {
 			batches[batchIndex].check.openFirmCount++
 			height = max(height, batches[batchIndex].CheckedHeight)
+			// Execution detects no lookalike of a use in Protocol1, even above the height up to which the caller has checked.
+			isChecked = isChecked && batches[batchIndex].CheckedHeight >= lastProtocol1Height
+			for _, transfer := range action.ListPostedTransfers(&batches[batchIndex].BatchBody) {
+				if batches[batchIndex].GetRowFirm(0) == rows.firm {
+					rows.queries, rows.locations = append(rows.queries, transfer.GetReferenceQuery()), append(rows.locations, rowLocation{batchIndex: int32(batchIndex)})
+				}
+			}
 		}
 		uses, isComplete := c.getLocalReferences().FindUses(ctx, rows.firm, rows.queries, height)
 		check := &firmCheck{firmRows: rows, batches: batches, uses: uses}
-		if isComplete || c.areReferencesChecked {
+		if isComplete || isChecked {
 			check.recordUses()
 		} else {
 			go c.askIndexingNodes(ctx, check, height)
@@ -69,7 +79,7 @@ func (c *submission) askIndexingNodes(ctx context.Context, check *firmCheck, hei
 	uses, err := c.FetchReferenceUses(ctx, check.firm, check.queries, height)
 	if err != nil {
 		check.err = newError(codeNodeBehind, "this node cannot check the references of firm %q, and submitted no row: %v; "+
-			"retry, use a node that indexes the firm, or check the references and set references_checked", c.getFirmName(check.firm), err)
+			"retry, or use a node that indexes the firm", c.getFirmName(check.firm), err)
 	}
 	for index, use := range uses {
 		if use != (references.Use{}) {
@@ -97,7 +107,12 @@ func (c *submission) recordFinishedChecks(first *firmCheck) {
 func (f *firmCheck) recordUses() {
 	for index, use := range f.uses {
 		location := f.locations[index]
-		if check := &f.batches[location.batchIndex].check; use.IsOnPredecessor {
+		batch := f.batches[location.batchIndex]
+		// The query of an action precedes those of the rows that it posts, and its answer comes first.
+		if batch.Kind == types.ActionBatch && len(batch.check.uses)+len(batch.check.predecessorRows) > 0 {
+			continue
+		}
+		if check := &batch.check; use.IsOnPredecessor {
 			check.predecessorRows = append(check.predecessorRows, int(location.row))
 		} else if use.Height != 0 {
 			check.uses = append(check.uses, firstUse{row: int(location.row), position: use.Position})
@@ -111,31 +126,70 @@ func (f *firmCheck) recordUses() {
 	}
 }
 
-// getReferenceError returns why the finished check forbids admitting batch. Execution detects a use above the checked
-// height. An earlier use could leave the reference window before the batch executes, and the transfer would be paid twice.
+// getReferenceError returns why the finished check forbids admitting batch.
 func (c *submission) getReferenceError(ctx context.Context, batch *submittedBatch) error {
 	uses, rows := batch.check.uses, batch.check.predecessorRows
-	sortFirstUses(uses)
-	switch {
-	case len(rows) > 0:
+	if len(rows) > 0 {
 		return newError(codeReferenceUsed, "reference %q of row %d, or a lookalike, was used on an earlier chain, and the firm's reference file "+
 			"has its status; %d of %d rows are affected, and this node submitted none", batch.GetRowReference(slices.Min(rows)), slices.Min(rows),
 			len(rows), batch.GetRowCount())
-	case len(uses) > 0 && uses[0].position.Height <= batch.CheckedHeight:
+	}
+	sortFirstUses(uses)
+	if index := slices.IndexFunc(uses, func(use firstUse) bool { return !c.isDetectedByExecution(batch, use) }); index >= 0 {
 		c.proveFirstUses(ctx, batch, uses)
-		reference, spelling := batch.GetRowReference(uses[0].row), ""
-		if first := uses[0].outcome; first != nil && first.GetReference() != reference {
-			spelling = fmt.Sprintf(" as its lookalike %+q", first.GetReference())
+		use, spelling := uses[index], ""
+		reference := batch.GetRowReference(use.row)
+		if use.outcome != nil && use.outcome.GetReference() != reference {
+			spelling = fmt.Sprintf(" as its lookalike %+q", use.outcome.GetReference())
 		}
-		return newError(codeReferenceUsed, "reference %+q of row %d was used%s at height %d, not above the checked height %d; "+
-			"%d of %d rows are affected, and this node submitted none", reference, uses[0].row, spelling,
-			uses[0].position.Height, batch.CheckedHeight, len(uses), batch.GetRowCount())
-	case len(uses) == 0 && batch.check.err == nil && !c.areReferencesChecked:
+		return newError(codeReferenceUsed, "reference %+q of row %d, or a lookalike for the same payment, was used%s at height %d, and the checked height is %d; "+
+			"%d of %d rows are affected, and this node submitted none", reference, use.row, spelling,
+			use.position.Height, batch.CheckedHeight, len(uses), batch.GetRowCount())
+	}
+	return cmp.Or(c.checkPostedRows(batch), batch.check.err, c.checkReferenceDamage(batch))
+}
+
+// isDetectedByExecution reports whether the row of use will be a duplicate if batch executes. A use up to the checked height
+// can leave the reference window before that, and the window has no rows of posted groups and no lookalikes of Protocol1.
+func (c *submission) isDetectedByExecution(batch *submittedBatch, use firstUse) bool {
+	return use.position.Height > batch.CheckedHeight && c.isInWindow(batch, use.row)
+}
+
+func (c *submission) isInWindow(batch *submittedBatch, row int) bool {
+	_, isFound := c.State.FindReference(batch.GetRowFirm(row), batch.GetRowQuery(row))
+	return isFound
+}
+
+// checkPostedRows compares batch with the posted groups at the time of its admission. It needs no index.
+func (c *submission) checkPostedRows(batch *submittedBatch) error {
+	for _, signer := range batch.Signers {
+		postedRows := references.ListPostedRows(c.State, signer.Firm)
+		if postedRows.IsEmpty() {
+			continue
+		}
 		for row := range batch.Transfers {
-			if reference := batch.GetRowReference(row); lookalike.HasExponent(reference) {
-				return newError(codeMalformedBatch, "this node submitted no row: reference %q of row %d %v", reference, row, lookalike.ErrExponent)
+			if posted, isPosted := postedRows.FindRow(batch.GetRowQuery(row)); isPosted && batch.GetRowFirm(row) == signer.Firm && !c.isInWindow(batch, row) {
+				return newError(codeReferenceUsed, "row %d with reference %+q has the accounts and amount of a row of group %s, which was posted as %+q "+
+					"and is %s; this node submitted no row", row, batch.GetRowReference(row), posted.Group.ID, posted.Group.Reference, posted.Group.GetState(0))
 			}
 		}
 	}
-	return batch.check.err
+	return nil
+}
+
+// checkReferenceDamage refuses a row without a use whose reference may be what a spreadsheet left of a used one.
+func (c *submission) checkReferenceDamage(batch *submittedBatch) error {
+	if c.areReferencesChecked {
+		return nil
+	}
+	hasUse := make([]bool, batch.GetRowCount())
+	for _, use := range batch.check.uses {
+		hasUse[use.row] = true
+	}
+	for row, transfer := range batch.Transfers {
+		if err := lookalike.CheckDamage(transfer.Reference); err != nil && !hasUse[row] {
+			return newError(codeReferenceDamaged, "this node submitted no row: reference %q of row %d %v", transfer.Reference, row, err)
+		}
+	}
+	return nil
 }

@@ -79,12 +79,13 @@ func TestWithoutAnyIndexOnlyCheckedReferencesAreAdmitted(t *testing.T) {
 			node := startTestNode(t, testCase.configure)
 			node.passReferenceWindow()
 			batch := node.SignTransfers(testCase.firm, testReferenceWindow, newTransfer(types.AccountID(testCase.firm), 1, 1, "a"))
-			request := &zuvarov1.SubmitBatchRequest{Batch: batch.Bytes, TimeoutMs: 5000}
+			// A statement that names no rule may rest on a check of identical references only.
+			request := &zuvarov1.SubmitBatchRequest{Batch: batch.Bytes, TimeoutMs: 5000, ReferencesChecked: true}
 			_, err := callMethod(node.ledger.SubmitBatch, request)
 			if detail := expectErrorCode(t, err, codeNodeBehind); detail.RetryAfterMs == 0 || node.getAdmittedCount() != 0 {
 				t.Fatalf("error = %v with %d admitted batches, expected a retry delay and none", detail, node.getAdmittedCount())
 			}
-			request.ReferencesChecked = true
+			request.CheckedRule = types.ReferenceRule
 			go func() { node.commitBatches(node.takeAdmitted(1)...) }()
 			if response, err := callMethod(node.ledger.SubmitBatch, request); err != nil || response.Rows[0].Status != "settled" {
 				t.Errorf("response = %v with error %v, expected a settled row", response, err)
@@ -98,7 +99,7 @@ func TestUnusedReferenceWithAnExponentIsRefused(t *testing.T) {
 	answers <- references.Use{}
 	batch := node.SignTransfers(3, height, newTransfer(3, 1, 10, "1.23457E+17"))
 	_, err := callMethod(node.ledger.SubmitBatch, &zuvarov1.SubmitBatchRequest{Batch: batch.Bytes, TimeoutMs: 5000})
-	if expectErrorCode(t, err, codeMalformedBatch); node.getAdmittedCount() != 0 {
+	if expectErrorCode(t, err, codeReferenceDamaged); node.getAdmittedCount() != 0 {
 		t.Error("the batch was admitted")
 	}
 }

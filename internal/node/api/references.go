@@ -42,7 +42,8 @@ func (s *service) CheckReferences(ctx context.Context, request *connect.Request[
 	if err != nil {
 		return nil, newError(codeInvalidRequest, "%v", err)
 	}
-	positions, covered, err := s.findReferencesUpTo(ctx, firm, queries, types.Height(message.MinHeight))
+	// Execution detects no lookalike of a use in Protocol1, so no checked height may leave one out.
+	positions, covered, err := s.findReferencesUpTo(ctx, firm, queries, max(types.Height(message.MinHeight), s.State.GetLastProtocol1Height()))
 	if err != nil {
 		return nil, err
 	}

@@ -16,7 +16,7 @@ func (s *service) GetStatus(_ context.Context, request *connect.Request[zuvarov1
 	directory, view := s.State.GetDirectory()
 	response := &zuvarov1.GetStatusResponse{
 		ChainId: s.chainID.String(), Height: uint64(view.GetHeight() - 1), BlockTimeMs: int64(view.Context.ParentTime),
-		ConfirmedHeight: uint64(confirmedHeight), IsReady: true, Validator: s.ValidatorName, NodeTimeMs: wallclock.GetTime().UnixMilli(),
+		ConfirmedHeight: uint64(confirmedHeight), IsReady: true, Validator: s.GetValidatorName(), NodeTimeMs: wallclock.GetTime().UnixMilli(),
 		ConvictedFirms: directory.ListConvictedFirms(),
 	}
 	if err := s.CheckReadiness(); err != nil {

@@ -71,7 +71,7 @@ func (s *service) runSubmission(ctx context.Context, caller *caller, request *zu
 	defer cancel()
 	call := &submission{
 		service: s, caller: caller, startTime: time.Now(), blocks: map[types.Height]*receiptBlock{},
-		areReferencesChecked: request.ReferencesChecked || request.CheckedRule >= types.ReferenceRule, finishedChecks: make(chan *firmCheck),
+		areReferencesChecked: request.CheckedRule >= types.ReferenceRule, finishedChecks: make(chan *firmCheck),
 	}
 	if !request.OmitFirstOutcomeProofs {
 		call.remainingProofCount = maxFirstOutcomeProofs

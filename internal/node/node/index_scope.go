@@ -27,6 +27,13 @@ func (n *node) findOwnValidator() (*types.Validator, *types.ValidatorSet) {
 	return nil, nil
 }
 
+func (n *node) getValidatorName() string {
+	if validator, _ := n.findOwnValidator(); validator != nil {
+		return validator.Name
+	}
+	return ""
+}
+
 // getIndexScope returns the scope under the current state, and the names in index.firms that this state does not know.
 func (n *node) getIndexScope() (scope index.Scope, unknownNames []string) {
 	settings := &n.home.Config.Index

@@ -23,14 +23,11 @@ func (n *node) serveAPI(ctx context.Context) error {
 		VerifyBatches: n.replica.Signatures.VerifyBatches, SubmitBatch: n.replica.Mempool.Submit, Evidence: n.replica.Evidence,
 		PredecessorFiles: n.predecessorFiles, FetchReferenceUses: n.referenceService.FetchUses,
 		WaitUntilCurrent: n.replica.Syncer.WaitUntilCurrent, CheckReadiness: n.checkReadiness,
-		Logger: n.logger, Registerer: n.metrics.registry,
+		GetValidatorName: n.getValidatorName, Logger: n.logger, Registerer: n.metrics.registry,
 		StatusPage: &api.StatusPage{
 			ChainName: n.home.Genesis.Name, NodeName: n.home.Config.Name,
 			CheckSettling: n.checkSettling, Diagnose: n.buildHealthReport, GetMeanInterval: n.commits.getMeanInterval,
 		},
-	}
-	if validator, _ := n.findOwnValidator(); validator != nil {
-		dependencies.ValidatorName = validator.Name
 	}
 	return api.Serve(ctx, listener, api.NewHandler(dependencies), api.ServerConfig{
 		Certificate: n.certificate, PublicAddresses: settings.PublicAddresses, Logger: n.logger, Registerer: n.metrics.registry,

@@ -32,18 +32,48 @@ func (l Local) IndexesFirm(firm types.FirmID) bool {
 }
 
 // FindPositions returns the position of the outcome that answers each of firm's queries, with height 0 if there
-// is none in the covered range. The reference window of the state extends the range of the index,
-// so an index that is a few blocks behind delays nobody.
-func (l Local) FindPositions(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery) (positions []types.Position, covered store.Range, err error) {
+// is none in the covered range. For a row of a pending group, that outcome is the post.
+func (l Local) FindPositions(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery) ([]types.Position, store.Range, error) {
+	positions, indexed, covered, err := l.findOutcomes(ctx, firm, queries)
+	if err != nil {
+		return nil, covered, err
+	}
+	postedRows := ListPostedRows(l.State, firm)
+	if postedRows.mayLackRows {
+		covered = indexed
+	}
+	covered.Last = min(covered.Last, postedRows.height)
+	var postQueries []types.ReferenceQuery
+	var postIndexes []int
+	for index, query := range queries {
+		if row, isPosted := postedRows.FindRow(query); isPosted && positions[index].Height == 0 {
+			if positions[index] = row.position; row.position.Height == 0 {
+				postQueries, postIndexes = append(postQueries, types.ReferenceQuery{Reference: row.Group.Reference}), append(postIndexes, index)
+			}
+		}
+	}
+	if len(postQueries) == 0 {
+		return positions, covered, nil
+	}
+	postPositions, _, postsCovered, err := l.findOutcomes(ctx, firm, postQueries)
+	for offset, position := range postPositions {
+		positions[postIndexes[offset]] = position
+	}
+	return positions, store.Range{First: max(covered.First, postsCovered.First), Last: min(covered.Last, postsCovered.Last)}, err
+}
+
+// findOutcomes asks the index, whose range is indexed. The reference window of the state extends that to covered, so an
+// index that is a few blocks behind delays nobody. It does not over heights of Protocol1, whose lookalikes it misses.
+func (l Local) findOutcomes(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery) (positions []types.Position, indexed, covered store.Range, err error) {
 	heightBefore := l.State.GetView().GetHeight() - 1
 	if !l.IndexesFirm(firm) {
 		positions = make([]types.Position, len(queries))
-	} else if positions, covered, err = l.Index.FindReferences(ctx, firm, queries); err != nil {
-		return nil, covered, err
+	} else if positions, indexed, err = l.Index.FindReferences(ctx, firm, queries); err != nil {
+		return nil, indexed, indexed, err
 	}
-	covered.First = max(covered.First, 1)
-	if covered.Last >= heightBefore {
-		return positions, covered, nil
+	indexed.First = max(indexed.First, 1)
+	if indexed.Last >= heightBefore {
+		return positions, indexed, indexed, nil
 	}
 	for index, query := range queries {
 		if positions[index].Height == 0 {
@@ -52,14 +82,15 @@ func (l Local) FindPositions(ctx context.Context, firm types.FirmID, queries []t
 			}
 		}
 	}
-	// The window may have moved during the lookups, so its start is taken afterwards. To judge a
+	// The window may have moved during the lookups, so its start is taken last. To judge a
 	// batch at height h, the state remembers at least the heights above h - ReferenceWindow.
+	lastProtocol1Height := l.State.GetLastProtocol1Height()
 	view := l.State.GetView()
 	window := types.Height(view.Parameters.ReferenceWindow)
-	if windowFirst := max(view.GetHeight(), window) - window + 1; covered.Last+1 >= windowFirst {
+	if covered = indexed; indexed.Last >= max(max(view.GetHeight(), window)-window, lastProtocol1Height) {
 		covered.Last = heightBefore
 	}
-	return positions, covered, nil
+	return positions, indexed, covered, nil
 }
 
 // FindUses returns the known use for each of firm's queries. isComplete says that it misses none up to height,

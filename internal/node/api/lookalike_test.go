@@ -1,0 +1,143 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// expectRefusal submits batch with checkedRule, and requires the code for it and that the node admits nothing.
+func (n *testNode) expectRefusal(batch *types.Batch, checkedRule uint32, code zuvarov1.ErrorCode) {
+	n.t.Helper()
+	request := newSubmitRequest(batch)
+	request.CheckedRule, request.TimeoutMs = checkedRule, 5000
+	stream := chaintest.Must(n.ledger.SubmitBatches(n.t.Context(), connect.NewRequest(request)))
+	var result *zuvarov1.BatchResult
+	for stream.Receive() {
+		if results := stream.Msg().Results; len(results) > 0 {
+			result = results[0]
+		}
+	}
+	if result.GetError().GetCode() != code || n.getAdmittedCount() != 0 {
+		n.t.Fatalf("result = %v with %d admitted batches, expected the code %v and none", result, n.getAdmittedCount(), code)
+	}
+}
+
+// findUse returns the position that CheckReferences has for a transfer of firm 0.
+func (n *testNode) findUse(transfer types.Transfer) *zuvarov1.Position {
+	n.t.Helper()
+	response, err := callMethod(n.ledger.CheckReferences, &zuvarov1.CheckReferencesRequest{
+		Firm: "firm00", References: []string{transfer.Reference}, Terms: []uint64{transfer.GetTerms()}, MinHeight: uint64(n.dependencies.History.GetHeight()),
+	}, n.signFirmToken(0))
+	if n.check(err); len(response.UsedReferences) == 0 {
+		return nil
+	}
+	return response.UsedReferences[0].Position
+}
+
+func TestRowWithAUseAboveTheCheckedHeightDoesNotExemptADamagedReference(t *testing.T) {
+	node := startTestNode(t)
+	ordinary := newTransfer(0, 1, 5, "INV-2")
+	node.commitBatches(node.SignTransfers(0, 0, ordinary))
+	node.expectRefusal(node.SignTransfers(0, 0, newTransfer(0, 1, 10, "1.23457E+17"), ordinary), 0, codeReferenceDamaged)
+	node.expectRefusal(node.SignTransfers(0, 0, ordinary, newTransfer(0, 1, 10, "15-Mar")), 0, codeReferenceDamaged)
+}
+
+func TestPostedGroupIsRefusedAfterATransferWithALookalike(t *testing.T) {
+	node := startTestNode(t)
+	node.commitBatches(node.SignTransfers(0, 0, trade.Rows[0].GetTransfer("TRADE-9")))
+	// Execution would not detect this use either, although it is above the checked height.
+	node.expectRefusal(node.SignAction(chaintest.GetSigners(0)[0], 0, "trade-9", trade), types.ReferenceRule, codeReferenceUsed)
+	node.passReferenceWindow()
+	node.expectRefusal(node.signAction(0, "trade-9", trade), 0, codeReferenceUsed)
+
+	node.openStream(newSubmitRequest(node.signAction(0, "trade-9", &action.PostGroup{Deadline: trade.Deadline, Rows: trade.Rows[1:]})))
+	node.takeAdmitted(1)
+}
+
+func TestTransferIsRefusedAfterAPostedGroupWithALookalike(t *testing.T) {
+	node := startTestNode(t)
+	transfer := trade.Rows[0].GetTransfer("trade-9")
+	unindexedTrade := &action.PostGroup{Deadline: trade.Deadline, Rows: append([]action.GroupRow{{Debit: 3, Credit: 1, Amount: 7, Asset: chaintest.USD}}, trade.Rows[1])}
+	post := node.commitBatches(node.signAction(0, "TRADE-9", trade), node.signAction(3, "TRADE-9", unindexedTrade)).Results.GetOutcome(0)
+	node.passReferenceWindow()
+	if position := node.findUse(transfer); position.GetHeight() != 1 || position.GetIndex() != 0 || !transfer.GetReferenceQuery().IsUsedBy(&post) {
+		t.Errorf("the use is at %v, expected the post at height 1 and index 0, with an outcome that answers the query", position)
+	}
+	if position := node.findUse(newTransfer(0, 1, 101, "trade-9")); position != nil {
+		t.Errorf("a lookalike for another amount has a use at %v", position)
+	}
+	height := node.dependencies.History.GetHeight()
+	node.expectRefusal(node.SignTransfers(0, height, transfer), 0, codeReferenceUsed)
+	node.expectRefusal(node.SignTransfers(3, height, unindexedTrade.Rows[0].GetTransfer("trade-9")), types.ReferenceRule, codeReferenceUsed)
+
+	node.commitBatches(node.signAction(1, "approval", &action.ApproveGroup{Group: trade.GetID(0, "TRADE-9")}))
+	node.expectRefusal(node.SignTransfers(0, height, transfer), types.ReferenceRule, codeReferenceUsed)
+}
+
+func TestWindowThatExtendsTheIndexHasTheRowsOfASettledGroup(t *testing.T) {
+	node := startTestNode(t, func(_ *testNode, d *Dependencies) { d.Index = nil })
+	node.commitBatches(node.signAction(0, "TRADE-9", &action.PostGroup{Deadline: trade.Deadline, Rows: trade.Rows[:1]}))
+	transfer := trade.Rows[0].GetTransfer("trade-9")
+	uses, _ := references.Local{State: node.dependencies.State}.FindUses(t.Context(), 0, []types.ReferenceQuery{transfer.GetReferenceQuery()}, 1)
+	if expected := (types.Position{Height: 1, Index: 1}); uses[0].Position != expected {
+		t.Errorf("the use is at %v, expected %v", uses[0].Position, expected)
+	}
+}
+
+func TestPostedGroupAndTransferWithALookalikeThatAreAdmittedTogetherPayOnce(t *testing.T) {
+	node := startTestNode(t)
+	post := &action.PostGroup{Deadline: trade.Deadline, Rows: trade.Rows[:1]}
+	before, _ := node.dependencies.State.GetAccount(1)
+	node.commitBatches(node.signAction(0, "TRADE-9", post), node.SignTransfers(0, 0, post.Rows[0].GetTransfer("trade-9")))
+	after, _ := node.dependencies.State.GetAccount(1)
+	var violation error
+	if paid := after.Balance - before.Balance; paid != post.Rows[0].Amount {
+		violation = fmt.Errorf("account 1 has received %d, expected %d", paid, post.Rows[0].Amount)
+	}
+	knownissue.ExpectFailure(t, "pending-group-lookalike-pays-twice", violation)
+}
+
+// startUpgradedNode returns a node without an index, on which firm 0 paid "000123" at height 2, the last of Protocol1.
+// Its peers find that payment only if they are asked about that height.
+func startUpgradedNode(t *testing.T) *testNode {
+	node := startTestNode(t, func(n *testNode, d *Dependencies) {
+		n.Genesis.Version = uint8(types.Protocol1)
+		n.ChainID = n.Genesis.GetChainID()
+		d.State, d.Index, d.VerifyBatches = n.NewState(), nil, func([]*types.Batch) []int { return nil }
+		d.FetchReferenceUses = func(_ context.Context, _ types.FirmID, queries []types.ReferenceQuery, height types.Height) ([]references.Use, error) {
+			if height < 2 {
+				return make([]references.Use, len(queries)), nil
+			}
+			return slices.Repeat([]references.Use{{Position: types.Position{Height: 2}}}, len(queries)), nil
+		}
+	})
+	node.commitBatches(node.signAction(0, "upgrade", node.NewProposal("upgrade", nil, &action.ScheduleStop{Height: 3, Upgrade: types.Protocol2Upgrade})))
+	node.commitBatches(node.SignTransfers(0, 0, newTransfer(0, 1, 10, "000123")))
+	if protocol := node.commitBatches().View.Protocol; protocol != types.Protocol2 {
+		t.Fatalf("height 3 has protocol %d", protocol)
+	}
+	return node
+}
+
+func TestLookalikeOfAUseInProtocol1IsNotAdmitted(t *testing.T) {
+	node, transfer := startUpgradedNode(t), newTransfer(0, 1, 10, "123")
+	local := references.Local{State: node.dependencies.State}
+	if _, isComplete := local.FindUses(t.Context(), 0, []types.ReferenceQuery{transfer.GetReferenceQuery()}, 3); isComplete {
+		t.Error("the reference window vouches for heights of Protocol1")
+	}
+	for _, checkedHeight := range []types.Height{1, 3} {
+		node.expectRefusal(node.SignTransfers(0, checkedHeight, transfer), 0, codeReferenceUsed)
+	}
+	node.expectRefusal(node.SignTransfers(0, 1, transfer), types.ReferenceRule, codeReferenceUsed)
+}
