@@ -127,7 +127,7 @@ func (s *service) interceptUnaryCall(next connect.UnaryFunc) connect.UnaryFunc {
 			ctx, cancel = context.WithTimeout(ctx, queryTimeout)
 			defer cancel()
 		}
-		response, err := next(ctx, request)
+		response, err := s.runWithCurrentRights(ctx, request, next)
 		if err == nil {
 			err = getCall(ctx).chargeResponse(response.Any().(proto.Message)) //nolint:forcetypeassert // Every response is one.
 		}

@@ -144,7 +144,7 @@ func (b *submittedBatch) runStep(ctx context.Context, step func() error) {
 }
 
 func (c *submission) examineBatch(ctx context.Context, batch *submittedBatch, height types.Height) error {
-	err := c.State.CheckBatch(batch.Batch)
+	err := c.checkBatch(ctx, batch.Batch)
 	if err == nil && !batch.isAdmitted {
 		err = c.admitBatch(ctx, batch)
 	}

@@ -1,0 +1,92 @@
+package api
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const laterKeyNumber = 102
+
+// laggingNode commits the blocks of catchUp during its next read barrier.
+type laggingNode struct {
+	*testNode
+	catchUp atomic.Pointer[func()]
+}
+
+func startLaggingNode(t *testing.T) *laggingNode {
+	lagging := new(laggingNode)
+	lagging.testNode = startTestNode(t, func(node *testNode, dependencies *Dependencies) {
+		dependencies.WaitUntilCurrent = func(done func(types.Height)) func() {
+			if catchUp := lagging.catchUp.Swap(nil); catchUp != nil {
+				(*catchUp)()
+			}
+			return node.waitUntilCurrent(done)
+		}
+	})
+	return lagging
+}
+
+// setLaterKey gives roles to a further key of firm 0, or revokes it if roles is 0.
+func (n *laggingNode) setLaterKey(roles types.Roles, reference string) {
+	keys := []types.FirmKey{{PublicKey: chaintest.GetKey(laterKeyNumber).GetPublicKey(), Roles: roles}}
+	n.commitBatches(n.SignAction(chaintest.GetSigners(0)[0], n.dependencies.History.GetHeight(), reference, &action.SetKeys{Keys: keys}))
+}
+
+func (n *laggingNode) listReads() map[string]func() error {
+	token := signToken(laterKeyNumber, n.getClaims("firm00"))
+	return map[string]func() error{
+		"GetAccount": func() error {
+			_, err := callMethod(n.ledger.GetAccount, &zuvarov1.GetAccountRequest{Id: 0}, token)
+			return err
+		},
+		"GetAccounts": func() error {
+			_, err := callMethod(n.ledger.GetAccounts, &zuvarov1.GetAccountsRequest{Ids: []uint64{0}, IncludeProof: true}, token)
+			return err
+		},
+		"ReadFeed": func() error {
+			_, err := callMethod(n.query.ReadFeed, &zuvarov1.ReadFeedRequest{Firm: "firm00", Cursor: &zuvarov1.Position{Height: uint64(n.dependencies.History.GetHeight()) + 1}}, token)
+			return err
+		},
+	}
+}
+
+func TestLaggingNodeJudgesAReadOnTheStateOfItsAnswer(t *testing.T) {
+	node := startLaggingNode(t)
+	for name, read := range node.listReads() {
+		node.isCutOff.Store(true)
+		expectErrorCode(t, read(), codeNodeBehind)
+		node.isCutOff.Store(false)
+
+		node.catchUp.Store(new(func() { node.setLaterKey(types.RoleRead, "add for "+name) }))
+		if err := read(); err != nil {
+			t.Fatalf("%s with a key that the node learns during the call: %v", name, err)
+		}
+		node.catchUp.Store(new(func() { node.setLaterKey(0, "revoke for "+name) }))
+		expectErrorCode(t, read(), codePermissionDenied)
+	}
+}
+
+func TestLaggingNodeRefusesNoSignerOrFirmThatItMayNotKnowYet(t *testing.T) {
+	node := startLaggingNode(t)
+	body := node.SignTransfers(0, 0, newTransfer(0, 1, 5, "later key")).BatchBody
+	body.Signers = nil
+	batch := node.SignBody(body, chaintest.Signer{Firm: 0, KeyNumber: laterKeyNumber})
+	node.isCutOff.Store(true)
+	expectResultCode(t, node.openStream(newSubmitRequest(batch)).receiveResults(1)[0], codeNodeBehind)
+	_, err := callMethod(node.query.ReadFeed, &zuvarov1.ReadFeedRequest{Firm: "firm99"}, node.signAuditorToken())
+	expectErrorCode(t, err, codeNodeBehind)
+
+	node.isCutOff.Store(false)
+	node.catchUp.Store(new(func() {
+		node.setLaterKey(types.RoleSubmit, "add")
+		node.commitBatches(batch)
+	}))
+	stream := node.openStream(newSubmitRequest(batch))
+	stream.receiveResults(0)
+	stream.expectStatuses(batch, stream.receiveResults(1)[0], types.StatusSettled)
+}
