@@ -23,6 +23,8 @@ type GenesisFirm struct {
 	// UsedReferencesHash is the SHA-256 of the file of the references that the firm used on the chain's
 	// predecessors. It is zero if there are none.
 	UsedReferencesHash Hash `json:"used_references_hash,omitzero"`
+	// Inherited is set for a firm that the chain takes over from its predecessor.
+	Inherited *InheritedState `json:"inherited,omitempty"`
 }
 
 // GenesisAsset is an asset with the firm that mints and burns it.
@@ -89,6 +91,12 @@ func (g *Genesis) validateFirms() error {
 		if err := ValidateName(firm.Name); err != nil {
 			return err
 		}
+		if firm.Inherited != nil {
+			if firm.Inherited.GetStatusCode() < 0 {
+				return fmt.Errorf("firm %q has status %q, expected one of %q", firm.Name, firm.Inherited.Status, FirmStatusNames)
+			}
+			clear(keys) // A running chain lets several firms list one key.
+		}
 		if names[firm.Name] || firm.Bond > MaxAmount {
 			return fmt.Errorf("firm %q is listed twice or has a bond above 2^63-1", firm.Name)
 		}
@@ -143,6 +151,11 @@ func (g *Genesis) GetChainID() Hash {
 	for index, firm := range g.Firms {
 		if !firm.UsedReferencesHash.IsZero() {
 			buffer = appendHashes(binary.BigEndian.AppendUint16(buffer, uint16(index)), firm.UsedReferencesHash)
+		}
+	}
+	for index, firm := range g.Firms {
+		if firm.Inherited != nil { // No firm has the index math.MaxUint16, so this is no entry of the list above.
+			buffer = firm.Inherited.appendTo(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(buffer, math.MaxUint16), uint16(index)))
 		}
 	}
 	return crypto.HashTagged("zuvaro/genesis/v1", buffer)

@@ -41,7 +41,7 @@ import { deriveHash, getElement, type Random } from "./random.js";
 const EPOCH_LENGTH = 6;
 const GENESIS_TIME = 1_800_000_000_000n;
 const ZERO_HASH = "0".repeat(64);
-const DECIMAL_STRING_MEMBERS = /"(bond|debit_account|credit_account|amount|id|balance)":(\d+)/g;
+const DECIMAL_STRING_MEMBERS = /"(bond|account_allowance|debit_account|credit_account|amount|id|balance)":(\d+)/g;
 const { G2, fields, shortSignatures } = bls12_381;
 
 const secretKeys = new Map<string, bigint>();
@@ -131,6 +131,14 @@ export class Forger {
       name: `firm${String(index).padStart(2, "0")}`,
       bond: 1_000_000n,
       used_references_hash: index === 1 ? deriveHash("references") : undefined,
+      inherited:
+        index === 1
+          ? {
+              status: "active" as const,
+              is_bond_frozen: true,
+              account_allowance: 7n,
+            }
+          : undefined,
     })).map((firm) => ({
       ...firm,
       keys: [

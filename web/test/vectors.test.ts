@@ -12,6 +12,17 @@ await test("the chain id covers a firm's used references", () => {
   assert.equal(parseAnchor(Buffer.from(successor)).chainId, "960177e072bf852287a5c2557ef6f013a55728627bbb8dfe299e4516f9e3b85b");
 });
 
+await test("the chain id covers a firm's inherited state", () => {
+  const genesis = readFileSync(new URL("../../vectors/proofs/genesis.json", import.meta.url), "utf8");
+  const inherited = {
+    status: "removed",
+    is_bond_frozen: true,
+    account_allowance: "7",
+  };
+  const successor = genesis.replace('"name": "firm01",', `"name": "firm01", "inherited": ${JSON.stringify(inherited)},`);
+  assert.equal(parseAnchor(Buffer.from(successor)).chainId, "dd88f8b6da76f28010f97b05cb2aae6639ace1332aeda5822d0573e985d37286");
+});
+
 await test("a seed becomes its BLS key as docs/formats.md says", () => {
   const text = readFileSync(new URL("../../vectors/proofs/encodings.json", import.meta.url), "utf8");
   const vector = (JSON.parse(text) as { name: string; value: string; bytes: string }[]).find(

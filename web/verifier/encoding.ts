@@ -2,6 +2,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import {
+  FIRM_STATUSES,
   OUTCOME_KINDS,
   OUTCOME_STATUSES,
   STATEMENT_TYPES,
@@ -111,6 +112,17 @@ export function hashGenesis(genesis: Genesis): string {
     genesis.accounts_hash,
     ...genesis.firms.flatMap(({ used_references_hash: hash = "" }, index) =>
       /[^0]/.test(hash) ? [encodeInteger(BigInt(index), 2), hash] : [],
+    ),
+    ...genesis.firms.flatMap(({ inherited }, index) =>
+      inherited === undefined
+        ? []
+        : [
+            encodeInteger(0xffff, 2),
+            encodeInteger(index, 2),
+            encodeInteger(FIRM_STATUSES.indexOf(inherited.status), 1),
+            encodeInteger(Number(inherited.is_bond_frozen), 1),
+            encodeInteger(inherited.account_allowance, 8),
+          ],
     ),
   );
 }

@@ -49,6 +49,9 @@ export const OUTCOME_STATUSES = [
   "applied",
 ] as const;
 
+// A status's code is its index.
+export const FIRM_STATUSES = ["active", "suspended", "removed"] as const;
+
 const u8 = createIntegerDecoder(8);
 const u16 = createIntegerDecoder(16);
 const u32 = createIntegerDecoder(32);
@@ -113,6 +116,13 @@ const firm = createObjectDecoder({
   keys: createArrayDecoder(createObjectDecoder({ public_key: hash, roles: u8 })),
   bond: decimal,
   used_references_hash: createOptionalDecoder(hash),
+  inherited: createOptionalDecoder(
+    createObjectDecoder({
+      status: createEnumDecoder(FIRM_STATUSES),
+      is_bond_frozen: decodeBoolean,
+      account_allowance: decimal,
+    }),
+  ),
 });
 const auditors: Decoder<string[]> = (value, path) =>
   value === null || value === undefined ? [] : createArrayDecoder(hash)(value, path);

@@ -6,9 +6,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"os"
 	"path/filepath"
-	"slices"
 	"sort"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
@@ -52,12 +50,13 @@ type File struct {
 	lacksTerms bool
 }
 
-// Read returns the content of firm's file in directory, or nil if the genesis names none.
+// Read returns the content of firm's file in directory, or nil if the genesis names none. A large file is
+// mapped into memory until the process ends, so the content is read-only.
 func Read(directory string, firm *types.GenesisFirm) ([]byte, error) {
 	if firm.UsedReferencesHash.IsZero() {
 		return nil, nil
 	}
-	data, err := os.ReadFile(filepath.Join(directory, GetName(firm.Name)))
+	data, err := loadFile(filepath.Join(directory, GetName(firm.Name)))
 	if err != nil {
 		return nil, fmt.Errorf("firm %q used references on an earlier chain, and needs their file from founding export: %w", firm.Name, err)
 	}
@@ -90,7 +89,7 @@ func (f File) Find(reference string) (use Use, isFound bool) {
 // Without the terms of a use, any row with a lookalike reference counts as its duplicate.
 func (f File) CheckUnused(query types.ReferenceQuery) error {
 	if use, isUsed := f.Find(query.Reference); isUsed {
-		return fmt.Errorf("%q has %s", query.Reference, use.describe())
+		return fmt.Errorf("%q has %s", query.Reference, f.describeUse(use))
 	}
 	if len(f.entries) == 0 || query.Terms == 0 {
 		return nil
@@ -101,16 +100,19 @@ func (f File) CheckUnused(query types.ReferenceQuery) error {
 	}
 	for _, spelling := range listSpellings(query.Reference) {
 		if use, isUsed := f.Find(spelling); isUsed && (!hasLookalike || use == lookalikeUse) {
-			return fmt.Errorf("%+q is a lookalike of %+q, which has %s", query.Reference, spelling, use.describe())
+			return fmt.Errorf("%+q is a lookalike of %+q, which has %s", query.Reference, spelling, f.describeUse(use))
 		}
 	}
 	if hasLookalike {
-		return fmt.Errorf("%+q is a lookalike of the reference with the same accounts and amount that has %s", query.Reference, lookalikeUse.describe())
+		return fmt.Errorf("%+q is a lookalike of the reference with the same accounts and amount that has %s", query.Reference, f.describeUse(lookalikeUse))
 	}
 	return nil
 }
 
-func (u Use) describe() string {
+func (f File) describeUse(u Use) string {
+	if f.lacksTerms && u.Status == types.StatusSettled { // Such a file has this status for the post of a group too.
+		return fmt.Sprintf("been used on an earlier chain, at height %d, index %d, by a payment or by an action such as a posted group", u.Height, u.Index)
+	}
 	return fmt.Sprintf("the status %s on an earlier chain, at height %d, index %d", u.Status, u.Height, u.Index)
 }
 
@@ -122,54 +124,4 @@ func (f File) findKey(key []byte) (use Use, isFound bool) {
 	value := f.entries[index*entrySize+keySize:]
 	position := types.Position{Height: types.Height(binary.BigEndian.Uint64(value)), Index: binary.BigEndian.Uint32(value[8:])}
 	return Use{Position: position, Status: types.Status(value[12])}, true
-}
-
-// Builder collects the uses of one firm, oldest first.
-type Builder struct {
-	// resolutions take precedence over entries with the same key.
-	entries, resolutions [][entrySize]byte
-	lacksTerms           bool
-}
-
-// AddFile adds every use in file.
-func (b *Builder) AddFile(file File) {
-	b.lacksTerms = b.lacksTerms || file.lacksTerms
-	for entry := range slices.Chunk(file.entries, entrySize) {
-		b.entries = append(b.entries, [entrySize]byte(entry))
-	}
-}
-
-// Add adds one use.
-func (b *Builder) Add(query types.ReferenceQuery, use Use) {
-	b.entries = append(b.entries, newEntry(getKey(query.Reference), use), newEntry(getLookalikeKey(query), use))
-}
-
-// AddResolution replaces the use of the action that posted a group under reference by the outcome of its first row.
-func (b *Builder) AddResolution(reference string, use Use) {
-	query := types.ReferenceQuery{Reference: reference, Terms: types.ActionTerms}
-	b.resolutions = append(b.resolutions, newEntry(getKey(reference), use), newEntry(getLookalikeKey(query), use))
-}
-
-func newEntry(key []byte, use Use) [entrySize]byte {
-	entry := binary.BigEndian.AppendUint64(key, uint64(use.Height))
-	return [entrySize]byte(append(binary.BigEndian.AppendUint32(entry, use.Index), byte(use.Status)))
-}
-
-// Encode returns the file with the first use of each reference, or nil if there is none.
-func (b *Builder) Encode() []byte {
-	if len(b.entries) == 0 {
-		return nil
-	}
-	compareKeys := func(left, right [entrySize]byte) int { return bytes.Compare(left[:keySize], right[:keySize]) }
-	b.entries, b.resolutions = slices.Insert(b.entries, 0, b.resolutions...), nil
-	slices.SortStableFunc(b.entries, compareKeys)
-	b.entries = slices.CompactFunc(b.entries, func(left, right [entrySize]byte) bool { return compareKeys(left, right) == 0 })
-	data := append(make([]byte, 0, 1+len(b.entries)*entrySize), formatVersion)
-	if b.lacksTerms {
-		data[0] = spellingsVersion
-	}
-	for index := range b.entries {
-		data = append(data, b.entries[index][:]...)
-	}
-	return data
 }

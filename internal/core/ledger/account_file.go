@@ -18,6 +18,8 @@ import (
 
 const (
 	accountsFileVersion = 1
+	// thresholdsFileVersion marks a file whose header ends with the approval thresholds of each firm.
+	thresholdsFileVersion = 2
 	// accountRecordSize is the stored size of id, balance, firm, asset index and closed flag.
 	accountRecordSize = 8 + 8 + 2 + 2 + 1
 	// MaxAssets bounds the assets of a ledger.
@@ -29,11 +31,18 @@ type accountsFile struct {
 	saltSeed crypto.Seed
 	assets   []Asset
 	records  []accountRecord
+	// thresholds is indexed by types.FirmID.
+	thresholds [][]ApprovalThreshold
 }
 
 // WriteAccountsFile writes the opening accounts, in any order, and returns the file's SHA-256 for
 // Genesis.AccountsHash. saltSeed must be unknown outside the nodes: it salts every Merkle leaf.
 func WriteAccountsFile(writer io.Writer, accounts []types.Account, saltSeed crypto.Seed) (types.Hash, error) {
+	return WriteSuccessorAccountsFile(writer, accounts, saltSeed, nil)
+}
+
+// WriteSuccessorAccountsFile is WriteAccountsFile for a chain that starts with the approval thresholds of firms.
+func WriteSuccessorAccountsFile(writer io.Writer, accounts []types.Account, saltSeed crypto.Seed, firms []Firm) (types.Hash, error) {
 	var assets []types.Asset
 	records, assetIndexes := make([]accountRecord, len(accounts)), map[types.Asset]uint16{}
 	accounts = slices.Clone(accounts)
@@ -56,6 +65,12 @@ func WriteAccountsFile(writer io.Writer, accounts []types.Account, saltSeed cryp
 	header := binary.AppendUvarint(append([]byte{accountsFileVersion}, saltSeed[:]...), uint64(len(assets)))
 	for _, asset := range assets {
 		header = asset.AppendTo(header)
+	}
+	if slices.ContainsFunc(firms, func(firm Firm) bool { return len(firm.Thresholds) > 0 }) {
+		header[0] = thresholdsFileVersion
+		header = codec.AppendList(header, firms, func(firm *Firm, buffer []byte) []byte {
+			return codec.AppendList(buffer, firm.Thresholds, (*ApprovalThreshold).appendTo)
+		})
 	}
 	hasher := sha256.New()
 	output := bufio.NewWriter(io.MultiWriter(writer, hasher))
@@ -91,9 +106,17 @@ func readAccountsFile(reader io.Reader) (*accountsFile, types.Hash, error) {
 	reader = io.TeeReader(reader, hasher)
 	file, err := DecodeSection(reader, func(header *codec.Reader) *accountsFile {
 		file := new(accountsFile)
-		header.ExpectVersion("accounts file", accountsFileVersion)
+		version := header.ReadUint8()
+		if version != accountsFileVersion && version != thresholdsFileVersion {
+			header.Fail("accounts file has version %d, expected %d or %d", version, accountsFileVersion, thresholdsFileVersion)
+		}
 		header.ReadInto(file.saltSeed[:])
 		file.assets = codec.ReadList(header, MaxAssets, func(header *codec.Reader) Asset { return Asset{Asset: types.ReadAsset(header)} })
+		if version == thresholdsFileVersion {
+			file.thresholds = codec.ReadList(header, maxFirms, func(header *codec.Reader) []ApprovalThreshold {
+				return codec.ReadList(header, MaxAssets, readApprovalThreshold)
+			})
+		}
 		return file
 	})
 	if err == nil {
@@ -155,9 +178,15 @@ func readRecords(reader io.Reader, assetCount int) ([]accountRecord, error) {
 	return records, nil
 }
 
-// bindToGenesis translates the file's asset indexes to those of directory, and adds the balances to
-// the supplies.
+// bindToGenesis translates the file's asset indexes to those of directory, adds the balances to
+// the supplies, and sets the thresholds.
 func (f *accountsFile) bindToGenesis(directory *Directory) error {
+	if len(f.thresholds) > len(directory.Firms) {
+		return fmt.Errorf("the accounts file has thresholds of %d firms, and the genesis has %d firms", len(f.thresholds), len(directory.Firms))
+	}
+	for firm, thresholds := range f.thresholds {
+		directory.Firms[firm].Thresholds = thresholds
+	}
 	assetIndexes := make([]uint16, len(f.assets))
 	for fileIndex, asset := range f.assets {
 		index, isKnown := directory.findAsset(asset.Asset)

@@ -44,7 +44,7 @@ const (
 )
 
 // String returns the status's name.
-func (s FirmStatus) String() string { return [...]string{"active", "suspended", "removed"}[s] }
+func (s FirmStatus) String() string { return types.FirmStatusNames[s] }
 
 // Firm is a member of the consortium, present or past.
 type Firm struct {
@@ -117,6 +117,9 @@ func newDirectory(genesis *types.Genesis) (*Directory, error) {
 		directory.Firms = append(directory.Firms, Firm{
 			ID: types.FirmID(index), Name: firm.Name, Keys: firm.Keys, Bond: firm.Bond, AccountAllowance: defaultAccountAllowance,
 		})
+		if added, state := &directory.Firms[index], firm.Inherited; state != nil {
+			added.Status, added.IsBondFrozen, added.AccountAllowance = FirmStatus(state.GetStatusCode()), state.IsBondFrozen, state.AccountAllowance
+		}
 		if err := directory.Assets[bondAssetIndex].addSupply(firm.Bond); err != nil {
 			return nil, err
 		}

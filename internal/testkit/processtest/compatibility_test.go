@@ -1,6 +1,9 @@
 package processtest
 
 import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
 	"flag"
 	"net"
 	"os"
@@ -15,6 +18,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/founding"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -135,6 +139,9 @@ func (f formatFixture) checkExport() {
 	for _, path := range f.listFiles("export/*") {
 		name := filepath.Base(path)
 		stored, exported := f.readFile(path), f.readFile(f.getPath("new-export/"+name))
+		if name == "charter.json" {
+			exported = f.removeInheritedState(stored, exported)
+		}
 		if filepath.Ext(name) == ".references" {
 			f.checkReferenceFile(name, stored, exported)
 		} else if strings.NewReplacer(replacements...).Replace(stored) != exported {
@@ -143,24 +150,54 @@ func (f formatFixture) checkExport() {
 	}
 }
 
-// checkReferenceFile expects each stored entry in exported, where an action that was settled is applied.
+// removeInheritedState returns the exported charter as the release of the stored one writes it. A release without
+// inherited state drops the keys of a firm with a frozen bond instead.
+func (f formatFixture) removeInheritedState(stored, exported string) string {
+	if strings.Contains(stored, `"inherited"`) {
+		return exported
+	}
+	var charter founding.Charter
+	requireNoError(f.t, types.DecodeJSONFile([]byte(exported), &charter))
+	for index := range charter.Predecessor.Firms {
+		firm := &charter.Predecessor.Firms[index]
+		if firm.Inherited.IsBondFrozen {
+			firm.Keys = nil
+		}
+		firm.Inherited = nil
+	}
+	data, err := json.MarshalIndent(charter, "", "  ")
+	requireNoError(f.t, err)
+	return string(data) + "\n"
+}
+
+// checkReferenceFile expects each stored entry in exported, where an action that was settled is applied. Only the
+// reference of the pending group is free again.
 func (f formatFixture) checkReferenceFile(name, stored, exported string) {
 	const entrySize = 29
+	oldFile, newFile := f.decodeReferenceFile(stored), f.decodeReferenceFile(exported)
+	pendingUse, hasPendingUse := oldFile.Find("pending")
+	if _, isUsed := newFile.Find("pending"); isUsed {
+		f.t.Errorf("the export of %s has the reference of the pending group", name)
+	}
+	pendingPosition, keptEntryCount := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(pendingUse.Height)), pendingUse.Index), 0
 	for entry := range slices.Chunk([]byte(stored[1:]), entrySize) {
+		if hasPendingUse && bytes.HasSuffix(entry[:entrySize-1], pendingPosition) {
+			continue
+		}
+		keptEntryCount++
 		applied := append(slices.Clone(entry[:entrySize-1]), byte(types.StatusApplied))
 		isSettled := types.Status(entry[entrySize-1]) == types.StatusSettled
 		if !strings.Contains(exported, string(entry)) && (!isSettled || !strings.Contains(exported, string(applied))) {
 			f.t.Errorf("the export of %s lacks the entry %x", name, entry)
 		}
 	}
-	oldFile, newFile := f.decodeReferenceFile(stored), f.decodeReferenceFile(exported)
 	for _, reference := range []string{"single", "leg-1", "leg-2", "too-large"} {
 		expected, _ := oldFile.Find(reference)
 		if actual, _ := newFile.Find(reference); actual != expected {
 			f.t.Errorf("the export of %s has the use %+v for the transfer %q, expected %+v", name, actual, reference, expected)
 		}
 	}
-	if stored[0] == 1 && len(exported)-1 != 2*(len(stored)-1) {
+	if stored[0] == 1 && len(exported)-1 != 2*keptEntryCount*entrySize {
 		f.t.Errorf("the export of %s has %d bytes, expected two entries for each in the %d stored bytes", name, len(exported), len(stored))
 	}
 }

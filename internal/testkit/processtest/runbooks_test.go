@@ -104,15 +104,15 @@ func TestRunbookMoveAValidator(t *testing.T) {
 }
 
 // foundSuccessor starts a new chain of firm00 and firm01 from their stopped nodes, and returns its
-// genesis and a client config of firm01.
+// genesis and a client config of firm01. In exportFlags, OTHER_HOME stands for the other founder's node.
 func (c *consortium) foundSuccessor(exportFlags string) (genesisPath, configPath string) {
 	t, public := c.t, c.t.TempDir()
 	var homes, exports, outputs [2]string
 	for index, node := range c.Nodes[:2] {
 		directory := t.TempDir()
 		homes[index], exports[index] = filepath.Join(directory, "node"), filepath.Join(directory, "export")
-		outputs[index] = runCommand(t, 0, "founding export --home %s --name second --founders firm00,firm01 --out %s "+exportFlags,
-			c.GetHomeDirectory(node.Name), exports[index])
+		outputs[index] = runCommand(t, 0, "founding export --home %s --name second --founders firm00,firm01 --out %s "+
+			strings.ReplaceAll(exportFlags, "OTHER_HOME", c.GetHomeDirectory(c.Nodes[1-index].Name)), c.GetHomeDirectory(node.Name), exports[index])
 		runCommand(t, 0, `validator init --home %s --name %s --firm %s --power 10 --address %s --set api.listen_address=%s --set metrics.listen_address=""`,
 			homes[index], node.Name, node.Firm, node.PeerAddress, node.APIAddress)
 		runCommand(t, 0, "founding register --charter %s --firm %s --key %s --validator %s --out %s", filepath.Join(exports[index], "charter.json"),
@@ -166,10 +166,9 @@ func TestRunbookLoseMoreThanAThirdForGood(t *testing.T) {
 		t.Errorf("a client without the reference file got the row %v and the error %v, expected REFERENCE_USED", row, err)
 	}
 	expectText(t, runCommand(t, 0, "account get 101 --config %s", payerConfig), "999987.50")
-	for reference, status := range map[string]string{"traded": "settled", "posted": "pending"} {
-		path := writeTemporaryFile(t, "trade.csv", paymentHeader+"101,301,1.00,USD,"+reference+",\n")
-		expectText(t, runCommand(t, 1, "transfer submit %s --config %s", path, payerConfig), "has the status "+status+" on an earlier chain")
-	}
+	tradeFile := writeTemporaryFile(t, "trade.csv", paymentHeader+"101,301,1.00,USD,traded,\n")
+	expectText(t, runCommand(t, 1, "transfer submit %s --config %s", tradeFile, payerConfig), "has the status settled on an earlier chain")
+	expectText(t, runCommand(t, 0, postTrade+" --config %s", "posted", payerConfig), "Status:    pending")
 	requireNoError(t, os.Remove(filepath.Join(filepath.Dir(genesisPath), "firm00.references")))
 	expectText(t, runCommand(t, 2, "transfer submit %s --config %s", oldFile, payerConfig), "firm00.references")
 }
@@ -213,7 +212,10 @@ func TestRunbookRestartAfterAFork(t *testing.T) {
 		t.Errorf("the verdict names a firm that signed only one branch:\n%s", verdict)
 	}
 
-	_, configPath := c.foundSuccessor("--forfeit firm02=900 --forfeit firm03=900 --height " + strconv.Itoa(commonHeight))
+	// These proofs are above the payment of each branch, so they do not show that it may be discarded.
+	expectText(t, runCommand(t, 2, "founding export --home %s --name second --founders firm00,firm01 --out %s --height %s --fork-proof %s --fork-proof %s",
+		c.GetHomeDirectory("v000"), filepath.Join(t.TempDir(), "export"), strconv.Itoa(commonHeight), first, second), "has acknowledged batches")
+	_, configPath := c.foundSuccessor("--other-branch OTHER_HOME --forfeit firm02=900 --forfeit firm03=900 --height " + strconv.Itoa(commonHeight))
 	expectText(t, runCommand(t, 0, "account get 201 --config %s", configPath), "1000005.00")
 	expectText(t, runCommand(t, 0, "account get 900 --config %s", configPath), "40.00")
 }

@@ -2,25 +2,27 @@ package cli
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/founding"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // successorExport is one run of founding export.
 type successorExport struct {
-	options                        founding.SuccessorOptions
-	homeDirectory, outputDirectory string
-	height, firstReferenceHeight   uint64
-	forfeitures                    []string
+	options                                            founding.SuccessorOptions
+	homeDirectory, otherHomeDirectory, outputDirectory string
+	height                                             uint64
+	forfeitures, forkProofPaths                        []string
 }
 
 func newFoundingExportCommand() *cobra.Command {
@@ -31,18 +33,20 @@ func newFoundingExportCommand() *cobra.Command {
 		Long: `Writes ` + charterFileName + ` and ` + accountsFileName + ` for a chain that continues the balances, bonds and firms of
 this one under a new chain id, and FIRM.references with the references that each firm has used. If this
 chain is itself a successor, its own .references files must be in the home directory.
-The same height and flags give the same files on every node.`,
+Pruned heights are read from the archive. The same height and flags give the same files on every node.`,
 		Args: cobra.NoArgs,
 		RunE: runOffline(func(command *cobra.Command, _ []string) error { return e.exportState(command) }),
 	}
 	addDirectoryFlag(command, &e.homeDirectory, "home", "home `DIR` of a stopped node")
 	addDirectoryFlag(command, &e.outputDirectory, "out", "`DIR` to create")
+	addDirectoryFlag(command, &e.otherHomeDirectory, "other-branch", "home `DIR` of a stopped node on the other branch of a fork; --height may then discard the blocks from the fork on")
 	flags := command.Flags()
 	flags.Uint64Var(&e.height, "height", 0, "last `HEIGHT` to take over (default: the node's last)")
-	flags.Uint64Var(&e.firstReferenceHeight, "references-from", 1, "forget the references below this `HEIGHT`, so that they can pay again")
+	flags.StringArrayVar(&e.forkProofPaths, "fork-proof", nil, "instead of --other-branch: an evidence `FILE` of the fork or, given twice, two conflicting proofs")
 	flags.StringVar(&e.options.Name, "name", "", "`NAME` of the new chain")
 	flags.StringSliceVar(&e.options.Founders, "founders", nil, "`NAMES` of the firms that will register")
 	flags.StringArrayVar(&e.forfeitures, "forfeit", nil, "move a firm's whole bond to an account, as `FIRM=ACCOUNT` (repeatable)")
+	command.MarkFlagsMutuallyExclusive("other-branch", "fork-proof")
 	requireFlags(command, "home", "out", "name", "founders")
 	return command
 }
@@ -57,16 +61,71 @@ func (e *successorExport) exportState(command *cobra.Command) error {
 			return fmt.Errorf("--forfeit: %w", err)
 		}
 	}
-	settings, err := config.LoadConfig(e.homeDirectory)
+	node, err := openStoppedNode(command, e.homeDirectory)
 	if err != nil {
 		return err
 	}
-	snapshot, err := founding.LoadSnapshot(command.Context(), &settings, types.Height(e.height))
+	return errors.Join(e.exportNode(command, node), node.Close())
+}
+
+func openStoppedNode(command *cobra.Command, homeDirectory string) (*founding.StoppedNode, error) {
+	settings, err := config.LoadConfig(homeDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return founding.OpenStoppedNode(command.Context(), &settings, types.BLSScheme{}, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+}
+
+// readFork returns nil if no flag shows a fork.
+func (e *successorExport) readFork(command *cobra.Command, node *founding.StoppedNode) (*founding.Fork, error) {
+	if e.otherHomeDirectory != "" {
+		other, err := openStoppedNode(command, e.otherHomeDirectory)
+		if err != nil {
+			return nil, err
+		}
+		fork, err := node.FindFork(other)
+		return fork, errors.Join(err, other.Close())
+	}
+	if len(e.forkProofPaths) == 0 {
+		return nil, nil
+	}
+	files := make([][]byte, len(e.forkProofPaths))
+	for index, path := range e.forkProofPaths {
+		var err error
+		if files[index], err = readDocumentBytes(path); err != nil {
+			return nil, err
+		}
+	}
+	return node.VerifyFork(files)
+}
+
+func (e *successorExport) exportNode(command *cobra.Command, node *founding.StoppedNode) error {
+	fork, err := e.readFork(command, node)
+	if err != nil {
+		return fmt.Errorf("check the fork: %w", err)
+	}
+	if fork != nil {
+		e.options.CulpritFirms = fork.CulpritFirms
+	}
+	snapshot, err := node.LoadSnapshot(command.Context(), types.Height(e.height), fork)
 	if err != nil {
 		return err
 	}
-	heights := store.Range{First: types.Height(max(e.firstReferenceHeight, 1)), Last: snapshot.GetHeight()}
-	if e.options.ReferenceFiles, err = founding.CollectReferences(command.Context(), &settings, heights, e.homeDirectory); err != nil {
+	// A wrong flag is refused before the read of the whole history.
+	if _, _, err := founding.ExportSuccessor(snapshot, e.options, io.Discard); err != nil {
+		return err
+	}
+	if err := os.Mkdir(e.outputDirectory, 0o700); err != nil {
+		return err
+	}
+	if err := e.writeFiles(command, node, snapshot); err != nil {
+		return errors.Join(err, os.RemoveAll(e.outputDirectory))
+	}
+	return nil
+}
+
+func (e *successorExport) writeFiles(command *cobra.Command, node *founding.StoppedNode, snapshot *chain.Snapshot) (err error) {
+	if e.options.ReferenceHashes, err = node.WriteReferenceFiles(command.Context(), snapshot, e.homeDirectory, e.outputDirectory); err != nil {
 		return err
 	}
 	var accountsFile bytes.Buffer
@@ -74,19 +133,8 @@ func (e *successorExport) exportState(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if err := os.Mkdir(e.outputDirectory, 0o700); err != nil {
-		return err
-	}
 	if err := replaceFile(filepath.Join(e.outputDirectory, accountsFileName), accountsFile.Bytes()); err != nil {
 		return err
-	}
-	for firm, file := range e.options.ReferenceFiles {
-		if err := replaceFile(filepath.Join(e.outputDirectory, referencefile.GetName(charter.Predecessor.Firms[firm].Name)), file); err != nil {
-			return err
-		}
-	}
-	if heights.First > 1 {
-		notes = append(notes, fmt.Sprintf("a payment file that was submitted below height %d would pay again", heights.First))
 	}
 	output := command.OutOrStdout()
 	fmt.Fprintf(output, "Height:  %d\nCharter: %s\n", snapshot.GetHeight(), charter.GetHash())

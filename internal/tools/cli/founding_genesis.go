@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/founding"
@@ -140,10 +141,11 @@ func printGenesis(command *cobra.Command, genesis *types.Genesis, accounts []typ
 }
 
 func newFoundingConfirmCommand() *cobra.Command {
-	var outputDirectory string
+	var outputDirectory, firm string
 	command := &cobra.Command{Use: "confirm GENESIS --key FILE --out DIR", Short: "Sign the chain id of the genesis that the firm assembled", Args: cobra.ExactArgs(1)}
 	readKey := addAdminKeyFlag(command)
 	addDirectoryFlag(command, &outputDirectory, "out", "`DIR` to write FIRM.confirmation.json to")
+	command.Flags().StringVar(&firm, "firm", "", "`NAME` of the confirming firm (default: the only one with that admin key)")
 	requireFlags(command, "out")
 	command.RunE = runOffline(func(command *cobra.Command, paths []string) error {
 		genesis, err := config.ReadGenesis(paths[0])
@@ -154,7 +156,7 @@ func newFoundingConfirmCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		confirmation, err := founding.Confirm(genesis, key)
+		confirmation, err := founding.Confirm(genesis, firm, key)
 		if err != nil {
 			return err
 		}
@@ -167,6 +169,9 @@ func newFoundingConfirmCommand() *cobra.Command {
 func newFoundingCheckCommand() *cobra.Command {
 	command := &cobra.Command{Use: "check GENESIS CONFIRMATION... --charter FILE", Short: "Check that every founder confirmed the same genesis", Args: cobra.MinimumNArgs(2)}
 	readCharter := addCharterFlag(command)
+	var adminKeys []string
+	command.Flags().StringArrayVar(&adminKeys, "admin-key", nil,
+		"a founder's admin key, obtained from that firm, as `FIRM=PUBLIC_KEY` (one for each founder, unless the charter is a successor's)")
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		charter, charterErr := readCharter()
 		genesis, genesisErr := config.ReadGenesis(paths[0])
@@ -174,11 +179,29 @@ func newFoundingCheckCommand() *cobra.Command {
 		if err := errors.Join(charterErr, genesisErr, err); err != nil {
 			return newUsageError(err)
 		}
-		if err := founding.CheckConfirmations(genesis, charter.Founders, confirmations); err != nil {
+		trustedKeys, err := parseTrustedKeys(charter, adminKeys)
+		if err != nil {
+			return newUsageError(err)
+		}
+		if err := founding.CheckConfirmations(genesis, charter, trustedKeys, confirmations); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "All %d founders confirmed chain %s.\n", len(charter.Founders), genesis.GetChainID())
 		return nil
 	}
 	return command
+}
+
+func parseTrustedKeys(charter *founding.Charter, assignments []string) (founding.TrustedKeys, error) {
+	adminKeys := map[string]crypto.Ed25519PublicKey{}
+	for _, text := range assignments {
+		firm, key, err := splitAssignment(text, "FIRM=PUBLIC_KEY")
+		if err == nil {
+			adminKeys[firm], err = parsePublicKey(key)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("--admin-key: %w", err)
+		}
+	}
+	return charter.ListTrustedKeys(adminKeys)
 }

@@ -48,33 +48,47 @@ func Assemble(charter *Charter, registrations []*Registration, scheme types.Sche
 	if charter.Predecessor != nil {
 		genesis.AccountsHash = charter.Predecessor.AccountsHash
 	}
-	if err := checkDistinctUses(genesis); err != nil {
+	if err := checkDistinctUses(genesis, charter); err != nil {
 		return nil, err
 	}
 	return genesis, genesis.Validate()
 }
 
-// checkDistinctUses refuses an Ed25519 key or an address that has two owners or two purposes.
-func checkDistinctUses(genesis *types.Genesis) error {
-	var uses [][2]string
+// keyUse is one purpose of an Ed25519 key or an address.
+type keyUse struct{ value, owner string }
+
+func listKeyUses(genesis *types.Genesis) (uses []keyUse) {
 	for _, firm := range genesis.Firms {
 		for _, key := range firm.Keys {
-			uses = append(uses, [2]string{"key " + key.PublicKey.String(), "firm " + firm.Name})
+			uses = append(uses, keyUse{"key " + key.PublicKey.String(), "firm " + firm.Name})
 		}
 	}
-	for _, validator := range genesis.Validators.GetValidators() {
-		owner := "validator " + validator.Name
-		uses = append(uses, [2]string{"key " + validator.NodeKey.String(), owner}, [2]string{"address " + validator.Address, owner})
+	if genesis.Validators != nil {
+		for _, validator := range genesis.Validators.GetValidators() {
+			owner := "validator " + validator.Name
+			uses = append(uses, keyUse{"key " + validator.NodeKey.String(), owner}, keyUse{"address " + validator.Address, owner})
+		}
 	}
 	for _, key := range genesis.Auditors {
-		uses = append(uses, [2]string{"key " + key.String(), "an auditor"})
+		uses = append(uses, keyUse{"key " + key.String(), "an auditor"})
 	}
-	owners := map[string]string{}
-	for _, use := range uses {
-		if owner, isUsed := owners[use[0]]; isUsed {
-			return fmt.Errorf("%s is repeated: it belongs to %s and to %s", use[0], owner, use[1])
+	return uses
+}
+
+// checkDistinctUses refuses an Ed25519 key or an address that has two owners or two purposes, unless the
+// predecessor had both.
+func checkDistinctUses(genesis *types.Genesis, charter *Charter) error {
+	isInherited := map[keyUse]bool{}
+	for _, use := range listKeyUses(charter.newGenesis()) {
+		isInherited[use] = charter.Predecessor != nil
+	}
+	firstUses := map[string]keyUse{}
+	for _, use := range listKeyUses(genesis) {
+		first, isUsed := firstUses[use.value]
+		if isUsed && (!isInherited[first] || !isInherited[use]) {
+			return fmt.Errorf("%s is repeated: it belongs to %s and to %s", use.value, first.owner, use.owner)
 		}
-		owners[use[0]] = use[1]
+		firstUses[use.value] = use
 	}
 	return nil
 }

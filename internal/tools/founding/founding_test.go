@@ -139,19 +139,20 @@ func TestEveryFounderMustConfirmOneHash(t *testing.T) {
 	charter := newCharter()
 	genesis := chaintest.Must(Assemble(charter, newRegistrations(charter, nil), modelscheme.Scheme{}))
 	var confirmations []*Confirmation
+	trustedKeys := chaintest.Must(charter.ListTrustedKeys(getFounderKeys(charter)))
 	for number := range uint64(4) {
-		expectError(t, CheckConfirmations(genesis, charter.Founders, confirmations), "have not confirmed")
-		confirmations = append(confirmations, chaintest.Must(Confirm(genesis, chaintest.GetKey(number))))
+		expectError(t, CheckConfirmations(genesis, charter, trustedKeys, confirmations), "have not confirmed")
+		confirmations = append(confirmations, chaintest.Must(Confirm(genesis, "", chaintest.GetKey(number))))
 	}
-	if err := CheckConfirmations(genesis, charter.Founders, confirmations); err != nil {
+	if err := CheckConfirmations(genesis, charter, trustedKeys, confirmations); err != nil {
 		t.Error(err)
 	}
-	_, err := Confirm(genesis, chaintest.GetKey(9))
+	_, err := Confirm(genesis, "", chaintest.GetKey(9))
 	expectError(t, err, "not an admin key")
 	genesis.AccountsHash[0]++
-	expectError(t, CheckConfirmations(genesis, charter.Founders, confirmations), "expected chain")
+	expectError(t, CheckConfirmations(genesis, charter, trustedKeys, confirmations), "expected chain")
 	confirmations[0].ChainID = genesis.GetChainID()
-	expectError(t, CheckConfirmations(genesis, charter.Founders, confirmations), "is not signed")
+	expectError(t, CheckConfirmations(genesis, charter, trustedKeys, confirmations), "is not signed")
 }
 
 func TestSuccessorKeepsBalancesBondsAndSupplies(t *testing.T) {
@@ -167,8 +168,8 @@ func TestSuccessorKeepsBalancesBondsAndSupplies(t *testing.T) {
 	expectError(t, err, "an open account")
 	options.Forfeitures["firm02"] = 4
 	charter, notes, err := ExportSuccessor(state.CaptureSnapshot(), options, &file)
-	if err != nil || len(notes) != 1 || len(charter.Predecessor.Firms[3].Keys) != 0 {
-		t.Fatalf("the frozen firm keeps its keys, or the export gives the notes %q and the error %v", notes, err)
+	if err != nil || len(notes) != 1 || !charter.Predecessor.Firms[3].Inherited.IsBondFrozen {
+		t.Fatalf("the convicted firm's bond is free, or the export gives the notes %q and the error %v", notes, err)
 	}
 	_, err = Assemble(charter, newRegistrations(charter, func(r *Registration) { r.Bond++ }), modelscheme.Scheme{})
 	expectError(t, err, "keep its bond")
@@ -186,26 +187,8 @@ func TestSuccessorDropsTheFollowRole(t *testing.T) {
 	reader := types.FirmKey{PublicKey: chaintest.GetKey(100).GetPublicKey(), Roles: types.RoleRead | types.RoleFollow}
 	follower := types.FirmKey{PublicKey: chaintest.GetKey(101).GetPublicKey(), Roles: types.RoleFollow}
 	chaintest.CommitBatches(state, fixture.SignAction(chaintest.GetSigners(0)[0], 0, "a", &action.SetKeys{Keys: []types.FirmKey{reader, follower}}))
-	charter, notes, err := ExportSuccessor(state.CaptureSnapshot(), SuccessorOptions{Name: "second", Founders: []string{"firm01"}}, new(bytes.Buffer))
+	charter, notes, err := ExportSuccessor(state.CaptureSnapshot(), SuccessorOptions{Name: "second", Founders: newCharter().Founders}, new(bytes.Buffer))
 	if reader.Roles = types.RoleRead; err != nil || len(notes) != 2 || !slices.Contains(charter.Predecessor.Firms[0].Keys, reader) {
 		t.Fatalf("the export gives the charter %+v, the notes %q and the error %v", charter, notes, err)
-	}
-}
-
-func TestSuccessorLetsNoKeyPayMoreThanBefore(t *testing.T) {
-	fixture := chaintest.NewFixture(chaintest.Options{})
-	state := fixture.NewState()
-	signer, threshold := chaintest.GetSigners(0)[0], &action.SetApprovalThreshold{Amount: 1, Asset: chaintest.NewTransfer(0, 1, 1, "").Asset}
-	removal := fixture.NewProposal("removal", []types.FirmID{0, 1, 2, 3}, &action.RemoveFirm{Firm: "firm03"})
-	chaintest.CommitBatches(state, fixture.SignAction(signer, 0, "a", threshold), fixture.SignAction(signer, 0, "b", removal))
-	charter, _, err := ExportSuccessor(state.CaptureSnapshot(), SuccessorOptions{Name: "second", Founders: []string{"firm00"}}, new(bytes.Buffer))
-	if err != nil {
-		t.Fatal(err)
-	}
-	for firm, expectedCanSubmit := range []bool{false, true, true, false} {
-		keys := charter.Predecessor.Firms[firm].Keys
-		if slices.ContainsFunc(keys, func(key types.FirmKey) bool { return key.Roles&types.RoleSubmit != 0 }) != expectedCanSubmit {
-			t.Errorf("firm %d has the keys %v", firm, keys)
-		}
 	}
 }

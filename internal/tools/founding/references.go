@@ -2,62 +2,88 @@ package founding
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
+	"os"
+	"path/filepath"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// CollectReferences returns the reference file of each firm that used a reference in heights, from the data
-// directory of a stopped node. If heights starts at 1 and this chain is itself a successor, the files in
-// earlierDirectory are included.
-func CollectReferences(ctx context.Context, settings *config.Config, heights store.Range, earlierDirectory string,
-) (files map[types.FirmID][]byte, err error) {
-	builders := referenceBuilders{}
-	if heights.First == 1 {
-		if err := builders.addEarlierFiles(settings.GenesisFile, earlierDirectory); err != nil {
-			return nil, err
-		}
+// maxUnspilledUseCount bounds the memory of the export's references at about 250 MB.
+const maxUnspilledUseCount = 2 << 20
+
+// WriteReferenceFiles writes to outputDirectory the file of each firm that used a reference up to the height of
+// snapshot, and returns their hashes. If this chain is itself a successor, its files in earlierDirectory are included.
+func (n *StoppedNode) WriteReferenceFiles(ctx context.Context, snapshot *chain.Snapshot, earlierDirectory, outputDirectory string,
+) (hashes map[types.FirmID]types.Hash, err error) {
+	collector := newReferenceCollector(snapshot)
+	if err := collector.addEarlierFiles(n.genesis, earlierDirectory); err != nil {
+		return nil, err
 	}
-	log, err := store.Open(vfs.OS{}, settings.DataDirectory, store.Options{})
+	spillFile, err := os.CreateTemp(outputDirectory, "references-*"+vfs.TemporarySuffix)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, log.Close()) }()
-	for height := heights.First; height <= heights.Last; height++ {
-		if err := errors.Join(ctx.Err(), builders.addHeight(log, height)); err != nil {
+	defer func() { err = errors.Join(err, spillFile.Close(), os.Remove(spillFile.Name())) }()
+	for height := types.Height(1); height <= snapshot.GetHeight(); height++ {
+		committed, err := n.log.GetFullHistory().ReadCommitted(height)
+		if err == nil {
+			err = errors.Join(ctx.Err(), collector.addBlock(committed), collector.spillIfFull(spillFile))
+		}
+		if err != nil {
 			return nil, fmt.Errorf("read the references of height %d: %w", height, err)
 		}
 	}
-	files = map[types.FirmID][]byte{}
-	for firm, builder := range builders {
-		if file := builder.Encode(); file != nil {
-			files[firm] = file
+	hashes = map[types.FirmID]types.Hash{}
+	for _, firm := range snapshot.GetDirectory().Firms {
+		builder, hasher := &collector.builders[firm.ID], sha256.New()
+		if builder.IsEmpty() {
+			continue
 		}
-		delete(builders, firm)
+		path := filepath.Join(outputDirectory, referencefile.GetName(firm.Name))
+		if err := vfs.WriteAtomically(vfs.OS{}, path, func(writer io.Writer) error { return builder.Write(io.MultiWriter(writer, hasher)) }); err != nil {
+			return nil, err
+		}
+		hashes[firm.ID] = types.Hash(hasher.Sum(nil))
 	}
-	return files, nil
+	return hashes, nil
 }
 
-type referenceBuilders map[types.FirmID]*referencefile.Builder
-
-func (b referenceBuilders) getBuilder(firm types.FirmID) *referencefile.Builder {
-	if b[firm] == nil {
-		b[firm] = new(referencefile.Builder)
-	}
-	return b[firm]
+type firmReference struct {
+	firm      types.FirmID
+	reference string
 }
 
-func (b referenceBuilders) addEarlierFiles(genesisPath, directory string) error {
-	genesis, err := config.ReadGenesis(genesisPath)
-	if err != nil {
-		return err
+type referenceCollector struct {
+	// builders is indexed by types.FirmID.
+	builders []referencefile.Builder
+	// groupStates holds the state of each group that has neither settled nor been withdrawn.
+	groupStates       map[firmReference]ledger.GroupState
+	unspilledUseCount int
+}
+
+func newReferenceCollector(snapshot *chain.Snapshot) *referenceCollector {
+	firms := snapshot.GetDirectory().Firms
+	c := &referenceCollector{builders: make([]referencefile.Builder, len(firms)), groupStates: map[firmReference]ledger.GroupState{}}
+	for _, firm := range firms {
+		for _, group := range firm.Groups {
+			if state := group.GetState(snapshot.GetView().Context.ParentTime); state == ledger.GroupPending || state == ledger.GroupExpired {
+				c.groupStates[firmReference{firm.ID, group.Reference}] = state
+			}
+		}
 	}
+	return c
+}
+
+func (c *referenceCollector) addEarlierFiles(genesis *types.Genesis, directory string) error {
 	for index := range genesis.Firms {
 		data, err := referencefile.Read(directory, &genesis.Firms[index])
 		if err != nil {
@@ -67,27 +93,48 @@ func (b referenceBuilders) addEarlierFiles(genesisPath, directory string) error 
 		if err != nil {
 			return err
 		}
-		b.getBuilder(types.FirmID(index)).AddFile(file)
+		c.builders[index].AddFile(file)
 	}
 	return nil
 }
 
-func (b referenceBuilders) addHeight(log *store.Store, height types.Height) error {
-	committed, err := log.ReadCommitted(height)
-	if err != nil {
-		return err
-	}
+func (c *referenceCollector) addBlock(committed *store.Committed) error {
 	results, err := ledger.DecodeResults(committed.Block, committed.Results)
 	if err != nil {
 		return err
 	}
+	newUse := func(index int, status types.Status) referencefile.Use {
+		c.unspilledUseCount++
+		return referencefile.Use{Position: types.Position{Height: committed.GetHeight(), Index: uint32(index)}, Status: status}
+	}
 	for index, outcome := range results.GetOutcomes() {
-		if reference := outcome.GetReference(); outcome.Status.UsesReference() && reference != "" {
-			b.getBuilder(outcome.Firm).Add(outcome.GetReferenceQuery(), referencefile.Use{Position: types.Position{Height: height, Index: uint32(index)}, Status: outcome.GetReportedStatus()})
+		reference, status := outcome.GetReference(), outcome.GetReportedStatus()
+		if !outcome.Status.UsesReference() || reference == "" {
+			continue
 		}
+		if state, isUnsettled := c.groupStates[firmReference{outcome.Firm, reference}]; isUnsettled && outcome.Kind == types.ActionOutcome && status.IsAccepted() {
+			if state == ledger.GroupPending {
+				continue // The successor drops the group, so its poster needs the reference to post it again.
+			}
+			status = types.StatusExpired
+		}
+		c.builders[outcome.Firm].Add(outcome.GetReferenceQuery(), newUse(index, status))
 	}
 	for index, outcome := range results.GetResolutions() {
-		b.getBuilder(outcome.Firm).AddResolution(outcome.GetReference(), referencefile.Use{Position: types.Position{Height: height, Index: uint32(index)}, Status: outcome.Status})
+		c.builders[outcome.Firm].AddResolution(outcome.GetReference(), newUse(index, outcome.Status))
+	}
+	return nil
+}
+
+func (c *referenceCollector) spillIfFull(spillFile *os.File) error {
+	if c.unspilledUseCount < maxUnspilledUseCount {
+		return nil
+	}
+	c.unspilledUseCount = 0
+	for index := range c.builders {
+		if err := c.builders[index].Spill(spillFile); err != nil {
+			return err
+		}
 	}
 	return nil
 }

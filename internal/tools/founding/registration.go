@@ -53,6 +53,9 @@ func hasAdminKey(keys []types.FirmKey, publicKey crypto.Ed25519PublicKey) bool {
 
 // Validate checks everything that needs no other registration.
 func (r *Registration) Validate(charter *Charter, scheme types.Scheme) error {
+	if charter.Predecessor != nil && slices.ContainsFunc(charter.Predecessor.Firms, func(firm types.GenesisFirm) bool { return firm.Inherited == nil }) {
+		return errors.New("an earlier release exported the charter, which can lack references, thresholds, suspensions and frozen bonds; run founding export again with this release")
+	}
 	if err := r.checkAuthority(charter); err != nil {
 		return fmt.Errorf("registration of firm %q: %w", r.Firm, err)
 	}

@@ -6,39 +6,108 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/archive"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
-// LoadSnapshot rebuilds the state after height from the data directory of a stopped node. Height 0
-// selects the last one that the node committed.
-func LoadSnapshot(ctx context.Context, settings *config.Config, height types.Height) (snapshot *chain.Snapshot, err error) {
+// StoppedNode reads the history of a stopped node, from its log and, for pruned heights, its archive.
+type StoppedNode struct {
+	settings    *config.Config
+	genesis     *types.Genesis
+	scheme      types.Scheme
+	log         *store.Store
+	lightClient *verify.LightClient
+	snapshots   []history.SnapshotSource
+}
+
+// OpenStoppedNode opens the data directory of settings. logger receives reports of damage.
+func OpenStoppedNode(ctx context.Context, settings *config.Config, scheme types.Scheme, logger *slog.Logger) (*StoppedNode, error) {
 	genesis, err := config.ReadGenesis(settings.GenesisFile)
 	if err != nil {
+		return nil, err
+	}
+	n := &StoppedNode{settings: settings, genesis: genesis, scheme: scheme}
+	if n.lightClient, err = verify.NewLightClient(genesis, scheme); err != nil {
 		return nil, err
 	}
 	if _, err := os.Stat(settings.DataDirectory); err != nil {
 		return nil, err // store.Open would create it.
 	}
-	log, err := store.Open(vfs.OS{}, settings.DataDirectory, store.Options{})
-	if err != nil {
+	if n.log, err = store.Open(vfs.OS{}, settings.DataDirectory, store.Options{Logger: logger}); err != nil {
 		return nil, fmt.Errorf("open the data of a stopped node: %w", err)
 	}
-	defer func() { err = errors.Join(err, log.Close()) }()
-	if height = cmp.Or(height, log.GetTip()); height == 0 || height > log.GetTip() {
-		return nil, fmt.Errorf("height is %d, and the node has committed up to height %d", height, log.GetTip())
+	n.snapshots = []history.SnapshotSource{history.StoredSnapshots{Store: n.log, Genesis: genesis, Scheme: scheme}}
+	proofs, err := n.log.GetEpochProofs()
+	if err == nil {
+		_ = n.lightClient.RestoreEpochProofs(proofs) // After a gap, only the certificates of later epochs fail.
+		err = n.attachArchive(ctx)
 	}
-	replayer := history.NewReplayer(history.New(history.Config{Store: log, Height: log.GetTip()}), history.ReplayConfig{
-		Genesis: genesis, Scheme: types.BLSScheme{},
-		OpenAccountsFile: func() (io.ReadCloser, error) { return os.Open(settings.AccountsFile) },
-		Snapshots:        []history.SnapshotSource{history.StoredSnapshots{Store: log, Genesis: genesis, Scheme: types.BLSScheme{}}},
+	if err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	return n, nil
+}
+
+func (n *StoppedNode) attachArchive(ctx context.Context) error {
+	if n.log.GetPrunedHeight() == 0 {
+		return nil
+	}
+	if n.settings.Archive.Location == "" {
+		return fmt.Errorf("the heights up to %d are pruned, and archive.location is empty", n.log.GetPrunedHeight())
+	}
+	bucket, err := archive.OpenBucket(n.settings.Archive)
+	if err != nil {
+		return err
+	}
+	n.log.SetArchive(archive.NewReader(ctx, bucket, n.genesis.GetChainID(), n.lightClient))
+	n.snapshots = append(n.snapshots, archive.Source{Bucket: bucket, Genesis: n.genesis, Scheme: n.scheme})
+	return nil
+}
+
+// Close releases the data directory.
+func (n *StoppedNode) Close() error { return n.log.Close() }
+
+// LoadSnapshot rebuilds the state after height. Height 0 selects the last one that the node committed. It fails
+// if that would discard a block with batches or evidence, unless fork, which may be nil, disputes that block.
+func (n *StoppedNode) LoadSnapshot(ctx context.Context, height types.Height, fork *Fork) (snapshot *chain.Snapshot, err error) {
+	tip := n.log.GetTip()
+	if height = cmp.Or(height, tip); height == 0 || height > tip {
+		return nil, fmt.Errorf("height is %d, and the node has committed up to height %d", height, tip)
+	}
+	if err := n.checkDiscardedBlocks(height, fork); err != nil {
+		return nil, err
+	}
+	replayer := history.NewReplayer(history.New(history.Config{Store: n.log.GetFullHistory(), Height: tip}), history.ReplayConfig{
+		Genesis: n.genesis, Scheme: n.scheme, Snapshots: n.snapshots,
+		OpenAccountsFile: func() (io.ReadCloser, error) { return os.Open(n.settings.AccountsFile) },
 	})
 	err = replayer.ReadState(ctx, height, func(state *chain.State) { snapshot = state.CaptureSnapshot() })
 	return snapshot, err
+}
+
+func (n *StoppedNode) checkDiscardedBlocks(exportHeight types.Height, fork *Fork) error {
+	lastUndisputedHeight := n.log.GetTip()
+	if fork != nil && fork.Height > exportHeight { // An export at or above the fork has chosen its branch.
+		lastUndisputedHeight = min(lastUndisputedHeight, fork.Height-1)
+	}
+	for height := lastUndisputedHeight; height > exportHeight; height-- {
+		committed, err := n.log.GetFullHistory().ReadCommitted(height)
+		if err != nil {
+			return fmt.Errorf("check block %d, which the export would discard: %w", height, err)
+		}
+		if len(committed.Block.Slices) > 0 || len(committed.Block.Evidence) > 0 {
+			return fmt.Errorf("height is %d, but block %d has acknowledged batches or evidence; export height %d or a later one, or show with --other-branch or --fork-proof that a fork disputes that block",
+				exportHeight, height, height)
+		}
+	}
+	return nil
 }

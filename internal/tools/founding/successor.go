@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -18,13 +17,15 @@ type SuccessorOptions struct {
 	Founders []string
 	// Forfeitures moves the whole bond of each named firm to an account.
 	Forfeitures map[string]types.AccountID
-	// ReferenceFiles is the result of CollectReferences.
-	ReferenceFiles map[types.FirmID][]byte
+	// CulpritFirms are named by a fork proof. Their bonds are frozen, even if the exported state has no conviction.
+	CulpritFirms []string
+	// ReferenceHashes is the result of WriteReferenceFiles.
+	ReferenceHashes map[types.FirmID]types.Hash
 }
 
 // ExportSuccessor writes the accounts file of a chain that continues snapshot, and returns its charter.
 // Equal snapshots and options give equal files, so each founder can check the export on its own node.
-// The notes list what a genesis cannot carry.
+// The notes list what a firm has to do on the successor.
 func ExportSuccessor(snapshot *chain.Snapshot, options SuccessorOptions, accountsFile io.Writer) (charter *Charter, notes []string, err error) {
 	view, directory, accounts := snapshot.GetView(), snapshot.GetDirectory(), snapshot.GetAccounts()
 	predecessor := &Predecessor{ChainID: view.ChainID, Height: snapshot.GetHeight(), StateRoot: view.Context.StateRoot}
@@ -51,42 +52,39 @@ func ExportSuccessor(snapshot *chain.Snapshot, options SuccessorOptions, account
 	if err := charter.Validate(); err != nil {
 		return nil, nil, err
 	}
-	predecessor.AccountsHash, err = ledger.WriteAccountsFile(accountsFile, accounts, snapshot.DeriveSaltSeed())
+	predecessor.AccountsHash, err = ledger.WriteSuccessorAccountsFile(accountsFile, accounts, snapshot.DeriveSaltSeed(), directory.Firms)
 	return charter, notes, err
 }
 
-// inheritFirm returns firm as a genesis firm. A genesis cannot suspend or remove a firm or freeze a bond, so
-// such a firm has no keys unless it is a founder; governance can give it one again. Nor can it hold an approval
-// threshold, so a firm that had one loses the submit role, with which one key could pay any amount.
+// inheritFirm returns firm as a genesis firm. No evidence of this chain can be committed on the successor, so the
+// bond of a firm that is no founder starts frozen, and stays available for an offense that is found later.
 func inheritFirm(firm *ledger.Firm, options SuccessorOptions, now types.Time) (inherited types.GenesisFirm, notes []string) {
-	inherited = types.GenesisFirm{Name: firm.Name, Bond: firm.Bond}
-	if file := options.ReferenceFiles[firm.ID]; file != nil {
-		inherited.UsedReferencesHash = crypto.HashBytes(file)
+	isFounder := slices.Contains(options.Founders, firm.Name)
+	_, isForfeited := options.Forfeitures[firm.Name]
+	state := &types.InheritedState{
+		Status: firm.Status.String(), AccountAllowance: firm.AccountAllowance,
+		IsBondFrozen: firm.Bond > 0 && !isForfeited && (firm.IsBondFrozen || !isFounder || slices.Contains(options.CulpritFirms, firm.Name)),
 	}
-	keptRoles := types.AllRoles
-	if len(firm.Thresholds) > 0 {
-		keptRoles &^= types.RoleSubmit
-		notes = append(notes, fmt.Sprintf("firm %s must set its approval thresholds, and then grant the submit role again", firm.Name))
-	}
+	inherited = types.GenesisFirm{Name: firm.Name, Bond: firm.Bond, UsedReferencesHash: options.ReferenceHashes[firm.ID], Inherited: state}
 	for _, key := range firm.Keys {
 		if key.Roles&types.RoleFollow != 0 {
 			notes = append(notes, fmt.Sprintf("firm %s must grant key %s the follow role again", firm.Name, key.PublicKey))
 		}
-		if key.Roles &= keptRoles; key.Roles != 0 {
+		if key.Roles &= types.AllRoles; key.Roles != 0 {
 			inherited.Keys = append(inherited.Keys, key)
 		}
 	}
-	_, isForfeited := options.Forfeitures[firm.Name]
-	isRestricted := firm.Status != ledger.FirmActive || (firm.IsBondFrozen && !isForfeited)
-	switch {
-	case isRestricted && slices.Contains(options.Founders, firm.Name):
-		notes = append(notes, fmt.Sprintf("founder %s is active again, and its bond is not frozen", firm.Name))
-	case isRestricted:
-		inherited.Keys = nil
-		notes = append(notes, fmt.Sprintf("firm %s was suspended, was removed or had a frozen bond, so it has no key until a proposal gives it one", firm.Name))
+	if isFounder && firm.Status != ledger.FirmActive {
+		state.Status = ledger.FirmActive.String()
+		notes = append(notes, fmt.Sprintf("founder %s was %s, and is active again", firm.Name, firm.Status))
 	}
-	if slices.ContainsFunc(firm.Groups, func(group *ledger.PendingGroup) bool { return group.GetState(now) == ledger.GroupPending }) {
-		notes = append(notes, fmt.Sprintf("the pending groups of firm %s are dropped", firm.Name))
+	if state.IsBondFrozen {
+		notes = append(notes, fmt.Sprintf("the bond of firm %s is frozen until a proposal releases or forfeits it", firm.Name))
+	}
+	for _, group := range firm.Groups {
+		if group.GetState(now) == ledger.GroupPending {
+			notes = append(notes, fmt.Sprintf("the pending group %q of firm %s is dropped, and can be posted again under that reference", group.Reference, firm.Name))
+		}
 	}
 	return inherited, notes
 }

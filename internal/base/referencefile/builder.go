@@ -1,0 +1,171 @@
+package referencefile
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"container/heap"
+	"encoding/binary"
+	"errors"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+type entry = [entrySize]byte
+
+func newEntry(key []byte, use Use) entry {
+	data := binary.BigEndian.AppendUint64(key, uint64(use.Height))
+	return entry(append(binary.BigEndian.AppendUint32(data, use.Index), byte(use.Status)))
+}
+
+func compareKeys(left, right *entry) int { return bytes.Compare(left[:keySize], right[:keySize]) }
+
+// entryRuns holds entries in the order of their addition: first in runs that each ascend by key, then unsorted.
+type entryRuns struct {
+	runs     []*io.SectionReader
+	unsorted []entry
+}
+
+// takeUnsorted removes the unsorted entries, and returns them as a run.
+func (r *entryRuns) takeUnsorted() []byte {
+	slices.SortStableFunc(r.unsorted, func(left, right entry) int { return compareKeys(&left, &right) })
+	data := make([]byte, 0, len(r.unsorted)*entrySize)
+	for index := range r.unsorted {
+		data = append(data, r.unsorted[index][:]...)
+	}
+	r.unsorted = nil
+	return data
+}
+
+func (r *entryRuns) addRun(source io.ReaderAt, offset int64, size int) {
+	if size > 0 {
+		r.runs = append(r.runs, io.NewSectionReader(source, offset, int64(size)))
+	}
+}
+
+func (r *entryRuns) addMemoryRun(data []byte) { r.addRun(bytes.NewReader(data), 0, len(data)) }
+
+// Builder collects the uses of one firm, oldest first, and writes their file by a merge sort.
+type Builder struct {
+	// resolutions take precedence over entries with the same key.
+	entries, resolutions entryRuns
+	lacksTerms           bool
+}
+
+// AddFile adds every use in file, without a copy.
+func (b *Builder) AddFile(file File) {
+	b.lacksTerms = b.lacksTerms || file.lacksTerms
+	b.entries.addMemoryRun(b.entries.takeUnsorted())
+	b.entries.addMemoryRun(file.entries)
+}
+
+func (r *entryRuns) addUse(query types.ReferenceQuery, use Use) {
+	r.unsorted = append(r.unsorted, newEntry(getKey(query.Reference), use), newEntry(getLookalikeKey(query), use))
+}
+
+// Add adds one use.
+func (b *Builder) Add(query types.ReferenceQuery, use Use) { b.entries.addUse(query, use) }
+
+// AddResolution replaces the use of the action that posted a group under reference by the group's end.
+func (b *Builder) AddResolution(reference string, use Use) {
+	b.resolutions.addUse(types.ReferenceQuery{Reference: reference, Terms: types.ActionTerms}, use)
+}
+
+// Spill moves the uses that are in memory to the end of spillFile, which must stay open until Write returns.
+// Several builders can share one file.
+func (b *Builder) Spill(spillFile *os.File) error {
+	for _, list := range []*entryRuns{&b.resolutions, &b.entries} {
+		offset, err := spillFile.Seek(0, io.SeekEnd)
+		if err != nil {
+			return err
+		}
+		size, err := spillFile.Write(list.takeUnsorted())
+		if err != nil {
+			return err
+		}
+		list.addRun(spillFile, offset, size)
+	}
+	return nil
+}
+
+// IsEmpty reports whether no use was added.
+func (b *Builder) IsEmpty() bool { return len(b.entries.runs) == 0 && len(b.entries.unsorted) == 0 }
+
+// Encode returns what Write writes, or nil if there is no use. It is for a builder that has not spilled.
+func (b *Builder) Encode() []byte {
+	var buffer bytes.Buffer
+	if b.IsEmpty() || b.Write(&buffer) != nil {
+		return nil
+	}
+	return buffer.Bytes()
+}
+
+// Write writes the file with the first use of each reference.
+func (b *Builder) Write(writer io.Writer) error {
+	var cursors cursorHeap
+	for _, list := range []*entryRuns{&b.resolutions, &b.entries} {
+		list.addMemoryRun(list.takeUnsorted())
+		for _, run := range list.runs {
+			cursor := &runCursor{reader: bufio.NewReader(io.NewSectionReader(run, 0, run.Size())), precedence: len(cursors)}
+			if err := cursor.readNext(); err != nil {
+				return err
+			}
+			heap.Push(&cursors, cursor)
+		}
+	}
+	output, version := bufio.NewWriter(writer), byte(formatVersion)
+	if b.lacksTerms {
+		version = spellingsVersion
+	}
+	_ = output.WriteByte(version) // Flush reports errors.
+	var previous entry
+	for isFirst := true; len(cursors) > 0; isFirst = false {
+		cursor := cursors[0]
+		if isFirst || compareKeys(&previous, &cursor.current) != 0 {
+			previous = cursor.current
+			_, _ = output.Write(previous[:])
+		}
+		switch err := cursor.readNext(); {
+		case errors.Is(err, io.EOF):
+			heap.Pop(&cursors)
+		case err != nil:
+			return err
+		default:
+			heap.Fix(&cursors, 0)
+		}
+	}
+	return output.Flush()
+}
+
+// runCursor is a position in one run. Among equal keys, the lowest precedence comes first.
+type runCursor struct {
+	reader     io.Reader
+	current    entry
+	precedence int
+}
+
+func (c *runCursor) readNext() error {
+	_, err := io.ReadFull(c.reader, c.current[:])
+	return err
+}
+
+type cursorHeap []*runCursor
+
+func (h cursorHeap) Len() int { return len(h) }
+
+func (h cursorHeap) Less(left, right int) bool {
+	return cmp.Or(compareKeys(&h[left].current, &h[right].current), h[left].precedence-h[right].precedence) < 0
+}
+
+func (h cursorHeap) Swap(left, right int) { h[left], h[right] = h[right], h[left] }
+
+func (h *cursorHeap) Push(cursor any) { *h = append(*h, cursor.(*runCursor)) } //nolint:forcetypeassert // Write pushes nothing else.
+
+func (h *cursorHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
