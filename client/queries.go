@@ -15,7 +15,13 @@ const historyReadTime = time.Second
 
 // GetTransfer returns the verified result of the transfer or action with which the firm with firmName
 // used reference, or ErrNotFound. For a posted group that has ended, it is that of the first row.
+// A use on an earlier chain has no receipt here, and gives ErrReferenceUsed with its status.
 func (c *Client) GetTransfer(ctx context.Context, firmName, reference string) (Result, error) {
+	if f := c.firms[firmName]; f != nil {
+		if err := f.earlierReferences.CheckUnused(types.ReferenceQuery{Reference: reference}); err != nil {
+			return Result{}, fmt.Errorf("%w: %w", ErrReferenceUsed, err)
+		}
+	}
 	firmID, isKnown := c.findFirmID(firmName)
 	isProven := func(result Result) bool { return isKnown && isOnlyAnswer(result.GetOutcome()) }
 	return c.readTransfer(ctx, &zuvarov1.GetTransferRequest{Firm: firmName, Reference: reference}, isProven, func(result *Result) bool {

@@ -109,6 +109,12 @@ func (s *service) locateTransfer(ctx context.Context, caller *caller, request *z
 	if positions[0].Height != 0 {
 		return positions[0], nil
 	}
+	file, isFileMissing := s.PredecessorFiles.GetFile(firm)
+	if file != nil {
+		if err := file.CheckUnused(queries[0]); err != nil {
+			return types.Position{}, newError(codeReferenceUsed, "this chain has no receipt, but reference %v", err)
+		}
+	}
 	// The reference is absent only if the node is current and its index has no gap.
 	if err := s.checkIndexesFirm(firm); err != nil {
 		return types.Position{}, err
@@ -123,6 +129,8 @@ func (s *service) locateTransfer(ctx context.Context, caller *caller, request *z
 		return types.Position{}, err
 	case positions[0].Height != 0:
 		return positions[0], nil
+	case isFileMissing:
+		return types.Position{}, newError(codeHistoryUnavailable, "reference %q is not on this chain, and this node lacks the firm's reference file of the earlier chain", request.Reference)
 	case covered.First > 1:
 		return types.Position{}, newError(codeHistoryUnavailable, "reference %q is not in heights %d to %d, and this node has not indexed earlier ones",
 			request.Reference, covered.First, covered.Last)
