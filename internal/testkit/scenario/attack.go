@@ -21,6 +21,8 @@ import (
 const (
 	// attackIntervalCount is the length of an attack, in block intervals.
 	attackIntervalCount = 120
+	// demotionPollIntervalCount is far below the length of a demotion.
+	demotionPollIntervalCount = 20
 	// firmDrawCount is the number of random choices of faulty firms, of which the most powerful is used.
 	firmDrawCount  = 64
 	attackLoadName = "attack"
@@ -126,6 +128,14 @@ func (r *run) executeAttack(name string, definedAttack attack) error {
 	if err := r.restrictLoad(r.listOthers(faulty)); err != nil {
 		return err
 	}
+	// A firm that was late while the cluster started would have no turn in the attack.
+	if err := r.waitUntil("no faulty firm is demoted", func() (bool, error) {
+		shares, err := r.observePassedOverFirms()
+		return shares.demotedFaulty == 0, err
+	}); err != nil {
+		return err
+	}
+	r.demotedShare = 0
 	// The load measures from its first transfer, so an attack that starts with it is measured from its first act.
 	replay, err := r.startLoad(attackLoadName)
 	if err != nil {
@@ -137,7 +147,8 @@ func (r *run) executeAttack(name string, definedAttack attack) error {
 	if err = errors.Join(err, r.publishPlan()); err != nil {
 		return err
 	}
-	if <-replay.done; replay.summary == nil {
+	r.attackStartHeight = tip
+	if r.observeLoad(replay); replay.summary == nil {
 		return errors.New("the load has no summary")
 	}
 	lastHeight, err := r.getHeight(r.getWitness())
@@ -155,6 +166,18 @@ func (r *run) executeAttack(name string, definedAttack attack) error {
 		return err
 	}
 	return definedAttack.check(r)
+}
+
+// observeLoad returns when replay ends. It looks for demotions meanwhile, because one can end before that.
+func (r *run) observeLoad(replay *load) {
+	for {
+		select {
+		case <-replay.done:
+			return
+		case <-time.After(demotionPollIntervalCount * r.BlockInterval):
+			_, _ = r.observePassedOverFirms() // checkSchedule reports a witness that does not answer.
+		}
+	}
 }
 
 // checkActs fails if no faulty validator has misbehaved, or if one was convicted and so had no turns.

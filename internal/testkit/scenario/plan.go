@@ -47,6 +47,8 @@ type splitPlan struct {
 	FirstRounds [2]types.Round
 	// SecondSideBatch is an encoded batch that only the twins hold, so that their block has a receipt.
 	SecondSideBatch []byte
+	// FirstSideBatch is one that is valid only from Height on. It gives the first side a receipt even without load.
+	FirstSideBatch []byte
 	// IsReleased lets the twins leave their first round. Until then their timeouts are lost.
 	IsReleased bool
 	// AreTwinsSilent stalls the second side.

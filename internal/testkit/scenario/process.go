@@ -133,6 +133,13 @@ func (p *process) followPlan(ctx context.Context, group *errgroup.Group) error {
 			return err
 		}
 		current := p.plan.Load()
+		if split := current.Split; split != nil && p.getHeight() == split.Height && !slices.Contains(split.SecondSide, p.self) {
+			batch, err := types.DecodeBatch(split.FirstSideBatch)
+			if err != nil {
+				return err
+			}
+			_ = p.replica.Load().Mempool.Submit(batch) // It is refused once it is held or committed.
+		}
 		if !p.isFaulty {
 			continue
 		}

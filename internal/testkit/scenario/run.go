@@ -46,7 +46,10 @@ type run struct {
 	branches [][]int
 	// faultyFirms is set only in an attack.
 	faultyFirms []string
-	loads       sync.WaitGroup
+	// attackStartHeight is the tip when the attack starts, and demotedShare the highest demoted faulty power since then.
+	attackStartHeight types.Height
+	demotedShare      float64
+	loads             sync.WaitGroup
 
 	// mutex guards report, which the load also writes.
 	mutex  sync.Mutex

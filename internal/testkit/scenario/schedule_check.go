@@ -41,34 +41,38 @@ func (r *run) checkSchedule(firstHeight, lastHeight types.Height, elapsed time.D
 	r.recordMeasurement("lost_rounds", lostRoundCount)
 	r.checkPromise("faulty_block_share", blockCount/heightCount, max(r.getShare(r.faulty), turnCount/heightCount)+maxExcessBlockShare)
 	r.checkPromise("heights", heightCount, 1+paceBurst+paceRate*float64(elapsed)/float64(r.BlockInterval))
-	return r.checkPassedOverFirms()
+	shares, err := r.observePassedOverFirms()
+	r.recordMeasurement(demotedMeasurement, r.demotedShare)
+	// An honest process on a busy machine can really be late, so passing it over misses only a target.
+	r.checkTarget("passed_over_honest_power_share", shares.honest, 0)
+	return err
 }
 
-// checkPassedOverFirms reads what "zuvaro status" shows. An honest process on a busy machine can really be late, so
-// passing it over misses only a target.
-func (r *run) checkPassedOverFirms() error {
+// passedOverShares are the shares of the power of the honest firms that are passed over, and of the demoted faulty ones.
+type passedOverShares struct{ honest, demotedFaulty float64 }
+
+// observePassedOverFirms reads what "zuvaro status" shows, and raises r.demotedShare.
+func (r *run) observePassedOverFirms() (shares passedOverShares, err error) {
 	request, err := http.NewRequestWithContext(r.ctx, http.MethodGet, "http://"+r.cluster.Nodes[r.getWitness()].MetricsAddress+"/statusz", nil)
 	if err != nil {
-		return err
+		return shares, err
 	}
 	response, err := r.httpClient.Do(request)
 	if err != nil {
-		return err
+		return shares, err
 	}
 	defer response.Body.Close()
 	var report health.Report
 	if err := json.NewDecoder(response.Body).Decode(&report); err != nil {
-		return fmt.Errorf("status of %s: %w", r.getName(r.getWitness()), err)
+		return shares, fmt.Errorf("status of %s: %w", r.getName(r.getWitness()), err)
 	}
-	var honestShare, demotedShare float64
 	for _, firm := range report.PassedOverFirms {
 		if share := float64(firm.Power) / float64(report.TotalPower); !slices.Contains(r.faultyFirms, firm.Firm) {
-			honestShare += share
+			shares.honest += share
 		} else if firm.EndHeight > 0 {
-			demotedShare += share
+			shares.demotedFaulty += share
 		}
 	}
-	r.recordMeasurement(demotedMeasurement, demotedShare)
-	r.checkTarget("passed_over_honest_power_share", honestShare, 0)
-	return nil
+	r.demotedShare = max(r.demotedShare, shares.demotedFaulty)
+	return shares, nil
 }

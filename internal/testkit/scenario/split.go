@@ -92,11 +92,18 @@ func (r *run) stageFork(class types.EvidenceClass) (*fork, error) {
 	for !slices.Contains(faulty, r.newView(height).GetProposer(forkRound)) || slices.Contains(sides[1], r.newView(height).GetProposer(0)) {
 		height++
 	}
-	batch, err := r.signTransfer("second-side", height-2)
+	batch, err := r.signTransfer("second-side", 1, height-2)
 	if err != nil {
 		return nil, err
 	}
-	r.plan.Split = &splitPlan{Height: height, SecondSide: sides[1], SecondSideBatch: batch.Bytes, FirstRounds: [2]types.Round{forkRound, forkRound}}
+	// It fails for lack of funds, so the balances stay those that the load expects.
+	firstSideBatch, err := r.signTransfer("first-side", types.MaxAmount, height-1)
+	if err != nil {
+		return nil, err
+	}
+	r.plan.Split = &splitPlan{
+		Height: height, SecondSide: sides[1], FirstSideBatch: firstSideBatch.Bytes, SecondSideBatch: batch.Bytes, FirstRounds: [2]types.Round{forkRound, forkRound},
+	}
 	if class == types.Amnesia {
 		r.plan.Split.FirstRounds[0] = 0
 	}
@@ -157,8 +164,8 @@ func (r *run) collectFork(staged *fork) (err error) {
 	return nil
 }
 
-// signTransfer returns a batch that moves one minor unit between two accounts of the workload.
-func (r *run) signTransfer(reference string, checkedHeight types.Height) (*types.Batch, error) {
+// signTransfer returns a batch that moves amount between two accounts of the workload.
+func (r *run) signTransfer(reference string, amount types.Amount, checkedHeight types.Height) (*types.Batch, error) {
 	accounts, err := tablefile.ReadFile(filepath.Join(r.getWorkPath(workloadName), bench.AccountsFileName), tablefile.Options{}, tablefile.ReadAccounts)
 	if err != nil {
 		return nil, err
@@ -172,7 +179,7 @@ func (r *run) signTransfer(reference string, checkedHeight types.Height) (*types
 	key := config.Keys[slices.IndexFunc(config.Keys, func(key client.FirmKey) bool { return key.Firm == debit.Firm })].PrivateKey
 	body := types.BatchBody{
 		Kind: types.TransferBatch, CheckedHeight: checkedHeight, Signers: []types.Signer{{Firm: firm, Key: key.GetPublicKey()}},
-		Transfers: []types.Transfer{{Debit: debit.ID, Credit: credit.ID, Amount: 1, Asset: debit.Asset, Reference: reference}},
+		Transfers: []types.Transfer{{Debit: debit.ID, Credit: credit.ID, Amount: amount, Asset: debit.Asset, Reference: reference}},
 	}
 	return body.Sign(config.Genesis.GetChainID(), key)
 }

@@ -3,6 +3,7 @@ package scenario
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
@@ -36,13 +37,17 @@ const (
 type withholder struct {
 	*process
 	passiveAttacker
+	// firstWastedHeight is 0 until it has wasted a turn.
+	firstWastedHeight atomic.Uint64
 }
 
 // chooseWaste saves a firm's one wasted turn for when it costs most: next to another faulty proposer's round. It
-// wastes a fifth of the other turns too.
+// wastes a fifth of the other turns too, and its first one, before which an accident could get the firm demoted.
 func (w *withholder) chooseWaste(view *schedule.View, round types.Round) wasteKind {
 	height := view.GetHeight()
-	if !isAttackHeight(height) || (round == 0 && !slices.Contains(w.plan.Load().Faulty, view.GetProposer(1)) && height%5 != 0) {
+	firstHeight := types.Height(w.firstWastedHeight.Load())
+	isFirstTurn := view.GetProposer(round) == w.self && (firstHeight == 0 || firstHeight == height)
+	if !isAttackHeight(height) || (!isFirstTurn && round == 0 && !slices.Contains(w.plan.Load().Faulty, view.GetProposer(1)) && height%5 != 0) {
 		return useTurn
 	}
 	return wasteKind((int(height) + int(round)) % int(wasteKindCount))
@@ -72,6 +77,7 @@ func (w *withholder) filterSent(peer transport.PeerID, channel transport.Channel
 
 func (w *withholder) filterProposal(peer transport.PeerID, payload []byte, kind wasteKind) bool {
 	if kind != useTurn {
+		w.firstWastedHeight.CompareAndSwap(0, uint64(w.getHeight()))
 		w.recordAct()
 	}
 	switch kind {
@@ -85,9 +91,23 @@ func (w *withholder) filterProposal(peer transport.PeerID, payload []byte, kind 
 	}
 }
 
+// checkDemotion requires a demotion within the attack's length. That is counted in heights, because a busy machine
+// commits fewer in the load's time.
 func checkDemotion(r *run) error {
-	if r.report.Measurements[demotedMeasurement] == 0 {
-		return errors.New("no faulty firm was demoted")
+	for r.demotedShare == 0 {
+		tip, err := r.getHeight(r.getWitness())
+		if err == nil {
+			_, err = r.observePassedOverFirms()
+		}
+		switch {
+		case err != nil || r.demotedShare > 0:
+			return err
+		case tip >= r.attackStartHeight+attackIntervalCount:
+			return errors.New("no faulty firm was demoted")
+		}
+		if err := r.waitForHeight(r.getWitness(), tip+1); err != nil {
+			return err
+		}
 	}
 	return nil
 }
