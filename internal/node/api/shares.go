@@ -100,8 +100,8 @@ func newShareConfig(coreCount int, descriptorLimit uint64) fairshare.Config {
 			evidenceLane: {SlotCount: 2, AnonymousSlotCount: 2, AddressSlotCount: 1, SpareSlotCount: 1, IdleFactor: 1},
 			// The evidence service refuses a submission once 64 wait.
 			voteLane: {SlotCount: 48, AnonymousSlotCount: 32, AddressSlotCount: 4, SpareSlotCount: 8},
-			// A preview holds the state's read lock, so callers can delay commits for 2% of the time at most.
-			previewLane:    {SlotCount: 1, AnonymousSlotCount: 1, IdleFactor: 49},
+			// A preview holds the state's read lock, so a tenant can delay commits for 2% of the time at most, and all together for half.
+			previewLane:    {SlotCount: 1, AnonymousSlotCount: 1, IdleFactor: 1, TenantIdleFactor: 49},
 			replayLane:     {SlotCount: 1, AnonymousSlotCount: 1},
 			connectionLane: {SlotCount: 1, AnonymousSlotCount: 1, SpareSlotCount: 1},
 		},

@@ -22,6 +22,8 @@ type LaneConfig struct {
 	SpareSlotCount int
 	// A slot rests for IdleFactor times the duration of each turn.
 	IdleFactor int
+	// A tenant starts no turn for TenantIdleFactor times the duration of its last one. Meanwhile others use the slot.
+	TenantIdleFactor int
 }
 
 // flow is an account's state in one lane. Siblings are served by fair queueing in virtual time.
@@ -35,6 +37,8 @@ type flow struct {
 	waiting    list.List
 	// restDebt is the rest that a tenant owes, below minRestTime.
 	restDebt time.Duration
+	// idleCount turns of a tenant have ended within their TenantIdleFactor.
+	idleCount int
 }
 
 func (f *flow) isBacklogged() bool { return len(f.backlogged) > 0 || f.waiting.Len() > 0 }
@@ -144,6 +148,8 @@ func (a *Account) canStartTurn(lane Lane) bool {
 	switch {
 	case a == root:
 		return runningCount < config.SlotCount+config.SpareSlotCount
+	case a.flows[lane].idleCount > 0:
+		return false
 	case a.parent == root:
 		return runningCount == 0 || (root.flows[lane].runningCount < config.SlotCount && (!a.isAnonymous || runningCount < config.AnonymousSlotCount))
 	case a.parent.parent == root:
@@ -164,6 +170,15 @@ func (t *Turn) End(outsideCost time.Duration) {
 		own.service, own.workTime = own.service+max(0, duration+restTime-t.estimate), own.workTime+duration+restTime
 	}
 	tenant := &t.account.getTenant().flows[t.lane]
+	if idleTime := duration * time.Duration(arbiter.config.Lanes[t.lane].TenantIdleFactor); idleTime > 0 {
+		tenant.idleCount++
+		time.AfterFunc(idleTime, func() {
+			arbiter.mutex.Lock()
+			defer arbiter.mutex.Unlock()
+			tenant.idleCount--
+			arbiter.grantTurns(t.lane)
+		})
+	}
 	if tenant.restDebt += restTime; tenant.restDebt < minRestTime {
 		t.freeSlot()
 		return
