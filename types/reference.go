@@ -12,6 +12,9 @@ import (
 // ActionTerms are the terms of every action, so an action is a duplicate of any action with a lookalike reference.
 const ActionTerms = 1
 
+// ExtendedReferenceRule is ReferenceRule with the lookalikes of lookalike.FindExtendedSpelling, which execution does not detect.
+const ExtendedReferenceRule = 3
+
 // ReferenceQuery asks for the outcome of which a firm's row would be a duplicate: one with the identical
 // reference, or else one with a lookalike reference and the same terms.
 type ReferenceQuery struct {
@@ -51,10 +54,10 @@ func (o *Outcome) GetReferenceQuery() ReferenceQuery {
 	return ReferenceQuery{Reference: o.GetReference(), Terms: o.Transfer.GetTerms()}
 }
 
-// IsDuplicateOf reports whether at most one of the rows of q and other can execute, if one firm signs both.
+// IsDuplicateOf reports whether at most one of the rows of q and other may execute, if one firm signs both.
 func (q ReferenceQuery) IsDuplicateOf(other ReferenceQuery) bool {
 	return q.Reference == other.Reference ||
-		(q.Terms != 0 && q.Terms == other.Terms && lookalike.Fold(q.Reference) == lookalike.Fold(other.Reference))
+		(q.Terms != 0 && q.Terms == other.Terms && lookalike.AreLookalikes(q.Reference, other.Reference))
 }
 
 // IsUsedBy reports whether outcome answers q. The caller compares the firm. The outcome of a pending group's post does

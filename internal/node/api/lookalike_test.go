@@ -108,6 +108,26 @@ func TestPostedGroupAndTransferWithALookalikeThatAreAdmittedTogetherPayOnce(t *t
 	knownissue.ExpectFailure(t, "pending-group-lookalike-pays-twice", violation)
 }
 
+func TestRowsWithAndWithoutAStrokeThatAreAdmittedTogetherPayOnce(t *testing.T) {
+	node := startTestNode(t)
+	results := node.commitBatches(node.SignTransfers(0, 0, newTransfer(0, 1, 10, "Łódź")), node.SignTransfers(0, 0, newTransfer(0, 1, 10, "Lodz"))).Results
+	var violation error
+	if status := results.GetOutcome(1).Status; status != types.StatusDuplicateReference {
+		violation = fmt.Errorf("the second row is %s, expected duplicate_reference", status)
+	}
+	knownissue.ExpectFailure(t, "lookalike-table-gaps", violation)
+}
+
+func TestRowIsRefusedAfterALookalikeWithAStroke(t *testing.T) {
+	node := startTestNode(t)
+	node.commitBatches(node.SignTransfers(0, 0, newTransfer(0, 1, 10, "Łódź")))
+	transfer := newTransfer(0, 1, 10, "Lodz")
+	if position := node.findUse(transfer); position.GetHeight() != 1 {
+		t.Errorf("the use is at %v, expected height 1", position)
+	}
+	node.expectRefusal(node.SignTransfers(0, 0, transfer), types.ReferenceRule, codeReferenceUsed)
+}
+
 // startUpgradedNode returns a node without an index, on which firm 0 paid "000123" at height 2, the last of Protocol1.
 // Its peers find that payment only if they are asked about that height.
 func startUpgradedNode(t *testing.T) *testNode {

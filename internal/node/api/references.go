@@ -42,6 +42,7 @@ func (s *service) CheckReferences(ctx context.Context, request *connect.Request[
 	if err != nil {
 		return nil, newError(codeInvalidRequest, "%v", err)
 	}
+	extendedHeight := s.Index.GetExtendedHeight(firm)
 	// Execution detects no lookalike of a use in Protocol1, so no checked height may leave one out.
 	positions, covered, err := s.findReferencesUpTo(ctx, firm, queries, max(types.Height(message.MinHeight), s.State.GetLastProtocol1Height()))
 	if err != nil {
@@ -49,7 +50,9 @@ func (s *service) CheckReferences(ctx context.Context, request *connect.Request[
 	}
 	response := &zuvarov1.CheckReferencesResponse{CoveredRange: convertRange(covered)}
 	if !slices.ContainsFunc(queries, func(query types.ReferenceQuery) bool { return query.Terms == 0 }) {
-		response.ReferenceRule = types.ReferenceRule
+		if response.ReferenceRule = types.ReferenceRule; covered.Last <= extendedHeight {
+			response.ReferenceRule = types.ExtendedReferenceRule
+		}
 	}
 	for index, position := range positions {
 		if position.Height != 0 {

@@ -22,26 +22,43 @@ type firmGroup struct {
 	firms     *firmSet
 	isInScope bool
 	heights   store.RangeSet
+	// unextendedHeights are those among heights that an earlier release indexed, without the keys of extended spellings.
+	unextendedHeights store.RangeSet
 }
 
-func (c *coverage) getFirmHeights(firm types.FirmID) store.RangeSet {
+func (c *coverage) getFirmGroup(firm types.FirmID) firmGroup {
 	for _, group := range c.groups {
 		if group.firms.contains(firm) {
-			return group.heights
+			return group
 		}
 	}
-	return nil
+	return firmGroup{}
 }
 
-// selectFirmsWithout returns a function that reports whether a firm is in the scope and lacks height.
-func (c *coverage) selectFirmsWithout(height types.Height) func(types.FirmID) bool {
-	groups := slices.DeleteFunc(slices.Clone(c.groups), func(group firmGroup) bool { return !group.isInScope || group.heights.Contains(height) })
+// selectGroups returns a function that reports whether a firm is in the scope and in a selected group.
+func (c *coverage) selectGroups(isSelected func(firmGroup) bool) func(types.FirmID) bool {
+	groups := slices.DeleteFunc(slices.Clone(c.groups), func(group firmGroup) bool { return !group.isInScope || !isSelected(group) })
 	return func(firm types.FirmID) bool {
 		return slices.ContainsFunc(groups, func(group firmGroup) bool { return group.firms.contains(firm) })
 	}
 }
 
-// listScopeHeights returns the heights of each group of the scope, the largest set first, and then those that all have.
+func (c *coverage) selectFirmsWithout(height types.Height) func(types.FirmID) bool {
+	return c.selectGroups(func(group firmGroup) bool { return !group.heights.Contains(height) })
+}
+
+// getExtendedHeights returns the heights for which nothing remains to be indexed.
+func (c *coverage) getExtendedHeights() store.RangeSet {
+	heights := c.heights
+	for _, group := range c.groups {
+		if group.isInScope {
+			heights = heights.Subtract(group.unextendedHeights)
+		}
+	}
+	return heights
+}
+
+// listScopeHeights returns the heights of each group of the scope, the largest set first, and then getExtendedHeights.
 func (c *coverage) listScopeHeights() (sets []store.RangeSet) {
 	for _, group := range c.groups {
 		if group.isInScope {
@@ -49,7 +66,7 @@ func (c *coverage) listScopeHeights() (sets []store.RangeSet) {
 		}
 	}
 	slices.SortStableFunc(sets, func(left, right store.RangeSet) int { return countHeights(right) - countHeights(left) })
-	return append(sets, c.heights)
+	return append(sets, c.getExtendedHeights())
 }
 
 func countHeights(set store.RangeSet) (count int) {
@@ -68,8 +85,9 @@ func (c coverage) withHeight(height types.Height) *coverage {
 	addHeight(&c.heights)
 	c.groups = slices.Clone(c.groups)
 	for index := range c.groups {
-		if c.groups[index].isInScope {
-			addHeight(&c.groups[index].heights)
+		if group := &c.groups[index]; group.isInScope {
+			addHeight(&group.heights)
+			group.unextendedHeights = group.unextendedHeights.Subtract(store.RangeSet{{First: height, Last: height}})
 		}
 	}
 	return &c
@@ -79,9 +97,11 @@ func (c coverage) withHeight(height types.Height) *coverage {
 func (c *coverage) withFirms(firms *firmSet) *coverage {
 	changed, addedFirms := &coverage{firms: firms, visitedHeights: c.visitedHeights, heights: c.visitedHeights}, firms
 	for _, group := range c.groups {
-		removedFirms := group.firms.subtract(firms)
-		changed.addGroup(firmGroup{firms: group.firms.subtract(removedFirms), isInScope: true, heights: group.heights})
-		changed.addGroup(firmGroup{firms: removedFirms, heights: group.heights})
+		removed, kept := group, group
+		removed.firms, removed.isInScope = group.firms.subtract(firms), false
+		kept.firms, kept.isInScope = group.firms.subtract(removed.firms), true
+		changed.addGroup(kept)
+		changed.addGroup(removed)
 		addedFirms = addedFirms.subtract(group.firms)
 	}
 	changed.addGroup(firmGroup{firms: addedFirms, isInScope: true})
@@ -96,7 +116,7 @@ func (c *coverage) addGroup(added firmGroup) {
 		c.heights = c.heights.Subtract(c.heights.Subtract(added.heights))
 	}
 	for index, group := range c.groups {
-		if group.isInScope == added.isInScope && slices.Equal(group.heights, added.heights) {
+		if group.isInScope == added.isInScope && slices.Equal(group.heights, added.heights) && slices.Equal(group.unextendedHeights, added.unextendedHeights) {
 			c.groups[index].firms = group.firms.union(added.firms)
 			return
 		}

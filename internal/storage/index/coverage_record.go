@@ -18,7 +18,7 @@ var errOtherIdentity = errors.New("the index has another format version or chain
 // The tag of the identity tells the layouts of the two records apart. Version 1 has exactly two groups, and no last block.
 const (
 	identityTagVersion1 = "zuvaro/index/v1"
-	identityTag         = "zuvaro/index/v2"
+	identityTag         = "zuvaro/index/v3"
 )
 
 func (x *Index) computeIdentity(tag string, suffix []byte) []byte {
@@ -31,7 +31,7 @@ func (x *Index) computeIdentity(tag string, suffix []byte) []byte {
 func (x *Index) encodeHeights(current *coverage) []byte {
 	value := current.visitedHeights.AppendTo(x.lastBlock.appendTo(slices.Clone(x.identity)))
 	for _, group := range current.groups {
-		value = group.heights.AppendTo(value)
+		value = group.unextendedHeights.AppendTo(group.heights.AppendTo(value))
 	}
 	return value
 }
@@ -90,7 +90,7 @@ func (x *Index) readCoverage(database *pebble.DB) (*coverage, error) {
 	return codec.Decode(value, func(reader *codec.Reader) *coverage {
 		x.lastBlock, stored.visitedHeights = readIndexedBlock(reader), store.ReadRangeSet(reader)
 		for index := range stored.groups {
-			stored.groups[index].heights = store.ReadRangeSet(reader)
+			stored.groups[index].heights, stored.groups[index].unextendedHeights = store.ReadRangeSet(reader), store.ReadRangeSet(reader)
 		}
 		return stored
 	})
@@ -104,8 +104,8 @@ func (x *Index) decodeVersion1Heights(stored *coverage, value []byte) error {
 		}
 		return store.ReadRangeSet(reader)
 	})
-	stored.groups[0].heights = stored.visitedHeights
-	stored.groups = append(stored.groups, firmGroup{firms: stored.firms.subtract(stored.groups[0].firms), heights: otherHeights})
+	stored.groups[0].heights, stored.groups[0].unextendedHeights = stored.visitedHeights, stored.visitedHeights
+	stored.groups = append(stored.groups, firmGroup{firms: stored.firms.subtract(stored.groups[0].firms), heights: otherHeights, unextendedHeights: otherHeights})
 	if lastHeight, tip := stored.visitedHeights.GetLastRange().Last, x.config.Store.GetTip(); err == nil && lastHeight > tip {
 		return fmt.Errorf("%w: it ends at height %d with an unknown block, and the log at height %d", errOtherBranch, lastHeight, tip)
 	}

@@ -161,6 +161,15 @@ func (x *Index) IndexesFirm(firm types.FirmID) bool { return x.firms.Load().cont
 // Range. It starts at height 1 unless the index is being rebuilt, or the store or a firm is being backfilled.
 func (x *Index) GetCoverage() store.Range { return x.getCoverage().heights.GetLastRange() }
 
+// GetExtendedHeight returns the height up to which FindReferences finds all uses of firm under types.ExtendedReferenceRule.
+func (x *Index) GetExtendedHeight(firm types.FirmID) types.Height {
+	group := x.getCoverage().getFirmGroup(firm)
+	if heights := group.heights.Subtract(group.unextendedHeights); heights.Contains(1) {
+		return heights[0].Last
+	}
+	return 0
+}
+
 // WaitUntilCovered waits until the coverage ends at height or above, or returns the error of ctx.
 func (x *Index) WaitUntilCovered(ctx context.Context, height types.Height) error {
 	for {
@@ -209,7 +218,7 @@ func (x *Index) useDatabase(firm types.FirmID, read func() error) (store.Range, 
 	if x.database == nil {
 		return store.Range{}, ErrUnavailable
 	}
-	covered := x.getCoverage().getFirmHeights(firm).GetLastRange()
+	covered := x.getCoverage().getFirmGroup(firm).heights.GetLastRange()
 	if err := cmp.Or(read(), x.monitor.getFailure()); err != nil {
 		return store.Range{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}

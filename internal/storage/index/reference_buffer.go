@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -58,17 +59,28 @@ func (b *referenceBuffer) compareRecords(left, right uint64) int {
 	return decodePosition(leftValue).Compare(decodePosition(rightValue))
 }
 
-// addReferences adds the references that the selected firms use in outcomes.
-func (b *referenceBuffer) addReferences(height types.Height, outcomes iter.Seq2[int, *types.Outcome], isSelected func(types.FirmID) bool) {
+// addReferences adds the references that the selected firms use in outcomes. A use also has the key of its extended
+// spelling if that is another. The firms that lacksExtendedKeys selects get only those keys.
+func (b *referenceBuffer) addReferences(height types.Height, outcomes iter.Seq2[int, *types.Outcome], isSelected, lacksExtendedKeys func(types.FirmID) bool) {
 	records, recordCount := b.records, b.recordCount // Lookups do not read beyond len(b.records).
+	addRecord := func(index int, outcome *types.Outcome, spelling string) {
+		keyOffset := len(records)
+		records = appendReferenceKey(append(records, 0), outcome.Firm, spelling)
+		valueOffset := len(records)
+		records = appendUse(append(records, 0), types.Position{Height: height, Index: uint32(index)}, outcome.GetReferenceQuery())
+		records[keyOffset], records[valueOffset] = byte(valueOffset-keyOffset-1), byte(len(records)-valueOffset-1)
+		recordCount++
+	}
 	for index, outcome := range outcomes {
-		if isSelected(outcome.Firm) && outcome.Status.UsesReference() && outcome.GetReference() != "" {
-			keyOffset := len(records)
-			records = appendReferenceKey(append(records, 0), outcome.Firm, outcome.GetReference())
-			valueOffset := len(records)
-			records = appendUse(append(records, 0), types.Position{Height: height, Index: uint32(index)}, outcome.GetReferenceQuery())
-			records[keyOffset], records[valueOffset] = byte(valueOffset-keyOffset-1), byte(len(records)-valueOffset-1)
-			recordCount++
+		reference, lacksKeys := outcome.GetReference(), isSelected(outcome.Firm)
+		if reference == "" || !outcome.Status.UsesReference() || (!lacksKeys && !lacksExtendedKeys(outcome.Firm)) {
+			continue
+		}
+		if lacksKeys {
+			addRecord(index, outcome, reference)
+		}
+		if spelling, isDifferent := lookalike.FindExtendedSpelling(reference); isDifferent {
+			addRecord(index, outcome, spelling)
 		}
 	}
 	b.mutex.Lock()

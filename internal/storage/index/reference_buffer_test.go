@@ -35,7 +35,7 @@ func TestBufferAgreesWithAMap(t *testing.T) {
 					}
 					yield(index, &outcome)
 				}
-			}, func(firm types.FirmID) bool { return firm != 1 })
+			}, func(firm types.FirmID) bool { return firm != 1 }, func(types.FirmID) bool { return false })
 			for range 1000 {
 				firm, reference := types.FirmID(random.IntN(3)), drawReference()
 				lookups := newLookups(firm, getExactQueries([]string{reference}))

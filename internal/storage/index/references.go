@@ -61,9 +61,10 @@ func (x *Index) FindReferences(ctx context.Context, firm types.FirmID, queries [
 	if err != nil {
 		return nil, store.Range{}, err
 	}
-	positions := make([]types.Position, len(lookups))
+	positions := make([]types.Position, len(queries))
 	for index := range lookups {
-		positions[index] = lookups[index].getPosition()
+		position := &positions[lookups[index].queryIndex]
+		*position = cmp.Or(*position, lookups[index].getPosition())
 	}
 	return positions, covered, nil
 }

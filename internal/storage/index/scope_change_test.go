@@ -1,12 +1,14 @@
 package index
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/historygen"
@@ -85,21 +87,47 @@ func TestRunningIndexFollowsItsScopeAndLosesNoCoverage(t *testing.T) {
 	}
 }
 
-func TestCoverageRecordOfVersion1IsRead(t *testing.T) {
-	f := newFixture(t, Scope{AllFirms: true})
-	f.commitHeights(10)
-	f.requireComplete()
+// writeVersion1Index replaces the closed database by one of an earlier release, in which firms 0 and 1 have heights 1 to 10,
+// and the others 1 to 4. It has no keys for reference of firm 0 other than that of its folded form.
+func (f *fixture) writeVersion1Index(reference string) {
 	x := f.index
+	firms, earlierFirms := x.firms.Load(), selectFirms(func(firm types.FirmID) bool { return firm < historygen.FirmCount/2 })
+	value := store.RangeSet{{First: 1, Last: 4}}.AppendTo(store.RangeSet{{First: 1, Last: 10}}.AppendTo(x.computeIdentity(identityTagVersion1, firms[:])))
+	monitor := newDatabaseMonitor(x.config.Logger)
+	database := chaintest.Must(pebble.Open(x.getDatabasePath(), x.newDatabaseOptions(monitor, newFilterFiles(x.getDatabasePath(), x.fileSystem, monitor))))
+	spelling, _ := lookalike.FindExtendedSpelling(reference)
+	requireNoError(f.t, errors.Join(
+		database.Set([]byte{scopeTable}, slices.Concat(firms[:], earlierFirms[:]), pebble.NoSync), database.Set([]byte{coverageTable}, value, pebble.NoSync),
+		database.Delete(appendReferenceKey(nil, 0, spelling), pebble.NoSync), database.Flush(), database.Close(),
+	))
+}
+
+func TestIndexOfAnEarlierReleaseKeepsItsCoverageWhileItGainsExtendedSpellings(t *testing.T) {
+	f := newFixture(t, Scope{AllFirms: true})
+	f.commitHeights(1, f.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, 1, "Łódź"), chaintest.NewTransfer(0, 1, 1, "Soren")))
+	f.commitHeights(9)
+	requireUses := func(extendedHeight types.Height, expected ...types.Position) {
+		t.Helper()
+		waitUntil(t, "the extended height is reached", func() bool { return f.index.GetExtendedHeight(0) == extendedHeight })
+		var queries []types.ReferenceQuery
+		for _, transfer := range []types.Transfer{chaintest.NewTransfer(0, 1, 1, "Lodz"), chaintest.NewTransfer(0, 1, 1, "Søren"), chaintest.NewTransfer(0, 1, 2, "Lodz")} {
+			queries = append(queries, transfer.GetReferenceQuery())
+		}
+		if positions, _, err := f.index.FindReferences(t.Context(), 0, queries); !slices.Equal(positions, expected) {
+			t.Fatalf("the uses are at %v with error %v, expected %v", positions, err, expected)
+		}
+	}
+	first, second, none := types.Position{Height: 1}, types.Position{Height: 1, Index: 1}, types.Position{}
+	requireUses(10, first, second, none)
+
+	fullStore := f.config.Store
 	f.reopenIndex(func() {
-		firms, earlierFirms := x.firms.Load(), selectFirms(func(firm types.FirmID) bool { return firm < historygen.FirmCount/2 })
-		value := store.RangeSet{{First: 1, Last: 4}}.AppendTo(store.RangeSet{{First: 1, Last: 10}}.AppendTo(x.computeIdentity(identityTagVersion1, firms[:])))
-		monitor := newDatabaseMonitor(x.config.Logger)
-		database := chaintest.Must(pebble.Open(x.getDatabasePath(), x.newDatabaseOptions(monitor, newFilterFiles(x.getDatabasePath(), x.fileSystem, monitor))))
-		requireNoError(t, database.Set([]byte{scopeTable}, slices.Concat(firms[:], earlierFirms[:]), pebble.NoSync))
-		requireNoError(t, database.Set([]byte{coverageTable}, value, pebble.NoSync))
-		requireNoError(t, database.Flush())
-		requireNoError(t, database.Close())
+		f.writeVersion1Index("Łódź")
 		f.config.Store = f.newStoreWithoutHistory()
 	})
 	f.requireLastHeights(map[types.FirmID]types.Height{0: 10, 1: 10, 2: 4, 3: 4})
+	requireUses(0, none, second, none)
+	f.reopenIndex(func() { f.config.Store = fullStore })
+	requireUses(10, first, second, none)
+	f.requireComplete()
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -30,10 +31,13 @@ func appendUse(buffer []byte, position types.Position, query types.ReferenceQuer
 type lookup struct {
 	key   []byte
 	query types.ReferenceQuery
+	// queryIndex differs from the index of the lookup if key is that of an extended spelling.
+	queryIndex int
 	// These are the lowest positions so far, or zero.
 	identicalPosition, lookalikePosition types.Position
 }
 
+// newLookups returns one lookup for each query, and then one for each extended spelling.
 func newLookups(firm types.FirmID, queries []types.ReferenceQuery) []lookup {
 	byteCount := 0
 	for _, query := range queries {
@@ -43,7 +47,10 @@ func newLookups(firm types.FirmID, queries []types.ReferenceQuery) []lookup {
 	for index, query := range queries {
 		start := len(keys)
 		keys = appendReferenceKey(keys, firm, query.Reference)
-		lookups[index] = lookup{key: keys[start:], query: query}
+		lookups[index] = lookup{key: keys[start:], query: query, queryIndex: index}
+		if spelling, isDifferent := lookalike.FindExtendedSpelling(query.Reference); isDifferent && query.Terms != 0 {
+			lookups = append(lookups, lookup{key: appendReferenceKey(nil, firm, spelling), query: query, queryIndex: index})
+		}
 	}
 	return lookups
 }

@@ -141,14 +141,14 @@ func (x *Index) selectOutcomes(results *ledger.Results) iter.Seq2[int, *types.Ou
 // addHeight indexes one height, and saves the progress when that is due.
 func (x *Index) addHeight(ctx context.Context, header *types.Header, outcomes iter.Seq2[int, *types.Outcome]) error {
 	height, previous := header.Context.Height, x.getCoverage()
-	if x.database == nil || previous.heights.Contains(height) {
+	if x.database == nil || previous.getExtendedHeights().Contains(height) {
 		return nil
 	}
 	if err := x.waitForWriteCapacity(ctx); err != nil {
 		return err
 	}
 	lacksFirm, current := previous.selectFirmsWithout(height), previous.withHeight(height)
-	x.buffer.addReferences(height, outcomes, lacksFirm)
+	x.buffer.addReferences(height, outcomes, lacksFirm, previous.selectGroups(func(group firmGroup) bool { return group.unextendedHeights.Contains(height) }))
 	if x.IndexesEntries() {
 		if err := x.commitBatch(header, outcomes, previous, current); err != nil {
 			return fmt.Errorf("index height %d: %w", height, err)

@@ -1,0 +1,49 @@
+package lookalike
+
+import (
+	"slices"
+	"strings"
+	"unicode/utf8"
+)
+
+// spacingAccents stand for an apostrophe on many keyboards. The table drops them, because they decompose into a space and a mark.
+const spacingAccents = "\u00b4\u0384\u1ffd"
+
+// extendedReplacer replaces what the table leaves: letters with a stroke or a hook, ligatures, and further kinds of quote.
+var extendedReplacer = func() *strings.Replacer {
+	var pairs []string
+	for replacement, characters := range map[string]string{
+		"a": "ⱥ", "b": "ƀɓ", "c": "ȼƈ", "d": "đðɖɗ", "e": "ɇ", "f": "ƒ", "g": "ǥɠ", "h": "ħ", "i": "ɨ", "j": "ɉ", "k": "ƙ", "l": "łƚ", "n": "ɲ",
+		"o": "ø", "p": "ƥ", "r": "ɍ", "t": "ŧⱦƭ", "u": "ʉ", "y": "ɏƴ", "z": "ƶ", "ae": "æ", "oe": "œ", "'": "`‹›ʹʻʽˊˋ‵", `"`: "«»ʺ〝〞〟「」『』",
+	} {
+		for _, character := range characters {
+			pairs = append(pairs, string(character), replacement)
+		}
+	}
+	return strings.NewReplacer(pairs...)
+}()
+
+// FindExtendedSpelling returns a spelling of text without strokes, ligatures and the kinds of quote that AppendFolded
+// keeps apart, if its folded form is another than that of text. It is no consensus rule, but part of stored formats.
+func FindExtendedSpelling(text string) (spelling string, isDifferent bool) {
+	if !strings.ContainsFunc(text, func(character rune) bool { return character >= utf8.RuneSelf || character == '`' }) {
+		return text, false
+	}
+	spelling = text
+	for _, character := range spacingAccents {
+		spelling = strings.ReplaceAll(spelling, string(character), "'")
+	}
+	spelling = extendedReplacer.Replace(string(appendReplacements(nil, spelling)))
+	if Fold(spelling) == Fold(text) {
+		return text, false
+	}
+	return spelling, true
+}
+
+// AreLookalikes reports whether left and right, or their extended spellings, have a folded form in common.
+func AreLookalikes(left, right string) bool {
+	leftSpelling, _ := FindExtendedSpelling(left)
+	rightSpelling, _ := FindExtendedSpelling(right)
+	leftForms := []string{Fold(left), Fold(leftSpelling)}
+	return slices.Contains(leftForms, Fold(right)) || slices.Contains(leftForms, Fold(rightSpelling))
+}
