@@ -18,10 +18,7 @@ func (c *Client) ExecuteAction(ctx context.Context, firm, reference string, valu
 		return Result{}, err
 	}
 	result, err := c.SubmitAction(ctx, Action{Reference: reference, Payload: payload, Signers: []FirmKey{c.firms[firm].FirmKey}})
-	switch value.(type) {
-	case *action.PostGroup, *action.ApproveGroup, *action.WithdrawGroup:
-		result.reportUnsettledGroup()
-	}
+	result.reportGroupAction(value)
 	return result, err
 }
 
@@ -35,16 +32,34 @@ func (c *Client) encodeAction(firm string, value action.Action) (types.Signer, [
 }
 
 // PreviewAction returns what ExecuteAction would do now. Unlike a result,
-// the preview of a refusal says why.
+// the preview of a refusal says why. For a used reference, the status is that of FindActionResult.
 func (c *Client) PreviewAction(ctx context.Context, firm, reference string, value action.Action) (*zuvarov1.PreviewActionResponse, error) {
 	signer, payload, err := c.encodeAction(firm, value)
 	if err != nil {
 		return nil, err
 	}
 	message := &zuvarov1.PreviewActionRequest{Firm: firm, Key: signer.Key[:], Payload: payload, Reference: reference}
-	return readGovernance(ctx, c, firm, func(ctx context.Context, n *node) (*zuvarov1.PreviewActionResponse, error) {
+	preview, err := readGovernance(ctx, c, firm, func(ctx context.Context, n *node) (*zuvarov1.PreviewActionResponse, error) {
 		return callAuthorized(ctx, c, n, n.Governance.PreviewAction, message)
 	})
+	if err != nil || reference == "" {
+		return preview, err
+	}
+	// The key may have lost its role by this very action, so that refusal needs a check through its height.
+	var minHeight types.Height
+	if preview.GetStatus() == types.StatusUnauthorized.String() {
+		minHeight = types.Height(preview.GetHeight())
+	}
+	first, isDecided, err := c.findActionResult(ctx, firm, reference, value, minHeight)
+	switch {
+	case err != nil:
+		return nil, err
+	case isDecided && first.Err != nil && !first.HasReceipt():
+		preview.Status, preview.Reason = first.Status, first.Err.Error()
+	case isDecided && first.Status != preview.GetStatus():
+		preview.Status, preview.Reason = first.Status, fmt.Sprintf("that is the first result of reference %q, at %d:%d", reference, first.Height, first.Index)
+	}
+	return preview, nil
 }
 
 // GetConsortium returns the firms, bonds, validator roster and parameters, at the response's height or a later one.

@@ -25,6 +25,7 @@ func (s *State) BeginReplay(lastHeight types.Height) *Replay {
 // ApplyBlock applies block, given the encoding of its results and the context that followed it. The
 // Result has only Block and View.
 func (r *Replay) ApplyBlock(block *types.Block, encodedResults []byte, nextContext types.Context) (*Result, error) {
+	r.state.AdoptCommittedProtocol(nextContext)
 	execution := r.state.BeginBlock()
 	parent := execution.parent
 	if err := execution.checkHeader(&block.Header); err != nil {

@@ -97,6 +97,19 @@ func (s *State) EnforceStops(completedUpgrades []string) {
 	s.head.Store(s.head.Load().withStopPolicy(stopPolicy{isEnforced: true, completedUpgrades: completedUpgrades}))
 }
 
+// AdoptCommittedProtocol prepares the replay of the next block, which is committed and leads to nextContext. A
+// quorum that passed the stop of types.Protocol2Upgrade on a release without protocol 2 executed it in protocol 1.
+func (s *State) AdoptCommittedProtocol(nextContext types.Context) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := s.head.Load()
+	if view := current.view; view.Protocol != types.Protocol1 && view.Context.Version == types.ContextVersion1 && nextContext.Version == types.ContextVersion1 {
+		copied := current.withStopPolicy(current.stopPolicy)
+		copied.view.Protocol = types.Protocol1
+		s.head.Store(copied)
+	}
+}
+
 // PreviewAction is ledger.Execution.PreviewAction at the start of the next block, whose view it returns.
 func (s *State) PreviewAction(signer types.Signer, reference string, payload []byte) (*ledger.Preview, *schedule.View) {
 	s.mutex.RLock()

@@ -164,6 +164,7 @@ func (r *Replayer) replayBlocks(ctx context.Context, lastHeight types.Height) er
 		if err != nil {
 			return convertStoreError(height, err)
 		}
+		r.state.AdoptCommittedProtocol(committed.NextContext)
 		result, err := r.state.ExecuteBlock(committed.Block)
 		if err != nil {
 			return fmt.Errorf("replay block %d: %w", height, err)

@@ -117,13 +117,20 @@ func (r *actionRun) executeAction(value action.Action) error {
 		signer, _ := r.client.GetSigner(r.key.Firm) // The client has this key.
 		report.Group = new(post.GetID(signer.Firm, r.reference))
 	}
-	// Other refusals of the preview may be those of a rerun, whose first result is the answer. The SDK
-	// would report a missing role only after the whole reference window.
 	preview, err := r.client.PreviewAction(ctx, r.key.Firm, r.reference, value)
-	if err != nil {
-		return fmt.Errorf("nothing was submitted: %w", err)
+	var result client.Result
+	var isDecided bool
+	if err == nil {
+		result, isDecided, err = r.client.FindActionResult(ctx, r.key.Firm, r.reference, value)
 	}
-	if r.isDryRun || preview.GetStatus() == types.StatusUnauthorized.String() {
+	if err == nil && !isDecided {
+		err = r.checkSideEffects(value)
+	}
+	if err != nil {
+		return fmt.Errorf("this run submitted nothing, and has no result of an earlier one: %w", err)
+	}
+	// The SDK would report a missing role only after the whole reference window.
+	if !isDecided && (r.isDryRun || preview.GetStatus() == types.StatusUnauthorized.String()) {
 		if preview.GetTally() != nil && !r.isJSON {
 			printProposalPreview(r.command, preview)
 		}
@@ -133,9 +140,10 @@ func (r *actionRun) executeAction(value action.Action) error {
 	if err := r.checkReceiptPath(); err != nil {
 		return newUsageError(fmt.Errorf("nothing was submitted: %w", err))
 	}
-	result, err := r.client.ExecuteAction(ctx, r.key.Firm, r.reference, value)
-	if err != nil {
-		return fmt.Errorf("%w; to learn the outcome, rerun with --reference %s", err, r.reference)
+	if !isDecided {
+		if result, err = r.client.ExecuteAction(ctx, r.key.Firm, r.reference, value); err != nil {
+			return fmt.Errorf("%w; to learn the outcome, rerun with --reference %s", err, r.reference)
+		}
 	}
 	report.Status, report.Position, report.IsRepeat = result.Status, types.Position{Height: result.Height, Index: result.Index}, result.IsRepeat
 	report.Reason = r.explainResult(value, &result)
@@ -185,7 +193,7 @@ func (r *actionRun) checkReceiptPath() error {
 }
 
 func (r *actionRun) writeReceipt(result *client.Result) error {
-	if r.receiptPath == "" || !result.HasReceipt() {
+	if r.receiptPath == "" || r.isDryRun || !result.HasReceipt() {
 		return nil
 	}
 	receipt, err := result.BuildReceiptFile()
@@ -205,10 +213,10 @@ func (r *actionRun) printReport(report actionReport) (err error) {
 	} else {
 		status := report.Status
 		switch {
-		case report.IsDryRun:
-			status = "would be " + status
 		case report.IsRepeat:
 			status += fmt.Sprintf(" at %d:%d, by an earlier run", report.Position.Height, report.Position.Index)
+		case report.IsDryRun:
+			status = "would be " + status
 		case report.Position.Height != 0:
 			status += fmt.Sprintf(" at %d:%d", report.Position.Height, report.Position.Index)
 		}

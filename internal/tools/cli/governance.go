@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
 )
@@ -76,14 +78,27 @@ func newGovernanceSignCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if vote := findOtherVote(enact, firm, key.GetPublicKey()); vote != nil {
+			return fmt.Errorf("%s has a vote of firm %q with another key, %s; check --firm, or sign a copy without that vote", paths[0], firm, vote.Key)
+		}
 		enact.Sign(firm, key)
 		return writeProposal(command, cmp.Or(outputPath, paths[0]), enact)
 	})
 	return command
 }
 
-// readProposals reads copies of one proposal, and merges their votes.
+// findOtherVote returns the vote of firm in enact if its key is not key, or else nil.
+func findOtherVote(enact *action.Enact, firm string, key crypto.Ed25519PublicKey) *action.Vote {
+	if index := slices.IndexFunc(enact.Votes, func(vote action.Vote) bool { return vote.Firm == firm && vote.Key != key }); index >= 0 {
+		return &enact.Votes[index]
+	}
+	return nil
+}
+
+// readProposals reads copies of one proposal, and merges their votes. Anyone can sign in a firm's name with a key
+// of their own, so no vote replaces one with another key.
 func readProposals(paths []string) (merged *action.Enact, err error) {
+	votePaths := map[string]string{}
 	for _, path := range paths {
 		data, err := readDocumentBytes(path)
 		if err != nil {
@@ -100,7 +115,12 @@ func readProposals(paths []string) (merged *action.Enact, err error) {
 			return nil, fmt.Errorf("%s and %s are different proposals", paths[0], path)
 		}
 		for _, vote := range enact.Votes {
+			if other := findOtherVote(merged, vote.Firm, vote.Key); other != nil {
+				return nil, fmt.Errorf("firm %q votes with key %s in %s, and with key %s in %s; governance status lists its admin keys, so leave out the other vote",
+					vote.Firm, other.Key, votePaths[vote.Firm], vote.Key, path)
+			}
 			merged.AddVote(vote)
+			votePaths[vote.Firm] = path
 		}
 	}
 	return merged, nil

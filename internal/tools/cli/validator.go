@@ -119,6 +119,10 @@ func newValidatorUpdateCommand(use, summary string, update func(*config.Home, *t
 		if err != nil {
 			return err
 		}
+		// The file can be that of the genesis or of a backup, and must not bring back a key that was rotated out.
+		if key := cmp.Or(home.NextValidatorKey, home.ValidatorKey); key != nil && key.GetPublicKey() != validator.PublicKey {
+			founding.SetConsensusKey(validator, key)
+		}
 		if err := update(home, validator); err != nil {
 			return err
 		}
@@ -153,7 +157,7 @@ func newValidatorSetAddressCommand() *cobra.Command {
 }
 
 func newValidatorRotateCommand() *cobra.Command {
-	return newActionCommand("rotate FILE", "Give a validator the keys and the address of a "+validatorFileName+" from the next epoch", cobra.ExactArgs(1),
+	command := newActionCommand("rotate FILE", "Give a validator the keys and the address of a "+validatorFileName+" from the next epoch", cobra.ExactArgs(1),
 		func(r *actionRun, paths []string) (action.Action, error) {
 			validator, err := readValidatorFile(paths[0])
 			if err != nil {
@@ -162,4 +166,6 @@ func newValidatorRotateCommand() *cobra.Command {
 			founding.RegisterValidator(validator, r.key.PrivateKey)
 			return &action.RotateValidator{Validator: *validator}, nil
 		})
+	command.Flags().Bool(changeKeyAndAddressFlag, false, "permit a file that changes both the consensus key and the address")
+	return command
 }

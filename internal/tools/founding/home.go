@@ -72,8 +72,12 @@ func CreateHome(directory string, validator *types.Validator, overrides []string
 // CreateConsensusKey writes a new key to path, and makes it that of validator, which is then unregistered.
 func CreateConsensusKey(path string, validator *types.Validator) error {
 	seed := crypto.GenerateSeed()
-	key := crypto.NewBLSPrivateKey(seed)
+	SetConsensusKey(validator, crypto.NewBLSPrivateKey(seed))
+	return keyfile.Write(path, keyfile.BLS, seed)
+}
+
+// SetConsensusKey makes key that of validator, which is then unregistered.
+func SetConsensusKey(validator *types.Validator, key *crypto.BLSPrivateKey) {
 	validator.PublicKey, validator.ProofOfPossession = key.GetPublicKey(), key.ProvePossession()
 	validator.RegistrationKey, validator.RegistrationSignature = crypto.Ed25519PublicKey{}, crypto.Ed25519Signature{}
-	return keyfile.Write(path, keyfile.BLS, seed)
 }
