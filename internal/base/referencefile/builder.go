@@ -63,7 +63,10 @@ func (b *Builder) AddFile(file File) {
 }
 
 func (r *entryRuns) addUse(query types.ReferenceQuery, use Use) {
-	r.unsorted = append(r.unsorted, newEntry(getKey(query.Reference), use), newEntry(getLookalikeKey(query), use))
+	r.unsorted = append(r.unsorted, newEntry(getKey(query.Reference), use))
+	for _, key := range listLookalikeKeys(query) {
+		r.unsorted = append(r.unsorted, newEntry(key, use))
+	}
 }
 
 // Add adds one use.

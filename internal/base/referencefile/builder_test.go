@@ -88,3 +88,14 @@ func TestFileOfVersion1FindsEveryLookalike(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "old-successor-misses-lookalikes", violation)
 }
+
+func TestExtendedLookalikeIsUsed(t *testing.T) {
+	for _, pair := range [][2]string{{"\u0141\u00f3d\u017a-1", "Lodz-1"}, {"Lodz-1", "\u0141\u00f3d\u017a-1"}} {
+		var builder Builder
+		builder.Add(types.ReferenceQuery{Reference: pair[0], Terms: 2}, newUse(1))
+		file := decodeBuilder(t, &builder)
+		if file.CheckUnused(types.ReferenceQuery{Reference: pair[1], Terms: 2}) == nil || file.CheckUnused(types.ReferenceQuery{Reference: pair[1], Terms: 3}) != nil {
+			t.Errorf("%+q: expected a use with the same terms only", pair)
+		}
+	}
+}

@@ -15,7 +15,7 @@ import (
 )
 
 // A file is the version, then entries that ascend by key: key, u64(height), u32(index), u8(status). A use has one
-// entry for its reference and, except for uses from a file of version 1, one for its folded reference and its terms.
+// entry for its reference and, except for uses from a file of version 1, one for each of listLookalikeKeys.
 const (
 	// spellingsVersion marks a file with uses that only their exact spelling finds.
 	spellingsVersion = 1
@@ -35,6 +35,15 @@ func getKey(reference string) []byte {
 func getLookalikeKey(query types.ReferenceQuery) []byte {
 	hash := crypto.HashTagged("zuvaro/used-lookalike/v1", lookalike.AppendFolded(binary.BigEndian.AppendUint64(nil, query.Terms), query.Reference))
 	return hash[:keySize]
+}
+
+// listLookalikeKeys returns the key of query's folded reference, and that of its extended spelling if it has one.
+func listLookalikeKeys(query types.ReferenceQuery) [][]byte {
+	keys := [][]byte{getLookalikeKey(query)}
+	if spelling, isDifferent := lookalike.FindExtendedSpelling(query.Reference); isDifferent {
+		keys = append(keys, getLookalikeKey(types.ReferenceQuery{Reference: spelling, Terms: query.Terms}))
+	}
+	return keys
 }
 
 // Use is the first outcome of a reference.
@@ -94,7 +103,13 @@ func (f File) CheckUnused(query types.ReferenceQuery) error {
 	if len(f.entries) == 0 || query.Terms == 0 {
 		return nil
 	}
-	lookalikeUse, hasLookalike := f.findKey(getLookalikeKey(query))
+	var lookalikeUse Use
+	var hasLookalike bool
+	for _, key := range listLookalikeKeys(query) {
+		if lookalikeUse, hasLookalike = f.findKey(key); hasLookalike {
+			break
+		}
+	}
 	if !hasLookalike && !f.lacksTerms {
 		return nil
 	}
