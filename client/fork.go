@@ -15,7 +15,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/privatefile"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
-	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
@@ -115,11 +114,10 @@ func (c *Client) compareCommit(ctx context.Context, witness *node, commit *verif
 }
 
 func (b *provenBlock) getBranch() (*verify.Branch, error) {
-	certificates := []types.SignedStatement{b.Header.GetCommit(b.Commit)}
 	if b.confirmation != nil {
-		certificates = b.confirmation.GetStatements()
+		return b.lightClient.NewConfirmedBranch(b.confirmation)
 	}
-	return b.lightClient.NewBranch(&b.Header.Context, certificates...)
+	return b.lightClient.NewBranch(&b.Header.Context, b.Header.GetCommit(b.Commit))
 }
 
 // stopAtFork saves the evidence between two conflicting blocks, stops the client, and reports the

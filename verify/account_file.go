@@ -16,7 +16,8 @@ type AccountFile struct {
 	EpochProofs []*types.EpochProof `json:"epoch_proofs"`
 	CommitProof
 	NextContext types.Context      `json:"next_context"`
-	Confirm     types.Aggregate    `json:"confirm"`
+	Confirm     types.Aggregate    `json:"confirm,omitzero"`
+	Successor   *Successor         `json:"successor,omitempty"`
 	Proof       types.AccountProof `json:"account_proof"`
 }
 
@@ -24,8 +25,8 @@ type AccountFile struct {
 // to the state root of confirmation.NextContext.
 func (c *LightClient) NewAccountFile(confirmation *Confirmation, proof *types.AccountProof) *AccountFile {
 	file := &AccountFile{
-		Envelope: NewEnvelope(AccountKind, c.anchor.GetChainID()), EpochProofs: c.GetEpochProofsTo(confirmation.GetHeight()),
-		CommitProof: confirmation.CommitProof, NextContext: confirmation.NextContext, Confirm: confirmation.Confirm, Proof: *proof,
+		Envelope: NewEnvelope(AccountKind, c.anchor.GetChainID()), EpochProofs: c.GetEpochProofsTo(confirmation.GetLastCommit().GetHeight()),
+		CommitProof: confirmation.CommitProof, NextContext: confirmation.NextContext, Confirm: confirmation.Confirm, Successor: confirmation.Successor, Proof: *proof,
 	}
 	file.Proof.Path = append([]types.Hash{}, proof.Path...)
 	file.Version = file.GetRequiredVersion()
@@ -46,7 +47,7 @@ func (f *AccountFile) Encode() []byte { return encodeProof(f) }
 
 // GetConfirmation returns both certificates of the block.
 func (f *AccountFile) GetConfirmation() *Confirmation {
-	return &Confirmation{CommitProof: f.CommitProof, NextContext: f.NextContext, Confirm: f.Confirm}
+	return &Confirmation{CommitProof: f.CommitProof, NextContext: f.NextContext, Confirm: f.Confirm, Successor: f.Successor}
 }
 
 // VerifyAccount checks the proof against NextContext, and not the certificates.
@@ -77,12 +78,12 @@ func (f *AccountFile) checkBranch(anchor *Anchor) (Verdict, *Branch) {
 		err = f.VerifyAccount()
 	}
 	if err == nil {
-		branch, err = client.NewBranch(&f.Header.Context, f.GetConfirmation().GetStatements()...)
+		branch, err = client.NewConfirmedBranch(f.GetConfirmation())
 	}
 	if err != nil {
 		return NewErrorVerdict(err), nil
 	}
-	verdict := client.describeBlock(&f.CommitProof, f.Confirm.Signers)
+	verdict := client.describeConfirmation(f.GetConfirmation())
 	if verdict.Result == Valid {
 		verdict.Account = &VerifiedAccount{Account: f.Proof.Account, FirmName: anchor.GetFirmName(f.Proof.Account.Firm)}
 	}

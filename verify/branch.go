@@ -38,6 +38,21 @@ func (c *LightClient) NewBranch(context *types.Context, certificates ...types.Si
 	return branch, nil
 }
 
+// NewConfirmedBranch is NewBranch for both certificates of a verified confirmation.
+func (c *LightClient) NewConfirmedBranch(confirmation *Confirmation) (*Branch, error) {
+	statements := confirmation.GetStatements()
+	branch, err := c.NewBranch(&confirmation.Header.Context, statements[0])
+	if err != nil {
+		return nil, err
+	}
+	second, err := c.newVerifiedCertificate(&confirmation.GetLastCommit().Header.Context, statements[1])
+	if err != nil {
+		return nil, err
+	}
+	branch.finals = append(branch.finals, second)
+	return branch, nil
+}
+
 func (c *LightClient) newVerifiedCertificate(context *types.Context, certificate types.SignedStatement) (*verifiedStatement, error) {
 	validators, err := c.GetValidators(context.Height)
 	return &verifiedStatement{SignedStatement: certificate, validators: validators, isOwnEpoch: true, context: context}, err
@@ -48,6 +63,9 @@ func (f *ProofFile) VerifyBranch(anchor *Anchor) (*Branch, error) {
 	client, err := f.Verify(anchor)
 	if err != nil {
 		return nil, err
+	}
+	if confirmation := f.GetConfirmation(); confirmation != nil {
+		return client.NewConfirmedBranch(confirmation)
 	}
 	return client.NewBranch(&f.Header.Context, f.GetStatements()...)
 }

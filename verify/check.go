@@ -82,10 +82,18 @@ func (c *LightClient) describeProofFile(file *ProofFile) Verdict {
 	if receipt == nil {
 		return c.describeBlock(&file.CommitProof, nil)
 	}
-	verdict := c.describeBlock(&file.CommitProof, receipt.Confirm.Signers)
+	verdict := c.describeConfirmation(file.GetConfirmation())
 	if verdict.Result == Valid {
 		verdict.Outcome = &VerifiedOutcome{Outcome: receipt.Outcome, Index: receipt.Index, FirmName: c.anchor.GetFirmName(receipt.Outcome.Firm)}
 		verdict.Outcome.Status = receipt.Outcome.GetReportedStatus()
+	}
+	return verdict
+}
+
+func (c *LightClient) describeConfirmation(confirmation *Confirmation) Verdict {
+	verdict := c.describeBlock(&confirmation.CommitProof, confirmation.Confirm.Signers)
+	if verdict.Result == Valid && confirmation.Successor != nil {
+		verdict.Block.SuccessorHeight = confirmation.NextContext.Height
 	}
 	return verdict
 }

@@ -16,10 +16,12 @@ import (
 // The identity and the size limit of proof files.
 const (
 	FileFormat = "zuvaro-proof"
-	// FileVersion is the highest version. A file has it exactly if it holds a context of version 2.
-	FileVersion      = 2
-	firstFileVersion = 1
-	MaxFileBytes     = 64 << 20
+	// FileVersion is the highest version. A file has it exactly if it holds a Successor.
+	FileVersion = 3
+	// secondFileVersion is that of any other file that holds a context of version 2.
+	secondFileVersion = 2
+	firstFileVersion  = 1
+	MaxFileBytes      = 64 << 20
 )
 
 // Kind says what a file holds.

@@ -30,25 +30,32 @@ func (f *EvidenceFile) listContexts() []*types.Context {
 	return append(listContexts(f.First.EpochProofs, f.FirstContext), listContexts(f.Second.EpochProofs, f.SecondContext)...)
 }
 
-// getRequiredVersion returns the lowest file version that can express contexts, so that a verifier of
-// version 1 still reads all proofs of its own history.
-func getRequiredVersion(contexts []*types.Context) int {
+// getRequiredVersion returns the lowest file version that can express contexts and confirmation, which may be nil,
+// so that a verifier of version 1 still reads all proofs of its own history.
+func getRequiredVersion(contexts []*types.Context, confirmation *Confirmation) int {
+	if confirmation != nil && confirmation.Successor != nil {
+		return FileVersion
+	}
 	for _, context := range contexts {
 		if context.Version != types.ContextVersion1 {
-			return FileVersion
+			return secondFileVersion
 		}
 	}
 	return firstFileVersion
 }
 
 // GetRequiredVersion returns the Version that the file's content requires.
-func (f *ProofFile) GetRequiredVersion() int { return getRequiredVersion(f.listContexts()) }
+func (f *ProofFile) GetRequiredVersion() int {
+	return getRequiredVersion(f.listContexts(), f.GetConfirmation())
+}
 
 // GetRequiredVersion returns the Version that the file's content requires.
-func (f *AccountFile) GetRequiredVersion() int { return getRequiredVersion(f.listContexts()) }
+func (f *AccountFile) GetRequiredVersion() int {
+	return getRequiredVersion(f.listContexts(), f.GetConfirmation())
+}
 
 // GetRequiredVersion returns the Version that the file's content requires.
-func (f *EvidenceFile) GetRequiredVersion() int { return getRequiredVersion(f.listContexts()) }
+func (f *EvidenceFile) GetRequiredVersion() int { return getRequiredVersion(f.listContexts(), nil) }
 
 // checkVersion returns ErrInvalid unless file, which is decoded, and its contexts have the versions that their content requires.
 func checkVersion(envelope Envelope, file any) error {
@@ -61,7 +68,16 @@ func checkVersion(envelope Envelope, file any) error {
 			return newInvalidError("the version 1 context of height %d has the member validators_epoch", context.Height)
 		}
 	}
-	if required := getRequiredVersion(contexts); envelope.Version != required {
+	var confirmation *Confirmation
+	if holder, canHaveConfirmation := file.(interface{ GetConfirmation() *Confirmation }); canHaveConfirmation {
+		confirmation = holder.GetConfirmation()
+	}
+	if confirmation != nil {
+		if err := confirmation.checkMembers(); err != nil {
+			return err
+		}
+	}
+	if required := getRequiredVersion(contexts, confirmation); envelope.Version != required {
 		return newInvalidError("%s file has version %d, but its content requires version %d", envelope.Kind, envelope.Version, required)
 	}
 	return nil

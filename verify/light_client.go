@@ -306,7 +306,15 @@ func (c *LightClient) VerifyConfirmation(confirmation *Confirmation) error {
 	if next.Height != header.Context.Height+1 || next.ParentHash != header.GetHash() || next.ParentTime != header.Payload.Time {
 		return newInvalidError("the confirmed context of height %d does not follow the header of height %d", next.Height, header.Context.Height)
 	}
-	return c.verifyCertificates(&header.Context, confirmation.GetStatements()...)
+	statements := confirmation.GetStatements()
+	if confirmation.Successor == nil {
+		return c.verifyCertificates(&header.Context, statements...)
+	}
+	// The successor can be the first height of another validator set.
+	if err := c.verifyCertificates(&header.Context, statements[0]); err != nil {
+		return err
+	}
+	return c.verifyCertificates(next, statements[1])
 }
 
 // verifyCertificates checks certificates of the height of context with one batch of pairings. The

@@ -25,14 +25,18 @@ func (c *LightClient) NewCommitFile(commit *CommitProof) *ProofFile {
 // NewReceiptFile returns the file that proves outcome from the light client's anchor. The range of
 // proof is that one outcome.
 func (c *LightClient) NewReceiptFile(confirmation *Confirmation, outcome *types.Outcome, proof RangeProof) *ProofFile {
-	file := c.NewCommitFile(&confirmation.CommitProof)
-	file.Kind = ReceiptKind
-	file.Receipt = &Receipt{
-		NextContext: confirmation.NextContext, Confirm: confirmation.Confirm, OutcomeCount: proof.OutcomeCount,
+	return c.NewCommitFile(confirmation.GetLastCommit()).newReceiptFile(confirmation, outcome, proof)
+}
+
+// newReceiptFile returns a receipt with the file's epoch proofs, which lead to the epoch of the confirmation's last commit.
+func (f *ProofFile) newReceiptFile(confirmation *Confirmation, outcome *types.Outcome, proof RangeProof) *ProofFile {
+	file := *f
+	file.Kind, file.CommitProof, file.Receipt = ReceiptKind, confirmation.CommitProof, &Receipt{
+		NextContext: confirmation.NextContext, Confirm: confirmation.Confirm, Successor: confirmation.Successor, OutcomeCount: proof.OutcomeCount,
 		Index: proof.FirstIndex, Outcome: *outcome, Proof: append([]types.Hash{}, proof.Hashes...),
 	}
 	file.Version = file.GetRequiredVersion()
-	return file
+	return &file
 }
 
 // Encode returns the JSON text.
@@ -55,10 +59,10 @@ func (f *ProofFile) GetConfirmation() *Confirmation {
 	if f.Receipt == nil {
 		return nil
 	}
-	return &Confirmation{CommitProof: f.CommitProof, NextContext: f.Receipt.NextContext, Confirm: f.Receipt.Confirm}
+	return &Confirmation{CommitProof: f.CommitProof, NextContext: f.Receipt.NextContext, Confirm: f.Receipt.Confirm, Successor: f.Receipt.Successor}
 }
 
-// GetStatements returns the commit certificate and, for a receipt, the confirm certificate.
+// GetStatements returns the commit certificate and, for a receipt, the certificate of its next context.
 func (f *ProofFile) GetStatements() []types.SignedStatement {
 	if confirmation := f.GetConfirmation(); confirmation != nil {
 		return confirmation.GetStatements()

@@ -8,7 +8,8 @@ import (
 // Receipt proves one outcome of the block whose commit proof accompanies it.
 type Receipt struct {
 	NextContext types.Context   `json:"next_context"`
-	Confirm     types.Aggregate `json:"confirm"`
+	Confirm     types.Aggregate `json:"confirm,omitzero"`
+	Successor   *Successor      `json:"successor,omitempty"`
 	// OutcomeCount is the number of leaves of the block's results tree, and Index is Outcome's leaf.
 	OutcomeCount uint32        `json:"outcome_count"`
 	Index        uint32        `json:"index"`

@@ -139,13 +139,8 @@ func (s *ReceiptSet) ExportReceipt(position types.Position) (*ProofFile, error) 
 			if err != nil {
 				return nil, err
 			}
-			file, confirmation := *epoch.commitFile, block.confirmation
-			file.Kind, file.CommitProof, file.Receipt = ReceiptKind, confirmation.CommitProof, &Receipt{
-				NextContext: confirmation.NextContext, Confirm: confirmation.Confirm, OutcomeCount: block.outcomeCount,
-				Index: position.Index, Outcome: block.outcomes[offset], Proof: nodes.ProveLeaf(int(position.Index)),
-			}
-			file.Version = file.GetRequiredVersion()
-			return &file, nil
+			proof := RangeProof{FirstIndex: position.Index, OutcomeCount: block.outcomeCount, Hashes: nodes.ProveLeaf(int(position.Index))}
+			return epoch.commitFile.newReceiptFile(block.confirmation, &block.outcomes[offset], proof), nil
 		}
 	}
 	return nil, fmt.Errorf("%w: height %d, index %d", ErrReceiptNotFound, position.Height, position.Index)
@@ -175,13 +170,13 @@ func (b *receiptSetBlock) verifyBranch(client *LightClient, commitHeight types.H
 	if err := client.VerifyConfirmation(confirmation); err != nil {
 		return nil, err
 	}
-	if length.GetEpoch(confirmation.GetHeight()) != length.GetEpoch(commitHeight) || confirmation.Header.Payload.Time > types.MaxExactInteger {
+	if length.GetEpoch(confirmation.GetLastCommit().GetHeight()) != length.GetEpoch(commitHeight) || confirmation.Header.Payload.Time > types.MaxExactInteger {
 		return nil, newInvalidError("block %d is outside the epoch of height %d, or its time exceeds 2^53-1", confirmation.GetHeight(), commitHeight)
 	}
 	if _, err := b.verifyOutcomes(); err != nil {
 		return nil, err
 	}
-	return client.NewBranch(&confirmation.Header.Context, confirmation.GetStatements()...)
+	return client.NewConfirmedBranch(confirmation)
 }
 
 // CheckReceiptSet is CheckFile for a receipt set, each outcome of which counts as a receipt. One fault makes

@@ -41,12 +41,12 @@ func (b *ReceiptSetBuilder) AddReceipt(lightClient *LightClient, outcomes *Outco
 	proof, confirmation := outcomes.GetProof(offset), outcomes.Confirmation
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	epoch := lightClient.GetAnchor().GetEpochLength().GetEpoch(confirmation.GetHeight())
+	epoch := lightClient.GetAnchor().GetEpochLength().GetEpoch(confirmation.GetLastCommit().GetHeight())
 	if b.commitFiles[epoch] == nil {
 		if b.commitFiles == nil {
 			b.commitFiles = map[types.Epoch]*ProofFile{}
 		}
-		b.commitFiles[epoch] = lightClient.NewCommitFile(&confirmation.CommitProof)
+		b.commitFiles[epoch] = lightClient.NewCommitFile(confirmation.GetLastCommit())
 	}
 	return b.addOutcome(b.commitFiles[epoch], confirmation, &outcomes.Outcomes[offset], proof)
 }

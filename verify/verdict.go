@@ -68,8 +68,9 @@ type VerifiedBlock struct {
 	Hash        types.Hash  `json:"hash"`
 	Time        types.Time  `json:"time"`
 	CommitPower types.Power `json:"commit_power"`
-	// ConfirmPower is 0 for a commit proof.
-	ConfirmPower types.Power `json:"confirm_power,omitempty"`
+	// ConfirmPower is 0 for a commit proof, and if the commit of SuccessorHeight stands in for the confirm certificate.
+	ConfirmPower    types.Power  `json:"confirm_power,omitempty"`
+	SuccessorHeight types.Height `json:"successor_height,omitempty"`
 }
 
 // VerifiedOutcome describes the outcome of a valid receipt. A valid receipt can prove a failure;

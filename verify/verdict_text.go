@@ -83,6 +83,8 @@ func (r *textReport) addBlock(block *VerifiedBlock) {
 	r.addLine("Committed by:\t%s", r.formatShare(block.CommitPower))
 	if block.ConfirmPower > 0 {
 		r.addLine("Confirmed by:\t%s", r.formatShare(block.ConfirmPower))
+	} else if block.SuccessorHeight > 0 {
+		r.addLine("Confirmed by:\tthe quorum that committed height %d", block.SuccessorHeight)
 	}
 }
 

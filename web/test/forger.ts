@@ -180,7 +180,8 @@ export class Forger {
   }
 
   private encodeProof(kind: string, members: object): Uint8Array {
-    const version = formatJson(members).includes('"version":2') ? 2 : 1;
+    const text = formatJson(members);
+    const version = text.includes('"successor":') ? 3 : text.includes('"version":2') ? 2 : 1;
     return encodeFile({ format: "zuvaro-proof", version, kind, chain_id: this.chainId, ...members });
   }
 
@@ -370,7 +371,10 @@ export class Forger {
     else nextContext.results_root = computeMerkleRoot(hashOutcome(outcome), index, 4n, path);
     const confirmation = {
       next_context: nextContext,
-      confirm: this.signStatement(block.validators, createConfirm(block.header.context, nextContext), true),
+      // At an epoch's end, the block's own set signs the successor wrongly if the set changes.
+      ...(this.random.drawBoolean(25)
+        ? { successor: this.signSuccessor(block, nextContext) }
+        : { confirm: this.signStatement(block.validators, createConfirm(block.header.context, nextContext), true) }),
     };
     return this.encodeProof(
       kind,
@@ -382,6 +386,11 @@ export class Forger {
             account_proof: { account, salt: outcome.salt, index, account_count: 4, path, remainder_hash: ZERO_HASH },
           },
     );
+  }
+
+  private signSuccessor(block: Block, context: Context) {
+    const payload = { ...block.header.payload, time: context.parent_time };
+    return { payload, commit: this.signCommit({ ...block, header: { context, payload } }) };
   }
 
   private signEvidenceSide(branch: Block[]) {

@@ -1,11 +1,20 @@
 /** Commit proofs, receipts and account proofs. */
 import type { Anchor } from "./anchor.js";
 import { EpochChain, type VerifiedStatement } from "./certificates.js";
-import { countUtf8Bytes, createConfirm, createPrecommit, hashAccount, hashBlock, hashOutcome, hashState } from "./encoding.js";
+import {
+  countUtf8Bytes,
+  createConfirm,
+  createPrecommit,
+  hashAccount,
+  hashBlock,
+  hashContext,
+  hashOutcome,
+  hashState,
+} from "./encoding.js";
 import { requireValid } from "./errors.js";
 import { computeMerkleRoot } from "./merkle.js";
 import type { ProvenReceipt } from "./payments.js";
-import type { Outcome, ProofFile } from "./schema.js";
+import { findConfirmation, type Outcome, type ProofFile } from "./schema.js";
 import { sumPower, type ProgressListener } from "./validators.js";
 import { createVerdict, type ProvenOutcome, type Verdict } from "./verdict.js";
 
@@ -15,7 +24,7 @@ const MAX_REFERENCE_BYTES = 64;
 export interface VerifiedProof {
   readonly verdict: Verdict;
   readonly cutoffs: readonly VerifiedStatement[];
-  /** The commit certificate, then the confirm certificate if the file has one. */
+  /** The commit certificate, then the confirm certificate or the successor's commit if the file has one. */
   readonly blockCertificates: readonly VerifiedStatement[];
   readonly receipt: ProvenReceipt | undefined;
 }
@@ -72,7 +81,7 @@ export function verifyProof(
   const { context, payload } = file.header;
   const chain = new EpochChain(anchor, file.epoch_proofs, onProgress);
   const blockHash = hashBlock(createPrecommit(file.header, file.commit.round));
-  const confirmation = file.kind === "commit" ? undefined : file.kind === "receipt" ? file.receipt : file;
+  const confirmation = findConfirmation(file);
   if (confirmation) {
     const next = confirmation.next_context;
     const isNext = next.height === context.height + 1n && next.parent_hash === blockHash && next.parent_time === payload.time;
@@ -80,8 +89,14 @@ export function verifyProof(
   }
   const commit = chain.verifyCommit(file.header, file.commit);
   const confirm =
-    confirmation &&
+    confirmation?.confirm &&
     chain.verifyCertificate(context, { ...createConfirm(context, confirmation.next_context), ...confirmation.confirm });
+  const successor =
+    confirmation?.successor &&
+    chain.verifyCommit(
+      { context: confirmation.next_context, payload: confirmation.successor.payload },
+      confirmation.successor.commit,
+    );
 
   const verdict = createVerdict("valid", {
     height: context.height,
@@ -91,11 +106,17 @@ export function verifyProof(
       time: payload.time,
       commit_power: sumPower(commit.signers),
       confirm_power: confirm && sumPower(confirm.signers),
+      successor_height: successor?.statement.height,
     },
   });
   if (file.kind === "receipt") verdict.outcome = verifyOutcome(anchor, file.receipt);
   if (file.kind === "account") verdict.account = verifyAccount(anchor, file);
-  const receipt = confirm &&
-    verdict.outcome && { height: context.height, confirmedHash: confirm.statement.value_hash, outcome: verdict.outcome };
-  return { verdict, cutoffs: chain.cutoffs, blockCertificates: confirm ? [commit, confirm] : [commit], receipt };
+  const receipt = confirmation &&
+    verdict.outcome && {
+      height: context.height,
+      confirmedHash: hashContext(confirmation.next_context),
+      outcome: verdict.outcome,
+    };
+  const blockCertificates = [commit, confirm, successor].filter((certificate) => certificate !== undefined);
+  return { verdict, cutoffs: chain.cutoffs, blockCertificates, receipt };
 }

@@ -150,6 +150,7 @@ export function listFacts(verdict: Verdict): Row[] {
       ["Commit power", formatShare(block.commit_power, totalPower)],
     );
     if (block.confirm_power) rows.push(["Confirm power", formatShare(block.confirm_power, totalPower)]);
+    if (block.successor_height) rows.push(["Confirmed by", `The quorum that committed height ${block.successor_height}`]);
   }
   if (verdict.double_payment) rows.push(...describeDoublePayment(verdict.double_payment));
   if (verdict.further_proof) rows.push(describeFurtherProof(verdict.further_proof));

@@ -73,6 +73,7 @@ function createVersionDecoder(...versions: bigint[]): Decoder<bigint> {
   };
 }
 const version = createVersionDecoder(1n, 2n);
+const fileVersion = createVersionDecoder(1n, 2n, 3n);
 
 const validator = createObjectDecoder({
   name,
@@ -212,7 +213,7 @@ const statement = createObjectDecoder({
 const evidenceSide = createObjectDecoder({ epoch_proofs: epochProofs, statement });
 
 function createEnvelopeMembers<const Kind extends string>(kind: Kind) {
-  return { format: createEnumDecoder(["zuvaro-proof"]), version, kind: createEnumDecoder([kind]), chain_id: hash };
+  return { format: createEnumDecoder(["zuvaro-proof"]), version: fileVersion, kind: createEnumDecoder([kind]), chain_id: hash };
 }
 
 export const decodeCheckpoint = createObjectDecoder({
@@ -224,7 +225,12 @@ export const decodeCheckpoint = createObjectDecoder({
 });
 
 const commitMembers = { epoch_proofs: epochProofs, header, commit };
-const confirmationMembers = { next_context: context, confirm: aggregate };
+const confirmationMembers = {
+  next_context: context,
+  confirm: createOptionalDecoder(aggregate),
+  // The commit of the next height, in place of a confirm certificate.
+  successor: createOptionalDecoder(createObjectDecoder({ payload, commit })),
+};
 const proofDecoders = {
   commit: createObjectDecoder({ ...createEnvelopeMembers("commit"), ...commitMembers }),
   receipt: createObjectDecoder({
@@ -263,12 +269,16 @@ const proofDecoders = {
 export type ProofKind = keyof typeof proofDecoders;
 export type ProofFile<Kind extends ProofKind> = ReturnType<(typeof proofDecoders)[Kind]>;
 
+/** Returns the members that certify the next context, in a receipt or an account proof. */
+export function findConfirmation(file: ProofFile<ProofKind>) {
+  return file.kind === "receipt" ? file.receipt : file.kind === "account" ? file : undefined;
+}
+
 function listContexts(file: ProofFile<ProofKind>): (Context | undefined)[] {
   const listCutoffs = (proofs: readonly EpochProof[]) => proofs.map((proof) => proof.header.context);
   if (file.kind === "evidence")
     return [...listCutoffs([...file.first.epoch_proofs, ...file.second.epoch_proofs]), file.first_context, file.second_context];
-  const confirmation = file.kind === "commit" ? undefined : file.kind === "receipt" ? file.receipt : file;
-  return [...listCutoffs(file.epoch_proofs), file.header.context, confirmation?.next_context];
+  return [...listCutoffs(file.epoch_proofs), file.header.context, findConfirmation(file)?.next_context];
 }
 
 /** Decodes a proof file whose kind is one of `kinds`. */
@@ -283,10 +293,15 @@ export function decodeProofFile<Kind extends ProofKind>(value: Json, kinds: read
     ),
     "validators_epoch is 0, or is in a context of version 1",
   );
-  const requiredVersion = contexts.some((context) => context?.version === 2n) ? 2n : 1n;
+  const confirmation = findConfirmation(file);
+  requireValid(
+    !confirmation || !confirmation.confirm !== !confirmation.successor,
+    "the proof needs exactly one of the members confirm and successor",
+  );
+  const requiredVersion = confirmation?.successor ? 3n : contexts.some((context) => context?.version === 2n) ? 2n : 1n;
   requireValid(
     file.version === requiredVersion,
-    `${kind}.version is ${file.version}, but its contexts require ${requiredVersion}`,
+    `${kind}.version is ${file.version}, but its content requires ${requiredVersion}`,
   );
   return file as ProofFile<Kind>;
 }

@@ -50,7 +50,13 @@ export interface Verdict {
   reason?: string;
   statements?: [SignedStatement, SignedStatement];
   is_fork?: true | undefined;
-  block?: { hash: string; time: bigint; commit_power: bigint; confirm_power: bigint | undefined };
+  block?: {
+    hash: string;
+    time: bigint;
+    commit_power: bigint;
+    confirm_power: bigint | undefined;
+    successor_height: bigint | undefined;
+  };
   outcome?: ProvenOutcome;
   account?: WithDecimalStrings<Account, "id" | "balance"> & { firm_name: string | undefined };
   double_payment?: DoublePayment;

@@ -75,6 +75,7 @@ func GenerateEvidence() map[string][]byte {
 	g.addAlteredCases()
 	g.addForgedSetCases()
 	g.addProofPairs()
+	g.addSuccessorPairs()
 	g.addPaymentCases()
 	g.addProtocol2Cases()
 	g.addDeniedHandoverCases()

@@ -64,6 +64,7 @@ func Generate() map[string][]byte {
 	g.addValidCases()
 	g.addCertificateCases()
 	g.addReceiptCases()
+	g.addSuccessorCases()
 	g.addEpochCases()
 	g.addSyntaxCases()
 	g.addSkippedEpochCases()

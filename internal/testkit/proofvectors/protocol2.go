@@ -45,7 +45,7 @@ func (g *generator) addProtocol2Cases() []encoding {
 	newCommit := func() *verify.ProofFile { return upgraded.NewCommitFile(upgradeHeight + 1) }
 	g.addAlterations(verify.Invalid, newCommit,
 		alteration{"version-1-file-with-version-2-context", "A version 2 context needs a file of version 2.", func(f *verify.ProofFile) { f.Version = 1 }},
-		alteration{"version-3-file", "Version 3 is not defined.", func(f *verify.ProofFile) { f.Version = 3 }},
+		alteration{"version-3-file", "Only a file with a successor has version 3.", func(f *verify.ProofFile) { f.Version = 3 }},
 		alteration{"context-version-removed", "The context hash covers the version.", func(f *verify.ProofFile) {
 			f.Version, f.Header.Context.Version = 1, types.ContextVersion1
 		}},
