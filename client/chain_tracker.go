@@ -131,7 +131,11 @@ func (t *chainTracker) verifyBlock(ctx context.Context, n *node, block *provenBl
 	if known := t.findEquivalent(block); known != nil {
 		return known, nil
 	}
-	if err := t.followEpochs(ctx, n, block.GetHeight()); err != nil {
+	lastHeight := block.GetHeight()
+	if block.confirmation != nil {
+		lastHeight = block.confirmation.GetLastCommit().GetHeight()
+	}
+	if err := t.followEpochs(ctx, n, lastHeight); err != nil {
 		return nil, err
 	}
 	t.verificationMutex.Lock()
