@@ -33,7 +33,7 @@ func concatenateHashes(hashes []types.Hash) []byte {
 }
 
 // receiptBlock is the part of a receipt that a block's outcomes share. It does not keep the block's
-// body in memory. Confirm is unset until the certificate arrives.
+// body in memory. Confirm and Successor are unset until one of these certificates is found.
 type receiptBlock struct {
 	verify.Confirmation
 	outcomeCount uint32
@@ -44,7 +44,7 @@ func newReceiptBlock(block *history.Block) *receiptBlock {
 	return &receiptBlock{verify.Confirmation{CommitProof: commit, NextContext: block.NextContext}, uint32(block.Results.GetOutcomeCount())}
 }
 
-func (b *receiptBlock) isConfirmed() bool { return b.Confirm.Signers != nil }
+func (b *receiptBlock) isConfirmed() bool { return b.Confirm.Signers != nil || b.Successor != nil }
 
 func (b *receiptBlock) toMessage() *zuvarov1.ConfirmedBlock {
 	return &zuvarov1.ConfirmedBlock{Height: uint64(b.GetHeight()), Confirmation: b.AppendTo(nil), OutcomeCount: b.outcomeCount}

@@ -188,7 +188,7 @@ func (c *submission) takeFinishedBatches(ctx context.Context) (finished []*submi
 		}
 		if confirm, retryDelay := c.History.FindConfirm(height); confirm != nil {
 			block.Confirm = *confirm
-		} else {
+		} else if block.Successor = c.History.FindSuccessor(height); block.Successor == nil {
 			wakeDelay = min(wakeDelay, retryDelay)
 		}
 	}

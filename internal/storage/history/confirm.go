@@ -9,13 +9,21 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
-// maxCachedConfirms bounds the confirm states in memory, of about 200 bytes each.
-const maxCachedConfirms = 1024
+const (
+	// maxCachedConfirms bounds the confirm states in memory, of about 200 bytes each.
+	maxCachedConfirms = 1024
+	// The next height's commit stands in for a confirm certificate that is still missing newHeightConfirmTimeout after
+	// that commit or, for a height from before the start, after unansweredRequestCount requests.
+	newHeightConfirmTimeout = 10 * time.Second
+	unansweredRequestCount  = 2
+)
 
 type confirmState struct {
 	// aggregate is nil while the certificate is missing.
 	aggregate       *types.Aggregate
 	nextRequestTime time.Time
+	// successorTime ends the wait for the certificate. It is zero before the first request and the next commit.
+	successorTime time.Time
 }
 
 // HandleConfirm publishes the verified confirm certificate of height. It may precede HandleCommit.
@@ -64,7 +72,9 @@ func (h *History) FindConfirm(height types.Height) (confirm *types.Aggregate, re
 		h.mutex.Unlock()
 		return confirm, retryDelay
 	}
-	state.nextRequestTime = time.Now().Add(h.config.ConfirmRetryInterval)
+	if state.nextRequestTime = time.Now().Add(h.config.ConfirmRetryInterval); state.successorTime.IsZero() {
+		state.successorTime = time.Now().Add(unansweredRequestCount * h.config.ConfirmRetryInterval)
+	}
 	h.mutex.Unlock()
 
 	// A certificate that cannot be read is collected again, like one that was never stored.
@@ -74,6 +84,22 @@ func (h *History) FindConfirm(height types.Height) (confirm *types.Aggregate, re
 	}
 	h.config.RequestConfirm(height)
 	return nil, h.config.ConfirmRetryInterval
+}
+
+// FindSuccessor returns the commit of the height after height, once FindConfirm has failed for long enough that the
+// certificate's signers may be gone. Otherwise it returns nil.
+func (h *History) FindSuccessor(height types.Height) *verify.Successor {
+	h.mutex.Lock()
+	successorTime := h.getConfirmState(height).successorTime
+	h.mutex.Unlock()
+	if successorTime.IsZero() || time.Now().Before(successorTime) {
+		return nil
+	}
+	commit, _, err := h.GetCommit(height + 1)
+	if err != nil {
+		return nil // The caller goes on waiting, and tries again.
+	}
+	return &verify.Successor{Payload: commit.Header.Payload, Commit: commit.Commit}
 }
 
 // WaitForConfirmation returns both certificates of height, or ErrBehind when ctx ends.
@@ -90,6 +116,9 @@ func (h *History) WaitForConfirmation(ctx context.Context, height types.Height) 
 		confirm, retryDelay := h.FindConfirm(height)
 		if confirm != nil {
 			return &verify.Confirmation{CommitProof: *commit, NextContext: *nextContext, Confirm: *confirm}, nil
+		}
+		if successor := h.FindSuccessor(height); successor != nil {
+			return &verify.Confirmation{CommitProof: *commit, NextContext: *nextContext, Successor: successor}, nil
 		}
 		select {
 		case <-changed:

@@ -88,6 +88,7 @@ func (h *History) HandleCommit(result *chain.Result, certificate types.Certifica
 	h.recentBlocks[height%recentBlockCount] = block
 	h.height = max(h.height, height)
 	h.getConfirmState(height).nextRequestTime = time.Now().Add(h.config.ConfirmRetryInterval)
+	h.getConfirmState(height - 1).successorTime = time.Now().Add(newHeightConfirmTimeout)
 	if block.Participation != nil {
 		h.addConfirm(height-1, block.Participation)
 	}
