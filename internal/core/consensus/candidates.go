@@ -78,7 +78,7 @@ func (m *Machine) loadBlock(source transport.PeerID, manifest *types.Manifest, i
 	}
 }
 
-// HandleStoredBlock offers the manifest of the locked block that was read from disk at start-up.
+// HandleStoredBlock offers the manifest of the locked block that was read from disk for LoadLockedBlock.
 func (m *Machine) HandleStoredBlock(manifest *types.Manifest) {
 	m.handleBlockResponse(m.config.Self, manifest)
 }

@@ -49,6 +49,11 @@ type LoadBlock struct {
 	IsStreamed bool
 }
 
+// LoadLockedBlock asks to read the block of the stored lock from the log, for HandleStoredBlock.
+type LoadLockedBlock struct {
+	Lock types.Statement
+}
+
 // Commit asks to store and execute a checked block, and then to call EnterHeight.
 type Commit struct {
 	PayloadHash types.Hash
@@ -97,6 +102,7 @@ func (SaveState) isEffect()           {}
 func (EnterRound) isEffect()          {}
 func (BuildBlock) isEffect()          {}
 func (LoadBlock) isEffect()           {}
+func (LoadLockedBlock) isEffect()     {}
 func (Commit) isEffect()              {}
 func (Confirmed) isEffect()           {}
 func (SendArchivedConfirm) isEffect() {}

@@ -155,6 +155,10 @@ func (m *Machine) GetPosition() Position { return Position{m.view.GetHeight(), m
 // EnterHeight starts deciding view's height. The parent block and parentCommit, which is nil at height
 // 1, must have been appended to the log; the first effect syncs them.
 func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedStatement) {
+	// Catch-up commits a block without passing its certificate to the machine.
+	if m.view != nil && parentCommit != nil && parentCommit.Height == m.view.GetHeight() {
+		m.checkOwnSignature(*parentCommit)
+	}
 	if m.view == nil || m.view.Context.ValidatorsHash != view.Context.ValidatorsHash || m.view.Context.NextValidatorsHash != view.Context.NextValidatorsHash {
 		m.peersByPower = listPeersByPower(view)
 	}

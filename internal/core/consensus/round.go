@@ -19,6 +19,10 @@ func (m *Machine) enterRound(number types.Round, admission *types.SignedStatemen
 	m.dropOldTallies()
 	m.saveState(types.Hash{})
 	m.emitEffect(EnterRound{Position: m.GetPosition(), DueAt: m.cutAt, IsOverloaded: m.isOverloaded(), DroppedBlocks: m.dropOldCandidates()})
+	// This may be the only copy. It is read at the start, after a repair of the log below it, and again after a read error.
+	if lock := m.height.lock; lock != nil && !m.findCandidate(lock.ValueHash).isValid() {
+		m.emitEffect(LoadLockedBlock{Lock: lock.Statement})
+	}
 	m.requestProposal()
 	if number > 0 && m.selfIndex >= 0 && m.selfIndex != m.round.proposer {
 		m.sendToIndexes([]int{m.round.proposer}, &LockMessage{Position: m.GetPosition(), Admission: *admission, Lock: m.height.lock})
@@ -100,6 +104,7 @@ func (m *Machine) checkAttachedPolka(peer transport.PeerID, header *types.Header
 	if polka.Round > m.round.number || !m.verifyCertificate(peer, polka, m.view.Validators) {
 		return false
 	}
+	m.checkOwnSignature(polka)
 	m.addPolka(peer, polka)
 	return true
 }

@@ -53,6 +53,8 @@ func (r *Replica) runEffect(effect consensus.Effect) {
 			r.height.inclusionCheckAt = max(r.height.inclusionCheckAt, r.loop.GetMonotonicTime()+r.Mempool.HandleProposal(r.view.GetHeight()))
 		}
 		r.assembler.Load(effect.Manifest, effect.Sources, effect.IsStreamed)
+	case consensus.LoadLockedBlock:
+		r.postAt(effect.Lock.Height, func() { r.restoreLockedBlock(effect.Lock) })
 	case consensus.Commit:
 		r.reportStage(StageDecided, r.height.blocks[effect.PayloadHash].Header.Payload.Time)
 		r.recordDecision(effect)

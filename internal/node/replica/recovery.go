@@ -144,11 +144,8 @@ func (r *Replica) replayBlock(stored *store.Committed, replay *chain.Replay) err
 }
 
 // restoreLockedBlock reloads the block of the stored lock, so that it can be served and proposed again.
-func (r *Replica) restoreLockedBlock(record *consensus.VotingState) {
-	if record == nil || record.Lock == nil || record.Lock.Height != r.view.GetHeight() {
-		return
-	}
-	if block, err := r.Store.ReadCandidate(types.HashBlock(record.Lock.ContextHash, record.Lock.ValueHash)); err == nil {
+func (r *Replica) restoreLockedBlock(lock types.Statement) {
+	if block, err := r.Store.ReadCandidate(types.HashBlock(lock.ContextHash, lock.ValueHash)); err == nil {
 		r.assembler.LoadWhole(block)
 		r.machine.HandleStoredBlock(block.GetManifest())
 	}

@@ -141,7 +141,6 @@ func (r *Replica) buildComponents() error {
 	r.machine = consensus.NewMachine(machineConfig)
 	r.postStep(func() {
 		r.enterHeight(parentCommit)
-		r.restoreLockedBlock(record)
 		r.Syncer.Start()
 		r.runConfirmRepair()
 	})
