@@ -17,3 +17,7 @@ validator can still hold one more committed block, and a recreated record or a r
 **Cost.** Every validator must run, or be declared lost. The command needs the node key and the peer port, and waits up to 8 s.
 
 **Test.** `TestSignerRecordIsNotRecreatedWhileAnotherValidatorMayHoldLaterBlocks`.
+
+**Still open: `recreated-record-signs-again`.** If every disk that held a height is lost, the validators decide it again and contradict their earlier votes. Anyone
+who kept a receipt can then name them. No fix is possible in the node: this state cannot be told from one in which the height was never reached, and there the
+chain must resume. `TestRecreatedRecordContradictsNoEarlierVote` shows it. A successor chain avoids the risk, because its signatures have another chain id.

@@ -20,15 +20,7 @@ func (c *testCluster) hasConfirm(index int, height types.Height) bool {
 // dropConfirms drops the confirms and confirm certificates of height that are sent to the validators at indexes.
 func (c *testCluster) dropConfirms(height types.Height, indexes ...int) {
 	c.network.Intercept = func(message *simnet.Message) bool {
-		var statement types.Statement
-		if message.Channel == transport.Consensus {
-			switch decoded := chaintest.Must(consensus.DecodeMessage(message.Payload)).(type) {
-			case *consensus.VoteMessage:
-				statement = decoded.Vote.Statement
-			case *consensus.CertificateMessage:
-				statement = decoded.Certificate.Statement
-			}
-		}
+		statement := findStatement(message)
 		recipient, _ := c.fixture.Genesis.Validators.FindNodeKey(message.To.ID)
 		return statement.Type != types.Confirm || statement.Height != height || !slices.Contains(indexes, recipient)
 	}

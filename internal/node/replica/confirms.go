@@ -43,7 +43,8 @@ func (r *Replica) findConfirmation(height types.Height) (consensus.Confirmation,
 		return consensus.Confirmation{}, false
 	}
 	confirmation := consensus.Confirmation{Statement: commit.Header.Context.GetConfirmStatement(&commit.NextContext), Validators: validators}
-	if confirmation.Certificate, _ = r.Store.ReadConfirm(height); confirmation.Certificate == nil {
+	// Release 0.2.0 backfilled blocks without checking their times, so the confirm of one can contradict an earlier vote.
+	if confirmation.Certificate, _ = r.Store.ReadConfirm(height); confirmation.Certificate == nil && commit.NextContext.Version != types.ContextVersion1 {
 		// A backfilled block may not be synced yet.
 		confirmation.IsBlockStored = r.Store.GetRanges().Contains(height) && r.isOnOwnBranch(height) && r.Store.Sync() == nil
 	}
