@@ -132,6 +132,7 @@ func (r *Replica) replayBlock(stored *store.Committed, replay *chain.Replay) err
 		}
 		return r.recordEpoch(result, stored.Certificate)
 	}
+	r.State.AdoptCommittedProtocol(stored.NextContext)
 	result, err := r.State.ExecuteBlock(stored.Block)
 	if err != nil {
 		return fmt.Errorf("the data directory belongs to another genesis, or: %w", err)
