@@ -89,7 +89,7 @@ func TestSubmitRefusesOrReportsEveryRow(t *testing.T) {
 	expectBalance(t, cluster.Directory, "101", "1000000.00")
 
 	results, receipts := filepath.Join(t.TempDir(), "absent", "results.csv"), t.TempDir()
-	submit(1, "101,201,1,USD,=1+1,\n301,201,1,USD,=1+1,\n999,201,1,USD,c,\n101,203,1,USD,d,\n101,201,1,USD,e,g\n201,101,5000000,USD,f,g\n",
+	submit(1, "101,201,1,USD,=1+1,\n301,201,1,USD,=1+1,\n101,999,1,USD,c,\n101,203,1,USD,d,\n101,201,1,USD,e,g\n201,101,5000000,USD,f,g\n",
 		"--out", results, "--receipts", receipts)
 	rows := readRows(t, results)
 	for index, expected := range []string{"settled", "settled", "unknown_account", "asset_mismatch", "group_failed", "insufficient_funds"} {

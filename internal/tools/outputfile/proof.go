@@ -2,25 +2,35 @@ package outputfile
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"io/fs"
 	"reflect"
+
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
-// WriteProof writes a proof file, which replaces only a proof of the same claim.
+// WriteProof writes a proof file, which replaces only a proof of the same claim, or the interim receipt of its group.
 func WriteProof(path string, proof []byte, permissions fs.FileMode) error {
-	return Write(path, proof, permissions, MatchClaim(proof))
-}
-
-// MatchClaim matches a proof file that says the same as proof. Its certificates may have other signers.
-func MatchClaim(proof []byte) Matcher {
-	return func(existing []byte) bool {
+	return Write(path, proof, permissions, func(existing []byte) bool {
 		claim := decodeClaim(existing)
-		return claim != nil && reflect.DeepEqual(claim, decodeClaim(proof))
-	}
+		return claim != nil && (reflect.DeepEqual(claim, decodeClaim(proof)) || isEarlierStage(existing, proof))
+	})
 }
 
-// decodeClaim returns the members of a proof file without its certificates, or nil if it is no JSON object.
+// isEarlierStage reports whether existing is an interim receipt, and proof a later one of the same reference.
+func isEarlierStage(existing, proof []byte) bool {
+	earlier, earlierErr := verify.DecodeProofFile(existing)
+	later, laterErr := verify.DecodeProofFile(proof)
+	if earlierErr != nil || laterErr != nil || earlier.Receipt == nil || later.Receipt == nil {
+		return false
+	}
+	first, second := &earlier.Receipt.Outcome, &later.Receipt.Outcome
+	return first.Status.IsInterim() && earlier.ChainID == later.ChainID && first.Firm == second.Firm && first.GetReference() == second.GetReference() &&
+		cmp.Or(cmp.Compare(earlier.GetHeight(), later.GetHeight()), cmp.Compare(earlier.Receipt.Index, later.Receipt.Index)) < 0
+}
+
+// decodeClaim returns the members of a proof file without its certificates, whose signers can differ, or nil if it is no JSON object.
 func decodeClaim(proof []byte) map[string]any {
 	var members map[string]any
 	decoder := json.NewDecoder(bytes.NewReader(proof))
