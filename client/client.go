@@ -27,11 +27,12 @@ type Client struct {
 	// minOtherFirms is Config.MinOtherFirms with its default.
 	minOtherFirms int
 	// readKeys are presented with balance reads.
-	readKeys []FirmKey
-	pool     *nodePool
-	chain    *chainTracker
-	linger   *lingerPolicy
-	queue    submissionQueue
+	readKeys  []FirmKey
+	pool      *nodePool
+	chain     *chainTracker
+	witnesses witnessTracker
+	linger    *lingerPolicy
+	queue     submissionQueue
 	// capacity has one unit for each row that may be pending.
 	capacity        *semaphore.Weighted
 	receiptRequests *semaphore.Weighted
@@ -53,6 +54,8 @@ type Client struct {
 	activeJobCount atomic.Int64
 	activeRowCount atomic.Int64
 	counters       counters
+	// feedStallCount reads of the feed have ended with a short page since the last one that met none.
+	feedStallCount atomic.Int64
 }
 
 // firm is a firm whose key the client holds.
@@ -116,6 +119,8 @@ func New(config Config, options Options) (*Client, error) {
 		return nil, err
 	}
 	c.lifetime, c.stop = context.WithCancelCause(context.Background())
+	c.witnesses.client = c
+	c.warnOfMissingWitnesses()
 	return c, nil
 }
 

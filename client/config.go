@@ -25,7 +25,7 @@ const AnyFirm = "*"
 
 // Endpoint is the API of one node. Any endpoint may receive batches and serve receipts, which the
 // client verifies. Only trusted ones give answers that have no proof, such as "this reference is unused":
-// one of the own firm, or those of Config.MinOtherFirms other firms together.
+// one of the own firm, or those of Config.MinOtherFirms or more other firms that hold over a third of the power.
 type Endpoint struct {
 	URL string `toml:"url"`
 	// Firm operates the node, and trusts it. Without it, the node's answers count only with a proof.
@@ -55,8 +55,8 @@ type Config struct {
 	Endpoints []Endpoint
 	// Keys holds at most one key for each firm, with the submit and read roles, and at most one auditor key.
 	Keys []FirmKey
-	// MinOtherFirms is how many other firms must agree on an answer that has no proof and is not the own
-	// firm's. 0 selects DefaultMinOtherFirms.
+	// MinOtherFirms is the least number of other firms that must agree on an answer that has no proof and is not
+	// the own firm's. 0 selects DefaultMinOtherFirms.
 	MinOtherFirms int
 	// RootCAs verifies https endpoints; nil selects the system's roots.
 	RootCAs *x509.CertPool

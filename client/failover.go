@@ -117,8 +117,13 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 	answers := make(chan answer[T])
 	startTimes := map[*node]time.Time{}
 	var hedgeDelay time.Duration
+	// The answers of nodes that were asked before hedgeTime are overdue, and no longer expected.
+	var hedgeTime time.Time
+	listExpectedNodes := func() []*node {
+		return slices.DeleteFunc(slices.Collect(maps.Keys(startTimes)), func(n *node) bool { return startTimes[n].Before(hedgeTime) })
+	}
 	askNodes := func(minCount int) {
-		for ; len(candidates) > 0 && (minCount > 0 || needsMoreNodes(slices.Collect(maps.Keys(startTimes)))); minCount, candidates = minCount-1, candidates[1:] {
+		for ; len(candidates) > 0 && (minCount > 0 || needsMoreNodes(listExpectedNodes())); minCount, candidates = minCount-1, candidates[1:] {
 			startTimes[candidates[0]] = time.Now()
 			hedgeDelay = max(hedgeDelay, pool.getHedgeDelay()+r.workTime+candidates[0].getTransitTime())
 			go r.askNode(ctx, candidates[0], answers)
@@ -135,7 +140,7 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 	for len(startTimes) > 0 {
 		select {
 		case <-hedge.C:
-			hedgeCount++
+			hedgeCount, hedgeTime = hedgeCount+1, time.Now().Add(-hedgeDelay/2)
 			askNodes(1 << min(hedgeCount, 3))
 		case <-retry.C:
 			if len(candidates) == 0 {

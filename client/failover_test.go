@@ -83,7 +83,7 @@ func TestRetryAfterIsHonoured(t *testing.T) {
 
 // newBranch returns a fork from the first block, with forged validators from the second epoch on.
 func (f *fixture) newBranch(height types.Height) *proofchain.Chain {
-	branch := proofchain.New(f.chain.Genesis.Parameters, 3, 2)
+	branch := proofchain.New(f.chain.Genesis.Parameters, defaultGenesisPowers...)
 	branch.NextValidators = proofchain.NewValidatorSet(8, 1)
 	branch.AppendBlock(proofchain.NewOutcome("forged", 1))
 	branch.AppendEmptyBlocks(height)
@@ -125,7 +125,7 @@ func TestForkStopsTheClientAndIsSavedAndReported(t *testing.T) {
 			t.Fatalf("errors are %v and %v", err, submitErr)
 		}
 		saved, err := os.ReadFile(fork.Path)
-		if verdict := f.checkOffline(saved); err != nil || verdict.Result != verify.CulpritsNamed || verdict.CulpritPower != 5 {
+		if verdict := f.checkOffline(saved); err != nil || verdict.Result != verify.CulpritsNamed || verdict.CulpritPower != f.chain.Genesis.Validators.GetTotalPower() {
 			t.Errorf("saved evidence gives %+v, error %v", verdict, err)
 		}
 		for index, node := range f.nodes {

@@ -13,6 +13,8 @@ import (
 
 const fakeBlockInterval = 20 * time.Millisecond
 
+var defaultGenesisPowers = []types.Power{3, 3, 2, 2}
+
 type referenceKey struct {
 	firm      types.FirmID
 	reference string
@@ -31,11 +33,17 @@ type fakeChain struct {
 	isStalled, isCensoring bool
 }
 
+// newFakeChain returns a chain on which any two firms hold more than a third of the power, and no single one does.
 func newFakeChain(t testing.TB, referenceWindow uint64) *fakeChain {
+	return newWeightedChain(t, referenceWindow, defaultGenesisPowers, []types.Power{1, 1, 1, 1})
+}
+
+// newWeightedChain returns a chain whose firms have genesisPowers in the first epoch, and laterPowers afterwards.
+func newWeightedChain(t testing.TB, referenceWindow uint64, genesisPowers, laterPowers []types.Power) *fakeChain {
 	parameters := types.NewDefaultParameters()
 	parameters.BlockIntervalMs, parameters.EpochLength, parameters.ReferenceWindow = uint64(fakeBlockInterval.Milliseconds()), 10, referenceWindow
-	f := &fakeChain{chain: proofchain.New(parameters, 3, 2), positions: map[types.Hash]types.Position{}, uses: map[referenceKey][]types.Position{}}
-	f.chain.NextValidators = proofchain.NewValidatorSet(1, 1, 1)
+	f := &fakeChain{chain: proofchain.New(parameters, genesisPowers...), positions: map[types.Hash]types.Position{}, uses: map[referenceKey][]types.Position{}}
+	f.chain.NextValidators = proofchain.NewValidatorSet(proofchain.FirmCount, laterPowers...)
 	f.chain.AppendBlock()
 	var producer sync.WaitGroup
 	producer.Go(func() {

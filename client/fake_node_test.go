@@ -38,6 +38,8 @@ type nodeFaults struct {
 	refusedFirm *types.FirmID
 	// firstIndexedHeight, if set, leaves a gap at the start of the index.
 	firstIndexedHeight uint64
+	// convictedFirms is in the node's status.
+	convictedFirms []string
 	// hidesUses calls every reference unused.
 	hidesUses bool
 	// checkDelay precedes each reference check. checkError fails it, and rewriteCheck changes its answer.
@@ -267,7 +269,9 @@ func (n *fakeNode) GetStatus(context.Context, *connect.Request[zuvarov1.GetStatu
 	for _, firm := range view.Genesis.Firms {
 		firms = append(firms, firm.Name)
 	}
-	return connect.NewResponse(&zuvarov1.GetStatusResponse{ChainId: view.ID.String(), Height: uint64(view.GetHeight()), IsReady: true, IndexedFirms: firms}), nil
+	return connect.NewResponse(&zuvarov1.GetStatusResponse{
+		ChainId: view.ID.String(), Height: uint64(view.GetHeight()), IsReady: true, IndexedFirms: firms, ConvictedFirms: n.faults.Load().convictedFirms,
+	}), nil
 }
 
 func (n *fakeNode) GetCommit(_ context.Context, request *connect.Request[zuvarov1.GetCommitRequest]) (*connect.Response[zuvarov1.GetCommitResponse], error) {

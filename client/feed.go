@@ -60,13 +60,16 @@ func (c *Client) ReadFeed(ctx context.Context, request FeedRequest) (*FeedPage, 
 	})
 }
 
-// runFeedPass collects pages until a quorum confirms one. Nodes end their pages at different cursors. If the first
-// ones do, it waits briefly for a further firm, so that no firm can stall the feed with short pages.
+// maxFeedStallCount doublings make the wait for a further firm as long as the pass.
+const maxFeedStallCount = 4
+
+// runFeedPass collects pages until a quorum confirms one. Nodes end their pages at different cursors, and the shortest
+// pages limit the confirmed one. So it waits for further firms until a quorum has no more to offer. That wait is
+// brief, but it doubles after each read that it left with a short page, so that no firm can stall the feed.
 func (c *Client) runFeedPass(ctx context.Context, ownFirm string, workTime time.Duration, message *zuvarov1.ReadFeedRequest) (*FeedPage, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	quorum := c.getQuorum(ownFirm)
-	largerQuorum := firmQuorum{ownFirm: ownFirm, minOtherFirms: quorum.minOtherFirms + 1}
+	quorum, cursor := c.getQuorum(ownFirm), parsePosition(message.GetCursor())
 	var pages []answer[*FeedPage]
 	var selected *FeedPage
 	err := request[*FeedPage]{
@@ -79,17 +82,29 @@ func (c *Client) runFeedPass(ctx context.Context, ownFirm string, workTime time.
 			return false
 		}
 		if !hadSelection {
-			time.AfterFunc(c.pool.getHedgeDelay()+historyReadTime, cancel)
+			if !selected.isShort(cursor, pages) {
+				c.feedStallCount.Store(0)
+			}
+			time.AfterFunc((c.pool.getHedgeDelay()+historyReadTime)<<c.feedStallCount.Load(), cancel)
 		}
-		return selected.IsCurrent || isConfirmed(largerQuorum, pages, func(*FeedPage) bool { return true }) ||
-			isConfirmed(quorum, pages, func(witness *FeedPage) bool {
-				return witness.NextCursor == selected.NextCursor && !witness.IsCurrent
-			})
+		return selected.IsCurrent || isConfirmed(quorum, pages, func(witness *FeedPage) bool {
+			return witness.NextCursor.Compare(selected.NextCursor) <= 0 && (!witness.IsCurrent || len(selected.Entries) > 0)
+		})
 	})
-	if selected != nil {
-		return selected, nil
+	if selected == nil {
+		return nil, err
 	}
-	return nil, err
+	if err != nil && selected.isShort(cursor, pages) {
+		c.feedStallCount.Store(min(c.feedStallCount.Load()+1, maxFeedStallCount))
+	}
+	return selected, nil
+}
+
+// isShort reports whether one of pages has more than twice the entries of p, or leaves cursor while p does not.
+func (p *FeedPage) isShort(cursor types.Position, pages []answer[*FeedPage]) bool {
+	return slices.ContainsFunc(pages, func(other answer[*FeedPage]) bool {
+		return len(other.value.Entries) > 2*len(p.Entries) || (p.NextCursor == cursor && other.value.NextCursor != cursor)
+	})
 }
 
 func (c *Client) readFeedPage(ctx context.Context, n *node, message *zuvarov1.ReadFeedRequest) (*FeedPage, error) {

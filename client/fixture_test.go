@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"cmp"
 	"fmt"
+	"log/slog"
 	"testing"
 	"time"
 
@@ -25,7 +27,11 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, referenceWindow uint64) *fixture {
-	f := &fixture{t: t, fakeChain: newFakeChain(t, referenceWindow)}
+	return newFixtureOn(t, newFakeChain(t, referenceWindow))
+}
+
+func newFixtureOn(t *testing.T, chain *fakeChain) *fixture {
+	f := &fixture{t: t, fakeChain: chain}
 	for range proofchain.FirmCount {
 		f.nodes = append(f.nodes, newFakeNode(t, f.fakeChain))
 	}
@@ -49,6 +55,7 @@ func (f *fixture) openClient(config client.Config, options client.Options) *clie
 	if options.Timeout == 0 {
 		options.Timeout = 30 * time.Second
 	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	c, err := client.New(config, options)
 	if err != nil {
 		f.t.Fatal(err)

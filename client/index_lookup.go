@@ -22,6 +22,8 @@ const (
 	referenceLookupTime = 20 * time.Microsecond
 	// A pass also asks maxUnlistedNodes nodes whose status did not list the firm, in case that has changed.
 	maxUnlistedNodes = 3
+	// disputeTimeout is how long the receipt of a use may take if a quorum denies that use.
+	disputeTimeout = time.Second
 )
 
 // errTooFewEndpoints ends a reference check at once, because no retry can reach a quorum.
@@ -65,9 +67,8 @@ func (c *Client) lookUpReferences(ctx context.Context, f *firm, transfers []type
 	var proofs sync.WaitGroup
 	err := lookup.collectAnswers(ctx, c.pool, tally.quorum, func(n *node, claim *indexAnswer) (isComplete bool) {
 		if isComplete = tally.addClaim(n, claim); !isComplete && slices.ContainsFunc(claim.firstUses, isUsedPosition) {
-			// A further index usually decides sooner, and costs less than the receipts.
 			proofs.Go(func() {
-				if wait.ForDelay(ctx, c.pool.getHedgeDelay()) == nil && tally.addProvenUses(c.proveUses(ctx, f, transfers, claim.firstUses)) {
+				if c.examineClaim(ctx, f, transfers, tally, indexClaim{node: n, indexAnswer: claim}) {
 					cancel()
 				}
 			})
@@ -80,10 +81,27 @@ func (c *Client) lookUpReferences(ctx context.Context, f *firm, transfers []type
 	if answer := tally.getAnswer(); answer.hasDecidedReference() {
 		return answer, nil
 	}
-	if !tally.quorum.isReachedBy(f.trustedNodes) {
+	if !tally.quorum.isReachableBy(c.lifetime, f.trustedNodes) {
 		return nil, fmt.Errorf("%w: %w", errTooFewEndpoints, err)
 	}
 	return nil, err
+}
+
+// examineClaim gives tally the receipts of the uses that claim names, and reports whether every reference is decided.
+// A claim without receipts delays the quorum's "unused" for at most disputeTimeout.
+func (c *Client) examineClaim(ctx context.Context, f *firm, transfers []types.Transfer, tally *referenceTally, claim indexClaim) (isComplete bool) {
+	// A further index usually decides sooner, and costs less than the receipts.
+	if wait.ForDelay(ctx, c.pool.getHedgeDelay()) != nil {
+		return false
+	}
+	proven := make(chan map[int]types.Position, 1)
+	go func() { proven <- c.proveUses(ctx, f, transfers, claim.firstUses) }()
+	select {
+	case uses := <-proven:
+		return tally.addProvenUses(claim.node, uses)
+	case <-time.After(disputeTimeout):
+		return tally.addProvenUses(claim.node, nil) || tally.addProvenUses(claim.node, <-proven)
+	}
 }
 
 func isUsedPosition(position types.Position) bool { return position.Height != 0 }

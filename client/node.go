@@ -102,6 +102,8 @@ type node struct {
 	attemptCount atomic.Int64
 	// roundTrip is in nanoseconds.
 	roundTrip atomic.Int64
+	// convictedFirms is the claim of the node's latest status, or nil.
+	convictedFirms atomic.Pointer[[]string]
 
 	mutex sync.Mutex
 	// isDown holds from a failure until the first good probe after avoidUntil.
@@ -264,6 +266,7 @@ func (n *node) recordStatus(status *zuvarov1.GetStatusResponse, verifiedHeight t
 	defer n.mutex.Unlock()
 	now, height := time.Now(), types.Height(status.GetHeight())
 	n.hasStatus, n.indexedFirms = true, status.GetIndexedFirms()
+	n.convictedFirms.Store(&status.ConvictedFirms)
 	if height >= n.lagTarget {
 		n.lagTarget, n.lagStart = verifiedHeight, now
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -29,6 +30,8 @@ type Options struct {
 	// CrossCheckInterval is the time between comparisons of the latest verified block with another
 	// node's, while rows are pending (default 2 s).
 	CrossCheckInterval time.Duration
+	// Logger receives the warning that the config's endpoints cannot replace a firm's own nodes (default slog.Default()).
+	Logger *slog.Logger
 }
 
 // applyDefaults fills the zero fields and checks the ranges.
@@ -41,6 +44,7 @@ func (o *Options) applyDefaults(parameters *types.Parameters) error {
 	o.Timeout = cmp.Or(o.Timeout, time.Duration(parameters.ReferenceWindow)*interval+time.Minute)
 	o.HedgeDelay = cmp.Or(o.HedgeDelay, 100*time.Millisecond)
 	o.CrossCheckInterval = cmp.Or(o.CrossCheckInterval, 2*time.Second)
+	o.Logger = cmp.Or(o.Logger, slog.Default())
 	switch {
 	case o.MaxBatch < 1 || o.MaxBatch > types.MaxBatchTransfers:
 		return fmt.Errorf("option MaxBatch is %d, expected 1 to %d", o.MaxBatch, types.MaxBatchTransfers)

@@ -6,41 +6,56 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // DefaultMinOtherFirms is the default and the lowest value of Config.MinOtherFirms.
-const DefaultMinOtherFirms = 2
+const DefaultMinOtherFirms = types.MinWitnessFirms
 
 // ErrNoQuorum means that neither the own firm nor enough other firms gave an answer that has no proof.
 var ErrNoQuorum = errors.New("no quorum")
 
-// firmQuorum is the rule for an answer without a proof: it needs a node of ownFirm, or nodes of
-// minOtherFirms other firms. A node without Endpoint.Firm never counts, because any firm may operate it.
+// firmQuorum is the rule for an answer without a proof: it needs a node of ownFirm, or nodes of minOtherFirms other
+// firms that meet the types.WitnessRule. A node without Endpoint.Firm never counts, because any firm may operate it.
 type firmQuorum struct {
 	// ownFirm is empty for a client that has none.
 	ownFirm       string
 	minOtherFirms int
+	witnesses     *witnessTracker
 }
 
 // getQuorum returns the rule for the data of ownFirm, which may be empty.
 func (c *Client) getQuorum(ownFirm string) firmQuorum {
-	return firmQuorum{ownFirm: ownFirm, minOtherFirms: c.minOtherFirms}
+	return firmQuorum{ownFirm: ownFirm, minOtherFirms: c.minOtherFirms, witnesses: &c.witnesses}
 }
 
 func (q firmQuorum) isOwnNode(n *node) bool { return n.isOwnedBy(q.ownFirm) }
 
 // isReachedBy reports whether an answer that all of nodes gave is accepted.
 func (q firmQuorum) isReachedBy(nodes []*node) bool {
-	return slices.ContainsFunc(nodes, q.isOwnNode) || q.countOtherFirms(nodes) >= q.minOtherFirms
+	return slices.ContainsFunc(nodes, q.isOwnNode) || q.isReachedByOtherFirms(nodes)
 }
 
-func (q firmQuorum) countOtherFirms(nodes []*node) (firmCount int) {
-	for index, n := range nodes {
-		if n.Firm != "" && !q.isOwnNode(n) && !slices.ContainsFunc(nodes[:index], func(other *node) bool { return other.Firm == n.Firm }) {
-			firmCount++
+func (q firmQuorum) isReachedByOtherFirms(nodes []*node) bool {
+	return q.witnesses.getRule().IsMetBy(q.listOtherFirms(nodes), q.minOtherFirms)
+}
+
+// isReachableBy is isReachedBy for nodes that have not been asked, under a recent rule.
+func (q firmQuorum) isReachableBy(ctx context.Context, nodes []*node) bool {
+	if !slices.ContainsFunc(nodes, q.isOwnNode) {
+		q.witnesses.startSurvey()(ctx)
+	}
+	return q.isReachedBy(nodes)
+}
+
+func (q firmQuorum) listOtherFirms(nodes []*node) (firms []string) {
+	for _, n := range nodes {
+		if !q.isOwnNode(n) {
+			firms = append(firms, n.Firm)
 		}
 	}
-	return firmCount
+	return firms
 }
 
 // newError returns an ErrNoQuorum that names the rule. It does not wrap cause, which is one node's claim.
@@ -49,19 +64,25 @@ func (q firmQuorum) newError(cause error) error {
 	if q.ownFirm != "" {
 		ownSetting = fmt.Sprintf("firm = %q", q.ownFirm)
 	}
-	return fmt.Errorf("%w: expected an answer from an endpoint with %s, or equal answers from trusted endpoints of %d other firms: %s",
-		ErrNoQuorum, ownSetting, q.minOtherFirms, cause.Error())
+	return fmt.Errorf("%w: expected an answer from an endpoint with %s, or equal answers from trusted endpoints of %d or more other firms "+
+		"that hold more than a third of the power: %s", ErrNoQuorum, ownSetting, q.minOtherFirms, cause.Error())
 }
 
 // collectAnswers makes one pass over the candidates, and gives each successful answer to addAnswer until that
 // returns true. It asks as many nodes at once as quorum needs, and a further one after each error or disagreement.
 //
 // A node with a wiped disk or a skewed clock refuses valid requests. So no refusal ends the pass, and the
-// error is permanent only if quorum.minOtherFirms other firms refused, or an own node did and no candidate is left.
+// error is permanent only if a quorum of other firms refused, or an own node did and no candidate is left.
 func (r request[T]) collectAnswers(ctx context.Context, pool *nodePool, quorum firmQuorum, addAnswer func(*node, T) (isComplete bool)) error {
 	var answeredNodes, refusingNodes []*node
 	var refusal, transientErr, historyErr error
-	isComplete := false
+	isComplete, send := false, r.send
+	r.send = func(ctx context.Context, n *node) (T, error) {
+		if !quorum.isOwnNode(n) {
+			defer quorum.witnesses.startSurvey()(ctx)
+		}
+		return send(ctx, n)
+	}
 	timeoutErr := r.askCandidates(ctx, pool, func(pendingNodes []*node) bool {
 		return !quorum.isReachedBy(slices.Concat(answeredNodes, pendingNodes))
 	}, func(answer answer[T]) passAction {
@@ -86,7 +107,7 @@ func (r request[T]) collectAnswers(ctx context.Context, pool *nodePool, quorum f
 	switch {
 	case isComplete:
 		return nil
-	case quorum.countOtherFirms(refusingNodes) >= quorum.minOtherFirms, isExhausted && quorum.isReachedBy(refusingNodes):
+	case quorum.isReachedByOtherFirms(refusingNodes), isExhausted && quorum.isReachedBy(refusingNodes):
 		return refusal
 	case isExhausted && refusal == nil && historyErr != nil:
 		return historyErr

@@ -15,7 +15,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// quorumRead is a read that no single firm other than ownFirm can falsify or block. Its answer is
+// quorumRead is a read that other firms than ownFirm cannot falsify with up to a third of the power. Its answer is
 // proven, or a firmQuorum of trusted nodes confirms it. "Not found" is an answer, and never proven.
 type quorumRead[T any] struct {
 	ownFirm string
@@ -51,7 +51,7 @@ func retryRead[T any](ctx context.Context, c *Client, ownFirm string, runPass fu
 	defer cancel(nil)
 	return request[T]{failsWithoutHistory: true}.retryPasses(ctx, func() (T, error) {
 		value, err := runPass(ctx)
-		if errors.Is(err, ErrNoQuorum) && !c.getQuorum(ownFirm).isReachedBy(c.getReadNodes(ownFirm)) {
+		if errors.Is(err, ErrNoQuorum) && !c.getQuorum(ownFirm).isReachableBy(ctx, c.getReadNodes(ownFirm)) {
 			err = fmt.Errorf("the client's config trusts too few endpoints: %w", err)
 			cancel(err)
 		}
@@ -61,7 +61,7 @@ func retryRead[T any](ctx context.Context, c *Client, ownFirm string, runPass fu
 
 func (r quorumRead[T]) runPass(ctx context.Context, c *Client) (T, error) {
 	quorum, candidates := c.getQuorum(r.ownFirm), c.getReadNodes(r.ownFirm)
-	needsProof := !quorum.isReachedBy(candidates)
+	needsProof := !quorum.isReachableBy(ctx, candidates)
 	if needsProof && (r.isProven != nil || r.isProvenAtItsHeight != nil) {
 		candidates = c.pool.nodes
 	}

@@ -33,7 +33,7 @@ func (c *Client) ListAssets(ctx context.Context) ([]types.Asset, error) {
 // node, or the highest of a quorum of other firms, or that of any node if the config allows neither.
 func (c *Client) GetCommitProof(ctx context.Context, height types.Height) (*verify.ProofFile, error) {
 	ownFirm := c.selectOwnFirm("")
-	needsQuorum := height == 0 && c.getQuorum(ownFirm).isReachedBy(c.getReadNodes(ownFirm))
+	needsQuorum := height == 0 && c.getQuorum(ownFirm).isReachableBy(ctx, c.getReadNodes(ownFirm))
 	block, err := quorumRead[*provenBlock]{
 		ownFirm:  ownFirm,
 		send:     func(ctx context.Context, n *node) (*provenBlock, error) { return c.chain.fetchCommit(ctx, n, height) },

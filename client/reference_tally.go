@@ -32,7 +32,8 @@ func (a *indexAnswer) hasDecidedReference() bool {
 }
 
 // referenceTally decides each reference of one lookup by itself, so that a false claim about one delays no other.
-// A reference is used once a receipt proves it or a quorum names one position, and unused once a quorum says so.
+// A reference is used once a receipt proves it or a quorum names one position. It is unused once a quorum says so,
+// and no other node's claim of a use awaits its receipt.
 type referenceTally struct {
 	quorum         firmQuorum
 	referenceCount int
@@ -47,6 +48,8 @@ type referenceTally struct {
 type indexClaim struct {
 	node *node
 	*indexAnswer
+	// isExamined says that the search for the receipts of the claimed uses has ended.
+	isExamined bool
 }
 
 // addClaim records the answer of n, and reports whether every reference is decided.
@@ -58,10 +61,13 @@ func (t *referenceTally) addClaim(n *node, answer *indexAnswer) (isComplete bool
 	return t.getAnswer().isUndecided == nil
 }
 
-// addProvenUses records verified receipts, and reports whether every reference is decided.
-func (t *referenceTally) addProvenUses(uses map[int]types.Position) (isComplete bool) {
+// addProvenUses records the verified receipts of the uses that n claimed, and reports whether every reference is decided.
+func (t *referenceTally) addProvenUses(n *node, uses map[int]types.Position) (isComplete bool) {
 	t.mutex.Lock()
 	maps.Copy(t.provenUses, uses)
+	for index := range t.claims {
+		t.claims[index].isExamined = t.claims[index].isExamined || t.claims[index].node == n
+	}
 	t.mutex.Unlock()
 	return t.getAnswer().isUndecided == nil
 }
@@ -70,16 +76,17 @@ func (t *referenceTally) addProvenUses(uses map[int]types.Position) (isComplete 
 func (t *referenceTally) getAnswer() *indexAnswer {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if index := slices.IndexFunc(t.claims, func(claim indexClaim) bool { return t.quorum.isOwnNode(claim.node) }); index >= 0 {
-		return t.claims[index].indexAnswer
+	if len(t.claims) == 1 && t.quorum.isOwnNode(t.claims[0].node) {
+		return t.claims[0].indexAnswer
 	}
 	answer := &indexAnswer{firstUses: make([]types.Position, t.referenceCount), coveredHeight: noHeightLimit}
+	agreements := map[string]agreement{}
 	for index := range answer.firstUses {
-		if answer.firstUses[index] = t.findFirstUse(index); answer.firstUses[index].Height != 0 {
+		if answer.firstUses[index] = t.findFirstUse(index, agreements); answer.firstUses[index].Height != 0 {
 			continue
 		}
-		if coveredHeight, isAgreed := t.findAgreement(index, types.Position{}); isAgreed {
-			answer.coveredHeight = min(answer.coveredHeight, coveredHeight)
+		if unused := t.findAgreement(index, types.Position{}, agreements); unused.isReached && !t.hasUnexaminedUse(index) {
+			answer.coveredHeight = min(answer.coveredHeight, unused.coveredHeight)
 			continue
 		}
 		if answer.isUndecided == nil {
@@ -90,14 +97,19 @@ func (t *referenceTally) getAnswer() *indexAnswer {
 	return answer
 }
 
+func (t *referenceTally) hasUnexaminedUse(index int) bool {
+	return slices.ContainsFunc(t.claims, func(claim indexClaim) bool { return !claim.isExamined && claim.firstUses[index].Height != 0 })
+}
+
 // findFirstUse returns the proven or agreed position of the reference at index, or the zero position.
-func (t *referenceTally) findFirstUse(index int) types.Position {
+func (t *referenceTally) findFirstUse(index int, agreements map[string]agreement) types.Position {
 	if position, isProven := t.provenUses[index]; isProven {
 		return position
 	}
+	var previous types.Position
 	for _, claim := range t.claims {
-		if position := claim.firstUses[index]; position.Height != 0 {
-			if _, isAgreed := t.findAgreement(index, position); isAgreed {
+		if position := claim.firstUses[index]; position.Height != 0 && position != previous {
+			if previous = position; t.findAgreement(index, position, agreements).isReached {
 				return position
 			}
 		}
@@ -105,15 +117,32 @@ func (t *referenceTally) findFirstUse(index int) types.Position {
 	return types.Position{}
 }
 
-// findAgreement returns the highest height that a quorum covers whose claim for the reference at index is position.
-func (t *referenceTally) findAgreement(index int, position types.Position) (coveredHeight types.Height, isAgreed bool) {
-	nodes := make([]*node, 0, 8)
-	for _, claim := range t.claims {
+// agreement says whether some claims reach the quorum, and up to which height.
+type agreement struct {
+	isReached     bool
+	coveredHeight types.Height
+}
+
+// findAgreement judges the claims whose answer for the reference at index is position. Most references have the same
+// such claims, so agreements keeps the judgement of each subset.
+func (t *referenceTally) findAgreement(index int, position types.Position, agreements map[string]agreement) agreement {
+	subset := make([]byte, len(t.claims), max(len(t.claims), 32))
+	for claimIndex, claim := range t.claims {
 		if claim.firstUses[index] == position {
-			if nodes = append(nodes, claim.node); t.quorum.isReachedBy(nodes) {
-				return claim.coveredHeight, true
-			}
+			subset[claimIndex] = 1
 		}
 	}
-	return 0, false
+	result, isKnown := agreements[string(subset)]
+	if isKnown {
+		return result
+	}
+	var nodes []*node
+	for claimIndex := 0; claimIndex < len(subset) && !result.isReached; claimIndex++ {
+		if claim := t.claims[claimIndex]; subset[claimIndex] == 1 {
+			nodes = append(nodes, claim.node)
+			result = agreement{isReached: t.quorum.isReachedBy(nodes), coveredHeight: claim.coveredHeight}
+		}
+	}
+	agreements[string(subset)] = result
+	return result
 }

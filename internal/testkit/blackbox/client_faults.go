@@ -252,10 +252,10 @@ func (f *clientFaults) rotateKey(ctx context.Context, target *targetFirm, random
 	return err
 }
 
-// drawConfig mostly trusts only the target, the faulty firm and two honest indexing nodes, which is the least with
-// which the faulty firm must not block the client. Nodes without the index remain as entry nodes that cannot stop a repeat.
+// drawConfig mostly trusts only the target, the faulty firm and honest indexing firms that just meet the witness rule, which
+// is the least with which the faulty firm must not block the client. Nodes without the index remain as entry nodes that cannot stop a repeat.
 func (f *clientFaults) drawConfig(target *targetFirm, random *rand.Rand) client.Config {
-	config, honestFirms := target.config, map[string]bool{}
+	config, honestFirms, rule := target.config, []string(nil), types.NewWitnessRule(f.cluster.Genesis.Validators, nil)
 	if random.IntN(4) == 0 {
 		return config
 	}
@@ -266,10 +266,10 @@ func (f *clientFaults) drawConfig(target *targetFirm, random *rand.Rand) client.
 		case node.Firm == f.faultyFirm || node.Firm == config.Keys[0].Firm:
 		case !f.isIndexedBy(node, target.id):
 			endpoint.TrustedBy = nil
-		case len(honestFirms) == client.DefaultMinOtherFirms:
+		case rule.IsMetBy(honestFirms, client.DefaultMinOtherFirms):
 			continue
 		default:
-			honestFirms[node.Firm] = true
+			honestFirms = append(honestFirms, node.Firm)
 		}
 		config.Endpoints = append(config.Endpoints, endpoint)
 	}

@@ -1,0 +1,152 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// A survey is repeated in the background after surveyInterval. No answer of another firm counts under one
+	// that is older than maxSurveyAge.
+	surveyInterval = 5 * time.Second
+	maxSurveyAge   = time.Minute
+	// surveyTimeout is how long a survey waits for silent nodes, unless it is catching up with the epochs.
+	surveyTimeout = time.Second
+)
+
+// witnessTracker keeps the rule for the answers of other firms current. Firms that have lost their power, or are
+// convicted, would not say so themselves. So while the client depends on other firms, it surveys all its endpoints.
+type witnessTracker struct {
+	client *Client
+
+	mutex sync.Mutex
+	// rule was built from validators and convictedFirms.
+	rule           *types.WitnessRule
+	validators     *types.ValidatorSet
+	convictedFirms []string
+	// surveyTime is the end of the latest survey. surveyDone is nil unless one is running.
+	surveyTime time.Time
+	surveyDone chan struct{}
+}
+
+// getRule returns the rule under the last verified validator set.
+func (t *witnessTracker) getRule() *types.WitnessRule {
+	validators := t.client.chain.lightClient.GetCheckpoint().Validators
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if validators != t.validators {
+		t.validators, t.rule = validators, types.NewWitnessRule(validators, t.convictedFirms)
+	}
+	return t.rule
+}
+
+// startSurvey starts a survey if one is due. It returns a function that waits until the rule is recent, or ctx ends.
+func (t *witnessTracker) startSurvey() (waitForRule func(ctx context.Context)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	age := time.Since(t.surveyTime)
+	if t.surveyDone == nil && age > surveyInterval {
+		t.surveyDone = make(chan struct{})
+		go t.runSurvey()
+	}
+	done := t.surveyDone
+	return func(ctx context.Context) {
+		if age > maxSurveyAge {
+			select {
+			case <-done:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// runSurvey asks every endpoint for its epoch and its convictions. It ends once firms with more than two thirds of the
+// power have answered, or all nodes have answered or failed, or at surveyTimeout.
+func (t *witnessTracker) runSurvey() {
+	c := t.client
+	ctx, cancel := context.WithCancel(c.lifetime)
+	defer cancel()
+	answeringFirms := make(chan string, len(c.pool.nodes))
+	for _, n := range c.pool.nodes {
+		go func() { answeringFirms <- t.surveyNode(ctx, n) }()
+	}
+	timeout, epoch := time.NewTicker(surveyTimeout), c.chain.lightClient.GetLastEpoch()
+	defer timeout.Stop()
+	// The chain may add newEpochCount epochs in each timeout. More show that the client is still catching up.
+	parameters := &c.genesis.Parameters
+	newEpochCount := 1 + types.Epoch(surveyTimeout/(time.Duration(parameters.EpochLength)*parameters.GetBlockInterval()))
+	for firms, isComplete := []string(nil), false; !isComplete; {
+		select {
+		case firm := <-answeringFirms:
+			firms = append(firms, firm)
+			rule := t.getRule()
+			_, power := rule.CountWitnesses(firms)
+			isComplete = len(firms) == len(c.pool.nodes) || 3*power > 2*rule.GetTotalPower()
+		case <-timeout.C:
+			lastEpoch := c.chain.lightClient.GetLastEpoch()
+			isComplete, epoch = lastEpoch <= epoch+newEpochCount, lastEpoch
+		}
+	}
+	convictedFirms := t.listConvictedFirms()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	close(t.surveyDone)
+	t.convictedFirms, t.validators, t.surveyTime, t.surveyDone = convictedFirms, nil, time.Now(), nil
+}
+
+// surveyNode returns the firm of n, or "" if n gave no answer.
+func (t *witnessTracker) surveyNode(ctx context.Context, n *node) string {
+	status, err := unwrapResponse(n.Chain.GetStatus(ctx, connect.NewRequest(&zuvarov1.GetStatusRequest{})))
+	if err != nil || status.GetChainId() != t.client.chainID.String() {
+		return ""
+	}
+	n.convictedFirms.Store(&status.ConvictedFirms)
+	if t.client.chain.followEpochs(ctx, n, types.Height(status.GetHeight())) != nil {
+		return ""
+	}
+	return n.Firm
+}
+
+// listConvictedFirms returns the firms that a quorum calls convicted. One other firm's claim would let it disable the rest.
+func (t *witnessTracker) listConvictedFirms() (convictedFirms []string) {
+	c := t.client
+	quorum := c.getQuorum(c.selectOwnFirm(""))
+	claimingNodes := map[string][]*node{}
+	for _, n := range c.pool.nodes {
+		if claims := n.convictedFirms.Load(); claims != nil && len(*claims) <= types.MaxValidators {
+			for _, firm := range *claims {
+				claimingNodes[firm] = append(claimingNodes[firm], n)
+			}
+		}
+	}
+	for firm, nodes := range claimingNodes {
+		if quorum.isReachedBy(nodes) {
+			convictedFirms = append(convictedFirms, firm)
+		}
+	}
+	return convictedFirms
+}
+
+// warnOfMissingWitnesses logs the client's firms that depend on their own nodes, although more endpoints would help.
+func (c *Client) warnOfMissingWitnesses() {
+	var dependentFirms []string
+	validatorFirms := slices.Collect(maps.Keys(c.chain.lightClient.GetCheckpoint().Validators.SumPowerByFirm()))
+	for name, f := range c.firms {
+		otherFirms := slices.DeleteFunc(slices.Clone(validatorFirms), func(firm string) bool { return firm == name })
+		if !c.getQuorum(name).isReachedByOtherFirms(f.trustedNodes) && c.witnesses.getRule().IsMetBy(otherFirms, c.minOtherFirms) {
+			dependentFirms = append(dependentFirms, name)
+		}
+	}
+	if slices.Sort(dependentFirms); len(dependentFirms) > 0 {
+		c.options.Logger.Warn("the client pays and reads for these firms only while one of their own nodes answers; "+
+			"list trusted endpoints of min_other_firms or more other firms that hold more than a third of the power", "firms", dependentFirms)
+	}
+}

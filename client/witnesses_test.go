@@ -1,0 +1,98 @@
+package client_test
+
+import (
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// In these tests the client signs for firm 0, and firms 1 and 2 call every reference unused.
+var (
+	smallLiarPowers = []types.Power{49, 1, 1, 49}
+	largeLiarPowers = []types.Power{20, 20, 20, 20}
+)
+
+func TestTwoFirmsCannotHideAUse(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		genesisPowers, laterPowers []types.Power
+		liarFaults                 nodeFaults
+		convictedFirms             []string
+	}{
+		"with 2% of the power":    {genesisPowers: smallLiarPowers, laterPowers: smallLiarPowers},
+		"after losing most power": {genesisPowers: largeLiarPowers, laterPowers: smallLiarPowers, liarFaults: nodeFaults{frozenHeight: 2}},
+		"after a conviction":      {genesisPowers: largeLiarPowers, laterPowers: largeLiarPowers, convictedFirms: []string{proofchain.GetFirmName(1)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixtureOn(t, newWeightedChain(t, shortWindow, test.genesisPowers, test.laterPowers))
+			first, config := f.settleBeforeWindow(newRow(0, "paid", 1)), f.newConfig(0)
+			test.liarFaults.hidesUses = true
+			f.setFaults(test.liarFaults, 1, 2)
+			// Only the own node has the other half of the answer, and it is much slower than the hedge delay.
+			f.setFaults(nodeFaults{checkDelay: 400 * time.Millisecond, convictedFirms: test.convictedFirms}, 0)
+			f.setFaults(nodeFaults{checkError: zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND, convictedFirms: test.convictedFirms}, 3)
+			c := f.openClient(config, client.Options{})
+			f.requireSamePositions(first, f.settle(c, newRow(0, "paid", 1)))
+			if count := c.GetStatistics().SignatureCount; count > 0 {
+				t.Errorf("the client signed %d batches on the word of firms 1 and 2", count)
+			}
+		})
+	}
+}
+
+func TestReceiptOverridesAQuorumThatDeniesTheUse(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, shortWindow)
+	first, config := f.settleBeforeWindow(newRow(0, "paid", 1)), f.newConfig(0)
+	f.setFaults(nodeFaults{checkError: zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND}, 0)
+	f.setFaults(nodeFaults{}, 3)
+	// The liars answer after firm 3 has been asked, and before the client asks for the receipt.
+	deny := nodeFaults{rewriteCheck: func(response *zuvarov1.CheckReferencesResponse) {
+		f.waitUntil(func() bool { return f.nodes[3].checkCount.Load() > 0 })
+		time.Sleep(300 * time.Millisecond)
+		response.UsedReferences = nil
+	}}
+	f.setFaults(deny, 1, 2)
+	f.requireSamePositions(first, f.settle(f.openClient(config, client.Options{HedgeDelay: time.Second}), newRow(0, "paid", 1)))
+}
+
+func TestOneFirmCannotDisableOthersByCallingThemConvicted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, longWindow)
+	f.nodes[0].kill()
+	f.setFaults(nodeFaults{convictedFirms: []string{proofchain.GetFirmName(2), proofchain.GetFirmName(3)}}, 1)
+	f.requireStatus(client.StatusSettled, f.settle(f.newClient(0), newRow(0, "a", 1))...)
+}
+
+func TestClientWarnsOfTooLittleTrustedPowerAndPaysThroughItsOwnNode(t *testing.T) {
+	t.Parallel()
+	f := newFixtureOn(t, newWeightedChain(t, longWindow, smallLiarPowers, smallLiarPowers))
+	for endpointCount, expectsWarning := range map[int]bool{3: true, 4: false} {
+		var output strings.Builder
+		config := f.newConfig(0)
+		config.Endpoints = config.Endpoints[:endpointCount]
+		c := f.openClient(config, client.Options{Logger: slog.New(slog.NewTextHandler(&output, nil))})
+		if strings.Contains(output.String(), "firms=[firm00]") != expectsWarning || (output.Len() > 0) != expectsWarning {
+			t.Errorf("a client with %d endpoints logged %q", endpointCount, output.String())
+		}
+		f.requireStatus(client.StatusSettled, f.settle(c, newRow(0, "a", 1))...)
+	}
+}
+
+// A node of release 0.2.0 ignores the terms of a check, and so misses lookalikes.
+func TestAnswerWithoutAReferenceRuleIsNoAnswer(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, shortWindow)
+	first := f.settleBeforeWindow(newRow(0, "paid", 1))
+	f.setFaults(nodeFaults{rewriteCheck: func(response *zuvarov1.CheckReferencesResponse) {
+		response.ReferenceRule, response.UsedReferences = 0, nil
+	}}, 0)
+	f.requireSamePositions(first, f.settle(f.newClient(0), newRow(0, "paid", 1)))
+}
