@@ -42,14 +42,9 @@ type outgoingBatch struct {
 // packBatches distributes entries over batches, in order of each batch's first entry.
 func packBatches(entries []*entry, maxBatch int) []*outgoingBatch {
 	var batches []*outgoingBatch
-	// A falsely declared reference can get its batch refused, so checked rows never share that batch.
-	type batchKey struct {
-		firm  *firm
-		isNew bool
-	}
-	openBatches := map[batchKey]*outgoingBatch{}
+	openBatches := map[*firm]*outgoingBatch{}
 	for _, e := range entries {
-		key := batchKey{firm: e.rows[0].firm, isNew: e.isNew}
+		key := e.rows[0].firm
 		batch := openBatches[key]
 		if e.joint != nil || batch == nil || batch.rowCount == maxBatch {
 			batch = &outgoingBatch{wasChecked: !e.isNew}
@@ -113,13 +108,7 @@ func (c *Client) signBatch(batch *outgoingBatch, checkedHeight types.Height) {
 	batch.data, batch.lastHeight = signed.Bytes, signed.CheckedHeight+types.Height(c.genesis.Parameters.ReferenceWindow)
 	signingHeight := max(signed.CheckedHeight, c.chain.getHeight())
 	for _, e := range batch.entries {
-		if e.isNew && !e.isCosigned() {
-			e.assumedHeight = signed.CheckedHeight
-		}
-		if !e.maySignEarly {
-			e.signingHeight = signingHeight
-		}
-		e.isNew, e.maySignEarly, e.mayHaveExecuted, e.requiredHeight = false, false, true, max(e.requiredHeight, batch.lastHeight)
+		e.isNew, e.mayHaveExecuted, e.signingHeight, e.requiredHeight = false, true, signingHeight, max(e.requiredHeight, batch.lastHeight)
 		if e.isCosigned() {
 			e.refusal = fmt.Errorf("%w after height %d; its firms must sign a new draft", ErrExpired, batch.lastHeight)
 		}

@@ -34,8 +34,8 @@ type Client struct {
 	linger    *lingerPolicy
 	queue     submissionQueue
 	// capacity has one unit for each row that may be pending.
-	capacity        *semaphore.Weighted
-	receiptRequests *semaphore.Weighted
+	capacity *semaphore.Weighted
+	receipts receiptQueue
 	// admissionSlots has one element for each submission whose first answer is neither received nor overdue.
 	admissionSlots chan struct{}
 	resendBudget   resendBudget
@@ -109,7 +109,7 @@ func New(config Config, options Options) (*Client, error) {
 		genesis: config.Genesis, chainID: anchor.GetChainID(), options: options, firms: map[string]*firm{}, minOtherFirms: minOtherFirms,
 		linger:   newLingerPolicy(options.Linger, options.MaxLinger, parameters.GetBlockInterval()),
 		capacity: semaphore.NewWeighted(int64(options.MaxPending)), forkDirectory: config.ForkDirectory,
-		receiptRequests: semaphore.NewWeighted(maxReceiptRequests), admissionSlots: make(chan struct{}, maxUnansweredAttempts),
+		receipts: receiptQueue{slots: semaphore.NewWeighted(maxReceiptRequests)}, admissionSlots: make(chan struct{}, maxUnansweredAttempts),
 	}
 	c.chain = newChainTracker(newEpochFollower(anchor, config.StateDirectory), c.stopAtFork)
 	if c.pool, err = newNodePool(config, options.HedgeDelay); err != nil {

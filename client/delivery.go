@@ -194,13 +194,6 @@ func (d *delivery) handleFailure(a *attempt, batch *outgoingBatch, err error) {
 		a.node.avoidAsEntry()
 	}
 	switch code := getErrorCode(err); {
-	case code == zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_USED && !batch.wasChecked && !batch.entries[0].isCosigned():
-		// A faulty node would admit this batch, and pay a falsely declared reference twice. The claim
-		// may be false too, so the rows that the check finds unused do not wait for the window's end.
-		d.handOverToIndex(batch)
-		for _, e := range batch.entries {
-			e.maySignEarly, e.hasOverlappingBatches = e.refusal == nil, true
-		}
 	case code == zuvarov1.ErrorCode_ERROR_CODE_BATCH_EXPIRED && d.chain.getHeight() >= batch.lastHeight:
 		d.handOverToIndex(batch)
 	default:
@@ -261,8 +254,10 @@ func (d *delivery) handleOutcomes(a *attempt, batch *outgoingBatch, outcomes *ve
 	for _, e := range batch.entries {
 		leaves := outcomes.Outcomes[offset : offset+len(e.rows)]
 		if slices.ContainsFunc(leaves, func(leaf types.Outcome) bool { return !leaf.Status.UsesReference() }) {
-			// Another batch has used a reference of the entry. The reference check finds that outcome.
-			e.mayHaveExecuted, d.rechecks = e.hasOverlappingBatches, append(d.rechecks, e)
+			// Another batch has used a reference of the entry, and the reference check finds that outcome. If it finds
+			// none, the reference has too many lookalikes in the window, so the next signing waits until those have left it.
+			e.requiredHeight = max(e.requiredHeight, header.Context.Height+types.Height(d.genesis.Parameters.ReferenceWindow))
+			e.mayHaveExecuted, d.rechecks = false, append(d.rechecks, e)
 		} else {
 			results := e.newResults()
 			for index := range results {

@@ -30,7 +30,7 @@ type entry struct {
 	joint *jointBatch
 	done  func([]Result)
 
-	// isNew skips the reference check before the first signing.
+	// isNew skips the reference check before the first sending of a draft, whose firms checked before they signed.
 	isNew bool
 	// occupiesWindow says that the rows are checked and count in the admission window.
 	occupiesWindow bool
@@ -41,11 +41,6 @@ type entry struct {
 	mayHaveExecuted bool
 	// signingHeight is a height that was committed before the latest batch was first sent.
 	signingHeight types.Height
-	// assumedHeight is the checked height of a batch that was signed for Transfer.IsNew, without a check.
-	assumedHeight types.Height
-	// maySignEarly lets a checked batch follow that one within its window, and hasOverlappingBatches stays set
-	// afterwards. The chain executes at most one of the two.
-	maySignEarly, hasOverlappingBatches bool
 	// refusal, if set, ends the entry instead of another signing.
 	refusal error
 	// pendingCheckCount and coveredHeight collect the answers of the firms' reference checks.
@@ -75,7 +70,7 @@ func (c *Client) newRow(transfer *Transfer) (row, error) {
 }
 
 func (c *Client) newTransferEntry(transfer *Transfer) (*entry, error) {
-	e := &entry{isNew: transfer.IsNew}
+	e := new(entry)
 	e.rows = e.singleRow[:]
 	var err error
 	e.rows[0], err = c.newRow(transfer)
@@ -86,13 +81,13 @@ func (c *Client) newGroupEntry(transfers []Transfer) (*entry, error) {
 	if len(transfers) < 1 || len(transfers) > types.MaxGroupTransfers {
 		return nil, fmt.Errorf("group has %d rows, expected 1 to %d", len(transfers), types.MaxGroupTransfers)
 	}
-	e := &entry{isNew: true, rows: make([]row, len(transfers)), joint: &jointBatch{body: types.BatchBody{Kind: types.GroupBatch}}}
+	e := &entry{rows: make([]row, len(transfers)), joint: &jointBatch{body: types.BatchBody{Kind: types.GroupBatch}}}
 	for index := range transfers {
 		row, err := c.newRow(&transfers[index])
 		if err != nil {
 			return nil, fmt.Errorf("row %d of the group: %w", index+1, err)
 		}
-		e.rows[index], e.isNew = row, e.isNew && transfers[index].IsNew
+		e.rows[index] = row
 		if addGroupRow(&e.joint.body, row.firm.signer, row.transfer) == len(e.joint.keys) {
 			e.joint.keys = append(e.joint.keys, row.firm.PrivateKey)
 		}

@@ -157,11 +157,8 @@ func TestUntrustedNodeIsNeverAskedAboutReferences(t *testing.T) {
 	f.nodes[0].kill()
 	c := f.openClient(config, client.Options{Timeout: 300 * time.Millisecond})
 	f.requireStatus(client.StatusUnknown, f.settle(c, newRow(0, "a", 1))...)
-	row := newRow(0, "new", 1)
-	row.IsNew = true
-	f.requireStatus(client.StatusSettled, f.settle(f.openClient(config, client.Options{}), row)...)
 	for _, node := range f.nodes {
-		if node.checkCount.Load() > 0 || f.getUseCount() != 1 {
+		if node.checkCount.Load() > 0 || f.getUseCount() != 0 {
 			t.Errorf("an untrusted node got %d checks, and %d rows executed", node.checkCount.Load(), f.getUseCount())
 		}
 	}

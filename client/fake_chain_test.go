@@ -31,6 +31,8 @@ type fakeChain struct {
 	uses map[referenceKey][]types.Position
 	// isStalled stops blocks, and isCensoring empties them.
 	isStalled, isCensoring bool
+	// hasTooManyLookalikes, if set, makes each row of a block a duplicate without a first use if it returns true.
+	hasTooManyLookalikes func(types.Height) bool
 }
 
 // newFakeChain returns a chain on which any two firms hold more than a third of the power, and no single one does.
@@ -129,7 +131,7 @@ func (f *fakeChain) executeBatch(batch *types.Batch) []types.Outcome {
 	isGroupRefused := batch.Kind == types.GroupBatch && slices.ContainsFunc(leaves, isInWindow)
 	for index := range leaves {
 		switch leaf := &leaves[index]; {
-		case isInWindow(*leaf):
+		case isInWindow(*leaf), f.hasTooManyLookalikes != nil && f.hasTooManyLookalikes(start.Height):
 			leaf.Status = types.StatusDuplicateReference
 		case isGroupRefused:
 			leaf.Status = types.StatusGroupRefused

@@ -46,6 +46,8 @@ type nodeFaults struct {
 	checkDelay   time.Duration
 	checkError   zuvarov1.ErrorCode
 	rewriteCheck func(*zuvarov1.CheckReferencesResponse)
+	// checkReceiptRequest, if set, precedes each GetReceipts. Its error is the answer.
+	checkReceiptRequest func(*zuvarov1.GetReceiptsRequest) error
 	// forgedStatus, if set, drops each batch and answers with a block that has a copy of its rows with that status.
 	forgedStatus types.Status
 	// onEpochPage, if set, precedes each page of epoch proofs.
@@ -183,9 +185,9 @@ func (n *fakeNode) takeResults(pending map[uint32]*types.Batch) *zuvarov1.Submit
 			response.Blocks = append(response.Blocks, newConfirmedBlock(block))
 			result.Outcomes = &zuvarov1.BatchOutcomes{FirstPosition: newPosition(position), Proof: proveRange(block, position.Index, rowCount)}
 			for _, leaf := range block.Outcomes[position.Index:][:rowCount] {
-				if leaf.Status == types.StatusDuplicateReference {
-					n.update(func() { position = n.uses[getReferenceKey(leaf)][0] })
-					response.Blocks = append(response.Blocks, newConfirmedBlock(view.Blocks[position.Height-1]))
+				var uses []types.Position
+				if n.update(func() { uses = n.uses[getReferenceKey(leaf)] }); leaf.Status == types.StatusDuplicateReference && len(uses) > 0 {
+					response.Blocks = append(response.Blocks, newConfirmedBlock(view.Blocks[uses[0].Height-1]))
 				}
 				if n.faults.Load().falsifiesStatuses {
 					leaf.Status = types.StatusSettled
@@ -237,6 +239,11 @@ func (n *fakeNode) CheckReferences(_ context.Context, request *connect.Request[z
 }
 
 func (n *fakeNode) GetReceipts(_ context.Context, request *connect.Request[zuvarov1.GetReceiptsRequest]) (*connect.Response[zuvarov1.GetReceiptsResponse], error) {
+	if check := n.faults.Load().checkReceiptRequest; check != nil {
+		if err := check(request.Msg); err != nil {
+			return nil, err
+		}
+	}
 	view, response := n.getView(), new(zuvarov1.GetReceiptsResponse)
 	for _, position := range request.Msg.GetPositions() {
 		if types.Height(position.GetHeight()) > view.GetHeight() {

@@ -222,11 +222,10 @@ func TestFaultyEntryNodeNeitherRefusesNorBlocksARow(t *testing.T) {
 			config := f.newConfig(0, 2)
 			f.addFaultyNodes(&config, faults)
 			f.nodes[3].kill()
-			for _, kind := range []string{"checked", "new", "draft"} {
+			for _, kind := range []string{"checked", "draft"} {
 				c := f.openClient(config, client.Options{Timeout: 10 * time.Second})
 				for trial := range len(config.Endpoints) { // The entry nodes take turns.
 					row := newRow(0, fmt.Sprint(kind, trial), 1)
-					row.IsNew = kind == "new"
 					var result client.Result
 					if kind == "draft" {
 						result = f.submitAsDraft(c, row)
@@ -305,25 +304,22 @@ func TestStaleCommitOfOneFirmDoesNotExpireADraft(t *testing.T) {
 	}
 }
 
-func TestConflictOfAnUncheckedBatchIsUnknown(t *testing.T) {
+// The fake nodes admit every batch, as a faulty entry node does.
+func TestRowThatIsDeclaredNewIsCheckedToo(t *testing.T) {
 	f := newFixture(t, shortWindow)
-	f.settleBeforeWindow(newRow(0, "paid", 1))
-	f.setFaults(nodeFaults{refusal: &zuvarov1.Error{Code: zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_USED}})
-	row := newRow(0, "paid", 2)
-	row.IsNew = true
-	result := f.settle(f.newClient(0), row)[0]
-	if f.requireStatus(client.StatusUnknown, result); !errors.Is(result.Err, client.ErrReferenceUsed) {
-		t.Errorf("error is %v, expected ErrReferenceUsed", result.Err)
-	}
+	row := newRow(0, "paid", 1)
+	first := f.settleBeforeWindow(row)
+	row.IsNew = true //nolint:staticcheck // Programs still set it.
+	f.requireSamePositions(first, f.settle(f.newClient(0), row))
 }
 
 func TestRequestSaysOnlyOfCheckedBatchesThatTheyAreChecked(t *testing.T) {
 	f := newFixture(t, longWindow)
-	config := f.newConfig(0)
+	config := f.newConfig(0, 2)
 	config.Endpoints = config.Endpoints[:1]
-	c, rows := f.openClient(config, client.Options{Linger: time.Hour, HedgeDelay: time.Hour}), newRows(0, "row-", 2)
-	rows[1].IsNew = true
-	f.requireStatus(client.StatusSettled, f.settleEach(c, rows)...)
+	config.Endpoints[0].IsOwn = true
+	c := f.openClient(config, client.Options{HedgeDelay: time.Hour})
+	f.requireStatus(client.StatusSettled, f.settle(c, newRow(0, "row", 1))[0], f.submitAsDraft(c, newRow(0, "draft", 1)))
 	if count := f.nodes[0].checkedBatchCount.Load(); count != 1 {
 		t.Errorf("%d batches were sent as checked, expected 1 of 2", count)
 	}

@@ -114,8 +114,9 @@ func (c *Client) proveUses(ctx context.Context, f *firm, transfers []types.Trans
 			indexes = append(indexes, index)
 		}
 	}
+	slices.SortFunc(indexes, func(a, b int) int { return claimedUses[a].Compare(claimedUses[b]) })
 	provenUses := map[int]types.Position{}
-	for chunk := range slices.Chunk(indexes, maxReceiptRequestRows) {
+	for chunk := range splitReceiptRequests(indexes, func(index int) types.Height { return claimedUses[index].Height }) {
 		rows := make([]*row, len(chunk))
 		for offset, index := range chunk {
 			rows[offset] = &row{transfer: transfers[index], firstUse: claimedUses[index]}

@@ -2,10 +2,12 @@ package client_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 )
 
 func TestBacklogOfAnOutageSharesItsReferenceChecks(t *testing.T) {
@@ -40,12 +42,16 @@ func TestBatchWhoseDuplicatesWereFirstUsedInManyBlocksIsAnsweredAtOnce(t *testin
 	f := newFixture(t, 100_000)
 	c := f.openClient(f.newConfig(0), client.Options{Linger: 50 * time.Millisecond, Timeout: 10 * time.Second})
 	rows := newRows(0, "duplicate-", 5)
-	for index := range rows {
-		rows[index].IsNew = true
-		if index > 0 {
-			f.settle(c, rows[index])
-		}
+	for _, row := range rows[1:] {
+		f.settle(c, row)
 	}
+	// The first check ends below the first uses, so the batch has the duplicates.
+	var isFirstCheckDone atomic.Bool
+	f.setFaults(nodeFaults{rewriteCheck: func(response *zuvarov1.CheckReferencesResponse) {
+		if !isFirstCheckDone.Swap(true) {
+			response.CoveredRange.LastHeight, response.UsedReferences = 1, nil
+		}
+	}}, 0)
 	results := f.settleEach(c, rows)
 	f.requireStatus(client.StatusSettled, results...)
 	for index, result := range results {

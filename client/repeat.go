@@ -14,15 +14,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
-const (
-	// maxReceiptRequestRows keeps a GetReceipts response near one megabyte.
-	maxReceiptRequestRows = 1024
-	// receiptReadTime is the time allowed to a node for reading the blocks of one GetReceipts request.
-	receiptReadTime = time.Second
-	// maxReceiptRequests bounds the GetReceipts requests in flight, which read a node's disk.
-	maxReceiptRequests = 16
-)
-
 var errNoIndexAccess = errors.New("the client holds no key with which to look up this row's reference")
 
 // resolveUsedReferences answers entries with the verified first outcomes of their references.
@@ -49,12 +40,13 @@ func (j *job) fetchFirstResults(rowsByFirm map[*firm][]*row) map[*row]Result {
 		err     error
 	}
 	chunks, chunkCount := make(chan chunk), 0
+	deadline, _ := j.ctx.Deadline()
 	for f, firmRows := range rowsByFirm {
 		slices.SortFunc(firmRows, func(a, b *row) int { return a.firstUse.Compare(b.firstUse) })
-		for rows := range slices.Chunk(firmRows, maxReceiptRequestRows) {
+		for rows := range splitReceiptRequests(firmRows, func(r *row) types.Height { return r.firstUse.Height }) {
 			chunkCount++
 			go func() {
-				results, err := j.fetchReceipts(j.ctx, f, rows)
+				results, err := j.fetchReceipts(j.lifetime, deadline.Add(-j.options.Timeout), f, rows)
 				chunks <- chunk{rows: rows, results: results, err: err}
 			}()
 		}
@@ -73,24 +65,19 @@ func (j *job) fetchFirstResults(rowsByFirm map[*firm][]*row) map[*row]Result {
 	return firstResults
 }
 
-// fetchReceipts gets and verifies the outcome at the firstUse of each of f's rows.
-func (c *Client) fetchReceipts(ctx context.Context, f *firm, rows []*row) ([]Result, error) {
-	if c.receiptRequests.Acquire(ctx, 1) != nil {
-		return nil, context.Cause(ctx)
-	}
-	defer c.receiptRequests.Release(1)
-	return c.newReceiptRequest(f, rows).fetchAnswer(ctx, c.pool)
-}
-
 func (c *Client) newReceiptRequest(f *firm, rows []*row) request[[]Result] {
 	// A request that has lost a race may outlive the caller's ownership of rows.
 	message, claims := &zuvarov1.GetReceiptsRequest{}, make([]row, len(rows))
+	workTime := time.Duration(len(rows)) * receiptRowTime
 	for index, row := range rows {
 		message.Positions, claims[index] = append(message.Positions, convertPosition(row.firstUse)), *row
+		if index > 0 && row.firstUse.Height != rows[index-1].firstUse.Height {
+			workTime += receiptBlockTime
+		}
 	}
 	return request[[]Result]{
 		getCandidates: func() []*node { return c.getReceiptNodes(f, rows[0].firstUse.Height) },
-		workTime:      receiptReadTime * time.Duration(len(rows)) / maxReceiptRequestRows,
+		workTime:      workTime,
 		send: func(ctx context.Context, n *node) ([]Result, error) {
 			call := connect.NewRequest(message)
 			if err := n.addCredentials(call.Header(), c.chainID, f.FirmKey); err != nil {
@@ -134,7 +121,7 @@ func (c *Client) verifyReceipts(ctx context.Context, n *node, response *zuvarov1
 
 // compareWithFirstResults returns the first results if the whole entry repeats them. If any used
 // reference has other content, the entry can never execute, and every row is refused. The grouping is no content
-// for a row that is sent alone, or for a group that is paid in full.
+// for a row that is sent alone, or for a group that is paid in full. Without the receipt of every use, all rows are unknown.
 func (e *entry) compareWithFirstResults(firstResults map[*row]Result) []Result {
 	results := e.newResults()
 	var conflict, failure error
@@ -167,14 +154,17 @@ func (e *entry) compareWithFirstResults(firstResults map[*row]Result) []Result {
 	if conflict == nil && failure == nil {
 		conflict = e.findPartialRepeat(results)
 	}
-	if conflict != nil && e.getLastUseHeight() <= e.assumedHeight {
-		conflict, failure = nil, fmt.Errorf("the row was signed for IsNew without a check, so a faulty node can still execute it: %w", conflict)
-	}
-	for index := range results {
-		if conflict != nil && results[index].Status != StatusRefused {
-			results[index] = Result{Status: StatusRefused, Err: fmt.Errorf("group is refused: %w", conflict)}
-		} else if conflict == nil && failure != nil {
+	for index, result := range results {
+		switch {
+		case failure != nil:
 			results[index] = Result{Status: StatusUnknown, Err: failure}
+		case conflict == nil || result.Status == StatusRefused:
+		case result.HasReceipt():
+			// The caller must learn of this use too: a new reference for a row that has paid would pay it twice.
+			used := &ConflictError{Reference: e.rows[index].transfer.Reference, Field: "group", First: result}
+			results[index] = Result{Status: StatusRefused, Err: used}
+		default:
+			results[index] = Result{Status: StatusRefused, Err: fmt.Errorf("group is refused: %w", conflict)}
 		}
 	}
 	return results

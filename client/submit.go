@@ -24,9 +24,7 @@ type Transfer struct {
 	// IsReferenceOriginal declares that no spreadsheet has changed the reference. Without it, an unused reference is
 	// refused if it has the form of a damaged one, such as 15-Mar or a rounded number. One with an exponent always is.
 	IsReferenceOriginal bool
-	// IsNew declares that the caller has just made up the reference, so that the first signing needs
-	// no check, which saves a round trip. It is off because a false declaration can pay twice: never set it
-	// for a reference that is read from a file or may have been submitted before. See journal/exactly-once.md.
+	// Deprecated: IsNew is ignored. Every reference is checked, because a faulty entry node can execute an unchecked one again.
 	IsNew bool
 }
 

@@ -26,6 +26,8 @@ import (
 
 const (
 	maxTargetFirmCount = 4
+	// minFirmCount firms are a target, the faulty firm and two honest ones.
+	minFirmCount = 4
 	// A replaceable client serves for clientLifetimeIntervals block intervals. Replacing it also ends its
 	// distrust of the faulty firm.
 	clientLifetimeIntervals = 8
@@ -33,8 +35,6 @@ const (
 	ownDelayPeriod = 1300 * time.Millisecond
 	// honestIndexDelay makes the faulty firm the nearest other index, which the SDK asks first.
 	honestIndexDelay = 40 * time.Millisecond
-	// entryFirmCount firms serve the client that skips the reference check.
-	entryFirmCount = 3
 )
 
 // ownDelays are the successive delays of a target firm's own nodes.
@@ -52,8 +52,8 @@ type clientFaults struct {
 	faultyAccountID types.AccountID
 	chainID         types.Hash
 	targets         []*targetFirm
-	// unchecked submits with Transfer.IsNew through honest nodes of a few firms, most of which lack the payer's index.
-	unchecked replaceableClient
+	// uncheckedOperations have a used reference, and wait to be sent again without a check.
+	uncheckedOperations chan []client.Transfer
 }
 
 // targetFirm is a firm that the faulty firm indexes. Its client holds only its key, and trusts every endpoint.
@@ -116,6 +116,7 @@ func newClientFaults(r *Recorder) (*clientFaults, error) {
 			HTTP2: &http.HTTP2Config{SendPingTimeout: readTimeout, PingTimeout: readTimeout}, DisableCompression: true, MaxConnsPerHost: 2,
 		},
 	}
+	f.uncheckedOperations = make(chan []client.Transfer, maxUncheckedBatches)
 	f.transport.Protocols.SetHTTP2(true)
 	f.transport.Protocols.SetUnencryptedHTTP2(true)
 	f.proxies, f.chainID = apiproxy.NewGroup(f.transport), genesis.GetChainID()
@@ -131,10 +132,10 @@ func newClientFaults(r *Recorder) (*clientFaults, error) {
 			}
 		}
 	}
-	if len(f.targets) == 0 || len(genesis.Firms) <= entryFirmCount {
-		return f, fmt.Errorf("client faults need more than %d firms, and one with accounts that firm %s indexes", entryFirmCount, f.faultyFirm)
+	if len(f.targets) == 0 || len(genesis.Firms) < minFirmCount {
+		return f, fmt.Errorf("client faults need at least %d firms, and one with accounts that firm %s indexes", minFirmCount, f.faultyFirm)
 	}
-	return f, f.replaceUncheckedClient(random)
+	return f, nil
 }
 
 func (f *clientFaults) getKey(firm string) client.FirmKey {
@@ -181,17 +182,6 @@ func (f *clientFaults) getClientLifetime() time.Duration {
 	return clientLifetimeIntervals * f.cluster.Genesis.Parameters.GetBlockInterval()
 }
 
-func (f *clientFaults) replaceUncheckedClient(random *rand.Rand) error {
-	config, firms := f.clientConfig, map[string]bool{}
-	config.Endpoints = nil
-	for _, index := range random.Perm(len(f.cluster.Nodes)) {
-		if node := f.cluster.Nodes[index]; len(firms) < entryFirmCount {
-			firms[node.Firm], config.Endpoints = true, append(config.Endpoints, newTrustedEndpoint(node))
-		}
-	}
-	return f.unchecked.replaceClient(config, client.Options{MaxPending: maxPendingRows, MaxBatch: f.options.MaxBatch})
-}
-
 // findTarget returns the target that signs all of rows, or nil.
 func (f *clientFaults) findTarget(rows []Row) *targetFirm {
 	for _, target := range f.targets {
@@ -218,7 +208,7 @@ func (f *clientFaults) runUntilCanceled(ctx context.Context) error {
 			return nil
 		})
 	}
-	startLoop(f.getClientLifetime(), f.replaceUncheckedClient)
+	startLoop(uncheckedInterval, func(random *rand.Rand) error { return f.sendUncheckedBatches(ctx, random) })
 	for _, target := range f.targets {
 		startLoop(f.getClientLifetime(), func(random *rand.Rand) error { return f.rotateKey(ctx, target, random) })
 		for range targetReaderCount {
@@ -290,8 +280,7 @@ func (f *clientFaults) setRoles(ctx context.Context, key client.FirmKey, roles t
 	}
 }
 
-func (f *clientFaults) close() error {
-	err := closeClients(f.unchecked.current, f.unchecked.previous)
+func (f *clientFaults) close() (err error) {
 	for _, target := range f.targets {
 		err = errors.Join(err, closeClients(target.current, target.previous))
 	}

@@ -1,0 +1,115 @@
+package client_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+func TestPaidGroupIsUnknownWhileOneReceiptIsMissing(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, longWindow)
+	leg, cash := newRow(0, "leg", 1), newRow(1, "cash", 2)
+	first := f.settle(f.newClient(0, 1), leg, cash)
+	f.setFaults(nodeFaults{checkReceiptRequest: func(request *zuvarov1.GetReceiptsRequest) error {
+		if request.GetPositions()[0].GetIndex() == first[1].Index {
+			return newCallError(zuvarov1.ErrorCode_ERROR_CODE_OVERLOADED)
+		}
+		return nil
+	}})
+	f.requireStatus(client.StatusUnknown, f.settle(f.openClient(f.newConfig(0, 1), client.Options{Timeout: 2 * time.Second}), cash, leg)...)
+}
+
+func TestEachPaidRowOfARefusedGroupNamesItsOwnUse(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, longWindow)
+	c, leg := f.newClient(0, 1), newRow(0, "leg", 1)
+	first := f.settle(c, leg, newRow(1, "cash", 2))
+	results := f.settle(c, leg, newRow(1, "cash", 3))
+	f.requireStatus(client.StatusRefused, results...)
+	for index, result := range results {
+		if conflict, _ := errors.AsType[*client.ConflictError](result.Err); conflict == nil || conflict.First.Index != first[index].Index {
+			t.Errorf("row %d has the error %v, expected one with its use at index %d", index, result.Err, first[index].Index)
+		}
+	}
+}
+
+// appendPaidRows settles each of rows in a block of its own.
+func (f *fixture) appendPaidRows(rows []client.Transfer) {
+	f.update(func() {
+		for _, row := range rows {
+			outcome := proofchain.NewOutcome(row.Transfer.Reference, row.Transfer.Amount)
+			f.chain.AppendBlock(outcome)
+			f.uses[getReferenceKey(outcome)] = []types.Position{{Height: f.chain.GetHeight()}}
+		}
+	})
+}
+
+func TestRerunOverManyBlocksAsksForFewBlocksAtOnce(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, longWindow)
+	rows := newRows(0, "row-", 100)
+	f.appendPaidRows(rows)
+	// Each row has a block of its own, and a request for many stands for one that outlasts its pass.
+	f.setFaults(nodeFaults{checkReceiptRequest: func(request *zuvarov1.GetReceiptsRequest) error {
+		if len(request.GetPositions()) > 64 {
+			return newCallError(zuvarov1.ErrorCode_ERROR_CODE_OVERLOADED)
+		}
+		return nil
+	}})
+	f.requireStatus(client.StatusSettled, f.settleEach(f.openClient(f.newConfig(0), client.Options{Linger: time.Hour}), rows)...)
+}
+
+func TestRerunFinishesIfItsReceiptsTakeLongerThanTheTimeout(t *testing.T) {
+	t.Parallel()
+	const timeout, rowCount, requestLimit = 4 * time.Second, 6 * 16, 16
+	f := newFixture(t, longWindow)
+	rows := newRows(0, "row-", rowCount)
+	f.settleEach(f.newClient(0), rows)
+	f.setFaults(nodeFaults{checkReceiptRequest: func(*zuvarov1.GetReceiptsRequest) error {
+		time.Sleep(timeout / (rowCount/requestLimit - 1))
+		return nil
+	}})
+	c := f.openClient(f.newConfig(0), client.Options{Timeout: timeout, HedgeDelay: time.Hour, Linger: time.Microsecond, MaxLinger: time.Microsecond})
+	var results [][]client.Result
+	for index := range rows { // Each row is a job of its own, with its own request.
+		checkCount := c.GetStatistics().ReferenceCheckCount
+		results = append(results, f.submitEach(c, rows[index:index+1]))
+		f.waitUntil(func() bool { return c.GetStatistics().ReferenceCheckCount > checkCount })
+	}
+	f.flush(c)
+	for _, result := range results {
+		f.requireStatus(client.StatusSettled, result...)
+	}
+}
+
+func TestRowWithTooManyLookalikesIsSignedAgainOnceTheyHaveLeftTheWindow(t *testing.T) {
+	t.Parallel()
+	const window = 64
+	f := newFixture(t, window)
+	f.waitForBlocks(window / 4)
+	var firstHeight types.Height
+	f.update(func() {
+		f.hasTooManyLookalikes = func(height types.Height) bool {
+			if firstHeight == 0 {
+				firstHeight = height
+			}
+			return height <= firstHeight+window
+		}
+	})
+	// The checked height of the first batch lies well below its block.
+	f.setFaults(nodeFaults{rewriteCheck: func(response *zuvarov1.CheckReferencesResponse) {
+		if f.getSubmissionCount() == 0 {
+			response.CoveredRange.LastHeight -= window / 8
+		}
+	}})
+	c := f.newClient(0)
+	if f.requireStatus(client.StatusSettled, f.settle(c, newRow(0, "a", 1))...); c.GetStatistics().SignatureCount != 2 {
+		t.Errorf("the row was signed %d times, expected 2", c.GetStatistics().SignatureCount)
+	}
+}
