@@ -36,8 +36,9 @@ func (e *entry) checkReferenceDamage() error {
 }
 
 func (r *row) checkReferenceDamage() error {
-	if lookalike.HasExponent(r.transfer.Reference) {
-		return fmt.Errorf("reference %q %w", r.transfer.Reference, lookalike.ErrExponent)
+	// An exponent keeps its apostrophe in every interface, so that a node can refuse it without a lookup.
+	if err := lookalike.CheckDamage(r.transfer.Reference); err != nil && (!r.isReferenceOriginal || errors.Is(err, lookalike.ErrExponent)) {
+		return fmt.Errorf("reference %q %w", r.transfer.Reference, err)
 	}
 	return nil
 }

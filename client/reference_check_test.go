@@ -70,3 +70,16 @@ func TestReferenceThatASpreadsheetAbbreviatedDoesNotPayAgain(t *testing.T) {
 	f.requireStatus(client.StatusRefused, results[0])
 	f.requireStatus(client.StatusSettled, results[1])
 }
+
+func TestDamagedReferenceIsRefusedUnlessItIsDeclaredOriginalOrUsed(t *testing.T) {
+	f := newFixture(t, longWindow)
+	c := f.newClient(0)
+	for _, reference := range []string{"15-Mar", "08/01/2027", "#NAME?", "123456789012345000", "MÃ¼ller"} {
+		row := newRow(0, reference, 1)
+		f.requireStatus(client.StatusRefused, f.settle(c, row)...)
+		row.IsReferenceOriginal = true
+		first := f.settle(c, row)
+		f.requireStatus(client.StatusSettled, first...)
+		f.requireSamePositions(first, f.settle(c, newRow(0, reference, 1)))
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -56,6 +57,8 @@ type Statement struct {
 	FirstHeight, LastHeight types.Height
 	// Opening is the account before FirstHeight, and Closing after LastHeight.
 	Opening, Closing Account
+	// IsProvisional says that EndTime is in the future, so that later blocks may add entries to the period.
+	IsProvisional bool
 
 	client    *Client
 	ownFirm   string
@@ -70,6 +73,7 @@ type StatementLine struct {
 }
 
 // GetStatement returns the statement of an account. A range without an end reaches the current height.
+// One whose EndTime has passed waits for the block that closes it.
 // pageSize is the number of outcomes in one request; 0 selects the limit.
 func (c *Client) GetStatement(ctx context.Context, id types.AccountID, bounds StatementRange, pageSize uint32) (*Statement, error) {
 	ownFirm, err := c.findOwnFirm(ctx, id)
@@ -80,7 +84,8 @@ func (c *Client) GetStatement(ctx context.Context, id types.AccountID, bounds St
 		Id: uint64(id), FirstHeight: uint64(bounds.FirstHeight), LastHeight: uint64(bounds.LastHeight),
 		StartTimeMs: convertBound(bounds.StartTime), EndTimeMs: convertBound(bounds.EndTime), PageSize: pageSize,
 	}
-	if err := c.closeStatementRange(ctx, message); err != nil {
+	isProvisional, err := c.closeStatementRange(ctx, message)
+	if err != nil {
 		return nil, err
 	}
 	page, err := c.readStatementPage(ctx, ownFirm, message)
@@ -94,31 +99,51 @@ func (c *Client) GetStatement(ctx context.Context, id types.AccountID, bounds St
 		return nil, err
 	}
 	return &Statement{
-		FirstHeight: types.Height(first), LastHeight: types.Height(last), Opening: opening, Closing: closing,
+		FirstHeight: types.Height(first), LastHeight: types.Height(last), Opening: opening, Closing: closing, IsProvisional: isProvisional,
 		client: c, ownFirm: ownFirm, pageSize: pageSize, firstPage: page,
 	}, nil
 }
 
 // closeStatementRange ends a range that reaches the present at the current height, so that every node selects the same heights.
-func (c *Client) closeStatementRange(ctx context.Context, message *zuvarov1.GetStatementRequest) error {
+func (c *Client) closeStatementRange(ctx context.Context, message *zuvarov1.GetStatementRequest) (isProvisional bool, err error) {
 	if message.LastHeight != 0 || (message.EndTimeMs != 0 && message.StartTimeMs > message.EndTimeMs) {
-		return nil // The nodes refuse a start after the end.
+		return false, nil // The nodes refuse a start after the end.
 	}
-	account, err := c.GetAccount(ctx, types.AccountID(message.Id))
-	if err != nil || account.Height == 0 {
-		return err
+	height, isClosed, err := c.waitForPeriodEnd(ctx, types.AccountID(message.Id), message.EndTimeMs)
+	if isProvisional = message.EndTimeMs != 0 && !isClosed; err != nil || isClosed || height == 0 {
+		return isProvisional, err
 	}
-	if message.EndTimeMs != 0 {
-		commit, err := c.GetCommitProof(ctx, account.Height)
-		if err != nil || int64(commit.Header.Payload.Time) >= message.EndTimeMs {
-			return err
-		}
-	}
-	message.LastHeight, message.EndTimeMs = uint64(account.Height), 0
+	message.LastHeight, message.EndTimeMs = uint64(height), 0
 	if message.FirstHeight > message.LastHeight && message.StartTimeMs == 0 {
 		message.FirstHeight, message.StartTimeMs = 0, math.MaxInt64 // Selects the empty range after LastHeight.
 	}
-	return nil
+	return isProvisional, nil
+}
+
+// waitForPeriodEnd returns the current height, and whether no later block can have a time before endTimeMs. A block
+// commits well after its time, so for an end that has passed it waits until that holds.
+func (c *Client) waitForPeriodEnd(ctx context.Context, id types.AccountID, endTimeMs int64) (height types.Height, isClosed bool, err error) {
+	ctx, cancel := c.newCallContext(ctx)
+	defer cancel()
+	for waitCount := 0; ; waitCount++ {
+		account, err := c.GetAccount(ctx, id)
+		if err != nil || endTimeMs == 0 {
+			return account.Height, false, err
+		}
+		if account.Height > 0 {
+			commit, err := c.GetCommitProof(ctx, account.Height)
+			if err != nil {
+				return 0, false, err
+			}
+			isClosed = int64(commit.Header.Payload.Time)+1 >= endTimeMs
+		}
+		if isClosed || endTimeMs > convertBound(time.Now()) {
+			return account.Height, isClosed, nil
+		}
+		if wait.ForDelay(ctx, getBackoff(waitCount)) != nil {
+			return 0, false, fmt.Errorf("wait for a block above height %d that closes the period: %w", account.Height, context.Cause(ctx))
+		}
+	}
 }
 
 // convertBound rounds up to the milliseconds of block times, which keeps both comparisons exact. The

@@ -202,6 +202,9 @@ func TestQueryCommands(t *testing.T) {
 	}
 	_, message := c.runCommand(1, "transfer", "get", "--firm", getFirmName(0), "--reference", "unused", "--devnet", c.Directory)
 	c.requireContains(message, "has not used reference")
+	_, err = c.newClient(2).Settle(t.Context(), newRow(2, "Z\u00fcrich-1"))
+	c.requireSuccess(err)
+	c.requireContains(query("transfer", "get", "--firm", getFirmName(2), "--reference", " Zu\u0308rich-1"), "settled")
 
 	records, err := csv.NewReader(strings.NewReader(query("account", "statement", "0", "--start", "2020-01-01"))).ReadAll()
 	c.requireSuccess(err)

@@ -1,14 +1,14 @@
 // Settles one transfer and writes its receipt. Running it again pays nothing twice.
 import { readFileSync, writeFileSync } from "node:fs";
-import { connectClient } from "./zuvaro.mjs";
+import { connectClient, selectOwnUrls } from "./zuvaro.mjs";
 
 if (process.argv.length !== 11) {
-  console.error("usage: node pay.mjs URL[,URL...] FIRM KEY_FILE DEBIT CREDIT AMOUNT ASSET REFERENCE RECEIPT_FILE");
+  console.error("usage: node pay.mjs OWN_URL[,OWN_URL...] FIRM KEY_FILE DEBIT CREDIT AMOUNT ASSET REFERENCE RECEIPT_FILE");
   process.exit(2);
 }
 const [urls, firmName, keyPath, debitAccount, creditAccount, amount, assetCode, reference, receiptPath] = process.argv.slice(2);
 
-const { client, assets } = await connectClient(urls.split(","), firmName, JSON.parse(readFileSync(keyPath, "utf8")));
+const { client, assets } = await connectClient(await selectOwnUrls(urls.split(","), firmName), firmName, JSON.parse(readFileSync(keyPath, "utf8")));
 const asset = assets.get(assetCode);
 if (!asset) throw new Error(`the chain has no asset ${assetCode}`);
 

@@ -19,9 +19,9 @@ expect_output() {
   fi
 }
 
-# pay_invoice AMOUNT REFERENCE pays from account 101 of firm00 to account 201.
+# pay_invoice AMOUNT REFERENCE [URLS] pays from account 101 of firm00 to account 201.
 pay_invoice() {
-  node "$example_directory/pay.mjs" "$urls" firm00 "$devnet/keys/firm00.key" 101 201 "$1" USD "$2" "$work/receipt.json"
+  node "$example_directory/pay.mjs" "${3:-$own_url}" firm00 "$devnet/keys/firm00.key" 101 201 "$1" USD "$2" "$work/receipt.json"
 }
 
 verify_receipt() { zuvaro verify --genesis "$devnet/genesis.json" "$work/receipt.json" --json; }
@@ -29,6 +29,7 @@ verify_receipt() { zuvaro verify --genesis "$devnet/genesis.json" "$work/receipt
 echo "== 1. Start four validators"
 zuvaro devnet up --dir "$devnet" --block-interval 200ms
 urls=$(grep -o 'http://[0-9.:]*' "$devnet/client.toml" | paste -s -d , -)
+own_url=${urls%%,*}
 
 echo "== 2. Pay an invoice, and verify the receipt offline"
 expect_output '"status":"settled"' pay_invoice 1250.00 INV-2027-ü1
@@ -39,14 +40,16 @@ rm "$work/receipt.json"
 expect_output '"is_repeat":true' pay_invoice 1250.00 INV-2027-ü1
 expect_output '"verdict": "valid"' verify_receipt
 
-echo "== 4. Another amount under the same reference is refused, and a short account fails"
+echo "== 4. Another amount, a lookalike and other firms' nodes are refused, and a short account fails"
 expect_output '"differing_field":"amount"' pay_invoice 1250.01 INV-2027-ü1
+expect_output '"first_reference":"INV-2027-ü1"' pay_invoice 1250.00 inv-2027-u1
+expect_output 'list only nodes of firm00' pay_invoice 1250.00 INV-2027-3 "$urls"
 expect_output '"status":"insufficient_funds"' pay_invoice 99000000.00 INV-2027-2
 
 echo "== 5. Exactly one payment has left the account"
 expect_output '"balance": "998750.00"' zuvaro account get 101 --devnet "$devnet" --json
 
 echo "== 6. Settle 500 transfers in batches of 10"
-expect_output '500 transfers, 500 credited' node "$example_directory/benchmark.mjs" "${urls%%,*}" "$devnet/keys/firm00.key" 500 10 1
+expect_output '500 transfers, 500 credited' node "$example_directory/benchmark.mjs" "$own_url" "$devnet/keys/firm00.key" 500 10 1
 
 echo "Every check passed."

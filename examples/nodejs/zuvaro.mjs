@@ -11,6 +11,8 @@ const SUBMIT_TIMEOUT_MS = 10_000;
 const CALL_TIMEOUT_MS = 15_000;
 const RETRY_DELAY_MS = 250;
 const MAX_ATTEMPT_COUNT = 40;
+// The first rule of CheckReferences that finds lookalikes.
+const MIN_REFERENCE_RULE = 2;
 // These codes describe the node that answered, not the request.
 const RETRYABLE_CODES = ["OVERLOADED", "NODE_BEHIND", "OUTCOME_UNKNOWN", "HISTORY_UNAVAILABLE", "INTERNAL"];
 // The DER header that turns a 32-byte seed into a PKCS #8 Ed25519 key (RFC 8410).
@@ -53,7 +55,7 @@ export function parseAmount(text, decimals) {
 
 export class Client {
   /**
-   * `urls` are nodes of the firm itself. `chainId` is hexadecimal, `keyFile` is the parsed key file,
+   * `urls` are nodes of the firm itself, because the client believes their answers. `chainId` is hexadecimal, `keyFile` is the parsed key file,
    * and `firm` is an entry of ListFirms: `{id, name}`.
    */
   constructor({ urls, chainId, firm, keyFile }) {
@@ -133,12 +135,20 @@ export class Client {
    */
   async settleTransfers(transfers, { includeReceiptFiles = true } = {}) {
     const references = transfers.map((transfer) => transfer.reference);
-    const check = await this.callMethod("LedgerService/CheckReferences", { firm: this.firm.name, references }, (response) => {
-      // Only an index that starts at height 1 shows that a reference was never used.
+    const terms = transfers.map(({ debitAccount, creditAccount, amount, asset }) => ({
+      debit_account: String(debitAccount),
+      credit_account: String(creditAccount),
+      amount_minor_units: String(parseAmount(amount, asset.decimals)),
+    }));
+    const check = await this.callMethod("LedgerService/CheckReferences", { firm: this.firm.name, references, transfers: terms }, (response) => {
+      // Only an index that starts at height 1, and finds lookalikes, shows that a row was never paid.
       if (response.covered_range.first_height !== "1") throw new ApiError("HISTORY_UNAVAILABLE", "the index has a gap");
+      if (!(response.reference_rule >= MIN_REFERENCE_RULE)) throw new ApiError("NODE_BEHIND", "the node did not check for lookalikes");
     });
     const usedIndexes = new Set(check.used_references.map((used) => used.reference_index));
-    const rows = await Promise.all([...usedIndexes].map(async (index) => [index, await this.readFirstOutcome(transfers[index])]));
+    const rows = await Promise.all(
+      check.used_references.map(async ({ reference_index: index, position }) => [index, await this.readFirstOutcome(transfers[index], position)]),
+    );
     const newIndexes = [...transfers.keys()].filter((index) => !usedIndexes.has(index));
     if (newIndexes.length > 0) {
       // Every retry sends these same bytes, which the chain executes at most once.
@@ -147,30 +157,30 @@ export class Client {
         batch: batch.toString("base64"),
         timeout_ms: SUBMIT_TIMEOUT_MS,
         include_receipt_files: includeReceiptFiles,
-        // references_checked stays unset: this client sends no terms and reads no predecessor's
-        // reference file, so it leaves lookalikes and those references to the node.
+        // checked_rule stays unset, so that the node refuses damaged references and those of a predecessor.
       });
       rows.push(...response.rows.map((row, offset) => [newIndexes[offset], row]));
     }
     return rows.sort(([left], [right]) => left - right).map(([, row]) => row);
   }
 
-  /** Returns the row of a transfer whose reference is already used, in the form of SubmitBatch. */
-  async readFirstOutcome({ debitAccount, creditAccount, amount, asset, reference }) {
+  /** Returns the row of a transfer whose reference or a lookalike is used at `position`, in the form of SubmitBatch. */
+  async readFirstOutcome({ debitAccount, creditAccount, amount, asset, reference }, position) {
     const { transfer: first, receipt_file } = await this.callMethod("LedgerService/GetTransfer", {
-      firm: this.firm.name,
-      reference,
+      position,
       include_receipt_file: true,
     });
     const expected = {
+      reference,
       debit_account: BigInt(debitAccount),
       credit_account: BigInt(creditAccount),
       asset: asset.code,
       amount: parseAmount(amount, asset.decimals),
     };
     const differingField = Object.keys(expected).find((field) => String(expected[field]) !== first[field]);
+    const spelling = differingField === "reference" ? { first_reference: first.reference } : {};
     return differingField
-      ? { reference, status: "duplicate_reference", is_repeat: false, differing_field: differingField }
+      ? { reference, status: "duplicate_reference", is_repeat: false, differing_field: differingField, ...spelling }
       : { reference, status: first.status, position: first.position, is_repeat: true, receipt_file };
   }
 }
@@ -198,6 +208,22 @@ export async function postJson(url, method, request, extraHeaders = {}) {
   }
   if (response.statusCode !== 200) throw new ApiError(response.headers["zuvaro-error-code"]?.replace("ERROR_CODE_", ""), body.message);
   return body;
+}
+
+/**
+ * Returns those of `urls` that answer, and throws if one is a validator of another firm, whose false "unused" would
+ * make the client pay twice. That finds a mistake in the list; it cannot find a node that lies about its name.
+ */
+export async function selectOwnUrls(urls, firmName) {
+  const answers = await Promise.allSettled(urls.map(async (url) => {
+    const [status, { validators }] = await Promise.all([postJson(url, "ChainService/GetStatus", {}), postJson(url, "ChainService/GetValidatorSet", {})]);
+    return { url, firm: validators.find(({ name }) => name === status.validator)?.firm ?? firmName };
+  }));
+  const nodes = answers.filter(({ status }) => status === "fulfilled").map(({ value }) => value);
+  const foreign = nodes.find(({ firm }) => firm !== firmName);
+  if (foreign) throw new Error(`${foreign.url} is a node of ${foreign.firm}; list only nodes of ${firmName}`);
+  if (nodes.length === 0) throw answers[0].reason;
+  return nodes.map(({ url }) => url);
 }
 
 /**

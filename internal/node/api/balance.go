@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -35,6 +36,9 @@ func (s *service) GetBalance(ctx context.Context, request *connect.Request[zuvar
 		height = currentHeight
 	default:
 		if account, err = s.rewindAccount(ctx, account, currentHeight, height); err != nil {
+			return nil, err
+		}
+		if err := s.checkAccountExisted(ctx, &account, height); err != nil {
 			return nil, err
 		}
 	}
@@ -87,6 +91,23 @@ func (s *service) proveAccount(ctx context.Context, id types.AccountID, height t
 		return nil, err
 	}
 	return s.LightClient.NewAccountFile(confirmation, proof), nil
+}
+
+// checkAccountExisted fails with NOT_FOUND if account, which is rewound to height, was opened later. A balance or an
+// entry shows that it was not. Without either, only the state of that height tells.
+func (s *service) checkAccountExisted(ctx context.Context, account *types.Account, height types.Height) error {
+	if account.Balance != 0 {
+		return nil
+	}
+	hasEntry := false
+	_, err := s.Index.VisitEntries(account, types.Position{Height: 1}, height, func(index.AccountEntry) bool {
+		hasEntry = true
+		return false
+	})
+	if err == nil && !hasEntry {
+		_, err = s.proveAccount(ctx, account.ID, height)
+	}
+	return err
 }
 
 // rewindAccount takes an account as of currentHeight back to height, by undoing its indexed entries.

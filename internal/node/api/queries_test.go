@@ -113,7 +113,7 @@ func TestStatementsMatchTheModelForEveryRangeAndPageSize(t *testing.T) {
 		for last := first; last <= heightCount; last++ {
 			id, pageSize := []uint64{0, 1, 2, 4, 5, 6}[(first+last)%6], uint32(last%3)
 			checkStatement(&zuvarov1.GetStatementRequest{Id: id, FirstHeight: first, LastHeight: last, PageSize: pageSize}, first, last)
-			checkStatement(&zuvarov1.GetStatementRequest{Id: id, StartTimeMs: getBlockTime(first), EndTimeMs: getBlockTime(last + 1)}, first, last)
+			checkStatement(&zuvarov1.GetStatementRequest{Id: id, StartTimeMs: getBlockTime(first), EndTimeMs: min(getBlockTime(last+1), getBlockTime(heightCount)+1)}, first, last)
 		}
 	}
 	checkStatement(&zuvarov1.GetStatementRequest{}, 1, heightCount)

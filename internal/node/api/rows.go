@@ -3,12 +3,43 @@ package api
 import (
 	"context"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // maxReceiptFileBytes bounds the receipt files of one response. Each repeats all epoch proofs.
 const maxReceiptFileBytes = 16 << 20
+
+// statusTooManyLookalikes replaces duplicate_reference for a row whose reference is unused.
+const statusTooManyLookalikes = "too_many_lookalikes"
+
+// describeUncomparedDuplicates corrects the duplicates among rows that were not compared with a first use. It fails
+// unless it knows that they have none, because a paid row would read as a rejected duplicate.
+func (s *service) describeUncomparedDuplicates(ctx context.Context, batch *submittedBatch, rows []*zuvarov1.RowResult) error {
+	isCompared := make([]bool, len(rows))
+	for _, use := range batch.firstUses {
+		isCompared[use.row] = use.isCompared
+	}
+	isUncompared := func(row int) bool {
+		return !isCompared[row] && rows[row].Status == types.StatusDuplicateReference.String()
+	}
+	for firm, selected := range groupRowsByFirm([]*types.Batch{batch.Batch}, isUncompared) {
+		if len(selected.queries) == 0 {
+			continue
+		}
+		uses, isComplete := s.getLocalReferences().FindUses(ctx, firm, selected.queries, types.Height(batch.outcomes.GetFirstPosition().GetHeight()))
+		for index, use := range uses {
+			row := rows[selected.locations[index].row]
+			if !isComplete || use != (references.Use{}) {
+				return newError(codeHistoryUnavailable, "the batch has committed, but this node cannot read the first outcome of reference %+q; "+
+					"send the same bytes to a node that indexes firm %q", row.Reference, s.getFirmName(firm))
+			}
+			row.Status = statusTooManyLookalikes
+		}
+	}
+	return nil
+}
 
 // describeRows returns the readable result of each row of a finished batch.
 func (s *service) describeRows(ctx context.Context, batch *submittedBatch, blocks map[types.Height]*receiptBlock, includeFiles bool,
@@ -54,5 +85,5 @@ func (s *service) describeRows(ctx context.Context, batch *submittedBatch, block
 			row.FirstReference = first
 		}
 	}
-	return rows, nil
+	return rows, s.describeUncomparedDuplicates(ctx, batch, rows)
 }

@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wallclock"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
@@ -33,6 +34,16 @@ func (s *service) GetStatement(ctx context.Context, request *connect.Request[zuv
 	if err := cmp.Or(s.waitForEntries(ctx, account.Firm, currentHeight), s.waitForHeight(ctx, currentHeight)); err != nil {
 		return nil, err
 	}
+	isProvisional, err := s.isPeriodOpen(message, currentHeight)
+	if err != nil {
+		return nil, err
+	}
+	if isProvisional && message.EndTimeMs <= wallclock.GetTime().UnixMilli() {
+		if err := s.waitForPeriodEnd(ctx, message, currentHeight); err != nil {
+			return nil, err
+		}
+		return s.GetStatement(ctx, request)
+	}
 	heights, err := s.resolveStatementRange(message, currentHeight)
 	if err != nil {
 		return nil, err
@@ -52,13 +63,37 @@ func (s *service) GetStatement(ctx context.Context, request *connect.Request[zuv
 		return nil, err
 	}
 	firmName := s.getFirmName(account.Firm)
-	response := &zuvarov1.GetStatementResponse{Range: convertRange(heights), Opening: convertAccount(&opening, firmName), Closing: convertAccount(&closing, firmName)}
+	response := &zuvarov1.GetStatementResponse{
+		Range: convertRange(heights), Opening: convertAccount(&opening, firmName), Closing: convertAccount(&closing, firmName), IsProvisional: isProvisional,
+	}
 	if heights.First <= heights.Last {
 		if err := s.addStatementEntries(response, &account, first, pageSize); err != nil {
 			return nil, err
 		}
 	}
 	return connect.NewResponse(response), nil
+}
+
+// isPeriodOpen reports whether a block above height can have a time before the request's end time. A block gets its time
+// when it is proposed, so that holds for a while after the end.
+func (s *service) isPeriodOpen(request *zuvarov1.GetStatementRequest, height types.Height) (bool, error) {
+	if request.EndTimeMs == 0 || height == 0 {
+		return request.EndTimeMs != 0, nil
+	}
+	commit, _, err := s.History.GetCommit(height)
+	return err == nil && int64(commit.Header.Payload.Time)+1 < request.EndTimeMs, err
+}
+
+// waitForPeriodEnd waits at most CatchUpTimeout for a block above height that closes the period of request.
+func (s *service) waitForPeriodEnd(ctx context.Context, request *zuvarov1.GetStatementRequest, height types.Height) error {
+	return waitWithoutTurn(ctx, s.CatchUpTimeout, func(ctx context.Context) (err error) {
+		for isOpen := true; isOpen && err == nil; isOpen, err = s.isPeriodOpen(request, height) {
+			if height++; s.History.WaitForHeight(ctx, height) != nil {
+				return newError(codeNodeBehind, "no block at or after end_time_ms %d has committed, so the period may still get entries", request.EndTimeMs)
+			}
+		}
+		return err
+	})
 }
 
 func parsePageSize(requested uint32) (int, error) {

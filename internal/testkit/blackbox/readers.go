@@ -3,6 +3,7 @@ package blackbox
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"time"
 
@@ -29,7 +30,7 @@ const (
 func (r *Recorder) newNodeClient(node devnet.Node) (*client.Client, error) {
 	nodeConfig := r.clientConfig
 	nodeConfig.Endpoints = []client.Endpoint{{URL: node.GetAPIURL(), IsOwn: true}}
-	return client.New(nodeConfig, client.Options{})
+	return client.New(nodeConfig, client.Options{Logger: slog.New(slog.DiscardHandler)})
 }
 
 // runReader reads from random nodes until ctx ends. It reads right after the first acknowledgement of a

@@ -25,7 +25,8 @@ func newAccountStatementCommand() *cobra.Command {
 		Short: "Print an account's opening balance, entries and closing balance as CSV or JSON",
 		Long: `Prints the statement of an account over a range of heights or of block times. Without bounds it
 covers the whole chain. A time is RFC 3339, such as 2027-01-31T17:00:00+01:00, or a date, which
-means 00:00 UTC. The closing balance comes last, and only if the entries add up to it.`,
+means 00:00 UTC. The closing balance comes last, and only if the entries add up to it. If --end
+has just passed, the command waits for the block that closes the period.`,
 		Args: cobra.ExactArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	flags, timeLayouts := addClientFlags(command, defaultReadTimeout), []string{time.RFC3339, time.DateOnly}
@@ -52,6 +53,9 @@ means 00:00 UTC. The closing balance comes last, and only if the entries add up 
 		statement, err := c.GetStatement(command.Context(), id, bounds, 0)
 		if err != nil {
 			return err
+		}
+		if statement.IsProvisional {
+			command.PrintErrf("Provisional: --end is in the future, so blocks above height %d may add entries to this period.\n", statement.LastHeight)
 		}
 		if isJSON {
 			return writeStatementJSON(command.Context(), command.OutOrStdout(), statement)
@@ -88,8 +92,9 @@ func writeStatementJSON(ctx context.Context, output io.Writer, statement *client
 		Asset          string          `json:"asset"`
 		FirstHeight    types.Height    `json:"first_height"`
 		LastHeight     types.Height    `json:"last_height"`
+		IsProvisional  bool            `json:"is_provisional,omitempty"`
 		OpeningBalance string          `json:"opening_balance"`
-	}{opening.ID, opening.Firm, asset.GetCode(), statement.FirstHeight, statement.LastHeight, asset.FormatAmount(opening.Balance)})
+	}{opening.ID, opening.Firm, asset.GetCode(), statement.FirstHeight, statement.LastHeight, statement.IsProvisional, asset.FormatAmount(opening.Balance)})
 	if err != nil {
 		return err
 	}

@@ -8,15 +8,21 @@ import (
 	"io"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 )
 
-const cursorFormat = "zuvaro/feed-cursor/v1"
+const (
+	cursorFormat   = "zuvaro/feed-cursor/v1"
+	feedRetryDelay = time.Second
+)
 
 // feedReader is one run of feed.
 type feedReader struct {
@@ -69,13 +75,14 @@ func (f *feedReader) readFeed(command *cobra.Command) error {
 			command.PrintErrf("Next cursor: %s\n", f.cursor.String())
 		}
 	}()
-	for {
+	for hasRead := false; ; {
 		page, err := c.ReadFeed(ctx, client.FeedRequest{Firm: f.firm, Cursor: f.cursor.Position, Follow: f.follow})
 		switch {
 		case f.follow && ctx.Err() != nil:
 			return nil
-		case f.follow && errors.Is(err, client.ErrTimeout):
+		case f.follow && mayBeOutage(err, hasRead):
 			command.PrintErrf("Still trying: %v\n", err)
+			_ = wait.ForDelay(ctx, feedRetryDelay) // The next read reports the end of ctx.
 			continue
 		case err != nil:
 			return err
@@ -88,11 +95,19 @@ func (f *feedReader) readFeed(command *cobra.Command) error {
 				return fmt.Errorf("sync standard output: %w", err)
 			}
 		}
-		f.cursor.Position = page.NextCursor
+		f.cursor.Position, hasRead = page.NextCursor, true
 		if err := f.saveCursor(); err != nil || (page.IsCurrent && !f.follow) {
 			return err
 		}
 	}
+}
+
+// mayBeOutage reports whether err can end by itself. A node that returns with an old or empty disk lacks history, and
+// even the client's key, until it has caught up. Before the first page, any other refusal is a mistake of the caller.
+func mayBeOutage(err error, hasRead bool) bool {
+	nodeError, isNodeError := errors.AsType[*client.NodeError](err)
+	return errors.Is(err, client.ErrTimeout) || (hasRead && (isNodeError || errors.Is(err, client.ErrNoQuorum))) ||
+		(isNodeError && nodeError.Code == zuvarov1.ErrorCode_ERROR_CODE_HISTORY_UNAVAILABLE)
 }
 
 // newEntryWriter returns a function that writes and flushes entries.

@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -50,7 +53,7 @@ func (l *transferLookup) printTransfer(command *cobra.Command) error {
 	defer c.Close()
 	var result client.Result
 	if l.position.Height == 0 {
-		result, err = c.GetTransfer(command.Context(), l.firm, l.reference)
+		result, err = l.findByReference(command.Context(), c)
 	} else {
 		result, err = c.GetTransferAt(command.Context(), l.position.Position)
 	}
@@ -64,6 +67,17 @@ func (l *transferLookup) printTransfer(command *cobra.Command) error {
 		return l.printPostedGroup(command, c)
 	}
 	return printFurtherRows(command, c, &result)
+}
+
+// findByReference also tries the spelling under which a payment file pays the reference, and keeps the one that is used.
+func (l *transferLookup) findByReference(ctx context.Context, c *client.Client) (client.Result, error) {
+	result, err := c.GetTransfer(ctx, l.firm, l.reference)
+	fileSpelling := tablefile.ParseReference(l.reference)
+	if !errors.Is(err, client.ErrNotFound) || fileSpelling == l.reference || fileSpelling == "" {
+		return result, err
+	}
+	l.reference = fileSpelling
+	return c.GetTransfer(ctx, l.firm, l.reference)
 }
 
 // printReceipt prints the verdict on the receipt of result, and writes the receipt to path unless that is empty.
