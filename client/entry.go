@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -14,6 +15,8 @@ type row struct {
 	firm *firm
 	// transfer has only a Reference in an action.
 	transfer types.Transfer
+	// postedTransfers are the rows of the group that an action posts.
+	postedTransfers []types.Transfer
 	// firstUse is where the latest check found the reference; its Height is 0 if it found none.
 	firstUse types.Position
 	// isUndecided says that the latest check had neither a quorum nor a receipt for the reference.
@@ -125,7 +128,7 @@ func (c *Client) newJointEntry(joint *jointBatch) *entry {
 		transfers = []types.Transfer{{Reference: joint.body.ActionReference}}
 	}
 	for index, transfer := range transfers {
-		e.rows = append(e.rows, row{firm: c.findFirm(joint.body.GetRowFirm(index)), transfer: transfer})
+		e.rows = append(e.rows, row{firm: c.findFirm(joint.body.GetRowFirm(index)), transfer: transfer, postedTransfers: action.ListPostedTransfers(&joint.body)})
 	}
 	return e
 }

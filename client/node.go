@@ -57,7 +57,7 @@ var permanentCodes = []zuvarov1.ErrorCode{
 	zuvarov1.ErrorCode_ERROR_CODE_MALFORMED_BATCH, zuvarov1.ErrorCode_ERROR_CODE_INVALID_SIGNATURE,
 	zuvarov1.ErrorCode_ERROR_CODE_UNAUTHORIZED_SIGNER, zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_USED,
 	zuvarov1.ErrorCode_ERROR_CODE_INVALID_CREDENTIAL, zuvarov1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
-	zuvarov1.ErrorCode_ERROR_CODE_NOT_FOUND, zuvarov1.ErrorCode_ERROR_CODE_INVALID_EVIDENCE,
+	zuvarov1.ErrorCode_ERROR_CODE_NOT_FOUND, zuvarov1.ErrorCode_ERROR_CODE_INVALID_EVIDENCE, zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_DAMAGED,
 }
 
 // getErrorCode returns the code of a NodeError, and ERROR_CODE_UNSPECIFIED for any other error.

@@ -15,7 +15,11 @@ func (r *row) checkEarlierChains() error {
 	if r.firm == nil {
 		return nil
 	}
-	if err := r.firm.earlierReferences.CheckUnused(r.transfer.GetReferenceQuery()); err != nil {
+	err := r.firm.earlierReferences.CheckUnused(r.transfer.GetReferenceQuery())
+	for index := 0; err == nil && index < len(r.postedTransfers); index++ {
+		err = r.firm.earlierReferences.CheckUnused(r.postedTransfers[index].GetReferenceQuery())
+	}
+	if err != nil {
 		return fmt.Errorf("%w: %w", ErrReferenceUsed, err)
 	}
 	return nil
@@ -52,16 +56,17 @@ func (c *Client) getHeightSlack() types.Height {
 // height of the range, from genesis, that the answer covers. That is at least minHeight, which must
 // not be above the verified height: other checks of f may share the request.
 func (c *Client) checkReferences(ctx context.Context, f *firm, rows []*row, minHeight types.Height) (types.Height, error) {
-	transfers := make([]types.Transfer, len(rows))
-	for index, row := range rows {
-		transfers[index] = row.transfer
+	transfers := make([]types.Transfer, 0, len(rows))
+	for _, row := range rows {
+		transfers = append(append(transfers, row.transfer), row.postedTransfers...)
 	}
 	answer, err := f.checks.fetchAnswer(ctx, c.lifetime, transfers, minHeight)
 	if err != nil {
 		return 0, fmt.Errorf("check the references of firm %q, which needs trusted nodes that index it: %w", f.Firm, err)
 	}
-	for index, row := range rows {
-		row.firstUse, row.isUndecided = answer.firstUses[index], answer.isUndecided != nil && answer.isUndecided[index]
+	offset := 0
+	for _, row := range rows {
+		offset = row.takeAnswer(answer, offset)
 	}
 	return answer.coveredHeight, nil
 }

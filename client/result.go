@@ -102,7 +102,9 @@ type ConflictError struct {
 func (e *ConflictError) Error() string {
 	if first := e.First.GetOutcome(); first != nil && first.GetReference() != e.Reference {
 		content := "the same accounts and amount"
-		if first.Action != nil {
+		if first.Status.IsInterim() {
+			content = "a posted group"
+		} else if first.Action != nil {
 			content = "an action too"
 		}
 		return fmt.Sprintf("reference %+q is a lookalike of %+q, which is used at height %d, index %d, for %s; that use has the status %s",

@@ -110,10 +110,11 @@ func sortFirstUses(uses []firstUse) {
 // equals the row or has its terms under a lookalike, which the caller therefore knows, or that its credential entitles it to.
 func (c *submission) proveFirstUses(ctx context.Context, batch *submittedBatch, uses []firstUse) {
 	var block *history.Block
+	var blockHeight types.Height
 	for index := 0; index < len(uses) && c.remainingProofCount > 0; index++ {
 		use := &uses[index]
-		if index == 0 || use.position.Height != uses[index-1].position.Height {
-			block = nil // Without the block, the position lets the caller ask another node.
+		if use.position.Height != blockHeight {
+			block, blockHeight = nil, use.position.Height // Without the block, the position lets the caller ask another node.
 			if c.waitForHeight(ctx, use.position.Height) == nil {
 				block, _ = c.readBlock(ctx, use.position.Height)
 			}
@@ -130,9 +131,17 @@ func (c *submission) proveFirstUses(ctx context.Context, batch *submittedBatch, 
 		if use.isCompared = outcome.Firm == batch.GetRowFirm(use.row) && batch.GetRowQuery(use.row).IsUsedBy(&outcome.Outcome); !use.isCompared {
 			continue
 		}
+		outcomeBlock := block
+		if outcome.Status.IsInterim() && batch.Kind != types.ActionBatch {
+			if outcome, outcomeBlock = c.proveLatestOutcome(ctx, outcome); outcome == nil {
+				use.isCompared = false
+				continue
+			}
+			use.position = outcome.position
+		}
 		if field := batch.GetRowOutcome(use.row).FindDifferingField(&outcome.Outcome); field == "" || field == "reference" || c.canReadOutcome(c.caller, &outcome.Outcome) {
 			use.outcome = outcome
-			c.addReceiptBlock(batch, block)
+			c.addReceiptBlock(batch, outcomeBlock)
 		}
 	}
 	batch.firstUses = uses

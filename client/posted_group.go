@@ -1,0 +1,47 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// isUsedBy reports whether outcome uses the reference of the row, or of a transfer that it posts. The caller compares the firm.
+func (r *row) isUsedBy(outcome *types.Outcome) bool {
+	return r.transfer.GetReferenceQuery().IsUsedBy(outcome) ||
+		slices.ContainsFunc(r.postedTransfers, func(transfer types.Transfer) bool { return transfer.GetReferenceQuery().IsUsedBy(outcome) })
+}
+
+// takeAnswer sets firstUse or isUndecided from the answers at offset: that for the row, and one for each transfer that
+// it posts. The first that is not "unused" counts. It returns the offset of the next row.
+func (r *row) takeAnswer(answer *indexAnswer, offset int) (nextOffset int) {
+	nextOffset = offset + 1 + len(r.postedTransfers)
+	for index := offset; index < nextOffset; index++ {
+		r.firstUse, r.isUndecided = answer.firstUses[index], answer.isUndecided != nil && answer.isUndecided[index]
+		if r.firstUse.Height != 0 || r.isUndecided {
+			break
+		}
+	}
+	return nextOffset
+}
+
+// resolveInterimResults replaces each first result that is the post of a group by that of the group's end, if it has one.
+// A group that has paid must not read as pending. A repeated post keeps its receipt, and gets only the status.
+func (j *job) resolveInterimResults(firstResults map[*row]Result) {
+	for r, first := range firstResults {
+		if !first.HasReceipt() || !first.GetOutcome().Status.IsInterim() {
+			continue
+		}
+		latest, err := j.GetTransfer(j.ctx, r.firm.Firm, first.GetOutcome().GetReference())
+		switch {
+		case err != nil:
+			first = Result{Status: StatusUnknown, Err: fmt.Errorf("get the state of the group that was posted with reference %q: %w", first.GetOutcome().GetReference(), err)}
+		case r.transfer.Amount == 0:
+			first.Status = latest.Status
+		default:
+			first = latest
+		}
+		firstResults[r] = first
+	}
+}
