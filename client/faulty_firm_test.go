@@ -309,7 +309,7 @@ func TestRowThatIsDeclaredNewIsCheckedToo(t *testing.T) {
 	f := newFixture(t, shortWindow)
 	row := newRow(0, "paid", 1)
 	first := f.settleBeforeWindow(row)
-	row.IsNew = true //nolint:staticcheck // Programs still set it.
+	row.IsNew = true
 	f.requireSamePositions(first, f.settle(f.newClient(0), row))
 }
 
