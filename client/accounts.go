@@ -36,6 +36,8 @@ type accountList struct {
 	height   types.Height
 	// isComplete says that a proof covers every requested account and its owner's name.
 	isComplete bool
+	// isOwnersAnswer says that the list is complete, and from a node of the client's firm that owns all of the accounts.
+	isOwnersAnswer bool
 	// file is set by ProveBalance.
 	file *verify.AccountFile
 }
@@ -50,6 +52,7 @@ func (l *accountList) confirms(candidate *accountList) bool {
 func newAccountsRead(ownFirm string, workTime time.Duration, send func(context.Context, *node) (*accountList, error)) quorumRead[*accountList] {
 	return quorumRead[*accountList]{
 		ownFirm: ownFirm, workTime: workTime, send: send, confirms: (*accountList).confirms,
+		isProven:            func(list *accountList) bool { return list.isOwnersAnswer },
 		isProvenAtItsHeight: func(list *accountList) bool { return list.isComplete },
 	}
 }
@@ -164,6 +167,8 @@ func (c *Client) readAccounts(ctx context.Context, n *node, message *zuvarov1.Ge
 		}
 		list.accounts = selectAccounts(list.accounts, message.GetIds())
 		list.isComplete = list.isComplete && len(list.accounts) == len(message.GetIds())
+		list.isOwnersAnswer = list.isComplete && c.firms[n.Firm] != nil &&
+			!slices.ContainsFunc(list.accounts, func(account Account) bool { return account.Firm != n.Firm })
 	}
 	return list, checkReadHeight(response.GetHeight(), minHeight)
 }

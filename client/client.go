@@ -56,6 +56,7 @@ type Client struct {
 	counters       counters
 	// feedStallCount reads of the feed have ended with a short page since the last one that met none.
 	feedStallCount atomic.Int64
+	feedPageSize   atomic.Uint32
 }
 
 // firm is a firm whose key the client holds.

@@ -22,6 +22,10 @@ const (
 	maxRefusalCount = 3
 	// passTimeout bounds one pass over the candidates, so that silent nodes are asked again.
 	passTimeout = 15 * time.Second
+	// While responses arrive slowly, a pass lasts up to maxDownloadTime, and asks one further node after downloadHedgeDelay,
+	// which then doubles. So a faulty node that trickles its response delays a read, and cannot hold it.
+	maxDownloadTime    = 2 * time.Minute
+	downloadHedgeDelay = 8 * time.Second
 )
 
 // request is a read that any of several nodes can answer.
@@ -32,7 +36,9 @@ type request[T any] struct {
 	workTime time.Duration
 	// failsWithoutHistory ends the retries once every candidate has said that it lacks the history.
 	failsWithoutHistory bool
-	send                func(context.Context, *node) (T, error)
+	// isCostly makes each hedge delay add one node instead of doubling their number: a slow answer is more often an overload.
+	isCostly bool
+	send     func(context.Context, *node) (T, error)
 }
 
 type answer[T any] struct {
@@ -109,10 +115,12 @@ const (
 
 // askCandidates makes one pass: it asks the candidates, healthy ones first, and a further one whenever needsMoreNodes
 // says so. Silence for the hedge delay and the transit time doubles the number of nodes that are asked. While a silent node keeps the
-// pass open, those with a transient error are asked again every maxBackoff. It fails only if the pass times out.
+// pass open, those with a transient error are asked again every maxBackoff. A response
+// that is still arriving is no silence. It fails only if the pass times out.
 func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMoreNodes func(pendingNodes []*node) bool, handleAnswer func(answer[T]) passAction) error {
-	ctx, cancel := context.WithTimeout(ctx, passTimeout+r.workTime)
+	ctx, cancel := context.WithTimeout(ctx, maxDownloadTime+r.workTime)
 	defer cancel()
+	startTime := time.Now()
 	candidates := moveToFront(r.getCandidates(), (*node).isHealthy)
 	answers := make(chan answer[T])
 	startTimes := map[*node]time.Time{}
@@ -126,22 +134,37 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 		for ; len(candidates) > 0 && (minCount > 0 || needsMoreNodes(listExpectedNodes())); minCount, candidates = minCount-1, candidates[1:] {
 			startTimes[candidates[0]] = time.Now()
 			hedgeDelay = max(hedgeDelay, pool.getHedgeDelay()+r.workTime+candidates[0].getTransitTime())
-			go r.askNode(ctx, candidates[0], answers)
+			go r.askNode(withDownloadMeters(ctx, &pool.downloads, &candidates[0].downloads), candidates[0], answers)
 		}
 	}
 	if askNodes(1); len(startTimes) == 0 {
 		return nil
 	}
-	hedge, retry := time.NewTicker(hedgeDelay), time.NewTicker(maxBackoff)
+	hedge, retry, timeout := time.NewTicker(hedgeDelay), time.NewTicker(maxBackoff), time.NewTimer(passTimeout+r.workTime)
+	defer timeout.Stop()
 	defer hedge.Stop()
 	defer retry.Stop()
 	var failedNodes []*node
-	hedgeCount := 0
+	hedgeCount, downloadHedgeCount := 0, 0
 	for len(startTimes) > 0 {
 		select {
 		case <-hedge.C:
-			hedgeCount, hedgeTime = hedgeCount+1, time.Now().Add(-hedgeDelay/2)
-			askNodes(1 << min(hedgeCount, 3))
+			switch {
+			case pool.downloads.isDownloading() && time.Since(startTime) < downloadHedgeDelay<<downloadHedgeCount:
+			case pool.downloads.isDownloading():
+				downloadHedgeCount++
+				askNodes(1)
+			case r.isCostly:
+				askNodes(1)
+			default:
+				hedgeCount, hedgeTime = hedgeCount+1, time.Now().Add(-hedgeDelay/2)
+				askNodes(1 << min(hedgeCount, 3))
+			}
+		case <-timeout.C:
+			if !pool.downloads.isDownloading() {
+				return context.DeadlineExceeded
+			}
+			timeout.Reset(downloadMemory)
 		case <-retry.C:
 			if len(candidates) == 0 {
 				candidates, failedNodes = failedNodes, nil
@@ -189,7 +212,11 @@ func (r request[T]) askNode(ctx context.Context, n *node, answers chan<- answer[
 
 func markSilentNodes(startTimes map[*node]time.Time, maxSilence time.Duration) {
 	for n, startTime := range startTimes {
-		if time.Since(startTime) >= maxSilence {
+		switch silence := time.Since(startTime); {
+		case silence < maxSilence:
+		case silence >= downloadHedgeDelay && n.downloads.isDownloading():
+			n.markDown(invalidProofPenalty) // Another node was much faster over the same link.
+		default:
 			n.markDown(failurePenalty)
 		}
 	}

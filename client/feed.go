@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +18,7 @@ type FeedRequest struct {
 	Firm string
 	// Cursor is the first position to read: the NextCursor of the previous page, or zero for the start.
 	Cursor types.Position
-	// PageSize is the most outcomes in the page; 0 selects the limit.
+	// PageSize is the most outcomes in the page. With 0 it follows the speed of the link.
 	PageSize uint32
 	// Follow waits briefly for the next block at the end of the chain.
 	Follow bool
@@ -51,17 +52,28 @@ func (c *Client) ReadFeed(ctx context.Context, request FeedRequest) (*FeedPage, 
 	if request.Follow {
 		workTime += min(c.genesis.Parameters.GetBlockInterval(), maxFollowTime)
 	}
-	message := &zuvarov1.ReadFeedRequest{
-		Firm: request.Firm, Cursor: convertPosition(cursor), PageSize: request.PageSize, Follow: request.Follow, IncludeProofs: true,
-	}
 	ownFirm := c.selectOwnFirm(request.Firm)
 	return retryRead(ctx, c, ownFirm, func(ctx context.Context) (*FeedPage, error) {
-		return c.runFeedPass(ctx, ownFirm, workTime, message)
+		pageSize, startTime := max(c.feedPageSize.Load(), minFeedPageSize), time.Now()
+		page, err := c.runFeedPass(ctx, ownFirm, workTime, &zuvarov1.ReadFeedRequest{
+			Firm: request.Firm, Cursor: convertPosition(cursor), PageSize: cmp.Or(request.PageSize, pageSize), Follow: request.Follow, IncludeProofs: true,
+		})
+		if duration := time.Since(startTime); duration > 2*targetFeedPageTime {
+			c.feedPageSize.Store(pageSize / 2)
+		} else if err == nil && duration < targetFeedPageTime/2 && len(page.Entries) >= int(pageSize) {
+			c.feedPageSize.Store(min(2*pageSize, zuvarov1.MaxPageSize))
+		}
+		return page, err
 	})
 }
 
-// maxFeedStallCount doublings make the wait for a further firm as long as the pass.
-const maxFeedStallCount = 4
+const (
+	// The default page starts with minFeedPageSize outcomes, about 400 kB, and doubles or halves to take about targetFeedPageTime.
+	minFeedPageSize    = 625
+	targetFeedPageTime = 2 * time.Second
+	// maxFeedStallCount doublings make the wait for a further firm as long as the pass.
+	maxFeedStallCount = 4
+)
 
 // runFeedPass collects pages until a quorum confirms one. Nodes end their pages at different cursors, and the shortest
 // pages limit the confirmed one. So it waits for further firms until a quorum has no more to offer. That wait is

@@ -95,7 +95,7 @@ func (c *Client) examineClaim(ctx context.Context, f *firm, transfers []types.Tr
 		return false
 	}
 	proven := make(chan map[int]types.Position, 1)
-	go func() { proven <- c.proveUses(ctx, f, transfers, claim.firstUses) }()
+	go func() { proven <- c.proveUses(ctx, f, transfers, claim) }()
 	select {
 	case uses := <-proven:
 		return tally.addProvenUses(claim.node, uses)
@@ -106,9 +106,10 @@ func (c *Client) examineClaim(ctx context.Context, f *firm, transfers []types.Tr
 
 func isUsedPosition(position types.Position) bool { return position.Height != 0 }
 
-// proveUses returns those of one node's claimedUses that a receipt proves within one pass, by their index.
-func (c *Client) proveUses(ctx context.Context, f *firm, transfers []types.Transfer, claimedUses []types.Position) map[int]types.Position {
+// proveUses returns those uses of claim that a receipt proves within one pass, by their index.
+func (c *Client) proveUses(ctx context.Context, f *firm, transfers []types.Transfer, claim indexClaim) map[int]types.Position {
 	var indexes []int
+	claimedUses := claim.firstUses
 	for index, position := range claimedUses {
 		if isUsedPosition(position) {
 			indexes = append(indexes, index)
@@ -121,7 +122,11 @@ func (c *Client) proveUses(ctx context.Context, f *firm, transfers []types.Trans
 		for offset, index := range chunk {
 			rows[offset] = &row{transfer: transfers[index], firstUse: claimedUses[index]}
 		}
-		results, err := c.newReceiptRequest(f, rows).runPass(ctx, c.pool)
+		// The node that made the claim is asked first: it answers, while others may be silent.
+		receipts := c.newReceiptRequest(f, rows)
+		candidates := moveToFront(receipts.getCandidates(), func(n *node) bool { return n == claim.node })
+		receipts.getCandidates = func() []*node { return candidates }
+		results, err := receipts.runPass(ctx, c.pool)
 		if err != nil {
 			break
 		}

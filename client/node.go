@@ -104,6 +104,7 @@ type node struct {
 	roundTrip atomic.Int64
 	// convictedFirms is the claim of the node's latest status, or nil.
 	convictedFirms atomic.Pointer[[]string]
+	downloads      downloadMeter
 
 	mutex sync.Mutex
 	// isDown holds from a failure until the first good probe after avoidUntil.

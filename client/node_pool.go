@@ -36,6 +36,8 @@ type nodePool struct {
 	latestIncludedStart atomic.Pointer[time.Time]
 	// lateReceiptTime is when a receipt last arrived after the receipt timeout.
 	lateReceiptTime atomic.Pointer[time.Time]
+	// downloads covers the reads from all nodes.
+	downloads downloadMeter
 }
 
 func newNodePool(config Config, minHedgeDelay time.Duration) (*nodePool, error) {

@@ -34,7 +34,18 @@ func (q firmQuorum) isOwnNode(n *node) bool { return n.isOwnedBy(q.ownFirm) }
 
 // isReachedBy reports whether an answer that all of nodes gave is accepted.
 func (q firmQuorum) isReachedBy(nodes []*node) bool {
-	return slices.ContainsFunc(nodes, q.isOwnNode) || q.isReachedByOtherFirms(nodes)
+	return slices.ContainsFunc(nodes, q.isOwnNode) || q.includesEveryKeyHolder(nodes) || q.isReachedByOtherFirms(nodes)
+}
+
+// includesEveryKeyHolder reports whether a client with the keys of several firms has a node of each among nodes.
+func (q firmQuorum) includesEveryKeyHolder(nodes []*node) bool {
+	firms := q.witnesses.client.firms
+	for name := range firms {
+		if !slices.ContainsFunc(nodes, func(n *node) bool { return n.Firm == name }) {
+			return false
+		}
+	}
+	return q.ownFirm == "" && len(firms) > 1
 }
 
 func (q firmQuorum) isReachedByOtherFirms(nodes []*node) bool {

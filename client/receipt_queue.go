@@ -19,6 +19,10 @@ const (
 	maxReceiptRequestBlocks = 32
 	// maxReceiptRequests bounds the GetReceipts requests in flight, which read a node's disk.
 	maxReceiptRequests = 16
+	// A request takes one of those slots for each receiptSlotRows rows, so that all responses together cross a slow link in seconds.
+	receiptSlotRows = 256
+	// receiptQueueTime is the time allowed for a node's queue of blocks to read.
+	receiptQueueTime = time.Second
 	// receiptRowTime and receiptBlockTime are the time allowed for each row and each block of a request. The second
 	// includes the wait while the client verifies the blocks of the other requests.
 	receiptRowTime   = time.Millisecond
@@ -55,10 +59,11 @@ type receiptQueue struct {
 // fetchReceipts gets and verifies the outcome at the firstUse of each of f's rows. Their timeout starts at startTime,
 // or when the request ahead of them succeeded: a backlog that outlasts the timeout would outlast it in every rerun.
 func (c *Client) fetchReceipts(ctx context.Context, startTime time.Time, f *firm, rows []*row) ([]Result, error) {
-	if c.receipts.slots.Acquire(ctx, 1) != nil {
+	slotCount := int64(len(rows)+receiptSlotRows-1) / receiptSlotRows
+	if c.receipts.slots.Acquire(ctx, slotCount) != nil {
 		return nil, context.Cause(ctx)
 	}
-	defer c.receipts.slots.Release(1)
+	defer c.receipts.slots.Release(slotCount)
 	if progressTime := c.receipts.progressTime.Load(); progressTime != nil && progressTime.After(startTime) {
 		startTime = *progressTime
 	}

@@ -69,7 +69,7 @@ func (j *job) fetchFirstResults(rowsByFirm map[*firm][]*row) map[*row]Result {
 func (c *Client) newReceiptRequest(f *firm, rows []*row) request[[]Result] {
 	// A request that has lost a race may outlive the caller's ownership of rows.
 	message, claims := &zuvarov1.GetReceiptsRequest{}, make([]row, len(rows))
-	workTime := time.Duration(len(rows)) * receiptRowTime
+	workTime := receiptQueueTime + time.Duration(len(rows))*receiptRowTime
 	for index, row := range rows {
 		message.Positions, claims[index] = append(message.Positions, convertPosition(row.firstUse)), *row
 		if index > 0 && row.firstUse.Height != rows[index-1].firstUse.Height {
@@ -78,7 +78,7 @@ func (c *Client) newReceiptRequest(f *firm, rows []*row) request[[]Result] {
 	}
 	return request[[]Result]{
 		getCandidates: func() []*node { return c.getReceiptNodes(f, rows[0].firstUse.Height) },
-		workTime:      workTime,
+		workTime:      workTime, isCostly: true,
 		send: func(ctx context.Context, n *node) ([]Result, error) {
 			call := connect.NewRequest(message)
 			if err := n.addCredentials(call.Header(), c.chainID, f.FirmKey); err != nil {

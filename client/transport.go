@@ -57,7 +57,10 @@ func (t transports) closeConnections() {
 // newHTTPClient returns the client of one endpoint.
 func (t transports) newHTTPClient() *http.Client {
 	// A redirect would let a node send the client's requests and credentials to any address.
-	return &http.Client{Transport: &endpointTransport{transports: t}, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	return &http.Client{
+		Transport:     meteredTransport{&endpointTransport{transports: t}},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
 }
 
 // endpointTransport uses HTTP/2, and HTTP/1.1 for an endpoint, such as a proxy, that answers only that.
