@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -230,14 +231,21 @@ func (r *run) newClient(nodes ...int) (*client.Client, error) {
 		return nil, err
 	}
 	config.Endpoints = r.listEndpoints(nodes)
-	return client.New(config, client.Options{Timeout: stepTimeout})
+	return client.New(config, client.Options{Timeout: stepTimeout, Logger: slog.New(slog.DiscardHandler)})
 }
 
-// listEndpoints declares nodes as own if one firm operates them all, because no second firm could confirm their answers.
+// listEndpoints declares the honest ones of nodes as own if their firms cannot meet the witness rule, as on one side of a
+// fork. The faulty firms are no help, because they count for nothing once they are convicted.
 func (r *run) listEndpoints(nodes []int) (endpoints []client.Endpoint) {
-	isOwn := !slices.ContainsFunc(nodes, func(index int) bool { return r.cluster.Nodes[index].Firm != r.cluster.Nodes[nodes[0]].Firm })
+	var honestFirms []string
 	for _, index := range nodes {
-		node := r.cluster.Nodes[index]
+		if !slices.Contains(r.faulty, index) {
+			honestFirms = append(honestFirms, r.cluster.Nodes[index].Firm)
+		}
+	}
+	needsOwnNodes := !types.NewWitnessRule(r.validators, nil).IsMetBy(honestFirms, 0)
+	for _, index := range nodes {
+		node, isOwn := r.cluster.Nodes[index], needsOwnNodes && (len(honestFirms) == 0 || !slices.Contains(r.faulty, index))
 		endpoints = append(endpoints, client.Endpoint{URL: node.GetAPIURL(), Firm: node.Firm, TrustedBy: []string{client.AnyFirm}, IsOwn: isOwn})
 	}
 	return endpoints
