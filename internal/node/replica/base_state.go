@@ -29,7 +29,10 @@ func (r *Replica) loadBaseState(replayHeight types.Height) (*store.Commit, error
 		switch {
 		case err == nil:
 			return commit, nil
-		case errors.Is(err, store.ErrNotFound), errors.Is(err, syscall.EIO), errors.Is(err, chain.ErrOtherChain): // The snapshot may be intact.
+		case errors.Is(err, chain.ErrOtherChain) && r.LightClient.VerifyCommit(&commit.Header, commit.Certificate) != nil:
+			// Damage to the snapshot's chain id would leave the certificate valid.
+			return nil, fmt.Errorf("data directory %s does not belong to this genesis file: %w", r.config.DataDirectory, err)
+		case errors.Is(err, store.ErrNotFound), errors.Is(err, syscall.EIO): // The snapshot may be intact.
 			r.config.Logger.Warn("skipping a snapshot", "height", height, "error", err)
 		case commit == nil || isFileError:
 			return nil, fmt.Errorf("load the snapshot of height %d: %w", height, err)

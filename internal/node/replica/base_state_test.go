@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/replica"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
@@ -29,7 +30,7 @@ func TestFailedStartKeepsIntactSnapshots(t *testing.T) {
 	otherGenesis := *generator.Genesis
 	otherGenesis.Name += "-other"
 
-	for _, test := range []struct{ readErr, expectedErr error }{{syscall.EIO, errNoAccounts}, {syscall.ENOMEM, syscall.ENOMEM}, {nil, errNoAccounts}} {
+	for _, test := range []struct{ readErr, expectedErr error }{{syscall.EIO, errNoAccounts}, {syscall.ENOMEM, syscall.ENOMEM}, {nil, chain.ErrOtherChain}} {
 		disk.SetReadFault(func(path string, _, _ int64) error {
 			if strings.HasPrefix(path, "data/snapshots/") {
 				return test.readErr

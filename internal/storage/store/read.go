@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -24,6 +25,9 @@ func (s *Store) ReadCandidate(blockHash types.Hash) (*types.Block, error) {
 		defer s.mutex.Unlock()
 		s.reportDamage(err)
 		s.state.removeCandidate(blockHash)
+		if stored.needsRewrite = true; errors.Is(err, syscall.EIO) && stored.height > s.state.tip { // A later read may succeed.
+			s.state.candidates = append(s.state.candidates, stored)
+		}
 		clear(s.state.pendingSlices)
 	}
 	return block, err

@@ -71,6 +71,22 @@ func TestUnreadableCandidateFailsOpen(t *testing.T) {
 	requireError(t, err, syscall.EIO)
 }
 
+func TestUnreadableCandidateIsKeptAndWrittenAgain(t *testing.T) {
+	fileSystem, block := crashfs.New(), getTestChain()[1].Block
+	store := openStore(t, fileSystem, 1)
+	requireNoError(t, errors.Join(store.AppendBlock(block), store.Sync()))
+	readCandidate := func() error {
+		_, err := store.ReadCandidate(block.Header.GetHash())
+		return err
+	}
+	failReads(fileSystem, store.log.getSegmentPath(1), 0)
+	requireError(t, readCandidate(), syscall.EIO)
+	fileSystem.SetReadFault(nil)
+	requireNoError(t, readCandidate())
+	failReads(fileSystem, store.log.getSegmentPath(1), 0)
+	requireNoError(t, errors.Join(store.AppendBlock(block), readCandidate()))
+}
+
 func TestHeightThatWasUnreadableIsStoredAgainAtTheNextOpen(t *testing.T) {
 	fileSystem := createSyncedLog(t, 8)
 	store := openStore(t, fileSystem, smallSegmentBytes)

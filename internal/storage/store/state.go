@@ -36,6 +36,8 @@ type candidate struct {
 	hash         types.Hash
 	block        location
 	firstSegment uint32
+	// needsRewrite is set after a failed read, and is not stored.
+	needsRewrite bool
 }
 
 func newLogState() *logState {

@@ -42,7 +42,7 @@ func (s *Store) AppendBlock(block *types.Block) error {
 }
 
 func (s *Store) appendBlock(block *types.Block) (candidate, error) {
-	if existing, isStored := s.state.findCandidate(block.Header.GetHash()); isStored {
+	if existing, isStored := s.state.findCandidate(block.Header.GetHash()); isStored && !existing.needsRewrite {
 		return existing, s.log.err
 	}
 	stored := storedBlock{manifest: block.GetManifest(), evidence: block.Evidence}
