@@ -10,7 +10,7 @@ import (
 // PeerID is the node key by which a link is authenticated.
 type PeerID = crypto.Ed25519PublicKey
 
-// Channel multiplexes a link. A lower channel is sent first.
+// Channel multiplexes a link. A lower channel is sent first, but Health precedes all.
 type Channel uint8
 
 // The channels, by descending priority.

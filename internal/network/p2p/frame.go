@@ -56,12 +56,14 @@ func (q *sendQueue) popFragment(fragmentBytes int) {
 	}
 }
 
-// sendQueues is indexed by channel. A lower channel has strict priority.
+// sendQueues is indexed by channel. A lower channel has strict priority, but transport.Health precedes all: behind a
+// backlog, a probe would time out and a congested node would seem cut off. Its queue is smaller than one fragment.
 type sendQueues [transport.ChannelCount]sendQueue
 
 // appendFrames moves frames from the queues into the free capacity of frames.
 func (queues *sendQueues) appendFrames(frames []byte) []byte {
-	for channel := range queues {
+	for rank := range transport.ChannelCount {
+		channel := (transport.Health + rank) % transport.ChannelCount
 		queue := &queues[channel]
 		for len(queue.messages) > 0 {
 			message := queue.messages[0]
