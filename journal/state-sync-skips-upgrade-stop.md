@@ -10,7 +10,7 @@
 
 **Cost.** The entry must stay in `completed_upgrades`, and a new node needs it too.
 
-**Limit.** The state holds only the last stop. A snapshot from after the vote for the next stop does not show the earlier one, so such a node runs
+**Still open: `snapshot-hides-earlier-stop`.** The state holds only the last stop. A snapshot from after the vote for the next stop does not show the earlier one, so such a node runs
 until that next stop. Closing this needs a list of passed stops in the state, which changes the state root.
 
-**Test.** `TestSnapshotAboveAStopDoesNotPassIt`.
+**Tests.** `TestSnapshotAboveAStopDoesNotPassIt`, and `TestSnapshotAfterALaterVoteStillShowsTheEarlierStop` for the open part.
