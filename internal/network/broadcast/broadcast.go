@@ -207,6 +207,9 @@ func (s *Service) enterPosition() {
 	s.positionCount++
 	s.discardObsoleteParts()
 	s.pool.expireEntries(s.getNow(), s.positionCount)
+	for peer := range s.server.queuedAnswers {
+		s.forgetSentAnswers(peer)
+	}
 	s.server.servedBytes, s.puller.admittedBytes, s.puller.rebuiltBytes = nil, 0, map[transport.PeerID]int{}
 	s.offeredKeyCounts = map[transport.PeerID]int{}
 	s.proposerPullBytes.Store(0)

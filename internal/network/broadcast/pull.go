@@ -119,6 +119,19 @@ func (s *Service) Fetch(height types.Height, hashes []types.Hash, sources []tran
 	})
 }
 
+// CancelFetch stops the pulls that Fetch started for hashes, and forgets those parts. One that a stream still waits for is kept.
+func (s *Service) CancelFetch(height types.Height, hashes map[types.Hash]bool) {
+	s.config.Loop.Post(func() {
+		maps.DeleteFunc(s.parts, func(hash types.Hash, part *partState) bool {
+			isCanceled := hashes[hash] && part.position.height == height && !slices.ContainsFunc(part.deliveries, func(delivery Part) bool { return !delivery.IsPulled })
+			if isCanceled {
+				s.cancelPull(part)
+			}
+			return isCanceled
+		})
+	})
+}
+
 // startPull makes a request after delay, unless one is due earlier. A pull in progress is hastened only by a new source.
 func (s *Service) startPull(part *partState, sources []transport.PeerID, delay time.Duration) {
 	state, hasNewSource := part.getPull(), false

@@ -16,12 +16,43 @@ const (
 	sharedBurst          = time.Second
 	// maxWaiters bounds the peers that are sent a batch when it arrives.
 	maxWaiters = 32
+	// maxQueuedAnswers bounds the answers that are remembered for one peer.
+	maxQueuedAnswers = 4096
 )
 
 // server is the accounting of the answers to pulls.
 type server struct {
 	servedBytes  map[transport.PeerID]int
 	sharedBudget ratelimit.Bucket
+	// queuedAnswers holds what each peer was sent since its send queue was last seen empty.
+	queuedAnswers map[transport.PeerID]map[Key]bool
+}
+
+// admitAnswer reports whether peer may be sent the batch or part with key, which has byteCount bytes. A request is repeated
+// after a short delay, so on a slow link the first answer may still be in the queue, which copies would fill without end.
+func (s *Service) admitAnswer(peer transport.PeerID, key Key, byteCount int) bool {
+	queued := s.server.queuedAnswers[peer]
+	if queued[key] || !s.chargeAnswer(peer, byteCount) {
+		return false
+	}
+	if s.server.queuedAnswers == nil {
+		s.server.queuedAnswers = map[transport.PeerID]map[Key]bool{}
+	}
+	if queued == nil {
+		queued = map[Key]bool{}
+		s.server.queuedAnswers[peer] = queued
+	}
+	if len(queued) < maxQueuedAnswers {
+		queued[key] = true
+	}
+	return true
+}
+
+// forgetSentAnswers must precede the answers to a request of peer.
+func (s *Service) forgetSentAnswers(peer transport.PeerID) {
+	if transport.GetQueueTime(s.config.Network, peer, transport.Broadcast) == 0 {
+		delete(s.server.queuedAnswers, peer)
+	}
 }
 
 // chargeAnswer reports whether peer may be sent byteCount more bytes. The more it has had in this round, the fuller the
@@ -46,10 +77,14 @@ func (s *Service) chargeAnswer(peer transport.PeerID, byteCount int) bool {
 
 // serveBatches answers with the batches that this node has, and later with those that it waits for itself.
 func (s *Service) serveBatches(peer transport.PeerID, keys []Key) {
+	s.forgetSentAnswers(peer)
 	var batches []Batch
 	for _, key := range keys {
 		if held := s.pool.entries[key]; held != nil {
-			if !s.chargeAnswer(peer, len(held.Bytes)) {
+			if s.server.queuedAnswers[peer][key] {
+				continue
+			}
+			if !s.admitAnswer(peer, key, len(held.Bytes)) {
 				break
 			}
 			batches = append(batches, held.Batch)
@@ -70,7 +105,9 @@ func (s *Service) servePart(peer transport.PeerID, request partRequest) {
 	if !request.needsData && part.keys != nil && !slices.ContainsFunc(part.keys, func(key Key) bool { return s.pool.entries[key] == nil }) {
 		response.body, byteCount = body{keys: part.keys}, len(part.keys)*len(Key{})
 	}
-	if s.chargeAnswer(peer, byteCount) {
+	// An answer with keys must not hold back a later one with the data.
+	if s.forgetSentAnswers(peer); response.keys != nil && s.chargeAnswer(peer, byteCount) ||
+		response.keys == nil && s.admitAnswer(peer, Key(part.hash[:len(Key{})]), byteCount) {
 		s.sendMessage(&message{tree: noTree, partResponses: []partResponse{response}}, peer)
 		s.counters.servedParts.Add(1)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -25,7 +26,9 @@ const (
 	retryCheckInterval    = 100 * time.Millisecond
 	minRetryCheckInterval = 20 * time.Millisecond
 	// A batch that a block has omitted goes straight to each later proposer, once it is minOmittedAge old.
-	minOmittedAge = 500 * time.Millisecond
+	// That applies to the oldest maxOmittedBytes of a firm.
+	minOmittedAge   = 500 * time.Millisecond
+	maxOmittedBytes = 64 << 10
 )
 
 // forwarder is the state of the entry role.
@@ -55,19 +58,34 @@ func (m *Mempool) EnterRound(round Round) {
 	m.startInclusion(round)
 	var omitted []*types.Batch
 	now := m.config.Loop.GetMonotonicTime()
+	m.round = round
 	for _, queue := range m.firmQueues {
+		m.resetWindow(queue)
+		omittedBytes := 0
 		for _, pending := range queue.submitted {
-			if pending.isIncluded {
-				pending.isIncluded, queue.inFlightBytes = false, queue.inFlightBytes+getCost(pending.batch)
-			}
-			if sent := &pending.dispatch; sent.attemptCount > 0 && sent.commitCount < m.statistics.CommitCount && now >= sent.firstTime+minOmittedAge {
-				omitted = append(omitted, pending.batch)
+			if sent := &pending.dispatch; omittedBytes < maxOmittedBytes && sent.attemptCount > 0 && sent.commitCount < m.statistics.CommitCount && now >= sent.firstTime+minOmittedAge {
+				omitted, omittedBytes = append(omitted, pending.batch), omittedBytes+len(pending.batch.Bytes)
 			}
 		}
 	}
+	m.scheduleForwarding()
 	m.mutex.Unlock()
 	if round.Proposer != m.config.Self && !round.IsOverloaded {
-		m.sendBatches(noTree, omitted, []transport.PeerID{round.Proposer})
+		m.sendBatches(noTree, omitted, m.omitCongested(round.Proposer))
+	}
+}
+
+// resetWindow starts a round, in which no batch has been streamed yet. After the strict rounds the links are probably
+// congested, so the batches beyond the window wait again, and are not resent.
+func (m *Mempool) resetWindow(queue *firmQueue) {
+	queue.includedBytes, queue.inFlightBytes, queue.forwardIndex = 0, 0, 0
+	for _, pending := range queue.submitted {
+		if pending.isIncluded = false; m.round.Number >= schedule.FirstUnfilteredRound && !m.hasOpenWindow(queue) {
+			pending.dispatch = dispatch{}
+		}
+		if pending.isInFlight() {
+			queue.inFlightBytes += getCost(pending.batch)
+		}
 	}
 }
 
@@ -80,7 +98,7 @@ func (m *Mempool) MarkIncluded(height types.Height, slice *types.Slice) {
 	}
 	for _, batch := range slice.Batches {
 		if m.inclusion != nil {
-			m.inclusion.streamedCosts[batch.Signers[0].Firm] += getCost(batch)
+			m.inclusion.streamedCosts[batch.Signers[0].Firm] += m.round.getBlockCost(batch)
 		}
 		if included := m.entries[batch.ID]; included != nil {
 			included.markIncluded()
@@ -105,7 +123,7 @@ func (m *Mempool) markEchoed(batches []broadcast.Batch) {
 
 // scheduleForwarding starts a pass at once after an idle period, and otherwise after forwardInterval.
 func (m *Mempool) scheduleForwarding() {
-	if m.forwarder.isScheduled || !slices.ContainsFunc(m.firmQueues, (*firmQueue).canForward) {
+	if m.forwarder.isScheduled || !slices.ContainsFunc(m.firmQueues, m.canForward) {
 		return
 	}
 	m.forwarder.isScheduled = true
@@ -116,8 +134,16 @@ func (m *Mempool) scheduleForwarding() {
 	}
 }
 
-func (q *firmQueue) canForward() bool {
-	return q.forwardIndex < len(q.submitted) && q.inFlightBytes < minWindowBytes+max(q.includedBytes, q.previousIncludedBytes)
+func (m *Mempool) canForward(queue *firmQueue) bool {
+	return queue.forwardIndex < len(queue.submitted) && m.hasOpenWindow(queue)
+}
+
+// hasOpenWindow halves the window with each round after the strict ones, down to one batch. Only a commit then frees it.
+func (m *Mempool) hasOpenWindow(queue *firmQueue) bool {
+	if round := m.round.Number; round >= schedule.FirstUnfilteredRound {
+		return queue.inFlightBytes+queue.includedBytes <= minWindowBytes>>(round-schedule.FirstUnfilteredRound)
+	}
+	return queue.inFlightBytes < minWindowBytes+max(queue.includedBytes, queue.previousIncludedBytes)
 }
 
 // forwardBatches fills the window of every firm, one batch of each firm in turn.
@@ -126,7 +152,7 @@ func (m *Mempool) forwardBatches() {
 	now := m.config.Loop.GetMonotonicTime()
 	m.forwarder.isScheduled, m.forwarder.nextPassTime = false, now+forwardInterval
 	var selected []*entry
-	isBlocked := func(queue *firmQueue) bool { return !queue.canForward() }
+	isBlocked := func(queue *firmQueue) bool { return !m.canForward(queue) }
 	for active := slices.DeleteFunc(slices.Clone(m.firmQueues), isBlocked); len(active) > 0; active = slices.DeleteFunc(active, isBlocked) {
 		for _, queue := range active {
 			next := queue.submitted[queue.forwardIndex]
@@ -137,7 +163,7 @@ func (m *Mempool) forwardBatches() {
 			}
 		}
 	}
-	m.dispatchAndUnlock(selected)
+	m.dispatchAndUnlock(selected, false)
 }
 
 // retryBatches sends again the batches that a root has dropped, and those that the pools are about to forget.
@@ -171,7 +197,7 @@ func (m *Mempool) retryBatches() {
 	}
 	m.forwarder.isRetryScheduled = false
 	m.scheduleRetry(checkDelay)
-	m.dispatchAndUnlock(selected)
+	m.dispatchAndUnlock(selected, true)
 }
 
 // scheduleRetry requires m.mutex.
@@ -184,7 +210,7 @@ func (m *Mempool) scheduleRetry(delay time.Duration) {
 
 // dispatchAndUnlock sends each of selected to the roots of its next tree, and at the first retry to the proposer too.
 // It requires m.mutex, and releases it.
-func (m *Mempool) dispatchAndUnlock(selected []*entry) {
+func (m *Mempool) dispatchAndUnlock(selected []*entry, isRetry bool) {
 	now, topology := m.config.Loop.GetMonotonicTime(), m.config.Overlay.GetTopology()
 	var batches [overlay.TreeCount][]*types.Batch
 	var relayed [overlay.TreeCount][]broadcast.Batch
@@ -214,13 +240,24 @@ func (m *Mempool) dispatchAndUnlock(selected []*entry) {
 	m.scheduleRetry(retryCheckInterval)
 	m.mutex.Unlock()
 
-	m.sendBatches(noTree, dropped, []transport.PeerID{proposer})
+	m.sendBatches(noTree, dropped, m.omitCongested(proposer))
 	for tree := range overlay.Tree(overlay.TreeCount) {
-		m.sendBatches(tree, batches[tree], topology.Roots[tree])
+		roots := topology.Roots[tree]
+		if isRetry && len(batches[tree]) > 0 {
+			roots = m.omitCongested(roots...)
+		}
+		m.sendBatches(tree, batches[tree], roots)
 		if len(relayed[tree]) > 0 {
 			m.config.Broadcast.Relay(tree, relayed[tree])
 		}
 	}
+}
+
+// omitCongested returns those of peers to which a further copy of a batch may be sent.
+func (m *Mempool) omitCongested(peers ...transport.PeerID) []transport.PeerID {
+	return slices.DeleteFunc(slices.Clone(peers), func(peer transport.PeerID) bool {
+		return transport.IsCongested(m.config.Network, peer, transport.Mempool)
+	})
 }
 
 func (m *Mempool) sendBatches(tree overlay.Tree, batches []*types.Batch, peers []transport.PeerID) {

@@ -48,6 +48,20 @@ type Round struct {
 	IsOverloaded bool
 	// MaxBlockBytes is divided equally between FirmCount firms. A FirmCount of 0 turns the rule off, as in a follower.
 	MaxBlockBytes, FirmCount int
+	MaxBlockSignatures       int
+}
+
+// getSignatureCost returns the bytes of a block that one signature stands for, so that a block which is full by either limit counts as full.
+func (r *Round) getSignatureCost() int {
+	if r.MaxBlockSignatures == 0 {
+		return signatureCostBytes
+	}
+	return max(signatureCostBytes, r.MaxBlockBytes/r.MaxBlockSignatures)
+}
+
+// getBlockCost returns the part of the round's block that batch takes.
+func (r *Round) getBlockCost(batch *types.Batch) int {
+	return batch.GetWeight() + r.getSignatureCost()*len(batch.Signers)
 }
 
 // inclusionState is the voter's side of the rule in one round.
@@ -156,7 +170,7 @@ func (s *inclusionState) selectUnexamined(peer transport.PeerID, batches []broad
 		if len(candidates[firm]) > 0 && s.streamedCosts[firm]+2*s.examinedCosts[key] < s.getEqualShare() {
 			batch := candidates[firm][0]
 			s.isExamined[batch.Key], selected = true, append(selected, batch)
-			s.examinedCosts[key] += len(batch.Bytes) + signatureCostBytes
+			s.examinedCosts[key] += len(batch.Bytes) + s.getSignatureCost()
 			candidates[firm], firms = candidates[firm][1:], append(firms, firm)
 		}
 	}
@@ -261,8 +275,8 @@ func (m *Mempool) OmitsTransfers(block *types.Block) bool {
 	isIncluded, firmCosts, totalCost := map[types.Hash]bool{}, map[types.FirmID]int{}, 0
 	for _, slice := range block.Slices {
 		for _, batch := range slice.Batches {
-			isIncluded[batch.ID], totalCost = true, totalCost+getCost(batch)
-			firmCosts[batch.Signers[0].Firm] += getCost(batch)
+			isIncluded[batch.ID], totalCost = true, totalCost+state.getBlockCost(batch)
+			firmCosts[batch.Signers[0].Firm] += state.getBlockCost(batch)
 		}
 	}
 	share := state.getEqualShare()
@@ -273,7 +287,7 @@ func (m *Mempool) OmitsTransfers(block *types.Block) bool {
 	lastOfferTime -= time.Duration(totalCost) * time.Second / 2 / time.Duration(state.MaxBlockBytes)
 	for _, offered := range offers {
 		if batch := offered.batch; offered.time <= lastOfferTime && !isIncluded[batch.ID] &&
-			firmCosts[batch.Signers[0].Firm]+getCost(batch) <= share && m.config.CheckBatch(batch) == nil {
+			firmCosts[batch.Signers[0].Firm]+state.getBlockCost(batch) <= share && m.config.CheckBatch(batch) == nil {
 			return true
 		}
 	}

@@ -72,6 +72,7 @@ type Mempool struct {
 
 	mutex            sync.Mutex
 	committedHeight  types.Height
+	round            Round
 	proposer         transport.PeerID
 	isAboutToPropose bool
 	entries          map[types.Hash]*entry
@@ -146,11 +147,17 @@ func (m *Mempool) HandleCommit(block *types.Block) {
 	defer m.mutex.Unlock()
 	m.committedHeight = max(m.committedHeight, block.GetHeight())
 	m.statistics.CommitCount++
+	// What a lost round or an unchosen block has streamed does not show what the network can commit.
+	for _, queue := range m.firmQueues {
+		queue.includedBytes = 0
+	}
 	if len(m.entries) > 0 {
 		for _, slice := range block.Slices {
 			for _, batch := range slice.Batches {
 				if committed := m.entries[batch.ID]; committed != nil {
-					committed.markIncluded()
+					if committed.dispatch.attemptCount > 0 {
+						committed.queue.includedBytes += getCost(batch)
+					}
 					committed.isRemoved = true
 				}
 			}

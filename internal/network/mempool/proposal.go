@@ -46,7 +46,7 @@ func (m *Mempool) TakeBatches(height types.Height, round types.Round, maxBytes, 
 		next.takeGeneration = m.proposal.generation
 		if m.config.CheckBatch(next.batch) == nil {
 			batches = append(batches, next.batch)
-			queue.takenBytes += getCost(next.batch)
+			queue.takenBytes += m.round.getBlockCost(next.batch)
 			maxBytes -= next.batch.GetWeight()
 			maxSignatures -= len(next.batch.Signers)
 		}

@@ -13,7 +13,7 @@ import (
 // 16 MiB / 65,536 signatures. It also covers the fixed memory of an entry.
 const signatureCostBytes = 256
 
-// getCost returns the size of batch in the unit of all limits and shares of this package.
+// getCost returns the size of batch in the unit of the queues' limits and shares.
 func getCost(batch *types.Batch) int {
 	return batch.GetWeight() + signatureCostBytes*len(batch.Signers)
 }
@@ -72,8 +72,8 @@ type firmQueue struct {
 	forwardIndex int
 	// inFlightBytes are forwarded and not yet seen in a slice.
 	inFlightBytes int
-	// includedBytes counts the submitted batches seen in slices since the last commit, and
-	// previousIncludedBytes those of the height before.
+	// includedBytes counts the submitted batches seen in slices of the current round, and
+	// previousIncludedBytes those of the last committed block.
 	includedBytes, previousIncludedBytes int
 }
 

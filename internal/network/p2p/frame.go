@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 )
@@ -27,6 +28,8 @@ var errInvalidFrame = errors.New("invalid frame")
 type sendQueue struct {
 	messages    [][]byte
 	queuedBytes int
+	// occupiedTime is when a message last entered the empty queue.
+	occupiedTime time.Time
 }
 
 // push appends payload unless the queue would exceed maxQueuedBytes. An empty queue accepts any
@@ -37,6 +40,9 @@ func (q *sendQueue) push(payload []byte, maxQueuedBytes int) bool {
 		return false
 	}
 	q.messages = append(q.messages, payload)
+	if q.queuedBytes == 0 {
+		q.occupiedTime = time.Now()
+	}
 	q.queuedBytes += cost
 	return true
 }

@@ -136,7 +136,7 @@ func (a *Assembler) addPart(origin broadcast.Part, content *part) {
 func (a *Assembler) Load(manifest *types.Manifest, sources []transport.PeerID, isStreamed bool) {
 	a.postAtHeight(manifest.Header.Context.Height, func(work *heightWork) {
 		missing := slices.DeleteFunc(getPartHashes(manifest), func(hash types.Hash) bool { return work.parts[hash] != nil })
-		if len(missing) > 0 {
+		if known := work.findLoad(manifest.Header.Payload.GetHash()); len(missing) > 0 && (known == nil || known.check == nil) {
 			var delay time.Duration
 			if isStreamed {
 				delay = pullDelay

@@ -140,6 +140,13 @@ func (b *Builder) cutSlices(current *draft, budgetShare float64) bool {
 	maxBytes, maxSignatures := int(budgetShare*float64(parameters.MaxBlockBytes)), int(budgetShare*float64(parameters.MaxBlockSignatures))
 	// However small the limits are, the largest batch must be able to enter a block.
 	maxBytes, maxSignatures = max(maxBytes, types.MaxSliceBytes), max(maxSignatures, types.MaxBatchSigners)
+	// The blocks of the strict rounds may have been too large for the network. Later ones have one slice's bytes and none in
+	// turn, so that some round decides on any network, and batches commit even if no early round can.
+	if current.round >= schedule.FirstUnfilteredRound {
+		if maxBytes = types.MaxSliceBytes; (current.round-schedule.FirstUnfilteredRound)%2 == 1 {
+			return false
+		}
+	}
 	for len(current.slices) < types.MaxBlockSlices && current.weight < maxBytes && current.signatureCount < maxSignatures {
 		batches := b.assembler.config.Mempool.TakeBatches(current.view.GetHeight(), current.round,
 			min(types.MaxSliceBytes, maxBytes-current.weight), maxSignatures-current.signatureCount)

@@ -2,6 +2,7 @@ package assembly
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
@@ -43,6 +44,11 @@ func (a *Assembler) advanceLoad(work *heightWork, entry *load) {
 		return
 	}
 	hashes, header := entry.manifest.SliceHashes, &entry.manifest.Header
+	if err := work.checkSliceSizes(hashes); err != nil {
+		a.reportCheck(work, entry, err)
+		a.releaseParts(work, entry)
+		return
+	}
 	if !slices.ContainsFunc(getPartHashes(entry.manifest), func(hash types.Hash) bool { return work.parts[hash] == nil }) {
 		a.receivedPayload.Store(&entry.payloadHash)
 	}
@@ -66,6 +72,42 @@ func (a *Assembler) advanceLoad(work *heightWork, entry *load) {
 	} else if section := work.parts[header.Payload.EvidenceRoot]; section != nil {
 		a.checkWithEvidence(work, entry, block, section.data)
 	}
+}
+
+// checkSliceSizes refuses a block by those of its slices that have arrived, in any order, before they are decoded or stored.
+func (w *heightWork) checkSliceSizes(hashes []types.Hash) error {
+	byteCount := uint64(0)
+	for _, hash := range hashes {
+		received := w.parts[hash]
+		if received == nil {
+			continue
+		}
+		if byteCount += uint64(len(received.data)); len(received.data) > types.MaxSliceBytes || byteCount > w.view.Parameters.MaxBlockBytes {
+			return fmt.Errorf("a slice has %d bytes and the block at least %d, expected at most %d and %d",
+				len(received.data), byteCount, types.MaxSliceBytes, w.view.Parameters.MaxBlockBytes)
+		}
+	}
+	return nil
+}
+
+// releaseParts forgets the parts that only the refused load needs, and stops their pulls.
+func (a *Assembler) releaseParts(work *heightWork, refused *load) {
+	isUnneeded := map[types.Hash]bool{}
+	for _, hash := range getPartHashes(refused.manifest) {
+		isUnneeded[hash] = true
+	}
+	for _, other := range work.loads {
+		if other.check == nil || other.check.Err == nil {
+			for _, hash := range getPartHashes(other.manifest) {
+				delete(isUnneeded, hash)
+			}
+		}
+	}
+	for _, hash := range work.stream.hashes {
+		delete(isUnneeded, hash)
+	}
+	work.dropParts(func(hash types.Hash) bool { return isUnneeded[hash] })
+	a.config.Broadcast.CancelFetch(work.view.GetHeight(), isUnneeded)
 }
 
 func (a *Assembler) checkWithEvidence(work *heightWork, entry *load, block *types.Block, section []byte) {

@@ -35,8 +35,12 @@ func (w *heightWork) dropUnusedParts() {
 			isUsed[hash] = true
 		}
 	}
-	maps.DeleteFunc(w.parts, func(hash types.Hash, _ *part) bool { return !isUsed[hash] })
-	w.queue = slices.DeleteFunc(w.queue, func(entry *part) bool { return !isUsed[entry.hash] })
+	w.dropParts(func(hash types.Hash) bool { return !isUsed[hash] })
+}
+
+func (w *heightWork) dropParts(isDropped func(types.Hash) bool) {
+	maps.DeleteFunc(w.parts, func(hash types.Hash, _ *part) bool { return isDropped(hash) })
+	w.queue = slices.DeleteFunc(w.queue, func(entry *part) bool { return isDropped(entry.hash) })
 }
 
 // run is an execution with the slices that it has consumed.

@@ -62,7 +62,7 @@ var mutants = []mutant{
 	{"action executes after its deadline", "./internal/core/consensus", []patch{{"internal/core/consensus/candidates.go", "return deadline != 0 &&", "return false &&"}}},
 	{"omitted transfers are accepted", simulator, []patch{{roundFile, "check.OmitsTransfers && m.isStrictRound()", "false"}}},
 	{"overdue batches are not offered", "./internal/network/mempool", []patch{{"internal/network/mempool/inclusion.go", "m.config.Broadcast.Offer(state.Proposer, state.unsentKeys)", ""}}},
-	{"a firm is owed more than its share", "./internal/network/mempool", []patch{{"internal/network/mempool/inclusion.go", "+getCost(batch) <= share", " <= 100*share"}}},
+	{"a firm is owed more than its share", "./internal/network/mempool", []patch{{"internal/network/mempool/inclusion.go", "+state.getBlockCost(batch) <= share", " <= 100*share"}}},
 	{"rebuilt slice is not checked", "./internal/network/broadcast", []patch{{"internal/network/broadcast/parts.go", "crypto.HashBytes(data) != part.hash", "false"}}},
 	{"inclusion rule is not applied", simulator, []patch{{roundFile, "return check.OmitsEvidence &&", "return false &&"}}},
 

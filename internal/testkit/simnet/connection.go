@@ -22,6 +22,8 @@ type connection struct {
 	// window is nil if only the uplink limits the connection.
 	window *congestionWindow
 	queues [transport.ChannelCount][]queuedMessage
+	// occupiedTimes holds when a message last entered each empty queue.
+	occupiedTimes [transport.ChannelCount]time.Duration
 	// isWaiting says that transmit is scheduled.
 	isWaiting bool
 	// lastArrival keeps the stream in order behind a retransmission.
@@ -49,10 +51,23 @@ func (n *Network) transmitMessage(message Message, delay time.Duration) {
 			link.window = newCongestionWindow(link.roundTrip)
 		}
 	}
+	if len(link.queues[message.Channel]) == 0 {
+		link.occupiedTimes[message.Channel] = n.scheduler.now
+	}
 	link.queues[message.Channel] = append(link.queues[message.Channel], queuedMessage{message, len(message.Payload) + messageOverheadBytes, delay})
 	if !link.isWaiting {
 		link.transmit()
 	}
+}
+
+// GetQueueTime implements transport.QueueingNetwork.
+func (e *Endpoint) GetQueueTime(peer transport.PeerID, channel transport.Channel) (queueTime time.Duration) {
+	for _, recipient := range e.network.endpoints[peer] {
+		if link := e.connections[recipient]; link != nil && len(link.queues[channel]) > 0 {
+			queueTime = max(queueTime, e.network.scheduler.now-link.occupiedTimes[channel])
+		}
+	}
+	return queueTime
 }
 
 // transmit sends bursts until the queues are empty, or it must wait for the window or the uplink.

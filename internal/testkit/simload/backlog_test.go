@@ -1,0 +1,35 @@
+package simload
+
+import (
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+)
+
+func TestBacklogOnSlowLinksStallsNoHeightAndDrains(t *testing.T) {
+	const batchCount, transfersPerBatch, maxCommitGap = 100, 2000, 30 * time.Second
+	for _, megabits := range []int64{4, 10} {
+		topology := simnet.NewLocalTopology()
+		topology.UplinkBytesPerSecond = megabits * 1e6 / 8
+		cluster := modelchain.Must(NewCluster(Options{Seed: 1, Topology: topology, ValidatorCount: 4, ValidatorsPerMachine: 1, BlockInterval: time.Second}))
+		cluster.RunUntil(startTimeout, func() bool { return len(cluster.blockHashes) >= startHeight })
+		for range batchCount {
+			cluster.submitBatch(cluster.Nodes[0], transfersPerBatch)
+		}
+		if len(cluster.submissions) != batchCount {
+			t.Fatalf("%d batches were admitted, expected %d", len(cluster.submissions), batchCount)
+		}
+		// A batch expires after a reference window, which is shorter than this.
+		for len(cluster.submissions) > 0 && len(cluster.blockHashes) < 200 {
+			height := len(cluster.blockHashes)
+			if !cluster.RunUntil(maxCommitGap, func() bool { return len(cluster.blockHashes) > height }) {
+				t.Fatalf("%d Mbit/s: no commit for %v after height %d", megabits, maxCommitGap, height)
+			}
+		}
+		if len(cluster.submissions) > 0 || cluster.err != nil {
+			t.Errorf("%d Mbit/s: %d batches were not committed; error %v", megabits, len(cluster.submissions), cluster.err)
+		}
+	}
+}
