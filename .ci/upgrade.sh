@@ -186,6 +186,9 @@ echo "== 9. The archives verify across the upgrade"
 for name in v000 v005; do
   wait_for_output "^valid: heights 1 to" "$new" archive verify --genesis "$genesis" "$devnet/nodes/$name/archive" --to-height $((stop_height + 20))
 done
-! grep "level=ERROR" "$devnet"/nodes/*/node.log || fail_check "a node logged an error"
+named_alarm='ALARM: Committed evidence names this validator." node=v006'
+grep -qF "$named_alarm" "$devnet/nodes/v006/node.log" || fail_check "the convicted validator raised no alarm"
+# The two nodes of step 7 backfill their history if they install a snapshot.
+! grep "level=ERROR" "$devnet"/nodes/*/node.log | grep -vF "$named_alarm" | grep -v 'is backfilling them.* node=v00[45]$' || fail_check "a node logged an error"
 "$new" devnet down --dir "$devnet" >/dev/null
 PATH=$work/new:$PATH bash "$old_source/examples/nodejs/run.sh" | tail -n 1
