@@ -79,9 +79,9 @@ func TestUnreadableTableIsKeptUntilItsReplacementIsComplete(t *testing.T) {
 	fullStore := f.reopenWithoutHistory(f.config.Scope)
 	tables, pattern := f.listTables(), f.index.getDatabasePath()+unreadableSuffix+"*"
 	listUnreadableDatabases := func() []string { return chaintest.Must(filepath.Glob(pattern)) }
-	// The first table has the references. Opening the database does not read it.
+	// The first table starts with references. Opening the database does not read them.
 	isAffected := func(operation errorfs.Op) bool {
-		return operation.Kind == errorfs.OpFileReadAt && operation.Path == tables[0] && len(listUnreadableDatabases()) == 0
+		return operation.Kind == errorfs.OpFileReadAt && operation.Path == tables[0] && operation.Offset == 0 && len(listUnreadableDatabases()) == 0
 	}
 	fault := f.injectFault(syscall.EIO, isAffected)
 	waitUntil(t, "many reads have failed", func() bool { return f.compareReferences() != nil && fault.failureCount.Load() > 50 })
