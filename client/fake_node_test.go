@@ -48,6 +48,8 @@ type nodeFaults struct {
 	rewriteCheck func(*zuvarov1.CheckReferencesResponse)
 	// checkReceiptRequest, if set, precedes each GetReceipts. Its error is the answer.
 	checkReceiptRequest func(*zuvarov1.GetReceiptsRequest) error
+	// receiptTransferTime is how long the body of each GetReceipts response takes.
+	receiptTransferTime time.Duration
 	// forgedStatus, if set, drops each batch and answers with a block that has a copy of its rows with that status.
 	forgedStatus types.Status
 	// onEpochPage, if set, precedes each page of epoch proofs.
@@ -81,6 +83,9 @@ func newFakeNode(t testing.TB, chain *fakeChain) *fakeNode {
 			time.Sleep(fakeBlockInterval)
 		}
 		time.Sleep(n.faults.Load().roundTrip)
+		if duration := n.faults.Load().receiptTransferTime; duration > 0 && request.URL.Path == zuvarov1connect.LedgerServiceGetReceiptsProcedure {
+			writer = slowWriter{ResponseWriter: writer, duration: duration}
+		}
 		mux.ServeHTTP(writer, request)
 	}))
 	n.server.Config.Protocols = new(http.Protocols)

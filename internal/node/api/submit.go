@@ -6,10 +6,15 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
+
+// maxResultMessageBytes bounds a message with several results. The encoding of all results of a call at once can
+// exceed the caller's share of memory.
+const maxResultMessageBytes = 1 << 20
 
 // SubmitBatches implements zuvarov1connect.LedgerServiceHandler.
 func (s *service) SubmitBatches(ctx context.Context, request *connect.Request[zuvarov1.SubmitBatchesRequest],
@@ -25,23 +30,36 @@ func (s *service) SubmitBatches(ctx context.Context, request *connect.Request[zu
 	isSent := map[types.Height]bool{}
 	return s.runSubmission(ctx, s.identifySubmitter(ctx, request.Header()), request.Msg,
 		func(batches []*submittedBatch, blocks map[types.Height]*receiptBlock) error {
-			response := &zuvarov1.SubmitBatchesResponse{Results: make([]*zuvarov1.BatchResult, len(batches))}
-			for index, batch := range batches {
-				response.Results[index] = s.convertResult(batch)
+			response, byteCount := new(zuvarov1.SubmitBatchesResponse), 0
+			for _, batch := range batches {
+				result := s.convertResult(batch)
+				resultBytes := proto.Size(result)
+				if byteCount > 0 && byteCount+resultBytes > maxResultMessageBytes {
+					if err := sendResults(ctx, stream, response); err != nil {
+						return err
+					}
+					response, byteCount = new(zuvarov1.SubmitBatchesResponse), 0
+				}
+				response.Results, byteCount = append(response.Results, result), byteCount+resultBytes
 				for _, height := range batch.receiptHeights {
 					if !isSent[height] {
-						isSent[height], response.Blocks = true, append(response.Blocks, blocks[height].toMessage())
+						block := blocks[height].toMessage()
+						isSent[height], response.Blocks, byteCount = true, append(response.Blocks, block), byteCount+proto.Size(block)
 					}
 				}
 			}
-			if err := getCall(ctx).chargeResponse(response); err != nil {
-				return err
-			}
-			if err := stream.Send(response); err != nil {
-				return connect.NewError(connect.CodeCanceled, err)
-			}
-			return nil
+			return sendResults(ctx, stream, response)
 		})
+}
+
+func sendResults(ctx context.Context, stream *connect.ServerStream[zuvarov1.SubmitBatchesResponse], response *zuvarov1.SubmitBatchesResponse) error {
+	if err := getCall(ctx).chargeResponse(response); err != nil {
+		return err
+	}
+	if err := stream.Send(response); err != nil {
+		return connect.NewError(connect.CodeCanceled, err)
+	}
+	return nil
 }
 
 // identifySubmitter ignores a credential that the node does not accept, so that a wrong clock or a rotated key

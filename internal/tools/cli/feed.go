@@ -44,8 +44,8 @@ func newFeedCommand() *cobra.Command {
 JSON lines. It stops at the current end of the chain unless --follow is set.
 
 --cursor-file is updated after each page is written and, if the output is a file, synced. So the next
-run continues with no gap. Only a crash between the two repeats that page; height, index and direction
-identify an entry.`,
+run continues with no gap, and after a crash it does not repeat what the file has. A pipe cannot be read
+back, so there a crash can repeat one page; height, index and direction identify an entry.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return f.readFeed(command) },
 	}
@@ -66,10 +66,14 @@ func (f *feedReader) readFeed(command *cobra.Command) error {
 	}
 	defer c.Close()
 	f.cursorPrefix = fmt.Sprintf("%s %s %s ", cursorFormat, clientConfig.Genesis.GetChainID(), f.firm)
+	output := command.OutOrStdout()
+	if _, err := os.Stat(f.cursorPath); err == nil {
+		output = newResumingWriter(output, !f.isJSON)
+	}
 	if err := f.loadCursor(); err != nil {
 		return newUsageError(fmt.Errorf("--cursor-file %s: %w", f.cursorPath, err))
 	}
-	ctx, writeEntries := command.Context(), f.newEntryWriter(command.OutOrStdout())
+	ctx, writeEntries := command.Context(), f.newEntryWriter(output)
 	defer func() {
 		if f.cursor.Height != 0 {
 			command.PrintErrf("Next cursor: %s\n", f.cursor.String())

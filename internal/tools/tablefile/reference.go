@@ -57,13 +57,25 @@ func CheckRepeatedReferences(rows []TransferRow, getFirm func(types.AccountID) s
 	if err != nil {
 		return err
 	}
-	// The terms include the debit account, which decides the firm.
-	return findRepeatedKeys(rows, func(row *TransferRow) types.ReferenceQuery {
-		return types.ReferenceQuery{Reference: lookalike.Fold(row.Reference), Terms: row.GetTerms()}
-	}, func(row, first *TransferRow) error {
+	describeLookalike := func(row, first *TransferRow) error {
 		return fmt.Errorf("reference %+q is a lookalike of %+q on line %d, which has the same accounts and amount; "+
 			"delete one row, or give it a clearly different reference", row.Reference, first.Reference, first.Line)
-	})
+	}
+	// The terms include the debit account, which decides the firm.
+	hasExtendedSpelling := false
+	err = findRepeatedKeys(rows, func(row *TransferRow) types.ReferenceQuery {
+		_, isDifferent := lookalike.FindExtendedSpelling(row.Reference)
+		hasExtendedSpelling = hasExtendedSpelling || isDifferent
+		return types.ReferenceQuery{Reference: lookalike.Fold(row.Reference), Terms: row.GetTerms()}
+	}, describeLookalike)
+	if err != nil || !hasExtendedSpelling {
+		return err
+	}
+	// Execution does not detect these, so both rows would pay.
+	return findRepeatedKeys(rows, func(row *TransferRow) types.ReferenceQuery {
+		spelling, _ := lookalike.FindExtendedSpelling(row.Reference)
+		return types.ReferenceQuery{Reference: lookalike.Fold(spelling), Terms: row.GetTerms()}
+	}, describeLookalike)
 }
 
 func findRepeatedKeys[K comparable](rows []TransferRow, getKey func(*TransferRow) K, describeRepeat func(row, first *TransferRow) error) error {

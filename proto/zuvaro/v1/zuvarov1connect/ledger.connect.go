@@ -64,7 +64,8 @@ const (
 // LedgerServiceClient is a client for the zuvaro.v1.LedgerService service.
 type LedgerServiceClient interface {
 	// SubmitBatches submits signed batches of any firms and streams each result as soon as it is
-	// decided. The first message lists the batches that the node did not admit and may be empty.
+	// decided. The first message lists the batches that the node did not admit and may be empty;
+	// beyond 1 MiB, that list continues in the next messages.
 	// Every batch gets exactly one result, and then the stream ends. No credential is required.
 	SubmitBatches(context.Context, *connect.Request[v1.SubmitBatchesRequest]) (*connect.ServerStreamForClient[v1.SubmitBatchesResponse], error)
 	// SubmitBatch submits one signed batch and waits for its outcomes. No credential is required.
@@ -215,7 +216,8 @@ func (c *ledgerServiceClient) ListFirms(ctx context.Context, req *connect.Reques
 // LedgerServiceHandler is an implementation of the zuvaro.v1.LedgerService service.
 type LedgerServiceHandler interface {
 	// SubmitBatches submits signed batches of any firms and streams each result as soon as it is
-	// decided. The first message lists the batches that the node did not admit and may be empty.
+	// decided. The first message lists the batches that the node did not admit and may be empty;
+	// beyond 1 MiB, that list continues in the next messages.
 	// Every batch gets exactly one result, and then the stream ends. No credential is required.
 	SubmitBatches(context.Context, *connect.Request[v1.SubmitBatchesRequest], *connect.ServerStream[v1.SubmitBatchesResponse]) error
 	// SubmitBatch submits one signed batch and waits for its outcomes. No credential is required.

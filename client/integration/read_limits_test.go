@@ -1,0 +1,174 @@
+package integration_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/cli"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// writerFunc is an io.Writer.
+type writerFunc func(data []byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
+
+func TestReadsAtTheEdgeOfWhatIsKnown(t *testing.T) {
+	c := startCluster(t)
+	config, err := client.LoadConfig(filepath.Join(c.Directory, devnet.ClientConfigFileName))
+	c.requireSuccess(err)
+	_, err = settleRows(t.Context(), c.newClient(0), "row-", 3, 0)
+	c.requireSuccess(err)
+	for name, check := range map[string]func(*cluster, client.Config){
+		"period that has just ended":      (*cluster).checkPeriodEnd,
+		"balance before the opening":      (*cluster).checkBalanceBeforeOpening,
+		"empty feed pages of one firm":    (*cluster).checkEmptyFeedPages,
+		"feed during a backfill":          (*cluster).checkFeedDuringBackfill,
+		"feed into a pipe that breaks":    (*cluster).checkFeedIntoBrokenPipe,
+		"several keys without a quorum":   (*cluster).checkSeveralKeysWithoutQuorum,
+		"receipt of a group that expired": (*cluster).checkExpiredGroup,
+	} {
+		t.Run(name, func(t *testing.T) { check(&cluster{Devnet: c.Devnet, t: t}, config) })
+	}
+}
+
+func (c *cluster) openClient(config client.Config) *client.Client {
+	opened, err := client.New(config, client.Options{Timeout: 30 * time.Second})
+	c.requireSuccess(err)
+	c.t.Cleanup(func() { _ = opened.Close() })
+	return opened
+}
+
+func (c *cluster) checkPeriodEnd(client.Config) {
+	reader := c.newClient(0)
+	for range 10 {
+		end := time.Now()
+		statement, err := reader.GetStatement(c.t.Context(), 0, client.StatementRange{EndTime: end}, 0)
+		c.requireSuccess(err)
+		latest, err := reader.GetCommitProof(c.t.Context(), reader.GetVerifiedHeight())
+		c.requireSuccess(err)
+		if latestTime := latest.Header.Payload.Time.ToTime(); statement.IsProvisional || latestTime.Add(time.Millisecond).Before(end) {
+			c.t.Fatalf("the statement until %v is provisional, or ended when the last known block had the time %v", end, latestTime)
+		}
+	}
+	_, warning := c.runCommand(0, "account", "statement", "0", "--end", "2999-01-01", "--devnet", c.Directory)
+	c.requireContains(warning, "Provisional")
+}
+
+func (c *cluster) checkBalanceBeforeOpening(client.Config) {
+	const id = 9001
+	owner := c.newClient(0)
+	opened, err := owner.ExecuteAction(c.t.Context(), getFirmName(0), "open", &action.OpenAccounts{Accounts: []action.NewAccount{{ID: id, Asset: usd}}})
+	c.requireSuccess(errors.Join(err, opened.Err))
+	c.waitForHeight(opened.Height + 1)
+	if account, err := owner.GetBalance(c.t.Context(), id, opened.Height-1); !errors.Is(err, client.ErrNotFound) {
+		c.t.Errorf("before its opening the account is %+v with the error %v, expected ErrNotFound", account, err)
+	}
+	_, err = owner.GetBalance(c.t.Context(), id, opened.Height)
+	c.requireSuccess(err)
+}
+
+// Firm 1 answers at once with an empty page, firm 2 honestly, and firm 3 honestly but slowly.
+func (c *cluster) checkEmptyFeedPages(config client.Config) {
+	key := config.Keys[0]
+	config.Keys, config.Endpoints = config.Keys[:1], nil
+	for firm, intercept := range map[int]func(http.ResponseWriter, *http.Request) bool{
+		1: func(writer http.ResponseWriter, _ *http.Request) bool {
+			body, _ := proto.Marshal(&zuvarov1.ReadFeedResponse{NextCursor: &zuvarov1.Position{Height: 1}})
+			writer.Header().Set("Content-Type", "application/proto")
+			_, _ = writer.Write(body)
+			return true
+		},
+		2: nil,
+		3: func(http.ResponseWriter, *http.Request) bool { time.Sleep(3 * time.Second); return false },
+	} {
+		endpoint := client.Endpoint{URL: c.startProxy(firm, key, "ReadFeed", intercept, nil), Firm: getFirmName(firm), TrustedBy: []string{client.AnyFirm}}
+		config.Endpoints = append(config.Endpoints, endpoint)
+	}
+	reader := c.openClient(config)
+	for range 5 {
+		page, err := reader.ReadFeed(c.t.Context(), client.FeedRequest{Firm: key.Firm})
+		if c.requireSuccess(err); len(page.Entries) > 0 {
+			return
+		}
+	}
+	c.t.Error("five reads of the feed returned no entry")
+}
+
+func (c *cluster) checkFeedDuringBackfill(config client.Config) {
+	var requestCount atomic.Int64
+	proxyURL := c.startProxy(0, config.Keys[0], "ReadFeed", func(writer http.ResponseWriter, request *http.Request) bool {
+		isBackfilling := requestCount.Add(1) == 1
+		if isBackfilling {
+			writeError(writer, request, zuvarov1.ErrorCode_ERROR_CODE_HISTORY_UNAVAILABLE)
+		}
+		return isBackfilling
+	}, nil)
+	path := filepath.Join(c.Directory, "backfill.toml")
+	c.requireSuccess(client.ConfigFile{
+		GenesisPath: devnet.GenesisFileName, Endpoints: []client.Endpoint{{URL: proxyURL, IsOwn: true}},
+		Keys: []client.KeyFile{{Firm: getFirmName(0), Path: filepath.Join("keys", getFirmName(0)+".key")}},
+	}.Save(path))
+	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
+	defer cancel()
+	var output, errorOutput bytes.Buffer
+	stopAtOutput := writerFunc(func(data []byte) (int, error) { cancel(); return output.Write(data) })
+	cli.Run(ctx, []string{"feed", "--firm", getFirmName(0), "--follow", "--json", "--config", path}, stopAtOutput, &errorOutput)
+	c.requireContains(output.String()+errorOutput.String(), "Still trying", `"row-0"`)
+}
+
+func (c *cluster) checkFeedIntoBrokenPipe(client.Config) {
+	arguments := []string{"feed", "--firm", getFirmName(0), "--json", "--cursor-file", filepath.Join(c.t.TempDir(), "cursor"), "--devnet", c.Directory}
+	var consumedLine string
+	cli.Run(c.t.Context(), arguments, writerFunc(func(data []byte) (int, error) {
+		consumedLine, _, _ = strings.Cut(string(data), "\n")
+		return len(consumedLine) + 1, io.ErrClosedPipe
+	}), io.Discard)
+	c.requireContains(consumedLine, "row-")
+	var violation error
+	if output, _ := c.runCommand(0, arguments...); strings.Contains(output, consumedLine) {
+		violation = fmt.Errorf("the next run prints %s again", consumedLine)
+	}
+	knownissue.ExpectFailure(c.t, "feed-repeats-page-into-pipe", violation)
+}
+
+func (c *cluster) checkSeveralKeysWithoutQuorum(config client.Config) {
+	config.Keys, config.Endpoints = config.Keys[:2], config.Endpoints[:1]
+	_, err := c.openClient(config).GetAccount(c.t.Context(), 0)
+	c.requireSuccess(err)
+}
+
+func (c *cluster) checkExpiredGroup(client.Config) {
+	poster, deadline := c.newClient(2), time.Now().Add(3*time.Second)
+	posted, err := poster.ExecuteAction(c.t.Context(), getFirmName(2), "trade", &action.PostGroup{
+		Deadline: types.Time(deadline.UnixMilli()),
+		Rows:     []action.GroupRow{{Debit: 2, Credit: 3, Amount: 1, Asset: usd}, {Debit: 3, Credit: 2, Amount: 2, Asset: usd}},
+	})
+	c.requireSuccess(errors.Join(err, posted.Err))
+	time.Sleep(time.Until(deadline))
+	_, err = poster.GetStatement(c.t.Context(), 2, client.StatementRange{EndTime: time.Now()}, 0) // It waits for a block after the deadline.
+	c.requireSuccess(err)
+	result, err := poster.GetTransfer(c.t.Context(), getFirmName(2), "trade")
+	c.requireSuccess(err)
+	var violation error
+	if result.GetOutcome().Status.IsInterim() {
+		violation = fmt.Errorf("the only receipt of the expired group has the status %s", result.Status)
+	}
+	knownissue.ExpectFailure(c.t, "expired-group-has-no-receipt", violation)
+}

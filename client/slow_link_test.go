@@ -1,0 +1,58 @@
+package client_test
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+)
+
+// slowWriter sends a response in 50 parts over its duration.
+type slowWriter struct {
+	http.ResponseWriter
+	duration time.Duration
+}
+
+func (w slowWriter) Write(data []byte) (int, error) {
+	const partCount = 50
+	for part := range partCount {
+		if _, err := w.ResponseWriter.Write(data[len(data)*part/partCount : len(data)*(part+1)/partCount]); err != nil {
+			return 0, err
+		}
+		_ = http.NewResponseController(w.ResponseWriter).Flush()
+		time.Sleep(w.duration / partCount)
+	}
+	return len(data), nil
+}
+
+func TestResponseThatIsStillArrivingIsNotRequestedAgain(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, longWindow)
+	first := f.settle(f.newClient(0), newRow(0, "paid", 1))
+	var requestCount atomic.Int64
+	f.setFaults(nodeFaults{receiptTransferTime: 4 * time.Second, checkReceiptRequest: func(*zuvarov1.GetReceiptsRequest) error {
+		requestCount.Add(1)
+		return nil
+	}})
+	if f.requireSamePositions(first, f.settle(f.openClient(f.newConfig(0), client.Options{HedgeDelay: time.Second}), newRow(0, "paid", 1))); requestCount.Load() != 1 {
+		t.Errorf("the receipt was requested %d times, expected once", requestCount.Load())
+	}
+}
+
+func TestNodeThatTricklesItsResponseCannotHoldARead(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, longWindow)
+	first := f.settle(f.newClient(0), newRow(0, "paid", 1))
+	c := f.openClient(f.newConfig(0), client.Options{Timeout: 20 * time.Second})
+	var isAsked atomic.Bool
+	f.setFaults(nodeFaults{receiptTransferTime: 25 * time.Second, checkReceiptRequest: func(*zuvarov1.GetReceiptsRequest) error {
+		if !isAsked.Swap(true) {
+			f.setFaults(nodeFaults{}) // Only the first response is slow.
+		}
+		return nil
+	}})
+	f.requireSamePositions(first, f.settle(c, newRow(0, "paid", 1)))
+}

@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"bytes"
+	"io"
+	"os"
+)
+
+// maxPageOutputBytes exceeds the output of the largest feed page.
+const maxPageOutputBytes = 16 << 20
+
+// resumingWriter continues a file that may end with the start of what is written: a run that crashed has printed part
+// of a page, and not saved its cursor. It drops the lines that the file has, and completes a torn one.
+type resumingWriter struct {
+	output io.Writer
+	// lines are the last lines of the file, or nil from the first new line on. tornLine follows them.
+	lines    map[string]bool
+	tornLine []byte
+	// isHeaderNext holds until the header of a CSV file has been written or dropped.
+	isHeaderNext bool
+	buffer       []byte
+}
+
+// newResumingWriter returns output itself unless that is a regular file whose end can be read.
+func newResumingWriter(output io.Writer, hasHeader bool) io.Writer {
+	tail := readOutputTail(output)
+	if len(tail) == 0 {
+		return output
+	}
+	lineEnd := bytes.LastIndexByte(tail, '\n') + 1
+	writer := &resumingWriter{output: output, lines: map[string]bool{}, tornLine: tail[lineEnd:], isHeaderNext: hasHeader}
+	for line := range bytes.Lines(tail[:lineEnd]) {
+		writer.lines[string(line)] = true
+	}
+	return writer
+}
+
+func readOutputTail(output io.Writer) []byte {
+	if wrapper, isWrapped := output.(*standardOutput); isWrapped {
+		output = wrapper.writer
+	}
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return nil
+	}
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	reader, err := os.Open(file.Name()) // The output itself is open only for writing.
+	if err != nil {
+		return nil
+	}
+	defer reader.Close()
+	tail := make([]byte, min(info.Size(), maxPageOutputBytes))
+	if _, err := reader.ReadAt(tail, info.Size()-int64(len(tail))); err != nil {
+		return nil
+	}
+	return tail
+}
+
+func (w *resumingWriter) Write(data []byte) (int, error) {
+	w.buffer = append(w.buffer, data...)
+	for w.lines != nil {
+		line := w.buffer[:bytes.IndexByte(w.buffer, '\n')+1]
+		if len(line) == 0 {
+			return len(data), nil
+		}
+		isHeader, isTorn := w.isHeaderNext, len(w.tornLine) > 0
+		w.isHeaderNext = false
+		switch {
+		case w.lines[string(line)], isHeader && isTorn && !bytes.HasPrefix(line, w.tornLine):
+			w.buffer = w.buffer[len(line):]
+		case isHeader && !isTorn:
+			if _, err := w.output.Write(line); err != nil {
+				return 0, err
+			}
+			w.buffer = w.buffer[len(line):]
+		case bytes.HasPrefix(line, w.tornLine):
+			w.buffer, w.lines = w.buffer[len(w.tornLine):], nil
+		default:
+			w.buffer, w.lines = append([]byte{'\n'}, w.buffer...), nil
+		}
+	}
+	_, err := w.output.Write(w.buffer)
+	w.buffer = w.buffer[:0]
+	return len(data), err
+}

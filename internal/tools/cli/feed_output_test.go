@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestFeedOutputContinuesAfterACrashAtAnyByte(t *testing.T) {
+	for _, header := range []string{"", "height,index\n"} {
+		text := header + "7,0\n7,1\n8,0\n"
+		for size := range len(text) + 1 {
+			path := filepath.Join(t.TempDir(), "entries")
+			if err := os.WriteFile(path, []byte(text[:size]), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+			if err != nil {
+				t.Fatal(err)
+			}
+			writer := newResumingWriter(file, header != "")
+			for _, part := range []string{text[:5], text[5:], "9,0\n"} {
+				if _, err := io.WriteString(writer, part); err != nil {
+					t.Fatal(err)
+				}
+			}
+			_ = file.Close()
+			if data, _ := os.ReadFile(path); string(data) != text+"9,0\n" {
+				t.Errorf("after a crash at byte %d of %q, the file is %q", size, text, data)
+			}
+		}
+	}
+}
