@@ -21,4 +21,4 @@ limits in the docs, and changed each default that could pay twice, give a wrong 
 
 ## Left as it is
 
-`IsNew`, `recreate-signer-record` and pruning can do harm, and are off until someone asks for them.
+`recreate-signer-record` and pruning can do harm, and are off until someone asks for them.
