@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -138,6 +139,8 @@ func (f *fakeChain) executeBatch(batch *types.Batch) []types.Outcome {
 		default:
 			if leaf.Status = types.StatusSettled; leaf.Transfer.Amount > 1000 {
 				leaf.Status = types.StatusInsufficientFunds
+			} else if action.ListPostedTransfers(&batch.BatchBody) != nil {
+				leaf.Status = types.StatusPending
 			}
 			key := getReferenceKey(*leaf)
 			f.uses[key] = append(f.uses[key], types.Position{Height: start.Height, Index: start.Index + uint32(index)})

@@ -131,7 +131,8 @@ func (c *Client) proveUses(ctx context.Context, f *firm, transfers []types.Trans
 			break
 		}
 		for offset, index := range chunk {
-			if results[offset].HasReceipt() {
+			// The receipt of a pending post does not show its rows, so it proves no use by a lookalike.
+			if first := results[offset]; first.HasReceipt() && transfers[index].GetReferenceQuery().IsDuplicateOf(first.GetOutcome().GetReferenceQuery()) {
 				provenUses[index] = claimedUses[index]
 			}
 		}
