@@ -110,7 +110,8 @@ func New(config Config, options Options) (*Client, error) {
 		genesis: config.Genesis, chainID: anchor.GetChainID(), options: options, firms: map[string]*firm{}, minOtherFirms: minOtherFirms,
 		linger:   newLingerPolicy(options.Linger, options.MaxLinger, parameters.GetBlockInterval()),
 		capacity: semaphore.NewWeighted(int64(options.MaxPending)), forkDirectory: config.ForkDirectory,
-		receipts: receiptQueue{slots: semaphore.NewWeighted(maxReceiptRequests)}, admissionSlots: make(chan struct{}, maxUnansweredAttempts),
+		receipts:       receiptQueue{slots: semaphore.NewWeighted(maxReceiptRequests), waitingRows: map[firmHeight][]*queuedReceipt{}},
+		admissionSlots: make(chan struct{}, maxUnansweredAttempts),
 	}
 	c.chain = newChainTracker(newEpochFollower(anchor, config.StateDirectory), c.stopAtFork)
 	if c.pool, err = newNodePool(config, options.HedgeDelay); err != nil {

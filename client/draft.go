@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -195,7 +194,7 @@ func (c *Client) checkDraftReferences(ctx context.Context, body *types.BatchBody
 			return err
 		}
 		if use := ownRow.firstUse; use.Height != 0 {
-			results, err := c.fetchReceipts(ctx, time.Now(), ownRow.firm, []*row{&ownRow})
+			results, err := c.newReceiptRequest(ownRow.firm, []*row{&ownRow}).fetchAnswer(ctx, c.pool)
 			if err == nil && results[0].HasReceipt() && results[0].GetOutcome().GetReference() != ownRow.transfer.Reference {
 				return &ConflictError{Reference: ownRow.transfer.Reference, Field: "reference", First: results[0]}
 			}

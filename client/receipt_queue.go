@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"iter"
-	"sync/atomic"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -49,29 +51,107 @@ func splitReceiptRequests[T any](items []T, getHeight func(T) types.Height) iter
 	}
 }
 
-// receiptQueue admits the GetReceipts requests in order.
+// receiptQueue admits the GetReceipts requests in order. A node decodes a whole block for one receipt, so each request
+// takes along the waiting rows of its blocks. The work for a row then falls as a backlog grows.
 type receiptQueue struct {
 	slots *semaphore.Weighted
+
+	mutex sync.Mutex
+	// waitingRows has the rows that no request has taken.
+	waitingRows map[firmHeight][]*queuedReceipt
 	// progressTime is when a request last succeeded.
-	progressTime atomic.Pointer[time.Time]
+	progressTime time.Time
 }
 
-// fetchReceipts gets and verifies the outcome at the firstUse of each of f's rows. Their timeout starts at startTime,
-// or when the request ahead of them succeeded: a backlog that outlasts the timeout would outlast it in every rerun.
-func (c *Client) fetchReceipts(ctx context.Context, startTime time.Time, f *firm, rows []*row) ([]Result, error) {
-	slotCount := int64(len(rows)+receiptSlotRows-1) / receiptSlotRows
-	if c.receipts.slots.Acquire(ctx, slotCount) != nil {
-		return nil, context.Cause(ctx)
+type firmHeight struct {
+	firm   *firm
+	height types.Height
+}
+
+// queuedReceipt is a row that waits for the outcome at its firstUse. Closing done publishes result.
+type queuedReceipt struct {
+	*row
+	// done is that of the request which has taken the row, or nil.
+	done   chan struct{}
+	result Result
+}
+
+func (q *queuedReceipt) getKey() firmHeight { return firmHeight{q.firm, q.firstUse.Height} }
+
+func (q *receiptQueue) addRows(rows []*row) []*queuedReceipt {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	queued := make([]*queuedReceipt, len(rows))
+	for index, r := range rows {
+		queued[index] = &queuedReceipt{row: r}
+		q.waitingRows[queued[index].getKey()] = append(q.waitingRows[queued[index].getKey()], queued[index])
 	}
-	defer c.receipts.slots.Release(slotCount)
-	if progressTime := c.receipts.progressTime.Load(); progressTime != nil && progressTime.After(startTime) {
-		startTime = *progressTime
+	return queued
+}
+
+// takeRows takes those of own that still wait, and then others of their blocks, up to maxRowCount in all. It returns
+// them by ascending position, and the time of the latest progress.
+func (q *receiptQueue) takeRows(own []*queuedReceipt, maxRowCount int, done chan struct{}) (taken []*queuedReceipt, progressTime time.Time) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	keys := map[firmHeight]bool{}
+	for _, queued := range own {
+		if queued.done == nil {
+			queued.done, taken, keys[queued.getKey()] = done, append(taken, queued), true
+		}
 	}
-	ctx, cancel := context.WithDeadlineCause(ctx, startTime.Add(c.options.Timeout), ErrTimeout)
+	for key := range keys {
+		q.waitingRows[key] = slices.DeleteFunc(q.waitingRows[key], func(queued *queuedReceipt) bool {
+			if queued.done == nil && len(taken) < maxRowCount {
+				queued.done, taken = done, append(taken, queued)
+			}
+			return queued.done != nil
+		})
+		if len(q.waitingRows[key]) == 0 {
+			delete(q.waitingRows, key)
+		}
+	}
+	slices.SortFunc(taken, func(a, b *queuedReceipt) int { return a.firstUse.Compare(b.firstUse) })
+	return taken, q.progressTime
+}
+
+// fetchReceipts returns the verified outcome at the firstUse of each of f's rows, or StatusUnknown. Their timeout starts
+// at startTime, or when a request ahead of them succeeded: a backlog that outlasts it would outlast it in every rerun.
+func (c *Client) fetchReceipts(startTime time.Time, f *firm, rows []*row) []Result {
+	own, slotCount := c.receipts.addRows(rows), (len(rows)+receiptSlotRows-1)/receiptSlotRows
+	// Every holder of a slot ends with the client, so this wait needs no context.
+	_ = c.receipts.slots.Acquire(context.Background(), int64(slotCount))
+	done := make(chan struct{})
+	if taken, progressTime := c.receipts.takeRows(own, slotCount*receiptSlotRows, done); len(taken) > 0 {
+		c.requestReceipts(slices.MaxFunc([]time.Time{startTime, progressTime}, time.Time.Compare).Add(c.options.Timeout), f, taken)
+	}
+	close(done)
+	c.receipts.slots.Release(int64(slotCount))
+	results := make([]Result, len(own))
+	for index, queued := range own {
+		<-queued.done
+		results[index] = queued.result
+	}
+	return results
+}
+
+// requestReceipts sets the result of each of taken.
+func (c *Client) requestReceipts(deadline time.Time, f *firm, taken []*queuedReceipt) {
+	ctx, cancel := context.WithDeadlineCause(c.lifetime, deadline, ErrTimeout)
 	defer cancel()
-	results, err := c.newReceiptRequest(f, rows).fetchAnswer(ctx, c.pool)
-	if err == nil {
-		c.receipts.progressTime.Store(new(time.Now()))
+	rows := make([]*row, len(taken))
+	for index, queued := range taken {
+		rows[index] = queued.row
 	}
-	return results, err
+	results, err := c.newReceiptRequest(f, rows).fetchAnswer(ctx, c.pool)
+	if err != nil {
+		results = slices.Repeat([]Result{{Status: StatusUnknown, Err: fmt.Errorf("get the receipt of a used reference: %w", err)}}, len(taken))
+	} else {
+		c.receipts.mutex.Lock()
+		c.receipts.progressTime = time.Now()
+		c.receipts.mutex.Unlock()
+	}
+	for index, queued := range taken {
+		queued.result = results[index]
+	}
 }

@@ -38,7 +38,6 @@ func (j *job) fetchFirstResults(rowsByFirm map[*firm][]*row) map[*row]Result {
 	type chunk struct {
 		rows    []*row
 		results []Result
-		err     error
 	}
 	chunks, chunkCount := make(chan chunk), 0
 	deadline, _ := j.ctx.Deadline()
@@ -47,8 +46,7 @@ func (j *job) fetchFirstResults(rowsByFirm map[*firm][]*row) map[*row]Result {
 		for rows := range splitReceiptRequests(firmRows, func(r *row) types.Height { return r.firstUse.Height }) {
 			chunkCount++
 			go func() {
-				results, err := j.fetchReceipts(j.lifetime, deadline.Add(-j.options.Timeout), f, rows)
-				chunks <- chunk{rows: rows, results: results, err: err}
+				chunks <- chunk{rows: rows, results: j.fetchReceipts(deadline.Add(-j.options.Timeout), f, rows)}
 			}()
 		}
 	}
@@ -56,11 +54,7 @@ func (j *job) fetchFirstResults(rowsByFirm map[*firm][]*row) map[*row]Result {
 	for range chunkCount {
 		answer := <-chunks
 		for index, row := range answer.rows {
-			if answer.err == nil {
-				firstResults[row] = answer.results[index]
-			} else {
-				firstResults[row] = Result{Status: StatusUnknown, Err: fmt.Errorf("get the receipt of a used reference: %w", answer.err)}
-			}
+			firstResults[row] = answer.results[index]
 		}
 	}
 	return firstResults

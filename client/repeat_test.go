@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"errors"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -70,21 +72,46 @@ func TestRerunFinishesIfItsReceiptsTakeLongerThanTheTimeout(t *testing.T) {
 	const timeout, rowCount, requestLimit = 4 * time.Second, 6 * 16, 16
 	f := newFixture(t, longWindow)
 	rows := newRows(0, "row-", rowCount)
-	f.settleEach(f.newClient(0), rows)
+	f.appendPaidRows(rows)
 	f.setFaults(nodeFaults{checkReceiptRequest: func(*zuvarov1.GetReceiptsRequest) error {
 		time.Sleep(timeout / (rowCount/requestLimit - 1))
 		return nil
 	}})
 	c := f.openClient(f.newConfig(0), client.Options{Timeout: timeout, HedgeDelay: time.Hour, Linger: time.Microsecond, MaxLinger: time.Microsecond})
-	var results [][]client.Result
-	for index := range rows { // Each row is a job of its own, with its own request.
+	results := f.submitAsSeparateJobs(c, rows)
+	f.flush(c)
+	f.requireStatus(client.StatusSettled, slices.Concat(results...)...)
+}
+
+// submitAsSeparateJobs submits each row once the check of the one before has started.
+func (f *fixture) submitAsSeparateJobs(c *client.Client, rows []client.Transfer) (results [][]client.Result) {
+	for index := range rows {
 		checkCount := c.GetStatistics().ReferenceCheckCount
 		results = append(results, f.submitEach(c, rows[index:index+1]))
 		f.waitUntil(func() bool { return c.GetStatistics().ReferenceCheckCount > checkCount })
 	}
+	return results
+}
+
+func TestBacklogOfRepeatsSharesTheReadsOfABlock(t *testing.T) {
+	t.Parallel()
+	const rowCount = 100
+	f := newFixture(t, longWindow)
+	rows := newRows(0, "row-", rowCount)
+	first := f.settleEach(f.openClient(f.newConfig(0), client.Options{Linger: time.Hour}), rows)
+	var requestCount atomic.Int64
+	isSubmitted := make(chan struct{})
+	f.setFaults(nodeFaults{checkReceiptRequest: func(*zuvarov1.GetReceiptsRequest) error {
+		requestCount.Add(1)
+		<-isSubmitted
+		return nil
+	}})
+	c := f.openClient(f.newConfig(0), client.Options{HedgeDelay: time.Hour, Linger: time.Microsecond, MaxLinger: time.Microsecond})
+	results := f.submitAsSeparateJobs(c, rows)
+	close(isSubmitted)
 	f.flush(c)
-	for _, result := range results {
-		f.requireStatus(client.StatusSettled, result...)
+	if f.requireSamePositions(first, slices.Concat(results...)); requestCount.Load() > rowCount/2 {
+		t.Errorf("%d repeats from one block took %d requests, expected at most %d", rowCount, requestCount.Load(), rowCount/2)
 	}
 }
 

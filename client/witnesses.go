@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -20,6 +21,8 @@ const (
 	maxSurveyAge   = time.Minute
 	// surveyTimeout is how long a survey waits for silent nodes, unless it is catching up with the epochs.
 	surveyTimeout = time.Second
+	// epochProofTimeout is how long it waits for the proofs of a node that has named a later epoch.
+	epochProofTimeout = 5 * time.Second
 )
 
 // witnessTracker keeps the rule for the answers of other firms current. Firms that have lost their power, or are
@@ -68,55 +71,63 @@ func (t *witnessTracker) startSurvey() (waitForRule func(ctx context.Context)) {
 	}
 }
 
-// runSurvey asks every endpoint for its epoch and its convictions. It ends once firms with more than two thirds of the
-// power have answered, or all nodes have answered or failed, or at surveyTimeout.
+// runSurvey asks every endpoint for its epoch and its convictions. It ends once all nodes have answered or failed, or firms
+// with more than two thirds of the power have answered and left no conviction in doubt, or at a timeout.
 func (t *witnessTracker) runSurvey() {
 	c := t.client
 	ctx, cancel := context.WithCancel(c.lifetime)
 	defer cancel()
 	answeringFirms := make(chan string, len(c.pool.nodes))
+	var followerCount atomic.Int64
 	for _, n := range c.pool.nodes {
-		go func() { answeringFirms <- t.surveyNode(ctx, n) }()
+		go func() { answeringFirms <- t.surveyNode(ctx, n, &followerCount) }()
 	}
 	timeout, epoch := time.NewTicker(surveyTimeout), c.chain.lightClient.GetLastEpoch()
 	defer timeout.Stop()
 	// The chain may add newEpochCount epochs in each timeout. More show that the client is still catching up.
 	parameters := &c.genesis.Parameters
 	newEpochCount := 1 + types.Epoch(surveyTimeout/(time.Duration(parameters.EpochLength)*parameters.GetBlockInterval()))
-	for firms, isComplete := []string(nil), false; !isComplete; {
+	var firms []string
+	for startTime, isComplete := time.Now(), false; !isComplete; {
 		select {
 		case firm := <-answeringFirms:
 			firms = append(firms, firm)
 			rule := t.getRule()
 			_, power := rule.CountWitnesses(firms)
-			isComplete = len(firms) == len(c.pool.nodes) || 3*power > 2*rule.GetTotalPower()
+			if isComplete = len(firms) == len(c.pool.nodes); !isComplete && 3*power > 2*rule.GetTotalPower() {
+				_, isComplete = t.listConvictedFirms()
+			}
 		case <-timeout.C:
 			lastEpoch := c.chain.lightClient.GetLastEpoch()
-			isComplete, epoch = lastEpoch <= epoch+newEpochCount, lastEpoch
+			awaitsProofs := followerCount.Load() > 0 && time.Since(startTime) < epochProofTimeout
+			isComplete, epoch = !awaitsProofs && lastEpoch <= epoch+newEpochCount, lastEpoch
 		}
 	}
-	convictedFirms := t.listConvictedFirms()
+	convictedFirms, _ := t.listConvictedFirms()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	close(t.surveyDone)
 	t.convictedFirms, t.validators, t.surveyTime, t.surveyDone = convictedFirms, nil, time.Now(), nil
 }
 
-// surveyNode returns the firm of n, or "" if n gave no answer.
-func (t *witnessTracker) surveyNode(ctx context.Context, n *node) string {
+// surveyNode returns the firm of n, or "" if n gave no answer. followerCount includes n while its epoch proofs are awaited.
+func (t *witnessTracker) surveyNode(ctx context.Context, n *node, followerCount *atomic.Int64) string {
 	status, err := unwrapResponse(n.Chain.GetStatus(ctx, connect.NewRequest(&zuvarov1.GetStatusRequest{})))
 	if err != nil || status.GetChainId() != t.client.chainID.String() {
 		return ""
 	}
 	n.convictedFirms.Store(&status.ConvictedFirms)
+	followerCount.Add(1)
+	defer followerCount.Add(-1)
 	if t.client.chain.followEpochs(ctx, n, types.Height(status.GetHeight())) != nil {
 		return ""
 	}
 	return n.Firm
 }
 
-// listConvictedFirms returns the firms that a quorum calls convicted. One other firm's claim would let it disable the rest.
-func (t *witnessTracker) listConvictedFirms() (convictedFirms []string) {
+// listConvictedFirms returns the firms that a quorum calls convicted, and whether no node names any other. One other
+// firm's claim would let it disable the rest.
+func (t *witnessTracker) listConvictedFirms() (convictedFirms []string, isUndisputed bool) {
 	c := t.client
 	quorum := c.getQuorum(c.selectOwnFirm(""))
 	claimingNodes := map[string][]*node{}
@@ -132,7 +143,7 @@ func (t *witnessTracker) listConvictedFirms() (convictedFirms []string) {
 			convictedFirms = append(convictedFirms, firm)
 		}
 	}
-	return convictedFirms
+	return convictedFirms, len(convictedFirms) == len(claimingNodes)
 }
 
 // warnOfMissingWitnesses logs the client's firms that depend on their own nodes, although more endpoints would help.

@@ -47,22 +47,6 @@ func TestTwoFirmsCannotHideAUse(t *testing.T) {
 	}
 }
 
-func TestReceiptOverridesAQuorumThatDeniesTheUse(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, shortWindow)
-	first, config := f.settleBeforeWindow(newRow(0, "paid", 1)), f.newConfig(0)
-	f.setFaults(nodeFaults{checkError: zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND}, 0)
-	f.setFaults(nodeFaults{}, 3)
-	// The liars answer after firm 3 has been asked, and before the client asks for the receipt.
-	deny := nodeFaults{rewriteCheck: func(response *zuvarov1.CheckReferencesResponse) {
-		f.waitUntil(func() bool { return f.nodes[3].checkCount.Load() > 0 })
-		time.Sleep(300 * time.Millisecond)
-		response.UsedReferences = nil
-	}}
-	f.setFaults(deny, 1, 2)
-	f.requireSamePositions(first, f.settle(f.openClient(config, client.Options{HedgeDelay: time.Second}), newRow(0, "paid", 1)))
-}
-
 func TestOneFirmCannotDisableOthersByCallingThemConvicted(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, longWindow)

@@ -404,7 +404,15 @@ func TestProofsOfFirstOutcomesAreBounded(t *testing.T) {
 	repeat := node.SignTransfers(0, 1, original.Transfers...)
 	const batchCount = maxFirstOutcomeProofs/types.MaxBatchTransfers + 1
 	var positionCount, proofCount int
-	for _, result := range node.openStream(newSubmitRequest(slices.Repeat([]*types.Batch{repeat}, batchCount)...)).receiveResults(batchCount) {
+	stream := node.openStream(newSubmitRequest(slices.Repeat([]*types.Batch{repeat}, batchCount)...))
+	var results []*zuvarov1.BatchResult
+	for message := range stream.messages {
+		results = append(results, message.Results...)
+	}
+	if len(results) != batchCount || stream.err != nil {
+		t.Fatalf("got %d results and the error %v, expected %d", len(results), stream.err, batchCount)
+	}
+	for _, result := range results {
 		positionCount += len(result.FirstOutcomes)
 		proofCount += len(slices.DeleteFunc(result.FirstOutcomes, func(first *zuvarov1.FirstOutcome) bool { return first.Proof == nil }))
 	}

@@ -1,0 +1,17 @@
+# Repeats of old rows queued without bound
+
+**Found by** a recorded fault run, and then shown by a model tester on four validators with four cores.
+
+**Symptom.** Of 1,500 repeats a second from 60 blocks of 15,000 rows, about a third had no outcome 10 s after the last.
+
+**Cause.** A node decodes and hashes a whole block for one receipt, and caches about ten such blocks. Each job asked for its own few rows, and hedged after
+1 ms a row, so that further nodes decoded the same blocks.
+
+**Fix.** A request takes along the waiting rows of its blocks, so the work for a row falls as the backlog grows. It waits at least 1 s, and then adds one node at a time.
+In one run all 29,998 repeats had their outcome in time, with 50 s of node CPU instead of 75 s.
+
+**Failed attempt.** Less hedging alone: 19,016 of 30,000 had their outcome.
+
+**Limit.** Repeats that each lie in another large block still cost one decode each. Storing each batch's offset with the block would end that.
+
+**Test.** `TestBacklogOfRepeatsSharesTheReadsOfABlock`.
