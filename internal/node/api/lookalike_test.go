@@ -53,6 +53,16 @@ func TestRowWithAUseAboveTheCheckedHeightDoesNotExemptADamagedReference(t *testi
 	node.expectRefusal(node.SignTransfers(0, 0, ordinary, newTransfer(0, 1, 10, "15-Mar")), 0, codeReferenceDamaged)
 }
 
+func TestClientThatNamesNoRuleIsRefusedOnlyAnExponent(t *testing.T) {
+	node := startTestNode(t)
+	request := newSubmitRequest(node.SignTransfers(0, 0, newTransfer(0, 1, 10, "1.23457E+17")), node.SignTransfers(0, 0, newTransfer(0, 1, 10, "out-28")))
+	request.ReferencesChecked = true
+	if result := node.openStream(request).receiveResults(1)[0]; result.BatchIndex != 0 || result.GetError().GetCode() != codeReferenceDamaged {
+		t.Errorf("result = %v, expected the refusal of the first batch", result)
+	}
+	node.takeAdmitted(1)
+}
+
 func TestPostedGroupIsRefusedAfterATransferWithALookalike(t *testing.T) {
 	node := startTestNode(t)
 	node.commitBatches(node.SignTransfers(0, 0, trade.Rows[0].GetTransfer("TRADE-9")))

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -187,7 +188,7 @@ func (c *submission) checkReferenceDamage(batch *submittedBatch) error {
 		hasUse[use.row] = true
 	}
 	for row, transfer := range batch.Transfers {
-		if err := lookalike.CheckDamage(transfer.Reference); err != nil && !hasUse[row] {
+		if err := lookalike.CheckDamage(transfer.Reference); err != nil && !hasUse[row] && (!c.refusesOnlyExponents || errors.Is(err, lookalike.ErrExponent)) {
 			return newError(codeReferenceDamaged, "this node submitted no row: reference %q of row %d %v", transfer.Reference, row, err)
 		}
 	}

@@ -58,6 +58,9 @@ type submission struct {
 	remainingProofCount int
 	// areReferencesChecked is the caller's statement that makes a lookup on other nodes unnecessary.
 	areReferencesChecked bool
+	// refusesOnlyExponents is set for a caller that states a check without a rule. It can neither mark a
+	// reference of another damaged form as genuine, nor send the other rows of its batch again.
+	refusesOnlyExponents bool
 	finishedChecks       chan *firmCheck
 }
 
@@ -71,7 +74,8 @@ func (s *service) runSubmission(ctx context.Context, caller *caller, request *zu
 	defer cancel()
 	call := &submission{
 		service: s, caller: caller, startTime: time.Now(), blocks: map[types.Height]*receiptBlock{},
-		areReferencesChecked: request.CheckedRule >= types.ReferenceRule, finishedChecks: make(chan *firmCheck),
+		areReferencesChecked: request.CheckedRule >= types.ReferenceRule, refusesOnlyExponents: request.ReferencesChecked,
+		finishedChecks: make(chan *firmCheck),
 	}
 	if !request.OmitFirstOutcomeProofs {
 		call.remainingProofCount = maxFirstOutcomeProofs

@@ -1,0 +1,8 @@
+# One date-like reference of an earlier client blocked its whole batch
+
+- **Found by** a model tester of the fixes of references.
+- **Symptom.** With the previous build's command, `out-28` left all 201 rows of its batch `unknown`, in every rerun.
+- **Cause.** Nodes had begun to ignore `references_checked`, and so applied the wider check for damage to a client that knows neither its code nor its marker.
+- **Fix.** For such a request the node still looks up every row, but refuses only an exponent, as that client does itself.
+- **Cost.** That client's other damaged references are not refused until it is upgraded.
+- **Test.** `TestClientThatNamesNoRuleIsRefusedOnlyAnExponent`.
