@@ -11,3 +11,6 @@
 **Cost.** A file with a harmless column of an unknown name is refused until the name has `memo`.
 
 **Test.** `TestColumnIsIgnoredOnlyIfItsNameSaysThatItIsInformation`. `TestColumnThatSaysHowOrWhenToPayIsRefused` had accepted `no` under `Notes`, which is now refused.
+
+A model tester of the clients found the same fault under an empty header cell, where a note got no warning either; the same rule refuses it.
+A model tester of the fixes found `Trade ID` refused, so any name that ends in "id" or "number" now counts as an identifier.

@@ -13,3 +13,5 @@
 **Cost.** A script that wrote different proofs to one name must delete the file first.
 
 **Test.** `TestOutputsReplaceOnlyTheirEarlierVersion`, `TestCommandFailsIfItsOutputIsLost`.
+
+**A regression.** A model tester of the fixes found `--out /dev/stdout >>job.log` refused. The process's own standard streams are now appended to.

@@ -11,3 +11,5 @@
 **Cost.** A bare whole amount before a memo such as `750 chairs` is refused, until the amount has quotes or a decimal point.
 
 **Test.** `TestSplitAmountWithASuffixIsRefused`.
+
+**A regression.** The first fix also refused a whole amount before `2026-12-01` or `2027-001`, which a model tester of the fixes found. Digits that continue with further digits in one word are no rest of an amount.

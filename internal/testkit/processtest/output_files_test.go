@@ -1,6 +1,7 @@
 package processtest
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -53,6 +54,14 @@ func TestOutputsReplaceOnlyTheirEarlierVersion(t *testing.T) {
 	}
 	run(1, "transfer", "get", "--firm", "firm00", "--reference", "OUT-3")
 	run(1, "account", "get", "9001")
+	log, err := os.OpenFile(writeTemporaryFile(t, "job.log", "earlier line\n"), os.O_WRONLY|os.O_APPEND, 0)
+	requireNoError(t, err)
+	logged := devnettest.NewCommand(t, append(commands[0], "/dev/stdout")...)
+	logged.Stdout = log
+	requireNoError(t, errors.Join(logged.Run(), log.Close()))
+	content, err := os.ReadFile(log.Name())
+	requireNoError(t, err)
+	expectText(t, string(content), "earlier line\n", ",OUT-3,")
 	for _, command := range commands {
 		path := filepath.Join(t.TempDir(), "output")
 		for range 2 {

@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"os"
 	"runtime/pprof"
 	"strconv"
 	"time"
@@ -110,10 +109,7 @@ others, which take --join, and checks all results.`,
 func runBenchmark(command *cobra.Command, options bench.RunOptions, profilePath string) error {
 	if profilePath != "" {
 		const gzipPrefix = "\x1f\x8b"
-		if err := outputfile.Check(profilePath, outputfile.MatchPrefix(gzipPrefix)); err != nil {
-			return newUsageError(err)
-		}
-		profile, err := os.Create(profilePath)
+		profile, err := outputfile.Open(profilePath, 0o644, outputfile.MatchPrefix(gzipPrefix))
 		if err != nil {
 			return newUsageError(err)
 		}

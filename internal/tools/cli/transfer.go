@@ -171,13 +171,10 @@ func (s *transferSubmission) createOutputs(inputPath string, chainID types.Hash)
 	if outputInfo, err := os.Stat(s.resultsPath); err == nil && inputErr == nil && os.SameFile(inputInfo, outputInfo) {
 		return nil, fmt.Errorf("--out %s is the payment file itself; choose another name", s.resultsPath)
 	}
-	if err := outputfile.Check(s.resultsPath, outputfile.MatchPrefix(payment.ResultsHeader)); err != nil {
-		return nil, err
-	}
 	if err := os.MkdirAll(filepath.Dir(s.resultsPath), 0o700); err != nil {
 		return nil, err
 	}
-	return os.OpenFile(s.resultsPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	return outputfile.Open(s.resultsPath, 0o600, outputfile.MatchPrefix(payment.ResultsHeader))
 }
 
 // checkReceiptSetPath refuses a path that cannot be written, or whose replacement would destroy another kind of file.

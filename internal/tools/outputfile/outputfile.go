@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -29,7 +30,7 @@ func MatchPrefix(prefix string) Matcher {
 	return func(existing []byte) bool { return bytes.HasPrefix(existing, []byte(prefix)) }
 }
 
-// Check fails unless path is absent, empty, a device or a pipe, or a file that isReplaceable matches.
+// Check fails unless path is absent, empty, a stream, or a file that isReplaceable matches.
 func Check(path string, isReplaceable Matcher) error {
 	info, err := os.Stat(path)
 	switch {
@@ -39,7 +40,7 @@ func Check(path string, isReplaceable Matcher) error {
 		return err
 	case info.IsDir():
 		return fmt.Errorf("%s is a directory, expected a file", path)
-	case !info.Mode().IsRegular() || info.Size() == 0:
+	case isStream(info) || info.Size() == 0:
 		return nil
 	}
 	file, err := os.Open(path)
@@ -70,13 +71,38 @@ func Write(path string, data []byte, permissions fs.FileMode, isReplaceable Matc
 	if err := Check(path, isReplaceable); err != nil {
 		return err
 	}
-	// A device, a pipe or an empty file may be open in another process, which a rename would cut off.
-	if info, err := os.Stat(path); err == nil && (!info.Mode().IsRegular() || info.Size() == 0) {
-		return os.WriteFile(path, data, permissions)
-	}
-	return Replace(path, permissions, func(writer io.Writer) error {
+	writeData := func(writer io.Writer) error {
 		_, err := writer.Write(data)
 		return err
+	}
+	// A stream or an empty file may be open in another process, which a rename would cut off.
+	if info, err := os.Stat(path); err != nil || (!isStream(info) && info.Size() > 0) {
+		return Replace(path, permissions, writeData)
+	}
+	file, err := Open(path, permissions, isReplaceable)
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeData(file), file.Close())
+}
+
+// Open opens path for writing if Check allows it. It appends to a stream, and empties any other file.
+func Open(path string, permissions fs.FileMode, isReplaceable Matcher) (*os.File, error) {
+	if err := Check(path, isReplaceable); err != nil {
+		return nil, err
+	}
+	mode := os.O_TRUNC
+	if info, err := os.Stat(path); err == nil && isStream(info) {
+		mode = os.O_APPEND
+	}
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|mode, permissions)
+}
+
+// isStream reports whether info is of a device, a pipe, or the file to which standard output or standard error is redirected.
+func isStream(info fs.FileInfo) bool {
+	return !info.Mode().IsRegular() || slices.ContainsFunc([]*os.File{os.Stdout, os.Stderr}, func(stream *os.File) bool {
+		streamInfo, err := stream.Stat()
+		return err == nil && os.SameFile(info, streamInfo)
 	})
 }
 

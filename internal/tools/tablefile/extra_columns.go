@@ -22,7 +22,7 @@ var (
 		`\b(details?|text|name|invoice|created|exported|modified|updated|issued?)\b`)
 	// identifierNamePattern matches a whole name that identifies a party or a row.
 	identifierNamePattern = regexp.MustCompile(`^((account|bank|beneficiary|payee|payer|recipient|sender|debtor|creditor|counterparty|holder|corporate|` +
-		`client|customer|supplier|vendor|company|cost|center|centre|department|project|order|iban|bic|address|email|id|no|nr|number|row|line|index) ?)+$`)
+		`client|customer|supplier|vendor|company|cost|center|centre|department|project|order|iban|bic|address|email|id|no|nr|number|row|line|index) ?)+$| (id|no|nr|number)$`)
 
 	dateCellPattern = regexp.MustCompile(`(?i)^(\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.](\d\d|\d{4})|\d\d?[- ]\pL{3,9}[- ]\d{2,4})([ T].*)?$`)
 	flagCellPattern = regexp.MustCompile(`(?i)^(yes|no|true|false|ja|nein|oui|non|(on )?hold|cancell?ed|void|paid|do not pay)$`)

@@ -96,9 +96,18 @@ func (t *tableReader) checkSplitQuantity() error {
 	return err
 }
 
-// getLeadingNumber returns the digits and points that start cell, up to the last digit.
+// getLeadingNumber returns the digits and points that start cell, up to the last digit. Digits that only start a date
+// or an identifier, such as 2027-001, are no number.
 func getLeadingNumber(cell string) string {
-	return strings.TrimRight(strings.TrimSuffix(cell, strings.TrimLeft(cell, "0123456789.")), ".")
+	suffix := strings.TrimLeft(cell, "0123456789.")
+	number := strings.TrimRight(strings.TrimSuffix(cell, suffix), ".")
+	if end := strings.IndexFunc(suffix, unicode.IsSpace); end >= 0 {
+		suffix = suffix[:end]
+	}
+	if isDigits(number) && strings.ContainsAny(suffix, "0123456789") {
+		return ""
+	}
+	return number
 }
 
 // isCompleteWithout reports whether the current row has its required cells if cellCount cells after the quantity are removed.

@@ -39,6 +39,7 @@ func TestSplitAmountWithASuffixIsRefused(t *testing.T) {
 	_, err := ReadAccounts(strings.NewReader("account,firm,asset,balance,note\n1,a,USD,4,750.00 USD\n"), Options{})
 	expectRefusal(t, err, 2, "one number")
 	expectTotals(t, map[string]types.Amount{amountLastHeader + "memo\n1,2,USD,a,4.00,750 chairs\n1,2,USD,b,4,12 High Street\n": 800})
+	expectTotals(t, map[string]types.Amount{amountLastHeader + "memo\n1,2,USD,a,4,2026-12-01\n1,2,USD,b,4,3f2a9c1e\n": 800})
 }
 
 func TestLineEndsMayBeMixed(t *testing.T) {
@@ -57,14 +58,14 @@ func TestColumnIsIgnoredOnlyIfItsNameSaysThatItIsInformation(t *testing.T) {
 	for name, cell := range map[string]string{
 		"invoice_status": "open", "Invoice due date": "2031-03-01", "Invoice paid": "x", "Invoice approved": "-", "Status description": "on hold",
 		"Status name": "stopped", "Notes": "hold", "Invoice": "cancelled", "Anweisung": "nicht zahlen", "Handling": "wait for the goods", "": "do not pay",
-		"Gesperrt": "1", "Customer": "2031-03-01", "Client instruction": "wait", "Pay beneficiary": "later",
+		"Gesperrt": "1", "Paid yes/no": "x", "Zahlen ja/no": "no", "Customer": "2031-03-01", "Client instruction": "wait", "Pay beneficiary": "later",
 	} {
 		cases = append(cases, refusalCase{addColumn(name, cell), 2, "how or when to pay"})
 	}
 	expectRefusals(t, cases)
 	totals := map[string]types.Amount{}
 	for name, cell := range map[string]string{
-		"Status memo": "hold", "Invoice no.": "4711", "Date created": "2026-12-01", "Description": "Rent", "Customer ID": "C-1", "IBAN": "DE02", "#": "1",
+		"Status memo": "hold", "Invoice no.": "4711", "Date created": "2026-12-01", "Description": "Rent", "Customer ID": "C-1", "IBAN": "DE02", "Trade ID": "7", "#": "1",
 	} {
 		totals[addColumn(name, cell)] = 1000
 	}
