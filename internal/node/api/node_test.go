@@ -207,7 +207,10 @@ func (n *testNode) commitBatches(batches ...*types.Batch) *chain.Result {
 	result := n.commitUnconfirmed(batches...)
 	n.confirmHeight(result.Block.GetHeight())
 	if n.dependencies.Index != nil {
-		n.check(n.dependencies.Index.WaitUntilCovered(n.t.Context(), result.Block.GetHeight()))
+		// A test that commits in the background can get its answer, and end, before the index has the block.
+		if err := n.dependencies.Index.WaitUntilCovered(n.t.Context(), result.Block.GetHeight()); n.t.Context().Err() == nil {
+			n.check(err)
+		}
 	}
 	return result
 }
