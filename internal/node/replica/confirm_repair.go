@@ -116,7 +116,8 @@ func (r *Replica) requestMissingConfirms() {
 
 // closeConfirmGap syncs a certificate that has just been appended for a gap, because its signers may drop their keys next.
 func (r *Replica) closeConfirmGap(height types.Height) {
-	if r.confirmRepair.gaps[height] != nil {
+	// A peer's request can complete the certificate before this node's scan has found the gap.
+	if repair := &r.confirmRepair; repair.gaps[height] != nil || (height <= repair.previousTip && !repair.scannedHeights.Contains(height)) {
 		delete(r.confirmRepair.gaps, height)
 		r.haltOnError(r.Store.Sync())
 	}
