@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,9 +12,14 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// ErrIncompleteEvidence accompanies a list of evidence that may lack committed cases, as after a state sync or a restore.
+var ErrIncompleteEvidence = errors.New("the list of evidence may be incomplete")
+
 // ListEvidence returns every page of the evidence that one node holds, as that node states it. It
-// fails if the node reports damaged records, because its list may then lack cases.
+// fails if the node reports damaged records, because its list may then lack cases. A node that has
+// not read every block gives its cases together with ErrIncompleteEvidence.
 func (s Services) ListEvidence(ctx context.Context) (cases []*zuvarov1.EvidenceCase, err error) {
+	var missingCount uint64
 	for {
 		page, err := s.Evidence.ListEvidence(ctx, connect.NewRequest(&zuvarov1.ListEvidenceRequest{Offset: uint32(len(cases))}))
 		if err != nil {
@@ -22,8 +28,12 @@ func (s Services) ListEvidence(ctx context.Context) (cases []*zuvarov1.EvidenceC
 		if count := page.Msg.GetDamagedCount(); count > 0 {
 			return nil, fmt.Errorf("the node has %d damaged evidence records, so its list may be incomplete", count)
 		}
+		missingCount = max(missingCount, page.Msg.GetMissingHeightCount())
 		if cases = append(cases, page.Msg.GetCases()...); len(page.Msg.GetCases()) == 0 || len(cases) >= int(page.Msg.GetTotalCount()) {
-			return cases, nil
+			if missingCount > 0 {
+				err = fmt.Errorf("%w: the node has yet to fetch or to read %d blocks", ErrIncompleteEvidence, missingCount)
+			}
+			return cases, err
 		}
 	}
 }

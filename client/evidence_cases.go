@@ -23,21 +23,113 @@ const unconfirmedCaseState = "verified"
 // evidenceSubmissionTime is how long a node may examine submitted votes, beyond the timeout of a trivial request.
 const evidenceSubmissionTime = 8 * time.Second
 
-// ListEvidence returns the cases that the own firm's node holds, or a list that a quorum of other firms hold alike.
+// ListEvidence returns the cases that the own firm's node holds, or the committed ones on which a quorum of other firms
+// agree. Pending cases and fork proofs differ between nodes, so one that no quorum holds is verified instead, and has the
+// state "verified". If only the own firm's node answers, and it lacks blocks, its cases come with ErrIncompleteEvidence.
 func (c *Client) ListEvidence(ctx context.Context) ([]*zuvarov1.EvidenceCase, error) {
-	return quorumRead[[]*zuvarov1.EvidenceCase]{
-		ownFirm: c.selectOwnFirm(""), workTime: historyReadTime,
-		send: func(ctx context.Context, n *node) ([]*zuvarov1.EvidenceCase, error) {
+	ownFirm := c.selectOwnFirm("")
+	list, err := retryRead(ctx, c, ownFirm, func(ctx context.Context) (caseList, error) { return c.collectCaseLists(ctx, ownFirm) })
+	slices.SortFunc(list.cases, compareCases)
+	return list.cases, cmp.Or(err, list.incompleteErr)
+}
+
+// caseList is the answer of one node, or the result of several.
+type caseList struct {
+	cases         []*zuvarov1.EvidenceCase
+	incompleteErr error
+}
+
+func compareCases(a, b *zuvarov1.EvidenceCase) int {
+	return cmp.Or(cmp.Compare(a.GetHeight(), b.GetHeight()), cmp.Compare(a.GetId(), b.GetId()))
+}
+
+func isSameCase(a, b *zuvarov1.EvidenceCase) bool { return proto.Equal(a, b) }
+
+// listCommitted returns the cases of the sorted list that a block holds.
+func (l caseList) listCommitted() []*zuvarov1.EvidenceCase {
+	return slices.DeleteFunc(slices.Clone(l.cases), func(entry *zuvarov1.EvidenceCase) bool { return entry.GetCommittedHeight() == 0 })
+}
+
+func (c *Client) collectCaseLists(ctx context.Context, ownFirm string) (caseList, error) {
+	quorum := c.getQuorum(ownFirm)
+	var answers, agreeing []answer[caseList]
+	var partial caseList
+	err := request[caseList]{
+		getCandidates: func() []*node { return c.getReadNodes(ownFirm) }, workTime: historyReadTime,
+		send: func(ctx context.Context, n *node) (caseList, error) {
 			cases, err := n.ListEvidence(ctx)
-			slices.SortFunc(cases, func(a, b *zuvarov1.EvidenceCase) int {
-				return cmp.Or(cmp.Compare(a.GetHeight(), b.GetHeight()), cmp.Compare(a.GetId(), b.GetId()))
-			})
-			return cases, err
+			if slices.SortFunc(cases, compareCases); errors.Is(err, ErrIncompleteEvidence) {
+				return caseList{cases: cases, incompleteErr: err}, nil
+			}
+			return caseList{cases: cases}, err
 		},
-		confirms: func(witness, candidate []*zuvarov1.EvidenceCase) bool {
-			return slices.EqualFunc(witness, candidate, func(a, b *zuvarov1.EvidenceCase) bool { return proto.Equal(a, b) })
-		},
-	}.fetchAnswer(ctx, c)
+	}.collectAnswers(ctx, c.pool, quorum, func(n *node, latest caseList) bool {
+		if latest.incompleteErr != nil {
+			if quorum.isOwnNode(n) {
+				partial = latest
+			}
+			return false
+		}
+		answers = append(answers, answer[caseList]{node: n, value: latest})
+		agreeing = slices.DeleteFunc(slices.Clone(answers), func(other answer[caseList]) bool {
+			return !slices.EqualFunc(other.value.listCommitted(), latest.listCommitted(), isSameCase)
+		})
+		return isConfirmed(quorum, agreeing, func(caseList) bool { return true })
+	})
+	switch {
+	case err == nil:
+		return caseList{cases: c.mergeCaseLists(ctx, quorum, agreeing)}, nil
+	case partial.incompleteErr != nil:
+		return partial, nil
+	}
+	return caseList{}, err
+}
+
+// mergeCaseLists returns each case of answers once: as it is if a quorum holds it, and otherwise if its file verifies.
+func (c *Client) mergeCaseLists(ctx context.Context, quorum firmQuorum, answers []answer[caseList]) (merged []*zuvarov1.EvidenceCase) {
+	isListed := map[string]bool{}
+	for _, held := range answers {
+		for _, entry := range held.value.cases {
+			if !isListed[entry.GetId()] && isConfirmed(quorum, answers, func(witness caseList) bool {
+				index, isFound := slices.BinarySearchFunc(witness.cases, entry, compareCases)
+				return isFound && isSameCase(witness.cases[index], entry)
+			}) {
+				merged, isListed[entry.GetId()] = append(merged, entry), true
+			}
+		}
+	}
+	for _, held := range answers {
+		// A faulty node can list any number of cases, and answer slowly. It gets a share of the time that remains.
+		timeout := witnessTimeout
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+			timeout = min(timeout, time.Until(deadline)/time.Duration(len(answers)+1))
+		}
+		exportCtx, cancel := context.WithTimeout(ctx, timeout)
+		for _, entry := range held.value.cases {
+			if isListed[entry.GetId()] || exportCtx.Err() != nil {
+				continue
+			}
+			if verified, err := c.exportCase(exportCtx, held.node, entry.GetId()); err == nil && !isListed[verified.GetId()] {
+				verified.ProofFile = ""
+				merged, isListed[verified.GetId()] = append(merged, verified), true
+			}
+		}
+		cancel()
+	}
+	return merged
+}
+
+// exportCase returns the verified case with id from n, without its state.
+func (c *Client) exportCase(ctx context.Context, n *node, id string) (*zuvarov1.EvidenceCase, error) {
+	response, err := unwrapResponse(n.Evidence.ExportEvidence(ctx, connect.NewRequest(&zuvarov1.ExportEvidenceRequest{Id: id})))
+	if err != nil {
+		return nil, err
+	}
+	verified, err := c.verifyCase(response.GetProofFile())
+	if err == nil && !strings.EqualFold(verified.GetId(), id) {
+		return nil, fmt.Errorf("%w: got case %s, expected %.64q", verify.ErrInvalid, verified.GetId(), id)
+	}
+	return verified, err
 }
 
 // ExportEvidence returns the verified file of the case with id, or ErrNotFound.
@@ -45,14 +137,7 @@ func (c *Client) ExportEvidence(ctx context.Context, id string) ([]byte, error) 
 	return quorumRead[[]byte]{
 		ownFirm: c.selectOwnFirm(""), workTime: historyReadTime, isProven: func([]byte) bool { return true },
 		send: func(ctx context.Context, n *node) ([]byte, error) {
-			response, err := unwrapResponse(n.Evidence.ExportEvidence(ctx, connect.NewRequest(&zuvarov1.ExportEvidenceRequest{Id: id})))
-			if err != nil {
-				return nil, err
-			}
-			verified, err := c.verifyCase(response.GetProofFile())
-			if err == nil && !strings.EqualFold(verified.GetId(), id) {
-				err = fmt.Errorf("%w: got case %s, expected %.64q", verify.ErrInvalid, verified.GetId(), id)
-			}
+			verified, err := c.exportCase(ctx, n, id)
 			return []byte(verified.GetProofFile()), err
 		},
 	}.fetchAnswer(ctx, c)
@@ -81,7 +166,12 @@ func (c *Client) verifyCase(text string) (*zuvarov1.EvidenceCase, error) {
 
 // SubmitEvidence sends requests to the own firm's node or to a quorum of other firms, so that no accused firm can
 // discard them. It returns every case that results, verified, and each count as the highest that a node gave.
+// Proof files that exceed the limit of a request are compared by the client, which submits the evidence instead.
 func (c *Client) SubmitEvidence(ctx context.Context, requests []*zuvarov1.SubmitEvidenceRequest) (*zuvarov1.SubmitEvidenceResponse, error) {
+	requests, err := c.replaceOversizedRequests(ctx, requests)
+	if err != nil {
+		return nil, err
+	}
 	ownFirm := c.selectOwnFirm("")
 	quorum := c.getQuorum(ownFirm)
 	submission := request[*zuvarov1.SubmitEvidenceResponse]{

@@ -161,21 +161,25 @@ func saveEvidence(directory string, fork *ForkError) (string, error) {
 	return path, nil
 }
 
-// reportFork sends every node the evidence and both commit proofs. A node that does not answer gets
-// them by gossip from the others.
+// reportFork sends every node the evidence and then both commit proofs, each in a request of its own, because a forged
+// proof can exceed the limit of a request. A node that does not answer gets the evidence by gossip from the others.
 func (c *Client) reportFork(evidence []byte, blocks ...*provenBlock) {
 	ctx, cancel := context.WithTimeout(context.Background(), witnessTimeout)
 	defer cancel()
-	message := new(zuvarov1.SubmitEvidenceRequest)
+	var files []string
 	if evidence != nil {
-		message.ProofFiles = append(message.ProofFiles, string(evidence))
+		files = append(files, string(evidence))
 	}
 	for _, block := range blocks {
-		message.ProofFiles = append(message.ProofFiles, string(block.lightClient.NewCommitFile(&block.CommitProof).Encode()))
+		files = append(files, string(block.lightClient.NewCommitFile(&block.CommitProof).Encode()))
 	}
 	var reports sync.WaitGroup
 	for _, n := range c.pool.nodes {
-		reports.Go(func() { _, _ = n.Evidence.SubmitEvidence(ctx, connect.NewRequest(message)) })
+		reports.Go(func() {
+			for _, file := range files {
+				_, _ = n.Evidence.SubmitEvidence(ctx, connect.NewRequest(&zuvarov1.SubmitEvidenceRequest{ProofFiles: []string{file}}))
+			}
+		})
 	}
 	reports.Wait()
 }

@@ -38,6 +38,8 @@ type signerTimeline struct {
 	future []*Observation
 	// surplus holds the latest verified observations for which there was no room, at any height.
 	surplus []*Observation
+	// foreignTimes holds the latest verified observations whose parent time is not that of their committed height.
+	foreignTimes []*Observation
 }
 
 // Detector indexes observations so that every pair that is evidence is found when its second member
@@ -63,6 +65,9 @@ func NewDetector(nextHeight types.Height, loadHeight func(types.Height) (Decisio
 	detector.loadRecord(nextHeight)
 	return detector
 }
+
+// GetNextHeight returns the first undecided height.
+func (d *Detector) GetNextHeight() types.Height { return d.nextHeight }
 
 // IsFuture reports whether height is beyond the next height.
 func (d *Detector) IsFuture(height types.Height) bool { return height > d.nextHeight }
@@ -139,11 +144,10 @@ func (d *Detector) FindConflicts(observation *Observation) []*Observation {
 	for index := range observation.Signers.GetIndexes() {
 		if timeline := d.timelines[observation.Validators.GetValidator(index).PublicKey]; timeline != nil {
 			compare(timeline.latest)
-			for _, other := range timeline.future {
-				compare(other)
-			}
-			for _, other := range timeline.surplus {
-				compare(other)
+			for _, others := range [...][]*Observation{timeline.future, timeline.surplus, timeline.foreignTimes} {
+				for _, other := range others {
+					compare(other)
+				}
 			}
 		}
 	}
@@ -223,6 +227,7 @@ func (d *Detector) Insert(observation *Observation) {
 	record.insert(observation)
 	if observation.IsVerified {
 		d.indexSigners(observation)
+		d.indexForeignTime(observation)
 	}
 }
 
@@ -307,6 +312,9 @@ func (d *Detector) Decide(decision Decision) (woken []*Observation) {
 		return nil
 	}
 	record.confirm, record.value = decision.Confirm, decision.Value
+	for _, observation := range record.appendVerified(nil) {
+		d.indexForeignTime(observation)
+	}
 	for _, group := range record.groups {
 		for _, observation := range group.observations {
 			if observation.IsDormant && record.isDivergent(group.statement) {
@@ -410,16 +418,23 @@ func (d *Detector) TakeDivergent(height types.Height) []*Observation {
 	return divergent
 }
 
+// ResetForwards makes the observations of height count as not forwarded. A load takes the stored ones as forwarded, which
+// they are not if the decision of the height was unknown.
+func (d *Detector) ResetForwards(height types.Height) {
+	for _, observation := range d.findRecord(height).appendVerified(nil) {
+		observation.isForwarded = false
+	}
+}
+
 // TrimCache drops the least recently loaded committed heights beyond the limit. The caller must have
-// stored every verified observation of a committed height. It keeps undecidedHeights, because a load
-// takes the stored observations as compared and forwarded.
-func (d *Detector) TrimCache(undecidedHeights []types.Height) {
+// stored every verified observation of a committed height.
+func (d *Detector) TrimCache() {
 	excessCount := len(d.cachedHeights) - maxCachedHeights
 	if excessCount <= 0 {
 		return
 	}
 	d.cachedHeights = slices.DeleteFunc(d.cachedHeights, func(height types.Height) bool {
-		if excessCount == 0 || height+2 >= d.nextHeight || d.records[height].hasWaitingObservation() || slices.Contains(undecidedHeights, height) {
+		if excessCount == 0 || height+2 >= d.nextHeight || d.records[height].hasWaitingObservation() {
 			return false
 		}
 		excessCount--
@@ -449,10 +464,11 @@ func (d *Detector) RemoveExpired(section *Section) (hasChanged bool) {
 	}
 	maps.DeleteFunc(d.timelines, func(_ crypto.BLSPublicKey, timeline *signerTimeline) bool {
 		timeline.future, timeline.surplus = slices.DeleteFunc(timeline.future, isExpired), slices.DeleteFunc(timeline.surplus, isExpired)
+		timeline.foreignTimes = slices.DeleteFunc(timeline.foreignTimes, isExpired)
 		if timeline.latest != nil && isExpired(timeline.latest) {
 			timeline.latest = nil
 		}
-		return timeline.latest == nil && len(timeline.future)+len(timeline.surplus) == 0
+		return timeline.latest == nil && len(timeline.future)+len(timeline.surplus)+len(timeline.foreignTimes) == 0
 	})
 	return hasChanged
 }

@@ -82,7 +82,7 @@ func (p *Pool) CheckIdentity(section *Section, identity types.Offense) error {
 }
 
 func isPermanent(err error) bool {
-	return err != nil && (!errors.Is(err, ErrOverQuota) || errors.Is(err, errDistantOffense))
+	return err != nil && (!errors.Is(err, ErrOverQuota) || errors.Is(err, errDistantOffense) || errors.Is(err, errRetiredOffender))
 }
 
 // IsNew reports whether claim adds an identity. Callers ask before they verify its signatures.

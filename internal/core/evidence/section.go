@@ -34,6 +34,8 @@ var (
 	ErrInvalidSignature = fmt.Errorf("statement has an %w", types.ErrInvalidSignature)
 	// errDistantOffense lasts for epochs, so no pool keeps such an offense.
 	errDistantOffense = fmt.Errorf("%w: it has an offense beyond the next epoch already", ErrOverQuota)
+	// errRetiredOffender lasts too, because a quota refills only while its key is in the set.
+	errRetiredOffender = fmt.Errorf("%w: it has left the validator set", ErrOverQuota)
 )
 
 // Claim is what evidence proves if its signatures are valid.
@@ -103,14 +105,19 @@ func (s *Section) FindValidators(hash types.Hash) *types.ValidatorSet {
 	return nil
 }
 
-// GetValidators returns the set that decides height, or nil if it is forgotten or not yet fixed.
-func (s *Section) GetValidators(height types.Height) *types.ValidatorSet {
+// GetLastFixedHeight returns the last height whose validator set is fixed.
+func (s *Section) GetLastFixedHeight() types.Height {
 	length := s.view.Parameters.EpochLength
 	lastFixedEpoch := length.GetEpoch(s.view.GetHeight())
 	if s.view.NextValidators != nil {
 		lastFixedEpoch++
 	}
-	if height > length.GetLastHeight(lastFixedEpoch) {
+	return length.GetLastHeight(lastFixedEpoch)
+}
+
+// GetValidators returns the set that decides height, or nil if it is forgotten or not yet fixed.
+func (s *Section) GetValidators(height types.Height) *types.ValidatorSet {
+	if height > s.GetLastFixedHeight() {
 		return nil
 	}
 	for _, change := range slices.Backward(s.registry.setChanges) {
@@ -215,9 +222,20 @@ func (s *Section) CheckIdentity(identity types.Offense) error {
 		return errDistantOffense
 	}
 	if s.registry.usedQuotas[identity.Validator] >= QuotaCapacity {
+		if !s.hasRefillingQuota(identity.Validator) {
+			return errRetiredOffender
+		}
 		return ErrOverQuota
 	}
 	return nil
+}
+
+func (s *Section) hasRefillingQuota(key crypto.BLSPublicKey) bool {
+	_, isMember := s.view.Validators.FindPublicKey(key)
+	if next := s.view.NextValidators; !isMember && next != nil {
+		_, isMember = next.FindPublicKey(key)
+	}
+	return isMember
 }
 
 // IsExpired reports whether the height at which the statements of claim conflict has expired.

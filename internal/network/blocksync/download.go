@@ -53,7 +53,8 @@ func (s *Syncer) startDownload(source *peer, key objectKey, maxBytes int64, done
 	s.downloads[started.id] = started
 	source.downloadCount++
 	s.requestNextChunk(started)
-	s.checkDeadline(started)
+	// A timer even for a deadline that a pause has already passed, so that done never runs before this returns.
+	started.cancelTimer = s.config.Loop.PostAfter(started.deadline-started.startTime, func() { s.checkDeadline(started) })
 	return started
 }
 

@@ -46,6 +46,7 @@ func (s *Service) auditCommittedLog(firstHeight types.Height) {
 	block := s.committed.blocks[index]
 	list, err := s.committed.readBlock(block)
 	s.reportDiskError("audit committed evidence", err)
+	s.repairForkProofs(list...)
 	s.config.Loop.RunInBackground(func() { list = s.listInvalidEntries(list) }, func() {
 		s.raiseInvalidEntryAlarms(block.height, list)
 		s.auditCommittedLog(block.height + 1)

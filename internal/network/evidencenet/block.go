@@ -66,7 +66,7 @@ func (s *Service) VerifyEvidence(view *schedule.View, list []types.Evidence) err
 		return err
 	}
 	isValid := s.verifySignatures(position.section.FindValidators, list...)
-	s.config.Loop.PostAfter(proposedEvidenceDelay, func() { s.admitProposedEvidence(list) })
+	s.config.Loop.PostAfter(s.scaleDelay(proposedEvidenceDelay), func() { s.admitProposedEvidence(list) })
 	if !isValid {
 		return fmt.Errorf("evidence of block %d: %w", view.GetHeight(), evidence.ErrInvalidSignature)
 	}

@@ -20,6 +20,7 @@ var (
 	ErrOverloaded        = errors.New("evidence queue is full")
 	ErrNotStored         = errors.New("this node cannot write its evidence directory")
 	ErrNotCompared       = errors.New("this node cannot compare it with its chain")
+	ErrIncomplete        = errors.New("this node has not read every block yet")
 )
 
 // MaxListedCases bounds the cases of one result.
@@ -66,14 +67,14 @@ func newCaseID(pair *types.Evidence) caseID { return caseID(pair.GetCaseID()) }
 type Status struct {
 	// PendingCount is the number of identities in the pool.
 	PendingCount int
-	// ForkCount is the number of stored fork proofs. The fork alarm is raised if it is not 0.
+	// ForkCount is the number of stored fork proofs, damaged ones included. The fork alarm is raised if it is not 0.
 	ForkCount int
 }
 
 // GetStatus returns the current counts without waiting for the loop.
 func (s *Service) GetStatus() (status Status) {
 	s.withPool(func(pool *evidence.Pool, _ *evidence.Section) { status.PendingCount = pool.GetIdentityCount() })
-	status.ForkCount = len(s.forks.list())
+	status.ForkCount = int(s.forks.fileCount.Load())
 	return status
 }
 
@@ -100,8 +101,10 @@ func callOnLoop[T any](ctx context.Context, s *Service, function func() (T, erro
 type CaseList struct {
 	Cases      []Case
 	TotalCount int
-	// DamagedCount is the number of damaged records and fork proofs, found since the start, whose cases may be missing.
+	// DamagedCount is the number of damaged pending records and fork proofs, found since the start, whose cases may be missing.
 	DamagedCount int
+	// MissingHeightCount is the number of blocks whose evidence is not listed, because the node has yet to fetch or to read them.
+	MissingHeightCount types.Height
 }
 
 // ListCases returns up to MaxListedCases cases after the first offset. Committed evidence comes first,
@@ -122,7 +125,7 @@ func (s *Service) listCases(offset int) (CaseList, error) {
 		return isCommitted || isPending[proof.id]
 	})
 	firstFork := s.committed.entryCount + len(entries)
-	list := CaseList{TotalCount: firstFork + len(forks), DamagedCount: s.getDamagedCount()}
+	list := CaseList{TotalCount: firstFork + len(forks), DamagedCount: s.getDamagedCount(), MissingHeightCount: s.countUncoveredHeights()}
 	for number := offset; number < list.TotalCount && len(list.Cases) < MaxListedCases; number++ {
 		switch {
 		case number < s.committed.entryCount:
@@ -176,11 +179,21 @@ func (s *Service) exportCase(id caseID) (*verify.EvidenceFile, error) {
 	if count := s.getDamagedCount(); count > 0 {
 		return nil, fmt.Errorf("%w: %x; it may be in one of %d records that are %w", ErrCaseNotFound, id, count, errDamaged)
 	}
+	if count := s.countUncoveredHeights(); count > 0 {
+		return nil, fmt.Errorf("%w: case %x may be in one of the other %d", ErrIncomplete, id, count)
+	}
 	return nil, fmt.Errorf("%w: %x", ErrCaseNotFound, id)
 }
 
 func (s *Service) getDamagedCount() int {
-	return s.committed.getDamagedCount() + s.pending.damagedCount + s.forks.damagedCount
+	return s.pending.damagedCount + len(s.forks.damagedPaths)
+}
+
+func (s *Service) countUncoveredHeights() (count types.Height) {
+	for _, heights := range s.committed.getUncoveredHeights() {
+		count += heights.Last - heights.First + 1
+	}
+	return count
 }
 
 // describeOwnEvidence returns the case of verified evidence under sets of the node's own chain.

@@ -34,7 +34,8 @@ type testNode struct {
 	endpoint *simnet.Endpoint
 	metrics  *prometheus.Registry
 	// snapshotHeight is that of the snapshot which state sync installed, or 0.
-	snapshotHeight types.Height
+	snapshotHeight      types.Height
+	hasExecutedEvidence bool
 }
 
 // testCluster runs production replicas of equal power on a simulated network. The faulty validators
@@ -106,8 +107,11 @@ func (c *testCluster) start(index int) {
 		FS:               node.disk, DataDirectory: "data", Network: node.endpoint, NewLoop: node.process.NewLoop, Metrics: node.metrics,
 		Seed: crypto.Seed{byte(c.startCount)}, Store: store.Options{LogID: 1},
 		// With the default, simulated replay of empty blocks would overtake the snapshots on offer.
-		Sync:         blocksync.Config{OfferCollectionTime: 20 * time.Millisecond},
-		Hooks:        replica.Hooks{OnCommit: c.checkOffenses, OnSnapshot: func(height types.Height) { node.snapshotHeight = height }},
+		Sync: blocksync.Config{OfferCollectionTime: 20 * time.Millisecond},
+		Hooks: replica.Hooks{OnSnapshot: func(height types.Height) { node.snapshotHeight = height }, OnCommit: func(result *chain.Result, _ types.Certificate) {
+			node.hasExecutedEvidence = node.hasExecutedEvidence || len(result.Offenses) > 0
+			c.checkOffenses(result)
+		}},
 		WrapEvidence: func(source assembly.EvidenceSource) assembly.EvidenceSource { return censor{source, c, index} },
 	})
 	if err != nil {
@@ -128,7 +132,7 @@ func (c *testCluster) restartAfterPowerLoss(index int) {
 func getPeer(index int) transport.PeerID { return modelchain.GetNodeKey(index).GetPublicKey() }
 
 // checkOffenses fails for an offense of an honest validator, and for one that two blocks commit.
-func (c *testCluster) checkOffenses(result *chain.Result, _ types.Certificate) {
+func (c *testCluster) checkOffenses(result *chain.Result) {
 	height := result.Block.GetHeight()
 	for _, offense := range result.Offenses {
 		if index, _ := c.chain.Genesis.Validators.FindPublicKey(offense.Validator); !evidence.IsForkReport(offense) && !slices.Contains(c.faulty, index) {

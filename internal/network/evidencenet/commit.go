@@ -2,7 +2,6 @@ package evidencenet
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
@@ -17,7 +16,6 @@ const (
 	// maintenancePeriod is the number of heights between two syncs of all logs. Each node has its own phase,
 	// so that validators which share a disk do not all sync while they confirm the block.
 	maintenancePeriod = recoveryHeightCount / 4
-	maxSkippedHeights = 1024
 )
 
 // appliedBlock is what the service needs of a commit, so that a backlog holds no block bodies.
@@ -46,13 +44,14 @@ func (s *Service) applyCommit(commit *appliedBlock) {
 		s.observeOwnCertificate(section, types.SignedStatement{Statement: parent.Confirm, Aggregate: *participation}, s.lastValidatorsHash)
 	}
 	s.lastDecision, s.lastValidatorsHash = newDecision(header, &commit.NextContext), header.Context.ValidatorsHash
-	s.recordCommittedEvidence(header.Context.Height, commit.Block.Evidence, commit.Offenses)
+	s.recordCommittedEvidence(header.Context.Height, commit.Block.Evidence)
+	s.countOffenses(commit.Block, commit.Offenses)
+	s.forgetSkippedHeights(store.Range{First: header.Context.Height, Last: header.Context.Height})
 	s.scheduleRefunds(section.GetView().Validators, commit.Offenses)
 	if (header.Context.Height+types.Height(s.config.Self[0]))%maintenancePeriod == 0 {
 		s.removeExpired(section)
-		s.reportDiskError("sync evidence logs", errors.Join(s.statements.sync(), s.committed.log.sync(), s.pending.sync(), s.forks.save()))
+		s.reportDiskError("sync evidence logs", errors.Join(s.syncStatements(), s.committed.sync(), s.pending.sync(), s.forks.save()))
 	}
-	s.revisitSkippedHeights(section, header.Context.Height)
 	s.checkCatchUp(section.GetView(), header.Payload.Time)
 	s.reportDiskError("remove expired statements", s.statements.removeBelow(section.GetFirstUnexpiredHeight()))
 	s.updateGauges()
@@ -89,40 +88,25 @@ func (s *Service) applyDecision(section *evidence.Section, header *types.Header,
 	s.forwarder.queueDivergent(decision.Confirm.Height)
 }
 
-// noteSkippedHeight remembers a height below the tip for which a statement is held but no decision. A
-// state sync leaves such heights, until backfill has put their commits into the store.
-func (s *Service) noteSkippedHeight(height types.Height) {
-	if len(s.skippedHeights) < maxSkippedHeights && !s.detector.IsFuture(height+1) && !s.detector.IsDecided(height) && !slices.Contains(s.skippedHeights, height) {
-		s.skippedHeights = append(s.skippedHeights, height)
-	}
-}
-
-// revisitSkippedHeights applies the decisions that backfill has supplied for heights up to appliedHeight.
-func (s *Service) revisitSkippedHeights(section *evidence.Section, appliedHeight types.Height) {
-	heights := s.skippedHeights
-	s.skippedHeights = nil
-	for _, height := range heights {
-		if height < section.GetFirstUnexpiredHeight() || height == appliedHeight {
-			continue
-		}
-		if commit, certificates, err := readCertificates(s.config.Store, height); err == nil && height < appliedHeight {
-			s.applyDecision(section, &commit.Header, &commit.NextContext, certificates...)
-		} else {
-			s.skippedHeights = append(s.skippedHeights, height)
-		}
-	}
-}
-
 func newDecision(header *types.Header, next *types.Context) evidence.Decision {
 	return evidence.Decision{Confirm: header.Context.GetConfirmStatement(next), Value: header.Payload.GetHash()}
 }
 
 // followChain moves the detector to the state's next height, also after a state sync.
 func (s *Service) followChain(section *evidence.Section) {
-	for _, observation := range s.detector.Advance(section.GetView().GetHeight()) {
+	previousHeight, nextHeight := s.detector.GetNextHeight(), section.GetView().GetHeight()
+	for _, observation := range s.detector.Advance(nextHeight) {
 		s.storeStatement(observation)
 	}
-	s.detector.TrimCache(s.skippedHeights)
+	if nextHeight > previousHeight && s.config.Store.GetMissingHeights().Contains(previousHeight) {
+		s.noteSkippedHeight(previousHeight)
+	}
+	s.detector.TrimCache()
+	if lastFixedHeight := section.GetLastFixedHeight(); lastFixedHeight > s.lastFixedHeight {
+		s.lastFixedHeight = lastFixedHeight
+		s.votes.releasePostponed(section)
+		s.admitForkProofs(section)
+	}
 }
 
 func (s *Service) observeOwnCertificate(section *evidence.Section, certificate types.SignedStatement, validatorsHash types.Hash) {
@@ -175,6 +159,7 @@ func (s *Service) loadHeight(height types.Height) (evidence.Decision, []*evidenc
 // commitReader is the block store, with or without its archive.
 type commitReader interface {
 	ReadCommit(height types.Height) (*store.Commit, error)
+	ReadCommitted(height types.Height) (*store.Committed, error)
 	ReadConfirm(height types.Height) (*types.Aggregate, error)
 }
 
@@ -197,39 +182,37 @@ func (s *Service) storeStatement(observation *evidence.Observation) {
 	if s.detector.IsFuture(observation.Height) {
 		s.pending.addStatement(&observation.EvidenceStatement)
 	} else {
+		if observation.IsVerified && s.detector.HasForeignTime(observation) {
+			s.pending.addStatement(&observation.EvidenceStatement)
+		}
 		s.noteSkippedHeight(observation.Height)
 		s.reportDiskError("append statement", s.statements.add(storedStatement{observation.EvidenceStatement, observation.IsVerified, observation.Source}))
 	}
 	s.startTimer(&s.flushTimer, flushDelay, func() {
 		s.reportDiskError("write statements", s.statements.flush())
+		s.reportDiskError("write skipped heights", s.saveSkippedHeights())
 		s.reportDiskError("write future statements", s.pending.log.flush())
 	})
 }
 
-func (s *Service) recordCommittedEvidence(height types.Height, list []types.Evidence, offenses []types.Offense) {
-	if len(list) == 0 || height <= s.committed.getLastHeight() {
+// recordCommittedEvidence adds the evidence of the block of height, which may have none, to the committed log.
+func (s *Service) recordCommittedEvidence(height types.Height, list []types.Evidence) {
+	if !s.committed.add(height, list) {
 		return
-	}
-	s.committed.add(height, list)
-	for _, offense := range offenses {
-		if !evidence.IsForkReport(offense) {
-			s.metrics.committedOffenses.WithLabelValues(offense.Class.String()).Inc()
-		}
 	}
 	s.raiseInvalidEntryAlarms(height, s.listInvalidEntries(list))
 	for index := range list {
 		s.checkFork(&list[index])
 	}
-	if len(offenses) > 0 { // A start passes none for a block that was committed and logged earlier.
-		s.logger.Warn("evidence committed", "height", height, "entry_count", len(list), "identity_count", len(offenses))
-	}
 }
 
-func (s *Service) recoverCommittedEvidence(tip types.Height) {
-	for height := max(s.committed.getLastHeight(), max(tip, recoveryHeightCount)-recoveryHeightCount) + 1; height <= tip; height++ {
-		if list, err := s.committed.readStoredEvidence(height); err == nil {
-			s.recordCommittedEvidence(height, list, nil)
+func (s *Service) countOffenses(block *types.Block, offenses []types.Offense) {
+	for _, offense := range offenses {
+		if !evidence.IsForkReport(offense) {
+			s.metrics.committedOffenses.WithLabelValues(offense.Class.String()).Inc()
 		}
 	}
-	s.reportDiskError("sync committed evidence", s.committed.log.sync())
+	if len(offenses) > 0 {
+		s.logger.Warn("evidence committed", "height", block.GetHeight(), "entry_count", len(block.Evidence), "identity_count", len(offenses))
+	}
 }

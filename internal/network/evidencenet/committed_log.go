@@ -10,18 +10,19 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
 	// recoveryHeightCount is how far below the tip a start looks for evidence that a crash kept out
-	// of the committed log. It also bounds the heights that one step of a repair reads.
+	// of the committed log. It also bounds the heights that one step of a scan reads.
 	recoveryHeightCount = 256
 	// minRemovedEntries is the number of expired entries below which the log keeps them all.
 	minRemovedEntries = 4096
 )
 
-// committedLog is a copy of the evidence in the blocks that the node executed, for listing and export.
+// committedLog is a copy of the evidence in the blocks of the node, for listing and export.
 // A record is a height and that block's evidence list. Entries are numbered in order of commit.
 type committedLog struct {
 	*environment
@@ -32,9 +33,10 @@ type committedLog struct {
 	entryCount int
 	// examinedCount is the number of expired entries that the last removal kept.
 	examinedCount int
-	// gaps hold the heights of damaged records until their repair, and lostCount counts those that had none.
-	gaps      []heightGap
-	lostCount int
+	// coverage has the heights whose evidence was added, and marks those with a record, which shows a later loss.
+	coverage *rangeLog
+	// tip is a height that the chain has reached.
+	tip types.Height
 	// cached is the list of the block that was read last, which has cachedHeight.
 	cached       []types.Evidence
 	cachedHeight types.Height
@@ -46,35 +48,63 @@ type committedBlock struct {
 	firstNumber, entryCount int
 }
 
-// heightGap is a range of heights whose evidence is to be copied from the block store again.
-type heightGap struct {
-	first, last      types.Height
-	hasMissingBlocks bool
-}
-
 func openCommittedLog(directory *logDirectory, tip types.Height) (*committedLog, error) {
-	l := &committedLog{environment: directory.environment, heightByID: map[caseID]types.Height{}}
-	var previousHeight types.Height
+	l := &committedLog{environment: directory.environment, heightByID: map[caseID]types.Height{}, tip: tip}
 	var err error
-	l.log, err = directory.openLog("committed", recordVisitor{
-		visitRecord: func(at recordLocation, payload []byte) error {
-			height, list, err := decodeCommittedBlock(payload)
-			if err != nil {
-				return err
-			}
-			if last := len(l.gaps) - 1; last >= 0 && l.gaps[last].first == previousHeight+1 && height > previousHeight {
-				l.gaps[last].last = min(l.gaps[last].last, height-1)
-			}
-			previousHeight = height
-			l.indexBlock(height, at, list)
-			return nil
-		},
-		visitDamage: func() { l.gaps = append(l.gaps, heightGap{first: previousHeight + 1, last: tip}) },
-	})
-	if err != nil {
+	if l.coverage, err = openRangeLog(directory, "coverage"); err != nil {
 		return nil, err
 	}
+	l.log, err = directory.openLog("committed", recordVisitor{visitRecord: func(at recordLocation, payload []byte) error {
+		height, list, err := decodeCommittedBlock(payload)
+		if err == nil {
+			l.indexBlock(height, at, list)
+		}
+		return err
+	}})
+	if err != nil {
+		return nil, errors.Join(err, l.coverage.log.close())
+	}
+	l.coverage.heights = l.coverage.heights.Subtract(l.coverage.marked.Subtract(l.getRecordHeights()))
 	return l, nil
+}
+
+func (l *committedLog) getRecordHeights() (heights store.RangeSet) {
+	for _, block := range l.blocks {
+		heights.AddRange(store.Range{First: block.height, Last: block.height})
+	}
+	return heights
+}
+
+// coverPrunedHeights trusts an intact log of an earlier release, which kept no coverage, for the heights that only the archive has.
+func (l *committedLog) coverPrunedHeights() {
+	if !l.log.hasLostRecords && l.tip > 0 {
+		l.coverage.heights = store.RangeSet{{First: 1, Last: l.tip}}.Subtract(l.config.Store.GetRanges()).Subtract(l.config.Store.GetMissingHeights())
+	}
+}
+
+// getUncoveredHeights returns the committed heights whose evidence the log may lack.
+func (l *committedLog) getUncoveredHeights() store.RangeSet {
+	heights := l.config.Store.GetMissingHeights()
+	if l.tip > 0 {
+		heights.AddRange(store.Range{First: 1, Last: l.tip})
+	}
+	return heights.Subtract(l.coverage.heights)
+}
+
+// sync makes the records durable, without any damage, and then writes their coverage.
+func (l *committedLog) sync() error {
+	if l.log.hasLostRecords {
+		l.rewrite(func(types.Height, []types.Evidence) bool { return true })
+	}
+	if err := l.log.sync(); err != nil {
+		return err
+	}
+	l.coverage.marked = l.getRecordHeights()
+	return l.coverage.save()
+}
+
+func (l *committedLog) close() error {
+	return errors.Join(l.sync(), l.log.close(), l.coverage.log.close())
 }
 
 func encodeCommittedBlock(height types.Height, list []types.Evidence) []byte {
@@ -107,18 +137,19 @@ func (l *committedLog) indexBlock(height types.Height, at recordLocation, list [
 	}
 }
 
-func (l *committedLog) getLastHeight() types.Height {
-	if len(l.blocks) == 0 {
-		return 0
-	}
-	return l.blocks[len(l.blocks)-1].height
-}
-
-func (l *committedLog) add(height types.Height, list []types.Evidence) {
-	if at, isAdded := l.log.add(encodeCommittedBlock(height, list)); isAdded {
+// add covers height, and reports whether list is evidence that the log did not have.
+func (l *committedLog) add(height types.Height, list []types.Evidence) (isNew bool) {
+	if _, isFound := l.findHeight(height); len(list) > 0 && !isFound {
+		at, isAdded := l.log.add(encodeCommittedBlock(height, list))
+		if l.reportDiskError("append committed evidence", l.log.flush()); !isAdded {
+			return true
+		}
 		l.indexBlock(height, at, list)
+		isNew = true
 	}
-	l.reportDiskError("append committed evidence", l.log.flush())
+	l.coverage.heights.AddRange(store.Range{First: height, Last: height})
+	l.tip = max(l.tip, height)
+	return isNew
 }
 
 // readEntry returns the entry with number.
@@ -155,8 +186,10 @@ func (l *committedLog) readBlock(block committedBlock) ([]types.Evidence, error)
 	payload, err := l.log.read(block.at)
 	if errors.Is(err, errDamaged) {
 		l.reportDamage(err)
-		if stored, storeErr := l.readStoredEvidence(block.height); storeErr == nil && len(stored) == block.entryCount {
+		if stored, storeErr := readEvidence(l.config.Store, block.height); storeErr == nil && len(stored) == block.entryCount {
 			list, err = stored, nil
+		} else {
+			l.log.hasLostRecords = true // The next sync removes the record, and a scan then reads the archive.
 		}
 	} else if err == nil {
 		_, list, err = decodeCommittedBlock(payload)
@@ -168,47 +201,16 @@ func (l *committedLog) readBlock(block committedBlock) ([]types.Evidence, error)
 	return list, nil
 }
 
-// readStoredEvidence returns the evidence of height from the block store.
-func (l *committedLog) readStoredEvidence(height types.Height) ([]types.Evidence, error) {
-	if commit, err := l.config.Store.ReadCommit(height); err != nil || commit.Header.Payload.EvidenceRoot.IsZero() {
+// readEvidence returns the evidence of the block of height.
+func readEvidence(history commitReader, height types.Height) ([]types.Evidence, error) {
+	if commit, err := history.ReadCommit(height); err != nil || commit.Header.Payload.EvidenceRoot.IsZero() {
 		return nil, err
 	}
-	committed, err := l.config.Store.ReadCommitted(height)
+	committed, err := history.ReadCommitted(height)
 	if err != nil {
 		return nil, err
 	}
 	return committed.Block.Evidence, nil
-}
-
-// getDamagedCount returns the number of damaged ranges whose evidence is not listed.
-func (l *committedLog) getDamagedCount() int { return len(l.gaps) + l.lostCount }
-
-// repairGaps copies the evidence of the gaps from the block store, in steps that leave the loop to other
-// work, and then rewrites the log without its damage.
-func (l *committedLog) repairGaps() {
-	if len(l.gaps) == 0 {
-		if l.log.hasLostRecords {
-			l.rewrite(func(types.Height, []types.Evidence) bool { return true })
-		}
-		return
-	}
-	gap := &l.gaps[0]
-	for end := min(gap.last, gap.first+recoveryHeightCount-1); gap.first <= end; gap.first++ {
-		if _, isFound := l.findHeight(gap.first); isFound {
-			continue
-		}
-		if list, err := l.readStoredEvidence(gap.first); err != nil {
-			gap.hasMissingBlocks = true
-		} else if len(list) > 0 {
-			l.add(gap.first, list)
-		}
-	}
-	if gap.first > gap.last {
-		if l.gaps = l.gaps[1:]; gap.hasMissingBlocks {
-			l.lostCount++
-		}
-	}
-	l.config.Loop.Post(l.repairGaps)
 }
 
 // removeExpired bounds the log against an offender that uses its whole quota. Once the expired entries are
@@ -218,7 +220,7 @@ func (l *committedLog) removeExpired(firstUnexpiredHeight types.Height) {
 	if index, _ := l.findHeight(firstUnexpiredHeight); index < len(l.blocks) {
 		expiredCount = l.blocks[index].firstNumber
 	}
-	if len(l.gaps) > 0 || expiredCount-l.examinedCount < max(minRemovedEntries, l.entryCount/2) {
+	if expiredCount-l.examinedCount < max(minRemovedEntries, l.entryCount/2) {
 		return
 	}
 	isNamed, unexpiredCount := map[crypto.BLSPublicKey]bool{}, l.entryCount-expiredCount
@@ -236,6 +238,7 @@ func (l *committedLog) removeExpired(firstUnexpiredHeight types.Height) {
 		return isKept
 	})
 	l.examinedCount = l.entryCount - unexpiredCount
+	l.reportDiskError("sync committed evidence", l.sync())
 }
 
 // rewrite replaces the log by the blocks for which isKept holds.
@@ -243,7 +246,7 @@ func (l *committedLog) rewrite(isKept func(types.Height, []types.Evidence) bool)
 	var payloads [][]byte
 	for _, block := range l.blocks {
 		if list, err := l.readBlock(block); errors.Is(err, errDamaged) {
-			l.lostCount++
+			l.coverage.heights.RemoveRange(store.Range{First: block.height, Last: block.height})
 		} else if err != nil {
 			l.reportDiskError("rewrite committed evidence", err)
 			return

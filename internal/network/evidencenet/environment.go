@@ -72,6 +72,12 @@ func (e *environment) withPool(function func(*evidence.Pool, *evidence.Section))
 	function(e.pool, e.refreshLocked().section)
 }
 
+// scaleDelay shortens delay in proportion to a block interval below fullDelayInterval, because an offense has 20 heights at any interval.
+func (e *environment) scaleDelay(delay time.Duration) time.Duration {
+	const fullDelayInterval = 200 * time.Millisecond
+	return time.Duration(float64(delay) * min(1, float64(e.config.State.GetView().Parameters.GetBlockInterval())/float64(fullDelayInterval)))
+}
+
 // timer is a task that is scheduled at most once at a time.
 type timer struct{ isScheduled bool }
 

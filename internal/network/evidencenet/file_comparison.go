@@ -167,9 +167,7 @@ func (c *fileComparison) compareExcessiveProofs(envelope verify.Envelope, prefix
 
 // compareCutoffs compares the branch that ends at the last of proofs.
 func (c *fileComparison) compareCutoffs(envelope verify.Envelope, proofs []*types.EpochProof) (isFork bool, err error) {
-	last := proofs[len(proofs)-1]
-	file := &verify.ProofFile{Envelope: envelope, EpochProofs: proofs, CommitProof: verify.CommitProof{Header: last.Header, Commit: last.Commit}}
-	branch, err := file.VerifyBranch(c.anchor)
+	branch, err := verify.NewCutoffFile(envelope, proofs).VerifyBranch(c.anchor)
 	if err != nil {
 		return false, err
 	}

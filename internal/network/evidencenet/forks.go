@@ -1,12 +1,15 @@
 package evidencenet
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
 
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -19,9 +22,12 @@ const maxForkProofs = 256
 type forkStore struct {
 	*environment
 	directory string
-	// unsaved holds the proofs whose write has failed, and damagedCount counts the unusable files.
-	unsaved      []*verifiedFile
-	damagedCount int
+	// unsaved holds the proofs whose write has failed.
+	unsaved []*verifiedFile
+	// damagedPaths holds the unusable files. Each still shows that there was a fork.
+	damagedPaths map[string]bool
+	// fileCount counts proofs and damagedPaths.
+	fileCount atomic.Int64
 	// proofs is replaced as a whole, by the loop only.
 	proofs atomic.Pointer[[]*verifiedFile]
 }
@@ -45,7 +51,13 @@ func (f *forkStore) list() []*verifiedFile {
 }
 
 func (f *forkStore) add(proof *verifiedFile) {
-	f.proofs.Store(new(append(slices.Clip(f.list()), proof)))
+	delete(f.damagedPaths, f.getPath(&proof.verdict))
+	f.setProofs(append(slices.Clip(f.list()), proof))
+}
+
+func (f *forkStore) setProofs(proofs []*verifiedFile) {
+	f.proofs.Store(&proofs)
+	f.fileCount.Store(int64(len(proofs) + len(f.damagedPaths)))
 }
 
 func openForkStore(shared *environment, directory string) (*forkStore, error) {
@@ -57,7 +69,7 @@ func openForkStore(shared *environment, directory string) (*forkStore, error) {
 	if err != nil {
 		return nil, err
 	}
-	forks := &forkStore{environment: shared, directory: directory}
+	forks := &forkStore{environment: shared, directory: directory, damagedPaths: map[string]bool{}}
 	for _, name := range names {
 		if filepath.Ext(name) != ".json" {
 			continue
@@ -65,7 +77,9 @@ func openForkStore(shared *environment, directory string) (*forkStore, error) {
 		path := filepath.Join(directory, name)
 		proof, err := readForkProof(fileSystem, path, anchor)
 		if err != nil {
-			forks.damagedCount++
+			forks.damagedPaths[path] = true
+			forks.setProofs(forks.list())
+			shared.logger.Error("FORK ALARM: this node held proof of conflicting certificates, which is now damaged", "path", path)
 			shared.reportDamage(fmt.Errorf("fork proof %s: %w", path, err))
 			continue
 		}
@@ -91,10 +105,52 @@ func readForkProof(fileSystem vfs.FS, path string, anchor *verify.Anchor) (*veri
 	return newVerifiedFile(file, verdict), nil
 }
 
-func (f *forkStore) hasRoomFor(verdict *verify.Verdict) bool {
-	return len(f.list()) < maxForkProofs && !slices.ContainsFunc(f.list(), func(proof *verifiedFile) bool {
+// isKnown reports whether a proof of the height and the class of verdict is stored.
+func (f *forkStore) isKnown(verdict *verify.Verdict) bool {
+	return slices.ContainsFunc(f.list(), func(proof *verifiedFile) bool {
 		return proof.verdict.Height == verdict.Height && proof.verdict.Class == verdict.Class
 	})
+}
+
+// listChainCulprits returns the keys that proof names, unless both its sets are forged: a quorum can invent any number of those.
+func (f *forkStore) listChainCulprits(proof *verifiedFile) (keys []crypto.BLSPublicKey) {
+	_, isFirstKnown := f.config.LightClient.FindValidators(proof.file.First.Statement.ValidatorsHash)
+	_, isSecondKnown := f.config.LightClient.FindValidators(proof.file.Second.Statement.ValidatorsHash)
+	for _, culprit := range proof.verdict.Culprits {
+		if isFirstKnown || isSecondKnown {
+			keys = append(keys, culprit.PublicKey)
+		}
+	}
+	return keys
+}
+
+// makeRoom reports whether added may be stored. A full store removes its highest proof that names only keys which others
+// name too, if added names a further key.
+func (f *forkStore) makeRoom(added *verifiedFile) bool {
+	if len(f.list()) < maxForkProofs {
+		return true
+	}
+	proofCounts := map[crypto.BLSPublicKey]int{}
+	for _, proof := range f.list() {
+		for _, key := range f.listChainCulprits(proof) {
+			proofCounts[key]++
+		}
+	}
+	namesKeyOf := func(proof *verifiedFile, proofCount int) bool {
+		return slices.ContainsFunc(f.listChainCulprits(proof), func(key crypto.BLSPublicKey) bool { return proofCounts[key] == proofCount })
+	}
+	if !namesKeyOf(added, 0) {
+		return false
+	}
+	// If each proof has a key of its own, the validators of the chain bound their number.
+	if redundant := slices.DeleteFunc(slices.Clone(f.list()), func(proof *verifiedFile) bool { return namesKeyOf(proof, 1) }); len(redundant) > 0 {
+		removed := slices.MaxFunc(redundant, func(left, right *verifiedFile) int { return cmp.Compare(left.verdict.Height, right.verdict.Height) })
+		isRemoved := func(proof *verifiedFile) bool { return proof == removed }
+		f.setProofs(slices.DeleteFunc(slices.Clone(f.list()), isRemoved))
+		f.unsaved = slices.DeleteFunc(f.unsaved, isRemoved)
+		f.reportDiskError("remove fork proof", vfs.RemoveIfExists(f.config.FS, f.getPath(&removed.verdict)))
+	}
+	return true
 }
 
 func (f *forkStore) getPath(verdict *verify.Verdict) string {
@@ -114,7 +170,7 @@ func (f *forkStore) save() error {
 // checkFork raises the alarm if verified evidence is a pair of conflicting finality certificates.
 func (s *Service) checkFork(verified *types.Evidence) {
 	verdict := s.config.LightClient.DescribeEvidence(verified)
-	if !verdict.IsFork || !s.forks.hasRoomFor(&verdict) {
+	if !verdict.IsFork || s.forks.isKnown(&verdict) {
 		return
 	}
 	if file, err := s.config.LightClient.NewEvidenceFile(verified); err == nil && s.checkFile(file) == nil {
@@ -122,16 +178,36 @@ func (s *Service) checkFork(verified *types.Evidence) {
 	}
 }
 
-// raiseForkAlarm stores proof. The node stays on its own branch.
+// repairForkProofs replaces the damaged files whose fork list holds. It restores no file that an operator has moved away.
+func (s *Service) repairForkProofs(list ...types.Evidence) {
+	for index := 0; index < len(list) && len(s.forks.damagedPaths) > 0; index++ {
+		if s.forks.damagedPaths[s.forks.getPath(new(s.config.LightClient.DescribeEvidence(&list[index])))] {
+			s.checkFork(&list[index])
+		}
+	}
+}
+
+// admitForkProofs offers the pool the stored proofs, of which some may name a validator set that the node has just learned.
+func (s *Service) admitForkProofs(section *evidence.Section) {
+	for _, proof := range s.forks.list() {
+		if claim, err := section.Analyze(new(proof.file.GetEvidence())); err == nil && s.isNew(claim) {
+			s.admitClaim(claim)
+		}
+	}
+}
+
+// raiseForkAlarm logs proof, and stores it if there is room. The node stays on its own branch.
 func (s *Service) raiseForkAlarm(proof *verifiedFile) {
-	verdict := &proof.verdict
-	if !s.forks.hasRoomFor(verdict) {
+	verdict, path := &proof.verdict, ""
+	if s.forks.isKnown(verdict) {
 		return
 	}
-	s.forks.add(proof)
-	s.updateGauges()
-	s.forks.unsaved = append(s.forks.unsaved, proof)
-	s.reportDiskError("write fork proof", s.forks.save())
+	if s.forks.makeRoom(proof) {
+		s.forks.add(proof)
+		s.updateGauges()
+		s.forks.unsaved, path = append(s.forks.unsaved, proof), s.forks.getPath(verdict)
+		s.reportDiskError("write fork proof", s.forks.save())
+	}
 	s.logger.Error("FORK ALARM: conflicting certificates", "class", verdict.Class, "height", verdict.Height,
-		"culprit_count", len(verdict.Culprits), "culprit_power", verdict.CulpritPower, "total_power", verdict.TotalPower, "path", s.forks.getPath(verdict))
+		"culprit_count", len(verdict.Culprits), "culprit_power", verdict.CulpritPower, "total_power", verdict.TotalPower, "path", path)
 }

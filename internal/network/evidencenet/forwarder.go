@@ -62,7 +62,7 @@ func (f *forwarder) queueDivergent(height types.Height) {
 	for _, observation := range f.detector.TakeDivergent(height) {
 		if f.chargeSigners(observation, now) {
 			f.queue = append(f.queue, observation)
-			f.startTimer(&f.sendTimer, forwardDelay+time.Duration(f.random.Int64N(int64(forwardDelay))), f.forwardQueue)
+			f.startTimer(&f.sendTimer, f.scaleDelay(forwardDelay+time.Duration(f.random.Int64N(int64(forwardDelay)))), f.forwardQueue)
 		}
 	}
 }

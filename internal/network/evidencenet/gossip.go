@@ -118,7 +118,7 @@ func (s *Service) handleAnnouncements(peer transport.PeerID, summaries []evidenc
 	for _, summary := range s.selectMissing(peer, summaries) {
 		if gossip.requested == nil {
 			gossip.requested, gossip.delayed = map[string]bool{}, map[transport.PeerID][]evidence.Summary{}
-			s.startTimer(&gossip.requestTimer, requestTimeout, s.sendDelayedRequests)
+			s.startTimer(&gossip.requestTimer, s.scaleDelay(requestTimeout), s.sendDelayedRequests)
 		}
 		if key := string(summary.AppendTo(nil)); !gossip.requested[key] {
 			gossip.requested[key], requests = true, append(requests, summary)
@@ -185,7 +185,7 @@ func (s *Service) announceNewEvidence() {
 		s.sendMessage(&Message{Announced: chunk}, peers...)
 	}
 	s.gossip.unannounced = nil
-	s.startTimer(&s.gossip.repeatTimer, repeatInterval, s.repeatAnnouncements)
+	s.startTimer(&s.gossip.repeatTimer, s.scaleDelay(repeatInterval), s.repeatAnnouncements)
 }
 
 func (s *Service) summarizeEntries(entries []*evidence.PoolEntry) (summaries []evidence.Summary) {
@@ -211,7 +211,7 @@ func (s *Service) repeatAnnouncements() {
 		return
 	}
 	s.sendMessage(&Message{Announced: s.summarizeEntries(s.sampleEntries(entries))}, s.choosePeers(s.getSection().GetView(), repeatFanout)...)
-	s.startTimer(&s.gossip.repeatTimer, repeatInterval, s.repeatAnnouncements)
+	s.startTimer(&s.gossip.repeatTimer, s.scaleDelay(repeatInterval), s.repeatAnnouncements)
 }
 
 // pushOverdue sends the admissible evidence that the inclusion rule enforces, or soon will, to the

@@ -10,7 +10,7 @@ import (
 const minCompactionCount = 1024
 
 // pendingLog keeps across a restart what no block holds yet: the pool's evidence, and the verified
-// statements beyond the next height. A record is a flag, which is set for evidence, and the item.
+// statements beyond the next height or with a foreign parent time. A record is a flag, which is set for evidence, and the item.
 type pendingLog struct {
 	*environment
 	log      *recordLog
@@ -78,6 +78,7 @@ func (s *Service) restorePending(section *evidence.Section, content pendingConte
 			s.gossip.unannounced = append(s.gossip.unannounced, s.pool.Add(section, claim))
 		}
 	}
+	s.repairForkProofs(content.evidence...)
 	for _, statement := range content.statements {
 		s.votes.enqueueObservation(section, &evidence.Observation{EvidenceStatement: statement, IsVerified: true})
 	}
@@ -98,7 +99,7 @@ func (l *pendingLog) compact() error {
 	for _, entry := range l.listPoolEntries() {
 		payloads = append(payloads, encodePendingEvidence(&entry.Claim.Evidence))
 	}
-	for _, observation := range l.detector.ListFuture() {
+	for _, observation := range append(l.detector.ListFuture(), l.detector.ListForeignTimes()...) {
 		payloads = append(payloads, encodePendingStatement(&observation.EvidenceStatement))
 	}
 	l.recordCount, l.compactionCount = len(payloads), max(minCompactionCount, 2*len(payloads))

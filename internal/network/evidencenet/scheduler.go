@@ -245,6 +245,6 @@ func (s *Service) runScheduler() {
 	if hasMore {
 		s.startTimer(&scheduler.nextRun, 0, s.runScheduler)
 	} else if len(scheduler.active)+len(s.submissions.open) > 0 {
-		s.startTimer(&scheduler.retry, retryDelay, s.runScheduler)
+		s.startTimer(&scheduler.retry, s.scaleDelay(retryDelay), s.runScheduler)
 	}
 }

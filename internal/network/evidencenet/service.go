@@ -37,9 +37,7 @@ type State interface {
 
 // BlockStore is the node's committed history. *store.Store implements it.
 type BlockStore interface {
-	ReadCommit(height types.Height) (*store.Commit, error)
-	ReadCommitted(height types.Height) (*store.Committed, error)
-	ReadConfirm(height types.Height) (*types.Aggregate, error)
+	commitReader
 	GetRanges() store.RangeSet
 	GetMissingHeights() store.RangeSet
 	GetFullHistory() store.FullHistory
@@ -92,9 +90,11 @@ type Service struct {
 	preview     receivedPreview
 	flushTimer  timer
 	// invalidIDs holds the committed entries whose signatures do not verify.
-	invalidIDs map[caseID]bool
-	// skippedHeights wait for their commits; see noteSkippedHeight.
-	skippedHeights     []types.Height
+	invalidIDs   map[caseID]bool
+	history      historyState
+	revisitTimer timer
+	// lastFixedHeight is the last height whose validator set was known when followChain last ran.
+	lastFixedHeight    types.Height
 	lastDecision       evidence.Decision
 	lastValidatorsHash types.Hash
 }
@@ -116,7 +116,7 @@ func New(config Config) (*Service, error) {
 	service.forwarder = &forwarder{environment: service.environment, detector: service.detector, budgets: map[forwardBudgetKey]*ratelimit.Bucket{}}
 	service.votes = &voteChecker{
 		environment: service.environment, detector: service.detector, scheduler: service.scheduler, forwarder: service.forwarder,
-		admitClaim: service.admitClaim, storeStatement: service.storeStatement,
+		admitClaim: service.admitClaim, storeStatement: service.storeStatement, timeSearches: map[crypto.BLSPublicKey]*ratelimit.Bucket{},
 	}
 	service.submissions = &submissionTable{environment: service.environment, scheduler: service.scheduler, votes: service.votes, answer: service.answerSubmission}
 	service.restorePending(service.getSection(), content)
@@ -124,7 +124,7 @@ func New(config Config) (*Service, error) {
 	config.Loop.Post(func() {
 		service.runScheduler()
 		service.announceNewEvidence()
-		service.committed.repairGaps()
+		service.pollHistory()
 		service.auditCommittedLog(1)
 	})
 	return service, nil
@@ -147,6 +147,12 @@ func (s *Service) openFiles() (content pendingContent, err error) {
 	if s.committed, err = openCommittedLog(directory, nextHeight-1); err != nil {
 		return content, err
 	}
+	if s.committed.coverage.recordCount == 0 && len(statementDirectory.logIDs) > 0 {
+		s.committed.coverPrunedHeights()
+	}
+	if s.history.skipped, err = openRangeLog(directory, "skipped"); err != nil {
+		return content, err
+	}
 	s.recoverCommittedEvidence(nextHeight - 1)
 	s.detector = evidence.NewDetector(nextHeight, s.loadHeight)
 	s.pending, content, err = openPendingLog(directory, s.detector)
@@ -160,7 +166,13 @@ func (s *Service) Close() error {
 		errs = append(errs, s.statements.close())
 	}
 	if s.committed != nil {
-		errs = append(errs, s.committed.log.close())
+		errs = append(errs, s.committed.close())
+	}
+	if s.pending != nil {
+		errs = append(errs, s.saveSkippedHeights())
+	}
+	if s.history.skipped != nil {
+		errs = append(errs, s.history.skipped.log.close())
 	}
 	if s.pending != nil {
 		errs = append(errs, s.pending.log.close())

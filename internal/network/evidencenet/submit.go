@@ -133,7 +133,9 @@ func (s *Service) prepareSubmission(submission Submission) (*openSubmission, err
 		if vote.Type == types.Timeout {
 			return nil, fmt.Errorf("%w: vote %d is a timeout, which is never evidence", ErrInvalidSubmission, index+1)
 		}
-		if _, err := vote.NewCheck(section.GetView().ChainID, getVoteValidators(section, vote.Height)); err != nil && vote.Height >= section.GetFirstUnexpiredHeight() {
+		// The bitmap of a height whose set is not fixed may fit that set.
+		isUnfixed := vote.Height > section.GetLastFixedHeight() && vote.Validate() == nil && vote.Signers.GetCount() > 0
+		if _, err := vote.NewCheck(section.GetView().ChainID, getVoteValidators(section, vote.Height)); err != nil && !isUnfixed && vote.Height >= section.GetFirstUnexpiredHeight() {
 			return nil, fmt.Errorf("%w: vote %d: %w", ErrInvalidSubmission, index+1, err)
 		}
 		if s.countDeferred(open, section, vote.Height); isExpired(section, vote.Height) {
@@ -184,7 +186,7 @@ func (s *Service) startSubmission(open *openSubmission) error {
 
 func (s *Service) answerSubmission(open *openSubmission) {
 	// Pending evidence and deferred proofs must survive a crash once their submitter has an answer.
-	if err := errors.Join(s.pending.sync(), s.forks.save()); err != nil {
+	if err := errors.Join(s.pending.sync(), s.forks.save(), s.syncDeferred(open)); err != nil {
 		s.reportDiskError("sync submitted evidence", err)
 		open.isNotStored = true
 	}
@@ -198,6 +200,13 @@ func (s *Service) answerSubmission(open *openSubmission) {
 	}
 	slices.SortStableFunc(open.result.Cases, func(left, right Case) int { return cmp.Compare(getAnswerRank(left), getAnswerRank(right)) })
 	close(open.done)
+}
+
+func (s *Service) syncDeferred(open *openSubmission) error {
+	if open.result.DeferredCount == 0 {
+		return nil
+	}
+	return s.syncStatements()
 }
 
 // getAnswerRank keeps a lesser offense that involves the same certificates from preceding a fork.

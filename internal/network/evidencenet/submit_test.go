@@ -201,8 +201,8 @@ func TestStateSyncedNodeJudgesOldEvidenceAsOthersDo(t *testing.T) {
 	if validators := synced.State.GetView().Validators; synced.snapshotHeight <= 100 || validators.GetHash() == oldValidators {
 		t.Fatalf("the node has a snapshot of height %d and %d validators, expected one without the offender", synced.snapshotHeight, validators.GetCount())
 	}
-	if count := modelchain.Must(synced.Evidence.ListCasesNow(0)).TotalCount; count > 0 {
-		t.Fatalf("the node lists %d cases, so it executed the block with the evidence", count)
+	if synced.hasExecutedEvidence {
+		t.Fatal("the node executed the block with the evidence")
 	}
 	if err := synced.Evidence.VerifyEvidence(synced.State.GetView(), []types.Evidence{cluster.newDoubleVote(2, 6)}); !errors.Is(err, evidence.ErrCommitted) {
 		t.Errorf("a repeat: got %v, expected ErrCommitted", err)

@@ -1,9 +1,12 @@
 package evidencenet
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -16,6 +19,9 @@ const (
 	comparisonsPerTurn = 256
 	// maxQueuedForwards bounds a peer's forwards, which its backlog of old votes must not block.
 	maxQueuedForwards = 512
+	// Each signer has a budget of heights that its statements with a foreign time make the node load.
+	timeSearchCost  = time.Second / 8
+	timeSearchBurst = 1024
 )
 
 // voteChecker takes observations through the detector and, when it matters, through a signature check.
@@ -27,6 +33,11 @@ type voteChecker struct {
 	admitClaim     func(*evidence.Claim) bool
 	storeStatement func(*evidence.Observation)
 	evicted        evictedVotes
+	postponed      postponedVotes
+	// timeSearches holds each signer's budget for compareForeignTime.
+	timeSearches map[crypto.BLSPublicKey]*ratelimit.Bucket
+	// currentSubmission is set while the verified votes of a submission are compared.
+	currentSubmission *openSubmission
 	// arrivalCount counts the unverified observations, and admittedCount the evidence that any gave.
 	arrivalCount, admittedCount uint64
 }
@@ -41,6 +52,7 @@ func isExpired(section *evidence.Section, height types.Height) bool {
 // may have a zero ValidatorsHash, which stands for the set of its height: a faulty quorum's snapshot can
 // give a height another set than consensus uses, in which the same bitmap means other keys.
 func (c *voteChecker) enqueueObservation(section *evidence.Section, observation *evidence.Observation) {
+	received := *observation
 	if observation.ValidatorsHash.IsZero() {
 		validators := getVoteValidators(section, observation.Height)
 		if observation.ValidatorsHash = validators.GetHash(); observation.Type == types.Proposal && len(observation.Signers) == 0 {
@@ -51,6 +63,9 @@ func (c *voteChecker) enqueueObservation(section *evidence.Section, observation 
 	}
 	check, err := section.NewCheck(&observation.EvidenceStatement)
 	if err != nil || observation.Type == types.Timeout {
+		if err != nil && observation.Height > section.GetLastFixedHeight() {
+			c.postponeObservation(section, new(received))
+		}
 		c.metrics.droppedStatements.Inc()
 		return
 	}
@@ -105,9 +120,7 @@ func (c *voteChecker) handleObservation(section *evidence.Section, observation *
 		c.reportKnownConflicts(section, observation)
 		return
 	}
-	for _, other := range c.findConflicts(observation) {
-		c.handleConflict(section, other, observation)
-	}
+	c.handleConflicts(section, observation)
 	c.scheduleEvictedConflicts(observation)
 	switch {
 	case !observation.IsVerified:
@@ -124,6 +137,19 @@ func (c *voteChecker) handleObservation(section *evidence.Section, observation *
 	default:
 		c.detector.KeepSurplus(observation)
 		c.metrics.droppedStatements.Inc()
+		if c.detector.IsFuture(observation.Height) {
+			c.refuseVote(fmt.Errorf("%w: it keeps no further statement of the signers of a vote of height %d", ErrNotCompared, observation.Height))
+		}
+	}
+}
+
+// handleConflicts compares observation with the stored ones.
+func (c *voteChecker) handleConflicts(section *evidence.Section, observation *evidence.Observation) {
+	for _, other := range c.findConflicts(observation) {
+		c.handleConflict(section, other, observation)
+	}
+	if observation.IsVerified && c.detector.HasForeignTime(observation) {
+		c.compareForeignTime(section, observation)
 	}
 }
 
@@ -163,6 +189,9 @@ func (c *voteChecker) reportKnownConflicts(section *evidence.Section, redundant 
 	if !c.needsCase(redundant) {
 		return
 	}
+	if known := c.detector.GetVerifiedGroup(redundant); !slices.ContainsFunc(known, func(other *evidence.Observation) bool { return len(c.findConflicts(other)) > 0 }) {
+		c.verifyCopy(c.scheduler.getSourceOf(redundant), redundant) // It is redundant because it is dormant.
+	}
 	for _, known := range c.detector.GetVerifiedGroup(redundant) {
 		for _, other := range c.findConflicts(known) {
 			c.handleConflict(section, other, known)
@@ -192,7 +221,7 @@ func (c *voteChecker) analyzeConflict(section *evidence.Section, other, observat
 
 func (c *voteChecker) scheduleLazyCheck(observation *evidence.Observation) {
 	sender := c.scheduler.getSourceOf(observation)
-	sender.lazy = append(sender.lazy, lazyObservation{Observation: observation, dueAt: c.config.Loop.GetMonotonicTime() + lazyDelay})
+	sender.lazy = append(sender.lazy, lazyObservation{Observation: observation, dueAt: c.config.Loop.GetMonotonicTime() + c.scaleDelay(lazyDelay)})
 	if len(sender.lazy) > sender.limits.queueLength {
 		var dropped lazyObservation
 		if sender.lazy, dropped = removeMiddle(sender.lazy); !dropped.IsUrgent {
@@ -224,7 +253,7 @@ func (c *voteChecker) discardObservation(sender *source, observation *evidence.O
 }
 
 func (c *voteChecker) tryMakeDormant(observation *evidence.Observation) bool {
-	if !c.detector.TryMakeDormant(observation) {
+	if c.needsCase(observation) || !c.detector.TryMakeDormant(observation) {
 		return false
 	}
 	c.storeStatement(observation)
@@ -291,7 +320,7 @@ func (c *voteChecker) isStillUrgent(section *evidence.Section, sender *source, o
 	return observation.IsUrgent
 }
 
-// startLazyJob verifies the oldest observation of sender that is due and worth storing. The votes of a
+// startLazyJob verifies the oldest observation of sender that is due. The votes of a
 // submission are due once all of them are compared.
 func (c *voteChecker) startLazyJob(section *evidence.Section, sender *source, now time.Duration) bool {
 	share := lazyShare
@@ -306,15 +335,11 @@ func (c *voteChecker) startLazyJob(section *evidence.Section, sender *source, no
 			return false
 		}
 		sender.lazy[0], sender.lazy = lazyObservation{}, sender.lazy[1:]
-		if isDone {
-			continue
-		}
-		if next.IsUrgent || c.detector.HasRoom(next.Observation) || c.needsCase(next.Observation) {
+		// One without room is verified too, because only a verified one stays in memory for a later counterpart.
+		if !isDone {
 			c.startFoldJob(section, sender, next.Observation, share)
 			return true
 		}
-		c.detector.RemoveUnverified(next.Observation)
-		c.metrics.droppedStatements.Inc()
 	}
 	return false
 }
@@ -379,11 +404,16 @@ func (c *voteChecker) finishFoldJob(job *foldJob, payer *source, members []foldM
 		observations[index], isRelayed = member.Observation, isRelayed && member.IsRelayed
 	}
 	c.detector.RemoveUnverified(observations...)
+	for _, index := range job.invalidIndexes {
+		c.postponeIfSetWasGuessed(section, observations[index])
+	}
+	c.currentSubmission = payer.submission
+	defer func() { c.currentSubmission = nil }()
 	for _, aggregate := range job.verified {
 		folded := &evidence.Observation{EvidenceStatement: leader.EvidenceStatement, Validators: leader.Validators, IsVerified: true, IsRelayed: isRelayed}
 		folded.Aggregate = aggregate
 		if c.handleObservation(section, folded); payer.submission != nil {
-			c.addCounterparts(payer.submission, folded)
+			c.addCounterparts(payer.submission, c.detector.FindConflicts(folded))
 		}
 	}
 	// Quotas bound the work that yields evidence, so it is free.
@@ -392,12 +422,62 @@ func (c *voteChecker) finishFoldJob(job *foldJob, payer *source, members []foldM
 	}
 }
 
-// addCounterparts makes submission wait for the urgent checks that can turn verified into evidence, except
-// those of other submissions.
-func (c *voteChecker) addCounterparts(submission *openSubmission, verified *evidence.Observation) {
-	for _, other := range c.detector.FindConflicts(verified) {
-		if other.IsUrgent && other.QueueID <= reservedQueueID && len(submission.counterparts) < MaxListedCases {
+// addCounterparts makes submission wait for the checks that can turn conflicts into evidence: the urgent ones, except those of
+// other submissions, and while it has no case also those of a known offense, for which it pays.
+func (c *voteChecker) addCounterparts(submission *openSubmission, conflicts []*evidence.Observation) {
+	for _, other := range conflicts {
+		switch {
+		case len(submission.counterparts) >= MaxListedCases:
+			return
+		case other.IsUrgent && other.QueueID <= reservedQueueID:
 			submission.counterparts = append(submission.counterparts, other)
+		case !other.IsVerified && other.QueueID <= reservedQueueID && submission.getCaseCount() == 0:
+			c.verifyCopy(submission.source, other)
 		}
+	}
+}
+
+// verifyCopy queues a check of the statement of original for the submission of payer. The copy is not stored, so that an
+// early end of the submission leaves original as it is.
+func (c *voteChecker) verifyCopy(payer *source, original *evidence.Observation) {
+	if submission := payer.submission; len(submission.counterparts) < MaxListedCases {
+		copied := &evidence.Observation{
+			EvidenceStatement: original.EvidenceStatement, Validators: original.Validators, Source: submissionPeer, QueueID: payer.id.queueID, IsEvicted: true,
+		}
+		submission.counterparts = append(submission.counterparts, copied)
+		c.scheduleLazyCheck(copied)
+	}
+}
+
+// refuseVote tells the submitter, if any, of the verified vote that is being compared that the comparison is not complete.
+func (c *voteChecker) refuseVote(cause error) {
+	if c.currentSubmission != nil {
+		c.currentSubmission.refuseItems(1, cause)
+	}
+}
+
+// compareForeignTime compares a verified observation with the heights whose order its parent time contradicts.
+func (c *voteChecker) compareForeignTime(section *evidence.Section, observation *evidence.Observation) {
+	now := c.config.Loop.GetMonotonicTime()
+	conflicts, isComplete := c.detector.FindTimeConflicts(observation, section.GetFirstUnexpiredHeight(), func() bool {
+		for index := range observation.Signers.GetIndexes() {
+			key := observation.Validators.GetValidator(index).PublicKey
+			if c.timeSearches[key] == nil {
+				c.timeSearches[key] = new(ratelimit.Bucket)
+			}
+			if c.timeSearches[key].TrySpend(now, timeSearchCost, timeSearchBurst*timeSearchCost) {
+				return true
+			}
+		}
+		return false
+	})
+	for _, other := range conflicts {
+		c.handleConflict(section, other, observation)
+	}
+	if c.currentSubmission != nil {
+		c.addCounterparts(c.currentSubmission, conflicts)
+	}
+	if !isComplete {
+		c.refuseVote(fmt.Errorf("%w: the parent time of a vote of height %d contradicts more heights than it searches at once", ErrNotCompared, observation.Height))
 	}
 }

@@ -65,6 +65,7 @@ func (s *service) ListEvidence(ctx context.Context, request *connect.Request[zuv
 	}
 	return connect.NewResponse(&zuvarov1.ListEvidenceResponse{
 		Cases: convertCases(list.Cases), TotalCount: uint32(list.TotalCount), DamagedCount: uint32(list.DamagedCount),
+		MissingHeightCount: uint64(list.MissingHeightCount),
 	}), nil
 }
 
@@ -84,7 +85,7 @@ func convertEvidenceError(err error) error {
 		return newError(codeInvalidEvidence, "%v", err)
 	case errors.Is(err, evidencenet.ErrOverloaded):
 		return newError(codeOverloaded, "%v", err)
-	case errors.Is(err, evidencenet.ErrNotStored), errors.Is(err, evidencenet.ErrNotCompared):
+	case errors.Is(err, evidencenet.ErrNotStored), errors.Is(err, evidencenet.ErrNotCompared), errors.Is(err, evidencenet.ErrIncomplete):
 		return newError(codeNodeBehind, "%v", err)
 	case errors.Is(err, evidencenet.ErrCaseNotFound):
 		return newError(codeNotFound, "on this node, %.200v", err)

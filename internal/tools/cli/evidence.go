@@ -76,6 +76,8 @@ type caseReport struct {
 	Culprits        []culpritReport `json:"culprits"`
 	CulpritPower    uint64          `json:"culprit_power"`
 	TotalPower      uint64          `json:"total_power"`
+	// IsListPartial is set in every case of a node that has not read all blocks.
+	IsListPartial bool `json:"is_list_partial,omitempty"`
 }
 
 type culpritReport struct {
@@ -84,10 +86,10 @@ type culpritReport struct {
 	Power     uint64 `json:"power"`
 }
 
-func printCases(command *cobra.Command, cases []*zuvarov1.EvidenceCase, isJSON bool) error {
+func printCases(command *cobra.Command, cases []*zuvarov1.EvidenceCase, isJSON, isPartial bool) error {
 	reports := make([]caseReport, len(cases))
 	for index, entry := range cases {
-		reports[index] = caseReport{entry.Id, entry.State, entry.Class, entry.Height, entry.CommittedHeight, []culpritReport{}, entry.CulpritPower, entry.TotalPower}
+		reports[index] = caseReport{entry.Id, entry.State, entry.Class, entry.Height, entry.CommittedHeight, []culpritReport{}, entry.CulpritPower, entry.TotalPower, isPartial}
 		for _, culprit := range entry.Culprits {
 			reports[index].Culprits = append(reports[index].Culprits, culpritReport{culprit.Validator, culprit.Firm, culprit.Power})
 		}
@@ -134,8 +136,8 @@ func newEvidenceListCommand() *cobra.Command {
 	var isJSON bool
 	command := &cobra.Command{
 		Use: "list", Args: cobra.NoArgs, Short: "List the committed evidence, the pending evidence and the fork proofs",
-		Long: `Lists the evidence of the own firm's node, or that on which two other firms agree. --endpoint lists what one
-node claims. Exporting a case verifies it.`,
+		Long: `Lists the evidence of the own firm's node, or the committed evidence on which two other firms agree and their other
+cases that verify. --endpoint lists what one node claims. Exporting a case verifies it.`,
 	}
 	flags := addEvidenceFlags(command)
 	command.Flags().BoolVar(&isJSON, "json", false, "print the cases as JSON")
@@ -146,10 +148,18 @@ node claims. Exporting a case verifies it.`,
 		}
 		defer c.Close()
 		cases, err := c.ListEvidence(command.Context())
-		if err != nil {
+		if err != nil && len(cases) == 0 {
 			return err
 		}
-		return printCases(command, cases, isJSON)
+		// --endpoint asks for what that node holds, which may be a part.
+		isPartial := err != nil
+		if isPartial && flags.endpointURL != "" {
+			if !isJSON {
+				command.PrintErrf("Note: %v.\n", err)
+			}
+			err = nil
+		}
+		return errors.Join(printCases(command, cases, isJSON, isPartial), err)
 	}
 	return command
 }
@@ -212,15 +222,19 @@ evidence, and the chain commits it. No credential is needed, and submitting twic
 			return err
 		}
 		if result.DeferredCount > 0 {
-			command.PrintErrf("%d items are above the node's height; it compares them again when it gets there.\n", result.DeferredCount)
+			command.PrintErrf("%d items have heights that the node lacks; it keeps them, and compares them again when it has those heights.\n", result.DeferredCount)
 		}
 		if result.ExpiredCount > 0 {
 			command.PrintErrf("%d votes were ignored because their height has expired.\n", result.ExpiredCount)
 		}
 		if result.UnexaminedCount > 0 {
-			err = fmt.Errorf("a node did not examine %d votes: submit them again, in smaller files", result.UnexaminedCount)
+			err = fmt.Errorf("a node did not examine %d items: submit them again, in smaller files or to another node", result.UnexaminedCount)
 		}
-		return errors.Join(saveCases(result.Cases, outputDirectory), printCases(command, result.Cases, isJSON), err)
+		if len(result.Cases) == 0 && result.DeferredCount+result.ExpiredCount > 0 && !isJSON {
+			_, printErr := fmt.Fprintln(command.OutOrStdout(), "The comparison is not complete, and has found no conflict so far.")
+			return errors.Join(printErr, err)
+		}
+		return errors.Join(saveCases(result.Cases, outputDirectory), printCases(command, result.Cases, isJSON, false), err)
 	}
 	return command
 }

@@ -79,10 +79,10 @@ type SubmitEvidenceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The evidence that the submission revealed; empty if there is no conflict.
 	Cases []*EvidenceCase `protobuf:"bytes,1,rep,name=cases,proto3" json:"cases,omitempty"`
-	// The number of submitted items that the node keeps until it reaches their height.
+	// The number of submitted items that the node keeps until it has committed or backfilled their height.
 	DeferredCount uint32 `protobuf:"varint,2,opt,name=deferred_count,json=deferredCount,proto3" json:"deferred_count,omitempty"`
-	// The number of votes that the node discarded unexamined, for lack of time or room: submit them
-	// again, in smaller calls. A call that has such votes and no case fails with OVERLOADED instead.
+	// The number of items that the node discarded unexamined, for lack of time, room or history: submit them
+	// again. A call that has such items and no case fails with OVERLOADED or NODE_BEHIND instead.
 	UnexaminedCount uint32 `protobuf:"varint,3,opt,name=unexamined_count,json=unexaminedCount,proto3" json:"unexamined_count,omitempty"`
 	// The number of votes that the node ignored because their height has expired.
 	ExpiredCount  uint32 `protobuf:"varint,4,opt,name=expired_count,json=expiredCount,proto3" json:"expired_count,omitempty"`
@@ -373,9 +373,12 @@ type ListEvidenceResponse struct {
 	TotalCount uint32 `protobuf:"varint,2,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
 	// The number of damaged records that the node has found since its start and could not repair. If it
 	// is not 0, the list may lack cases; ask another node.
-	DamagedCount  uint32 `protobuf:"varint,3,opt,name=damaged_count,json=damagedCount,proto3" json:"damaged_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DamagedCount uint32 `protobuf:"varint,3,opt,name=damaged_count,json=damagedCount,proto3" json:"damaged_count,omitempty"`
+	// The number of blocks that the node has yet to fetch or to read, as after a state sync or a restore. If it
+	// is not 0, the list may lack cases; ask another node, or again later.
+	MissingHeightCount uint64 `protobuf:"varint,4,opt,name=missing_height_count,json=missingHeightCount,proto3" json:"missing_height_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ListEvidenceResponse) Reset() {
@@ -425,6 +428,13 @@ func (x *ListEvidenceResponse) GetTotalCount() uint32 {
 func (x *ListEvidenceResponse) GetDamagedCount() uint32 {
 	if x != nil {
 		return x.DamagedCount
+	}
+	return 0
+}
+
+func (x *ListEvidenceResponse) GetMissingHeightCount() uint64 {
+	if x != nil {
+		return x.MissingHeightCount
 	}
 	return 0
 }
@@ -549,12 +559,13 @@ const file_zuvaro_v1_evidence_proto_rawDesc = "" +
 	"\x04firm\x18\x02 \x01(\tR\x04firm\x12\x14\n" +
 	"\x05power\x18\x03 \x01(\x04R\x05power\"-\n" +
 	"\x13ListEvidenceRequest\x12\x16\n" +
-	"\x06offset\x18\x01 \x01(\rR\x06offset\"\x8b\x01\n" +
+	"\x06offset\x18\x01 \x01(\rR\x06offset\"\xbd\x01\n" +
 	"\x14ListEvidenceResponse\x12-\n" +
 	"\x05cases\x18\x01 \x03(\v2\x17.zuvaro.v1.EvidenceCaseR\x05cases\x12\x1f\n" +
 	"\vtotal_count\x18\x02 \x01(\rR\n" +
 	"totalCount\x12#\n" +
-	"\rdamaged_count\x18\x03 \x01(\rR\fdamagedCount\"'\n" +
+	"\rdamaged_count\x18\x03 \x01(\rR\fdamagedCount\x120\n" +
+	"\x14missing_height_count\x18\x04 \x01(\x04R\x12missingHeightCount\"'\n" +
 	"\x15ExportEvidenceRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"7\n" +
 	"\x16ExportEvidenceResponse\x12\x1d\n" +

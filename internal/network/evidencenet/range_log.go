@@ -1,0 +1,48 @@
+package evidencenet
+
+import (
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+)
+
+// rangeLog keeps a set of heights, with a marked subset, across restarts. Each record holds both, and the last intact one counts.
+type rangeLog struct {
+	log *recordLog
+	rangeRecord
+	// recordCount is 0 if the log has never been saved.
+	recordCount int
+}
+
+type rangeRecord struct {
+	heights, marked store.RangeSet
+}
+
+func openRangeLog(directory *logDirectory, name string) (*rangeLog, error) {
+	opened := new(rangeLog)
+	var err error
+	opened.log, err = directory.openLog(name, recordVisitor{visitRecord: func(_ recordLocation, payload []byte) error {
+		record, err := codec.Decode(payload, func(reader *codec.Reader) rangeRecord {
+			return rangeRecord{heights: store.ReadRangeSet(reader), marked: store.ReadRangeSet(reader)}
+		})
+		if err == nil {
+			opened.rangeRecord, opened.recordCount = record, opened.recordCount+1
+		}
+		return err
+	}})
+	if err != nil {
+		return nil, err
+	}
+	return opened, nil
+}
+
+// save writes the current values without a sync.
+func (l *rangeLog) save() error {
+	const maxLogBytes = 64 << 10
+	payload := l.marked.AppendTo(l.heights.AppendTo(nil))
+	if l.recordCount++; l.log.hasLostRecords || l.log.getSize() > int64(maxLogBytes+4*len(payload)) {
+		_, err := l.log.replace([][]byte{payload})
+		return err
+	}
+	l.log.add(payload)
+	return l.log.flush()
+}

@@ -1,0 +1,19 @@
+# Harmless votes hid an equivocation whose votes came in two calls
+
+**Found by.** A model tester of accountability.
+
+**How it showed.** After 16 valid prevotes of high rounds, two conflicting ones in consecutive calls each got "No evidence".
+
+**Cause.** A vote without room and without a conflict was discarded unverified, and only verified ones stay among a signer's surplus.
+
+**Fix.** It is verified within its source's budget. A submitted vote of a future height that the node does not store is refused instead of
+being called deferred.
+
+**Cost.** Surplus votes use their source's signature checks.
+
+**Test.** `TestSurplusVotesMaskNoEquivocationOfTwoCalls`, `TestFutureVoteBeyondTheAllowanceIsRefusedInsteadOfDeferred`.
+
+**Limits and other attempts.** A key can sign any number of statements, and a node has finite storage and a chain finite blocks. So whatever
+the allowances, a signer can put enough valid votes between two conflicting ones that the first is forgotten, and can offend beyond its
+quota. The two votes in one call are always found, and a key that uses its quota is convicted already.
+`TestKnownIssueSurplusVotesBetweenTwoCallsHideEquivocation` and `TestKnownIssueOffensesBeyondTheQuotaAreNotCommitted` show both.
