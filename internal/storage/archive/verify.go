@@ -249,6 +249,7 @@ func (v *verifier) checkSignatures(archived *entry) (*types.Block, error) {
 
 func (v *verifier) executeHeight(ctx context.Context, segment store.Range, committed *store.Committed) error {
 	height := committed.GetHeight()
+	v.state.AdoptCommittedProtocol(committed.NextContext)
 	result, err := v.state.ExecuteBlock(committed.Block)
 	if err == nil && (result.NextView.Context != committed.NextContext || !hasCertifiedResults(committed)) {
 		err = errors.New("execution gives another state or other results than the archive holds")
