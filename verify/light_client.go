@@ -49,6 +49,9 @@ func (a *Anchor) FollowEpochProofs(proofs []*types.EpochProof) (*LightClient, er
 		if height > 0 && a.GetEpochLength().GetEpoch(height) < a.GetEpoch() {
 			continue
 		}
+		if epoch := a.GetEpochLength().GetEpoch(height); height > 0 && epoch < client.GetLastEpoch() {
+			return nil, newInvalidError("epoch proof of height %d is the second one of epoch %d", height, epoch)
+		}
 		if err := client.FollowEpochProof(proof); err != nil {
 			return nil, err
 		}

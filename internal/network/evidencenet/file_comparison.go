@@ -209,7 +209,17 @@ func (c *fileComparison) compareWithOwnChain(branch *verify.Branch) (isFork bool
 			return false, err
 		}
 	}
-	return c.compareWithCertificates(branch, context, certificates), nil
+	if c.compareWithCertificates(branch, context, certificates) {
+		return true, nil
+	}
+	// Without a confirm certificate, only the next commit contradicts false results.
+	if len(certificates) < 2 && height+1 < c.section.GetView().GetHeight() {
+		if context, certificates, err = c.readVerifiedCertificates(c.config.Store.GetFullHistory(), height+1); err != nil {
+			return false, err
+		}
+		return c.compareWithCertificates(branch, context, certificates), nil
+	}
+	return false, nil
 }
 
 func (c *fileComparison) compareWithCertificates(branch *verify.Branch, context *types.Context, certificates []types.SignedStatement) bool {
