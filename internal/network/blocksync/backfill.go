@@ -58,7 +58,7 @@ func (s *Syncer) runBackfill() {
 	var active *download
 	var commit types.SignedStatement
 	var storeErr error
-	active = s.fetchVerified(source, objectKey{blockObject, uint64(height)}, maxBytes, func(chunks [][]byte) error {
+	active = s.fetchVerified(source, objectKey{kind: blockObject, index: uint64(height)}, maxBytes, func(chunks [][]byte) error {
 		committed, err := s.verifyHistory(chunks, &nextContext)
 		if err == nil {
 			commit, storeErr = committed.Header.GetCommit(committed.Certificate), s.storeHistory(committed)

@@ -115,7 +115,7 @@ func (s *Syncer) fetchBlock(source *peer, height types.Height, maxBytes int64) {
 	slot := new(blockSlot)
 	s.catchUp.slots[height] = slot
 	var proven *provenBlock
-	slot.download = s.fetchVerified(source, objectKey{blockObject, uint64(height)}, maxBytes, func(chunks [][]byte) (err error) {
+	slot.download = s.fetchVerified(source, objectKey{kind: blockObject, index: uint64(height)}, maxBytes, func(chunks [][]byte) (err error) {
 		proven, err = s.verifyBlockObject(chunks, height)
 		return err
 	}, func(isValid bool) {

@@ -114,7 +114,11 @@ func (c *testCluster) startNode(index int, configure func(*Config)) *testNode {
 		ApplyBlock: func(block *types.Block, certificate types.Certificate, done func(error)) {
 			done(node.applyBlock(block, certificate))
 		},
-		InstallSnapshot: func(state *chain.State, commit store.Commit, done func(error)) {
+		InstallSnapshot: func(state *chain.State, commit store.Commit, checkTip func(*types.Context) error, done func(error)) {
+			if err := checkTip(&node.state.GetView().Context); err != nil {
+				done(err)
+				return
+			}
 			node.installCount++
 			node.state.Replace(state)
 			done(node.store.ResetTip(commit))

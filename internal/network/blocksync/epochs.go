@@ -73,7 +73,7 @@ func (s *Syncer) advanceEpochProofs() {
 	s.catchUp.epochDownloadCount++
 	var added []*types.EpochProof
 	var isInvalid, isDisputed bool
-	s.fetchVerified(source, objectKey{epochProofsObject, uint64(epoch)}, maxEpochProofsBytes, func(chunks [][]byte) (err error) {
+	s.fetchVerified(source, objectKey{kind: epochProofsObject, index: uint64(epoch)}, maxEpochProofsBytes, func(chunks [][]byte) (err error) {
 		added, err = s.addEpochProofs(epoch, slices.Concat(chunks...))
 		isInvalid = err != nil
 		if isDisputed = isInvalid && s.hasPeersEpochProof(); isDisputed {

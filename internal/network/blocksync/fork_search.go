@@ -76,7 +76,7 @@ func (s *Syncer) probeCutoff(search *forkSearch) {
 	}
 	epoch := max((search.low+search.high)/2, search.high-search.stride)
 	search.stride = min(2*search.stride, len(search.own))
-	s.startDownload(search.source, objectKey{epochProofsObject, uint64(epoch)}, maxEpochProofsBytes, func(chunks [][]byte, err error) {
+	s.startDownload(search.source, objectKey{kind: epochProofsObject, index: uint64(epoch)}, maxEpochProofsBytes, func(chunks [][]byte, err error) {
 		var proof *types.EpochProof
 		if err == nil {
 			reader := codec.NewReader(slices.Concat(chunks...))
@@ -111,7 +111,7 @@ func (s *Syncer) fetchComparableCommit(search *forkSearch) {
 		s.finishForkSearch(source, nil)
 		return
 	}
-	s.startDownload(source, objectKey{commitObject, uint64(height)}, maxCommitObjectBytes, func(chunks [][]byte, err error) {
+	s.startDownload(source, objectKey{kind: commitObject, index: uint64(height)}, maxCommitObjectBytes, func(chunks [][]byte, err error) {
 		var proof *commitProof
 		if err == nil {
 			proof, err = codec.Decode(slices.Concat(chunks...), readCommitProof)

@@ -56,11 +56,15 @@ const (
 	snapshotObject
 	// epochProofsObject is a run of epoch proofs; its index is the epoch of the first.
 	epochProofsObject
+	// historyProofObject proves that the blocks up to lastHeight extend those up to its index.
+	historyProofObject
 )
 
 type objectKey struct {
 	kind  objectKind
 	index uint64
+	// lastHeight is encoded only for a historyProofObject.
+	lastHeight types.Height
 }
 
 // chunkRequest asks for one chunk of an object.
@@ -102,7 +106,10 @@ func (m *statusResponse) appendTo(buffer []byte) []byte {
 
 func (m *chunkRequest) appendTo(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(append(buffer, byte(chunkRequestType)), m.downloadID)
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(append(buffer, byte(m.key.kind)), m.key.index), m.chunkIndex)
+	if buffer = binary.BigEndian.AppendUint64(append(buffer, byte(m.key.kind)), m.key.index); m.key.kind == historyProofObject {
+		buffer = binary.BigEndian.AppendUint64(buffer, uint64(m.key.lastHeight))
+	}
+	return binary.BigEndian.AppendUint32(buffer, m.chunkIndex)
 }
 
 func (m *chunkResponse) appendTo(buffer []byte) []byte {
@@ -141,7 +148,7 @@ func readMessage(reader *codec.Reader) message {
 		}
 		return status
 	case chunkRequestType:
-		return &chunkRequest{reader.ReadUint32(), objectKey{objectKind(reader.ReadUint8()), uint64(types.ReadHeight(reader))}, reader.ReadUint32()}
+		return &chunkRequest{reader.ReadUint32(), readObjectKey(reader), reader.ReadUint32()}
 	case chunkResponseType:
 		return &chunkResponse{reader.ReadUint32(), reader.ReadUint32(), readByteCount(reader), reader.ReadBytes(chunkBytes)}
 	case barrierRequestType:
@@ -154,6 +161,14 @@ func readMessage(reader *codec.Reader) message {
 		reader.Fail("unknown sync message type %d", kind)
 		return nil
 	}
+}
+
+func readObjectKey(reader *codec.Reader) objectKey {
+	key := objectKey{kind: objectKind(reader.ReadUint8()), index: uint64(types.ReadHeight(reader))}
+	if key.kind == historyProofObject {
+		key.lastHeight = types.ReadHeight(reader)
+	}
+	return key
 }
 
 func readByteCount(reader *codec.Reader) int64 {

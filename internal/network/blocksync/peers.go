@@ -51,7 +51,9 @@ type peer struct {
 	disputeEnd    time.Duration
 	hintedTip     types.Height
 	isHintPending bool
-	suspicion     forkSuspicion
+	// proofRetryTime ends the time in which its snapshot is not chosen, because it did not prove that it extends the tip.
+	proofRetryTime time.Duration
+	suspicion      forkSuspicion
 
 	downloadCount int
 	failureCount  int

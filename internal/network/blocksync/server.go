@@ -160,6 +160,8 @@ func (s *Syncer) encodeObject(key objectKey) []byte {
 		}
 	case epochProofsObject:
 		return s.encodeEpochProofs(key.index)
+	case historyProofObject:
+		return s.encodeHistoryProof(key)
 	case snapshotObject:
 	}
 	return nil

@@ -3,12 +3,14 @@ package blocksync
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/historytree"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -20,7 +22,11 @@ const (
 	maxBlockFailures = 4
 	// maxCatchUpSuspension bounds the delay that a slow source of a snapshot causes to catch-up.
 	maxCatchUpSuspension = 10 * time.Second
+	// proofRetryInterval separates the requests for a history proof to a peer that gave none.
+	proofRetryInterval = 2 * time.Second
 )
+
+var errUnprovenTip = errors.New("the snapshot is not proved to extend this node's chain")
 
 // stateSyncState tracks the download of a snapshot.
 type stateSyncState struct {
@@ -84,7 +90,7 @@ func (s *Syncer) selectSnapshotSource(minHeight types.Height) *peer {
 	for range sampleCount {
 		sample := s.selectPeer(func(candidate *peer) bool {
 			return candidate.snapshotHeight >= minHeight && candidate.snapshotHeight < s.GetTarget() && candidate.snapshotBytes <= maxBytes &&
-				!s.lacksEpochProofOfSnapshot(candidate)
+				!s.lacksEpochProofOfSnapshot(candidate) && candidate.proofRetryTime <= s.config.Loop.GetMonotonicTime()
 		})
 		if sample == nil {
 			break
@@ -118,7 +124,7 @@ func (s *Syncer) getMaxSnapshotBytes() int64 {
 
 func (s *Syncer) fetchSnapshotCommit(source *peer, height types.Height, snapshotBytes int64) {
 	var proof *commitProof
-	s.fetchVerified(source, objectKey{commitObject, uint64(height)}, maxCommitObjectBytes, func(chunks [][]byte) (err error) {
+	s.fetchVerified(source, objectKey{kind: commitObject, index: uint64(height)}, maxCommitObjectBytes, func(chunks [][]byte) (err error) {
 		if proof, err = codec.Decode(slices.Concat(chunks...), readCommitProof); err != nil {
 			return err
 		}
@@ -134,14 +140,57 @@ func (s *Syncer) fetchSnapshotCommit(source *peer, height types.Height, snapshot
 			s.finishStateSync(source, false)
 			return
 		}
-		s.config.Logger.Info("downloading snapshot", "height", height, "bytes", snapshotBytes, "peer", source.id)
-		s.fetchSnapshot(source, proof, snapshotBytes)
+		s.proveAncestry(source, proof, func(ancestors ancestry) {
+			s.config.Logger.Info("downloading snapshot", "height", height, "bytes", snapshotBytes, "peer", source.id)
+			s.fetchSnapshot(source, proof, snapshotBytes, ancestors)
+		})
 	})
 }
 
-func (s *Syncer) fetchSnapshot(source *peer, proof *commitProof, snapshotBytes int64) {
+// ancestry holds consecutive blocks that are proved to precede a snapshot.
+type ancestry struct {
+	// hashes are those of the blocks after provenTip, which was the node's tip.
+	provenTip types.Height
+	hashes    []types.Hash
+}
+
+// checkTip fails unless the parent of context is among the ancestors. The node may have committed blocks since the proof.
+func (a ancestry) checkTip(context *types.Context) error {
+	tip := context.Height - 1
+	if tip != a.provenTip && (tip > a.provenTip+types.Height(len(a.hashes)) || a.hashes[tip-a.provenTip-1] != context.ParentHash) {
+		return fmt.Errorf("%w: block %d", errUnprovenTip, tip)
+	}
+	return nil
+}
+
+// proveAncestry calls proceed if source proves that the snapshot of proof extends the tip, and otherwise ends the state sync.
+// A quorum can certify the snapshot of another branch, so the certificate alone does not show that.
+func (s *Syncer) proveAncestry(source *peer, proof *commitProof, proceed func(ancestry)) {
+	own := historytree.GetRoot(&s.config.GetView().Context)
+	if own.Height >= proof.getHeight() {
+		s.finishStateSync(source, true)
+		return
+	}
+	s.fetchHistoryProof(source, own, historytree.GetRoot(&proof.commit.NextContext), func(hashes []types.Hash, err error) {
+		// Every chain extends the genesis. The hashes then only cover the blocks that arrive during the download.
+		if err == nil || s.getTip() == 0 {
+			s.unprovenHeight.Store(0)
+			proceed(ancestry{provenTip: own.Height, hashes: hashes})
+			return
+		}
+		if !s.LacksHistoryProof() {
+			s.config.Logger.Warn("fetching blocks, because a snapshot is not proved to extend this node's chain", "height", proof.getHeight(), "peer", source.id, "error", err)
+		}
+		s.unprovenHeight.Store(uint64(proof.getHeight()))
+		source.proofRetryTime = s.config.Loop.GetMonotonicTime() + proofRetryInterval
+		s.suspectFork(source, proof.getHeight())
+		s.finishStateSync(source, false)
+	})
+}
+
+func (s *Syncer) fetchSnapshot(source *peer, proof *commitProof, snapshotBytes int64, ancestors ancestry) {
 	var state *chain.State
-	s.fetchVerified(source, objectKey{snapshotObject, uint64(proof.getHeight())}, snapshotBytes, func(chunks [][]byte) (err error) {
+	s.fetchVerified(source, objectKey{kind: snapshotObject, index: uint64(proof.getHeight())}, snapshotBytes, func(chunks [][]byte) (err error) {
 		// net.Buffers reads the chunks without joining them, and releases each one once it is read.
 		state, err = chain.RestoreState(s.config.Genesis, new(net.Buffers(chunks)), s.config.Scheme, proof.commit.NextContext)
 		return err
@@ -150,7 +199,7 @@ func (s *Syncer) fetchSnapshot(source *peer, proof *commitProof, snapshotBytes i
 			s.finishStateSync(source, isValid)
 			return
 		}
-		s.config.InstallSnapshot(state, proof.commit, func(err error) {
+		s.config.InstallSnapshot(state, proof.commit, ancestors.checkTip, func(err error) {
 			s.config.Loop.Post(func() {
 				if err != nil {
 					s.config.Logger.Warn("cannot install snapshot", "height", proof.getHeight(), "error", err)

@@ -17,6 +17,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/historytree"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -57,8 +58,9 @@ type Config struct {
 	// ApplyBlock validates, executes and stores the block after the tip. The certificate is verified
 	// under the set of the node's own context, which the block's header may not name. If the height is committed already, the result is ignored.
 	ApplyBlock func(block *types.Block, certificate types.Certificate, done func(error))
-	// InstallSnapshot replaces the state with a verified one, and makes it and its commit durable.
-	InstallSnapshot func(state *chain.State, commit store.Commit, done func(error))
+	// InstallSnapshot replaces the state with a verified one, and makes it and its commit durable. It first
+	// passes the node's context to checkTip, in the same step, and fails if that does.
+	InstallSnapshot func(state *chain.State, commit store.Commit, checkTip func(*types.Context) error, done func(error))
 	// IsRecovered reports whether the node's tip may count in other nodes' read barriers.
 	IsRecovered func() bool
 	// CanCommit, if set, reports whether consensus holds a whole block and a commit certificate of height. It is thread-safe.
@@ -93,12 +95,15 @@ type Syncer struct {
 	random  *rand.Rand
 	// target is the highest height for which a commit certificate was verified.
 	target atomic.Uint64
+	// unprovenHeight is that of the last snapshot that was not shown to extend the tip, or 0 after one that was.
+	unprovenHeight atomic.Uint64
 
 	peers        peerTable
 	discovery    discoveryState
 	catchUp      catchUpState
 	stateSync    stateSyncState
 	backfill     backfillState
+	history      historyState
 	server       serverState
 	barrier      barrierState
 	subscription subscriptionState
@@ -123,6 +128,7 @@ func New(config Config) *Syncer {
 		config: config, chainID: config.GetView().ChainID, random: random,
 		peers:     peerTable{byID: map[transport.PeerID]*peer{}},
 		catchUp:   catchUpState{slots: map[types.Height]*blockSlot{}},
+		history:   historyState{tree: historytree.New(config.Store.GetSideFile(historyTreeFileName))},
 		downloads: map[uint32]*download{}, lastDownload: random.Uint32(),
 	}
 }
@@ -131,6 +137,7 @@ func New(config Config) *Syncer {
 func (s *Syncer) Start() {
 	s.config.Loop.Post(func() {
 		s.runProbeTimer()
+		s.runHistoryTimer()
 		s.scheduleBackfill(backfillRetryInterval)
 	})
 }
@@ -175,12 +182,16 @@ func (s *Syncer) HandleCommit() {
 		s.announceTip()
 		s.verifyPendingConfirms()
 		s.advanceBarrier()
+		s.extendHistory(historyBatchHeights)
 		s.advanceSync()
 	})
 }
 
 // GetTarget returns the highest height that a peer has proved to be committed, or 0.
 func (s *Syncer) GetTarget() types.Height { return types.Height(s.target.Load()) }
+
+// LacksHistoryProof reports whether the node fetches blocks because no peer has proved that its snapshot extends the tip.
+func (s *Syncer) LacksHistoryProof() bool { return types.Height(s.unprovenHeight.Load()) > s.getTip() }
 
 func (s *Syncer) getTip() types.Height { return s.config.GetView().GetHeight() - 1 }
 

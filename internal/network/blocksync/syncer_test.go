@@ -10,6 +10,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -61,7 +63,7 @@ func TestCatchUpPassesABlockWhoseResultsAreLargerThanItsSlices(t *testing.T) {
 		blockSlices = append(blockSlices, slice)
 	}
 	cluster.commitBlock(blockSlices, server)
-	if size := len(server.encodeObject(objectKey{blockObject, 1})); int64(size) <= getMaxBlockObjectBytes(genesis.Parameters.MaxBlockBytes) {
+	if size := len(server.encodeObject(objectKey{kind: blockObject, index: 1})); int64(size) <= getMaxBlockObjectBytes(genesis.Parameters.MaxBlockBytes) {
 		t.Fatalf("the block object has %d bytes, which is within the usual limit", size)
 	}
 	cluster.waitUntil(time.Minute, "catch-up", cluster.startNode(1, nil).isAtTip)
@@ -200,7 +202,7 @@ func TestSnapshotWithAnyAlteredByteIsNotInstalled(t *testing.T) {
 	cluster.extendChain(3, server)
 	server.saveSnapshot()
 	cluster.extendChain(1, server)
-	proof := modelchain.Must(codec.Decode(server.encodeObject(objectKey{commitObject, 3}), readCommitProof))
+	proof := modelchain.Must(codec.Decode(server.encodeObject(objectKey{kind: commitObject, index: 3}), readCommitProof))
 	size, offset := server.getStatus().snapshotBytes, int64(0)
 	cluster.rewriteMessages(func(_, _ int, original message) message {
 		if chunk, isChunk := original.(*chunkResponse); isChunk && offset < size {
@@ -211,7 +213,7 @@ func TestSnapshotWithAnyAlteredByteIsNotInstalled(t *testing.T) {
 		return original
 	})
 	for ; offset <= size; offset++ {
-		client.fetchSnapshot(client.getPeer(server.config.Self), proof, size)
+		client.fetchSnapshot(client.getPeer(server.config.Self), proof, size, ancestry{})
 		if cluster.RunFor(50 * time.Millisecond); (client.installCount > 0) != (offset == size) {
 			t.Fatalf("installed %d snapshots after altering byte %d of %d", client.installCount, offset, size)
 		}
@@ -250,14 +252,22 @@ func TestNodeStaysOnItsBranchOfAFork(t *testing.T) {
 func TestBackfillReportsASnapshotFromAnotherBranch(t *testing.T) {
 	var foreignHeight types.Height
 	cluster, node := startForkedNode(t, func(config *Config) {
+		// An earlier release installed such a snapshot without a proof.
+		installSnapshot := config.InstallSnapshot
+		config.InstallSnapshot = func(state *chain.State, commit store.Commit, _ func(*types.Context) error, done func(error)) {
+			installSnapshot(state, commit, func(*types.Context) error { return nil }, done)
+		}
 		config.OnForeignCommit = func(_ transport.PeerID, commit types.SignedStatement) { foreignHeight = commit.Height }
 	})
 	cluster.rewriteMessages(func(_, _ int, original message) message {
-		if request, isRequest := original.(*chunkRequest); isRequest && request.key == (objectKey{blockObject, 4}) && node.installCount == 0 {
+		if request, isRequest := original.(*chunkRequest); isRequest && request.key == (objectKey{kind: blockObject, index: 4}) && node.installCount == 0 {
 			return nil
 		}
 		return original
 	})
+	source := node.getPeer(modelchain.GetNodeKey(0).GetPublicKey())
+	cluster.waitUntil(time.Minute, "the offer of a snapshot", func() bool { return source.snapshotBytes > 0 && node.GetTarget() > 160 })
+	node.fetchSnapshot(source, &commitProof{commit: cluster.history[159].Commit}, source.snapshotBytes, ancestry{})
 	cluster.waitUntil(2*time.Minute, "fork report", func() bool { return foreignHeight == 4 })
 	if !node.store.GetMissingHeights().Contains(4) {
 		t.Fatal("stored a block that does not follow the stored parent")
@@ -353,7 +363,7 @@ func TestServingIsBoundedForEachPeer(t *testing.T) {
 	flooder.Handlers[transport.Sync] = func(_ transport.PeerID, payload []byte) { receivedBytes += len(payload) }
 	honest := cluster.startNode(1, nil)
 	for range 5000 {
-		flooder.Send(server.config.Self, transport.Sync, encodeMessage(&chunkRequest{key: objectKey{blockObject, 1}}))
+		flooder.Send(server.config.Self, transport.Sync, encodeMessage(&chunkRequest{key: objectKey{kind: blockObject, index: 1}}))
 		cluster.RunFor(time.Millisecond)
 	}
 	if receivedBytes > 6*bytesPerSecond || len(server.getPeer(flooder.ID).requests) > maxQueuedRequests || !honest.isAtTip() {
@@ -364,7 +374,7 @@ func TestServingIsBoundedForEachPeer(t *testing.T) {
 func FuzzDecodeMessage(f *testing.F) {
 	certificate := &types.SignedStatement{Statement: types.Statement{Type: types.Precommit, Height: 1}}
 	for _, seed := range []message{
-		&statusRequest{true}, &statusResponse{certificate, 1, 2}, &chunkRequest{1, objectKey{blockObject, 2}, 3},
+		&statusRequest{true}, &statusResponse{certificate, 1, 2}, &chunkRequest{1, objectKey{kind: blockObject, index: 2}, 3},
 		&chunkResponse{1, 2, 3, []byte{4}}, &barrierRequest{1}, &barrierResponse{1, 2}, &confirmAnnouncement{height: 1},
 	} {
 		f.Add(encodeMessage(seed))

@@ -23,6 +23,8 @@ type fileComparison struct {
 	section  *evidence.Section
 	open     *openSubmission
 	branches []*verify.Branch
+	// submittedCount is the number of the first proofs, which the files hold by themselves. Those against the own chain follow.
+	submittedCount int
 }
 
 // CompareCommit compares an unverified commit, which a peer has served, with the node's chain as a submitted proof is.
@@ -100,7 +102,7 @@ func (c *fileComparison) compareEvidenceFile(file *verify.EvidenceFile) error {
 		file.FirstContext, file.SecondContext = nil, nil
 		file.Version = file.GetRequiredVersion()
 	}
-	proofIndex, isFork := len(c.open.proofs), verdict.IsFork
+	isFork := verdict.IsFork
 	var unfixedErr error
 	for _, side := range sides {
 		// A forged set's keys may have no bond, but the cutoff that introduces the set has real signers.
@@ -118,7 +120,7 @@ func (c *fileComparison) compareEvidenceFile(file *verify.EvidenceFile) error {
 	if unfixedErr != nil && !isFork {
 		return unfixedErr
 	}
-	c.open.proofs = slices.Insert(c.open.proofs, proofIndex, newVerifiedFile(file, verdict))
+	c.addSubmittedProof(newVerifiedFile(file, verdict))
 	c.open.certificates = append(c.open.certificates, file.First.Statement, file.Second.Statement)
 	return nil
 }
@@ -188,7 +190,10 @@ func (c *fileComparison) salvageCertificates(file *verify.ProofFile) {
 // addBranch compares branch with the earlier ones and with the node's chain.
 func (c *fileComparison) addBranch(branch *verify.Branch) (isFork bool, err error) {
 	for _, earlier := range c.branches {
-		isFork = c.compareBranches(earlier, branch) || isFork
+		if proof := c.compareBranches(earlier, branch); proof != nil {
+			c.addSubmittedProof(proof)
+			isFork = true
+		}
 	}
 	c.branches, c.open.certificates = append(c.branches, branch), append(c.open.certificates, branch.GetCertificates()...)
 	isForeign, err := c.compareWithOwnChain(branch)
@@ -224,17 +229,27 @@ func (c *fileComparison) compareWithOwnChain(branch *verify.Branch) (isFork bool
 
 func (c *fileComparison) compareWithCertificates(branch *verify.Branch, context *types.Context, certificates []types.SignedStatement) bool {
 	own, err := c.config.LightClient.NewBranch(context, certificates...)
-	return err == nil && c.compareBranches(own, branch)
-}
-
-// compareBranches adds the strongest evidence between two branches, and reports whether there is any.
-func (c *fileComparison) compareBranches(first, second *verify.Branch) bool {
-	file, verdict := verify.CompareBranches(first, second)
-	if file == nil || c.checkFile(file) != nil {
+	if err != nil {
 		return false
 	}
-	c.open.proofs = append(c.open.proofs, newVerifiedFile(file, verdict))
-	return true
+	proof := c.compareBranches(own, branch)
+	if proof != nil {
+		c.open.proofs = append(c.open.proofs, proof)
+	}
+	return proof != nil
+}
+
+// compareBranches returns the strongest evidence between two branches, or nil.
+func (c *fileComparison) compareBranches(first, second *verify.Branch) *verifiedFile {
+	file, verdict := verify.CompareBranches(first, second)
+	if file == nil || c.checkFile(file) != nil {
+		return nil
+	}
+	return newVerifiedFile(file, verdict)
+}
+
+func (c *fileComparison) addSubmittedProof(proof *verifiedFile) {
+	c.open.proofs, c.submittedCount = slices.Insert(c.open.proofs, c.submittedCount, proof), c.submittedCount+1
 }
 
 // readVerifiedCertificates returns the node's own certificates of height that verify, or ErrNotCompared. Earlier releases

@@ -111,11 +111,15 @@ func (r *Replica) writeSnapshotChunks(save *snapshotSave) {
 }
 
 // installSnapshot replaces the state with one that state sync has verified.
-func (r *Replica) installSnapshot(state *chain.State, commit store.Commit, done func(error)) {
+func (r *Replica) installSnapshot(state *chain.State, commit store.Commit, checkTip func(*types.Context) error, done func(error)) {
 	r.postStep(func() {
 		height := commit.GetHeight()
 		if height < r.view.GetHeight() {
 			done(nil)
+			return
+		}
+		if err := checkTip(&r.view.Context); err != nil {
+			done(err)
 			return
 		}
 		if err := r.Store.ResetTip(commit); r.haltOnError(err) || r.haltOnError(r.Store.SaveSnapshot(height, state.CaptureSnapshot())) {

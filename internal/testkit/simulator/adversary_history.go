@@ -18,6 +18,8 @@ type servedBlock struct {
 	nextContext types.Context
 	// validators signed the commit. nextValidators is the next epoch's set, from the cutoff height on.
 	validators, nextValidators *types.ValidatorSet
+	// executedHash is that of the block in the next context's history root, whichever block is presented.
+	executedHash types.Hash
 }
 
 // forgeryPlan describes a chain that is real up to lastRealHeight. Unless the adversary is a quorum, only the
@@ -58,7 +60,7 @@ const (
 )
 
 func newServedBlock(result *chain.Result, commit types.Certificate) servedBlock {
-	return servedBlock{result.Block, commit, result.Results.Encode(), result.NextView.Context, result.View.Validators, result.View.NextValidators}
+	return servedBlock{result.Block, commit, result.Results.Encode(), result.NextView.Context, result.View.Validators, result.View.NextValidators, result.Block.Header.GetHash()}
 }
 
 // listRealBlocks returns the chain below view, and false if it has a block that no replica executed.

@@ -8,6 +8,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/historytree"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -21,10 +23,11 @@ const (
 	syncChunkRequest   = 3
 	syncChunkResponse  = 4
 
-	syncBlockObject       = 1
-	syncCommitObject      = 2
-	syncSnapshotObject    = 3
-	syncEpochProofsObject = 4
+	syncBlockObject        = 1
+	syncCommitObject       = 2
+	syncSnapshotObject     = 3
+	syncEpochProofsObject  = 4
+	syncHistoryProofObject = 5
 )
 
 // confirmRequestInterval stays within a replica's budget for answers.
@@ -69,9 +72,13 @@ func (a *adversary) handleSyncMessage(server *node, peer transport.PeerID, paylo
 	case syncStatusRequest:
 		server.endpoint.Send(peer, transport.Sync, a.history.encodeStatus())
 	case syncChunkRequest:
-		downloadID, kind, index, chunkIndex := reader.ReadUint32(), reader.ReadUint8(), reader.ReadUint64(), reader.ReadUint32()
+		downloadID, kind, index := reader.ReadUint32(), reader.ReadUint8(), reader.ReadUint64()
 		// Every simulated object fits one chunk.
 		object := a.encodeObject(client, kind, index)
+		if kind == syncHistoryProofObject {
+			object = a.history.encodeHistoryProof(types.Height(index), types.ReadHeight(reader))
+		}
+		chunkIndex := reader.ReadUint32()
 		response := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte{syncVersion, syncChunkResponse}, downloadID), chunkIndex)
 		server.endpoint.Send(peer, transport.Sync, codec.AppendBytes(binary.BigEndian.AppendUint64(response, uint64(len(object))), object))
 	}
@@ -116,6 +123,20 @@ func (a *adversary) encodeCommit(served *servedBlock, results []byte) []byte {
 	}
 	buffer := served.nextContext.AppendTo(served.commit.AppendTo(header.AppendTo(nil)))
 	return codec.AppendOptional(codec.AppendBytes(buffer, results), confirm)
+}
+
+// encodeHistoryProof returns nil for heights that the history lacks.
+func (h *forgedHistory) encodeHistoryProof(first, last types.Height) (proof []byte) {
+	var hashes []types.Hash
+	for _, served := range h.blocks {
+		hashes = append(hashes, served.executedHash)
+	}
+	disk := crashfs.New()
+	tree := historytree.New(disk, "data/tree")
+	if disk.CreateDirectory("data") == nil && tree.Append(historytree.GetRoot(&h.blocks[0].block.Header.Context), hashes) == nil {
+		proof, _ = tree.Prove(first, last)
+	}
+	return proof
 }
 
 func (h *forgedHistory) encodeEpochProofs(length types.EpochLength, firstEpoch types.Epoch) (buffer []byte) {

@@ -1,0 +1,147 @@
+package blocksync
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/historytree"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	historyTreeFileName = "history-tree"
+	// The tree is extended after historyBatchHeights commits, each historyRetryInterval, and for a request.
+	historyBatchHeights  = 16
+	historyRetryInterval = time.Second
+	// maxStoredHashes and maxArchivedHashes bound the commits that one step reads.
+	maxStoredHashes   = 1024
+	maxArchivedHashes = 256
+)
+
+// historyState tracks the extension of the tree of block hashes to the tip. They come from the node's own commits, or else
+// from peers or the archive.
+type historyState struct {
+	tree     *historytree.Tree
+	isActive bool
+	// isWaiting is set from a step without progress until the next timer.
+	isWaiting bool
+}
+
+func (s *Syncer) runHistoryTimer() {
+	s.config.Loop.PostAfter(historyRetryInterval, s.runHistoryTimer)
+	s.history.isWaiting = false
+	s.extendHistory(1)
+}
+
+// extendHistory starts a step if the tree is at least minLag heights below the tip.
+func (s *Syncer) extendHistory(minLag types.Height) {
+	state := &s.history
+	if state.isActive || state.isWaiting || state.tree.GetHeight()+minLag > s.getTip() {
+		return
+	}
+	state.isActive = true
+	var root historytree.Root
+	var hasProgress bool
+	var err error
+	s.config.Loop.RunInBackground(func() { root, hasProgress, err = s.appendOwnHashes(s.config.Store, maxStoredHashes) }, func() {
+		if err != nil || hasProgress || root.Height >= s.getTip() {
+			s.finishHistoryStep(hasProgress, err)
+		} else {
+			s.fetchBlockHashes(root)
+		}
+	})
+}
+
+func (s *Syncer) finishHistoryStep(hasProgress bool, err error) {
+	if err != nil {
+		s.config.Logger.Warn("cannot extend the tree of block hashes", "error", err)
+	}
+	s.history.isActive, s.history.isWaiting = false, !hasProgress || err != nil
+	s.extendHistory(historyBatchHeights)
+}
+
+// appendOwnHashes extends the tree by up to maxCount commits of source, and returns its root before. It is safe for concurrent use.
+func (s *Syncer) appendOwnHashes(source interface {
+	ReadCommit(types.Height) (*store.Commit, error)
+}, maxCount int,
+) (root historytree.Root, hasProgress bool, err error) {
+	tip := s.config.Store.GetTip()
+	if root, err = s.history.tree.ReadRoot(tip); err != nil {
+		return root, false, err
+	}
+	var hashes []types.Hash
+	var earlier historytree.Root
+	for height := root.Height + 1; height <= tip && len(hashes) < maxCount; height++ {
+		commit, readErr := source.ReadCommit(height)
+		if readErr != nil || (len(hashes) > 0 && commit.Header.Context.ParentHash != hashes[len(hashes)-1]) {
+			break
+		}
+		if hashes = append(hashes, commit.Header.GetHash()); len(hashes) == 1 {
+			earlier = historytree.GetRoot(&commit.Header.Context)
+		}
+	}
+	if len(hashes) == 0 {
+		return root, false, nil
+	}
+	return root, true, s.history.tree.Append(earlier, hashes)
+}
+
+// fetchBlockHashes extends the tree from a peer, checked against a later context of this node, or else from the archive.
+func (s *Syncer) fetchBlockHashes(root historytree.Root) {
+	readArchive := func() {
+		var hasProgress bool
+		var err error
+		s.config.Loop.RunInBackground(func() {
+			_, hasProgress, err = s.appendOwnHashes(s.config.Store.GetFullHistory(), maxArchivedHashes)
+		}, func() { s.finishHistoryStep(hasProgress, err) })
+	}
+	source := s.selectPeer(func(candidate *peer) bool { return candidate.downloadCount == 0 })
+	if source == nil {
+		readArchive()
+		return
+	}
+	// Peers are more likely to have reached the first context after the gap than the latest.
+	later, stored := historytree.GetRoot(&s.config.GetView().Context), s.config.Store.GetRanges()
+	if index := slices.IndexFunc(stored, func(heights store.Range) bool { return heights.First > root.Height+1 }); index >= 0 {
+		if context, isKnown := s.findContext(stored[index].First); isKnown {
+			later = historytree.GetRoot(&context)
+		}
+	}
+	s.fetchHistoryProof(source, root, later, func(hashes []types.Hash, err error) {
+		if err != nil {
+			readArchive()
+			return
+		}
+		s.config.Loop.RunInBackground(func() { err = s.history.tree.Append(root, hashes) }, func() { s.finishHistoryStep(true, err) })
+	})
+}
+
+// fetchHistoryProof calls done with the first block hashes after earlier, if source proves that later extends it. A failure
+// does not count against source, because one of an earlier release never answers, and still serves blocks.
+func (s *Syncer) fetchHistoryProof(source *peer, earlier, later historytree.Root, done func([]types.Hash, error)) {
+	key := objectKey{kind: historyProofObject, index: uint64(earlier.Height), lastHeight: later.Height}
+	s.startDownload(source, key, int64(historytree.MaxProofBytes), func(chunks [][]byte, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		var hashes []types.Hash
+		s.config.Loop.RunInBackground(func() { hashes, err = historytree.VerifyProof(slices.Concat(chunks...), earlier, later) }, func() { done(hashes, err) })
+	})
+}
+
+// encodeHistoryProof returns the historyProofObject with key, or nil. It is safe for concurrent use.
+func (s *Syncer) encodeHistoryProof(key objectKey) []byte {
+	proof, err := s.history.tree.Prove(types.Height(key.index), key.lastHeight)
+	// The tree may trail the tip by a few heights, or may just have been cut at a torn write.
+	if height := s.history.tree.GetHeight(); height < key.lastHeight && key.lastHeight <= min(height+maxStoredHashes, s.config.Store.GetTip()) {
+		if _, _, err = s.appendOwnHashes(s.config.Store, maxStoredHashes); err == nil {
+			proof, err = s.history.tree.Prove(types.Height(key.index), key.lastHeight)
+		}
+	}
+	if err != nil {
+		s.config.Logger.Debug("cannot serve history proof", "error", err)
+	}
+	return proof
+}
