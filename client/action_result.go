@@ -34,6 +34,9 @@ func (c *Client) findActionResult(ctx context.Context, firm, reference string, v
 	case results[0].Status == StatusUnknown:
 		return Result{}, false, results[0].Err
 	case errors.Is(results[0].Err, errReferenceUnused):
+		if err := e.rows[0].checkReferenceDamage(); err != nil {
+			return Result{Status: StatusRefused, Err: err}, true, nil
+		}
 		return Result{}, false, nil
 	}
 	results[0].IsRepeat = results[0].HasReceipt()

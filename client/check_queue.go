@@ -118,7 +118,7 @@ func (q *checkQueue) serveCalls(lifetime context.Context, calls []*checkCall) (r
 	q.failureCount, q.lastErr = 0, nil
 	offset := 0
 	for _, call := range calls {
-		if call.err = err; err == nil {
+		if call.answer, call.err = (indexAnswer{}), err; err == nil {
 			call.answer = answer.getRange(offset, len(call.transfers))
 		}
 		if offset += len(call.transfers); call.answer.hasDecidedReference() {

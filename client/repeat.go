@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -121,6 +123,7 @@ func (e *entry) compareWithFirstResults(firstResults map[*row]Result) []Result {
 	results := e.newResults()
 	var conflict, failure error
 	var groupStart types.Position
+	e.adoptPaidSpellings(firstResults)
 	ignoresGroup := e.joint == nil || e.isPaidRowByRow(firstResults)
 	for index := range e.rows {
 		row := &e.rows[index]
@@ -131,7 +134,11 @@ func (e *entry) compareWithFirstResults(firstResults map[*row]Result) []Result {
 		case isUsed && !first.HasReceipt():
 			failure = first.Err
 		case isUsed:
-			field := e.getExpectedOutcome(index).FindDifferingField(first.GetOutcome())
+			expected := e.getExpectedOutcome(index)
+			if expected.Action == nil {
+				expected.Transfer.Reference = row.transfer.Reference
+			}
+			field := expected.FindDifferingField(first.GetOutcome())
 			start := types.Position{Height: first.Height, Index: first.Index - uint32(index)}
 			if field == "" && groupStart.Height != 0 && start != groupStart {
 				field = "group"
@@ -163,6 +170,19 @@ func (e *entry) compareWithFirstResults(firstResults map[*row]Result) []Result {
 		}
 	}
 	return results
+}
+
+// adoptPaidSpellings gives a row the reference of its first use, if that differs only by the apostrophe which marks a
+// damaged-looking reference as genuine. A row that was paid before it needed the mark is then still a repeat.
+func (e *entry) adoptPaidSpellings(firstResults map[*row]Result) {
+	for index := range e.rows {
+		if first := firstResults[&e.rows[index]]; first.HasReceipt() && first.GetOutcome().Action == nil {
+			transfer, paidReference := &e.rows[index].transfer, first.GetOutcome().GetReference()
+			if unmarked := strings.TrimPrefix(paidReference, "'"); unmarked == strings.TrimPrefix(transfer.Reference, "'") && lookalike.CheckDamage(unmarked) != nil {
+				transfer.Reference = paidReference
+			}
+		}
+	}
 }
 
 // isPaidRowByRow reports whether the transfer of every row has settled, alone or in any group.

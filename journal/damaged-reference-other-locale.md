@@ -7,7 +7,8 @@
 **Cause.** The patterns knew US and German dates and Windows-1252. A trailing no-break space, the second byte of `à`, was trimmed before the test.
 
 **Fix.** Any plausible day, month and year other than ISO 8601, with a time; month names of twelve languages; Windows-1250, Windows-1251 and Mac Roman.
-For those three encodings the decoded text must be of common characters, or `l’école` would count as misdecoded.
+For those three encodings the decoded text must be of common characters, or `l’école` and `Wien–Österreich` would count as misdecoded.
+The Portuguese and Italian months `out`, `set` and `gen` count only after a day, because they start ordinary references.
 
 **Cost.** More genuine references need an apostrophe, such as `1-2-27`. A list of forms stays incomplete; only references with check characters close the class.
 

@@ -6,11 +6,10 @@
 
 **Cause.** The SDK and the node tested only for an exponent. The other tests were in the file reader.
 
-**Fix.** `lookalike.CheckDamage` is the one definition. A file still drops the apostrophe that marks such a reference, so that reruns of old files keep their identity,
-and passes `Transfer.IsReferenceOriginal`.
+**Fix.** `lookalike.CheckDamage` is the one definition. A file keeps the identity of its rows, and passes `Transfer.IsReferenceOriginal`.
 
 **Rejected.** Refusing a rounded number only if a used reference has the same first 15 digits: that needs another index key, and makes a row's fate depend on the ledger's state.
 
-**Cost.** Genuine references of these forms are refused until they are marked, among them a tenth of all 16-digit numbers. The SDK of 0.3.0 does not mark them.
+**Cost.** Genuine references of these forms are refused until they are marked, among them a tenth of all 16-digit numbers.
 
 **Tests.** `TestDamagedReferenceIsRefusedUnlessItIsDeclaredOriginalOrUsed`, `TestCheckDamage`.

@@ -6,7 +6,7 @@
 
 **Cause.** The guide's check sent no terms, and the guide then allowed `references_checked`, which switched off the node's own check.
 
-**Fix.** Nodes ignore `references_checked`. Its successor `checked_rule` names the rule of the check, and the guide no longer uses it. `CheckReferences` takes the accounts
+**Fix.** `references_checked` skips no lookup any more. Its successor `checked_rule` names the rule of the check, and the guide no longer uses it. `CheckReferences` takes the accounts
 and the amount, so that no client needs XXH64, and the guide and the example send them. Correcting only the guide would have left existing programs unsafe.
 
 **Cost.** A program that sets the old flag gets the node's check, which is a round trip on a node without the index.

@@ -36,6 +36,7 @@ func TestReadsAtTheEdgeOfWhatIsKnown(t *testing.T) {
 	_, err = settleRows(t.Context(), c.newClient(0), "row-", 3, 0)
 	c.requireSuccess(err)
 	for name, check := range map[string]func(*cluster, client.Config){
+		"marked reference":                (*cluster).checkMarkedReference,
 		"period that has just ended":      (*cluster).checkPeriodEnd,
 		"balance before the opening":      (*cluster).checkBalanceBeforeOpening,
 		"empty feed pages of one firm":    (*cluster).checkEmptyFeedPages,
@@ -53,6 +54,21 @@ func (c *cluster) openClient(config client.Config) *client.Client {
 	c.requireSuccess(err)
 	c.t.Cleanup(func() { _ = opened.Close() })
 	return opened
+}
+
+func (c *cluster) checkMarkedReference(client.Config) {
+	payer, row := c.newClient(3), newRow(3, "2027/01/05")
+	row.IsReferenceOriginal = true
+	first, err := payer.Settle(c.t.Context(), row)
+	c.requireSuccess(err)
+	second, err := payer.Settle(c.t.Context(), newRow(3, "'2027/01/05"))
+	if c.requireSuccess(err); !second[0].IsRepeat || second[0].Height != first[0].Height {
+		c.t.Errorf("the marked row is %+v, expected a repeat of %+v", second[0], first[0])
+	}
+	open := &action.OpenAccounts{Accounts: []action.NewAccount{{ID: 9002, Asset: usd}}}
+	if result, isDecided, err := payer.FindActionResult(c.t.Context(), getFirmName(3), "2027/01/08", open); !isDecided || result.Status != client.StatusRefused {
+		c.t.Errorf("the dry run of an action with a date as its reference gives %+v and the error %v, expected a refusal", result, err)
+	}
 }
 
 func (c *cluster) checkPeriodEnd(client.Config) {

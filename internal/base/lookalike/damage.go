@@ -53,6 +53,8 @@ var (
 		oct okt out ott paź окт
 		nov lis ноя
 		dec dez déc dic des gru дек`)
+	// wordLikeMonthNames start ordinary series of references, such as out-28, so they count only after a day.
+	wordLikeMonthNames = []string{"out", "set", "gen"}
 )
 
 // CheckDamage refuses what a spreadsheet leaves of a reference that cannot be derived from it any more. The ledger
@@ -103,7 +105,8 @@ func isFormattedDate(text string) bool {
 	}
 	if digitCount == 0 {
 		nameLength := strings.IndexAny(text, "-/. ")
-		return len(text) <= maxMonthFirstLength && nameLength > 0 && isMonthName(text[:nameLength]) && namedMonthPattern.MatchString(text)
+		return len(text) <= maxMonthFirstLength && nameLength > 0 && isMonthName(text[:nameLength]) &&
+			!slices.Contains(wordLikeMonthNames, strings.ToLower(text[:nameLength])) && namedMonthPattern.MatchString(text)
 	}
 	if parts := numericDatePattern.FindStringSubmatch(text); parts != nil {
 		return parts[2] == parts[4] && isNumericDate(parts[1], parts[3], parts[5], parts[2])
@@ -129,7 +132,10 @@ func isNumericDate(first, second, third, separator string) bool {
 		isISO := separator == "-" && len(second) == 2 && len(third) == 2
 		return !isISO && (first[:2] == "19" || first[:2] == "20") && isAtMost(second, 12) && isAtMost(third, 31)
 	}
-	return (len(third) == 2 || len(third) == 4) && isAtMost(first, 31) && isAtMost(second, 31) && (isAtMost(first, 12) || isAtMost(second, 12))
+	// A spreadsheet also writes impossible dates in its commonest formats, such as 1/0/1900 for the number 0.
+	isCommonFormat := (separator == "/" && len(first) <= 2) || (separator == "." && len(first) == 2 && len(second) == 2)
+	isPossible := isAtMost(first, 31) && isAtMost(second, 31) && (isAtMost(first, 12) || isAtMost(second, 12))
+	return (len(third) == 2 || len(third) == 4) && (isCommonFormat || isPossible)
 }
 
 // IsMisdecoded reports whether text has a replacement character, or is UTF-8 that was read as Windows-1252, -1250,
@@ -144,14 +150,23 @@ func IsMisdecoded(text string) bool {
 			original += "\xa0" // The last byte reads as a no-break space, which programs trim.
 		}
 		// Genuine text in the other encodings' scripts can be valid UTF-8 by chance, but then of rare characters.
-		if err == nil && utf8.ValidString(original) && (encoding == charmap.Windows1252 || !strings.ContainsFunc(original, isRareCharacter)) {
+		if err == nil && utf8.ValidString(original) && (encoding == charmap.Windows1252 || isCommonText(original)) {
 			return true
 		}
 	}
 	return strings.ContainsRune(text, utf8.RuneError)
 }
 
-// isRareCharacter excludes the Latin and Cyrillic letters of European languages, dashes, quotes and the euro sign.
-func isRareCharacter(character rune) bool {
-	return character > 'ž' && (character < 'Ѐ' || character > 'џ') && (character < '‐' || character > '€')
+// isCommonText reports whether text has only the Latin letters of European languages, dashes, quotes and the euro sign,
+// and either no Cyrillic letter or several.
+func isCommonText(text string) bool {
+	cyrillicCount := 0
+	for _, character := range text {
+		if character >= 'Ѐ' && character <= 'џ' {
+			cyrillicCount++
+		} else if character > 'ž' && (character < '‐' || character > '€') {
+			return false
+		}
+	}
+	return cyrillicCount != 1
 }

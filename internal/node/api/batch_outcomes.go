@@ -139,7 +139,7 @@ func (c *submission) proveFirstUses(ctx context.Context, batch *submittedBatch, 
 			}
 			use.position = outcome.position
 		}
-		if field := batch.GetRowOutcome(use.row).FindDifferingField(&outcome.Outcome); field == "" || field == "reference" || c.canReadOutcome(c.caller, &outcome.Outcome) {
+		if field := batch.findDifferingField(use.row, &outcome.Outcome); field == "" || field == "reference" || c.canReadOutcome(c.caller, &outcome.Outcome) {
 			use.outcome = outcome
 			c.addReceiptBlock(batch, outcomeBlock)
 		}

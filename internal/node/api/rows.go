@@ -41,6 +41,14 @@ func (s *service) describeUncomparedDuplicates(ctx context.Context, batch *submi
 	return nil
 }
 
+// findDifferingField compares row with its first use. The grouping is no content for a row that is sent alone.
+func (b *submittedBatch) findDifferingField(row int, first *types.Outcome) string {
+	if field := b.GetRowOutcome(row).FindDifferingField(first); field != "group" || b.Kind != types.TransferBatch {
+		return field
+	}
+	return ""
+}
+
 // describeRows returns the readable result of each row of a finished batch.
 func (s *service) describeRows(ctx context.Context, batch *submittedBatch, blocks map[types.Height]*receiptBlock, includeFiles bool,
 ) ([]*zuvarov1.RowResult, error) {
@@ -76,7 +84,7 @@ func (s *service) describeRows(ctx context.Context, batch *submittedBatch, block
 			continue
 		}
 		row := rows[use.row]
-		if row.DifferingField = batch.GetRowOutcome(use.row).FindDifferingField(&use.outcome.Outcome); row.DifferingField == "" {
+		if row.DifferingField = batch.findDifferingField(use.row, &use.outcome.Outcome); row.DifferingField == "" {
 			row.IsRepeat, row.Status, row.Position = true, use.outcome.Status.String(), convertPosition(use.position)
 			if includeFiles {
 				addFile(row, use.outcome)

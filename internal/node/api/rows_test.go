@@ -46,3 +46,13 @@ func TestRowWithTooManyLookalikesIsNoDuplicate(t *testing.T) {
 		t.Errorf("rows 0 and 64 are %v and %v, expected settled and %s", first, last, statusTooManyLookalikes)
 	}
 }
+
+func TestPaidRowOfAGroupThatIsSentAloneIsARepeat(t *testing.T) {
+	node := startTestNode(t)
+	transfers := []types.Transfer{newTransfer(0, 1, 1, "cash"), newTransfer(1, 0, 2, "bond")}
+	node.commitBatches(node.SignBody(types.BatchBody{Kind: types.GroupBatch, Transfers: transfers, RowSigners: []uint8{0, 1}}, chaintest.GetSigners(0, 1)...))
+	response, err := callMethod(node.ledger.SubmitBatch, &zuvarov1.SubmitBatchRequest{Batch: node.SignTransfers(1, 1, transfers[1]).Bytes, TimeoutMs: 5000})
+	if node.check(err); !response.Rows[0].IsRepeat || response.Rows[0].Status != "settled" {
+		t.Errorf("row = %v, expected a settled repeat", response.Rows[0])
+	}
+}

@@ -106,7 +106,7 @@ func (s *service) SubmitBatch(ctx context.Context, request *connect.Request[zuva
 	}
 	response := new(zuvarov1.SubmitBatchResponse)
 	message := &zuvarov1.SubmitBatchesRequest{
-		Batches: [][]byte{request.Msg.Batch}, TimeoutMs: request.Msg.TimeoutMs, ReferencesChecked: request.Msg.ReferencesChecked, CheckedRule: request.Msg.CheckedRule,
+		Batches: [][]byte{request.Msg.Batch}, TimeoutMs: request.Msg.TimeoutMs, CheckedRule: request.Msg.CheckedRule,
 	}
 	err := s.runSubmission(ctx, s.identifySubmitter(ctx, request.Header()), message,
 		func(batches []*submittedBatch, blocks map[types.Height]*receiptBlock) (err error) {

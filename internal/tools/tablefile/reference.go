@@ -3,7 +3,6 @@ package tablefile
 import (
 	"errors"
 	"fmt"
-	"strings"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -16,16 +15,6 @@ type referenceReader struct {
 	// roundedError is the refusal of the first reference that may be rounded. One long number that is not shows that none is.
 	roundedError       error
 	hasExactLongNumber bool
-}
-
-// ParseReference returns the reference that a payment file pays under if its cell holds text. It is in NFC. It keeps a
-// leading apostrophe, unless that only marks the rest as undamaged; before an exponent it always stays.
-func ParseReference(text string) string {
-	reference := norm.NFC.String(strings.TrimSpace(text))
-	if marked, isMarked := strings.CutPrefix(reference, "'"); isMarked && !lookalike.HasExponent(marked) && lookalike.CheckDamage(marked) != nil {
-		return marked
-	}
-	return reference
 }
 
 // parseReference returns the current row's reference, and refuses a damaged one.

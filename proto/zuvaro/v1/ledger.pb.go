@@ -29,7 +29,8 @@ type SubmitBatchesRequest struct {
 	TimeoutMs uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Leaves only the position in each first outcome, so that the results wait for no read of an old block.
 	OmitFirstOutcomeProofs bool `protobuf:"varint,3,opt,name=omit_first_outcome_proofs,json=omitFirstOutcomeProofs,proto3" json:"omit_first_outcome_proofs,omitempty"`
-	// Ignored, because it does not name the rule of the check. See checked_rule.
+	// Skips no lookup, because it does not name the rule of the check; see checked_rule. It only limits
+	// the node's check for damaged references to exponents.
 	ReferencesChecked bool `protobuf:"varint,4,opt,name=references_checked,json=referencesChecked,proto3" json:"references_checked,omitempty"`
 	// The reference_rule under which the signers found every row unused up to its batch's checked height, on this
 	// chain and on its predecessors, and found no reference damaged. Unless it is the node's rule or a later one,
@@ -375,11 +376,12 @@ type SubmitBatchRequest struct {
 	TimeoutMs uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Adds a self-contained receipt file to each row.
 	IncludeReceiptFiles bool `protobuf:"varint,3,opt,name=include_receipt_files,json=includeReceiptFiles,proto3" json:"include_receipt_files,omitempty"`
-	// Both as in SubmitBatchesRequest.
-	ReferencesChecked bool   `protobuf:"varint,4,opt,name=references_checked,json=referencesChecked,proto3" json:"references_checked,omitempty"`
-	CheckedRule       uint32 `protobuf:"varint,5,opt,name=checked_rule,json=checkedRule,proto3" json:"checked_rule,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Ignored.
+	ReferencesChecked bool `protobuf:"varint,4,opt,name=references_checked,json=referencesChecked,proto3" json:"references_checked,omitempty"`
+	// As in SubmitBatchesRequest.
+	CheckedRule   uint32 `protobuf:"varint,5,opt,name=checked_rule,json=checkedRule,proto3" json:"checked_rule,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitBatchRequest) Reset() {
