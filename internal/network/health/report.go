@@ -98,6 +98,8 @@ type Observation struct {
 	LacksValidatorKey bool
 	// IsIndexClosed says that the index has failed, and has not been opened again.
 	IsIndexClosed bool
+	// HasForeignArchive says that the node's archive has a certified block which is not on the node's branch.
+	HasForeignArchive bool
 	// IsOutsideSet says that the node has a validator key, and that Validators does not have the node.
 	IsOutsideSet bool
 	// MissingHeights describes the heights that the node lacks if State.LacksHistory. IsBackfillStalled says that none has arrived lately.
@@ -286,6 +288,7 @@ func (r *Report) addAlarms(o *Observation) {
 		{!o.State.LacksHistory && 3*backfillingPower >= r.TotalPower, "A third of the power or more lacks heights. Do not replace this node's disk."},
 		{o.LacksValidatorKey, "This node is a validator, but cannot vote: validator_key_file is not set, or is not the key in the validator set."},
 		{o.IsIndexClosed, "The index cannot be opened, so this node answers no reference check or statement. Its log has the cause; check the disk of data/index."},
+		{o.HasForeignArchive, "The archive has blocks of another branch, so this node neither prunes nor replaces them. Move the archive aside, or the objects that its log names."},
 		{o.CertificateLifetime > 0 && o.CertificateTimeLeft <= 0, "The API certificate has expired or is not valid yet, so every client fails. Replace it, and send the node SIGHUP."},
 		{o.CertificateTimeLeft > 0 && o.CertificateTimeLeft < o.CertificateLifetime/10, "The API certificate expires soon. Replace it, and send the node SIGHUP."},
 		{float64(o.DiskAvailableBytes) < lowDiskShare*float64(o.DiskSizeBytes), "The data disk is more than 90% full."},

@@ -19,14 +19,16 @@ func (n *node) openArchive(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.replica.Store.SetArchive(archive.NewReader(ctx, bucket, n.replica.State.GetView().ChainID, n.replica.LightClient))
 	n.archiveSource = archive.Source{Bucket: bucket, Genesis: n.home.Genesis, Scheme: types.BLSScheme{}}
 	n.archiver = archive.NewArchiver(archive.ArchiverConfig{
 		Source: n.archiveSource, FileSystem: vfs.OS{}, DataDirectory: settings.DataDirectory,
 		Settings: settings.Archive, Store: n.replica.Store, State: n.replica.State, LightClient: n.replica.LightClient,
 		OpenAccountsFile: func() (*vfs.Reader, error) { return vfs.OpenReader(vfs.OS{}, settings.AccountsFile) },
 		RequestConfirm:   n.replica.RequestConfirm, Logger: n.logger,
+		FetchBlock: n.replica.Syncer.FetchBlock, OnForeignCommit: n.replica.Evidence.CompareCommit,
+		Scrub: archive.ScrubSchedule{BytesPerSecond: settings.Storage.ScrubBytesPerSecond, StartDelay: scrubStartDelay, PassInterval: scrubPassInterval},
 	})
+	n.replica.Store.SetArchive(n.archiver.NewReader(ctx))
 	return nil
 }
 

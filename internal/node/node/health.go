@@ -154,6 +154,7 @@ func (n *node) observeHealth(answers map[transport.PeerID]health.Answer) health.
 		HasSeenFork: n.replica.Evidence.GetStatus().ForkCount > 0, IsNamed: n.isNamed(), HasSeenForeignContext: status.HasSeenForeignContext,
 	}
 	observation.IsIndexClosed = n.index.GetFailure() != nil
+	observation.HasForeignArchive = n.archiver != nil && n.archiver.HasOtherBranch()
 	observation.OmissionCounts = n.metrics.omissionCounts.copyCounts()
 	observation.DiskAvailableBytes, observation.DiskSizeBytes = getDiskSpace(n.home.Config.DataDirectory)
 	observation.MissingHeights, observation.IsBackfillStalled = describeHeights(n.listMissingHeights()), n.commits.backfill.isStalled()

@@ -20,8 +20,17 @@ const (
 // listMissingHeights returns the heights up to the tip that are neither in the log nor in the node's archive.
 func (n *node) listMissingHeights() store.RangeSet {
 	missing := n.replica.Store.GetMissingHeights()
-	if n.archiver != nil && n.archiver.GetArchivedHeight() > 0 {
-		missing.RemoveRange(store.Range{First: 1, Last: n.archiver.GetArchivedHeight()})
+	if n.archiver == nil {
+		if prunedHeight := n.replica.Store.GetPrunedHeight(); prunedHeight > 0 {
+			missing.AddRange(store.Range{First: 1, Last: prunedHeight})
+		}
+		return missing
+	}
+	if archivedHeight := n.archiver.GetArchivedHeight(); archivedHeight > 0 {
+		missing.RemoveRange(store.Range{First: 1, Last: archivedHeight})
+	}
+	for _, lost := range n.archiver.ListLostHeights() {
+		missing.AddRange(lost)
 	}
 	return missing
 }

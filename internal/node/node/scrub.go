@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// scrubPassInterval precedes every pass, so a start-up competes with none.
+	// scrubStartDelay precedes the first pass, so that a start-up competes with none, and scrubPassInterval every later one.
+	scrubStartDelay   = time.Minute
 	scrubPassInterval = 6 * time.Hour
 	// minScrubCostBytes charges a small height for its system calls.
 	minScrubCostBytes = 16 << 10
@@ -20,7 +21,7 @@ const (
 // runScrubber reads the whole log repeatedly until ctx ends. Damage that it finds makes heights missing,
 // and backfill repairs them while peers still have copies. A bytesPerSecond of 0 disables it.
 func runScrubber(ctx context.Context, blockStore *store.Store, bytesPerSecond int64) {
-	for bytesPerSecond > 0 && wait.ForDelay(ctx, scrubPassInterval) == nil {
+	for delay := scrubStartDelay; bytesPerSecond > 0 && wait.ForDelay(ctx, delay) == nil; delay = scrubPassInterval {
 		first, last := blockStore.GetPrunedHeight()+1, blockStore.GetTip()
 		if first > last {
 			continue

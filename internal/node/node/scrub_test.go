@@ -25,7 +25,7 @@ func TestScrubberFindsDamageThatNobodyReads(t *testing.T) {
 		t.Fatal(err)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), scrubPassInterval+time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer cancel()
 		runScrubber(ctx, blockStore, 1<<20)
 	})

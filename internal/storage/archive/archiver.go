@@ -26,7 +26,11 @@ const (
 	// confirmTimeout bounds the wait for the missing confirm certificates of one segment.
 	confirmTimeout      = 10 * time.Second
 	confirmPollInterval = 100 * time.Millisecond
+	// backfillTimeout without a backfilled height makes the wait for a gap a failure.
+	backfillTimeout = time.Minute
 )
+
+var errConfirmNotArchived = fmt.Errorf("%w: it lacks a confirm certificate that the log has", ErrInvalid)
 
 // ArchiverConfig configures an Archiver.
 type ArchiverConfig struct {
@@ -42,10 +46,15 @@ type ArchiverConfig struct {
 	OpenAccountsFile func() (*vfs.Reader, error)
 	// RequestConfirm, which may be nil, starts to collect a confirm certificate that the store lacks.
 	RequestConfirm func(types.Height)
-	Logger         *slog.Logger
+	// FetchBlock, which may be nil, downloads a height from one peer, which it selects anew for each call.
+	FetchBlock func(context.Context, types.Height) (*store.Committed, error)
+	// OnForeignCommit, which may be nil, receives an archived commit that is not on the node's branch.
+	OnForeignCommit func(*verify.CommitProof)
+	Scrub           ScrubSchedule
+	Logger          *slog.Logger
 }
 
-// Archiver writes a node's history to the archive and prunes the store. Each archive has one archiver.
+// Archiver writes a node's history to the archive, repairs that, and prunes the store. Each archive has one archiver.
 // On disk it keeps only the location: every step can be repeated, and the manifest records only
 // objects that were read back and verified.
 type Archiver struct {
@@ -55,15 +64,33 @@ type Archiver struct {
 	// manifestChecksum is that of the manifest that was last read or written, or zero if there was none.
 	manifestChecksum types.Hash
 	isManifestStale  bool
-	throttle         throttle
+	// isBranchChecked says that the manifest's last height is on the node's branch.
+	isBranchChecked    bool
+	throttle           throttle
+	scrub              scrubState
+	lastRepairedHeight types.Height
+	// missingHeights has not changed since backfillTime.
+	missingHeights store.RangeSet
+	backfillTime   time.Time
 
-	archivedHeight atomic.Uint64
-	failureCount   atomic.Uint64
+	problems segmentProblems
+	// unreadableHeight is that of the last failed read since the last repair, or 0.
+	unreadableHeight      atomic.Uint64
+	isArchivedHeightKnown atomic.Bool
+	archivedHeight        atomic.Uint64
+	failureCount          atomic.Uint64
 }
 
 // NewArchiver returns an archiver. It makes no request.
 func NewArchiver(config ArchiverConfig) *Archiver {
 	return &Archiver{ArchiverConfig: config, chainID: config.Genesis.GetChainID()}
+}
+
+// NewReader returns a reader of the node's own branch, whose failed reads start a repair. Its requests end with ctx.
+func (a *Archiver) NewReader(ctx context.Context) *Reader {
+	reader := NewReader(ctx, a.Bucket, a.chainID, a.LightClient).RequireBranchOf(a.Store)
+	reader.onUnreadable = func(height types.Height) { a.unreadableHeight.Store(uint64(height)) }
+	return reader
 }
 
 // GetArchivedHeight returns the last height in the archive, or 0 before the manifest has been read.
@@ -72,11 +99,11 @@ func (a *Archiver) GetArchivedHeight() types.Height { return types.Height(a.arch
 // GetFailureCount returns the number of failed attempts of Run.
 func (a *Archiver) GetFailureCount() uint64 { return a.failureCount.Load() }
 
-// Run calls ArchiveAndPrune until ctx ends, and retries after every error. It uses at most half a core.
+// Run calls ArchiveAndPrune and scrubs the archive until ctx ends, and retries after every error. It uses at most half a core.
 func (a *Archiver) Run(ctx context.Context) {
-	a.throttle.isEnabled = true
+	a.throttle.isEnabled, a.scrub.dueTime = true, time.Now().Add(a.Scrub.StartDelay)
 	for delay := checkInterval; ; {
-		err := a.ArchiveAndPrune(ctx)
+		err := errors.Join(a.ArchiveAndPrune(ctx), a.scrubDueSegments(ctx))
 		if err == nil || ctx.Err() != nil {
 			delay = checkInterval
 		} else {
@@ -90,8 +117,8 @@ func (a *Archiver) Run(ctx context.Context) {
 	}
 }
 
-// ArchiveAndPrune archives every complete segment and prunes what the settings allow. It must not run
-// concurrently with itself.
+// ArchiveAndPrune archives every complete segment, repairs those that are known to be damaged, and prunes what the
+// settings allow. It must not run concurrently with itself.
 func (a *Archiver) ArchiveAndPrune(ctx context.Context) error {
 	if a.manifest == nil || a.isManifestStale {
 		if err := a.loadManifest(ctx); err != nil {
@@ -102,33 +129,58 @@ func (a *Archiver) ArchiveAndPrune(ctx context.Context) error {
 			return err
 		}
 	}
-	a.throttle.markWorkStart()
-	snapshotErr := a.archiveSnapshot(ctx)
-	for {
-		isArchived, archiveErr := a.archiveNextSegment(ctx)
-		isPruned, pruneErr := a.pruneNextSegment(ctx)
-		if archiveErr != nil || pruneErr != nil || (!isArchived && !isPruned) {
-			return errors.Join(snapshotErr, archiveErr, pruneErr)
-		}
+	if err := a.checkBranch(ctx); err != nil || !a.isBranchChecked {
+		return err
 	}
+	a.throttle.markWorkStart()
+	errs := []error{a.archiveSnapshot(ctx)}
+	// A step that has failed waits for the next call, and holds up no other.
+	steps := []func(context.Context) (bool, error){a.repairNextSegment, a.archiveNextSegment, a.pruneNextSegment}
+	for hasAdvanced := true; hasAdvanced; {
+		hasAdvanced = false
+		steps = slices.DeleteFunc(steps, func(runStep func(context.Context) (bool, error)) bool {
+			if a.isManifestStale {
+				return true
+			}
+			isDone, err := runStep(ctx)
+			if hasAdvanced = hasAdvanced || isDone; err != nil {
+				errs = append(errs, err)
+			}
+			return err != nil
+		})
+	}
+	return errors.Join(errs...)
 }
 
-// loadManifest reads the manifest, or starts a new one if there is none. A damaged or foreign manifest
-// is an error for the operator.
+// loadManifest reads the manifest. If that is lost or outdated, it makes one from the names of the objects. The manifest of
+// another chain or version is an error for the operator.
 func (a *Archiver) loadManifest(ctx context.Context) error {
+	a.isBranchChecked = false
 	manifest, err := ReadManifest(ctx, a.Bucket, a.chainID)
-	if errors.Is(err, errMissingObject) {
-		manifest, err = &Manifest{Version: formatVersion, ChainID: a.chainID, SegmentHeights: a.Settings.SegmentHeights}, a.checkNotUnmounted(ctx)
+	isRebuilt := false
+	if errors.Is(err, errDamagedManifest) {
+		a.Store.ReportDamage(fmt.Errorf("archive: %w", err))
+	}
+	if isManifestLost(err) {
+		manifest = &Manifest{Version: formatVersion, ChainID: a.chainID, SegmentHeights: a.Settings.SegmentHeights}
+		isRebuilt, err = a.checkLocation(ctx)
+	}
+	if errors.Is(err, ErrInvalid) || errors.Is(err, errEmptyLocation) {
+		a.setArchivedHeight(0)
 	}
 	if err != nil {
 		return err
 	}
-	stored := *manifest
-	a.manifestChecksum = stored.Checksum
+	a.manifestChecksum = manifest.Checksum
+	if isRebuilt || manifest.LastHeight < a.Store.GetPrunedHeight() {
+		if err := addListedObjects(ctx, a.Bucket, manifest); err != nil {
+			return err
+		}
+	}
 	if manifest.AccountsObjectHash, err = a.ensureGenesisObjects(ctx); err != nil {
 		return err
 	}
-	if manifest.AccountsObjectHash != stored.AccountsObjectHash {
+	if manifest.computeChecksum() != a.manifestChecksum {
 		return a.saveManifest(ctx, *manifest)
 	}
 	a.setManifest(manifest)
@@ -137,7 +189,51 @@ func (a *Archiver) loadManifest(ctx context.Context) error {
 
 func (a *Archiver) setManifest(manifest *Manifest) {
 	a.manifest, a.manifestChecksum, a.isManifestStale = manifest, manifest.computeChecksum(), false
-	a.archivedHeight.Store(uint64(manifest.LastHeight))
+	a.setArchivedHeight(manifest.LastHeight)
+	a.problems.removeProblems(func(segment store.Range) bool {
+		return segment.Last > manifest.LastHeight || segment != manifest.getSegmentRange(segment.First)
+	})
+}
+
+func (a *Archiver) setArchivedHeight(height types.Height) {
+	a.archivedHeight.Store(uint64(height))
+	a.isArchivedHeightKnown.Store(true)
+}
+
+// checkBranch compares the last archived segment with the node's branch, before the node adds to the archive or relies
+// on it. It waits until the node knows that height.
+func (a *Archiver) checkBranch(ctx context.Context) error {
+	height := a.manifest.LastHeight
+	if a.isBranchChecked = a.isBranchChecked || height == 0; a.isBranchChecked {
+		return nil
+	}
+	if hash, err := a.Store.FindNextContextHash(height); err != nil {
+		return err
+	} else if hash.IsZero() && height > a.Store.GetPrunedHeight() {
+		return a.checkBackfillProgress()
+	}
+	heights := a.manifest.getSegmentRange(height)
+	err := a.checkArchivedSegment(ctx, heights)
+	if isOtherBranch(err) {
+		a.setArchivedHeight(0)
+		return err
+	}
+	if err != nil && !a.problems.listHeights().Contains(height) { // repairNextSegment retries the others.
+		return err
+	}
+	a.isBranchChecked = true
+	a.setArchivedHeight(height)
+	return nil
+}
+
+// checkBackfillProgress fails if the store's missing heights have been the same for backfillTimeout.
+func (a *Archiver) checkBackfillProgress() error {
+	if missing := a.Store.GetMissingHeights(); len(missing) == 0 || !slices.Equal(missing, a.missingHeights) {
+		a.missingHeights, a.backfillTime = missing, time.Now()
+	} else if time.Since(a.backfillTime) >= backfillTimeout {
+		return fmt.Errorf("the log lacks heights %d to %d, and no peer has supplied a height for %v", missing[0].First, missing[0].Last, backfillTimeout)
+	}
+	return nil
 }
 
 func (a *Archiver) saveManifest(ctx context.Context, manifest Manifest) error {
@@ -217,10 +313,13 @@ func (a *Archiver) archiveNextSegment(ctx context.Context) (isArchived bool, err
 	manifest := *a.manifest
 	heights := manifest.getSegmentRange(manifest.LastHeight + 1)
 	presentHeights := store.RangeSet{heights}.Subtract(a.Store.GetMissingHeights())
-	if heights.Last >= a.Store.GetTip() || presentHeights.GetLastRange() != heights {
+	if heights.Last >= a.Store.GetTip() {
 		return false, nil
 	}
-	if err := a.ensureSegment(ctx, heights); err != nil {
+	if presentHeights.GetLastRange() != heights {
+		return false, a.checkBackfillProgress()
+	}
+	if err := a.ensureSegment(ctx, heights, heights.First <= a.Store.GetPrunedHeight()); err != nil {
 		return false, err
 	}
 	manifest.LastHeight = heights.Last
@@ -231,40 +330,99 @@ func (a *Archiver) archiveNextSegment(ctx context.Context) (isArchived bool, err
 	return true, nil
 }
 
-// ensureSegment returns nil only after it has read the segment and its epoch proofs from the archive
-// and authenticated every height. It writes the objects that are missing or invalid.
-func (a *Archiver) ensureSegment(ctx context.Context, heights store.Range) error {
+// ensureSegment returns nil only after it has read the segment and its epoch proofs from the archive, authenticated every
+// height and compared it with the log. It writes the objects that are missing or invalid. isOnlyCopy says that the segment is
+// pruned or about to be, so that the store must remember its branch.
+func (a *Archiver) ensureSegment(ctx context.Context, heights store.Range, isOnlyCopy bool) error {
 	length := a.Genesis.Parameters.EpochLength
 	// Without this check, a light client that lags would make valid objects look invalid.
 	if length.GetCutoffHeight(a.LightClient.GetLastEpoch()) <= heights.Last {
 		return fmt.Errorf("the epoch proofs up to height %d are not known yet", heights.Last)
 	}
+	err := ensureObject(getSegmentName(heights), func() error {
+		err := a.checkSegment(ctx, heights, isOnlyCopy)
+		a.reportProblem(heights, err)
+		return err
+	}, func() error { return a.writeSegmentObject(ctx, heights) })
+	if err != nil {
+		return err
+	}
+	a.problems.removeProblems(func(segment store.Range) bool { return segment == heights })
 	for _, proof := range a.LightClient.GetEpochProofs() {
 		if height := proof.Header.Context.Height; heights.Contains(height) {
 			epoch := length.GetEpoch(height)
 			name := getEpochProofName(epoch)
 			err := ensureObject(name,
-				func() error { return addEpochProof(ctx, a.Bucket, a.LightClient, length, epoch) },
+				func() error {
+					err := addEpochProof(ctx, a.Bucket, a.LightClient, length, epoch)
+					if errors.Is(err, ErrInvalid) && height <= a.manifest.LastHeight {
+						a.Store.ReportDamage(fmt.Errorf("archive: %w", err))
+					}
+					return err
+				},
 				func() error { return writeSmallObject(ctx, a.Bucket, name, proof.AppendTo([]byte{formatVersion})) })
 			if err != nil {
 				return err
 			}
 		}
 	}
-	name := getSegmentName(heights)
-	return ensureObject(name, func() error {
-		return visitHeights(ctx, a.Bucket, a.LightClient, heights, heights.First, func(*store.Committed) error { return a.throttle.pauseIfDue(ctx) })
-	}, func() error {
-		if err := a.collectConfirms(ctx, heights); err != nil {
-			return err
+	return nil
+}
+
+func (a *Archiver) checkSegment(ctx context.Context, heights store.Range, isOnlyCopy bool) error {
+	branch, lacksConfirm := branchCheck{store: a.Store}, false
+	err := visitHeights(ctx, a.Bucket, a.LightClient, heights, heights.First, func(committed *store.Committed) error {
+		if err := branch.addCommit(&committed.Commit); err != nil {
+			return newSegmentError(heights, committed.GetHeight(), err)
 		}
-		return a.Bucket.WriteObject(ctx, name, func(writer io.Writer) error {
-			return writeSegment(writer, heights, func(height types.Height) (*entry, error) {
-				if err := a.throttle.pauseIfDue(ctx); err != nil {
-					return nil, err
-				}
-				return readStoredEntry(a.Store, height)
-			})
+		if committed.Confirm == nil && committed.GetHeight() > a.Store.GetPrunedHeight() {
+			confirm, err := a.Store.ReadConfirm(committed.GetHeight())
+			if err != nil {
+				return err
+			}
+			lacksConfirm = lacksConfirm || confirm != nil
+		}
+		return a.throttle.pauseIfDue(ctx)
+	})
+	switch {
+	case err != nil:
+		return err
+	case lacksConfirm:
+		return describeObject(getSegmentName(heights), errConfirmNotArchived)
+	case isOnlyCopy && branch.ownCount > 0:
+		return a.Store.SaveNextContextHashes(heights.First-1, branch.contextHashes[:branch.ownCount])
+	default:
+		return nil
+	}
+}
+
+// reportProblem records the failed check of a segment, unless that has merely not been written yet or cannot be read now.
+func (a *Archiver) reportProblem(heights store.Range, err error) {
+	if foreign, isForeign := errors.AsType[*otherBranchError](err); isForeign {
+		if a.problems.setProblem(heights, err); a.OnForeignCommit != nil {
+			a.OnForeignCommit(&foreign.commit)
+		}
+	} else if errors.Is(err, ErrInvalid) && !errors.Is(err, errConfirmNotArchived) && heights.Last <= a.manifest.LastHeight && a.problems.setProblem(heights, err) {
+		a.Store.ReportDamage(fmt.Errorf("archive: %w", err))
+	}
+}
+
+func (a *Archiver) writeSegmentObject(ctx context.Context, heights store.Range) (err error) {
+	if err := a.collectConfirms(ctx, heights); err != nil {
+		return err
+	}
+	source := &segmentSource{Archiver: a}
+	if source.previous, err = openSegment(ctx, a.Bucket, heights); err == nil {
+		defer source.previous.Close()
+	} else if !errors.Is(err, ErrInvalid) {
+		return err
+	}
+	return a.Bucket.WriteObject(ctx, getSegmentName(heights), func(writer io.Writer) error {
+		return writeSegment(writer, heights, func(height types.Height) (*entry, error) {
+			if err := a.throttle.pauseIfDue(ctx); err != nil {
+				return nil, err
+			}
+			return source.readEntry(ctx, height)
 		})
 	})
 }
@@ -318,7 +476,7 @@ func (a *Archiver) pruneNextSegment(ctx context.Context) (isPruned bool, err err
 	if prunableHeight, err := a.getPrunableHeight(); err != nil || heights.Last > prunableHeight {
 		return false, err
 	}
-	if err := a.ensureSegment(ctx, heights); err != nil {
+	if err := a.ensureSegment(ctx, heights, true); err != nil {
 		return false, err
 	}
 	if err := a.checkManifestUnchanged(ctx); err != nil {

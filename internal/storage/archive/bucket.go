@@ -34,6 +34,8 @@ type Bucket interface {
 	WriteObject(ctx context.Context, name string, writeContent func(io.Writer) error) error
 	// OpenObject opens an object; the error matches fs.ErrNotExist if there is none. Reads use ctx.
 	OpenObject(ctx context.Context, name string) (*vfs.Reader, error)
+	// ListObjects returns the sorted names, relative to directory, of the objects in it.
+	ListObjects(ctx context.Context, directory string) ([]string, error)
 }
 
 // DirectoryBucket is a Bucket of files below Path.
@@ -56,6 +58,15 @@ func (b DirectoryBucket) OpenObject(_ context.Context, name string) (*vfs.Reader
 	return vfs.OpenReader(b.FileSystem, filepath.Join(b.Path, filepath.FromSlash(name)))
 }
 
+// ListObjects implements Bucket.
+func (b DirectoryBucket) ListObjects(_ context.Context, directory string) ([]string, error) {
+	names, err := b.FileSystem.ListDirectory(filepath.Join(b.Path, directory))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return names, err
+}
+
 func openObject(ctx context.Context, bucket Bucket, name string) (*vfs.Reader, error) {
 	object, err := bucket.OpenObject(ctx, name)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -67,7 +78,22 @@ func openObject(ctx context.Context, bucket Bucket, name string) (*vfs.Reader, e
 // maxSmallObjectBytes bounds the objects that are read whole: the manifest and the epoch proofs.
 const maxSmallObjectBytes = 64 << 20
 
-func readSmallObject(ctx context.Context, bucket Bucket, name string) ([]byte, error) {
+// errObjectReplaced is the error of a read from an object that has been replaced since it was opened.
+var errObjectReplaced = errors.New("the object was replaced while it was read")
+
+// maxSmallObjectAttempts bounds the reads of an object that is replaced each time.
+const maxSmallObjectAttempts = 10
+
+func readSmallObject(ctx context.Context, bucket Bucket, name string) (data []byte, err error) {
+	for range maxSmallObjectAttempts {
+		if data, err = readWholeObject(ctx, bucket, name); !errors.Is(err, errObjectReplaced) {
+			break
+		}
+	}
+	return data, err
+}
+
+func readWholeObject(ctx context.Context, bucket Bucket, name string) ([]byte, error) {
 	object, err := openObject(ctx, bucket, name)
 	if err != nil {
 		return nil, err

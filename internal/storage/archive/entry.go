@@ -29,9 +29,14 @@ func readStoredEntry(blockStore *store.Store, height types.Height) (*entry, erro
 	if err != nil {
 		return nil, err
 	}
+	return newEntry(committed, func() (*store.Commit, error) { return blockStore.ReadCommit(height + 1) })
+}
+
+// newEntry calls readNextCommit if committed has no confirm certificate.
+func newEntry(committed *store.Committed, readNextCommit func() (*store.Commit, error)) (*entry, error) {
 	archived := &entry{Commit: committed.Commit, confirm: committed.Confirm, encodedBlock: committed.Block.AppendTo(nil)}
 	if archived.confirm == nil {
-		next, err := blockStore.ReadCommit(height + 1)
+		next, err := readNextCommit()
 		if err != nil {
 			return nil, err
 		}

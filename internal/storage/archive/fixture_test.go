@@ -91,7 +91,6 @@ func (c *testChain) openNode(t testing.TB, fileSystem *crashfs.FS, bucket Bucket
 		bucket = DirectoryBucket{FileSystem: fileSystem, Path: "archive"}
 	}
 	n := &testNode{testChain: c, t: t, fileSystem: fileSystem, bucket: bucket, store: chaintest.Must(store.Open(fileSystem, "data", testOptions))}
-	n.store.SetArchive(NewReader(t.Context(), bucket, c.ChainID, c.LightClient))
 	n.archiver = NewArchiver(ArchiverConfig{
 		Source: n.getSource(), Settings: settings, Store: n.store, State: c.State, LightClient: c.LightClient, Logger: discardLogger,
 		FileSystem: fileSystem, DataDirectory: "data",
@@ -100,6 +99,7 @@ func (c *testChain) openNode(t testing.TB, fileSystem *crashfs.FS, bucket Bucket
 			return &vfs.Reader{SectionReader: content, Closer: io.NopCloser(nil)}, nil
 		},
 	})
+	n.store.SetArchive(n.archiver.NewReader(t.Context()))
 	return n
 }
 

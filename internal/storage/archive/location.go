@@ -14,6 +14,8 @@ import (
 // locationFileName is the file in the data directory that names the location at which the node has found or made an archive.
 const locationFileName = "archive-location"
 
+var errEmptyLocation = errors.New("held this node's archive and is now empty")
+
 var errManifestChanged = errors.New("the manifest has changed since this node read it, as after a mount; it will be read again")
 
 func (a *Archiver) getLocationPath() string { return filepath.Join(a.DataDirectory, locationFileName) }
@@ -35,18 +37,18 @@ func (a *Archiver) recordLocation() error {
 	return vfs.WriteFileAtomically(a.FileSystem, a.getLocationPath(), []byte(a.encodeLocation()))
 }
 
-// checkNotUnmounted refuses to start a new archive where one has vanished whole. The node would write to the
-// directory under a mount point and prune, and the mount would then hide the only copy.
-func (a *Archiver) checkNotUnmounted(ctx context.Context) error {
+// checkLocation decides whether a manifest may be created, and reports whether the location has an archive of this chain.
+// It refuses to start a new archive where one has vanished whole. The node would write to the directory under a mount point
+// and prune, and the mount would then hide the only copy.
+func (a *Archiver) checkLocation(ctx context.Context) (hasArchive bool, err error) {
+	if err := checkGenesisObject(ctx, a.Bucket, a.chainID); !errors.Is(err, errMissingObject) {
+		return err == nil, err
+	}
 	if isRecorded, err := a.isLocationRecorded(); !isRecorded || err != nil {
-		return err
+		return false, err
 	}
-	_, err := readSmallObject(ctx, a.Bucket, genesisName)
-	if errors.Is(err, errMissingObject) {
-		return fmt.Errorf("%s held this node's archive and is now empty; mount it, or delete %s to start a new archive there",
-			a.Settings.Location, a.getLocationPath())
-	}
-	return err
+	return false, fmt.Errorf("%s %w; mount it, or delete %s to start a new archive there, with the pruned heights from peers",
+		a.Settings.Location, errEmptyLocation, a.getLocationPath())
 }
 
 // checkManifestUnchanged precedes every write of the manifest and all pruning, so that neither acts on the
@@ -55,7 +57,7 @@ func (a *Archiver) checkManifestUnchanged(ctx context.Context) error {
 	var checksum types.Hash
 	if stored, err := ReadManifest(ctx, a.Bucket, a.chainID); err == nil {
 		checksum = stored.Checksum
-	} else if !errors.Is(err, errMissingObject) {
+	} else if !isManifestLost(err) {
 		return err
 	}
 	if a.isManifestStale = checksum != a.manifestChecksum; a.isManifestStale {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
@@ -20,7 +21,9 @@ const (
 	accountsName = "accounts.zst"
 )
 
-// Manifest lists what has been written to an archive and read back. It is the only object that changes.
+var errDamagedManifest = errors.New("the manifest is damaged")
+
+// Manifest lists what has been written to an archive and read back. Other objects change only when they are repaired.
 type Manifest struct {
 	Version uint8      `json:"version"`
 	ChainID types.Hash `json:"chain_id"`
@@ -68,13 +71,14 @@ func ReadManifest(ctx context.Context, bucket Bucket, chainID types.Hash) (*Mani
 
 func decodeManifest(data []byte, chainID types.Hash) (*Manifest, error) {
 	manifest := new(Manifest)
-	switch err := types.DecodeJSON(data, manifest); {
-	case err != nil:
-		return nil, err
-	case manifest.Version != formatVersion:
+	err := types.DecodeJSON(data, manifest)
+	switch { // After an unknown member of a later version, the other members are still decoded.
+	case manifest.Version > formatVersion:
 		return nil, fmt.Errorf("format version is %d, expected %d", manifest.Version, formatVersion)
-	case manifest.Checksum != manifest.computeChecksum():
-		return nil, errChecksum
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", errDamagedManifest, err)
+	case manifest.Version != formatVersion || manifest.Checksum != manifest.computeChecksum():
+		return nil, fmt.Errorf("%w: %w", errDamagedManifest, errChecksum)
 	case manifest.ChainID != chainID:
 		return nil, fmt.Errorf("it belongs to chain %s, expected %s", manifest.ChainID, chainID)
 	case manifest.SegmentHeights < 1 || manifest.SegmentHeights > MaxSegmentHeights ||

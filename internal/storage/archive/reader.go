@@ -17,8 +17,12 @@ type Reader struct {
 	bucket      Bucket
 	chainID     types.Hash
 	lightClient *verify.LightClient
+	// ownStore, unless it is nil, has the branch that heights must be on.
+	ownStore *store.Store
+	// onUnreadable, unless it is nil, receives each height for which the archive has no valid object.
+	onUnreadable func(types.Height)
 	// manifest is read on first use, so that a node starts while its archive is unavailable. Only its
-	// SegmentHeights is used, which never changes.
+	// SegmentHeights is used, which changes only with a new archive.
 	manifest atomic.Pointer[Manifest]
 	// lastFrame serves consecutive heights, and the commit and block of one height, with one read.
 	lastFrame atomic.Pointer[cachedFrame]
@@ -35,6 +39,12 @@ var _ store.Archive = (*Reader)(nil)
 // heights that are read.
 func NewReader(ctx context.Context, bucket Bucket, chainID types.Hash, lightClient *verify.LightClient) *Reader {
 	return &Reader{ctx: ctx, bucket: bucket, chainID: chainID, lightClient: lightClient}
+}
+
+// RequireBranchOf makes r refuse a height that blockStore knows to be on another branch, and returns r. It precedes all reads.
+func (r *Reader) RequireBranchOf(blockStore *store.Store) *Reader {
+	r.ownStore = blockStore
+	return r
 }
 
 // ReadCommit implements store.Archive. Results is nil, because only the block can authenticate it.
@@ -70,7 +80,26 @@ func (r *Reader) ReadCommitted(height types.Height) (committed *store.Committed,
 	return committed, err
 }
 
-func (r *Reader) checkEntry(height types.Height, check func(*entry) error) (err error) {
+// checkEntry returns an error that matches store.ErrDamaged if the archive answers and has no valid entry of height.
+func (r *Reader) checkEntry(height types.Height, check func(*entry) error) error {
+	err := r.readAndCheckEntry(height, check)
+	if !errors.Is(err, ErrInvalid) && !isOtherBranch(err) {
+		return err
+	}
+	// The object, or the whole archive, may be replaced.
+	r.lastFrame.Store(nil)
+	r.manifest.Store(nil)
+	if r.onUnreadable != nil {
+		r.onUnreadable(height)
+	}
+	return unreadableHeightError{err}
+}
+
+type unreadableHeightError struct{ error }
+
+func (e unreadableHeightError) Unwrap() []error { return []error{e.error, store.ErrDamaged} }
+
+func (r *Reader) readAndCheckEntry(height types.Height, check func(*entry) error) (err error) {
 	frame := r.lastFrame.Load()
 	if frame == nil || !frame.heights.Contains(height) {
 		if frame, err = r.readFrame(height); err != nil {
@@ -78,11 +107,11 @@ func (r *Reader) checkEntry(height types.Height, check func(*entry) error) (err 
 		}
 		r.lastFrame.Store(frame)
 	}
-	if err := check(frame.entries[height-frame.heights.First]); err != nil {
-		r.lastFrame.Store(nil) // The object may be repaired.
-		return newSegmentError(frame.segment, height, newInvalidError(err))
+	archived := frame.entries[height-frame.heights.First]
+	if err = newInvalidError(check(archived)); err == nil && r.ownStore != nil {
+		_, err = compareWithOwnBranch(r.ownStore, &archived.Commit)
 	}
-	return nil
+	return newSegmentError(frame.segment, height, err)
 }
 
 func (r *Reader) readFrame(height types.Height) (_ *cachedFrame, err error) {

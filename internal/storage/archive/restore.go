@@ -1,13 +1,16 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -33,11 +36,21 @@ func CopyAccountsFile(ctx context.Context, source Source, writer io.Writer) erro
 // as after the loss of its disk. Calling it again continues an interrupted restore.
 func Restore(ctx context.Context, source Source, blockStore *store.Store, retainHeights uint64, logger *slog.Logger) (RestoreReport, error) {
 	opened, err := source.openArchive(ctx)
+	if isManifestLost(err) {
+		logger.Warn("restoring from the names of the objects", "error", err)
+		opened.manifest = &Manifest{ChainID: source.Genesis.GetChainID()}
+		if listErr := addListedObjects(ctx, source.Bucket, opened.manifest); listErr != nil || opened.manifest.LastHeight > 0 {
+			err = listErr
+		}
+	}
 	if err != nil {
 		return RestoreReport{}, err
 	}
 	lastHeight := opened.manifest.LastHeight
 	if err := opened.addEpochProofsUpTo(ctx, lastHeight); err != nil {
+		return RestoreReport{}, err
+	}
+	if err := opened.checkContinuesStore(ctx, blockStore); err != nil {
 		return RestoreReport{}, err
 	}
 	for _, proof := range opened.lightClient.GetEpochProofs() {
@@ -60,11 +73,55 @@ func Restore(ctx context.Context, source Source, blockStore *store.Store, retain
 	if err := opened.importHeights(ctx, blockStore, firstHeight); err != nil {
 		return RestoreReport{}, err
 	}
-	if state != nil {
+	if prunedHeight := blockStore.GetPrunedHeight(); prunedHeight > 0 && report.SnapshotHeight <= prunedHeight {
+		report.SnapshotHeight, err = opened.rebuildSnapshot(ctx, blockStore)
+	} else if state != nil {
 		err = blockStore.SaveSnapshot(report.SnapshotHeight, state.CaptureSnapshot())
 	}
 	report.FirstHeight, report.LastHeight = blockStore.GetPrunedHeight()+1, blockStore.GetTip()
 	return report, errors.Join(err, blockStore.Sync())
+}
+
+// checkContinuesStore fails if the archive lacks a pruned height, or differs from the store at their last common height.
+func (a *openArchive) checkContinuesStore(ctx context.Context, blockStore *store.Store) error {
+	if prunedHeight := blockStore.GetPrunedHeight(); a.manifest.LastHeight < prunedHeight {
+		return fmt.Errorf("the archive ends at height %d, and the data directory is pruned up to height %d", a.manifest.LastHeight, prunedHeight)
+	}
+	stored := blockStore.GetRanges()
+	stored.RemoveRange(store.Range{First: a.manifest.LastHeight + 1, Last: types.MaxExactInteger})
+	for _, height := range []types.Height{min(blockStore.GetTip(), a.manifest.LastHeight), stored.GetLastRange().Last} {
+		if height == 0 {
+			continue
+		}
+		// Damage matters only to a height that has to be imported.
+		if _, err := a.newReader(ctx).RequireBranchOf(blockStore).ReadCommit(height); err != nil && !errors.Is(err, ErrInvalid) {
+			return err
+		}
+	}
+	return nil
+}
+
+// rebuildSnapshot gives a pruned store a valid snapshot, which the node needs because it does not replay from its archive.
+func (a *openArchive) rebuildSnapshot(ctx context.Context, blockStore *store.Store) (types.Height, error) {
+	heights, err := blockStore.ListSnapshots()
+	if err != nil {
+		return 0, err
+	}
+	height := slices.Max(append(heights, blockStore.GetPrunedHeight()+1))
+	blockStore.SetArchive(a.newReader(ctx).RequireBranchOf(blockStore))
+	replayer := history.NewReplayer(history.New(history.Config{Store: blockStore.GetFullHistory(), Height: blockStore.GetTip()}), history.ReplayConfig{
+		Genesis: a.Genesis, Scheme: a.Scheme,
+		Snapshots: []history.SnapshotSource{history.StoredSnapshots{Store: blockStore, Genesis: a.Genesis, Scheme: a.Scheme}, a.Source},
+		OpenAccountsFile: func() (io.ReadCloser, error) {
+			var file bytes.Buffer
+			return io.NopCloser(&file), CopyAccountsFile(ctx, a.Source, &file)
+		},
+	})
+	var snapshot *chain.Snapshot
+	if err := replayer.ReadState(ctx, height, func(state *chain.State) { snapshot = state.CaptureSnapshot() }); err != nil {
+		return 0, fmt.Errorf("no archived snapshot is above the pruned heights, and their replay failed: %w", err)
+	}
+	return height, blockStore.SaveSnapshot(height, snapshot)
 }
 
 // loadNewestSnapshot returns nil if the archive has no valid snapshot of an archived height.
@@ -82,10 +139,17 @@ func (a *openArchive) loadNewestSnapshot(ctx context.Context, logger *slog.Logge
 	return nil, nil
 }
 
+// newReader returns a reader that uses a.manifest, which the bucket may lack.
+func (a *openArchive) newReader(ctx context.Context) *Reader {
+	reader := NewReader(ctx, a.Bucket, a.manifest.ChainID, a.lightClient)
+	reader.manifest.Store(a.manifest)
+	return reader
+}
+
 // importHeights stores the archived heights from firstHeight on that the store lacks.
 func (a *openArchive) importHeights(ctx context.Context, blockStore *store.Store, firstHeight types.Height) error {
 	if len(blockStore.GetRanges()) == 0 && firstHeight > blockStore.GetPrunedHeight()+1 {
-		first, err := NewReader(ctx, a.Bucket, a.manifest.ChainID, a.lightClient).ReadCommitted(firstHeight)
+		first, err := a.newReader(ctx).ReadCommitted(firstHeight)
 		if err == nil {
 			err = blockStore.ResetTip(first.Commit)
 		}

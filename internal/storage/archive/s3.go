@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,7 +33,7 @@ const (
 // OpenBucket returns the bucket of a validated configuration. It makes no request.
 func OpenBucket(settings Settings) (Bucket, error) {
 	if !settings.IsS3() {
-		return DirectoryBucket{FileSystem: vfs.OS{}, Path: settings.Location}, nil
+		return newTimeoutBucket(DirectoryBucket{FileSystem: vfs.OS{}, Path: settings.Location}), nil
 	}
 	return openS3Bucket(settings, nil)
 }
@@ -109,15 +110,29 @@ func (b *s3Bucket) OpenObject(ctx context.Context, name string) (*vfs.Reader, er
 	if err != nil {
 		return nil, fmt.Errorf("S3 bucket %s: %w", b.name, err)
 	}
-	object := &s3Object{ctx: ctx, bucket: b, key: key}
+	object := &s3Object{ctx: ctx, bucket: b, key: key, entityTag: info.ETag, size: info.Size}
 	return &vfs.Reader{SectionReader: io.NewSectionReader(object, 0, info.Size), Closer: io.NopCloser(nil)}, nil
 }
 
-// s3Object makes one range request for each read.
+func (b *s3Bucket) ListObjects(ctx context.Context, directory string) (names []string, err error) {
+	prefix := path.Join(b.prefix, directory) + "/"
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix}) {
+		if object.Err != nil {
+			return nil, fmt.Errorf("S3 bucket %s: %w", b.name, object.Err)
+		}
+		names = append(names, strings.TrimPrefix(object.Key, prefix))
+	}
+	slices.Sort(names)
+	return names, ctx.Err()
+}
+
+// s3Object makes one request for each read, which fails unless it gets the version that was opened.
 type s3Object struct {
-	ctx    context.Context
-	bucket *s3Bucket
-	key    string
+	ctx       context.Context
+	bucket    *s3Bucket
+	key       string
+	entityTag string
+	size      int64
 }
 
 func (o *s3Object) ReadAt(buffer []byte, offset int64) (int, error) {
@@ -127,12 +142,18 @@ func (o *s3Object) ReadAt(buffer []byte, offset int64) (int, error) {
 	ctx, cancel := context.WithTimeout(o.ctx, s3ReadTimeout)
 	defer cancel()
 	var options minio.GetObjectOptions
-	if err := options.SetRange(offset, offset+int64(len(buffer))-1); err != nil {
-		return 0, err
+	isWhole := int64(len(buffer)) == o.size
+	if !isWhole {
+		if err := options.SetRange(offset, offset+int64(len(buffer))-1); err != nil {
+			return 0, err
+		}
 	}
-	body, _, _, err := o.bucket.client.GetObject(ctx, o.bucket.name, o.key, options)
+	body, info, _, err := o.bucket.client.GetObject(ctx, o.bucket.name, o.key, options)
 	if err == nil {
 		defer body.Close()
+		if info.ETag != o.entityTag || (isWhole && info.Size >= 0 && info.Size != o.size) {
+			return 0, errObjectReplaced
+		}
 		_, err = io.ReadFull(body, buffer)
 	}
 	if err != nil {

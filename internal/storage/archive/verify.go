@@ -51,7 +51,7 @@ func (a *openArchive) loadSnapshot(ctx context.Context, info SnapshotInfo) (*cha
 	if err := a.addEpochProofsUpTo(ctx, info.Height); err != nil {
 		return nil, err
 	}
-	commit, err := NewReader(ctx, a.Bucket, a.manifest.ChainID, a.lightClient).ReadCommit(info.Height)
+	commit, err := a.newReader(ctx).ReadCommit(info.Height)
 	if err != nil {
 		return nil, err
 	}

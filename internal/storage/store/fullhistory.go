@@ -41,6 +41,9 @@ func (h FullHistory) ReadConfirm(height types.Height) (*types.Aggregate, error) 
 // GetTip is Store.GetTip.
 func (h FullHistory) GetTip() types.Height { return h.store.GetTip() }
 
+// GetPrunedHeight is Store.GetPrunedHeight.
+func (h FullHistory) GetPrunedHeight() types.Height { return h.store.GetPrunedHeight() }
+
 // GetRanges is Store.GetRanges. It never waits for the archive.
 func (h FullHistory) GetRanges() RangeSet {
 	heights := h.store.GetRanges()

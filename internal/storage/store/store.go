@@ -212,6 +212,13 @@ func (s *Store) GetDamageCount() int {
 	return s.damageCount
 }
 
+// ReportDamage logs and counts damage that was found outside the store, as in the archive.
+func (s *Store) ReportDamage(cause error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.reportDamage(cause)
+}
+
 // reportDamage requires s.mutex.
 func (s *Store) reportDamage(cause error) {
 	s.damageCount++

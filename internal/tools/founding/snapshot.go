@@ -68,7 +68,7 @@ func (n *StoppedNode) attachArchive(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.log.SetArchive(archive.NewReader(ctx, bucket, n.genesis.GetChainID(), n.lightClient))
+	n.log.SetArchive(archive.NewReader(ctx, bucket, n.genesis.GetChainID(), n.lightClient).RequireBranchOf(n.log))
 	n.snapshots = append(n.snapshots, archive.Source{Bucket: bucket, Genesis: n.genesis, Scheme: n.scheme})
 	return nil
 }

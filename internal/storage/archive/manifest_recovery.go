@@ -1,0 +1,66 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// isManifestLost reports whether err says that the manifest is missing or damaged. One of another chain or version is neither.
+func isManifestLost(err error) bool {
+	return errors.Is(err, errMissingObject) || errors.Is(err, errDamagedManifest)
+}
+
+// addListedObjects extends manifest by the segments and snapshots that bucket holds. It takes SegmentHeights from the names of
+// the segments, unless those of manifest cover as many heights. It verifies no segment.
+func addListedObjects(ctx context.Context, bucket Bucket, manifest *Manifest) error {
+	names, err := bucket.ListObjects(ctx, "segments")
+	if err != nil {
+		return err
+	}
+	heightCounts, bestHeightCount := map[types.Height]types.Height{}, manifest.LastHeight
+	for _, name := range names {
+		var heights store.Range
+		_, err := fmt.Sscanf(name, "%d-%d", &heights.First, &heights.Last)
+		length := heights.Last - heights.First + 1
+		if err != nil || getSegmentName(heights) != "segments/"+name || length == 0 || length > MaxSegmentHeights ||
+			heights.Last > types.MaxExactInteger || heights.First == 0 || heights.Last%length != 0 {
+			continue
+		}
+		if heightCounts[length] += length; heightCounts[length] > bestHeightCount {
+			bestHeightCount, manifest.SegmentHeights, manifest.LastHeight = heightCounts[length], uint64(length), heights.Last
+		}
+	}
+	if names, err = bucket.ListObjects(ctx, "snapshots"); err != nil {
+		return err
+	}
+	for _, name := range names {
+		var info SnapshotInfo
+		_, err := fmt.Sscanf(name, "%d", &info.Height)
+		index, isListed := slices.BinarySearchFunc(manifest.Snapshots, info.Height, func(listed SnapshotInfo, height types.Height) int {
+			return int(listed.Height) - int(height)
+		})
+		if err != nil || isListed || getSnapshotName(info.Height) != "snapshots/"+name {
+			continue
+		}
+		if info.ObjectHash, err = hashSnapshot(ctx, bucket, info); err == nil {
+			manifest.Snapshots = slices.Insert(slices.Clip(manifest.Snapshots), index, info)
+		} else if !errors.Is(err, ErrInvalid) {
+			return err
+		}
+	}
+	return nil
+}
+
+// hashSnapshot returns the SHA-256 of a snapshot object that decompresses and has info.ObjectHash, unless that is zero.
+func hashSnapshot(ctx context.Context, bucket Bucket, info SnapshotInfo) (types.Hash, error) {
+	return readCompressedObject(ctx, bucket, getSnapshotName(info.Height), info.ObjectHash, func(content io.Reader) error {
+		_, err := io.Copy(io.Discard, content)
+		return err
+	})
+}

@@ -1,0 +1,128 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// minScrubCostBytes charges a small object for its requests.
+const minScrubCostBytes = 64 << 10
+
+// ScrubSchedule paces the reading of stored data that nobody has asked for.
+type ScrubSchedule struct {
+	// BytesPerSecond is 0 to disable the scrub.
+	BytesPerSecond int64
+	// StartDelay precedes the first pass, and PassInterval every later one.
+	StartDelay, PassInterval time.Duration
+}
+
+// scrubState is the progress of a pass. A pass goes downwards, so that each segment is compared with a context that
+// the one above has proven. It starts at a random segment, so that frequent restarts leave none unchecked.
+type scrubState struct {
+	dueTime        time.Time
+	nextHeight     types.Height
+	remainingCount uint64
+}
+
+// repairNextSegment checks the segment of a failed read, or else the next damaged one, and rewrites it if necessary.
+func (a *Archiver) repairNextSegment(ctx context.Context) (isRepaired bool, err error) {
+	height := types.Height(a.unreadableHeight.Swap(0))
+	if height == 0 || height > a.manifest.LastHeight {
+		damaged := a.problems.listHeights()
+		if len(damaged) == 0 {
+			return false, nil
+		}
+		// A segment that no peer has must not prevent the repair of the others.
+		if later := damaged.Subtract(store.RangeSet{{Last: a.lastRepairedHeight}}); len(later) > 0 {
+			damaged = later
+		}
+		height = damaged[0].First
+	}
+	heights := a.manifest.getSegmentRange(height)
+	a.lastRepairedHeight = heights.Last
+	err = a.checkArchivedSegment(ctx, heights)
+	return err == nil, err
+}
+
+// checkArchivedSegment is ensureSegment for a segment that the manifest lists.
+func (a *Archiver) checkArchivedSegment(ctx context.Context, heights store.Range) error {
+	// The objects of an archive that is not mounted are not lost.
+	if err := a.checkManifestUnchanged(ctx); err != nil {
+		return err
+	}
+	return a.ensureSegment(ctx, heights, heights.First <= a.Store.GetPrunedHeight())
+}
+
+// scrubDueSegments returns after at most checkInterval and one segment.
+func (a *Archiver) scrubDueSegments(ctx context.Context) error {
+	if a.Scrub.BytesPerSecond == 0 || !a.isBranchChecked || a.isManifestStale || a.manifest.LastHeight == 0 {
+		return nil
+	}
+	state, startTime := &a.scrub, time.Now()
+	if earliestTime := startTime.Add(-checkInterval); state.dueTime.Before(earliestTime) {
+		state.dueTime = earliestTime
+	}
+	for !state.dueTime.After(startTime) && time.Since(startTime) < checkInterval {
+		if state.remainingCount == 0 {
+			state.remainingCount = uint64(a.manifest.LastHeight) / a.manifest.SegmentHeights
+			state.nextHeight = 1 + rand.N(a.manifest.LastHeight) //nolint:gosec // Any start is correct.
+		}
+		if state.nextHeight == 0 || state.nextHeight > a.manifest.LastHeight {
+			state.nextHeight = a.manifest.LastHeight
+		}
+		heights := a.manifest.getSegmentRange(state.nextHeight)
+		byteCount, err := a.scrubSegment(ctx, heights)
+		if err != nil && !a.problems.listHeights().Contains(heights.First) { // repairNextSegment retries the others.
+			return err
+		}
+		state.nextHeight = heights.First - 1
+		state.dueTime = state.dueTime.Add(ratelimit.GetCost(max(byteCount, minScrubCostBytes), a.Scrub.BytesPerSecond))
+		if state.remainingCount--; state.remainingCount == 0 {
+			state.dueTime = time.Now().Add(a.Scrub.PassInterval)
+		}
+	}
+	return nil
+}
+
+// scrubSegment checks the segment with its epoch proofs and snapshots. A damaged snapshot leaves the manifest, because
+// the blocks give its state again.
+func (a *Archiver) scrubSegment(ctx context.Context, heights store.Range) (byteCount int64, err error) {
+	if err := a.checkArchivedSegment(ctx, heights); err != nil {
+		return 0, err
+	}
+	byteCount = getObjectSize(ctx, a.Bucket, getSegmentName(heights))
+	for _, info := range a.manifest.Snapshots {
+		if !heights.Contains(info.Height) {
+			continue
+		}
+		byteCount += getObjectSize(ctx, a.Bucket, getSnapshotName(info.Height))
+		if _, err = hashSnapshot(ctx, a.Bucket, info); errors.Is(err, ErrInvalid) {
+			a.Store.ReportDamage(fmt.Errorf("archive: %w", describeObject(getSnapshotName(info.Height), err)))
+			manifest := *a.manifest
+			manifest.Snapshots = slices.DeleteFunc(slices.Clone(manifest.Snapshots), func(other SnapshotInfo) bool { return other == info })
+			err = a.saveManifest(ctx, manifest)
+		}
+		if err != nil {
+			return byteCount, err
+		}
+	}
+	return byteCount, nil
+}
+
+// getObjectSize returns 0 for an object that cannot be opened.
+func getObjectSize(ctx context.Context, bucket Bucket, name string) int64 {
+	object, err := bucket.OpenObject(ctx, name)
+	if err != nil {
+		return 0
+	}
+	defer object.Close()
+	return object.Size()
+}

@@ -1,0 +1,92 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// fetchTimeout bounds the search for a peer that has a height.
+const fetchTimeout = 15 * time.Second
+
+// segmentSource supplies the heights of a segment that is being written: from the log, else from the intact frames of the
+// object that it replaces, else from peers.
+type segmentSource struct {
+	*Archiver
+	// previous is nil if the replaced object has no readable frame table.
+	previous *segmentReader
+	frame    store.Range
+	// entries is nil if frame is unreadable.
+	entries []*entry
+}
+
+func (s *segmentSource) readEntry(ctx context.Context, height types.Height) (*entry, error) {
+	archived, err := readStoredEntry(s.Store, height)
+	if !errors.Is(err, store.ErrNotFound) {
+		return archived, err
+	}
+	if archived = s.findPreviousEntry(height); archived != nil {
+		return archived, nil
+	}
+	if s.FetchBlock == nil {
+		return nil, err
+	}
+	for deadline := time.Now().Add(fetchTimeout); ; {
+		if archived, err = s.fetchEntry(ctx, height); err == nil {
+			return archived, nil
+		}
+		if ctx.Err() != nil || time.Now().After(deadline) {
+			return nil, fmt.Errorf("height %d is not in the log, and no peer has supplied it: %w", height, err)
+		}
+	}
+}
+
+func (s *segmentSource) findPreviousEntry(height types.Height) *entry {
+	if s.previous == nil {
+		return nil
+	}
+	if !s.frame.Contains(height) {
+		frame := s.previous.frames[s.previous.findFrame(height)]
+		entries, err := s.previous.readFrame(frame)
+		if s.frame, s.entries = frame.heights, entries; err != nil {
+			s.entries = nil
+		}
+	}
+	if s.entries == nil || s.checkEntry(s.entries[height-s.frame.First]) != nil {
+		return nil
+	}
+	return s.entries[height-s.frame.First]
+}
+
+func (s *segmentSource) checkEntry(archived *entry) error {
+	_, err := archived.verifyContent(s.LightClient)
+	if err == nil {
+		_, err = compareWithOwnBranch(s.Store, &archived.Commit)
+	}
+	return err
+}
+
+func (s *segmentSource) fetchEntry(ctx context.Context, height types.Height) (*entry, error) {
+	committed, err := s.FetchBlock(ctx, height)
+	if err != nil {
+		return nil, err
+	}
+	archived, err := newEntry(committed, func() (*store.Commit, error) {
+		if next, err := s.Store.ReadCommit(height + 1); err == nil {
+			return next, nil
+		}
+		next, err := s.FetchBlock(ctx, height+1)
+		if err != nil {
+			return nil, err
+		}
+		return &next.Commit, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return archived, s.checkEntry(archived)
+}
