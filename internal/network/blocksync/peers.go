@@ -60,10 +60,10 @@ type peer struct {
 	timeoutCount  int
 	backoffEnd    time.Duration
 
-	requests      []*chunkRequest
-	isBeingServed bool
-	byteBudget    ratelimit.Bucket
-	messageBudget ratelimit.Bucket
+	// Requests for pruned heights have their own queue, so that a silent archive delays no others.
+	requests, archiveRequests requestQueue
+	byteBudget                ratelimit.Bucket
+	messageBudget             ratelimit.Bucket
 }
 
 // peerTable lists peers in the order of first contact, which keeps selection deterministic.

@@ -68,24 +68,38 @@ func (s *Syncer) readCommitCertificate(height types.Height) *types.SignedStateme
 	return new(commit.Header.GetCommit(commit.Certificate))
 }
 
+// requestQueue holds the chunk requests of one client.
+type requestQueue struct {
+	pending       []*chunkRequest
+	isBeingServed bool
+}
+
 func (s *Syncer) handleChunkRequest(client *peer, request *chunkRequest) {
-	if len(client.requests) >= maxQueuedRequests {
+	queue := &client.requests
+	if s.needsArchive(request.key) {
+		queue = &client.archiveRequests
+	}
+	if len(queue.pending) >= maxQueuedRequests {
 		return
 	}
-	client.requests = append(client.requests, request)
-	if !client.isBeingServed {
-		s.serveNextRequest(client)
+	queue.pending = append(queue.pending, request)
+	if !queue.isBeingServed {
+		s.serveNextRequest(client, queue)
 	}
 }
 
-// serveNextRequest serves a client's requests one at a time. A client that has overdrawn its own or
+func (s *Syncer) needsArchive(key objectKey) bool {
+	return key.kind != snapshotObject && key.kind != epochProofsObject && types.Height(key.index) <= s.config.Store.GetPrunedHeight()
+}
+
+// serveNextRequest serves the requests of a client's queue one at a time. A client that has overdrawn its own or
 // the total budget waits for its turn, so that clients share the total rate equally.
-func (s *Syncer) serveNextRequest(client *peer) {
-	if client.isBeingServed = len(client.requests) > 0; !client.isBeingServed {
+func (s *Syncer) serveNextRequest(client *peer, queue *requestQueue) {
+	if queue.isBeingServed = len(queue.pending) > 0; !queue.isBeingServed {
 		return
 	}
-	request := client.requests[0]
-	client.requests = slices.Delete(client.requests, 0, 1)
+	request := queue.pending[0]
+	queue.pending = slices.Delete(queue.pending, 0, 1)
 	var response *chunkResponse
 	var readBytes int64
 	s.config.Loop.RunInBackground(func() { response, readBytes = s.readChunk(request) }, func() {
@@ -94,9 +108,9 @@ func (s *Syncer) serveNextRequest(client *peer) {
 		client.byteBudget.Spend(now, ratelimit.GetCost(cost, s.config.PeerBytesPerSecond))
 		s.server.totalBudget.Spend(now, ratelimit.GetCost(cost, s.config.TotalBytesPerSecond))
 		if delay := max(client.byteBudget.GetDelay(now, serveBurst), s.server.totalBudget.GetDelay(now, serveBurst)); delay > 0 {
-			s.config.Loop.PostAfter(delay, func() { s.serveNextRequest(client) })
+			s.config.Loop.PostAfter(delay, func() { s.serveNextRequest(client, queue) })
 		} else {
-			s.serveNextRequest(client)
+			s.serveNextRequest(client, queue)
 		}
 	})
 }

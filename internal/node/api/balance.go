@@ -69,6 +69,11 @@ func (s *service) proveAccount(ctx context.Context, id types.AccountID, height t
 	if height == 0 {
 		height = current.Height - 1
 	}
+	// This comes first, so that a silent archive occupies no replay.
+	confirmation, err := s.waitForConfirmation(ctx, height)
+	if err != nil {
+		return nil, err
+	}
 	if height != current.Height-1 {
 		if s.Replayer == nil {
 			return nil, newError(codeHistoryUnavailable, "this node proves only current balances; %s", enableStatementsHint)
@@ -78,17 +83,12 @@ func (s *service) proveAccount(ctx context.Context, id types.AccountID, height t
 		}
 		replayContext, cancel := context.WithTimeout(ctx, replayTimeout)
 		defer cancel()
-		var err error
 		if proof, err = s.Replayer.ProveAccount(replayContext, id, height); err != nil {
 			return nil, err
 		}
 	}
 	if proof == nil {
 		return nil, newError(codeNotFound, "account %d did not exist at height %d", id, height)
-	}
-	confirmation, err := s.waitForConfirmation(ctx, height)
-	if err != nil {
-		return nil, err
 	}
 	return s.LightClient.NewAccountFile(confirmation, proof), nil
 }

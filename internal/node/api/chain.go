@@ -21,7 +21,7 @@ func (s *service) GetCommit(ctx context.Context, request *connect.Request[zuvaro
 	if err := s.waitForHeight(ctx, height); err != nil {
 		return nil, err
 	}
-	commit, _, err := s.History.GetCommit(height)
+	commit, err := s.readCommit(ctx, height)
 	if err != nil {
 		return nil, err
 	}

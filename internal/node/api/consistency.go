@@ -29,8 +29,13 @@ func (s *service) waitForIndex(ctx context.Context, height types.Height) error {
 	return nil
 }
 
-// waitForConfirmation waits at most CatchUpTimeout for both certificates of height.
+// waitForConfirmation waits for both certificates of height, at most CatchUpTimeout unless it is pruned.
 func (s *service) waitForConfirmation(ctx context.Context, height types.Height) (confirmation *verify.Confirmation, err error) {
+	if height <= s.History.GetPrunedHeight() {
+		return readArchived(ctx, func(ctx context.Context) (*verify.Confirmation, error) {
+			return s.History.WaitForConfirmation(ctx, height)
+		})
+	}
 	wait := func(ctx context.Context) (err error) {
 		confirmation, err = s.History.WaitForConfirmation(ctx, height)
 		return err

@@ -142,6 +142,9 @@ func (s *service) locateTransfer(ctx context.Context, caller *caller, request *z
 // readBlock returns in a turn. A block that must be decoded takes a turn of blockLane, so that the calls which need it
 // gather there and share one load. The others then find it in the cache, or else decode it in their own lane.
 func (s *service) readBlock(ctx context.Context, height types.Height) (*history.Block, error) {
+	if height <= s.History.GetPrunedHeight() {
+		return readArchived(ctx, func(ctx context.Context) (*history.Block, error) { return s.History.GetBlock(ctx, height) })
+	}
 	c := getCall(ctx)
 	if err := c.renewTurn(ctx); err != nil {
 		return nil, err

@@ -37,6 +37,8 @@ const (
 	readLane
 	// blockLane decodes stored blocks for the calls of other lanes.
 	blockLane
+	// archiveLane reads pruned heights for the calls of other lanes. Its turns include the wait for the archive.
+	archiveLane
 	evidenceLane
 	// voteLane bounds the calls that wait while the evidence service checks their votes, within a CPU budget of its own.
 	voteLane
@@ -60,6 +62,7 @@ var lanePolicies = [laneCount]lanePolicy{
 	paymentLane:    {"payment", time.Second, 4 * time.Nanosecond},
 	readLane:       {"read", 2 * time.Second, 20 * time.Nanosecond},
 	blockLane:      {name: "block"},
+	archiveLane:    {name: "archive"},
 	evidenceLane:   {"evidence", 10 * time.Second, 20 * time.Nanosecond},
 	voteLane:       {"votes", 10 * time.Second, 20 * time.Nanosecond},
 	previewLane:    {"preview", 10 * time.Second, 20 * time.Nanosecond},
@@ -97,6 +100,7 @@ func newShareConfig(coreCount int, descriptorLimit uint64) fairshare.Config {
 			paymentLane:  {SlotCount: paymentSlots, AnonymousSlotCount: max(paymentSlots/4, 1), SpareSlotCount: 2},
 			readLane:     {SlotCount: readSlots, AnonymousSlotCount: 1, SpareSlotCount: 1, IdleFactor: readIdleFactor},
 			blockLane:    {SlotCount: readSlots, AnonymousSlotCount: 1, SpareSlotCount: 1, IdleFactor: readIdleFactor},
+			archiveLane:  {SlotCount: 2, AnonymousSlotCount: 1, SpareSlotCount: 2},
 			evidenceLane: {SlotCount: 2, AnonymousSlotCount: 2, AddressSlotCount: 1, SpareSlotCount: 1, IdleFactor: 1},
 			// The evidence service refuses a submission once 64 wait.
 			voteLane: {SlotCount: 48, AnonymousSlotCount: 32, AddressSlotCount: 4, SpareSlotCount: 8},

@@ -44,7 +44,7 @@ func (s *service) GetStatement(ctx context.Context, request *connect.Request[zuv
 		}
 		return s.GetStatement(ctx, request)
 	}
-	heights, err := s.resolveStatementRange(message, currentHeight)
+	heights, err := s.resolveStatementRange(ctx, message, currentHeight)
 	if err != nil {
 		return nil, err
 	}
@@ -117,10 +117,10 @@ func checkStatementBounds(request *zuvarov1.GetStatementRequest) error {
 
 // resolveStatementRange returns the heights of a request up to currentHeight. An empty range has
 // First equal to Last+1.
-func (s *service) resolveStatementRange(request *zuvarov1.GetStatementRequest, currentHeight types.Height) (store.Range, error) {
+func (s *service) resolveStatementRange(ctx context.Context, request *zuvarov1.GetStatementRequest, currentHeight types.Height) (store.Range, error) {
 	heights := store.Range{First: max(types.Height(request.FirstHeight), 1), Last: cmp.Or(types.Height(request.LastHeight), currentHeight)}
 	if request.EndTimeMs != 0 {
-		end, err := s.findFirstHeightAt(types.Time(request.EndTimeMs), currentHeight)
+		end, err := s.findFirstHeightAt(ctx, types.Time(request.EndTimeMs), currentHeight)
 		if err != nil {
 			return heights, err
 		}
@@ -128,7 +128,7 @@ func (s *service) resolveStatementRange(request *zuvarov1.GetStatementRequest, c
 	}
 	var err error
 	if request.StartTimeMs != 0 {
-		heights.First, err = s.findFirstHeightAt(types.Time(request.StartTimeMs), heights.Last)
+		heights.First, err = s.findFirstHeightAt(ctx, types.Time(request.StartTimeMs), heights.Last)
 	}
 	heights.First = min(heights.First, heights.Last+1)
 	return heights, err
@@ -136,12 +136,15 @@ func (s *service) resolveStatementRange(request *zuvarov1.GetStatementRequest, c
 
 // findFirstHeightAt returns the lowest height up to lastHeight whose block time is at least time, or
 // lastHeight+1. Block times rise strictly.
-func (s *service) findFirstHeightAt(time types.Time, lastHeight types.Height) (types.Height, error) {
+func (s *service) findFirstHeightAt(ctx context.Context, time types.Time, lastHeight types.Height) (types.Height, error) {
 	var unavailable error
 	low, high := types.Height(1), lastHeight+1
 	for low < high {
 		middle := low + (high-low)/2
-		commit, _, err := s.History.GetCommit(middle)
+		if firstLocal := s.History.GetPrunedHeight() + 1; middle < firstLocal && firstLocal < high { // A later time needs no archive.
+			middle = firstLocal
+		}
+		commit, err := s.readCommit(ctx, middle)
 		switch {
 		case errors.Is(err, history.ErrUnavailable):
 			// A node lacks old heights, so the search goes on above. It fails if it ends at this bound.

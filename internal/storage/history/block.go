@@ -41,9 +41,9 @@ func (b *Block) estimateSize() int {
 // blockLoader decodes blocks from the store and caches the most recently used ones. All readers that wait for a height
 // share one load, even if the cache is too small for their heights, so the work for a reader falls as their number grows.
 type blockLoader struct {
-	store     Store
-	maxBytes  int
-	loadSlots chan struct{}
+	store                   Store
+	maxBytes                int
+	loadSlots, archiveSlots chan struct{}
 
 	mutex     sync.Mutex
 	cache     *simplelru.LRU[types.Height, *Block]
@@ -63,7 +63,7 @@ type blockLoad struct {
 
 func newBlockLoader(store Store, maxBytes int) *blockLoader {
 	return &blockLoader{
-		store: store, maxBytes: maxBytes, loadSlots: make(chan struct{}, maxConcurrentLoads),
+		store: store, maxBytes: maxBytes, loadSlots: make(chan struct{}, maxConcurrentLoads), archiveSlots: make(chan struct{}, maxConcurrentLoads),
 		cache: newLRU[*Block](maxCachedBlocks + 1), loads: map[types.Height]*blockLoad{},
 	}
 }
@@ -83,9 +83,13 @@ func (l *blockLoader) runLoad(ctx context.Context, height types.Height, load *bl
 	case <-load.done:
 		return load.block, load.err
 	case load.leader <- struct{}{}:
+		slots := l.loadSlots
+		if height <= l.store.GetPrunedHeight() { // A silent archive must not occupy the slots of local reads.
+			slots = l.archiveSlots
+		}
 		select {
-		case l.loadSlots <- struct{}{}:
-			defer func() { <-l.loadSlots }()
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
 			load.block, load.err = l.readBlock(height)
 			l.finishLoad(height, load)
 			return load.block, load.err

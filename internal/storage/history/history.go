@@ -34,6 +34,7 @@ type Store interface {
 	ReadCommit(types.Height) (*store.Commit, error)
 	ReadCommitted(types.Height) (*store.Committed, error)
 	ReadConfirm(types.Height) (*types.Aggregate, error)
+	GetPrunedHeight() types.Height
 }
 
 // Config holds the dependencies of a History.
@@ -113,6 +114,9 @@ func (h *History) GetHeight() types.Height {
 	height, _ := h.WatchChanges()
 	return height
 }
+
+// GetPrunedHeight returns the height up to which reads wait for the archive. That wait obeys no context.
+func (h *History) GetPrunedHeight() types.Height { return h.config.Store.GetPrunedHeight() }
 
 // WatchChanges returns the last committed height, and a channel that is closed at the next commit or
 // confirm certificate.

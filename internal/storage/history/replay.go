@@ -1,12 +1,13 @@
 package history
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
@@ -19,6 +20,8 @@ const (
 	// snapshotTimeout bounds loading a snapshot. The load outlasts the call that started it, because it
 	// cannot be resumed.
 	snapshotTimeout = 10 * time.Minute
+	// listTimeout bounds the listing of one source's snapshots.
+	listTimeout = 5 * time.Second
 )
 
 // ReplayConfig holds the dependencies of a Replayer.
@@ -26,14 +29,29 @@ type ReplayConfig struct {
 	Genesis          *types.Genesis
 	Scheme           types.Scheme
 	OpenAccountsFile func() (io.ReadCloser, error)
-	Snapshots        []SnapshotSource
+	// Snapshots starts with the source of the newest ones. A later source is used only if the earlier ones have none that fits.
+	Snapshots []SnapshotSource
 }
 
-// Replayer rebuilds past states from the nearest earlier snapshot, or from genesis. It holds at most
-// one state, which is as large as the node's own, and serves one caller at a time.
+// Replayer rebuilds past states from the nearest earlier snapshot, or from genesis. It holds at most two states, each as
+// large as the node's own. The oldest unfinished replay keeps one while its caller goes on asking, so it always ends. All
+// other heights share the second, so none waits for it.
 type Replayer struct {
+	// mutex guards shared and reserved, and the height and reservedUntil of each.
+	mutex            sync.Mutex
+	shared, reserved *replay
+}
+
+// replay is one state, and serves one caller at a time.
+type replay struct {
 	config  ReplayConfig
 	history *History
+	// height is that of the last call. reservedUntil is zero if that call has reached it.
+	height        types.Height
+	reservedUntil time.Time
+	// reachedHeight is the last executed height, for error messages.
+	reachedHeight atomic.Uint64
+
 	// lock guards state and expiry.
 	lock   chan struct{}
 	state  *chain.State
@@ -42,7 +60,8 @@ type Replayer struct {
 
 // NewReplayer returns a replayer that reads blocks from the store of history.
 func NewReplayer(history *History, config ReplayConfig) *Replayer {
-	return &Replayer{config: config, history: history, lock: make(chan struct{}, 1)}
+	newReplay := func() *replay { return &replay{config: config, history: history, lock: make(chan struct{}, 1)} }
+	return &Replayer{shared: newReplay(), reserved: newReplay()}
 }
 
 // ProveAccount returns the proof of an account after the committed block of height, or nil if the
@@ -54,15 +73,87 @@ func (r *Replayer) ProveAccount(ctx context.Context, id types.AccountID, height 
 
 // ReadState calls read with the state after the committed block of height. read must not keep or change it.
 func (r *Replayer) ReadState(ctx context.Context, height types.Height, read func(*chain.State)) error {
-	_, expected, err := r.history.GetCommit(height)
+	selected, err := r.lockReplay(ctx, height)
 	if err != nil {
 		return err
 	}
+	// A snapshot or a silent archive can outlast the call. The goroutine then releases the lock.
+	result := make(chan error)
+	go func() {
+		select {
+		case result <- selected.advanceState(ctx, height):
+		case <-ctx.Done():
+			selected.releaseLock()
+		}
+	}()
 	select {
-	case r.lock <- struct{}{}:
-		defer r.releaseLock()
+	case err = <-result:
+		defer selected.releaseLock()
 	case <-ctx.Done():
-		return fmt.Errorf("the state of height %d is %w: another replay is running", height, ErrBehind)
+		err = ctx.Err()
+	}
+	r.endCall(selected, height, err == nil)
+	if err == nil {
+		read(selected.state)
+	} else if ctx.Err() != nil {
+		return fmt.Errorf("the state of height %d is %w: the replay is at height %d and continues with the next call", height, ErrBehind, selected.reachedHeight.Load())
+	}
+	return err
+}
+
+func (r *Replayer) selectReplay(height types.Height) *replay {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.reserved.height == height && r.reserved.isUnfinished() {
+		return r.reserved
+	}
+	return r.shared
+}
+
+func (r *Replayer) lockReplay(ctx context.Context, height types.Height) (*replay, error) {
+	for {
+		selected := r.selectReplay(height)
+		select {
+		case selected.lock <- struct{}{}:
+		case <-ctx.Done():
+			if r.isReplaying(selected, height) {
+				r.endCall(selected, height, false)
+			}
+			return nil, fmt.Errorf("the state of height %d is %w: an earlier call's replay is still running", height, ErrBehind)
+		}
+		if r.selectReplay(height) == selected { // It may have been reserved during the wait.
+			return selected, nil
+		}
+		selected.releaseLock()
+	}
+}
+
+func (r *Replayer) isReplaying(selected *replay, height types.Height) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return selected.height == height && selected.isUnfinished()
+}
+
+// endCall reserves an unfinished replay unless another is reserved, and ends the reservation of a finished one.
+func (r *Replayer) endCall(used *replay, height types.Height, isFinished bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	used.height, used.reservedUntil = height, time.Time{}
+	if !isFinished {
+		used.reservedUntil = time.Now().Add(replayRetention)
+	}
+	if !r.reserved.isUnfinished() && (r.shared.isUnfinished() || used == r.reserved) {
+		r.shared, r.reserved = r.reserved, r.shared
+	}
+}
+
+func (r *replay) isUnfinished() bool { return time.Now().Before(r.reservedUntil) }
+
+// advanceState sets state to that after height.
+func (r *replay) advanceState(ctx context.Context, height types.Height) error {
+	_, expected, err := r.history.GetCommit(height)
+	if err != nil {
+		return err
 	}
 	if err := r.loadBaseState(ctx, height); err != nil {
 		return err
@@ -74,11 +165,10 @@ func (r *Replayer) ReadState(ctx context.Context, height types.Height, read func
 		r.state = nil
 		return fmt.Errorf("the replayed state of height %d differs from the committed one", height)
 	}
-	read(r.state)
 	return nil
 }
 
-func (r *Replayer) releaseLock() {
+func (r *replay) releaseLock() {
 	if r.expiry == nil {
 		r.expiry = time.AfterFunc(replayRetention, r.dropState)
 	} else {
@@ -87,7 +177,7 @@ func (r *Replayer) releaseLock() {
 	<-r.lock
 }
 
-func (r *Replayer) dropState() {
+func (r *replay) dropState() {
 	select {
 	case r.lock <- struct{}{}:
 		r.state = nil
@@ -97,23 +187,25 @@ func (r *Replayer) dropState() {
 }
 
 // getNextHeight returns the first height that the state has not executed.
-func (r *Replayer) getNextHeight() types.Height { return r.state.GetView().GetHeight() }
+func (r *replay) getNextHeight() types.Height { return r.state.GetView().GetHeight() }
 
 // loadBaseState sets state to the latest available one that is not above height.
-func (r *Replayer) loadBaseState(ctx context.Context, height types.Height) error {
+func (r *replay) loadBaseState(ctx context.Context, height types.Height) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), snapshotTimeout)
 	defer cancel()
 	if r.state != nil && r.getNextHeight() > height+1 {
 		r.state = nil
 	}
-	for _, snapshot := range r.listSnapshots(ctx, height) {
-		if r.state != nil && snapshot.height < r.getNextHeight() {
-			return nil
-		}
-		// A snapshot that was just removed or is damaged only makes the replay longer.
-		if state, err := r.readSnapshot(ctx, snapshot); err == nil {
-			r.state = state
-			return nil
+	for _, source := range r.config.Snapshots {
+		for _, snapshotHeight := range slices.Backward(listSnapshots(ctx, source, height)) {
+			if r.state != nil && snapshotHeight < r.getNextHeight() {
+				return nil
+			}
+			// A snapshot that was just removed or is damaged only makes the replay longer.
+			if state, err := r.readSnapshot(ctx, source, snapshotHeight); err == nil {
+				r.state = state
+				return nil
+			}
 		}
 	}
 	if r.state != nil {
@@ -127,38 +219,26 @@ func (r *Replayer) loadBaseState(ctx context.Context, height types.Height) error
 	return errors.Join(err, file.Close())
 }
 
-type storedSnapshot struct {
-	source SnapshotSource
-	height types.Height
+// listSnapshots returns the ascending heights up to maxHeight, or none if source fails.
+func listSnapshots(ctx context.Context, source SnapshotSource, maxHeight types.Height) []types.Height {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	heights, _ := source.ListSnapshots(ctx)
+	return slices.DeleteFunc(heights, func(height types.Height) bool { return height > maxHeight })
 }
 
-// listSnapshots returns the snapshots up to maxHeight, the latest first. It skips a source that fails.
-func (r *Replayer) listSnapshots(ctx context.Context, maxHeight types.Height) []storedSnapshot {
-	var snapshots []storedSnapshot
-	for _, source := range r.config.Snapshots {
-		heights, _ := source.ListSnapshots(ctx)
-		for _, height := range heights {
-			if height <= maxHeight {
-				snapshots = append(snapshots, storedSnapshot{source, height})
-			}
-		}
-	}
-	slices.SortStableFunc(snapshots, func(left, right storedSnapshot) int { return cmp.Compare(right.height, left.height) })
-	return snapshots
-}
-
-func (r *Replayer) readSnapshot(ctx context.Context, snapshot storedSnapshot) (*chain.State, error) {
-	_, expected, err := r.history.GetCommit(snapshot.height)
+func (r *replay) readSnapshot(ctx context.Context, source SnapshotSource, height types.Height) (*chain.State, error) {
+	_, expected, err := r.history.GetCommit(height)
 	if err != nil {
 		return nil, err
 	}
-	return snapshot.source.ReadSnapshot(ctx, *expected)
+	return source.ReadSnapshot(ctx, *expected)
 }
 
-func (r *Replayer) replayBlocks(ctx context.Context, lastHeight types.Height) error {
+func (r *replay) replayBlocks(ctx context.Context, lastHeight types.Height) error {
 	for height := r.getNextHeight(); height <= lastHeight; height++ {
-		if ctx.Err() != nil {
-			return fmt.Errorf("the state of height %d is %w: the replay is at height %d and continues with the next call", lastHeight, ErrBehind, height-1)
+		if r.reachedHeight.Store(uint64(height - 1)); ctx.Err() != nil {
+			return ctx.Err()
 		}
 		committed, err := r.history.config.Store.ReadCommitted(height)
 		if err != nil {

@@ -12,6 +12,7 @@ import (
 
 // SnapshotSource keeps snapshots. StoredSnapshots and archive.Source implement it.
 type SnapshotSource interface {
+	// ListSnapshots returns ascending heights.
 	ListSnapshots(context.Context) ([]types.Height, error)
 	// ReadSnapshot returns the state whose context is expected, or an error.
 	ReadSnapshot(ctx context.Context, expected types.Context) (*chain.State, error)

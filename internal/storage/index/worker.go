@@ -41,6 +41,7 @@ func (x *Index) runWorker(ctx context.Context) {
 	ticker := time.NewTicker(x.config.retryInterval)
 	defer ticker.Stop()
 	removeProtocol1Database := sync.OnceFunc(x.removeProtocol1Database)
+	reader := &heightReader{history: x.config.Store.GetFullHistory()}
 	var nextErrorLogTime time.Time
 	for isBehind, isComplete := true, false; ctx.Err() == nil; {
 		catchUp := ticker.C
@@ -61,7 +62,7 @@ func (x *Index) runWorker(ctx context.Context) {
 		case <-catchUp:
 			if x.database == nil {
 				isBehind, isComplete, err = true, false, x.repairDatabase()
-			} else if isBehind, err = x.addNextStoredHeight(ctx); !isBehind && err == nil && !isComplete && x.GetCoverage().First == 1 {
+			} else if isBehind, err = x.addNextStoredHeight(ctx, reader); !isBehind && err == nil && !isComplete && x.GetCoverage().First == 1 {
 				isComplete = true
 				x.config.Logger.Info("the index is complete", "last_height", x.GetCoverage().Last)
 				x.removeUnreadableDatabases()
@@ -114,14 +115,14 @@ func (x *Index) findNextHeight() types.Height {
 	return gap.Last
 }
 
-func (x *Index) addNextStoredHeight(ctx context.Context) (isAdded bool, err error) {
+func (x *Index) addNextStoredHeight(ctx context.Context, reader *heightReader) (isBehind bool, err error) {
 	height := x.findNextHeight()
 	if height == 0 {
 		return false, nil
 	}
-	committed, err := x.config.Store.GetFullHistory().ReadCommitted(height)
-	if err != nil {
-		return false, err
+	committed, err := reader.readCommitted(height)
+	if committed == nil {
+		return err == nil, err
 	}
 	results, err := ledger.DecodeResults(committed.Block, committed.Results)
 	if err != nil {

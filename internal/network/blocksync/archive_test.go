@@ -1,0 +1,58 @@
+package blocksync
+
+import (
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/historygen"
+)
+
+// stallingLoop never completes background work that has set isStalled.
+type stallingLoop struct {
+	eventloop.Loop
+	isStalled bool
+}
+
+func (l *stallingLoop) RunInBackground(work, done func()) {
+	isStalled := false
+	l.Loop.RunInBackground(func() {
+		work()
+		isStalled, l.isStalled = l.isStalled, false
+	}, func() {
+		if !isStalled && done != nil {
+			done()
+		}
+	})
+}
+
+func TestSilentArchiveOfASourceDelaysNoOtherObject(t *testing.T) {
+	cluster, loop := newTestCluster(t, 1, 2, 10), new(stallingLoop)
+	server := cluster.startNode(0, func(config *Config) { loop.Loop, config.Loop = config.Loop, loop })
+	cluster.extendChain(10, server)
+	client := cluster.startNode(1, nil)
+	cluster.waitUntil(time.Minute, "catch-up", client.isAtTip)
+	cluster.requireNoError(server.store.Prune(5))
+	server.store.SetArchive(historygen.SilentArchive(func() { loop.isStalled = true }))
+	for range 2 * maxQueuedRequests {
+		client.sendMessage(client.getPeer(server.config.Self), &chunkRequest{key: objectKey{kind: blockObject, index: 1}})
+	}
+	cluster.RunUntil(time.Second, func() bool { return false })
+	cluster.extendChain(3, server)
+	cluster.waitUntil(time.Minute, "catch-up", client.isAtTip)
+}
+
+func TestBlockIsFetchedWithoutBeingStored(t *testing.T) {
+	cluster := newTestCluster(t, 1, 2, 10)
+	cluster.extendChain(10, cluster.startNode(0, nil))
+	client := cluster.startNode(1, nil)
+	cluster.waitUntil(time.Minute, "catch-up", client.isAtTip)
+	cluster.requireNoError(client.store.Prune(5))
+	var fetched *store.Committed
+	client.config.Loop.Post(func() { client.startFetch(3, func(committed *store.Committed, _ error) { fetched = committed }) })
+	cluster.waitUntil(time.Second, "the fetch", func() bool { return fetched != nil })
+	if fetched.Header != cluster.history[2].Header || fetched.Confirm == nil || client.store.GetRanges().Contains(3) {
+		t.Fatalf("the fetched height is %d, or it lacks its confirm or was stored", fetched.GetHeight())
+	}
+}

@@ -1,0 +1,56 @@
+package api
+
+import (
+	"context"
+	"sync"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/fairshare"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/historygen"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+)
+
+func TestSilentArchiveDelaysNoCallThatDoesNotNeedIt(t *testing.T) {
+	node := startTestNode(t, func(node *testNode, dependencies *Dependencies) {
+		dependencies.History = history.New(history.Config{Store: node.store.GetFullHistory(), RequestConfirm: node.requestConfirm})
+		node.serverConfig.changeShares = func(config *fairshare.Config) {
+			for _, lane := range []fairshare.Lane{paymentLane, readLane, blockLane} {
+				config.Lanes[lane] = fairshare.LaneConfig{SlotCount: 1, AnonymousSlotCount: 1}
+			}
+		}
+	})
+	node.commitRandomHistory(12)
+	node.check(node.dependencies.Index.WaitUntilCovered(t.Context(), 12))
+	started, resumed := make(chan struct{}, 16), make(chan struct{})
+	node.store.SetArchive(historygen.SilentArchive(func() {
+		started <- struct{}{}
+		<-resumed
+	}))
+	node.check(node.store.Prune(7))
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer close(resumed)
+	for _, read := range []func(){
+		func() {
+			_, _ = node.chain.GetCommit(context.Background(), connect.NewRequest(&zuvarov1.GetCommitRequest{Height: 1}))
+		},
+		func() {
+			_, _ = callMethod(node.ledger.GetTransfer, &zuvarov1.GetTransferRequest{Position: &zuvarov1.Position{Height: 2}}, node.signFirmToken(1))
+		},
+		func() {
+			_, _ = callMethod(node.query.ReadFeed, &zuvarov1.ReadFeedRequest{Firm: node.Genesis.Firms[2].Name, Cursor: &zuvarov1.Position{Height: 3}}, node.signFirmToken(2))
+		},
+	} {
+		readers.Go(read)
+		<-started
+	}
+	token := node.signFirmToken(0)
+	chaintest.Must(callMethod(node.chain.GetStatus, &zuvarov1.GetStatusRequest{}, token))
+	chaintest.Must(callMethod(node.query.ReadFeed, &zuvarov1.ReadFeedRequest{Firm: node.Genesis.Firms[0].Name, Cursor: &zuvarov1.Position{Height: 8}}, token))
+	commit := chaintest.Must(callMethod(node.chain.GetCommit, &zuvarov1.GetCommitRequest{Height: 9}, token))
+	chaintest.Must(callMethod(node.query.GetStatement, &zuvarov1.GetStatementRequest{StartTimeMs: commit.BlockTimeMs}, token))
+}
