@@ -60,10 +60,11 @@ type peer struct {
 	timeoutCount  int
 	backoffEnd    time.Duration
 
+	requestQueue
 	// Requests for pruned heights have their own queue, so that a silent archive delays no others.
-	requests, archiveRequests requestQueue
-	byteBudget                ratelimit.Bucket
-	messageBudget             ratelimit.Bucket
+	archiveQueue  requestQueue
+	byteBudget    ratelimit.Bucket
+	messageBudget ratelimit.Bucket
 }
 
 // peerTable lists peers in the order of first contact, which keeps selection deterministic.

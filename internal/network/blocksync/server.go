@@ -70,36 +70,36 @@ func (s *Syncer) readCommitCertificate(height types.Height) *types.SignedStateme
 
 // requestQueue holds the chunk requests of one client.
 type requestQueue struct {
-	pending       []*chunkRequest
+	requests      []*chunkRequest
 	isBeingServed bool
 }
 
 func (s *Syncer) handleChunkRequest(client *peer, request *chunkRequest) {
-	queue := &client.requests
+	queue := &client.requestQueue
 	if s.needsArchive(request.key) {
-		queue = &client.archiveRequests
+		queue = &client.archiveQueue
 	}
-	if len(queue.pending) >= maxQueuedRequests {
+	if len(queue.requests) >= maxQueuedRequests {
 		return
 	}
-	queue.pending = append(queue.pending, request)
+	queue.requests = append(queue.requests, request)
 	if !queue.isBeingServed {
 		s.serveNextRequest(client, queue)
 	}
 }
 
 func (s *Syncer) needsArchive(key objectKey) bool {
-	return key.kind != snapshotObject && key.kind != epochProofsObject && types.Height(key.index) <= s.config.Store.GetPrunedHeight()
+	return (key.kind == blockObject || key.kind == commitObject) && types.Height(key.index) <= s.config.Store.GetPrunedHeight()
 }
 
 // serveNextRequest serves the requests of a client's queue one at a time. A client that has overdrawn its own or
 // the total budget waits for its turn, so that clients share the total rate equally.
 func (s *Syncer) serveNextRequest(client *peer, queue *requestQueue) {
-	if queue.isBeingServed = len(queue.pending) > 0; !queue.isBeingServed {
+	if queue.isBeingServed = len(queue.requests) > 0; !queue.isBeingServed {
 		return
 	}
-	request := queue.pending[0]
-	queue.pending = slices.Delete(queue.pending, 0, 1)
+	request := queue.requests[0]
+	queue.requests = slices.Delete(queue.requests, 0, 1)
 	var response *chunkResponse
 	var readBytes int64
 	s.config.Loop.RunInBackground(func() { response, readBytes = s.readChunk(request) }, func() {

@@ -366,7 +366,7 @@ func TestServingIsBoundedForEachPeer(t *testing.T) {
 		flooder.Send(server.config.Self, transport.Sync, encodeMessage(&chunkRequest{key: objectKey{kind: blockObject, index: 1}}))
 		cluster.RunFor(time.Millisecond)
 	}
-	if receivedBytes > 6*bytesPerSecond || len(server.getPeer(flooder.ID).requests.pending) > maxQueuedRequests || !honest.isAtTip() {
+	if receivedBytes > 6*bytesPerSecond || len(server.getPeer(flooder.ID).requests) > maxQueuedRequests || !honest.isAtTip() {
 		t.Fatalf("flooder received %d bytes in 5 s; honest peer is at height %d of 3", receivedBytes, honest.getTip())
 	}
 }
