@@ -75,7 +75,7 @@ place_firms() {
 
 start_validators() {
   local start_pids=()
-  "$zuvaro" devnet init --dir "$devnet" --hosts "$(IFS=,; echo "${hosts[*]}")" \
+  "$zuvaro" devnet init --dir "$devnet" --public-metrics --hosts "$(IFS=,; echo "${hosts[*]}")" \
     --validators-file "$workload/validators.csv" --accounts "$workload/accounts.csv" "$@" >/dev/null
   for site in "${sites[@]}"; do
     run_at_site "$site" "$zuvaro" devnet up --dir "$devnet" --host "10.200.0.$site" --node-env GOMAXPROCS=2 >/dev/null &

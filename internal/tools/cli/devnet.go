@@ -29,14 +29,14 @@ func newDevnetCommand() *cobra.Command {
 // devnetInitFlags describe a new devnet.
 type devnetInitFlags struct {
 	clusterFlags
-	flagSet          *pflag.FlagSet
-	validatorCount   int
-	validatorsPath   string
-	accountsPath     string
-	decimalSeparator string
-	hosts            []string
-	splitsFirms      bool
-	seed             string
+	flagSet                       *pflag.FlagSet
+	validatorCount                int
+	validatorsPath                string
+	accountsPath                  string
+	decimalSeparator              string
+	hosts                         []string
+	splitsFirms, hasPublicMetrics bool
+	seed                          string
 }
 
 func newDevnetInitFlags(command *cobra.Command) *devnetInitFlags {
@@ -47,6 +47,7 @@ func newDevnetInitFlags(command *cobra.Command) *devnetInitFlags {
 	f.flagSet.StringVar(&f.accountsPath, "accounts", "", "`CSV` with the columns account, firm, asset, balance (default: sample accounts)")
 	f.flagSet.StringSliceVar(&f.hosts, "hosts", nil, "spread the firms over these `HOSTS`, with TLS for the API")
 	f.flagSet.BoolVar(&f.splitsFirms, "split-firms", false, "spread each firm's validators evenly over the list of --hosts")
+	f.flagSet.BoolVar(&f.hasPublicMetrics, "public-metrics", false, "with --hosts, open the unauthenticated metrics listeners on every interface")
 	f.flagSet.StringVar(&f.seed, "seed", "", "derive all keys from `TEXT`, so that each host can run the same init (default: random keys)")
 	registerDecimalSeparatorFlag(f.flagSet, &f.decimalSeparator)
 	command.Flags().AddFlagSet(f.flagSet)
@@ -63,7 +64,7 @@ func (f *devnetInitFlags) createDevnet(directory string) error {
 	if f.splitsFirms && len(f.hosts) == 0 {
 		return newUsageError(errors.New("--split-firms needs --hosts"))
 	}
-	options.Hosts, options.SplitsFirms, options.Seed = f.hosts, f.splitsFirms, f.seed
+	options.Hosts, options.SplitsFirms, options.HasPublicMetrics, options.Seed = f.hosts, f.splitsFirms, f.hasPublicMetrics, f.seed
 	fileOptions := tablefile.Options{Assets: options.Assets}
 	if fileOptions.DecimalSeparator, err = parseDecimalSeparator(f.decimalSeparator); err != nil {
 		return newUsageError(err)

@@ -40,6 +40,8 @@ type InitOptions struct {
 	Hosts []string
 	// SplitsFirms puts the validators of each firm at even distances in Hosts, instead of on one host.
 	SplitsFirms bool
+	// HasPublicMetrics opens the unauthenticated operator listeners to the other Hosts, instead of loopback only.
+	HasPublicMetrics bool
 	// BasePort is the first of three ports for each node; 0 selects a free range, or 7400 with Hosts.
 	BasePort int
 	// Seed derives every key, so equal options give equal genesis files; "" selects random keys.
@@ -205,12 +207,16 @@ func placeNodes(options InitOptions) ([]Node, error) {
 			hostIndex = index * len(hosts) / len(nodes)
 		}
 		host := hosts[hostIndex%len(hosts)]
-		getAddress := func(offset int) string {
+		metricsHost := "127.0.0.1"
+		if options.HasPublicMetrics {
+			metricsHost = host
+		}
+		getAddress := func(host string, offset int) string {
 			return net.JoinHostPort(host, strconv.Itoa(basePort+portsPerNode*index+offset))
 		}
 		nodes[index] = Node{
 			Validator: validator, Host: host, UsesTLS: len(options.Hosts) > 0,
-			PeerAddress: getAddress(0), APIAddress: getAddress(1), MetricsAddress: getAddress(2),
+			PeerAddress: getAddress(host, 0), APIAddress: getAddress(host, 1), MetricsAddress: getAddress(metricsHost, 2),
 		}
 	}
 	return nodes, nil
