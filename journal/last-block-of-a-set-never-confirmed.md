@@ -12,6 +12,17 @@ Chains that earlier releases wrote have the same gaps wherever a third of the po
 results root, and its signers have synced the block. Both verifiers read it and compare it in fork claims. A node gives this form only after it has
 waited for the confirm certificate: 10 s from the next commit, or 2 s of requests for a height from before its start.
 
+**Why it is as durable.** An acknowledgement means that a quorum has block H, its results and its commit certificate on disk. Take the first moment at which a
+quorum has precommitted one block of H+1. Each honest one of them entered H+1 in one of two ways:
+
+- It executed H. Entering H+1 then synced all three before it sent anything; that is the same sync that precedes a confirm.
+- It installed a snapshot of H, and lacks the block. State sync accepts that only with a confirm certificate of H or a commit certificate of H+1. The first
+  already implies durability, and the second did not exist before this moment.
+
+At an epoch's boundary the quorum is one of the next epoch's validators, who keep the chain from then on. The read barrier asks that set too. The simulator
+checks this at the first commit of each sampled height, against copies of the disks without their unsynced data, with state syncs and changes of the set.
+So a payment that has waited 10 s for its confirm certificate while the chain commits may get this form as its first acknowledgement.
+
 **Not chosen.** Making the next set wait for the confirm certificate: removed validators could then halt the chain. Keeping links to former
 validators: they may never start again.
 

@@ -99,6 +99,10 @@ func (c *cluster) checkCommit(observer *node, result *chain.Result, certificate 
 	proof := observer.replica.LightClient.NewCommitFile(&verify.CommitProof{Header: *header, Commit: certificate})
 	if first == nil {
 		c.checkInclusion(result.Block)
+		// This commit can stand in for the parent's confirm certificate, so it must imply the same durability.
+		if parent := c.commits.views[height-1]; parent != nil && !c.canFork() {
+			c.checkDurableAcknowledgement(parent.Context.GetConfirmStatement(&header.Context), result.View.Validators)
+		}
 		if c.commits.proofs[height] = proof; certificate.Round > 0 {
 			c.counts["height decided after round 0"]++
 		}
