@@ -122,7 +122,7 @@ func (r *Replica) enterRound(effect consensus.EnterRound) {
 func (r *Replica) raiseAlarm(alarm consensus.Alarm) {
 	r.counters.HasSeenForeignContext = r.counters.HasSeenForeignContext || errors.Is(alarm.Cause, consensus.ErrForeignContext)
 	if alarm.IsFatal {
-		r.haltOnError(alarm.Cause)
+		r.haltOnError(r.storeHaltIfKeyInUse(alarm.Cause))
 	} else {
 		r.config.Logger.Error("consensus alarm", "error", alarm.Cause)
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
@@ -41,11 +40,6 @@ func MarkKeyAsDerived(fileSystem vfs.FS, dataDirectory string) error {
 		return err
 	}
 	return vfs.WriteFileAtomically(fileSystem, filepath.Join(dataDirectory, derivedKeyFileName), nil)
-}
-
-func (r *Replica) isKeyDerived() (bool, error) {
-	names, err := r.config.FS.ListDirectory(r.config.DataDirectory)
-	return slices.Contains(names, derivedKeyFileName), err
 }
 
 // readRecord returns the signer record, or nil if the disk has none.

@@ -106,11 +106,14 @@ func Open(config Config) (*Replica, error) {
 }
 
 func (r *Replica) buildComponents() error {
+	if err := r.checkStoredHalt(); err != nil {
+		return err
+	}
 	record, err := r.readRecord()
 	if err != nil {
 		return err
 	}
-	isKeyDerived, err := r.isKeyDerived()
+	isKeyDerived, err := r.hasMarkerFile(derivedKeyFileName)
 	if err != nil {
 		return err
 	}

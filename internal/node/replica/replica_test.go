@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"testing"
@@ -25,6 +26,8 @@ type testNode struct {
 	replica   *replica.Replica
 	confirmed types.Height
 	scheme    countingScheme
+	// expectedHalt, if set, is a cause for which the node may halt.
+	expectedHalt error
 }
 
 type testCluster struct {
@@ -70,7 +73,11 @@ func (c *testCluster) start(index int) {
 		Hooks: replica.Hooks{
 			OnCommit:  c.checkAgreement,
 			OnConfirm: func(height types.Height, _ types.Aggregate) { node.confirmed = max(node.confirmed, height) },
-			OnHalt:    func(cause error) { c.t.Errorf("validator %d halted: %v", index, cause) },
+			OnHalt: func(cause error) {
+				if !errors.Is(cause, node.expectedHalt) {
+					c.t.Errorf("validator %d halted: %v", index, cause)
+				}
+			},
 		},
 	})
 	if err != nil {

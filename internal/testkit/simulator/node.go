@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
@@ -221,6 +223,10 @@ func (n *node) handleFailure(cause error) {
 		n.kill()
 	} else {
 		n.cutPower()
+	}
+	if isTwin {
+		// A faulty operator starts its twin again. After an injected disk error, the next start fails and retries this.
+		_ = vfs.RemoveIfExists(n.disk, filepath.Join(dataDirectory, replica.KeyInUseFileName))
 	}
 	if n.onUnplannedStop != nil {
 		n.onUnplannedStop()
