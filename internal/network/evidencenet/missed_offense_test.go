@@ -190,3 +190,12 @@ func TestKnownIssueSurplusVotesBetweenTwoCallsHideEquivocation(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "unbounded-statements-of-one-key", cluster.findMiss(newOffense(3, 3, types.Equivocation)))
 }
+
+func TestEquivocationOfAFutureHeightLeavesNoVoteUnexamined(t *testing.T) {
+	cluster := newTestCluster(t, 4, defaults, 3)
+	prevote := types.Statement{Type: types.Prevote, Height: 1 << 20, ParentTime: 1 << 50}
+	result, err := cluster.submit(0, evidencenet.Submission{Votes: []types.SignedStatement{cluster.sign(prevote, 3), cluster.sign(withValue(prevote, 1), 3)}})
+	if err != nil || len(result.Cases) != 1 || result.UnexaminedCount > 0 {
+		t.Errorf("got %d cases, %d unexamined votes and error %v, expected one case", len(result.Cases), result.UnexaminedCount, err)
+	}
+}

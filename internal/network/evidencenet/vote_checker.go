@@ -137,11 +137,14 @@ func (c *voteChecker) handleObservation(section *evidence.Section, observation *
 	default:
 		c.detector.KeepSurplus(observation)
 		c.metrics.droppedStatements.Inc()
-		if c.detector.IsFuture(observation.Height) {
+		// The second vote of an equivocation has no room either, but its case is the answer.
+		if c.detector.IsFuture(observation.Height) && !slices.ContainsFunc(c.detector.FindConflicts(observation), isVerified) {
 			c.refuseVote(fmt.Errorf("%w: it keeps no further statement of the signers of a vote of height %d", ErrNotCompared, observation.Height))
 		}
 	}
 }
+
+func isVerified(observation *evidence.Observation) bool { return observation.IsVerified }
 
 // handleConflicts compares observation with the stored ones.
 func (c *voteChecker) handleConflicts(section *evidence.Section, observation *evidence.Observation) {
@@ -261,14 +264,14 @@ func (c *voteChecker) tryMakeDormant(observation *evidence.Observation) bool {
 }
 
 func (c *voteChecker) handleConflict(section *evidence.Section, first, second *evidence.Observation) {
-	isVerified := first.IsVerified && second.IsVerified
-	if !isVerified && (first.IsVerified || first.IsUrgent) && (second.IsVerified || second.IsUrgent) {
+	isPairVerified := first.IsVerified && second.IsVerified
+	if !isPairVerified && (first.IsVerified || first.IsUrgent) && (second.IsVerified || second.IsUrgent) {
 		return
 	}
 	claim, err := c.analyzeConflict(section, first, second)
 	switch {
 	case err != nil:
-	case isVerified:
+	case isPairVerified:
 		if c.admitClaim(claim) {
 			c.admittedCount++
 		}
