@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
@@ -93,6 +94,29 @@ func TestTransferIsRefusedAfterAPostedGroupWithALookalike(t *testing.T) {
 
 	node.commitBatches(node.signAction(1, "approval", &action.ApproveGroup{Group: trade.GetID(0, "TRADE-9")}))
 	node.expectRefusal(node.SignTransfers(0, height, transfer), types.ReferenceRule, codeReferenceUsed)
+}
+
+func TestRowsOfAnExpiredGroupStayUsed(t *testing.T) {
+	node := startTestNode(t)
+	node.commitBatches()
+	expiring := &action.PostGroup{Deadline: node.dependencies.State.GetView().Context.ParentTime + 1, Rows: trade.Rows}
+	node.commitBatches(node.signAction(0, "TRADE-7", expiring))
+	node.passReferenceWindow()
+	transfer := trade.Rows[0].GetTransfer("trade-7")
+	for _, evictingCount := range []int{0, ledger.MaxFirmGroups} {
+		evicting := make([]*types.Batch, evictingCount)
+		for index := range evicting {
+			evicting[index] = node.signAction(0, fmt.Sprint("later-", index), trade)
+		}
+		node.commitBatches(evicting...)
+		if position := node.findUse(transfer); position.GetHeight() != 2 {
+			t.Errorf("after %d further posts the use is at %v, expected the post at height 2", evictingCount, position)
+		}
+		node.expectRefusal(node.SignTransfers(0, node.dependencies.History.GetHeight(), transfer), 0, codeReferenceUsed)
+	}
+	if first := node.dependencies.State.GetFirms()[0].Groups[0]; first.Reference != "later-0" {
+		t.Errorf("the state still has group %q", first.Reference)
+	}
 }
 
 func TestWindowThatExtendsTheIndexHasTheRowsOfASettledGroup(t *testing.T) {

@@ -171,7 +171,7 @@ func (c *submission) checkPostedRows(batch *submittedBatch) error {
 		for row := range batch.Transfers {
 			if posted, isPosted := postedRows.FindRow(batch.GetRowQuery(row)); isPosted && batch.GetRowFirm(row) == signer.Firm && !c.isInWindow(batch, row) {
 				return newError(codeReferenceUsed, "row %d with reference %+q has the accounts and amount of a row of group %s, which was posted as %+q "+
-					"and is %s; this node submitted no row", row, batch.GetRowReference(row), posted.Group.ID, posted.Group.Reference, posted.Group.GetState(0))
+					"and is %s; this node submitted no row", row, batch.GetRowReference(row), posted.Group.ID, posted.Group.Reference, posted.State)
 			}
 		}
 	}

@@ -6,21 +6,22 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// PostedRow is a row of a posted group that has paid or still can.
+// PostedRow is a row of a posted group that is not withdrawn. That of an expired group stays used, so that a refusal is final.
 type PostedRow struct {
 	Group *ledger.PendingGroup
+	State ledger.GroupState
 	query types.ReferenceQuery
-	// position is that of the row's outcome, or zero while the group is pending.
+	// position is that of the row's outcome, or zero unless the group has settled.
 	position types.Position
 }
 
 // PostedRows holds the rows of one firm's posted groups in the state, by their terms. The reference window
-// has none of them, and the index has them only once their group has ended.
+// has none of them, and the index can be behind, or be of an earlier release.
 type PostedRows struct {
 	rowsByTerms map[uint64][]PostedRow
 	// height is the last one whose groups are included.
 	height types.Height
-	// mayLackRows says that the state may have evicted a group that has settled.
+	// mayLackRows says that the state may have evicted a group that the index lacks.
 	mayLackRows bool
 }
 
@@ -35,12 +36,12 @@ func ListPostedRows(state *chain.State, firm types.FirmID) PostedRows {
 	rows.rowsByTerms, rows.mayLackRows = map[uint64][]PostedRow{}, len(groups) == ledger.MaxFirmGroups
 	for _, group := range groups {
 		groupState := group.GetState(view.Context.ParentTime)
-		if groupState != ledger.GroupPending && groupState != ledger.GroupSettled {
+		if groupState == ledger.GroupWithdrawn {
 			continue
 		}
 		for index, groupRow := range group.Rows {
 			transfer := groupRow.GetTransfer(group.Reference)
-			row := PostedRow{Group: group, query: transfer.GetReferenceQuery()}
+			row := PostedRow{Group: group, State: groupState, query: transfer.GetReferenceQuery()}
 			if groupState == ledger.GroupSettled {
 				row.position = types.Position{Height: group.End.Height, Index: group.End.Index + 1 + uint32(index)}
 			}

@@ -22,7 +22,7 @@ type firmGroup struct {
 	firms     *firmSet
 	isInScope bool
 	heights   store.RangeSet
-	// unextendedHeights are those among heights that an earlier release indexed, without the keys of extended spellings.
+	// unextendedHeights are those among heights that an earlier release indexed, without the keys of extended spellings and of pending rows.
 	unextendedHeights store.RangeSet
 }
 

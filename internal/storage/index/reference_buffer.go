@@ -60,7 +60,7 @@ func (b *referenceBuffer) compareRecords(left, right uint64) int {
 }
 
 // addReferences adds the references that the selected firms use in outcomes. A use also has the key of its extended
-// spelling if that is another. The firms that lacksExtendedKeys selects get only those keys.
+// spelling if that is another. The firms that lacksExtendedKeys selects get only those keys, and those of pending groups.
 func (b *referenceBuffer) addReferences(height types.Height, outcomes iter.Seq2[int, *types.Outcome], isSelected, lacksExtendedKeys func(types.FirmID) bool) {
 	records, recordCount := b.records, b.recordCount // Lookups do not read beyond len(b.records).
 	addRecord := func(index int, outcome *types.Outcome, spelling string) {
@@ -76,7 +76,7 @@ func (b *referenceBuffer) addReferences(height types.Height, outcomes iter.Seq2[
 		if reference == "" || !outcome.Status.UsesReference() || (!lacksKeys && !lacksExtendedKeys(outcome.Firm)) {
 			continue
 		}
-		if lacksKeys {
+		if lacksKeys || outcome.Status.IsInterim() {
 			addRecord(index, outcome, reference)
 		}
 		if spelling, isDifferent := lookalike.FindExtendedSpelling(reference); isDifferent {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"iter"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -36,7 +37,16 @@ func (x *Index) addBlock(ctx context.Context, header *types.Header, results *led
 			return fmt.Errorf("index the resolutions of height %d: %w", height, err)
 		}
 	}
-	return x.addHeight(ctx, header, x.selectOutcomes(results))
+	// A group that expires has no outcomes, so the terms of its rows are used from its post on.
+	return x.addHeight(ctx, header, func(yield func(int, *types.Outcome) bool) {
+		for _, outcomes := range []iter.Seq2[int, *types.Outcome]{x.selectOutcomes(results), results.GetPendingRows()} {
+			for index, outcome := range outcomes {
+				if !yield(index, outcome) {
+					return
+				}
+			}
+		}
+	})
 }
 
 // FindResolution returns the position of the outcome that supersedes the interim outcome of the firm's
