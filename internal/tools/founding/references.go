@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
@@ -42,6 +44,7 @@ func (n *StoppedNode) WriteReferenceFiles(ctx context.Context, snapshot *chain.S
 			return nil, fmt.Errorf("read the references of height %d: %w", height, err)
 		}
 	}
+	collector.addExpiredRows()
 	hashes = map[types.FirmID]types.Hash{}
 	for _, firm := range snapshot.GetDirectory().Firms {
 		builder, hasher := &collector.builders[firm.ID], sha256.New()
@@ -66,13 +69,21 @@ type referenceCollector struct {
 	// builders is indexed by types.FirmID.
 	builders []referencefile.Builder
 	// groupStates holds the state of each group that has neither settled nor been withdrawn.
-	groupStates       map[firmReference]ledger.GroupState
+	groupStates map[firmReference]ledger.GroupState
+	// expiredRows holds the rows of each posted group that is no longer pending, until its resolution is found.
+	expiredRows       map[firmReference][]expiredRow
 	unspilledUseCount int
+}
+
+type expiredRow struct {
+	query types.ReferenceQuery
+	use   referencefile.Use
 }
 
 func newReferenceCollector(snapshot *chain.Snapshot) *referenceCollector {
 	firms := snapshot.GetDirectory().Firms
 	c := &referenceCollector{builders: make([]referencefile.Builder, len(firms)), groupStates: map[firmReference]ledger.GroupState{}}
+	c.expiredRows = map[firmReference][]expiredRow{}
 	for _, firm := range firms {
 		for _, group := range firm.Groups {
 			if state := group.GetState(snapshot.GetView().Context.ParentTime); state == ledger.GroupPending || state == ledger.GroupExpired {
@@ -120,10 +131,31 @@ func (c *referenceCollector) addBlock(committed *store.Committed) error {
 		}
 		c.builders[outcome.Firm].Add(outcome.GetReferenceQuery(), newUse(index, status))
 	}
+	for index, row := range results.GetPendingRows() {
+		group := firmReference{row.Firm, row.GetReference()}
+		if state, isUnsettled := c.groupStates[group]; !isUnsettled || state == ledger.GroupExpired {
+			c.expiredRows[group] = append(c.expiredRows[group], expiredRow{row.GetReferenceQuery(), newUse(index, types.StatusExpired)})
+		}
+	}
 	for index, outcome := range results.GetResolutions() {
+		delete(c.expiredRows, firmReference{outcome.Firm, outcome.GetReference()})
 		c.builders[outcome.Firm].AddResolution(outcome.GetReference(), newUse(index, outcome.Status))
 	}
 	return nil
+}
+
+// addExpiredRows must follow the last block. These rows have no outcomes, but a lookalike of one has been refused for good.
+func (c *referenceCollector) addExpiredRows() {
+	groups := slices.Collect(maps.Keys(c.expiredRows))
+	// The first use of a key is kept, and every node must write the same file.
+	slices.SortFunc(groups, func(left, right firmReference) int {
+		return c.expiredRows[left][0].use.Compare(c.expiredRows[right][0].use.Position)
+	})
+	for _, group := range groups {
+		for _, row := range c.expiredRows[group] {
+			c.builders[group.firm].Add(row.query, row.use)
+		}
+	}
 }
 
 func (c *referenceCollector) spillIfFull(spillFile *os.File) error {

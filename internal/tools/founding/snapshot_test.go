@@ -124,4 +124,10 @@ func TestExportFreesTheReferenceOfAPendingGroupOnly(t *testing.T) {
 	if use, _ := file.Find("expired"); use.Status != types.StatusExpired {
 		t.Errorf("the expired group's reference has the use %+v", use)
 	}
+	for reference, isUsed := range map[string]bool{"PENDING": false, "EXPIRED": true} {
+		row := chaintest.NewTransfer(1, 0, 1, reference)
+		if err := file.CheckUnused(row.GetReferenceQuery()); (err != nil) != isUsed {
+			t.Errorf("the check of the group's row as %q returns %v, expected a use: %t", reference, err, isUsed)
+		}
+	}
 }
