@@ -33,12 +33,22 @@ type catchUpState struct {
 	// graceEndTime ends the consensusGracePeriod of graceHeight.
 	graceHeight  types.Height
 	graceEndTime time.Duration
+	// recentDownloadTime is what the last valid block took.
+	recentDownloadTime time.Duration
+	// windowReduction is taken from maxCatchUpWindow. Timeouts raise it, and each prompt block or window of slow ones lowers it.
+	windowReduction, slowBlockCount int64
+	expired                         []expiredDownload
 }
 
 // blockSlot is one height of the window. Its proven is nil until the block has been verified.
 type blockSlot struct {
-	download *download
-	proven   *provenBlock
+	height types.Height
+	// download is the one that gave proven, or else the older one. second is nil unless the block is overdue.
+	download, second *download
+	proven           *provenBlock
+	// secondSourceTime is when another source is next asked, or 0 before the block follows the tip.
+	secondSourceTime, secondSourceDelay time.Duration
+	isWaitingForSecondSource            bool
 }
 
 // advanceCatchUp applies the next block if it is ready, and fills the window up to the target.
@@ -53,7 +63,8 @@ func (s *Syncer) advanceCatchUp() {
 	if s.waitForConsensus(tip) {
 		return
 	}
-	window := min(maxCatchUpWindow, 2+maxCatchUpBytes/(1+s.catchUp.recentBlockBytes))
+	s.advanceSecondSource(s.catchUp.slots[tip+1])
+	window := min(maxCatchUpWindow-s.catchUp.windowReduction, 2+maxCatchUpBytes/(1+s.catchUp.recentBlockBytes))
 	for height := tip + 1; height <= min(s.GetTarget(), tip+types.Height(window)); height++ {
 		if s.catchUp.slots[height] != nil {
 			continue
@@ -67,6 +78,9 @@ func (s *Syncer) advanceCatchUp() {
 			maxBytes = largestBlockObjectBytes
 		}
 		s.fetchBlock(source, height, maxBytes)
+		if height == tip+1 {
+			s.advanceSecondSource(s.catchUp.slots[height])
+		}
 	}
 }
 
@@ -105,6 +119,7 @@ func (s *Syncer) clearSlots(tip types.Height) {
 	for height := state.clearedHeight + 1; height <= min(tip, state.clearedHeight+maxCatchUpWindow); height++ {
 		if slot := state.slots[height]; slot != nil {
 			s.stopDownload(slot.download)
+			s.stopDownload(slot.second)
 			delete(state.slots, height)
 		}
 	}
@@ -112,21 +127,44 @@ func (s *Syncer) clearSlots(tip types.Height) {
 }
 
 func (s *Syncer) fetchBlock(source *peer, height types.Height, maxBytes int64) {
-	slot := new(blockSlot)
-	s.catchUp.slots[height] = slot
+	slot := &blockSlot{height: height}
+	s.catchUp.slots[height], slot.download = slot, s.downloadBlock(slot, source, maxBytes)
+}
+
+func (s *Syncer) downloadBlock(slot *blockSlot, source *peer, maxBytes int64) (started *download) {
 	var proven *provenBlock
-	slot.download = s.fetchVerified(source, objectKey{kind: blockObject, index: uint64(height)}, maxBytes, func(chunks [][]byte) (err error) {
-		proven, err = s.verifyBlockObject(chunks, height)
+	started = s.fetchVerified(source, objectKey{kind: blockObject, index: uint64(slot.height)}, maxBytes, func(chunks [][]byte) (err error) {
+		proven, err = s.verifyBlockObject(chunks, slot.height)
 		return err
 	}, func(isValid bool) {
-		if isValid {
-			slot.proven, s.catchUp.recentBlockBytes = proven, slot.download.objectBytes
-			slot.download.chunks = nil
-		} else {
-			s.discardSlot(height)
+		started.chunks = nil
+		switch {
+		case s.catchUp.slots[slot.height] != slot || slot.proven != nil:
+		case isValid:
+			s.acceptBlock(slot, started, proven)
+		case started == slot.second:
+			slot.second = nil
+		case started != slot.download: // A replaced second source.
+		case slot.second != nil:
+			slot.download, slot.second = slot.second, nil
+		default:
+			s.discardSlot(slot.height)
 		}
 		s.advanceSync()
 	})
+	return started
+}
+
+// acceptBlock fills slot with the block that valid has delivered, and ends the other download.
+func (s *Syncer) acceptBlock(slot *blockSlot, valid *download, proven *provenBlock) {
+	s.abandonDownload(slot.download)
+	s.stopDownload(slot.second)
+	slot.download, slot.second, slot.proven = valid, nil, proven
+	state := &s.catchUp
+	state.recentBlockBytes, state.recentDownloadTime = valid.objectBytes, s.config.Loop.GetMonotonicTime()-valid.startTime
+	if state.slowBlockCount++; state.recentDownloadTime < responseTimeout+valid.getSlowStartTime() || state.slowBlockCount >= maxCatchUpWindow-state.windowReduction {
+		state.windowReduction, state.slowBlockCount = max(state.windowReduction-1, 0), 0
+	}
 }
 
 func (s *Syncer) discardSlot(height types.Height) {

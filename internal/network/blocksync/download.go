@@ -81,6 +81,7 @@ func (s *Syncer) checkDeadline(active *download) {
 	if active.receivedCount > 0 || active.source.timeoutCount < 2 {
 		active.source.timeoutCount = min(active.source.timeoutCount+1, maxTimeoutDoublings)
 	}
+	s.recordTimeout(active)
 	s.finishDownload(active, errTimeout)
 }
 
@@ -106,7 +107,11 @@ func (s *Syncer) finishDownload(active *download, err error) {
 
 func (s *Syncer) handleChunk(sender *peer, chunk *chunkResponse) {
 	active := s.downloads[chunk.downloadID]
-	if active == nil || active.source != sender || int64(chunk.chunkIndex) >= int64(len(active.chunks)) || active.chunks[chunk.chunkIndex] != nil {
+	if active == nil {
+		s.handleLateChunk(sender, chunk.downloadID)
+		return
+	}
+	if active.source != sender || int64(chunk.chunkIndex) >= int64(len(active.chunks)) || active.chunks[chunk.chunkIndex] != nil {
 		return
 	}
 	if err := active.checkChunk(chunk); err != nil {

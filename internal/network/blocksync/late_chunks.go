@@ -1,0 +1,34 @@
+package blocksync
+
+import (
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// maxExpiredDownloads bounds the timed-out downloads whose chunks are still recognized.
+const maxExpiredDownloads = 1024
+
+type expiredDownload struct {
+	id     uint32
+	source *peer
+}
+
+// recordTimeout halves the window if expired is a block, because the downloads may share a slow link.
+func (s *Syncer) recordTimeout(expired *download) {
+	state := &s.catchUp
+	if expired.key.kind == blockObject && state.slots[types.Height(expired.key.index)] != nil {
+		state.windowReduction = maxCatchUpWindow - max((maxCatchUpWindow-state.windowReduction)/2, 1)
+	}
+	state.expired = append(state.expired[max(len(state.expired)-maxExpiredDownloads+1, 0):], expiredDownload{expired.id, expired.source})
+}
+
+// handleLateChunk takes a chunk after its timeout as a sign of a slow link, not of a silent source. Without more time,
+// the discarded chunks would keep the link too busy for any later one.
+func (s *Syncer) handleLateChunk(sender *peer, downloadID uint32) {
+	state := &s.catchUp
+	if index := slices.Index(state.expired, expiredDownload{downloadID, sender}); index >= 0 {
+		state.expired = slices.Delete(state.expired, index, index+1)
+		sender.timeoutCount = min(sender.timeoutCount+1, maxTimeoutDoublings)
+	}
+}

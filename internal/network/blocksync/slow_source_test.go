@@ -1,0 +1,46 @@
+package blocksync
+
+import (
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+)
+
+func TestCatchUpEndsBehindASlowLink(t *testing.T) {
+	const validatorCount, heightCount = 10, 24
+	for _, megabits := range []int64{1, 5} {
+		cluster, topology := newTestCluster(t, 1, validatorCount, 4), simnet.NewLocalTopology()
+		topology.UplinkBytesPerSecond = megabits * 1e6 / 8
+		cluster.network, cluster.rowCount = cluster.NewNetworkOn(topology), 4500
+		nodes := cluster.startNodes(validatorCount)
+		// The sources share one machine, whose uplink stands for the node's downlink.
+		nodes[0].config.Network.(*simnet.Endpoint).Location = simnet.Location{Machine: 1}
+		cluster.extendChain(heightCount, nodes[1:]...)
+		for _, source := range nodes[1:] {
+			nodes[0].ReportPeerTip(source.config.Self, heightCount)
+		}
+		linkTime := time.Duration(heightCount*len(cluster.history[0].Block.AppendTo(nil))) * time.Second / time.Duration(topology.UplinkBytesPerSecond)
+		cluster.waitUntil(4*linkTime, "catch-up", nodes[0].isAtTip)
+	}
+}
+
+func TestSourceWithTheLongestAllowanceHoldsNoCatchUp(t *testing.T) {
+	const heightCount = 8
+	cluster := newTestCluster(t, 1, 4, 4)
+	nodes := cluster.startNodes(4)
+	cluster.extendChain(heightCount, nodes[1:]...)
+	cluster.rewriteMessages(func(from, _ int, original message) message {
+		if _, isChunk := original.(*chunkResponse); isChunk && from > 1 {
+			return nil
+		}
+		return original
+	})
+	for _, source := range nodes[1:] {
+		nodes[0].ReportPeerTip(source.config.Self, heightCount)
+	}
+	for _, faulty := range nodes[2:] {
+		nodes[0].getPeer(faulty.config.Self).timeoutCount = maxTimeoutDoublings
+	}
+	cluster.waitUntil(10*time.Second, "catch-up", nodes[0].isAtTip)
+}
