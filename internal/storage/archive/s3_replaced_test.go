@@ -34,3 +34,14 @@ func TestObjectThatIsReplacedAfterItWasOpenedIsNotReadInPart(t *testing.T) {
 		t.Errorf("a range of the new version gave the error %v, expected one that is not ErrInvalid", err)
 	}
 }
+
+func TestS3ListingRebuildsADamagedManifest(t *testing.T) {
+	bucket, _ := createS3Bucket(t)
+	n := createArchivedNode(t, bucket)
+	expected := chaintest.Must(readSmallObject(t.Context(), bucket, manifestName))
+	requireNoError(t, writeSmallObject(t.Context(), bucket, manifestName, nil))
+	requireNoError(t, n.openNode(t, n.fileSystem.Clone(), bucket, testSettings).archiver.ArchiveAndPrune(t.Context()))
+	if actual := chaintest.Must(readSmallObject(t.Context(), bucket, manifestName)); string(actual) != string(expected) {
+		t.Fatalf("the manifest is %s, expected %s", actual, expected)
+	}
+}
