@@ -96,6 +96,8 @@ type Observation struct {
 	DiskAvailableBytes, DiskSizeBytes           uint64
 	// LacksValidatorKey says that Validators has this node, but with a key that the node does not hold.
 	LacksValidatorKey bool
+	// LacksHistoryProof says that the node has refused a snapshot above its tip for lack of a proof.
+	LacksHistoryProof bool
 	// IsIndexClosed says that the index has failed, and has not been opened again.
 	IsIndexClosed bool
 	// HasForeignArchive says that the node's archive has a certified block which is not on the node's branch.
@@ -227,6 +229,9 @@ func (r *Report) explainVerdict(o *Observation, networkHeight types.Height) (Ver
 			"This node does not catch up. Keep its data, and see docs/runbooks.md.", networkHeight)
 	case o.IsStopped:
 		return NodeProblem, "The firms voted to stop the chain for an upgrade that this node lacks. Install the new version and restart this node."
+	case o.State.Height+MaxLag < networkHeight && o.LacksHistoryProof:
+		return NodeProblem, fmt.Sprintf("This node is behind: the network is at height %d. It fetches every block, because no peer has proved "+
+			"that its snapshot extends this node's chain. If its height does not rise, the peers lack those blocks or are on another branch.", networkHeight)
 	case o.State.Height+MaxLag < networkHeight:
 		return NodeProblem, fmt.Sprintf("This node is behind: the network is at height %d. It catches up by itself; if its height does not rise, read its log.", networkHeight)
 	case o.IsInProtocol1:

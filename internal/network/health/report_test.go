@@ -23,6 +23,8 @@ func TestReportGivesTheCauseOfMissingVotesAndHistory(t *testing.T) {
 		"all have restarted":             {Observation{State: restarted, IsStalled: true}, []State{restarted, restarted, wiped}, "by itself", "runbooks"},
 		"on another branch":              {Observation{State: voting, IsStalled: true, HasSeenForeignContext: true}, []State{ahead, ahead}, "does not catch up", "by itself"},
 		"closed index":                   {Observation{State: voting, IsIndexClosed: true}, []State{voting, voting, voting}, "alarms [The index cannot be opened", "lacks"},
+		"archive of another branch":      {Observation{State: voting, HasForeignArchive: true}, []State{voting, voting, voting}, "alarms [The archive has blocks of another branch", "lacks"},
+		"snapshot without a proof":       {Observation{State: voting, IsStalled: true, LacksHistoryProof: true}, []State{ahead, ahead}, "It fetches every block", "by itself"},
 		"own backfill":                   {Observation{State: backfilling}, []State{voting, voting, voting}, "alarms [This node lacks heights, and is", "no peer"},
 		"no source for backfill":         {Observation{State: backfilling, IsBackfillStalled: true, MissingHeights: "1 to 9"}, nil, "no peer supplies: 1 to 9", "and is backfilling"},
 		"one peer backfills":             {Observation{State: voting}, []State{backfilling, voting, voting}, "their history: v1.] alarms []", "A third"},

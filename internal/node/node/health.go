@@ -155,6 +155,7 @@ func (n *node) observeHealth(answers map[transport.PeerID]health.Answer) health.
 	}
 	observation.IsIndexClosed = n.index.GetFailure() != nil
 	observation.HasForeignArchive = n.archiver != nil && n.archiver.HasOtherBranch()
+	observation.LacksHistoryProof = n.replica.Syncer.LacksHistoryProof()
 	observation.OmissionCounts = n.metrics.omissionCounts.copyCounts()
 	observation.DiskAvailableBytes, observation.DiskSizeBytes = getDiskSpace(n.home.Config.DataDirectory)
 	observation.MissingHeights, observation.IsBackfillStalled = describeHeights(n.listMissingHeights()), n.commits.backfill.isStalled()
