@@ -8,7 +8,7 @@
 **Cause.** A new record lets a wiped node count in the restart fence as if it had never been further. The runbook compared heights only among the
 nodes that answered, and nothing checked even that.
 
-**Fix.** The command takes the stopped node's place in the network and asks every validator for its height. It refuses if one is ahead, or is silent
+**Fix.** The command takes the stopped node's place in the network and asks every validator for its height. It refuses if one is ahead or silent,
 and not named with `--lost-validators`. `status` tells a lost record from a restart, and names the silent validators to bring back first.
 
 **Not chosen.** Accepting silence once intact validators with a third of the power have answered. That protects acknowledged blocks, but a silent

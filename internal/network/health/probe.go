@@ -157,17 +157,25 @@ func (p *Prober) HandleMessage(peer transport.PeerID, payload []byte) {
 
 // Probe returns the answers that the validators give within a second. The caller must not modify them.
 func (p *Prober) Probe(validators *types.ValidatorSet) map[transport.PeerID]Answer {
+	var peers []transport.PeerID
+	for _, validator := range validators.GetValidators() {
+		if p.network.IsConnected(validator.NodeKey) {
+			peers = append(peers, validator.NodeKey)
+		}
+	}
+	return p.ProbePeers(peers)
+}
+
+// ProbePeers is Probe for connected peers.
+func (p *Prober) ProbePeers(peers []transport.PeerID) map[transport.PeerID]Answer {
 	p.probeMutex.Lock()
 	defer p.probeMutex.Unlock()
 	if time.Since(p.lastEndTime) < probeTimeout {
 		return p.lastAnswers
 	}
 	current := &probe{rand.Uint64(), time.Now(), map[transport.PeerID]bool{}, map[transport.PeerID]Answer{}, make(chan struct{})}
-	var peers []transport.PeerID
-	for _, validator := range validators.GetValidators() {
-		if p.network.IsConnected(validator.NodeKey) {
-			peers, current.pending[validator.NodeKey] = append(peers, validator.NodeKey), true
-		}
+	for _, peer := range peers {
+		current.pending[peer] = true
 	}
 	p.setCurrent(current)
 	for _, peer := range peers {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,73 +30,170 @@ const (
 	surveyPollInterval = 100 * time.Millisecond
 )
 
-// RecreateSignerRecord creates a signer record for the stopped validator of home, which has lost its own. With that record the
-// validator vouches that the chain ends at its tip. So this refuses unless every other validator says that it has no later
-// block, or is silent and in lostValidators.
-func RecreateSignerRecord(ctx context.Context, home *config.Home, lostValidators []string) error {
-	tip, validators, err := readTipWithoutRecord(home)
-	if err != nil {
-		return err
-	}
-	for _, name := range lostValidators {
-		if !slices.ContainsFunc(validators.GetValidators(), func(validator types.Validator) bool { return validator.Name == name }) {
-			return fmt.Errorf("lost validator %q is not in the validator set of height %d", name, tip+1)
-		}
-	}
-	answers, err := surveyValidators(ctx, home, tip, validators)
-	if err != nil {
-		return err
-	}
-	var silentNames []string
-	for _, validator := range validators.GetValidators() {
-		if answer, hasAnswered := answers[validator.NodeKey]; answer.Height > tip {
-			return fmt.Errorf("%s is at height %d, and this node at %d: start this node, and let it catch up first", validator.Name, answer.Height, tip)
-		} else if !hasAnswered && !slices.Contains(lostValidators, validator.Name) {
-			silentNames = append(silentNames, validator.Name)
-		}
-	}
-	if len(silentNames) > 0 {
-		return fmt.Errorf("no answer from %s, which may hold acknowledged blocks above height %d: start each, or name it with --lost-validators "+
-			"if its data is lost for good", strings.Join(silentNames, ", "), tip)
-	}
-	return CreateSignerRecord(home.Config.DataDirectory)
+// Declarations are an operator's statements of what the network cannot show.
+type Declarations struct {
+	// LostPeers holds the names of validators, and the node keys of other peers, whose blocks are given up, whatever they answer.
+	LostPeers []string
+	// AgreedHeight, if set, is the last height that the chain committed, by the firms' own records.
+	AgreedHeight *types.Height
 }
 
-// readTipWithoutRecord returns the tip of a data directory that has no signer record, and the validators of the next height.
-func readTipWithoutRecord(home *config.Home) (_ types.Height, _ *types.ValidatorSet, err error) {
+// survey holds what a stopped validator without a signer record knows, and what its peers answer.
+type survey struct {
+	Declarations
+	tip types.Height
+	// sets are those of the two heights after tip.
+	sets    []*types.ValidatorSet
+	answers map[transport.PeerID]health.Answer
+}
+
+// RecreateSignerRecord creates a signer record for the stopped validator of home, which has lost its own, and returns its tip.
+// With that record the validator vouches that the chain ends there. So this refuses while another node may hold a later block.
+func RecreateSignerRecord(ctx context.Context, home *config.Home, declarations Declarations) (types.Height, error) {
+	s := &survey{Declarations: declarations}
+	if err := s.readTipWithoutRecord(home); err != nil {
+		return 0, err
+	}
+	if err := s.collectAnswers(ctx, home); err != nil {
+		return 0, err
+	}
+	if err := s.checkAnswers(); err != nil {
+		return 0, err
+	}
+	return s.tip, CreateSignerRecord(home.Config.DataDirectory)
+}
+
+func (s *survey) readTipWithoutRecord(home *config.Home) (err error) {
 	log, err := store.Open(vfs.OS{}, home.Config.DataDirectory, home.Config.Storage.GetStoreOptions())
 	if err != nil {
-		return 0, nil, err
+		return err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
-	if log.GetVotingState() != nil {
-		return 0, nil, fmt.Errorf("data directory %s already has a signer record", home.Config.DataDirectory)
+	if s.tip = log.GetTip(); log.GetVotingState() != nil {
+		return fmt.Errorf("data directory %s already has a signer record", home.Config.DataDirectory)
 	}
 	lightClient, err := verify.NewLightClient(home.Genesis, types.BLSScheme{})
 	if err != nil {
-		return 0, nil, err
+		return err
 	}
 	proofs, err := log.GetEpochProofs()
 	if err := errors.Join(err, lightClient.RestoreEpochProofs(proofs)); err != nil {
-		return 0, nil, fmt.Errorf("start this node, and let it repair its epoch proofs first: %w", err)
+		return fmt.Errorf("start this node, and let it repair its epoch proofs first: %w", err)
 	}
-	if count := len(proofs); count > 0 && proofs[count-1].Header.Context.Height > log.GetTip() {
-		return 0, nil, fmt.Errorf("height %d is certified, and this node is at %d: start this node, and let it catch up first",
-			proofs[count-1].Header.Context.Height, log.GetTip())
+	if count := len(proofs); count > 0 && proofs[count-1].Header.Context.Height > s.tip {
+		return fmt.Errorf("height %d is certified, and this node is at %d: start this node, and let it catch up first",
+			proofs[count-1].Header.Context.Height, s.tip)
 	}
-	validators, err := lightClient.GetValidators(log.GetTip() + 1)
-	return log.GetTip(), validators, err
+	for _, height := range []types.Height{s.tip + 1, s.tip + 2} {
+		validators, err := lightClient.GetValidators(height)
+		if err != nil {
+			return err
+		}
+		s.sets = append(s.sets, validators)
+	}
+	return nil
 }
 
-// surveyValidators takes the stopped node's place in the network, and returns the answers of validators, its own included.
-func surveyValidators(ctx context.Context, home *config.Home, tip types.Height, validators *types.ValidatorSet) (map[transport.PeerID]health.Answer, error) {
+// getNames returns the names of the validators of both sets, by node key.
+func (s *survey) getNames() map[transport.PeerID]string {
+	names := map[transport.PeerID]string{}
+	for _, validators := range s.sets {
+		for _, validator := range validators.GetValidators() {
+			names[validator.NodeKey] = validator.Name
+		}
+	}
+	return names
+}
+
+func (s *survey) checkAnswers() error {
+	return cmp.Or(s.checkDeclarations(), s.checkValidators(), s.checkUnknownValidators())
+}
+
+func (s *survey) checkDeclarations() error {
+	if s.AgreedHeight != nil && *s.AgreedHeight != s.tip {
+		return fmt.Errorf("the agreed height is %d, and this node is at %d: let it catch up from a node that has that height", *s.AgreedHeight, s.tip)
+	}
+	names := slices.Collect(maps.Values(s.getNames()))
+	for _, name := range s.LostPeers {
+		if !slices.Contains(names, name) && new(transport.PeerID).UnmarshalText([]byte(name)) != nil {
+			return fmt.Errorf("lost validator %q is not in the validator set of height %d, and is no node key", name, s.tip+1)
+		}
+	}
+	return nil
+}
+
+// listSilentNames returns the validators that have neither answered nor been declared lost.
+func (s *survey) listSilentNames() (silentNames []string) {
+	for key, name := range s.getNames() {
+		if _, hasAnswered := s.answers[key]; !hasAnswered && !slices.Contains(s.LostPeers, name) {
+			silentNames = append(silentNames, name)
+		}
+	}
+	slices.Sort(silentNames)
+	return silentNames
+}
+
+func (s *survey) checkValidators() error {
+	for key, name := range s.getNames() {
+		if height := s.answers[key].Height; height > s.tip && !slices.Contains(s.LostPeers, name) {
+			return fmt.Errorf("%s says that it is at height %d, and this node is at %d: start this node, and let it catch up first. "+
+				"Only if %s cannot supply these blocks, give them up by naming it with --lost-validators", name, height, s.tip, name)
+		}
+	}
+	if silentNames := s.listSilentNames(); len(silentNames) > 0 {
+		return fmt.Errorf("no answer from %s, which may hold acknowledged blocks above height %d: start each, or name it with --lost-validators "+
+			"if its data is lost for good", strings.Join(silentNames, ", "), s.tip)
+	}
+	return nil
+}
+
+// isTipWitnessed reports whether validators that kept their records, and are not above the tip, are in every quorum of both sets.
+// Otherwise the chain may have gone on without them, to validators that this node does not know.
+func (s *survey) isTipWitnessed() bool {
+	return !slices.ContainsFunc(s.sets, func(validators *types.ValidatorSet) bool {
+		otherPower := validators.GetTotalPower()
+		for _, validator := range validators.GetValidators() {
+			answer := s.answers[validator.NodeKey]
+			if (answer.CanVote || answer.Obstacle == health.IncompleteFence) && answer.Height <= s.tip && !slices.Contains(s.LostPeers, validator.Name) {
+				otherPower -= validator.Power
+			}
+		}
+		return validators.IsQuorum(otherPower)
+	})
+}
+
+func (s *survey) checkUnknownValidators() error {
+	if s.isTipWitnessed() {
+		return nil
+	}
+	names := s.getNames()
+	for key, answer := range s.answers {
+		if names[key] == "" && answer.Height > s.tip && !slices.Contains(s.LostPeers, key.String()) {
+			return fmt.Errorf("a node with key %s says that it is at height %d, and this node is at %d. It may be a validator that joined later: "+
+				"add it to peer.bootstrap_peers, start this node, and let it catch up first. "+
+				"Only if it cannot supply these blocks, give them up by naming its key with --lost-validators", key, answer.Height, s.tip)
+		}
+	}
+	if s.AgreedHeight == nil {
+		return fmt.Errorf("less than a third of the power has kept its disks, so nothing shows that the chain ended at this node's height %d. "+
+			"A validator that joined later is not among those asked (%s), and may hold acknowledged blocks. Compare with every firm's last validator "+
+			"and latest receipt. Catch up from any later one through peer.bootstrap_peers, and then pass the last height with --agreed-height",
+			s.tip, strings.Join(slices.Sorted(maps.Values(names)), ", "))
+	}
+	return nil
+}
+
+// collectAnswers takes the stopped node's place in the network. It admits every key, because a validator that joined above the
+// tip is unknown here and dials this node. A peer learns only the tip.
+func (s *survey) collectAnswers(ctx context.Context, home *config.Home) error {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", home.Config.Peer.ListenAddress)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var prober *health.Prober
 	network, err := p2p.New(p2p.Config{
 		ChainID: home.Genesis.GetChainID(), NodeKey: home.NodeKey, Listener: listener, Logger: slog.New(slog.DiscardHandler),
+		AdmitFollower: func(transport.PeerID) bool { return true },
 		OnMessage: func(peer transport.PeerID, channel transport.Channel, payload []byte) {
 			if channel == transport.Health {
 				prober.HandleMessage(peer, payload)
@@ -103,24 +201,20 @@ func surveyValidators(ctx context.Context, home *config.Home, tip types.Height, 
 		},
 	})
 	if err != nil {
-		return nil, errors.Join(err, listener.Close())
+		return errors.Join(err, listener.Close())
 	}
-	state := health.State{Height: tip, Obstacle: health.MissingSignerRecord}
+	state := health.State{Height: s.tip, Obstacle: health.MissingSignerRecord}
 	prober = health.NewProber(network, func() health.State { return state })
-	network.SetPeers(listPeers(home.Config.Peer.AddressOverrides, nil, validators))
+	network.SetPeers(listPeers(home.Config.Peer.AddressOverrides, nil, s.sets...))
 
 	surveyContext, cancel := context.WithTimeout(ctx, surveyTimeout)
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer cancel()
 	group.Go(func() { network.Run(surveyContext) })
-	answers := map[transport.PeerID]health.Answer{home.NodeKey.GetPublicKey(): {State: state}}
-	isSilent := func(validator types.Validator) bool {
-		_, hasAnswered := answers[validator.NodeKey]
-		return !hasAnswered
+	s.answers = map[transport.PeerID]health.Answer{home.NodeKey.GetPublicKey(): {State: state}}
+	for (len(s.listSilentNames()) > 0 || !s.isTipWitnessed()) && wait.ForDelay(surveyContext, surveyPollInterval) == nil {
+		maps.Copy(s.answers, prober.ProbePeers(network.GetConnectedPeers()))
 	}
-	for slices.ContainsFunc(validators.GetValidators(), isSilent) && wait.ForDelay(surveyContext, surveyPollInterval) == nil {
-		maps.Copy(answers, prober.Probe(validators))
-	}
-	return answers, ctx.Err()
+	return ctx.Err()
 }

@@ -8,12 +8,14 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/node"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func newRecreateSignerRecordCommand() *cobra.Command {
 	var homeDirectory string
 	var isRiskAccepted bool
-	var lostValidators []string
+	var declarations node.Declarations
+	var agreedHeight uint64
 	command := &cobra.Command{
 		Use:   "recreate-signer-record --home DIR --accept-double-signing-risk",
 		Short: "Resume a chain on which a third of the power lost its disks",
@@ -26,8 +28,11 @@ there, be named, and lose its bond.
 
 The command first asks every other validator for its height, so all of them must be running. It
 refuses if one is ahead, or gives no answer: that one may hold the only copy of acknowledged blocks.
-Name a validator with --lost-validators only if its data is gone for good. The chain then continues
-without any block that only it held.`,
+Name a validator with --lost-validators only if its data is gone for good, or it cannot supply the
+height that it claims. The chain then continues without any block that only it held.
+
+If less than a third of the power has kept its disks, validators may have joined that this node does
+not know. The command then also refuses if any node that dials it is ahead, and needs --agreed-height.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !isRiskAccepted {
@@ -37,16 +42,21 @@ without any block that only it held.`,
 			if err != nil {
 				return newUsageError(err)
 			}
-			if err := node.RecreateSignerRecord(command.Context(), home, lostValidators); err != nil {
+			if command.Flags().Changed("agreed-height") {
+				declarations.AgreedHeight = new(types.Height(agreedHeight))
+			}
+			tip, err := node.RecreateSignerRecord(command.Context(), home, declarations)
+			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Created a signer record in %s. Start the node.\n", home.Config.DataDirectory)
+			fmt.Fprintf(command.OutOrStdout(), "Created a signer record in %s. Start the node; the chain continues after height %d.\n", home.Config.DataDirectory, tip)
 			return nil
 		},
 	}
 	addDirectoryFlag(command, &homeDirectory, "home", "`DIR` that holds config.toml")
 	command.Flags().BoolVar(&isRiskAccepted, "accept-double-signing-risk", false, "confirm that the validator may be named")
-	command.Flags().StringSliceVar(&lostValidators, "lost-validators", nil, "`NAMES` of the validators whose data is lost for good")
+	command.Flags().StringSliceVar(&declarations.LostPeers, "lost-validators", nil, "`NAMES` or node keys of the validators whose blocks are given up")
+	command.Flags().Uint64Var(&agreedHeight, "agreed-height", 0, "the last committed `HEIGHT`, by every firm's validators and receipts")
 	requireFlags(command, "home")
 	return command
 }
