@@ -143,5 +143,5 @@ func (c *Client) GetCheckpoint(ctx context.Context) (*verify.Checkpoint, error) 
 	if _, err := c.GetCommitProof(ctx, 0); err != nil {
 		return nil, err
 	}
-	return c.chain.lightClient.GetCheckpoint(), nil
+	return c.chain.lightClient.ExportCheckpoint(c.GetGenesis()), nil
 }

@@ -77,9 +77,9 @@ func (c *Client) reduceProofFiles(ctx context.Context, files []string) (reduced 
 	return reduced, nil
 }
 
-// verifyBranches returns the branch of a commit proof or receipt, or those of the epoch proofs of an evidence file.
+// verifyBranches returns the branch of a proof, or those of the epoch proofs of an evidence file.
 func (c *Client) verifyBranches(data []byte) (branches []*verify.Branch, err error) {
-	var files []*verify.ProofFile
+	var files []verify.BranchFile
 	if evidence, evidenceErr := verify.DecodeEvidenceFile(data); evidenceErr == nil {
 		for _, side := range []*verify.EvidenceSide{&evidence.First, &evidence.Second} {
 			if len(side.EpochProofs) > 0 {
@@ -87,7 +87,7 @@ func (c *Client) verifyBranches(data []byte) (branches []*verify.Branch, err err
 			}
 		}
 	} else {
-		file, err := verify.DecodeProofFile(data)
+		file, err := verify.DecodeBranchFile(data)
 		if err != nil {
 			return nil, err
 		}

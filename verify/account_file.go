@@ -64,12 +64,11 @@ func (f *AccountFile) Check(anchor *Anchor) Verdict {
 	return verdict
 }
 
-// checkBranch is Check that also returns the file's branch, if the file verifies.
-func (f *AccountFile) checkBranch(anchor *Anchor) (Verdict, *Branch) {
+// VerifyBranch checks the whole file and returns its branch.
+func (f *AccountFile) VerifyBranch(anchor *Anchor) (*Branch, error) {
 	if err := anchor.checkChainID(f.ChainID); err != nil {
-		return NewErrorVerdict(err), nil
+		return nil, err
 	}
-	var branch *Branch
 	client, err := anchor.FollowEpochProofs(f.EpochProofs)
 	if err == nil {
 		err = client.VerifyConfirmation(f.GetConfirmation())
@@ -77,13 +76,19 @@ func (f *AccountFile) checkBranch(anchor *Anchor) (Verdict, *Branch) {
 	if err == nil {
 		err = f.VerifyAccount()
 	}
-	if err == nil {
-		branch, err = client.NewConfirmedBranch(f.GetConfirmation())
+	if err != nil {
+		return nil, err
 	}
+	return client.NewConfirmedBranch(f.GetConfirmation())
+}
+
+// checkBranch is Check that also returns the file's branch, if the file verifies.
+func (f *AccountFile) checkBranch(anchor *Anchor) (Verdict, *Branch) {
+	branch, err := f.VerifyBranch(anchor)
 	if err != nil {
 		return NewErrorVerdict(err), nil
 	}
-	verdict := client.describeConfirmation(f.GetConfirmation())
+	verdict := branch.client.describeConfirmation(f.GetConfirmation())
 	if verdict.Result == Valid {
 		verdict.Account = &VerifiedAccount{Account: f.Proof.Account, FirmName: anchor.GetFirmName(f.Proof.Account.Firm)}
 	}

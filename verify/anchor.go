@@ -2,8 +2,12 @@ package verify
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
 	"slices"
 
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -13,6 +17,46 @@ type Checkpoint struct {
 	EpochLength types.EpochLength   `json:"epoch_length"`
 	Epoch       types.Epoch         `json:"epoch"`
 	Validators  *types.ValidatorSet `json:"validators"`
+	// Genesis and EpochProofs lead from the chain id to Validators. A file needs them, and NewCheckpoint sets them.
+	Genesis     *types.Genesis      `json:"genesis,omitzero"`
+	EpochProofs []*types.EpochProof `json:"epoch_proofs,omitzero"`
+}
+
+// NewCheckpoint returns the checkpoint of epoch, whose set is validators, with the proofs that lead to it from genesis.
+func NewCheckpoint(genesis *types.Genesis, proofs []*types.EpochProof, epoch types.Epoch, validators *types.ValidatorSet) *Checkpoint {
+	embedded := *genesis
+	embedded.Auditors = append([]crypto.Ed25519PublicKey{}, genesis.Auditors...) // A file has no null.
+	checkpoint := &Checkpoint{
+		Envelope: NewEnvelope(CheckpointKind, genesis.GetChainID()), EpochLength: genesis.Parameters.EpochLength, Epoch: epoch,
+		Validators: validators, Genesis: &embedded, EpochProofs: append([]*types.EpochProof{}, proofs...),
+	}
+	checkpoint.Version = getRequiredVersion(checkpoint.listContexts(), nil)
+	return checkpoint
+}
+
+func (c *Checkpoint) listContexts() []*types.Context { return listContexts(c.EpochProofs) }
+
+// verifyOrigin checks that the checkpoint's set is that of its epoch on a branch of the chain that it names.
+func (c *Checkpoint) verifyOrigin(scheme types.Scheme) error {
+	if c.Genesis == nil || c.EpochProofs == nil || c.Validators == nil {
+		return newInvalidError("the checkpoint lacks the genesis and the epoch proofs that tie it to its chain id; export it again with zuvaro checkpoint export")
+	}
+	if err := c.Genesis.Validate(); err != nil {
+		return newInvalidError("the checkpoint's genesis: %w", err)
+	}
+	anchor, err := NewGenesisAnchor(c.Genesis, scheme)
+	if err != nil {
+		return err
+	}
+	client, err := anchor.FollowEpochProofs(c.EpochProofs)
+	if err != nil {
+		return err
+	}
+	if derived := client.GetCheckpoint(); derived.ChainID != c.ChainID || derived.EpochLength != c.EpochLength || derived.Epoch != c.Epoch ||
+		derived.Validators.GetHash() != c.Validators.GetHash() {
+		return newInvalidError("the checkpoint's genesis and epoch proofs do not lead to its chain id, epoch and validators")
+	}
+	return nil
 }
 
 // Encode returns the checkpoint file.
@@ -49,14 +93,19 @@ func NewCheckpointAnchor(checkpoint *Checkpoint, scheme types.Scheme) (*Anchor, 
 	if err := scheme.VerifyPossession(checkpoint.Validators.GetValidators()); err != nil {
 		return nil, newInvalidError("trust anchor: %w", err)
 	}
-	return &Anchor{checkpoint: *checkpoint, scheme: scheme}, nil
+	anchor := &Anchor{checkpoint: *checkpoint, scheme: scheme}
+	anchor.checkpoint.Genesis, anchor.checkpoint.EpochProofs = nil, nil
+	return anchor, nil
 }
 
-// DecodeAnchor decodes a genesis file or a checkpoint file.
+// DecodeAnchor decodes a genesis file, or a checkpoint file whose set follows from its chain id.
 func DecodeAnchor(data []byte, scheme types.Scheme) (*Anchor, error) {
 	var envelope Envelope
 	if json.Unmarshal(trimByteOrderMark(data), &envelope) != nil || envelope.Format == "" {
 		genesis, err := types.DecodeGenesis(data)
+		if err == nil {
+			err = checkGenesisMembers(trimByteOrderMark(data), genesis)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -66,7 +115,29 @@ func DecodeAnchor(data []byte, scheme types.Scheme) (*Anchor, error) {
 	if err := DecodeFile(data, checkpoint, CheckpointKind); err != nil {
 		return nil, err
 	}
+	if err := checkpoint.verifyOrigin(scheme); err != nil {
+		return nil, err
+	}
 	return NewCheckpointAnchor(checkpoint, scheme)
+}
+
+// checkGenesisMembers refuses data, the text of genesis, unless every JSON parser reads the same values from it. Only
+// auditors may be null or absent.
+func checkGenesisMembers(data []byte, genesis *types.Genesis) error {
+	var values [2]any
+	for index, text := range [][]byte{data, EncodeFile(genesis)} {
+		value, err := parseJSONValue(newNumberDecoder(text), "auditors")
+		if err != nil {
+			return fmt.Errorf("decode genesis: %w", err)
+		}
+		if values[index] = value; len(genesis.Auditors) == 0 {
+			delete(value.(map[any]any), "auditors")
+		}
+	}
+	if !reflect.DeepEqual(values[0], values[1]) {
+		return errors.New("decode genesis: a member is missing, misspelled or not in canonical form")
+	}
+	return nil
 }
 
 // GetChainID returns the genesis hash.

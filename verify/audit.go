@@ -23,6 +23,8 @@ type Audit struct {
 	mutex         sync.Mutex
 	verdictCounts map[Result]int
 	failures      map[int]FailedFile
+	// forkEvidence holds the verdicts of the evidence files that prove a fork, by file index.
+	forkEvidence  map[int]Verdict
 	outcomes      []*provenOutcome // By file index; nil unless the file is a valid receipt.
 	certificates  map[certificateKey]*auditedCertificate
 	validatorSets map[types.Hash]*types.ValidatorSet
@@ -70,7 +72,7 @@ type FailedFile struct {
 	Reason  string `json:"reason"`
 }
 
-// Fork is a height whose certificates contradict each other or later ones.
+// Fork is a height whose certificates contradict each other or later ones, or an evidence file that proves a fork, which is both Files.
 type Fork struct {
 	Height types.Height `json:"height"`
 	// Files hold the strongest Evidence, and ConflictingFiles any of the contradictory certificates.
@@ -88,7 +90,7 @@ type AuditedDoublePayment struct {
 // NewAudit returns an audit of fileNames. Give it an anchor with a caching scheme.
 func NewAudit(anchor *Anchor, fileNames []string) *Audit {
 	return &Audit{
-		anchor: anchor, fileNames: fileNames, verdictCounts: map[Result]int{}, failures: map[int]FailedFile{},
+		anchor: anchor, fileNames: fileNames, verdictCounts: map[Result]int{}, failures: map[int]FailedFile{}, forkEvidence: map[int]Verdict{},
 		outcomes: make([]*provenOutcome, len(fileNames)), certificates: map[certificateKey]*auditedCertificate{},
 		validatorSets: map[types.Hash]*types.ValidatorSet{},
 	}
@@ -103,6 +105,9 @@ func (a *Audit) CheckFile(fileIndex int, data []byte) Verdict {
 	a.verdictCounts[verdict.Result]++
 	if verdict.GetExitCode() != 0 {
 		a.failures[fileIndex] = FailedFile{File: fileName, Verdict: verdict.Result, Reason: verdict.Reason}
+	}
+	if verdict.IsFork {
+		a.forkEvidence[fileIndex] = verdict
 	}
 	if verdict.Outcome != nil {
 		a.outcomes[fileIndex] = newProvenOutcome(checked.proofFile, fileName)
@@ -143,6 +148,12 @@ func (a *Audit) BuildReport() *AuditReport {
 	for _, fileIndex := range slices.Sorted(maps.Keys(a.failures)) {
 		report.Failures = append(report.Failures, a.failures[fileIndex])
 	}
+	for _, fileIndex := range slices.Sorted(maps.Keys(a.forkEvidence)) {
+		verdict, name := a.forkEvidence[fileIndex], a.fileNames[fileIndex]
+		verdict.Culprits = append([]Culprit{}, verdict.Culprits...)
+		report.Forks = append(report.Forks, Fork{Height: verdict.Height, Files: [2]string{name, name}, ConflictingFiles: []string{name}, Evidence: verdict})
+	}
+	slices.SortStableFunc(report.Forks, func(left, right Fork) int { return cmp.Compare(left.Height, right.Height) })
 	if len(report.Forks) > 0 {
 		report.Fork = &report.Forks[0]
 	}

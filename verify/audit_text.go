@@ -36,7 +36,11 @@ func (r *AuditReport) WriteText(writer io.Writer) error {
 		fmt.Fprintf(&text, "Settled: %s %s\n", amount.FloatString(int(asset.GetDecimals())), asset.GetCode())
 	}
 	writeEntries(&text, r.Forks, "forks", func(fork Fork) string {
-		return fmt.Sprintf("FORK: %q and %q conflict at height %d (%s, %d validators named); verify the two together for the evidence",
+		if fork.Files[0] == fork.Files[1] {
+			return fmt.Sprintf("FORK: %q proves a conflict at height %d (%s, %d validators named)", fork.Files[0], fork.Height, fork.Evidence.Class, len(fork.Evidence.Culprits))
+		}
+		return fmt.Sprintf("FORK: %q and %q conflict at height %d (%s, %d validators named); verify the two together for the evidence, "+
+			"after exporting any that is in a receipt set",
 			fork.Files[0], fork.Files[1], fork.Height, fork.Evidence.Class, len(fork.Evidence.Culprits))
 	})
 	writeEntries(&text, r.DoublePayments, "double payments", describeDoublePayment)

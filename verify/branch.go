@@ -91,18 +91,40 @@ func (b *Branch) newSide(statement *verifiedStatement) EvidenceSide {
 	}
 }
 
-// CompareProofs verifies two commit proofs or receipts and returns the strongest evidence between
+// BranchFile is a file that proves one block: a *ProofFile or an *AccountFile.
+type BranchFile interface {
+	VerifyBranch(anchor *Anchor) (*Branch, error)
+}
+
+// DecodeBranchFile decodes a commit proof, a receipt or an account proof. It verifies nothing.
+func DecodeBranchFile(data []byte) (BranchFile, error) {
+	if envelope, err := DecodeEnvelope(data); err == nil && envelope.Kind == AccountKind {
+		return DecodeAccountFile(data)
+	}
+	return DecodeProofFile(data)
+}
+
+// verifiedProof is the branch of a file, with the file if it is a receipt.
+type verifiedProof struct {
+	*Branch
+	receiptFile *ProofFile
+}
+
+// CompareProofs verifies two commit proofs, receipts or account proofs, and returns the strongest evidence between
 // them. The file is nil unless their certificates contradict each other; a double payment alone has none.
-func CompareProofs(anchor *Anchor, first, second *ProofFile) (*EvidenceFile, Verdict) {
-	firstBranch, err := first.VerifyBranch(anchor)
-	if err != nil {
-		return nil, NewErrorVerdict(fmt.Errorf("first proof: %w", err))
+func CompareProofs(anchor *Anchor, firstFile, secondFile BranchFile) (*EvidenceFile, Verdict) {
+	var proofs [2]verifiedProof
+	for index, file := range []BranchFile{firstFile, secondFile} {
+		var err error
+		if proofs[index].Branch, err = file.VerifyBranch(anchor); err != nil {
+			return nil, NewErrorVerdict(fmt.Errorf("%s proof: %w", []string{"first", "second"}[index], err))
+		}
+		if proofFile, isProofFile := file.(*ProofFile); isProofFile && proofFile.Receipt != nil {
+			proofs[index].receiptFile = proofFile
+		}
 	}
-	secondBranch, err := second.VerifyBranch(anchor)
-	if err != nil {
-		return nil, NewErrorVerdict(fmt.Errorf("second proof: %w", err))
-	}
-	file, verdict := CompareBranches(firstBranch, secondBranch)
+	first, second := &proofs[0], &proofs[1]
+	file, verdict := CompareBranches(first.Branch, second.Branch)
 	compareOutcomes(anchor, first, second, &verdict)
 	return file, verdict
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // CheckProofs is the verifier's entry point. Given one file, it checks a receipt, a commit proof, an
-// account proof or evidence. Given two receipts or commit proofs, it builds and checks the evidence between them.
+// account proof or evidence. Given two of the first three kinds, it builds and checks the evidence between them.
 func CheckProofs(anchor *Anchor, files ...[]byte) Verdict {
 	switch len(files) {
 	case 1:
@@ -20,13 +20,13 @@ func CheckProofs(anchor *Anchor, files ...[]byte) Verdict {
 	}
 }
 
-// CompareProofFiles is CompareProofs for the JSON text of two commit proofs or receipts.
+// CompareProofFiles is CompareProofs for the JSON text of two files.
 func CompareProofFiles(anchor *Anchor, firstData, secondData []byte) (*EvidenceFile, Verdict) {
-	first, err := DecodeProofFile(firstData)
+	first, err := DecodeBranchFile(firstData)
 	if err != nil {
 		return nil, NewErrorVerdict(fmt.Errorf("first proof: %w", err))
 	}
-	second, err := DecodeProofFile(secondData)
+	second, err := DecodeBranchFile(secondData)
 	if err != nil {
 		return nil, NewErrorVerdict(fmt.Errorf("second proof: %w", err))
 	}

@@ -33,7 +33,8 @@ type Payment struct {
 }
 
 // FurtherProof identifies the proof that decides whether two proofs are of one branch: a receipt of Height,
-// or a commit proof of Height+1, from the source of the proof of BranchHeight.
+// or a commit proof of Height+1, from the source of the proof of BranchHeight. If BranchHeight is Height+1, it is a receipt or a
+// commit proof of Height, which attributes a fork.
 type FurtherProof struct {
 	Height       types.Height `json:"height"`
 	BranchHeight types.Height `json:"branch_height"`
@@ -50,6 +51,10 @@ func findFurtherProof(first, second types.Height) *FurtherProof {
 
 // String returns the instruction for an auditor.
 func (p FurtherProof) String() string {
+	if p.BranchHeight == p.Height+1 {
+		return fmt.Sprintf("get a receipt or a commit proof of height %d from the source of the proof of height %d, "+
+			"and verify it with the proof of height %[1]d; that can name more validators", p.Height, p.BranchHeight)
+	}
 	return fmt.Sprintf("get a receipt of height %d or a commit proof of height %d from the source of the proof of height %d, "+
 		"and verify it with the proof of height %[1]d; a conflict proves a fork", p.Height, p.Height+1, p.BranchHeight)
 }
@@ -122,20 +127,27 @@ func findDoublePayments(anchor *Anchor, outcomes []*provenOutcome) (doublePaymen
 }
 
 // compareOutcomes completes verdict, which judged only the certificates of two verified files.
-func compareOutcomes(anchor *Anchor, first, second *ProofFile, verdict *Verdict) {
-	if verdict.Result == NoConflict {
-		verdict.FurtherProof = findFurtherProof(first.GetHeight(), second.GetHeight())
+func compareOutcomes(anchor *Anchor, first, second *verifiedProof, verdict *Verdict) {
+	lower, higher := min(first.GetHeight(), second.GetHeight()), max(first.GetHeight(), second.GetHeight())
+	isConflict := verdict.Result != NoConflict
+	if isConflict && lower < higher && 3*verdict.CulpritPower <= verdict.TotalPower {
+		verdict.FurtherProof = &FurtherProof{Height: lower, BranchHeight: higher}
+	} else if !isConflict {
+		if verdict.FurtherProof = findFurtherProof(lower, higher); verdict.FurtherProof != nil {
+			verdict.Result = Undetermined
+			verdict.Reason = fmt.Sprintf("the proofs of heights %d and %d are valid, but too far apart to show whether they are of one branch", lower, higher)
+		}
 	}
-	if first.Receipt == nil || second.Receipt == nil {
+	if first.receiptFile == nil || second.receiptFile == nil {
 		return
 	}
-	doublePayments := findDoublePayments(anchor, []*provenOutcome{newProvenOutcome(first, ""), newProvenOutcome(second, "")})
+	doublePayments := findDoublePayments(anchor, []*provenOutcome{newProvenOutcome(first.receiptFile, ""), newProvenOutcome(second.receiptFile, "")})
 	if len(doublePayments) == 0 {
 		return
 	}
-	if verdict.DoublePayment = doublePayments[0]; verdict.Result == NoConflict {
-		verdict.Result, verdict.Class, verdict.Height = ForkUnattributed, DoublePaymentClass, min(first.GetHeight(), second.GetHeight())
-		verdict.Reason = "double payment: one reference settled twice, on two branches or on one chain; " +
+	if verdict.DoublePayment = doublePayments[0]; !isConflict {
+		verdict.Result, verdict.Class, verdict.Height = DoublePaid, DoublePaymentClass, lower
+		verdict.Reason = "one reference settled twice, on two branches or on one chain; " +
 			"nobody is named, because no signer is shown to contradict itself"
 	}
 }

@@ -67,6 +67,7 @@ func TestEvidenceVectorsGetTheirVerdicts(t *testing.T) {
 			expectVerdict("as published", first, second)
 			expectVerdict("swapped", second, first)
 			if file, _ := verify.CompareProofFiles(anchor, first, second); file != nil {
+				entry.FurtherProof = nil // It concerns the sources of two proofs.
 				expectVerdict("as the derived evidence file", file.Encode())
 			}
 		})

@@ -24,6 +24,8 @@ const (
 	MaxFileBytes      = 64 << 20
 )
 
+var errNull = errors.New("a value is null")
+
 // Kind says what a file holds.
 type Kind string
 
@@ -140,14 +142,15 @@ func newNumberDecoder(data []byte) *json.Decoder {
 }
 
 // parseJSONValue reads one well-formed value. An object or array becomes a map from its opening
-// delimiter and its member names or element numbers. It refuses null and repeated members.
-func parseJSONValue(decoder *json.Decoder) (any, error) {
+// delimiter and its member names or element numbers. It refuses repeated members, and null except in the
+// members nullable of the outermost object.
+func parseJSONValue(decoder *json.Decoder, nullable ...any) (any, error) {
 	token, err := decoder.Token()
 	switch {
 	case err != nil:
 		return nil, err
 	case token == nil:
-		return nil, errors.New("a value is null")
+		return nil, errNull
 	case token != json.Delim('[') && token != json.Delim('{'):
 		return token, nil
 	}
@@ -162,8 +165,8 @@ func parseJSONValue(decoder *json.Decoder) (any, error) {
 		if _, isRepeated := members[key]; isRepeated {
 			return nil, fmt.Errorf("member %.40q is repeated", key)
 		}
-		if members[key], err = parseJSONValue(decoder); err != nil {
-			return nil, err
+		if members[key], err = parseJSONValue(decoder); err != nil && (err != errNull || !slices.Contains(nullable, key)) { //nolint:errorlint // A nested null is wrapped.
+			return nil, fmt.Errorf("%.40v: %w", key, err)
 		}
 	}
 	_, err = decoder.Token()

@@ -97,6 +97,10 @@ func (j judgment) describeRule() string {
 	switch j.conflict.Class {
 	case types.Lunatic:
 		rule = fmt.Sprintf("the statements give different contexts for height %d; a validator has one committed prefix", height)
+		if height > min(j.first.Height, j.second.Height) {
+			rule = fmt.Sprintf("the value of a confirm of height %d is the context of height %d, and the statements give different ones; "+
+				"a validator has one committed prefix", height-1, height)
+		}
 		if j.isHandoverDenied {
 			rule = fmt.Sprintf("height %d changes the validator set, and height %d states that it has not changed since; a validator has one committed prefix",
 				height, max(j.first.Height, j.second.Height))

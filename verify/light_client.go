@@ -131,7 +131,13 @@ func (c *LightClient) FindValidators(hash types.Hash) (*types.ValidatorSet, bool
 	return nil, false
 }
 
-// GetCheckpoint returns a checkpoint of the last known epoch.
+// ExportCheckpoint returns the checkpoint file of the last known epoch. genesis is the light client's anchor.
+func (c *LightClient) ExportCheckpoint(genesis *types.Genesis) *Checkpoint {
+	last := c.GetCheckpoint()
+	return NewCheckpoint(genesis, c.GetEpochProofsBetween(0, last.Epoch), last.Epoch, last.Validators)
+}
+
+// GetCheckpoint returns the last known epoch and its set, for NewCheckpointAnchor. A file needs ExportCheckpoint.
 func (c *LightClient) GetCheckpoint() *Checkpoint {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()

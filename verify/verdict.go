@@ -11,19 +11,23 @@ import (
 // Result is the conclusion of a check.
 type Result string
 
-// The results. The first three are successes.
+// The results. The first four are successes.
 const (
 	// Valid is a verified receipt or commit proof.
 	Valid Result = "valid"
 	// CulpritsNamed is verified evidence against at least one validator.
 	CulpritsNamed Result = "culprits_named"
-	// ForkUnattributed is a verified conflict that names nobody: amnesia, a broken parent link, or a double
-	// payment. Verdict.IsFork is not set for the last, which can also occur on one chain.
+	// ForkUnattributed is a verified conflict that names nobody, such as amnesia or a broken parent link.
 	ForkUnattributed Result = "fork_unattributed"
+	// DoublePaid is a pair of receipts that settle one reference twice, on two branches or on one chain, and whose
+	// certificates do not contradict each other.
+	DoublePaid Result = "double_payment"
 	// Invalid is a malformed or falsified proof.
 	Invalid Result = "invalid"
 	// NoConflict is a pair of verified statements or proofs that do not contradict each other.
 	NoConflict Result = "no_conflict"
+	// Undetermined is a pair of verified proofs that are too far apart to show whether they are of one branch.
+	Undetermined Result = "undetermined"
 	// Untrusted is a proof that is not reachable from the trust anchor.
 	Untrusted Result = "untrusted"
 )
@@ -102,7 +106,8 @@ type Verdict struct {
 	Account    *VerifiedAccount        `json:"account,omitempty"`
 	// DoublePayment is set for two receipts that settle one reference twice, whether or not their certificates conflict.
 	DoublePayment *DoublePayment `json:"double_payment,omitempty"`
-	// FurtherProof is set if the certificates of two proofs leave open whether they are of one branch.
+	// FurtherProof is set if the certificates of two proofs leave open whether they are of one branch, or name
+	// no more than a third of the power although their heights differ.
 	FurtherProof *FurtherProof `json:"further_proof,omitempty"`
 }
 
@@ -116,7 +121,7 @@ func NewErrorVerdict(err error) Verdict {
 
 // GetExitCode returns 0 if the input proves something, and otherwise 1.
 func (v Verdict) GetExitCode() int {
-	if v.Result == Valid || v.Result == CulpritsNamed || v.Result == ForkUnattributed {
+	if v.Result == Valid || v.Result == CulpritsNamed || v.Result == ForkUnattributed || v.Result == DoublePaid {
 		return 0
 	}
 	return 1

@@ -34,7 +34,7 @@ function showAnchor(anchor: SessionState["anchor"]): void {
   let description = "The chain's genesis.json or a checkpoint, from a source that you trust, never from the accuser.";
   let hash = "";
   if (anchor) {
-    // A checkpoint only claims its chain id, so the id does not authenticate it.
+    // A checkpoint's chain id does not show that it is recent, or of the real branch.
     const [source, hashName] =
       anchor.chainName === undefined
         ? [`Checkpoint of epoch ${anchor.epoch}`, "validators hash"]

@@ -42,7 +42,15 @@ export function renderBanner(tone: Tone, [headline, explanation]: Row): HTMLElem
 export function selectTone({ verdict, outcome }: Verdict): Tone {
   if (verdict === "valid") return outcome && outcome.status !== "settled" ? "warning" : "good";
   return (
-    { culprits_named: "bad", fork_unattributed: "bad", invalid: "warning", untrusted: "warning", no_conflict: "neutral" } as const
+    {
+      culprits_named: "bad",
+      fork_unattributed: "bad",
+      double_payment: "bad",
+      undetermined: "warning",
+      invalid: "warning",
+      untrusted: "warning",
+      no_conflict: "neutral",
+    } as const
   )[verdict];
 }
 

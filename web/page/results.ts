@@ -15,6 +15,8 @@ import { createCard, createElement, renderBanner, renderFacts, renderVerdict, se
 
 const TONES_BY_SEVERITY: readonly Tone[] = ["bad", "warning", "neutral", "good"];
 
+const DISPUTED_SUMMARY: Row = ["Disputed", "A quorum signed this, but another certificate contradicts it, so it is not final."];
+
 function formatCount(count: number, noun: string, plural = `${noun}s`): string {
   return `${count} ${count === 1 ? noun : plural}`;
 }
@@ -62,14 +64,28 @@ function renderSummary(files: readonly FileResult[], report: AuditReport): HTMLE
     : renderBanner("good", [`All ${files.length} files are valid`, explanation]);
 }
 
+/** Returns the settled outcomes, without copies, of the receipts that are part of a fork. */
+function listDisputedPayments(files: readonly FileResult[], report: AuditReport) {
+  const names = new Set(report.forks.flatMap((fork) => fork.conflicting_files));
+  for (const { file } of report.copies) names.delete(file);
+  return files.flatMap(({ name, verdict }) => (names.has(name) && verdict?.outcome?.status === "settled" ? verdict.outcome : []));
+}
+
 function renderTotals(files: readonly FileResult[], report: AuditReport): HTMLElement {
   const { valid, settled, evidence, unproven } = countTotals(files, report);
+  const disputed = listDisputedPayments(files, report);
+  const subtractDisputed = (amount: string, asset: string) =>
+    disputed.reduce(
+      (rest, { kind, transfer }) => (kind === "transfer" && transfer?.asset === asset ? rest - BigInt(transfer.amount) : rest),
+      BigInt(amount),
+    );
   const counts: [string, number][] = [
     ["Valid", valid],
     ["Evidence", evidence],
     ["Prove nothing", unproven],
     ["Copies, counted once", report.copies.length],
-    ["Status settled", settled],
+    ["Status settled", settled - disputed.length],
+    ["Disputed by a fork, not counted", disputed.length],
     ...Object.entries(report.status_counts).flatMap(([status, count]): [string, number][] =>
       status === "settled" ? [] : [[`Status ${status}`, count]],
     ),
@@ -79,7 +95,10 @@ function renderTotals(files: readonly FileResult[], report: AuditReport): HTMLEl
     renderFacts([
       ["Files", String(files.length)],
       ...counts.filter(([, count]) => count > 0).map(([label, count]): Row => [label, String(count)]),
-      ...Object.entries(report.settled_amounts).map(([asset, amount]): Row => ["Settled amount", formatAmount(amount, asset)]),
+      ...Object.entries(report.settled_amounts).map(([asset, amount]): Row => [
+        "Settled amount",
+        formatAmount(String(subtractDisputed(amount, asset)), asset),
+      ]),
     ]),
   );
   totals.id = "totals";
@@ -104,7 +123,7 @@ function createDisclosure(
 
 function renderFork({ height, files, conflicting_files: conflictingFiles, evidence }: Fork, index: number): HTMLElement {
   const others = conflictingFiles.length - new Set(files).size;
-  const description = `${files.join(" against ")}${others > 0 ? `, and ${formatCount(others, "more file")}` : ""}`;
+  const description = `${[...new Set(files)].join(" against ")}${others > 0 ? `, and ${formatCount(others, "more file")}` : ""}`;
   const summary = [createElement("strong", "", `Fork at height ${height}`), ": ", description];
   return createDisclosure("card fork bad", summary, () => renderVerdict(evidence), index === 0);
 }
@@ -143,8 +162,11 @@ function summarizeFile({ verdict, error }: FileResult): [Tone, Row] {
   return ["neutral", ["Not checked yet", "Add the chain's genesis.json or a checkpoint."]];
 }
 
-function renderFile(file: FileResult): HTMLElement[] {
-  return file.verdict ? renderVerdict(file.verdict) : [renderBanner(...summarizeFile(file))];
+function renderFile(file: FileResult, isDisputed = false): HTMLElement[] {
+  if (!file.verdict) return [renderBanner(...summarizeFile(file))];
+  const elements = renderVerdict(file.verdict);
+  if (isDisputed) elements[0] = renderBanner("bad", DISPUTED_SUMMARY);
+  return elements;
 }
 
 function describeContent({ outcome, height }: Verdict): string | undefined {
@@ -158,8 +180,10 @@ function describeContent({ outcome, height }: Verdict): string | undefined {
 
 function renderFileList(files: readonly FileResult[], report: AuditReport | undefined): HTMLElement {
   const remarksByName = collectRemarks(report);
+  const forkedNames = new Set(report?.forks.flatMap((fork) => fork.conflicting_files));
   const rows = files.map((file) => {
-    const [ownTone, [headline, explanation]] = summarizeFile(file);
+    const isDisputed = file.verdict?.verdict === "valid" && forkedNames.has(file.name);
+    const [ownTone, [headline, explanation]] = isDisputed ? (["bad", DISPUTED_SUMMARY] as const) : summarizeFile(file);
     const remarks = remarksByName.get(file.name) ?? [];
     const severity = TONES_BY_SEVERITY.findIndex((tone) => tone === ownTone || remarks.some(([other]) => other === tone));
     const summary = createElement(
@@ -171,7 +195,7 @@ function renderFileList(files: readonly FileResult[], report: AuditReport | unde
     );
     return {
       severity,
-      element: createDisclosure(`file ${TONES_BY_SEVERITY[severity] ?? ""}`, [summary], () => renderFile(file)),
+      element: createDisclosure(`file ${TONES_BY_SEVERITY[severity] ?? ""}`, [summary], () => renderFile(file, isDisputed)),
     };
   });
   const list = createElement("div", "");
@@ -183,7 +207,7 @@ export function renderResults({ files, report }: SessionState): HTMLElement[] {
   const [first] = files;
   if (!first) return [];
   // One file can hold a fork: its block can contradict its own epoch proofs.
-  if (files.length === 1 && !report?.fork) return renderFile(first);
+  if (files.length === 1 && (!report?.fork || first.verdict?.is_fork)) return renderFile(first);
   if (!report) return [renderBanner(...summarizeFile({ name: "" })), renderFileList(files, report)];
   return [
     renderSummary(files, report),

@@ -1,5 +1,13 @@
 /** The trust anchor and the proofs that the user has added, with their verdicts. */
-import { Audit, MAX_FILE_BYTES, parseAnchor, ProofError, type Anchor } from "../verifier/index.js";
+import {
+  Audit,
+  isReceiptSet,
+  MAX_FILE_BYTES,
+  parseAnchor,
+  ProofError,
+  RECEIPT_SET_ADVICE,
+  type Anchor,
+} from "../verifier/index.js";
 import { escapeInvisible } from "../verifier/json.js";
 import type { FileResult, InputFile, Progress, SessionState } from "./messages.js";
 
@@ -30,6 +38,12 @@ function getAnchorIdentity({ chainId, epoch, epochLength, set }: Anchor): string
   return [chainId, epoch, epochLength, set.hash].join(" ");
 }
 
+interface AnchorFile {
+  fileName: string;
+  bytes: Uint8Array;
+  content: Blob;
+}
+
 export class Session {
   private anchor: SessionState["anchor"];
   private audit: Audit | undefined;
@@ -52,23 +66,29 @@ export class Session {
 
   /** Loads a trust anchor among `inputs` if none is loaded, and checks every unchecked proof until `signal` aborts. */
   async addFiles(inputs: readonly InputFile[], signal: AbortSignal): Promise<void> {
-    const anchorFiles: [string, Uint8Array][] = [];
+    const anchorFiles: AnchorFile[] = [];
     for (const [index, { name, content }] of inputs.entries()) {
       this.reportProgress({ description: `Reading file ${index + 1} of ${inputs.length}`, fraction: index / inputs.length });
       const file: FileResult = { name: escapeInvisible(name) };
       const bytes = await this.readFile(file, content);
-      const role = bytes && detectRole(name, bytes);
+      if (bytes && isReceiptSet(bytes)) file.error = RECEIPT_SET_ADVICE;
+      const role = bytes && !file.error ? detectRole(name, bytes) : undefined;
       if (bytes && role === "anchor") {
-        anchorFiles.push([file.name, bytes]);
+        anchorFiles.push({ fileName: file.name, bytes, content });
         continue;
       }
-      if (role) this.uncheckedContents.set(file, content);
-      else file.error ??= "This is not a Zuvaro receipt, commit proof, balance proof or evidence file.";
-      file.name = this.reserveName(file.name);
-      this.files.push(file);
+      if (!role) file.error ??= "This is not a Zuvaro receipt, commit proof, balance proof or evidence file.";
+      this.listFile(file, role && content);
     }
     this.notices = this.loadAnchor(anchorFiles);
     await this.checkProofs(signal);
+  }
+
+  /** Adds a row for `file`, whose `content`, if any, is to be checked. */
+  private listFile(file: FileResult, content: Blob | undefined): void {
+    if (content) this.uncheckedContents.set(file, content);
+    file.name = this.reserveName(file.name);
+    this.files.push(file);
   }
 
   /** Returns `name`, with a number if an earlier file has it, because the report identifies files by name. */
@@ -88,9 +108,9 @@ export class Session {
   }
 
   /** Returns a notice for each file that it does not load. A loaded anchor stays, or an accuser's file could replace it unnoticed. */
-  private loadAnchor(anchorFiles: readonly [string, Uint8Array][]): string[] {
+  private loadAnchor(anchorFiles: readonly AnchorFile[]): string[] {
     const notices: string[] = [];
-    const anchors = anchorFiles.flatMap(([fileName, bytes]) => {
+    const anchors = anchorFiles.flatMap(({ fileName, bytes, content }) => {
       const onProgress = (doneCount: number, keyCount: number) => {
         this.reportProgress({
           description: `Checked ${doneCount} of ${keyCount} validator keys of ${fileName}`,
@@ -101,6 +121,8 @@ export class Session {
         return { ...parseAnchor(bytes, onProgress), fileName };
       } catch (error) {
         if (!(error instanceof ProofError)) throw error;
+        // Among proofs it may be an altered proof, and a summary that left it out would call the others all.
+        if (this.files.length > 0) this.listFile({ name: fileName }, content);
         notices.push(
           `${fileName} is a damaged genesis or checkpoint, and was not loaded. Get it again from a source that you trust. Cause: ${error.message}.`,
         );

@@ -17,6 +17,11 @@ for (const [commandLine, expectedStatus, expectedText] of [
     0,
     /^{"verdict":"fork_unattributed","class":"amnesia"/,
   ],
+  [
+    "--genesis proofs/genesis.json ../internal/testkit/processtest/testdata/formats/0.3.0/day.receipts",
+    2,
+    /cannot read receipt sets/,
+  ],
   ["--genesis proofs/genesis.json proofs/valid/commit.json proofs/valid/commit.json", 1, /no_conflict/],
   ["--genesis proofs/genesis.json proofs/invalid/json-repeated-member.json", 1, /is repeated/],
   ["--genesis proofs/valid/commit.json proofs/genesis.json", 2, /commit\.json: checkpoint\.kind is not "checkpoint"/],

@@ -445,7 +445,13 @@ export class Forger {
     const second = this.extendBranch(first.slice(0, sharedCount), otherHeight, random.drawElement(DEVIATIONS));
     const checkpointBlock = random.drawBoolean(15) ? first[EPOCH_LENGTH] : undefined;
     const anchor = checkpointBlock
-      ? this.encodeProof("checkpoint", { epoch_length: EPOCH_LENGTH, epoch: 1, validators: checkpointBlock.validators })
+      ? this.encodeProof("checkpoint", {
+          epoch_length: EPOCH_LENGTH,
+          epoch: 1,
+          validators: checkpointBlock.validators,
+          genesis: this.genesis,
+          epoch_proofs: this.signEpochProofs(first, 1),
+        })
       : encodeFile(this.genesis);
     switch (random.drawElement(["proof", "pair", "pair", "evidence", "evidence"] as const)) {
       case "proof":
@@ -454,7 +460,7 @@ export class Forger {
         return {
           anchor,
           files: [first, second].map((branch) =>
-            this.signProof(branch, random.drawElement(["commit", "commit", "receipt"] as const), "INV-1"),
+            this.signProof(branch, random.drawElement(["commit", "commit", "receipt", "account"] as const), "INV-1"),
           ),
         };
       case "evidence": {

@@ -84,7 +84,7 @@ void test("two receipts that are dropped one after the other are compared", asyn
     readFileSync(join(VECTORS_DIRECTORY, "evidence/culprits_named/receipts-after-amnesia.second.json"), "utf8"),
   );
   await page.dispatchEvent("body", "drop", { dataTransfer });
-  assert.match(await waitForResult("Fork proven:"), /lunatic[^]*more than one third/);
+  assert.match(await waitForResult("Fork proven:"), /value hash of a confirm[^]*lunatic[^]*more than one third/);
   assert.deepEqual(await page.locator(".is-different th").allInnerTexts(), ["Value hash"]);
   await checkLayout(page, "verifier-two-receipts");
 });
@@ -118,9 +118,9 @@ void test("markup in a reference or a file name stays text", async () => {
   await page.goto(PAGE_URL);
   await addFiles({
     "genesis.json": encodeFile(forger.genesis),
-    "<b>.json": forger.signProof(forger.extendBranch([], 1), "receipt", "<b>paid</b>\u202e"),
+    "<b>.json": forger.signProof(forger.extendBranch([], 1), "receipt", "<b>paid</b>\u202e a  b"),
   });
-  assert.match(await waitForResult("Valid receipt"), /<b>paid<\/b>\\u\{202e\}/);
+  assert.match(await waitForResult("Valid receipt"), /<b>paid<\/b>\\u\{202e\} a {2}b/);
   assert.equal(await page.locator("b").count(), 0);
 });
 
@@ -166,12 +166,18 @@ void test("a proof that conflicts with two earlier receipts is a fork, and a rep
     /reference INV-1 of firm00[^]*at height 5, index 0\s+Further proof/,
   );
   assert.deepEqual(await listFileRows(), [
-    "bad | first-leg-at-4.json | Valid receipt: settled. Part of a fork",
+    "bad | first-leg-at-4.json | Disputed. Part of a fork",
     "bad | paid-at-2.json | Valid receipt: settled. Part of a double payment",
-    "bad | other-branch-commit-at-4.json | Valid commit proof. Part of a fork",
-    "bad | paid-at-5.json | Valid receipt: settled. Part of a fork. Part of a double payment",
+    "bad | other-branch-commit-at-4.json | Disputed. Part of a fork",
+    "bad | paid-at-5.json | Disputed. Part of a fork. Part of a double payment",
   ]);
+  assert.match(
+    await page.locator("#totals").innerText(),
+    /Status settled\s+1\s+Disputed by a fork, not counted\s+2\s+Settled amount\s+1\.00 USD/,
+  );
   await checkLayout(page, "verifier-double-payment");
+  await page.locator(".file").getByText("first-leg-at-4.json").click();
+  await waitForResult("Disputed");
 });
 
 void test("a directory of hundreds of files shows progress, totals and its one fork", async (context) => {
@@ -202,8 +208,8 @@ void test("a directory of hundreds of files shows progress, totals and its one f
     const rows = await listFileRows();
     assert.equal(rows.length, 303);
     assert.deepEqual(rows.slice(0, 4), [
-      "bad | receipts/ours.json | Valid commit proof. Part of a fork",
-      "bad | receipts/theirs.json | Valid commit proof. Part of a fork",
+      "bad | receipts/ours.json | Disputed. Part of a fork",
+      "bad | receipts/theirs.json | Disputed. Part of a fork",
       "warning | receipts/notes.txt | Not a proof",
       "good | receipts/january/0.json | Valid commit proof",
     ]);
@@ -247,6 +253,21 @@ void test("a damaged, repeated or second trust anchor and a file that is no proo
   await waitForNotice(/another trust anchor than the loaded one, and was ignored/);
   await waitForResult("Valid receipt: settled");
   await checkLayout(page, "verifier-second-anchor");
+});
+
+void test("a receipt set and files that only resemble a trust anchor are listed among the proofs", async () => {
+  const receipt = readFileSync(join(VECTORS_DIRECTORY, "proofs/valid/receipt-settled.json"));
+  await page.goto(PAGE_URL);
+  await addVectors("proofs/genesis.json");
+  await addFiles({ "day.receipts": Buffer.from('zuvaro-receipts\n{"format":"zuvaro-proof"}') });
+  await page.getByText("cannot read receipt sets").waitFor();
+  await page.click("#clear");
+  await addFiles({
+    "parameters.json": Buffer.from('{"parameters":{}}'),
+    "edited.json": Buffer.from(receipt.toString().replace('"kind": "receipt"', '"kind": "checkpoint"')),
+    "good.json": receipt,
+  });
+  await waitForResult("Of 3 files, 2 files prove nothing");
 });
 
 void test("a receipt with many epoch proofs shows their progress", async () => {

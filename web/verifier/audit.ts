@@ -141,7 +141,10 @@ export class Audit {
 
   buildReport(): AuditReport {
     const heights = groupByKey([...this.certificates.values()].sort(compareCertificates), ({ statement }) => statement.height);
-    const forks = findForks(this.anchor, heights);
+    const provenForks = this.files.flatMap(({ name, verdict }): Fork[] =>
+      verdict.is_fork ? [{ height: verdict.height, files: [name, name], conflicting_files: [name], evidence: verdict }] : [],
+    );
+    const forks = [...findForks(this.anchor, heights), ...provenForks].sort((a, b) => Number(a.height - b.height));
     const positions = groupByKey(this.receipts, ({ confirmedHash, outcome }) => `${confirmedHash} ${outcome.index}`);
     const originals = positions.map(([original]) => original);
     const originalByCopy = new Map(positions.flatMap(([original, ...copies]) => copies.map((copy) => [copy, original.file])));

@@ -12,7 +12,9 @@ import {
   isConsistent,
   isProven,
   MAX_FILE_BYTES,
+  isReceiptSet,
   parseAnchor,
+  RECEIPT_SET_ADVICE,
   verifyFiles,
   type Anchor,
   type AuditReport,
@@ -35,17 +37,19 @@ import {
 const USAGE = `Usage: node zuvaro-verify.mjs --genesis FILE (PROOF [PROOF2] | DIR) [--json]
 
 Checks a receipt, a commit proof, a balance proof or an evidence file against a genesis file or a
-checkpoint. Given two receipts or commit proofs, it finds the evidence between them, and any
+checkpoint. Given two receipts, commit proofs or balance proofs, it finds the evidence between them, and any
 double payment. Given a directory, it checks each .json file in it, and exits with 0 only if each
 of them would and they hold no fork and no double payment.
 
-Exit status 0: valid, culprits_named or fork_unattributed.
-Exit status 1: invalid, no_conflict or untrusted.
+Exit status 0: valid, culprits_named, fork_unattributed or double_payment.
+Exit status 1: invalid, no_conflict, undetermined or untrusted.
 Exit status 2: usage error or unreadable file.`;
 
 /** Reads at most one byte more than the limit, which the parser then refuses. */
-function readBoundedFile(path: string): Promise<Uint8Array> {
-  return buffer(createReadStream(path, { end: MAX_FILE_BYTES }));
+async function readBoundedFile(path: string): Promise<Uint8Array> {
+  const bytes = await buffer(createReadStream(path, { end: MAX_FILE_BYTES }));
+  if (isReceiptSet(bytes)) throw new Error(`${escapeInvisible(path)}: ${RECEIPT_SET_ADVICE}`);
+  return bytes;
 }
 
 function formatRows(rows: Row[]): string {
@@ -79,7 +83,7 @@ function formatAuditReport(report: AuditReport): string {
     ...Object.entries(report.settled_amounts).map(([asset, amount]) => `Settled: ${formatAmount(amount, asset)}`),
     ...report.forks.map(
       ({ height, files, evidence }) =>
-        `FORK: ${files.join(" and ")} conflict at height ${height} (${evidence.class}, ${evidence.culprits.length} validators named)`,
+        `FORK: ${files[0] === files[1] ? `${files[0]} proves a` : files.join(" and ")} conflict at height ${height} (${evidence.class}, ${evidence.culprits.length} validators named)`,
     ),
   ];
   const doublePayments = report.double_payments.map(({ further_proof: furtherProof, ...doublePayment }) =>
@@ -89,7 +93,8 @@ function formatAuditReport(report: AuditReport): string {
 }
 
 async function auditDirectory(anchor: Anchor, directory: string): Promise<AuditReport> {
-  const names = (await readdir(directory)).filter((name) => /\.json$/i.test(name)).sort();
+  // A report that skipped a receipt set would leave out its receipts, so reading one fails.
+  const names = (await readdir(directory)).filter((name) => /\.(json|receipts)$/i.test(name)).sort();
   if (names.length === 0) throw new Error(`directory ${directory} has no .json file`);
   const audit = new Audit(anchor);
   for (const name of names) audit.addFile(name, await readBoundedFile(join(directory, name)));

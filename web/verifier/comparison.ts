@@ -1,4 +1,4 @@
-/** The verdict for two commit proofs or receipts: the best evidence among their certificates, and any double payment. */
+/** The verdict for two proofs: the best evidence among their certificates, and any double payment. */
 import type { Anchor } from "./anchor.js";
 import type { VerifiedStatement } from "./certificates.js";
 import { isHandoverDenied, judgeStatements, orderByHeight } from "./evidence.js";
@@ -64,15 +64,25 @@ function compareCertificates(anchor: Anchor, first: VerifiedProof, second: Verif
 export function compareProofs(anchor: Anchor, first: VerifiedProof, second: VerifiedProof): Verdict {
   const [doublePayment] = findDoublePayments([first, second].flatMap(({ receipt }) => receipt ?? []));
   const evidence = compareCertificates(anchor, first, second);
-  if (evidence) return doublePayment ? { ...evidence, double_payment: doublePayment } : evidence;
-  const furtherProof = findFurtherProof([first.verdict.height, second.verdict.height]);
-  if (!doublePayment) {
-    return createVerdict("no_conflict", {
-      reason: "both proofs are valid, and no two of their certificates contradict each other",
+  const [a, b] = [first.verdict.height, second.verdict.height];
+  if (evidence) {
+    if (a !== b && 3n * evidence.culprit_power <= evidence.total_power)
+      evidence.further_proof = a < b ? { height: a, branch_height: b } : { height: b, branch_height: a };
+    return doublePayment ? { ...evidence, double_payment: doublePayment } : evidence;
+  }
+  const furtherProof = findFurtherProof([a, b]);
+  if (furtherProof && !doublePayment) {
+    return createVerdict("undetermined", {
+      reason: "both proofs are valid, but too far apart to show whether they are of one branch",
       further_proof: furtherProof,
     });
   }
-  return createVerdict("fork_unattributed", {
+  if (!doublePayment) {
+    return createVerdict("no_conflict", {
+      reason: "both proofs are valid, and no two of their certificates contradict each other",
+    });
+  }
+  return createVerdict("double_payment", {
     class: "double_payment",
     height: doublePayment.payments[0]?.height ?? 0n,
     reason: "the reference settled twice, on two branches or on one chain; no validator is shown to contradict itself",

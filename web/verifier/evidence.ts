@@ -18,6 +18,8 @@ const REASONS: Record<ConflictClass, string> = {
   broken_parent_link:
     "a committed header does not have the committed block below it as its parent; a validator may sign both, so nobody is named",
 };
+const CONFIRM_REASON =
+  "the value hash of a confirm is the context of the next height, and the statements give different contexts for that height; a validator has only one committed history";
 const DENIED_HANDOVER_REASON =
   "the lower statement changes the validator set, and the higher one states that it has not changed since";
 
@@ -115,7 +117,7 @@ export function judgeStatements(anchor: Anchor, first: VerifiedStatement, second
     culprit_power: sumPower(culprits),
     total_power: a.set.totalPower,
     reason:
-      (isDenial ? DENIED_HANDOVER_REASON : REASONS[conflict.class]) +
+      (isDenial ? DENIED_HANDOVER_REASON : conflict.height > a.statement.height ? CONFIRM_REASON : REASONS[conflict.class]) +
       (isAttributable && culprits.length === 0 ? "; but no key signed both, so nobody is named" : ""),
     statements: [first.statement, second.statement],
     is_fork: isFork || undefined,

@@ -10,6 +10,16 @@ import { batchChecks } from "./signatures.js";
 import type { ProgressListener } from "./validators.js";
 import { createVerdict, type Verdict } from "./verdict.js";
 
+const RECEIPT_SET_PREFIX = "zuvaro-receipts\n";
+
+export const RECEIPT_SET_ADVICE =
+  'This verifier cannot read receipt sets. Check the set with "zuvaro verify", or take a receipt out with "zuvaro receipt export".';
+
+/** Reports whether `bytes` start like a receipt set, which would get the verdict `invalid` although it may be genuine. */
+export function isReceiptSet(bytes: Uint8Array): boolean {
+  return new TextDecoder().decode(bytes.subarray(0, RECEIPT_SET_PREFIX.length)) === RECEIPT_SET_PREFIX;
+}
+
 function checkChainId(anchor: Anchor, proof: ProofFile<ProofKind>): void {
   requireTrusted(
     proof.chain_id === anchor.chainId,
@@ -49,7 +59,7 @@ function mapProofs<T, Result>([first, second]: [T, T], convert: (element: T) => 
 }
 
 function verifyTwoFiles(anchor: Anchor, files: [Uint8Array, Uint8Array]): Verdict {
-  const proofs = mapProofs(files, (file) => decodeProofFile(parseJson(file), ["commit", "receipt"]));
+  const proofs = mapProofs(files, (file) => decodeProofFile(parseJson(file), ["commit", "receipt", "account"]));
   const verified = mapProofs(proofs, (proof) => {
     checkChainId(anchor, proof);
     return batchChecks(() => verifyProof(anchor, proof));
@@ -57,7 +67,7 @@ function verifyTwoFiles(anchor: Anchor, files: [Uint8Array, Uint8Array]): Verdic
   return compareProofs(anchor, ...verified);
 }
 
-/** Returns the verdict for one proof or evidence file, or for two commit proofs or receipts. Bad input is a verdict, not an exception. */
+/** Returns the verdict for one proof or evidence file, or for two proofs. Bad input is a verdict, not an exception. */
 export function verifyFiles(anchor: Anchor, file: Uint8Array, secondFile?: Uint8Array): Verdict {
   if (!secondFile) return checkFile(anchor, file).verdict;
   try {

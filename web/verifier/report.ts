@@ -76,7 +76,11 @@ export function summarizeVerdict(verdict: Verdict): Row {
         reason,
       ];
     case "fork_unattributed":
-      return [verdict.class === "double_payment" ? "Double payment proven" : "Fork proven, but nobody can be named", reason];
+      return ["Fork proven, but nobody can be named", reason];
+    case "double_payment":
+      return ["Double payment proven", reason];
+    case "undetermined":
+      return ["Undetermined: these proofs neither show nor exclude a fork", reason];
     case "no_conflict":
       return ["No conflict: nobody is accused", reason];
     case "untrusted":
@@ -113,6 +117,12 @@ export function describeMovement({ kind, transfer }: Pick<Payment, "kind" | "tra
 }
 
 export function describeFurtherProof({ height, branch_height: branchHeight }: FurtherProof): Row {
+  if (branchHeight === height + 1n) {
+    return [
+      "Further proof",
+      `Get a receipt or a commit proof of height ${height} from the source of the proof of height ${branchHeight}, and verify it with the proof of height ${height}. That can name more validators.`,
+    ];
+  }
   return [
     "Further proof",
     `Get a receipt of height ${height} or a commit proof of height ${height + 1n} from the source of the proof of height ${branchHeight}, and verify it with the proof of height ${height}. A conflict proves a fork.`,

@@ -216,9 +216,10 @@ function createEnvelopeMembers<const Kind extends string>(kind: Kind) {
   return { format: createEnumDecoder(["zuvaro-proof"]), version: fileVersion, kind: createEnumDecoder([kind]), chain_id: hash };
 }
 
-export const decodeCheckpoint = createObjectDecoder({
+const checkpoint = createObjectDecoder({
   ...createEnvelopeMembers("checkpoint"),
-  version: createVersionDecoder(1n),
+  genesis: decodeGenesis,
+  epoch_proofs: epochProofs,
   epoch_length: u64,
   epoch: u64,
   validators,
@@ -286,24 +287,34 @@ export function decodeProofFile<Kind extends ProofKind>(value: Json, kinds: read
   requireValid(value instanceof Map, "file is not a JSON object");
   const kind = createEnumDecoder(kinds)(value.get("kind"), "kind");
   const file = proofDecoders[kind](value, kind);
-  const contexts = listContexts(file);
+  const confirmation = findConfirmation(file);
+  requireValid(
+    !confirmation || !confirmation.confirm !== !confirmation.successor,
+    "the proof needs exactly one of the members confirm and successor",
+  );
+  checkVersions(file, listContexts(file), confirmation?.successor !== undefined);
+  return file as ProofFile<Kind>;
+}
+
+export function decodeCheckpoint(value: Json) {
+  const file = checkpoint(value, "checkpoint");
+  const contexts = file.epoch_proofs.map((proof) => proof.header.context);
+  checkVersions(file, contexts, false);
+  return file;
+}
+
+function checkVersions(file: { kind: string; version: bigint }, contexts: (Context | undefined)[], hasSuccessor: boolean): void {
   requireValid(
     contexts.every(
       (context) => context?.validators_epoch === undefined || (context.version === 2n && context.validators_epoch > 0n),
     ),
     "validators_epoch is 0, or is in a context of version 1",
   );
-  const confirmation = findConfirmation(file);
-  requireValid(
-    !confirmation || !confirmation.confirm !== !confirmation.successor,
-    "the proof needs exactly one of the members confirm and successor",
-  );
-  const requiredVersion = confirmation?.successor ? 3n : contexts.some((context) => context?.version === 2n) ? 2n : 1n;
+  const requiredVersion = hasSuccessor ? 3n : contexts.some((context) => context?.version === 2n) ? 2n : 1n;
   requireValid(
     file.version === requiredVersion,
-    `${kind}.version is ${file.version}, but its content requires ${requiredVersion}`,
+    `${file.kind}.version is ${file.version}, but its content requires ${requiredVersion}`,
   );
-  return file as ProofFile<Kind>;
 }
 
 export type Validator = ReturnType<typeof validator>;

@@ -34,14 +34,22 @@ export interface DoublePayment extends Pick<ProvenOutcome, "firm" | "firm_name">
   payments: Payment[];
 }
 
-/** A receipt of `height`, or a commit proof of the next height, from the source of the proof of `branch_height`. */
+/** The proof to get from the source of the proof of `branch_height`; see "Further proof" in docs/verdicts.md. */
 export interface FurtherProof {
   height: bigint;
   branch_height: bigint;
 }
 
 export interface Verdict {
-  verdict: "valid" | "culprits_named" | "fork_unattributed" | "invalid" | "no_conflict" | "untrusted";
+  verdict:
+    | "valid"
+    | "culprits_named"
+    | "fork_unattributed"
+    | "double_payment"
+    | "invalid"
+    | "no_conflict"
+    | "undetermined"
+    | "untrusted";
   class: ConflictClass | "double_payment" | "";
   height: bigint;
   culprits: Culprit[];
@@ -69,5 +77,5 @@ export function createVerdict(verdict: Verdict["verdict"], members: Partial<Verd
 
 /** Reports whether the files prove something, which is exit status 0. */
 export function isProven({ verdict }: Verdict): boolean {
-  return verdict === "valid" || verdict === "culprits_named" || verdict === "fork_unattributed";
+  return ["valid", "culprits_named", "fork_unattributed", "double_payment"].includes(verdict);
 }

@@ -50,7 +50,7 @@ func (s *Service) CompareCommit(commit *verify.CommitProof) {
 	})
 }
 
-// compareFile adds to the submission the evidence and the certificates of a commit proof, receipt or evidence file. It fails
+// compareFile adds to the submission the evidence and the certificates of a proof or evidence file. It fails
 // with ErrNotCompared if the file shows no fork, and the node can neither compare all of it nor keep it.
 func (c *fileComparison) compareFile(data []byte) error {
 	if envelope, err := verify.DecodeEnvelope(data); err == nil && envelope.Kind == verify.EvidenceKind {
@@ -60,7 +60,7 @@ func (c *fileComparison) compareFile(data []byte) error {
 		}
 		return c.compareEvidenceFile(file)
 	}
-	file, err := verify.DecodeProofFile(data)
+	file, err := decodeProvenBlock(data)
 	if err != nil {
 		return err
 	}
@@ -84,6 +84,26 @@ func (c *fileComparison) compareFile(data []byte) error {
 		return err
 	}
 	return nil
+}
+
+// provenBlockFile is a commit proof, a receipt or an account proof.
+type provenBlockFile struct {
+	verify.BranchFile
+	verify.Envelope
+	EpochProofs  []*types.EpochProof
+	certificates []types.SignedStatement
+}
+
+func decodeProvenBlock(data []byte) (*provenBlockFile, error) {
+	decoded, err := verify.DecodeBranchFile(data)
+	if err != nil {
+		return nil, err
+	}
+	if file, isAccount := decoded.(*verify.AccountFile); isAccount {
+		return &provenBlockFile{file, file.Envelope, file.EpochProofs, file.GetConfirmation().GetStatements()}, nil
+	}
+	file := decoded.(*verify.ProofFile)
+	return &provenBlockFile{file, file.Envelope, file.EpochProofs, file.GetStatements()}, nil
 }
 
 func (c *fileComparison) compareEvidenceFile(file *verify.EvidenceFile) error {
@@ -179,12 +199,12 @@ func (c *fileComparison) compareCutoffs(envelope verify.Envelope, proofs []*type
 
 // salvageCertificates takes as unverified votes the certificates of an invalid file that can still be
 // evidence: a cutoff header that names a set with a rogue key is signed by a real quorum.
-func (c *fileComparison) salvageCertificates(file *verify.ProofFile) {
+func (c *fileComparison) salvageCertificates(file *provenBlockFile) {
 	if index := slices.IndexFunc(file.EpochProofs, c.isUnknownProof); index >= 0 {
 		proof := file.EpochProofs[index]
 		c.open.votes = append(c.open.votes, proof.Header.GetCommit(proof.Commit))
 	}
-	c.open.votes = append(c.open.votes, file.GetStatements()...)
+	c.open.votes = append(c.open.votes, file.certificates...)
 }
 
 // addBranch compares branch with the earlier ones and with the node's chain.

@@ -21,7 +21,7 @@ const (
 
 // Submission is what anyone may show to a node.
 type Submission struct {
-	// ProofFiles are the JSON texts of commit proofs, receipts or evidence files.
+	// ProofFiles are the JSON texts of commit proofs, receipts, account proofs or evidence files.
 	ProofFiles [][]byte
 	// Votes are single votes or aggregates whose bitmaps index the validator set of their height, or
 	// the latest set if that is not fixed yet. Those with an invalid signature are ignored.

@@ -19,12 +19,12 @@ type EvidenceCase struct {
 // Expectation is the part of a verdict that every verifier must reproduce.
 type Expectation struct {
 	Verdict verify.Result `json:"verdict"`
-	// The other fields are zero unless the verdict is culprits_named or fork_unattributed.
+	// The other fields are zero unless the verdict is culprits_named, fork_unattributed or double_payment.
 	Class        string       `json:"class"`
 	Height       types.Height `json:"height"`
 	Culprits     []string     `json:"culprits"`
 	CulpritPower types.Power  `json:"culprit_power"`
-	// FurtherProof is set for two proofs whose certificates do not conflict and whose heights are not adjacent.
+	// FurtherProof is set for two proofs that decide nothing, or that have different heights and name at most a third.
 	FurtherProof *verify.FurtherProof `json:"further_proof,omitempty"`
 }
 
@@ -65,10 +65,7 @@ func newEvidenceChain(height types.Height) *proofchain.Chain {
 func GenerateEvidence() map[string][]byte {
 	g := &evidenceGenerator{chain: newEvidenceChain(3 * epochLength), files: map[string][]byte{}, manifest: EvidenceManifest{Version: 1}}
 	g.files[GenesisName] = verify.EncodeFile(g.chain.Genesis)
-	g.files[CheckpointName] = (&verify.Checkpoint{
-		Envelope: verify.NewEnvelope(verify.CheckpointKind, g.chain.ID), EpochLength: epochLength, Epoch: 1,
-		Validators: g.chain.Blocks[epochLength].Validators,
-	}).Encode()
+	g.files[CheckpointName] = encodeCheckpoint(g.chain, 1)
 	g.addNamingCases()
 	g.addHonestPairs()
 	g.addForkCases()
@@ -257,7 +254,7 @@ func (g *evidenceGenerator) addProofPairs() {
 		realCommit, forge(2, 1, func(header *types.Header) { header.Context.StateRoot[0] ^= 1 }))
 	addProofs(expectCulprits(types.ForwardLunatic, 2, 41, left...), "commit-ahead-with-old-time", "Height 5 does not have a later parent time than height 2.",
 		forge(5, 0, func(header *types.Header) { header.Context.ParentTime = realCommit.Header.Context.ParentTime }), realCommit)
-	addProofs(expectFork(types.BrokenParentLink, 2), "commit-with-other-parent", "Commits alone do not attribute a broken link.",
+	addProofs(withFurtherProof(expectFork(types.BrokenParentLink, 2), 2, 3), "commit-with-other-parent", "Commits alone do not attribute a broken link.",
 		forge(3, 0, func(header *types.Header) { header.Context.ParentHash[0] ^= 1 }), realCommit)
 	addProofs(withFurtherProof(expectFailure(verify.NoConflict), 2, 2*epochLength+1), "commits-of-one-chain", "Two heights of one chain.", realCommit, g.chain.NewCommitFile(2*epochLength+1))
 	tampered := g.chain.NewCommitFile(2)
@@ -275,6 +272,12 @@ func (g *evidenceGenerator) addProofPairs() {
 		g.chain.NewReceiptFile(2, 0), otherReceipt)
 	addProofs(expectCulprits(types.Lunatic, 3, 60, allNames...), "forged-receipt-and-next-commit", "A receipt with other results beside the real commit of the next height.",
 		otherReceipt, g.chain.NewCommitFile(3))
+	lastReceipt := newEvidenceChain(epochLength - 1)
+	lastReceipt.AppendBlock(proofchain.NewOutcome("INV-2", 5))
+	acrossHandover := lastReceipt.NewReceiptFile(epochLength, 0)
+	acrossHandover.Receipt.Confirm = g.chain.Sign(acrossHandover.GetStatements()[1].Statement, g.chain.Genesis.Validators, leftQuorum...)
+	addProofs(withFurtherProof(expectCulprits(types.Lunatic, epochLength+1, 20, "v002", "v003"), epochLength, epochLength+1), "receipt-before-a-handover",
+		"Only the keys of both sets signed the two heights.", acrossHandover, g.chain.NewCommitFile(epochLength+1))
 	addProofs(expectCulprits(types.Lunatic, epochLength-2, 60, allNames...), "forged-validator-set", "The branches share no later key, but a real set signed both cutoff headers.",
 		branch.NewCommitFile(2*epochLength+1), g.chain.NewCommitFile(2*epochLength+1))
 }

@@ -53,14 +53,16 @@ type generator struct {
 	manifest Manifest
 }
 
+func encodeCheckpoint(chain *proofchain.Chain, epoch types.Epoch) []byte {
+	height := chain.Genesis.Parameters.EpochLength.GetFirstHeight(epoch)
+	return verify.NewCheckpoint(chain.Genesis, chain.NewCommitFile(height).EpochProofs, epoch, chain.Blocks[height-1].Validators).Encode()
+}
+
 // Generate returns the content of every file by its slash-separated name.
 func Generate() map[string][]byte {
 	g := &generator{chain: newChain(), files: map[string][]byte{}, manifest: Manifest{Version: 1}}
 	g.files[GenesisName] = verify.EncodeFile(g.chain.Genesis)
-	g.files[CheckpointName] = (&verify.Checkpoint{
-		Envelope: verify.NewEnvelope(verify.CheckpointKind, g.chain.ID), EpochLength: epochLength, Epoch: checkpointEpoch,
-		Validators: g.chain.Blocks[checkpointEpoch*epochLength].Validators,
-	}).Encode()
+	g.files[CheckpointName] = encodeCheckpoint(g.chain, checkpointEpoch)
 	g.addValidCases()
 	g.addCertificateCases()
 	g.addReceiptCases()

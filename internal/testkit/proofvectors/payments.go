@@ -30,12 +30,15 @@ type ExpectedFork struct {
 }
 
 func withFurtherProof(expected Expectation, height, branchHeight types.Height) Expectation {
+	if expected.Verdict == verify.NoConflict {
+		expected.Verdict = verify.Undetermined
+	}
 	expected.FurtherProof = &verify.FurtherProof{Height: height, BranchHeight: branchHeight}
 	return expected
 }
 
 func expectDoublePayment(height types.Height) Expectation {
-	return Expectation{Verdict: verify.ForkUnattributed, Class: verify.DoublePaymentClass, Height: height, Culprits: []string{}}
+	return Expectation{Verdict: verify.DoublePaid, Class: verify.DoublePaymentClass, Height: height, Culprits: []string{}}
 }
 
 func newLeg(reference string, groupIndex uint8) types.Outcome {
@@ -134,6 +137,9 @@ func (g *evidenceGenerator) addPaymentCases() {
 	addAudit(expectForks(0, ExpectedFork{2, types.ForwardLunatic.String(), oldTime}), "Time does not rise from height 2 to height 5.", oldTime...)
 	brokenLink := []string{"fork_unattributed/commit-with-other-parent.first.json", "fork_unattributed/commit-with-other-parent.second.json"}
 	addAudit(expectForks(0, ExpectedFork{2, types.BrokenParentLink.String(), brokenLink}), "Height 3 has another parent.", brokenLink...)
+	forkEvidence := "fork_unattributed/amnesia.json"
+	addAudit(expectForks(0, ExpectedFork{2, types.Amnesia.String(), []string{forkEvidence}}), "An evidence file proves a fork; one of an offense does not.",
+		"culprits_named/unaltered.json", forkEvidence)
 	threeBlocks := []string{
 		"fork_unattributed/commits-of-two-rounds.second.json", "culprits_named/commits-of-one-round.first.json", "culprits_named/commit-with-false-state.second.json",
 	}

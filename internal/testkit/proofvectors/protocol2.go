@@ -79,7 +79,8 @@ func (g *evidenceGenerator) addProtocol2Cases() {
 	orphan := upgraded.NewCommitFile(upgradeHeight + 1)
 	orphan.Header.Context.ParentHash[0] ^= 1
 	orphan.Commit = upgraded.SignCommit(&orphan.Header, upgraded.Genesis.Validators)
-	addProofs(expectFork(types.BrokenParentLink, upgradeHeight), "version-2-commit-with-other-parent", "The evidence file has a version 2 second_context.",
+	addProofs(withFurtherProof(expectFork(types.BrokenParentLink, upgradeHeight), upgradeHeight, upgradeHeight+1), "version-2-commit-with-other-parent",
+		"The evidence file has a version 2 second_context.",
 		upgraded.NewCommitFile(upgradeHeight), orphan)
 
 	prevote := upgraded.Blocks[2*epochLength].Header.GetStatement(types.Prevote, 0)

@@ -199,7 +199,7 @@ func newEvidenceSubmitCommand() *cobra.Command {
 	var isJSON bool
 	command := &cobra.Command{
 		Use: "submit [PROOF...] [--votes FILE]", Args: cobra.MaximumNArgs(zuvarov1.MaxEvidenceFiles),
-		Short: "Show commit proofs, receipts, evidence or votes to a node, and print the evidence that results",
+		Short: "Show commit proofs, receipts, balance proofs, evidence or votes to a node, and print the evidence that results",
 		Long: `The node compares each item with the others and with everything that it has seen. It gossips any
 evidence, and the chain commits it. No credential is needed, and submitting twice changes nothing.`,
 	}

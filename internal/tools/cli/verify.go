@@ -19,14 +19,14 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify --genesis FILE (PROOF [PROOF2] | SET | DIR)",
 		Short: "Check a receipt, a commit proof or evidence, offline",
 		Long: `Checks a receipt, a commit proof, a balance proof or an evidence file against the genesis file alone.
-Given two receipts or commit proofs, it builds and checks the evidence between them. Two receipts that
-settle one reference twice are a double payment: class double_payment, with no validator named.
+Given two receipts, commit proofs or balance proofs, it builds and checks the evidence between them. Two receipts that
+settle one reference twice get the verdict double_payment, with no validator named.
 Given a receipt set, it checks every receipt in it. Given a directory, it checks each .json and
 .receipts file in it. It then exits with 0 only if each of them would
 and they hold no fork and no double payment. A copy of a receipt counts once.
 
-Exit status 0: valid, culprits_named or fork_unattributed.
-Exit status 1: invalid, no_conflict or untrusted.
+Exit status 0: valid, culprits_named, fork_unattributed or double_payment.
+Exit status 1: invalid, no_conflict, undetermined or untrusted.
 Exit status 2: usage error or unreadable file.`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: func(command *cobra.Command, proofPaths []string) error {
