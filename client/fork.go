@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/privatefile"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
@@ -79,6 +82,7 @@ func (c *Client) compareLatestBlock(ctx context.Context, witness *node) error {
 	if err != nil {
 		// The witness may have stalled on another branch.
 		if commit, latestErr := witness.getCommit(ctx, 0); latestErr == nil {
+			c.fetchAncestor(ctx, witness, latest, commit.GetHeight())
 			err = errors.Join(err, c.compareCommit(ctx, witness, commit))
 		}
 		return err
@@ -91,6 +95,30 @@ func (c *Client) compareLatestBlock(ctx context.Context, witness *node) error {
 		return c.compareCommit(ctx, witness, child)
 	}
 	return nil
+}
+
+// fetchAncestor caches the commit of height, to compare it with that of witness, from nodes that have the block latest. A faulty
+// one can serve the other branch there, so each cross-check asks others, also if the height is cached. A node that is just behind
+// costs nothing, because its neighbors in the cache decide.
+func (c *Client) fetchAncestor(ctx context.Context, witness *node, latest *provenBlock, height types.Height) {
+	const sourceCount = 2
+	if height == 0 || height+1 >= latest.GetHeight() {
+		return
+	}
+	var fetches sync.WaitGroup
+	indexes := slices.DeleteFunc(rand.Perm(len(c.pool.nodes)), func(index int) bool { return c.pool.nodes[index] == witness }) //nolint:gosec // It only spreads the requests.
+	// A source that does not answer must leave time for the comparison.
+	ctx, cancel := context.WithTimeout(ctx, witnessTimeout/4)
+	defer cancel()
+	for _, index := range indexes[:min(len(indexes), sourceCount)] {
+		fetches.Go(func() {
+			source := c.pool.nodes[index]
+			if commit, err := source.getCommit(ctx, latest.GetHeight()); err == nil && commit.Header == latest.Header {
+				_, _ = c.chain.fetchCommit(ctx, source, height) // Without it, the next cross-check tries again.
+			}
+		})
+	}
+	fetches.Wait()
 }
 
 // compareCommit verifies commit only if it claims a conflict, and then along the witness's own epoch
