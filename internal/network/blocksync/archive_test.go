@@ -43,6 +43,22 @@ func TestSilentArchiveOfASourceDelaysNoOtherObject(t *testing.T) {
 	cluster.waitUntil(time.Minute, "catch-up", client.isAtTip)
 }
 
+func TestBlockHashIsKnownForAPrunedHeight(t *testing.T) {
+	cluster := newTestCluster(t, 1, 1, 10)
+	node := cluster.startNode(0, nil)
+	cluster.extendChain(10, node)
+	cluster.waitUntil(time.Minute, "the tree", func() bool { return !node.FindBlockHash(10).IsZero() })
+	cluster.requireNoError(node.store.Prune(9))
+	for _, committed := range cluster.history {
+		if hash := node.FindBlockHash(committed.GetHeight()); hash != committed.Header.GetHash() {
+			t.Errorf("height %d has the hash %s, expected %s", committed.GetHeight(), hash, committed.Header.GetHash())
+		}
+	}
+	if !node.FindBlockHash(11).IsZero() {
+		t.Error("a height above the tip has a hash")
+	}
+}
+
 func TestBlockIsFetchedWithoutBeingStored(t *testing.T) {
 	cluster := newTestCluster(t, 1, 2, 10)
 	cluster.extendChain(10, cluster.startNode(0, nil))

@@ -53,3 +53,8 @@ func (s *Syncer) startFetch(height types.Height, done func(*store.Committed, err
 		})
 	})
 }
+
+// FindBlockHash returns the hash of this node's block of height, also if it has never stored that block, or else the zero hash.
+func (s *Syncer) FindBlockHash(height types.Height) types.Hash {
+	return s.history.tree.FindBlockHash(height)
+}

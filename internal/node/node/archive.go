@@ -25,7 +25,7 @@ func (n *node) openArchive(ctx context.Context) error {
 		Settings: settings.Archive, Store: n.replica.Store, State: n.replica.State, LightClient: n.replica.LightClient,
 		OpenAccountsFile: func() (*vfs.Reader, error) { return vfs.OpenReader(vfs.OS{}, settings.AccountsFile) },
 		RequestConfirm:   n.replica.RequestConfirm, Logger: n.logger,
-		FetchBlock: n.replica.Syncer.FetchBlock, OnForeignCommit: n.replica.Evidence.CompareCommit,
+		FetchBlock: n.replica.Syncer.FetchBlock, FindBlockHash: n.replica.Syncer.FindBlockHash, OnForeignCommit: n.replica.Evidence.CompareCommit,
 		Scrub: archive.ScrubSchedule{BytesPerSecond: settings.Storage.ScrubBytesPerSecond, StartDelay: scrubStartDelay, PassInterval: scrubPassInterval},
 	})
 	n.replica.Store.SetArchive(n.archiver.NewReader(ctx))

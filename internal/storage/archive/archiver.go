@@ -48,6 +48,8 @@ type ArchiverConfig struct {
 	RequestConfirm func(types.Height)
 	// FetchBlock, which may be nil, downloads a height from one peer, which it selects anew for each call.
 	FetchBlock func(context.Context, types.Height) (*store.Committed, error)
+	// FindBlockHash, which may be nil, identifies the node's block of a height that Store does not know, or returns the zero hash.
+	FindBlockHash func(types.Height) types.Hash
 	// OnForeignCommit, which may be nil, receives an archived commit that is not on the node's branch.
 	OnForeignCommit func(*verify.CommitProof)
 	Scrub           ScrubSchedule
@@ -86,9 +88,14 @@ func NewArchiver(config ArchiverConfig) *Archiver {
 	return &Archiver{ArchiverConfig: config, chainID: config.Genesis.GetChainID()}
 }
 
+func (a *Archiver) getOwnBranch() *ownBranch {
+	return &ownBranch{store: a.Store, findBlockHash: a.FindBlockHash}
+}
+
 // NewReader returns a reader of the node's own branch, whose failed reads start a repair. Its requests end with ctx.
 func (a *Archiver) NewReader(ctx context.Context) *Reader {
-	reader := NewReader(ctx, a.Bucket, a.chainID, a.LightClient).RequireBranchOf(a.Store)
+	reader := NewReader(ctx, a.Bucket, a.chainID, a.LightClient)
+	reader.branch = a.getOwnBranch()
 	reader.onUnreadable = func(height types.Height) { a.unreadableHeight.Store(uint64(height)) }
 	return reader
 }
@@ -370,7 +377,7 @@ func (a *Archiver) ensureSegment(ctx context.Context, heights store.Range, isOnl
 }
 
 func (a *Archiver) checkSegment(ctx context.Context, heights store.Range, isOnlyCopy bool) error {
-	branch, lacksConfirm := branchCheck{store: a.Store}, false
+	branch, lacksConfirm := branchCheck{own: a.getOwnBranch()}, false
 	err := visitHeights(ctx, a.Bucket, a.LightClient, heights, heights.First, func(committed *store.Committed) error {
 		if err := branch.addCommit(&committed.Commit); err != nil {
 			return newSegmentError(heights, committed.GetHeight(), err)

@@ -26,22 +26,37 @@ func isOtherBranch(err error) bool {
 	return isFound
 }
 
-// compareWithOwnBranch fails if the authentic commit differs from that of blockStore. isCompared is false if blockStore
-// does not know the height.
-func compareWithOwnBranch(blockStore *store.Store, commit *store.Commit) (isCompared bool, err error) {
-	expected, err := blockStore.FindNextContextHash(commit.GetHeight())
-	if err != nil || expected.IsZero() {
+// ownBranch is what a node knows of its own chain.
+type ownBranch struct {
+	store *store.Store
+	// findBlockHash, which may be nil, returns the zero hash for a height that it does not know.
+	findBlockHash func(types.Height) types.Hash
+}
+
+// compareCommit fails if the authentic commit differs from the node's own. isOwn says that its next context is proven to be
+// the node's, which needs the store to know the height.
+func (b *ownBranch) compareCommit(commit *store.Commit) (isOwn bool, err error) {
+	expected, err := b.store.FindNextContextHash(commit.GetHeight())
+	if err != nil {
 		return false, err
 	}
+	if expected.IsZero() {
+		if b.findBlockHash != nil {
+			if hash := b.findBlockHash(commit.GetHeight()); !hash.IsZero() && hash != commit.Header.GetHash() {
+				return false, newOtherBranchError(commit)
+			}
+		}
+		return false, nil
+	}
 	if commit.NextContext.GetHash() != expected {
-		return true, newOtherBranchError(commit)
+		return false, newOtherBranchError(commit)
 	}
 	return true, nil
 }
 
 // branchCheck compares consecutive authentic commits with each other and with the node's own branch.
 type branchCheck struct {
-	store *store.Store
+	own *ownBranch
 	// contextHashes has the first commit's context, and then each next context.
 	contextHashes []types.Hash
 	// ownCount of those are proven to be the node's own, because each context determines the earlier ones.
@@ -57,8 +72,8 @@ func (c *branchCheck) addCommit(commit *store.Commit) error {
 		return newOtherBranchError(commit)
 	}
 	c.contextHashes = append(c.contextHashes, commit.NextContext.GetHash())
-	isCompared, err := compareWithOwnBranch(c.store, commit)
-	if isCompared && err == nil {
+	isOwn, err := c.own.compareCommit(commit)
+	if isOwn {
 		c.ownCount = len(c.contextHashes)
 	}
 	return err

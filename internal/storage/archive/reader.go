@@ -17,8 +17,8 @@ type Reader struct {
 	bucket      Bucket
 	chainID     types.Hash
 	lightClient *verify.LightClient
-	// ownStore, unless it is nil, has the branch that heights must be on.
-	ownStore *store.Store
+	// branch, unless it is nil, is the one that heights must be on.
+	branch *ownBranch
 	// onUnreadable, unless it is nil, receives each height for which the archive has no valid object.
 	onUnreadable func(types.Height)
 	// manifest is read on first use, so that a node starts while its archive is unavailable. Only its
@@ -43,7 +43,7 @@ func NewReader(ctx context.Context, bucket Bucket, chainID types.Hash, lightClie
 
 // RequireBranchOf makes r refuse a height that blockStore knows to be on another branch, and returns r. It precedes all reads.
 func (r *Reader) RequireBranchOf(blockStore *store.Store) *Reader {
-	r.ownStore = blockStore
+	r.branch = &ownBranch{store: blockStore}
 	return r
 }
 
@@ -108,8 +108,8 @@ func (r *Reader) readAndCheckEntry(height types.Height, check func(*entry) error
 		r.lastFrame.Store(frame)
 	}
 	archived := frame.entries[height-frame.heights.First]
-	if err = newInvalidError(check(archived)); err == nil && r.ownStore != nil {
-		_, err = compareWithOwnBranch(r.ownStore, &archived.Commit)
+	if err = newInvalidError(check(archived)); err == nil && r.branch != nil {
+		_, err = r.branch.compareCommit(&archived.Commit)
 	}
 	return newSegmentError(frame.segment, height, err)
 }

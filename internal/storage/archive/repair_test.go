@@ -246,6 +246,19 @@ func TestPrunedSegmentThatWasReplacedByAnotherBranchIsNotServed(t *testing.T) {
 	}
 }
 
+func TestRestoredNodeServesNoOtherBranchBeforeItsFirstScrub(t *testing.T) {
+	source := createArchivedNode(t, nil)
+	n := source.openNode(t, crashfs.New(), source.bucket, testSettings)
+	n.requireRestored(5, 27)
+	source.copyObjectFrom(createArchiveOfOtherBranch(t), getSegmentPath(firstSegment))
+	n.archiver.FindBlockHash = func(height types.Height) types.Hash { return n.heights[height].Header.GetHash() }
+	reader := n.archiver.NewReader(t.Context())
+	chaintest.Must(reader.ReadCommitted(11))
+	if _, err := reader.ReadCommitted(5); !isOtherBranch(err) {
+		t.Fatalf("the read returned %v", err)
+	}
+}
+
 func TestGapThatBackfillDoesNotCloseIsAFailure(t *testing.T) {
 	n := getTestChain().openNode(t, crashfs.New(), nil, testSettings).appendHeights(12)
 	requireNoError(t, n.store.ResetTip(n.heights[14].Commit))

@@ -65,7 +65,7 @@ func (s *segmentSource) findPreviousEntry(height types.Height) *entry {
 func (s *segmentSource) checkEntry(archived *entry) error {
 	_, err := archived.verifyContent(s.LightClient)
 	if err == nil {
-		_, err = compareWithOwnBranch(s.Store, &archived.Commit)
+		_, err = s.getOwnBranch().compareCommit(&archived.Commit)
 	}
 	return err
 }
