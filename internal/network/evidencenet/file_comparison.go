@@ -155,7 +155,7 @@ func (c *fileComparison) checkSetIsFixed(proofs []*types.EpochProof, statement *
 }
 
 func newUnfixedSetError(section *evidence.Section, height types.Height) error {
-	return fmt.Errorf("%w: its tip is %d, so it does not know the validator set of height %d", ErrNotCompared, section.GetView().GetHeight()-1, height)
+	return fmt.Errorf("%w: it had not reached the validator set of height %d; its tip is %d", ErrNotCompared, height, section.GetView().GetHeight()-1)
 }
 
 // isUnknownProof reports whether the header of proof is not that of one of the node's own cutoffs.

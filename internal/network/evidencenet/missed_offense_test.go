@@ -199,3 +199,27 @@ func TestEquivocationOfAFutureHeightLeavesNoVoteUnexamined(t *testing.T) {
 		t.Errorf("got %d cases, %d unexamined votes and error %v, expected one case", len(result.Cases), result.UnexaminedCount, err)
 	}
 }
+
+func TestSubmissionThatEndsDuringAChangeOfTheSetLeavesNoWork(t *testing.T) {
+	skipIfShort(t)
+	const removed, lagging = 1, 6
+	parameters := defaults
+	parameters.EpochLength = 10
+	cluster := newTestCluster(t, 7, parameters, removed)
+	heal := cluster.isolate(lagging)
+	cluster.sendEvidence(0, 2, cluster.newDoubleVote(2, removed))
+	cluster.runToHeight(24)
+	validators := cluster.nodes[0].State.GetView().Validators
+	var votes []types.SignedStatement
+	for round := range types.Round(12_000) {
+		votes = append(votes, cluster.chain.SignStatement(cluster.getStatement(types.Prevote, 22, round), validators, 5))
+	}
+	cluster.scheduler.Schedule(2*time.Second, heal)
+	if _, err := cluster.submit(lagging, evidencenet.Submission{Votes: votes}); !errors.Is(err, evidencenet.ErrNotCompared) {
+		t.Errorf("got error %v, expected ErrNotCompared", err)
+	}
+	cluster.runToHeight(cluster.getTip() + 5)
+	if _, err := cluster.submit(lagging, evidencenet.Submission{Votes: votes[:10]}); err != nil {
+		t.Errorf("the repeated call fails: %v", err)
+	}
+}

@@ -24,7 +24,8 @@ func (c *voteChecker) postponeIfSetWasGuessed(section *evidence.Section, invalid
 		return
 	}
 	again := &evidence.Observation{EvidenceStatement: types.EvidenceStatement{SignedStatement: invalid.SignedStatement}, Source: invalid.Source, QueueID: invalid.QueueID}
-	if isUnfixed {
+	// A submitter repeats its call, which may have ended by now.
+	if isUnfixed || again.Source == submissionPeer {
 		c.postponeObservation(section, again)
 	} else {
 		c.enqueueObservation(section, again)
@@ -34,8 +35,8 @@ func (c *voteChecker) postponeIfSetWasGuessed(section *evidence.Section, invalid
 // postponeObservation keeps a peer's observation until the set of its height is fixed, and refuses a submitted vote.
 func (c *voteChecker) postponeObservation(section *evidence.Section, observation *evidence.Observation) {
 	if observation.Source == submissionPeer {
-		if sender := c.scheduler.sources[sourceID{peer: submissionPeer, queueID: observation.QueueID}]; sender != nil && sender.submission != nil {
-			sender.submission.refuseItems(1, newUnfixedSetError(section, observation.Height))
+		if submission := c.scheduler.findSubmission(observation); submission != nil {
+			submission.refuseItems(1, newUnfixedSetError(section, observation.Height))
 		}
 		return
 	}

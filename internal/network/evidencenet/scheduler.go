@@ -162,6 +162,14 @@ func (s *scheduler) getSourceOf(observation *evidence.Observation) *source {
 	return s.getSource(sourceID{peer: observation.Source, queueID: observation.QueueID})
 }
 
+// findSubmission returns the open submission that observation is a vote of, or nil.
+func (s *scheduler) findSubmission(observation *evidence.Observation) *openSubmission {
+	if found := s.sources[sourceID{peer: observation.Source, queueID: observation.QueueID}]; found != nil {
+		return found.submission
+	}
+	return nil
+}
+
 func (s *scheduler) addSubmissionSource(submission *openSubmission) *source {
 	s.lastQueueID++
 	added := s.getSource(sourceID{peer: submissionPeer, queueID: s.lastQueueID})

@@ -112,6 +112,7 @@ func (t *submissionTable) finishSubmissions(isFinished func(*openSubmission) boo
 			open.result.UnexaminedCount += open.source.discardedCount + open.source.uncompared.getLength()
 			t.metrics.droppedStatements.Add(float64(open.source.uncompared.getLength()))
 			t.scheduler.removeSource(open.source)
+			open.source.submission = nil // Its last job may still run, and must not change the answer.
 		}
 		t.answer(open)
 		return true

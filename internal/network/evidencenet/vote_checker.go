@@ -181,10 +181,8 @@ func (c *voteChecker) scheduleEvictedConflicts(observation *evidence.Observation
 // needsCase reports whether observation is a submitted vote that has a conflict, and its submission no
 // case yet. A submitter that shows a known offense is told its state.
 func (c *voteChecker) needsCase(observation *evidence.Observation) bool {
-	if observation.QueueID <= reservedQueueID {
-		return false
-	}
-	return c.scheduler.getSourceOf(observation).submission.getCaseCount() == 0 && len(c.findConflicts(observation)) > 0
+	submission := c.scheduler.findSubmission(observation)
+	return submission != nil && submission.getCaseCount() == 0 && len(c.findConflicts(observation)) > 0
 }
 
 // reportKnownConflicts derives again the evidence of the verified observations that cover redundant.
