@@ -6,8 +6,8 @@
 
 **Cause.** Only the first byte of a cell was checked.
 
-**Fix.** An apostrophe also follows each semicolon, tab or line break before a formula character.
+**Fix.** An acute accent follows each semicolon, tab or line break before a formula character.
 
-**Cost.** Such a reference differs by that apostrophe in CSV exports. JSON has the exact text.
+**Cost.** Such a reference differs by that accent in CSV exports. JSON has the exact text.
 
 **Test.** `TestNoCellIsAFormulaUnderAnotherSeparator`.

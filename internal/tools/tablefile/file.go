@@ -58,8 +58,13 @@ func ScanRows(input io.Reader, columnNames []string, handleRow func(cells []stri
 	return err
 }
 
-// formulaPattern matches the start of a formula in a cell, also in the cells that another list separator makes of it.
-var formulaPattern = regexp.MustCompile(`(^|[;\t\r\n])([ "]*[=+\-@])`)
+const formulaStart = `[ "]*[=+\-@]`
+
+var (
+	formulaPattern = regexp.MustCompile(`^` + formulaStart)
+	// innerFormulaPattern matches a formula in the cells that another list separator makes of a cell.
+	innerFormulaPattern = regexp.MustCompile(`([;\t\r\n])(` + formulaStart + `)`)
+)
 
 // Writer writes CSV in which no cell can run as a spreadsheet formula.
 type Writer struct {
@@ -74,14 +79,16 @@ func NewWriter(output io.Writer, columnNames ...string) *Writer {
 	return writer
 }
 
-// WriteRow writes one row; what starts like a formula gets a leading apostrophe. Flush reports errors.
+// WriteRow writes one row. Flush reports errors. A formula gets a mark that lookalike.Fold ignores, so that a reference
+// copied from the output cannot pay again: an apostrophe at the start of a cell, and an acute accent inside it.
 func (w *Writer) WriteRow(cells ...string) {
 	w.cells = append(w.cells[:0], cells...)
 	for index, cell := range cells {
-		if strings.ContainsAny(cell, "=+-@") {
-			w.cells[index] = formulaPattern.ReplaceAllString(cell, "$1'$2")
+		mayHaveFormula := strings.ContainsAny(cell, "=+-@")
+		if mayHaveFormula {
+			w.cells[index] = innerFormulaPattern.ReplaceAllString(cell, "${1}\u00b4${2}")
 		}
-		if cell != "" && (cell[0] == '\t' || cell[0] == '\r') {
+		if (mayHaveFormula && formulaPattern.MatchString(cell)) || (cell != "" && (cell[0] == '\t' || cell[0] == '\r')) {
 			w.cells[index] = "'" + w.cells[index]
 		}
 	}

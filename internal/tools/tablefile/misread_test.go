@@ -62,10 +62,10 @@ func TestColumnIsIgnoredOnlyIfItsNameSaysThatItIsInformation(t *testing.T) {
 	} {
 		cases = append(cases, refusalCase{addColumn(name, cell), 2, "how or when to pay"})
 	}
-	expectRefusals(t, cases)
+	expectRefusals(t, append(cases, refusalCase{addColumn("Notes", "no"), 2, `"Notes", has "no", which may say how or when to pay`}))
 	totals := map[string]types.Amount{}
 	for name, cell := range map[string]string{
-		"Status memo": "hold", "Invoice no.": "4711", "Date created": "2026-12-01", "Description": "Rent", "Customer ID": "C-1", "IBAN": "DE02", "Trade ID": "7", "#": "1",
+		"Notes memo": "no", "Status memo": "hold", "Invoice no.": "4711", "Date created": "2026-12-01", "Description": "Rent", "Customer ID": "C-1", "IBAN": "DE02", "Trade ID": "7", "#": "1",
 	} {
 		totals[addColumn(name, cell)] = 1000
 	}
@@ -88,7 +88,7 @@ func TestAmountsWithThreeDecimalPlacesAreReadInLinearTime(t *testing.T) {
 
 func TestNoCellIsAFormulaUnderAnotherSeparator(t *testing.T) {
 	for cell, expected := range map[string]string{
-		"INV-1;=1+1;": "INV-1;'=1+1;", "a; @b;+c": "a;' @b;'+c", "a;\"=1\"": `"a;'""=1"""`, "a\t-1": "a\t'-1", "a;b=1": "a;b=1", " =1": "' =1",
+		"INV-1;=1+1;": "INV-1;´=1+1;", "a; @b;+c": "a;´ @b;´+c", "a;\"=1\"": `"a;´""=1"""`, "a\t-1": "a\t´-1", "a;b=1": "a;b=1", " =1": "' =1",
 	} {
 		var output strings.Builder
 		if err := NewWriter(&output, cell).Flush(); err != nil || output.String() != expected+"\n" {
