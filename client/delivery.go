@@ -210,7 +210,10 @@ func (d *delivery) handleFailure(a *attempt, batch *outgoingBatch, err error) {
 // executed. If not, its entries are signed again, unless most answers were refusals and a quorum sent them.
 func (d *delivery) handOverToIndex(batch *outgoingBatch) {
 	d.markDone(batch)
-	if batch.refusalCount >= maxRefusalCount && 2*batch.refusalCount > batch.failureCount && d.getEntryQuorum(batch.entries[0]).isReachedBy(batch.refusingNodes) {
+	// One used reference refuses a whole batch. The check finds the entry that has it, and the others are signed again.
+	concernsEveryEntry := len(batch.entries) == 1 || getErrorCode(batch.refusal) != zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_USED
+	if concernsEveryEntry && batch.refusalCount >= maxRefusalCount && 2*batch.refusalCount > batch.failureCount &&
+		d.getEntryQuorum(batch.entries[0]).isReachedBy(batch.refusingNodes) {
 		for _, e := range batch.entries {
 			e.refusal = batch.refusal
 			if e.coveredHeight != noHeightLimit {

@@ -36,6 +36,8 @@ type nodeFaults struct {
 	forwardsRefused bool
 	// refusedFirm, if set, limits refusal to that firm's batches.
 	refusedFirm *types.FirmID
+	// refusedReference, if set, limits refusal to the batches that have it.
+	refusedReference string
 	// firstIndexedHeight, if set, leaves a gap at the start of the index.
 	firstIndexedHeight uint64
 	// convictedFirms is in the node's status.
@@ -150,7 +152,8 @@ func (n *fakeNode) SubmitBatches(ctx context.Context, request *connect.Request[z
 		if err != nil || types.VerifyBatches(n.chain.ID, []*types.Batch{batch}) != nil {
 			return newCallError(zuvarov1.ErrorCode_ERROR_CODE_INVALID_SIGNATURE)
 		}
-		isRefused := faults.refusal != nil && (faults.refusedFirm == nil || *faults.refusedFirm == batch.Signers[0].Firm)
+		isRefused := faults.refusal != nil && (faults.refusedFirm == nil || *faults.refusedFirm == batch.Signers[0].Firm) &&
+			(faults.refusedReference == "" || slices.ContainsFunc(batch.Transfers, func(row types.Transfer) bool { return row.Reference == faults.refusedReference }))
 		if request.Msg.GetCheckedRule() == types.ReferenceRule {
 			n.checkedBatchCount.Add(1)
 		}
