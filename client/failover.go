@@ -121,7 +121,7 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 	ctx, cancel := context.WithTimeout(ctx, maxDownloadTime+r.workTime)
 	defer cancel()
 	startTime := time.Now()
-	candidates := moveToFront(r.getCandidates(), (*node).isHealthy)
+	candidates := moveToFront(r.getCandidates(), (*node).mayBeHealthy)
 	answers := make(chan answer[T])
 	startTimes := map[*node]time.Time{}
 	var hedgeDelay time.Duration

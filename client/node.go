@@ -27,10 +27,14 @@ const (
 	// A node that failed, or sent an invalid proof, is avoided for at least this long.
 	failurePenalty      = time.Second
 	invalidProofPenalty = time.Minute
+	// downMemory is longer than the time between two probes of a node that is down.
+	downMemory = 5 * time.Second
 	// stoppedDelay is longer than the stalls of a node that is only busy.
 	stoppedDelay = time.Second
 	// entryPenalty applies to a node that answers, but refuses or withholds batches.
 	entryPenalty = 30 * time.Second
+
+	tokenRenewalInterval = credential.RecommendedLifetime / 5
 )
 
 // NodeError is a node's refusal of a request or a batch. It is a claim, not a proof.
@@ -110,6 +114,7 @@ type node struct {
 	// isDown holds from a failure until the first good probe after avoidUntil.
 	isDown     bool
 	avoidUntil time.Time
+	statusTime time.Time
 	// Until avoidAsEntryUntil the node gets batches only if too few others are healthy.
 	avoidAsEntryUntil time.Time
 	// indexedFirms is valid once hasStatus is set.
@@ -198,14 +203,15 @@ func (n *node) addCredentials(header http.Header, chainID types.Hash, keys ...Fi
 	now, texts := time.Now(), make([]string, len(keys))
 	for index, key := range keys {
 		cached := n.tokens[key.Firm]
-		if !now.Before(cached.renewalAt) {
+		// After the clock is set back, a token may expire later than nodes accept.
+		if remaining := cached.renewalAt.Sub(now); remaining <= 0 || remaining > tokenRenewalInterval {
 			claims := credential.Claims{ChainID: chainID, Firm: key.Firm, Audience: n.audience, ExpiresAt: now.Add(credential.RecommendedLifetime)}
 			text, err := credential.SignToken(key.PrivateKey, claims)
 			if err != nil {
 				return err
 			}
 			// Round drops the monotonic reading: the token expires by the wall clock, also across a suspend.
-			cached = token{text: text, renewalAt: now.Add(credential.RecommendedLifetime / 5).Round(0)}
+			cached = token{text: text, renewalAt: now.Add(tokenRenewalInterval).Round(0)}
 			n.tokens[key.Firm] = cached
 		}
 		texts[index] = cached.text
@@ -218,6 +224,13 @@ func (n *node) isHealthy() bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return !n.isDown
+}
+
+// mayBeHealthy also holds if nothing has confirmed for downMemory that the node is down. A client that only reads sends no probes.
+func (n *node) mayBeHealthy() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return !n.isDown || min(time.Since(n.avoidUntil), time.Since(n.statusTime)) > downMemory
 }
 
 func (n *node) avoidAsEntry() {
@@ -266,7 +279,7 @@ func (n *node) recordStatus(status *zuvarov1.GetStatusResponse, verifiedHeight t
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	now, height := time.Now(), types.Height(status.GetHeight())
-	n.hasStatus, n.indexedFirms = true, status.GetIndexedFirms()
+	n.hasStatus, n.statusTime, n.indexedFirms = true, now, status.GetIndexedFirms()
 	n.convictedFirms.Store(&status.ConvictedFirms)
 	if height >= n.lagTarget {
 		n.lagTarget, n.lagStart = verifiedHeight, now

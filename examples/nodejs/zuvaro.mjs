@@ -67,8 +67,9 @@ export class Client {
 
   /** Returns the cached credential for `url`, and renews it long before it expires. */
   getToken(url) {
-    if (!(this.tokens.get(url)?.renewalTime > Date.now())) {
-      this.tokens.set(url, { text: this.signToken(url), renewalTime: Date.now() + CREDENTIAL_LIFETIME_MS / 5 });
+    const ageMs = Date.now() - this.tokens.get(url)?.signingTime; // It is negative after the clock is set back.
+    if (!(ageMs >= 0 && ageMs < CREDENTIAL_LIFETIME_MS / 5)) {
+      this.tokens.set(url, { text: this.signToken(url), signingTime: Date.now() });
     }
     return this.tokens.get(url).text;
   }
