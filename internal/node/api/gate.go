@@ -44,6 +44,11 @@ func (g *gate) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 			_ = request.Body.Close() // Frees what has been received.
 		}
 		_ = g.errorWriter.Write(c, request, g.convertError(err)) // The caller may be gone.
+	} else if encoding := request.Header.Get("Grpc-Encoding"); encoding != "" && encoding != "identity" {
+		// The refusal of connect has an empty Grpc-Encoding, which gRPC clients report in its place.
+		writer.Header().Set("Grpc-Accept-Encoding", "identity")
+		refusal := connect.NewError(connect.CodeUnimplemented, fmt.Errorf("grpc-encoding is %.20q, expected identity; turn compression off", encoding))
+		_ = g.errorWriter.Write(c, request, refusal) // The caller may be gone.
 	} else {
 		g.next.ServeHTTP(c, request)
 	}

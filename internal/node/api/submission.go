@@ -61,7 +61,9 @@ type submission struct {
 	// refusesOnlyExponents is set for a caller that states a check without a rule. It can neither mark a
 	// reference of another damaged form as genuine, nor send the other rows of its batch again.
 	refusesOnlyExponents bool
-	finishedChecks       chan *firmCheck
+	// damageCode refuses a damaged reference.
+	damageCode     zuvarov1.ErrorCode
+	finishedChecks chan *firmCheck
 }
 
 // runSubmission submits the batches of request and passes each to emit exactly once, when its result is
@@ -75,9 +77,11 @@ func (s *service) runSubmission(ctx context.Context, caller *caller, request *zu
 	call := &submission{
 		service: s, caller: caller, startTime: time.Now(), blocks: map[types.Height]*receiptBlock{},
 		areReferencesChecked: request.CheckedRule >= types.ReferenceRule, refusesOnlyExponents: request.ReferencesChecked,
-		finishedChecks: make(chan *firmCheck),
+		damageCode: codeReferenceDamaged, finishedChecks: make(chan *firmCheck),
 	}
-	if !request.OmitFirstOutcomeProofs {
+	if request.OmitFirstOutcomeProofs {
+		call.damageCode = codeMalformedBatch // The SDK of 0.3.0 sends this, and would retry the other code without end.
+	} else {
 		call.remainingProofCount = maxFirstOutcomeProofs
 	}
 	if err := call.prepareBatches(ctx, request.Batches); err != nil {
