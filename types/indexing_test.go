@@ -27,7 +27,12 @@ func listAssignedNodes(firm types.FirmID, nodeCount int) (numbers []int) {
 
 func TestAnIndexIsOnEveryOwnNodeAndOnOneNodeOfEachOtherFirm(t *testing.T) {
 	const firmCount = 4000
-	for nodeCount := 1; nodeCount <= 8; nodeCount++ {
+	// Hashing spreads the indexes like random draws, so these are within three standard deviations of the mean.
+	for _, expectedCounts := range [][]int{
+		{4000}, {1970, 2030}, {1297, 1331, 1372}, {963, 1007, 1003, 1027}, {771, 812, 800, 834, 783},
+		{638, 682, 669, 706, 657, 648}, {561, 596, 577, 607, 557, 545, 557}, {488, 514, 505, 528, 492, 478, 498, 497},
+	} {
+		nodeCount := len(expectedCounts)
 		indexCounts := make([]int, nodeCount)
 		for firm := range types.FirmID(firmCount) {
 			numbers, expectedCount := listAssignedNodes(firm, nodeCount), 1
@@ -39,8 +44,26 @@ func TestAnIndexIsOnEveryOwnNodeAndOnOneNodeOfEachOtherFirm(t *testing.T) {
 			}
 			indexCounts[numbers[0]]++
 		}
-		if 4*slices.Max(indexCounts) > 5*slices.Min(indexCounts) {
-			t.Fatalf("the nodes of a firm keep %v indexes", indexCounts)
+		if !slices.Equal(indexCounts, expectedCounts) {
+			t.Fatalf("the nodes of a firm keep %v indexes, expected %v", indexCounts, expectedCounts)
+		}
+	}
+}
+
+// Data directories and the nodes of other releases rely on the assignment.
+func TestIndexAssignmentIsFixed(t *testing.T) {
+	// Digit i is the first node that keeps the index of firm i.
+	for nodeCount, expected := range map[int]string{
+		2: "10101100100101011001001110101101101011101",
+		5: "23103400120404013403232220101202333234324",
+		8: "65703400170464016505232220676272737534624",
+	} {
+		actual := ""
+		for firm := range types.FirmID(len(expected)) {
+			actual += fmt.Sprint(listAssignedNodes(firm, nodeCount)[0])
+		}
+		if actual != expected {
+			t.Errorf("%d nodes have the assignment %s, expected %s", nodeCount, actual, expected)
 		}
 	}
 }

@@ -52,8 +52,10 @@ type clientFaults struct {
 	faultyAccountID types.AccountID
 	chainID         types.Hash
 	targets         []*targetFirm
-	// uncheckedOperations have a used reference, and wait to be sent again without a check.
-	uncheckedOperations chan []client.Transfer
+	// uncheckedOperations wait for the next of uncheckedCalls.
+	uncheckedOperations chan uncheckedOperation
+	uncheckedCalls      sync.WaitGroup
+	uncheckedError      atomic.Pointer[error]
 }
 
 // targetFirm is a firm that the faulty firm indexes. Its client holds only its key, and trusts every endpoint.
@@ -116,7 +118,7 @@ func newClientFaults(r *Recorder) (*clientFaults, error) {
 			HTTP2: &http.HTTP2Config{SendPingTimeout: readTimeout, PingTimeout: readTimeout}, DisableCompression: true, MaxConnsPerHost: 2,
 		},
 	}
-	f.uncheckedOperations = make(chan []client.Transfer, maxUncheckedBatches)
+	f.uncheckedOperations = make(chan uncheckedOperation, maxUncheckedBatches)
 	f.transport.Protocols.SetHTTP2(true)
 	f.transport.Protocols.SetUnencryptedHTTP2(true)
 	f.proxies, f.chainID = apiproxy.NewGroup(f.transport), genesis.GetChainID()
@@ -208,7 +210,7 @@ func (f *clientFaults) runUntilCanceled(ctx context.Context) error {
 			return nil
 		})
 	}
-	startLoop(uncheckedInterval, func(random *rand.Rand) error { return f.sendUncheckedBatches(ctx, random) })
+	startLoop(uncheckedInterval, func(random *rand.Rand) error { f.startUncheckedCall(ctx, random); return nil })
 	for _, target := range f.targets {
 		startLoop(f.getClientLifetime(), func(random *rand.Rand) error { return f.rotateKey(ctx, target, random) })
 		for range targetReaderCount {
@@ -281,6 +283,9 @@ func (f *clientFaults) setRoles(ctx context.Context, key client.FirmKey, roles t
 }
 
 func (f *clientFaults) close() (err error) {
+	if f.uncheckedCalls.Wait(); f.uncheckedError.Load() != nil {
+		err = *f.uncheckedError.Load()
+	}
 	for _, target := range f.targets {
 		err = errors.Join(err, closeClients(target.current, target.previous))
 	}

@@ -24,7 +24,7 @@ const (
 	repeatShare   = 0.01
 	conflictShare = 0.25
 	// With client faults, targetShare of a target firm's operations go through its own client, and uncheckedShare of the
-	// others are sent again without a reference check, if one is used. lookalikeShare of the operations are followed by a lookalike with another amount,
+	// others are first sent without a reference check. lookalikeShare of the operations are followed by a lookalike with another amount,
 	// and three times as many by an earlier operation, in which half of the single rows have another spelling.
 	targetShare    = 0.7
 	uncheckedShare = 0.2
@@ -118,7 +118,7 @@ func (r *Recorder) drawSubmitter(random *rand.Rand, clientIndex int, rows []Row)
 	if random.Float64() >= uncheckedShare {
 		return r.clients[clientIndex].Submit
 	}
-	return r.faults.submitAgainUnchecked(r.clients[clientIndex].Submit)
+	return r.faults.submitUncheckedFirst(r.clients[clientIndex].Submit)
 }
 
 // resendUnknownOperations reports whether every submission had a definite answer.

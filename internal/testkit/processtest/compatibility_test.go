@@ -150,8 +150,8 @@ func (f formatFixture) checkExport() {
 	}
 }
 
-// removeInheritedState returns the exported charter as the release of the stored one writes it. A release without
-// inherited state drops the keys of a firm with a frozen bond instead.
+// removeInheritedState checks the inherited state of the exported charter, and returns the charter as the release of the
+// stored one writes it. A release without inherited state drops the keys of a firm with a frozen bond instead.
 func (f formatFixture) removeInheritedState(stored, exported string) string {
 	if strings.Contains(stored, `"inherited"`) {
 		return exported
@@ -160,7 +160,17 @@ func (f formatFixture) removeInheritedState(stored, exported string) string {
 	requireNoError(f.t, types.DecodeJSONFile([]byte(exported), &charter))
 	for index := range charter.Predecessor.Firms {
 		firm := &charter.Predecessor.Firms[index]
-		if firm.Inherited.IsBondFrozen {
+		// firm01 has equivocated, and neither firm has opened an account since the genesis.
+		expected := types.InheritedState{Status: "active", IsBondFrozen: firm.Name == "firm01", AccountAllowance: 100_000}
+		if firm.Inherited == nil || *firm.Inherited != expected {
+			f.t.Fatalf("%s inherits %+v, expected %+v", firm.Name, firm.Inherited, expected)
+		}
+		if expected.IsBondFrozen {
+			var genesis types.Genesis
+			requireNoError(f.t, types.DecodeJSONFile([]byte(f.readFile(f.getPath("home/genesis.json"))), &genesis))
+			if expectedKeys := genesis.Firms[index].Keys; !slices.Equal(firm.Keys, expectedKeys) {
+				f.t.Errorf("%s inherits the keys %v, expected %v", firm.Name, firm.Keys, expectedKeys)
+			}
 			firm.Keys = nil
 		}
 		firm.Inherited = nil

@@ -47,7 +47,8 @@ func TestLyingAPISkewedClocksAndKeyRotationsCauseNoWrongAnswer(t *testing.T) {
 	}
 	for _, name := range []string{
 		"falsified_values", "key_rotations", "skewed_clocks", "target_submissions", "target_reads", "listed_entries",
-		"unchecked_submissions", "lookalike_repeats", "lookalikes_with_another_amount", "noisy_calls_http_200",
+		"unchecked_submissions", "unchecked_executions", "unchecked_refusals",
+		"lookalike_repeats", "lookalikes_with_another_amount", "noisy_calls_http_200",
 	} {
 		if report.Counts[name] == 0 {
 			t.Errorf("the count %s is 0", name)
