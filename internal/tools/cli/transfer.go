@@ -16,6 +16,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/payment"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -113,6 +114,10 @@ func (s *transferSubmission) validateFile(c *client.Client, clientConfig client.
 	}
 	if networkErr == nil {
 		networkErr = file.FindOwners(s.command.Context(), c)
+	}
+	if refusal, isRefusal := errors.AsType[*client.NodeError](networkErr); isRefusal &&
+		(refusal.Code == zuvarov1.ErrorCode_ERROR_CODE_PERMISSION_DENIED || refusal.Code == zuvarov1.ErrorCode_ERROR_CODE_INVALID_CREDENTIAL) {
+		return nil, fmt.Errorf("the ledger refuses the key of the client config, and nothing was sent: %w", networkErr)
 	}
 	if networkErr != nil && !s.isDryRun {
 		return nil, fmt.Errorf("the ledger does not answer, and nothing was sent: %w", networkErr)

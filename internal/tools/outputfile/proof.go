@@ -11,11 +11,18 @@ import (
 )
 
 // WriteProof writes a proof file, which replaces only a proof of the same claim, or the interim receipt of its group.
+// In place of an interim receipt, it keeps a later one of the group.
 func WriteProof(path string, proof []byte, permissions fs.FileMode) error {
-	return Write(path, proof, permissions, func(existing []byte) bool {
+	isSuperseded := false
+	err := Write(path, proof, permissions, func(existing []byte) bool {
+		isSuperseded = isEarlierStage(proof, existing)
 		claim := decodeClaim(existing)
 		return claim != nil && (reflect.DeepEqual(claim, decodeClaim(proof)) || isEarlierStage(existing, proof))
 	})
+	if isSuperseded {
+		return nil
+	}
+	return err
 }
 
 // isEarlierStage reports whether existing is an interim receipt, and proof a later one of the same reference.
@@ -26,7 +33,8 @@ func isEarlierStage(existing, proof []byte) bool {
 		return false
 	}
 	first, second := &earlier.Receipt.Outcome, &later.Receipt.Outcome
-	return first.Status.IsInterim() && earlier.ChainID == later.ChainID && first.Firm == second.Firm && first.GetReference() == second.GetReference() &&
+	return first.Status.IsInterim() && second.Status.UsesReference() && earlier.ChainID == later.ChainID &&
+		first.Firm == second.Firm && first.GetReference() == second.GetReference() &&
 		cmp.Or(cmp.Compare(earlier.GetHeight(), later.GetHeight()), cmp.Compare(earlier.Receipt.Index, later.Receipt.Index)) < 0
 }
 
