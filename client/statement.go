@@ -13,6 +13,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
 // ErrInconsistentStatement means that the entries that nodes sent do not lead from the opening balance
@@ -125,6 +126,20 @@ func (c *Client) closeStatementRange(ctx context.Context, message *zuvarov1.GetS
 func (c *Client) waitForPeriodEnd(ctx context.Context, id types.AccountID, endTimeMs int64) (height types.Height, isClosed bool, err error) {
 	ctx, cancel := c.newCallContext(ctx)
 	defer cancel()
+	isClosedBy := func(commit *verify.ProofFile) bool { return int64(commit.Header.Payload.Time)+1 >= endTimeMs }
+	// A stopped chain has a latest commit, but no current balance.
+	if endTimeMs != 0 && endTimeMs <= convertBound(time.Now()) {
+		commit, commitErr := c.GetCommitProof(ctx, 0)
+		if commitErr == nil && isClosedBy(commit) {
+			return commit.GetHeight(), true, nil
+		}
+		defer func() {
+			if errors.Is(err, ErrTimeout) {
+				err = fmt.Errorf("no known block closes the period, and the latest has height %d; "+
+					"if the chain has stopped, bound the statement by that height: %w", c.chain.getHeight(), err)
+			}
+		}()
+	}
 	for waitCount := 0; ; waitCount++ {
 		account, err := c.GetAccount(ctx, id)
 		if err != nil || endTimeMs == 0 {
@@ -135,13 +150,13 @@ func (c *Client) waitForPeriodEnd(ctx context.Context, id types.AccountID, endTi
 			if err != nil {
 				return 0, false, err
 			}
-			isClosed = int64(commit.Header.Payload.Time)+1 >= endTimeMs
+			isClosed = isClosedBy(commit)
 		}
 		if isClosed || endTimeMs > convertBound(time.Now()) {
 			return account.Height, isClosed, nil
 		}
 		if wait.ForDelay(ctx, getBackoff(waitCount)) != nil {
-			return 0, false, fmt.Errorf("wait for a block above height %d that closes the period: %w", account.Height, context.Cause(ctx))
+			return 0, false, context.Cause(ctx)
 		}
 	}
 }

@@ -26,7 +26,14 @@ func (s *service) GetStatement(ctx context.Context, request *connect.Request[zuv
 	if err = cmp.Or(err, checkStatementBounds(message)); err != nil {
 		return nil, err
 	}
-	account, currentHeight, err := s.readAccountFrom(ctx, request.Header(), types.AccountID(request.Msg.Id), types.Height(message.LastHeight))
+	// Like a last height, a period that this node's blocks have closed needs no proof that the node is current.
+	minHeight := types.Height(message.LastHeight)
+	if height := s.History.GetHeight(); message.EndTimeMs != 0 {
+		if isOpen, err := s.isPeriodOpen(message, height); err == nil && !isOpen {
+			minHeight = height
+		}
+	}
+	account, currentHeight, err := s.readAccountFrom(ctx, request.Header(), types.AccountID(request.Msg.Id), minHeight)
 	if err != nil {
 		return nil, err
 	}
