@@ -33,8 +33,8 @@ type Payment struct {
 }
 
 // FurtherProof identifies the proof that decides whether two proofs are of one branch: a receipt of Height,
-// or a commit proof of Height+1, from the source of the proof of BranchHeight. If BranchHeight is Height+1, it is a receipt or a
-// commit proof of Height, which attributes a fork.
+// or a commit proof of Height+1, from the source of the proof of BranchHeight. If BranchHeight is Height+1, it is one that gives
+// both branches a certificate of one height, which attributes a fork.
 type FurtherProof struct {
 	Height       types.Height `json:"height"`
 	BranchHeight types.Height `json:"branch_height"`
@@ -52,8 +52,8 @@ func findFurtherProof(first, second types.Height) *FurtherProof {
 // String returns the instruction for an auditor.
 func (p FurtherProof) String() string {
 	if p.BranchHeight == p.Height+1 {
-		return fmt.Sprintf("get a receipt or a commit proof of height %d from the source of the proof of height %d, "+
-			"and verify it with the proof of height %[1]d; that can name more validators", p.Height, p.BranchHeight)
+		return fmt.Sprintf("get a receipt of height %d with a confirm certificate from the source of the certificate of height %d, or a commit proof "+
+			"of height %[2]d from the other source; two certificates of one height can name more validators", p.Height, p.BranchHeight)
 	}
 	return fmt.Sprintf("get a receipt of height %d or a commit proof of height %d from the source of the proof of height %d, "+
 		"and verify it with the proof of height %[1]d; a conflict proves a fork", p.Height, p.Height+1, p.BranchHeight)
@@ -130,8 +130,11 @@ func findDoublePayments(anchor *Anchor, outcomes []*provenOutcome) (doublePaymen
 func compareOutcomes(anchor *Anchor, first, second *verifiedProof, verdict *Verdict) {
 	lower, higher := min(first.GetHeight(), second.GetHeight()), max(first.GetHeight(), second.GetHeight())
 	isConflict := verdict.Result != NoConflict
-	if isConflict && lower < higher && 3*verdict.CulpritPower <= verdict.TotalPower {
-		verdict.FurtherProof = &FurtherProof{Height: lower, BranchHeight: higher}
+	if isConflict && !verdict.NamesOverAThird() {
+		// The statement of a successor is above the height of its file.
+		if branchHeight := max(higher, min(lower+1, verdict.Statements[1].Height)); lower < branchHeight {
+			verdict.FurtherProof = &FurtherProof{Height: lower, BranchHeight: branchHeight}
+		}
 	} else if !isConflict {
 		if verdict.FurtherProof = findFurtherProof(lower, higher); verdict.FurtherProof != nil {
 			verdict.Result = Undetermined

@@ -107,7 +107,7 @@ type Verdict struct {
 	// DoublePayment is set for two receipts that settle one reference twice, whether or not their certificates conflict.
 	DoublePayment *DoublePayment `json:"double_payment,omitempty"`
 	// FurtherProof is set if the certificates of two proofs leave open whether they are of one branch, or name
-	// no more than a third of the power although their heights differ.
+	// no more than a third of the power although their certificates have different heights.
 	FurtherProof *FurtherProof `json:"further_proof,omitempty"`
 }
 
@@ -118,6 +118,9 @@ func NewErrorVerdict(err error) Verdict {
 	}
 	return Verdict{Result: Invalid, Reason: err.Error()}
 }
+
+// NamesOverAThird reports whether the culprits hold more than a third of the power.
+func (v Verdict) NamesOverAThird() bool { return 3*v.CulpritPower > v.TotalPower }
 
 // GetExitCode returns 0 if the input proves something, and otherwise 1.
 func (v Verdict) GetExitCode() int {

@@ -66,8 +66,11 @@ export function compareProofs(anchor: Anchor, first: VerifiedProof, second: Veri
   const evidence = compareCertificates(anchor, first, second);
   const [a, b] = [first.verdict.height, second.verdict.height];
   if (evidence) {
-    if (a !== b && 3n * evidence.culprit_power <= evidence.total_power)
-      evidence.further_proof = a < b ? { height: a, branch_height: b } : { height: b, branch_height: a };
+    const [height, higher] = a < b ? [a, b] : [b, a];
+    // The statement of a successor is above the height of its file.
+    const branchHeight = a === b && evidence.statements?.some((statement) => statement.height > a) ? a + 1n : higher;
+    if (height < branchHeight && 3n * evidence.culprit_power <= evidence.total_power)
+      evidence.further_proof = { height, branch_height: branchHeight };
     return doublePayment ? { ...evidence, double_payment: doublePayment } : evidence;
   }
   const furtherProof = findFurtherProof([a, b]);

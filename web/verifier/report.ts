@@ -120,7 +120,7 @@ export function describeFurtherProof({ height, branch_height: branchHeight }: Fu
   if (branchHeight === height + 1n) {
     return [
       "Further proof",
-      `Get a receipt or a commit proof of height ${height} from the source of the proof of height ${branchHeight}, and verify it with the proof of height ${height}. That can name more validators.`,
+      `Get a receipt of height ${height} with a confirm certificate from the source of the certificate of height ${branchHeight}, or a commit proof of height ${branchHeight} from the other source. Two certificates of one height can name more validators.`,
     ];
   }
   return [

@@ -221,42 +221,43 @@ func (c *fileComparison) addBranch(branch *verify.Branch) (isFork bool, err erro
 }
 
 // compareWithOwnChain compares branch with the node's cutoffs, and with its commit of the same height or of its tip. It
-// fails with ErrNotCompared if the cutoffs show no fork and that commit cannot be read.
+// fails with ErrNotCompared if it finds no fork and cannot read a commit that it needs.
 func (c *fileComparison) compareWithOwnChain(branch *verify.Branch) (isFork bool, err error) {
-	height := min(branch.GetHeight(), c.section.GetView().GetHeight()-1)
-	context, certificates, err := c.readVerifiedCertificates(c.config.Store, height)
-	if err != nil {
-		// The archive can be slow, and is not needed if a cutoff decides.
-		if isFork = c.compareWithCertificates(branch, &types.Context{}, nil); isFork || height == 0 {
-			return isFork, nil
-		}
-		if context, certificates, err = c.readVerifiedCertificates(c.config.Store.GetFullHistory(), height); err != nil {
-			return false, err
+	var strongest *verifiedFile
+	compare := func(context *types.Context, certificates []types.SignedStatement) {
+		if own, err := c.config.LightClient.NewBranch(context, certificates...); err == nil {
+			if proof := c.compareBranches(own, branch); proof != nil && (strongest == nil || c.isConclusive(proof)) {
+				strongest = proof
+			}
 		}
 	}
-	if c.compareWithCertificates(branch, context, certificates) {
-		return true, nil
-	}
-	// Without a confirm certificate, only the next commit contradicts false results.
-	if len(certificates) < 2 && height+1 < c.section.GetView().GetHeight() {
-		if context, certificates, err = c.readVerifiedCertificates(c.config.Store.GetFullHistory(), height+1); err != nil {
-			return false, err
+	tip := c.section.GetView().GetHeight() - 1
+	firstHeight, hasConfirm := min(branch.GetHeight(), tip), false
+	// The next commit contradicts false results if there is no confirm certificate, and shares the set of a successor's commit.
+	for height := max(firstHeight, 1); height <= min(firstHeight+1, tip) && err == nil; height++ {
+		if height > firstHeight && (c.isConclusive(strongest) || (strongest == nil && hasConfirm)) {
+			break
 		}
-		return c.compareWithCertificates(branch, context, certificates), nil
+		context, certificates, readErr := c.readVerifiedCertificates(c.config.Store, height)
+		if readErr != nil {
+			// The archive can be slow, and is not needed if a cutoff decides.
+			if compare(&types.Context{}, nil); c.isConclusive(strongest) {
+				break
+			}
+			context, certificates, err = c.readVerifiedCertificates(c.config.Store.GetFullHistory(), height)
+		}
+		if hasConfirm = len(certificates) > 1; err == nil {
+			compare(context, certificates)
+		}
 	}
-	return false, nil
-}
-
-func (c *fileComparison) compareWithCertificates(branch *verify.Branch, context *types.Context, certificates []types.SignedStatement) bool {
-	own, err := c.config.LightClient.NewBranch(context, certificates...)
-	if err != nil {
-		return false
+	if tip == 0 {
+		compare(&types.Context{}, nil)
 	}
-	proof := c.compareBranches(own, branch)
-	if proof != nil {
-		c.open.proofs = append(c.open.proofs, proof)
+	if strongest == nil {
+		return false, err
 	}
-	return proof != nil
+	c.open.proofs = append(c.open.proofs, strongest)
+	return true, nil
 }
 
 // compareBranches returns the strongest evidence between two branches, or nil.

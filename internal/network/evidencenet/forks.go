@@ -105,17 +105,37 @@ func readForkProof(fileSystem vfs.FS, path string, anchor *verify.Anchor) (*veri
 	return newVerifiedFile(file, verdict), nil
 }
 
-// isKnown reports whether a proof of the height and the class of verdict is stored.
+// findProof returns the stored proof of the height and the class of verdict, or nil.
+func (f *forkStore) findProof(verdict *verify.Verdict) *verifiedFile {
+	for _, proof := range f.list() {
+		if proof.verdict.Height == verdict.Height && proof.verdict.Class == verdict.Class {
+			return proof
+		}
+	}
+	return nil
+}
+
+// isKnown reports whether a stored proof of the height and the class of verdict is conclusive, or verdict is not.
 func (f *forkStore) isKnown(verdict *verify.Verdict) bool {
-	return slices.ContainsFunc(f.list(), func(proof *verifiedFile) bool {
-		return proof.verdict.Height == verdict.Height && proof.verdict.Class == verdict.Class
-	})
+	stored := f.findProof(verdict)
+	return stored != nil && (f.isConclusive(stored) || !verdict.NamesOverAThird())
+}
+
+// isConclusive reports whether proof, which may be nil, names more than a third of a set of the node's chain.
+func (e *environment) isConclusive(proof *verifiedFile) bool {
+	return proof != nil && proof.verdict.NamesOverAThird() && len(e.listChainCulprits(proof)) > 0
+}
+
+func (f *forkStore) remove(removed *verifiedFile) {
+	isRemoved := func(proof *verifiedFile) bool { return proof == removed }
+	f.setProofs(slices.DeleteFunc(slices.Clone(f.list()), isRemoved))
+	f.unsaved = slices.DeleteFunc(f.unsaved, isRemoved)
 }
 
 // listChainCulprits returns the keys that proof names, unless both its sets are forged: a quorum can invent any number of those.
-func (f *forkStore) listChainCulprits(proof *verifiedFile) (keys []crypto.BLSPublicKey) {
-	_, isFirstKnown := f.config.LightClient.FindValidators(proof.file.First.Statement.ValidatorsHash)
-	_, isSecondKnown := f.config.LightClient.FindValidators(proof.file.Second.Statement.ValidatorsHash)
+func (e *environment) listChainCulprits(proof *verifiedFile) (keys []crypto.BLSPublicKey) {
+	_, isFirstKnown := e.config.LightClient.FindValidators(proof.file.First.Statement.ValidatorsHash)
+	_, isSecondKnown := e.config.LightClient.FindValidators(proof.file.Second.Statement.ValidatorsHash)
 	for _, culprit := range proof.verdict.Culprits {
 		if isFirstKnown || isSecondKnown {
 			keys = append(keys, culprit.PublicKey)
@@ -145,9 +165,7 @@ func (f *forkStore) makeRoom(added *verifiedFile) bool {
 	// If each proof has a key of its own, the validators of the chain bound their number.
 	if redundant := slices.DeleteFunc(slices.Clone(f.list()), func(proof *verifiedFile) bool { return namesKeyOf(proof, 1) }); len(redundant) > 0 {
 		removed := slices.MaxFunc(redundant, func(left, right *verifiedFile) int { return cmp.Compare(left.verdict.Height, right.verdict.Height) })
-		isRemoved := func(proof *verifiedFile) bool { return proof == removed }
-		f.setProofs(slices.DeleteFunc(slices.Clone(f.list()), isRemoved))
-		f.unsaved = slices.DeleteFunc(f.unsaved, isRemoved)
+		f.remove(removed)
 		f.reportDiskError("remove fork proof", vfs.RemoveIfExists(f.config.FS, f.getPath(&removed.verdict)))
 	}
 	return true
@@ -199,11 +217,13 @@ func (s *Service) admitForkProofs(section *evidence.Section) {
 // raiseForkAlarm logs proof, and stores it if there is room. The node stays on its own branch.
 func (s *Service) raiseForkAlarm(proof *verifiedFile) {
 	verdict, path := &proof.verdict, ""
-	if s.forks.isKnown(verdict) {
+	weaker := s.forks.findProof(verdict)
+	if weaker != nil && (s.isConclusive(weaker) || !s.isConclusive(proof)) {
 		return
 	}
-	if s.forks.makeRoom(proof) {
+	if weaker != nil || s.forks.makeRoom(proof) {
 		s.forks.add(proof)
+		s.forks.remove(weaker) // The new file replaces its file.
 		s.updateGauges()
 		s.forks.unsaved, path = append(s.forks.unsaved, proof), s.forks.getPath(verdict)
 		s.reportDiskError("write fork proof", s.forks.save())

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -96,5 +97,36 @@ func TestEvidenceFileUnderAForgedSetConvictsTheSignersOfItsCutoff(t *testing.T) 
 		return verify.EvidenceSide{EpochProofs: slices.Clone(proofs), Statement: types.EvidenceStatement{SignedStatement: vote, ValidatorsHash: forgedSet.GetHash()}}
 	}
 	cluster.submitProofs(0, &verify.EvidenceFile{Envelope: verify.NewEnvelope(verify.EvidenceKind, cluster.chain.ID), First: newSide(1), Second: newSide(2)})
+	cluster.expectForkAlarm(0)
+}
+
+// Across a handover, a confirm and the next height's commit can share few signers.
+func TestForgedSuccessorAtAHandoverIsAttributedAndReplacesAWeakerProof(t *testing.T) {
+	parameters := defaults
+	parameters.EpochLength = 10
+	cluster := newTestCluster(t, 7, parameters, 1, 2, 3, 4, 5, 6)
+	cluster.sendEvidence(0, 1, cluster.newDoubleVote(2, 3, 4, 5, 6))
+	cluster.runToHeight(14)
+	node, last := cluster.nodes[0], cluster.readCommit(10)
+	validators := node.State.GetView().Validators
+	outcome := types.Outcome{Kind: types.TransferOutcome, Status: types.StatusSettled,
+		Transfer: types.Transfer{Credit: 1, Amount: 1, Asset: cluster.chain.Genesis.BondAsset, Reference: "forged"}}
+	successor := cluster.readCommit(11).Header
+	successor.Context.ResultsRoot = crypto.NewMerkleTree([]types.Hash{outcome.GetHash()}).GetRoot()
+	commit := cluster.chain.SignStatement(successor.GetStatement(types.Precommit, 0), validators, 0, 1, 2)
+	receipt := node.LightClient.NewReceiptFile(&verify.Confirmation{
+		CommitProof: verify.CommitProof{Header: last.Header, Commit: last.Certificate}, NextContext: successor.Context,
+		Successor: &verify.Successor{Payload: successor.Payload, Commit: commit.GetCertificate()},
+	}, &outcome, verify.RangeProof{OutcomeCount: 1})
+	confirm := cluster.sign(cluster.getStatement(types.Confirm, 10, 0), 2, 3, 4, 5, 6)
+	weak := modelchain.Must(node.LightClient.NewEvidenceFile(&types.Evidence{
+		First:  types.EvidenceStatement{SignedStatement: confirm, ValidatorsHash: cluster.chain.Genesis.Validators.GetHash()},
+		Second: types.EvidenceStatement{SignedStatement: commit, ValidatorsHash: validators.GetHash()},
+	}))
+	if found := cluster.submitProofs(0, weak); found.Verdict.NamesOverAThird() {
+		t.Fatalf("the weak proof names %d of %d", found.Verdict.CulpritPower, found.Verdict.TotalPower)
+	}
+	cluster.submitProofs(0, receipt)
+	cluster.restartAfterPowerLoss(0)
 	cluster.expectForkAlarm(0)
 }

@@ -278,6 +278,17 @@ func (g *evidenceGenerator) addProofPairs() {
 	acrossHandover.Receipt.Confirm = g.chain.Sign(acrossHandover.GetStatements()[1].Statement, g.chain.Genesis.Validators, leftQuorum...)
 	addProofs(withFurtherProof(expectCulprits(types.Lunatic, epochLength+1, 20, "v002", "v003"), epochLength, epochLength+1), "receipt-before-a-handover",
 		"Only the keys of both sets signed the two heights.", acrossHandover, g.chain.NewCommitFile(epochLength+1))
+	lastReceipt.AppendBlock()
+	withSuccessor := lastReceipt.NewReceiptFile(epochLength, 0)
+	next := lastReceipt.NewCommitFile(epochLength + 1)
+	withSuccessor.EpochProofs, withSuccessor.Receipt.Confirm = next.EpochProofs, types.Aggregate{}
+	withSuccessor.Receipt.Successor = &verify.Successor{Payload: next.Header.Payload, Commit: next.Commit}
+	withSuccessor.Version = withSuccessor.GetRequiredVersion()
+	otherResults := lastReceipt.NewReceiptFile(epochLength, 0)
+	otherResults.Receipt.NextContext.StateRoot[0] ^= 1
+	otherResults.Receipt.Confirm = g.chain.Sign(otherResults.GetStatements()[1].Statement, g.chain.Genesis.Validators, leftQuorum...)
+	addProofs(withFurtherProof(expectCulprits(types.Lunatic, epochLength+1, 20, "v002", "v003"), epochLength, epochLength+1), "successor-before-a-handover",
+		"Two receipts of one block, of which one has the next set's commit.", otherResults, withSuccessor)
 	addProofs(expectCulprits(types.Lunatic, epochLength-2, 60, allNames...), "forged-validator-set", "The branches share no later key, but a real set signed both cutoff headers.",
 		branch.NewCommitFile(2*epochLength+1), g.chain.NewCommitFile(2*epochLength+1))
 }
