@@ -107,3 +107,25 @@ func TestNodeCatchesUpFromAPeerThatIsPrunedOrBackfilling(t *testing.T) {
 		cluster.waitUntil(20*time.Second, "state sync", lagging.isAtTip)
 	}
 }
+
+func TestNodeWithoutABlockInstallsASnapshotOfPeersThatIgnoreRequestsForProofs(t *testing.T) {
+	cluster := startSnapshotCluster(t, 1, 10)
+	cluster.rewriteMessages(func(_, _ int, original message) message {
+		if request, isRequest := original.(*chunkRequest); isRequest && request.key.kind == historyProofObject {
+			return nil
+		}
+		return original
+	})
+	node := cluster.startNode(3, nil)
+	if cluster.waitUntil(5*time.Second, "state sync", node.isAtTip); node.installCount != 1 {
+		t.Errorf("installed %d snapshots, expected 1", node.installCount)
+	}
+}
+
+func TestOfferThatIsNeverServedDelaysTheFirstBlockForABoundedTime(t *testing.T) {
+	cluster := startSnapshotCluster(t, 1, 10)
+	node := cluster.startNode(3, nil)
+	node.beginStateSync()
+	cluster.waitUntil(maxCatchUpSuspension+2*time.Second, "the first block", func() bool { return node.getTip() > 0 })
+	cluster.waitUntil(10*time.Second, "catch-up beside a download that never ends", node.isAtTip)
+}

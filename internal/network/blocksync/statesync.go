@@ -33,6 +33,8 @@ type stateSyncState struct {
 	isActive          bool
 	hasFailed         bool
 	collectionEndTime time.Duration
+	// firstWaitEndTime bounds isWaitingForFirstSnapshot. It is 0 until the first offer.
+	firstWaitEndTime time.Duration
 	// startTip and startTime are those of the active download.
 	startTip  types.Height
 	startTime time.Duration
@@ -42,7 +44,22 @@ type stateSyncState struct {
 // block is still applied, because it shows a fork. After a failure, no further offer can stall catch-up.
 func (s *Syncer) isCatchUpSuspended() bool {
 	state := &s.stateSync
+	if s.getTip() == 0 {
+		return s.isWaitingForFirstSnapshot()
+	}
 	return state.isActive && !state.hasFailed && s.getTip() > state.startTip && s.config.Loop.GetMonotonicTime() < state.startTime+maxCatchUpSuspension
+}
+
+// isWaitingForFirstSnapshot keeps a node without a block from applying one while a snapshot is on offer. With that block it
+// would need a history proof, which a peer of an earlier release never gives.
+func (s *Syncer) isWaitingForFirstSnapshot() bool {
+	state, now := &s.stateSync, s.config.Loop.GetMonotonicTime()
+	hasOffer := state.isActive || slices.ContainsFunc(s.peers.list, func(entry *peer) bool { return entry.snapshotHeight >= s.config.StateSyncLag })
+	// Until the epoch proofs have given a target, there is no block to wait with.
+	if hasOffer && state.firstWaitEndTime == 0 && s.GetTarget() > 0 {
+		state.firstWaitEndTime = now + maxCatchUpSuspension
+	}
+	return hasOffer && !state.hasFailed && now < state.firstWaitEndTime
 }
 
 func (s *Syncer) beginStateSync() {

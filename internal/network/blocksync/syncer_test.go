@@ -174,9 +174,10 @@ func TestStateSyncThenBackfill(t *testing.T) {
 func TestSnapshotDownloadSuspendsCatchUpForABoundedTime(t *testing.T) {
 	cluster := startSnapshotCluster(t, 1, 10)
 	node := cluster.startNode(3, nil)
+	cluster.requireNoError(node.applyBlock(cluster.history[0].Block, cluster.history[0].Certificate))
 	node.beginStateSync()
-	if cluster.RunFor(maxCatchUpSuspension - time.Second); node.getTip() != 1 {
-		t.Fatalf("tip is %d during the download, expected 1", node.getTip())
+	if cluster.RunFor(maxCatchUpSuspension - time.Second); node.getTip() != 2 {
+		t.Fatalf("tip is %d during the download, expected 2", node.getTip())
 	}
 	cluster.waitUntil(10*time.Second, "catch-up beside a download that never ends", node.isAtTip)
 }
