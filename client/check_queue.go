@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -22,6 +23,8 @@ const (
 // response time and not on the backlog. While checks fail, one worker retries one call for all of them.
 type checkQueue struct {
 	lookUp func(ctx context.Context, transfers []types.Transfer, minHeight types.Height) (*indexAnswer, error)
+	// pendingErr explains a timeout before any lookup has failed: one silent node keeps a lookup open for passTimeout.
+	pendingErr error
 
 	mutex       sync.Mutex
 	calls       []*checkCall
@@ -56,7 +59,7 @@ func (q *checkQueue) fetchAnswer(ctx, lifetime context.Context, transfers []type
 	case <-ctx.Done():
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		return nil, joinCause(ctx, q.lastErr)
+		return nil, joinCause(ctx, cmp.Or(q.lastErr, q.pendingErr))
 	}
 }
 
