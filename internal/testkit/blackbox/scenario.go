@@ -117,7 +117,6 @@ func createCluster(options ScenarioOptions) (*devnet.Devnet, error) {
 			return nil, err
 		}
 	}
-	// A statement node indexes every firm, so no run has both statements and entry nodes without the index.
 	hasStatements := options.HasClientFaults && options.Seed%2 == 1
 	directory := filepath.Join(options.OutputDirectory, "devnet")
 	err = devnet.Init(directory, devnet.InitOptions{
