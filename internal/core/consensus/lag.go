@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -18,9 +19,15 @@ const (
 	recoveryStepCount = 4
 )
 
-// isAwaitedAt reports whether a peer at position, of a later height, waits for this node's proposal.
+// isAwaitedAt reports whether a peer at position, of a later height, waits for this node's proposal, or will if faulty
+// proposers end the earlier strict rounds at once.
 func (m *Machine) isAwaitedAt(position Position) bool {
-	return position.Height > m.view.GetHeight() && m.selfIndex == m.view.PredictProposer(position.Height, 0)
+	for round := range types.Round(schedule.FirstUnfilteredRound) {
+		if position.Height > m.view.GetHeight() && m.selfIndex == m.view.PredictProposer(position.Height, round) {
+			return true
+		}
+	}
+	return false
 }
 
 // scheduleLagCheck follows a message that is ahead of this node.
@@ -55,10 +62,10 @@ func (m *Machine) checkLag(now time.Duration) {
 	m.sendToPeers(peers, &StatusMessage{Position: m.GetPosition()})
 }
 
-// assistLaggingProposer gives time to a proposer of round 0 that is at an earlier height, and sends it the parent's
+// assistLaggingProposer gives time to the proposer of a strict round that is at an earlier height, and sends it the parent's
 // manifest if that is all it lacks.
 func (m *Machine) assistLaggingProposer(peer transport.PeerID, position Position) {
-	if position.Height >= m.view.GetHeight() || m.round.number > 0 || m.round.proposal != nil || peer != m.getPeer(m.round.proposer) {
+	if position.Height >= m.view.GetHeight() || m.round.number >= schedule.FirstUnfilteredRound || m.round.proposal != nil || peer != m.getPeer(m.round.proposer) {
 		return
 	}
 	// The time counts from this node's entry into the height, so a false claim gains little.

@@ -13,8 +13,9 @@ import (
 const (
 	// maxProposerRoundTrip bounds the time that a proposer gains by being, or seeming, more distant than a quorum.
 	maxProposerRoundTrip = 250 * time.Millisecond
-	// maxLateRoundTrips bounds what a faulty proposer gains by sending its batches slowly.
-	maxLateRoundTrips = 5
+	// pullRoundTrips is the longest pull from an honest proposer: the waits for two faulty parents, the keys, and their batches.
+	// maxPullRoundTrips bounds what a faulty proposer gains by sending its batches slowly.
+	pullRoundTrips, maxPullRoundTrips = 4, 6
 	// timelyEighths is the part of Timing.ProposalTimeout, in eighths, within which a block is timely. The rest
 	// lets a block that only some validators have reach the others. streamingEighths is added for a proposer that streams.
 	timelyEighths, streamingEighths = 5, 2
@@ -71,14 +72,14 @@ func (m *Machine) startRoundTimers() {
 	m.startProbing()
 }
 
-// getTimelyDeadline adds a round trip to pull the missing batches, and TCP's slow start for those that are arriving.
+// getTimelyDeadline adds the time to pull the missing batches, and TCP's slow start for those that are arriving.
 // A faulty entry node can show them to the
 // proposer's site alone, which must not cost the proposer its round.
 func (m *Machine) getTimelyDeadline() time.Duration {
 	if m.round.proposal == nil {
 		return m.round.timelyUntil
 	}
-	return m.round.timelyUntil + m.round.roundTrip + min(transport.GetSlowStartTime(m.config.GetLateBytes(), m.round.roundTrip), maxLateRoundTrips*m.round.roundTrip)
+	return m.round.timelyUntil + min(pullRoundTrips*m.round.roundTrip+transport.GetSlowStartTime(m.config.GetLateBytes(), m.round.roundTrip), maxPullRoundTrips*m.round.roundTrip)
 }
 
 // getNetworkDelay returns what distance and load add to one step of a round.

@@ -1,0 +1,42 @@
+package consensus_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// One faulty proposer withholds the parent from the proposer of round 1, and another ends round 0 at once.
+func TestProposerOfRoundOneThatLacksTheParentGetsItsManifestAndMoreTime(t *testing.T) {
+	h := newFencedHarness(t)
+	h.commitBlocks(0, func() bool {
+		return !slices.Contains([]int{h.view.GetProposer(0), h.view.GetProposer(1), h.view.PredictNextProposer(0)}, h.self)
+	})
+	h.certify(types.Statement{Type: types.Timeout, Height: h.view.GetHeight()})
+	status, expectedAt := &consensus.StatusMessage{Position: consensus.Position{Height: h.view.GetHeight() - 1}}, h.now+1150*time.Millisecond
+	h.expect(h.deliver(h.view.GetProposer(1), status), "precommit certificate of 9, timeout certificate of 9, *consensus.BlockResponse")
+	for h.now < expectedAt {
+		if sent := h.tickAtDeadline(); slices.Contains(sent, "complaint") != (h.now == expectedAt) {
+			t.Fatalf("sent %q at %v, expected a complaint at %v", sent, h.now, expectedAt)
+		}
+	}
+}
+
+func TestProposerOfALaterRoundAsksEveryPeerThatIsAheadAtOnce(t *testing.T) {
+	for _, round := range []types.Round{1, 2} {
+		h, _ := newHarnessAtHeight(t, func(h *harness) bool {
+			return h.view.PredictNextProposer(0) != h.self && h.view.PredictNextProposer(round) == h.self
+		})
+		for _, key := range h.getOthers() {
+			confirm := chaintest.SignStatement(h.view, types.Statement{Type: types.Confirm, Height: h.view.GetHeight()}, key)
+			h.deliver(int(key), &consensus.VoteMessage{Vote: confirm})
+		}
+		if asked := h.listAskedPeers(0); len(asked) != len(h.getOthers()) {
+			t.Errorf("the proposer of round %d asked %d peers, expected %d", round, len(asked), len(h.getOthers()))
+		}
+	}
+}
