@@ -9,6 +9,8 @@
 1. A voter whose parents deliver nothing asks two of them, then the proposer for the slice's keys, and then for its batches. That takes up to four round trips, and the deadline allowed one.
 2. Only the proposer of round 0 hurried to get a withheld parent, and was given time for it. If that round's proposer was faulty too and ended its round at once, the proposer of round 1 had neither.
 
+A third cause, a voter that lags, is in [block-omits-timely-batch.md](block-omits-timely-batch.md).
+
 **Fix.** With a proposal in hand, the deadline allows four round trips, and still at most six. The rules for a lagging proposer apply to rounds 0 to 2. Their extra time still counts from the start of the height, so false claims in several rounds gain no more than in one.
 
 **Other options.** Three round trips failed the test at 200 ms, because a root waits a round trip for each parent. Asking the proposer sooner was not built: every validator of a distant site would do so whenever its parents were themselves waiting.

@@ -29,6 +29,8 @@ type EnterRound struct {
 	Position Position
 	// DueAt is the monotonic time at which the height's block is due.
 	DueAt time.Duration
+	// ProposedAt is 0, or the monotonic time at which the round's proposal arrived while this node lagged.
+	ProposedAt time.Duration
 	// IsOverloaded says that recent blocks were large and slow, so that no round is strict.
 	IsOverloaded bool
 	// DroppedBlocks are the payload hashes of loaded blocks that are no longer needed.

@@ -76,6 +76,16 @@ func (m *Machine) assistLaggingProposer(peer transport.PeerID, position Position
 	}
 }
 
+// findDeferredProposalTime returns when the proposer of the current round sent a proposal for it that is still deferred, or 0.
+func (m *Machine) findDeferredProposalTime() time.Duration {
+	for _, entry := range m.deferred {
+		if _, isProposal := entry.message.(*ProposalMessage); isProposal && entry.position == m.GetPosition() && entry.peer == m.getPeer(m.round.proposer) {
+			return entry.arrivedAt
+		}
+	}
+	return 0
+}
+
 // findCommittedManifest returns the manifest of the block that commit certifies, or nil if consensus has not checked it.
 func (m *Machine) findCommittedManifest(commit *types.SignedStatement) *types.Manifest {
 	if commit != nil {

@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
@@ -14,6 +15,8 @@ type deferredMessage struct {
 	peer     transport.PeerID
 	position Position
 	message  Message
+	// arrivedAt is the monotonic time at which the message was deferred.
+	arrivedAt time.Duration
 	// isSenderAsked says that a lag check has asked peer since the message arrived.
 	isSenderAsked bool
 }
@@ -160,7 +163,7 @@ func (m *Machine) deferMessage(peer transport.PeerID, position Position, message
 		m.deferredCounts[peer]--
 	}
 	m.deferredCounts[peer]++
-	m.deferred = append(m.deferred, deferredMessage{peer: peer, position: position, message: message})
+	m.deferred = append(m.deferred, deferredMessage{peer: peer, position: position, message: message, arrivedAt: m.getNow()})
 	m.scheduleLagCheck(position)
 }
 

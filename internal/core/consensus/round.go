@@ -18,7 +18,9 @@ func (m *Machine) enterRound(number types.Round, admission *types.SignedStatemen
 	m.startRoundTimers()
 	m.dropOldTallies()
 	m.saveState(types.Hash{})
-	m.emitEffect(EnterRound{Position: m.GetPosition(), DueAt: m.cutAt, IsOverloaded: m.isOverloaded(), DroppedBlocks: m.dropOldCandidates()})
+	m.emitEffect(EnterRound{
+		Position: m.GetPosition(), DueAt: m.cutAt, ProposedAt: m.findDeferredProposalTime(), IsOverloaded: m.isOverloaded(), DroppedBlocks: m.dropOldCandidates(),
+	})
 	// This may be the only copy. It is read at the start, after a repair of the log below it, and again after a read error.
 	if lock := m.height.lock; lock != nil && !m.findCandidate(lock.ValueHash).isValid() {
 		m.emitEffect(LoadLockedBlock{Lock: lock.Statement})

@@ -85,7 +85,7 @@ type Service struct {
 	puller  puller
 	server  server
 
-	announcementBudget ratelimit.Bucket
+	announcementBudget, echoedBudget ratelimit.Bucket
 }
 
 type streamKey struct {

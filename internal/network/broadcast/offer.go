@@ -42,7 +42,16 @@ func (s *Service) Offer(proposer transport.PeerID, keys []Key) {
 
 // Announce offers every validator the batches of this entry node that their tree has not delivered, so that no relay is
 // needed. It does nothing if they exceed the budget.
-func (s *Service) Announce(batches []Batch) {
+func (s *Service) Announce(batches []Batch) { s.announceWithinBudget(batches, &s.announcementBudget) }
+
+// AnnounceEchoed is Announce for batches that their tree has delivered to this node, and perhaps to no other. Distance alone
+// makes such batches late, so they have a budget of their own.
+func (s *Service) AnnounceEchoed(batches []Batch) { s.announceWithinBudget(batches, &s.echoedBudget) }
+
+func (s *Service) announceWithinBudget(batches []Batch, budget *ratelimit.Bucket) {
+	if len(batches) == 0 {
+		return
+	}
 	s.config.Loop.Post(func() {
 		if s.view == nil || len(batches) > maxOfferKeys {
 			return
@@ -52,7 +61,7 @@ func (s *Service) Announce(batches []Batch) {
 			byteCount += len(batch.Bytes)
 		}
 		cost := ratelimit.GetCost(byteCount*s.view.Validators.GetCount(), announcementBytesPerSecond)
-		if cost > announcementBurst || !s.announcementBudget.TrySpend(s.getNow(), cost, announcementBurst) {
+		if cost > announcementBurst || !budget.TrySpend(s.getNow(), cost, announcementBurst) {
 			return
 		}
 		var keys []Key

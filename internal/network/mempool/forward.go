@@ -20,8 +20,9 @@ const (
 	// A batch that has not come back down its tree is sent to the next tree after minEchoTimeout, or three times
 	// the usual time if that is longer. The timeout doubles with each attempt.
 	minEchoTimeout = 300 * time.Millisecond
-	// Such a batch is also announced to every validator, once, after minAnnouncementAge or one and a half times the usual time.
-	minAnnouncementAge = 280 * time.Millisecond
+	// A batch that no slice holds after announcementAge is announced to every validator, once. Neither an echo nor the
+	// usual time of one postpones that: a faulty root chooses both, and can send the batch to its entry node alone.
+	announcementAge = 240 * time.Millisecond
 	// Those timeouts are checked every retryCheckInterval, and sooner, down to minRetryCheckInterval, for an announcement.
 	retryCheckInterval    = 100 * time.Millisecond
 	minRetryCheckInterval = 20 * time.Millisecond
@@ -170,9 +171,9 @@ func (m *Mempool) forwardBatches() {
 func (m *Mempool) retryBatches() {
 	m.mutex.Lock()
 	var selected []*entry
-	var announced []broadcast.Batch
+	var echoed, unechoed []broadcast.Batch
 	now, checkDelay := m.config.Loop.GetMonotonicTime(), retryCheckInterval
-	announcementAge, isValidator := max(minAnnouncementAge, m.forwarder.echoTime*3/2), m.config.Overlay.GetTopology().IsValidator()
+	isValidator := m.config.Overlay.GetTopology().IsValidator()
 	for _, queue := range m.firmQueues {
 		for _, pending := range queue.submitted {
 			sent := &pending.dispatch
@@ -182,18 +183,21 @@ func (m *Mempool) retryBatches() {
 			if now >= sent.retryTime {
 				selected = append(selected, pending)
 			}
-			if !isValidator || sent.hasEchoed || sent.isAnnounced {
+			if !isValidator || sent.isAnnounced {
 				continue
 			}
 			if delay := sent.firstTime + announcementAge - now; delay > 0 {
 				checkDelay = min(checkDelay, max(delay, minRetryCheckInterval))
+			} else if sent.isAnnounced = true; sent.hasEchoed {
+				echoed = append(echoed, pending.getBroadcastBatch())
 			} else {
-				sent.isAnnounced, announced = true, append(announced, pending.getBroadcastBatch())
+				unechoed = append(unechoed, pending.getBroadcastBatch())
 			}
 		}
 	}
-	if len(announced) > 0 && !m.forwarder.isOverloaded {
-		m.config.Broadcast.Announce(announced)
+	if !m.forwarder.isOverloaded {
+		m.config.Broadcast.Announce(unechoed)
+		m.config.Broadcast.AnnounceEchoed(echoed)
 	}
 	m.forwarder.isRetryScheduled = false
 	m.scheduleRetry(checkDelay)

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
@@ -18,7 +19,7 @@ const (
 	overdueAge = 150 * time.Millisecond
 	// offerSlack is the proposer's time to verify an offered batch, beside one and a half round trips to get it.
 	offerSlack    = 120 * time.Millisecond
-	offerInterval = 100 * time.Millisecond
+	offerInterval = 50 * time.Millisecond
 	// OfferTime bounds the time from the start of a pass to its offer. A proposer after round 0 waits for that.
 	OfferTime = 40 * time.Millisecond
 	// A block that is more than 1/fullBlockDivisor full owes each firm only that part of an equal share, because an honest
@@ -42,6 +43,8 @@ type Round struct {
 	NextProposer transport.PeerID
 	// DueAt is the monotonic time before which an honest proposer does not cut its block.
 	DueAt time.Duration
+	// ProposedAt is 0, or the monotonic time at which the proposal arrived before this node entered the round.
+	ProposedAt time.Duration
 	// IsAboutToPropose says that this node proposes this round, the next or the next height.
 	IsAboutToPropose bool
 	// IsOverloaded turns the rule off, and keeps batches on the trees: every validator would pull one that only the proposer has.
@@ -72,7 +75,10 @@ type inclusionState struct {
 	cutTime time.Duration
 	// firstPassTime is when this node first looks for overdue batches, and proposalTime is 0 until the proposal arrives.
 	firstPassTime, proposalTime time.Duration
-	hasPassed                   bool
+	// lagTime is how long the proposal of a block that was already due waited for this node to enter its height.
+	lagTime time.Duration
+	// nextPassTime is the time of the one scheduled pass that is still to run.
+	nextPassTime time.Duration
 	// streamedCosts holds each firm's part of the slices so far, and examinedCosts what each source was trusted with.
 	streamedCosts  map[types.FirmID]int
 	examinedCosts  map[sourceFirm]int
@@ -116,29 +122,51 @@ func (m *Mempool) startInclusion(round Round) {
 	}
 	if round.Number > 0 {
 		state.cutTime = max(round.DueAt, now+OfferTime+state.getLead())
+		state.keepAdvanceOffers(previous, now)
 	} else if previous != nil && previous.Height+1 == round.Height && previous.NextProposer == round.Proposer {
 		for _, offered := range previous.advanceOffers {
 			offered.time += transport.GetSlowStartTime(previous.advanceBytes, roundTrip)
 			state.offers = append(state.offers, offered)
 		}
 	}
+	if round.Number == 0 && round.ProposedAt > 0 && round.DueAt <= now {
+		state.lagTime = now - round.ProposedAt
+	}
 	m.inclusion, state.firstPassTime = state, max(now, state.cutTime-state.getLead()-OfferTime)
-	m.config.Loop.PostAfter(state.firstPassTime-now, func() { m.runOfferPasses(state) })
+	m.scheduleOfferPasses(state, state.firstPassTime-now)
 }
 
-func (m *Mempool) runOfferPasses(state *inclusionState) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	// An offer at or after the due time matters only if the proposer is late.
-	if now := m.config.Loop.GetMonotonicTime(); m.inclusion == state && (state.proposalTime == 0 || !state.hasPassed) && now < state.cutTime+time.Second {
-		m.findOverdueBatches(state, now)
-		m.config.Loop.PostAfter(offerInterval, func() { m.runOfferPasses(state) })
+// keepAdvanceOffers takes over what the previous round has offered to the next height's proposer, and that node still holds.
+// A round can decide an earlier round's block before any offer of its own binds.
+func (s *inclusionState) keepAdvanceOffers(previous *inclusionState, now time.Duration) {
+	if previous == nil || previous.Height != s.Height || previous.NextProposer != s.NextProposer {
+		return
 	}
+	for _, offered := range previous.advanceOffers {
+		if now < offered.time+receivedLifetime {
+			s.advanceOffers, s.advanceBytes = append(s.advanceOffers, offered), s.advanceBytes+len(offered.batch.Bytes)
+		}
+	}
+}
+
+// scheduleOfferPasses replaces the schedule of passes with one that starts after delay. They continue after the proposal,
+// because its proposer can delay the decision, and make the next block due at once. It requires m.mutex.
+func (m *Mempool) scheduleOfferPasses(state *inclusionState, delay time.Duration) {
+	passTime := m.config.Loop.GetMonotonicTime() + delay
+	state.nextPassTime = passTime
+	m.config.Loop.PostAfter(delay, func() {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		if now := m.config.Loop.GetMonotonicTime(); m.inclusion == state && state.nextPassTime == passTime && now < state.cutTime+broadcast.PoolLifetime {
+			m.findOverdueBatches(state, now)
+			m.scheduleOfferPasses(state, offerInterval)
+		}
+	})
 }
 
 // findOverdueBatches starts a pass for the batches that were overdue at passTime.
 func (m *Mempool) findOverdueBatches(state *inclusionState, passTime time.Duration) {
-	if state.hasPassed = true; len(state.isExamined) >= maxRoundBatches {
+	if len(state.isExamined) >= maxRoundBatches {
 		return
 	}
 	m.config.Broadcast.VisitUnordered(passTime-overdueAge-state.roundTrip, func(peer transport.PeerID, batches []broadcast.Batch) {
@@ -205,7 +233,8 @@ func (m *Mempool) sendAdvanceOffers(state *inclusionState) {
 	}
 	var keys []broadcast.Key
 	for index, offered := range state.offers[len(state.offers)-len(state.unsentKeys):] {
-		if byteCount := state.advanceBytes + len(offered.batch.Bytes); byteCount <= maxAdvanceOfferBytes {
+		isOffered := func(earlier offer) bool { return earlier.batch.ID == offered.batch.ID }
+		if byteCount := state.advanceBytes + len(offered.batch.Bytes); byteCount <= maxAdvanceOfferBytes && !slices.ContainsFunc(state.advanceOffers, isOffered) {
 			state.advanceOffers = append(state.advanceOffers, offer{batch: offered.batch, time: m.config.Loop.GetMonotonicTime()})
 			state.advanceBytes, keys = byteCount, append(keys, state.unsentKeys[index])
 		}
@@ -227,6 +256,7 @@ func (m *Mempool) HandleProposal(height types.Height) time.Duration {
 	now := m.config.Loop.GetMonotonicTime()
 	if state.proposalTime = now; now < state.firstPassTime {
 		m.findOverdueBatches(state, now-state.getLead())
+		m.scheduleOfferPasses(state, offerInterval)
 		return OfferTime
 	}
 	if state.cutTime < state.firstPassTime+OfferTime+state.getLead() {
@@ -269,7 +299,8 @@ func (m *Mempool) OmitsTransfers(block *types.Block) bool {
 	}
 	// What the proposer has pulled from this node has crossed a link that may have been idle.
 	slowStartTime := transport.GetSlowStartTime(m.config.Broadcast.GetProposerPullBytes(), state.roundTrip)
-	offers, lastOfferTime := state.offers, max(state.cutTime, state.proposalTime)-state.getLead()-slowStartTime
+	offers, lastOfferTime := state.offers, max(state.cutTime, state.proposalTime)-state.lagTime-state.getLead()-slowStartTime
+	earlyPassTime, timeUntilCut := state.proposalTime+OfferTime, max(state.cutTime-m.config.Loop.GetMonotonicTime(), 0)
 	m.mutex.Unlock()
 
 	isIncluded, firmCosts, totalCost := map[types.Hash]bool{}, map[types.FirmID]int{}, 0
@@ -285,6 +316,8 @@ func (m *Mempool) OmitsTransfers(block *types.Block) bool {
 	}
 	// The proposer of a large block is busy, and verifies later.
 	lastOfferTime -= time.Duration(totalCost) * time.Second / 2 / time.Duration(state.MaxBlockBytes)
+	// An early block answers for the pass at its proposal. If its parts came late, it counts as cut now.
+	lastOfferTime = max(min(lastOfferTime, earlyPassTime), lastOfferTime-timeUntilCut)
 	for _, offered := range offers {
 		if batch := offered.batch; offered.time <= lastOfferTime && !isIncluded[batch.ID] &&
 			firmCosts[batch.Signers[0].Firm]+state.getBlockCost(batch) <= share && m.config.CheckBatch(batch) == nil {

@@ -41,7 +41,7 @@ func (r *Replica) announceRound(effect consensus.EnterRound) {
 	if _, isValidator := r.view.Validators.FindNodeKey(self); isValidator {
 		round.FirmCount = len(r.State.GetFirms())
 	}
-	round.IsOverloaded = effect.IsOverloaded
+	round.IsOverloaded, round.ProposedAt = effect.IsOverloaded, effect.ProposedAt
 	r.Mempool.EnterRound(round)
 }
 

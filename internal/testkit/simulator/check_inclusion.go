@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// A block includes each batch that an honest entry node admitted inclusionDelay and two round trips before it was due.
+	// A block includes each batch that an honest entry node admitted inclusionDelay and two and a half round trips before it was due.
+	// checkInclusion spends one of them on the time from the cut to the first prevote.
 	inclusionDelay = 500 * time.Millisecond
 	// firstExemptRound is the round from which validators no longer refuse an omission.
 	firstExemptRound = 3
@@ -57,7 +58,7 @@ func (c *cluster) checkInclusion(block *types.Block) {
 		isIncluded := slices.ContainsFunc(block.Slices, func(slice *types.Slice) bool {
 			return slices.ContainsFunc(slice.Batches, func(batch *types.Batch) bool { return batch.ID == admitted.ID })
 		})
-		switch overdueTime := admitted.admissionTime + inclusionDelay + 2*roundTrip; {
+		switch overdueTime := admitted.admissionTime + inclusionDelay + roundTrip*3/2; {
 		case isIncluded:
 			c.counts["batch included on timely links"]++
 		case dueTime < overdueTime || proposal.round >= firstExemptRound:
