@@ -40,7 +40,6 @@ two runs do not isolate the change.
 | Pebble's metadata | One record for each table; not measured |
 | Epoch proofs | One a day, and a validator set for each change |
 | The list of committed evidence | One entry a case; see [evidence-retention.md](evidence-retention.md) |
-| Consensus budgets | One entry for each peer since the start |
 
 The caches of tokens, clients, blocks and statements have limits. A backlog is in the Go heap: with the cores overloaded by other
 processes a node reached 670 MB, and was at 406 MB a minute later.

@@ -4,6 +4,7 @@ package inbox
 import (
 	"cmp"
 	"container/heap"
+	"maps"
 	"sync"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 )
 
 const (
+	// maxIdlePeers is the number of queues at which a new peer causes the idle ones to be removed.
+	maxIdlePeers = 4096
 	// messageOverheadBytes bounds the number of queued messages.
 	messageOverheadBytes = 32
 	// costFactor times the loop time of a peer's message passes before that peer ranks equal with an idle one again.
@@ -65,6 +68,7 @@ func (i *Inbox) Push(peer transport.PeerID, payload []byte) bool {
 	defer i.mutex.Unlock()
 	queue, cost := i.queues[peer], len(payload)+messageOverheadBytes
 	if queue == nil {
+		i.forgetIdlePeers()
 		queue = &peerQueue{peer: peer}
 		i.queues[peer] = queue
 	}
@@ -76,6 +80,14 @@ func (i *Inbox) Push(peer transport.PeerID, payload []byte) bool {
 		i.scheduleTurn(queue)
 	}
 	return true
+}
+
+// forgetIdlePeers removes the queues that equal a new one, once there are maxIdlePeers. It requires i.mutex.
+func (i *Inbox) forgetIdlePeers() {
+	if len(i.queues) >= maxIdlePeers {
+		now := i.loop.GetMonotonicTime()
+		maps.DeleteFunc(i.queues, func(_ transport.PeerID, queue *peerQueue) bool { return !queue.isActive && queue.rankTime <= now })
+	}
 }
 
 // scheduleTurn requires i.mutex. The loop holds one task for each queue in the heap.

@@ -175,6 +175,7 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 	m.view, m.parentCommit, m.selfIndex = view, parentCommit, m.findSelf(view.Validators)
 	m.scheduleBlock(isFirstHeight)
 	m.dropOldComplaints()
+	m.forgetIdlePeers()
 	m.hasParentSlices = m.round.proposal != nil && len(m.round.proposal.Manifest.SliceHashes) > 0
 	m.height = heightState{
 		contextHash: view.Context.GetHash(), tallies: map[tallyKey]*tally{},

@@ -2,9 +2,11 @@ package consensus
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -103,6 +105,19 @@ func (m *Machine) sendToAll(message Message) { m.sendToPeers(m.getAllPeers(), me
 func (m *Machine) distrustPeer(peer transport.PeerID) {
 	if count := m.distrustCounts[peer]; m.getNow() >= m.distrustedUntil[peer] {
 		m.distrustedUntil[peer], m.distrustCounts[peer] = m.getNow()+distrustPeriod<<count, min(count+1, maxDistrustDoublings)
+	}
+}
+
+// forgetIdlePeers removes the budgets that are full again, and a distrust that ended longer ago than its longest period.
+func (m *Machine) forgetIdlePeers() {
+	now := m.getNow()
+	maps.DeleteFunc(m.confirmBudgets, func(_ transport.PeerID, budget ratelimit.Bucket) bool { return budget.GetRefillTime(now) == 0 })
+	maps.DeleteFunc(m.deferredCounts, func(_ transport.PeerID, count int) bool { return count == 0 })
+	for peer, endTime := range m.distrustedUntil {
+		if now >= endTime+distrustPeriod<<maxDistrustDoublings {
+			delete(m.distrustedUntil, peer)
+			delete(m.distrustCounts, peer)
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ package broadcast
 
 import (
 	"errors"
+	"maps"
 	"sync/atomic"
 	"time"
 
@@ -206,6 +207,7 @@ func (s *Service) enterPosition() {
 	s.proposer, s.isAboutToPropose = s.getProposer(s.round), s.view.IsAboutToPropose(s.self, s.round)
 	s.positionCount++
 	s.discardObsoleteParts()
+	maps.DeleteFunc(s.mutedUntil, func(_ transport.PeerID, endTime time.Duration) bool { return s.getNow() >= endTime })
 	s.pool.expireEntries(s.getNow(), s.positionCount)
 	for peer := range s.server.queuedAnswers {
 		s.forgetSentAnswers(peer)

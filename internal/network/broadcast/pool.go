@@ -79,7 +79,9 @@ func (p *pool) retireEntries(keys []Key, positionCount int) {
 
 func (p *pool) releaseShare(released *poolEntry) {
 	if released.retiredUntil == 0 {
-		p.sourceBytes[released.source] -= released.getCost()
+		if p.sourceBytes[released.source] -= released.getCost(); p.sourceBytes[released.source] == 0 {
+			delete(p.sourceBytes, released.source)
+		}
 		p.byteCount -= released.getCost()
 	}
 }

@@ -8,6 +8,7 @@ package mempool
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -164,6 +165,10 @@ func (m *Mempool) HandleCommit(block *types.Block) {
 		}
 	}
 	now := m.config.Loop.GetMonotonicTime()
+	// A running job may still mute a linked source.
+	maps.DeleteFunc(m.inbox.queues, func(from source, queue *sourceQueue) bool {
+		return len(queue.items) == 0 && queue.waste.GetRefillTime(now) == 0 && !m.config.Network.IsConnected(from.peer)
+	})
 	for _, queue := range m.firmQueues {
 		queue.previousIncludedBytes, queue.includedBytes = queue.includedBytes, 0
 		for _, pending := range queue.all {

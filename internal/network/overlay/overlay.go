@@ -152,6 +152,20 @@ func (o *Overlay) getPeer(id transport.PeerID) *peer {
 	return o.peerIndexes[id]
 }
 
+// forgetUnlinkedPeers removes the former followers and validators.
+func (o *Overlay) forgetUnlinkedPeers(now time.Duration) {
+	o.peers = slices.DeleteFunc(o.peers, func(each *peer) bool {
+		if each.isConnected || each.avoidance.isActive(now) {
+			return false
+		}
+		_, isValidator := o.view.Validators.FindNodeKey(each.id)
+		if !isValidator {
+			delete(o.peerIndexes, each.id)
+		}
+		return !isValidator
+	})
+}
+
 func (o *Overlay) scheduleUpdate() {
 	if o.isUpdateScheduled {
 		return
@@ -184,6 +198,7 @@ func (o *Overlay) updateTopology() {
 	for _, each := range o.peers {
 		each.roundTrip, each.isConnected = o.config.Network.GetRoundTrip(each.id)
 	}
+	o.forgetUnlinkedPeers(now)
 	previous, next := o.GetTopology(), &Topology{SiteRoundTrip: o.getSiteRoundTrip()}
 	for tree := range Tree(TreeCount) {
 		o.selectNeighbours(next, tree, now)
