@@ -56,6 +56,7 @@ func newBatches(firm types.FirmID, checkedHeight types.Height, number, count, ro
 type testNode struct {
 	*Mempool
 	isDueAtOnce bool
+	proposedAt  time.Duration
 	overlay     *overlay.Overlay
 	broadcast   *broadcast.Service
 	endpoint    *simnet.Endpoint
@@ -91,7 +92,7 @@ func (n *testNode) enterHeight(validators *types.ValidatorSet) {
 		dueAt += time.Second
 	}
 	n.EnterRound(Round{
-		Height: view.GetHeight(), Proposer: proposer, IsAboutToPropose: proposer == n.endpoint.ID, DueAt: dueAt,
+		Height: view.GetHeight(), Proposer: proposer, IsAboutToPropose: proposer == n.endpoint.ID, DueAt: dueAt, ProposedAt: n.proposedAt,
 		MaxBlockBytes: int(view.Parameters.MaxBlockBytes), FirmCount: n.firmCount,
 		NextProposer: validators.GetValidator(view.PredictNextProposer(0)).NodeKey,
 	})

@@ -29,10 +29,10 @@ func (c *testCluster) dropTreeMessages(recipient *simnet.Endpoint) {
 	}
 }
 
-// countRefusalsAtPromisedAge submits batch promisedAge before the block of a new height is due, and proposes an empty block.
-func (c *testCluster) countRefusalsAtPromisedAge(entryIndex int, batch *types.Batch) int {
+// countRefusalsAtPromisedAge submits batches promisedAge before the block of a new height is due, and proposes an empty block.
+func (c *testCluster) countRefusalsAtPromisedAge(entryIndex int, batches ...*types.Batch) int {
 	c.scheduler.RunFor(time.Second - promisedAge)
-	c.submitBatches(entryIndex, batch)
+	c.submitBatches(entryIndex, batches...)
 	c.scheduler.RunFor(promisedAge)
 	return c.countRefusals()
 }
