@@ -21,7 +21,7 @@ quorum has precommitted one block of H+1. Each honest one of them entered H+1 in
 
 At an epoch's boundary the quorum is one of the next epoch's validators, who keep the chain from then on. The read barrier asks that set too. The simulator
 checks this at the first commit of each sampled height, against copies of the disks without their unsynced data, with state syncs and changes of the set.
-So a payment that has waited 10 s for its confirm certificate while the chain commits may get this form as its first acknowledgement.
+A new payment gets this form [only after a change of the set](successor-receipt-given-too-early.md), or once the chain is a whole reference window further.
 
 **Not chosen.** Making the next set wait for the confirm certificate: removed validators could then halt the chain. Keeping links to former
 validators: they may never start again.

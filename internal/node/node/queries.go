@@ -33,7 +33,10 @@ func (n *node) newReplayer() *history.Replayer {
 
 // openQueries opens what the API reads besides the state.
 func (n *node) openQueries() (err error) {
-	n.history = history.New(history.Config{Store: n.replica.Store.GetFullHistory(), Height: n.replica.State.GetView().GetHeight() - 1, RequestConfirm: n.replica.RequestConfirm})
+	n.history = history.New(history.Config{
+		Store: n.replica.Store.GetFullHistory(), Height: n.replica.State.GetView().GetHeight() - 1,
+		GetView: n.replica.State.GetView, RequestConfirm: n.replica.RequestConfirm,
+	})
 	scope, unknownNames := n.getIndexScope()
 	if len(unknownNames) > 0 {
 		n.logger.Warn("index.firms names unknown firms, which are indexed once this node has committed their admission", "firms", unknownNames)

@@ -86,13 +86,27 @@ func (h *History) FindConfirm(height types.Height) (confirm *types.Aggregate, re
 	return nil, h.config.ConfirmRetryInterval
 }
 
-// FindSuccessor returns the commit of the height after height, once FindConfirm has failed for long enough that the
-// certificate's signers may be gone. Otherwise it returns nil.
+// canCollectConfirm reports whether a quorum that commits can also confirm the height of context: its validators are the
+// current ones, and none has pruned it, because it is in the reference window. They confirm no stored height of protocol 1.
+func (h *History) canCollectConfirm(context, nextContext *types.Context) bool {
+	if h.config.GetView == nil {
+		return false
+	}
+	view := h.config.GetView()
+	return context.ValidatorsHash == view.Context.ValidatorsHash && nextContext.Version != types.ContextVersion1 &&
+		context.Height+types.Height(view.Parameters.ReferenceWindow) >= view.GetHeight()
+}
+
+// FindSuccessor returns the commit of the height after height, if the signers of the confirm certificate may be
+// gone and FindConfirm has failed for long enough. Otherwise it returns nil.
 func (h *History) FindSuccessor(height types.Height) *verify.Successor {
 	h.mutex.Lock()
 	successorTime := h.getConfirmState(height).successorTime
 	h.mutex.Unlock()
 	if successorTime.IsZero() || time.Now().Before(successorTime) {
+		return nil
+	}
+	if commit, nextContext, err := h.GetCommit(height); err != nil || h.canCollectConfirm(&commit.Header.Context, nextContext) {
 		return nil
 	}
 	commit, _, err := h.GetCommit(height + 1)

@@ -14,6 +14,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -42,6 +43,8 @@ type Config struct {
 	Store Store
 	// Height is the last height that the state has committed. After damage it can be below the tip of Store.
 	Height types.Height
+	// GetView, if set, returns the view of the next height, from which FindSuccessor learns that a certificate can still be signed.
+	GetView func() *schedule.View
 	// RequestConfirm asks the network for the missing confirm certificate of a committed height. It
 	// must not block. The certificate arrives through HandleConfirm.
 	RequestConfirm func(types.Height)

@@ -17,7 +17,7 @@ func (c *checker) checkReceipts() {
 			continue
 		}
 		verdict := verify.CheckProofs(c.anchor, receipt.File)
-		if verdict.Result != verify.Valid || !c.isQuorum(verdict.Block.CommitPower) || !c.isQuorum(c.sumResultsPower(file.Receipt)) {
+		if verdict.Result != verify.Valid || !c.isQuorum(min(verdict.Block.CommitPower, verdict.Block.ConfirmPower)) {
 			c.addViolation(ValidReceipts, "the receipt of reference %d has no valid quorum certificates: %+v", number, verdict)
 			continue
 		}
@@ -37,12 +37,4 @@ func (c *checker) checkReceipts() {
 	if expected := c.Counts["acknowledged_rows"]; c.record.CheckedReceiptCount != expected {
 		c.addViolation(ValidReceipts, "%d receipts for %d acknowledged rows", c.record.CheckedReceiptCount, expected)
 	}
-}
-
-// sumResultsPower returns the power that certified the receipt's next context.
-func (c *checker) sumResultsPower(receipt *verify.Receipt) types.Power {
-	if receipt.Successor != nil {
-		return c.genesis.Validators.SumPower(receipt.Successor.Commit.Signers)
-	}
-	return c.genesis.Validators.SumPower(receipt.Confirm.Signers)
 }

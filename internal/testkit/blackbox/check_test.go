@@ -76,6 +76,13 @@ func TestEveryDoctoredRecordIsCaught(t *testing.T) {
 		"receipt with a wrong signature": {ValidReceipts, "certificates", func(f *fixture) {
 			f.alterLastReceipt(func(file *verify.ProofFile) { file.Receipt.Confirm = file.Commit.Aggregate })
 		}},
+		"receipt with the next commit in place of the confirm": {ValidReceipts, "certificates: {Result:valid", func(f *fixture) {
+			next := f.chain.AppendBlock()
+			f.alterLastReceipt(func(file *verify.ProofFile) {
+				file.Receipt.Confirm, file.Receipt.Successor = types.Aggregate{}, &verify.Successor{Payload: next.Header.Payload, Commit: next.Commit}
+				file.Version = file.GetRequiredVersion()
+			})
+		}},
 		"height without a receipt":                     {ValidReceipts, "height 3", func(f *fixture) { f.Receipts = f.Receipts[:2] }},
 		"row without a receipt":                        {ValidReceipts, "6 receipts", func(f *fixture) { f.CheckedReceiptCount-- }},
 		"block on exactly two thirds":                  {Durability, "height 3 on 4 of 6", func(f *fixture) { f.audit.Disks[0].Blocks = f.audit.Disks[0].Blocks[:2] }},
