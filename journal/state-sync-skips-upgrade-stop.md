@@ -8,7 +8,7 @@
 
 **Fix.** Every state at or above the stop is stopped unless `completed_upgrades` lists the upgrade.
 
-**Cost.** The entry must stay in `completed_upgrades`, and a new node needs it too.
+**Cost.** A new or wiped node needs the entry in `completed_upgrades`. One that [has run above the stop](update-stops-above-passed-stop.md) does not.
 
 **Still open: `snapshot-hides-earlier-stop`.** The state holds only the last stop. A snapshot from after the vote for the next stop does not show the earlier one, so such a node runs
 until that next stop. Closing this needs a list of passed stops in the state, which changes the state root.

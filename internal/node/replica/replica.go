@@ -121,7 +121,9 @@ func (r *Replica) buildComponents() error {
 	if err != nil {
 		return err
 	}
-	r.State.EnforceStops(r.config.CompletedUpgrades)
+	if err := r.enforceStops(record != nil); err != nil {
+		return err
+	}
 	r.loop, r.view = r.config.NewLoop(), r.State.GetView()
 	r.inbox = inbox.New(r.loop, consensusInboxLimits, r.handleConsensusMessage)
 	r.status.Store(&Status{Position: consensus.Position{Height: r.view.GetHeight()}, HasSignerRecord: record != nil})

@@ -27,7 +27,8 @@ type testNode struct {
 	confirmed types.Height
 	scheme    countingScheme
 	// expectedHalt, if set, is a cause for which the node may halt.
-	expectedHalt error
+	expectedHalt      error
+	completedUpgrades []string
 }
 
 type testCluster struct {
@@ -69,7 +70,7 @@ func (c *testCluster) start(index int) {
 		Genesis: c.fixture.Genesis, Scheme: &node.scheme, NodeKey: nodeKey, ValidatorKey: modelscheme.Key(index),
 		OpenAccountsFile: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(c.fixture.AccountsFile)), nil },
 		FS:               node.disk, DataDirectory: "data", Network: endpoint, NewLoop: node.process.NewLoop,
-		Seed: crypto.Seed{byte(c.startCount)}, Store: store.Options{LogID: 1}, SnapshotInterval: 5,
+		Seed: crypto.Seed{byte(c.startCount)}, Store: store.Options{LogID: 1}, SnapshotInterval: 5, CompletedUpgrades: node.completedUpgrades,
 		Hooks: replica.Hooks{
 			OnCommit:  c.checkAgreement,
 			OnConfirm: func(height types.Height, _ types.Aggregate) { node.confirmed = max(node.confirmed, height) },

@@ -1,0 +1,14 @@
+# Replacing the binary stopped nodes that ran above an old stop
+
+**Found by** a model tester of upgrades, from reading [the fix for state sync](state-sync-skips-upgrade-stop.md); then reproduced on real processes.
+
+**Symptom.** Four nodes of 0.3.0 ran above a passed stop without its name in `completed_upgrades`. With the new binary the chain stayed at its height.
+
+**Cause.** That fix made every state above an undeclared stop a stopped one. 0.3.0 needed the name only at the stop's own height.
+
+**Fix.** State sync writes `data/SKIPPED_STOP` before it installs a snapshot above an undeclared stop. A node that starts above a stop without that file
+has run there already, so it goes on and logs a warning. A validator without a signer record has not, and still stops.
+
+**Cost.** A follower, or a validator that kept its signer record, passes a stop that `archive restore` takes it above, as in 0.3.0.
+
+**Tests.** `TestValidatorsThatHaveRunAboveAStopRestartWithoutItsUpgradeName`, `TestStopThatStateSyncHasSkippedOutlastsARestart`.
