@@ -40,11 +40,20 @@ func (s *Syncer) runBackfill() {
 		return
 	}
 	height := gaps[len(gaps)-1-s.backfill.gapOffset%len(gaps)].Last
+	// After a transient read error the height is intact, and the peers may have had the same error.
+	if byteCount, err := s.config.Store.CheckHeight(height); err == nil && !s.config.Store.GetMissingHeights().Contains(height) {
+		s.scheduleBackfill(ratelimit.GetCost(byteCount, s.config.BackfillBytesPerSecond))
+		return
+	}
 	source := s.backfill.lastSource
 	if source == nil || s.random.IntN(16) == 0 {
 		source = s.selectPeer((*peer).canDownload)
 	}
 	nextContext, isKnown := s.findContext(height + 1)
+	if !isKnown && s.config.Store.GetMissingHeights().Contains(height+1) {
+		s.scheduleBackfill(0) // That read has extended the gap, and the damage may go on, as in a truncated segment.
+		return
+	}
 	if source == nil || !isKnown {
 		s.backfill.gapOffset++
 		s.scheduleBackfill(backfillRetryInterval)
