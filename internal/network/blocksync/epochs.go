@@ -87,16 +87,20 @@ func (s *Syncer) advanceEpochProofs() {
 		if isInvalid {
 			s.suspectFork(source, source.claimedTip)
 		}
-		for _, proof := range added {
-			if s.config.OnEpochProof != nil {
-				s.config.OnEpochProof(proof)
-			}
-		}
-		for _, entry := range s.peers.list {
-			s.verifyTip(entry)
-		}
-		s.advanceSync()
+		s.handleAddedEpochProofs(added)
 	})
+}
+
+func (s *Syncer) handleAddedEpochProofs(added []*types.EpochProof) {
+	for _, proof := range added {
+		if s.config.OnEpochProof != nil {
+			s.config.OnEpochProof(proof)
+		}
+	}
+	for _, entry := range s.peers.list {
+		s.verifyTip(entry)
+	}
+	s.advanceSync()
 }
 
 // addEpochProofs verifies and stores a run of proofs that starts at epoch, and returns the valid ones.

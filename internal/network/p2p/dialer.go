@@ -137,6 +137,11 @@ func (n *Network) startDial(ctx context.Context, id transport.PeerID, state *pee
 		if err != nil && !isRedial && !n.IsConnected(id) {
 			n.config.Logger.Debug("cannot connect to peer", "peer", id, "address", address, "error", err)
 		}
+		if n.config.EpochProofs != nil && isRefusedByPeer(err) {
+			if err := n.pushEpochProofs(ctx, id, address); err != nil && !isRedial {
+				n.config.Logger.Debug("cannot push epoch proofs", "peer", id, "error", err)
+			}
+		}
 		n.finishDial(state, address, err)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"math/big"
 	mathrand "math/rand/v2"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
@@ -48,7 +49,9 @@ type hello struct {
 type handshaker struct {
 	certificate tls.Certificate
 	protocol    string
-	incarnation uint64
+	// pushProtocol selects a push of EpochProofs instead of a link.
+	pushProtocol string
+	incarnation  uint64
 }
 
 // newHandshaker wraps the node key in a self-signed certificate. Peers read only its public key, so its
@@ -65,16 +68,18 @@ func newHandshaker(chainID types.Hash, nodeSeed crypto.Seed) (*handshaker, error
 		return nil, fmt.Errorf("p2p: create the node certificate: %w", err)
 	}
 	return &handshaker{
-		certificate: tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: nodeKey},
-		protocol:    fmt.Sprintf("zuvaro/%d/%x", protocolVersion, chainID[:]),
-		incarnation: mathrand.Uint64(), // Needs uniqueness, not secrecy
+		certificate:  tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: nodeKey},
+		protocol:     fmt.Sprintf("zuvaro/%d/%x", protocolVersion, chainID[:]),
+		pushProtocol: fmt.Sprintf("zuvaro-epochs/1/%x", chainID[:]),
+		incarnation:  mathrand.Uint64(), // Needs uniqueness, not secrecy
 	}, nil
 }
 
 // newTLSConfig returns a configuration that passes the peer's node key to checkPeer. The key is
 // authenticated only once the handshake has completed.
 func (h *handshaker) newTLSConfig(checkPeer func(transport.PeerID) error) *tls.Config {
-	return &tls.Config{
+	var config *tls.Config
+	config = &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{h.certificate},
 		NextProtos:                  []string{h.protocol},
@@ -83,8 +88,8 @@ func (h *handshaker) newTLSConfig(checkPeer func(transport.PeerID) error) *tls.C
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if state.NegotiatedProtocol != h.protocol {
-				return fmt.Errorf("peer negotiated protocol %q, expected %q", state.NegotiatedProtocol, h.protocol)
+			if !slices.Contains(config.NextProtos, state.NegotiatedProtocol) {
+				return fmt.Errorf("peer negotiated protocol %q, expected one of %q", state.NegotiatedProtocol, config.NextProtos)
 			}
 			if len(state.PeerCertificates) != 1 {
 				return fmt.Errorf("peer sent %d certificates, expected 1", len(state.PeerCertificates))
@@ -97,9 +102,20 @@ func (h *handshaker) newTLSConfig(checkPeer func(transport.PeerID) error) *tls.C
 			if crypto.Ed25519PublicKey(publicKey).HasSmallOrder() {
 				return errors.New("peer certificate has an Ed25519 key of small order")
 			}
+			if state.NegotiatedProtocol == h.pushProtocol && len(config.NextProtos) > 1 {
+				return nil // The listener of a push trusts only the proofs.
+			}
 			return checkPeer(transport.PeerID(publicKey))
 		},
 	}
+	return config
+}
+
+func checkDialedKey(key, expected transport.PeerID) error {
+	if key != expected {
+		return fmt.Errorf("peer has node key %x, expected %x", key[:], expected[:])
+	}
+	return nil
 }
 
 // establishLink authenticates connection and starts a link on it, or closes it. dialedPeer is nil
@@ -125,7 +141,7 @@ func (n *Network) establishLink(ctx context.Context, connection net.Conn, dialed
 	tlsConfig := n.handshaker.newTLSConfig(func(peer transport.PeerID) error {
 		link.peer = peer
 		if dialedPeer != nil && peer != *dialedPeer {
-			return fmt.Errorf("peer has node key %x, expected %x", peer[:], dialedPeer[:])
+			return checkDialedKey(peer, *dialedPeer)
 		}
 		if !n.isAdmitted(peer) {
 			return errNotAdmitted
@@ -135,12 +151,18 @@ func (n *Network) establishLink(ctx context.Context, connection net.Conn, dialed
 	if dialedPeer != nil {
 		link.stream = tls.Client(socket, tlsConfig)
 	} else {
+		if n.config.EpochProofs != nil {
+			tlsConfig.NextProtos = append(tlsConfig.NextProtos, n.handshaker.pushProtocol)
+		}
 		link.stream = tls.Server(socket, tlsConfig)
 	}
 	startTime := time.Now()
 	if err := link.stream.Handshake(); err != nil { // Cancelling ctx closes the connection
 		n.counters.failedHandshakes.Add(1)
 		return fmt.Errorf("TLS handshake: %w", err)
+	}
+	if link.stream.ConnectionState().NegotiatedProtocol == n.handshaker.pushProtocol {
+		return n.receiveEpochProofs(link.stream)
 	}
 	link.roundTrip.lowest = time.Since(startTime)
 	return n.exchangeHellos(link)

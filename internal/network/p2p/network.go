@@ -22,10 +22,7 @@ import (
 const (
 	defaultMaxFollowers    = 64
 	defaultDeadLinkTimeout = 4 * time.Second
-	// maxInboundHandshakes bounds the connections that are not authenticated yet. A node whose slots
-	// are exhausted still completes its mesh, because it also dials.
-	maxInboundHandshakes = 1024
-	acceptRetryDelay     = 50 * time.Millisecond
+	acceptRetryDelay       = 50 * time.Millisecond
 )
 
 // Config holds the parameters of a Network. The callbacks run on the reader goroutine of the link,
@@ -44,6 +41,8 @@ type Config struct {
 	AdmitFollower func(peer transport.PeerID) bool
 	// GetFollowerGroup, if set, names the party that authorized a follower's key. Groups share MaxFollowers equally.
 	GetFollowerGroup func(peer transport.PeerID) string
+	// EpochProofs, if set, are sent to a peer that refuses this node's key, and accepted from unlisted nodes.
+	EpochProofs EpochProofs
 	// MaxFollowers bounds the links admitted by AdmitFollower. The default is 64.
 	MaxFollowers int
 	// DeadLinkTimeout closes a link whose sent bytes stay unacknowledged for this long.
@@ -72,6 +71,7 @@ type Network struct {
 	linkWorkers sync.WaitGroup
 	// handshakeCount is the number of connections that are not links yet.
 	handshakeCount atomic.Int64
+	epochPushCount atomic.Int64
 	// startTime belongs to the goroutine of Run.
 	startTime time.Time
 
@@ -235,7 +235,7 @@ func (n *Network) isAdmitted(peer transport.PeerID) bool {
 }
 
 func (n *Network) acceptConnections(ctx context.Context) {
-	slots := make(chan struct{}, maxInboundHandshakes)
+	slots := &handshakeSlots{connections: map[string][]net.Conn{}}
 	for {
 		connection, err := n.config.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -246,17 +246,12 @@ func (n *Network) acceptConnections(ctx context.Context) {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		select {
-		case slots <- struct{}{}:
-			n.linkWorkers.Go(func() {
-				defer func() { <-slots }()
-				if err := n.establishLink(ctx, connection, nil); err != nil {
-					n.config.Logger.Debug("inbound connection refused", "address", connection.RemoteAddr(), "error", err)
-				}
-			})
-		default:
-			n.counters.failedHandshakes.Add(1)
-			_ = connection.Close()
-		}
+		slots.addConnection(connection)
+		n.linkWorkers.Go(func() {
+			defer slots.removeConnection(connection)
+			if err := n.establishLink(ctx, connection, nil); err != nil {
+				n.config.Logger.Debug("inbound connection refused", "address", connection.RemoteAddr(), "error", err)
+			}
+		})
 	}
 }

@@ -82,9 +82,9 @@ type node struct {
 	commits       commitTracker
 	// peerSets holds the hashes of the validator sets behind the current peer list.
 	peerSets [3]types.Hash
-	// bootstrapPeers are listed while the node is at bootstrapHeight, the height at which it started.
-	bootstrapPeers  map[transport.PeerID]string
-	bootstrapHeight types.Height
+	// bootstrapPeers are listed until the node has a block from after bootstrapTime, the time of its start.
+	bootstrapPeers map[transport.PeerID]string
+	bootstrapTime  time.Time
 	// peerDirectory is the directory under which the followers were last checked.
 	peerDirectory *ledger.Directory
 }

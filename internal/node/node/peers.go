@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
@@ -28,6 +29,7 @@ func (n *node) openNetwork(listener net.Listener) (err error) {
 		},
 		OnLinkChange:  func(peer transport.PeerID, isUp bool) { n.replica.HandleLinkChange(peer, isUp) },
 		AdmitFollower: func(key transport.PeerID) bool { return n.getFollowerGroup(key) != "" }, GetFollowerGroup: n.getFollowerGroup,
+		EpochProofs: pushedEpochProofs{n},
 	})
 	n.prober = health.NewProber(n.network, n.getHealthState)
 	return err
@@ -71,14 +73,16 @@ func (n *node) updatePeers(view *schedule.View) {
 		return
 	}
 	n.peerSets, n.peerDirectory = peerSets, directory
-	// A commit shows that the light client has reached the live validators. A listed peer can read
-	// every transfer, so the chain alone decides that from then on.
-	if n.bootstrapHeight = cmp.Or(n.bootstrapHeight, view.GetHeight()); view.GetHeight() > n.bootstrapHeight {
+	// A block from after the start shows that the light client has reached the live validators; an older one can come from
+	// a retired peer. A listed peer can read every transfer, so the chain alone decides that from then on.
+	if n.bootstrapTime = cmp.Or(n.bootstrapTime, time.Now()); view.Context.ParentTime.ToTime().After(n.bootstrapTime) {
 		n.bootstrapPeers = nil
 	}
 	length := view.Parameters.EpochLength
 	previous, _ := n.replica.LightClient.GetValidators(max(length.GetFirstHeight(length.GetEpoch(view.GetHeight()))-1, 1))
-	dialedPeers := listPeers(n.home.Config.Peer.AddressOverrides, n.bootstrapPeers, previous, view.Validators, view.NextValidators, latest)
+	// Between a cutoff and the end of its epoch, the set before the latest one still decides.
+	preceding, _ := n.replica.LightClient.GetValidators(max(length.GetFirstHeight(n.replica.LightClient.GetLastEpoch()), 2) - 1)
+	dialedPeers := listPeers(n.home.Config.Peer.AddressOverrides, n.bootstrapPeers, previous, view.Validators, view.NextValidators, preceding, latest)
 	n.network.SetPeers(append(listVotedPeers(directory), dialedPeers...))
 }
 

@@ -1,0 +1,74 @@
+package p2p
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// maxEpochPushes bounds the pushes that are received at once, and so their memory and signature checks.
+const maxEpochPushes = 4
+
+// EpochProofs lets a validator prove its membership to a node that was down when it joined, and so refuses its key. The
+// refused node connects again with another ALPN protocol, reads the receiver's last epoch, and sends the proofs from that
+// epoch on. Such a connection never becomes a link. The methods are called concurrently.
+type EpochProofs interface {
+	// GetLastEpoch returns the epoch of the first proof that this node lacks. isAccepting is false if it needs no push.
+	GetLastEpoch() (epoch types.Epoch, isAccepting bool)
+	// EncodeEpochProofs returns a bounded run of proofs, which is empty if this node has none of firstEpoch.
+	EncodeEpochProofs(firstEpoch types.Epoch) []byte
+	// ReceiveEpochProofs reads and verifies such a run from an unauthenticated sender.
+	ReceiveEpochProofs(firstEpoch types.Epoch, reader io.Reader) error
+}
+
+// isRefusedByPeer reports whether err is a TLS alert of the peer.
+func isRefusedByPeer(err error) bool {
+	operationError, isOperationError := errors.AsType[*net.OpError](err)
+	return isOperationError && operationError.Op == "remote error"
+}
+
+// pushEpochProofs sends one run. If that is too short, the next dial is refused and sends the next.
+func (n *Network) pushEpochProofs(ctx context.Context, peer transport.PeerID, address string) error {
+	config := n.handshaker.newTLSConfig(func(key transport.PeerID) error { return checkDialedKey(key, peer) })
+	config.NextProtos = []string{n.handshaker.pushProtocol}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: connectTimeout, KeepAlive: -1}, Config: config}
+	stream, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = stream.Close() }()
+	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
+	if err := stream.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return err
+	}
+	var firstEpoch uint64
+	if err := binary.Read(stream, binary.BigEndian, &firstEpoch); err != nil {
+		return err
+	}
+	_, err = stream.Write(n.config.EpochProofs.EncodeEpochProofs(types.Epoch(firstEpoch)))
+	return err
+}
+
+// receiveEpochProofs serves one push, within the deadline of the handshake.
+func (n *Network) receiveEpochProofs(stream *tls.Conn) error {
+	defer func() { _ = stream.Close() }()
+	defer n.epochPushCount.Add(-1)
+	if n.epochPushCount.Add(1) > maxEpochPushes {
+		return errors.New("too many pushes of epoch proofs are in progress")
+	}
+	firstEpoch, isAccepting := n.config.EpochProofs.GetLastEpoch()
+	if !isAccepting {
+		return nil
+	}
+	if err := binary.Write(stream, binary.BigEndian, uint64(firstEpoch)); err != nil {
+		return err
+	}
+	return n.config.EpochProofs.ReceiveEpochProofs(firstEpoch, stream)
+}

@@ -1,0 +1,31 @@
+package p2p
+
+import (
+	"errors"
+	"net"
+	"os"
+	"testing"
+	"time"
+)
+
+func TestIdleConnectionsDoNotKeepAPeerOut(t *testing.T) {
+	listening, dialing := startNode(t, 1), startNode(t, 2)
+	listening.SetPeers([]Peer{{ID: dialing.peer.ID}})
+	var newest net.Conn
+	for range maxInboundHandshakes {
+		connection, err := net.Dial("tcp", listening.peer.Address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = connection.Close() })
+		newest = connection
+	}
+	waitUntil(t, "every slot is in use", func() bool { return listening.handshakeCount.Load() == maxInboundHandshakes })
+	dialing.SetPeers([]Peer{listening.peer})
+	waitForLink(t, listening, dialing)
+
+	_ = newest.SetReadDeadline(time.Now().Add(50 * time.Millisecond))
+	if _, err := newest.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the link came up only after the idle connections were closed: %v", err)
+	}
+}
