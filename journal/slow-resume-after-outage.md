@@ -5,5 +5,8 @@
 **Attempt.** The simulator ran 309 outages of four validators, with transfers and one-way delays of 40 to 100 ms: partitions, power losses, a wipe,
 and lost proposals, prevotes or precommits, also from round 8 on. The slowest return took 3.5 s, so no timer or rule of the protocol explains the misses at that size.
 
-**State.** Not fixed, and no small test shows it. The runs' logs point to the replay at a start and to rounds that fail while the backlog spreads. Both
-depend on the size of the cluster and on its load, and confirming them needs that cluster.
+**State.** Not fixed. Each recorded miss took several rounds, and the timeouts of failed rounds add up. They must grow, or a slow network never commits.
+Why those rounds failed is known only in part: the logs point to the replay at a start and to the spreading backlog, and confirming that needs the large cluster.
+
+**Test.** `TestCommitsResumeWithinFiveSecondsAlthoughTheFirstRoundsFail` is expected to fail. It makes rounds fail in another way: after a power loss of 19 simulated
+validators, the first six proposers hang. Commits resume after 5.3 s.
