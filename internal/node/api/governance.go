@@ -117,10 +117,12 @@ func (s *governanceService) convertDirectory(caller *caller, directory *ledger.D
 	convicted := directory.GetConvicted(directory.Roster)
 	for index, validator := range directory.Roster.GetValidators() {
 		_, isInCurrentSet := view.Validators.FindPublicKey(validator.PublicKey)
-		consortium.Roster = append(consortium.Roster, &zuvarov1.RosterEntry{
-			Name: validator.Name, Firm: validator.Firm, Power: uint64(validator.Power), PublicKey: validator.PublicKey.String(),
-			Address: validator.Address, IsInCurrentSet: isInCurrentSet, IsConvicted: convicted.Contains(index),
-		})
+		consortium.Roster = append(consortium.Roster, newRosterEntry(&validator, isInCurrentSet, convicted.Contains(index)))
+	}
+	for index, validator := range view.Validators.GetValidators() {
+		if _, isOnRoster := directory.Roster.FindPublicKey(validator.PublicKey); !isOnRoster {
+			consortium.LeavingValidators = append(consortium.LeavingValidators, newRosterEntry(&validator, true, view.Excluded.Contains(index)))
+		}
 	}
 	for _, entry := range directory.Assets {
 		asset := &zuvarov1.IssuedAsset{Code: entry.Asset.GetCode(), Decimals: uint32(entry.Asset.GetDecimals()), Issuer: directory.Firms[entry.Issuer].Name}
@@ -133,6 +135,13 @@ func (s *governanceService) convertDirectory(caller *caller, directory *ledger.D
 		consortium.AuditorKeys = append(consortium.AuditorKeys, key.String())
 	}
 	return consortium
+}
+
+func newRosterEntry(validator *types.Validator, isInCurrentSet, isConvicted bool) *zuvarov1.RosterEntry {
+	return &zuvarov1.RosterEntry{
+		Name: validator.Name, Firm: validator.Firm, Power: uint64(validator.Power), PublicKey: validator.PublicKey.String(),
+		Address: validator.Address, IsInCurrentSet: isInCurrentSet, IsConvicted: isConvicted,
+	}
 }
 
 func convertFirm(caller *caller, directory *ledger.Directory, firm *ledger.Firm) *zuvarov1.Member {

@@ -129,6 +129,11 @@ func (c *consortium) foundSuccessor(exportFlags string) (genesisPath, configPath
 		runCommand(t, 0, "founding confirm %s --key %s --out %s", genesisPath, c.getKeyPath(node.Firm), public)
 		startProcess(t, homes[index])
 	}
+	followerHome := filepath.Join(t.TempDir(), "follower")
+	runCommand(t, 0, "follower init --home %s --genesis %s --accounts-file %s", followerHome, genesisPath, filepath.Join(homes[1], "accounts.bin"))
+	if _, err := os.Stat(filepath.Join(followerHome, "firm00.references")); err != nil {
+		t.Errorf("follower init omits a reference file: %v", err)
+	}
 	runCommand(t, 0, "founding check %s %s %s --charter %s", genesisPath, filepath.Join(public, "firm00.confirmation.json"),
 		filepath.Join(public, "firm01.confirmation.json"), filepath.Join(exports[0], "charter.json"))
 	return genesisPath, c.writeFirmConfig("firm01", genesisPath, c.Nodes[:2])

@@ -14,6 +14,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/keyfile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // followerSetup is one run of follower init.
@@ -21,6 +22,8 @@ type followerSetup struct {
 	homeDirectory, genesisPath, accountsPath, nodeKeyPath string
 	firms, overrides                                      []string
 	basePort                                              uint16
+	// genesis is set by checkChainFiles.
+	genesis *types.Genesis
 }
 
 func newFollowerCommand() *cobra.Command {
@@ -59,6 +62,10 @@ func (s *followerSetup) createHome(command *cobra.Command) error {
 		if err := copyFile(source, filepath.Join(s.homeDirectory, name)); err != nil {
 			return err
 		}
+	}
+	genesisDirectory := filepath.Dir(filepath.Join(s.homeDirectory, settings.GenesisFile))
+	if err := copyReferenceFiles(command, s.genesis, filepath.Dir(s.genesisPath), genesisDirectory); err != nil {
+		return err
 	}
 	if err := keyfile.Write(filepath.Join(s.homeDirectory, settings.NodeKeyFile), keyfile.Ed25519, seed); err != nil {
 		return err
@@ -100,6 +107,7 @@ func (s *followerSetup) checkChainFiles() error {
 	if err != nil {
 		return err
 	}
+	s.genesis = genesis
 	accounts, err := os.ReadFile(s.accountsPath)
 	if err == nil && crypto.HashBytes(accounts) != genesis.AccountsHash {
 		err = fmt.Errorf("--accounts-file %s does not have the SHA-256 %s that the genesis names", s.accountsPath, genesis.AccountsHash)

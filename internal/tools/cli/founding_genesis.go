@@ -70,24 +70,23 @@ func (a *genesisAssembly) assembleGenesis(command *cobra.Command, paths []string
 		return err
 	}
 	printGenesis(command, genesis, accounts)
-	return a.copyReferenceFiles(command, genesis)
+	return copyReferenceFiles(command, genesis, filepath.Dir(command.Flag("charter").Value.String()), a.outputDirectory)
 }
 
-// copyReferenceFiles puts the files that founding export wrote beside the charter where a node looks for them.
-func (a *genesisAssembly) copyReferenceFiles(command *cobra.Command, genesis *types.Genesis) error {
-	exportDirectory := filepath.Dir(command.Flag("charter").Value.String())
+// copyReferenceFiles copies the files that founding export wrote to genesisDirectory, where a node looks for them.
+func copyReferenceFiles(command *cobra.Command, genesis *types.Genesis, sourceDirectory, genesisDirectory string) error {
 	for index := range genesis.Firms {
 		firm := &genesis.Firms[index]
-		data, err := referencefile.Read(exportDirectory, firm)
+		data, err := referencefile.Read(sourceDirectory, firm)
 		if errors.Is(err, os.ErrNotExist) { // An outsider has only the charter.
-			fmt.Fprintf(command.ErrOrStderr(), "%s is not beside the charter; a node needs it beside its genesis file.\n", referencefile.GetName(firm.Name))
+			fmt.Fprintf(command.ErrOrStderr(), "%s is not in %s; a node needs it beside its genesis file.\n", referencefile.GetName(firm.Name), sourceDirectory)
 			continue
 		}
 		if err == nil {
 			_, err = referencefile.Decode(data, firm)
 		}
 		if err == nil && data != nil {
-			err = replaceFile(filepath.Join(a.outputDirectory, referencefile.GetName(firm.Name)), data)
+			err = replaceFile(filepath.Join(genesisDirectory, referencefile.GetName(firm.Name)), data)
 		}
 		if err != nil {
 			return err

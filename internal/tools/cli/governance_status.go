@@ -59,10 +59,12 @@ func printConsortium(output io.Writer, consortium *zuvarov1.Consortium) {
 			firm.GetBond(), firm.GetRequiredBond(), describeBondState(firm))
 	}
 	fmt.Fprintln(table, "\nVALIDATOR\tFIRM\tPOWER\tADDRESS\tCONSENSUS KEY\tSTATE")
-	for _, validator := range consortium.GetRoster() {
+	for index, validator := range slices.Concat(consortium.GetRoster(), consortium.GetLeavingValidators()) {
 		state := "waiting"
 		if validator.GetIsConvicted() {
 			state = "convicted"
+		} else if index >= len(consortium.GetRoster()) {
+			state = "leaving"
 		} else if validator.GetIsInCurrentSet() {
 			state = "current"
 		}

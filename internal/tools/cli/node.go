@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/api"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/node"
 )
@@ -26,6 +27,11 @@ func newNodeCommand() *cobra.Command {
 			home, err := config.LoadHome(homeDirectory, overrides...)
 			if err != nil {
 				return newUsageError(err)
+			}
+			if settings := home.Config.API; settings.TLSCertificateFile != "" {
+				if _, err := api.LoadCertificate(settings.TLSCertificateFile, settings.TLSKeyFile); err != nil {
+					return newUsageError(&config.KeyError{Key: "api.tls_certificate_file", Problem: err.Error(), Fix: "name a PEM certificate, and its key in api.tls_key_file"})
+				}
 			}
 			options := &slog.HandlerOptions{Level: home.Config.Log.GetLevel()}
 			var handler slog.Handler = slog.NewTextHandler(command.ErrOrStderr(), options)

@@ -123,10 +123,12 @@ type Consortium struct {
 	// Evidence for lower heights has expired.
 	FirstUnexpiredHeight uint64 `protobuf:"varint,7,opt,name=first_unexpired_height,json=firstUnexpiredHeight,proto3" json:"first_unexpired_height,omitempty"`
 	// The height before which nodes stop for stop_upgrade; 0 if no stop was ever scheduled.
-	StopHeight    uint64 `protobuf:"varint,8,opt,name=stop_height,json=stopHeight,proto3" json:"stop_height,omitempty"`
-	StopUpgrade   string `protobuf:"bytes,9,opt,name=stop_upgrade,json=stopUpgrade,proto3" json:"stop_upgrade,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StopHeight  uint64 `protobuf:"varint,8,opt,name=stop_height,json=stopHeight,proto3" json:"stop_height,omitempty"`
+	StopUpgrade string `protobuf:"bytes,9,opt,name=stop_upgrade,json=stopUpgrade,proto3" json:"stop_upgrade,omitempty"`
+	// Members of the current validator set whose consensus key the roster no longer has. They count until an epoch ends.
+	LeavingValidators []*RosterEntry `protobuf:"bytes,10,rep,name=leaving_validators,json=leavingValidators,proto3" json:"leaving_validators,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Consortium) Reset() {
@@ -220,6 +222,13 @@ func (x *Consortium) GetStopUpgrade() string {
 		return x.StopUpgrade
 	}
 	return ""
+}
+
+func (x *Consortium) GetLeavingValidators() []*RosterEntry {
+	if x != nil {
+		return x.LeavingValidators
+	}
+	return nil
 }
 
 type Member struct {
@@ -1019,7 +1028,7 @@ const file_zuvaro_v1_governance_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x125\n" +
 	"\n" +
 	"consortium\x18\x02 \x01(\v2\x15.zuvaro.v1.ConsortiumR\n" +
-	"consortium\"\xd7\x03\n" +
+	"consortium\"\x9e\x04\n" +
 	"\n" +
 	"Consortium\x12'\n" +
 	"\x05firms\x18\x01 \x03(\v2\x11.zuvaro.v1.MemberR\x05firms\x12.\n" +
@@ -1034,7 +1043,9 @@ const file_zuvaro_v1_governance_proto_rawDesc = "" +
 	"\x16first_unexpired_height\x18\a \x01(\x04R\x14firstUnexpiredHeight\x12\x1f\n" +
 	"\vstop_height\x18\b \x01(\x04R\n" +
 	"stopHeight\x12!\n" +
-	"\fstop_upgrade\x18\t \x01(\tR\vstopUpgrade\x1a=\n" +
+	"\fstop_upgrade\x18\t \x01(\tR\vstopUpgrade\x12E\n" +
+	"\x12leaving_validators\x18\n" +
+	" \x03(\v2\x16.zuvaro.v1.RosterEntryR\x11leavingValidators\x1a=\n" +
 	"\x0fParametersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9a\x04\n" +
@@ -1155,24 +1166,25 @@ var file_zuvaro_v1_governance_proto_depIdxs = []int32{
 	4,  // 2: zuvaro.v1.Consortium.roster:type_name -> zuvaro.v1.RosterEntry
 	5,  // 3: zuvaro.v1.Consortium.assets:type_name -> zuvaro.v1.IssuedAsset
 	13, // 4: zuvaro.v1.Consortium.parameters:type_name -> zuvaro.v1.Consortium.ParametersEntry
-	14, // 5: zuvaro.v1.Member.keys:type_name -> zuvaro.v1.Member.KeysEntry
-	15, // 6: zuvaro.v1.Member.approval_thresholds:type_name -> zuvaro.v1.Member.ApprovalThresholdsEntry
-	8,  // 7: zuvaro.v1.PreviewActionResponse.tally:type_name -> zuvaro.v1.Tally
-	2,  // 8: zuvaro.v1.PreviewActionResponse.consortium:type_name -> zuvaro.v1.Consortium
-	11, // 9: zuvaro.v1.ListGroupsResponse.groups:type_name -> zuvaro.v1.PostedGroup
-	12, // 10: zuvaro.v1.PostedGroup.rows:type_name -> zuvaro.v1.PostedRow
-	16, // 11: zuvaro.v1.PostedGroup.end_position:type_name -> zuvaro.v1.Position
-	0,  // 12: zuvaro.v1.GovernanceService.GetConsortium:input_type -> zuvaro.v1.GetConsortiumRequest
-	6,  // 13: zuvaro.v1.GovernanceService.PreviewAction:input_type -> zuvaro.v1.PreviewActionRequest
-	9,  // 14: zuvaro.v1.GovernanceService.ListGroups:input_type -> zuvaro.v1.ListGroupsRequest
-	1,  // 15: zuvaro.v1.GovernanceService.GetConsortium:output_type -> zuvaro.v1.GetConsortiumResponse
-	7,  // 16: zuvaro.v1.GovernanceService.PreviewAction:output_type -> zuvaro.v1.PreviewActionResponse
-	10, // 17: zuvaro.v1.GovernanceService.ListGroups:output_type -> zuvaro.v1.ListGroupsResponse
-	15, // [15:18] is the sub-list for method output_type
-	12, // [12:15] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 5: zuvaro.v1.Consortium.leaving_validators:type_name -> zuvaro.v1.RosterEntry
+	14, // 6: zuvaro.v1.Member.keys:type_name -> zuvaro.v1.Member.KeysEntry
+	15, // 7: zuvaro.v1.Member.approval_thresholds:type_name -> zuvaro.v1.Member.ApprovalThresholdsEntry
+	8,  // 8: zuvaro.v1.PreviewActionResponse.tally:type_name -> zuvaro.v1.Tally
+	2,  // 9: zuvaro.v1.PreviewActionResponse.consortium:type_name -> zuvaro.v1.Consortium
+	11, // 10: zuvaro.v1.ListGroupsResponse.groups:type_name -> zuvaro.v1.PostedGroup
+	12, // 11: zuvaro.v1.PostedGroup.rows:type_name -> zuvaro.v1.PostedRow
+	16, // 12: zuvaro.v1.PostedGroup.end_position:type_name -> zuvaro.v1.Position
+	0,  // 13: zuvaro.v1.GovernanceService.GetConsortium:input_type -> zuvaro.v1.GetConsortiumRequest
+	6,  // 14: zuvaro.v1.GovernanceService.PreviewAction:input_type -> zuvaro.v1.PreviewActionRequest
+	9,  // 15: zuvaro.v1.GovernanceService.ListGroups:input_type -> zuvaro.v1.ListGroupsRequest
+	1,  // 16: zuvaro.v1.GovernanceService.GetConsortium:output_type -> zuvaro.v1.GetConsortiumResponse
+	7,  // 17: zuvaro.v1.GovernanceService.PreviewAction:output_type -> zuvaro.v1.PreviewActionResponse
+	10, // 18: zuvaro.v1.GovernanceService.ListGroups:output_type -> zuvaro.v1.ListGroupsResponse
+	16, // [16:19] is the sub-list for method output_type
+	13, // [13:16] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_zuvaro_v1_governance_proto_init() }
