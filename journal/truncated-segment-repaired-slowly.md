@@ -6,8 +6,8 @@
 
 **Cause.** Backfill fills a gap downwards, from the context above it. Reading that context found the next height damaged too, and backfill then waited a second.
 
-**Fix.** If that read extends the gap, backfill goes on at once.
+**Fix.** If that read extends the gap, backfill goes on at once. In one run with a file of 512 KiB, the feed then worked after 4 s; before, it still failed after 40 s.
 
-**Cost.** None known.
+**Cost.** While a whole disk fails its reads, heights become missing faster, with one log line each. They are restored once it reads again.
 
 **Test.** `TestOneReadOfATruncatedLogGetsAllHigherHeightsRepairedQuickly`.

@@ -10,7 +10,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 )
 
-func TestHeightThatWasUnreadableOnEveryNodeIsRestoredFromTheOwnDisk(t *testing.T) {
+func TestHeightThatWasUnreadableIsRestoredFromTheOwnDiskWithoutAPeer(t *testing.T) {
 	cluster := newTestCluster(t, 1, 4, 10)
 	nodes := cluster.startNodes(4)
 	cluster.extendChain(30, nodes...)
