@@ -7,9 +7,10 @@ wiped nodes knew agreed on the old height, so the command succeeded, and the cha
 
 **Cause.** A node knows only the validators of its own tip, and refuses links from other keys.
 
-**Fix.** If validators that kept their records hold a third of the power, the chain cannot have gone on without them. Otherwise the command accepts a link from any
+**Fix.** The command accepts a link from any
 key for 8 s, and refuses if that node is ahead. A later validator that is down cannot be noticed, so it also needs `--agreed-height`, and says what to compare.
 
-**Limit.** An operator who confirms a stale height while every later copy is switched off still loses those blocks.
+**Limit.** An operator who confirms a stale height while every later copy is switched off still loses those blocks. No running node has any
+trace of them, so nothing can refuse. This is the known issue `stale-agreed-height`; `TestStaleAgreedHeightDiscardsNoAcknowledgedBlock` is expected to fail.
 
 **Test.** `TestSurveyRefusesWhileALaterBlockMayExistUnlessTheOperatorGivesItUp`.

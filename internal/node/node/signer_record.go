@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	// surveyTimeout is how long RecreateSignerRecord waits for the validators' answers.
+	// surveyTimeout is how long RecreateSignerRecord listens for answers. It never ends early, because unknown nodes dial at their own pace.
 	surveyTimeout      = 8 * time.Second
 	surveyPollInterval = 100 * time.Millisecond
 )
@@ -34,7 +34,9 @@ const (
 type Declarations struct {
 	// LostPeers holds the names of validators, and the node keys of other peers, whose blocks are given up, whatever they answer.
 	LostPeers []string
-	// AgreedHeight, if set, is the last height that the chain committed, by the firms' own records.
+	// IgnoresUnknownNodes gives up the blocks of every node outside the validator sets.
+	IgnoresUnknownNodes bool
+	// AgreedHeight is the last height that the chain committed, by the firms' own records. It is required.
 	AgreedHeight *types.Height
 }
 
@@ -52,6 +54,9 @@ type survey struct {
 func RecreateSignerRecord(ctx context.Context, home *config.Home, declarations Declarations) (types.Height, error) {
 	s := &survey{Declarations: declarations}
 	if err := s.readTipWithoutRecord(home); err != nil {
+		return 0, err
+	}
+	if err := s.checkDeclarations(); err != nil {
 		return 0, err
 	}
 	if err := s.collectAnswers(ctx, home); err != nil {
@@ -106,7 +111,7 @@ func (s *survey) getNames() map[transport.PeerID]string {
 }
 
 func (s *survey) checkAnswers() error {
-	return cmp.Or(s.checkDeclarations(), s.checkValidators(), s.checkUnknownValidators())
+	return cmp.Or(s.checkDeclarations(), s.checkValidators(), s.checkUnknownValidators(), s.requireAgreedHeight())
 }
 
 func (s *survey) checkDeclarations() error {
@@ -147,40 +152,27 @@ func (s *survey) checkValidators() error {
 	return nil
 }
 
-// isTipWitnessed reports whether validators that kept their records, and are not above the tip, are in every quorum of both sets.
-// Otherwise the chain may have gone on without them, to validators that this node does not know.
-func (s *survey) isTipWitnessed() bool {
-	return !slices.ContainsFunc(s.sets, func(validators *types.ValidatorSet) bool {
-		otherPower := validators.GetTotalPower()
-		for _, validator := range validators.GetValidators() {
-			answer := s.answers[validator.NodeKey]
-			if (answer.CanVote || answer.Obstacle == health.IncompleteFence) && answer.Height <= s.tip && !slices.Contains(s.LostPeers, validator.Name) {
-				otherPower -= validator.Power
-			}
-		}
-		return validators.IsQuorum(otherPower)
-	})
-}
-
 func (s *survey) checkUnknownValidators() error {
-	if s.isTipWitnessed() {
-		return nil
-	}
 	names := s.getNames()
 	for key, answer := range s.answers {
-		if names[key] == "" && answer.Height > s.tip && !slices.Contains(s.LostPeers, key.String()) {
+		if names[key] == "" && answer.Height > s.tip && !s.IgnoresUnknownNodes && !slices.Contains(s.LostPeers, key.String()) {
 			return fmt.Errorf("a node with key %s says that it is at height %d, and this node is at %d. It may be a validator that joined later: "+
-				"add it to peer.bootstrap_peers, start this node, and let it catch up first. "+
-				"Only if it cannot supply these blocks, give them up by naming its key with --lost-validators", key, answer.Height, s.tip)
+				"add it to peer.bootstrap_peers, start this node, and let it catch up first. Only if it cannot supply these blocks, give them up "+
+				"by naming its key with --lost-validators or, if new keys keep appearing, with --ignore-unknown-nodes", key, answer.Height, s.tip)
 		}
 	}
-	if s.AgreedHeight == nil {
-		return fmt.Errorf("less than a third of the power has kept its disks, so nothing shows that the chain ended at this node's height %d. "+
-			"A validator that joined later is not among those asked (%s), and may hold acknowledged blocks. Compare with every firm's last validator "+
-			"and latest receipt. Catch up from any later one through peer.bootstrap_peers, and then pass the last height with --agreed-height",
-			s.tip, strings.Join(slices.Sorted(maps.Values(names)), ", "))
-	}
 	return nil
+}
+
+// requireAgreedHeight applies whatever the peers answer: a restored backup and a liar answer like a disk that was kept.
+func (s *survey) requireAgreedHeight() error {
+	if s.AgreedHeight != nil {
+		return nil
+	}
+	return fmt.Errorf("no node that answers is above this node's height %d, but that does not show that the chain ended there. "+
+		"A validator that joined later is not among those asked (%s), and may hold acknowledged blocks. Compare with every firm's last validator "+
+		"and latest receipt. Catch up from any later one through peer.bootstrap_peers, and then pass the last height with --agreed-height",
+		s.tip, strings.Join(slices.Sorted(maps.Values(s.getNames())), ", "))
 }
 
 // collectAnswers takes the stopped node's place in the network. It admits every key, because a validator that joined above the
@@ -213,7 +205,7 @@ func (s *survey) collectAnswers(ctx context.Context, home *config.Home) error {
 	defer cancel()
 	group.Go(func() { network.Run(surveyContext) })
 	s.answers = map[transport.PeerID]health.Answer{home.NodeKey.GetPublicKey(): {State: state}}
-	for (len(s.listSilentNames()) > 0 || !s.isTipWitnessed()) && wait.ForDelay(surveyContext, surveyPollInterval) == nil {
+	for wait.ForDelay(surveyContext, surveyPollInterval) == nil {
 		maps.Copy(s.answers, prober.ProbePeers(network.GetConnectedPeers()))
 	}
 	return ctx.Err()

@@ -16,21 +16,24 @@ func TestSurveyRefusesWhileALaterBlockMayExistUnlessTheOperatorGivesItUp(t *test
 	validators, unknownKey := chaintest.NewFixture(chaintest.Options{ValidatorCount: 4}).Genesis.Validators, chaintest.GetNodeKey(9).GetPublicKey()
 	wiped, intact := health.State{Height: tip, Obstacle: health.MissingSignerRecord}, health.State{Height: tip, Obstacle: health.IncompleteFence}
 	ahead, agreedHeight := health.State{Height: 1000, CanVote: true}, new(types.Height(tip))
+	agreed, ignoring := Declarations{AgreedHeight: agreedHeight}, Declarations{IgnoresUnknownNodes: true, AgreedHeight: agreedHeight}
 	for name, test := range map[string]struct {
 		// states are those of the four validators, and then of a node with unknownKey.
 		states        []health.State
 		declarations  Declarations
 		expectedError string
 	}{
-		"half is intact":               {[]health.State{wiped, wiped, intact, intact}, Declarations{}, "<nil>"},
-		"stranger against witnesses":   {[]health.State{wiped, wiped, intact, intact, ahead}, Declarations{}, "<nil>"},
-		"validator ahead":              {[]health.State{wiped, intact, intact, ahead}, Declarations{}, "v003 says that it is at height 1000"},
-		"false claim is given up":      {[]health.State{wiped, intact, intact, ahead}, Declarations{LostPeers: []string{"v003"}}, "<nil>"},
-		"a quarter is intact":          {[]health.State{wiped, wiped, wiped, intact}, Declarations{}, "--agreed-height"},
-		"height is agreed":             {[]health.State{wiped, wiped, wiped, intact}, Declarations{AgreedHeight: agreedHeight}, "<nil>"},
-		"another height is agreed":     {[]health.State{wiped, wiped, intact, intact}, Declarations{AgreedHeight: new(types.Height(tip + 1))}, "the agreed height is 11"},
-		"joined validator ahead":       {[]health.State{wiped, wiped, wiped, intact, ahead}, Declarations{AgreedHeight: agreedHeight}, unknownKey.String()},
-		"stranger's claim is given up": {[]health.State{wiped, wiped, wiped, intact, ahead}, Declarations{[]string{unknownKey.String()}, agreedHeight}, "<nil>"},
+		"backups answer like intact disks": {[]health.State{wiped, wiped, intact, intact}, Declarations{}, "--agreed-height"},
+		"joined validator against backups": {[]health.State{wiped, wiped, intact, intact, ahead}, agreed, unknownKey.String()},
+		"validator ahead":                  {[]health.State{wiped, intact, intact, ahead}, agreed, "v003 says that it is at height 1000"},
+		"false claim is given up":          {[]health.State{wiped, intact, intact, ahead}, Declarations{LostPeers: []string{"v003"}, AgreedHeight: agreedHeight}, "<nil>"},
+		"a quarter is intact":              {[]health.State{wiped, wiped, wiped, intact}, Declarations{}, "--agreed-height"},
+		"height is agreed":                 {[]health.State{wiped, wiped, wiped, intact}, agreed, "<nil>"},
+		"another height is agreed":         {[]health.State{wiped, wiped, intact, intact}, Declarations{AgreedHeight: new(types.Height(tip + 1))}, "the agreed height is 11"},
+		"joined validator ahead":           {[]health.State{wiped, wiped, wiped, intact, ahead}, agreed, unknownKey.String()},
+		"stranger's claim is given up":     {[]health.State{wiped, wiped, wiped, intact, ahead}, Declarations{LostPeers: []string{unknownKey.String()}, AgreedHeight: agreedHeight}, "<nil>"},
+		"unknown nodes are ignored":        {[]health.State{wiped, wiped, wiped, intact, ahead}, ignoring, "<nil>"},
+		"a validator is not ignored":       {[]health.State{wiped, wiped, wiped, ahead}, ignoring, "v003 says that it is at height 1000"},
 	} {
 		s := &survey{Declarations: test.declarations, tip: tip, sets: []*types.ValidatorSet{validators}, answers: map[transport.PeerID]health.Answer{}}
 		for index, state := range test.states {

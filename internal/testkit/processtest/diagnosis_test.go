@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 )
 
 func (c *consortium) waitForOperatorPage(index int, path string, expectedCode int, expectedText string) {
@@ -22,8 +23,13 @@ func (c *consortium) waitForOperatorPage(index int, path string, expectedCode in
 // waitForHeightOf waits until the node at index has the height of the node at sourceIndex, on a stalled chain.
 func (c *consortium) waitForHeightOf(index, sourceIndex int) {
 	c.t.Helper()
-	_, metrics := fetchOperatorPage(c.Nodes[sourceIndex], "/metrics")
-	c.waitForOperatorPage(index, "/metrics", http.StatusOK, findText(c.t, `(\nzuvaro_height \d+\n)`, metrics))
+	c.waitForOperatorPage(index, "/metrics", http.StatusOK, "\nzuvaro_height "+getReportedHeight(c.t, c.Nodes[sourceIndex])+"\n")
+}
+
+func getReportedHeight(t *testing.T, node devnet.Node) string {
+	t.Helper()
+	_, metrics := fetchOperatorPage(node, "/metrics")
+	return findText(t, `\nzuvaro_height (\d+)\n`, metrics)
 }
 
 func TestNodeThatLacksHeightsServesButIsNotReady(t *testing.T) {
@@ -90,7 +96,7 @@ func TestSignerRecordIsNotRecreatedWhileAnotherValidatorMayHoldLaterBlocks(t *te
 	requireNoError(t, c.Start(t.Context(), "v000"))
 	c.waitForHeightOf(0, 2)
 	c.stopNodes("v000", "v001")
-	runCommand(t, 0, recreate+" --lost-validators v001", home)
+	runCommand(t, 0, recreate+" --lost-validators v001 --agreed-height %s", home, getReportedHeight(t, c.Nodes[2]))
 	c.startNodes("v000")
 	expectBalance(t, c.Directory, "201", "1000001.00")
 }

@@ -83,6 +83,7 @@ func TestOperatorsResumeAChainThatLostItsSignerRecords(t *testing.T) {
 	waitForStatus(t, cluster, "v000", "STALLED: THE NETWORK", "signer records", "v002 (no signer record)")
 
 	recreate := []string{"node", "recreate-signer-record", "--home", cluster.GetHomeDirectory("v002"), "--accept-double-signing-risk"}
+	recreate = append(recreate, "--agreed-height", getReportedHeight(t, cluster.Nodes[0]))
 	devnettest.Run(t, 1, recreate...) // The node is running.
 	requireNoError(t, cluster.Stop(t.Context(), "v002"))
 	devnettest.Run(t, 2, recreate[:4]...)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 )
 
@@ -24,8 +25,8 @@ func (c *consortium) waitForNodeAboveHeight(index, height int) {
 	})
 }
 
-// replaceKeys gives the validator at index a new consensus key and a new node key, and runs it until the test ends.
-func (c *consortium) replaceKeys(index int) {
+// replaceKeys gives the validator at index a new consensus key and a new node key, and runs it until stop or the end of the test.
+func (c *consortium) replaceKeys(index int) (stop func()) {
 	node, firm, newHome := c.Nodes[index], fmt.Sprintf("firm%02d", index), filepath.Join(c.t.TempDir(), "home")
 	runCommand(c.t, 0,
 		`validator init --home %s --name %s --firm %s --power 10 --address %s --set api.listen_address=%s --set metrics.listen_address=%s`,
@@ -36,8 +37,9 @@ func (c *consortium) replaceKeys(index int) {
 	c.runOnline(0, "validator rotate %s --firm %s", filepath.Join(newHome, "validator.json"), firm)
 	waitForStatus(c.t, c.Devnet, node.Name, "not in the current validator set")
 	c.stopNodes(node.Name)
-	startProcess(c.t, newHome)
+	stop = startProcess(c.t, newHome)
 	c.waitForOperatorPage(index, "/metrics", http.StatusOK, "\nzuvaro_voting 1\n")
+	return stop
 }
 
 func TestReturningValidatorCompletesAQuorumOfValidatorsThatItDoesNotKnow(t *testing.T) {
@@ -74,6 +76,35 @@ func TestBlocksOfAStalePeerDoNotEndTheUseOfBootstrapPeers(t *testing.T) {
 	c.waitForNodeAboveHeight(3, 3)
 	startProcess(t, c.GetHomeDirectory("v000"))
 	c.waitForNodeAboveHeight(3, height)
+}
+
+// The only later copy is on a validator that the stale set does not have, and that is switched off.
+func TestStaleAgreedHeightDiscardsNoAcknowledgedBlock(t *testing.T) {
+	c := startConsortium(t)
+	c.waitForNodeAboveHeight(3, 1)
+	c.stopNodes("v003")
+	stopJoinedValidator := c.replaceKeys(0)
+	c.settlePayment("1.00")
+	paidHeight := getAccount(t, c.Directory, "201").Height
+	c.waitForNodeAboveHeight(0, paidHeight)
+	stopJoinedValidator()
+	c.stopNodes("v001", "v002")
+	requireNoError(t, c.Wipe("v000", "v001", "v002"))
+	requireNoError(t, c.Start(t.Context(), c.ListNames("")...))
+	waitForStatus(t, c.Devnet, "v003", "v001 (no signer record)")
+	staleHeight := getReportedHeight(t, c.Nodes[3])
+	c.waitForHeightOf(1, 3)
+	c.stopNodes("v001")
+
+	var violation error
+	output, err := devnettest.NewCommand(t, "node", "recreate-signer-record", "--accept-double-signing-risk",
+		"--home", c.GetHomeDirectory("v001"), "--agreed-height", staleHeight).CombinedOutput()
+	if err == nil {
+		violation = fmt.Errorf("a payment was acknowledged before height %d, and the command says: %s", paidHeight+1, output)
+	} else {
+		t.Logf("%v: %s", err, output)
+	}
+	knownissue.ExpectFailure(t, "stale-agreed-height", violation)
 }
 
 func TestStatusListsARetiredValidatorWhileTheSetHasIt(t *testing.T) {

@@ -40,12 +40,16 @@ func (c *consortium) expectInnocentVoter() {
 	}
 }
 
-// startProcess runs a node outside the devnet until the test ends.
-func startProcess(t *testing.T, homeDirectory string, arguments ...string) {
+// startProcess runs a node outside the devnet until kill or the end of the test.
+func startProcess(t *testing.T, homeDirectory string, arguments ...string) (kill func()) {
 	t.Helper()
 	command := devnettest.NewCommand(t, append([]string{"node", "--home", homeDirectory}, arguments...)...)
 	requireNoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context kills it.
+	return func() {
+		requireNoError(t, command.Process.Kill())
+		_ = command.Wait() // Its error is the signal.
+	}
 }
 
 func TestRunbookRestoreABackupWhileTheChainIsStalled(t *testing.T) {

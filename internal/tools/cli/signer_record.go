@@ -17,7 +17,7 @@ func newRecreateSignerRecordCommand() *cobra.Command {
 	var declarations node.Declarations
 	var agreedHeight uint64
 	command := &cobra.Command{
-		Use:   "recreate-signer-record --home DIR --accept-double-signing-risk",
+		Use:   "recreate-signer-record --home DIR --agreed-height HEIGHT --accept-double-signing-risk",
 		Short: "Resume a chain on which a third of the power lost its disks",
 		Long: `Creates a new signer record for a stopped validator that has lost its own.
 
@@ -31,8 +31,9 @@ refuses if one is ahead, or gives no answer: that one may hold the only copy of 
 Name a validator with --lost-validators only if its data is gone for good, or it cannot supply the
 height that it claims. The chain then continues without any block that only it held.
 
-If less than a third of the power has kept its disks, validators may have joined that this node does
-not know. The command then also refuses if any node that dials it is ahead, and needs --agreed-height.`,
+Validators may have joined that this node does not know, so it also refuses if any node that dials it
+within 8 s is ahead. No answer proves where the chain ended: take --agreed-height from every firm's
+validators and latest receipts, never from this node alone.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !isRiskAccepted {
@@ -56,6 +57,7 @@ not know. The command then also refuses if any node that dials it is ahead, and 
 	addDirectoryFlag(command, &homeDirectory, "home", "`DIR` that holds config.toml")
 	command.Flags().BoolVar(&isRiskAccepted, "accept-double-signing-risk", false, "confirm that the validator may be named")
 	command.Flags().StringSliceVar(&declarations.LostPeers, "lost-validators", nil, "`NAMES` or node keys of the validators whose blocks are given up")
+	command.Flags().BoolVar(&declarations.IgnoresUnknownNodes, "ignore-unknown-nodes", false, "give up the blocks of every node outside the known validator set")
 	command.Flags().Uint64Var(&agreedHeight, "agreed-height", 0, "the last committed `HEIGHT`, by every firm's validators and receipts")
 	requireFlags(command, "home")
 	return command
