@@ -161,7 +161,8 @@ func (c *cluster) checkFeedIntoBrokenPipe(client.Config) {
 	if output, _ := c.runCommand(0, arguments...); strings.Contains(output, consumedLine) {
 		violation = fmt.Errorf("the next run prints %s again", consumedLine)
 	}
-	knownissue.ExpectFailure(c.t, "feed-repeats-page-into-pipe", violation)
+	t := c.t
+	knownissue.ExpectFailure(t, "feed-repeats-page-into-pipe", violation)
 }
 
 func (c *cluster) checkSeveralKeysWithoutQuorum(config client.Config) {
@@ -186,5 +187,6 @@ func (c *cluster) checkExpiredGroup(client.Config) {
 	if result.GetOutcome().Status.IsInterim() {
 		violation = fmt.Errorf("the only receipt of the expired group has the status %s", result.Status)
 	}
-	knownissue.ExpectFailure(c.t, "expired-group-has-no-receipt", violation)
+	t := c.t
+	knownissue.ExpectFailure(t, "expired-group-has-no-receipt", violation)
 }
