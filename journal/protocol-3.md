@@ -1,0 +1,45 @@
+# The rules that protocol 3 must change
+
+Blocks of protocols 1 and 2 must replay, so a fix cannot change their validity, results or state roots. Each change below needs a new protocol version, and ends
+a [known issue](../README.md#known-issues). **None is built.** The expected-failure test of that issue is its acceptance test. Paths are under `internal/core/`,
+unless they start with another directory.
+
+## Payments
+
+| Ends | Change | Code |
+|---|---|---|
+| [`unchecked-client-double-payment`](unchecked-client-double-payment.md) | A batch carries an attestation that its references are unused up to its checked height, by an own node or by other firms that meet `types.WitnessRule` | `types/batch.go`, `signatures`, `internal/node/references`, `internal/node/api/reference_check.go`, `client`, the Node.js example |
+| [`pending-group-lookalike-pays-twice`](pending-group-lookalike-pays-twice.md) | A post adds a window key for the terms of each row, and is a duplicate if a row is. Its outcome commits to those terms. An approval fails if a lookalike has paid since the post | `ledger/window_rows.go`, `ledger/pending_group.go`; then drop the `StatusPending` case of `ReferenceQuery.IsUsedBy` in `types/reference.go` |
+| [`lookalike-table-gaps`](lookalike-table-gaps.md) | The window also has keys for `lookalike.FindExtendedSpelling`, as the index has | `ledger/window_rows.go`; `GetLastProtocol1Height` in `chain/window_protocol.go` needs a counterpart for protocol 2 |
+| [`old-successor-misses-lookalikes`](successor-pays-again.md) | A proposal can replace a firm's `used_references_hash` | `action/change.go`, `ledger/governance.go`, and the readers of reference files in the node and in `client` |
+| [`split-payment-evades-threshold`](split-payment-evades-threshold.md) | A threshold has a period, and limits the sum of the firm's single-key debits in it | `action/firm.go`, `ledger/execution.go`, `ledger/firm_actions.go`, `ledger/directory_encoding.go` |
+| [`group-settles-after-deadline`](group-settles-after-deadline.md) | A block is invalid if an action's deadline is after the parent's time and not after its own. The proposer clamps its time. Lateness in real time after a polka stays unbounded | `ledger/deadline.go`, `chain/execution.go`, `internal/node/assembly` |
+| [`expired-group-has-no-receipt`](four-wrong-answers.md) | The first block past a group's deadline appends its rows with the status `expired` | `ledger/pending_group.go`, `ledger/resolution.go`, `internal/tools/founding/references.go` |
+| [`overlapping-submissions-both-first`](four-wrong-answers.md) | A batch has a nonce, which its outcomes carry | `types/batch.go`, `types/outcome.go`, `client`, both verifiers |
+
+## Accountability
+
+| Ends | Change | Code |
+|---|---|---|
+| [`invalid-votes-hide-equivocation`](invalid-votes-hide-equivocation.md) | The node key signs each vote message, and one invalid vote is a class of evidence | `consensus`, `evidence`, `types/evidence.go`, `internal/network/evidencenet`, both verifiers |
+| [`second-offense-freezes-nothing`](second-offense-freezes-nothing.md) | Every committed offense freezes the bond, or every one above the height of the last release | `Convict` in `ledger/tenure.go` |
+| [`readmitted-key-repeats-offense`](readmitted-key-repeats-offense.md) | A key that still has a leaf in the evidence registry is not admitted | `ledger/roster.go`, `evidence/registry.go` |
+
+## Governance
+
+| Ends | Change | Code |
+|---|---|---|
+| [`upgrade-stop-replaced`](upgrade-stop-replaced.md) | `ScheduleStop` is refused for another name while a stop is ahead, and for a protocol that already runs | `applyChange` in `ledger/governance.go`; the logic is `checkStops` in `internal/tools/cli/action_side_effects.go` |
+| [`snapshot-hides-earlier-stop`](state-sync-skips-upgrade-stop.md) | The state lists every passed stop, not only the last | `ledger/directory.go`, `ledger/directory_encoding.go`, `chain/head.go` |
+| [`consensus-key-claimed-by-another-firm`](consensus-key-claimed-by-another-firm.md) | In a registration, the consensus key and the node key each sign the chain id, the firm, the name and the other key. That also protects a follower's node key | `ledger/roster.go`, `types/validator.go`, both verifiers |
+| [`removed-firm-cannot-withdraw-bond`](removed-firm-cannot-withdraw-bond.md) | A removed firm may withdraw its bond to an account of any active firm | `withdrawBond` in `ledger/bond.go` |
+
+## Not ended by any rule
+
+| Known issue | Why |
+|---|---|
+| [`recreated-record-signs-again`](recreate-record-loses-acknowledged.md) | A height whose every copy is lost looks like one that was never reached |
+| [`retired-set-forges-receipt`](retired-set-forges-receipt.md) | The forged file is what an honest chain without the retirement could have produced |
+| [`adjacent-commits-name-nobody`](fork-verdicts.md) | An honest validator can sign both after amnesia, and the forger chooses the format of its proof |
+| [`unbounded-statements-of-one-key`](surplus-votes-mask-offense.md) | A key can sign more than any node can store or any chain can commit |
+| [`feed-repeats-page-into-pipe`](four-wrong-answers.md) | The command cannot learn how much its consumer has processed |
