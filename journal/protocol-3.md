@@ -25,6 +25,13 @@ unless they start with another directory.
 | [`second-offense-freezes-nothing`](second-offense-freezes-nothing.md) | Every committed offense freezes the bond, or every one above the height of the last release | `Convict` in `ledger/tenure.go` |
 | [`readmitted-key-repeats-offense`](readmitted-key-repeats-offense.md) | A key that still has a leaf in the evidence registry is not admitted | `ledger/roster.go`, `evidence/registry.go` |
 
+## Demotion
+
+| Ends | Change | Code |
+|---|---|---|
+| [`split-vote-demotes-nobody`](split-vote-demotes-nobody.md) | A refusal for an omitted batch can be checked by others, as with signed offers. This is not designed yet | `consensus`, `types/complaint.go`, `internal/network/mempool` |
+| [`honest-child-refused`](faulty-relays-waste-bandwidth.md) | The roles message tells a child that it is refused. This changes only the peer protocol | `internal/network/overlay/roles.go` |
+
 ## Governance
 
 | Ends | Change | Code |
