@@ -90,3 +90,16 @@ func TestEntryNodeWhoseBatchesHaveLongWaitedRefusesFurtherOnes(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "overload-lowers-goodput", violation)
 }
+
+// The parent changes who is absent, demoted or convicted, so the offers have gone to another validator.
+func TestUnpredictedProposerOfABlockThatIsDueAtOnceAnswersForOlderBatches(t *testing.T) {
+	cluster := newVotingCluster(t)
+	cluster.submitBatches(cluster.getNode(1), newBatches(1, 0, 0, 1, 10)...)
+	for _, node := range cluster.nodes {
+		round := node.round
+		round.NextProposer = round.Proposer
+		node.EnterRound(round)
+	}
+	cluster.runUntilIdle()
+	expectOmission(t, cluster.countRefusalsOfNextBlock())
+}

@@ -1,0 +1,34 @@
+package simulator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// Gossip takes the same time at any block interval, and the one witness is distant and too small to propose meanwhile.
+func TestOffenseCommitsWithinTwentyShortHeights(t *testing.T) {
+	s := newScript(t, 0, func(config *clusterConfig) {
+		config.powers, config.byzantine, config.diskAuditRate, config.parameters.BlockIntervalMs = []types.Power{1, 1000, 1000, 1, 1000}, []int{3}, 0, 10
+	})
+	for _, member := range s.nodes {
+		member.diskDelay = 100 * time.Microsecond
+	}
+	witness := s.nodes[0]
+	witness.extraLinkDelay = 250 * time.Millisecond
+	s.startAll()
+	s.enterHeight(100)
+	s.honest = []*node{witness}
+	s.showEquivocation(s.view)
+	s.waitUntil(time.Minute, "the witness detects the offense", func() bool { return len(witness.replica.Evidence.ListPending()) > 0 })
+	seenHeight := s.commits.tip
+	s.waitUntil(time.Minute, "the offense commits", func() bool { return len(s.offenses.commitHeights) > 0 })
+	var violation error
+	if heightCount := s.commits.tip - seenHeight; heightCount > maxOffenseHeights {
+		violation = fmt.Errorf("the offense committed %d heights after its detection, expected at most %d", heightCount, maxOffenseHeights)
+	}
+	knownissue.ExpectFailure(t, "short-blocks-outrun-evidence", violation)
+}
