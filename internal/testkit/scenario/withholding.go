@@ -42,15 +42,21 @@ type withholder struct {
 }
 
 // chooseWaste saves a firm's one wasted turn for when it costs most: next to another faulty proposer's round. It
-// wastes a fifth of the other turns too, and its first one, before which an accident could get the firm demoted.
+// wastes a fifth of the other turns too. An accident could get the firm demoted before those, so it also wastes its first
+// turn, in the way that gets it no demotion.
 func (w *withholder) chooseWaste(view *schedule.View, round types.Round) wasteKind {
 	height := view.GetHeight()
 	firstHeight := types.Height(w.firstWastedHeight.Load())
 	isFirstTurn := view.GetProposer(round) == w.self && (firstHeight == 0 || firstHeight == height)
-	if !isAttackHeight(height) || (!isFirstTurn && round == 0 && !slices.Contains(w.plan.Load().Faulty, view.GetProposer(1)) && height%5 != 0) {
+	switch {
+	case !isAttackHeight(height):
 		return useTurn
+	case round > 0 || slices.Contains(w.plan.Load().Faulty, view.GetProposer(1)) || height%5 == 0:
+		return wasteKind((int(height) + int(round)) % int(wasteKindCount))
+	case isFirstTurn:
+		return showToOne
 	}
-	return wasteKind((int(height) + int(round)) % int(wasteKindCount))
+	return useTurn
 }
 
 func (w *withholder) filterSent(peer transport.PeerID, channel transport.Channel, payload []byte) bool {
