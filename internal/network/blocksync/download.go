@@ -30,6 +30,8 @@ type download struct {
 	key      objectKey
 	maxBytes int64
 	done     func(chunks [][]byte, err error)
+	// timeoutCount points to the source's count for this kind of object.
+	timeoutCount *int
 
 	// objectBytes is 0 until the first chunk has arrived. chunks has an entry for each chunk requested.
 	objectBytes   int64
@@ -45,11 +47,14 @@ type download struct {
 // later, on the loop, with the chunks or an error. The caller records the outcome against the source.
 func (s *Syncer) startDownload(source *peer, key objectKey, maxBytes int64, done func([][]byte, error)) *download {
 	s.lastDownload++
-	started := &download{id: s.lastDownload, source: source, key: key, maxBytes: maxBytes, done: done}
+	started := &download{id: s.lastDownload, source: source, key: key, maxBytes: maxBytes, done: done, timeoutCount: &source.timeoutCount}
+	if key.kind == snapshotObject {
+		started.timeoutCount = &source.snapshotTimeoutCount
+	}
 	started.startTime = s.config.Loop.GetMonotonicTime()
 	roundTrip, _ := s.config.Network.GetRoundTrip(source.id)
 	started.roundTrip = min(roundTrip, maxSourceRoundTrip)
-	started.deadline = started.startTime + source.scaleTimeout(responseTimeout) + started.getSlowStartTime()
+	started.deadline = started.startTime + started.scaleTimeout(responseTimeout) + started.getSlowStartTime()
 	s.downloads[started.id] = started
 	source.downloadCount++
 	s.requestNextChunk(started)
@@ -63,7 +68,9 @@ func (d *download) getSlowStartTime() time.Duration {
 	return d.roundTrip + transport.GetSlowStartTime(chunkBytes, d.roundTrip)
 }
 
-func (p *peer) scaleTimeout(timeout time.Duration) time.Duration { return timeout << p.timeoutCount }
+func (d *download) scaleTimeout(timeout time.Duration) time.Duration {
+	return timeout << *d.timeoutCount
+}
 
 func (p *peer) canDownload() bool { return p.downloadCount < maxPeerDownloads }
 
@@ -78,8 +85,8 @@ func (s *Syncer) checkDeadline(active *download) {
 		return
 	}
 	// Only a source that was sending gets much more time; one that is silent is merely unreachable.
-	if active.receivedCount > 0 || active.source.timeoutCount < 2 {
-		active.source.timeoutCount = min(active.source.timeoutCount+1, maxTimeoutDoublings)
+	if active.receivedCount > 0 || *active.timeoutCount < 2 {
+		*active.timeoutCount = min(*active.timeoutCount+1, maxTimeoutDoublings)
 	}
 	s.recordTimeout(active)
 	s.finishDownload(active, errTimeout)
@@ -99,7 +106,7 @@ func (s *Syncer) finishDownload(active *download, err error) {
 	if err == nil {
 		active.source.failureCount = 0
 		if s.config.Loop.GetMonotonicTime()-active.startTime < responseTimeout {
-			active.source.timeoutCount = max(0, active.source.timeoutCount-1)
+			*active.timeoutCount = max(0, *active.timeoutCount-1)
 		}
 	}
 	active.done(active.chunks, err)
@@ -125,11 +132,11 @@ func (s *Syncer) handleChunk(sender *peer, chunk *chunkResponse) {
 		s.finishDownload(active, nil)
 		return
 	}
-	earnedTime := sender.scaleTimeout(ratelimit.GetCost(chunkBytes, minBytesPerSecond)) + active.roundTrip
+	earnedTime := active.scaleTimeout(ratelimit.GetCost(chunkBytes, minBytesPerSecond)) + active.roundTrip
 	if chunk.chunkIndex == 0 {
-		earnedTime += sender.scaleTimeout(responseTimeout)
+		earnedTime += active.scaleTimeout(responseTimeout)
 	}
-	active.deadline = min(active.deadline+earnedTime, s.config.Loop.GetMonotonicTime()+sender.scaleTimeout(maxSavedTime)+active.getSlowStartTime())
+	active.deadline = min(active.deadline+earnedTime, s.config.Loop.GetMonotonicTime()+active.scaleTimeout(maxSavedTime)+active.getSlowStartTime())
 	for len(active.chunks) < min(chunkCount, active.receivedCount+maxChunksInFlight) {
 		s.requestNextChunk(active)
 	}

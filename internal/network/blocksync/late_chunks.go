@@ -10,8 +10,9 @@ import (
 const maxExpiredDownloads = 1024
 
 type expiredDownload struct {
-	id     uint32
-	source *peer
+	id           uint32
+	source       *peer
+	timeoutCount *int
 }
 
 // recordTimeout halves the window if expired is a block, because the downloads may share a slow link.
@@ -20,15 +21,16 @@ func (s *Syncer) recordTimeout(expired *download) {
 	if expired.key.kind == blockObject && state.slots[types.Height(expired.key.index)] != nil {
 		state.windowReduction = maxCatchUpWindow - max((maxCatchUpWindow-state.windowReduction)/2, 1)
 	}
-	state.expired = append(state.expired[max(len(state.expired)-maxExpiredDownloads+1, 0):], expiredDownload{expired.id, expired.source})
+	state.expired = append(state.expired[max(len(state.expired)-maxExpiredDownloads+1, 0):], expiredDownload{expired.id, expired.source, expired.timeoutCount})
 }
 
 // handleLateChunk takes a chunk after its timeout as a sign of a slow link, not of a silent source. Without more time,
 // the discarded chunks would keep the link too busy for any later one.
 func (s *Syncer) handleLateChunk(sender *peer, downloadID uint32) {
 	state := &s.catchUp
-	if index := slices.Index(state.expired, expiredDownload{downloadID, sender}); index >= 0 {
+	if index := slices.IndexFunc(state.expired, func(entry expiredDownload) bool { return entry.id == downloadID && entry.source == sender }); index >= 0 {
+		timeoutCount := state.expired[index].timeoutCount
 		state.expired = slices.Delete(state.expired, index, index+1)
-		sender.timeoutCount = min(sender.timeoutCount+1, maxTimeoutDoublings)
+		*timeoutCount = min(*timeoutCount+1, maxTimeoutDoublings)
 	}
 }

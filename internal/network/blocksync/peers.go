@@ -57,8 +57,9 @@ type peer struct {
 
 	downloadCount int
 	failureCount  int
-	timeoutCount  int
 	backoffEnd    time.Duration
+	// Snapshots have their own count, which the prompt downloads of small objects do not lower.
+	timeoutCount, snapshotTimeoutCount int
 
 	requestQueue
 	// Requests for pruned heights have their own queue, so that a silent archive delays no others.

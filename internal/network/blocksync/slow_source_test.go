@@ -44,3 +44,21 @@ func TestSourceWithTheLongestAllowanceHoldsNoCatchUp(t *testing.T) {
 	}
 	cluster.waitUntil(10*time.Second, "catch-up", nodes[0].isAtTip)
 }
+
+// Every attempt begins with small downloads, which are prompt on any link and must not shorten the snapshot's timeouts.
+func TestStateSyncEndsBehindASlowLink(t *testing.T) {
+	const accountCount, heightCount = 300_000, 3000
+	for _, megabits := range []int64{1, 3} {
+		cluster, topology := newTestCluster(t, 1, 4, accountCount), simnet.NewLocalTopology()
+		topology.UplinkBytesPerSecond = megabits * 1e6 / 8
+		cluster.network, cluster.rowCount = cluster.NewNetworkOn(topology), 0
+		source := cluster.startNode(0, nil)
+		cluster.extendChain(heightCount-2, source)
+		source.saveSnapshot()
+		cluster.extendChain(2, source)
+		node := cluster.startNode(1, func(config *Config) { config.StateSyncLag = 1 })
+		node.config.Network.(*simnet.Endpoint).Location = simnet.Location{Machine: 1}
+		node.ReportPeerTip(source.config.Self, heightCount)
+		cluster.waitUntil(time.Duration(180/megabits)*time.Second, "state sync", func() bool { return node.installCount > 0 })
+	}
+}
