@@ -37,7 +37,7 @@ type evidenceFlags struct {
 
 func addEvidenceFlags(command *cobra.Command) *evidenceFlags {
 	f := &evidenceFlags{clientFlags: addClientFlags(command, defaultReadTimeout)}
-	command.Flags().StringVar(&f.endpointURL, "endpoint", "", "ask only the config's endpoint with this `URL` (default: the own firm's, or two other firms')")
+	command.Flags().StringVar(&f.endpointURL, "endpoint", "", "ask only the config's endpoint with this `URL` (default: the own firm's, or a quorum of other firms')")
 	return f
 }
 
@@ -136,7 +136,7 @@ func newEvidenceListCommand() *cobra.Command {
 	var isJSON bool
 	command := &cobra.Command{
 		Use: "list", Args: cobra.NoArgs, Short: "List the committed evidence, the pending evidence and the fork proofs",
-		Long: `Lists the evidence of the own firm's node, or the committed evidence on which two other firms agree and their other
+		Long: `Lists the evidence of the own firm's node, or the committed evidence on which a quorum of other firms agrees and their other
 cases that verify. --endpoint lists what one node claims. Exporting a case verifies it.`,
 	}
 	flags := addEvidenceFlags(command)
