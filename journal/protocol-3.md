@@ -22,6 +22,7 @@ unless they start with another directory.
 | Ends | Change | Code |
 |---|---|---|
 | [`invalid-votes-hide-equivocation`](invalid-votes-hide-equivocation.md) | The node key signs each vote message, and one invalid vote is a class of evidence | `consensus`, `evidence`, `types/evidence.go`, `internal/network/evidencenet`, both verifiers |
+| [`short-blocks-outrun-evidence`](short-blocks-delay-offense.md) | The minimum of `block_interval_ms` is higher than 10 | `types/parameters.go` |
 | [`second-offense-freezes-nothing`](second-offense-freezes-nothing.md) | Every committed offense freezes the bond, or every one above the height of the last release | `Convict` in `ledger/tenure.go` |
 | [`readmitted-key-repeats-offense`](readmitted-key-repeats-offense.md) | A key that still has a leaf in the evidence registry is not admitted | `ledger/roster.go`, `evidence/registry.go` |
 
@@ -50,6 +51,7 @@ unless they start with another directory.
 | [`retired-set-forges-receipt`](retired-set-forges-receipt.md) | The forged file is what an honest chain without the retirement could have produced |
 | [`adjacent-commits-name-nobody`](fork-verdicts.md) | An honest validator can sign both after amnesia, and the forger chooses the format of its proof |
 | [`unbounded-statements-of-one-key`](surplus-votes-mask-offense.md) | A key can sign more than any node can store or any chain can commit |
+| [`archive-rollback-passes-verify`](pruned-history-rots-unnoticed.md) | An older copy has the bytes that a valid archive had |
 | [`feed-repeats-page-into-pipe`](four-wrong-answers.md) | The command cannot learn how much its consumer has processed |
 
 The other known issues, of overload, relays, recovery time and the build, have no fix yet that needs a new rule.
