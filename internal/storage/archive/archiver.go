@@ -96,7 +96,10 @@ func (a *Archiver) getOwnBranch() *ownBranch {
 func (a *Archiver) NewReader(ctx context.Context) *Reader {
 	reader := NewReader(ctx, a.Bucket, a.chainID, a.LightClient)
 	reader.branch = a.getOwnBranch()
-	reader.onUnreadable = func(height types.Height) { a.unreadableHeight.Store(uint64(height)) }
+	reader.onUnreadable = func(height types.Height) bool {
+		a.unreadableHeight.Store(uint64(height))
+		return a.problems.listHeights().Contains(height)
+	}
 	return reader
 }
 
@@ -109,19 +112,35 @@ func (a *Archiver) GetFailureCount() uint64 { return a.failureCount.Load() }
 // Run calls ArchiveAndPrune and scrubs the archive until ctx ends, and retries after every error. It uses at most half a core.
 func (a *Archiver) Run(ctx context.Context) {
 	a.throttle.isEnabled, a.scrub.dueTime = true, time.Now().Add(a.Scrub.StartDelay)
-	for delay := checkInterval; ; {
-		err := errors.Join(a.ArchiveAndPrune(ctx), a.scrubDueSegments(ctx))
-		if err == nil || ctx.Err() != nil {
-			delay = checkInterval
-		} else {
-			delay = min(2*delay, maxRetryDelay)
-			a.failureCount.Add(1)
-			a.Logger.Warn("archiving failed and will be retried", "error", err, "delay", delay)
-		}
-		if wait.ForDelay(ctx, delay) != nil {
+	// Each task has its own delay, so that a repair that keeps failing does not delay the scrub.
+	for archiveRetry, scrubRetry := new(retryState), new(retryState); ; {
+		a.runTaskIfDue(ctx, a.ArchiveAndPrune, archiveRetry)
+		a.runTaskIfDue(ctx, a.scrubDueSegments, scrubRetry)
+		if wait.ForDelay(ctx, checkInterval) != nil {
 			return
 		}
 	}
+}
+
+// retryState is zero unless the last attempt of a task has failed.
+type retryState struct {
+	delay   time.Duration
+	dueTime time.Time
+}
+
+func (a *Archiver) runTaskIfDue(ctx context.Context, runTask func(context.Context) error, retry *retryState) {
+	if time.Now().Before(retry.dueTime) {
+		return
+	}
+	err := runTask(ctx)
+	if err == nil || ctx.Err() != nil {
+		*retry = retryState{}
+		return
+	}
+	retry.delay = min(2*max(retry.delay, checkInterval), maxRetryDelay)
+	retry.dueTime = time.Now().Add(retry.delay)
+	a.failureCount.Add(1)
+	a.Logger.Warn("archiving failed and will be retried", "error", err, "delay", retry.delay)
 }
 
 // ArchiveAndPrune archives every complete segment, repairs those that are known to be damaged, and prunes what the
@@ -163,7 +182,7 @@ func (a *Archiver) ArchiveAndPrune(ctx context.Context) error {
 // another chain or version is an error for the operator.
 func (a *Archiver) loadManifest(ctx context.Context) error {
 	a.isBranchChecked = false
-	manifest, err := ReadManifest(ctx, a.Bucket, a.chainID)
+	manifest, err := a.readOwnManifest(ctx)
 	isRebuilt := false
 	if errors.Is(err, errDamagedManifest) {
 		a.Store.ReportDamage(fmt.Errorf("archive: %w", err))
@@ -184,8 +203,12 @@ func (a *Archiver) loadManifest(ctx context.Context) error {
 			return err
 		}
 	}
-	if manifest.AccountsObjectHash, err = a.ensureGenesisObjects(ctx); err != nil {
+	if hash, err := a.ensureGenesisObjects(ctx); err == nil {
+		manifest.AccountsObjectHash = hash
+	} else if manifest.AccountsObjectHash.IsZero() || a.manifestChecksum.IsZero() || !errors.Is(err, errRepairFailed) {
 		return err
+	} else { // No segment depends on these objects. The next start tries again.
+		a.Store.ReportDamage(fmt.Errorf("archive: %w", err))
 	}
 	if manifest.computeChecksum() != a.manifestChecksum {
 		return a.saveManifest(ctx, *manifest)
@@ -256,7 +279,9 @@ func (a *Archiver) saveManifest(ctx context.Context, manifest Manifest) error {
 }
 
 func (a *Archiver) ensureGenesisObjects(ctx context.Context) (accountsObjectHash types.Hash, err error) {
-	err = ensureObject(genesisName, func() error { return checkGenesisObject(ctx, a.Bucket, a.chainID) }, func() error {
+	err = ensureObject(genesisName, func() error {
+		return a.checkObject(ctx, genesisName, func() error { return checkGenesisObject(ctx, a.Bucket, a.chainID) })
+	}, func() error {
 		data, err := json.MarshalIndent(a.Genesis, "", "  ")
 		if err != nil {
 			return err
@@ -266,11 +291,24 @@ func (a *Archiver) ensureGenesisObjects(ctx context.Context) (accountsObjectHash
 	if err != nil {
 		return types.Hash{}, err
 	}
-	err = ensureObject(accountsName, func() (err error) {
-		accountsObjectHash, err = copyAccountsFile(ctx, a.Bucket, a.Genesis, types.Hash{}, io.Discard)
-		return err
-	}, func() error { return a.copyFile(ctx, accountsName, a.OpenAccountsFile) })
+	err = ensureObject(accountsName, func() error {
+		return a.checkObject(ctx, accountsName, func() (err error) {
+			accountsObjectHash, err = copyAccountsFile(ctx, a.Bucket, a.Genesis, types.Hash{}, io.Discard)
+			return err
+		})
+	}, func() error { return a.copyFile(ctx, accountsName, a.openVerifiedAccountsFile) })
 	return accountsObjectHash, err
+}
+
+func (a *Archiver) openVerifiedAccountsFile() (*vfs.Reader, error) {
+	file, err := a.OpenAccountsFile()
+	if err != nil {
+		return nil, err
+	}
+	if err := copyAccountsContent(a.Genesis, io.NewSectionReader(file, 0, file.Size()), io.Discard); err != nil {
+		return nil, errors.Join(fmt.Errorf("the node's accounts file: %w", err), file.Close())
+	}
+	return file, nil
 }
 
 func (a *Archiver) copyFile(ctx context.Context, name string, openFile func() (*vfs.Reader, error)) error {
@@ -347,7 +385,7 @@ func (a *Archiver) ensureSegment(ctx context.Context, heights store.Range, isOnl
 		return fmt.Errorf("the epoch proofs up to height %d are not known yet", heights.Last)
 	}
 	err := ensureObject(getSegmentName(heights), func() error {
-		err := a.checkSegment(ctx, heights, isOnlyCopy)
+		err := a.checkObject(ctx, getSegmentName(heights), func() error { return a.checkSegment(ctx, heights, isOnlyCopy) })
 		a.reportProblem(heights, err)
 		return err
 	}, func() error { return a.writeSegmentObject(ctx, heights) })
@@ -361,7 +399,7 @@ func (a *Archiver) ensureSegment(ctx context.Context, heights store.Range, isOnl
 			name := getEpochProofName(epoch)
 			err := ensureObject(name,
 				func() error {
-					err := addEpochProof(ctx, a.Bucket, a.LightClient, length, epoch)
+					err := a.checkObject(ctx, name, func() error { return addEpochProof(ctx, a.Bucket, a.LightClient, length, epoch) })
 					if errors.Is(err, ErrInvalid) && height <= a.manifest.LastHeight {
 						a.Store.ReportDamage(fmt.Errorf("archive: %w", err))
 					}
@@ -403,7 +441,7 @@ func (a *Archiver) checkSegment(ctx context.Context, heights store.Range, isOnly
 	}
 }
 
-// reportProblem records the failed check of a segment, unless that has merely not been written yet or cannot be read now.
+// reportProblem records the failed check of a segment, unless that has merely not been written yet or the archive has an outage.
 func (a *Archiver) reportProblem(heights store.Range, err error) {
 	if foreign, isForeign := errors.AsType[*otherBranchError](err); isForeign {
 		if a.problems.setProblem(heights, err); a.OnForeignCommit != nil {
@@ -421,9 +459,10 @@ func (a *Archiver) writeSegmentObject(ctx context.Context, heights store.Range) 
 	source := &segmentSource{Archiver: a}
 	if source.previous, err = openSegment(ctx, a.Bucket, heights); err == nil {
 		defer source.previous.Close()
-	} else if !errors.Is(err, ErrInvalid) {
+	} else if !errors.Is(err, ErrInvalid) && !isReadError(err) {
 		return err
 	}
+	source.isReplacement = !errors.Is(err, errMissingObject)
 	return a.Bucket.WriteObject(ctx, getSegmentName(heights), func(writer io.Writer) error {
 		return writeSegment(writer, heights, func(height types.Height) (*entry, error) {
 			if err := a.throttle.pauseIfDue(ctx); err != nil {

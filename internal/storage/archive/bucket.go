@@ -20,6 +20,8 @@ var ErrInvalid = errors.New("invalid archive")
 
 var errMissingObject = fmt.Errorf("%w: the object is missing", ErrInvalid)
 
+var errRepairFailed = errors.New("cannot write")
+
 func newInvalidError(cause error) error {
 	if cause == nil || errors.Is(cause, ErrInvalid) {
 		return cause
@@ -72,7 +74,10 @@ func openObject(ctx context.Context, bucket Bucket, name string) (*vfs.Reader, e
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, errMissingObject
 	}
-	return object, err
+	if err != nil {
+		return nil, markReadError(err)
+	}
+	return &vfs.Reader{SectionReader: io.NewSectionReader(readErrorMarker{object}, 0, object.Size()), Closer: object}, nil
 }
 
 // maxSmallObjectBytes bounds the objects that are read whole: the manifest and the epoch proofs.
@@ -119,12 +124,12 @@ func writeSmallObject(ctx context.Context, bucket Bucket, name string, data []by
 }
 
 // ensureObject calls check, and if the object is invalid, replaces it with write and checks it again.
-// It never replaces an object that it could not read.
+// It replaces an object that it could not read only if check returns errUnreadableObject.
 func ensureObject(name string, check, write func() error) error {
 	err := check()
 	if errors.Is(err, ErrInvalid) {
 		if writeErr := write(); writeErr != nil {
-			return fmt.Errorf("write %s: %w (reading it gave: %s)", name, writeErr, err.Error())
+			return fmt.Errorf("%w %s: %w (reading it gave: %s)", errRepairFailed, name, writeErr, err.Error())
 		}
 		err = check()
 	}

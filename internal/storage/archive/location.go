@@ -55,7 +55,7 @@ func (a *Archiver) checkLocation(ctx context.Context) (hasArchive bool, err erro
 // content of another archive than the one that is at the location now.
 func (a *Archiver) checkManifestUnchanged(ctx context.Context) error {
 	var checksum types.Hash
-	if stored, err := ReadManifest(ctx, a.Bucket, a.chainID); err == nil {
+	if stored, err := a.readOwnManifest(ctx); err == nil {
 		checksum = stored.Checksum
 	} else if !isManifestLost(err) {
 		return err

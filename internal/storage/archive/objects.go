@@ -93,14 +93,18 @@ func readSnapshot(
 // copyAccountsFile copies the archived accounts file to writer and checks it against the genesis.
 func copyAccountsFile(ctx context.Context, bucket Bucket, genesis *types.Genesis, objectHash types.Hash, writer io.Writer) (types.Hash, error) {
 	objectHash, err := readCompressedObject(ctx, bucket, accountsName, objectHash, func(content io.Reader) error {
-		hasher := sha256.New()
-		_, err := io.Copy(io.MultiWriter(hasher, writer), content)
-		if err == nil && types.Hash(hasher.Sum(nil)) != genesis.AccountsHash {
-			return errors.New("it is not the accounts file that the genesis names")
-		}
-		return err
+		return copyAccountsContent(genesis, content, writer)
 	})
 	return objectHash, describeObject(accountsName, err)
+}
+
+func copyAccountsContent(genesis *types.Genesis, content io.Reader, writer io.Writer) error {
+	hasher := sha256.New()
+	_, err := io.Copy(io.MultiWriter(hasher, writer), content)
+	if err == nil && types.Hash(hasher.Sum(nil)) != genesis.AccountsHash {
+		return errors.New("it is not the accounts file that the genesis names")
+	}
+	return err
 }
 
 func checkGenesisObject(ctx context.Context, bucket Bucket, chainID types.Hash) error {

@@ -19,8 +19,9 @@ type Reader struct {
 	lightClient *verify.LightClient
 	// branch, unless it is nil, is the one that heights must be on.
 	branch *ownBranch
-	// onUnreadable, unless it is nil, receives each height for which the archive has no valid object.
-	onUnreadable func(types.Height)
+	// onUnreadable, unless it is nil, receives each height for which the archive has given no valid object.
+	// It reports whether that object is already known to be damaged.
+	onUnreadable func(types.Height) (isDamaged bool)
 	// manifest is read on first use, so that a node starts while its archive is unavailable. Only its
 	// SegmentHeights is used, which changes only with a new archive.
 	manifest atomic.Pointer[Manifest]
@@ -83,15 +84,16 @@ func (r *Reader) ReadCommitted(height types.Height) (committed *store.Committed,
 // checkEntry returns an error that matches store.ErrDamaged if the archive answers and has no valid entry of height.
 func (r *Reader) checkEntry(height types.Height, check func(*entry) error) error {
 	err := r.readAndCheckEntry(height, check)
-	if !errors.Is(err, ErrInvalid) && !isOtherBranch(err) {
+	isDamaged := errors.Is(err, ErrInvalid) || isOtherBranch(err)
+	if (isDamaged || isReadError(err)) && r.onUnreadable != nil {
+		isDamaged = r.onUnreadable(height) || isDamaged
+	}
+	if !isDamaged {
 		return err
 	}
 	// The object, or the whole archive, may be replaced.
 	r.lastFrame.Store(nil)
 	r.manifest.Store(nil)
-	if r.onUnreadable != nil {
-		r.onUnreadable(height)
-	}
 	return unreadableHeightError{err}
 }
 

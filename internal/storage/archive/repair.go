@@ -80,20 +80,23 @@ func (a *Archiver) scrubDueSegments(ctx context.Context) error {
 		}
 		heights := a.manifest.getSegmentRange(state.nextHeight)
 		byteCount, err := a.scrubSegment(ctx, heights)
-		if err != nil && !a.problems.listHeights().Contains(heights.First) { // repairNextSegment retries the others.
-			return err
+		if err != nil && (ctx.Err() != nil || a.isManifestStale || a.checkManifestUnchanged(ctx) != nil) {
+			return err // The whole archive is unavailable or has changed, so the pass resumes at this segment.
 		}
 		state.nextHeight = heights.First - 1
 		state.dueTime = state.dueTime.Add(ratelimit.GetCost(max(byteCount, minScrubCostBytes), a.Scrub.BytesPerSecond))
 		if state.remainingCount--; state.remainingCount == 0 {
 			state.dueTime = time.Now().Add(a.Scrub.PassInterval)
 		}
+		if err != nil && !a.problems.listHeights().Contains(heights.First) { // repairNextSegment retries the others.
+			return err
+		}
 	}
 	return nil
 }
 
 // scrubSegment checks the segment with its epoch proofs and snapshots. A damaged snapshot leaves the manifest, because
-// the blocks give its state again.
+// the blocks give its state again. An unreadable one stays, because it may be intact.
 func (a *Archiver) scrubSegment(ctx context.Context, heights store.Range) (byteCount int64, err error) {
 	if err := a.checkArchivedSegment(ctx, heights); err != nil {
 		return 0, err
@@ -104,8 +107,15 @@ func (a *Archiver) scrubSegment(ctx context.Context, heights store.Range) (byteC
 			continue
 		}
 		byteCount += getObjectSize(ctx, a.Bucket, getSnapshotName(info.Height))
-		if _, err = hashSnapshot(ctx, a.Bucket, info); errors.Is(err, ErrInvalid) {
+		err = a.checkObject(ctx, getSnapshotName(info.Height), func() error {
+			_, err := hashSnapshot(ctx, a.Bucket, info)
+			return err
+		})
+		if errors.Is(err, ErrInvalid) {
 			a.Store.ReportDamage(fmt.Errorf("archive: %w", describeObject(getSnapshotName(info.Height), err)))
+			if errors.Is(err, errUnreadableObject) {
+				continue
+			}
 			manifest := *a.manifest
 			manifest.Snapshots = slices.DeleteFunc(slices.Clone(manifest.Snapshots), func(other SnapshotInfo) bool { return other == info })
 			err = a.saveManifest(ctx, manifest)

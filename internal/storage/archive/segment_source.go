@@ -17,6 +17,8 @@ const fetchTimeout = 15 * time.Second
 // object that it replaces, else from peers.
 type segmentSource struct {
 	*Archiver
+	// isReplacement says that an object may exist, so that the log's entries too are authenticated before the write.
+	isReplacement bool
 	// previous is nil if the replaced object has no readable frame table.
 	previous *segmentReader
 	frame    store.Range
@@ -26,6 +28,9 @@ type segmentSource struct {
 
 func (s *segmentSource) readEntry(ctx context.Context, height types.Height) (*entry, error) {
 	archived, err := readStoredEntry(s.Store, height)
+	if err == nil && s.isReplacement {
+		err = s.checkEntry(archived)
+	}
 	if !errors.Is(err, store.ErrNotFound) {
 		return archived, err
 	}
