@@ -22,7 +22,7 @@ unless they start with another directory.
 | Ends | Change | Code |
 |---|---|---|
 | [`invalid-votes-hide-equivocation`](invalid-votes-hide-equivocation.md) | The node key signs each vote message, and one invalid vote is a class of evidence | `consensus`, `evidence`, `types/evidence.go`, `internal/network/evidencenet`, both verifiers |
-| [`short-blocks-outrun-evidence`](short-blocks-delay-offense.md) | The minimum of `block_interval_ms` is higher than 10 | `types/parameters.go` |
+| [`short-blocks-outrun-evidence`](short-blocks-outrun-evidence.md) | The minimum of `block_interval_ms` is higher than 10 | `types/parameters.go` |
 | [`second-offense-freezes-nothing`](second-offense-freezes-nothing.md) | Every committed offense freezes the bond, or every one above the height of the last release | `Convict` in `ledger/tenure.go` |
 | [`readmitted-key-repeats-offense`](readmitted-key-repeats-offense.md) | A key that still has a leaf in the evidence registry is not admitted | `ledger/roster.go`, `evidence/registry.go` |
 
