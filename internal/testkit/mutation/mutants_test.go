@@ -96,7 +96,7 @@ var mutants = []mutant{
 		"if e.useRow(getHashKey(&referenceHashes[row]), batch, row, first+row); true {",
 	}}},
 
-	{"state sync leaves the node's branch", blockSync, []patch{{"internal/network/blocksync/catchup.go", "s.catchUp.hasRefusedBlock = true", ""}}},
+	{"state sync leaves the node's branch", blockSync, []patch{{"internal/network/blocksync/statesync.go", "err == nil || s.getTip() == 0", "true"}}},
 	{"certificate of a forged set is applied", "./internal/node/replica", []patch{{"internal/network/blocksync/proof.go", "p.validatorsHash != context.ValidatorsHash", "false"}}},
 	{"damaged epoch proofs are not fetched", simulator, []patch{{"internal/network/blocksync/discovery.go", " || s.lacksOwnEpochProofs()", ""}}},
 	{"unlinked backfilled blocks are confirmed", simulator, []patch{{"internal/node/replica/confirms.go", " && r.isOnOwnBranch(height)", ""}}},
