@@ -30,8 +30,8 @@ type download struct {
 	key      objectKey
 	maxBytes int64
 	done     func(chunks [][]byte, err error)
-	// timeoutCount points to the source's count for this kind of object.
-	timeoutCount *int
+	// allowance is that of the source for this kind of object.
+	allowance *timeoutAllowance
 
 	// objectBytes is 0 until the first chunk has arrived. chunks has an entry for each chunk requested.
 	objectBytes   int64
@@ -47,11 +47,12 @@ type download struct {
 // later, on the loop, with the chunks or an error. The caller records the outcome against the source.
 func (s *Syncer) startDownload(source *peer, key objectKey, maxBytes int64, done func([][]byte, error)) *download {
 	s.lastDownload++
-	started := &download{id: s.lastDownload, source: source, key: key, maxBytes: maxBytes, done: done, timeoutCount: &source.timeoutCount}
+	started := &download{id: s.lastDownload, source: source, key: key, maxBytes: maxBytes, done: done, allowance: &source.timeoutAllowance}
 	if key.kind == snapshotObject {
-		started.timeoutCount = &source.snapshotTimeoutCount
+		started.allowance = &source.snapshotAllowance
 	}
 	started.startTime = s.config.Loop.GetMonotonicTime()
+	started.allowance.applyDecay(started.startTime)
 	roundTrip, _ := s.config.Network.GetRoundTrip(source.id)
 	started.roundTrip = min(roundTrip, maxSourceRoundTrip)
 	started.deadline = started.startTime + started.scaleTimeout(responseTimeout) + started.getSlowStartTime()
@@ -69,7 +70,7 @@ func (d *download) getSlowStartTime() time.Duration {
 }
 
 func (d *download) scaleTimeout(timeout time.Duration) time.Duration {
-	return timeout << *d.timeoutCount
+	return timeout << d.allowance.timeoutCount
 }
 
 func (p *peer) canDownload() bool { return p.downloadCount < maxPeerDownloads }
@@ -85,8 +86,8 @@ func (s *Syncer) checkDeadline(active *download) {
 		return
 	}
 	// Only a source that was sending gets much more time; one that is silent is merely unreachable.
-	if active.receivedCount > 0 || *active.timeoutCount < 2 {
-		*active.timeoutCount = min(*active.timeoutCount+1, maxTimeoutDoublings)
+	if active.receivedCount > 0 || active.allowance.timeoutCount < 2 {
+		active.allowance.addDoubling(s.config.Loop.GetMonotonicTime(), len(active.chunks[0]))
 	}
 	s.recordTimeout(active)
 	s.finishDownload(active, errTimeout)
@@ -106,7 +107,7 @@ func (s *Syncer) finishDownload(active *download, err error) {
 	if err == nil {
 		active.source.failureCount = 0
 		if s.config.Loop.GetMonotonicTime()-active.startTime < responseTimeout {
-			*active.timeoutCount = max(0, *active.timeoutCount-1)
+			active.allowance.recordPromptDownload(active.objectBytes)
 		}
 	}
 	active.done(active.chunks, err)
@@ -115,7 +116,7 @@ func (s *Syncer) finishDownload(active *download, err error) {
 func (s *Syncer) handleChunk(sender *peer, chunk *chunkResponse) {
 	active := s.downloads[chunk.downloadID]
 	if active == nil {
-		s.handleLateChunk(sender, chunk.downloadID)
+		s.handleLateChunk(sender, chunk)
 		return
 	}
 	if active.source != sender || int64(chunk.chunkIndex) >= int64(len(active.chunks)) || active.chunks[chunk.chunkIndex] != nil {
@@ -127,6 +128,7 @@ func (s *Syncer) handleChunk(sender *peer, chunk *chunkResponse) {
 	}
 	active.objectBytes, active.chunks[chunk.chunkIndex] = chunk.objectBytes, chunk.data
 	active.receivedCount++
+	active.allowance.recordChunk(s.config.Loop.GetMonotonicTime(), len(chunk.data))
 	chunkCount := int((active.objectBytes + chunkBytes - 1) / chunkBytes)
 	if active.receivedCount == chunkCount {
 		s.finishDownload(active, nil)

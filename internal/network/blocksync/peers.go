@@ -58,8 +58,9 @@ type peer struct {
 	downloadCount int
 	failureCount  int
 	backoffEnd    time.Duration
-	// Snapshots have their own count, which the prompt downloads of small objects do not lower.
-	timeoutCount, snapshotTimeoutCount int
+	timeoutAllowance
+	// Snapshots have their own allowance, because a prompt block does not show that the link sustains their rate.
+	snapshotAllowance timeoutAllowance
 
 	requestQueue
 	// Requests for pruned heights have their own queue, so that a silent archive delays no others.
