@@ -27,15 +27,21 @@ var (
 	ErrUnauthorized = errors.New("batch is not authorized")
 	// ErrBatchCommitted means that FindBatch finds the batch.
 	ErrBatchCommitted = errors.New("batch is already committed")
+	// ErrUndetectedLookalike means that a row is a lookalike of a used reference, and that execution would pay it.
+	ErrUndetectedLookalike = errors.New("a row has a lookalike of a used reference for the same payment")
 )
 
 // State is the state after the last committed block. All methods are safe for concurrent use.
 type State struct {
 	scheme types.Scheme
-	// mutex guards ledger. head is replaced only under the write lock, and may be read without it.
+	// mutex guards ledger and extendedUses. head is replaced only under the write lock, and may be read without it.
 	mutex  sync.RWMutex
 	ledger *ledger.Ledger
 	head   atomic.Pointer[head]
+
+	extendedUses extendedUses
+	// postedRowsByFirm caches the PostedRows of each types.FirmID.
+	postedRowsByFirm sync.Map
 }
 
 // NewState returns the state before the first block. It checks genesis, including the proofs of
@@ -71,12 +77,14 @@ func assembleState(content *ledger.Ledger, current *head, scheme types.Scheme) *
 // Commit applies result and makes every open execution stale. It panics unless result was computed
 // on the current state.
 func (s *State) Commit(result *Result) {
+	uses := listExtendedUses(result.Block.GetHeight(), result.Results)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if result.parent != s.head.Load() {
 		panic(fmt.Sprintf("result of height %d was not computed on the state that decides height %d", result.Block.GetHeight(), s.GetView().GetHeight()))
 	}
 	s.ledger.Apply(result.update, result.next.directory)
+	s.extendedUses.addUses(uses, result.Block.GetHeight(), types.Height(result.NextView.Parameters.ReferenceWindow))
 	s.head.Store(result.next)
 }
 
@@ -85,7 +93,7 @@ func (s *State) Commit(result *Result) {
 func (s *State) Replace(other *State) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.ledger = other.ledger
+	s.ledger, s.extendedUses = other.ledger, other.extendedUses
 	s.head.Store(other.head.Load().withStopPolicy(s.head.Load().stopPolicy))
 }
 
@@ -203,12 +211,13 @@ func (s *State) FindReference(firm types.FirmID, query types.ReferenceQuery) (ty
 }
 
 // CheckBatch reports why the next block should not include batch. It checks no signature. Of several
-// causes it returns the first of ErrBatchCommitted, ErrBatchExpired, ErrUnauthorized and ErrBatchEarly.
+// causes it returns the first of ErrBatchCommitted, ErrBatchExpired, ErrUnauthorized, ErrBatchEarly and
+// ErrUndetectedLookalike. The last is no validity rule: it only keeps an honest proposer from including the batch.
 func (s *State) CheckBatch(batch *types.Batch) error {
 	s.mutex.RLock()
+	defer s.mutex.RUnlock()
 	position, isCommitted := s.ledger.FindBatch(batch.ID)
 	current := s.head.Load()
-	s.mutex.RUnlock()
 	height, window := current.view.GetHeight(), current.view.Parameters.ReferenceWindow
 	switch {
 	case isCommitted:
@@ -220,5 +229,5 @@ func (s *State) CheckBatch(batch *types.Batch) error {
 	case batch.CheckedHeight >= height:
 		return fmt.Errorf("%w: it is %d, and the last committed height is %d", ErrBatchEarly, batch.CheckedHeight, height-1)
 	}
-	return nil
+	return s.checkLookalikes(batch)
 }

@@ -145,6 +145,14 @@ func (l *Ledger) FindReference(firm types.FirmID, query types.ReferenceQuery) (t
 	return l.window.findRow(firm, query)
 }
 
+// FindLookalike is FindReference without the outcomes that have the identical reference for other terms.
+func (l *Ledger) FindLookalike(firm types.FirmID, query types.ReferenceQuery) (types.Position, bool) {
+	if types.ValidateReference(query.Reference) != nil {
+		return types.Position{}, false
+	}
+	return l.window.findRowWithSameTerms(firm, query)
+}
+
 // Update is the effect of one block, computed but not yet applied.
 type Update struct {
 	Results *Results

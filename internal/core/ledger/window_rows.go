@@ -113,6 +113,20 @@ func (w *referenceWindow) findRow(firm types.FirmID, query types.ReferenceQuery)
 	return position, isFound
 }
 
+// findRowWithSameTerms returns the position of a committed outcome of Protocol2 with the folded reference and the terms of query.
+func (w *referenceWindow) findRowWithSameTerms(firm types.FirmID, query types.ReferenceQuery) (types.Position, bool) {
+	key := getRowKey(types.Protocol2, firm, query)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for sequence := range w.table.findSequences(&key, w.sequences[0]) {
+		stored, position := w.getEntry(sequence)
+		if stored != nil && key.getRelation(stored) != unrelated && [4]byte(key[termsOffset:]) == [4]byte(stored[termsOffset:]) {
+			return position, true
+		}
+	}
+	return types.Position{}, false
+}
+
 // hasDuplicateRow reports whether this block or the window has a row of which that of key, in Protocol2, is a duplicate.
 // The table must be locked.
 func (o *windowOverlay) hasDuplicateRow(key *windowKey) bool {

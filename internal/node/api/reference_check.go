@@ -9,6 +9,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -147,7 +148,10 @@ func (c *submission) getReferenceError(ctx context.Context, batch *submittedBatc
 			"%d of %d rows are affected, and this node submitted none", reference, use.row, spelling,
 			use.position.Height, batch.CheckedHeight, len(uses), batch.GetRowCount())
 	}
-	return cmp.Or(c.checkPostedRows(batch), batch.check.err, c.checkReferenceDamage(batch))
+	if err := c.State.CheckBatch(batch.Batch); errors.Is(err, chain.ErrUndetectedLookalike) {
+		return err
+	}
+	return cmp.Or(batch.check.err, c.checkReferenceDamage(batch))
 }
 
 // isDetectedByExecution reports whether the row of use will be a duplicate if batch executes. A use up to the checked height
@@ -159,23 +163,6 @@ func (c *submission) isDetectedByExecution(batch *submittedBatch, use firstUse) 
 func (c *submission) isInWindow(batch *submittedBatch, row int) bool {
 	_, isFound := c.State.FindReference(batch.GetRowFirm(row), batch.GetRowQuery(row))
 	return isFound
-}
-
-// checkPostedRows compares batch with the posted groups at the time of its admission. It needs no index.
-func (c *submission) checkPostedRows(batch *submittedBatch) error {
-	for _, signer := range batch.Signers {
-		postedRows := references.ListPostedRows(c.State, signer.Firm)
-		if postedRows.IsEmpty() {
-			continue
-		}
-		for row := range batch.Transfers {
-			if posted, isPosted := postedRows.FindRow(batch.GetRowQuery(row)); isPosted && batch.GetRowFirm(row) == signer.Firm && !c.isInWindow(batch, row) {
-				return newError(codeReferenceUsed, "row %d with reference %+q has the accounts and amount of a row of group %s, which was posted as %+q "+
-					"and is %s; this node submitted no row", row, batch.GetRowReference(row), posted.Group.ID, posted.Group.Reference, posted.State)
-			}
-		}
-	}
-	return nil
 }
 
 // checkReferenceDamage refuses a row without a use whose reference may be what a spreadsheet left of a used one.

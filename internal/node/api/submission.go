@@ -153,6 +153,12 @@ func (b *submittedBatch) runStep(ctx context.Context, step func() error) {
 
 func (c *submission) examineBatch(ctx context.Context, batch *submittedBatch, height types.Height) error {
 	err := c.checkBatch(ctx, batch.Batch)
+	if errors.Is(err, chain.ErrUndetectedLookalike) {
+		// admitBatch refuses the batch, with the first uses that a reference check at this height finds.
+		if err = nil; batch.isAdmitted {
+			batch.isAdmitted, batch.check = false, referenceCheck{}
+		}
+	}
 	if err == nil && !batch.isAdmitted {
 		err = c.admitBatch(ctx, batch)
 	}
@@ -173,6 +179,8 @@ func (c *submission) examineBatch(ctx context.Context, batch *submittedBatch, he
 	switch {
 	case batch.isEarly:
 		return c.newEarlyError(batch)
+	case errors.Is(err, chain.ErrUndetectedLookalike):
+		return newError(codeReferenceUsed, "%v; no row of the batch was executed", err)
 	case errors.Is(err, chain.ErrBatchExpired):
 		return c.resolveInadmissibleBatch(ctx, batch, newError(codeBatchExpired, "%v", err))
 	case errors.Is(err, chain.ErrUnauthorized):

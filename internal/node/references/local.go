@@ -38,16 +38,16 @@ func (l Local) FindPositions(ctx context.Context, firm types.FirmID, queries []t
 	if err != nil {
 		return nil, covered, err
 	}
-	postedRows := ListPostedRows(l.State, firm)
-	if postedRows.mayLackRows {
+	postedRows, postedHeight := l.State.ListPostedRows(firm)
+	if postedRows.MayLackRows() {
 		covered = indexed
 	}
-	covered.Last = min(covered.Last, postedRows.height)
+	covered.Last = min(covered.Last, postedHeight)
 	var postQueries []types.ReferenceQuery
 	var postIndexes []int
 	for index, query := range queries {
 		if row, isPosted := postedRows.FindRow(query); isPosted && positions[index].Height == 0 {
-			if positions[index] = row.position; row.position.Height == 0 {
+			if positions[index] = row.Position; row.Position.Height == 0 {
 				postQueries, postIndexes = append(postQueries, types.ReferenceQuery{Reference: row.Group.Reference}), append(postIndexes, index)
 			}
 		}
@@ -78,6 +78,8 @@ func (l Local) findOutcomes(ctx context.Context, firm types.FirmID, queries []ty
 	for index, query := range queries {
 		if positions[index].Height == 0 {
 			if position, isUsed := l.State.FindReference(firm, query); isUsed {
+				positions[index] = position
+			} else if position, isUsed = l.State.FindExtendedLookalike(firm, query); isUsed {
 				positions[index] = position
 			}
 		}

@@ -1,0 +1,82 @@
+package chain
+
+import (
+	"hash/maphash"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+var extendedKeySeed = maphash.MakeSeed()
+
+// getExtendedKey hashes the folded form of spelling with terms.
+func getExtendedKey(spelling string, terms uint64) uint64 {
+	var buffer [2 * types.MaxReferenceLength]byte
+	return maphash.Bytes(extendedKeySeed, lookalike.AppendFolded(buffer[:0], spelling)) ^ terms
+}
+
+type extendedUse struct {
+	firm     types.FirmID
+	key      uint64
+	position types.Position
+}
+
+// extendedUses holds the uses in the reference window whose reference has an extended spelling, under the key of that
+// spelling. It is in no state root or snapshot, so it has only the blocks that this process has committed or replayed.
+type extendedUses struct {
+	positionsByFirm map[types.FirmID]map[uint64]types.Position
+	// queue is in the order of commits.
+	queue []extendedUse
+}
+
+func hasExtendedSpelling(reference string) bool {
+	_, isDifferent := lookalike.FindExtendedSpelling(reference)
+	return isDifferent
+}
+
+// listExtendedUses reads the outcomes only of firms that have a row with an extended spelling.
+func listExtendedUses(height types.Height, results *ledger.Results) (uses []extendedUse) {
+	isSelected := map[types.FirmID]bool{}
+	for _, batch := range results.GetBatches() {
+		for row := range batch.GetRowCount() {
+			if hasExtendedSpelling(batch.GetRowReference(row)) {
+				isSelected[batch.GetRowFirm(row)] = true
+			}
+		}
+	}
+	if len(isSelected) == 0 {
+		return nil
+	}
+	for index, outcome := range results.GetFirmOutcomes(func(firm types.FirmID) bool { return isSelected[firm] }) {
+		query := outcome.GetReferenceQuery()
+		if spelling, isDifferent := lookalike.FindExtendedSpelling(query.Reference); isDifferent && outcome.Status.UsesReference() {
+			uses = append(uses, extendedUse{outcome.Firm, getExtendedKey(spelling, query.Terms), types.Position{Height: height, Index: uint32(index)}})
+		}
+	}
+	return uses
+}
+
+// addUses adds the uses of height, and removes those that are more than window heights below it.
+func (e *extendedUses) addUses(uses []extendedUse, height, window types.Height) {
+	for ; len(e.queue) > 0 && e.queue[0].position.Height+window < height; e.queue = e.queue[1:] {
+		oldest := e.queue[0]
+		positions := e.positionsByFirm[oldest.firm]
+		if positions[oldest.key] == oldest.position {
+			delete(positions, oldest.key)
+		}
+		if len(positions) == 0 {
+			delete(e.positionsByFirm, oldest.firm)
+		}
+	}
+	for _, use := range uses {
+		if e.positionsByFirm == nil {
+			e.positionsByFirm = map[types.FirmID]map[uint64]types.Position{}
+		}
+		if e.positionsByFirm[use.firm] == nil {
+			e.positionsByFirm[use.firm] = map[uint64]types.Position{}
+		}
+		e.positionsByFirm[use.firm][use.key] = use.position
+	}
+	e.queue = append(e.queue, uses...)
+}

@@ -1,0 +1,81 @@
+package chain
+
+import (
+	"fmt"
+
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// This file finds the lookalikes that execution does not detect: extended spellings, and rows of posted groups. A client
+// or an entry node can check against an old height, but a proposer has every committed block.
+
+// FindExtendedLookalike returns the position of an outcome in the window that has the terms of query, and whose reference is a
+// lookalike of query's in an extended spelling of either.
+func (s *State) FindExtendedLookalike(firm types.FirmID, query types.ReferenceQuery) (types.Position, bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.findExtendedLookalike(firm, query)
+}
+
+func (s *State) findExtendedLookalike(firm types.FirmID, query types.ReferenceQuery) (position types.Position, isFound bool) {
+	positions := s.extendedUses.positionsByFirm[firm]
+	if query.Terms == 0 {
+		return position, false
+	}
+	if len(positions) > 0 {
+		position, isFound = positions[getExtendedKey(query.Reference, query.Terms)]
+	}
+	spelling, isDifferent := lookalike.FindExtendedSpelling(query.Reference)
+	if isFound || !isDifferent {
+		return position, isFound
+	}
+	if position, isFound = positions[getExtendedKey(spelling, query.Terms)]; isFound {
+		return position, true
+	}
+	return s.ledger.FindLookalike(firm, types.ReferenceQuery{Reference: spelling, Terms: query.Terms})
+}
+
+// checkLookalikes requires the read lock. It passes a row that execution will find in the window.
+func (s *State) checkLookalikes(batch *types.Batch) error {
+	postedTransfers := action.ListPostedTransfers(&batch.BatchBody)
+	var postedRows PostedRows
+	for row := range batch.GetRowCount() {
+		firm := batch.GetRowFirm(row)
+		if row == 0 || firm != batch.GetRowFirm(row-1) {
+			postedRows, _ = s.ListPostedRows(firm)
+		}
+		if postedTransfers == nil && postedRows.IsEmpty() && len(s.extendedUses.positionsByFirm[firm]) == 0 && !hasExtendedSpelling(batch.GetRowReference(row)) {
+			continue
+		}
+		query := batch.GetRowQuery(row)
+		err := s.checkUnused(firm, query, postedRows)
+		for index := 0; err == nil && index < len(postedTransfers); index++ {
+			postedQuery := postedTransfers[index].GetReferenceQuery()
+			if position, isUsed := s.ledger.FindLookalike(firm, postedQuery); isUsed {
+				err = fmt.Errorf("posts a row that was used at height %d", position.Height)
+			} else {
+				err = s.checkUnused(firm, postedQuery, postedRows)
+			}
+		}
+		if err == nil {
+			continue
+		}
+		if _, isInWindow := s.ledger.FindReference(firm, query); !isInWindow {
+			return fmt.Errorf("%w: row %d with reference %+q %w", ErrUndetectedLookalike, row, query.Reference, err)
+		}
+	}
+	return nil
+}
+
+func (s *State) checkUnused(firm types.FirmID, query types.ReferenceQuery, postedRows PostedRows) error {
+	if posted, isPosted := postedRows.FindRow(query); isPosted {
+		return fmt.Errorf("has the accounts and amount of a row of group %s, which was posted as %+q and is %s",
+			posted.Group.ID, posted.Group.Reference, posted.Group.GetState(s.GetView().Context.ParentTime))
+	}
+	if position, isUsed := s.findExtendedLookalike(firm, query); isUsed {
+		return fmt.Errorf("was used in another spelling at height %d", position.Height)
+	}
+	return nil
+}
