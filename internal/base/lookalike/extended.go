@@ -26,7 +26,7 @@ var extendedReplacer = func() *strings.Replacer {
 // FindExtendedSpelling returns a spelling of text without strokes, ligatures and the kinds of quote that AppendFolded
 // keeps apart, if its folded form is another than that of text. It is no consensus rule, but part of stored formats.
 func FindExtendedSpelling(text string) (spelling string, isDifferent bool) {
-	if !strings.ContainsFunc(text, func(character rune) bool { return character >= utf8.RuneSelf || character == '`' }) {
+	if !mayHaveExtendedSpelling(text) {
 		return text, false
 	}
 	spelling = text
@@ -38,6 +38,16 @@ func FindExtendedSpelling(text string) (spelling string, isDifferent bool) {
 		return text, false
 	}
 	return spelling, true
+}
+
+// mayHaveExtendedSpelling reads bytes instead of runes, because each validator calls it for each row.
+func mayHaveExtendedSpelling(text string) bool {
+	for index := range len(text) {
+		if text[index] >= utf8.RuneSelf || text[index] == '`' {
+			return true
+		}
+	}
+	return false
 }
 
 // AreLookalikes reports whether left and right, or their extended spellings, have a folded form in common.
