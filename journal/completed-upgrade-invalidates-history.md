@@ -7,3 +7,4 @@
 - **Cost.** None.
 - **Limit.** Catch-up executes a block before it knows the next context, so a node below that height passes it only by state sync.
 - **Test.** `TestHistoryThatPassedTheProtocol2StopInProtocol1Replays`.
+- **Still open: `passed-stop-blocks-catch-up`.** `TestCatchUpPassesAProtocol2StopThatWasExecutedInProtocol1` shows that limit.

@@ -14,3 +14,6 @@ cutoffs too.
 **Cost.** A node that is more than eight changes of the set behind a genuine file answers `NODE_BEHIND`.
 
 **Test.** `TestNodeFollowsOnlyTheFirstForgedHandoversOfAFile`, `TestEvidenceFileUnderAForgedSetConvictsTheSignersOfItsCutoff`.
+
+**Still open: `set-changes-exhaust-verifier`.** The light client of the offline verifier and the SDK keeps a whole set for each real change. In
+`TestValidatorSetsOfAProofTakeMemoryInProportionToItsSize`, 85 KB of proofs for 200 validators retain at least 2.9 MB.

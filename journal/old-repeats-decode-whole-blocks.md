@@ -15,3 +15,5 @@ In one run all 29,998 repeats had their outcome in time, with 50 s of node CPU i
 **Limit.** Repeats that each lie in another large block still cost one decode each. Storing each batch's offset with the block would end that.
 
 **Test.** `TestBacklogOfRepeatsSharesTheReadsOfABlock`.
+
+**Still open: `old-receipt-decodes-whole-block`.** `TestReceiptOfAnOldRowDecodesOnlyAPartOfItsBlock` counts the bytes that one receipt decodes.

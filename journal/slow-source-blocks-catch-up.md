@@ -11,3 +11,5 @@
 **Cost.** On a slow link a large block can be downloaded twice.
 
 **Test.** `TestSourceWithTheLongestAllowanceHoldsNoCatchUp`.
+
+**Still open: `slow-peer-slows-backfill`.** In `TestOneSlowPeerDoesNotSlowABackfill`, one peer of three that delays each chunk by 450 ms raises the mean simulated time of a backfill from 2.0 to 19.5 s.

@@ -12,3 +12,5 @@ has run there already, so it goes on and logs a warning. A validator without a s
 **Cost.** A follower, or a validator that kept its signer record, passes a stop that `archive restore` takes it above, as in 0.3.0.
 
 **Tests.** `TestValidatorsThatHaveRunAboveAStopRestartWithoutItsUpgradeName`, `TestStopThatStateSyncHasSkippedOutlastsARestart`.
+
+**Still open: `restore-passes-upgrade-stop`.** `TestRestoreFromAnArchiveDoesNotPassAStop` shows that cost: the restored validator votes without the upgrade.
