@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -56,13 +57,10 @@ func (n *Network) pushEpochProofs(ctx context.Context, peer transport.PeerID, ad
 	return err
 }
 
-// receiveEpochProofs serves one push, within the deadline of the handshake.
-func (n *Network) receiveEpochProofs(stream *tls.Conn) error {
+// receiveEpochProofs serves one push, within the deadline of the handshake. stream runs over connection. A push takes a
+// slot only with its first byte, and evicts another if none is free, so idle or slow senders cannot keep a run out.
+func (n *Network) receiveEpochProofs(connection net.Conn, stream *tls.Conn) error {
 	defer func() { _ = stream.Close() }()
-	defer n.epochPushCount.Add(-1)
-	if n.epochPushCount.Add(1) > maxEpochPushes {
-		return errors.New("too many pushes of epoch proofs are in progress")
-	}
 	firstEpoch, isAccepting := n.config.EpochProofs.GetLastEpoch()
 	if !isAccepting {
 		return nil
@@ -70,5 +68,18 @@ func (n *Network) receiveEpochProofs(stream *tls.Conn) error {
 	if err := binary.Write(stream, binary.BigEndian, uint64(firstEpoch)); err != nil {
 		return err
 	}
-	return n.config.EpochProofs.ReceiveEpochProofs(firstEpoch, stream)
+	reader := bufio.NewReader(stream)
+	if _, err := reader.Peek(1); errors.Is(err, io.EOF) {
+		return nil // The sender has no proof of firstEpoch.
+	} else if err != nil {
+		return err
+	}
+	n.epochPushSlots.addConnection(connection)
+	defer n.epochPushSlots.removeConnection(connection)
+	n.epochPushSemaphore <- struct{}{}
+	defer func() { <-n.epochPushSemaphore }()
+	if !n.epochPushSlots.hasConnection(connection) {
+		return errors.New("a later push of epoch proofs has evicted this one")
+	}
+	return n.config.EpochProofs.ReceiveEpochProofs(firstEpoch, reader)
 }

@@ -162,7 +162,7 @@ func (n *Network) establishLink(ctx context.Context, connection net.Conn, dialed
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
 	if link.stream.ConnectionState().NegotiatedProtocol == n.handshaker.pushProtocol {
-		return n.receiveEpochProofs(link.stream)
+		return n.receiveEpochProofs(connection, link.stream)
 	}
 	link.roundTrip.lowest = time.Since(startTime)
 	return n.exchangeHellos(link)

@@ -11,9 +11,14 @@ const maxInboundHandshakes = 1024
 
 // handshakeSlots holds the inbound connections that are not authenticated yet, by source host and oldest first.
 type handshakeSlots struct {
+	limit       int
 	mutex       sync.Mutex
 	count       int
 	connections map[string][]net.Conn
+}
+
+func newHandshakeSlots(limit int) *handshakeSlots {
+	return &handshakeSlots{limit: limit, connections: map[string][]net.Conn{}}
 }
 
 func getRemoteHost(connection net.Conn) string {
@@ -26,7 +31,7 @@ func getRemoteHost(connection net.Conn) string {
 func (s *handshakeSlots) addConnection(connection net.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.count >= maxInboundHandshakes {
+	if s.count >= s.limit {
 		var largest []net.Conn
 		for _, connections := range s.connections {
 			if len(connections) > len(largest) {
@@ -39,6 +44,12 @@ func (s *handshakeSlots) addConnection(connection net.Conn) {
 	host := getRemoteHost(connection)
 	s.connections[host] = append(s.connections[host], connection)
 	s.count++
+}
+
+func (s *handshakeSlots) hasConnection(connection net.Conn) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Contains(s.connections[getRemoteHost(connection)], connection)
 }
 
 func (s *handshakeSlots) removeConnection(connection net.Conn) {

@@ -71,7 +71,9 @@ type Network struct {
 	linkWorkers sync.WaitGroup
 	// handshakeCount is the number of connections that are not links yet.
 	handshakeCount atomic.Int64
-	epochPushCount atomic.Int64
+	epochPushSlots *handshakeSlots
+	// epochPushSemaphore also counts an evicted push until its signature checks have ended.
+	epochPushSemaphore chan struct{}
 	// startTime belongs to the goroutine of Run.
 	startTime time.Time
 
@@ -109,6 +111,9 @@ func New(config Config) (*Network, error) {
 		handshaker: handshaker,
 		dialerWake: make(chan struct{}, 1),
 		links:      make(map[transport.PeerID]*link),
+
+		epochPushSlots:     newHandshakeSlots(maxEpochPushes),
+		epochPushSemaphore: make(chan struct{}, maxEpochPushes),
 	}
 	for channel := range transport.ChannelCount {
 		limits, isOverridden := config.ChannelLimits[channel]
@@ -235,7 +240,7 @@ func (n *Network) isAdmitted(peer transport.PeerID) bool {
 }
 
 func (n *Network) acceptConnections(ctx context.Context) {
-	slots := &handshakeSlots{connections: map[string][]net.Conn{}}
+	slots := newHandshakeSlots(maxInboundHandshakes)
 	for {
 		connection, err := n.config.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
