@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -69,15 +71,28 @@ func (l *transferLookup) printTransfer(command *cobra.Command) error {
 	return printFurtherRows(command, c, &result)
 }
 
-// findByReference also tries the spelling under which a payment file pays the reference, and keeps the one that is used.
+// findByReference also tries the spelling under which a payment file pays the reference, and those that a CSV export
+// writes as the reference. It keeps the first that is used.
 func (l *transferLookup) findByReference(ctx context.Context, c *client.Client) (client.Result, error) {
-	result, err := c.GetTransfer(ctx, l.firm, l.reference)
 	fileSpelling := tablefile.ParseReference(l.reference)
-	if !errors.Is(err, client.ErrNotFound) || fileSpelling == l.reference || fileSpelling == "" {
-		return result, err
+	spellings := slices.Concat([]string{l.reference, fileSpelling}, tablefile.ListUnmarkedTexts(l.reference), tablefile.ListUnmarkedTexts(fileSpelling))
+	var notFoundErr error
+	for index, spelling := range spellings {
+		// The marks of an export can take a spelling beyond the length of a reference.
+		if spelling == "" || len(spelling) > types.MaxReferenceLength || slices.Contains(spellings[:index], spelling) {
+			continue
+		}
+		result, err := c.GetTransfer(ctx, l.firm, spelling)
+		if !errors.Is(err, client.ErrNotFound) {
+			l.reference = spelling
+			return result, err
+		}
+		notFoundErr = cmp.Or(notFoundErr, err)
 	}
-	l.reference = fileSpelling
-	return c.GetTransfer(ctx, l.firm, l.reference)
+	if notFoundErr != nil {
+		return client.Result{}, notFoundErr
+	}
+	return c.GetTransfer(ctx, l.firm, l.reference) // No spelling has a valid length, which the node reports.
 }
 
 // printReceipt prints the verdict on the receipt of result, and writes the receipt to path unless that is empty.

@@ -64,7 +64,26 @@ var (
 	formulaPattern = regexp.MustCompile(`^` + formulaStart)
 	// innerFormulaPattern matches a formula in the cells that another list separator makes of a cell.
 	innerFormulaPattern = regexp.MustCompile(`([;\t\r\n])(` + formulaStart + `)`)
+	// innerMarkPattern matches the mark that WriteRow adds to a match of innerFormulaPattern.
+	innerMarkPattern = regexp.MustCompile(`([;\t\r\n])\x{b4}(` + formulaStart + `)`)
 )
+
+// ListUnmarkedTexts returns the texts other than cell that WriteRow can have written as cell: without its leading
+// apostrophe, and then also without all its inner marks.
+func ListUnmarkedTexts(cell string) []string {
+	var texts []string
+	if text, isMarked := strings.CutPrefix(cell, "'"); isMarked && needsLeadingMark(text) {
+		cell, texts = text, append(texts, text)
+	}
+	if text := innerMarkPattern.ReplaceAllString(cell, "${1}${2}"); text != cell {
+		texts = append(texts, text)
+	}
+	return texts
+}
+
+func needsLeadingMark(cell string) bool {
+	return cell != "" && (cell[0] == '\t' || cell[0] == '\r' || (strings.ContainsAny(cell, "=+-@") && formulaPattern.MatchString(cell)))
+}
 
 // Writer writes CSV in which no cell can run as a spreadsheet formula.
 type Writer struct {
@@ -84,11 +103,10 @@ func NewWriter(output io.Writer, columnNames ...string) *Writer {
 func (w *Writer) WriteRow(cells ...string) {
 	w.cells = append(w.cells[:0], cells...)
 	for index, cell := range cells {
-		mayHaveFormula := strings.ContainsAny(cell, "=+-@")
-		if mayHaveFormula {
+		if strings.ContainsAny(cell, "=+-@") {
 			w.cells[index] = innerFormulaPattern.ReplaceAllString(cell, "${1}\u00b4${2}")
 		}
-		if (mayHaveFormula && formulaPattern.MatchString(cell)) || (cell != "" && (cell[0] == '\t' || cell[0] == '\r')) {
+		if needsLeadingMark(cell) {
 			w.cells[index] = "'" + w.cells[index]
 		}
 	}
