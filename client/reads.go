@@ -32,12 +32,17 @@ func (c *Client) ListAssets(ctx context.Context) ([]types.Asset, error) {
 // GetCommitProof returns the verified commit proof of height. Height 0 selects the latest of the own firm's
 // node, or the highest of a quorum of other firms, or that of any node if the config allows neither.
 func (c *Client) GetCommitProof(ctx context.Context, height types.Height) (*verify.ProofFile, error) {
+	return c.readCommitProof(ctx, height, func(*types.Header) bool { return false })
+}
+
+// readCommitProof is GetCommitProof, but takes a commit whose header satisfies isSufficient from any single node.
+func (c *Client) readCommitProof(ctx context.Context, height types.Height, isSufficient func(*types.Header) bool) (*verify.ProofFile, error) {
 	ownFirm := c.selectOwnFirm("")
 	needsQuorum := height == 0 && c.getQuorum(ownFirm).isReachableBy(ctx, c.getReadNodes(ownFirm))
 	block, err := quorumRead[*provenBlock]{
 		ownFirm:  ownFirm,
 		send:     func(ctx context.Context, n *node) (*provenBlock, error) { return c.chain.fetchCommit(ctx, n, height) },
-		isProven: func(*provenBlock) bool { return !needsQuorum },
+		isProven: func(block *provenBlock) bool { return !needsQuorum || isSufficient(&block.Header) },
 		confirms: func(witness, candidate *provenBlock) bool { return candidate.GetHeight() >= witness.GetHeight() },
 	}.fetchAnswer(ctx, c)
 	if err != nil {

@@ -13,7 +13,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
-	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
 // ErrInconsistentStatement means that the entries that nodes sent do not lead from the opening balance
@@ -126,11 +125,11 @@ func (c *Client) closeStatementRange(ctx context.Context, message *zuvarov1.GetS
 func (c *Client) waitForPeriodEnd(ctx context.Context, id types.AccountID, endTimeMs int64) (height types.Height, isClosed bool, err error) {
 	ctx, cancel := c.newCallContext(ctx)
 	defer cancel()
-	isClosedBy := func(commit *verify.ProofFile) bool { return int64(commit.Header.Payload.Time)+1 >= endTimeMs }
+	isClosedBy := func(header *types.Header) bool { return int64(header.Payload.Time)+1 >= endTimeMs }
 	// A stopped chain has a latest commit, but no current balance.
 	if endTimeMs != 0 && endTimeMs <= convertBound(time.Now()) {
-		commit, commitErr := c.GetCommitProof(ctx, 0)
-		if commitErr == nil && isClosedBy(commit) {
+		commit, commitErr := c.readCommitProof(ctx, 0, isClosedBy)
+		if commitErr == nil && isClosedBy(&commit.Header) {
 			return commit.GetHeight(), true, nil
 		}
 		defer func() {
@@ -150,7 +149,7 @@ func (c *Client) waitForPeriodEnd(ctx context.Context, id types.AccountID, endTi
 			if err != nil {
 				return 0, false, err
 			}
-			isClosed = isClosedBy(commit)
+			isClosed = isClosedBy(&commit.Header)
 		}
 		if isClosed || endTimeMs > convertBound(time.Now()) {
 			return account.Height, isClosed, nil

@@ -1,0 +1,8 @@
+# A client with several keys got no dated statement from one node
+
+- **Found by** a model tester of the [statements of a stopped chain](stopped-chain-has-no-dated-statement.md), on real processes.
+- **Symptom.** While only the account's own node ran, `account statement --end` said that no known block closes a period that was closed.
+- **Cause.** The SDK asked a quorum for the latest commit. A client with several keys has no own firm for that read.
+- **Fix.** One verified commit that closes the period suffices, from any node that is asked.
+- **Cost.** None.
+- **Test.** `TestClientWithSeveralKeysGetsAClosedPeriodFromTheOwnNodeAlone`.
