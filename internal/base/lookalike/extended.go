@@ -50,10 +50,14 @@ func mayHaveExtendedSpelling(text string) bool {
 	return false
 }
 
+// ListFoldedForms returns the folded forms of text and of its extended spelling, which are equal if it has none.
+func ListFoldedForms(text string) [2]string {
+	spelling, _ := FindExtendedSpelling(text)
+	return [2]string{Fold(text), Fold(spelling)}
+}
+
 // AreLookalikes reports whether left and right, or their extended spellings, have a folded form in common.
 func AreLookalikes(left, right string) bool {
-	leftSpelling, _ := FindExtendedSpelling(left)
-	rightSpelling, _ := FindExtendedSpelling(right)
-	leftForms := []string{Fold(left), Fold(leftSpelling)}
-	return slices.Contains(leftForms, Fold(right)) || slices.Contains(leftForms, Fold(rightSpelling))
+	leftForms, rightForms := ListFoldedForms(left), ListFoldedForms(right)
+	return slices.Contains(leftForms[:], rightForms[0]) || slices.Contains(leftForms[:], rightForms[1])
 }

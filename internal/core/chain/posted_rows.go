@@ -3,6 +3,7 @@ package chain
 import (
 	"slices"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -10,7 +11,6 @@ import (
 // PostedRow is a row of a posted group that is not withdrawn. That of an expired group stays used, so that a refusal is final.
 type PostedRow struct {
 	Group *ledger.PendingGroup
-	query types.ReferenceQuery
 	// Position is that of the row's outcome, or zero unless the group has settled.
 	Position types.Position
 }
@@ -18,8 +18,10 @@ type PostedRow struct {
 // PostedRows holds the rows of one firm's posted groups in the state, by their terms. The reference window
 // has none of them, and the index can be behind, or be of an earlier release. It is immutable.
 type PostedRows struct {
-	groups      []*ledger.PendingGroup
-	rowsByTerms map[uint64][]PostedRow
+	groups []*ledger.PendingGroup
+	rows   []PostedRow
+	// indexesByTerms holds the index in rows of the first row with given terms and a given folded form of its reference.
+	indexesByTerms map[uint64]map[string]int
 }
 
 // ListPostedRows returns the rows of the groups that firm has posted up to height.
@@ -39,36 +41,57 @@ func (s *State) ListPostedRows(firm types.FirmID) (rows PostedRows, height types
 }
 
 func newPostedRows(groups []*ledger.PendingGroup) PostedRows {
-	rows := PostedRows{groups: groups, rowsByTerms: map[uint64][]PostedRow{}}
+	rows := PostedRows{groups: groups, indexesByTerms: map[uint64]map[string]int{}}
 	for _, group := range groups {
 		groupState := group.GetState(0)
 		if groupState == ledger.GroupWithdrawn {
 			continue
 		}
+		forms := lookalike.ListFoldedForms(group.Reference)
 		for index, groupRow := range group.Rows {
 			transfer := groupRow.GetTransfer(group.Reference)
-			row := PostedRow{Group: group, query: transfer.GetReferenceQuery()}
+			row := PostedRow{Group: group}
 			if groupState == ledger.GroupSettled {
 				row.Position = types.Position{Height: group.End.Height, Index: group.End.Index + 1 + uint32(index)}
 			}
-			rows.rowsByTerms[row.query.Terms] = append(rows.rowsByTerms[row.query.Terms], row)
+			rows.addRow(row, transfer.GetTerms(), forms)
 		}
 	}
 	return rows
 }
 
+func (r *PostedRows) addRow(row PostedRow, terms uint64, forms [2]string) {
+	if r.indexesByTerms[terms] == nil {
+		r.indexesByTerms[terms] = map[string]int{}
+	}
+	for _, form := range forms {
+		if _, isKnown := r.indexesByTerms[terms][form]; !isKnown {
+			r.indexesByTerms[terms][form] = len(r.rows)
+		}
+	}
+	r.rows = append(r.rows, row)
+}
+
 // IsEmpty reports whether there is no row.
-func (r PostedRows) IsEmpty() bool { return len(r.rowsByTerms) == 0 }
+func (r PostedRows) IsEmpty() bool { return len(r.rows) == 0 }
 
 // MayLackRows reports whether the state may have evicted a group.
 func (r PostedRows) MayLackRows() bool { return len(r.groups) == ledger.MaxFirmGroups }
 
 // FindRow returns the first row that has the terms of query, and its reference or a lookalike.
 func (r PostedRows) FindRow(query types.ReferenceQuery) (PostedRow, bool) {
-	for _, row := range r.rowsByTerms[query.Terms] {
-		if query.IsDuplicateOf(row.query) {
-			return row, true
+	indexesByForm := r.indexesByTerms[query.Terms]
+	if indexesByForm == nil {
+		return PostedRow{}, false
+	}
+	firstIndex := len(r.rows)
+	for _, form := range lookalike.ListFoldedForms(query.Reference) {
+		if index, isPosted := indexesByForm[form]; isPosted {
+			firstIndex = min(firstIndex, index)
 		}
 	}
-	return PostedRow{}, false
+	if firstIndex == len(r.rows) {
+		return PostedRow{}, false
+	}
+	return r.rows[firstIndex], true
 }
