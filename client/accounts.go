@@ -106,6 +106,22 @@ func (c *Client) findOwnFirm(ctx context.Context, id types.AccountID) (string, e
 	// An account never changes its owner, so a proof of any height suffices.
 	read := c.newAccountRead(id, new(zuvarov1.ReadConsistency), 0)
 	read.isProven = read.isProvenAtItsHeight
+	// The last block of a stopped chain may have no confirm certificate, and so no proof. A quorum then names the owner.
+	readWithProof := read.send
+	read.send = func(ctx context.Context, n *node) (*accountList, error) {
+		list, err := readWithProof(ctx, n)
+		if err == nil || getErrorCode(n.convertError(err)) != zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND {
+			return list, err
+		}
+		response, unprovenErr := callAuthorized(ctx, c, n, n.Ledger.GetAccount, &zuvarov1.GetAccountRequest{Id: uint64(id), Consistency: new(zuvarov1.ReadConsistency)})
+		if unprovenErr != nil {
+			return nil, err
+		}
+		return &accountList{accounts: []Account{{ID: id, Firm: response.GetAccount().GetFirm()}}}, nil
+	}
+	read.confirms = func(witness, candidate *accountList) bool {
+		return witness.accounts[0].Firm == candidate.accounts[0].Firm
+	}
 	account, err := c.fetchAccount(ctx, read)
 	return c.selectOwnFirm(account.Firm), err
 }

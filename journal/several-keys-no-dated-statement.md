@@ -3,6 +3,8 @@
 - **Found by** a model tester of the [statements of a stopped chain](stopped-chain-has-no-dated-statement.md), on real processes.
 - **Symptom.** While only the account's own node ran, `account statement --end` said that no known block closes a period that was closed.
 - **Cause.** The SDK asked a quorum for the latest commit. A client with several keys has no own firm for that read.
-- **Fix.** One verified commit that closes the period suffices, from any node that is asked.
-- **Cost.** None.
-- **Test.** `TestClientWithSeveralKeysGetsAClosedPeriodFromTheOwnNodeAlone`.
+- **Fix.** One verified commit that closes the period suffices, from any node that is asked. Such a client also needs the account's owner, which has no proof
+  if the last block has no confirm certificate; a quorum of unproven answers then names it.
+- **Cost.** One more request to a node that has no proof.
+- **Open.** `unconfirmed-tip-blocks-statement`: with neither a proof nor a quorum, the owner stays unknown. One firm's node must not claim the account of the client's other firm.
+- **Test.** `TestClientWithSeveralKeysGetsAClosedPeriodFromTheOwnNodeAlone`, `TestClientWithSeveralKeysGetsAClosedPeriodFromAQuorumWithoutProofs`.

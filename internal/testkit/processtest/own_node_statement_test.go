@@ -1,42 +1,110 @@
 package processtest
 
 import (
+	"errors"
 	"net/http"
-	"net/http/httptest"
+	"net/http/httputil"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/apiproxy"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 )
 
-func TestClientWithSeveralKeysGetsAClosedPeriodFromTheOwnNodeAlone(t *testing.T) {
+// closedPeriod is a running chain with the statement of a closed period. Proxies stand in for a stop of the chain,
+// because a real one leaves the last block with or without its confirm certificate at random.
+type closedPeriod struct {
+	*consortium
+	end      time.Time
+	expected string
+}
+
+func startClosedPeriod(t *testing.T) closedPeriod {
 	options := devnettest.NewInitOptions(t, 4)
 	options.Overrides = append(options.Overrides, "index.statements=true")
 	c := &consortium{Devnet: devnettest.Start(t, options), t: t}
 	c.settlePayment("1.25")
-	end := time.Now().UTC().Format(time.RFC3339Nano)
-	expected := c.runOnline(0, "account statement 101 --end %s", end)
+	end := time.Now().UTC()
+	expected := c.runOnline(0, "account statement 101 --end %s", end.Format(time.RFC3339Nano))
 	waitForHeights(t, c.Devnet, 2)
+	return closedPeriod{c, end, expected}
+}
 
-	// The other nodes keep running, because a stop at an arbitrary moment can leave the last block without a confirm certificate.
-	file := client.ConfigFile{GenesisPath: c.getGenesisPath()}
-	for _, node := range c.Nodes {
-		url := node.GetAPIURL()
-		if node.Firm != "firm00" {
-			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-				writer.WriteHeader(http.StatusServiceUnavailable)
-			}))
-			t.Cleanup(server.Close)
-			url = server.URL
-		}
-		file.Keys = append(file.Keys, client.KeyFile{Firm: node.Firm, Path: c.getKeyPath(node.Firm)})
+// writeConfig returns the path of a config with every firm's key, in which only the first answeringCount nodes answer.
+// Unless hasProofs is set, they answer GetAccounts as a node does whose last block has no confirm certificate.
+func (p closedPeriod) writeConfig(answeringCount int, hasProofs bool) string {
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	proxies := apiproxy.NewGroup(transport)
+	p.t.Cleanup(func() { _ = proxies.Close(); transport.CloseIdleConnections() })
+	detail, err := connect.NewErrorDetail(&zuvarov1.Error{Code: zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND, Message: "no confirm certificate"})
+	requireNoError(p.t, err)
+	behindErr := connect.NewError(connect.CodeUnavailable, errors.New("no confirm certificate"))
+	behindErr.AddDetail(detail)
+
+	file := client.ConfigFile{GenesisPath: p.getGenesisPath()}
+	for index, node := range p.Nodes {
+		url, err := proxies.StartProxy(node.GetAPIURL(), func(proxy *httputil.ReverseProxy) http.Handler {
+			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				switch {
+				case index >= answeringCount:
+					writer.WriteHeader(http.StatusServiceUnavailable)
+				case !hasProofs && strings.HasSuffix(request.URL.Path, "/GetAccounts"):
+					_ = connect.NewErrorWriter().Write(writer, request, behindErr)
+				default:
+					proxy.ServeHTTP(writer, request)
+				}
+			})
+		})
+		requireNoError(p.t, err)
+		file.Keys = append(file.Keys, client.KeyFile{Firm: node.Firm, Path: p.getKeyPath(node.Firm)})
 		file.Endpoints = append(file.Endpoints, client.Endpoint{URL: url, Firm: node.Firm, TrustedBy: []string{client.AnyFirm}})
 	}
-	configPath := filepath.Join(t.TempDir(), "client.toml")
-	requireNoError(t, file.Save(configPath))
-	if actual := runCommand(t, 0, "account statement 101 --end %s --config %s --timeout 20s", end, configPath); actual != expected {
-		t.Errorf("the own node alone gives\n%s\nexpected\n%s", actual, expected)
+	path := filepath.Join(p.t.TempDir(), "client.toml")
+	requireNoError(p.t, file.Save(path))
+	config, err := client.LoadConfig(path)
+	requireNoError(p.t, err)
+	for _, key := range config.Keys {
+		proxies.AddKey(key.PrivateKey)
 	}
+	return path
+}
+
+func (p closedPeriod) expectStatement(configPath string) {
+	p.t.Helper()
+	actual := runCommand(p.t, 0, "account statement 101 --end %s --config %s --timeout 20s", p.end.Format(time.RFC3339Nano), configPath)
+	if actual != p.expected {
+		p.t.Errorf("the statement is\n%s\nexpected\n%s", actual, p.expected)
+	}
+}
+
+func TestClientWithSeveralKeysGetsAClosedPeriodFromTheOwnNodeAlone(t *testing.T) {
+	period := startClosedPeriod(t)
+	period.expectStatement(period.writeConfig(1, true))
+}
+
+func TestClientWithSeveralKeysGetsAClosedPeriodFromAQuorumWithoutProofs(t *testing.T) {
+	period := startClosedPeriod(t)
+	period.expectStatement(period.writeConfig(2, false))
+}
+
+func TestClientWithSeveralKeysGetsAClosedPeriodFromTheOwnNodeWithoutProofs(t *testing.T) {
+	period := startClosedPeriod(t)
+	config, err := client.LoadConfig(period.writeConfig(1, false))
+	requireNoError(t, err)
+	c, err := client.New(config, client.Options{Timeout: 3 * time.Second})
+	requireNoError(t, err)
+	defer c.Close()
+	_, violation := c.GetStatement(t.Context(), 101, client.StatementRange{EndTime: period.end}, 0)
+	if violation != nil && !errors.Is(violation, client.ErrTimeout) {
+		t.Fatal(violation)
+	}
+	knownissue.ExpectFailure(t, "unconfirmed-tip-blocks-statement", violation)
 }
