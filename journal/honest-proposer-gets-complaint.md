@@ -18,3 +18,6 @@ A third cause, a voter that lags, is in [block-omits-timely-batch.md](block-omit
 **Cost.** A round whose proposer withholds a slice, or splits the voters, lasts three round trips longer.
 
 **Tests.** `TestVoterThatMustPullABlockFromItsProposerDoesNotComplain`, `TestProposerOfRoundOneThatLacksTheParentGetsItsManifestAndMoreTime`, `TestProposerOfALaterRoundAsksEveryPeerThatIsAheadAtOnce`.
+
+**Still open.** After these fixes, 1 of the seeds 1 to 60,000 fails the same check: 44674. Its cause has not been traced.
+`TestNoComplaintAgainstAnHonestProposerUnderFaultyRelays` replays it, and is expected to fail.
