@@ -12,10 +12,14 @@ type ProtocolVersion uint8
 const (
 	Protocol1 ProtocolVersion = 1
 	Protocol2 ProtocolVersion = 2
+	Protocol3 ProtocolVersion = 3
 )
 
 // Protocol2Upgrade is the name of the scheduled stop at which a chain of Protocol1 moves to Protocol2.
 const Protocol2Upgrade = "protocol-2"
+
+// Protocol3Upgrade is the name of the scheduled stop at which a chain moves to Protocol3.
+const Protocol3Upgrade = "protocol-3"
 
 // ContextVersion is the version field of a Context.
 type ContextVersion uint8
