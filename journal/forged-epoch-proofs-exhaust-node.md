@@ -15,5 +15,7 @@ cutoffs too.
 
 **Test.** `TestNodeFollowsOnlyTheFirstForgedHandoversOfAFile`, `TestEvidenceFileUnderAForgedSetConvictsTheSignersOfItsCutoff`.
 
-**Still open: `set-changes-exhaust-verifier`.** The light client of the offline verifier and the SDK keeps a whole set for each real change. In
-`TestValidatorSetsOfAProofTakeMemoryInProportionToItsSize`, 85 KB of proofs for 200 validators retain at least 2.9 MB.
+**The offline verifier and the SDK** kept a whole set for each real change too: 85 KB of proofs for 200 validators retained 2.9 MB. The light client, its
+branches and an audit now keep the changes, and a whole set only after 64 changes and inserted validators. The cost is that each use of a past set builds it
+again. At the limit of 4,096 validators that is still some 20 times the file's size, by calculation. The TypeScript verifier's sets already share their validators.
+The test is `TestValidatorSetsOfAProofTakeMemoryInProportionToItsSize`.

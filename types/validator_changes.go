@@ -42,26 +42,44 @@ func (s *ValidatorSet) FindChanges(next *ValidatorSet) *ValidatorChanges {
 	return changes
 }
 
-// ApplyChanges returns the structurally valid set that changes make of s. The two share their decompressed keys.
-func (s *ValidatorSet) ApplyChanges(changes *ValidatorChanges) (*ValidatorSet, error) {
-	validators := make([]Validator, 0, len(s.validators)+len(changes.Inserted))
-	removed, inserted := changes.Removed, changes.Inserted
-	for oldIndex := 0; oldIndex <= len(s.validators); oldIndex++ {
+// ApplyChanges returns the structurally valid set that the changes of sequence, in their order, make of s. The two
+// share their decompressed keys.
+func (s *ValidatorSet) ApplyChanges(sequence ...*ValidatorChanges) (_ *ValidatorSet, err error) {
+	members := make([]*Validator, len(s.validators))
+	for index := range members {
+		members[index] = &s.validators[index]
+	}
+	for _, changes := range sequence {
+		if members, err = changes.applyTo(members); err != nil {
+			return nil, err
+		}
+	}
+	validators := make([]Validator, len(members))
+	for index, member := range members {
+		validators[index] = *member
+	}
+	return newValidatorSet(validators, s)
+}
+
+func (c *ValidatorChanges) applyTo(members []*Validator) ([]*Validator, error) {
+	validators := make([]*Validator, 0, len(members)+len(c.Inserted))
+	removed, inserted := c.Removed, c.Inserted
+	for oldIndex := 0; oldIndex <= len(members); oldIndex++ {
 		for ; len(inserted) > 0 && int(inserted[0].Index) == len(validators); inserted = inserted[1:] {
-			validators = append(validators, inserted[0].Validator)
+			validators = append(validators, &inserted[0].Validator)
 		}
 		switch {
-		case oldIndex == len(s.validators):
+		case oldIndex == len(members):
 		case len(removed) > 0 && int(removed[0]) == oldIndex:
 			removed = removed[1:]
 		default:
-			validators = append(validators, s.validators[oldIndex])
+			validators = append(validators, members[oldIndex])
 		}
 	}
 	if len(removed)+len(inserted) > 0 {
 		return nil, fmt.Errorf("%d removed and %d inserted indexes are out of order or beyond the validator set", len(removed), len(inserted))
 	}
-	return newValidatorSet(validators, s)
+	return validators, nil
 }
 
 // AppendTo appends the canonical encoding.

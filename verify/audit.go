@@ -27,7 +27,7 @@ type Audit struct {
 	forkEvidence  map[int]Verdict
 	outcomes      []*provenOutcome // By file index; nil unless the file is a valid receipt.
 	certificates  map[certificateKey]*auditedCertificate
-	validatorSets map[types.Hash]*types.ValidatorSet
+	validatorSets map[types.Hash]*storedSet
 }
 
 type certificateKey struct {
@@ -92,7 +92,7 @@ func NewAudit(anchor *Anchor, fileNames []string) *Audit {
 	return &Audit{
 		anchor: anchor, fileNames: fileNames, verdictCounts: map[Result]int{}, failures: map[int]FailedFile{}, forkEvidence: map[int]Verdict{},
 		outcomes: make([]*provenOutcome, len(fileNames)), certificates: map[certificateKey]*auditedCertificate{},
-		validatorSets: map[types.Hash]*types.ValidatorSet{},
+		validatorSets: map[types.Hash]*storedSet{},
 	}
 }
 
@@ -122,7 +122,7 @@ func (a *Audit) CheckFile(fileIndex int, data []byte) Verdict {
 
 // addCertificate copies what it keeps, so that the decoded file is freed. It requires the mutex.
 func (a *Audit) addCertificate(fileIndex int, certificate *verifiedStatement) {
-	key := certificateKey{certificate.Statement, certificate.validators.GetHash()}
+	key := certificateKey{certificate.Statement, certificate.validators.hash}
 	if a.validatorSets[key.validatorsHash] == nil {
 		a.validatorSets[key.validatorsHash] = certificate.validators
 	}
@@ -231,7 +231,7 @@ func (a *Audit) findForks() []Fork {
 		comparedHeights := map[types.Height]bool{}
 		for _, certificate := range certificates {
 			if isCutoff(certificate) {
-				comparedHeights[handoverHeight], comparedHeights[handoverHeightsBySet[certificate.validators.GetHash()]] = true, true
+				comparedHeights[handoverHeight], comparedHeights[handoverHeightsBySet[certificate.validators.hash]] = true, true
 			}
 		}
 		for comparedHeight := range comparedHeights {
@@ -241,7 +241,7 @@ func (a *Audit) findForks() []Fork {
 		}
 		for _, certificate := range certificates {
 			if isCutoff(certificate) && certificate.context.IsHandover() {
-				handoverHeight, handoverHeightsBySet[certificate.validators.GetHash()] = height, height
+				handoverHeight, handoverHeightsBySet[certificate.validators.hash] = height, height
 			}
 		}
 	}

@@ -21,13 +21,13 @@ type Branch struct {
 // client: its commit certificate and, optionally, its confirm certificate.
 func (c *LightClient) NewBranch(context *types.Context, certificates ...types.SignedStatement) (*Branch, error) {
 	branch := &Branch{client: c, finalHeight: context.Height}
-	for _, proof := range c.GetEpochProofs() {
-		statement, err := c.newVerifiedCertificate(&proof.Header.Context, proof.Header.GetCommit(proof.Commit))
-		if err != nil {
-			return nil, err
-		}
-		branch.cutoffs = append(branch.cutoffs, statement)
+	c.mutex.RLock()
+	for index, proof := range c.proofs {
+		branch.cutoffs = append(branch.cutoffs, &verifiedStatement{
+			SignedStatement: proof.Header.GetCommit(proof.Commit), validators: c.steps[index].validators, isOwnEpoch: true, context: &proof.Header.Context,
+		})
 	}
+	c.mutex.RUnlock()
 	for _, certificate := range certificates {
 		statement, err := c.newVerifiedCertificate(context, certificate)
 		if err != nil {
@@ -55,7 +55,10 @@ func (c *LightClient) NewConfirmedBranch(confirmation *Confirmation) (*Branch, e
 
 func (c *LightClient) newVerifiedCertificate(context *types.Context, certificate types.SignedStatement) (*verifiedStatement, error) {
 	validators, err := c.GetValidators(context.Height)
-	return &verifiedStatement{SignedStatement: certificate, validators: validators, isOwnEpoch: true, context: context}, err
+	if err != nil {
+		return nil, err
+	}
+	return &verifiedStatement{SignedStatement: certificate, validators: newStoredSet(validators), isOwnEpoch: true, context: context}, nil
 }
 
 // VerifyBranch checks the whole file and returns its branch.
@@ -87,7 +90,7 @@ func (b *Branch) GetCertificates() []types.EvidenceStatement {
 func (b *Branch) newSide(statement *verifiedStatement) EvidenceSide {
 	return EvidenceSide{
 		EpochProofs: b.client.GetEpochProofsTo(statement.Height),
-		Statement:   types.EvidenceStatement{SignedStatement: statement.SignedStatement, ValidatorsHash: statement.validators.GetHash()},
+		Statement:   types.EvidenceStatement{SignedStatement: statement.SignedStatement, ValidatorsHash: statement.validators.hash},
 	}
 }
 
@@ -221,8 +224,8 @@ func compareStrength(left, right judgment, lastCommonHeight types.Height) int {
 		}
 		return 2
 	}
-	leftHigh, leftLow := bits.Mul64(uint64(left.culpritPower), uint64(right.validators.GetTotalPower()))
-	rightHigh, rightLow := bits.Mul64(uint64(right.culpritPower), uint64(left.validators.GetTotalPower()))
+	leftHigh, leftLow := bits.Mul64(uint64(left.culpritPower), uint64(right.totalPower))
+	rightHigh, rightLow := bits.Mul64(uint64(right.culpritPower), uint64(left.totalPower))
 	return cmp.Or(cmp.Compare(getTier(left), getTier(right)), cmp.Compare(leftHigh, rightHigh), cmp.Compare(leftLow, rightLow),
 		cmp.Compare(right.conflict.Height, left.conflict.Height))
 }

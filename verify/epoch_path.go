@@ -10,12 +10,12 @@ import (
 // epochStep is a verified epoch proof. The set that signed it decides the epochs from firstEpoch to epoch.
 type epochStep struct {
 	firstEpoch, epoch types.Epoch
-	validators, next  *types.ValidatorSet
+	validators, next  *storedSet
 	// shortProof is the proof as files hold it: with the changes instead of the next set, if its version allows that.
 	shortProof *types.EpochProof
 }
 
-func (s *epochStep) isHandover() bool { return s.next.GetHash() != s.validators.GetHash() }
+func (s *epochStep) isHandover() bool { return s.next.hash != s.validators.hash }
 
 func shortenEpochProof(proof *types.EpochProof, validators *types.ValidatorSet) *types.EpochProof {
 	if proof.NextValidators == nil || proof.Header.Context.Version == types.ContextVersion1 {

@@ -120,7 +120,7 @@ func (s *EvidenceSide) verifyStatement(anchor *Anchor) (*verifiedStatement, erro
 		return nil, newInvalidError("%w", err)
 	}
 	return &verifiedStatement{
-		SignedStatement: s.Statement.SignedStatement, validators: last.Validators,
+		SignedStatement: s.Statement.SignedStatement, validators: newStoredSet(last.Validators),
 		isOwnEpoch: last.Epoch == anchor.GetEpochLength().GetEpoch(s.Statement.Height),
 	}, nil
 }

@@ -9,7 +9,7 @@ import (
 // verifiedStatement is a statement whose signature is valid under a set derived from the anchor.
 type verifiedStatement struct {
 	types.SignedStatement
-	validators *types.ValidatorSet
+	validators *storedSet
 	// isOwnEpoch is set if validators was derived for the epoch of the statement's height.
 	isOwnEpoch bool
 	// context is the preimage of ContextHash, if it is known.
@@ -17,7 +17,7 @@ type verifiedStatement struct {
 }
 
 func (s *verifiedStatement) isFinalityCertificate() bool {
-	return s.isOwnEpoch && IsFinalityCertificate(s.SignedStatement, s.validators)
+	return s.isOwnEpoch && IsFinalityCertificate(s.SignedStatement, s.validators.getSet())
 }
 
 // hasOwnContext reports whether context, if it is known, is the preimage of ContextHash.
@@ -43,10 +43,10 @@ type judgment struct {
 	// isHandoverDenied is set for the lunatic pair whose evidence needs both contexts.
 	isHandoverDenied bool
 	// validators is the set of the lower statement, or of the first at equal heights. culprits are
-	// indexes into it, and culpritPower is their power in it.
-	validators   *types.ValidatorSet
-	culprits     []int
-	culpritPower types.Power
+	// indexes into it, and culpritPower is their part of its totalPower, which is set only with them.
+	validators               *storedSet
+	culprits                 []int
+	culpritPower, totalPower types.Power
 }
 
 func judgePair(first, second *verifiedStatement, length types.EpochLength) judgment {
@@ -60,33 +60,36 @@ func judgePair(first, second *verifiedStatement, length types.EpochLength) judgm
 		conflict, isConflict = Conflict{Class: types.Lunatic, Height: lower.Height}, true
 	}
 	if conflict.IsAttributable() {
-		pair.culprits = Signers{lower.validators, lower.Signers}.FindCommonSigners(Signers{higher.validators, higher.Signers})
+		validators := lower.validators.getSet()
+		pair.culprits = Signers{validators, lower.Signers}.FindCommonSigners(Signers{higher.validators.getSet(), higher.Signers})
+		pair.totalPower = validators.GetTotalPower()
+		for _, index := range pair.culprits {
+			pair.culpritPower += validators.GetValidator(index).Power
+		}
 	}
-	for _, index := range pair.culprits {
-		pair.culpritPower += lower.validators.GetValidator(index).Power
-	}
-	isFinal := first.isFinalityCertificate() && second.isFinalityCertificate()
+	isFinal := func() bool { return first.isFinalityCertificate() && second.isFinalityCertificate() }
 	switch {
 	case len(pair.culprits) > 0:
 		pair.result, pair.conflict = CulpritsNamed, conflict
-	case isFinal && isConflict:
+	case isConflict && isFinal():
 		pair.result, pair.conflict = ForkUnattributed, conflict
-	case isFinal && first.isParentLinkBroken(second):
+	case first.isParentLinkBroken(second) && isFinal():
 		pair.result, pair.conflict = ForkUnattributed, Conflict{Class: types.BrokenParentLink, Height: first.Height}
 	}
 	return pair
 }
 
 func (j judgment) newVerdict(anchor *Anchor) Verdict {
+	validators := j.validators.getSet()
 	verdict := Verdict{
-		Result: j.result, Height: j.conflict.Height, CulpritPower: j.culpritPower, TotalPower: j.validators.GetTotalPower(),
+		Result: j.result, Height: j.conflict.Height, CulpritPower: j.culpritPower, TotalPower: validators.GetTotalPower(),
 		Reason: j.describeRule(), Statements: []types.SignedStatement{j.first.SignedStatement, j.second.SignedStatement},
 	}
 	if j.result != NoConflict {
 		verdict.Class, verdict.IsFork = j.conflict.Class.String(), j.first.isFinalityCertificate() && j.second.isFinalityCertificate()
 	}
 	for _, index := range j.culprits {
-		verdict.Culprits = append(verdict.Culprits, anchor.NewCulprit(j.validators.GetValidator(index)))
+		verdict.Culprits = append(verdict.Culprits, anchor.NewCulprit(validators.GetValidator(index)))
 	}
 	return verdict
 }
@@ -137,7 +140,7 @@ func (c *LightClient) DescribeEvidence(evidence *types.Evidence) Verdict {
 		}
 		own, err := c.GetValidators(statement.Height)
 		statements[index] = &verifiedStatement{
-			SignedStatement: statement.SignedStatement, validators: validators,
+			SignedStatement: statement.SignedStatement, validators: newStoredSet(validators),
 			isOwnEpoch: err == nil && own.GetHash() == statement.ValidatorsHash,
 		}
 		if evidence.Contexts != nil {

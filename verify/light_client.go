@@ -21,6 +21,8 @@ type LightClient struct {
 	// steps[i] is what proofs[i] proves. Each starts at the epoch after the one before.
 	steps  []epochStep
 	proofs []*types.EpochProof
+	// lastSet is the next set of the last step, whole.
+	lastSet *types.ValidatorSet
 }
 
 // NewLightClient returns a light client that trusts genesis.
@@ -76,8 +78,17 @@ func (c *LightClient) getLastSet() (types.Epoch, *types.ValidatorSet) {
 	if len(c.steps) == 0 {
 		return c.anchor.GetEpoch(), c.anchor.checkpoint.Validators
 	}
-	last := &c.steps[len(c.steps)-1]
-	return last.epoch + 1, last.next
+	return c.steps[len(c.steps)-1].epoch + 1, c.lastSet
+}
+
+// getStoredSet returns the set of epoch, or the last one if epoch is later.
+func (c *LightClient) getStoredSet(epoch types.Epoch) *storedSet {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if index := c.findStep(epoch); index > 0 {
+		return c.steps[index-1].next
+	}
+	return newStoredSet(c.anchor.checkpoint.Validators)
 }
 
 // GetEpochProofs returns all verified epoch proofs in ascending order: one for each epoch, unless FollowEpochProof
@@ -103,7 +114,7 @@ func (c *LightClient) GetValidators(height types.Height) (*types.ValidatorSet, e
 	if epoch == lastEpoch {
 		return lastSet, nil
 	}
-	return c.steps[c.findStep(epoch)].validators, nil
+	return c.steps[c.findStep(epoch)].validators.getSet(), nil
 }
 
 // GetContextValidators returns the validator set of the height of context, or ErrUntrusted unless context
@@ -121,8 +132,8 @@ func (c *LightClient) FindValidators(hash types.Hash) (*types.ValidatorSet, bool
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	for _, step := range slices.Backward(c.steps) {
-		if step.next.GetHash() == hash {
-			return step.next, true
+		if step.next.hash == hash {
+			return step.next.getSet(), true
 		}
 	}
 	if first := c.anchor.checkpoint.Validators; first.GetHash() == hash {
@@ -217,7 +228,7 @@ func (c *LightClient) insertEpochProof(proof *types.EpochProof, mode insertionMo
 	if mode&insertShort != 0 && height > 0 && c.anchor.GetEpochLength().GetEpoch(height) < c.GetLastEpoch() {
 		return nil, nil
 	}
-	step, err := c.verifyEpochProof(proof, mode)
+	step, next, err := c.verifyEpochProof(proof, mode)
 	if err != nil {
 		return nil, fmt.Errorf("epoch proof of height %d: %w", height, err)
 	}
@@ -230,45 +241,48 @@ func (c *LightClient) insertEpochProof(proof *types.EpochProof, mode insertionMo
 		}
 	}
 	if index == len(c.steps) {
-		c.steps, c.proofs = append(c.steps, step), append(c.proofs, proof)
+		c.steps, c.proofs, c.lastSet = append(c.steps, step), append(c.proofs, proof), next
 	}
 	return conflicting, nil
 }
 
-func (c *LightClient) verifyEpochProof(proof *types.EpochProof, mode insertionMode) (step epochStep, err error) {
+func (c *LightClient) verifyEpochProof(proof *types.EpochProof, mode insertionMode) (step epochStep, next *types.ValidatorSet, err error) {
 	context, length := &proof.Header.Context, c.anchor.GetEpochLength()
 	step.epoch = length.GetEpoch(context.Height)
 	step.firstEpoch = step.epoch
 	last := c.GetCheckpoint()
+	validators := last.Validators
 	isInRange := context.Height >= 1 && context.Height <= types.MaxExactInteger
 	if mode&insertShort != 0 && isInRange && step.epoch > last.Epoch && context.ClaimsValidatorsSince(last.Epoch) {
-		step.firstEpoch, step.validators = last.Epoch, last.Validators
-	} else if step.validators, err = c.GetValidators(context.Height); err != nil {
-		return step, err
+		step.firstEpoch = last.Epoch
+	} else if validators, err = c.GetValidators(context.Height); err != nil {
+		return step, nil, err
 	}
 	if cutoff := length.GetCutoffHeight(step.epoch); context.Height != cutoff {
-		return step, newInvalidError("the cutoff of its epoch is height %d", cutoff)
+		return step, nil, newInvalidError("the cutoff of its epoch is height %d", cutoff)
 	}
-	if step.next, err = deriveNextValidators(proof, step.validators, mode); err != nil {
-		return step, err
+	if next, err = deriveNextValidators(proof, validators, mode); err != nil {
+		return step, nil, err
 	}
-	step.shortProof = shortenEpochProof(proof, step.validators)
+	step.validators = c.getStoredSet(step.epoch)
+	step.next = step.validators.storeSuccessor(next, proof.ValidatorChanges)
+	step.shortProof = shortenEpochProof(proof, validators)
 	if mode&insertVerified != 0 {
-		return step, nil
+		return step, next, nil
 	}
-	if err := c.verifyCertificatesOfSet(step.validators, context, proof.Header.GetCommit(proof.Commit)); err != nil {
-		return step, err
+	if err := c.verifyCertificatesOfSet(validators, context, proof.Header.GetCommit(proof.Commit)); err != nil {
+		return step, nil, err
 	}
 	// The evidence of a denied handover needs the handover to be evident from its context.
 	if step.isHandover() && !context.IsHandover() {
-		return step, newInvalidError("it changes the validator set, but names the next set as its own")
+		return step, nil, newInvalidError("it changes the validator set, but names the next set as its own")
 	}
-	if newValidators := findNewValidators(step.validators, step.next); len(newValidators) > 0 {
+	if newValidators := findNewValidators(validators, next); len(newValidators) > 0 {
 		if err := c.anchor.scheme.VerifyPossession(newValidators); err != nil {
-			return step, newInvalidError("%w", err)
+			return step, nil, newInvalidError("%w", err)
 		}
 	}
-	return step, nil
+	return step, next, nil
 }
 
 func deriveNextValidators(proof *types.EpochProof, current *types.ValidatorSet, mode insertionMode) (next *types.ValidatorSet, err error) {

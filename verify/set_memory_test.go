@@ -2,18 +2,16 @@ package verify_test
 
 import (
 	"encoding/json"
-	"fmt"
 	"reflect"
 	"slices"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// Each change of one validator's power adds one validator to the file, and a whole set to the light client.
+// Each change of one validator's power adds one validator to the file, and must not add a whole set to the light client.
 func TestValidatorSetsOfAProofTakeMemoryInProportionToItsSize(t *testing.T) {
 	const validatorCount, changeCount, maxExpansionFactor = 200, 40, 4
 	parameters := types.NewDefaultParameters()
@@ -44,9 +42,19 @@ func TestValidatorSetsOfAProofTakeMemoryInProportionToItsSize(t *testing.T) {
 			retainedBytes += set.GetCount() * int(reflect.TypeFor[types.Validator]().Size())
 		}
 	}
-	var violation error
 	if retainedBytes > maxExpansionFactor*proofBytes {
-		violation = fmt.Errorf("epoch proofs of %d bytes make the light client retain at least %d bytes of validators", proofBytes, retainedBytes)
+		t.Errorf("epoch proofs of %d bytes make the light client retain at least %d bytes of validators", proofBytes, retainedBytes)
 	}
-	knownissue.ExpectFailure(t, "set-changes-exhaust-verifier", violation)
+	for _, proof := range proofs {
+		context := &proof.Header.Context
+		if _, err := client.GetContextValidators(context); err != nil {
+			t.Error(err)
+		}
+		if next, isFound := client.FindValidators(context.NextValidatorsHash); !isFound || next.GetHash() != context.NextValidatorsHash {
+			t.Errorf("FindValidators does not return the next set of height %d", context.Height)
+		}
+		if err := client.VerifyCommit(&proof.Header, proof.Commit); err != nil {
+			t.Error(err)
+		}
+	}
 }
