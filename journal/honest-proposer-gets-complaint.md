@@ -19,5 +19,14 @@ A third cause, a voter that lags, is in [block-omits-timely-batch.md](block-omit
 
 **Tests.** `TestVoterThatMustPullABlockFromItsProposerDoesNotComplain`, `TestProposerOfRoundOneThatLacksTheParentGetsItsManifestAndMoreTime`, `TestProposerOfALaterRoundAsksEveryPeerThatIsAheadAtOnce`.
 
-**Still open.** After these fixes, 1 of the seeds 1 to 60,000 fails the same check: 44674. Its cause has not been traced.
-`TestNoComplaintAgainstAnHonestProposerUnderFaultyRelays` replays it, and is expected to fail.
+## A proposer that had already committed
+
+After those fixes, 1 of the seeds 1 to 60,000 still failed: 44674 at `41f298b`.
+
+**Cause.** A faulty proposer spread its block over most of round 0. As a collector it showed the commit certificate to one validator, from which the proposer of round 1 got it.
+The others timed out and reported their locks to that proposer. It ignored reports of a height that it had left, and answered their probes, so they waited and complained.
+
+**Fix.** A lock report is answered with the certificates that its sender lacks. A proposer that learns of an earlier round's commit during its own round sends the certificate to everyone.
+A validator that has a commit certificate does not complain. Neither step adds a message to a height that round 0 decides everywhere.
+
+**Test.** `TestProposerThatHasCommittedTheHeightGetsNoComplaint` scripts both orders. It replaces the test that replayed the seed, which passes with the fix.

@@ -69,6 +69,10 @@ func (m *Machine) applyCertificate(peer transport.PeerID, certificate types.Sign
 	if certificate.Type == types.Precommit {
 		m.height.commit, m.height.seenAt = &certificate, min(m.height.seenAt, m.getNow())
 		m.requestBlock(peer, certificate)
+		if m.round.proposer == m.selfIndex && certificate.Round < m.round.number {
+			// The commit ends this node's turn, and a collector may have shown it to no other validator.
+			m.sendToAll(&CertificateMessage{Certificate: certificate})
+		}
 		return
 	}
 	m.addPolka(peer, certificate)

@@ -40,6 +40,10 @@ func (m *Machine) handleLock(peer transport.PeerID, message *LockMessage) {
 		m.deferMessage(peer, Position{Height: message.Position.Height}, message)
 	}
 	m.abstainIfFenced(peer, message.Position)
+	// The sender waits for a proposal, and would complain if this node has none because it is past that round.
+	if m.sendMissingCertificates(peer, message.Position); m.height.commit != nil && message.Position.Height == m.view.GetHeight() {
+		m.sendToPeer(peer, &CertificateMessage{Certificate: *m.height.commit})
+	}
 	index, isValidator := m.view.Validators.FindNodeKey(peer)
 	if m.startProposing(); !isValidator || message.Position != m.GetPosition() || m.round.proposing == nil {
 		return
