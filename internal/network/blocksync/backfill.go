@@ -18,6 +18,10 @@ const (
 	// maxBackfillFailures consecutive failures move on to the next gap, so that history which no peer
 	// holds does not block the repair of other heights.
 	maxBackfillFailures = 8
+	// A source is kept for backfillTimeSlice, and not for a number of blocks, of which a slow one would make a long time.
+	backfillTimeSlice = 250 * time.Millisecond
+	// backfillCandidateCount random peers are almost never all faulty.
+	backfillCandidateCount = 8
 )
 
 // backfillState tracks the download of missing and damaged heights. Each gap is filled downwards, one
@@ -27,7 +31,8 @@ type backfillState struct {
 	gapOffset    int
 	failureCount int
 	// lastSource served the previous block, and so probably holds the next.
-	lastSource *peer
+	lastSource   *peer
+	timeSliceEnd time.Duration
 }
 
 func (s *Syncer) scheduleBackfill(delay time.Duration) { s.config.Loop.PostAfter(delay, s.runBackfill) }
@@ -45,10 +50,7 @@ func (s *Syncer) runBackfill() {
 		s.scheduleBackfill(ratelimit.GetCost(byteCount, s.config.BackfillBytesPerSecond))
 		return
 	}
-	source := s.backfill.lastSource
-	if source == nil || s.random.IntN(16) == 0 {
-		source = s.selectPeer((*peer).canDownload)
-	}
+	source := s.selectBackfillSource()
 	nextContext, isKnown := s.findContext(height + 1)
 	if !isKnown && s.config.Store.GetMissingHeights().Contains(height+1) {
 		s.scheduleBackfill(0) // That read has extended the gap, and the damage may go on, as in a truncated segment.
@@ -82,6 +84,23 @@ func (s *Syncer) runBackfill() {
 		}
 		s.finishBackfill(active, isValid && storeErr == nil)
 	})
+}
+
+// selectBackfillSource returns the last source during its time slice, and then the candidate whose downloads have
+// exceeded their time slices least, or nil. Each failure takes one candidate away, because only a slow one may hold the height.
+func (s *Syncer) selectBackfillSource() *peer {
+	state, now := &s.backfill, s.config.Loop.GetMonotonicTime()
+	if state.lastSource != nil && now < state.timeSliceEnd {
+		return state.lastSource
+	}
+	state.timeSliceEnd = now + backfillTimeSlice
+	selected := s.selectPeer((*peer).canDownload)
+	for count := 1 + state.failureCount; count < backfillCandidateCount && selected != nil && selected.backfillOverrun > 0; count++ {
+		if candidate := s.selectPeer((*peer).canDownload); candidate != nil && candidate.backfillOverrun < selected.backfillOverrun {
+			selected = candidate
+		}
+	}
+	return selected
 }
 
 // storeHistory keeps the stored heights one chain with rising times, on which the signer relies. It refuses a block whose time
@@ -130,6 +149,7 @@ func (s *Syncer) checkParticipation(commit *store.Commit, participation *types.A
 
 func (s *Syncer) finishBackfill(finished *download, isStored bool) {
 	state := &s.backfill
+	finished.source.backfillOverrun += max(0, s.config.Loop.GetMonotonicTime()-finished.startTime-backfillTimeSlice)
 	if isStored {
 		state.lastSource, state.failureCount = finished.source, 0
 		s.scheduleBackfill(ratelimit.GetCost(finished.objectBytes, s.config.BackfillBytesPerSecond))

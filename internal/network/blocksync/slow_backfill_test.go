@@ -1,11 +1,9 @@
 package blocksync
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 )
@@ -32,7 +30,7 @@ func measureBackfillTime(t *testing.T, seed uint64, chunkDelay time.Duration) ti
 	return cluster.GetTime() - startTime
 }
 
-// Backfill has one source at a time, and keeps a source that answers just within responseTimeout.
+// Backfill has one source at a time, and the slow one answers just within responseTimeout.
 func TestOneSlowPeerDoesNotSlowABackfill(t *testing.T) {
 	// Sources are selected at random, so the times are summed over several seeds.
 	const seedCount = 8
@@ -41,9 +39,7 @@ func TestOneSlowPeerDoesNotSlowABackfill(t *testing.T) {
 		promptTime += measureBackfillTime(t, seed, time.Millisecond)
 		slowTime += measureBackfillTime(t, seed, responseTimeout*9/10)
 	}
-	var violation error
 	if slowTime > 4*promptTime {
-		violation = fmt.Errorf("a backfill takes on average %v with one slow peer of three, and %v without", slowTime/seedCount, promptTime/seedCount)
+		t.Errorf("a backfill takes on average %v with one slow peer of three, and %v without", slowTime/seedCount, promptTime/seedCount)
 	}
-	knownissue.ExpectFailure(t, "slow-peer-slows-backfill", violation)
 }
