@@ -174,10 +174,7 @@ func (n *node) runUntilHalt(parent context.Context) (err error) {
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { n.network.Run(groupContext); return nil })
-	group.Go(func() error {
-		runScrubber(groupContext, n.replica.Store, n.home.Config.Storage.ScrubBytesPerSecond)
-		return nil
-	})
+	group.Go(func() error { n.scrubStore(groupContext); return nil })
 	group.Go(func() error { n.runArchiver(groupContext); return nil })
 	group.Go(func() error { n.followIndexScope(groupContext); return nil })
 	group.Go(func() error { return n.serveAPI(groupContext) })

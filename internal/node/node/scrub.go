@@ -7,7 +7,9 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
@@ -18,10 +20,23 @@ const (
 	minScrubCostBytes = 16 << 10
 )
 
+func (n *node) scrubStore(ctx context.Context) {
+	files := &fileScrubber{
+		snapshots: history.StoredSnapshots{Store: n.replica.Store, Genesis: n.home.Genesis, Scheme: types.BLSScheme{}},
+		state:     n.replica.State, getEpochProofs: n.replica.LightClient.GetEpochProofs,
+	}
+	runScrubber(ctx, n.replica.Store, n.home.Config.Storage.ScrubBytesPerSecond, func() {
+		if err := files.scrubFiles(ctx); err != nil {
+			n.logger.Warn("cannot scrub all snapshots and epoch proofs", "error", err)
+		}
+	})
+}
+
 // runScrubber reads the whole log repeatedly until ctx ends. Damage that it finds makes heights missing,
-// and backfill repairs them while peers still have copies. A bytesPerSecond of 0 disables it.
-func runScrubber(ctx context.Context, blockStore *store.Store, bytesPerSecond int64) {
+// and backfill repairs them while peers still have copies. Each pass starts with scrubFiles. A bytesPerSecond of 0 disables it.
+func runScrubber(ctx context.Context, blockStore *store.Store, bytesPerSecond int64, scrubFiles func()) {
 	for delay := scrubStartDelay; bytesPerSecond > 0 && wait.ForDelay(ctx, delay) == nil; delay = scrubPassInterval {
+		scrubFiles()
 		first, last := blockStore.GetPrunedHeight()+1, blockStore.GetTip()
 		if first > last {
 			continue

@@ -2,17 +2,16 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/historygen"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -30,6 +29,11 @@ func isDamageFoundByScrubber(t *testing.T, directoryName string) bool {
 	if err := blockStore.SaveSnapshot(generator.GetHeight(), generator.State.CaptureSnapshot()); err != nil {
 		t.Fatal(err)
 	}
+	proofs := chaintest.Must(blockStore.GetEpochProofs())
+	files := &fileScrubber{
+		snapshots: history.StoredSnapshots{Store: blockStore, Genesis: generator.Genesis, Scheme: generator.Scheme},
+		state:     generator.State, getEpochProofs: func() []*types.EpochProof { return proofs },
+	}
 	paths := fileSystem.ListFiles()
 	index := slices.IndexFunc(paths, func(path string) bool { return filepath.Base(filepath.Dir(path)) == directoryName })
 	if index < 0 {
@@ -41,20 +45,26 @@ func isDamageFoundByScrubber(t *testing.T, directoryName string) bool {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*scrubPassInterval)
 		defer cancel()
-		runScrubber(ctx, blockStore, 1<<20)
+		runScrubber(ctx, blockStore, 1<<20, func() {
+			if err := files.scrubFiles(ctx); err != nil {
+				t.Error(err)
+			}
+		})
 	})
-	return blockStore.GetDamageCount() > 0
+	damageCount := blockStore.GetDamageCount()
+	if _, err := files.snapshots.ReadSnapshot(t.Context(), generator.State.GetView().Context); err != nil {
+		t.Errorf("after damage in %q, the snapshot is not repaired: %v", directoryName, err)
+	}
+	if proofCount := len(chaintest.Must(blockStore.GetEpochProofs())); proofCount != len(proofs) {
+		t.Errorf("after damage in %q, %d of %d epoch proofs are readable", directoryName, proofCount, len(proofs))
+	}
+	return damageCount > 0
 }
 
 func TestScrubberFindsDamagedSnapshotsAndEpochProofs(t *testing.T) {
-	if !isDamageFoundByScrubber(t, "log") {
-		t.Fatal("the scrubber reports no damage of the log")
-	}
-	for _, directoryName := range []string{"snapshots", "epochs"} {
-		var violation error
+	for _, directoryName := range []string{"log", "snapshots", "epochs"} {
 		if !isDamageFoundByScrubber(t, directoryName) {
-			violation = fmt.Errorf("the scrubber reports no damage of a file in %q", directoryName)
+			t.Errorf("the scrubber reports no damage of a file in %q", directoryName)
 		}
-		knownissue.ExpectFailure(t, "scrub-skips-snapshots-and-epoch-proofs", violation)
 	}
 }

@@ -27,7 +27,7 @@ func TestScrubberFindsDamageThatNobodyReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer cancel()
-		runScrubber(ctx, blockStore, 1<<20)
+		runScrubber(ctx, blockStore, 1<<20, func() {})
 	})
 	if missing := blockStore.GetMissingHeights(); len(missing) != 1 || missing[0] != (store.Range{First: 3, Last: 3}) {
 		t.Fatalf("missing heights are %v, expected height 3", missing)

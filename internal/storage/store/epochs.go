@@ -49,6 +49,21 @@ func (s *Store) ReplaceEpochProof(proof *types.EpochProof) error {
 	return s.writeEpochProof(proof)
 }
 
+// RepairEpochProof reads the file of proof. If that is damaged, it reports the damage and stores proof again.
+func (s *Store) RepairEpochProof(proof *types.EpochProof) error {
+	s.epochMutex.Lock()
+	defer s.epochMutex.Unlock()
+	_, err := s.readEpochProof(proof.Header.Context.Height)
+	switch {
+	case errors.Is(err, ErrDamaged):
+		s.ReportDamage(err)
+		return s.writeEpochProof(proof)
+	case errors.Is(err, fs.ErrNotExist): // It is not stored yet, or ReplaceEpochProof has renamed it.
+		return nil
+	}
+	return err
+}
+
 func (s *Store) writeEpochProof(proof *types.EpochProof) error {
 	height := proof.Header.Context.Height
 	if _, err := s.readEpochProof(height); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrDamaged) {
