@@ -172,7 +172,7 @@ func (c *SetParameter) visitChange(v *visitor) {
 func (c *SetParameter) String() string { return fmt.Sprintf("set parameter %s to %d", c.Name, c.Value) }
 
 // ScheduleStop makes every node refuse the block at Height until its operator has declared Upgrade
-// completed. It replaces an earlier schedule, and Height 0 cancels one.
+// completed. It replaces a schedule of the same Upgrade, and Height 0 cancels one.
 type ScheduleStop struct {
 	Height  types.Height `json:"height"`
 	Upgrade string       `json:"upgrade"`

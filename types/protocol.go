@@ -8,7 +8,7 @@ import (
 // ProtocolVersion identifies a set of consensus rules and their formats.
 type ProtocolVersion uint8
 
-// The protocol versions. This release produces blocks of Protocol2, and verifies those of both.
+// The protocol versions. This release produces blocks of Protocol2 and Protocol3, and verifies those of all.
 const (
 	Protocol1 ProtocolVersion = 1
 	Protocol2 ProtocolVersion = 2
@@ -20,6 +20,11 @@ const Protocol2Upgrade = "protocol-2"
 
 // Protocol3Upgrade is the name of the scheduled stop at which a chain moves to Protocol3.
 const Protocol3Upgrade = "protocol-3"
+
+// IsProtocolUpgrade reports whether upgrade is one that this release implements, so that no operator has to declare it.
+func IsProtocolUpgrade(upgrade string) bool {
+	return upgrade == Protocol2Upgrade || upgrade == Protocol3Upgrade
+}
 
 // ContextVersion is the version field of a Context.
 type ContextVersion uint8

@@ -35,6 +35,15 @@ func (b *Block) WithReport(report *ScheduleReport) *Block {
 	return &copied
 }
 
+// WithUpgradeMarker returns a copy of the block that moves its chain to Protocol3. The marker is an empty report, which is
+// valid only at the stop of Protocol3Upgrade. Earlier releases refuse it there too, so they never execute such a block.
+func (b *Block) WithUpgradeMarker() *Block { return b.WithReport(new(ScheduleReport)) }
+
+// IsUpgradeMarker reports whether the report, which may be nil, is that of Block.WithUpgradeMarker.
+func (r *ScheduleReport) IsUpgradeMarker() bool {
+	return r != nil && len(r.Missing) == 0 && len(r.Complaints) == 0
+}
+
 func hashScheduleData(report *ScheduleReport, participation *Aggregate) Hash {
 	if report == nil {
 		return HashParticipation(participation)

@@ -72,7 +72,7 @@ function createVersionDecoder(...versions: bigint[]): Decoder<bigint> {
     return version;
   };
 }
-const version = createVersionDecoder(1n, 2n);
+const version = createVersionDecoder(1n, 2n, 3n);
 const fileVersion = createVersionDecoder(1n, 2n, 3n);
 
 const validator = createObjectDecoder({

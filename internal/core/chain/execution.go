@@ -169,8 +169,8 @@ func (e *Execution) checkHeader(header *types.Header) error {
 		return fmt.Errorf("context %s of height %d is not this chain's context %s of height %d",
 			header.Context.GetHash(), header.Context.Height, view.Context.GetHash(), view.GetHeight())
 	case view.IsStopped:
-		return fmt.Errorf("governance stopped the chain before height %d; install upgrade %q and list it in completed_upgrades",
-			view.GetHeight(), e.parent.directory.Stop.Upgrade)
+		return fmt.Errorf("governance stopped the chain before height %d; install the upgrades %q and list them in completed_upgrades",
+			view.GetHeight(), e.parent.listMissingUpgrades(view.GetHeight(), e.parent.stopPolicy.completedUpgrades))
 	case payload.Time <= view.Context.ParentTime || payload.Time > types.MaxExactInteger:
 		return fmt.Errorf("time %d is not above the parent's time %d, or exceeds 2^53-1", payload.Time, view.Context.ParentTime)
 	case int(payload.Proposer) >= view.Validators.GetCount():

@@ -35,6 +35,7 @@ func (h *head) completeView(roots ledger.Roots) {
 	view, context := h.view, &h.view.Context
 	view.Parameters, view.Excluded = h.directory.Parameters, h.directory.GetConvicted(view.Validators)
 	view.Protocol = h.getProtocol()
+	view.IsProtocol3Due = view.Protocol == types.Protocol2 && h.isAtStop(types.Protocol3Upgrade)
 	view.IsStopped, view.Demoted = h.isStopped(), view.SelectDemoted()
 	registryHash := h.registry.GetHash()
 	remainder := codec.AppendBytes(h.parentContext.AppendTo(slices.Concat(roots.Remainder[:], registryHash[:])), view.Absent)
@@ -51,21 +52,29 @@ func (h *head) completeView(roots ledger.Roots) {
 	}
 }
 
-// getProtocol returns the version of the rules of the next block. The context of the stop height was confirmed
-// under version 1 and keeps that version, so the rules change one height before the contexts do.
+// getProtocol returns the version of the rules of the next block. At the stop that ends types.Protocol1, the context was
+// confirmed under version 1 and keeps that version, so the rules change one height before the contexts do.
 func (h *head) getProtocol() types.ProtocolVersion {
-	stop := h.directory.Stop
-	if h.view.Context.Version == types.ContextVersion2 || (stop.Upgrade == types.Protocol2Upgrade && h.view.GetHeight() == stop.Height) {
-		return types.Protocol2
+	if h.view.Context.Version == types.ContextVersion1 && !h.isAtStop(types.Protocol2Upgrade) && !h.isAtStop(types.Protocol3Upgrade) {
+		return types.Protocol1
 	}
-	return types.Protocol1
+	return max(types.Protocol2, h.directory.Protocol)
 }
 
-// isStopped also holds above the stop, because a snapshot can take a node past it.
+func (h *head) isAtStop(upgrade string) bool {
+	return h.directory.Stop.Upgrade == upgrade && h.directory.Stop.Height == h.view.GetHeight()
+}
+
+// listMissingUpgrades returns the upgrades with a stop at or below height that neither this release nor completedUpgrades has.
+func (h *head) listMissingUpgrades(height types.Height, completedUpgrades []string) []string {
+	return slices.DeleteFunc(slices.Clone(h.directory.ListReachedUpgrades(height)), func(upgrade string) bool {
+		return types.IsProtocolUpgrade(upgrade) || slices.Contains(completedUpgrades, upgrade)
+	})
+}
+
+// isStopped also holds above a stop, because a snapshot can take a node past it.
 func (h *head) isStopped() bool {
-	stop := h.directory.Stop
-	return h.stopPolicy.isEnforced && stop.Height > 0 && h.view.GetHeight() >= stop.Height && stop.Upgrade != types.Protocol2Upgrade &&
-		!slices.Contains(h.stopPolicy.completedUpgrades, stop.Upgrade)
+	return h.stopPolicy.isEnforced && len(h.listMissingUpgrades(h.view.GetHeight(), h.stopPolicy.completedUpgrades)) > 0
 }
 
 // withStopPolicy returns a copy of the head with policy.
@@ -75,7 +84,7 @@ func (h *head) withStopPolicy(policy stopPolicy) *head {
 	copied.view = &schedule.View{
 		ChainID: view.ChainID, Protocol: view.Protocol, Context: view.Context, Parameters: view.Parameters, Validators: view.Validators,
 		NextValidators: view.NextValidators, Reports: view.Reports, Absent: view.Absent, Excluded: view.Excluded, IsStopped: copied.isStopped(),
-		Penalties: view.Penalties, Demoted: view.Demoted,
+		Penalties: view.Penalties, Demoted: view.Demoted, IsProtocol3Due: view.IsProtocol3Due,
 	}
 	return &copied
 }
@@ -95,7 +104,7 @@ func (h *head) deriveSuccessor(block *types.Block, directory *ledger.Directory, 
 		ChainID: h.view.ChainID, Validators: h.view.Validators, NextValidators: h.view.NextValidators,
 		Context: types.Context{Height: height, ParentHash: blockHash, ParentTime: block.Header.Payload.Time, ResultsRoot: resultsRoot},
 	}
-	if h.view.Protocol == types.Protocol2 {
+	if h.view.Protocol >= types.Protocol2 {
 		view.Context.Version, view.Context.ValidatorsEpoch = types.ContextVersion2, h.view.Context.DeriveValidatorsEpoch(h.view.Parameters.EpochLength)
 	}
 	next := &head{
@@ -109,6 +118,9 @@ func (h *head) deriveSuccessor(block *types.Block, directory *ledger.Directory, 
 	case length.GetCutoffHeight(epoch):
 		next.directory, view.NextValidators = next.directory.FixNextValidators(
 			view.Validators, length.GetLastHeight(epoch), registry.GetFirstUnexpiredHeight())
+	}
+	if h.view.IsProtocol3Due && block.Report.IsUpgradeMarker() {
+		next.directory = next.directory.WithProtocol(types.Protocol3)
 	}
 	deriveAbsence(h.view, view, block)
 	view.Penalties = h.view.GetPenaltiesAfter(block)

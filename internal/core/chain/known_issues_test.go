@@ -2,7 +2,6 @@ package chain_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
@@ -16,17 +15,6 @@ import (
 
 func (c *consortium) commitAction(firm types.FirmID, value action.Action) types.Status {
 	return chaintest.CommitBatches(c.state, c.signAction(getSigner(firm), value)).Results.GetOutcome(0).Status
-}
-
-func TestStopOfAnotherUpgradeCancelsNoStop(t *testing.T) {
-	c, first := newConsortium(t), action.ScheduleStop{Height: 100, Upgrade: "v2"}
-	c.expectProposal(types.StatusSettled, &first)
-	c.commitAction(0, c.NewProposal("second", nil, &action.ScheduleStop{Height: 200, Upgrade: "v3"}))
-	var violation error
-	if stop := c.getDirectory().Stop; stop != first {
-		violation = fmt.Errorf("the next stop is %+v, expected %+v", stop, first)
-	}
-	knownissue.ExpectFailure(t, "upgrade-stop-replaced", violation)
 }
 
 func TestRemovedFirmWithoutABondAccountWithdrawsItsBond(t *testing.T) {

@@ -105,15 +105,22 @@ func (s *State) EnforceStops(completedUpgrades []string) {
 	s.head.Store(s.head.Load().withStopPolicy(stopPolicy{isEnforced: true, completedUpgrades: completedUpgrades}))
 }
 
+// ListSkippedUpgrades returns the upgrades whose stops the committed blocks have passed, and that neither this release nor
+// completedUpgrades has.
+func (s *State) ListSkippedUpgrades(completedUpgrades []string) []string {
+	current := s.head.Load()
+	return current.listMissingUpgrades(current.view.GetHeight()-1, completedUpgrades)
+}
+
 // AdoptCommittedProtocol prepares the replay of the next block, which is committed and leads to nextContext. A
-// quorum that passed the stop of types.Protocol2Upgrade on a release without protocol 2 executed it in protocol 1.
+// quorum that passed the stop of a protocol upgrade on a release without protocol 2 executed it in protocol 1.
 func (s *State) AdoptCommittedProtocol(nextContext types.Context) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current := s.head.Load()
 	if view := current.view; view.Protocol != types.Protocol1 && view.Context.Version == types.ContextVersion1 && nextContext.Version == types.ContextVersion1 {
 		copied := current.withStopPolicy(current.stopPolicy)
-		copied.view.Protocol = types.Protocol1
+		copied.view.Protocol, copied.view.IsProtocol3Due = types.Protocol1, false
 		s.head.Store(copied)
 	}
 }

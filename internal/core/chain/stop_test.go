@@ -1,13 +1,11 @@
 package chain_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -27,7 +25,6 @@ func TestSnapshotAboveAStopDoesNotPassIt(t *testing.T) {
 	advanceTo(lagging, 12)
 }
 
-// The state holds only the last stop.
 func TestSnapshotAfterALaterVoteStillShowsTheEarlierStop(t *testing.T) {
 	c := newConsortium(t)
 	lagging := c.NewState()
@@ -36,9 +33,38 @@ func TestSnapshotAfterALaterVoteStillShowsTheEarlierStop(t *testing.T) {
 	advanceTo(c.state, 10)
 	c.expectProposal(types.StatusSettled, &action.ScheduleStop{Height: 100, Upgrade: "v3"})
 
-	var violation error
-	if lagging.Replace(restoreSnapshot(t, c.Fixture, c.state)); !lagging.GetView().IsStopped {
-		violation = errors.New("a node without upgrade v2 runs above its stop")
+	lagging.Replace(restoreSnapshot(t, c.Fixture, c.state))
+	requireEqual(t, "stop without v2", lagging.GetView().IsStopped, true)
+
+	c.expectProposal(types.StatusSettled, &action.ScheduleStop{Upgrade: "v3"})
+	lagging.Replace(restoreSnapshot(t, c.Fixture, c.state))
+	requireEqual(t, "stop without v2 after v3 is canceled", lagging.GetView().IsStopped, true)
+	lagging.EnforceStops([]string{"v2"})
+	advanceTo(lagging, 101)
+}
+
+func TestStopOfAnotherUpgradeCancelsNoStop(t *testing.T) {
+	c, first := newConsortium(t), action.ScheduleStop{Height: 100, Upgrade: "v2"}
+	c.expectProposal(types.StatusSettled, &first)
+	c.expectProposal(types.StatusNotPermitted, &action.ScheduleStop{Height: 200, Upgrade: "v3"})
+	c.expectProposal(types.StatusNotPermitted, &action.ScheduleStop{Upgrade: "v3"})
+	requireEqual(t, "next stop", c.getDirectory().Stop, first)
+	c.expectProposal(types.StatusSettled, &action.ScheduleStop{Height: 150, Upgrade: "v2"})
+	c.expectProposal(types.StatusSettled, &action.ScheduleStop{Upgrade: "v2"}, &action.ScheduleStop{Height: 200, Upgrade: "v3"})
+}
+
+func TestStopThatNoNodeWouldObserveIsRefused(t *testing.T) {
+	c := newConsortium(t)
+	c.expectProposal(types.StatusSettled, &action.ScheduleStop{Height: 2, Upgrade: "v2"})
+	for _, upgrade := range []string{"v2", types.Protocol2Upgrade, types.Protocol3Upgrade} {
+		c.expectProposal(types.StatusAlreadyExists, &action.ScheduleStop{Height: 100, Upgrade: upgrade})
 	}
-	knownissue.ExpectFailure(t, "snapshot-hides-earlier-stop", violation)
+}
+
+func TestStopReplacesAnotherInProtocol2(t *testing.T) {
+	fixture := chaintest.NewFixture(chaintest.Options{Protocol: types.Protocol2})
+	c, second := &consortium{Fixture: fixture, t: t, state: fixture.NewState()}, action.ScheduleStop{Height: 200, Upgrade: types.Protocol2Upgrade}
+	c.expectProposal(types.StatusSettled, &action.ScheduleStop{Height: 100, Upgrade: "v2"})
+	c.expectProposal(types.StatusSettled, &second)
+	requireEqual(t, "next stop", c.getDirectory().Stop, second)
 }

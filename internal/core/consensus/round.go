@@ -137,6 +137,10 @@ func (m *Machine) isAllowedByLock(payloadHash types.Hash, polka *types.Certifica
 }
 
 func (m *Machine) isAcceptableNewBlock(block *candidate) bool {
+	// A block without the marker stays valid, because a quorum may have passed the stop on an earlier release.
+	if m.view.IsProtocol3Due && !block.manifest.Report.IsUpgradeMarker() {
+		return false
+	}
 	payload := &block.manifest.Header.Payload
 	latestTime := max(m.config.Clock.GetWallTime()+types.Time(m.view.Parameters.MaxClockDriftMs), m.view.Context.ParentTime+1)
 	return payload.Time <= latestTime && int(payload.Proposer) == m.round.proposer && !m.breaksInclusionRule(block.check) &&

@@ -13,6 +13,8 @@ import (
 // It is immutable once shared. A block that changes it works on a clone, and replaces nested slices
 // instead of modifying them.
 type Directory struct {
+	// Protocol is that of the next block, or 0 before types.Protocol3. Rules read it from the view.
+	Protocol   types.ProtocolVersion
 	Parameters types.Parameters
 	// Firms is indexed by types.FirmID.
 	Firms     []Firm
@@ -27,6 +29,8 @@ type Directory struct {
 	Enacted []EnactedProposal
 	// Stop is the last scheduled stop. Its Height is 0 if there is none.
 	Stop action.ScheduleStop
+	// passedUpgrades names the passed stops that Stop has replaced in types.Protocol3.
+	passedUpgrades []string
 
 	hash types.Hash
 }
@@ -108,6 +112,9 @@ func newDirectory(genesis *types.Genesis) (*Directory, error) {
 		return nil, fmt.Errorf("genesis has %d assets, the limit is %d", len(genesis.Assets), MaxAssets)
 	}
 	directory := &Directory{Parameters: genesis.Parameters, BondAsset: genesis.BondAsset, Auditors: genesis.Auditors, Roster: genesis.Validators}
+	if protocol := types.ProtocolVersion(genesis.Version); protocol >= types.Protocol3 {
+		directory.Protocol = protocol
+	}
 	for _, entry := range genesis.Assets {
 		issuer, _ := genesis.FindFirm(entry.Issuer)
 		directory.Assets = append(directory.Assets, Asset{Asset: entry.Asset, Issuer: issuer})

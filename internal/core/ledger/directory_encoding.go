@@ -25,29 +25,44 @@ func (d *Directory) AppendTo(buffer []byte) []byte {
 }
 
 func (d *Directory) appendFields(buffer []byte, appendGroup func(**PendingGroup, []byte) []byte) []byte {
+	if d.Protocol >= types.Protocol3 { // An earlier encoding starts with 0, the highest byte of a parameter.
+		buffer = append(buffer, byte(d.Protocol))
+	}
 	buffer = codec.AppendList(d.BondAsset.AppendTo(d.Parameters.AppendTo(buffer)), d.Firms, func(firm *Firm, buffer []byte) []byte {
 		return codec.AppendList(firm.appendTo(buffer), firm.Groups, appendGroup)
 	})
 	buffer = codec.AppendList(codec.AppendList(buffer, d.Assets, (*Asset).appendTo), d.Tenures, (*Tenure).appendTo)
 	buffer = codec.AppendList(codec.AppendList(buffer, d.Auditors, types.AppendPublicKey), d.Enacted, (*EnactedProposal).appendTo)
-	return codec.AppendBytes(binary.BigEndian.AppendUint64(buffer, uint64(d.Stop.Height)), d.Stop.Upgrade)
+	buffer = codec.AppendBytes(binary.BigEndian.AppendUint64(buffer, uint64(d.Stop.Height)), d.Stop.Upgrade)
+	for _, field := range d.getAddedFields() {
+		buffer = field.appendTo(d, buffer)
+	}
+	return buffer
 }
 
 // ReadDirectory reads what AppendTo wrote. Only its hash shows that the content is consistent.
 func ReadDirectory(reader *codec.Reader) *Directory {
+	var protocol types.ProtocolVersion
+	if reader.SkipPrefix(byte(types.Protocol3)) {
+		protocol = types.Protocol3
+	}
 	directory := &Directory{
-		Parameters: types.ReadParameters(reader), BondAsset: types.ReadAsset(reader),
+		Protocol: protocol, Parameters: types.ReadParameters(reader), BondAsset: types.ReadAsset(reader),
 		Firms: codec.ReadList(reader, maxFirms, readFirm), Assets: codec.ReadList(reader, MaxAssets, readAsset),
 		Tenures: codec.ReadList(reader, math.MaxInt32, readTenure), Auditors: codec.ReadList(reader, math.MaxInt32, types.ReadPublicKey),
 		Enacted: codec.ReadList(reader, math.MaxInt32, readEnactedProposal),
 		Stop:    action.ScheduleStop{Height: types.ReadHeight(reader), Upgrade: reader.ReadString(types.MaxNameLength)},
-		Roster:  types.ReadValidatorSet(reader),
-	}
-	if reader.GetError() != nil {
-		return nil
 	}
 	for index := range directory.Firms {
 		directory.Firms[index].ID = types.FirmID(index)
+	}
+	for _, field := range directory.getAddedFields() {
+		if reader.GetError() == nil {
+			field.read(directory, reader)
+		}
+	}
+	if directory.Roster = types.ReadValidatorSet(reader); reader.GetError() != nil {
+		return nil
 	}
 	return directory.seal()
 }

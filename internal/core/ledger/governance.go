@@ -142,11 +142,7 @@ func (e *actionExecution) applyChange(change action.Change) *Refusal {
 		}
 		return nil
 	case *action.ScheduleStop:
-		if change.Height != 0 && change.Height <= e.view.GetHeight() {
-			return newRefusal(types.StatusExpired, "height %d has been reached", change.Height)
-		}
-		d.Stop = *change
-		return nil
+		return e.scheduleStop(change)
 	case *action.ResolveBond:
 		return d.changeFirm(change.Firm, func(firm *Firm) *Refusal { return e.resolveBond(firm, change.Movement) })
 	case *action.SetAccountAllowance:

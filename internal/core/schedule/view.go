@@ -33,6 +33,9 @@ type View struct {
 	Excluded types.Bitmap
 	// IsStopped is set when governance stopped the chain before this height, for an upgrade.
 	IsStopped bool
+	// IsProtocol3Due is set at the stop of types.Protocol3Upgrade. This height's block follows types.Protocol2, and the
+	// next one types.Protocol3 if this one has the upgrade marker.
+	IsProtocol3Due bool
 
 	wheelOnce sync.Once
 	// wheel lists the validators grouped by firm, and wheelEnds their cumulative powers.

@@ -30,7 +30,12 @@ func (r *Replica) handleBuilt(position consensus.Position, slices []*types.Slice
 	r.postAt(position.Height, func() {
 		blockTime := max(r.loop.GetWallTime(), r.view.Context.ParentTime+1)
 		block := types.NewBlock(r.view.Context, blockTime, uint16(r.view.GetProposer(position.Round)), slices, evidence, r.machine.GetParticipation())
-		r.machine.HandleBuiltBlock(position.Round, block.WithReport(r.machine.GetScheduleReport()).GetManifest())
+		if r.view.IsProtocol3Due {
+			block = block.WithUpgradeMarker()
+		} else {
+			block = block.WithReport(r.machine.GetScheduleReport())
+		}
+		r.machine.HandleBuiltBlock(position.Round, block.GetManifest())
 	})
 }
 

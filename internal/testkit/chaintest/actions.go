@@ -2,6 +2,7 @@ package chaintest
 
 import (
 	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -25,4 +26,11 @@ func (f *Fixture) NewProposal(title string, voters []types.FirmID, changes ...ac
 		enact.Sign(GetFirmName(firm), GetKey(uint64(firm)))
 	}
 	return enact
+}
+
+// UpgradeToProtocol3 commits the two blocks that move state to types.Protocol3: the vote, and the block at the stop.
+func (f *Fixture) UpgradeToProtocol3(state *chain.State) []*chain.Result {
+	height := state.GetView().GetHeight()
+	proposal := f.NewProposal("upgrade", nil, &action.ScheduleStop{Height: height + 1, Upgrade: types.Protocol3Upgrade})
+	return []*chain.Result{CommitBatches(state, f.SignAction(GetSigners(0)[0], height-1, types.Protocol3Upgrade, proposal)), CommitBatches(state)}
 }

@@ -48,6 +48,8 @@ type Options struct {
 	Accounts []types.Account
 	// Parameters defaults to types.NewDefaultParameters.
 	Parameters types.Parameters
+	// Protocol is that of height 1, and defaults to that of a new genesis.
+	Protocol types.ProtocolVersion
 }
 
 // Fixture is a genesis with its accounts file.
@@ -95,7 +97,7 @@ func NewValidator(name string, firm types.FirmID, key modelscheme.Key, power typ
 func NewFixture(options Options) *Fixture {
 	firmCount := cmp.Or(options.FirmCount, 4)
 	genesis := &types.Genesis{
-		Version: types.GenesisVersion, Name: "test", Time: 1_000_000, BondAsset: USD,
+		Version: cmp.Or(uint8(options.Protocol), types.GenesisVersion), Name: "test", Time: 1_000_000, BondAsset: USD,
 		Parameters: cmp.Or(options.Parameters, types.NewDefaultParameters()),
 		Assets:     []types.GenesisAsset{{Asset: USD, Issuer: GetFirmName(0)}, {Asset: EUR, Issuer: GetFirmName(0)}},
 	}
@@ -166,7 +168,11 @@ func NewBlock(view *schedule.View, batches []*types.Batch, evidence ...types.Evi
 	if len(batches) > 0 {
 		slices = append(slices, types.NewSlice(batches))
 	}
-	return types.NewBlock(view.Context, view.Context.ParentTime+1000, 0, slices, evidence, nil)
+	block := types.NewBlock(view.Context, view.Context.ParentTime+1000, 0, slices, evidence, nil)
+	if view.IsProtocol3Due {
+		return block.WithUpgradeMarker()
+	}
+	return block
 }
 
 // CommitBlock executes and commits block, and panics if it is invalid.

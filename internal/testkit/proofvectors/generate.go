@@ -71,6 +71,7 @@ func Generate() map[string][]byte {
 	g.addSyntaxCases()
 	g.addSkippedEpochCases()
 	protocol2Encodings := g.addProtocol2Cases()
+	g.addProtocol3Cases()
 	g.files[ManifestName] = verify.EncodeFile(g.manifest)
 	g.files[EncodingsName] = verify.EncodeFile(append(newEncodings(g.chain), protocol2Encodings...))
 	return g.files

@@ -1,0 +1,26 @@
+package ledger
+
+import (
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// directoryField encodes one part of a Directory, for both its hash and its snapshot.
+type directoryField struct {
+	appendTo func(d *Directory, buffer []byte) []byte
+	// read runs after the fields of the earlier protocols, except Roster, so it may index Firms or Tenures.
+	read func(d *Directory, reader *codec.Reader)
+}
+
+// protocol3Fields is the state that Protocol3 adds, in the order of its encoding. The earlier protocols encode none of
+// it, so their rules must leave it at its zero value.
+var protocol3Fields = []directoryField{
+	{(*Directory).appendPassedUpgrades, (*Directory).readPassedUpgrades},
+}
+
+func (d *Directory) getAddedFields() []directoryField {
+	if d.Protocol < types.Protocol3 {
+		return nil
+	}
+	return protocol3Fields
+}
