@@ -98,34 +98,6 @@ func (c *Client) newAccountRead(id types.AccountID, consistency *zuvarov1.ReadCo
 	})
 }
 
-// findOwnFirm is selectOwnFirm for the owner of the account with id.
-func (c *Client) findOwnFirm(ctx context.Context, id types.AccountID) (string, error) {
-	if ownFirm := c.selectOwnFirm(""); ownFirm != "" || len(c.firms) == 0 {
-		return ownFirm, c.checkReadKeys()
-	}
-	// An account never changes its owner, so a proof of any height suffices.
-	read := c.newAccountRead(id, new(zuvarov1.ReadConsistency), 0)
-	read.isProven = read.isProvenAtItsHeight
-	// The last block of a stopped chain may have no confirm certificate, and so no proof. A quorum then names the owner.
-	readWithProof := read.send
-	read.send = func(ctx context.Context, n *node) (*accountList, error) {
-		list, err := readWithProof(ctx, n)
-		if err == nil || getErrorCode(n.convertError(err)) != zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND {
-			return list, err
-		}
-		response, unprovenErr := callAuthorized(ctx, c, n, n.Ledger.GetAccount, &zuvarov1.GetAccountRequest{Id: uint64(id), Consistency: new(zuvarov1.ReadConsistency)})
-		if unprovenErr != nil {
-			return nil, err
-		}
-		return &accountList{accounts: []Account{{ID: id, Firm: response.GetAccount().GetFirm()}}}, nil
-	}
-	read.confirms = func(witness, candidate *accountList) bool {
-		return witness.accounts[0].Firm == candidate.accounts[0].Firm
-	}
-	account, err := c.fetchAccount(ctx, read)
-	return c.selectOwnFirm(account.Firm), err
-}
-
 // GetAccounts is GetAccount for many accounts, in the order of ids. It leaves out those that do not
 // exist or that the client may not read. Beyond zuvarov1.MaxAccounts ids, the heights may differ.
 func (c *Client) GetAccounts(ctx context.Context, ids []types.AccountID) ([]Account, error) {

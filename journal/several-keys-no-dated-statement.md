@@ -4,7 +4,9 @@
 - **Symptom.** While only the account's own node ran, `account statement --end` said that no known block closes a period that was closed.
 - **Cause.** The SDK asked a quorum for the latest commit. A client with several keys has no own firm for that read.
 - **Fix.** One verified commit that closes the period suffices, from any node that is asked. Such a client also needs the account's owner, which has no proof
-  if the last block has no confirm certificate; a quorum of unproven answers then names it.
-- **Cost.** One more request to a node that has no proof.
-- **Open.** `unconfirmed-tip-blocks-statement`: with neither a proof nor a quorum, the owner stays unknown. One firm's node must not claim the account of the client's other firm.
-- **Test.** `TestClientWithSeveralKeysGetsAClosedPeriodFromTheOwnNodeAlone`, `TestClientWithSeveralKeysGetsAClosedPeriodFromAQuorumWithoutProofs`.
+  if the last block has no confirm certificate; a quorum of unproven answers then names it. Without a quorum, one firm's node must not claim the account of
+  the client's other firm, so the client asks for a proof of an earlier height. An account never changes its owner.
+- **Cost.** One more request to a node that has no proof, and without a quorum a replay from its last snapshot. An account that was opened in the unconfirmed block
+  has no proof at any height; nobody has a receipt of its opening either.
+- **Test.** `TestClientWithSeveralKeysGetsAClosedPeriodFromTheOwnNodeAlone`, `TestClientWithSeveralKeysGetsAClosedPeriodFromAQuorumWithoutProofs`,
+  `TestClientWithSeveralKeysGetsAClosedPeriodFromTheOwnNodeWithoutProofs`.

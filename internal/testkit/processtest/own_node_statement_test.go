@@ -14,7 +14,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/apiproxy"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 )
 
@@ -102,9 +101,11 @@ func TestClientWithSeveralKeysGetsAClosedPeriodFromTheOwnNodeWithoutProofs(t *te
 	c, err := client.New(config, client.Options{Timeout: 3 * time.Second})
 	requireNoError(t, err)
 	defer c.Close()
-	_, violation := c.GetStatement(t.Context(), 101, client.StatementRange{EndTime: period.end}, 0)
-	if violation != nil && !errors.Is(violation, client.ErrTimeout) {
-		t.Fatal(violation)
+	_, err = c.GetStatement(t.Context(), 101, client.StatementRange{EndTime: period.end}, 0)
+	requireNoError(t, err)
+	period.expectStatement(period.writeConfig(1, false))
+	// The one node that answers is of firm00, and cannot vouch for an account of firm01.
+	if _, err = c.GetStatement(t.Context(), 201, client.StatementRange{EndTime: period.end}, 0); err == nil {
+		t.Error("the node of firm00 alone gave the statement of account 201")
 	}
-	knownissue.ExpectFailure(t, "unconfirmed-tip-blocks-statement", violation)
 }
