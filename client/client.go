@@ -144,7 +144,11 @@ func (c *Client) addKeys(keys []FirmKey) error {
 		if len(trustedNodes) == 0 {
 			return fmt.Errorf("firm %q trusts no endpoint for its reference checks; name it in an endpoint's firm or trusted_by", key.Firm)
 		}
-		earlierReferences, err := referencefile.Decode(key.UsedReferences, getGenesisFirm(c.genesis, key.Firm))
+		genesisFirm := getGenesisFirm(c.genesis, key.Firm)
+		earlierReferences, err := referencefile.Decode(key.UsedReferences, genesisFirm)
+		if err == nil {
+			earlierReferences, err = earlierReferences.WithLookalikes(key.UsedLookalikes, genesisFirm)
+		}
 		if err != nil {
 			return err
 		}

@@ -47,6 +47,8 @@ type FirmKey struct {
 	// UsedReferences is the firm's reference file. It is required if the genesis names one, as that of a
 	// successor chain does. LoadConfig reads it from FIRM.references beside the genesis file.
 	UsedReferences []byte
+	// UsedLookalikes is FIRM.lookalikes. The firm cannot pay without it if release 0.2.0 exported UsedReferences.
+	UsedLookalikes []byte
 }
 
 // Config says which chain a client trusts, where it reaches it, and for whom it signs.
@@ -167,11 +169,15 @@ func (f *ConfigFile) loadFiles(directory string) (Config, error) {
 		if err != nil {
 			return Config{}, err
 		}
-		usedReferences, err := referencefile.Read(filepath.Dir(resolvePath(f.GenesisPath)), getGenesisFirm(config.Genesis, key.Firm))
-		if err != nil {
+		directory, genesisFirm := filepath.Dir(resolvePath(f.GenesisPath)), getGenesisFirm(config.Genesis, key.Firm)
+		usedReferences, referencesErr := referencefile.Read(directory, genesisFirm)
+		usedLookalikes, lookalikesErr := referencefile.ReadLookalikes(directory, genesisFirm)
+		if err := errors.Join(referencesErr, lookalikesErr); err != nil {
 			return Config{}, err
 		}
-		config.Keys = append(config.Keys, FirmKey{Firm: key.Firm, FirmID: key.FirmID, PrivateKey: privateKey, UsedReferences: usedReferences})
+		config.Keys = append(config.Keys, FirmKey{
+			Firm: key.Firm, FirmID: key.FirmID, PrivateKey: privateKey, UsedReferences: usedReferences, UsedLookalikes: usedLookalikes,
+		})
 	}
 	return config, nil
 }

@@ -56,6 +56,9 @@ func (c *Client) getHeightSlack() types.Height {
 // height of the range, from genesis, that the answer covers. That is at least minHeight, which must
 // not be above the verified height: other checks of f may share the request.
 func (c *Client) checkReferences(ctx context.Context, f *firm, rows []*row, minHeight types.Height) (types.Height, error) {
+	if err := f.earlierReferences.CheckCoverage(); err != nil {
+		return 0, fmt.Errorf("check the references of firm %q: %w", f.Firm, err)
+	}
 	transfers := make([]types.Transfer, 0, len(rows))
 	for _, row := range rows {
 		transfers = append(append(transfers, row.transfer), row.postedTransfers...)

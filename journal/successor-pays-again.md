@@ -7,6 +7,5 @@
   `assemble` refuse an export of an earlier release. A file of version 1 no longer gives the status `settled`.
 - **Cost.** The export reads the whole history, and needs twice the files' size on disk. A reader hashes its file at each start. A mapped file that is truncated or becomes
   unreadable ends the process.
-- **Open.** A successor that already runs on a file of version 1 finds only common spellings, because a hash cannot be folded, and its genesis fixes the file.
-  That needs a proposal which replaces the hash, and so a new protocol. `TestFileOfVersion1FindsEveryLookalike` is expected to fail.
+- **A successor that already runs** on a file of version 1 has [its own entry](old-successor-misses-lookalikes.md).
 - **Test.** `TestSpilledBuildersWriteTheSameFile`, `TestLargeFileIsSearched`, `TestExportOfAnEarlierReleaseIsRefused`, `TestFileOfVersion1CallsNoUseSettled`.

@@ -2,7 +2,6 @@ package referencefile
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -10,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -79,14 +77,6 @@ func TestFileOfVersion1CallsNoUseSettled(t *testing.T) {
 	if err := decodeVersion1File(t, "TRADE-1").CheckUnused(types.ReferenceQuery{Reference: "TRADE-1"}); err == nil || strings.Contains(err.Error(), "settled") {
 		t.Errorf("error = %v, expected a use without a status", err)
 	}
-}
-
-func TestFileOfVersion1FindsEveryLookalike(t *testing.T) {
-	var violation error
-	if decodeVersion1File(t, "M\u00fcller-7").CheckUnused(types.ReferenceQuery{Reference: "Muller-7", Terms: 2}) == nil {
-		violation = errors.New("the lookalike of a used reference is unused")
-	}
-	knownissue.ExpectFailure(t, "old-successor-misses-lookalikes", violation)
 }
 
 func TestExtendedLookalikeIsUsed(t *testing.T) {

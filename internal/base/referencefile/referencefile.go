@@ -57,6 +57,8 @@ type File struct {
 	entries []byte
 	// lacksTerms marks a file of spellingsVersion.
 	lacksTerms bool
+	// lookalikes is nil, or the lookalike file of such a file.
+	lookalikes *File
 }
 
 // Read returns the content of firm's file in directory, or nil if the genesis names none. A large file is
@@ -106,7 +108,10 @@ func (f File) CheckUnused(query types.ReferenceQuery) error {
 	var lookalikeUse Use
 	var hasLookalike bool
 	for _, key := range listLookalikeKeys(query) {
-		if lookalikeUse, hasLookalike = f.findKey(key); hasLookalike {
+		if lookalikeUse, hasLookalike = f.findKey(key); !hasLookalike && f.lookalikes != nil {
+			lookalikeUse, hasLookalike = f.lookalikes.findKey(key)
+		}
+		if hasLookalike {
 			break
 		}
 	}
@@ -131,8 +136,12 @@ func (f File) describeUse(u Use) string {
 	return fmt.Sprintf("the status %s on an earlier chain, at height %d, index %d", u.Status, u.Height, u.Index)
 }
 
+func (f File) findIndex(key []byte) (index int, isFound bool) {
+	return sort.Find(len(f.entries)/entrySize, func(index int) int { return bytes.Compare(key, f.entries[index*entrySize:][:keySize]) })
+}
+
 func (f File) findKey(key []byte) (use Use, isFound bool) {
-	index, isFound := sort.Find(len(f.entries)/entrySize, func(index int) int { return bytes.Compare(key, f.entries[index*entrySize:][:keySize]) })
+	index, isFound := f.findIndex(key)
 	if !isFound {
 		return Use{}, false
 	}

@@ -30,26 +30,24 @@ func (f PredecessorFiles) LoadFiles(genesis *types.Genesis, directory string, is
 		if entry.Load() != nil || !isIndexed(id) {
 			continue
 		}
-		var file referencefile.File
 		firm := &genesis.Firms[id]
-		data, err := referencefile.Read(directory, firm)
+		file, err := referencefile.Load(directory, firm)
 		if err == nil {
-			file, err = referencefile.Decode(data, firm)
+			entry.Store(&file)
+			err = file.CheckCoverage()
 		}
 		if err != nil {
-			logger.Warn("cannot check the references of a firm; put its reference file beside the genesis file and restart", "firm", firm.Name, "error", err)
-			continue
+			logger.Warn("cannot check the references of a firm; put its reference files beside the genesis file and restart", "firm", firm.Name, "error", err)
 		}
-		entry.Store(&file)
 	}
 }
 
-// GetFile returns the file of firm or nil, and whether the firm has one that this node lacks.
+// GetFile returns the file of firm or nil, and whether this node lacks that file or its lookalike file.
 func (f PredecessorFiles) GetFile(firm types.FirmID) (file *referencefile.File, isMissing bool) {
 	entry := f[firm]
 	if entry == nil {
 		return nil, false
 	}
 	file = entry.Load()
-	return file, file == nil
+	return file, file == nil || file.CheckCoverage() != nil
 }

@@ -30,7 +30,7 @@ const (
 func newFoundingCommand() *cobra.Command {
 	return newCommandGroup("founding", "Found a chain from files that each firm makes by itself",
 		newFoundingCharterCommand(), newFoundingRegisterCommand(), newFoundingAssembleCommand(),
-		newFoundingConfirmCommand(), newFoundingCheckCommand(), newFoundingExportCommand())
+		newFoundingConfirmCommand(), newFoundingCheckCommand(), newFoundingExportCommand(), newFoundingLookalikesCommand())
 }
 
 // addCharterFlag defines the required flag --charter.

@@ -88,6 +88,12 @@ func copyReferenceFiles(command *cobra.Command, genesis *types.Genesis, sourceDi
 		if err == nil && data != nil {
 			err = replaceFile(filepath.Join(genesisDirectory, referencefile.GetName(firm.Name)), data)
 		}
+		if err == nil {
+			data, err = referencefile.ReadLookalikes(sourceDirectory, firm)
+		}
+		if err == nil && data != nil {
+			err = replaceFile(filepath.Join(genesisDirectory, referencefile.GetLookalikesName(firm.Name)), data)
+		}
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,42 @@
+package processtest
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+)
+
+const accentedReference = "M\u00fcller-7"
+
+// downgradeReferenceFile leaves firm00 the file that release 0.2.0 exported: version 1, with the exact spelling only.
+func downgradeReferenceFile(t *testing.T, exportDirectory string) {
+	const keySize, entrySize = 16, 29
+	path, charterPath := filepath.Join(exportDirectory, "firm00.references"), filepath.Join(exportDirectory, "charter.json")
+	exported, key := chaintest.Must(os.ReadFile(path)), crypto.HashTagged("zuvaro/used-reference/v1", []byte(accentedReference))
+	downgraded := slices.Concat([]byte{1}, exported[bytes.Index(exported, key[:keySize]):][:entrySize])
+	requireNoError(t, os.WriteFile(path, downgraded, 0o600))
+	oldHash, newHash := crypto.HashBytes(exported).String(), crypto.HashBytes(downgraded).String()
+	requireNoError(t, os.WriteFile(charterPath, bytes.ReplaceAll(chaintest.Must(os.ReadFile(charterPath)), []byte(oldHash), []byte(newHash)), 0o600))
+}
+
+func TestSuccessorOnReferenceFilesOfVersion1PaysNoLookalike(t *testing.T) {
+	c := startConsortium(t)
+	c.stopNodes("v003") // Every acknowledgement now needs both founders.
+	c.runOnline(0, "transfer submit %s", writeTemporaryFile(t, "old.csv", paymentHeader+"101,301,7.00,USD,"+accentedReference+",\n"))
+	height := c.getHeight()
+	c.stopNodes("v000", "v001", "v002")
+	genesisPath, _ := c.foundSuccessor("--height "+height, downgradeReferenceFile)
+	configPath := c.writeFirmConfig("firm00", genesisPath, c.Nodes[:2])
+	payments := writeTemporaryFile(t, "new.csv", paymentHeader+"101,301,7.00,USD,Muller-7,\n101,301,1.00,USD,unpaid,\n")
+	expectText(t, runCommand(t, 1, "transfer submit %s --config %s", payments, configPath), "founding lookalikes")
+
+	expectText(t, runCommand(t, 2, "founding lookalikes --genesis %s --home %s", genesisPath, c.GetHomeDirectory("v003")), "1 entries of firm00.references")
+	runCommand(t, 0, "founding lookalikes --genesis %s --home %s", genesisPath, c.GetHomeDirectory("v000"))
+	expectText(t, runCommand(t, 1, "transfer submit %s --config %s", payments, configPath), `"Muller-7" is a lookalike`)
+	expectText(t, runCommand(t, 0, "account get 101 --config %s", configPath), "999992.00")
+}
