@@ -21,3 +21,12 @@ func ListPostedTransfers(body *types.BatchBody) (transfers []types.Transfer) {
 	}
 	return transfers
 }
+
+// AppendRowQueries appends the query of the row of body at index, and then one for each transfer that it posts.
+func AppendRowQueries(queries []types.ReferenceQuery, body *types.BatchBody, index int) []types.ReferenceQuery {
+	queries = append(queries, body.GetRowQuery(index))
+	for _, transfer := range ListPostedTransfers(body) {
+		queries = append(queries, transfer.GetReferenceQuery())
+	}
+	return queries
+}

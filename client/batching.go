@@ -35,8 +35,8 @@ type outgoingBatch struct {
 	// refusal is the latest permanent error, and refusalCount counts them among the failures.
 	refusal      error
 	refusalCount int
-	// refusingNodes sent those errors, and repeatingNodes the status repeated_batch. Each holds a node once.
-	refusingNodes, repeatingNodes []*node
+	// refusingNodes sent those errors, repeatingNodes the status repeated_batch, and expiringNodes BATCH_EXPIRED. Each holds a node once.
+	refusingNodes, repeatingNodes, expiringNodes []*node
 }
 
 // packBatches distributes entries over batches, in order of each batch's first entry.
@@ -109,7 +109,7 @@ func (c *Client) signBatch(batch *outgoingBatch, checkedHeight types.Height) {
 	signingHeight := max(signed.CheckedHeight, c.chain.getHeight())
 	for _, e := range batch.entries {
 		e.isNew, e.mayHaveExecuted, e.signingHeight, e.requiredHeight = false, true, signingHeight, max(e.requiredHeight, batch.lastHeight)
-		if e.isCosigned() {
+		if e.isReplaceable = false; e.isCosigned() {
 			e.refusal = fmt.Errorf("%w after height %d; its firms must sign a new draft", ErrExpired, batch.lastHeight)
 		}
 	}

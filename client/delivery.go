@@ -196,6 +196,8 @@ func (d *delivery) handleFailure(a *attempt, batch *outgoingBatch, err error) {
 	switch code := getErrorCode(err); {
 	case code == zuvarov1.ErrorCode_ERROR_CODE_BATCH_EXPIRED && d.chain.getHeight() >= batch.lastHeight:
 		d.handOverToIndex(batch)
+	case code == zuvarov1.ErrorCode_ERROR_CODE_BATCH_EXPIRED && d.recordEarlyExpiry(a.node, batch):
+		d.replaceBatch(batch)
 	default:
 		delay := time.Duration(0)
 		if batch.failureCount > 0 {
@@ -223,6 +225,30 @@ func (d *delivery) handOverToIndex(batch *outgoingBatch) {
 		}
 	}
 	d.rechecks = append(d.rechecks, batch.entries...)
+}
+
+// recordEarlyExpiry records that n calls batch expired within its window, as after the upgrade to protocol 3. It reports
+// whether a quorum has done so, and the client can sign the batch again.
+func (d *delivery) recordEarlyExpiry(n *node, batch *outgoingBatch) bool {
+	batch.expiringNodes = appendNodeOnce(batch.expiringNodes, n)
+	return !batch.entries[0].isCosigned() && d.getEntryQuorum(batch.entries[0]).isReachedBy(batch.expiringNodes)
+}
+
+// replaceBatch checks and signs the entries of batch again, with a higher checked height. If the refusal was false and
+// both batches are included, the rows of the second are duplicates.
+func (d *delivery) replaceBatch(batch *outgoingBatch) {
+	d.markDone(batch)
+	minHeight := batch.lastHeight - types.Height(d.genesis.Parameters.ReferenceWindow) + 1
+	for _, e := range batch.entries {
+		e.isReplaceable = true
+	}
+	d.steps.Go(func() {
+		if err := d.fetchLatestCommit(d.ctx, minHeight); err != nil {
+			d.failEntries(StatusUnknown, err, batch.entries...)
+		} else {
+			d.checkEntries(batch.entries)
+		}
+	})
 }
 
 func (d *delivery) markDone(batch *outgoingBatch) {

@@ -40,6 +40,8 @@ type entry struct {
 	// requiredHeight is 0 before the first signing. Afterwards the index must cover it before an
 	// unused reference proves that the signed batch had no effect and can have none.
 	requiredHeight types.Height
+	// isReplaceable allows another signing, but no refusal, before the index covers requiredHeight.
+	isReplaceable bool
 	// mayHaveExecuted says that no receipt of the latest signed batch arrived.
 	mayHaveExecuted bool
 	// signingHeight is a height that was committed before the latest batch was first sent.

@@ -38,6 +38,8 @@ type nodeFaults struct {
 	refusedFirm *types.FirmID
 	// refusedReference, if set, limits refusal to the batches that have it.
 	refusedReference string
+	// minCheckedHeight, if set, limits refusal to the batches with a lower checked height.
+	minCheckedHeight types.Height
 	// firstIndexedHeight, if set, leaves a gap at the start of the index.
 	firstIndexedHeight uint64
 	// convictedFirms is in the node's status.
@@ -153,6 +155,7 @@ func (n *fakeNode) SubmitBatches(ctx context.Context, request *connect.Request[z
 			return newCallError(zuvarov1.ErrorCode_ERROR_CODE_INVALID_SIGNATURE)
 		}
 		isRefused := faults.refusal != nil && (faults.refusedFirm == nil || *faults.refusedFirm == batch.Signers[0].Firm) &&
+			(faults.minCheckedHeight == 0 || batch.CheckedHeight < faults.minCheckedHeight) &&
 			(faults.refusedReference == "" || slices.ContainsFunc(batch.Transfers, func(row types.Transfer) bool { return row.Reference == faults.refusedReference }))
 		if request.Msg.GetCheckedRule() == types.ReferenceRule {
 			n.checkedBatchCount.Add(1)

@@ -214,7 +214,7 @@ func (j *job) routeEntries(entries []*entry) {
 			used = append(used, e)
 		case e.requiredHeight > 0 && e.coveredHeight == noHeightLimit:
 			j.failEntries(StatusUnknown, errNoIndexAccess, e)
-		case e.coveredHeight < e.requiredHeight:
+		case e.coveredHeight < e.requiredHeight && (!e.isReplaceable || e.refusal != nil):
 			undecided = append(undecided, e)
 		case e.refusal != nil:
 			j.failEntries(StatusRefused, e.refusal, e)

@@ -9,7 +9,6 @@
   A read barrier at admission was not built: it would delay every transfer, and would still need an index without lag.
 - **Cost.** A scan of each reference in `CheckBatch` (`BenchmarkCheckBatch`) and at the commit, and memory for each extended spelling in the window.
   The SDK trusts no refusal before the batch has expired, so the batch's rows wait up to a reference window, or end as `unknown`.
-- **Open.** Snapshots lack the extended spellings, so a proposer misses those before its start. `TestProposerThatStartsFromASnapshotOmitsALookalikeOfAStroke` is expected to fail.
-  So is `TestProposerOmitsALookalikeOfAnEvictedGroup`: the state keeps only 512 groups of a firm.
-  That, two rows in one block, evicted groups and a faulty proposer need keys in the reference window, which is a new protocol.
+- **Protocol 3.** Snapshots lack the extended spellings, and the state keeps only 512 groups of a firm, so a proposer still missed some uses. [Keys in the window](pending-group-lookalike-pays-twice.md)
+  end that: `TestStateFromASnapshotDoesNotPayALookalikeOfAStroke`, `TestLookalikeOfAnEvictedGroupDoesNotPay`.
 - **Test.** `TestAdmittedBatchIsRefusedOnceTheNodeCommitsItsLookalike`, `TestProposerIncludesRowsThatAreNewOrThatExecutionDetects`, `TestWindowThatExtendsTheIndexHasExtendedSpellings`.

@@ -6,6 +6,7 @@
 - **Fix.** The table is a consensus rule and stays. A reference whose extended spelling folds differently gets a second key in the index, and lookups try both.
   An existing index answers under rule 2 while it reads its history again for those keys, and under rule 3 afterwards.
 - **Cost.** One pass over the history after the upgrade, behind all other indexing.
-- **Open.** Execution does not compare such rows, so both pay in one block, or [past a proposer](lagging-node-admits-lookalike-of-paid-group.md) that is faulty or has just started. That needs a new protocol.
-  `TestRowsWithAndWithoutAStrokeThatAreAdmittedTogetherPayOnce` is expected to fail.
-- **Test.** `TestRowIsRefusedAfterALookalikeWithAStroke`, `TestIndexOfAnEarlierReleaseKeepsItsCoverageWhileItGainsExtendedSpellings`.
+- **Protocol 3.** Execution did not compare such rows, so both paid in one block, or [past a proposer](lagging-node-admits-lookalike-of-paid-group.md) that was faulty or had just started.
+  The window now has the second key too, which doubles its memory for those rows. One key under the extended form would not do: `D´Arcy` is a lookalike of both `DArcy` and `D'Arcy`,
+  which are none of each other. [The upgrade](pending-group-lookalike-pays-twice.md) is as for posted rows.
+- **Test.** `TestRowsWithAndWithoutAStrokeThatAreAdmittedTogetherPayOnce`, `TestRowIsRefusedAfterALookalikeWithAStroke`, `TestIndexOfAnEarlierReleaseKeepsItsCoverageWhileItGainsExtendedSpellings`.

@@ -6,8 +6,13 @@
 - **Fix.** The SDK and the entry node ask about each row of a post. The index has the rows from the post on. Lookups and admission also compare transfers with the groups in the state, which every node has.
 - **Cost.** The receipt of a pending post does not show its rows, so the SDK takes it for the use of a lookalike only on the word of an own node or a quorum.
   A firm with 512 stored groups waits for the index instead of using the window.
-- **Open.** If both are in one block, or the proposer is faulty, both pay. Execution must give each row a key in the window, which needs a new protocol.
-  A proposer that kept two uncommitted batches apart was considered and not built: voters count the deferred batch as omitted, so a firm could get honest
-  proposers demoted with such pairs, and a faulty proposer would still include both.
-  `TestPostedGroupAndTransferWithALookalikeThatAreAdmittedTogetherPayOnce` is expected to fail.
+- **Protocol 3.** That left both paying in one block, or past a faulty proposer. Now an accepted post adds a window key for each row, and a post with a duplicate row is a duplicate.
+  A failed post adds none, as in the index. The limit of 64 lookalikes counts spellings, so a post counts once. The checks above stay for protocol 2.
+  A proposer that kept two uncommitted batches apart was not built: voters count the deferred batch as omitted, and a faulty proposer would still include both.
+- **The upgrade.** Window entries of protocol 2 lack the new keys, and are hashes, so no node can add them. A batch that was checked below the last such height is therefore invalid
+  in protocol 3, and the window extends no index over those heights. Leaving that to entry nodes, as at the last upgrade, would have left a faulty proposer one window in which to pay twice.
+  The cost is that batches in flight at the stop expire. The SDK signs them again once an own node or a quorum says so; that of 0.3.0 waits for a window. Drafts need new signatures.
+  [One case stays open](old-group-lookalike-pays-twice.md).
 - **Test.** `TestPostedGroupAndTransferShareTheLookalikeRule`, `TestPostedGroupIsRefusedAfterATransferWithALookalike`, `TestTransferIsRefusedAfterAPostedGroupWithALookalike`.
+  For protocol 3: `TestPostedGroupAndTransferWithALookalikeThatAreAdmittedTogetherPayOnce`, `TestExecutionFindsExactlyTheDuplicatesOfTheReferenceRule`,
+  `TestBatchThatWasCheckedBeforeAUseOfProtocol2IsInvalidInProtocol3`, `TestBatchThatAnUpgradeExpiresIsSignedAgainWithinItsWindow`.

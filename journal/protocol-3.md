@@ -9,8 +9,6 @@ unless they start with another directory.
 | Ends | Change | Code |
 |---|---|---|
 | [`unchecked-client-double-payment`](unchecked-client-double-payment.md) | A batch carries an attestation that its references are unused up to its checked height, by an own node or by other firms that meet `types.WitnessRule` | `types/batch.go`, `signatures`, `internal/node/references`, `internal/node/api/reference_check.go`, `client`, the Node.js example |
-| [`pending-group-lookalike-pays-twice`](pending-group-lookalike-pays-twice.md) | A post adds a window key for the terms of each row, and is a duplicate if a row is. Its outcome commits to those terms. An approval fails if a lookalike has paid since the post | `ledger/window_rows.go`, `ledger/pending_group.go`; then drop the `StatusPending` case of `ReferenceQuery.IsUsedBy` in `types/reference.go` |
-| [`lookalike-table-gaps`](lookalike-table-gaps.md) | The window also has keys for `lookalike.FindExtendedSpelling`, as the index has | `ledger/window_rows.go`; `GetLastProtocol1Height` in `chain/window_protocol.go` needs a counterpart for protocol 2 |
 | [`split-payment-evades-threshold`](split-payment-evades-threshold.md) | A threshold has a period, and limits the sum of the firm's single-key debits in it | `action/firm.go`, `ledger/execution.go`, `ledger/firm_actions.go`, `ledger/directory_encoding.go` |
 | [`group-settles-after-deadline`](group-settles-after-deadline.md) | A block is invalid if an action's deadline is after the parent's time and not after its own. The proposer clamps its time. Lateness in real time after a polka stays unbounded | `ledger/deadline.go`, `chain/execution.go`, `internal/node/assembly` |
 | [`expired-group-has-no-receipt`](four-wrong-answers.md) | The first block past a group's deadline appends its rows with the status `expired` | `ledger/pending_group.go`, `ledger/resolution.go`, `internal/tools/founding/references.go` |
@@ -46,6 +44,7 @@ unless they start with another directory.
 | Known issue | Why |
 |---|---|
 | [`recreated-record-signs-again`](recreate-record-loses-acknowledged.md) | A height whose every copy is lost looks like one that was never reached |
+| [`old-group-lookalike-pays-twice`](old-group-lookalike-pays-twice.md) | The state has no trace of the lookalike once it has left the window |
 | [`stale-agreed-height`](recreate-record-misses-joined-validator.md) | No running node has a trace of the later blocks |
 | [`retired-set-forges-receipt`](retired-set-forges-receipt.md) | The forged file is what an honest chain without the retirement could have produced |
 | [`adjacent-commits-name-nobody`](fork-verdicts.md) | An honest validator can sign both after amnesia, and the forger chooses the format of its proof |

@@ -12,7 +12,7 @@ import (
 // ActionTerms are the terms of every action, so an action is a duplicate of any action with a lookalike reference.
 const ActionTerms = 1
 
-// ExtendedReferenceRule is ReferenceRule with the lookalikes of lookalike.FindExtendedSpelling, which execution does not detect.
+// ExtendedReferenceRule is ReferenceRule with the lookalikes of lookalike.FindExtendedSpelling, which execution detects from Protocol3 on.
 const ExtendedReferenceRule = 3
 
 // ReferenceQuery asks for the outcome of which a firm's row would be a duplicate: one with the identical

@@ -24,9 +24,9 @@ var extendedReplacer = func() *strings.Replacer {
 }()
 
 // FindExtendedSpelling returns a spelling of text without strokes, ligatures and the kinds of quote that AppendFolded
-// keeps apart, if its folded form is another than that of text. It is no consensus rule, but part of stored formats.
+// keeps apart, if its folded form is another than that of text. It is a consensus rule from protocol 3 on.
 func FindExtendedSpelling(text string) (spelling string, isDifferent bool) {
-	if !mayHaveExtendedSpelling(text) {
+	if !MayHaveExtendedSpelling(text) {
 		return text, false
 	}
 	spelling = text
@@ -40,8 +40,9 @@ func FindExtendedSpelling(text string) (spelling string, isDifferent bool) {
 	return spelling, true
 }
 
-// mayHaveExtendedSpelling reads bytes instead of runes, because each validator calls it for each row.
-func mayHaveExtendedSpelling(text string) bool {
+// MayHaveExtendedSpelling reports false only if text has no extended spelling. It reads bytes instead of runes,
+// because each validator calls it for each row.
+func MayHaveExtendedSpelling(text string) bool {
 	for index := range len(text) {
 		if text[index] >= utf8.RuneSelf || text[index] == '`' {
 			return true

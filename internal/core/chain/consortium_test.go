@@ -27,6 +27,12 @@ func newConsortium(t testing.TB) *consortium {
 	return &consortium{Fixture: fixture, t: t, state: state}
 }
 
+// newProtocol2Consortium is newConsortium for a chain that starts in types.Protocol2.
+func newProtocol2Consortium(t testing.TB) *consortium {
+	fixture := chaintest.NewFixture(chaintest.Options{Parameters: newShortParameters(), Protocol: types.Protocol2})
+	return &consortium{Fixture: fixture, t: t, state: fixture.NewState()}
+}
+
 func getSigner(firm types.FirmID) chaintest.Signer { return chaintest.GetSigners(firm)[0] }
 
 func newFirmKey(number uint64, roles types.Roles) types.FirmKey {
@@ -51,6 +57,15 @@ func (c *consortium) signAction(signer chaintest.Signer, value action.Action) *t
 	return c.SignAction(signer, c.state.GetView().GetHeight()-1, c.newReference(), value)
 }
 
+// commitAndReplay commits batches, and requires that the stored results take a snapshot to the same state.
+func (c *consortium) commitAndReplay(batches ...*types.Batch) *chain.Result {
+	c.t.Helper()
+	replay := restoreSnapshot(c.t, c.Fixture, c.state).BeginReplay(c.state.GetView().GetHeight())
+	result := chaintest.CommitBatches(c.state, batches...)
+	requireNoError(c.t, errors.Join(replayResult(replay, result), replay.Finish()))
+	return result
+}
+
 // expectBatch commits batch in a block of its own. A refused action must leave accounts and directory
 // as an empty block does, and its preview must have predicted its status.
 func (c *consortium) expectBatch(expected types.Status, batch *types.Batch) *chain.Result {
@@ -61,9 +76,7 @@ func (c *consortium) expectBatch(expected types.Status, batch *types.Batch) *cha
 		preview, _ := c.state.PreviewAction(batch.Signers[0], batch.ActionReference, batch.Action)
 		refusal = cmp.Or(preview.Refusal, &ledger.Refusal{Status: preview.Status})
 	}
-	replay := restoreSnapshot(c.t, c.Fixture, c.state).BeginReplay(c.state.GetView().GetHeight())
-	result := chaintest.CommitBatches(c.state, batch)
-	requireNoError(c.t, errors.Join(replayResult(replay, result), replay.Finish()))
+	result := c.commitAndReplay(batch)
 	if status := result.Results.GetOutcome(0).Status; status != expected || (refusal.Status != expected && expected != types.StatusDuplicateReference) {
 		c.t.Fatalf("status is %s and the preview gave %v, expected %s", status, refusal, expected)
 	}

@@ -118,6 +118,12 @@ func (e *Execution) AddSlice(slice *types.Slice) error {
 			return fmt.Errorf("%w: height %d is outside the window of batch %s with checked height %d", ErrInvalidBlock, height, batch.ID, batch.CheckedHeight)
 		}
 	}
+	var protocolErr error
+	if err := e.readLedger(func() { protocolErr = e.state.checkWindowProtocol(slice.Batches...) }); err != nil {
+		return err
+	} else if protocolErr != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidBlock, protocolErr)
+	}
 	if e.parent.view.Protocol != types.Protocol1 && !e.budget.TryAdd(slice.Batches...) {
 		return fmt.Errorf("%w: slice %d exceeds the limit of %d rows, or of %d rows for one firm", ErrInvalidBlock, len(e.sliceHashes), e.budget.MaxRows, e.budget.MaxFirmRows)
 	}

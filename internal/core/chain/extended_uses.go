@@ -23,7 +23,8 @@ type extendedUse struct {
 }
 
 // extendedUses holds the uses in the reference window whose reference has an extended spelling, under the key of that
-// spelling. It is in no state root or snapshot, so it has only the blocks that this process has committed or replayed.
+// spelling. It is in no state root or snapshot, so it has only the blocks that this process has committed.
+// From types.Protocol3 on, the window has these keys instead.
 type extendedUses struct {
 	positionsByFirm map[types.FirmID]map[uint64]types.Position
 	// queue is in the order of commits.

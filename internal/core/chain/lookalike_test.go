@@ -24,7 +24,7 @@ func (c *consortium) signPayments(kind types.BatchKind, amount types.Amount, ref
 
 func (c *consortium) expectStatuses(expected string, batches ...*types.Batch) *chain.Result {
 	c.t.Helper()
-	result := chaintest.CommitBatches(c.state, batches...)
+	result := c.commitAndReplay(batches...)
 	var statuses []string
 	for _, outcome := range result.Results.GetOutcomes() {
 		statuses = append(statuses, outcome.Status.String())
@@ -37,7 +37,7 @@ func TestLookalikeNeverPaysTheSameAccountsAndAmountTwice(t *testing.T) {
 	const transfers, group = types.TransferBatch, types.GroupBatch
 	for first, second := range map[string]string{
 		"PAD-1   ": "PAD-1", "Mu\u0308ller-1": "M\u00fcller-1", "INV-7": "INV-7\u200b", "inv-8": "INV-8", "000123": "123",
-		strings.Repeat("a", 64): strings.Repeat("A", 64),
+		strings.Repeat("a", 64): strings.Repeat("A", 64), "Łódź": "Lodz", "Soren": "Søren", "lø-1": "ło-1", "O´Brien": "O`Brien", "D´Arcy": "DArcy",
 	} {
 		t.Run(first, func(t *testing.T) {
 			c := newConsortium(t)

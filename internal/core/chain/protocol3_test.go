@@ -21,7 +21,7 @@ func TestOnlyAMarkedBlockAtTheStopStartsProtocol3(t *testing.T) {
 			state.EnforceStops(nil)
 			replay := replayed.BeginReplay(lastHeight)
 			for index, expected := range [lastHeight]types.ProtocolVersion{test.first, test.first, test.atStop, test.last, test.last} {
-				batch := fixture.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, 5, fmt.Sprint("row-", index)))
+				batch := fixture.SignTransfers(0, types.Height(index), chaintest.NewTransfer(0, 1, 5, fmt.Sprint("row-", index)))
 				if index == 0 {
 					batch = fixture.SignAction(getSigner(0), 0, "upgrade", fixture.NewProposal("upgrade", nil, &action.ScheduleStop{Height: stopHeight, Upgrade: types.Protocol3Upgrade}))
 				}

@@ -77,7 +77,10 @@ func assembleState(content *ledger.Ledger, current *head, scheme types.Scheme) *
 // Commit applies result and makes every open execution stale. It panics unless result was computed
 // on the current state.
 func (s *State) Commit(result *Result) {
-	uses := listExtendedUses(result.Block.GetHeight(), result.Results)
+	var uses []extendedUse
+	if result.View.Protocol < types.Protocol3 {
+		uses = listExtendedUses(result.Block.GetHeight(), result.Results)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if result.parent != s.head.Load() {
@@ -226,11 +229,13 @@ func (s *State) CheckBatch(batch *types.Batch) error {
 	position, isCommitted := s.ledger.FindBatch(batch.ID)
 	current := s.head.Load()
 	height, window := current.view.GetHeight(), current.view.Parameters.ReferenceWindow
-	switch {
+	switch protocolErr := s.checkWindowProtocol(batch); {
 	case isCommitted:
 		return fmt.Errorf("%w at height %d", ErrBatchCommitted, position.Height)
 	case batch.CheckedHeight < height && !batch.IsInWindow(height, window):
 		return fmt.Errorf("%w: checked height %d is more than %d below height %d", ErrBatchExpired, batch.CheckedHeight, window, height)
+	case protocolErr != nil:
+		return fmt.Errorf("%w: %w", ErrBatchExpired, protocolErr)
 	case !current.directory.IsAuthorized(batch):
 		return fmt.Errorf("%w: a signer is not a key of its firm with the needed role", ErrUnauthorized)
 	case batch.CheckedHeight >= height:

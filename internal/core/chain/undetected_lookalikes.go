@@ -2,14 +2,33 @@ package chain
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// This file finds the lookalikes that execution does not detect: extended spellings, and rows of posted groups. A client
-// or an entry node can check against an old height, but a proposer has every committed block.
+// This file finds the lookalikes that execution does not detect before types.Protocol3: extended spellings, and rows of
+// posted groups. A client or an entry node can check against an old height, but a proposer has every committed block.
+
+// IsRowInWindow reports whether the window has a use that makes the row of batch a duplicate in the next block.
+func (s *State) IsRowInWindow(batch *types.Batch, row int) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.isRowInWindow(batch, row)
+}
+
+func (s *State) isRowInWindow(batch *types.Batch, row int) bool {
+	queries := action.AppendRowQueries(nil, &batch.BatchBody, row)
+	if s.GetView().Protocol < types.Protocol3 {
+		queries = queries[:1]
+	}
+	return slices.ContainsFunc(queries, func(query types.ReferenceQuery) bool {
+		_, isFound := s.ledger.FindReference(batch.GetRowFirm(row), query)
+		return isFound
+	})
+}
 
 // FindExtendedLookalike returns the position of an outcome in the window that has the terms of query, and whose reference is a
 // lookalike of query's in an extended spelling of either.
@@ -59,10 +78,7 @@ func (s *State) checkLookalikes(batch *types.Batch) error {
 				err = s.checkUnused(firm, postedQuery, postedRows)
 			}
 		}
-		if err == nil {
-			continue
-		}
-		if _, isInWindow := s.ledger.FindReference(firm, query); !isInWindow {
+		if err != nil && !s.isRowInWindow(batch, row) {
 			return fmt.Errorf("%w: row %d with reference %+q %w", ErrUndetectedLookalike, row, query.Reference, err)
 		}
 	}

@@ -121,6 +121,7 @@ func (e *Execution) executeBatch(batch *types.Batch, referenceHashes []types.Has
 	case types.ActionBatch:
 		status := e.executeAction(batch, first) // It may append effects, which moves statuses.
 		e.results.statuses[first] = status
+		e.references.addEntries(e.listPostedEntries(batch, status, first))
 	case types.GroupBatch:
 		e.settleAtomically(batch.Transfers, statuses, settleRow)
 	default:
@@ -135,10 +136,10 @@ func (e *Execution) executeBatch(batch *types.Batch, referenceHashes []types.Has
 // useKeys uses the batch's id and references, and reports whether the batch executes. If not, statuses
 // are final. If so, they mark the rows whose reference was already used.
 func (e *Execution) useKeys(batch *types.Batch, referenceHashes []types.Hash, statuses []types.Status, first int) bool {
-	e.references.lockTable(len(statuses) + 2)
+	e.references.lockTable(2*len(statuses) + 2)
 	defer e.references.unlockTable()
-	if first == 0 && e.view.Protocol != types.Protocol1 {
-		e.references.addKey(new(getProtocol2Marker(e.view.GetHeight())), first)
+	if len(e.references.entries) == 0 && e.view.Protocol != types.Protocol1 {
+		e.references.addKey(new(getProtocolMarker(e.view.Protocol, e.view.GetHeight())), first)
 	}
 	// The id is used even by an unauthorized batch, which must not execute once its key gains the role.
 	switch {
@@ -150,7 +151,7 @@ func (e *Execution) useKeys(batch *types.Batch, referenceHashes []types.Hash, st
 		return false
 	case batch.Kind == types.ActionBatch:
 		statuses[0] = types.StatusDuplicateReference
-		return e.useRow(e.getActionKey(batch), batch, 0, first)
+		return !e.postsDuplicate(batch) && e.useRow(e.getActionKey(batch), batch, 0, first)
 	case batch.Kind == types.GroupBatch:
 		return e.useGroupKeys(batch, referenceHashes, statuses, first)
 	}
@@ -172,18 +173,22 @@ func fillStatuses(statuses []types.Status, status types.Status) {
 // useGroupKeys uses all of a group's references or none.
 func (e *Execution) useGroupKeys(batch *types.Batch, referenceHashes []types.Hash, statuses []types.Status, first int) bool {
 	fillStatuses(statuses, types.StatusGroupRefused)
-	var keys [types.MaxGroupTransfers]windowKey
+	keys := make([]rowKey, 0, 2*types.MaxGroupTransfers)
 	for row := range statuses {
-		keys[row] = *getHashKey(&referenceHashes[row])
-		if e.isDuplicate(&keys[row], batch, row) || slices.ContainsFunc(keys[:row], func(earlier windowKey) bool { return e.areDuplicates(&keys[row], &earlier) }) {
-			statuses[row] = types.StatusDuplicateReference
+		earlierKeys := keys
+		keys = appendRowKeys(keys, row, getHashKey(&referenceHashes[row]), e.findExtendedRowKey(batch, row))
+		for index := len(earlierKeys); index < len(keys); index++ {
+			key := &keys[index].windowKey
+			if e.isDuplicate(key, batch, row) || slices.ContainsFunc(earlierKeys, func(earlier rowKey) bool { return e.areDuplicates(key, &earlier.windowKey) }) {
+				statuses[row] = types.StatusDuplicateReference
+			}
 		}
 	}
 	if slices.Contains(statuses, types.StatusDuplicateReference) {
 		return false
 	}
-	for row := range statuses {
-		e.references.addKey(&keys[row], first+row)
+	for index := range keys {
+		e.references.addKey(&keys[index].windowKey, first+keys[index].row)
 	}
 	return true
 }

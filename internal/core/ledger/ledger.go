@@ -142,7 +142,7 @@ func (l *Ledger) FindReference(firm types.FirmID, query types.ReferenceQuery) (t
 	if types.ValidateReference(query.Reference) != nil {
 		return types.Position{}, false
 	}
-	return l.window.findRow(firm, query)
+	return l.window.findRow(l.directory.Protocol, firm, query)
 }
 
 // FindLookalike is FindReference without the outcomes that have the identical reference for other terms.

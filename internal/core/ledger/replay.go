@@ -62,23 +62,30 @@ func hasExpiredAt(lastHeight, height types.Height, directory *Directory) bool {
 
 // appendKeys appends the entries that Execution.executeBatch added when it produced statuses.
 func (r *Replay) appendKeys(execution *Execution, batch *types.Batch, statuses []types.Status, first int) {
-	if first == 0 && execution.view.Protocol != types.Protocol1 {
-		r.entries = r.entries.appendEntry(new(getProtocol2Marker(execution.view.GetHeight())), first)
+	if len(r.entries) == 0 && execution.view.Protocol != types.Protocol1 {
+		r.entries = r.entries.appendEntry(new(getProtocolMarker(execution.view.Protocol, execution.view.GetHeight())), first)
 	}
 	if statuses[0] == types.StatusRepeatedBatch {
 		return
 	}
 	r.entries = r.entries.appendEntry(new(getBatchKey(&batch.ID)), first)
+	appendRow := func(key *windowKey, row int) {
+		r.entries = r.entries.appendEntry(key, first+row)
+		if extendedKey := execution.findExtendedRowKey(batch, row); extendedKey != nil {
+			r.entries = r.entries.appendEntry(extendedKey, first+row)
+		}
+	}
 	switch {
 	case statuses[0] == types.StatusUnauthorized && !execution.directory.IsAuthorized(batch):
 	case batch.Kind != types.TransferBatch && slices.Contains(statuses, types.StatusDuplicateReference):
 	case batch.Kind == types.ActionBatch:
-		r.entries = r.entries.appendEntry(execution.getActionKey(batch), first)
+		appendRow(execution.getActionKey(batch), 0)
+		r.entries = append(r.entries, execution.listPostedEntries(batch, statuses[0], first)...)
 	default:
 		referenceHashes := execution.hashReferences([]*types.Batch{batch}, len(statuses))
 		for row, status := range statuses {
 			if status != types.StatusDuplicateReference {
-				r.entries = r.entries.appendEntry(getHashKey(&referenceHashes[row]), first+row)
+				appendRow(getHashKey(&referenceHashes[row]), row)
 			}
 		}
 	}

@@ -133,9 +133,9 @@ type windowOverlay struct {
 	entries entryList
 	// generation is that of the table in which entries have slots.
 	generation uint64
-	// hashes is scratch space for prefetchKeys, and lookalikeSequences for hasDuplicateRow.
+	// hashes is scratch space for prefetchKeys, and lookalikeSpellings for hasDuplicateRow.
 	hashes             []uint64
-	lookalikeSequences []uint32
+	lookalikeSpellings [][4]byte
 }
 
 // lockTable gives the caller the exclusive use of the table, with room for count more keys.
@@ -207,6 +207,15 @@ func (o *windowOverlay) useKey(key *windowKey, outcomeIndex int) bool {
 	}
 	o.addKey(key, outcomeIndex)
 	return true
+}
+
+// addEntries records each of entries. The table must not be locked.
+func (o *windowOverlay) addEntries(entries entryList) {
+	o.lockTable(entries.getCount())
+	defer o.unlockTable()
+	for entry := range entries.getCount() {
+		o.addKey(entries.getKey(entry), int(entries.getOutcomeIndex(entry)))
+	}
 }
 
 // addKey records key at outcomeIndex. The table must be locked.

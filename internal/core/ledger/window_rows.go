@@ -47,8 +47,13 @@ func getRowKey(protocol types.ProtocolVersion, firm types.FirmID, query types.Re
 	if protocol == types.Protocol1 {
 		return getReferenceKey(firm, query.Reference)
 	}
+	return getSpellingKey(firm, query.Reference, query)
+}
+
+// getSpellingKey returns the key of query under the folded form of spelling.
+func getSpellingKey(firm types.FirmID, spelling string, query types.ReferenceQuery) windowKey {
 	var hashes [3]types.Hash
-	putFoldedPreimage(&hashes[0], &hashes[1], firm, query.Reference)
+	putFoldedPreimage(&hashes[0], &hashes[1], firm, spelling)
 	crypto.HashPairs(hashes[2:], hashes[:2])
 	key := getHashKey(&hashes[2])
 	key.completeRowKey(firm, query)
@@ -79,34 +84,31 @@ func (k *windowKey) getRelation(other *windowKey) rowRelation {
 	}
 }
 
-// getProtocol2Marker returns the first key of the entries of a height in Protocol2. It tells them from those of
-// Protocol1, which stay in the window for its length after the upgrade.
-func getProtocol2Marker(height types.Height) (key windowKey) {
-	copy(key[8:], "window/2")
-	binary.BigEndian.PutUint64(key[:], uint64(height))
-	return key
-}
-
-func (w *referenceWindow) hasProtocol1Keys() bool {
-	return len(w.heights) > 0 && !w.heights[0].entries.hasKeyAt(0, new(getProtocol2Marker(w.heights[0].height)))
-}
-
 // findRow returns the position of the committed outcome that answers query.
-func (w *referenceWindow) findRow(firm types.FirmID, query types.ReferenceQuery) (position types.Position, isFound bool) {
+func (w *referenceWindow) findRow(protocol types.ProtocolVersion, firm types.FirmID, query types.ReferenceQuery) (position types.Position, isFound bool) {
 	if w.hasProtocol1Keys() {
 		if position, isFound = w.findKey(new(getReferenceKey(firm, query.Reference))); isFound {
 			return position, true
 		}
 	}
-	key := getRowKey(types.Protocol2, firm, query)
+	keys, closestRelation := []*windowKey{new(getRowKey(types.Protocol2, firm, query))}, identicalReference
+	if query.Terms != 0 {
+		closestRelation = lookalikeWithSameTerms
+		if extendedKey := findExtendedKey(protocol, firm, query); extendedKey != nil {
+			keys = append(keys, extendedKey)
+		}
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for sequence := range w.table.findSequences(&key, w.sequences[0]) {
-		if stored, storedPosition := w.getEntry(sequence); stored != nil {
-			if relation := key.getRelation(stored); relation == identicalReference {
-				return storedPosition, true
-			} else if relation == lookalikeWithSameTerms && query.Terms != 0 {
-				position, isFound = storedPosition, true
+	for _, key := range keys {
+		for sequence := range w.table.findSequences(key, w.sequences[0]) {
+			stored, storedPosition := w.getEntry(sequence)
+			if stored == nil {
+				continue
+			}
+			// Like the index, it selects the lowest position of the closest relation, so that all nodes name the same one.
+			if relation := key.getRelation(stored); relation > closestRelation || (relation == closestRelation && (!isFound || storedPosition.Compare(position) < 0)) {
+				position, isFound, closestRelation = storedPosition, true, relation
 			}
 		}
 	}
@@ -130,8 +132,9 @@ func (w *referenceWindow) findRowWithSameTerms(firm types.FirmID, query types.Re
 // hasDuplicateRow reports whether this block or the window has a row of which that of key, in Protocol2, is a duplicate.
 // The table must be locked.
 func (o *windowOverlay) hasDuplicateRow(key *windowKey) bool {
-	// The slots of abandoned executions can repeat a sequence number, and differ between validators.
-	o.lookalikeSequences = o.lookalikeSequences[:0]
+	// Lookalikes are counted by spelling: a post has several keys, and the slots of abandoned executions, which differ
+	// between validators, can repeat a sequence number.
+	o.lookalikeSpellings = o.lookalikeSpellings[:0]
 	for sequence := range o.base.table.findSequences(key, o.base.sequences[0]) {
 		stored := o.getKey(sequence)
 		if stored == nil {
@@ -139,11 +142,11 @@ func (o *windowOverlay) hasDuplicateRow(key *windowKey) bool {
 		}
 		if relation := key.getRelation(stored); relation >= lookalikeWithSameTerms {
 			return true
-		} else if relation == lookalikeWithOtherTerms && !slices.Contains(o.lookalikeSequences, sequence) {
-			o.lookalikeSequences = append(o.lookalikeSequences, sequence)
+		} else if spelling := [4]byte(stored[spellingOffset:]); relation == lookalikeWithOtherTerms && !slices.Contains(o.lookalikeSpellings, spelling) {
+			o.lookalikeSpellings = append(o.lookalikeSpellings, spelling)
 		}
 	}
-	return len(o.lookalikeSequences) >= maxLookalikes
+	return len(o.lookalikeSpellings) >= maxLookalikes
 }
 
 // isDuplicate reports whether the row of batch with key must not execute. The table must be locked.
@@ -162,10 +165,13 @@ func (e *Execution) areDuplicates(left, right *windowKey) bool {
 
 // useRow records key at outcomeIndex, and reports false instead if the row is a duplicate. The table must be locked.
 func (e *Execution) useRow(key *windowKey, batch *types.Batch, row, outcomeIndex int) bool {
-	if e.isDuplicate(key, batch, row) {
+	extendedKey := e.findExtendedRowKey(batch, row)
+	if e.isDuplicate(key, batch, row) || (extendedKey != nil && e.references.hasDuplicateRow(extendedKey)) {
 		return false
 	}
-	e.references.addKey(key, outcomeIndex)
+	if e.references.addKey(key, outcomeIndex); extendedKey != nil {
+		e.references.addKey(extendedKey, outcomeIndex)
+	}
 	return true
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -56,7 +57,7 @@ type rowLocation struct{ batchIndex, row int32 }
 type firmRows struct {
 	firm         types.FirmID
 	batchIndexes []int
-	// queries[i] is that of the row at locations[i].
+	// queries[i] is that of the row at locations[i], or of a transfer that it posts.
 	queries   []types.ReferenceQuery
 	locations []rowLocation
 }
@@ -74,7 +75,10 @@ func groupRowsByFirm(batches []*types.Batch, isSelected func(row int) bool) map[
 			rows.queries, rows.locations = slices.Grow(rows.queries, batch.GetRowCount()), slices.Grow(rows.locations, batch.GetRowCount())
 			for row := range batch.GetRowCount() {
 				if batch.GetRowFirm(row) == signer.Firm && (isSelected == nil || isSelected(row)) {
-					rows.queries, rows.locations = append(rows.queries, batch.GetRowQuery(row)), append(rows.locations, rowLocation{int32(batchIndex), int32(row)})
+					rows.queries = action.AppendRowQueries(rows.queries, &batch.BatchBody, row)
+					for len(rows.locations) < len(rows.queries) {
+						rows.locations = append(rows.locations, rowLocation{int32(batchIndex), int32(row)})
+					}
 				}
 			}
 			rowsByFirm[signer.Firm] = rows
@@ -91,7 +95,8 @@ func (s *service) findFirstUses(ctx context.Context, batch *types.Batch, isSelec
 			return nil, err
 		}
 		for index, position := range positions {
-			if position.Height != 0 {
+			// An action has one row, for which the first answer counts.
+			if position.Height != 0 && (batch.Kind != types.ActionBatch || len(uses) == 0) {
 				uses = append(uses, firstUse{row: int(rows.locations[index].row), position: position})
 			}
 		}
@@ -128,7 +133,9 @@ func (c *submission) proveFirstUses(ctx context.Context, batch *submittedBatch, 
 		}
 		outcome := proveOutcome(block, use.position.Index)
 		c.remainingProofCount--
-		if use.isCompared = outcome.Firm == batch.GetRowFirm(use.row) && batch.GetRowQuery(use.row).IsUsedBy(&outcome.Outcome); !use.isCompared {
+		use.isCompared = outcome.Firm == batch.GetRowFirm(use.row) && slices.ContainsFunc(action.AppendRowQueries(nil, &batch.BatchBody, use.row),
+			func(query types.ReferenceQuery) bool { return query.IsUsedBy(&outcome.Outcome) })
+		if !use.isCompared {
 			continue
 		}
 		outcomeBlock := block

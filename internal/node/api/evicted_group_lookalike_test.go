@@ -6,12 +6,11 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// The transfer is admitted before the group commits, as on a node whose index is behind. Only the proposer's check remains.
-func TestProposerOmitsALookalikeOfAnEvictedGroup(t *testing.T) {
+// The transfer is admitted before the group commits, as on a node whose index is behind.
+func TestLookalikeOfAnEvictedGroupDoesNotPay(t *testing.T) {
 	node := startTestNode(t)
 	state := node.dependencies.State
 	post := &action.PostGroup{Deadline: trade.Deadline, Rows: trade.Rows[:1]}
@@ -20,9 +19,6 @@ func TestProposerOmitsALookalikeOfAnEvictedGroup(t *testing.T) {
 	node.takeAdmitted(1)
 	before, _ := state.GetAccount(1)
 	node.commitBatches(node.signAction(0, "TRADE-9", post))
-	if state.CheckBatch(transfer) == nil {
-		t.Fatal("CheckBatch accepts the transfer while the state has the group")
-	}
 
 	evicting := make([]*types.Batch, ledger.MaxFirmGroups)
 	for index := range evicting {
@@ -32,13 +28,9 @@ func TestProposerOmitsALookalikeOfAnEvictedGroup(t *testing.T) {
 	if first := state.GetFirms()[0].Groups[0]; first.Reference != "later-0" {
 		t.Fatalf("the state still has group %q", first.Reference)
 	}
-	if state.CheckBatch(transfer) == nil {
-		node.commitBatches(transfer)
-	}
+	node.commitBatches(transfer)
 	after, _ := state.GetAccount(1)
-	var violation error
 	if paid := after.Balance - before.Balance; paid > post.Rows[0].Amount {
-		violation = fmt.Errorf("account 1 has received %d, expected %d", paid, post.Rows[0].Amount)
+		t.Errorf("account 1 has received %d, expected %d", paid, post.Rows[0].Amount)
 	}
-	knownissue.ExpectFailure(t, "pending-group-lookalike-pays-twice", violation)
 }

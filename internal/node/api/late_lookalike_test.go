@@ -5,6 +5,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -29,8 +30,20 @@ func TestAdmittedBatchIsRefusedOnceTheNodeCommitsItsLookalike(t *testing.T) {
 		"stroke then plain post":  {false, true, "lø-1", "lo-1"},
 		"stroked post then post":  {true, true, "lø-1", "lo-1"},
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name+" in protocol 3", func(t *testing.T) {
 			node := startTestNode(t)
+			second := signBatch(node, test.isSecondPost, test.second)
+			node.commitBatches(signBatch(node, test.isFirstPost, test.first))
+			node.check(node.dependencies.State.CheckBatch(second))
+			node.commitBatches(second)
+			response, err := callMethod(node.ledger.SubmitBatch, &zuvarov1.SubmitBatchRequest{Batch: second.Bytes}, node.signFirmToken(0))
+			node.check(err)
+			if row := response.Rows[0]; row.Status != "duplicate_reference" || row.FirstReference != test.first {
+				t.Errorf("row = %v, expected a duplicate of %q", row, test.first)
+			}
+		})
+		t.Run(name, func(t *testing.T) {
+			node := startProtocolNode(t, types.Protocol2)
 			second := signBatch(node, test.isSecondPost, test.second)
 			request := newSubmitRequest(second)
 			request.TimeoutMs = 10_000
@@ -49,7 +62,11 @@ func TestAdmittedBatchIsRefusedOnceTheNodeCommitsItsLookalike(t *testing.T) {
 }
 
 func TestProposerIncludesRowsThatAreNewOrThatExecutionDetects(t *testing.T) {
-	node := startTestNode(t)
+	checkProposerIncludesRows(t, startProtocolNode(t, types.Protocol2))
+	checkProposerIncludesRows(t, startProtocolNode(t, types.Protocol3))
+}
+
+func checkProposerIncludesRows(t *testing.T, node *testNode) {
 	node.commitBatches(node.SignTransfers(0, 0, newTransfer(0, 1, 10, "lo-1"), newTransfer(0, 1, 10, "lø-2")), node.signAction(0, "trade-9", trade))
 	for name, batch := range map[string]*types.Batch{
 		"other amount":     node.SignTransfers(0, 1, newTransfer(0, 1, 11, "lø-1"), newTransfer(0, 1, 11, "lo-2"), newTransfer(0, 1, 11, "TRADE-9")),
@@ -66,7 +83,12 @@ func TestProposerIncludesRowsThatAreNewOrThatExecutionDetects(t *testing.T) {
 }
 
 func TestWindowThatExtendsTheIndexHasExtendedSpellings(t *testing.T) {
-	node := startTestNode(t, func(_ *testNode, d *Dependencies) { d.Index = nil })
+	checkWindowHasExtendedSpellings(t, types.Protocol2)
+	checkWindowHasExtendedSpellings(t, types.Protocol3)
+}
+
+func checkWindowHasExtendedSpellings(t *testing.T, protocol types.ProtocolVersion) {
+	node := startProtocolNode(t, protocol, func(_ *testNode, d *Dependencies) { d.Index = nil })
 	node.commitBatches(node.SignTransfers(0, 0, newTransfer(0, 1, 10, "lo-1"), newTransfer(0, 1, 10, "lø-2")))
 	state := node.dependencies.State
 	queries := []types.ReferenceQuery{new(newTransfer(0, 1, 10, "lø-1")).GetReferenceQuery(), new(newTransfer(0, 1, 10, "lo-2")).GetReferenceQuery()}

@@ -12,7 +12,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -75,7 +74,7 @@ func TestUncheckedBatchOfAnEarlierSDKGetsARefusalThatItKnows(t *testing.T) {
 }
 
 func TestPostedGroupIsRefusedAfterATransferWithALookalike(t *testing.T) {
-	node := startTestNode(t)
+	node := startProtocolNode(t, types.Protocol2)
 	node.commitBatches(node.SignTransfers(0, 0, trade.Rows[0].GetTransfer("TRADE-9")))
 	// Execution would not detect this use either, although it is above the checked height.
 	node.expectRefusal(node.SignAction(chaintest.GetSigners(0)[0], 0, "trade-9", trade), types.ReferenceRule, codeReferenceUsed)
@@ -145,25 +144,21 @@ func TestPostedGroupAndTransferWithALookalikeThatAreAdmittedTogetherPayOnce(t *t
 	before, _ := node.dependencies.State.GetAccount(1)
 	node.commitBatches(node.signAction(0, "TRADE-9", post), node.SignTransfers(0, 0, post.Rows[0].GetTransfer("trade-9")))
 	after, _ := node.dependencies.State.GetAccount(1)
-	var violation error
 	if paid := after.Balance - before.Balance; paid != post.Rows[0].Amount {
-		violation = fmt.Errorf("account 1 has received %d, expected %d", paid, post.Rows[0].Amount)
+		t.Errorf("account 1 has received %d, expected %d", paid, post.Rows[0].Amount)
 	}
-	knownissue.ExpectFailure(t, "pending-group-lookalike-pays-twice", violation)
 }
 
 func TestRowsWithAndWithoutAStrokeThatAreAdmittedTogetherPayOnce(t *testing.T) {
 	node := startTestNode(t)
 	results := node.commitBatches(node.SignTransfers(0, 0, newTransfer(0, 1, 10, "Łódź")), node.SignTransfers(0, 0, newTransfer(0, 1, 10, "Lodz"))).Results
-	var violation error
 	if status := results.GetOutcome(1).Status; status != types.StatusDuplicateReference {
-		violation = fmt.Errorf("the second row is %s, expected duplicate_reference", status)
+		t.Errorf("the second row is %s, expected duplicate_reference", status)
 	}
-	knownissue.ExpectFailure(t, "lookalike-table-gaps", violation)
 }
 
 func TestRowIsRefusedAfterALookalikeWithAStroke(t *testing.T) {
-	node := startTestNode(t)
+	node := startProtocolNode(t, types.Protocol2)
 	node.commitBatches(node.SignTransfers(0, 0, newTransfer(0, 1, 10, "Łódź")))
 	transfer := newTransfer(0, 1, 10, "Lodz")
 	if position := node.findUse(transfer); position.GetHeight() != 1 {

@@ -84,7 +84,15 @@ type testNode struct {
 // startTestNode starts a node that indexes firms 0 to 2. configure may change its dependencies.
 func startTestNode(t testing.TB, configure ...func(*testNode, *Dependencies)) *testNode {
 	t.Helper()
+	return startProtocolNode(t, types.ProtocolVersion(types.GenesisVersion), configure...)
+}
+
+// startProtocolNode is startTestNode for a chain that starts in protocol.
+func startProtocolNode(t testing.TB, protocol types.ProtocolVersion, configure ...func(*testNode, *Dependencies)) *testNode {
+	t.Helper()
 	node := &testNode{Fixture: newTestFixture(), t: t, confirmRequests: make(chan types.Height, 64), confirms: map[types.Height]types.Aggregate{}}
+	node.Genesis.Version = uint8(protocol)
+	node.ChainID = node.Genesis.GetChainID()
 	node.store = chaintest.Must(store.Open(crashfs.New(), "store", store.Options{}))
 	state := node.NewState()
 	referenceIndex := chaintest.Must(index.Open(index.Config{

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
@@ -52,19 +51,14 @@ func (c *submission) checkReferences(ctx context.Context, batches ...*submittedB
 	for _, batch := range batches {
 		batch.check.isStarted = true
 	}
-	lastProtocol1Height := c.State.GetLastProtocol1Height()
+	lastOutdatedHeight := c.State.GetLastOutdatedHeight()
 	for _, rows := range groupRowsByFirm(getDecodedBatches(batches), nil) {
-		height, isChecked := lastProtocol1Height, c.areReferencesChecked
+		height, isChecked := lastOutdatedHeight, c.areReferencesChecked
 		for _, batchIndex := range rows.batchIndexes {
 			batches[batchIndex].check.openFirmCount++
 			height = max(height, batches[batchIndex].CheckedHeight)
-			// Execution detects no lookalike of a use in Protocol1, even above the height up to which the caller has checked.
-			isChecked = isChecked && batches[batchIndex].CheckedHeight >= lastProtocol1Height
-			for _, transfer := range action.ListPostedTransfers(&batches[batchIndex].BatchBody) {
-				if batches[batchIndex].GetRowFirm(0) == rows.firm {
-					rows.queries, rows.locations = append(rows.queries, transfer.GetReferenceQuery()), append(rows.locations, rowLocation{batchIndex: int32(batchIndex)})
-				}
-			}
+			// Execution misses lookalikes of a use in an earlier protocol, even above the height up to which the caller has checked.
+			isChecked = isChecked && batches[batchIndex].CheckedHeight >= lastOutdatedHeight
 		}
 		uses, isComplete := c.getLocalReferences().FindUses(ctx, rows.firm, rows.queries, height)
 		check := &firmCheck{firmRows: rows, batches: batches, uses: uses}
@@ -155,14 +149,9 @@ func (c *submission) getReferenceError(ctx context.Context, batch *submittedBatc
 }
 
 // isDetectedByExecution reports whether the row of use will be a duplicate if batch executes. A use up to the checked height
-// can leave the reference window before that, and the window has no rows of posted groups and no lookalikes of Protocol1.
+// can leave the reference window before that, and entries from before Protocol3 lack the keys of some lookalikes.
 func (c *submission) isDetectedByExecution(batch *submittedBatch, use firstUse) bool {
-	return use.position.Height > batch.CheckedHeight && c.isInWindow(batch, use.row)
-}
-
-func (c *submission) isInWindow(batch *submittedBatch, row int) bool {
-	_, isFound := c.State.FindReference(batch.GetRowFirm(row), batch.GetRowQuery(row))
-	return isFound
+	return use.position.Height > batch.CheckedHeight && c.State.IsRowInWindow(batch.Batch, use.row)
 }
 
 // checkReferenceDamage refuses a row without a use whose reference may be what a spreadsheet left of a used one.

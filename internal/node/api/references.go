@@ -43,8 +43,8 @@ func (s *service) CheckReferences(ctx context.Context, request *connect.Request[
 		return nil, newError(codeInvalidRequest, "%v", err)
 	}
 	extendedHeight := s.Index.GetExtendedHeight(firm)
-	// Execution detects no lookalike of a use in Protocol1, so no checked height may leave one out.
-	positions, covered, err := s.findReferencesUpTo(ctx, firm, queries, max(types.Height(message.MinHeight), s.State.GetLastProtocol1Height()))
+	// Execution misses lookalikes of a use in an earlier protocol, so no checked height may leave one out.
+	positions, covered, err := s.findReferencesUpTo(ctx, firm, queries, max(types.Height(message.MinHeight), s.State.GetLastOutdatedHeight()))
 	if err != nil {
 		return nil, err
 	}

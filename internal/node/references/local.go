@@ -63,7 +63,7 @@ func (l Local) FindPositions(ctx context.Context, firm types.FirmID, queries []t
 }
 
 // findOutcomes asks the index, whose range is indexed. The reference window of the state extends that to covered, so an
-// index that is a few blocks behind delays nobody. It does not over heights of Protocol1, whose lookalikes it misses.
+// index that is a few blocks behind delays nobody. It does not over heights of an earlier protocol, whose lookalikes it misses.
 func (l Local) findOutcomes(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery) (positions []types.Position, indexed, covered store.Range, err error) {
 	heightBefore := l.State.GetView().GetHeight() - 1
 	if !l.IndexesFirm(firm) {
@@ -86,10 +86,10 @@ func (l Local) findOutcomes(ctx context.Context, firm types.FirmID, queries []ty
 	}
 	// The window may have moved during the lookups, so its start is taken last. To judge a
 	// batch at height h, the state remembers at least the heights above h - ReferenceWindow.
-	lastProtocol1Height := l.State.GetLastProtocol1Height()
+	lastOutdatedHeight := l.State.GetLastOutdatedHeight()
 	view := l.State.GetView()
 	window := types.Height(view.Parameters.ReferenceWindow)
-	if covered = indexed; indexed.Last >= max(max(view.GetHeight(), window)-window, lastProtocol1Height) {
+	if covered = indexed; indexed.Last >= max(max(view.GetHeight(), window)-window, lastOutdatedHeight) {
 		covered.Last = heightBefore
 	}
 	return positions, indexed, covered, nil
