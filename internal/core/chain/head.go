@@ -65,11 +65,13 @@ func (h *head) isAtStop(upgrade string) bool {
 	return h.directory.Stop.Upgrade == upgrade && h.directory.Stop.Height == h.view.GetHeight()
 }
 
-// listMissingUpgrades returns the upgrades with a stop at or below height that neither this release nor completedUpgrades has.
-func (h *head) listMissingUpgrades(height types.Height, completedUpgrades []string) []string {
-	return slices.DeleteFunc(slices.Clone(h.directory.ListReachedUpgrades(height)), func(upgrade string) bool {
-		return types.IsProtocolUpgrade(upgrade) || slices.Contains(completedUpgrades, upgrade)
-	})
+func (h *head) listMissingUpgrades(height types.Height, completedUpgrades []string) (upgrades []string) {
+	for _, stop := range h.directory.ListReachedStops(height) {
+		if !types.IsProtocolUpgrade(stop.Upgrade) && !slices.Contains(completedUpgrades, stop.Upgrade) {
+			upgrades = append(upgrades, stop.Upgrade)
+		}
+	}
+	return upgrades
 }
 
 // isStopped also holds above a stop, because a snapshot can take a node past it.

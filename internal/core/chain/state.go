@@ -108,11 +108,9 @@ func (s *State) EnforceStops(completedUpgrades []string) {
 	s.head.Store(s.head.Load().withStopPolicy(stopPolicy{isEnforced: true, completedUpgrades: completedUpgrades}))
 }
 
-// ListSkippedUpgrades returns the upgrades whose stops the committed blocks have passed, and that neither this release nor
-// completedUpgrades has.
-func (s *State) ListSkippedUpgrades(completedUpgrades []string) []string {
-	current := s.head.Load()
-	return current.listMissingUpgrades(current.view.GetHeight()-1, completedUpgrades)
+// ListMissingUpgrades returns the upgrades with a stop at or below height that neither this release nor completedUpgrades has.
+func (s *State) ListMissingUpgrades(height types.Height, completedUpgrades []string) []string {
+	return s.head.Load().listMissingUpgrades(height, completedUpgrades)
 }
 
 // AdoptCommittedProtocol prepares the replay of the next block, which is committed and leads to nextContext. A
@@ -121,7 +119,7 @@ func (s *State) AdoptCommittedProtocol(nextContext types.Context) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current := s.head.Load()
-	if view := current.view; view.Protocol != types.Protocol1 && view.Context.Version == types.ContextVersion1 && nextContext.Version == types.ContextVersion1 {
+	if current.view.IsLeavingProtocol1() && nextContext.Version == types.ContextVersion1 {
 		copied := current.withStopPolicy(current.stopPolicy)
 		copied.view.Protocol, copied.view.IsProtocol3Due = types.Protocol1, false
 		s.head.Store(copied)

@@ -28,3 +28,15 @@ func TestStateSyncInProtocol1LeavesTheSignerRecordUnchanged(t *testing.T) {
 		t.Errorf("the first record of protocol 2 is %+v, expected one with a jump from height 1", record)
 	}
 }
+
+func TestOnlyAMarkedBlockGetsAPrevoteAtTheStopForProtocol3(t *testing.T) {
+	for _, isMarked := range []bool{true, false} {
+		h := newHarness(t)
+		h.view.IsProtocol3Due = true
+		if block := h.newBlock(1, 2); isMarked {
+			h.expect(h.propose(block.WithUpgradeMarker(), 2), "prevote")
+		} else {
+			h.expect(h.propose(block, 2), "complaint, timeout")
+		}
+	}
+}

@@ -29,8 +29,8 @@ type Directory struct {
 	Enacted []EnactedProposal
 	// Stop is the last scheduled stop. Its Height is 0 if there is none.
 	Stop action.ScheduleStop
-	// passedUpgrades names the passed stops that Stop has replaced in types.Protocol3.
-	passedUpgrades []string
+	// passedStops holds the passed stops that Stop has replaced in types.Protocol3.
+	passedStops []action.ScheduleStop
 
 	hash types.Hash
 }

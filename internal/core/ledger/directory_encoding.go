@@ -33,7 +33,7 @@ func (d *Directory) appendFields(buffer []byte, appendGroup func(**PendingGroup,
 	})
 	buffer = codec.AppendList(codec.AppendList(buffer, d.Assets, (*Asset).appendTo), d.Tenures, (*Tenure).appendTo)
 	buffer = codec.AppendList(codec.AppendList(buffer, d.Auditors, types.AppendPublicKey), d.Enacted, (*EnactedProposal).appendTo)
-	buffer = codec.AppendBytes(binary.BigEndian.AppendUint64(buffer, uint64(d.Stop.Height)), d.Stop.Upgrade)
+	buffer = appendStop(&d.Stop, buffer)
 	for _, field := range d.getAddedFields() {
 		buffer = field.appendTo(d, buffer)
 	}
@@ -51,7 +51,7 @@ func ReadDirectory(reader *codec.Reader) *Directory {
 		Firms: codec.ReadList(reader, maxFirms, readFirm), Assets: codec.ReadList(reader, MaxAssets, readAsset),
 		Tenures: codec.ReadList(reader, math.MaxInt32, readTenure), Auditors: codec.ReadList(reader, math.MaxInt32, types.ReadPublicKey),
 		Enacted: codec.ReadList(reader, math.MaxInt32, readEnactedProposal),
-		Stop:    action.ScheduleStop{Height: types.ReadHeight(reader), Upgrade: reader.ReadString(types.MaxNameLength)},
+		Stop:    readStop(reader),
 	}
 	for index := range directory.Firms {
 		directory.Firms[index].ID = types.FirmID(index)

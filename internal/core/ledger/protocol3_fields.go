@@ -15,7 +15,7 @@ type directoryField struct {
 // protocol3Fields is the state that Protocol3 adds, in the order of its encoding. The earlier protocols encode none of
 // it, so their rules must leave it at its zero value.
 var protocol3Fields = []directoryField{
-	{(*Directory).appendPassedUpgrades, (*Directory).readPassedUpgrades},
+	{(*Directory).appendPassedStops, (*Directory).readPassedStops},
 }
 
 func (d *Directory) getAddedFields() []directoryField {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -16,13 +17,9 @@ func (d *Directory) WithProtocol(protocol types.ProtocolVersion) *Directory {
 	return next.seal()
 }
 
-// ListReachedUpgrades returns the upgrades whose stops are at or below height, oldest first. height is at least the
-// last committed one. The caller must not modify the result.
-func (d *Directory) ListReachedUpgrades(height types.Height) []string {
-	if d.Stop.Height == 0 || d.Stop.Height > height {
-		return d.passedUpgrades
-	}
-	return append(slices.Clip(d.passedUpgrades), d.Stop.Upgrade)
+// ListReachedStops returns the stops at or below height, oldest first.
+func (d *Directory) ListReachedStops(height types.Height) []action.ScheduleStop {
+	return slices.DeleteFunc(append(slices.Clone(d.passedStops), d.Stop), func(stop action.ScheduleStop) bool { return stop.Height == 0 || stop.Height > height })
 }
 
 func (e *actionExecution) scheduleStop(stop *action.ScheduleStop) *Refusal {
@@ -31,26 +28,34 @@ func (e *actionExecution) scheduleStop(stop *action.ScheduleStop) *Refusal {
 		return newRefusal(types.StatusExpired, "height %d has been reached", stop.Height)
 	}
 	if e.view.Protocol >= types.Protocol3 {
-		passedUpgrades := d.ListReachedUpgrades(height)
+		passedStops := d.ListReachedStops(height)
 		switch {
 		case d.Stop.Height > height && d.Stop.Upgrade != stop.Upgrade:
 			return newRefusal(types.StatusNotPermitted, "the stop of upgrade %q would cancel that of %q at height %d; wait for that stop, or cancel it first with %s=0",
 				stop.Upgrade, d.Stop.Upgrade, d.Stop.Height, d.Stop.Upgrade)
 		case stop.Height != 0 && types.IsProtocolUpgrade(stop.Upgrade):
 			return newRefusal(types.StatusAlreadyExists, "the chain runs protocol %d already, so it would not stop for %q; choose another name", e.view.Protocol, stop.Upgrade)
-		case stop.Height != 0 && slices.Contains(passedUpgrades, stop.Upgrade):
+		case stop.Height != 0 && slices.ContainsFunc(passedStops, func(passed action.ScheduleStop) bool { return passed.Upgrade == stop.Upgrade }):
 			return newRefusal(types.StatusAlreadyExists, "the chain has passed a stop of upgrade %q, so it would not stop again; choose another name", stop.Upgrade)
 		}
-		d.passedUpgrades = passedUpgrades
+		d.passedStops = passedStops
 	}
 	d.Stop = *stop
 	return nil
 }
 
-func (d *Directory) appendPassedUpgrades(buffer []byte) []byte {
-	return codec.AppendList(buffer, d.passedUpgrades, func(upgrade *string, buffer []byte) []byte { return codec.AppendBytes(buffer, *upgrade) })
+func appendStop(stop *action.ScheduleStop, buffer []byte) []byte {
+	return codec.AppendBytes(binary.BigEndian.AppendUint64(buffer, uint64(stop.Height)), stop.Upgrade)
 }
 
-func (d *Directory) readPassedUpgrades(reader *codec.Reader) {
-	d.passedUpgrades = codec.ReadList(reader, math.MaxInt32, func(reader *codec.Reader) string { return reader.ReadString(types.MaxNameLength) })
+func readStop(reader *codec.Reader) action.ScheduleStop {
+	return action.ScheduleStop{Height: types.ReadHeight(reader), Upgrade: reader.ReadString(types.MaxNameLength)}
+}
+
+func (d *Directory) appendPassedStops(buffer []byte) []byte {
+	return codec.AppendList(buffer, d.passedStops, appendStop)
+}
+
+func (d *Directory) readPassedStops(reader *codec.Reader) {
+	d.passedStops = codec.ReadList(reader, math.MaxInt32, readStop)
 }

@@ -62,6 +62,12 @@ const FirstUnfilteredRound = 3
 // GetHeight returns the height to decide.
 func (v *View) GetHeight() types.Height { return v.Context.Height }
 
+// IsLeavingProtocol1 reports whether this is the height of a stop that ends types.Protocol1. If its block is committed
+// already, only the next context shows whether the quorum had upgraded.
+func (v *View) IsLeavingProtocol1() bool {
+	return v.Protocol == types.Protocol2 && v.Context.Version == types.ContextVersion1
+}
+
 // GetValidatorsOfNextHeight returns the set of the height after this one.
 func (v *View) GetValidatorsOfNextHeight() *types.ValidatorSet {
 	if length := v.Parameters.EpochLength; v.GetHeight() == length.GetLastHeight(length.GetEpoch(v.GetHeight())) {

@@ -59,12 +59,17 @@ func (s *Syncer) advanceCatchUp() {
 	if s.isCatchUpSuspended() {
 		return
 	}
-	s.applyNextBlock(&view.Context)
+	if !view.IsLeavingProtocol1() || s.adoptCommittedProtocol(view.GetHeight()) {
+		s.applyNextBlock(&view.Context)
+	}
 	if s.waitForConsensus(tip) {
 		return
 	}
 	s.advanceSecondSource(s.catchUp.slots[tip+1])
 	window := min(maxCatchUpWindow-s.catchUp.windowReduction, 2+maxCatchUpBytes/(1+s.catchUp.recentBlockBytes))
+	if view.IsLeavingProtocol1() {
+		window = max(window, 2)
+	}
 	for height := tip + 1; height <= min(s.GetTarget(), tip+types.Height(window)); height++ {
 		if s.catchUp.slots[height] != nil {
 			continue

@@ -58,6 +58,8 @@ type Config struct {
 	// ApplyBlock validates, executes and stores the block after the tip. The certificate is verified
 	// under the set of the node's own context, which the block's header may not name. If the height is committed already, the result is ignored.
 	ApplyBlock func(block *types.Block, certificate types.Certificate, done func(error))
+	// AdoptProtocol precedes ApplyBlock at a height that View.IsLeavingProtocol1, with the certified context after that height.
+	AdoptProtocol func(nextContext types.Context)
 	// InstallSnapshot replaces the state with a verified one, and makes it and its commit durable. It first
 	// passes the node's context to checkTip, in the same step, and fails if that does.
 	InstallSnapshot func(state *chain.State, commit store.Commit, checkTip func(*types.Context) error, done func(error))

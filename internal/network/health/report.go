@@ -72,7 +72,10 @@ type MissingFirm struct {
 // Protocol1Advice tells the operator of a node that is still in protocol 1 what to do.
 const Protocol1Advice = "This node's chain is in protocol 1, in which this release neither votes nor admits batches. " +
 	"If the other nodes have upgraded, it catches up by itself. Otherwise start release 0.2.0 on this directory again, " +
-	"vote for --stop-for-upgrade " + types.Protocol2Upgrade + "=HEIGHT, and install this release once the chain has stopped; see docs/runbooks.md."
+	"vote for --stop-for-upgrade " + types.Protocol3Upgrade + "=HEIGHT, and install this release once the chain has stopped; see docs/runbooks.md."
+
+const protocol2Advice = "The chain is still in protocol 2, which lacks the fixes of protocol 3. Once all nodes run this release, " +
+	"vote for --stop-for-upgrade " + types.Protocol3Upgrade + "=HEIGHT; see docs/runbooks.md."
 
 // Observation is the input of Diagnose.
 type Observation struct {
@@ -83,10 +86,14 @@ type Observation struct {
 	BlockAge time.Duration
 	// IsStalled says that the node has committed no block for several block intervals.
 	IsStalled bool
-	// IsStopped says that governance has stopped the chain for an upgrade that this binary lacks.
-	IsStopped bool
+	// IsStopped says that governance has stopped the chain for MissingUpgrades, which this node lacks.
+	IsStopped       bool
+	MissingUpgrades []string
 	// IsInProtocol1 says that the node's chain has not reached the upgrade to protocol 2.
-	IsInProtocol1   bool
+	IsInProtocol1 bool
+	// IsInProtocol2 says the same of protocol 3. Protocol3Height is then the height of that stop, or 0 if none is ahead.
+	IsInProtocol2   bool
+	Protocol3Height types.Height
 	Validators      *types.ValidatorSet
 	PassedOverFirms []schedule.PassedOverFirm
 	OmissionCounts  map[string]int
@@ -128,7 +135,7 @@ func Diagnose(observation Observation) *Report {
 	report.countVotingPower(o, networkHeight)
 	report.Verdict, report.Explanation = report.explainVerdict(o, networkHeight)
 	report.addAlarms(o)
-	report.addNotices(o)
+	report.addNotices(o, networkHeight)
 	return report
 }
 
@@ -228,7 +235,8 @@ func (r *Report) explainVerdict(o *Observation, networkHeight types.Height) (Ver
 		return NodeProblem, fmt.Sprintf("The network is at height %d, on a branch that does not continue this node's chain. "+
 			"This node does not catch up. Keep its data, and see docs/runbooks.md.", networkHeight)
 	case o.IsStopped:
-		return NodeProblem, "The firms voted to stop the chain for an upgrade that this node lacks. Install the new version and restart this node."
+		return NodeProblem, "The firms voted to stop the chain for an upgrade that this node lacks. Install the new version and restart this node. " +
+			fmt.Sprintf("Its completed_upgrades must list %q.", o.MissingUpgrades)
 	case o.State.Height+MaxLag < networkHeight && o.LacksHistoryProof:
 		return NodeProblem, fmt.Sprintf("This node is behind: the network is at height %d. It fetches every block, because no peer has proved "+
 			"that its snapshot extends this node's chain. If its height does not rise, the peers lack those blocks or are on another branch.", networkHeight)
@@ -241,6 +249,10 @@ func (r *Report) explainVerdict(o *Observation, networkHeight types.Height) (Ver
 	case 3*r.AnsweringPower < r.TotalPower || len(o.Answers) == 0:
 		return NodeProblem, "This node is cut off: it hears too few validators to know the state of the network. " +
 			"Check its links and firewall. If other firms' nodes say the same, most of the network is down."
+	case o.Protocol3Height == o.State.Height+1 && o.Validators.IsQuorum(r.VotingPower):
+		// Release 0.3.0 answers that it can vote, also at a stop.
+		return NetworkStalled, "The chain has stopped for protocol 3, and resumes when more than two thirds of the power run this release. " +
+			"A node of release 0.3.0 is counted below as able to vote, although it is not."
 	case !o.Validators.IsQuorum(r.AnsweringPower):
 		return NetworkStalled, "There is no quorum: the validators that give no answer are down or cut off. Settlement resumes by itself when they return."
 	case !o.Validators.IsQuorum(r.VotingPower):
@@ -268,7 +280,12 @@ func (o *Observation) explainMissingVotes() string {
 	}
 }
 
-func (r *Report) addNotices(o *Observation) {
+func (r *Report) addNotices(o *Observation, networkHeight types.Height) {
+	if o.Protocol3Height > 0 {
+		r.Notices = append(r.Notices, fmt.Sprintf("The chain moves from protocol 2 to protocol 3 at height %d, where nodes of earlier releases stop.", o.Protocol3Height))
+	} else if o.IsInProtocol2 && o.State.Height+MaxLag >= networkHeight {
+		r.Notices = append(r.Notices, protocol2Advice)
+	}
 	if o.IsOutsideSet {
 		r.Notices = append(r.Notices, "This node has a validator key, but is not in the current validator set.")
 	}

@@ -153,6 +153,10 @@ func (n *node) observeHealth(answers map[transport.PeerID]health.Answer) health.
 		Validators: view.Validators, PassedOverFirms: view.ListPassedOverFirms(), Answers: answers, IsInProtocol1: n.isInProtocol1(),
 		HasSeenFork: n.replica.Evidence.GetStatus().ForkCount > 0, IsNamed: n.isNamed(), HasSeenForeignContext: status.HasSeenForeignContext,
 	}
+	observation.IsInProtocol2, observation.MissingUpgrades = view.Protocol == types.Protocol2, n.replica.State.ListMissingUpgrades(view.GetHeight(), n.home.Config.CompletedUpgrades)
+	if directory, _ := n.replica.State.GetDirectory(); observation.IsInProtocol2 && directory.Stop.Upgrade == types.Protocol3Upgrade && directory.Stop.Height >= view.GetHeight() {
+		observation.Protocol3Height = directory.Stop.Height
+	}
 	observation.IsIndexClosed = n.index.GetFailure() != nil
 	observation.HasForeignArchive = n.archiver != nil && n.archiver.HasOtherBranch()
 	observation.LacksHistoryProof = n.replica.Syncer.LacksHistoryProof()

@@ -95,5 +95,9 @@ func (r *Replica) judgeAgainAtToken(block *types.Block, check consensus.BlockChe
 }
 
 func (r *Replica) handleExecuted(result *chain.Result) {
-	r.postAt(result.Block.GetHeight(), func() { r.height.results[result.Block.Header.Payload.GetHash()] = result })
+	r.postAt(result.Block.GetHeight(), func() {
+		if result.View == r.view { // adoptProtocol replaces the view within a height.
+			r.height.results[result.Block.Header.Payload.GetHash()] = result
+		}
+	})
 }

@@ -34,8 +34,21 @@ func (r *Replica) enterHeight(parentCommit *types.SignedStatement) {
 	// The log is ahead of the state if replay stopped at a damaged height that is now repaired.
 	if r.view.GetHeight() <= r.Store.GetTip() {
 		if stored, err := r.Store.ReadCommitted(r.view.GetHeight()); err == nil {
+			r.adoptProtocol(stored.NextContext)
 			r.applyBlock(stored.Block, stored.Certificate, func(error) {})
 		}
+	}
+}
+
+// adoptProtocol makes the current height's block, which is committed and leads to nextContext, execute as it did for its quorum.
+func (r *Replica) adoptProtocol(nextContext types.Context) {
+	if nextContext.Height != r.view.GetHeight()+1 {
+		return
+	}
+	if r.State.AdoptCommittedProtocol(nextContext); r.State.GetView() != r.view {
+		r.view = r.State.GetView()
+		clear(r.height.results)
+		r.assembler.SetView(r.view)
 	}
 }
 

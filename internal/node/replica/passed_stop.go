@@ -6,23 +6,32 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 )
 
-// skippedStopFileName marks a data directory that state sync has taken above the stop of an undeclared upgrade.
+// skippedStopFileName marks a data directory that state sync or a restore has taken above the stop of an undeclared upgrade.
 const skippedStopFileName = "SKIPPED_STOP"
 
+// listSkippedUpgrades returns the undeclared upgrades whose stops the committed blocks of state have passed.
+func (r *Replica) listSkippedUpgrades(state *chain.State) []string {
+	return state.ListMissingUpgrades(state.GetView().GetHeight()-1, r.config.CompletedUpgrades)
+}
+
 // enforceStops sets the stop policy of the recovered state. A node that has already run above a stop keeps running without an
-// entry in CompletedUpgrades. A validator without a signer record has not: its directory may be restored from an archive.
-func (r *Replica) enforceStops(hasSignerRecord bool) error {
+// entry in CompletedUpgrades. Only record, which may be nil, shows that it has: the blocks may come from an archive.
+func (r *Replica) enforceStops(record *consensus.VotingState) error {
 	hasSkippedStop, err := r.hasMarkerFile(skippedStopFileName)
 	if err != nil {
 		return err
 	}
-	upgrades := r.State.ListSkippedUpgrades(r.config.CompletedUpgrades)
+	upgrades := r.listSkippedUpgrades(r.State)
+	hasRunAbove := record != nil && slices.Equal(upgrades, r.State.ListMissingUpgrades(max(record.Position.Height, 1)-1, r.config.CompletedUpgrades))
 	switch isUndeclared := len(upgrades) > 0; {
 	case hasSkippedStop && !isUndeclared:
 		err = vfs.RemoveIfExists(r.config.FS, filepath.Join(r.config.DataDirectory, skippedStopFileName))
-	case isUndeclared && !hasSkippedStop && (hasSignerRecord || r.config.ValidatorKey == nil):
+	case isUndeclared && !hasSkippedStop && !hasRunAbove:
+		err = r.markSkippedStop(r.State) // The start advances the record.
+	case isUndeclared && !hasSkippedStop:
 		r.config.Logger.Warn("this node has passed the stop of an upgrade that completed_upgrades lacks: add it, or the node stops after a loss of its disk", "upgrades", upgrades)
 		r.config.CompletedUpgrades = slices.Concat(r.config.CompletedUpgrades, upgrades)
 	}
@@ -30,9 +39,9 @@ func (r *Replica) enforceStops(hasSignerRecord bool) error {
 	return err
 }
 
-// markSkippedStop must precede the installation of snapshotState, so that no restart passes its stop.
-func (r *Replica) markSkippedStop(snapshotState *chain.State) error {
-	if len(snapshotState.ListSkippedUpgrades(r.config.CompletedUpgrades)) == 0 {
+// markSkippedStop must precede the use of a state that this node has not run to, so that no restart passes its stop.
+func (r *Replica) markSkippedStop(state *chain.State) error {
+	if len(r.listSkippedUpgrades(state)) == 0 {
 		return nil
 	}
 	return vfs.WriteFileAtomically(r.config.FS, filepath.Join(r.config.DataDirectory, skippedStopFileName), nil)

@@ -121,7 +121,7 @@ func (r *Replica) buildComponents() error {
 	if err != nil {
 		return err
 	}
-	if err := r.enforceStops(record != nil); err != nil {
+	if err := r.enforceStops(record); err != nil {
 		return err
 	}
 	r.loop, r.view = r.config.NewLoop(), r.State.GetView()
@@ -179,6 +179,7 @@ func (r *Replica) newSyncer() *blocksync.Syncer {
 	config.ApplyBlock = func(block *types.Block, certificate types.Certificate, done func(error)) {
 		r.postStep(func() { r.applyBlock(block, certificate, done) })
 	}
+	config.AdoptProtocol = func(nextContext types.Context) { r.postStep(func() { r.adoptProtocol(nextContext) }) }
 	config.OnForeignCommit = func(peer transport.PeerID, commit types.SignedStatement) {
 		r.postStep(func() {
 			r.observeStatement(consensus.Observe{Peer: peer, Statement: commit})

@@ -3,7 +3,6 @@ package replica_test
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"testing"
@@ -12,12 +11,10 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/node/replica"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/archive"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -31,7 +28,6 @@ func (n *testNode) changeStore(t *testing.T, change func(*store.Store) error) {
 	}
 }
 
-// Restore writes no marker of a skipped stop, so a node with a signer record seems to have run above it.
 func TestRestoreFromAnArchiveDoesNotPassAStop(t *testing.T) {
 	cluster := startClusterAboveAStop(t)
 	archived, accountsFile, logger := cluster.nodes[0].replica, cluster.fixture.AccountsFile, slog.New(slog.DiscardHandler)
@@ -56,62 +52,70 @@ func TestRestoreFromAnArchiveDoesNotPassAStop(t *testing.T) {
 		return err
 	})
 	node.expectedHalt = chain.ErrInvalidBlock
-	cluster.start(3)
-	var violation error
-	if cluster.scheduler.RunUntil(time.Minute, func() bool { return node.replica.GetStatus().IsVoting && node.confirmed > testStopHeight+10 }) {
-		violation = fmt.Errorf("a validator without upgrade v2 votes at height %d, above the stop at %d", node.replica.GetStatus().Position.Height, testStopHeight)
+	isVoting := func() bool { return node.replica.GetStatus().IsVoting && node.confirmed > testStopHeight+10 }
+	for range 2 {
+		if cluster.start(3); cluster.scheduler.RunUntil(time.Minute, isVoting) {
+			t.Fatalf("a validator without upgrade v2 votes at height %d, above the stop at %d", node.replica.GetStatus().Position.Height, testStopHeight)
+		}
+		cluster.cutPower(3)
 	}
-	knownissue.ExpectFailure(t, "restore-passes-upgrade-stop", violation)
+	node.completedUpgrades = []string{"v2"}
+	cluster.start(3)
+	cluster.waitUntil(time.Minute, "the upgraded validator does not vote", isVoting)
 }
 
-// catchUpAcrossProtocol2Stop lets validator 3 catch up from genesis with a chain that has executed the stop of
-// types.Protocol2Upgrade with a context of contextVersion. It returns an error unless the validator reaches the tip.
-func catchUpAcrossProtocol2Stop(t *testing.T, contextVersion types.ContextVersion) error {
-	const stopHeight, tip = 3, 5
-	cluster := newTestCluster(t, 4)
-	cluster.cutPower(0, 1, 2, 3)
+const protocol2StopHeight = 3
+
+// startAboveProtocol2Stop returns a chain at tip that has executed the stop of types.Protocol2Upgrade with a context of
+// contextVersion. Its validator 3 is at genesis.
+func startAboveProtocol2Stop(t *testing.T, contextVersion types.ContextVersion, tip int) *testCluster {
+	cluster := newStoppedCluster(t, types.Protocol1)
 	fixture := cluster.fixture
-	fixture.Genesis.Version = uint8(types.Protocol1)
-	fixture.ChainID = fixture.Genesis.GetChainID()
 	state := fixture.NewState()
-	proposal := fixture.NewProposal("upgrade", nil, &action.ScheduleStop{Height: stopHeight, Upgrade: types.Protocol2Upgrade})
+	proposal := fixture.NewProposal("upgrade", nil, &action.ScheduleStop{Height: protocol2StopHeight, Upgrade: types.Protocol2Upgrade})
 	results := []*chain.Result{chaintest.CommitBatches(state, fixture.SignAction(chaintest.GetSigners(0)[0], 0, "upgrade", proposal))}
 	for len(results) < tip {
 		state.AdoptCommittedProtocol(types.Context{Version: contextVersion})
 		results = append(results, chaintest.CommitBatches(state))
 	}
-	for index, node := range cluster.nodes {
-		node.disk = crashfs.New()
-		if err := replica.CreateSignerRecord(node.disk, "data", store.Options{LogID: 1}); err != nil {
-			t.Fatal(err)
-		}
-		if index < 3 {
-			node.changeStore(t, func(blockStore *store.Store) (err error) {
-				for _, result := range results {
-					header := result.Block.Header
-					certificate := chaintest.SignStatement(result.View, header.GetStatement(types.Precommit, 0), 0, 1, 2).GetCertificate()
-					commit := store.Commit{Header: header, Certificate: certificate, NextContext: result.NextView.Context, Results: result.Results.Encode()}
-					err = errors.Join(err, blockStore.AppendBlock(result.Block), blockStore.AppendCommit(commit))
-				}
-				return err
-			})
-		}
+	for _, node := range cluster.nodes[:3] {
+		node.changeStore(t, func(blockStore *store.Store) (err error) {
+			for _, result := range results {
+				header := result.Block.Header
+				certificate := chaintest.SignStatement(result.View, header.GetStatement(types.Precommit, 0), 0, 1, 2).GetCertificate()
+				commit := store.Commit{Header: header, Certificate: certificate, NextContext: result.NextView.Context, Results: result.Results.Encode()}
+				err = errors.Join(err, blockStore.AppendBlock(result.Block), blockStore.AppendCommit(commit))
+			}
+			return err
+		})
 	}
-	lagging := cluster.nodes[3]
-	lagging.expectedHalt = replica.ErrStateDiverged
 	for index := range cluster.nodes {
 		cluster.start(index)
 	}
-	if !cluster.scheduler.RunUntil(time.Minute, func() bool { return lagging.replica.State.GetView().GetHeight() > tip }) {
-		return fmt.Errorf("catch-up ends at height %d of %d, with the stop at %d", lagging.replica.State.GetView().GetHeight()-1, tip, stopHeight)
-	}
-	return nil
+	return cluster
 }
 
-// Catch-up executes a block before it knows the next context, which shows the protocol that a quorum has used.
 func TestCatchUpPassesAProtocol2StopThatWasExecutedInProtocol1(t *testing.T) {
-	if err := catchUpAcrossProtocol2Stop(t, types.ContextVersion2); err != nil {
-		t.Fatalf("on a chain that has upgraded: %v", err)
+	const tip = 5
+	for _, contextVersion := range []types.ContextVersion{types.ContextVersion2, types.ContextVersion1} {
+		cluster := startAboveProtocol2Stop(t, contextVersion, tip)
+		cluster.waitUntil(time.Minute, "catch-up ends below the tip", func() bool { return cluster.nodes[3].replica.State.GetView().GetHeight() > tip })
 	}
-	knownissue.ExpectFailure(t, "passed-stop-blocks-catch-up", catchUpAcrossProtocol2Stop(t, types.ContextVersion1))
+}
+
+func TestLastBlockAtAProtocol2StopIsNotExecutedInAnotherProtocol(t *testing.T) {
+	cluster := startAboveProtocol2Stop(t, types.ContextVersion1, protocol2StopHeight)
+	state := cluster.nodes[3].replica.State
+	if cluster.scheduler.RunUntil(time.Minute, func() bool { return state.GetView().Context.Version != types.ContextVersion1 }) {
+		t.Fatal("the block at the stop was executed in protocol 2, expected protocol 1")
+	}
+	if height := state.GetView().GetHeight(); height != protocol2StopHeight {
+		t.Fatalf("the node waits at height %d, expected %d", height, protocol2StopHeight)
+	}
+}
+
+func TestChainThatHasJustPassedTheProtocol2StopGetsItsQuorumFromALateValidator(t *testing.T) {
+	cluster := startAboveProtocol2Stop(t, types.ContextVersion2, protocol2StopHeight)
+	cluster.cutPower(0)
+	cluster.waitUntil(time.Minute, "no later block is confirmed", func() bool { return cluster.nodes[3].confirmed > protocol2StopHeight })
 }

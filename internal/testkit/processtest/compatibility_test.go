@@ -268,7 +268,7 @@ func (f formatFixture) checkRunningNode() {
 	// A node replaces what it cannot read, so only its log tells that it did read everything.
 	logText := f.readFile(log.Name())
 	if f.readOldIndex() != "" {
-		const advice = "--stop-for-upgrade protocol-2=HEIGHT"
+		const advice = "--stop-for-upgrade protocol-3=HEIGHT"
 		expectText(t, logText, advice)
 		payments := writeTemporaryFile(t, "payments.csv", paymentHeader+"101,201,1.00,USD,new,\n")
 		expectText(t, runCommand(t, 1, "transfer submit %s --timeout 1s --config %s", payments, configPath), advice)
