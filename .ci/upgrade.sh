@@ -1,12 +1,19 @@
 #!/usr/bin/env bash
-# Upgrades a loaded devnet of release 0.2.0 by the steps in docs/runbooks.md, with the real binaries of both
-# releases, and runs programs from the docs of 0.2.0 against the result. Needs the git history and Node.js.
+# Takes a loaded devnet of each earlier release to protocol 3 by the steps in docs/runbooks.md, with the real binaries, and
+# runs programs from the docs of that release against the result. Needs the git history and Node.js.
+# Usage: .ci/upgrade.sh [0.2.0|0.3.0] (default: both).
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-readonly RELEASE_COMMIT=2ffb498 MODULE=github.com/zuvaro-exchange-union/zuvaro LOAD_ROW_COUNT=500
+declare -rA RELEASE_COMMITS=([0.2.0]=2ffb498 [0.3.0]=52c5fe7)
+if (($# == 0)); then
+  bash .ci/upgrade.sh 0.2.0
+  exec bash .ci/upgrade.sh 0.3.0
+fi
+readonly RELEASE=$1 RELEASE_COMMIT=${RELEASE_COMMITS[$1]} MODULE=github.com/zuvaro-exchange-union/zuvaro LOAD_ROW_COUNT=500
+readonly ADVICE="stop-for-upgrade protocol-3=HEIGHT"
 if ! git cat-file -e "$RELEASE_COMMIT^{commit}" 2>/dev/null; then
-  echo "skipped: the git history lacks $RELEASE_COMMIT, the commit of release 0.2.0"
+  echo "skipped: the git history lacks $RELEASE_COMMIT, the commit of release $RELEASE"
   exit 0
 fi
 
@@ -56,14 +63,14 @@ get_positions() { cut -d, -f1-4 "$1"; }
 get_operator_url() { echo "http://$(sed -n '/^\[metrics\]/,$ s/^listen_address = .\(.*\).$/\1/p' "$devnet/nodes/$1/config.toml" | head -n 1)"; }
 fetch_text() { node -e 'fetch(process.argv[1]).then(async (response) => console.log(response.status, await response.text()))' "$1"; }
 
-# pay_from_nodejs VALIDATOR_INDEX REFERENCE pays 1.00 with the example of 0.2.0.
+# pay_from_nodejs VALIDATOR_INDEX REFERENCE pays 1.00 with the example of the earlier release.
 pay_from_nodejs() {
   local url
   url=$(grep -o 'http://[0-9.:]*' "$devnet/client.toml" | sed -n "$(($1 + 1))p")
   timeout 5 node "$old_source/examples/nodejs/pay.mjs" "$url" firm00 "$devnet/keys/firm00.key" 101 201 1.00 USD "$2" "$work/nodejs.json"
 }
 
-# run_load submits one file after another with 0.2.0, also during and after the upgrade. Each pays 5.00 to account 402.
+# run_load submits one file after another with the earlier release, also during and after the upgrade. Each pays 5.00 to account 402.
 run_load() {
   local number
   for ((number = 0; ; number++)); do
@@ -73,10 +80,27 @@ run_load() {
   done
 }
 
-echo "== 1. Build both releases, and the program in the SDK guide of 0.2.0 against the new one"
+get_status() { "$new" status --home "$devnet/nodes/$1"; }
+wait_until_ready() { wait_for_output "^200" fetch_text "$(get_operator_url "$1")/readyz"; }
+replace_binary() { "$new" devnet restart --dir "$devnet" "$@"; }
+
+expect_protocol_3() {
+  wait_for_output "Blocks are being committed" get_status "$1"
+  [[ $output != *"protocol 2"* ]] || fail_check "$1 is not in protocol 3: $output"
+}
+
+# write_payments FILE ROW... writes a payment file.
+write_payments() { printf '%s\n' debit_account,credit_account,amount,asset,reference "${@:2}" >"$1"; }
+
+# post_group BINARY REFERENCE posts a group in which firm00 pays 5.00 and firm01 pays 3.00.
+post_group() { run_online "$1" group post 101:201:5.00:USD 201:101:3.00:USD --deadline "$group_deadline" --reference "$2" --firm firm00; }
+get_group_id() { sed -n 's/^Group: *//p'; }
+
+echo "== 1. Build both releases, and the program in the SDK guide of $RELEASE against the new one"
 mkdir -p "$old_source/cmd/equivocate" "$work/program"
 git archive "$RELEASE_COMMIT" | tar -x -C "$old_source"
 cp internal/testkit/processtest/testdata/upgrade/equivocate.go "$old_source/cmd/equivocate/"
+[[ $RELEASE == 0.2.0 ]] || sed -i 's|internal/config|internal/node/config|' "$old_source/cmd/equivocate/equivocate.go"
 go -C "$old_source" build -trimpath -o "$work/old/" ./cmd/zuvaro ./cmd/equivocate
 go build -o "$work/new/" ./cmd/zuvaro
 get_guide_example() { awk -v number="$1" '/^```/ { is_inside = $0 == "```go" && ++count == number; next } is_inside' "$old_source/docs/sdk.md"; }
@@ -98,7 +122,7 @@ GO
 go build -o "$work/program/pay" "$work/program/main.go"
 cd "$work"
 
-echo "== 2. Give a 0.2.0 chain history, an archive, receipts, evidence and a pending group"
+echo "== 2. Give a $RELEASE chain history, an archive, receipts, evidence and posted groups"
 printf '%s\n' validator,firm,power v000,firm00,10 v001,firm01,10 v002,firm02,10 v003,firm03,10 v004,firm04,3 v005,firm05,2 v006,firm06,1 >validators.csv
 "$old" devnet up --dir "$devnet" --validators-file validators.csv --block-interval 200ms --epoch-length 16 --reference-window 40 \
   --set consensus.snapshot_interval=10 --set index.statements=true --set archive.location=archive --set archive.segment_heights=10 \
@@ -107,39 +131,65 @@ printf '%s\n' validator,firm,power v000,firm00,10 v001,firm01,10 v002,firm02,10 
 run_online "$old" transfer submit payments.csv --out first.csv --receipts old-receipts
 old/equivocate "$devnet" v006 >votes.json
 run_online "$old" evidence submit --votes votes.json --out old-evidence
-group_id=$(run_online "$old" group post 201:101:3.00:USD --deadline 1h --reference trade --firm firm00 | sed -n 's/^Group: *//p')
+group_deadline=$(date -u -d '1 hour' +%FT%TZ)
+pending_groups=("$(post_group "$old" Trade-1 | get_group_id)")
+run_online "$old" group approve "$(post_group "$old" Trade-2 | get_group_id)" --firm firm01 >/dev/null
 wait_for_height v000 25
 
-echo "== 3. The new binary explains itself before the vote, builds its index, and harms nothing"
-advice="stop-for-upgrade protocol-2=HEIGHT"
-"$new" devnet restart --dir "$devnet" v000
-wait_for_output "the index is complete" cat "$devnet/nodes/v000/node.log"
-expect_output "$advice" cat "$devnet/nodes/v000/node.log"
-wait_for_output "$advice" "$new" status --home "$devnet/nodes/v000"
-expect_output "^503 .*$advice" fetch_text "$(get_operator_url v000)/readyz"
-"$old" devnet restart --dir "$devnet" v000
-wait_for_output "^200" fetch_text "$(get_operator_url v000)/readyz"
-! grep -E "rebuilding the index|unusable snapshot|no signer record|level=ERROR" "$devnet/nodes/v000/node.log" || fail_check "0.2.0 could not read all its files"
+if [[ $RELEASE == 0.2.0 ]]; then
+  echo "== 3. The new binary explains itself before the vote, builds its index, and harms nothing"
+  replace_binary v000
+  wait_for_output "the index is complete" cat "$devnet/nodes/v000/node.log"
+  expect_output "$ADVICE" cat "$devnet/nodes/v000/node.log"
+  wait_for_output "$ADVICE" get_status v000
+  wait_for_output "^503 .*$ADVICE" fetch_text "$(get_operator_url v000)/readyz"
+  "$old" devnet restart --dir "$devnet" v000
+  wait_until_ready v000
+  ! grep -E "rebuilding the index|unusable snapshot|no signer record|level=ERROR" "$devnet/nodes/v000/node.log" || fail_check "0.2.0 could not read all its files"
+  replaced_at_stop=(v000 v001 v002 v004 v006)
+else
+  echo "== 3. Half of the power runs the new binary beside the old one"
+  for name in v000 v001 v004; do
+    replace_binary "$name"
+    wait_until_ready "$name"
+  done
+  wait_for_output "NOTICE: .*$ADVICE" get_status v000
+  replaced_at_stop=(v002 v006)
+fi
 
 echo "== 4. Vote under load, while v005 is down"
 "$old" devnet kill --dir "$devnet" v005
 run_load &
-stop_height=$(($(get_height v001) + 50))
-"$old" governance propose --genesis "$genesis" --title upgrade --out proposal.json --stop-for-upgrade "protocol-2=$stop_height" >/dev/null
+stop_height=$(($(get_height v001) + 70))
+"$old" governance propose --genesis "$genesis" --title upgrade --out proposal.json --stop-for-upgrade "protocol-3=$stop_height" >/dev/null
 for firm in firm00 firm01 firm02 firm03; do
   "$old" governance sign proposal.json --firm "$firm" --key "$devnet/keys/$firm.key" --out "vote-$firm.json" >/dev/null
 done
 run_online "$old" governance submit vote-*.json --firm firm00 >/dev/null
-wait_for_height v001 $((stop_height - 15))
-sed 's/INV-/late-/; s/FX-77-/late-/; s/000123/late/' payments.csv >late.csv # Its references stay in the window across the stop.
+write_payments absent.csv 601,401,2.00,USD,000456
+run_online "$old" transfer submit absent.csv --out absent-first.csv >/dev/null
+wait_for_height v001 $((stop_height - 25))
+sed 's/INV-/late-/; s/FX-77-/late-/; s/000123/Late/' payments.csv >late.csv # Its references stay in the window across the stop.
 run_online "$old" transfer submit late.csv --out late-first.csv >/dev/null
+pending_groups+=("$(post_group "$old" Trade-3 | get_group_id)")
 wait_for_height v001 $((stop_height - 1))
 balance=$(run_online "$old" account get 101 --json | grep '"balance"')
 
-echo "== 5. Replace the binaries at height $stop_height"
-for name in v000 v001 v002 v003 v004 v006; do "$new" devnet restart --dir "$devnet" "$name"; done
+echo "== 5. Replace the binaries at height $stop_height, except that of v003, whose operator only declares the upgrade"
+wait_for_height v003 $((stop_height - 1))
+sed -i '1i completed_upgrades = ["protocol-3"]' "$devnet/nodes/v003/config.toml"
+"$old" devnet restart --dir "$devnet" v003
+if [[ $RELEASE == 0.3.0 ]]; then
+  # v003 completes a quorum for ending rounds, but votes for no block of the new release, nor that release for its blocks.
+  wait_for_output "entered round.* height=$stop_height round=[3-9] " cat "$devnet/nodes/v000/node.log"
+  wait_for_output "stopped for protocol 3" get_status v000
+fi
+(($(get_height v001) + 0 < stop_height)) || fail_check "the chain has passed its stop without an upgraded quorum"
+replace_binary "${replaced_at_stop[@]}"
 wait_for_height v000 $((stop_height + 2))
 touch stop-load
+expect_protocol_3 v000
+replace_binary v005
 
 echo "== 6. Nothing is lost, and nothing is paid twice"
 expect_repeats() {
@@ -147,6 +197,14 @@ expect_repeats() {
   [[ $(get_positions second.csv) == "$(get_positions "$2")" ]] || fail_check "the repeat of $1 has other outcomes"
 }
 expect_repeats late.csv late-first.csv
+sed 's/Late/LATE/' late.csv >saved.csv
+expect_output '"LATE" is a lookalike of "Late"' run_online "$new" transfer submit saved.csv
+for number in 3 2 1; do
+  expect_output "by an earlier run" post_group "$new" "Trade-$number"
+done
+expect_repeats absent.csv absent-first.csv
+sed 's/000456/456/' absent.csv >saved.csv
+expect_output '"456" is a lookalike of "000456"' run_online "$new" transfer submit saved.csv
 expect_repeats payments.csv first.csv
 sed 's/000123/123/' payments.csv >saved.csv
 expect_output '"123" is a lookalike of "000123"' run_online "$new" transfer submit saved.csv
@@ -157,7 +215,9 @@ awk 'NR == 1 || FNR > 1' "${load_files[@]}" >all-load.csv
 run_online "$new" transfer submit all-load.csv --receipts new-receipts
 expect_output "\"balance\": \"$((1000000 + ${#load_files[@]} * LOAD_ROW_COUNT / 100)).00\"" run_online "$new" account get 402 --json
 expect_output "INV-1001" run_online "$new" account statement 101
-expect_output "settled" run_online "$new" group approve "$group_id" --firm firm01
+for group_id in "${pending_groups[@]}"; do expect_output "settled" run_online "$new" group approve "$group_id" --firm firm01; done
+# Each of two files has taken 12,057.00, and each of three groups 2.00.
+expect_output '"balance": "975880.00"' run_online "$new" account get 101 --json
 expect_output "v006" run_online "$new" evidence list
 expect_output "^firm06 .* frozen" run_online "$new" governance status
 expect_output "culprits_named" "$new" verify --genesis "$genesis" old-evidence/*.json --json
@@ -166,18 +226,28 @@ cp old-receipts/* new-receipts/
 "$new" verify --genesis "$genesis" new-receipts | tail -n 3
 [[ ! -e $devnet/nodes/v000/data/index/pebble ]] || fail_check "the old index was not deleted"
 
-echo "== 7. A wiped node, and one that never saw the vote, catch up across the upgrade"
-"$new" devnet kill --dir "$devnet" v004
+echo "== 7. The late nodes catch up across the upgrade, and a wiped one installs a snapshot"
+(($(get_height v003) + 0 < stop_height)) || fail_check "$RELEASE has passed the stop"
+"$new" devnet kill --dir "$devnet" v003 v004
+mv "$devnet/nodes/v003/node.log" v003-before.log
 "$new" devnet wipe --dir "$devnet" v004
-"$new" devnet restart --dir "$devnet" v004 v005
+wait_for_height v000 120 # A snapshot must be 100 heights ahead.
+replace_binary v003 v004
 height=$(get_height v000)
-for name in v004 v005; do
+for name in v003 v004 v005; do
   wait_for_height "$name" $((height + 5))
-  wait_for_output "^200" fetch_text "$(get_operator_url "$name")/readyz"
+  wait_until_ready "$name"
+  expect_protocol_3 "$name"
+  wait_for_output '"status":"settled".*"is_repeat":(true|false)' pay_from_nodejs "${name#v00}" "via-$name"
 done
-for name in v004 v005; do wait_for_output '"status":"settled".*"is_repeat":(true|false)' pay_from_nodejs "${name#v00}" "via-$name"; done
+expect_output "installed a snapshot" cat "$devnet/nodes/v004/node.log"
 
-echo "== 8. Programs from the docs of 0.2.0 work"
+echo "== 8. Programs from the docs of $RELEASE work"
+if [[ $RELEASE == 0.3.0 ]]; then
+  write_payments after.csv 101,201,1.00,USD,after
+  run_online "$old" transfer submit after.csv --receipts after-receipts >/dev/null
+  "$old" verify --genesis "$genesis" after-receipts >/dev/null
+fi
 expect_output "is paid: true" program/pay
 expect_output '"is_repeat":true' pay_from_nodejs 0 via-v004
 expect_output '"verdict": "valid"' "$new" verify --genesis "$genesis" nodejs.json --json
@@ -188,7 +258,12 @@ for name in v000 v005; do
 done
 named_alarm='ALARM: Committed evidence names this validator." node=v006'
 grep -qF "$named_alarm" "$devnet/nodes/v006/node.log" || fail_check "the convicted validator raised no alarm"
-# The two nodes of step 7 backfill their history if they install a snapshot.
-! grep "level=ERROR" "$devnet"/nodes/*/node.log | grep -vF "$named_alarm" | grep -v 'is backfilling them.* node=v00[45]$' || fail_check "a node logged an error"
+# A snapshot leaves a gap in the history, for which a node must raise one alarm until it has backfilled it.
+awk -v named_alarm="$named_alarm" '
+  FNR == 1 { has_gap = 0 }
+  /installed a snapshot/ { has_gap = 1 }
+  has_gap && /ALARM: This node lacks heights, and is backfilling them/ { has_gap = 0; next }
+  /level=ERROR/ && !index($0, named_alarm) { print; has_error = 1 }
+  END { exit has_error }' "$devnet"/nodes/*/node.log || fail_check "a node logged an error"
 "$new" devnet down --dir "$devnet" >/dev/null
 PATH=$work/new:$PATH bash "$old_source/examples/nodejs/run.sh" | tail -n 1
