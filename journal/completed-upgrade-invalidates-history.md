@@ -4,7 +4,9 @@
 - **Symptom.** The node exited at that height, and `archive verify` called the intact archive invalid.
 - **Cause.** Protocol 2 applied at the height of every such stop, also where a quorum had executed it in protocol 1.
 - **Fix.** The replay of a committed block takes the protocol from the block's certified next context: at a start, in the archive's verification, and for past states and exports.
-- **Cost.** None.
-- **Limit.** Catch-up executes a block before it knows the next context, so a node below that height passes it only by state sync.
-- **Test.** `TestHistoryThatPassedTheProtocol2StopInProtocol1Replays`.
-- **Still open: `passed-stop-blocks-catch-up`.** `TestCatchUpPassesAProtocol2StopThatWasExecutedInProtocol1` shows that limit.
+- **Second fix.** Catch-up executed that block before it knew the next context, so a node below it needed state sync. It now waits for the block's confirm certificate or the next
+  block, and takes the protocol from there. A source's unsigned claim never selects protocol 1.
+- **Cost.** If that block is the last one known and has no confirm certificate, it executes in protocol 2 unless its source says otherwise, because a chain that has just upgraded
+  may need the node for its quorum. On a chain that did not upgrade, that takes a lying source and no sight of any later block; the node then stops at the next one.
+- **Tests.** `TestHistoryThatPassedTheProtocol2StopInProtocol1Replays`, `TestCatchUpPassesAProtocol2StopThatWasExecutedInProtocol1`,
+  `TestLastBlockAtAProtocol2StopIsNotExecutedInAnotherProtocol`, `TestChainThatHasJustPassedTheProtocol2StopGetsItsQuorumFromALateValidator`.

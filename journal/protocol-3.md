@@ -1,7 +1,7 @@
 # The rules that protocol 3 must change
 
 Blocks of protocols 1 and 2 must replay, so a fix cannot change their validity, results or state roots. Each change below needs a new protocol version, and ends
-a [known issue](../README.md#known-issues). **None is built.** The expected-failure test of that issue is its acceptance test. Paths are under `internal/core/`,
+a [known issue](../README.md#known-issues). [The switch](protocol-3-switch.md) is built; a rule leaves this list once it is. The expected-failure test of that issue is its acceptance test. Paths are under `internal/core/`,
 unless they start with another directory.
 
 ## Payments
@@ -34,8 +34,6 @@ unless they start with another directory.
 
 | Ends | Change | Code |
 |---|---|---|
-| [`upgrade-stop-replaced`](upgrade-stop-replaced.md) | `ScheduleStop` is refused for another name while a stop is ahead, and for a protocol that already runs | `applyChange` in `ledger/governance.go`; the logic is `checkStops` in `internal/tools/cli/action_side_effects.go` |
-| [`snapshot-hides-earlier-stop`](state-sync-skips-upgrade-stop.md) | The state lists every passed stop, not only the last | `ledger/directory.go`, `ledger/directory_encoding.go`, `chain/head.go` |
 | [`consensus-key-claimed-by-another-firm`](consensus-key-claimed-by-another-firm.md) | In a registration, the consensus key and the node key each sign the chain id, the firm, the name and the other key. That also protects a follower's node key | `ledger/roster.go`, `types/validator.go`, both verifiers |
 | [`removed-firm-cannot-withdraw-bond`](removed-firm-cannot-withdraw-bond.md) | A removed firm may withdraw its bond to an account of any active firm | `withdrawBond` in `ledger/bond.go` |
 

@@ -10,7 +10,7 @@
 
 **Cost.** A new or wiped node needs the entry in `completed_upgrades`. One that [has run above the stop](update-stops-above-passed-stop.md) does not.
 
-**Still open: `snapshot-hides-earlier-stop`.** The state holds only the last stop. A snapshot from after the vote for the next stop does not show the earlier one, so such a node runs
-until that next stop. Closing this needs a list of passed stops in the state, which changes the state root.
+**Second fix.** The state held only the last stop, so a snapshot from after the vote for the next one hid it. In protocol 3 the state lists every passed stop,
+and a new node needs all their names. A stop that protocol 2 had already replaced is in no state; every release with protocol 3 is later than it.
 
-**Tests.** `TestSnapshotAboveAStopDoesNotPassIt`, and `TestSnapshotAfterALaterVoteStillShowsTheEarlierStop` for the open part.
+**Tests.** `TestSnapshotAboveAStopDoesNotPassIt`, `TestSnapshotAfterALaterVoteStillShowsTheEarlierStop`.

@@ -9,8 +9,10 @@
 **Fix.** State sync writes `data/SKIPPED_STOP` before it installs a snapshot above an undeclared stop. A node that starts above a stop without that file
 has run there already, so it goes on and logs a warning. A validator without a signer record has not, and still stops.
 
-**Cost.** A follower, or a validator that kept its signer record, passes a stop that `archive restore` takes it above, as in 0.3.0.
+**Second fix.** With that rule, a follower, or a validator that kept its signer record, passed a stop that `archive restore` took it above. Now only a
+record whose position is above the stop shows that the node has run there; followers store a position too. Otherwise the start writes `SKIPPED_STOP`, before it
+advances the record. A marker that the restore writes was not chosen: it would miss a restore by an earlier release.
 
-**Tests.** `TestValidatorsThatHaveRunAboveAStopRestartWithoutItsUpgradeName`, `TestStopThatStateSyncHasSkippedOutlastsARestart`.
+**Cost.** A restored node needs the names in `completed_upgrades`.
 
-**Still open: `restore-passes-upgrade-stop`.** `TestRestoreFromAnArchiveDoesNotPassAStop` shows that cost: the restored validator votes without the upgrade.
+**Tests.** `TestValidatorsThatHaveRunAboveAStopRestartWithoutItsUpgradeName`, `TestStopThatStateSyncHasSkippedOutlastsARestart`, `TestRestoreFromAnArchiveDoesNotPassAStop`.
