@@ -157,12 +157,17 @@ func (c *call) setResponseBytes(byteCount int) error {
 
 // enterLane waits for the call's first turn in lane, in which it will process byteCount bytes.
 func (c *call) enterLane(ctx context.Context, lane fairshare.Lane, byteCount int) error {
+	return c.enterLaneWithEstimate(ctx, lane, byteCount, time.Duration(byteCount)*estimatedByteCost)
+}
+
+// enterLaneWithEstimate is enterLane for a first turn whose duration does not follow from byteCount.
+func (c *call) enterLaneWithEstimate(ctx context.Context, lane fairshare.Lane, byteCount int, estimate time.Duration) error {
 	c.releaseTurn()
 	policy := &lanePolicies[lane]
 	queueContext, cancel := context.WithTimeout(ctx, policy.queueTimeout)
 	defer cancel()
 	c.lane, c.outsideCost = lane, c.outsideCost+time.Duration(byteCount)*policy.byteCost
-	err := c.waitForTurn(queueContext, time.Duration(byteCount)*estimatedByteCost, false)
+	err := c.waitForTurn(queueContext, estimate, false)
 	if err != nil && ctx.Err() == nil {
 		c.refuse(policy.name + " lane")
 		return c.getRefusal()

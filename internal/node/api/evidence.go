@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -12,6 +13,12 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/evidencenet"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	maxShortVoteCount = 16
+	// estimatedVoteCost predicts the wait for one vote's check once the burst is spent, so that short submissions pass long ones.
+	estimatedVoteCost = 4 * time.Millisecond
 )
 
 // SubmitEvidence implements zuvarov1connect.EvidenceServiceHandler.
@@ -25,7 +32,11 @@ func (s *service) SubmitEvidence(ctx context.Context, request *connect.Request[z
 		if getCall(ctx).releaseTurn(); !hasVotes {
 			return nil
 		}
-		return getCall(ctx).enterLane(ctx, voteLane, 0)
+		lane, voteCount := voteLane, len(submission.Votes)
+		if voteCount <= maxShortVoteCount {
+			lane = shortVoteLane
+		}
+		return getCall(ctx).enterLaneWithEstimate(ctx, lane, 0, time.Duration(voteCount)*estimatedVoteCost)
 	}
 	result, err := s.Evidence.Submit(ctx, submission)
 	if err = cmp.Or(convertEvidenceError(err), getCall(ctx).renewTurn(ctx)); err != nil {

@@ -15,7 +15,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -49,8 +48,8 @@ func submitVotesWithoutSocket(ctx context.Context, handler *service, link *conne
 }
 
 // checkEvidenceCallBesideNoise submits two conflicting votes while noisyCount other connections of the same address
-// repeat submissions of invalid votes. It returns an error unless the answer has the case within 10 s of simulated time.
-func checkEvidenceCallBesideNoise(t *testing.T, noisyCount int) (violation error) {
+// repeat submissions of voteCount invalid votes. It returns an error unless the answer has the case within 10 s of simulated time.
+func checkEvidenceCallBesideNoise(t *testing.T, noisyCount, voteCount int) (violation error) {
 	fixture := newTestFixture()
 	synctest.Test(t, func(t *testing.T) {
 		state, loop := fixture.NewState(), simulatedTimeLoop{Runner: eventloop.NewRunner(), startTime: time.Now()}
@@ -69,7 +68,7 @@ func checkEvidenceCallBesideNoise(t *testing.T, noisyCount int) (violation error
 
 		invalid := chaintest.NewEquivocation(state.GetView(), 1).First.SignedStatement
 		for callerIndex := range noisyCount {
-			votes := make([][]byte, 400)
+			votes := make([][]byte, voteCount)
 			for index := range votes {
 				invalid.Round++
 				votes[index] = invalid.AppendTo(nil)
@@ -95,10 +94,11 @@ func checkEvidenceCallBesideNoise(t *testing.T, noisyCount int) (violation error
 	return violation
 }
 
-// Anonymous callers of one address share its slots of voteLane, which a submission holds until its votes are checked.
+// Anonymous callers of one address share its slots, which a submission holds until its votes are checked.
 func TestEvidenceCallIsAnsweredBesideANoisyCallerOfItsAddress(t *testing.T) {
-	if err := checkEvidenceCallBesideNoise(t, 0); err != nil {
-		t.Fatalf("without a noisy caller: %v", err)
+	for _, noise := range []struct{ callerCount, voteCount int }{{0, 0}, {32, 400}, {256, maxShortVoteCount + 1}, {256, maxShortVoteCount}, {256, 2}} {
+		if err := checkEvidenceCallBesideNoise(t, noise.callerCount, noise.voteCount); err != nil {
+			t.Errorf("beside %+v: %v", noise, err)
+		}
 	}
-	knownissue.ExpectFailure(t, "noisy-caller-delays-evidence", checkEvidenceCallBesideNoise(t, 32))
 }
