@@ -167,10 +167,9 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 		m.complaints, m.validatorsSeenFrom = nil, view.GetHeight()
 		m.sightings = make([]sighting, view.Validators.GetCount())
 	}
-	now, interval := m.getNow(), view.Parameters.GetBlockInterval()
-	isFirstHeight := m.view == nil
+	now, isFirstHeight := m.getNow(), m.view == nil
 	if !isFirstHeight {
-		m.pacer.spendToken(now, interval)
+		m.pacer.spendToken(now, m.measurePaceInterval(view))
 	}
 	m.view, m.parentCommit, m.selfIndex = view, parentCommit, m.findSelf(view.Validators)
 	m.scheduleBlock(isFirstHeight)
@@ -202,6 +201,8 @@ func (m *Machine) scheduleBlock(isFirstHeight bool) {
 		m.loadDelay = min(max(now-max(m.round.proposedAt, parentDueAt), 0), m.config.Timing.DecisionTimeout)
 		m.timerStartAt = max(m.dueAt, min(now, m.round.proposedAt)+interval)
 	}
+	// The proposer and the other voters can measure a longer pace interval than this node.
+	m.timerStartAt += max(maxGossipInterval-interval, 0)
 	m.recordOverload()
 	// After a parent from the future, a proposer that obtained it late would wait an interval longer than the others.
 	if m.cutAt = m.dueAt; !isFirstHeight {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 )
 
 const (
@@ -12,6 +13,8 @@ const (
 	// paceRatePercent is the refill rate, in percent of a token a block interval. The surplus over 100 covers
 	// clock rate differences, and refills the bucket after catch-up.
 	paceRatePercent = 105
+	// maxGossipInterval bounds how far distant validators, or faulty ones that seem distant, extend a shorter block interval.
+	maxGossipInterval = 100 * time.Millisecond
 )
 
 // pacer is a token bucket that bounds the rate of heights. It reads only the monotonic clock, so no proposer
@@ -28,6 +31,19 @@ func (p *pacer) spendToken(now, interval time.Duration) {
 	cost := interval * 100 / paceRatePercent
 	p.bucket.Spend(now, min(cost, paceBurst*cost-p.bucket.GetRefillTime(now)))
 	p.tokenAt = now + p.bucket.GetDelay(now, (paceBurst-1)*cost)
+}
+
+// measurePaceInterval extends a short block interval to the one-way delay of the most distant connected validator. Otherwise a nearby
+// quorum decides 20 heights before the evidence that only this validator holds can reach a proposer.
+func (m *Machine) measurePaceInterval(view *schedule.View) time.Duration {
+	interval := view.Parameters.GetBlockInterval()
+	for index := 0; index < view.Validators.GetCount() && interval < maxGossipInterval; index++ {
+		if peer := view.Validators.GetValidator(index).NodeKey; peer != m.config.Self {
+			roundTrip, _ := m.config.GetRoundTrip(peer)
+			interval = max(interval, min(roundTrip/2, maxGossipInterval))
+		}
+	}
+	return interval
 }
 
 // isWaitingForToken reports whether it is too early to prevote. A polka or a commit certificate of the height

@@ -1,11 +1,9 @@
 package simulator
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -26,9 +24,7 @@ func TestOffenseCommitsWithinTwentyShortHeights(t *testing.T) {
 	s.waitUntil(time.Minute, "the witness detects the offense", func() bool { return len(witness.replica.Evidence.ListPending()) > 0 })
 	seenHeight := s.commits.tip
 	s.waitUntil(time.Minute, "the offense commits", func() bool { return len(s.offenses.commitHeights) > 0 })
-	var violation error
 	if heightCount := s.commits.tip - seenHeight; heightCount > maxOffenseHeights {
-		violation = fmt.Errorf("the offense committed %d heights after its detection, expected at most %d", heightCount, maxOffenseHeights)
+		t.Errorf("the offense committed %d heights after its detection, expected at most %d", heightCount, maxOffenseHeights)
 	}
-	knownissue.ExpectFailure(t, "short-blocks-outrun-evidence", violation)
 }
