@@ -123,6 +123,12 @@ func (d *Detector) IsRedundant(observation *Observation) bool {
 	}))
 }
 
+// IsCoveredInMemory reports whether verified observations of a height that needs no load cover observation.
+func (d *Detector) IsCoveredInMemory(observation *Observation) bool {
+	group := cmp.Or(d.records[observation.Height], new(heightRecord)).findGroup(observation)
+	return group != nil && group.covers(observation)
+}
+
 // FindConflicts returns the stored observations that form evidence with observation, if both are
 // valid. Verified ones come first, and among them those with more signers.
 func (d *Detector) FindConflicts(observation *Observation) []*Observation {

@@ -39,6 +39,8 @@ type Observation struct {
 	// IsEvicted marks an unverified observation that left the detector for a newer one. The caller
 	// verifies it, and clears the flag.
 	IsEvicted bool
+	// IsChecked is set by the caller once it has checked the signature of an unverified observation, with either result.
+	IsChecked bool
 
 	// group is nil unless a detector stores the observation.
 	group       *statementGroup

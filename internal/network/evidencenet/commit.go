@@ -74,6 +74,7 @@ func (s *Service) removeExpired(section *evidence.Section) {
 	s.committed.removeExpired(section.GetFirstUnexpiredHeight())
 	s.forwarder.removeExpired()
 	s.scheduler.removeIdleSources()
+	s.floods.removeExpired(s.config.Loop.GetMonotonicTime())
 }
 
 // applyDecision compares what a height certified with the statements that are held for it.

@@ -24,6 +24,7 @@ type environment struct {
 	logger  *slog.Logger
 	metrics *metrics
 	intake  intake
+	floods  floodLog
 	// random belongs to the loop.
 	random *rand.Rand
 

@@ -70,7 +70,9 @@ func (s *Service) processMessage(peer transport.PeerID, payload []byte) {
 	}
 	s.handlePreview(section.GetView(), peer, message.Preview)
 	for _, statement := range message.Forwarded {
-		s.votes.enqueueObservation(section, &evidence.Observation{EvidenceStatement: statement, Source: peer, IsRelayed: true})
+		observation := &evidence.Observation{EvidenceStatement: statement, Source: peer, IsRelayed: true}
+		s.floods.addObservation(observation, s.config.Loop.GetMonotonicTime())
+		s.votes.enqueueObservation(section, observation)
 	}
 	if message.ResyncAge > 0 {
 		s.handleResync(peer, message.ResyncAge)

@@ -48,10 +48,14 @@ func (s *Service) Observe(peer transport.PeerID, statement types.SignedStatement
 	if statement.Type == types.Timeout {
 		return
 	}
-	hasDropped, isFirst := s.intake.addObservation(&evidence.Observation{
+	observation := &evidence.Observation{
 		EvidenceStatement: types.EvidenceStatement{SignedStatement: statement, ValidatorsHash: validatorsHash},
 		Source:            peer, IsVerified: !validatorsHash.IsZero(),
-	})
+	}
+	if !observation.IsVerified {
+		s.floods.addObservation(observation, s.config.Loop.GetMonotonicTime())
+	}
+	hasDropped, isFirst := s.intake.addObservation(observation)
 	if hasDropped {
 		s.metrics.droppedStatements.Inc()
 	}

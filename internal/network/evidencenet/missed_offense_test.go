@@ -3,7 +3,6 @@ package evidencenet_test
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -166,14 +165,6 @@ func TestVotesAtDifferentNodesMeetInTimeWithShortBlocks(t *testing.T) {
 	cluster.observe(1, 6, cluster.sign(withValue(prevote, 1), 6))
 	cluster.observe(2, 6, cluster.sign(withValue(prevote, 2), 6))
 	cluster.expectCommit(newOffense(6, 3, types.Equivocation))
-}
-
-func TestKnownIssueInvalidVotesHideEquivocation(t *testing.T) {
-	cluster := newTestCluster(t, 4, defaults, 3)
-	prevote := cluster.getStatement(types.Prevote, 3, 100)
-	flood := cluster.forgeVotes(6000, 3, func(number int) types.Statement { return withNumberedValue(prevote, number) })
-	cluster.observe(1, 3, slices.Insert(flood, len(flood)/2, cluster.sign(withValue(prevote, 1), 3), cluster.sign(withValue(prevote, 2), 3))...)
-	knownissue.ExpectFailure(t, "invalid-votes-hide-equivocation", cluster.findMiss(newOffense(3, 3, types.Equivocation)))
 }
 
 func TestKnownIssueSurplusVotesBetweenTwoCallsHideEquivocation(t *testing.T) {

@@ -127,6 +127,7 @@ type scheduler struct {
 	active           []*source
 	submissionBudget *sourceBudget
 	refunds          tokenBudget
+	floodChecks      tokenBudget
 	lastQueueID      uint64
 	// promptClaims is the budget for evidence that is verified before it is due.
 	promptClaims ratelimit.Bucket
@@ -139,7 +140,8 @@ type scheduler struct {
 func newScheduler(shared *environment, run func()) *scheduler {
 	return &scheduler{
 		environment: shared, run: run, sources: map[sourceID]*source{}, submissionBudget: newSourceBudget(&submissionLimits),
-		refunds: tokenBudget{limits: &refundLimits}, lastQueueID: reservedQueueID, claimDelay: minClaimDelay + (maxClaimDelay-minClaimDelay)*shared.random.Float64(),
+		refunds: tokenBudget{limits: &refundLimits}, floodChecks: tokenBudget{limits: &floodLimits},
+		lastQueueID: reservedQueueID, claimDelay: minClaimDelay + (maxClaimDelay-minClaimDelay)*shared.random.Float64(),
 	}
 }
 
@@ -244,6 +246,9 @@ func (s *Service) runScheduler() {
 	if !scheduler.isJobRunning && !s.startPreviewJob() && !scheduler.startJob(startPriorityJob) {
 		scheduler.startJob(func(next *source) bool { return s.votes.startLazyJob(section, next, now) })
 	}
+	if !scheduler.isJobRunning {
+		s.votes.startFloodJob(section, now)
+	}
 	scheduler.active = slices.DeleteFunc(scheduler.active, func(next *source) bool {
 		scheduler.refundChecks(next, now)
 		next.isActive = next.hasWork()
@@ -252,7 +257,7 @@ func (s *Service) runScheduler() {
 	s.submissions.finishExamined()
 	if hasMore {
 		s.startTimer(&scheduler.nextRun, 0, s.runScheduler)
-	} else if len(scheduler.active)+len(s.submissions.open) > 0 {
+	} else if len(scheduler.active)+len(s.submissions.open) > 0 || s.floods.hasWork() {
 		s.startTimer(&scheduler.retry, s.scaleDelay(retryDelay), s.runScheduler)
 	}
 }

@@ -53,15 +53,7 @@ func isExpired(section *evidence.Section, height types.Height) bool {
 // give a height another set than consensus uses, in which the same bitmap means other keys.
 func (c *voteChecker) enqueueObservation(section *evidence.Section, observation *evidence.Observation) {
 	received := *observation
-	if observation.ValidatorsHash.IsZero() {
-		validators := getVoteValidators(section, observation.Height)
-		if observation.ValidatorsHash = validators.GetHash(); observation.Type == types.Proposal && len(observation.Signers) == 0 {
-			if index, isValidator := validators.FindNodeKey(observation.Source); isValidator {
-				observation.Signers = types.NewBitmap(validators.GetCount(), index)
-			}
-		}
-	}
-	check, err := section.NewCheck(&observation.EvidenceStatement)
+	_, err := resolveValidators(section, observation)
 	if err != nil || observation.Type == types.Timeout {
 		if err != nil && observation.Height > section.GetLastFixedHeight() {
 			c.postponeObservation(section, new(received))
@@ -69,7 +61,7 @@ func (c *voteChecker) enqueueObservation(section *evidence.Section, observation 
 		c.metrics.droppedStatements.Inc()
 		return
 	}
-	if observation.Validators = check.Validators; observation.IsVerified {
+	if observation.IsVerified {
 		c.handleObservation(section, observation)
 		return
 	}
@@ -83,6 +75,21 @@ func (c *voteChecker) enqueueObservation(section *evidence.Section, observation 
 	if queue.push(observation, maxLength) != nil {
 		c.metrics.droppedStatements.Inc()
 	}
+}
+
+// resolveValidators fills in the validator set of observation, and the signer of a peer's own proposal.
+func resolveValidators(section *evidence.Section, observation *evidence.Observation) (types.SignatureCheck, error) {
+	if observation.ValidatorsHash.IsZero() {
+		validators := getVoteValidators(section, observation.Height)
+		if observation.ValidatorsHash = validators.GetHash(); observation.Type == types.Proposal && len(observation.Signers) == 0 {
+			if index, isValidator := validators.FindNodeKey(observation.Source); isValidator {
+				observation.Signers = types.NewBitmap(validators.GetCount(), index)
+			}
+		}
+	}
+	check, err := section.NewCheck(&observation.EvidenceStatement)
+	observation.Validators = check.Validators
+	return check, err
 }
 
 // compareObservations reports whether sender has used its turn with work and budget left.
@@ -403,10 +410,12 @@ func (c *voteChecker) finishFoldJob(job *foldJob, payer *source, members []foldM
 	observations, isRelayed := make([]*evidence.Observation, len(members)), true
 	for index, member := range members {
 		observations[index], isRelayed = member.Observation, isRelayed && member.IsRelayed
+		member.IsChecked = true
 	}
 	c.detector.RemoveUnverified(observations...)
 	for _, index := range job.invalidIndexes {
 		c.postponeIfSetWasGuessed(section, observations[index])
+		c.floods.flagPeer(observations[index].Source, now)
 	}
 	c.currentSubmission = payer.submission
 	defer func() { c.currentSubmission = nil }()

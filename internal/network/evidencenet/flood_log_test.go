@@ -1,0 +1,76 @@
+package evidencenet_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// findMissInFlood sends an equivocation of validator 6 in the middle of flood, and returns an error unless it commits in time.
+func (c *testCluster) findMissInFlood(sender int, flood []types.SignedStatement) error {
+	prevote := c.getStatement(types.Prevote, 3, 100)
+	c.observe(1, sender, slices.Insert(flood, len(flood)/2, c.sign(withValue(prevote, 1), 6), c.sign(withValue(prevote, 2), 6))...)
+	return c.findMiss(newOffense(6, 3, types.Equivocation))
+}
+
+func (c *testCluster) forgeConflictingVotes(count, signer int, round types.Round) []types.SignedStatement {
+	prevote := c.getStatement(types.Prevote, 3, round)
+	return c.forgeVotes(count, signer, func(number int) types.Statement { return withNumberedValue(prevote, number) })
+}
+
+func TestInvalidVotesOnBothSidesHideNoEquivocation(t *testing.T) {
+	cluster := newTestCluster(t, 4, defaults, 3)
+	prevote := cluster.getStatement(types.Prevote, 3, 100)
+	flood := cluster.forgeVotes(6000, 3, func(number int) types.Statement { return withNumberedValue(prevote, number) })
+	cluster.observe(1, 3, slices.Insert(flood, len(flood)/2, cluster.sign(withValue(prevote, 1), 3), cluster.sign(withValue(prevote, 2), 3))...)
+	if err := cluster.findMiss(newOffense(3, 3, types.Equivocation)); err != nil {
+		t.Error(err)
+	}
+}
+
+// The second flood conflicts with nothing, so its sender's queues give it no check while the debt lasts.
+func TestDebtOfAnEarlierFloodHidesNoEquivocation(t *testing.T) {
+	cluster := newTestCluster(t, 7, defaults, 6)
+	for _, vote := range cluster.forgeConflictingVotes(1100, 6, 99) {
+		cluster.observe(1, 6, vote)
+		cluster.scheduler.RunFor(50 * time.Millisecond)
+	}
+	cluster.scheduler.RunFor(30 * time.Second)
+	prevote := cluster.getStatement(types.Prevote, 3, 0)
+	flood := cluster.forgeVotes(6000, 6, func(number int) types.Statement { return withRound(prevote, 200+number) })
+	if err := cluster.findMissInFlood(6, flood); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestInvalidVotesOfDistantHeightsHideNoEquivocation(t *testing.T) {
+	cluster := newTestCluster(t, 7, defaults, 6)
+	distant := cluster.getStatement(types.Prevote, 3, 0)
+	distant.Height, distant.ParentTime = 1<<30, distant.ParentTime+1<<40
+	flood := cluster.forgeVotes(6000, 6, func(number int) types.Statement { return withRound(distant, number) })
+	if err := cluster.findMissInFlood(6, flood); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestFloodsOfAllPeersShareOneBudget(t *testing.T) {
+	const maxCheckCount = 8192 + 2*1024 + 20*(256+2*2)
+	cluster := newTestCluster(t, 7, defaults, 5, 6)
+	for _, sender := range cluster.faulty {
+		cluster.observe(1, sender, cluster.forgeConflictingVotes(20_000, sender, 100)...)
+	}
+	cluster.scheduler.RunFor(20 * time.Second)
+	if checkCount := cluster.getMetric(1, "invalid_statements_total"); checkCount > maxCheckCount {
+		t.Errorf("40,000 invalid votes cost %v checks in 20 s, expected at most %d", checkCount, maxCheckCount)
+	}
+}
+
+func TestKnownIssueInvalidVotesHideEquivocation(t *testing.T) {
+	for _, flood := range []struct{ sender, count int }{{6, 40_000}, {5, 6000}} {
+		cluster := newTestCluster(t, 7, defaults, 5, 6)
+		knownissue.ExpectFailure(t, "invalid-votes-hide-equivocation", cluster.findMissInFlood(flood.sender, cluster.forgeConflictingVotes(flood.count, 6, 100)))
+	}
+}
