@@ -137,7 +137,13 @@ func (m *Machine) observeVerified(peer transport.PeerID, statement types.SignedS
 
 // observeUnverified shows the evidence layer every statement of a message, whatever its position.
 func (m *Machine) observeUnverified(peer transport.PeerID, message Message) {
-	var statement types.SignedStatement
+	if statement, isFound := FindStatement(m.view.Validators, peer, message); isFound {
+		m.emitEffect(Observe{Peer: peer, Statement: statement})
+	}
+}
+
+// FindStatement returns the statement in a message of peer that can be evidence. validators is the current set.
+func FindStatement(validators *types.ValidatorSet, peer transport.PeerID, message Message) (statement types.SignedStatement, isFound bool) {
 	switch message := message.(type) {
 	case *VoteMessage:
 		statement = message.Vote
@@ -146,21 +152,19 @@ func (m *Machine) observeUnverified(peer transport.PeerID, message Message) {
 	case *ProposalMessage:
 		header := &message.Manifest.Header
 		statement.Statement, statement.Signature = header.GetStatement(types.Proposal, message.Round), message.Signature
-		if !message.IsForwarded && header.Context.ValidatorsHash != m.view.Validators.GetHash() {
+		if !message.IsForwarded && header.Context.ValidatorsHash != validators.GetHash() {
 			break // Only the evidence layer has the set of another epoch, in which it looks up peer.
 		}
-		index, isValidator := m.view.Validators.FindNodeKey(peer)
+		index, isValidator := validators.FindNodeKey(peer)
 		if message.IsForwarded {
 			index = int(header.Payload.Proposer)
 		}
-		if !isValidator || index >= m.view.Validators.GetCount() {
-			return
+		if !isValidator || index >= validators.GetCount() {
+			return statement, false
 		}
-		statement.Signers = types.NewBitmap(m.view.Validators.GetCount(), index)
+		statement.Signers = types.NewBitmap(validators.GetCount(), index)
 	default:
-		return
+		return statement, false
 	}
-	if statement.Type != types.Timeout {
-		m.emitEffect(Observe{Peer: peer, Statement: statement})
-	}
+	return statement, statement.Type != types.Timeout
 }

@@ -48,3 +48,12 @@ func (r *Replica) observeCertifiedBlock(header *types.Header, certificate types.
 	}
 	r.Evidence.Observe(r.config.NodeKey.GetPublicKey(), header.GetCommit(certificate), validatorsHash)
 }
+
+// observeDroppedMessage passes on the statement of a message that the consensus inbox has refused. It is thread-safe.
+func (r *Replica) observeDroppedMessage(peer transport.PeerID, payload []byte) {
+	if message, err := consensus.DecodeMessage(payload); err == nil {
+		if statement, isFound := consensus.FindStatement(r.State.GetView().Validators, peer, message); isFound {
+			r.Evidence.Observe(peer, statement, types.Hash{})
+		}
+	}
+}

@@ -213,7 +213,9 @@ func (r *Replica) Close() error { return errors.Join(r.Evidence.Close(), r.Store
 func (r *Replica) HandleMessage(peer transport.PeerID, channel transport.Channel, payload []byte) {
 	switch channel {
 	case transport.Consensus:
-		r.inbox.Push(peer, payload)
+		if !r.inbox.Push(peer, payload) {
+			r.observeDroppedMessage(peer, payload)
+		}
 	case transport.Overlay:
 		r.Overlay.HandleMessage(peer, payload)
 	case transport.Broadcast:
