@@ -337,6 +337,9 @@ func listNoisyStrategies() []noisyStrategy {
 		{"few-votes-from-another-address", func(n noisyCaller) {
 			n.useOtherAddress().repeatCall(128, rpc.EvidenceServiceSubmitEvidenceProcedure, n.encodeVotes(2))
 		}},
+		{"many-votes", func(n noisyCaller) {
+			n.repeatCall(32, rpc.EvidenceServiceSubmitEvidenceProcedure, n.encodeVotes(2000))
+		}},
 		{"many-votes-from-another-address", func(n noisyCaller) {
 			n.useOtherAddress().repeatCall(16, rpc.EvidenceServiceSubmitEvidenceProcedure, n.encodeVotes(zuvarov1.MaxEvidenceVotes))
 		}},
