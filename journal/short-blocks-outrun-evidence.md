@@ -1,9 +1,13 @@
-# With very short blocks, an offense can miss its 20 heights
+# With very short blocks, a distant witness missed the 20 heights
 
-**Found by** the simulator: 6 of 572 runs with 50 ms blocks, in the [review of the schedule](schedule-review.md#limits). **Open.**
+**Found by** the simulator: 6 of 572 runs with 50 ms blocks, in the [review of the schedule](schedule-review.md#limits). A run with 10 ms blocks and a sole witness at a one-way delay of 250 ms always showed it.
 
-**Cause.** The promise counts heights, and gossip takes time. A quorum that has not yet heard of the offense cannot know that it should wait, so no rule keeps the bound at every interval and distance. Only a higher minimum for `block_interval_ms` would, and that changes which genesis files and votes are valid.
+**Cause.** The promise counts heights, and gossip takes time. A nearby quorum decided more than 20 heights before the witness's first message arrived.
 
-**What was tried.** 400 further runs on timely links with 50 ms blocks had no such miss, before or after the present fixes. Nor had 48 runs with junk and a witness at 50 ms, with blocks of 50 and 10 ms. The test has 10 ms blocks and a sole witness at a one-way delay of 250 ms; at 100 ms that run keeps the bound.
+**Fix.** A quorum cannot know of the offense yet, but it knows the distance. Below an interval of 100 ms, the pace follows the one-way delay of the most distant connected validator, up to 100 ms. Nodes can measure different delays, so round timers start later by the largest possible difference.
 
-**Test.** `TestOffenseCommitsWithinTwentyShortHeights`, expected to fail.
+**Cost.** Such a chain is slower over distance, and a faulty validator that seems distant can slow it to 100 ms a block. A dead proposer costs up to 90 ms more. Nothing changes from 100 ms on.
+
+**Rejected.** A higher minimum for `block_interval_ms` would leave existing chains as they are, and forbid short blocks at one site. Without the cap, one faulty validator could set the pace. With it, links much slower than the test's can still miss the bound, as they can at any interval.
+
+**Test.** `TestOffenseCommitsWithinTwentyShortHeights`.

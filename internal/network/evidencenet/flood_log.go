@@ -154,7 +154,9 @@ func (c *voteChecker) startFloodJob(section *evidence.Section, now time.Duration
 func (c *voteChecker) canConvictSender(observation *evidence.Observation) (isNew bool) {
 	if index, isOwn := findOwnSigner(observation.Validators, observation); isOwn {
 		identity := types.Offense{Validator: observation.Validators.GetValidator(index).PublicKey, Height: observation.Height, Class: types.Equivocation}
-		c.withPool(func(pool *evidence.Pool, section *evidence.Section) { isNew = pool.CheckIdentity(section, identity) == nil })
+		c.withPool(func(pool *evidence.Pool, section *evidence.Section) {
+			isNew = pool.CheckIdentity(section, identity) == nil
+		})
 	}
 	return isNew
 }

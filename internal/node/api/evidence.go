@@ -32,9 +32,9 @@ func (s *service) SubmitEvidence(ctx context.Context, request *connect.Request[z
 		if getCall(ctx).releaseTurn(); !hasVotes {
 			return nil
 		}
-		lane, voteCount := voteLane, len(submission.Votes)
+		lane, voteCount := longVoteLane, len(submission.Votes)
 		if voteCount <= maxShortVoteCount {
-			lane = shortVoteLane
+			lane = voteLane
 		}
 		return getCall(ctx).enterLaneWithEstimate(ctx, lane, 0, time.Duration(voteCount)*estimatedVoteCost)
 	}

@@ -40,10 +40,10 @@ const (
 	// archiveLane reads pruned heights for the calls of other lanes. Its turns include the wait for the archive.
 	archiveLane
 	evidenceLane
-	// voteLane bounds the calls that wait while the evidence service checks their votes, within a CPU budget of its own.
+	// longVoteLane bounds the calls that wait while the evidence service checks their votes, within a CPU budget of its own.
+	longVoteLane
+	// voteLane has those with at most maxShortVoteCount votes, which therefore wait for no long submission.
 	voteLane
-	// shortVoteLane has those with at most maxShortVoteCount votes, which therefore wait for no long submission.
-	shortVoteLane
 	// previewLane and replayLane serialize work that holds a lock.
 	previewLane
 	replayLane
@@ -66,8 +66,8 @@ var lanePolicies = [laneCount]lanePolicy{
 	blockLane:      {name: "block"},
 	archiveLane:    {name: "archive"},
 	evidenceLane:   {"evidence", 10 * time.Second, 20 * time.Nanosecond},
+	longVoteLane:   {"long_votes", 10 * time.Second, 20 * time.Nanosecond},
 	voteLane:       {"votes", 10 * time.Second, 20 * time.Nanosecond},
-	shortVoteLane:  {"short_votes", 10 * time.Second, 20 * time.Nanosecond},
 	previewLane:    {"preview", 10 * time.Second, 20 * time.Nanosecond},
 	replayLane:     {"replay", 10 * time.Second, 20 * time.Nanosecond},
 	connectionLane: {name: "connection", byteCost: 500 * time.Nanosecond},
@@ -106,8 +106,8 @@ func newShareConfig(coreCount int, descriptorLimit uint64) fairshare.Config {
 			archiveLane:  {SlotCount: 2, AnonymousSlotCount: 1, SpareSlotCount: 2},
 			evidenceLane: {SlotCount: 2, AnonymousSlotCount: 2, AddressSlotCount: 1, SpareSlotCount: 1, IdleFactor: 1},
 			// Once 64 submissions wait, the evidence service admits one only by ending a longer one.
-			voteLane:      {SlotCount: 48, AnonymousSlotCount: 32, AddressSlotCount: 4, SpareSlotCount: 8},
-			shortVoteLane: {SlotCount: 24, AnonymousSlotCount: 16, AddressSlotCount: 4, SpareSlotCount: 8},
+			longVoteLane: {SlotCount: 48, AnonymousSlotCount: 32, AddressSlotCount: 4, SpareSlotCount: 8},
+			voteLane:     {SlotCount: 24, AnonymousSlotCount: 16, AddressSlotCount: 4, SpareSlotCount: 8},
 			// A preview holds the state's read lock, so a tenant can delay commits for 2% of the time at most, and all together for half.
 			previewLane:    {SlotCount: 1, AnonymousSlotCount: 1, IdleFactor: 1, TenantIdleFactor: 49},
 			replayLane:     {SlotCount: 1, AnonymousSlotCount: 1},
