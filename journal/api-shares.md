@@ -153,7 +153,6 @@ signature limit). That firm spent 37 ms in the `connection` lane of the node tha
 - A new connection has no credential yet, so it waits for the handshakes of its own address, and for one of every other busy address.
 - TCP connections that are opened and closed without any data are not charged.
 - Anonymous callers at one address are told apart only by connection. Large vote submissions from the submitter's own address made its
-  calls fail or take 15 s. That is still open as `noisy-caller-delays-evidence`: each submission holds one of the address's 4 slots of the `votes` lane
-  for up to 8 s. In `TestEvidenceCallIsAnsweredBesideANoisyCallerOfItsAddress`, a call behind 32 such connections fails after 10 s of simulated time.
+  calls fail or take 15 s, until [short submissions got their own lane](noisy-caller-delays-evidence.md).
 - An evidence address may work half of the time. The limiter that the arbiter replaced allowed a quarter.
 - The chain had 12 accounts and five large blocks, so account proofs, previews and replays were cheaper than on a real one.

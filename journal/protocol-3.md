@@ -18,8 +18,6 @@ unless they start with another directory.
 
 | Ends | Change | Code |
 |---|---|---|
-| [`invalid-votes-hide-equivocation`](invalid-votes-hide-equivocation.md) | The node key signs each vote message, and one invalid vote is a class of evidence | `consensus`, `evidence`, `types/evidence.go`, `internal/network/evidencenet`, both verifiers |
-| [`short-blocks-outrun-evidence`](short-blocks-outrun-evidence.md) | The minimum of `block_interval_ms` is higher than 10 | `types/parameters.go` |
 | [`second-offense-freezes-nothing`](second-offense-freezes-nothing.md) | Every committed offense freezes the bond, or every one above the height of the last release | `Convict` in `ledger/tenure.go` |
 | [`readmitted-key-repeats-offense`](readmitted-key-repeats-offense.md) | A key that still has a leaf in the evidence registry is not admitted | `ledger/roster.go`, `evidence/registry.go` |
 
@@ -46,6 +44,7 @@ unless they start with another directory.
 | [`stale-agreed-height`](recreate-record-misses-joined-validator.md) | No running node has a trace of the later blocks |
 | [`retired-set-forges-receipt`](retired-set-forges-receipt.md) | The forged file is what an honest chain without the retirement could have produced |
 | [`adjacent-commits-name-nobody`](fork-verdicts.md) | An honest validator can sign both after amnesia, and the forger chooses the format of its proof |
+| [`invalid-votes-hide-equivocation`](invalid-votes-hide-equivocation.md) | A peer can send more invalid votes than any node can check in 20 heights |
 | [`unbounded-statements-of-one-key`](surplus-votes-mask-offense.md) | A key can sign more than any node can store or any chain can commit |
 | [`archive-rollback-passes-verify`](pruned-history-rots-unnoticed.md) | An older copy has the bytes that a valid archive had |
 | [`feed-repeats-page-into-pipe`](four-wrong-answers.md) | The command cannot learn how much its consumer has processed |
