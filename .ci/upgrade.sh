@@ -199,9 +199,15 @@ expect_repeats() {
 expect_repeats late.csv late-first.csv
 sed 's/Late/LATE/' late.csv >saved.csv
 expect_output '"LATE" is a lookalike of "Late"' run_online "$new" transfer submit saved.csv
-for number in 3 2 1; do
-  expect_output "by an earlier run" post_group "$new" "Trade-$number"
-done
+expect_used_groups() {
+  for number in 3 2 1; do
+    expect_output "by an earlier run" post_group "$new" "Trade-$number"
+    write_payments row.csv "101,201,5.00,USD,trade-$number"
+    expect_output "is a lookalike of .Trade-$number" run_online "$new" transfer submit row.csv
+    [[ $output =~ "has the status "($1) || $number == 2 ]] || fail_check "expected the status $1 for Trade-$number, got: $output"
+  done
+}
+expect_used_groups "applied|pending"
 expect_repeats absent.csv absent-first.csv
 sed 's/000456/456/' absent.csv >saved.csv
 expect_output '"456" is a lookalike of "000456"' run_online "$new" transfer submit saved.csv
@@ -216,6 +222,7 @@ run_online "$new" transfer submit all-load.csv --receipts new-receipts
 expect_output "\"balance\": \"$((1000000 + ${#load_files[@]} * LOAD_ROW_COUNT / 100)).00\"" run_online "$new" account get 402 --json
 expect_output "INV-1001" run_online "$new" account statement 101
 for group_id in "${pending_groups[@]}"; do expect_output "settled" run_online "$new" group approve "$group_id" --firm firm01; done
+expect_used_groups settled
 # Each of two files has taken 12,057.00, and each of three groups 2.00.
 expect_output '"balance": "975880.00"' run_online "$new" account get 101 --json
 expect_output "v006" run_online "$new" evidence list

@@ -8,9 +8,11 @@ import (
 )
 
 // isUsedBy reports whether outcome uses the reference of the row, or of a transfer that it posts. The caller compares the firm.
-func (r *row) isUsedBy(outcome *types.Outcome) bool {
-	return r.transfer.GetReferenceQuery().IsUsedBy(outcome) ||
-		slices.ContainsFunc(r.postedTransfers, func(transfer types.Transfer) bool { return transfer.GetReferenceQuery().IsUsedBy(outcome) })
+func (r *row) isUsedBy(outcome *types.Outcome, context *types.Context) bool {
+	return r.transfer.GetReferenceQuery().IsUsedInBlock(outcome, context) ||
+		slices.ContainsFunc(r.postedTransfers, func(transfer types.Transfer) bool {
+			return transfer.GetReferenceQuery().IsUsedInBlock(outcome, context)
+		})
 }
 
 // takeAnswer sets firstUse or isUndecided from the answers at offset: that for the row, and one for each transfer that
@@ -30,7 +32,10 @@ func (r *row) takeAnswer(answer *indexAnswer, offset int) (nextOffset int) {
 // A group that has paid must not read as pending. A repeated post keeps its receipt, and gets only the status.
 func (j *job) resolveInterimResults(firstResults map[*row]Result) {
 	for r, first := range firstResults {
-		if !first.HasReceipt() || !first.GetOutcome().Status.IsInterim() {
+		if !first.HasReceipt() {
+			continue
+		}
+		if isProtocol1Post := r.transfer.Amount > 0 && first.GetOutcome().MayBeProtocol1Post(first.getContext()); !isProtocol1Post && !first.GetOutcome().Status.IsInterim() {
 			continue
 		}
 		latest, err := j.GetTransfer(j.ctx, r.firm.Firm, first.GetOutcome().GetReference())
@@ -39,6 +44,8 @@ func (j *job) resolveInterimResults(firstResults map[*row]Result) {
 			first = Result{Status: StatusUnknown, Err: fmt.Errorf("get the state of the group that was posted with reference %q: %w", first.GetOutcome().GetReference(), err)}
 		case r.transfer.Amount == 0:
 			first.Status = latest.Status
+		case latest.HasReceipt() && latest.GetOutcome().MayBeProtocol1Post(latest.getContext()):
+			first.Status = types.StatusApplied.String() // "settled" would read as paid.
 		default:
 			first = latest
 		}

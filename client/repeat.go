@@ -109,7 +109,7 @@ func (c *Client) verifyReceipts(ctx context.Context, n *node, response *zuvarov1
 		if position := (types.Position{Height: result.Height, Index: result.Index}); position != row.firstUse {
 			return nil, fmt.Errorf("%w: got the outcome at %v, expected %v", verify.ErrInvalid, position, row.firstUse)
 		}
-		if outcome := result.GetOutcome(); outcome.Firm != firmID || !row.isUsedBy(outcome) {
+		if outcome := result.GetOutcome(); outcome.Firm != firmID || !row.isUsedBy(outcome, result.getContext()) {
 			results[index] = Result{Status: StatusUnknown, Err: fmt.Errorf("an index names %v for reference %q, but that outcome does not use it", row.firstUse, row.transfer.Reference)}
 		}
 	}

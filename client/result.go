@@ -63,6 +63,9 @@ func (r *Result) GetOutcome() *types.Outcome {
 	return &r.outcomes.Outcomes[r.offset]
 }
 
+// getContext returns the context of the block of a result that has a receipt.
+func (r *Result) getContext() *types.Context { return &r.outcomes.Confirmation.Header.Context }
+
 // BuildReceiptFile derives the self-contained JSON receipt, without using the network. The file
 // reveals no other transfer.
 func (r *Result) BuildReceiptFile() ([]byte, error) {

@@ -70,6 +70,17 @@ func (q ReferenceQuery) IsUsedBy(outcome *Outcome) bool {
 	return outcome.Status.UsesReference() && q.IsDuplicateOf(used)
 }
 
+// IsUsedInBlock is IsUsedBy for an outcome of the block with context, which also covers a post of Protocol1.
+func (q ReferenceQuery) IsUsedInBlock(outcome *Outcome, context *Context) bool {
+	return q.IsUsedBy(outcome) || (outcome.MayBeProtocol1Post(context) && q.IsDuplicateOf(ReferenceQuery{Reference: outcome.GetReference(), Terms: q.Terms}))
+}
+
+// MayBeProtocol1Post reports whether the outcome, of the block with context, can be that of a pending group's post
+// although it has StatusSettled, as in Protocol1.
+func (o *Outcome) MayBeProtocol1Post(context *Context) bool {
+	return context.Version == ContextVersion1 && o.Action != nil && o.Status == StatusSettled
+}
+
 // JoinQueries returns the queries of a CheckReferences request. Without terms, they ask only for identical references.
 func JoinQueries(references []string, terms []uint64) ([]ReferenceQuery, error) {
 	if len(terms) != 0 && len(terms) != len(references) {

@@ -38,3 +38,13 @@ func TestJoinQueriesNeedsTermsForEachReference(t *testing.T) {
 		t.Error("two references with one element of terms are accepted")
 	}
 }
+
+func TestSettledActionAnswersATransferOnlyInProtocol1(t *testing.T) {
+	post, query := &Outcome{Status: StatusSettled, Action: &ActionSummary{Reference: "DVP-1"}}, ReferenceQuery{"dvp-1", 77}
+	if !query.IsUsedInBlock(post, &Context{Version: ContextVersion1}) || query.IsUsedInBlock(post, &Context{Version: ContextVersion2}) {
+		t.Error("expected that a settled action with a lookalike reference answers the query under context version 1 only")
+	}
+	if (ReferenceQuery{"dvp-2", 77}).IsUsedInBlock(post, &Context{Version: ContextVersion1}) {
+		t.Error("an action with another reference answers the query")
+	}
+}

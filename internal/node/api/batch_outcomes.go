@@ -134,7 +134,9 @@ func (c *submission) proveFirstUses(ctx context.Context, batch *submittedBatch, 
 		outcome := proveOutcome(block, use.position.Index)
 		c.remainingProofCount--
 		use.isCompared = outcome.Firm == batch.GetRowFirm(use.row) && slices.ContainsFunc(action.AppendRowQueries(nil, &batch.BatchBody, use.row),
-			func(query types.ReferenceQuery) bool { return query.IsUsedBy(&outcome.Outcome) })
+			func(query types.ReferenceQuery) bool {
+				return query.IsUsedInBlock(&outcome.Outcome, &block.Header.Context)
+			})
 		if !use.isCompared {
 			continue
 		}
