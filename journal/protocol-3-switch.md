@@ -33,4 +33,4 @@ only after an installation in the same log. `/readyz` must then pass, which need
 ## Tests
 
 `TestOnlyAMarkedBlockAtTheStopStartsProtocol3`, `TestOnlyAMarkedBlockGetsAPrevoteAtTheStopForProtocol3`, `TestUpgradeToProtocol3AtEachHeightOfAnEpoch`,
-`TestChainMovesToProtocol3AcrossAPowerCutAtEachHeight` and `.ci/upgrade.sh`.
+`TestChainMovesToProtocol3AcrossAPowerCutAtEachHeight`, `TestRandomFaultsAcrossTheUpgradeToProtocol3` and `.ci/upgrade.sh`.

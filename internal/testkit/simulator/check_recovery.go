@@ -1,9 +1,11 @@
 package simulator
 
 import (
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -89,8 +91,8 @@ func (c *cluster) checkTransferIsAcknowledged(entry *node) bool {
 			confirm, _ := entry.replica.Store.ReadConfirm(position.Height)
 			return confirm != nil
 		}
-		// Faulty proposers can outlast a short window; the client then signs again.
-		if batch == nil || !batch.IsInWindow(entry.getTip()+1, c.config.parameters.ReferenceWindow) {
+		// Faulty proposers can outlast a short window, and the upgrade to protocol 3 ends one; the client then signs again.
+		if batch == nil || errors.Is(entry.replica.State.CheckBatch(batch), chain.ErrBatchExpired) {
 			batch = c.workload.newBatch(entry.getTip())
 			if entry.replica.Mempool.Submit(batch) != nil {
 				batch = nil

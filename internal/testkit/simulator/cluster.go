@@ -39,6 +39,8 @@ type clusterConfig struct {
 	diskAuditRate float64
 	// isOnlyNamingChecked excuses every halt, because a faulty quorum can give a node any history.
 	isOnlyNamingChecked bool
+	// protocol is 0 for that of a new genesis.
+	protocol types.ProtocolVersion
 }
 
 // keySet is a set of identities.
@@ -117,6 +119,10 @@ func newCluster(scheduler *simnet.Scheduler, config clusterConfig, trace io.Writ
 		chain:      modelchain.New(config.powers, accountsPerFirm*len(config.powers), config.parameters),
 		faultyKeys: newKeySet(config.byzantine...) | newKeySet(config.twinned...),
 		votes:      newVoteAudit(), commits: newCommitAudit(), offenses: newOffenseAudit(),
+	}
+	if config.protocol != 0 {
+		c.chain.Genesis.Version = uint8(config.protocol)
+		c.chain.ID = c.chain.Genesis.GetChainID()
 	}
 	c.plannedSets = []*types.ValidatorSet{c.chain.Genesis.Validators}
 	c.isBeyondFaultBudget = !c.isWithinFaultBudget(c.faultyKeys)
