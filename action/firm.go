@@ -103,7 +103,8 @@ func (a *PostBond) visitAction(v *visitor) { a.visitFields(v) }
 
 func (a *PostBond) String() string { return a.formatMovement("post a bond of %s from account %d") }
 
-// WithdrawBond moves an amount from the firm's bond to an account of its own.
+// WithdrawBond moves an amount from the firm's bond to an account of its own. From types.Protocol3 on, a removed
+// firm may also name an account of an active firm.
 type WithdrawBond struct{ Movement }
 
 func (a *WithdrawBond) visitAction(v *visitor) { a.visitFields(v) }
@@ -116,9 +117,18 @@ func (a *WithdrawBond) String() string {
 // the next epoch whose set is not yet fixed. The validator keeps its power; Validator.Power is not used.
 type RotateValidator struct {
 	Validator types.Validator `json:"validator"`
+	// OwnershipProof is needed from types.Protocol3 on, unless both keys stay.
+	OwnershipProof *OwnershipProof `json:"ownership_proof,omitempty"`
 }
 
-func (a *RotateValidator) visitAction(v *visitor) { v.visitValidator(&a.Validator) }
+func (a *RotateValidator) visitAction(v *visitor) {
+	if v.visitValidator(&a.Validator); v.hasUnreadBytes() {
+		a.OwnershipProof = new(OwnershipProof)
+	}
+	if a.OwnershipProof != nil {
+		a.OwnershipProof.visitFields(v)
+	}
+}
 
 func (a *RotateValidator) String() string { return "rotate to " + describeValidator(&a.Validator) }
 

@@ -65,6 +65,8 @@ type Vote struct {
 type Enact struct {
 	Proposal Proposal `json:"proposal"`
 	Votes    []Vote   `json:"votes"`
+	// OwnershipProofs has, from types.Protocol3 on, one proof for each added validator, in order. No vote signs them.
+	OwnershipProofs []OwnershipProof `json:"ownership_proofs,omitempty"`
 }
 
 func (a *Enact) visitAction(v *visitor) {
@@ -79,6 +81,9 @@ func (a *Enact) visitAction(v *visitor) {
 		}
 		firms[vote.Firm] = true
 	})
+	if v.hasUnreadBytes() || len(a.OwnershipProofs) > 0 {
+		visitList(v, "ownership_proofs", &a.OwnershipProofs, 1, MaxChanges, (*OwnershipProof).visitFields)
+	}
 }
 
 func (a *Enact) String() string {

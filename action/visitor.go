@@ -35,6 +35,9 @@ func (v *visitor) recordError(err error) {
 	}
 }
 
+// hasUnreadBytes reports whether the optional last field of a payload is present. It is false while encoding.
+func (v *visitor) hasUnreadBytes() bool { return v.reader != nil && v.reader.GetRemainingCount() > 0 }
+
 // visitField visits a value that has its own encoding.
 func visitField[T any](v *visitor, value *T, appendValue func(*T, []byte) []byte, readValue func(*codec.Reader) T) {
 	if v.reader == nil {

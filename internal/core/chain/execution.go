@@ -68,7 +68,7 @@ func (s *State) BeginBlock() *Execution {
 	parent := s.head.Load()
 	return &Execution{
 		state: s, parent: parent, budget: types.NewBlockBudget(&parent.view.Parameters),
-		batches: s.ledger.Begin(parent.view, parent.registry.GetFirstUnexpiredHeight(), s.scheme),
+		batches: s.ledger.Begin(parent.view, parent.registry, s.scheme),
 	}
 }
 

@@ -27,7 +27,7 @@ func TestEachActionIsRefusedForEveryKeyWithoutItsRole(t *testing.T) {
 		&action.Burn{Movement: moveUSD(0, 1)}:                                       admin,
 		&action.PostBond{Movement: moveUSD(0, 1)}:                                   admin,
 		&action.WithdrawBond{Movement: moveUSD(0, 1)}:                               admin,
-		&action.RotateValidator{Validator: chaintest.NewValidator("v000", 0, 9, 1)}: admin,
+		chaintest.NewRotation(chaintest.NewValidator("v000", 0, 9, 1)):              admin,
 		&action.RetireValidator{Validator: "v009"}:                                  admin,
 		&action.SetApprovalThreshold{Asset: chaintest.EUR}:                          admin,
 		newExchange(1):          submit,
@@ -142,11 +142,11 @@ func TestRotationIsRefusedUnlessTheFirmProvesTheKey(t *testing.T) {
 		{types.StatusNotFound, chaintest.NewValidator("v009", 1, 9, 1)},
 		{types.StatusSettled, chaintest.NewValidator("v001", 1, 9, 1000)},
 	} {
-		c.expectAction(testCase.expected, 1, &action.RotateValidator{Validator: testCase.validator})
+		c.expectAction(testCase.expected, 1, chaintest.NewRotation(testCase.validator))
 	}
 	c.expectPowers("map[firm00:10 firm01:10 firm02:10 firm03:10]")
 	requireEqual(t, "key", c.state.GetView().Validators.GetValidator(1).PublicKey, modelscheme.Key(9).GetPublicKey())
-	c.expectAction(types.StatusAlreadyExists, 2, &action.RotateValidator{Validator: chaintest.NewValidator("v002", 2, 1, 1)})
+	c.expectAction(types.StatusAlreadyExists, 2, chaintest.NewRotation(chaintest.NewValidator("v002", 2, 1, 1)))
 }
 
 func TestBondIsWithdrawnOnlyOnceEvidenceHasExpired(t *testing.T) {

@@ -146,10 +146,10 @@ func TestBondIsForfeitedOrReleasedWithoutTheAccusedVote(t *testing.T) {
 func TestRotationDoesNotEscapeAConviction(t *testing.T) {
 	c := newConsortium(t)
 	offense := chaintest.NewEquivocation(c.state.GetView(), 1)
-	c.expectAction(types.StatusSettled, 1, &action.RotateValidator{Validator: chaintest.NewValidator("v001", 1, 9, 1)})
+	c.expectAction(types.StatusSettled, 1, chaintest.NewRotation(chaintest.NewValidator("v001", 1, 9, 1)))
 	advanceTo(c.state, 7)
 	requireEqual(t, "excluded bitmap", string(commitEvidence(c.state, offense).NextView.Excluded), "\x02")
 	requireEqual(t, "frozen bond", c.state.GetFirms()[1].IsBondFrozen, true)
-	c.expectAction(types.StatusNotPermitted, 1, &action.RotateValidator{Validator: chaintest.NewValidator("v001", 1, 10, 1)})
+	c.expectAction(types.StatusNotPermitted, 1, chaintest.NewRotation(chaintest.NewValidator("v001", 1, 10, 1)))
 	c.expectPowers("map[firm00:10 firm02:10 firm03:10]")
 }

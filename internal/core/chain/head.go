@@ -110,7 +110,7 @@ func (h *head) deriveSuccessor(block *types.Block, directory *ledger.Directory, 
 		view.Context.Version, view.Context.ValidatorsEpoch = types.ContextVersion2, h.view.Context.DeriveValidatorsEpoch(h.view.Parameters.EpochLength)
 	}
 	next := &head{
-		view: view, directory: directory.Convict(offenses), registry: registry,
+		view: view, directory: directory.Convict(offenses, h.view.Protocol), registry: registry,
 		history: h.history.addBlock(blockHash), parentContext: h.view.Context, stopPolicy: h.stopPolicy,
 	}
 	length := h.view.Parameters.EpochLength

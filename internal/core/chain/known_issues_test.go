@@ -7,7 +7,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -15,51 +14,6 @@ import (
 
 func (c *consortium) commitAction(firm types.FirmID, value action.Action) types.Status {
 	return chaintest.CommitBatches(c.state, c.signAction(getSigner(firm), value)).Results.GetOutcome(0).Status
-}
-
-func TestRemovedFirmWithoutABondAccountWithdrawsItsBond(t *testing.T) {
-	c := newConsortium(t)
-	for _, id := range []types.AccountID{3, 7} {
-		c.expectTransfer(types.StatusSettled, id, 0, chaintest.OpeningBalance)
-		c.expectAction(types.StatusSettled, 3, &action.CloseAccount{Account: id})
-	}
-	c.expectProposal(types.StatusSettled, &action.RemoveFirm{Firm: "firm03"})
-	advanceTo(c.state, 60)
-	requireEqual(t, "locking height", c.getDirectory().GetLockingHeight("firm03", c.state.GetEvidenceRegistry().GetFirstUnexpiredHeight()), 0)
-	c.commitAction(3, &action.OpenAccounts{Accounts: []action.NewAccount{{ID: 100, Asset: chaintest.USD}}})
-	violation := errors.New("the free bond can be withdrawn neither to a new account nor to another firm's")
-	for _, id := range []types.AccountID{100, 0} {
-		if c.commitAction(3, &action.WithdrawBond{Movement: moveUSD(id, chaintest.OpeningBond)}) == types.StatusSettled {
-			violation = nil
-		}
-	}
-	knownissue.ExpectFailure(t, "removed-firm-cannot-withdraw-bond", violation)
-}
-
-func TestOffenseAfterAReleaseFreezesTheBondAgain(t *testing.T) {
-	fixture := chaintest.NewFixture(chaintest.Options{})
-	c := &consortium{Fixture: fixture, t: t, state: fixture.NewState()}
-	commitEvidence(c.state, chaintest.NewEquivocation(c.state.GetView(), 3))
-	c.expectProposal(types.StatusSettled, &action.ResolveBond{Firm: "firm03", Movement: moveUSD(0, 0)})
-	requireEqual(t, "count of later offenses", len(commitEvidence(c.state, chaintest.NewEquivocation(c.state.GetView(), 3)).Offenses), 1)
-	var violation error
-	if !c.getDirectory().Firms[3].IsBondFrozen {
-		violation = errors.New("the second offense froze nothing")
-	}
-	knownissue.ExpectFailure(t, "second-offense-freezes-nothing", violation)
-}
-
-func TestProofOfPossessionHoldsOnlyForItsOwner(t *testing.T) {
-	c := newConsortium(t)
-	applicant := chaintest.NewValidator("applicant", 0, modelscheme.Key(9), 10)
-	claim := *c.getDirectory().Roster.GetValidator(3)
-	claim.PublicKey, claim.ProofOfPossession = applicant.PublicKey, applicant.ProofOfPossession
-	claim.RegistrationSignature = chaintest.GetKey(3).Sign(claim.GetRegistrationBytes())
-	var violation error
-	if c.commitAction(3, &action.RotateValidator{Validator: claim}) == types.StatusSettled {
-		violation = errors.New("firm03 registered a key of firm00 with that firm's proof of possession")
-	}
-	knownissue.ExpectFailure(t, "consensus-key-claimed-by-another-firm", violation)
 }
 
 func TestGroupSettlesInNoBlockAfterItsDeadline(t *testing.T) {

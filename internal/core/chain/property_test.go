@@ -113,7 +113,7 @@ func (c *randomConsortium) drawBatch() *types.Batch {
 	var value action.Action
 	switch firm := account.Firm; c.random.IntN(12) {
 	case 0:
-		return c.signAction(getSigner(owner.ID), &action.RotateValidator{Validator: chaintest.NewValidator(validator.Name, owner.ID, c.newKey(), 1)})
+		return c.signAction(getSigner(owner.ID), chaintest.NewRotation(chaintest.NewValidator(validator.Name, owner.ID, c.newKey(), 1)))
 	case 1:
 		return c.signAction(getSigner(drawElement(c.random, c.state.GetFirms()).ID), drawElement(c.random, []action.Action{
 			&action.RetireValidator{Validator: validator.Name}, &action.OpenAccounts{Accounts: []action.NewAccount{{ID: other.Account, Asset: chaintest.USD}}},

@@ -131,7 +131,7 @@ func (s *State) PreviewAction(signer types.Signer, reference string, payload []b
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	current := s.head.Load()
-	execution := s.ledger.Begin(current.view, current.registry.GetFirstUnexpiredHeight(), s.scheme)
+	execution := s.ledger.Begin(current.view, current.registry, s.scheme)
 	return execution.PreviewAction(signer, reference, payload), current.view
 }
 

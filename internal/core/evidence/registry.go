@@ -24,7 +24,7 @@ const registryVersion = 1
 type Registry struct {
 	identities *identityNode
 	// farthestHeights is an index of identities: by the hash of a key, the greatest height of its
-	// offenses. It is exact for heights beyond the next epoch, and may lack others.
+	// offenses. It is exact for unexpired heights.
 	farthestHeights map[types.Hash]types.Height
 	usedQuotas      map[crypto.BLSPublicKey]int
 	// firstUnexpiredHeight never decreases, even if governance extends the age limits, because the
@@ -122,12 +122,15 @@ func (r *Registry) isKnownKey(key crypto.BLSPublicKey) bool {
 	})
 }
 
-// noteDistantOffense adds to farthestHeights, which other registries may share.
-func (r *Registry) noteDistantOffense(validator *crypto.BLSPublicKey, height types.Height) {
-	if validatorHash := hashValidatorKey(validator); height > r.farthestHeights[validatorHash] {
-		r.farthestHeights = maps.Clone(r.farthestHeights)
-		r.farthestHeights[validatorHash] = height
-	}
+// HasUnexpiredOffense reports whether a committed offense of key is at or above the first unexpired height.
+func (r *Registry) HasUnexpiredOffense(key *crypto.BLSPublicKey) bool {
+	return r.farthestHeights[hashValidatorKey(key)] >= r.firstUnexpiredHeight
+}
+
+// copyFarthestHeights replaces farthestHeights by a copy without the expired heights.
+func (r *Registry) copyFarthestHeights() {
+	r.farthestHeights = maps.Clone(r.farthestHeights)
+	maps.DeleteFunc(r.farthestHeights, func(_ types.Hash, height types.Height) bool { return height < r.firstUnexpiredHeight })
 }
 
 // removeRetiredOffenses removes the identities above lastNearHeight that protocol version 1 let a key

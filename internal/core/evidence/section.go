@@ -76,6 +76,7 @@ func (r *Registry) BeginSection(view *schedule.View) *Section {
 		section.registry.learnValidators(length.GetFirstHeight(epoch+1), view.NextValidators)
 	}
 	section.registry.advanceExpiry(view)
+	section.registry.copyFarthestHeights()
 	section.registry.refillQuotas(view.Validators)
 	section.lastNearHeight = length.GetLastHeight(epoch + 1)
 	if view.Protocol >= types.Protocol2 && view.GetHeight() == length.GetFirstHeight(epoch) {
@@ -270,9 +271,8 @@ func (s *Section) Add(claim *Claim) error {
 		}
 		entryRank = min(entryRank, s.getRank(identity))
 		s.registry.identities = s.registry.identities.addHeightBits(newLeafKey(s.getRetentionHeight(&identity), identity.Class, &identity.Validator))
-		if height := s.getRetentionHeight(&identity); height > s.lastNearHeight {
-			s.registry.noteDistantOffense(&identity.Validator, height)
-		}
+		validatorHash := hashValidatorKey(&identity.Validator)
+		s.registry.farthestHeights[validatorHash] = max(s.registry.farthestHeights[validatorHash], s.getRetentionHeight(&identity))
 		if !IsForkReport(identity) {
 			s.registry.usedQuotas[identity.Validator]++
 		}

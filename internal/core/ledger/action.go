@@ -81,6 +81,9 @@ func (e *actionExecution) executePayload(payload []byte) *Refusal {
 	if err != nil {
 		return newRefusal(types.StatusInvalidAction, "%v", err)
 	}
+	if e.view.Protocol < types.Protocol3 && action.RequiresProtocol3(decoded) {
+		return newRefusal(types.StatusInvalidAction, "the action needs protocol 3, and the chain runs protocol %d", e.view.Protocol)
+	}
 	if e.directory == e.ledger.directory {
 		e.directory = e.directory.clone()
 	}
@@ -106,7 +109,7 @@ func (e *actionExecution) executePayload(payload []byte) *Refusal {
 	case *action.WithdrawBond:
 		return e.withdrawBond(decoded.Movement)
 	case *action.RotateValidator:
-		return e.rotateValidator(decoded.Validator)
+		return e.rotateValidator(decoded.Validator, decoded.OwnershipProof)
 	case *action.RetireValidator:
 		return e.retireValidator(decoded.Validator)
 	case *action.PostGroup:

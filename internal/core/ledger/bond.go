@@ -88,9 +88,9 @@ func (e *actionExecution) withdrawBond(movement action.Movement) *Refusal {
 	if firm.IsBondFrozen {
 		return newRefusal(types.StatusBondLocked, "the bond of firm %q is frozen until the other firms resolve it", firm.Name)
 	}
-	if height := e.directory.GetLockingHeight(firm.Name, e.firstUnexpiredHeight); height != 0 {
+	if height := e.directory.GetLockingHeight(firm.Name, e.offenses.GetFirstUnexpiredHeight()); height != 0 {
 		return newRefusal(types.StatusBondLocked, "a past key of firm %q signs up to height %d, and evidence has expired only below height %d",
-			firm.Name, height, e.firstUnexpiredHeight)
+			firm.Name, height, e.offenses.GetFirstUnexpiredHeight())
 	}
 	refusal := e.directory.checkBondDebit(firm, movement)
 	if refusal == nil {
@@ -99,7 +99,10 @@ func (e *actionExecution) withdrawBond(movement action.Movement) *Refusal {
 	if refusal != nil {
 		return refusal
 	}
-	if refusal = e.creditAccount(movement, true); refusal == nil {
+	// A removed firm cannot open an account in the bond asset.
+	account := e.accounts.getAccount(movement.Account)
+	isPayout := e.view.Protocol >= types.Protocol3 && firm.Status == FirmRemoved && account != nil && account.firm != firm.ID
+	if refusal = e.creditAccount(movement, !isPayout); refusal == nil {
 		firm.Bond -= movement.Amount
 	}
 	return refusal

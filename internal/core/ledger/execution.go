@@ -14,17 +14,16 @@ const prefetchRowCount = 256
 
 // Execution runs the batches of one block on private copies of what they change.
 type Execution struct {
-	ledger *Ledger
-	view   *schedule.View
-	// firstUnexpiredHeight is the lowest height for which evidence can still be committed.
-	firstUnexpiredHeight types.Height
-	directory            *Directory
-	accounts             accountOverlay
-	references           windowOverlay
-	hasProtocol1Keys     bool
-	results              *Results
-	buffers              executionBuffers
-	scheme               types.Scheme
+	ledger           *Ledger
+	view             *schedule.View
+	offenses         OffenseRegistry
+	directory        *Directory
+	accounts         accountOverlay
+	references       windowOverlay
+	hasProtocol1Keys bool
+	results          *Results
+	buffers          executionBuffers
+	scheme           types.Scheme
 	// signatureActionCounts counts each firm's actions that verify signatures during execution.
 	signatureActionCounts map[types.FirmID]int
 }
@@ -42,10 +41,10 @@ type executionBuffers struct {
 }
 
 // Begin starts the block that view decides. It does not modify the ledger.
-func (l *Ledger) Begin(view *schedule.View, firstUnexpiredHeight types.Height, scheme types.Scheme) *Execution {
+func (l *Ledger) Begin(view *schedule.View, offenses OffenseRegistry, scheme types.Scheme) *Execution {
 	key := l.deriveSaltKey("zuvaro/outcome-salts/v1", binary.BigEndian.AppendUint64(nil, uint64(view.GetHeight())))
 	return &Execution{
-		ledger: l, view: view, firstUnexpiredHeight: firstUnexpiredHeight, directory: l.directory, scheme: scheme,
+		ledger: l, view: view, offenses: offenses, directory: l.directory, scheme: scheme,
 		accounts:   accountOverlay{base: &l.accounts, accountCount: len(l.accounts.records)},
 		references: windowOverlay{base: &l.window}, hasProtocol1Keys: l.window.hasProtocol1Keys(),
 		results: newResults(key),

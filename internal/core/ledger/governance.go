@@ -78,7 +78,7 @@ func (e *actionExecution) enactProposal(enact *action.Enact) *Refusal {
 	if err := enact.VerifyVotes(); err != nil {
 		return newRefusal(types.StatusInvalidAction, "%v", err)
 	}
-	if refusal := e.applyChanges(proposal.Changes); refusal != nil {
+	if refusal := e.applyChanges(enact); refusal != nil {
 		return refusal
 	}
 	unexpired := slices.DeleteFunc(slices.Clone(e.directory.Enacted), func(earlier EnactedProposal) bool { return now >= earlier.Deadline })
@@ -89,23 +89,19 @@ func (e *actionExecution) enactProposal(enact *action.Enact) *Refusal {
 	return noQuorum
 }
 
-// applyChanges applies all of changes or none. Each works on a clone of the directory; only
+// applyChanges applies all changes of enact or none. Each works on a clone of the directory; only
 // ResolveBond touches an account, and it is alone in its proposal.
-func (e *actionExecution) applyChanges(changes action.Changes) *Refusal {
+func (e *actionExecution) applyChanges(enact *action.Enact) *Refusal {
 	before := e.directory
 	e.directory = before.clone()
-	var added []types.Validator
-	for index, change := range changes {
+	for index, change := range enact.Proposal.Changes {
 		if refusal := e.applyChange(change); refusal != nil {
 			e.directory = before
 			return newRefusal(refusal.Status, "change %d: %s", index+1, refusal.Reason)
 		}
-		if addition, isAddition := change.(*action.AddValidator); isAddition {
-			added = append(added, addition.Validator)
-		}
 	}
 	// The pairings come last, so that nobody can repeat their cost with a proposal that fails otherwise.
-	refusal := e.checkPossession(added...)
+	refusal := e.checkKeys(enact.VerifyOwnership, enact.Proposal.Changes.ListAddedValidators()...)
 	if refusal != nil {
 		e.directory = before
 	}

@@ -1,10 +1,19 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
+
+// OffenseRegistry is the evidence state after the parent block. *evidence.Registry implements it.
+type OffenseRegistry interface {
+	GetFirstUnexpiredHeight() types.Height
+	HasUnexpiredOffense(key *crypto.BLSPublicKey) bool
+}
 
 func (d *Directory) requireValidator(name string) (int, *Refusal) {
 	index := findValidator(d.Roster, name)
@@ -25,7 +34,7 @@ func (d *Directory) editRoster(first, end int, replacements ...types.Validator) 
 }
 
 // checkRegistration checks that firm claims the keys of validator, and that the consensus key is not
-// tied to another bond. The caller checks the proof of possession.
+// tied to another bond. The caller runs checkKeys.
 func (d *Directory) checkRegistration(firm *Firm, validator *types.Validator) *Refusal {
 	for index := range d.Tenures {
 		tenure := &d.Tenures[index]
@@ -44,11 +53,22 @@ func (d *Directory) checkRegistration(firm *Firm, validator *types.Validator) *R
 	return nil
 }
 
-func (e *actionExecution) checkPossession(validators ...types.Validator) *Refusal {
-	if len(validators) == 0 {
-		return nil
+// checkKeys checks that the keys of validators may enter the roster.
+func (e *actionExecution) checkKeys(verifyOwnership func(types.Scheme) error, validators ...types.Validator) *Refusal {
+	var err error
+	if e.view.Protocol >= types.Protocol3 {
+		for index := range validators {
+			// The registry forgets some offenses of a key that has left, so they would commit again.
+			if e.offenses.HasUnexpiredOffense(&validators[index].PublicKey) {
+				return newRefusal(types.StatusNotPermitted, "the consensus key of validator %q has an unexpired offense", validators[index].Name)
+			}
+		}
+		err = verifyOwnership(e.scheme)
 	}
-	if err := e.scheme.VerifyPossession(validators); err != nil {
+	if err == nil && len(validators) > 0 {
+		err = e.scheme.VerifyPossession(validators)
+	}
+	if err != nil {
 		return newRefusal(types.StatusInvalidAction, "%v", err)
 	}
 	return nil
@@ -62,7 +82,7 @@ func (e *actionExecution) requireOwnValidator(name string) (int, *Refusal) {
 	return index, refusal
 }
 
-func (e *actionExecution) rotateValidator(validator types.Validator) *Refusal {
+func (e *actionExecution) rotateValidator(validator types.Validator, proof *action.OwnershipProof) *Refusal {
 	if refusal := e.countSignatureAction(); refusal != nil {
 		return refusal
 	}
@@ -76,10 +96,20 @@ func (e *actionExecution) rotateValidator(validator types.Validator) *Refusal {
 	if refusal := e.directory.checkRegistration(e.getFirm(), &validator); refusal != nil {
 		return refusal
 	}
-	if refusal := e.checkPossession(validator); refusal != nil {
+	current := e.directory.Roster.GetValidator(index)
+	verifyOwnership := func(scheme types.Scheme) error {
+		switch {
+		case proof != nil:
+			return proof.Verify(scheme, &validator)
+		case validator.PublicKey != current.PublicKey || validator.NodeKey != current.NodeKey:
+			return fmt.Errorf("a new key of validator %q needs an ownership proof", validator.Name)
+		}
+		return nil
+	}
+	if refusal := e.checkKeys(verifyOwnership, validator); refusal != nil {
 		return refusal
 	}
-	validator.Power = e.directory.Roster.GetValidator(index).Power
+	validator.Power = current.Power
 	return e.directory.editRoster(index, index+1, validator)
 }
 

@@ -70,12 +70,12 @@ func (d *Directory) GetConvicted(validators *types.ValidatorSet) types.Bitmap {
 	return types.NewBitmap(validators.GetCount(), indexes...)
 }
 
-// Convict returns the directory after offenses. A validator's first offense freezes its firm's bond.
-func (d *Directory) Convict(offenses []types.Offense) *Directory {
+// Convict returns the directory after offenses. Each freezes its firm's bond, or before types.Protocol3 only a validator's first.
+func (d *Directory) Convict(offenses []types.Offense, protocol types.ProtocolVersion) *Directory {
 	next := d
 	for offenseIndex := range offenses {
 		index := slices.IndexFunc(next.Tenures, func(tenure Tenure) bool { return tenure.PublicKey == offenses[offenseIndex].Validator })
-		if index < 0 || next.Tenures[index].IsConvicted {
+		if index < 0 || (next.Tenures[index].IsConvicted && protocol < types.Protocol3) {
 			continue
 		}
 		if next == d {

@@ -17,6 +17,9 @@ func (f *Fixture) SignAction(signer Signer, checkedHeight types.Height, referenc
 // A nil voters stands for all founding firms.
 func (f *Fixture) NewProposal(title string, voters []types.FirmID, changes ...action.Change) *action.Enact {
 	enact := &action.Enact{Proposal: action.Proposal{ChainID: f.ChainID, Title: title, Deadline: types.MaxExactInteger, Changes: changes}}
+	for _, validator := range enact.Proposal.Changes.ListAddedValidators() {
+		enact.OwnershipProofs = append(enact.OwnershipProofs, ProveOwnership(validator))
+	}
 	for firm := range types.FirmID(len(f.Genesis.Firms)) {
 		if voters == nil {
 			enact.Sign(GetFirmName(firm), GetKey(uint64(firm)))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -14,12 +15,14 @@ import (
 type reconfiguration struct {
 	validators *types.ValidatorSet
 	changes    action.Changes
+	proofs     []action.OwnershipProof
 }
 
 // newReconfiguration gives identity i the power powers[i]. A power of 0 leaves it out of the set.
 func (c *cluster) newReconfiguration(powers []types.Power) *reconfiguration {
 	var validators []types.Validator
 	var additions, updates action.Changes
+	var proofs []action.OwnershipProof
 	for identity, power := range powers {
 		firm := types.FirmID(identity % len(c.config.powers))
 		validator := modelchain.NewValidator(identity, firm, power)
@@ -27,6 +30,7 @@ func (c *cluster) newReconfiguration(powers []types.Power) *reconfiguration {
 			firmKey := modelchain.GetFirmKey(firm)
 			validator.RegistrationKey, validator.RegistrationSignature = firmKey.GetPublicKey(), firmKey.Sign(validator.GetRegistrationBytes())
 			additions = append(additions, &action.AddValidator{Validator: validator})
+			proofs = append(proofs, action.ProveOwnership(&validator, modelscheme.Key(identity), modelchain.GetNodeKey(identity)))
 		} else if identity < len(c.config.powers) && power != c.config.powers[identity] {
 			updates = append(updates, &action.SetPower{Validator: validator.Name, Power: power})
 		}
@@ -34,7 +38,7 @@ func (c *cluster) newReconfiguration(powers []types.Power) *reconfiguration {
 			validators = append(validators, validator)
 		}
 	}
-	return &reconfiguration{modelchain.Must(types.NewValidatorSet(validators)), slices.Concat(additions, updates)}
+	return &reconfiguration{modelchain.Must(types.NewValidatorSet(validators)), slices.Concat(additions, updates), proofs}
 }
 
 // drawReconfiguration seats every candidate and changes or removes honest validators. It returns nil
@@ -63,6 +67,7 @@ func (w *workload) submitReconfiguration(planned *reconfiguration) {
 	c := w.cluster
 	c.plannedSets = append(c.plannedSets, planned.validators)
 	enact := &action.Enact{Proposal: action.Proposal{ChainID: c.chain.ID, Title: "new set", Deadline: types.MaxExactInteger, Changes: planned.changes}}
+	enact.OwnershipProofs = planned.proofs
 	for index, firm := range c.chain.Genesis.Firms {
 		enact.Sign(firm.Name, modelchain.GetFirmKey(types.FirmID(index)))
 	}

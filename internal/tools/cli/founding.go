@@ -199,11 +199,11 @@ func (s *registrationSetup) buildRegistration(charter *founding.Charter, adminKe
 		}
 	}
 	for _, path := range s.validatorPaths {
-		validator, err := readValidatorFile(path)
+		file, err := readValidatorFile(path)
 		if err != nil {
 			return nil, err
 		}
-		registration.Validators = append(registration.Validators, *validator)
+		registration.Validators = append(registration.Validators, file.Validator)
 	}
 	var err error
 	if s.bond != "" {

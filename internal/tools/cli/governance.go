@@ -13,6 +13,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func newGovernanceCommand() *cobra.Command {
@@ -27,7 +28,13 @@ func newGovernanceCommand() *cobra.Command {
 		}),
 	}
 	submit := newActionCommand("submit PROPOSAL...", "Enact a proposal with the votes of all its copies; --dry-run previews it", cobra.MinimumNArgs(1),
-		func(_ *actionRun, paths []string) (action.Action, error) { return readProposals(paths) })
+		func(r *actionRun, paths []string) (action.Action, error) {
+			enact, err := readProposals(paths)
+			if err != nil {
+				return nil, err
+			}
+			return r.selectEncoding(enact, &action.Enact{Proposal: enact.Proposal, Votes: enact.Votes}), nil
+		})
 	return newCommandGroup("governance", "Change the consortium by a vote of more than two thirds of the power",
 		newGovernanceProposeCommand(), show, newGovernanceSignCommand(), submit, newGovernanceStatusCommand())
 }
@@ -54,7 +61,7 @@ func newGovernanceProposeCommand() *cobra.Command {
 		if enact.Proposal.Deadline, err = parseDeadline(deadline); err != nil {
 			return err
 		}
-		if enact.Proposal.Changes, err = buildChanges(genesis); err != nil {
+		if err := buildChanges(genesis, enact); err != nil {
 			return err
 		}
 		return writeProposal(command, outputPath, enact)
@@ -113,6 +120,12 @@ func readProposals(paths []string) (merged *action.Enact, err error) {
 		}
 		if enact.Proposal.GetHash() != merged.Proposal.GetHash() {
 			return nil, fmt.Errorf("%s and %s are different proposals", paths[0], path)
+		}
+		if len(enact.OwnershipProofs) > 0 {
+			if err := enact.VerifyOwnership(types.BLSScheme{}); err != nil {
+				return nil, fmt.Errorf("%s: %w", path, err)
+			}
+			merged.OwnershipProofs = enact.OwnershipProofs
 		}
 		for _, vote := range enact.Votes {
 			if other := findOtherVote(merged, vote.Firm, vote.Key); other != nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -15,6 +16,8 @@ import (
 type changeArgument struct {
 	name, value string
 	bondAsset   types.Asset
+	// enact takes the ownership proofs.
+	enact *action.Enact
 }
 
 func (a changeArgument) parseInteger() (uint64, error) { return strconv.ParseUint(a.value, 10, 64) }
@@ -79,14 +82,17 @@ var changeFlags = []changeFlag{
 }
 
 func parseAddValidator(a changeArgument) (action.Change, error) {
-	validator, err := readValidatorFile(a.name)
+	validator, err := readOwnedValidatorFile(a.name)
 	if err != nil {
 		return nil, err
 	}
 	if !validator.RegistrationKey.Verify(validator.GetRegistrationBytes(), validator.RegistrationSignature) {
 		return nil, fmt.Errorf("firm %s has not signed the file; it runs zuvaro validator sign", validator.Firm)
 	}
-	return &action.AddValidator{Validator: *validator}, nil
+	if validator.OwnershipProof != nil {
+		a.enact.OwnershipProofs = append(a.enact.OwnershipProofs, *validator.OwnershipProof)
+	}
+	return &action.AddValidator{Validator: validator.Validator}, nil
 }
 
 func parseForfeiture(a changeArgument) (action.Change, error) {
@@ -100,8 +106,8 @@ func parseForfeiture(a changeArgument) (action.Change, error) {
 	return change, err
 }
 
-// addChangeFlags defines changeFlags. The result parses those that were given, in their order.
-func addChangeFlags(command *cobra.Command) func(*types.Genesis) (action.Changes, error) {
+// addChangeFlags defines changeFlags. The result adds those that were given to a proposal, in their order.
+func addChangeFlags(command *cobra.Command) func(*types.Genesis, *action.Enact) error {
 	var flags []changeFlag
 	var texts []string
 	for _, flag := range changeFlags {
@@ -110,10 +116,10 @@ func addChangeFlags(command *cobra.Command) func(*types.Genesis) (action.Changes
 			return nil
 		})
 	}
-	return func(genesis *types.Genesis) (action.Changes, error) {
+	return func(genesis *types.Genesis, enact *action.Enact) error {
 		changes := make(action.Changes, len(flags))
 		for index, flag := range flags {
-			argument := changeArgument{name: texts[index], bondAsset: genesis.BondAsset}
+			argument := changeArgument{name: texts[index], bondAsset: genesis.BondAsset, enact: enact}
 			var err error
 			if strings.Contains(flag.form, "=") {
 				argument.name, argument.value, err = splitAssignment(texts[index], flag.form)
@@ -122,9 +128,14 @@ func addChangeFlags(command *cobra.Command) func(*types.Genesis) (action.Changes
 				changes[index], err = flag.parse(argument)
 			}
 			if err != nil {
-				return nil, fmt.Errorf("--%s: %w", flag.name, err)
+				return fmt.Errorf("--%s: %w", flag.name, err)
 			}
 		}
-		return changes, nil
+		enact.Proposal.Changes = changes
+		// Only a chain that started before protocol 3 can take a proposal without any proof.
+		if proofCount := len(enact.OwnershipProofs); proofCount < len(changes.ListAddedValidators()) && (proofCount > 0 || types.ProtocolVersion(genesis.Version) >= types.Protocol3) {
+			return errors.New("--add-validator: a file has no ownership_proof; validator set-address writes one")
+		}
+		return nil
 	}
 }

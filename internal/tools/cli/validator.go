@@ -22,9 +22,10 @@ const validatorFileName = "validator.json"
 type validatorFile struct {
 	Version int `json:"version"`
 	types.Validator
+	OwnershipProof *action.OwnershipProof `json:"ownership_proof,omitempty"`
 }
 
-func readValidatorFile(path string) (*types.Validator, error) {
+func readValidatorFile(path string) (*validatorFile, error) {
 	file, err := readDocument[validatorFile](path)
 	if err != nil {
 		return nil, err
@@ -35,15 +36,16 @@ func readValidatorFile(path string) (*types.Validator, error) {
 	if err := cmp.Or(founding.ValidateValidator(&file.Validator), types.BLSScheme{}.VerifyPossession([]types.Validator{file.Validator})); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return &file.Validator, nil
+	return file, nil
 }
 
-func writeValidatorFile(command *cobra.Command, path string, validator *types.Validator) error {
-	if err := writeDocument(path, validatorFile{Version: founding.FormatVersion, Validator: *validator}); err != nil {
+func writeValidatorFile(command *cobra.Command, path string, file *validatorFile) error {
+	file.Version = founding.FormatVersion
+	if err := writeDocument(path, *file); err != nil {
 		return err
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Wrote %s: validator %s of firm %s, consensus key %.16s. It holds no secret.\n",
-		path, validator.Name, validator.Firm, validator.PublicKey)
+		path, file.Name, file.Firm, file.PublicKey)
 	return nil
 }
 
@@ -66,10 +68,11 @@ func newValidatorInitCommand() *cobra.Command {
 		Short: "Create a validator's home directory, with new keys and " + validatorFileName,
 		Args:  cobra.NoArgs,
 		RunE: runOffline(func(command *cobra.Command, _ []string) error {
-			if err := founding.CreateHome(homeDirectory, &validator, overrides); err != nil {
+			proof, err := founding.CreateHome(homeDirectory, &validator, overrides)
+			if err != nil {
 				return err
 			}
-			return writeValidatorFile(command, filepath.Join(homeDirectory, validatorFileName), &validator)
+			return writeValidatorFile(command, filepath.Join(homeDirectory, validatorFileName), &validatorFile{Validator: validator, OwnershipProof: proof})
 		}),
 	}
 	addDirectoryFlag(command, &homeDirectory, "home", "`DIR` to create")
@@ -86,7 +89,7 @@ func newValidatorSignCommand() *cobra.Command {
 	command := &cobra.Command{Use: "sign FILE --key FILE", Short: "Sign a " + validatorFileName + " for a proposal to add it, offline", Args: cobra.ExactArgs(1)}
 	readKey := addAdminKeyFlag(command)
 	command.RunE = runOffline(func(command *cobra.Command, paths []string) error {
-		validator, err := readValidatorFile(paths[0])
+		file, err := readValidatorFile(paths[0])
 		if err != nil {
 			return err
 		}
@@ -94,8 +97,8 @@ func newValidatorSignCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		founding.RegisterValidator(validator, key)
-		return writeValidatorFile(command, paths[0], validator)
+		founding.RegisterValidator(&file.Validator, key)
+		return writeValidatorFile(command, paths[0], file)
 	})
 	return command
 }
@@ -112,13 +115,14 @@ func newValidatorUpdateCommand(use, summary string, update func(*config.Home, *t
 			return err
 		}
 		path := filepath.Join(homeDirectory, validatorFileName)
-		validator, err := readValidatorFile(path)
+		file, err := readValidatorFile(path)
 		if index, isFounder := home.Genesis.Validators.FindNodeKey(home.NodeKey.GetPublicKey()); isFounder && errors.Is(err, os.ErrNotExist) {
-			validator, err = new(*home.Genesis.Validators.GetValidator(index)), nil // A devnet's home has no such file.
+			file, err = &validatorFile{Validator: *home.Genesis.Validators.GetValidator(index)}, nil // A devnet's home has no such file.
 		}
 		if err != nil {
 			return err
 		}
+		validator := &file.Validator
 		// The file can be that of the genesis or of a backup, and must not bring back a key that was rotated out.
 		if key := cmp.Or(home.NextValidatorKey, home.ValidatorKey); key != nil && key.GetPublicKey() != validator.PublicKey {
 			founding.SetConsensusKey(validator, key)
@@ -126,7 +130,10 @@ func newValidatorUpdateCommand(use, summary string, update func(*config.Home, *t
 		if err := update(home, validator); err != nil {
 			return err
 		}
-		return writeValidatorFile(command, path, validator)
+		if key := cmp.Or(home.NextValidatorKey, home.ValidatorKey); key != nil {
+			file.OwnershipProof = new(action.ProveOwnership(validator, key, home.NodeKey))
+		}
+		return writeValidatorFile(command, path, file)
 	})
 	return command
 }
@@ -138,7 +145,9 @@ func newValidatorNewKeyCommand() *cobra.Command {
 				return fmt.Errorf("the home has no validator key, or has %s already; once that key is current, rename it to %s",
 					home.Config.NextValidatorKeyFile, home.Config.ValidatorKeyFile)
 			}
-			return founding.CreateConsensusKey(home.Config.NextValidatorKeyFile, validator)
+			var err error
+			home.NextValidatorKey, err = founding.CreateConsensusKey(home.Config.NextValidatorKeyFile, validator)
+			return err
 		})
 	command.Long = "Creates the file that next_validator_key_file names. Restart the node, so that it holds both keys, then run validator rotate."
 	return command
@@ -159,12 +168,12 @@ func newValidatorSetAddressCommand() *cobra.Command {
 func newValidatorRotateCommand() *cobra.Command {
 	command := newActionCommand("rotate FILE", "Give a validator the keys and the address of a "+validatorFileName+" from the next epoch", cobra.ExactArgs(1),
 		func(r *actionRun, paths []string) (action.Action, error) {
-			validator, err := readValidatorFile(paths[0])
+			file, err := readOwnedValidatorFile(paths[0])
 			if err != nil {
 				return nil, err
 			}
-			founding.RegisterValidator(validator, r.key.PrivateKey)
-			return &action.RotateValidator{Validator: *validator}, nil
+			founding.RegisterValidator(&file.Validator, r.key.PrivateKey)
+			return r.selectEncoding(&action.RotateValidator{Validator: file.Validator, OwnershipProof: file.OwnershipProof}, &action.RotateValidator{Validator: file.Validator}), nil
 		})
 	command.Flags().Bool(changeKeyAndAddressFlag, false, "permit a file that changes both the consensus key and the address")
 	return command

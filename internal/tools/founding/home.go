@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/keyfile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
@@ -24,10 +25,10 @@ func ValidateValidator(validator *types.Validator) error {
 }
 
 // CreateHome creates the home directory of a new validator, with its keys, its signer record and a
-// configuration to which overrides are applied. It fills in the public keys of validator.
-func CreateHome(directory string, validator *types.Validator, overrides []string) error {
+// configuration to which overrides are applied. It fills in the public keys of validator, and returns their ownership proof.
+func CreateHome(directory string, validator *types.Validator, overrides []string) (*action.OwnershipProof, error) {
 	if err := ValidateValidator(validator); err != nil {
-		return err
+		return nil, err
 	}
 	settings := config.NewDefault()
 	settings.Name, settings.ValidatorKeyFile, settings.Peer.ListenAddress = validator.Name, "validator.key", validator.Address
@@ -39,41 +40,44 @@ func CreateHome(directory string, validator *types.Validator, overrides []string
 	}
 	for _, override := range overrides {
 		if err := settings.ApplyOverride(override); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if err := settings.Validate(); err != nil {
-		return err
+		return nil, err
 	}
 	if err := os.MkdirAll(filepath.Dir(filepath.Clean(directory)), 0o700); err != nil {
-		return err
+		return nil, err
 	}
 	if err := os.Mkdir(directory, 0o700); err != nil {
-		return err
+		return nil, err
 	}
 	if err := settings.WriteFile(filepath.Join(directory, config.FileName)); err != nil {
-		return err
+		return nil, err
 	}
 	settings, err := config.LoadConfig(directory)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	nodeSeed := crypto.GenerateSeed()
 	if err := keyfile.Write(settings.NodeKeyFile, keyfile.Ed25519, nodeSeed); err != nil {
-		return err
+		return nil, err
 	}
-	validator.NodeKey = crypto.NewEd25519PrivateKey(nodeSeed).GetPublicKey()
-	if err := CreateConsensusKey(settings.ValidatorKeyFile, validator); err != nil {
-		return err
+	nodeKey := crypto.NewEd25519PrivateKey(nodeSeed)
+	validator.NodeKey = nodeKey.GetPublicKey()
+	consensusKey, err := CreateConsensusKey(settings.ValidatorKeyFile, validator)
+	if err != nil {
+		return nil, err
 	}
-	return node.CreateSignerRecord(settings.DataDirectory)
+	return new(action.ProveOwnership(validator, consensusKey, nodeKey)), node.CreateSignerRecord(settings.DataDirectory)
 }
 
 // CreateConsensusKey writes a new key to path, and makes it that of validator, which is then unregistered.
-func CreateConsensusKey(path string, validator *types.Validator) error {
+func CreateConsensusKey(path string, validator *types.Validator) (*crypto.BLSPrivateKey, error) {
 	seed := crypto.GenerateSeed()
-	SetConsensusKey(validator, crypto.NewBLSPrivateKey(seed))
-	return keyfile.Write(path, keyfile.BLS, seed)
+	key := crypto.NewBLSPrivateKey(seed)
+	SetConsensusKey(validator, key)
+	return key, keyfile.Write(path, keyfile.BLS, seed)
 }
 
 // SetConsensusKey makes key that of validator, which is then unregistered.
