@@ -39,6 +39,9 @@ func (s *service) SubmitEvidence(ctx context.Context, request *connect.Request[z
 		return getCall(ctx).enterLaneWithEstimate(ctx, lane, 0, time.Duration(voteCount)*estimatedVoteCost)
 	}
 	result, err := s.Evidence.Submit(ctx, submission)
+	// The answer must not queue behind the submissions that wait for their checks.
+	getCall(ctx).releaseTurn()
+	getCall(ctx).lane = evidenceLane
 	if err = cmp.Or(convertEvidenceError(err), getCall(ctx).renewTurn(ctx)); err != nil {
 		return nil, err
 	}
