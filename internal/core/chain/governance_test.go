@@ -135,12 +135,13 @@ func TestBondIsForfeitedOrReleasedWithoutTheAccusedVote(t *testing.T) {
 	c.expectProposal(types.StatusInsufficientFunds, &action.ResolveBond{Firm: "firm01", Movement: moveUSD(0, 5001)})
 	c.expectProposal(types.StatusSettled, forfeiture)
 	c.expectProposal(types.StatusSettled, &action.ResolveBond{Firm: "firm02", Movement: moveUSD(0, 0)})
-	commitEvidence(c.state, laterOffense)
 	c.expectBalance(0, chaintest.OpeningBalance+3000)
 	for firm, expected := range []types.Amount{5000, 2000, 5000, 5000} {
 		requireEqual(t, "bond", c.state.GetFirms()[firm].Bond, expected)
 		requireEqual(t, "frozen bond", c.state.GetFirms()[firm].IsBondFrozen, false)
 	}
+	commitEvidence(c.state, laterOffense)
+	requireEqual(t, "frozen bond after a further offense", c.state.GetFirms()[2].IsBondFrozen, true)
 }
 
 func TestRotationDoesNotEscapeAConviction(t *testing.T) {
