@@ -1,8 +1,10 @@
-# A firm can register another firm's consensus key (open)
+# A firm could register another firm's consensus key
 
 - **Found by** a model tester of the ledger.
-- **Symptom.** A firm copied a retired key and its public proof of possession into its own rotation. The same takes the key of a circulating `--add-validator` proposal, which then fails.
-- **Cause.** The proof signs only the key, and a node key needs no proof.
-- **Why it is open.** Which rotations are valid is a rule of execution. A check in the commands would not bind a faulty firm.
-- **Needed.** In the next protocol, the consensus key and the node key each sign the chain id, the firm, the name and the other key.
-- **Test.** `TestProofOfPossessionHoldsOnlyForItsOwner`, which is expected to fail.
+- **Symptom.** A firm copied a retired key and its public proof of possession into its own rotation. The same took the key of a circulating `--add-validator` proposal, which then failed.
+- **Cause.** That proof signs only the key, and a node key needed no proof.
+- **Fix.** From protocol 3, a new key needs an ownership proof, in which both keys sign the name, the firm and the keys. It has no chain id, because `validator init` can precede the genesis.
+- **Rejected.** A proof inside `types.Validator` would change validator sets, which earlier verifiers read. One inside the change would void the votes of proposals that are open at the upgrade,
+  and `governance propose`, which is offline, would have to know the protocol. So it is a trailing field of the action, which the submitting command omits before protocol 3.
+- **Cost.** One more pairing for each new key. Commands of 0.3.0 read no file with a proof, and register no key in protocol 3. A genesis needs no proofs; `founding assemble` refuses a repeated key.
+- **Test.** `TestFirmRegistersNoKeyOfAnotherFirm`, `TestOwnershipProofsStartWithProtocol3AndKeepEarlierVotes`, `TestCommandsRegisterKeysOnBothSidesOfTheUpgrade`.

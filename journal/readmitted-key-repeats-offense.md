@@ -1,15 +1,18 @@
-# Open: a distant offense of protocol 1 can commit twice
+# A distant offense of protocol 1 could commit twice (partly fixed)
 
 **Found by.** A model review of the retention rules.
 
 **How it showed.** Only in a test. A key committed several offenses of far-future heights under protocol 1, left the set until all its sets
 had expired, and was admitted again.
 
-**Cause.** The registry forgets all but the farthest of those offenses to bound the replicated state, so one of them is admissible again.
+**Cause.** The registry forgets all but the farthest of those offenses to bound the replicated state, so one of them was admissible again.
 
-**Fix.** None in this protocol: the identity is gone from the replicated state, so validators could not agree to refuse it. A new protocol
-version can refuse the admission of a key that still has a leaf in the registry.
+**Fix.** From protocol 3, no proposal or rotation registers a key that has an unexpired offense. The registry's index of farthest heights
+now covers every unexpired offense, so a node that started from a snapshot gives the same answer.
 
-**Cost.** None.
+**Cost.** A validator with such a key needs a new one.
 
-**Test.** `TestKnownIssueDistantOffenseOfProtocol1CommitsAgainForAReadmittedKey`, expected to fail.
+**Test.** `TestKeyIsNotReadmittedUntilItsOffensesHaveExpired`.
+
+**What stays open.** A key that was readmitted under protocol 2 is in the set already, and the state has no trace of its forgotten offenses.
+Refusing all its offenses below the farthest one would make it immune. `TestKnownIssueDistantOffenseOfProtocol1CommitsAgainForAReadmittedKey` shows it.

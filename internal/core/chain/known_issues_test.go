@@ -12,10 +12,6 @@ import (
 
 // The fix of each of these issues changes execution, so it needs a new protocol version.
 
-func (c *consortium) commitAction(firm types.FirmID, value action.Action) types.Status {
-	return chaintest.CommitBatches(c.state, c.signAction(getSigner(firm), value)).Results.GetOutcome(0).Status
-}
-
 func TestGroupSettlesInNoBlockAfterItsDeadline(t *testing.T) {
 	c := newConsortium(t)
 	post := &action.PostGroup{Rows: []action.GroupRow{{Debit: 1, Credit: 0, Amount: 5, Asset: chaintest.USD}}, Deadline: c.Genesis.Time + 5000}

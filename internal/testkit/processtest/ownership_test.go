@@ -58,12 +58,15 @@ func TestCommandsRegisterKeysOnBothSidesOfTheUpgrade(t *testing.T) {
 	for _, firm := range voters {
 		runCommand(t, 0, "governance sign %s --firm %s --key %s", signed, firm, c.getKeyPath(firm))
 	}
-	stopHeight := GETHEIGHT + 200
+	stopHeight := int(c.getNodeHeight(c.Nodes[0])) + 200
 	c.submitProposal(0, fmt.Sprint("--stop-for-upgrade protocol-3=", stopHeight), voters...)
-	WAITHEIGHT
+	for index := range c.Nodes {
+		c.waitForNodeAboveHeight(index, stopHeight)
+	}
 
 	rotateKey("v002", "firm02")
 	expectText(t, c.runOnline(1, "governance submit %s --firm firm00", signed), "0 ownership proofs")
+	requireNoError(t, os.Link(c.getGenesisPath(), filepath.Join(filepath.Dir(oldFile), "genesis.json")))
 	runCommand(t, 0, "validator set-address --home %s --address 127.0.0.1:1", filepath.Dir(oldFile))
 	runCommand(t, 0, propose, c.getGenesisPath(), oldFile, unsigned)
 	c.runOnline(0, "governance submit %s %s --firm firm00", signed, unsigned)
