@@ -14,26 +14,12 @@ unless they start with another directory.
 | [`expired-group-has-no-receipt`](four-wrong-answers.md) | The first block past a group's deadline appends its rows with the status `expired` | `ledger/pending_group.go`, `ledger/resolution.go`, `internal/tools/founding/references.go` |
 | [`overlapping-submissions-both-first`](four-wrong-answers.md) | A batch has a nonce, which its outcomes carry | `types/batch.go`, `types/outcome.go`, `client`, both verifiers |
 
-## Accountability
-
-| Ends | Change | Code |
-|---|---|---|
-| [`second-offense-freezes-nothing`](second-offense-freezes-nothing.md) | Every committed offense freezes the bond, or every one above the height of the last release | `Convict` in `ledger/tenure.go` |
-| [`readmitted-key-repeats-offense`](readmitted-key-repeats-offense.md) | A key that still has a leaf in the evidence registry is not admitted | `ledger/roster.go`, `evidence/registry.go` |
-
 ## Demotion
 
 | Ends | Change | Code |
 |---|---|---|
 | [`split-vote-demotes-nobody`](split-vote-demotes-nobody.md) | A refusal for an omitted batch can be checked by others, as with signed offers. This is not designed yet | `consensus`, `types/complaint.go`, `internal/network/mempool` |
 | [`honest-child-refused`](faulty-relays-waste-bandwidth.md) | The roles message tells a child that it is refused. This changes only the peer protocol | `internal/network/overlay/roles.go` |
-
-## Governance
-
-| Ends | Change | Code |
-|---|---|---|
-| [`consensus-key-claimed-by-another-firm`](consensus-key-claimed-by-another-firm.md) | In a registration, the consensus key and the node key each sign the chain id, the firm, the name and the other key. That also protects a follower's node key | `ledger/roster.go`, `types/validator.go`, both verifiers |
-| [`removed-firm-cannot-withdraw-bond`](removed-firm-cannot-withdraw-bond.md) | A removed firm may withdraw its bond to an account of any active firm | `withdrawBond` in `ledger/bond.go` |
 
 ## Not ended by any rule
 
@@ -45,6 +31,7 @@ unless they start with another directory.
 | [`retired-set-forges-receipt`](retired-set-forges-receipt.md) | The forged file is what an honest chain without the retirement could have produced |
 | [`adjacent-commits-name-nobody`](fork-verdicts.md) | An honest validator can sign both after amnesia, and the forger chooses the format of its proof |
 | [`invalid-votes-hide-equivocation`](invalid-votes-hide-equivocation.md) | A peer can send more invalid votes than any node can check in 20 heights |
+| [`readmitted-key-repeats-offense`](readmitted-key-repeats-offense.md) | The state has no trace of the offenses of a key that protocol 2 forgot and readmitted |
 | [`unbounded-statements-of-one-key`](surplus-votes-mask-offense.md) | A key can sign more than any node can store or any chain can commit |
 | [`archive-rollback-passes-verify`](pruned-history-rots-unnoticed.md) | An older copy has the bytes that a valid archive had |
 | [`feed-repeats-page-into-pipe`](four-wrong-answers.md) | The command cannot learn how much its consumer has processed |

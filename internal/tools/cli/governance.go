@@ -158,7 +158,7 @@ func writeProposal(command *cobra.Command, path string, enact *action.Enact) err
 func printProposal(command *cobra.Command, enact *action.Enact) {
 	output, proposal := command.OutOrStdout(), &enact.Proposal
 	fmt.Fprintf(output, "Proposal: %s\nTitle:    %s\nChain:    %s\nDeadline: %s\n",
-		proposal.GetHash(), proposal.Title, proposal.ChainID, proposal.Deadline.ToTime().Format(time.RFC3339))
+		proposal.GetHash(), proposal.Title, proposal.ChainID, proposal.Deadline.ToTime().Format(time.RFC3339Nano))
 	for index, change := range proposal.Changes {
 		fmt.Fprintf(output, "Change %d: %s\n", index+1, change)
 	}
