@@ -58,6 +58,16 @@ func (k *Ed25519PrivateKey) Sign(message []byte) Ed25519Signature {
 	return Ed25519Signature(ed25519.Sign(k.key, message))
 }
 
+// SignRandomized returns a signature of message that differs in every call. It is an ordinary Ed25519 signature whose
+// nonce also depends on the operating system's random source.
+func (k *Ed25519PrivateKey) SignRandomized(message []byte) Ed25519Signature {
+	signature, err := k.key.Sign(rand.Reader, message, &ed25519.Options{AddedRandomness: true})
+	if err != nil {
+		panic(err) // The options are valid, and rand.Reader is documented never to fail.
+	}
+	return Ed25519Signature(signature)
+}
+
 // String keeps the secret out of logs.
 func (k *Ed25519PrivateKey) String() string {
 	return "Ed25519PrivateKey(" + k.GetPublicKey().String() + ")"

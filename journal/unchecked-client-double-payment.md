@@ -1,24 +1,36 @@
 # One faulty entry node made a client that did not check pay twice
 
-**Found by** a model tester of the clients, on real processes. The documents had excluded the case. **Partly open.**
+**Found by** a model tester of the clients, on real processes. The documents had excluded the case.
 
 **Symptom.** A paid row paid again after the window: with `Transfer.IsNew`, with `SubmitBatch` alone, and with `pay.mjs` and another firm's URL.
 
-**Cause.** The checked height in a batch is the signer's statement that its references are unused up to there. These clients signed it without knowing.
+**Cause.** The checked height in a batch is the signer's statement that its references are unused up to there. These clients signed it without knowing, and
+only the entry node checked it. A faulty one can relay the batch, or propose it itself.
 
-**Fix.** The SDK ignores `IsNew`, which costs those callers one round trip. `pay.mjs` refuses another firm's validator in its list; that finds a mistake,
-not a node that lies about its name. The guide says never to sign an unchecked height.
+**Fix.** The SDK ignores `IsNew`, which costs those callers one round trip. `pay.mjs` refuses another firm's validator in its list. For any other program, a block of protocol 3
+is valid only if each batch has [attestations](../docs/ledger.md#attestations) of its checked height.
 
-**Open: a program that signs an unchecked height.** No change of the entry node helps, since that node is the faulty party, and a faulty proposer can include the batch
-itself. Validators would have to verify "unused" from the block alone, by an attestation in the batch:
-
-| Attested by | Why not |
+| Option, judged by reasoning | Result |
 |---|---|
-| An own node | A firm could not pay while its nodes are down, and a firm without a node never could |
-| Other firms with over a third of the power | Safe and live, but each batch needs signatures from about 14 of 40 firms before it is proposed, and every validator one pairing for it. That is about 1 ms against 0.05 ms for the batch's own signature, by estimate |
-| Either | The same, with the cheap path in the normal case. This is the design to take |
-| Each validator's own index, before it prevotes | Validity would depend on a disk that may lag or be rebuilt, and an index fault would halt the chain |
+| Each voter asks its own index | With five validators a firm, a fifth of the power indexes a given firm, which cannot prevent a polka. If all did, each would look up every row, and a lagging index would cost an honest proposer its round |
+| Voters refuse a proved repeat | The proof must reach a third of the power before they prevote, and the faulty proposer chooses that time |
+| Unsigned answers of the firm's own nodes to the voters | A faulty firm could tell the proposer "unused" and the voters "used" |
+| Only for batches whose signer has not checked | Nothing shows that but a flag, which such a program would set as well |
+| Attested only by an own validator | A firm could not pay while its nodes are down, and a firm without a node never could |
+| Attached by the client | Every program would break, and nothing could be signed offline |
+| One BLS sum of the witnesses | A pairing for each batch costs more than 14 Ed25519 checks, and would use the consensus key |
+| **Node-key signatures of one own validator or of witnesses, appended by the entry node** | Chosen. The signed bytes, the batch id and receipts do not change |
 
-So an attestation is possible without stopping firms whose nodes are down. It changes the batch format and what a valid block is, so it needs a new protocol version.
+**A failed first version** did not count firms with a convicted validator, as the SDK does not. In `scenario equivocation` too few witnesses then remained, and rows ended as `unknown`.
+Within the fault budget such firms cannot meet the rule alone, so they count, as their votes do.
 
-**Tests.** `TestRowThatIsDeclaredNewIsCheckedToo`, `examples/nodejs/run.sh`; `TestBatchWithAnUncheckedHeightDoesNotPayAgain` is expected to fail.
+**One batch now has several encodings.** A mempool keeps the first copy, unless a change of the validators has voided its attestations. The simulator has no index, and ignores
+attestations. A temporary build that attested with random witnesses, and gave each audited batch to two nodes, passed 1,499 of 1,500 seeds. In the other a witness left the set, and the
+batch missed its inclusion time; that build lacked the API, which attests such a batch again.
+
+**Cost.** A firm pays only while an own validator or the witnesses have its complete index and reference file; an own follower no longer suffices. An entry node of another firm
+needs a round trip, and 250 ms more if the firm's nodes are silent. A faulty node can replace an own attestation by those of witnesses, which use more of that firm's share of a block.
+
+**Tests.** `TestBatchWithAnUncheckedHeightDoesNotPayAgain`, `TestUncheckedReferencePaysOnceThroughNodesWithoutTheIndex`, `TestEachFirmOfABatchNeedsItsOwnValidatorOrWitnesses`,
+`TestFaultyFirmsNeitherForgeNorBlockAttestations`, `TestRowThatIsDeclaredNewIsCheckedToo`, `examples/nodejs/run.sh`. On seven processes, of which one was built without its checks, a plain JSON
+program paid twice before the change and once after it.

@@ -54,8 +54,11 @@ type Batch struct {
 	BatchBody
 	// ID is the SHA-256 of the encoded body.
 	ID Hash
-	// Bytes is the encoded body followed by the signatures.
-	Bytes []byte
+	// Bytes is the encoded body followed by the signatures, and by the attestations if there are any.
+	Bytes        []byte
+	Attestations []Attestation
+
+	attestationByteCount int
 }
 
 // Encode returns the canonical encoding of the body.
@@ -112,7 +115,7 @@ func (b *BatchBody) Sign(chainID Hash, keys ...*crypto.Ed25519PrivateKey) (*Batc
 	return decodeBatchInPlace(encoded)
 }
 
-// DecodeBatch decodes an encoded body followed by its signatures.
+// DecodeBatch decodes an encoded body followed by its signatures and any attestations.
 func DecodeBatch(data []byte) (*Batch, error) { return decodeBatchInPlace(slices.Clone(data)) }
 
 // decodeBatchInPlace keeps data, which the references of the rows alias.
@@ -125,6 +128,8 @@ func decodeBatchInPlace(data []byte) (*Batch, error) {
 	batch.readFields(reader)
 	bodySize := reader.GetOffset()
 	reader.ReadFixed(len(batch.Signers) * signatureSize)
+	batch.attestationByteCount = reader.GetRemainingCount()
+	batch.Attestations = readAttestations(reader)
 	if err := reader.Finish(); err != nil {
 		return nil, err
 	}
@@ -197,7 +202,8 @@ func (b *BatchBody) readRowSigners(reader *codec.Reader) {
 
 // GetSignatureBytes returns the concatenated signatures, which the caller must not modify.
 func (b *Batch) GetSignatureBytes() []byte {
-	return b.Bytes[len(b.Bytes)-len(b.Signers)*signatureSize:]
+	signed := b.GetSignedBytes()
+	return signed[len(signed)-len(b.Signers)*signatureSize:]
 }
 
 // GetSignature returns the signature of the signer at index.
@@ -205,7 +211,7 @@ func (b *Batch) GetSignature(index int) crypto.Ed25519Signature {
 	return crypto.Ed25519Signature(b.GetSignatureBytes()[index*signatureSize:])
 }
 
-// VerifyBatches checks all signatures of batches together. It returns nil if all are valid, and
+// VerifyBatches checks all signatures of batches and their attestations together. It returns nil if all are valid, and
 // otherwise the ascending indexes of the batches with an invalid one.
 func VerifyBatches(chainID Hash, batches []*Batch) (invalidIndexes []int) {
 	checks := make([]crypto.Ed25519Check, 0, len(batches))
@@ -218,6 +224,9 @@ func VerifyBatches(chainID Hash, batches []*Batch) (invalidIndexes []int) {
 		for index, signer := range batch.Signers {
 			checks = append(checks, crypto.Ed25519Check{Key: signer.Key, Message: message, Signature: batch.GetSignature(index)})
 			owners = append(owners, batchIndex)
+		}
+		for index := range batch.Attestations {
+			checks, owners = append(checks, batch.Attestations[index].GetSignatureCheck(chainID, batch.ID)), append(owners, batchIndex)
 		}
 	}
 	for _, checkIndex := range crypto.VerifyEd25519Batch(checks) {

@@ -9,6 +9,8 @@ const (
 	// An action costs actionBaseRows, and one more row for each actionBytesPerRow of its payload.
 	actionBaseRows    = 64
 	actionBytesPerRow = 16
+	// attestationRows bounds the attestations of a default block by about its limit of signatures.
+	attestationRows = 5
 	// maxBatchRows is the highest cost of one batch, which must always fit an empty block.
 	maxBatchRows = actionBaseRows + MaxActionBytes/actionBytesPerRow
 )
@@ -48,25 +50,26 @@ func (b *BlockBudget) chargeBatches(batches []*Batch, sign int) bool {
 		isWithinLimits = isWithinLimits && b.rowCount <= b.MaxRows && b.firmRowCounts[firm] <= b.MaxFirmRows
 	}
 	for _, batch := range batches {
-		switch batch.Kind {
-		case ActionBatch:
+		if batch.Kind != GroupBatch {
 			chargeFirm(batch.Signers[0].Firm, batch.getRowCost())
-		case GroupBatch:
-			for row := range batch.Transfers {
-				chargeFirm(batch.GetRowFirm(row), 1)
-			}
-		default:
-			chargeFirm(batch.Signers[0].Firm, len(batch.Transfers))
+			continue
+		}
+		for row := range batch.Transfers {
+			chargeFirm(batch.GetRowFirm(row), 1)
+		}
+		for index := range batch.Attestations {
+			chargeFirm(batch.Attestations[index].Firm, attestationRows)
 		}
 	}
 	return isWithinLimits
 }
 
 func (b *Batch) getRowCost() int {
+	rowCount := len(b.Transfers)
 	if b.Kind == ActionBatch {
-		return actionBaseRows + len(b.Action)/actionBytesPerRow
+		rowCount = actionBaseRows + len(b.Action)/actionBytesPerRow
 	}
-	return len(b.Transfers)
+	return min(rowCount+attestationRows*len(b.Attestations), maxBatchRows)
 }
 
 // GetWeight returns the part of Parameters.MaxBlockBytes that the batch uses, by its size in a slice or by its rows,

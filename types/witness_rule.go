@@ -47,3 +47,10 @@ func (r *WitnessRule) IsMetBy(firms []string, minFirmCount int) bool {
 	firmCount, power := r.CountWitnesses(firms)
 	return firmCount >= max(minFirmCount, MinWitnessFirms) && 3*power > r.totalPower
 }
+
+// AcceptsAttesters reports whether the attestations of firms, which must not include the paying firm, replace that of its own
+// validator. One firm that is a quorum by itself suffices: it can commit any block, and there may be no second one.
+func (r *WitnessRule) AcceptsAttesters(firms []string) bool {
+	_, power := r.CountWitnesses(firms)
+	return 3*power > 2*r.totalPower || r.IsMetBy(firms, 0)
+}

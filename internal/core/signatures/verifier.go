@@ -38,8 +38,9 @@ func (v *Verifier) VerifyBatches(batches []*types.Batch) (invalidIndexes []int) 
 	digests := make([]types.Hash, len(batches))
 	var preimage []byte
 	for index, batch := range batches {
-		// The id does not cover the signatures.
+		// The id does not cover the signatures and the attestations.
 		preimage = append(append(preimage[:0], batch.ID[:]...), batch.GetSignatureBytes()...)
+		preimage = append(preimage, batch.Bytes[len(batch.GetSignedBytes()):]...)
 		digests[index] = crypto.HashBytes(preimage)
 	}
 	unknownIndexes := v.findUnknown(digests)

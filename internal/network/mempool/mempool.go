@@ -119,7 +119,7 @@ func (m *Mempool) Submit(batch *types.Batch) error {
 	key := broadcast.NewBatch(batch.Bytes).Key
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	existing := m.entries[batch.ID]
+	existing := m.findAttestedEntry(batch.ID)
 	if existing != nil && existing.isSubmitted {
 		return nil
 	}

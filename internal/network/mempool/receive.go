@@ -247,7 +247,7 @@ func (m *Mempool) admitBatches(verified []receivedBatch) {
 	now := m.config.Loop.GetMonotonicTime()
 	for _, received := range verified {
 		stored := m.entriesByKey[received.Key]
-		if stored == nil && received.decoded != nil && m.entries[received.decoded.ID] == nil && m.hasReceivedSpace(&received) {
+		if stored == nil && received.decoded != nil && m.findAttestedEntry(received.decoded.ID) == nil && m.hasReceivedSpace(&received) {
 			stored = m.addEntry(received.decoded, received.Key)
 			stored.expiryTime = now + receivedLifetime
 			stored.queue.receivedBytes += getCost(stored.batch)

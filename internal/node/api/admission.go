@@ -79,7 +79,7 @@ func getDecodedBatches(batches []*submittedBatch) []*types.Batch {
 	return decoded
 }
 
-// admitBatch hands an admissible batch to the mempool once its references are known to be unused.
+// admitBatch hands an admissible batch to the mempool once its references are known to be unused, and attested.
 func (c *submission) admitBatch(ctx context.Context, batch *submittedBatch) error {
 	if err := c.CheckReadiness(); err != nil {
 		return newError(codeNodeBehind, "node is not ready: %v", err)
@@ -90,10 +90,13 @@ func (c *submission) admitBatch(ctx context.Context, batch *submittedBatch) erro
 	if batch.check.openFirmCount > 0 {
 		return nil
 	}
-	err := c.getReferenceError(ctx, batch)
-	if err == nil {
-		err = c.Dependencies.SubmitBatch(batch.Batch)
+	if err := c.getReferenceError(ctx, batch); err != nil {
+		return err
 	}
+	if isAttested, err := c.attestBatch(batch); !isAttested {
+		return err
+	}
+	err := c.Dependencies.SubmitBatch(batch.Batch)
 	batch.isAdmitted = err == nil
 	return err
 }

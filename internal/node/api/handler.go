@@ -43,6 +43,7 @@ type Dependencies struct {
 	PredecessorFiles references.PredecessorFiles
 	// FetchReferenceUses is references.Service.FetchUses.
 	FetchReferenceUses func(context.Context, types.FirmID, []types.ReferenceQuery, types.Height) ([]references.Use, error)
+	Attester           Attester
 	// Replayer is nil on a node that proves no past balance.
 	Replayer *history.Replayer
 	Evidence *evidencenet.Service

@@ -108,7 +108,7 @@ func startProtocolNode(t testing.TB, protocol types.ProtocolVersion, configure .
 		FetchReferenceUses: func(context.Context, types.FirmID, []types.ReferenceQuery, types.Height) ([]references.Use, error) {
 			return nil, references.ErrNoAgreement
 		},
-		GetValidatorName: func() string { return "v000" }, CatchUpTimeout: testCatchUpTimeout,
+		GetValidatorName: func() string { return "v000" }, CatchUpTimeout: testCatchUpTimeout, Attester: testAttester{node: node},
 	}
 	node.dependencies.Replayer = history.NewReplayer(node.dependencies.History, history.ReplayConfig{
 		Genesis: node.Genesis, Scheme: modelscheme.Scheme{},

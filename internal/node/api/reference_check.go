@@ -19,6 +19,8 @@ type referenceCheck struct {
 	// openFirmCount of the batch's firms wait for the nodes that index them.
 	openFirmCount int
 	uses          []firstUse
+	// locallyCheckedFirms are those about which this node's own answer was complete.
+	locallyCheckedFirms []types.FirmID
 	// predecessorRows have references that were used on an earlier chain.
 	predecessorRows []int
 	// err says that the references of a firm could not be checked.
@@ -31,6 +33,8 @@ type firmCheck struct {
 	batches []*submittedBatch
 	uses    []references.Use
 	err     error
+	// isLocal says that the answer of this node is complete.
+	isLocal bool
 }
 
 // startReferenceChecks looks up the references of the admissible batches, once for each firm instead of each batch.
@@ -61,7 +65,7 @@ func (c *submission) checkReferences(ctx context.Context, batches ...*submittedB
 			isChecked = isChecked && batches[batchIndex].CheckedHeight >= lastOutdatedHeight
 		}
 		uses, isComplete := c.getLocalReferences().FindUses(ctx, rows.firm, rows.queries, height)
-		check := &firmCheck{firmRows: rows, batches: batches, uses: uses}
+		check := &firmCheck{firmRows: rows, batches: batches, uses: uses, isLocal: isComplete}
 		if isComplete || isChecked {
 			check.recordUses()
 		} else {
@@ -118,6 +122,9 @@ func (f *firmCheck) recordUses() {
 		check := &f.batches[batchIndex].check
 		if check.openFirmCount--; f.err != nil {
 			check.err = f.err
+		}
+		if f.isLocal {
+			check.locallyCheckedFirms = append(check.locallyCheckedFirms, f.firm)
 		}
 	}
 }

@@ -27,6 +27,7 @@ type submittedBatch struct {
 	*types.Batch
 	requestIndex int
 	check        referenceCheck
+	attestation  attestationProgress
 	isAdmitted   bool
 	// isEarly is set while the node has not committed the batch's checked height.
 	isEarly bool
@@ -64,6 +65,9 @@ type submission struct {
 	// damageCode refuses a damaged reference.
 	damageCode     zuvarov1.ErrorCode
 	finishedChecks chan *firmCheck
+	// unattestedBatches wait, by firm, for the request for their attestations.
+	unattestedBatches    map[types.FirmID][]*submittedBatch
+	finishedAttestations chan *firmAttestations
 }
 
 // runSubmission submits the batches of request and passes each to emit exactly once, when its result is
@@ -78,6 +82,7 @@ func (s *service) runSubmission(ctx context.Context, caller *caller, request *zu
 		service: s, caller: caller, startTime: time.Now(), blocks: map[types.Height]*receiptBlock{},
 		areReferencesChecked: request.CheckedRule >= types.ReferenceRule, refusesOnlyExponents: request.ReferencesChecked,
 		damageCode: codeReferenceDamaged, finishedChecks: make(chan *firmCheck),
+		unattestedBatches: map[types.FirmID][]*submittedBatch{}, finishedAttestations: make(chan *firmAttestations),
 	}
 	if request.OmitFirstOutcomeProofs {
 		call.damageCode = codeMalformedBatch // The SDK of 0.3.0 sends this, and would retry the other code without end.
@@ -107,6 +112,9 @@ func (s *service) runSubmission(ctx context.Context, caller *caller, request *zu
 		case check := <-call.finishedChecks:
 			call.recordFinishedChecks(check)
 			needsExamination = true
+		case result := <-call.finishedAttestations:
+			call.recordFinishedAttestations(result)
+			needsExamination = true
 		case <-time.After(wakeDelay):
 		case <-ctx.Done():
 		}
@@ -125,6 +133,7 @@ func (c *submission) examineBatches(ctx context.Context, height types.Height) {
 			committed = append(committed, batch)
 		}
 	}
+	c.fetchAttestations(ctx)
 	// Each block is read once, and the latest first, while it is still in memory.
 	slices.SortFunc(committed, func(left, right *submittedBatch) int { return right.position.Compare(left.position) })
 	var block *history.Block
@@ -159,6 +168,9 @@ func (c *submission) examineBatch(ctx context.Context, batch *submittedBatch, he
 			batch.isAdmitted, batch.check = false, referenceCheck{}
 		}
 	}
+	if err == nil && batch.isAdmitted && c.State.CheckAttestations(batch.Batch) != nil {
+		batch.isAdmitted = false // The mempool drops the batch, and admitBatch attests it again.
+	}
 	if err == nil && !batch.isAdmitted {
 		err = c.admitBatch(ctx, batch)
 	}
@@ -181,6 +193,8 @@ func (c *submission) examineBatch(ctx context.Context, batch *submittedBatch, he
 		return c.newEarlyError(batch)
 	case errors.Is(err, chain.ErrUndetectedLookalike):
 		return newError(codeReferenceUsed, "%v; no row of the batch was executed", err)
+	case errors.Is(err, chain.ErrUnattested):
+		return newError(codeNodeBehind, "the validators changed during admission: %v; retry", err)
 	case errors.Is(err, chain.ErrBatchExpired):
 		return c.resolveInadmissibleBatch(ctx, batch, newError(codeBatchExpired, "%v", err))
 	case errors.Is(err, chain.ErrUnauthorized):

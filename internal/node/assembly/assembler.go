@@ -39,6 +39,8 @@ type Config struct {
 	Evidence  EvidenceSource
 	// VerifyBatches is signatures.Verifier.VerifyBatches.
 	VerifyBatches func([]*types.Batch) (invalidIndexes []int)
+	// CheckAttestations is chain.State.CheckAttestations.
+	CheckAttestations func(*types.Batch) error
 	// OnChecked receives the verdict on a loaded block. block is nil if its parts do not decode.
 	OnChecked func(header *types.Header, block *types.Block, check consensus.BlockCheck)
 	// OnExecuted receives the result that Execute asked for.

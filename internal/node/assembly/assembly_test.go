@@ -63,8 +63,9 @@ func newHarness() *harness {
 	h.assembler = assembly.New(assembly.Config{
 		Loop: h.process.NewLoop(), State: state, Store: chaintest.Must(store.Open(crashfs.New(), "data", store.Options{LogID: 1})),
 		Broadcast: service, Mempool: h.mempool, Evidence: emptyEvidence{}, VerifyBatches: h.verifier.VerifyBatches,
-		OnChecked:  func(_ *types.Header, _ *types.Block, check consensus.BlockCheck) { h.checks = append(h.checks, check) },
-		OnExecuted: func(result *chain.Result) { h.results = append(h.results, result) },
+		CheckAttestations: func(*types.Batch) error { return nil },
+		OnChecked:         func(_ *types.Header, _ *types.Block, check consensus.BlockCheck) { h.checks = append(h.checks, check) },
+		OnExecuted:        func(result *chain.Result) { h.results = append(h.results, result) },
 	})
 	service.SetView(h.view)
 	h.assembler.SetView(h.view)

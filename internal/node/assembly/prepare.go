@@ -47,6 +47,9 @@ func (a *Assembler) decodeSlices(height types.Height, entries []*part) {
 		if entry.slice == nil {
 			entry.slice, entry.err = types.ReadSlice(codec.NewReader(entry.data), entry.hash)
 		}
+		for index := 0; entry.err == nil && index < len(entry.slice.Batches); index++ {
+			entry.err = a.config.CheckAttestations(entry.slice.Batches[index])
+		}
 		if entry.err == nil {
 			a.config.Mempool.MarkIncluded(height, entry.slice)
 			// Writing ahead shortens the lock's sync. A write error is sticky, so that sync reports it.

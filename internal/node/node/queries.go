@@ -57,6 +57,6 @@ func (n *node) openReferenceService() {
 	n.loadPredecessorFiles()
 	n.referenceService = references.NewService(references.Config{
 		Local:   references.Local{State: n.replica.State, Index: n.index, PredecessorFiles: n.predecessorFiles},
-		Network: n.network, WaitForHeight: n.history.WaitForHeight,
+		Network: n.network, NodeKey: n.home.NodeKey, WaitForHeight: n.history.WaitForHeight,
 	})
 }

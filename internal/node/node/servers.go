@@ -21,7 +21,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 	dependencies := api.Dependencies{
 		State: n.replica.State, History: n.history, LightClient: n.replica.LightClient, Index: n.index, Replayer: n.newReplayer(),
 		VerifyBatches: n.replica.Signatures.VerifyBatches, SubmitBatch: n.replica.Mempool.Submit, Evidence: n.replica.Evidence,
-		PredecessorFiles: n.predecessorFiles, FetchReferenceUses: n.referenceService.FetchUses,
+		PredecessorFiles: n.predecessorFiles, FetchReferenceUses: n.referenceService.FetchUses, Attester: n.referenceService,
 		WaitUntilCurrent: n.replica.Syncer.WaitUntilCurrent, CheckReadiness: n.checkReadiness,
 		GetValidatorName: n.getValidatorName, Logger: n.logger, Registerer: n.metrics.registry,
 		StatusPage: &api.StatusPage{

@@ -35,6 +35,7 @@ type lookup struct {
 }
 
 type response struct {
+	peer     transport.PeerID
 	firm     string
 	isAnswer bool
 	body     []byte
@@ -45,28 +46,30 @@ type response struct {
 func (s *Service) FetchUses(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery, height types.Height) ([]Use, error) {
 	var uses []Use
 	for chunk := range slices.Chunk(queries, maxRequestQueries) {
-		chunkUses, err := s.fetchAgreedAnswer(ctx, &request{firm, height, chunk})
-		if err != nil {
+		count := &tally{responders: s.newResponders(firm), request: &request{firm, height, chunk}, firmsByAnswer: map[string][]string{}}
+		if err := s.collectResponses(ctx, requestKind, count.request.appendTo(nil), &count.responders, count); err != nil {
 			return nil, err
 		}
-		uses = append(uses, chunkUses...)
+		uses = append(uses, count.uses...)
 	}
 	return uses, nil
 }
 
-func (s *Service) fetchAgreedAnswer(ctx context.Context, sent *request) ([]Use, error) {
-	directory, view := s.config.Local.State.GetDirectory()
-	count := tally{
-		request: sent, ownFirm: directory.Firms[sent.firm].Name, firmsByAnswer: map[string][]string{},
-		rule: types.NewWitnessRule(view.Validators, directory.ListConvictedFirms()),
-	}
-	tiers := s.listTiers(&count, directory, view.Validators)
+// answerCounter applies a rule to the answers to one request.
+type answerCounter interface {
+	addAnswer(received response)
+	isDecided() bool
+}
+
+// collectResponses sends the request with body to one tier after another, until answers is decided.
+func (s *Service) collectResponses(ctx context.Context, kind messageKind, body []byte, count *responders, answers answerCounter) error {
+	tiers := s.listTiers(count)
 	id, open := s.openLookup(len(slices.Concat(tiers...)))
 	defer s.closeLookup(id)
-	payload := sent.appendTo(encodeHeader(requestKind, id))
+	payload := append(encodeHeader(kind, id), body...)
 	var hedgeTimer <-chan time.Time
 	ownFirmTimer, lookupTimer := time.After(ownFirmTimeout), time.After(lookupTimeout)
-	for isHedgeDue := false; !count.isDecided(); {
+	for isHedgeDue := false; !answers.isDecided(); {
 		if (isHedgeDue || count.openCount == 0) && len(tiers) > 0 {
 			for _, validator := range tiers[0] {
 				count.addRequest(validator.Firm)
@@ -75,28 +78,31 @@ func (s *Service) fetchAgreedAnswer(ctx context.Context, sent *request) ([]Use, 
 			tiers, hedgeTimer, isHedgeDue = tiers[1:], time.After(hedgeDelay), false
 		}
 		if count.openCount == 0 {
-			return nil, count.newError()
+			return count.newError()
 		}
 		select {
 		case received := <-open.responses:
-			count.addResponse(received)
+			if count.addResponse(received); received.isAnswer {
+				answers.addAnswer(received)
+			}
 		case <-hedgeTimer:
 			isHedgeDue = true
 		case <-ownFirmTimer:
 			count.isOwnFirmLate = true
 		case <-lookupTimer:
-			return nil, count.newError()
+			return count.newError()
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return ctx.Err()
 		}
 	}
-	return count.uses, nil
+	return nil
 }
 
 // listTiers returns the connected validators to ask, in nonempty tiers: one of the firm's own; its others, and the
 // assigned nodes of enough random firms to decide; the remaining assigned nodes; and the other nodes, which may have
 // kept an earlier assignment.
-func (s *Service) listTiers(count *tally, directory *ledger.Directory, validators *types.ValidatorSet) [][]*types.Validator {
+func (s *Service) listTiers(count *responders) [][]*types.Validator {
+	directory, validators := count.directory, count.validators
 	firmIDs := map[string]types.FirmID{}
 	for index := range directory.Firms {
 		firmIDs[directory.Firms[index].Name] = directory.Firms[index].ID
@@ -106,11 +112,11 @@ func (s *Service) listTiers(count *tally, directory *ledger.Directory, validator
 	hasEnoughWitnesses := false
 	for _, index := range rand.Perm(validators.GetCount()) {
 		switch validator := validators.GetValidator(index); {
-		case !s.config.Network.IsConnected(validator.NodeKey):
+		case validator.NodeKey != s.self && !s.config.Network.IsConnected(validator.NodeKey):
 		case validator.Firm == count.ownFirm:
 			own = append(own, validator)
 		case count.rule.GetFirmPower(validator.Firm) == 0:
-		case !validators.GetIndexNode(validator, firmIDs[validator.Firm]).IsAssigned(count.request.firm):
+		case !validators.GetIndexNode(validator, firmIDs[validator.Firm]).IsAssigned(count.firm):
 			unassigned = append(unassigned, validator)
 		case hasEnoughWitnesses:
 			assigned = append(assigned, validator)
@@ -142,17 +148,53 @@ func (s *Service) sendRequest(open *lookup, validator *types.Validator, payload 
 	s.mutex.Lock()
 	open.unansweredPeers[validator.NodeKey] = validator.Firm
 	s.mutex.Unlock()
-	s.config.Network.Send(validator.NodeKey, transport.References, payload)
+	s.sendMessage(validator.NodeKey, payload)
 }
 
-// tally applies the rule to the responses to one request.
-type tally struct {
-	request *request
-	ownFirm string
-	rule    *types.WitnessRule
+// responders tracks the validators that are asked about the references of firm.
+type responders struct {
+	firm       types.FirmID
+	ownFirm    string
+	directory  *ledger.Directory
+	validators *types.ValidatorSet
+	rule       *types.WitnessRule
 	// openCount requests have no response, and ownOpenCount of these went to ownFirm.
 	openCount, ownOpenCount int
+	answerCount             int
 	isOwnFirmLate           bool
+}
+
+func (s *Service) newResponders(firm types.FirmID) responders {
+	directory, view := s.config.Local.State.GetDirectory()
+	return responders{
+		firm: firm, ownFirm: directory.Firms[firm].Name, directory: directory, validators: view.Validators,
+		rule: types.NewWitnessRule(view.Validators, directory.ListConvictedFirms()),
+	}
+}
+
+func (r *responders) addRequest(firm string) {
+	if r.openCount++; firm == r.ownFirm {
+		r.ownOpenCount++
+	}
+}
+
+func (r *responders) addResponse(received response) {
+	if r.openCount--; received.firm == r.ownFirm {
+		r.ownOpenCount--
+	}
+	if received.isAnswer {
+		r.answerCount++
+	}
+}
+
+func (r *responders) newError() error {
+	return fmt.Errorf("%w (%d answers, %d silent nodes)", ErrNoAgreement, r.answerCount, r.openCount)
+}
+
+// tally applies the rule to the answers to one request for uses.
+type tally struct {
+	responders
+	request *request
 	// firmsByAnswer has the other firms that gave each encoded answer.
 	firmsByAnswer map[string][]string
 	// uses is the answer of ownFirm if isOwnAnswer is set, and otherwise one whose firms meet the rule, or nil.
@@ -160,19 +202,10 @@ type tally struct {
 	isOwnAnswer bool
 }
 
-func (t *tally) addRequest(firm string) {
-	if t.openCount++; firm == t.ownFirm {
-		t.ownOpenCount++
-	}
-}
-
-func (t *tally) addResponse(received response) {
-	if t.openCount--; received.firm == t.ownFirm {
-		t.ownOpenCount--
-	}
+func (t *tally) addAnswer(received response) {
 	uses, err := codec.Decode(received.body, t.request.readAnswer)
 	switch answer := string(received.body); {
-	case !received.isAnswer || err != nil:
+	case err != nil:
 	case received.firm == t.ownFirm:
 		t.uses, t.isOwnAnswer = uses, true
 	default:
@@ -185,8 +218,4 @@ func (t *tally) addResponse(received response) {
 
 func (t *tally) isDecided() bool {
 	return t.isOwnAnswer || (t.uses != nil && (t.ownOpenCount == 0 || t.isOwnFirmLate))
-}
-
-func (t *tally) newError() error {
-	return fmt.Errorf("%w (%d different answers, %d silent nodes)", ErrNoAgreement, len(t.firmsByAnswer), t.openCount)
 }

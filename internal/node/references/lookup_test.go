@@ -20,6 +20,7 @@ const testFirmCount = 6
 
 var (
 	testQueries = []types.ReferenceQuery{{Reference: "a"}}
+	followerKey = chaintest.GetKey(100)
 	testUse     = Use{Position: types.Position{Height: 3, Index: 1}}
 )
 
@@ -53,7 +54,7 @@ func newScriptedNetwork(validatorCount int, scripts map[types.FirmID]script) *sc
 			network.scripts[validator.NodeKey] = firmScript
 		}
 	}
-	network.service = NewService(Config{Local: Local{State: fixture.NewState()}, Network: network})
+	network.service = NewService(Config{Local: Local{State: fixture.NewState()}, Network: network, NodeKey: followerKey})
 	return network
 }
 

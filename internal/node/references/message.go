@@ -22,6 +22,7 @@ const (
 	answerKind
 	// declineKind has no body. The peer lacks a complete index or is busy.
 	declineKind
+	attestationRequestKind
 )
 
 func encodeHeader(kind messageKind, id uint64) []byte {
@@ -54,11 +55,16 @@ func readRequest(reader *codec.Reader) *request {
 	return r
 }
 
+// isUpTo reports whether u is a use on a predecessor, or at most at height.
+func (u Use) isUpTo(height types.Height) bool {
+	return u.IsOnPredecessor || (u.Height != 0 && u.Height <= height)
+}
+
 // appendAnswer appends each of uses that is on a predecessor or at most at the height of r, after the index of its query.
 // Height 0 stands for a predecessor.
 func (r *request) appendAnswer(buffer []byte, uses []Use) []byte {
 	for index, use := range uses {
-		if use.IsOnPredecessor || (use.Height != 0 && use.Height <= r.height) {
+		if use.isUpTo(r.height) {
 			buffer = binary.BigEndian.AppendUint16(buffer, uint16(index))
 			buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, uint64(use.Height)), use.Index)
 		}

@@ -19,7 +19,7 @@ const (
 	maxQueuedBytes       = 1 << 20
 	requestOverheadBytes = 256
 	// A peer is served queriesPerSecond, divided between the firms that wait, after a burst of queryBurst for each.
-	// Each request also counts requestOverheadQueries.
+	// Each request also counts requestOverheadQueries, and each signature one query.
 	queriesPerSecond       = 50_000
 	queryBurst             = time.Second
 	requestOverheadQueries = 4
@@ -28,6 +28,7 @@ const (
 )
 
 type queuedRequest struct {
+	kind     messageKind
 	id       uint64
 	body     []byte
 	deadline time.Time
@@ -44,20 +45,24 @@ type peerQueue struct {
 	budget ratelimit.Bucket
 }
 
-// enqueueRequest requires the mutex.
-func (s *Service) enqueueRequest(peer transport.PeerID, id uint64, body []byte) {
-	queue := s.findQueue(peer, body)
+func (s *Service) enqueueRequest(peer transport.PeerID, received queuedRequest) (isQueued bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.lifetime.Err() != nil {
+		return false
+	}
+	queue := s.findQueue(peer, received.body)
 	peerBytes, _ := s.sumQueues(peer)
-	cost := len(body) + requestOverheadBytes
+	cost := len(received.body) + requestOverheadBytes
 	if queue == nil || queue.queuedBytes+cost > maxQueuedBytes || !ratelimit.FitsFairShare(cost, queue.queuedBytes, peerBytes, 2*maxQueuedBytes) {
-		s.config.Network.Send(peer, transport.References, encodeHeader(declineKind, id))
-		return
+		return false
 	}
 	if queue.queuedBytes == 0 {
 		s.workers.Go(func() { s.serveQueue(peer, queue) })
 	}
-	queue.requests = append(queue.requests, queuedRequest{id: id, body: body, deadline: time.Now().Add(requestTimeout)})
+	queue.requests = append(queue.requests, received)
 	queue.queuedBytes += cost
+	return true
 }
 
 // findQueue returns nil unless body starts with a firm that this node indexes. It requires the mutex.
@@ -96,19 +101,35 @@ func (s *Service) serveQueue(peer transport.PeerID, queue *peerQueue) {
 		_, firmCount := s.sumQueues(peer)
 		next.otherFirmCount = firmCount - 1
 		s.mutex.Unlock()
-		s.config.Network.Send(peer, transport.References, s.buildResponse(next, &queue.budget))
+		s.sendMessage(peer, s.buildResponse(next, &queue.budget))
 		s.mutex.Lock()
 		queue.requests[0] = queuedRequest{}
 		queue.requests, queue.queuedBytes = queue.requests[1:], queue.queuedBytes-len(next.body)-requestOverheadBytes
 	}
 }
 
+// serverJob is a decoded request of either kind.
+type serverJob struct {
+	lookup         *request
+	signatureCount int
+	// appendAnswer takes the complete result of lookup.
+	appendAnswer func(buffer []byte, uses []Use) []byte
+}
+
+func (s *Service) readJob(queued queuedRequest) (serverJob, error) {
+	if queued.kind == attestationRequestKind {
+		return s.readAttestationJob(queued.body)
+	}
+	received, err := codec.Decode(queued.body, readRequest)
+	return serverJob{lookup: received, appendAnswer: received.appendAnswer}, err
+}
+
 func (s *Service) buildResponse(queued queuedRequest, budget *ratelimit.Bucket) []byte {
 	ctx, cancel := context.WithDeadline(s.lifetime, queued.deadline)
 	defer cancel()
 	decline := encodeHeader(declineKind, queued.id)
-	received, err := codec.Decode(queued.body, readRequest)
-	if err != nil || s.config.WaitForHeight(ctx, received.height) != nil {
+	job, err := s.readJob(queued)
+	if err != nil || s.config.WaitForHeight(ctx, job.lookup.height) != nil {
 		return decline
 	}
 	if delay := budget.GetDelay(time.Since(s.startTime), queryBurst); delay > 0 && wait.ForDelay(ctx, delay) != nil {
@@ -118,10 +139,11 @@ func (s *Service) buildResponse(queued queuedRequest, budget *ratelimit.Bucket) 
 		return decline
 	}
 	defer s.lookupSlots.Release(1)
-	budget.Spend(time.Since(s.startTime), ratelimit.GetCost((len(received.queries)+requestOverheadQueries)*(1+queued.otherFirmCount), queriesPerSecond))
-	uses, isComplete := s.config.Local.FindUses(ctx, received.firm, received.queries, received.height)
+	queryCount := len(job.lookup.queries) + job.signatureCount + requestOverheadQueries
+	budget.Spend(time.Since(s.startTime), ratelimit.GetCost(queryCount*(1+queued.otherFirmCount), queriesPerSecond))
+	uses, isComplete := s.config.Local.FindUses(ctx, job.lookup.firm, job.lookup.queries, job.lookup.height)
 	if !isComplete {
 		return decline
 	}
-	return received.appendAnswer(encodeHeader(answerKind, queued.id), uses)
+	return job.appendAnswer(encodeHeader(answerKind, queued.id), uses)
 }

@@ -56,7 +56,7 @@ func startServer(t *testing.T) (*Service, responseChannel) {
 	files, responses := NewPredecessorFiles(fixture.Genesis), make(responseChannel, 64)
 	files.LoadFiles(fixture.Genesis, directory, referenceIndex.IndexesFirm, slog.New(slog.DiscardHandler))
 	service := NewService(Config{
-		Local: Local{State: state, Index: referenceIndex, PredecessorFiles: files}, Network: responses,
+		Local: Local{State: state, Index: referenceIndex, PredecessorFiles: files}, Network: responses, NodeKey: chaintest.GetNodeKey(0),
 		WaitForHeight: func(ctx context.Context, height types.Height) error {
 			if height > testHeight {
 				<-ctx.Done()

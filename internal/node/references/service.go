@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -17,6 +18,8 @@ import (
 type Config struct {
 	Local   Local
 	Network transport.Network
+	// NodeKey signs attestations.
+	NodeKey *crypto.Ed25519PrivateKey
 	// WaitForHeight is history.History.WaitForHeight.
 	WaitForHeight func(context.Context, types.Height) error
 }
@@ -25,6 +28,7 @@ type Config struct {
 // a follower, which may read every block, so an answer tells it nothing new. Requests go only to validators.
 type Service struct {
 	config    Config
+	self      transport.PeerID
 	startTime time.Time
 	// lifetime ends the workers.
 	lifetime    context.Context
@@ -42,7 +46,7 @@ type Service struct {
 // NewService returns a service, which the caller must close before the index.
 func NewService(config Config) *Service {
 	s := &Service{
-		config: config, startTime: time.Now(), lookupSlots: semaphore.NewWeighted(maxPeerLookups),
+		config: config, self: config.NodeKey.GetPublicKey(), startTime: time.Now(), lookupSlots: semaphore.NewWeighted(maxPeerLookups),
 		// A random first id keeps a late answer from matching a request that was made after a restart.
 		nextID: rand.Uint64(), lookups: map[uint64]*lookup{}, queues: map[transport.PeerID]map[types.FirmID]*peerQueue{},
 	}
@@ -50,10 +54,21 @@ func NewService(config Config) *Service {
 	return s
 }
 
-// Close stops answering. HandleMessage must not be called afterwards.
+// Close stops answering.
 func (s *Service) Close() {
+	s.mutex.Lock()
 	s.stopWorkers()
+	s.mutex.Unlock()
 	s.workers.Wait()
+}
+
+// sendMessage also reaches this node, which can be one of the witnesses that it needs. The caller must not hold the mutex.
+func (s *Service) sendMessage(peer transport.PeerID, payload []byte) {
+	if peer == s.self {
+		s.HandleMessage(peer, payload)
+	} else {
+		s.config.Network.Send(peer, transport.References, payload)
+	}
 }
 
 // HandleMessage is the transport.Handler of transport.References.
@@ -62,14 +77,18 @@ func (s *Service) HandleMessage(peer transport.PeerID, payload []byte) {
 		return
 	}
 	kind, id, body := messageKind(payload[1]), binary.BigEndian.Uint64(payload[2:]), payload[headerSize:]
+	if kind == requestKind || kind == attestationRequestKind {
+		if !s.enqueueRequest(peer, queuedRequest{kind: kind, id: id, body: body, deadline: time.Now().Add(requestTimeout)}) {
+			s.sendMessage(peer, encodeHeader(declineKind, id))
+		}
+		return
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if kind == requestKind {
-		s.enqueueRequest(peer, id, body)
-	} else if open := s.lookups[id]; open != nil {
+	if open := s.lookups[id]; open != nil {
 		if firm, isAsked := open.unansweredPeers[peer]; isAsked {
 			delete(open.unansweredPeers, peer)
-			open.responses <- response{firm: firm, isAnswer: kind == answerKind, body: body}
+			open.responses <- response{peer: peer, firm: firm, isAnswer: kind == answerKind, body: body}
 		}
 	}
 }

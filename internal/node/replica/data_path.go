@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/signatures"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
@@ -25,8 +28,24 @@ func (r *Replica) buildDataPath() {
 	r.Signatures = signatures.NewVerifier(r.view.ChainID)
 	r.Mempool = mempool.New(mempool.Config{
 		Loop: r.config.NewLoop(), Network: network, Overlay: r.Overlay, Broadcast: r.Broadcast, Self: self,
-		VerifyBatches: r.Signatures.VerifyBatches, CheckBatch: r.State.CheckBatch,
+		VerifyBatches: r.Signatures.VerifyBatches, CheckBatch: r.checkBatch,
 	})
+}
+
+// checkBatch also checks the attestations of an early batch, because the mempool keeps such a batch.
+func (r *Replica) checkBatch(batch *types.Batch) error {
+	err := r.State.CheckBatch(batch)
+	if err != nil && !errors.Is(err, chain.ErrBatchEarly) {
+		return err
+	}
+	return cmp.Or(r.checkAttestations(batch), err)
+}
+
+func (r *Replica) checkAttestations(batch *types.Batch) error {
+	if r.config.IgnoresAttestations {
+		return nil
+	}
+	return r.State.CheckAttestations(batch)
 }
 
 // announceRound tells the mempool of a new position.

@@ -27,8 +27,9 @@ type testNode struct {
 	confirmed types.Height
 	scheme    countingScheme
 	// expectedHalt, if set, is a cause for which the node may halt.
-	expectedHalt      error
-	completedUpgrades []string
+	expectedHalt       error
+	completedUpgrades  []string
+	checksAttestations bool
 }
 
 type testCluster struct {
@@ -71,6 +72,7 @@ func (c *testCluster) start(index int) {
 		OpenAccountsFile: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(c.fixture.AccountsFile)), nil },
 		FS:               node.disk, DataDirectory: "data", Network: endpoint, NewLoop: node.process.NewLoop,
 		Seed: crypto.Seed{byte(c.startCount)}, Store: store.Options{LogID: 1}, SnapshotInterval: 5, CompletedUpgrades: node.completedUpgrades,
+		IgnoresAttestations: !node.checksAttestations,
 		Hooks: replica.Hooks{
 			OnCommit:  c.checkAgreement,
 			OnConfirm: func(height types.Height, _ types.Aggregate) { node.confirmed = max(node.confirmed, height) },

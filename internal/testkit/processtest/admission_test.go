@@ -24,7 +24,12 @@ func (c *consortium) getNodeHeight(node devnet.Node) types.Height {
 
 // submitUnchecked pays 7.00 USD from account 101 to 301 through node as a client that checks no reference.
 // Like any client, it retries while the node says that it is behind.
-func (c *consortium) submitUnchecked(genesisPath string, node devnet.Node, reference string) (row *zuvarov1.RowResult, err error) {
+func (c *consortium) submitUnchecked(genesisPath string, node devnet.Node, reference string) (*zuvarov1.RowResult, error) {
+	return c.submitWithRule(genesisPath, node, reference, 0)
+}
+
+// submitWithRule is submitUnchecked through a relay that sets checked_rule to checkedRule.
+func (c *consortium) submitWithRule(genesisPath string, node devnet.Node, reference string, checkedRule uint32) (row *zuvarov1.RowResult, err error) {
 	chainID, key := chaintest.Must(config.ReadGenesis(genesisPath)).GetChainID(), chaintest.Must(keyfile.ReadEd25519(c.getKeyPath("firm00")))
 	waitUntil(c.t, "the node is not behind", func() bool {
 		body := types.BatchBody{
@@ -33,7 +38,7 @@ func (c *consortium) submitUnchecked(genesisPath string, node devnet.Node, refer
 		}
 		var response *connect.Response[zuvarov1.SubmitBatchResponse]
 		response, err = zuvarov1connect.NewLedgerServiceClient(http.DefaultClient, node.GetAPIURL()).SubmitBatch(c.t.Context(),
-			connect.NewRequest(&zuvarov1.SubmitBatchRequest{Batch: chaintest.Must(body.Sign(chainID, key)).Bytes}))
+			connect.NewRequest(&zuvarov1.SubmitBatchRequest{Batch: chaintest.Must(body.Sign(chainID, key)).Bytes, CheckedRule: checkedRule}))
 		if err == nil {
 			row = response.Msg.Rows[0]
 		}
@@ -70,7 +75,15 @@ func TestUncheckedReferencePaysOnceThroughNodesWithoutTheIndex(t *testing.T) {
 	height := expectSettled("invoice-1", false)
 	waitUntil(t, "the reference window has passed", func() bool { return c.getNodeHeight(entryNode) > height+referenceWindow+1 })
 	expectSettled("invoice-1", true)
+	expectRefusedDespiteRule := func() {
+		t.Helper()
+		if row, err := c.submitWithRule(c.getGenesisPath(), entryNode, "invoice-1", types.ReferenceRule); connect.CodeOf(err) != connect.CodeAlreadyExists {
+			t.Errorf("a false checked_rule gave the row %v and the error %v, expected REFERENCE_USED", row, err)
+		}
+	}
+	expectRefusedDespiteRule()
 	c.stopNodes(c.Nodes[0].Name) // The only node of firm00.
+	expectRefusedDespiteRule()
 	expectSettled("invoice-1", true)
 	expectSettled("invoice-2", false)
 	expectBalance(t, c.Directory, "101", "999986.00")

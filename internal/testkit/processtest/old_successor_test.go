@@ -30,13 +30,16 @@ func TestSuccessorOnReferenceFilesOfVersion1PaysNoLookalike(t *testing.T) {
 	c.runOnline(0, "transfer submit %s", writeTemporaryFile(t, "old.csv", paymentHeader+"101,301,7.00,USD,"+accentedReference+",\n"))
 	height := c.getHeight()
 	c.stopNodes("v000", "v001", "v002")
-	genesisPath, _ := c.foundSuccessor("--height "+height, downgradeReferenceFile)
+	const writeLookalikes = "founding lookalikes --genesis %s --home %s"
+	genesisPath, _ := c.foundEditedSuccessor("--height "+height, func(directory string) { downgradeReferenceFile(t, directory) }, func(genesisPath string) {
+		expectText(t, runCommand(t, 2, writeLookalikes, genesisPath, c.GetHomeDirectory("v003")), "1 entries of firm00.references")
+		runCommand(t, 0, writeLookalikes, genesisPath, c.GetHomeDirectory("v000"))
+	})
 	configPath := c.writeFirmConfig("firm00", genesisPath, c.Nodes[:2])
 	payments := writeTemporaryFile(t, "new.csv", paymentHeader+"101,301,7.00,USD,Muller-7,\n101,301,1.00,USD,unpaid,\n")
-	expectText(t, runCommand(t, 1, "transfer submit %s --config %s", payments, configPath), "founding lookalikes")
-
-	expectText(t, runCommand(t, 2, "founding lookalikes --genesis %s --home %s", genesisPath, c.GetHomeDirectory("v003")), "1 entries of firm00.references")
-	runCommand(t, 0, "founding lookalikes --genesis %s --home %s", genesisPath, c.GetHomeDirectory("v000"))
 	expectText(t, runCommand(t, 1, "transfer submit %s --config %s", payments, configPath), `"Muller-7" is a lookalike`)
+
+	requireNoError(t, os.Remove(filepath.Join(filepath.Dir(genesisPath), "firm00.lookalikes")))
+	expectText(t, runCommand(t, 1, "transfer submit %s --config %s", payments, configPath), "founding lookalikes")
 	expectText(t, runCommand(t, 0, "account get 101 --config %s", configPath), "999992.00")
 }

@@ -109,7 +109,12 @@ func TestRunbookMoveAValidator(t *testing.T) {
 
 // foundSuccessor starts a new chain of firm00 and firm01 from their stopped nodes, and returns its
 // genesis and a client config of firm01. In exportFlags, OTHER_HOME stands for the other founder's node.
-func (c *consortium) foundSuccessor(exportFlags string, exportEdits ...func(t *testing.T, exportDirectory string)) (genesisPath, configPath string) {
+func (c *consortium) foundSuccessor(exportFlags string) (genesisPath, configPath string) {
+	return c.foundEditedSuccessor(exportFlags, func(string) {}, func(string) {})
+}
+
+// foundEditedSuccessor calls editExport with each founder's export, and prepareNode before each node starts.
+func (c *consortium) foundEditedSuccessor(exportFlags string, editExport func(directory string), prepareNode func(genesisPath string)) (genesisPath, configPath string) {
 	t, public := c.t, c.t.TempDir()
 	var homes, exports, outputs [2]string
 	for index, node := range c.Nodes[:2] {
@@ -117,9 +122,7 @@ func (c *consortium) foundSuccessor(exportFlags string, exportEdits ...func(t *t
 		homes[index], exports[index] = filepath.Join(directory, "node"), filepath.Join(directory, "export")
 		outputs[index] = runCommand(t, 0, "founding export --home %s --name second --founders firm00,firm01 --out %s "+
 			strings.ReplaceAll(exportFlags, "OTHER_HOME", c.GetHomeDirectory(c.Nodes[1-index].Name)), c.GetHomeDirectory(node.Name), exports[index])
-		for _, editExport := range exportEdits {
-			editExport(t, exports[index])
-		}
+		editExport(exports[index])
 		runCommand(t, 0, `validator init --home %s --name %s --firm %s --power 10 --address %s --set api.listen_address=%s --set metrics.listen_address=""`,
 			homes[index], node.Name, node.Firm, node.PeerAddress, node.APIAddress)
 		runCommand(t, 0, "founding register --charter %s --firm %s --key %s --validator %s --out %s", filepath.Join(exports[index], "charter.json"),
@@ -134,6 +137,7 @@ func (c *consortium) foundSuccessor(exportFlags string, exportEdits ...func(t *t
 			filepath.Join(public, "firm01.registration.json"), filepath.Join(exports[index], "charter.json"), homes[index]), "alone can halt")
 		requireNoError(t, os.Link(filepath.Join(exports[index], "accounts.bin"), filepath.Join(homes[index], "accounts.bin")))
 		runCommand(t, 0, "founding confirm %s --key %s --out %s", genesisPath, c.getKeyPath(node.Firm), public)
+		prepareNode(genesisPath)
 		startProcess(t, homes[index])
 	}
 	followerHome := filepath.Join(t.TempDir(), "follower")

@@ -147,5 +147,5 @@ func (e *exhauster) signFailingRows(signer types.Signer, key *crypto.Ed25519Priv
 			Debit: 1, Credit: 2, Amount: 1, Asset: e.home.Genesis.BondAsset, Reference: referencePrefix + strconv.FormatInt(int64(row), 36),
 		})
 	}
-	return body.Sign(view.ChainID, key)
+	return signAndAttest(&body, key, e.home)
 }

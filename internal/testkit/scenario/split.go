@@ -181,7 +181,11 @@ func (r *run) signTransfer(reference string, amount types.Amount, checkedHeight 
 		Kind: types.TransferBatch, CheckedHeight: checkedHeight, Signers: []types.Signer{{Firm: firm, Key: key.GetPublicKey()}},
 		Transfers: []types.Transfer{{Debit: debit.ID, Credit: credit.ID, Amount: amount, Asset: debit.Asset, Reference: reference}},
 	}
-	return body.Sign(config.Genesis.GetChainID(), key)
+	home, err := r.loadFirmHome(config.Genesis, debit.Firm)
+	if err != nil {
+		return nil, err
+	}
+	return signAndAttest(&body, key, home)
 }
 
 func (r *run) runSplit(class types.EvidenceClass) error {

@@ -1,0 +1,60 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// ErrUnattested means that the attestations of a batch are not those that the next block requires. A change of the
+// protocol or of the validators can cause it for a batch that has passed before.
+var ErrUnattested = errors.New("batch lacks valid attestations of its references")
+
+// CheckAttestations reports whether the attestations of batch make the next block invalid. It checks no signature.
+// See journal/unchecked-client-double-payment.md.
+func (s *State) CheckAttestations(batch *types.Batch) error {
+	current := s.head.Load()
+	var firms []types.FirmID
+	if current.view.Protocol >= types.Protocol3 {
+		firms = batch.ListRowFirms()
+	}
+	for index, attestation := range batch.Attestations {
+		if !slices.Contains(firms, attestation.Firm) {
+			return fmt.Errorf("%w: attestation %d is for firm %d, expected one of %v", ErrUnattested, index, attestation.Firm, firms)
+		}
+	}
+	for _, firm := range firms {
+		if err := current.checkAttesters(firm, batch.Attestations); err != nil {
+			return fmt.Errorf("%w: firm %d: %w", ErrUnattested, firm, err)
+		}
+	}
+	return nil
+}
+
+func (h *head) checkAttesters(firm types.FirmID, attestations []types.Attestation) error {
+	if int(firm) >= len(h.directory.Firms) {
+		return errors.New("the firm does not exist")
+	}
+	validators, ownFirm := h.view.Validators, h.directory.Firms[firm].Name
+	var attesters []string
+	for _, attestation := range attestations {
+		if attestation.Firm != firm {
+			continue
+		}
+		index, isValidator := validators.FindNodeKey(attestation.NodeKey)
+		if !isValidator || slices.Contains(attesters, validators.GetValidator(index).Firm) {
+			return fmt.Errorf("node key %s is of no validator, or of a firm that has attested already", attestation.NodeKey)
+		}
+		attesters = append(attesters, validators.GetValidator(index).Firm)
+	}
+	if slices.Equal(attesters, []string{ownFirm}) {
+		return nil
+	}
+	// A convicted validator counts while it is in the set, as its votes do.
+	if slices.Contains(attesters, ownFirm) || !types.NewWitnessRule(validators, nil).AcceptsAttesters(attesters) {
+		return fmt.Errorf("firms %q have attested, expected only %q, or other firms with over a third of the power", attesters, ownFirm)
+	}
+	return nil
+}
