@@ -10,7 +10,6 @@ unless they start with another directory.
 |---|---|---|
 | [`split-payment-evades-threshold`](split-payment-evades-threshold.md) | A threshold has a period, and limits the sum of the firm's single-key debits in it | `action/firm.go`, `ledger/execution.go`, `ledger/firm_actions.go`, `ledger/directory_encoding.go` |
 | [`group-settles-after-deadline`](group-settles-after-deadline.md) | A block is invalid if an action's deadline is after the parent's time and not after its own. The proposer clamps its time. Lateness in real time after a polka stays unbounded | `ledger/deadline.go`, `chain/execution.go`, `internal/node/assembly` |
-| [`expired-group-has-no-receipt`](four-wrong-answers.md) | The first block past a group's deadline appends its rows with the status `expired` | `ledger/pending_group.go`, `ledger/resolution.go`, `internal/tools/founding/references.go` |
 | [`overlapping-submissions-both-first`](four-wrong-answers.md) | A batch has a nonce, which its outcomes carry | `types/batch.go`, `types/outcome.go`, `client`, both verifiers |
 
 ## Demotion

@@ -111,6 +111,7 @@ var statusRemarks = map[types.Status]string{
 	types.StatusPending:   " (no money moved; the group's rows have receipts of their own once it ends)",
 	types.StatusApproved:  " (no money moved; the group's rows have receipts of their own once it ends)",
 	types.StatusWithdrawn: " (no money moved)",
+	types.StatusExpired:   " (no money moved)",
 }
 
 func (r *textReport) addOutcome(outcome *VerifiedOutcome) {

@@ -3,9 +3,11 @@ package integration_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -45,4 +47,34 @@ func TestPostedGroupAndTransferShareTheLookalikeRule(t *testing.T) {
 		}
 	}
 	c.requireBalance(0, openingBalance-2*transfer.Amount+100)
+}
+
+func TestEveryPartyAndEveryRerunFindsThatAGroupHasExpired(t *testing.T) {
+	c := startCluster(t)
+	poster, counterparty, transfer, deadline := c.newClient(0), c.newClient(1), newRow(0, "").Transfer, time.Now().Add(10*time.Second)
+	post := &action.PostGroup{Deadline: types.Time(deadline.UnixMilli()), Rows: []action.GroupRow{
+		{Debit: transfer.Debit, Credit: transfer.Credit, Amount: transfer.Amount, Asset: transfer.Asset},
+		{Debit: transfer.Credit, Credit: transfer.Debit, Amount: 100, Asset: transfer.Asset},
+	}}
+	posted, err := poster.ExecuteAction(t.Context(), getFirmName(0), "TRADE-9", post)
+	c.requireSuccess(errors.Join(err, posted.Err))
+	time.Sleep(time.Until(deadline))
+	_, err = poster.GetStatement(t.Context(), transfer.Debit, client.StatementRange{EndTime: time.Now()}, 0) // It waits for a block after the deadline.
+	c.requireSuccess(err)
+
+	expired := types.StatusExpired.String()
+	requireConflict(t, c.settleRow(poster, newRow(0, "trade-9")), expired)
+	repeatedPost, err := poster.ExecuteAction(t.Context(), getFirmName(0), "TRADE-9", post)
+	c.requireSuccess(err)
+	groups, err := counterparty.ListGroups(t.Context(), &zuvarov1.ListGroupsRequest{IncludeEnded: true})
+	c.requireSuccess(err)
+	position := groups.GetGroups()[0].GetExpiryPosition()
+	firstRow, err := poster.GetTransferAt(t.Context(), types.Position{Height: types.Height(position.GetHeight()), Index: position.GetIndex()})
+	c.requireSuccess(err)
+	for name, result := range map[string]client.Result{"post": repeatedPost, "first row": firstRow, "transfer": c.settleRow(poster, newRow(0, "TRADE-9"))} {
+		if result.Status != expired {
+			t.Errorf("the %s is %s with error %v, expected %s", name, result.Status, result.Err, expired)
+		}
+	}
+	c.requireBalance(0, openingBalance)
 }

@@ -183,10 +183,7 @@ func (c *cluster) checkExpiredGroup(client.Config) {
 	c.requireSuccess(err)
 	result, err := poster.GetTransfer(c.t.Context(), getFirmName(2), "trade")
 	c.requireSuccess(err)
-	var violation error
-	if result.GetOutcome().Status.IsInterim() {
-		violation = fmt.Errorf("the only receipt of the expired group has the status %s", result.Status)
+	if result.GetOutcome().Status != types.StatusExpired {
+		c.t.Errorf("the receipt of the expired group has the status %s", result.Status)
 	}
-	t := c.t
-	knownissue.ExpectFailure(t, "expired-group-has-no-receipt", violation)
 }

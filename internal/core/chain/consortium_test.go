@@ -77,11 +77,12 @@ func (c *consortium) expectBatch(expected types.Status, batch *types.Batch) *cha
 		refusal = cmp.Or(preview.Refusal, &ledger.Refusal{Status: preview.Status})
 	}
 	result := c.commitAndReplay(batch)
-	if status := result.Results.GetOutcome(0).Status; status != expected || (refusal.Status != expected && expected != types.StatusDuplicateReference) {
+	first, count := result.Results.GetRangeAt(0)
+	if status := result.Results.GetOutcome(first).Status; status != expected || (refusal.Status != expected && expected != types.StatusDuplicateReference) {
 		c.t.Fatalf("status is %s and the preview gave %v, expected %s", status, refusal, expected)
 	}
 	if !expected.IsAccepted() {
-		requireEqual(c.t, "outcome count", result.Results.GetOutcomeCount(), batch.GetRowCount())
+		requireEqual(c.t, "outcome count", count, batch.GetRowCount())
 		requireEqual(c.t, "directory", string(result.Directory.AppendTo(nil)) == string(emptyResult.Directory.AppendTo(nil)), true)
 		requireEqual(c.t, "accounts", fmt.Sprint(c.state.CaptureSnapshot().GetAccounts()), fmt.Sprint(accountsBefore))
 	}

@@ -84,9 +84,7 @@ func (e *actionExecution) executePayload(payload []byte) *Refusal {
 	if e.view.Protocol < types.Protocol3 && action.RequiresProtocol3(decoded) {
 		return newRefusal(types.StatusInvalidAction, "the action needs protocol 3, and the chain runs protocol %d", e.view.Protocol)
 	}
-	if e.directory == e.ledger.directory {
-		e.directory = e.directory.clone()
-	}
+	e.detachDirectory()
 	if firm := e.getFirm(); !isPermittedInStatus(decoded, firm.Status) {
 		return newRefusal(types.StatusSuspended, "firm %q is %s", firm.Name, firm.Status)
 	}

@@ -127,7 +127,7 @@ func readPendingGroup(reader *codec.Reader) *PendingGroup {
 		}),
 		state: GroupState(reader.ReadUint8()), End: types.Position{Height: types.ReadHeight(reader), Index: reader.ReadUint32()},
 	}
-	if group.state >= GroupExpired {
+	if group.state > GroupExpired {
 		reader.Fail("group %s has state %d", group.ID, uint8(group.state))
 	}
 	return group.seal()

@@ -43,11 +43,22 @@ type executionBuffers struct {
 // Begin starts the block that view decides. It does not modify the ledger.
 func (l *Ledger) Begin(view *schedule.View, offenses OffenseRegistry, scheme types.Scheme) *Execution {
 	key := l.deriveSaltKey("zuvaro/outcome-salts/v1", binary.BigEndian.AppendUint64(nil, uint64(view.GetHeight())))
-	return &Execution{
+	execution := &Execution{
 		ledger: l, view: view, offenses: offenses, directory: l.directory, scheme: scheme,
 		accounts:   accountOverlay{base: &l.accounts, accountCount: len(l.accounts.records)},
 		references: windowOverlay{base: &l.window}, hasProtocol1Keys: l.window.hasProtocol1Keys(),
 		results: newResults(key),
+	}
+	if view.Protocol >= types.Protocol3 {
+		execution.expireGroups()
+	}
+	return execution
+}
+
+// detachDirectory gives the execution a directory of its own, which it may modify.
+func (e *Execution) detachDirectory() {
+	if e.directory == e.ledger.directory {
+		e.directory = e.directory.clone()
 	}
 }
 

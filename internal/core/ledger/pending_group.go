@@ -35,17 +35,17 @@ type PendingGroup struct {
 	// Approvals holds at most two keys of each debited firm.
 	Approvals []types.Signer
 	// End is the position of the action that settled or withdrew the group. The outcomes of its rows follow it,
-	// except after a withdrawal of protocol 1.
+	// except after a withdrawal of protocol 1. For an expiry, it is the position of the first row, or zero until that has one.
 	End types.Position
 
-	// state is never GroupExpired, which follows from the time alone.
+	// state becomes GroupExpired only once a block has recorded the expiry.
 	state GroupState
 	hash  types.Hash
 }
 
 // GetState returns the state for a block whose parent has parentTime.
 func (g *PendingGroup) GetState(parentTime types.Time) GroupState {
-	if g.state == GroupPending && parentTime >= g.Deadline {
+	if g.IsExpiryDue(parentTime) {
 		return GroupExpired
 	}
 	return g.state
@@ -117,7 +117,7 @@ func (e *actionExecution) postGroup(post *action.PostGroup) *Refusal {
 	}
 	groups := slices.Clone(firm.Groups)
 	if len(groups) == MaxFirmGroups {
-		index := slices.IndexFunc(groups, func(earlier *PendingGroup) bool { return earlier.GetState(now) != GroupPending })
+		index := slices.IndexFunc(groups, e.isEvictable)
 		if index < 0 {
 			return newRefusal(types.StatusLimitExceeded, "firm %q has %d pending groups", firm.Name, MaxFirmGroups)
 		}
@@ -208,7 +208,7 @@ func (g *PendingGroup) getTransfers() []types.Transfer {
 }
 
 // appendGroupRows adds the final outcome of each row, under the poster's firm and reference.
-func (e *actionExecution) appendGroupRows(group *PendingGroup, status types.Status) {
+func (e *Execution) appendGroupRows(group *PendingGroup, status types.Status) {
 	for row, transfer := range group.getTransfers() {
 		e.results.appendEffect(types.Outcome{
 			Kind: types.TransferOutcome, Status: status, Firm: group.ID.GetPoster(),

@@ -24,10 +24,13 @@ func (r *Results) GetResolutions() iter.Seq2[int, *types.Outcome] {
 // IsResolvable reports whether the outcome at index can have a resolution. Besides an interim outcome,
 // that is a posted group with StatusSettled: it settled at once, or was posted in protocol 1.
 func (r *Results) IsResolvable(index int) bool {
+	if r.statuses[index] != types.StatusSettled {
+		return r.statuses[index].IsInterim()
+	}
 	batchIndex := r.findBatch(index)
 	batch := r.batches[batchIndex]
-	if r.statuses[index] != types.StatusSettled || batch.Kind != types.ActionBatch || int(r.firstIndexes[batchIndex]) != index {
-		return r.statuses[index].IsInterim()
+	if batch.Kind != types.ActionBatch || int(r.firstIndexes[batchIndex]) != index {
+		return false
 	}
 	decoded, _ := action.Decode(batch.Action) // A settled action decodes.
 	_, isPost := decoded.(*action.PostGroup)

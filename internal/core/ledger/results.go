@@ -15,7 +15,7 @@ import (
 const saltSize = len(types.Salt{})
 
 // Results are the outcomes of one block, in order. They are immutable and safe for concurrent use.
-// Only statuses and the effects of actions are held; the rest of each outcome is in the block.
+// Only statuses and effects are held; the rest of each outcome is in the block.
 type Results struct {
 	// saltKey derives the salt of each outcome: the AES encryption of its 128-bit index.
 	saltKey       saltKey
@@ -24,7 +24,8 @@ type Results struct {
 	// firstIndexes[i] is the index of the first outcome of batches[i].
 	firstIndexes []uint32
 	statuses     []types.Status
-	// effects holds, by outcome index, the unsalted outcomes that follow an action's own.
+	// effects holds, by outcome index, the unsalted outcomes that follow an action's own, and the rows of expired groups.
+	// Those precede the first batch.
 	effects map[int]*types.Outcome
 
 	// builder, saltStream and salts exist from the first hashed leaf until tree is set.
@@ -49,7 +50,15 @@ func (r *Results) appendBatch(batch *types.Batch) []types.Status {
 	return r.statuses[first:]
 }
 
-// appendEffect adds an outcome to the last batch, which is an action.
+// getExpiredRowCount returns the number of outcomes that belong to no batch.
+func (r *Results) getExpiredRowCount() int {
+	if len(r.batches) == 0 {
+		return len(r.statuses)
+	}
+	return int(r.firstIndexes[0])
+}
+
+// appendEffect adds an outcome to the last batch, which is an action, or before the first batch.
 func (r *Results) appendEffect(effect types.Outcome) {
 	if r.effects == nil {
 		r.effects = map[int]*types.Outcome{}
@@ -62,6 +71,11 @@ func (r *Results) appendEffect(effect types.Outcome) {
 func (r *Results) hashLeaves() {
 	if r.builder == nil {
 		r.builder, r.saltStream = new(crypto.MerkleBuilder), cipher.NewCTR(r.getSaltCipher(), make([]byte, saltSize))
+		r.salts = make([]byte, r.getExpiredRowCount()*saltSize)
+		r.saltStream.XORKeyStream(r.salts, r.salts)
+		for index := range r.getExpiredRowCount() {
+			r.builder.AddLeaf(r.hashOutcome(index))
+		}
 	}
 	for batchIndex := r.findBatch(r.builder.GetLeafCount()); r.builder.GetLeafCount() < len(r.statuses); batchIndex++ {
 		first, count := r.GetRangeAt(batchIndex)
@@ -98,7 +112,7 @@ func (r *Results) ProveRange(first, count int) []types.Hash {
 // GetOutcomeCount returns the number of outcomes.
 func (r *Results) GetOutcomeCount() int { return len(r.statuses) }
 
-// findBatch returns the index of the batch that has the outcome at index.
+// findBatch returns the index of the batch that has the outcome at index, or -1 for the row of an expired group.
 func (r *Results) findBatch(index int) int {
 	return sort.Search(len(r.firstIndexes), func(batchIndex int) bool { return int(r.firstIndexes[batchIndex]) > index }) - 1
 }
@@ -124,7 +138,11 @@ func (r *Results) fillOutcome(outcome *types.Outcome, batchIndex, index int) {
 
 // GetOutcome returns the outcome at index, with its salt.
 func (r *Results) GetOutcome(index int) (outcome types.Outcome) {
-	r.fillOutcome(&outcome, r.findBatch(index), index)
+	if batchIndex := r.findBatch(index); batchIndex >= 0 {
+		r.fillOutcome(&outcome, batchIndex, index)
+	} else {
+		outcome = *r.effects[index]
+	}
 	outcome.Salt = types.Salt(r.GetSalts(index, 1))
 	return outcome
 }
@@ -138,6 +156,11 @@ func (r *Results) GetOutcomes() iter.Seq2[int, *types.Outcome] {
 func (r *Results) GetFirmOutcomes(isSelected func(types.FirmID) bool) iter.Seq2[int, *types.Outcome] {
 	return func(yield func(int, *types.Outcome) bool) {
 		var outcome types.Outcome
+		for index := range r.getExpiredRowCount() {
+			if outcome = *r.effects[index]; isSelected(outcome.Firm) && !yield(index, &outcome) {
+				return
+			}
+		}
 		for batchIndex, batch := range r.batches {
 			hasOneFirm := batch.Kind == types.TransferBatch
 			if hasOneFirm && !isSelected(batch.Signers[0].Firm) {

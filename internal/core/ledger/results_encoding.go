@@ -8,23 +8,26 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-const resultsVersion = 1
+const (
+	resultsVersion = 1
+	// expiryResultsVersion has the rows of expired groups after the salt key. Only results with such rows use it.
+	expiryResultsVersion = 2
+)
 
-// Encode returns what DecodeResults needs besides the block: the salt key, the effects of each action,
+// Encode returns what DecodeResults needs besides the block: the salt key, the effects,
 // and each status other than settled with the number of settled outcomes before it.
 func (r *Results) Encode() []byte {
 	buffer := append([]byte{resultsVersion}, r.saltKey[:]...)
+	if count := r.getExpiredRowCount(); count > 0 {
+		buffer[0] = expiryResultsVersion
+		buffer = r.appendEffectList(buffer, 0, count)
+	}
 	for batchIndex, batch := range r.batches {
 		if batch.Kind != types.ActionBatch {
 			continue
 		}
 		first, count := r.GetRangeAt(batchIndex)
-		buffer = binary.AppendUvarint(buffer, uint64(count-1))
-		for index := first + 1; index < first+count; index++ {
-			effect := r.effects[index]
-			buffer = binary.BigEndian.AppendUint16(append(buffer, byte(effect.Kind), effect.GroupSize, effect.GroupIndex), uint16(effect.Firm))
-			buffer = effect.Transfer.AppendTo(buffer)
-		}
+		buffer = r.appendEffectList(buffer, first+1, count-1)
 	}
 	next := 0
 	for index, status := range r.statuses {
@@ -35,14 +38,30 @@ func (r *Results) Encode() []byte {
 	return buffer
 }
 
+func (r *Results) appendEffectList(buffer []byte, first, count int) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(count))
+	for index := first; index < first+count; index++ {
+		effect := r.effects[index]
+		buffer = binary.BigEndian.AppendUint16(append(buffer, byte(effect.Kind), effect.GroupSize, effect.GroupIndex), uint16(effect.Firm))
+		buffer = effect.Transfer.AppendTo(buffer)
+	}
+	return buffer
+}
+
 // DecodeResults rebuilds the results of block from what Encode returned. Data from a peer is
 // authentic only if GetRoot equals the ResultsRoot of the next context.
 func DecodeResults(block *types.Block, data []byte) (*Results, error) {
 	results, err := codec.Decode(data, func(reader *codec.Reader) *Results {
-		reader.ExpectVersion("results", resultsVersion)
+		hasExpiredRows := reader.SkipPrefix(expiryResultsVersion)
+		if !hasExpiredRows {
+			reader.ExpectVersion("results", resultsVersion)
+		}
 		var key saltKey
 		reader.ReadInto(key[:])
 		results := newResults(key)
+		if hasExpiredRows {
+			results.readExpiredRows(reader)
+		}
 		for _, slice := range block.Slices {
 			for _, batch := range slice.Batches {
 				fillStatuses(results.appendBatch(batch), types.StatusSettled)
@@ -61,6 +80,15 @@ func DecodeResults(block *types.Block, data []byte) (*Results, error) {
 		return nil, fmt.Errorf("decode results of height %d: %w", block.GetHeight(), err)
 	}
 	return results, nil
+}
+
+func (r *Results) readExpiredRows(reader *codec.Reader) {
+	for _, row := range codec.ReadList(reader, MaxBlockExpiries*types.MaxGroupTransfers, readEffect) {
+		r.appendEffect(row)
+	}
+	if len(r.statuses) == 0 {
+		reader.Fail("results of version %d have no expired row", expiryResultsVersion)
+	}
 }
 
 func readEffect(reader *codec.Reader) types.Outcome {

@@ -71,6 +71,8 @@ func convertGroup(directory *ledger.Directory, group *ledger.PendingGroup, state
 		}
 	} else if state != ledger.GroupExpired {
 		message.EndPosition = convertPosition(group.End)
+	} else if group.End.Height != 0 {
+		message.ExpiryPosition = convertPosition(group.End)
 	}
 	return message
 }

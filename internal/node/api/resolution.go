@@ -23,12 +23,23 @@ func (s *service) locateLatestOutcome(ctx context.Context, first types.Position)
 		return first, err
 	}
 	// The state knows every pending group, and the latest that have ended.
-	for _, group := range s.State.GetFirms()[outcome.Firm].Groups {
+	directory, view := s.State.GetDirectory()
+	for _, group := range directory.Firms[outcome.Firm].Groups {
 		if group.Reference != outcome.GetReference() {
 			continue
 		}
+		if view.Protocol >= types.Protocol3 && group.IsExpiryDue(view.Context.ParentTime) {
+			// A caller that has seen a block from after the deadline must not be told that the group is pending.
+			if err := s.waitForHeight(ctx, view.GetHeight()); err != nil {
+				return first, err
+			}
+			return s.locateLatestOutcome(ctx, first)
+		}
 		if group.End.Height == 0 {
 			return first, nil
+		}
+		if group.GetState(0) == ledger.GroupExpired {
+			return group.End, nil
 		}
 		// A withdrawal of protocol 1 is followed by no row.
 		if group.GetState(0) == ledger.GroupSettled || outcome.Status.IsInterim() {

@@ -67,3 +67,22 @@ func TestReferenceOfAPostedGroupLeadsToItsRows(t *testing.T) {
 	_, err := node.getTransfer("waits")
 	expectErrorCode(t, err, codeNodeBehind)
 }
+
+func TestReferenceOfAnExpiredGroupLeadsToItsRows(t *testing.T) {
+	node := startTestNode(t)
+	node.commitBatches(node.signAction(0, "expires", &action.PostGroup{Deadline: node.Genesis.Time + 2000, Rows: trade.Rows}))
+	node.expectTransfer("expires", "pending", 0)
+	node.commitBatches()
+	_, err := node.getTransfer("expires")
+	expectErrorCode(t, err, codeNodeBehind)
+	node.commitBatches()
+	node.expectTransfer("expires", "expired", 100)
+
+	evicting := make([]*types.Batch, ledger.MaxFirmGroups)
+	for index := range evicting {
+		evicting[index] = node.signAction(0, fmt.Sprint("later-", index), trade)
+	}
+	node.commitBatches(evicting...)
+	node.passReferenceWindow()
+	node.expectTransfer("expires", "expired", 100)
+}

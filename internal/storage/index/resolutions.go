@@ -37,7 +37,7 @@ func (x *Index) addBlock(ctx context.Context, header *types.Header, results *led
 			return fmt.Errorf("index the resolutions of height %d: %w", height, err)
 		}
 	}
-	// A group that expires has no outcomes, so the terms of its rows are used from its post on.
+	// The rows of a pending group have no outcomes yet, but their terms are used from its post on.
 	return x.addHeight(ctx, header, func(yield func(int, *types.Outcome) bool) {
 		for _, outcomes := range []iter.Seq2[int, *types.Outcome]{x.selectOutcomes(results), results.GetPendingRows()} {
 			for index, outcome := range outcomes {

@@ -107,6 +107,8 @@ func printGroup(command *cobra.Command, group *zuvarov1.PostedGroup) {
 	state := group.GetState()
 	if position := group.GetEndPosition(); position != nil {
 		state += fmt.Sprintf(" at %d:%d", position.GetHeight(), position.GetIndex())
+	} else if position := group.GetExpiryPosition(); position != nil {
+		state += fmt.Sprintf(", first row at %d:%d", position.GetHeight(), position.GetIndex())
 	} else if missing := group.GetMissingFirms(); len(missing) > 0 {
 		state += ", waiting for " + strings.Join(missing, ", ")
 	}

@@ -31,7 +31,7 @@ func newTransferGetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "get {--firm NAME --reference TEXT | --position HEIGHT:INDEX}",
 		Short: "Fetch and verify the receipt of a transfer",
-		Long:  "The reference of a posted group gives its rows once it has settled or been withdrawn. --receipt and --json give the first row.",
+		Long:  "The reference of a posted group gives its rows once it has ended. --receipt and --json give the first row.",
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return l.printTransfer(command) },
 	}
@@ -113,7 +113,7 @@ func printReceipt(command *cobra.Command, c *client.Client, result *client.Resul
 	return printVerdict(command, verify.CheckProofs(anchor, receipt), isJSON)
 }
 
-// printPostedGroup prints the present state of the group, which has no outcome if the group has expired.
+// printPostedGroup prints the present state of the group. Before protocol 3, an expiry has no outcome.
 func (l *transferLookup) printPostedGroup(command *cobra.Command, c *client.Client) error {
 	response, err := c.ListGroups(command.Context(), &zuvarov1.ListGroupsRequest{IncludeEnded: true})
 	if err != nil {

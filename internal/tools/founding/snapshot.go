@@ -11,6 +11,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/archive"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
@@ -100,11 +101,15 @@ func (n *StoppedNode) checkDiscardedBlocks(exportHeight types.Height, fork *Fork
 		lastUndisputedHeight = min(lastUndisputedHeight, fork.Height-1)
 	}
 	for height := lastUndisputedHeight; height > exportHeight; height-- {
+		var results *ledger.Results
 		committed, err := n.log.GetFullHistory().ReadCommitted(height)
+		if err == nil {
+			results, err = ledger.DecodeResults(committed.Block, committed.Results)
+		}
 		if err != nil {
 			return fmt.Errorf("check block %d, which the export would discard: %w", height, err)
 		}
-		if len(committed.Block.Slices) > 0 || len(committed.Block.Evidence) > 0 {
+		if results.GetOutcomeCount() > 0 || len(committed.Block.Evidence) > 0 {
 			return fmt.Errorf("height is %d, but block %d has acknowledged batches or evidence; export height %d or a later one, or show with --other-branch or --fork-proof that a fork disputes that block",
 				exportHeight, height, height)
 		}

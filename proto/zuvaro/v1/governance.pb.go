@@ -851,9 +851,11 @@ type PostedGroup struct {
 	// The firms whose approval a pending group lacks.
 	MissingFirms []string `protobuf:"bytes,7,rep,name=missing_firms,json=missingFirms,proto3" json:"missing_firms,omitempty"`
 	// The action that settled or withdrew the group. The outcomes of its rows follow it.
-	EndPosition   *Position `protobuf:"bytes,8,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndPosition *Position `protobuf:"bytes,8,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
+	// The outcome of the first row of an expired group, once a block has it. Those of the other rows follow it.
+	ExpiryPosition *Position `protobuf:"bytes,9,opt,name=expiry_position,json=expiryPosition,proto3" json:"expiry_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PostedGroup) Reset() {
@@ -938,6 +940,13 @@ func (x *PostedGroup) GetMissingFirms() []string {
 func (x *PostedGroup) GetEndPosition() *Position {
 	if x != nil {
 		return x.EndPosition
+	}
+	return nil
+}
+
+func (x *PostedGroup) GetExpiryPosition() *Position {
+	if x != nil {
+		return x.ExpiryPosition
 	}
 	return nil
 }
@@ -1105,7 +1114,7 @@ const file_zuvaro_v1_governance_proto_rawDesc = "" +
 	"\rinclude_ended\x18\x02 \x01(\bR\fincludeEnded\"\\\n" +
 	"\x12ListGroupsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12.\n" +
-	"\x06groups\x18\x02 \x03(\v2\x16.zuvaro.v1.PostedGroupR\x06groups\"\x91\x02\n" +
+	"\x06groups\x18\x02 \x03(\v2\x16.zuvaro.v1.PostedGroupR\x06groups\"\xcf\x02\n" +
 	"\vPostedGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06poster\x18\x02 \x01(\tR\x06poster\x12\x1c\n" +
@@ -1115,7 +1124,8 @@ const file_zuvaro_v1_governance_proto_rawDesc = "" +
 	"deadlineMs\x12(\n" +
 	"\x04rows\x18\x06 \x03(\v2\x14.zuvaro.v1.PostedRowR\x04rows\x12#\n" +
 	"\rmissing_firms\x18\a \x03(\tR\fmissingFirms\x126\n" +
-	"\fend_position\x18\b \x01(\v2\x13.zuvaro.v1.PositionR\vendPosition\"\xa1\x01\n" +
+	"\fend_position\x18\b \x01(\v2\x13.zuvaro.v1.PositionR\vendPosition\x12<\n" +
+	"\x0fexpiry_position\x18\t \x01(\v2\x13.zuvaro.v1.PositionR\x0eexpiryPosition\"\xa1\x01\n" +
 	"\tPostedRow\x12#\n" +
 	"\rdebit_account\x18\x01 \x01(\x04R\fdebitAccount\x12%\n" +
 	"\x0ecredit_account\x18\x02 \x01(\x04R\rcreditAccount\x12\x16\n" +
@@ -1174,17 +1184,18 @@ var file_zuvaro_v1_governance_proto_depIdxs = []int32{
 	11, // 10: zuvaro.v1.ListGroupsResponse.groups:type_name -> zuvaro.v1.PostedGroup
 	12, // 11: zuvaro.v1.PostedGroup.rows:type_name -> zuvaro.v1.PostedRow
 	16, // 12: zuvaro.v1.PostedGroup.end_position:type_name -> zuvaro.v1.Position
-	0,  // 13: zuvaro.v1.GovernanceService.GetConsortium:input_type -> zuvaro.v1.GetConsortiumRequest
-	6,  // 14: zuvaro.v1.GovernanceService.PreviewAction:input_type -> zuvaro.v1.PreviewActionRequest
-	9,  // 15: zuvaro.v1.GovernanceService.ListGroups:input_type -> zuvaro.v1.ListGroupsRequest
-	1,  // 16: zuvaro.v1.GovernanceService.GetConsortium:output_type -> zuvaro.v1.GetConsortiumResponse
-	7,  // 17: zuvaro.v1.GovernanceService.PreviewAction:output_type -> zuvaro.v1.PreviewActionResponse
-	10, // 18: zuvaro.v1.GovernanceService.ListGroups:output_type -> zuvaro.v1.ListGroupsResponse
-	16, // [16:19] is the sub-list for method output_type
-	13, // [13:16] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	16, // 13: zuvaro.v1.PostedGroup.expiry_position:type_name -> zuvaro.v1.Position
+	0,  // 14: zuvaro.v1.GovernanceService.GetConsortium:input_type -> zuvaro.v1.GetConsortiumRequest
+	6,  // 15: zuvaro.v1.GovernanceService.PreviewAction:input_type -> zuvaro.v1.PreviewActionRequest
+	9,  // 16: zuvaro.v1.GovernanceService.ListGroups:input_type -> zuvaro.v1.ListGroupsRequest
+	1,  // 17: zuvaro.v1.GovernanceService.GetConsortium:output_type -> zuvaro.v1.GetConsortiumResponse
+	7,  // 18: zuvaro.v1.GovernanceService.PreviewAction:output_type -> zuvaro.v1.PreviewActionResponse
+	10, // 19: zuvaro.v1.GovernanceService.ListGroups:output_type -> zuvaro.v1.ListGroupsResponse
+	17, // [17:20] is the sub-list for method output_type
+	14, // [14:17] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_zuvaro_v1_governance_proto_init() }
