@@ -9,7 +9,6 @@ unless they start with another directory.
 | Ends | Change | Code |
 |---|---|---|
 | [`split-payment-evades-threshold`](split-payment-evades-threshold.md) | A threshold has a period, and limits the sum of the firm's single-key debits in it | `action/firm.go`, `ledger/execution.go`, `ledger/firm_actions.go`, `ledger/directory_encoding.go` |
-| [`group-settles-after-deadline`](group-settles-after-deadline.md) | A block is invalid if an action's deadline is after the parent's time and not after its own. The proposer clamps its time. Lateness in real time after a polka stays unbounded | `ledger/deadline.go`, `chain/execution.go`, `internal/node/assembly` |
 | [`overlapping-submissions-both-first`](four-wrong-answers.md) | A batch has a nonce, which its outcomes carry | `types/batch.go`, `types/outcome.go`, `client`, both verifiers |
 
 ## Demotion

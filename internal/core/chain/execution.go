@@ -155,6 +155,9 @@ func (e *Execution) checkBlock(block *types.Block) error {
 	if err := e.checkHeader(&block.Header); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidBlock, err)
 	}
+	if err := e.checkDeadlines(block); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidBlock, err)
+	}
 	if err := e.checkParticipation(block.Participation); err != nil {
 		return fmt.Errorf("%w: participation data: %w", ErrInvalidBlock, err)
 	}
@@ -181,6 +184,19 @@ func (e *Execution) checkHeader(header *types.Header) error {
 		return fmt.Errorf("time %d is not above the parent's time %d, or exceeds 2^53-1", payload.Time, view.Context.ParentTime)
 	case int(payload.Proposer) >= view.Validators.GetCount():
 		return fmt.Errorf("proposer %d is not among the %d validators", payload.Proposer, view.Validators.GetCount())
+	}
+	return nil
+}
+
+// checkDeadlines ensures that no action takes effect in a block whose time has reached its deadline. Execution compares
+// only the parent's time. The post of a group stands for its approvals in the same block.
+func (e *Execution) checkDeadlines(block *types.Block) error {
+	view, blockTime := e.parent.view, block.Header.Payload.Time
+	if view.Protocol < types.Protocol3 {
+		return nil
+	}
+	if deadline := e.parent.directory.FindOpenDeadline(block.Slices, view.Context.ParentTime); deadline != 0 && deadline <= blockTime {
+		return fmt.Errorf("time is %d, expected less than the deadline %d of one of its actions", blockTime, deadline)
 	}
 	return nil
 }

@@ -25,7 +25,7 @@ func (c *consortium) postGroup(firm types.FirmID, post *action.PostGroup) action
 func TestPendingGroupEndsInExactlyOneWay(t *testing.T) {
 	for _, ending := range []ledger.GroupState{ledger.GroupSettled, ledger.GroupWithdrawn, ledger.GroupExpired} {
 		c := newConsortium(t)
-		id := c.postGroup(0, newExchange(c.Genesis.Time+5000))
+		id := c.postGroup(0, newExchange(c.Genesis.Time+7000))
 		c.expectAction(types.StatusApproved, 0, &action.ApproveGroup{Group: id})
 		c.expectAction(types.StatusNotAccountOwner, 2, &action.ApproveGroup{Group: id})
 		c.expectAction(types.StatusNotAccountOwner, 2, &action.WithdrawGroup{Group: id})
@@ -45,7 +45,7 @@ func TestPendingGroupEndsInExactlyOneWay(t *testing.T) {
 			row := decoded.GetOutcome(2)
 			requireEqual(t, "last row", fmt.Sprint(row.Status, row.Firm, row.Transfer.Amount, " ", row.GetReference()), "withdrawn 0 900 r1")
 		default:
-			advanceTo(c.state, 6)
+			advanceTo(c.state, 8)
 			laterStatus = types.StatusExpired
 		}
 		c.expectAction(laterStatus, 1, &action.ApproveGroup{Group: id})

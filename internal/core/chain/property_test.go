@@ -3,6 +3,7 @@ package chain_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
@@ -168,6 +169,10 @@ func (c *randomConsortium) commitBlock() *chain.Result {
 	for index := range batches {
 		batches[index] = c.drawBatch()
 	}
+	batches = slices.DeleteFunc(batches, func(batch *types.Batch) bool { // A proposer omits these too.
+		deadline, _ := c.getDirectory().FindDeadline(batch)
+		return deadline == view.Context.ParentTime+1000
+	})
 	result := chaintest.CommitBlock(c.state, chaintest.NewBlock(view, batches, c.drawEvidence(view)...))
 	if c.random.IntN(10) == 0 {
 		c.follower = restoreSnapshot(c.t, c.Fixture, c.follower)

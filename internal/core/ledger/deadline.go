@@ -34,6 +34,19 @@ func (d *Directory) FindDeadline(batch *types.Batch) (deadline types.Time, isFou
 	return groups[index].Deadline, true
 }
 
+// FindOpenDeadline returns the earliest deadline of the actions in blockSlices that is after parentTime, or 0.
+func (d *Directory) FindOpenDeadline(blockSlices []*types.Slice, parentTime types.Time) (earliest types.Time) {
+	for _, slice := range blockSlices {
+		for _, batch := range slice.Batches {
+			deadline, isFound := d.FindDeadline(batch)
+			if isFound && deadline > parentTime && (earliest == 0 || deadline < earliest) {
+				earliest = deadline
+			}
+		}
+	}
+	return earliest
+}
+
 // findGroup returns the groups of the poster of id, and the index of id among them or -1.
 func (d *Directory) findGroup(id action.GroupID) (groups []*PendingGroup, index int) {
 	if int(id.GetPoster()) < len(d.Firms) {

@@ -108,7 +108,7 @@ func TestTransferIsRefusedAfterAPostedGroupWithALookalike(t *testing.T) {
 func TestRowsOfAnExpiredGroupStayUsed(t *testing.T) {
 	node := startTestNode(t)
 	node.commitBatches()
-	expiring := &action.PostGroup{Deadline: node.dependencies.State.GetView().Context.ParentTime + 1, Rows: trade.Rows}
+	expiring := &action.PostGroup{Deadline: node.dependencies.State.GetView().Context.ParentTime + 1001, Rows: trade.Rows}
 	node.commitBatches(node.signAction(0, "TRADE-7", expiring))
 	node.passReferenceWindow()
 	transfer := trade.Rows[0].GetTransfer("trade-7")

@@ -199,7 +199,7 @@ func (b *Builder) omitExpiringActions(current *draft, batches []*types.Batch) []
 	blockTime := b.loop.GetWallTime() + types.Time(max(0, current.dueAt-b.loop.GetMonotonicTime()).Milliseconds())
 	return slices.DeleteFunc(batches, func(batch *types.Batch) bool {
 		deadline, isFound := directory.FindDeadline(batch)
-		return isFound && current.view.Context.ParentTime < deadline && deadline <= blockTime
+		return isFound && current.view.Context.ParentTime < deadline && deadline <= max(blockTime, current.view.Context.ParentTime+1)
 	})
 }
 

@@ -141,7 +141,9 @@ func (a *Assembler) reportCheck(work *heightWork, entry *load, err error) {
 	entry.check = &consensus.BlockCheck{Err: err}
 	if err == nil {
 		entry.check.OmitsEvidence = a.config.Evidence.CheckInclusion(work.view, entry.block.Evidence) != nil
-		entry.check.OpenDeadline, entry.check.IsLarge = a.findOpenDeadline(entry.block), isLargeBlock(entry.block, &work.view.Parameters)
+		directory, _ := a.config.State.GetDirectory()
+		entry.check.OpenDeadline = directory.FindOpenDeadline(entry.block.Slices, work.view.Context.ParentTime)
+		entry.check.IsLarge = isLargeBlock(entry.block, &work.view.Parameters)
 		entry.check.OmitsTransfers = work.stream.hasSliceOutside(entry.manifest)
 		for _, hash := range getPartHashes(entry.manifest) {
 			if held := work.parts[hash]; held != nil {
@@ -150,20 +152,6 @@ func (a *Assembler) reportCheck(work *heightWork, entry *load, err error) {
 		}
 	}
 	a.config.OnChecked(&entry.manifest.Header, entry.block, *entry.check)
-}
-
-// findOpenDeadline returns the earliest deadline of block's actions that is after the parent's time, or 0.
-func (a *Assembler) findOpenDeadline(block *types.Block) (earliest types.Time) {
-	directory, _ := a.config.State.GetDirectory()
-	for _, slice := range block.Slices {
-		for _, batch := range slice.Batches {
-			deadline, isFound := directory.FindDeadline(batch)
-			if isFound && deadline > block.Header.Context.ParentTime && (earliest == 0 || deadline < earliest) {
-				earliest = deadline
-			}
-		}
-	}
-	return earliest
 }
 
 func isLargeBlock(block *types.Block, parameters *types.Parameters) bool {

@@ -29,6 +29,11 @@ func (r *Replica) handlePart(part broadcast.Part) {
 func (r *Replica) handleBuilt(position consensus.Position, slices []*types.Slice, evidence []types.Evidence) {
 	r.postAt(position.Height, func() {
 		blockTime := max(r.loop.GetWallTime(), r.view.Context.ParentTime+1)
+		// The builder has omitted the actions that expire by the block's due time, but it can finish later than that.
+		directory, _ := r.State.GetDirectory()
+		if deadline := directory.FindOpenDeadline(slices, r.view.Context.ParentTime); deadline != 0 {
+			blockTime = min(blockTime, deadline-1)
+		}
 		block := types.NewBlock(r.view.Context, blockTime, uint16(r.view.GetProposer(position.Round)), slices, evidence, r.machine.GetParticipation())
 		if r.view.IsProtocol3Due {
 			block = block.WithUpgradeMarker()

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -45,5 +46,25 @@ func TestFirstBlockAfterAStallSettlesOnlyGroupsBeforeTheirDeadline(t *testing.T)
 		if actual := state.GetFirms()[0].Groups[0].GetState(state.GetView().Context.ParentTime); actual != expected {
 			t.Errorf("group with a lifetime of %s is %s, expected %s", lifetime, actual, expected)
 		}
+	}
+}
+
+// A paused proposer finishes its block later than it was due.
+func TestActionsThatExpireWhileTheirBlockIsBuiltCostNoRound(t *testing.T) {
+	measureHeight := func(lifetimeMs types.Time) types.Height {
+		cluster := newTestCluster(t, 4)
+		cluster.settleTransfer(0, time.Minute)
+		clock, rows := cluster.nodes[0].process.NewLoop(), []action.GroupRow{{Debit: 0, Credit: 1, Amount: 1, Asset: chaintest.USD}}
+		for index := range 600 {
+			cluster.submitAction(0, fmt.Sprint("post-", index), &action.PostGroup{Deadline: clock.GetWallTime() + lifetimeMs + types.Time(index%10*20), Rows: rows})
+			for _, node := range cluster.nodes {
+				node.process.SetPaused(index%11 < 4)
+			}
+			cluster.scheduler.RunFor(20 * time.Millisecond)
+		}
+		return cluster.nodes[0].replica.State.GetView().GetHeight()
+	}
+	if actual, expected := measureHeight(50), measureHeight(3_600_000); actual < expected {
+		t.Errorf("the chain has reached height %d, expected %d as with distant deadlines", actual, expected)
 	}
 }
