@@ -14,6 +14,7 @@
 **Test.** The vectors under `undetermined/`, `double_payment/` and `payments/`, in both verifiers.
 
 **Limits and other attempts.** Two commits of adjacent heights cannot name anybody: after amnesia an honest validator can have signed both.
+For any one signer there is such a run: it precommits the first block, never sees that commit, and follows a faulty quorum's commit of a later round.
 A commit proof that must hold its parent's certificate would attribute it, but proofs of the present format stay valid, and the forger
 chooses the format. One further proof, or any node of the other branch, attributes it. `TestKnownIssueCommitsOfAdjacentHeightsNameNobody`
 shows the limit.

@@ -6,8 +6,8 @@
 
 **Cause.** A vote without room and without a conflict was discarded unverified, and only verified ones stay among a signer's surplus.
 
-**Fix.** It is verified within its source's budget. A submitted vote of a future height that the node does not store is refused instead of
-being called deferred.
+**Fix.** It is verified within its source's budget. A submitted vote that the node does not store, and that conflicts with nothing, is
+refused. At first only those of future heights were, so a vote whose counterpart had been forgotten still got "No evidence".
 
 **Cost.** Surplus votes use their source's signature checks.
 

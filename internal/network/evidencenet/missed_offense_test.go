@@ -65,13 +65,21 @@ func TestNodeBehindASetChangeRefusesSubmittedOffensesAndKeepsThoseOfPeers(t *tes
 	cluster.expectCommit(newOffense(offender, 22, types.Equivocation))
 }
 
+// submitSurplusVote requires the answer that node 0 does not store vote.
+func (c *testCluster) submitSurplusVote(vote types.SignedStatement) {
+	c.t.Helper()
+	if result, err := c.submit(0, evidencenet.Submission{Votes: []types.SignedStatement{vote}}); !errors.Is(err, evidencenet.ErrNotCompared) {
+		c.t.Fatalf("got %+v and error %v, expected ErrNotCompared", result, err)
+	}
+}
+
 func TestSurplusVotesMaskNoEquivocationOfTwoCalls(t *testing.T) {
 	cluster := newTestCluster(t, 4, defaults, 3)
 	for round := range types.Round(16) {
 		cluster.submitVotes(0, cluster.sign(cluster.getStatement(types.Prevote, 3, 10+round), 3))
 	}
 	prevote := cluster.getStatement(types.Prevote, 3, 100)
-	cluster.submitVotes(0, cluster.sign(withValue(prevote, 1), 3))
+	cluster.submitSurplusVote(cluster.sign(withValue(prevote, 1), 3))
 	if cases := cluster.submitVotes(0, cluster.sign(withValue(prevote, 2), 3)); len(cases) != 1 {
 		t.Fatalf("the second call has %d cases, expected 1", len(cases))
 	}
@@ -169,15 +177,14 @@ func TestVotesAtDifferentNodesMeetInTimeWithShortBlocks(t *testing.T) {
 
 func TestKnownIssueSurplusVotesBetweenTwoCallsHideEquivocation(t *testing.T) {
 	cluster := newTestCluster(t, 4, defaults, 3)
-	submitHarmlessVotes := func(firstRound types.Round) {
-		for round := range types.Round(16) {
-			cluster.submitVotes(0, cluster.sign(cluster.getStatement(types.Prevote, 3, firstRound+round), 3))
-		}
+	for round := range types.Round(16) {
+		cluster.submitVotes(0, cluster.sign(cluster.getStatement(types.Prevote, 3, 10+round), 3))
 	}
-	submitHarmlessVotes(10)
 	for value := range byte(2) {
-		cluster.submitVotes(0, cluster.sign(withValue(cluster.getStatement(types.Prevote, 3, 100), value), 3))
-		submitHarmlessVotes(200 + 100*types.Round(value))
+		cluster.submitSurplusVote(cluster.sign(withValue(cluster.getStatement(types.Prevote, 3, 100), value), 3))
+		for round := range types.Round(16) {
+			cluster.submitSurplusVote(cluster.sign(cluster.getStatement(types.Prevote, 3, 200+100*types.Round(value)+round), 3))
+		}
 	}
 	knownissue.ExpectFailure(t, "unbounded-statements-of-one-key", cluster.findMiss(newOffense(3, 3, types.Equivocation)))
 }

@@ -145,7 +145,7 @@ func (c *voteChecker) handleObservation(section *evidence.Section, observation *
 		c.detector.KeepSurplus(observation)
 		c.metrics.droppedStatements.Inc()
 		// The second vote of an equivocation has no room either, but its case is the answer.
-		if c.detector.IsFuture(observation.Height) && !slices.ContainsFunc(c.detector.FindConflicts(observation), isVerified) {
+		if !slices.ContainsFunc(c.detector.FindConflicts(observation), isVerified) {
 			c.refuseVote(fmt.Errorf("%w: it keeps no further statement of the signers of a vote of height %d", ErrNotCompared, observation.Height))
 		}
 	}
