@@ -49,6 +49,7 @@ var actionKinds = kindTable[Action]{
 	12: {name: "approve_group", roles: types.RoleApprove, create: newValue[ApproveGroup, Action]},
 	13: {name: "withdraw_group", roles: types.RoleSubmit | types.RoleApprove, create: newValue[WithdrawGroup, Action]},
 	14: {name: "enact", roles: types.RoleAdmin | types.RoleSubmit, create: newValue[Enact, Action]},
+	15: {name: "set_daily_threshold", roles: types.RoleAdmin, create: newValue[SetDailyThreshold, Action]},
 }
 
 // Encode returns the payload of an action batch. It fails for a value that Decode would refuse.

@@ -39,7 +39,7 @@ func listActions() []Action {
 		&SetKeys{firmKeys}, &OpenAccounts{[]NewAccount{{7, usd}}}, &CloseAccount{7}, &Mint{movement}, &Burn{movement},
 		&PostBond{movement}, &WithdrawBond{movement}, &RotateValidator{Validator: validator}, &RetireValidator{"v1"}, &SetApprovalThreshold{5, usd},
 		&PostGroup{Rows: []GroupRow{{1, 2, 3, usd}}, Deadline: 9}, &ApproveGroup{GroupID{1}}, &WithdrawGroup{GroupID{2}},
-		listProposals()[0], listProposals()[1],
+		listProposals()[0], listProposals()[1], &SetDailyThreshold{5, usd},
 	}
 }
 

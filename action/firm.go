@@ -147,7 +147,7 @@ func (a *RetireValidator) visitAction(v *visitor) { v.visitName(&a.Validator) }
 func (a *RetireValidator) String() string { return "retire validator " + a.Validator }
 
 // SetApprovalThreshold makes a row that debits the firm by more than Amount of Asset need a pending
-// group and two of its keys. types.MaxAmount removes the threshold.
+// group and two of its keys. types.MaxAmount removes the threshold. It bounds no sum of rows; SetDailyThreshold does.
 type SetApprovalThreshold struct {
 	Amount types.Amount `json:"amount,string"`
 	Asset  types.Asset  `json:"asset"`
@@ -163,4 +163,17 @@ func (a *SetApprovalThreshold) String() string {
 		return "remove the approval threshold for " + a.Asset.GetCode()
 	}
 	return "require two keys for a debit above " + describeAmount(a.Amount, a.Asset)
+}
+
+// SetDailyThreshold bounds the sum of the firm's debits of Asset that single keys authorize in one UTC day. A debit beyond
+// Amount needs a pending group and two of its keys. It replaces either kind of threshold, and needs protocol 3.
+type SetDailyThreshold SetApprovalThreshold
+
+func (a *SetDailyThreshold) visitAction(v *visitor) { (*SetApprovalThreshold)(a).visitAction(v) }
+
+func (a *SetDailyThreshold) String() string {
+	if a.Amount == types.MaxAmount {
+		return (*SetApprovalThreshold)(a).String()
+	}
+	return "require two keys for debits beyond " + describeAmount(a.Amount, a.Asset) + " in total on one UTC day"
 }

@@ -75,6 +75,8 @@ func RequiresProtocol3(value Action) bool {
 		return value.OwnershipProof != nil
 	case *Enact:
 		return len(value.OwnershipProofs) > 0
+	case *SetDailyThreshold:
+		return true
 	}
 	return false
 }

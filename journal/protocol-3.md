@@ -8,7 +8,6 @@ unless they start with another directory.
 
 | Ends | Change | Code |
 |---|---|---|
-| [`split-payment-evades-threshold`](split-payment-evades-threshold.md) | A threshold has a period, and limits the sum of the firm's single-key debits in it | `action/firm.go`, `ledger/execution.go`, `ledger/firm_actions.go`, `ledger/directory_encoding.go` |
 | [`overlapping-submissions-both-first`](four-wrong-answers.md) | A batch has a nonce, which its outcomes carry | `types/batch.go`, `types/outcome.go`, `client`, both verifiers |
 
 ## Demotion

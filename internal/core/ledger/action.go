@@ -93,7 +93,9 @@ func (e *actionExecution) executePayload(payload []byte) *Refusal {
 	case *action.SetKeys:
 		return e.getFirm().setKeys(decoded.Keys)
 	case *action.SetApprovalThreshold:
-		return e.setApprovalThreshold(decoded)
+		return e.setApprovalThreshold(ApprovalThreshold{Asset: decoded.Asset, Amount: decoded.Amount})
+	case *action.SetDailyThreshold:
+		return e.setApprovalThreshold(ApprovalThreshold{Asset: decoded.Asset, Amount: decoded.Amount, IsDaily: true})
 	case *action.OpenAccounts:
 		return e.openAccounts(decoded.Accounts)
 	case *action.CloseAccount:
@@ -126,7 +128,7 @@ func (e *actionExecution) executePayload(payload []byte) *Refusal {
 // submit a proposal, whose authority is in its votes.
 func isPermittedInStatus(decoded action.Action, status FirmStatus) bool {
 	switch decoded.(type) {
-	case *action.SetKeys, *action.SetApprovalThreshold, *action.WithdrawGroup, *action.Enact:
+	case *action.SetKeys, *action.SetApprovalThreshold, *action.SetDailyThreshold, *action.WithdrawGroup, *action.Enact:
 		return true
 	case *action.OpenAccounts, *action.Mint, *action.PostBond:
 		return status == FirmActive

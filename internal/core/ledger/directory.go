@@ -69,22 +69,6 @@ type Firm struct {
 // defaultAccountAllowance keeps one firm from filling every node's memory. Governance can raise it.
 const defaultAccountAllowance = 100_000
 
-// ApprovalThreshold is the largest debit of an asset that one key may authorize.
-type ApprovalThreshold struct {
-	Asset  types.Asset
-	Amount types.Amount
-}
-
-// IsAboveThreshold reports whether a debit of amount needs two of the firm's keys.
-func (f *Firm) IsAboveThreshold(asset types.Asset, amount types.Amount) bool {
-	for _, threshold := range f.Thresholds {
-		if threshold.Asset == asset {
-			return amount > threshold.Amount
-		}
-	}
-	return false
-}
-
 // EnactedProposal keeps a proposal from being enacted again before its deadline.
 type EnactedProposal struct {
 	Hash     types.Hash

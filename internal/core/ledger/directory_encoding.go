@@ -95,14 +95,6 @@ func readAsset(reader *codec.Reader) Asset {
 	return Asset{Asset: types.ReadAsset(reader), Issuer: types.FirmID(reader.ReadUint16()), Supply: types.Amount(reader.ReadUint64())}
 }
 
-func (t *ApprovalThreshold) appendTo(buffer []byte) []byte {
-	return binary.BigEndian.AppendUint64(t.Asset.AppendTo(buffer), uint64(t.Amount))
-}
-
-func readApprovalThreshold(reader *codec.Reader) ApprovalThreshold {
-	return ApprovalThreshold{Asset: types.ReadAsset(reader), Amount: types.Amount(reader.ReadUint64())}
-}
-
 func (p *EnactedProposal) appendTo(buffer []byte) []byte {
 	return binary.BigEndian.AppendUint64(append(buffer, p.Hash[:]...), uint64(p.Deadline))
 }

@@ -51,6 +51,7 @@ func (l *Ledger) Begin(view *schedule.View, offenses OffenseRegistry, scheme typ
 	}
 	if view.Protocol >= types.Protocol3 {
 		execution.expireGroups()
+		execution.resetDailySums()
 	}
 	return execution
 }
@@ -133,7 +134,7 @@ func (e *Execution) executeBatch(batch *types.Batch, referenceHashes []types.Has
 		e.results.statuses[first] = status
 		e.references.addEntries(e.listPostedEntries(batch, status, first))
 	case types.GroupBatch:
-		e.settleAtomically(batch.Transfers, statuses, settleRow)
+		e.settleAtomically(batch.Transfers, statuses, nil, settleRow)
 	default:
 		for row, status := range statuses {
 			if status != types.StatusDuplicateReference {
@@ -203,8 +204,9 @@ func (e *Execution) useGroupKeys(batch *types.Batch, referenceHashes []types.Has
 	return true
 }
 
-// settleAtomically calls settleRow for each of transfers, and reverses the earlier ones if one fails.
-func (e *Execution) settleAtomically(transfers []types.Transfer, statuses []types.Status, settleRow func(row int) types.Status) {
+// settleAtomically calls settleRow for each of transfers, and reverses the earlier ones if one fails. Two keys
+// of each of approvedFirms have approved them.
+func (e *Execution) settleAtomically(transfers []types.Transfer, statuses []types.Status, approvedFirms []types.FirmID, settleRow func(row int) types.Status) {
 	for row := range transfers {
 		if statuses[row] = settleRow(row); statuses[row] == types.StatusSettled {
 			continue
@@ -212,7 +214,10 @@ func (e *Execution) settleAtomically(transfers []types.Transfer, statuses []type
 		for _, transfer := range transfers[:row] {
 			// The order does not matter: intermediate values may wrap, and the final ones are exact.
 			e.accounts.getAccount(transfer.Credit).balance -= transfer.Amount
-			e.accounts.getAccount(transfer.Debit).balance += transfer.Amount
+			debit := e.accounts.getAccount(transfer.Debit)
+			if debit.balance += transfer.Amount; !slices.Contains(approvedFirms, debit.firm) {
+				e.addToDailySum(debit.firm, transfer.Asset, -transfer.Amount)
+			}
 		}
 		fillStatuses(statuses[:row], types.StatusGroupFailed)
 		fillStatuses(statuses[row+1:], types.StatusGroupFailed)
@@ -221,7 +226,7 @@ func (e *Execution) settleAtomically(transfers []types.Transfer, statuses []type
 }
 
 // settleTransfer moves the amount on the authority of firm, or changes nothing and returns the cause.
-// isApproved says that the firm's approval threshold has been met already.
+// isApproved says that two of its keys have approved, so that its threshold does not apply.
 func (e *Execution) settleTransfer(transfer *types.Transfer, debit, credit *overlayAccount, firm types.FirmID, isApproved bool) types.Status {
 	firms := e.directory.Firms
 	switch {
@@ -242,6 +247,9 @@ func (e *Execution) settleTransfer(transfer *types.Transfer, debit, credit *over
 	debit.balance -= transfer.Amount
 	credit.balance += transfer.Amount
 	debit.state, credit.state = overlayModified, overlayModified
+	if !isApproved {
+		e.addToDailySum(firm, transfer.Asset, transfer.Amount)
+	}
 	return types.StatusSettled
 }
 

@@ -39,18 +39,6 @@ func (d *Directory) requireAsset(asset types.Asset) (int, *Refusal) {
 	return index, nil
 }
 
-func (e *actionExecution) setApprovalThreshold(change *action.SetApprovalThreshold) *Refusal {
-	if _, refusal := e.directory.requireAsset(change.Asset); refusal != nil {
-		return refusal
-	}
-	firm := e.getFirm()
-	firm.Thresholds = slices.DeleteFunc(slices.Clone(firm.Thresholds), func(threshold ApprovalThreshold) bool { return threshold.Asset == change.Asset })
-	if change.Amount < types.MaxAmount {
-		firm.Thresholds = append(firm.Thresholds, ApprovalThreshold{Asset: change.Asset, Amount: change.Amount})
-	}
-	return nil
-}
-
 func (e *actionExecution) openAccounts(accounts []action.NewAccount) *Refusal {
 	firm, overlay := e.getFirm(), &e.accounts
 	if uint64(len(accounts)) > firm.AccountAllowance || overlay.accountCount+len(accounts) > MaxAccounts {

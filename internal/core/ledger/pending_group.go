@@ -57,11 +57,11 @@ func (g *PendingGroup) seal() *PendingGroup {
 }
 
 // GetMissingFirms returns the debited firms, given for each row by debitFirms, that have not approved
-// group. A firm needs two keys if one of its rows is above its threshold. A revoked key does not count.
+// group. A firm needs two keys if its rows are above its threshold. A revoked key does not count.
 func (d *Directory) GetMissingFirms(group *PendingGroup, debitFirms []types.FirmID) (missing []types.FirmID) {
 	for row, firm := range debitFirms {
 		neededCount := 1
-		if d.Firms[firm].IsAboveThreshold(group.Rows[row].Asset, group.Rows[row].Amount) {
+		if d.needsTwoKeys(group, debitFirms, row) {
 			neededCount = 2
 		}
 		if d.countApprovals(group.Approvals, firm) < neededCount && !slices.Contains(missing, firm) {
@@ -185,9 +185,10 @@ func (e *actionExecution) addApproval(group *PendingGroup, unsettledStatus types
 		return nil
 	}
 	transfers, statuses := group.getTransfers(), make([]types.Status, len(group.Rows))
-	e.settleAtomically(transfers, statuses, func(row int) types.Status {
-		transfer := &transfers[row]
-		return e.settleTransfer(transfer, e.accounts.resolveAccount(transfer.Debit), e.accounts.resolveAccount(transfer.Credit), debitFirms[row], true)
+	approvedFirms := slices.DeleteFunc(slices.Clone(debitFirms), func(firm types.FirmID) bool { return e.directory.countApprovals(group.Approvals, firm) < 2 })
+	e.settleAtomically(transfers, statuses, approvedFirms, func(row int) types.Status {
+		transfer, isApproved := &transfers[row], slices.Contains(approvedFirms, debitFirms[row])
+		return e.settleTransfer(transfer, e.accounts.resolveAccount(transfer.Debit), e.accounts.resolveAccount(transfer.Credit), debitFirms[row], isApproved)
 	})
 	for row, status := range statuses {
 		if status != types.StatusSettled && status != types.StatusGroupFailed {

@@ -99,6 +99,11 @@ func (r *Replay) settleBatch(execution *Execution, batch *types.Batch, statuses 
 	for row := range batch.Transfers {
 		if transfer := &batch.Transfers[row]; statuses[row] == types.StatusSettled {
 			r.ids, r.amounts = append(r.ids, transfer.Debit, transfer.Credit), append(r.amounts, -transfer.Amount, transfer.Amount)
+			firm := batch.GetRowFirm(row)
+			if int(firm) >= len(execution.directory.Firms) {
+				return fmt.Errorf("a settled transfer names the unknown firm %d", firm)
+			}
+			execution.addToDailySum(firm, transfer.Asset, transfer.Amount)
 		}
 	}
 	if len(r.ids) < prefetchRowCount {

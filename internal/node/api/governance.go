@@ -156,6 +156,9 @@ func convertFirm(caller *caller, directory *ledger.Directory, firm *ledger.Firm)
 	if caller.canReadReferences(firm.ID) {
 		for _, threshold := range firm.Thresholds {
 			member.ApprovalThresholds[threshold.Asset.GetCode()] = threshold.Asset.FormatAmount(threshold.Amount)
+			if threshold.IsDaily {
+				member.DailyThresholdAssets = append(member.DailyThresholdAssets, threshold.Asset.GetCode())
+			}
 		}
 	}
 	return member

@@ -223,7 +223,7 @@ func TestSecondPersonApprovesAndOnlyPartiesSeeTheGroup(t *testing.T) {
 	payee, stranger := c.writeFirmConfig("firm01", c.getGenesisPath(), c.Nodes), c.writeFirmConfig("firm02", c.getGenesisPath(), c.Nodes)
 	expectText(t, runCommand(t, 0, "group list --config %s", payee), "waiting for firm00", "500.01 USD from account 101 to account 201")
 	runCommand(t, 1, "group list %s --config %s", id, stranger)
-	expectText(t, c.runOnline(0, "governance status"), "500.00 USD", "8000000.00")
+	expectText(t, c.runOnline(0, "governance status"), "500.00 USD a day", "8000000.00")
 	if status := runCommand(t, 0, "governance status --json --config %s", stranger); strings.Contains(status, "500.00") || strings.Contains(status, "8000000.00") {
 		t.Errorf("another firm sees the threshold or the supply:\n%s", status)
 	}
@@ -233,6 +233,10 @@ func TestSecondPersonApprovesAndOnlyPartiesSeeTheGroup(t *testing.T) {
 	expectBalance(t, c.Directory, "201", "1000000.00")
 	c.runOnline(0, "group approve %s --firm firm00 --key %s", id, approverPath)
 	expectBalance(t, c.Directory, "201", "1000500.01")
+
+	parts := writeTemporaryFile(t, "parts.csv", paymentHeader+"101,301,500.00,USD,part-1,\n102,301,500.00,USD,part-2,\n")
+	expectText(t, c.runOnline(1, "transfer submit %s", parts), "approval_required")
+	expectBalance(t, c.Directory, "301", "1000500.00")
 	position := strings.Split(findText(t, `settled at (\d+:\d+)`, runCommand(t, 0, "group list %s --config %s", id, payee)), ":")
 	expectText(t, runCommand(t, 0, "transfer get --position %s:1 --config %s", position[0], payee), "500.01", "large-2")
 }

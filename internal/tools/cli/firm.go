@@ -17,15 +17,20 @@ func newFirmCommand() *cobra.Command {
 			return &action.SetKeys{Keys: keys}, err
 		})
 	setKeys.Long = "ROLES is a list such as submit,read, or none to revoke the key. The roles are " + action.FormatRoles(types.KnownRoles) + "."
-	setThreshold := newActionCommand("set-threshold {AMOUNT | none} ASSET", "Require a pending group and two keys for a debit above an amount", cobra.ExactArgs(2),
+	var isPerRow bool
+	setThreshold := newActionCommand("set-threshold {AMOUNT | none} ASSET", "Require a pending group and two keys for debits beyond an amount a day", cobra.ExactArgs(2),
 		func(r *actionRun, arguments []string) (action.Action, error) {
 			asset, err := r.findAsset(arguments[1])
 			threshold := &action.SetApprovalThreshold{Asset: asset, Amount: types.MaxAmount}
 			if err == nil && !strings.EqualFold(arguments[0], "none") {
 				threshold.Amount, err = asset.ParseAmount(arguments[0])
 			}
-			return threshold, err
+			if isPerRow || threshold.Amount == types.MaxAmount {
+				return threshold, err
+			}
+			return (*action.SetDailyThreshold)(threshold), err
 		})
+	setThreshold.Flags().BoolVar(&isPerRow, "per-row", false, "bound each row and no sum, so that one key can pay any total; required before protocol 3")
 	return newCommandGroup("firm", "Manage a firm's keys and approval thresholds", setKeys, setThreshold)
 }
 

@@ -90,7 +90,11 @@ func printConsortium(output io.Writer, consortium *zuvarov1.Consortium) {
 	}
 	for _, firm := range consortium.GetFirms() {
 		for _, code := range slices.Sorted(maps.Keys(firm.GetApprovalThresholds())) {
-			fmt.Fprintf(table, "approval threshold of %s\t%s %s\n", firm.GetName(), firm.GetApprovalThresholds()[code], code)
+			scope := "a row"
+			if slices.Contains(firm.GetDailyThresholdAssets(), code) {
+				scope = "a day"
+			}
+			fmt.Fprintf(table, "approval threshold of %s\t%s %s %s\n", firm.GetName(), firm.GetApprovalThresholds()[code], code, scope)
 		}
 	}
 	if height := consortium.GetStopHeight(); height != 0 {

@@ -63,6 +63,18 @@ func TestSuccessorKeepsThresholdsStatusesAndAllowances(t *testing.T) {
 	}
 }
 
+func TestSuccessorKeepsADailyThresholdWithItsSum(t *testing.T) {
+	fixture := chaintest.NewFixture(chaintest.Options{})
+	state := fixture.NewState()
+	chaintest.CommitBatches(state, fixture.SignAction(chaintest.GetSigners(0)[0], 0, "a", &action.SetDailyThreshold{Amount: 2, Asset: chaintest.USD}),
+		fixture.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, 1, "first")))
+	successor := foundSuccessor(t, state, SuccessorOptions{Founders: []string{"firm00", "firm01"}})
+	results := chaintest.CommitBatches(successor.NewState(), successor.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, 1, "second"), chaintest.NewTransfer(0, 1, 1, "third"))).Results
+	if second, third := results.GetOutcome(0).Status, results.GetOutcome(1).Status; second != types.StatusSettled || third != types.StatusApprovalRequired {
+		t.Errorf("the statuses are %s and %s, expected settled and approval_required", second, third)
+	}
+}
+
 func TestSuccessorFreezesTheBondsOfCulpritsAndOfFirmsThatAreNoFounders(t *testing.T) {
 	state := chaintest.NewFixture(chaintest.Options{}).NewState()
 	chaintest.CommitBlock(state, chaintest.NewBlock(state.GetView(), nil, chaintest.NewEquivocation(state.GetView(), 1)))
