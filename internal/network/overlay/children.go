@@ -26,7 +26,7 @@ type claimant struct {
 
 // selectChildren accepts the claimants that selectParent explains best, because any validator can claim to be a child and
 // each costs a copy of the tree's traffic. It returns them by rank: the first have the most descendants.
-func (o *Overlay) selectChildren(tree Tree, ownRank int, siteRoundTrip time.Duration) (children []transport.PeerID) {
+func (o *Overlay) selectChildren(tree Tree, ownRank int, siteRoundTrip time.Duration) (children []transport.PeerID, isFull bool) {
 	var claimants []claimant
 	// parentCounts[rank] counts the other usable validators at this site that rank before rank.
 	parentCounts := make([]int, len(o.ranking)+1)
@@ -67,7 +67,7 @@ func (o *Overlay) selectChildren(tree Tree, ownRank int, siteRoundTrip time.Dura
 			children = append(children, next.id)
 		}
 	}
-	return children
+	return children, len(children) < len(claimants)
 }
 
 // getPreferredParentRank returns the rank of the parent of rank in a heap.

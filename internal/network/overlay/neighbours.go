@@ -96,7 +96,10 @@ func (o *Overlay) selectNeighbours(topology *Topology, tree Tree, now time.Durat
 	if ownRank < 0 {
 		return
 	}
-	topology.Children[tree] = o.selectChildren(tree, ownRank, topology.SiteRoundTrip)
+	var isFull bool
+	if topology.Children[tree], isFull = o.selectChildren(tree, ownRank, topology.SiteRoundTrip); isFull {
+		topology.fullTrees.Add(tree)
+	}
 	if parent := o.selectParent(tree, ownRank, topology.SiteRoundTrip, now); parent != nil {
 		topology.Parents[tree] = parent.id
 	} else {
@@ -110,7 +113,7 @@ func (o *Overlay) selectParent(tree Tree, ownRank int, siteRoundTrip, now time.D
 	parentDistance := otherSite
 	for rank := range ownRank {
 		index, candidate := o.getRanked(tree, rank)
-		if !candidate.isConnected || !o.view.IsAvailable(index) || candidate.avoidance.isActive(now) {
+		if !candidate.isConnected || !o.view.IsAvailable(index) || candidate.avoidance.isActive(now) || now < candidate.refusalEndTimes[tree] {
 			continue
 		}
 		candidateDistance := candidate.getDistance(siteRoundTrip)

@@ -23,6 +23,8 @@ const (
 	minUpdateInterval = 20 * time.Millisecond
 	// refreshInterval is the period at which round trips are read again, and one peer is told this node's roles again.
 	refreshInterval = time.Second
+	// refusalPeriod is how long a node stays away from a parent that has refused it in a tree.
+	refusalPeriod = 5 * time.Minute
 )
 
 // Tree is the index of a tree.
@@ -58,6 +60,9 @@ type Topology struct {
 	IncompleteTrees TreeSet
 	// SiteRoundTrip is the longest round trip to a peer that counts as being at this node's site.
 	SiteRoundTrip time.Duration
+
+	// fullTrees holds the trees in which this node has more claimants than it accepts.
+	fullTrees TreeSet
 }
 
 // IsValidator reports whether the node is in the trees.
@@ -97,6 +102,9 @@ type peer struct {
 	roundTrip      time.Duration
 	isConnected    bool
 	avoidance      avoidance
+	// refusedTrees holds the trees in which this node has refused the peer, and refusalEndTimes is for the peer's refusals of this node.
+	refusedTrees    TreeSet
+	refusalEndTimes [TreeCount]time.Duration
 }
 
 // New returns an overlay that has no neighbour until the first SetView.
@@ -124,7 +132,7 @@ func (o *Overlay) SetView(view *schedule.View) {
 		if previous == nil || previous.Validators.GetHash() != view.Validators.GetHash() {
 			o.ranking = rankValidators(view.Validators)
 			for _, validator := range view.Validators.GetValidators() {
-				o.getPeer(validator.NodeKey)
+				o.getPeer(validator.NodeKey).refusalEndTimes = [TreeCount]time.Duration{}
 			}
 			o.updateTopology()
 		} else if !slices.Equal(previous.Absent, view.Absent) || !slices.Equal(previous.Excluded, view.Excluded) {

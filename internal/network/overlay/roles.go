@@ -1,11 +1,18 @@
 package overlay
 
-import "github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+import (
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+)
 
 // A message is: version | the sender's rootTrees | the trees in which the sender is the receiver's child.
+// A refusal is: refusalKind | the trees in which the sender does not accept the receiver as its child. Release 0.3.0 ignores it.
 const (
 	messageVersion = 1
 	messageBytes   = 3
+	refusalKind    = 2
+	refusalBytes   = 2
 )
 
 // roles is what a node is to one of its peers.
@@ -15,16 +22,51 @@ type roles struct {
 
 // HandleMessage receives a message of the transport.Overlay channel.
 func (o *Overlay) HandleMessage(id transport.PeerID, payload []byte) {
+	if len(payload) == refusalBytes && payload[0] == refusalKind {
+		o.config.Loop.Post(func() { o.handleRefusal(id, TreeSet(payload[1])) })
+	}
 	if len(payload) != messageBytes || payload[0] != messageVersion {
 		return
 	}
 	// The link limits the rate of these messages.
 	o.config.Loop.Post(func() {
 		if sender, received := o.getPeer(id), (roles{TreeSet(payload[1]), TreeSet(payload[2])}); sender.received != received {
-			sender.received = received
+			sender.received, sender.refusedTrees = received, sender.refusedTrees&received.childTrees
 			o.scheduleUpdate()
+		} else {
+			o.sendRefusal(sender) // The peer repeats its claim, so it has lost the first.
 		}
 	})
+}
+
+// handleRefusal makes this node choose another parent in those of trees in which id is its parent.
+func (o *Overlay) handleRefusal(id transport.PeerID, trees TreeSet) {
+	for tree, parent := range o.GetTopology().Parents {
+		if parent == id && trees.Contains(Tree(tree)) {
+			o.getPeer(id).refusalEndTimes[tree] = o.config.Loop.GetMonotonicTime() + refusalPeriod
+			o.scheduleUpdate()
+		}
+	}
+}
+
+// refuseClaimant tells claimant of the trees in which it has claimed in vain to be a child.
+func (o *Overlay) refuseClaimant(claimant *peer, topology *Topology) {
+	var refused TreeSet
+	for tree := range Tree(TreeCount) {
+		if claimant.received.childTrees.Contains(tree) && topology.fullTrees.Contains(tree) && !slices.Contains(topology.Children[tree], claimant.id) {
+			refused.Add(tree)
+		}
+	}
+	if refused != claimant.refusedTrees {
+		claimant.refusedTrees = refused
+		o.sendRefusal(claimant)
+	}
+}
+
+func (o *Overlay) sendRefusal(claimant *peer) {
+	if claimant.refusedTrees != 0 {
+		o.config.Network.Send(claimant.id, transport.Overlay, []byte{refusalKind, byte(claimant.refusedTrees)})
+	}
 }
 
 // announceRoles tells every linked peer what has changed for it.
@@ -39,6 +81,7 @@ func (o *Overlay) announceRoles(topology *Topology) {
 		if recipient.isConnected && current != recipient.sent {
 			o.sendRoles(recipient, current)
 		}
+		o.refuseClaimant(recipient, topology)
 	}
 }
 
