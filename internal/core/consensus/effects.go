@@ -29,8 +29,10 @@ type EnterRound struct {
 	Position Position
 	// DueAt is the monotonic time at which the height's block is due.
 	DueAt time.Duration
-	// ProposedAt is 0, or the monotonic time at which the round's proposal arrived while this node lagged.
+	// ProposedAt is 0, or the monotonic time by which the round's proposal and the parent's commit certificate had arrived while this node lagged.
 	ProposedAt time.Duration
+	// CommitDelay is how long this node took from the parent's commit certificate to this height.
+	CommitDelay time.Duration
 	// IsOverloaded says that recent blocks were large and slow, so that no round is strict.
 	IsOverloaded bool
 	// DroppedBlocks are the payload hashes of loaded blocks that are no longer needed.

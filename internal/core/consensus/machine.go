@@ -96,6 +96,9 @@ type heightState struct {
 	// seenAt is when the last proposal or else the commit certificate arrived, or never.
 	seenAt          time.Duration
 	quorumRoundTrip time.Duration
+	// decidedAt and parentDecidedAt are when the commit certificates of this height and of the parent arrived, or never.
+	decidedAt, parentDecidedAt time.Duration
+	isProposerUnpredicted      bool
 	// complaintTallies is indexed by the first round that the firm proposes.
 	complaintTallies [schedule.FirstUnfilteredRound]*tally
 }
@@ -171,6 +174,7 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 	if !isFirstHeight {
 		m.pacer.spendToken(now, m.measurePaceInterval(view))
 	}
+	isUnpredicted := isProposerUnpredicted(m.view, view)
 	m.view, m.parentCommit, m.selfIndex = view, parentCommit, m.findSelf(view.Validators)
 	m.scheduleBlock(isFirstHeight)
 	m.dropOldComplaints()
@@ -179,6 +183,7 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 	m.height = heightState{
 		contextHash: view.Context.GetHash(), tallies: map[tallyKey]*tally{},
 		parentManifest: m.findCommittedManifest(parentCommit), enteredAt: now, seenAt: never, quorumRoundTrip: m.measureQuorumRoundTrip(),
+		decidedAt: never, parentDecidedAt: m.height.decidedAt, isProposerUnpredicted: isUnpredicted,
 	}
 	m.recordSightings()
 	m.recreateRecordIfDue()

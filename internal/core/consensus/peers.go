@@ -202,7 +202,10 @@ func (m *Machine) replayDeferred() bool {
 	}
 	for _, entry := range ready {
 		if m.getNow() >= m.distrustedUntil[entry.peer] {
-			m.dispatchMessage(entry.peer, entry.message)
+			wasDecided := m.height.commit != nil
+			if m.dispatchMessage(entry.peer, entry.message); !wasDecided && m.height.commit != nil {
+				m.height.decidedAt = entry.arrivedAt
+			}
 		}
 	}
 	return len(ready) > 0

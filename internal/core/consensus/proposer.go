@@ -29,6 +29,8 @@ func (m *Machine) startProposing() {
 	if m.round.number > 0 {
 		// A collector may have withheld the certificate from validators that it means to lock late.
 		m.sendToAll(&CertificateMessage{Certificate: *m.round.admission})
+	} else if m.height.isProposerUnpredicted {
+		m.sendParentCommit()
 	}
 }
 
@@ -78,7 +80,7 @@ func (m *Machine) tryPropose() bool {
 		}
 	}
 	state.hasChosen = true
-	m.emitEffect(BuildBlock{Round: m.round.number, DueAt: m.cutAt})
+	m.emitEffect(BuildBlock{Round: m.round.number, DueAt: max(m.cutAt, m.getOfferDeadline())})
 	return true
 }
 
@@ -117,6 +119,7 @@ func (m *Machine) proposeBlock(manifest *types.Manifest, polka *types.Certificat
 		return
 	}
 	message := &ProposalMessage{Round: m.round.number, Signature: proposal.Signature, Manifest: manifest, Polka: polka}
+	m.sendParentCommit()
 	m.sendToAll(message)
 	m.handleProposal(m.config.Self, message)
 }

@@ -68,7 +68,7 @@ func (m *Machine) getLockWait() time.Duration {
 func (m *Machine) startRoundTimers() {
 	proposerRoundTrip, _ := m.config.GetRoundTrip(m.getPeer(m.round.proposer))
 	m.round.roundTrip = max(m.height.quorumRoundTrip, min(proposerRoundTrip, maxProposerRoundTrip))
-	m.round.timelyUntil = max(m.getNow(), m.timerStartAt) + m.getProposalTimeout()*timelyEighths/8 + 3*m.getLockWait() + m.getNetworkDelay()
+	m.round.timelyUntil = max(m.getNow(), m.timerStartAt, m.getOfferDeadline()) + m.getProposalTimeout()*timelyEighths/8 + 3*m.getLockWait() + m.getNetworkDelay()
 	m.startProbing()
 }
 

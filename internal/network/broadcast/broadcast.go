@@ -14,7 +14,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/eventloop"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/inbox"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
@@ -86,7 +85,7 @@ type Service struct {
 	puller  puller
 	server  server
 
-	announcementBudget, echoedBudget ratelimit.Bucket
+	announcer announcer
 }
 
 type streamKey struct {
@@ -213,7 +212,7 @@ func (s *Service) enterPosition() {
 		s.forgetSentAnswers(peer)
 	}
 	s.server.servedBytes, s.puller.admittedBytes, s.puller.rebuiltBytes = nil, 0, map[transport.PeerID]int{}
-	s.offeredKeyCounts = map[transport.PeerID]int{}
+	s.offeredKeyCounts, s.announcer.keyCounts = map[transport.PeerID]int{}, [deliveryCount]int{}
 	s.proposerPullBytes.Store(0)
 	s.lateBytes.Store(0)
 	if s.proposer == s.self || (s.isAboutToPropose && !wasAboutToPropose) {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 )
 
@@ -14,11 +13,6 @@ const (
 	maxPeerOfferKeys = 8 * maxOfferKeys
 	// offerAnswerSlack is how much longer than a round trip a proposer waits for an offered batch.
 	offerAnswerSlack = 60 * time.Millisecond
-	// An announcement is charged, for each validator, its batches and announcementOverheadBytes. The budget keeps a
-	// congested network, in which every batch is late, from getting much more traffic.
-	announcementBytesPerSecond = 2 << 20
-	announcementBurst          = time.Second
-	announcementOverheadBytes  = 4 << 10
 )
 
 // VisitUnordered passes to visit, on the loop, the pooled batches that arrived by arrivalTime or were offered, and that no
@@ -37,50 +31,6 @@ func (s *Service) Offer(proposer transport.PeerID, keys []Key) {
 		for chunk := range slices.Chunk(keys, maxOfferKeys) {
 			s.sendMessage(&message{tree: noTree, offeredKeys: chunk}, proposer)
 		}
-	})
-}
-
-// Announce offers every validator the batches of this entry node that their tree has not delivered, so that no relay is
-// needed. It does nothing if they exceed the budget.
-func (s *Service) Announce(batches []Batch) { s.announceWithinBudget(batches, &s.announcementBudget) }
-
-// AnnounceEchoed is Announce for batches that their tree has delivered to this node, and perhaps to no other. Distance alone
-// makes such batches late, so they have a budget of their own.
-func (s *Service) AnnounceEchoed(batches []Batch) { s.announceWithinBudget(batches, &s.echoedBudget) }
-
-func (s *Service) announceWithinBudget(batches []Batch, budget *ratelimit.Bucket) {
-	if len(batches) == 0 {
-		return
-	}
-	s.config.Loop.Post(func() {
-		if s.view == nil || len(batches) > maxOfferKeys {
-			return
-		}
-		byteCount := announcementOverheadBytes
-		for _, batch := range batches {
-			byteCount += len(batch.Bytes)
-		}
-		cost := ratelimit.GetCost(byteCount*s.view.Validators.GetCount(), announcementBytesPerSecond)
-		if cost > announcementBurst || !budget.TrySpend(s.getNow(), cost, announcementBurst) {
-			return
-		}
-		var keys []Key
-		for _, batch := range batches {
-			held := s.pool.entries[batch.Key]
-			if held == nil {
-				held = s.addBatch(s.self, batch)
-			}
-			if held != nil {
-				held.isOffered, keys = true, append(keys, batch.Key)
-			}
-		}
-		var peers []transport.PeerID
-		for _, validator := range s.view.Validators.GetValidators() {
-			if validator.NodeKey != s.self && len(keys) > 0 {
-				peers = append(peers, validator.NodeKey)
-			}
-		}
-		s.sendMessage(&message{tree: noTree, offeredKeys: keys}, peers...)
 	})
 }
 

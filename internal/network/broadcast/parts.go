@@ -29,6 +29,8 @@ type partState struct {
 	// deliveries holds what OnPart receives, but for the data, once the part is complete.
 	deliveries []Part
 	pull       *pull
+	// keyCopies and dataCopies limit the two kinds of answer.
+	keyCopies, dataCopies copyBudgets
 }
 
 func (s *Service) getPart(hash types.Hash, position streamKey) *partState {

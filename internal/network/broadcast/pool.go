@@ -7,6 +7,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
@@ -41,6 +42,10 @@ type poolEntry struct {
 	isOffered bool
 	// receivedTrees holds the trees whose parent has sent the batch, and relayedTrees those whose children were sent it.
 	receivedTrees, relayedTrees overlay.TreeSet
+	// isAnnounced says that this node has announced the batch, and has not been charged for the pulls of pulledPower.
+	isAnnounced bool
+	pulledPower types.Power
+	copies      copyBudgets
 }
 
 func (e *poolEntry) getCost() int { return len(e.Bytes) + entryOverheadBytes }

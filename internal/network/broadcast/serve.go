@@ -79,15 +79,20 @@ func (s *Service) chargeAnswer(peer transport.PeerID, byteCount int) bool {
 func (s *Service) serveBatches(peer transport.PeerID, keys []Key) {
 	s.forgetSentAnswers(peer)
 	var batches []Batch
+	hasBudget := true
 	for _, key := range keys {
 		if held := s.pool.entries[key]; held != nil {
-			if s.server.queuedAnswers[peer][key] {
-				continue
-			}
-			if !s.admitAnswer(peer, key, len(held.Bytes)) {
+			isFirst := !s.server.queuedAnswers[peer][key] && held.copies.spendCopy(peer, s.getNow(), func() bool {
+				if hasBudget = s.admitAnswer(peer, key, len(held.Bytes)); hasBudget {
+					batches = append(batches, held.Batch)
+				}
+				return hasBudget
+			})
+			if isFirst {
+				s.recordAnnouncedPull(peer, held)
+			} else if !hasBudget {
 				break
 			}
-			batches = append(batches, held.Batch)
 		} else if missing := s.puller.missingBatches[key]; missing != nil && len(missing.waiters) < maxWaiters && !slices.Contains(missing.waiters, peer) {
 			missing.waiters = append(missing.waiters, peer)
 		}
@@ -101,14 +106,23 @@ func (s *Service) servePart(peer transport.PeerID, request partRequest) {
 	if part == nil || part.data == nil {
 		return
 	}
-	response, byteCount := partResponse{hash: part.hash, body: body{data: part.data}}, len(part.data)
+	response, byteCount, copies := partResponse{hash: part.hash, body: body{data: part.data}}, len(part.data), &part.dataCopies
 	if !request.needsData && part.keys != nil && !slices.ContainsFunc(part.keys, func(key Key) bool { return s.pool.entries[key] == nil }) {
-		response.body, byteCount = body{keys: part.keys}, len(part.keys)*len(Key{})
+		response.body, byteCount, copies = body{keys: part.keys}, len(part.keys)*len(Key{}), &part.keyCopies
 	}
-	// An answer with keys must not hold back a later one with the data.
-	if s.forgetSentAnswers(peer); response.keys != nil && s.chargeAnswer(peer, byteCount) ||
-		response.keys == nil && s.admitAnswer(peer, Key(part.hash[:len(Key{})]), byteCount) {
-		s.sendMessage(&message{tree: noTree, partResponses: []partResponse{response}}, peer)
-		s.counters.servedParts.Add(1)
+	// The batches of a slice are probably in a congested queue already, and its data would double them.
+	if response.keys == nil && part.keys != nil && transport.IsCongested(s.config.Network, peer, transport.Broadcast) {
+		return
 	}
+	s.forgetSentAnswers(peer)
+	copies.spendCopy(peer, s.getNow(), func() bool {
+		// An answer with keys must not hold back a later one with the data.
+		isAdmitted := response.keys != nil && s.chargeAnswer(peer, byteCount) ||
+			response.keys == nil && s.admitAnswer(peer, Key(part.hash[:len(Key{})]), byteCount)
+		if isAdmitted {
+			s.sendMessage(&message{tree: noTree, partResponses: []partResponse{response}}, peer)
+			s.counters.servedParts.Add(1)
+		}
+		return isAdmitted
+	})
 }

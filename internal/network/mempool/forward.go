@@ -20,9 +20,11 @@ const (
 	// A batch that has not come back down its tree is sent to the next tree after minEchoTimeout, or three times
 	// the usual time if that is longer. The timeout doubles with each attempt.
 	minEchoTimeout = 300 * time.Millisecond
-	// A batch that no slice holds after announcementAge is announced to every validator, once. Neither an echo nor the
-	// usual time of one postpones that: a faulty root chooses both, and can send the batch to its entry node alone.
-	announcementAge = 240 * time.Millisecond
+	// A batch that is not committed after announcementAge is announced, once. Neither an echo nor a slice prevents that: a
+	// faulty root and a faulty proposer can send them to the entry node alone. The message also takes the batches that are in
+	// a slice or minAnnouncementAge old, which the trees have normally delivered.
+	announcementAge    = 240 * time.Millisecond
+	minAnnouncementAge = 140 * time.Millisecond
 	// Those timeouts are checked every retryCheckInterval, and sooner, down to minRetryCheckInterval, for an announcement.
 	retryCheckInterval    = 100 * time.Millisecond
 	minRetryCheckInterval = 20 * time.Millisecond
@@ -171,37 +173,52 @@ func (m *Mempool) forwardBatches() {
 func (m *Mempool) retryBatches() {
 	m.mutex.Lock()
 	var selected []*entry
-	var echoed, unechoed []broadcast.Batch
-	now, checkDelay := m.config.Loop.GetMonotonicTime(), retryCheckInterval
-	isValidator := m.config.Overlay.GetTopology().IsValidator()
+	var unannounced []*entry
+	now := m.config.Loop.GetMonotonicTime()
 	for _, queue := range m.firmQueues {
 		for _, pending := range queue.submitted {
 			sent := &pending.dispatch
-			if sent.attemptCount == 0 || pending.isIncluded {
-				continue
-			}
-			if now >= sent.retryTime {
+			if pending.isInFlight() && now >= sent.retryTime {
 				selected = append(selected, pending)
 			}
-			if !isValidator || sent.isAnnounced {
-				continue
-			}
-			if delay := sent.firstTime + announcementAge - now; delay > 0 {
-				checkDelay = min(checkDelay, max(delay, minRetryCheckInterval))
-			} else if sent.isAnnounced = true; sent.hasEchoed {
-				echoed = append(echoed, pending.getBroadcastBatch())
-			} else {
-				unechoed = append(unechoed, pending.getBroadcastBatch())
+			if sent.attemptCount > 0 && !sent.isAnnounced {
+				unannounced = append(unannounced, pending)
 			}
 		}
 	}
-	if !m.forwarder.isOverloaded {
-		m.config.Broadcast.Announce(unechoed)
-		m.config.Broadcast.AnnounceEchoed(echoed)
-	}
 	m.forwarder.isRetryScheduled = false
-	m.scheduleRetry(checkDelay)
+	m.scheduleRetry(m.announceBatches(unannounced, now))
 	m.dispatchAndUnlock(selected, true)
+}
+
+// announceBatches sends one announcement if any of unannounced is due, and returns the delay of the next check.
+func (m *Mempool) announceBatches(unannounced []*entry, now time.Duration) (checkDelay time.Duration) {
+	var announcement broadcast.Announcement
+	isDue := slices.ContainsFunc(unannounced, func(pending *entry) bool { return now >= pending.dispatch.firstTime+announcementAge })
+	checkDelay = retryCheckInterval
+	for _, pending := range unannounced {
+		sent, delivery := &pending.dispatch, pending.getDelivery()
+		if sent.isAnnounced = isDue && (delivery == broadcast.Streamed || now >= sent.firstTime+minAnnouncementAge); sent.isAnnounced {
+			announcement[delivery] = append(announcement[delivery], pending.getBroadcastBatch())
+		} else {
+			checkDelay = min(checkDelay, max(sent.firstTime+announcementAge-now, minRetryCheckInterval))
+		}
+	}
+	if isDue && !m.forwarder.isOverloaded && m.config.Overlay.GetTopology().IsValidator() {
+		m.config.Broadcast.Announce(announcement)
+	}
+	return checkDelay
+}
+
+func (e *entry) getDelivery() broadcast.Delivery {
+	switch {
+	case !e.dispatch.hasEchoed:
+		return broadcast.Undelivered
+	case e.isIncluded:
+		return broadcast.Streamed
+	default:
+		return broadcast.Echoed
+	}
 }
 
 // scheduleRetry requires m.mutex.

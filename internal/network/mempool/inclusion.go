@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -29,9 +30,6 @@ const (
 	// So a round examines at most maxExaminedBatches of each source, and starts no pass after maxRoundBatches in all.
 	maxExaminedBatches = 128
 	maxRoundBatches    = 4 * maxExaminedBatches
-	// Up to maxAdvanceOfferBytes of a round's offers also go to the next height's proposer. They bind a block that is
-	// due as soon as its height begins, when no later offer could arrive in time.
-	maxAdvanceOfferBytes = 32 << 10
 )
 
 // Round describes a height or round that the node has entered.
@@ -43,8 +41,13 @@ type Round struct {
 	NextProposer transport.PeerID
 	// DueAt is the monotonic time before which an honest proposer does not cut its block.
 	DueAt time.Duration
-	// ProposedAt is 0, or the monotonic time at which the proposal arrived before this node entered the round.
+	// ProposedAt is 0, or the monotonic time by which the proposal and the parent's commit certificate had arrived, if that
+	// was before this node entered the round.
 	ProposedAt time.Duration
+	// CommitDelay is how long this node took from the parent's commit certificate to this height.
+	CommitDelay time.Duration
+	// Protocol is that of the height.
+	Protocol types.ProtocolVersion
 	// IsAboutToPropose says that this node proposes this round, the next or the next height.
 	IsAboutToPropose bool
 	// IsOverloaded turns the rule off, and keeps batches on the trees: every validator would pull one that only the proposer has.
@@ -70,6 +73,8 @@ func (r *Round) getBlockCost(batch *types.Batch) int {
 // inclusionState is the voter's side of the rule in one round.
 type inclusionState struct {
 	Round
+	// isExempt says that the rule does not bind this round's proposer, so offers go only to NextProposer.
+	isExempt  bool
 	roundTrip time.Duration
 	// cutTime is the earliest time at which an honest proposer stops taking offered batches.
 	cutTime time.Duration
@@ -87,8 +92,9 @@ type inclusionState struct {
 	offers         []offer
 	// unsentKeys wait for the end of the pass or of their verification.
 	unsentKeys []broadcast.Key
-	// advanceOffers have been sent to NextProposer, and advanceBytes is the size of their batches.
-	advanceOffers []offer
+	// advanceOffers have been sent to NextProposer, by batch ID, and advanceBytes is the size of their batches. They bind
+	// a block that is due as soon as its height begins, when no later offer could arrive in time.
+	advanceOffers map[types.Hash]offer
 	advanceBytes  int
 }
 
@@ -107,27 +113,28 @@ func (s *inclusionState) getEqualShare() int { return s.MaxBlockBytes / s.FirmCo
 // getLead returns the time from an offer until an honest proposer can include its batches.
 func (s *inclusionState) getLead() time.Duration { return offerSlack + s.roundTrip*3/2 }
 
-// startInclusion requires m.mutex.
+// startInclusion requires m.mutex, and that m.round is still the previous round.
 func (m *Mempool) startInclusion(round Round) {
 	roundTrip, isConnected := m.config.Network.GetRoundTrip(round.Proposer)
 	previous := m.inclusion
-	if m.inclusion = nil; !isConnected || round.FirmCount == 0 || round.IsOverloaded || round.Number >= schedule.FirstUnfilteredRound {
+	if m.inclusion = nil; round.FirmCount == 0 || round.IsOverloaded {
 		return
 	}
 	now := m.config.Loop.GetMonotonicTime()
 	state := &inclusionState{
-		Round: round, roundTrip: roundTrip, cutTime: round.DueAt,
+		Round: round, roundTrip: roundTrip, cutTime: round.DueAt, isExempt: !isConnected || round.Number >= schedule.FirstUnfilteredRound,
 		streamedCosts: map[types.FirmID]int{}, examinedCosts: map[sourceFirm]int{}, isExamined: map[broadcast.Key]bool{},
-		examinedCounts: map[transport.PeerID]int{},
+		examinedCounts: map[transport.PeerID]int{}, advanceOffers: map[types.Hash]offer{},
 	}
-	if round.Number > 0 {
+	switch hasParent := m.round.Height+1 == round.Height; {
+	case round.Number > 0:
 		state.cutTime = max(round.DueAt, now+OfferTime+state.getLead())
 		state.keepAdvanceOffers(previous, now)
-	} else if previous != nil && previous.Height+1 == round.Height && previous.NextProposer == round.Proposer {
-		for _, offered := range previous.advanceOffers {
-			offered.time += transport.GetSlowStartTime(previous.advanceBytes, roundTrip)
-			state.offers = append(state.offers, offered)
-		}
+	case hasParent && m.round.NextProposer != round.Proposer && round.Protocol >= types.Protocol3:
+		// The advance offers went to another validator, so this one waits for the offers of those that commit promptly.
+		state.cutTime = max(round.DueAt, now-max(round.CommitDelay-OfferTime, 0)+OfferTime+state.getLead())
+	case hasParent && previous != nil && previous.NextProposer == round.Proposer:
+		state.offers = slices.Collect(maps.Values(previous.advanceOffers))
 	}
 	if round.Number == 0 && round.ProposedAt > 0 && round.DueAt <= now {
 		state.lagTime = now - round.ProposedAt
@@ -142,9 +149,9 @@ func (s *inclusionState) keepAdvanceOffers(previous *inclusionState, now time.Du
 	if previous == nil || previous.Height != s.Height || previous.NextProposer != s.NextProposer {
 		return
 	}
-	for _, offered := range previous.advanceOffers {
+	for id, offered := range previous.advanceOffers {
 		if now < offered.time+receivedLifetime {
-			s.advanceOffers, s.advanceBytes = append(s.advanceOffers, offered), s.advanceBytes+len(offered.batch.Bytes)
+			s.advanceOffers[id], s.advanceBytes = offered, s.advanceBytes+len(offered.batch.Bytes)
 		}
 	}
 }
@@ -217,7 +224,7 @@ func (m *Mempool) offerIfOverdue(verified *entry) {
 
 func (m *Mempool) sendOffers() {
 	if state := m.inclusion; state != nil && len(state.unsentKeys) > 0 {
-		if state.proposalTime == 0 {
+		if state.proposalTime == 0 && !state.isExempt {
 			m.config.Broadcast.Offer(state.Proposer, state.unsentKeys)
 			m.statistics.OfferedBatches += uint64(len(state.unsentKeys))
 		}
@@ -228,15 +235,17 @@ func (m *Mempool) sendOffers() {
 
 // sendAdvanceOffers offers the batches of unsentKeys, which are the last of offers, to the next height's proposer.
 func (m *Mempool) sendAdvanceOffers(state *inclusionState) {
-	if !m.config.Network.IsConnected(state.NextProposer) {
+	roundTrip, isConnected := m.config.Network.GetRoundTrip(state.NextProposer)
+	if !isConnected || transport.IsCongested(m.config.Network, state.NextProposer, transport.Broadcast) {
 		return
 	}
 	var keys []broadcast.Key
+	now := m.config.Loop.GetMonotonicTime()
 	for index, offered := range state.offers[len(state.offers)-len(state.unsentKeys):] {
-		isOffered := func(earlier offer) bool { return earlier.batch.ID == offered.batch.ID }
-		if byteCount := state.advanceBytes + len(offered.batch.Bytes); byteCount <= maxAdvanceOfferBytes && !slices.ContainsFunc(state.advanceOffers, isOffered) {
-			state.advanceOffers = append(state.advanceOffers, offer{batch: offered.batch, time: m.config.Loop.GetMonotonicTime()})
-			state.advanceBytes, keys = byteCount, append(keys, state.unsentKeys[index])
+		if _, isOffered := state.advanceOffers[offered.batch.ID]; !isOffered {
+			state.advanceBytes, keys = state.advanceBytes+len(offered.batch.Bytes), append(keys, state.unsentKeys[index])
+			// That node may have to pull this batch and the earlier ones over an idle link.
+			state.advanceOffers[offered.batch.ID] = offer{batch: offered.batch, time: now + transport.GetSlowStartTime(state.advanceBytes, roundTrip)}
 		}
 	}
 	if len(keys) > 0 {
@@ -250,7 +259,7 @@ func (m *Mempool) HandleProposal(height types.Height) time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	state := m.inclusion
-	if state == nil || state.Height != height || state.proposalTime > 0 {
+	if state == nil || state.isExempt || state.Height != height || state.proposalTime > 0 {
 		return 0
 	}
 	now := m.config.Loop.GetMonotonicTime()
@@ -271,7 +280,7 @@ func (m *Mempool) ExtendProposal(cutTime time.Duration) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	state := m.inclusion
-	if state == nil {
+	if state == nil || state.isExempt {
 		return false
 	}
 	passTime := cutTime - state.getLead() - OfferTime
@@ -293,7 +302,7 @@ func (m *Mempool) ExtendProposal(cutTime time.Duration) bool {
 func (m *Mempool) OmitsTransfers(block *types.Block) bool {
 	m.mutex.Lock()
 	state := m.inclusion
-	if state == nil || state.Height != block.GetHeight() || len(state.offers) == 0 {
+	if state == nil || state.isExempt || state.Height != block.GetHeight() || len(state.offers) == 0 {
 		m.mutex.Unlock()
 		return false
 	}

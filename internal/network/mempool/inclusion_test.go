@@ -149,7 +149,7 @@ func TestLaggingProposerKeepsAnOfferedBatchThatArrivesAfterItsNextCommit(t *test
 		}
 		return false
 	}
-	voter.broadcast.Announce([]broadcast.Batch{broadcast.NewBatch(batches[0].Bytes)})
+	voter.broadcast.Announce(broadcast.Announcement{{broadcast.NewBatch(batches[0].Bytes)}})
 	cluster.runUntilIdle()
 	if taken := proposer.TakeBatches(2, 0, unlimited, unlimited); proposer.height != 1 || len(taken) != 1 {
 		t.Errorf("at height %d the proposer takes %d batches, expected 1 and 1", proposer.height, len(taken))

@@ -10,53 +10,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
-	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
-
-// expectOmission records that too few of the 8 validators refuse a block to keep it from a quorum.
-func expectOmission(t *testing.T, refusalCount int) {
-	t.Helper()
-	var violation error
-	if refusalCount < 3 {
-		violation = fmt.Errorf("%d validators refuse the omission, expected at least 3", refusalCount)
-	}
-	knownissue.ExpectFailure(t, "timely-batch-omitted", violation)
-}
-
-func TestDroppedBatchBeyondTheAnnouncementBudgetBindsTheProposer(t *testing.T) {
-	cluster, batches := newVotingCluster(t), newBatches(1, 0, 0, 2, 3500)
-	if share := int(types.NewDefaultParameters().MaxBlockBytes) / testFirmCount; 2*getCost(batches[0]) > share {
-		t.Fatalf("the batches cost %d bytes, expected at most a firm's share of %d", 2*getCost(batches[0]), share)
-	}
-	cluster.dropTreeMessages(nil)
-	expectOmission(t, cluster.countRefusalsAtPromisedAge(cluster.findLeafEntry(batches[0]), batches...))
-}
-
-func TestDroppedBatchThatOnlyItsEntryNodeSeesInASliceBindsTheProposer(t *testing.T) {
-	cluster, batches := newVotingCluster(t), newBatches(1, 0, 0, 1, 10)
-	entryIndex := cluster.findLeafEntry(batches[0])
-	cluster.dropTreeMessages(nil)
-	cluster.scheduler.Schedule(time.Second-promisedAge+100*time.Millisecond, func() { cluster.nodes[entryIndex].MarkIncluded(2, types.NewSlice(batches)) })
-	expectOmission(t, cluster.countRefusalsAtPromisedAge(entryIndex, batches[0]))
-}
-
-func TestBatchBeyondTheAdvanceOffersBindsABlockThatIsDueAtOnce(t *testing.T) {
-	cluster := newVotingCluster(t)
-	cluster.submitBatches(cluster.getNode(1), newBatches(1, 0, 0, 1, 1000)...)
-	cluster.runUntilIdle()
-	expectOmission(t, cluster.countRefusalsOfNextBlock())
-}
-
-func TestProposalThatPrecedesASlowParentsCommitAnswersForLaterBatches(t *testing.T) {
-	cluster := newVotingCluster(t)
-	proposedAt := cluster.nodes[0].config.Loop.GetMonotonicTime()
-	cluster.submitBatches(cluster.getNode(1), newBatches(1, 0, 0, 1, 10)...)
-	cluster.runUntilIdle()
-	for _, node := range cluster.nodes {
-		node.proposedAt = proposedAt
-	}
-	expectOmission(t, cluster.countRefusalsOfNextBlock())
-}
 
 func TestRootThatRelaysInvalidBatchesIsAvoided(t *testing.T) {
 	cluster, forged := newVotingCluster(t), bytes.Clone(newBatches(2, 0, 0, 1, 1)[0].Bytes)
@@ -91,15 +45,18 @@ func TestEntryNodeWhoseBatchesHaveLongWaitedRefusesFurtherOnes(t *testing.T) {
 	knownissue.ExpectFailure(t, "overload-lowers-goodput", violation)
 }
 
-// The parent changes who is absent, demoted or convicted, so the offers have gone to another validator.
-func TestUnpredictedProposerOfABlockThatIsDueAtOnceAnswersForOlderBatches(t *testing.T) {
-	cluster := newVotingCluster(t)
-	cluster.submitBatches(cluster.getNode(1), newBatches(1, 0, 0, 1, 10)...)
+// One copy for each of 64 validators exceeds what an entry node announces at once.
+func TestDroppedBatchBeyondTheAnnouncementBudgetBindsTheProposer(t *testing.T) {
+	const validatorCount = 64
+	cluster, batch := newCluster(t, validatorCount, 0), newBatches(1, 0, 0, 1, 3500)[0]
 	for _, node := range cluster.nodes {
-		round := node.round
-		round.NextProposer = round.Proposer
-		node.EnterRound(round)
+		node.firmCount = testFirmCount
 	}
-	cluster.runUntilIdle()
-	expectOmission(t, cluster.countRefusalsOfNextBlock())
+	cluster.commitBlock()
+	cluster.dropTreeMessages(nil)
+	var violation error
+	if count := cluster.countRefusalsAtPromisedAge(cluster.findLeafEntry(batch), batch); 3*count < validatorCount {
+		violation = fmt.Errorf("%d of %d validators refuse the omission, expected at least a third", count, validatorCount)
+	}
+	knownissue.ExpectFailure(t, "timely-batch-omitted", violation)
 }

@@ -56,7 +56,8 @@ func newBatches(firm types.FirmID, checkedHeight types.Height, number, count, ro
 type testNode struct {
 	*Mempool
 	isDueAtOnce bool
-	proposedAt  time.Duration
+	// changeRound, if set, modifies the first round of each height.
+	changeRound func(*Round)
 	overlay     *overlay.Overlay
 	broadcast   *broadcast.Service
 	endpoint    *simnet.Endpoint
@@ -91,11 +92,15 @@ func (n *testNode) enterHeight(validators *types.ValidatorSet) {
 	if !n.isDueAtOnce {
 		dueAt += time.Second
 	}
-	n.EnterRound(Round{
-		Height: view.GetHeight(), Proposer: proposer, IsAboutToPropose: proposer == n.endpoint.ID, DueAt: dueAt, ProposedAt: n.proposedAt,
-		MaxBlockBytes: int(view.Parameters.MaxBlockBytes), FirmCount: n.firmCount,
+	round := Round{
+		Height: view.GetHeight(), Proposer: proposer, IsAboutToPropose: proposer == n.endpoint.ID, DueAt: dueAt,
+		MaxBlockBytes: int(view.Parameters.MaxBlockBytes), FirmCount: n.firmCount, Protocol: types.Protocol3,
 		NextProposer: validators.GetValidator(view.PredictNextProposer(0)).NodeKey,
-	})
+	}
+	if n.changeRound != nil {
+		n.changeRound(&round)
+	}
+	n.EnterRound(round)
 }
 
 func (n *testNode) commitBlock(validators *types.ValidatorSet, batches ...*types.Batch) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -109,6 +110,93 @@ func TestEarlyBlockWithLatePartsCountsAsCutWhenTheyArrive(t *testing.T) {
 		cluster.scheduler.RunFor(test.partsDelay)
 		if count := cluster.countRefusals(); count != test.expectedCount {
 			t.Errorf("%+v: %d validators refuse the omission", test, count)
+		}
+	}
+}
+
+// requireRefusal checks that enough of the 8 validators refuse a block to keep it from a quorum.
+func requireRefusal(t *testing.T, refusalCount int) {
+	t.Helper()
+	if refusalCount < 3 {
+		t.Errorf("%d validators refuse the omission, expected at least 3", refusalCount)
+	}
+}
+
+func TestLargeDroppedBatchBindsTheProposer(t *testing.T) {
+	cluster, batches := newVotingCluster(t), newBatches(1, 0, 0, 2, 3500)
+	if share := int(types.NewDefaultParameters().MaxBlockBytes) / testFirmCount; 2*getCost(batches[0]) > share {
+		t.Fatalf("the batches cost %d bytes, expected at most a firm's share of %d", 2*getCost(batches[0]), share)
+	}
+	cluster.dropTreeMessages(nil)
+	requireRefusal(t, cluster.countRefusalsAtPromisedAge(cluster.findLeafEntry(batches[0]), batches...))
+}
+
+func TestDroppedBatchThatOnlyItsEntryNodeSeesInASliceBindsTheProposer(t *testing.T) {
+	cluster, batches := newVotingCluster(t), newBatches(1, 0, 0, 1, 10)
+	entryIndex := cluster.findLeafEntry(batches[0])
+	cluster.dropTreeMessages(nil)
+	cluster.scheduler.Schedule(time.Second-promisedAge+100*time.Millisecond, func() { cluster.nodes[entryIndex].MarkIncluded(2, types.NewSlice(batches)) })
+	requireRefusal(t, cluster.countRefusalsAtPromisedAge(entryIndex, batches[0]))
+}
+
+func TestLargeBatchBindsABlockThatIsDueAtOnce(t *testing.T) {
+	cluster := newVotingCluster(t)
+	cluster.submitBatches(cluster.getNode(1), newBatches(1, 0, 0, 1, 1000)...)
+	cluster.runUntilIdle()
+	requireRefusal(t, cluster.countRefusalsOfNextBlock())
+}
+
+// The parent changes who is absent, demoted or convicted, so the offers have gone to another validator.
+func TestUnpredictedProposerOfABlockThatIsDueAtOnceAnswersForOlderBatches(t *testing.T) {
+	cluster := newVotingCluster(t)
+	cluster.submitBatches(cluster.getNode(1), newBatches(1, 0, 0, 1, 10)...)
+	for _, node := range cluster.nodes {
+		round := node.round
+		round.NextProposer = round.Proposer
+		node.EnterRound(round)
+	}
+	cluster.runUntilIdle()
+	requireRefusal(t, cluster.countRefusalsOfNextBlock())
+}
+
+func TestBatchThatOnlyItsEntryNodeSeesEchoedAndInASliceBindsTheProposer(t *testing.T) {
+	cluster, batches := newVotingCluster(t), newBatches(1, 0, 0, 1, 10)
+	entryIndex := cluster.findLeafEntry(batches[0])
+	cluster.dropTreeMessages(cluster.nodes[entryIndex].endpoint)
+	cluster.scheduler.Schedule(time.Second-promisedAge+200*time.Millisecond, func() { cluster.nodes[entryIndex].MarkIncluded(2, types.NewSlice(batches)) })
+	// A quorum is 6, and may include the proposer.
+	if count := cluster.countRefusalsAtPromisedAge(entryIndex, batches[0]); count < 5 {
+		t.Errorf("%d validators refuse the omission, expected at least 5", count)
+	}
+}
+
+func TestBatchAdmittedAfterTheStrictRoundsBindsTheNextBlockThatIsDueAtOnce(t *testing.T) {
+	cluster := newVotingCluster(t)
+	for _, node := range cluster.nodes {
+		round := node.round
+		round.Number = schedule.FirstUnfilteredRound
+		node.EnterRound(round)
+	}
+	cluster.submitBatches(cluster.getNode(1), newBatches(1, 0, 0, 1, 10)...)
+	cluster.runUntilIdle()
+	requireRefusal(t, cluster.countRefusalsOfNextBlock())
+}
+
+// The proposer has not waited for the offers of a validator that committed late, nor for any in protocol 2.
+func TestUnpredictedProposerAnswersOnlyForOffersThatItHasAwaited(t *testing.T) {
+	for _, changeRound := range []func(*Round){
+		func(round *Round) { round.CommitDelay = 300 * time.Millisecond }, func(round *Round) { round.Protocol = types.Protocol2 },
+	} {
+		cluster := newVotingCluster(t)
+		cluster.submitBatches(cluster.getNode(1), newBatches(1, 0, 0, 1, 10)...)
+		for _, node := range cluster.nodes {
+			round := node.round
+			round.NextProposer, node.changeRound = round.Proposer, changeRound
+			node.EnterRound(round)
+		}
+		cluster.runUntilIdle()
+		if count := cluster.countRefusalsOfNextBlock(); count != 0 {
+			t.Errorf("%d validators refuse the block of %+v, expected 0", count, cluster.nodes[0].round)
 		}
 	}
 }

@@ -60,7 +60,7 @@ func (r *Replica) announceRound(effect consensus.EnterRound) {
 	if _, isValidator := r.view.Validators.FindNodeKey(self); isValidator {
 		round.FirmCount = len(r.State.GetFirms())
 	}
-	round.IsOverloaded, round.ProposedAt = effect.IsOverloaded, effect.ProposedAt
+	round.IsOverloaded, round.ProposedAt, round.CommitDelay, round.Protocol = effect.IsOverloaded, effect.ProposedAt, effect.CommitDelay, r.view.Protocol
 	r.Mempool.EnterRound(round)
 }
 

@@ -26,7 +26,7 @@ func TestProposerThatSplitsTheVotersIsDemoted(t *testing.T) {
 		s.filterMessage = func(message *simnet.Message) bool { return decodeConsensusMessage(message) != nil }
 		batch := s.workload.newBatch(s.height - 1)
 		for _, holder := range s.honest[:2] {
-			holder.replica.Broadcast.Announce([]broadcast.Batch{broadcast.NewBatch(batch.Bytes)})
+			holder.replica.Broadcast.Announce(broadcast.Announcement{{broadcast.NewBatch(batch.Bytes)}})
 		}
 		s.runFor(200 * time.Millisecond)
 		s.sendBlock(newBackdatedBlock(s.view), s.honest...)

@@ -1,12 +1,10 @@
 package broadcast
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 )
 
@@ -22,9 +20,12 @@ func TestPeerCannotPullTheSameBatchWithoutEnd(t *testing.T) {
 		server.HandleMessage(faulty.self, (&message{tree: noTree, requestedKeys: []Key{batches[0].Key}}).encode())
 		cluster.scheduler.RunFor(10 * time.Millisecond)
 	}
-	var violation error
-	if copyCount > requestCount/2 {
-		violation = fmt.Errorf("a peer was sent %d copies of one batch in a second", copyCount)
+	if copyCount != maxCopyBurst {
+		t.Fatalf("a peer was sent %d copies of one batch in a second, expected %d", copyCount, maxCopyBurst)
 	}
-	knownissue.ExpectFailure(t, "faulty-relays-waste-bandwidth", violation)
+	cluster.scheduler.RunFor(copyInterval)
+	server.HandleMessage(faulty.self, (&message{tree: noTree, requestedKeys: []Key{batches[0].Key}}).encode())
+	if cluster.scheduler.RunFor(time.Second); copyCount != maxCopyBurst+1 {
+		t.Errorf("the peer has %d copies after a later request, expected %d", copyCount, maxCopyBurst+1)
+	}
 }
