@@ -29,7 +29,7 @@ func (m *Machine) tryJudgeProposer() bool {
 		return false
 	}
 	m.round.isJudged = true
-	if m.height.commit != nil || m.findPolka(m.round.number) != nil || (!isUnacceptable && m.hasProposedBlock()) {
+	if m.height.commit != nil || m.findPolka(m.round.number) != nil || (!isUnacceptable && m.hasProposedBlock()) || m.isProposerExcused() {
 		return true
 	}
 	complaint := types.Complaint{Height: m.view.GetHeight(), Firm: m.getFirm(m.round.proposer)}

@@ -52,10 +52,11 @@ type Machine struct {
 	loadDelay time.Duration
 	// hasParentSlices says that the parent's proposal had slices, so this height's proposer probably streams some too.
 	hasParentSlices bool
-	// strictFromHeight is the height at which an overload counts as over.
-	strictFromHeight types.Height
-	height           heightState
-	round            roundState
+	overload        overloadState
+	// saturatedUntil is the end of the saturationPeriod of the last scheduling delay.
+	saturatedUntil time.Duration
+	height         heightState
+	round          roundState
 
 	presence presenceState
 	// complaints holds the quorums' complaints that no block has recorded, one for each firm.
@@ -137,7 +138,7 @@ type roundState struct {
 // NewMachine returns a machine that does nothing until the first EnterHeight.
 func NewMachine(config Config) *Machine {
 	return &Machine{
-		config: config, record: config.Record, fence: newFenceState(config), lagCheckAt: never,
+		config: config, record: config.Record, fence: newFenceState(config), lagCheckAt: never, overload: newOverloadState(),
 		confirms:       map[types.Height]*confirmCollection{},
 		confirmBudgets: map[transport.PeerID]ratelimit.Bucket{},
 		deferredCounts: map[transport.PeerID]int{}, distrustedUntil: map[transport.PeerID]time.Duration{},
@@ -174,16 +175,17 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 	if !isFirstHeight {
 		m.pacer.spendToken(now, m.measurePaceInterval(view))
 	}
-	isUnpredicted := isProposerUnpredicted(m.view, view)
+	parent := m.view
 	m.view, m.parentCommit, m.selfIndex = view, parentCommit, m.findSelf(view.Validators)
 	m.scheduleBlock(isFirstHeight)
+	m.recordOverload(parent)
 	m.dropOldComplaints()
 	m.forgetIdlePeers()
 	m.hasParentSlices = m.round.proposal != nil && len(m.round.proposal.Manifest.SliceHashes) > 0
 	m.height = heightState{
 		contextHash: view.Context.GetHash(), tallies: map[tallyKey]*tally{},
 		parentManifest: m.findCommittedManifest(parentCommit), enteredAt: now, seenAt: never, quorumRoundTrip: m.measureQuorumRoundTrip(),
-		decidedAt: never, parentDecidedAt: m.height.decidedAt, isProposerUnpredicted: isUnpredicted,
+		decidedAt: never, parentDecidedAt: m.height.decidedAt, isProposerUnpredicted: isProposerUnpredicted(parent, view),
 	}
 	m.recordSightings()
 	m.recreateRecordIfDue()
@@ -208,7 +210,6 @@ func (m *Machine) scheduleBlock(isFirstHeight bool) {
 	}
 	// The proposer and the other voters can measure a longer pace interval than this node.
 	m.timerStartAt += max(maxGossipInterval-interval, 0)
-	m.recordOverload()
 	// After a parent from the future, a proposer that obtained it late would wait an interval longer than the others.
 	if m.cutAt = m.dueAt; !isFirstHeight {
 		cutAt := now

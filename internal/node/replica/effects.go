@@ -9,7 +9,13 @@ import (
 )
 
 // postStep runs event as a step on the consensus loop.
-func (r *Replica) postStep(event func()) { r.loop.Post(func() { r.runStep(event) }) }
+func (r *Replica) postStep(event func()) {
+	postedAt := r.loop.GetMonotonicTime()
+	r.loop.Post(func() {
+		r.machine.HandleSchedulingDelay(r.loop.GetMonotonicTime() - postedAt)
+		r.runStep(event)
+	})
+}
 
 // runStep runs one event, carries out the machine's effects and sets its timer.
 func (r *Replica) runStep(event func()) {
@@ -152,8 +158,10 @@ func (r *Replica) setTimer() {
 		r.cancelTimer()
 	}
 	r.timerAt = deadline
-	r.cancelTimer = r.loop.PostAfter(max(deadline-r.loop.GetMonotonicTime(), 0), func() {
+	now := r.loop.GetMonotonicTime()
+	r.cancelTimer = r.loop.PostAfter(max(deadline-now, 0), func() {
 		r.cancelTimer = nil
+		r.machine.HandleSchedulingDelay(r.loop.GetMonotonicTime() - max(deadline, now))
 		r.runStep(r.machine.HandleTick)
 	})
 }

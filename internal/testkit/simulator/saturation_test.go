@@ -1,0 +1,37 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+func (s *script) pauseNodes(duration time.Duration, nodes ...*node) {
+	for _, paused := range nodes {
+		paused.process.SetPaused(true)
+		s.Schedule(duration, func() { paused.process.SetPaused(false) })
+	}
+}
+
+func TestValidatorsThatAreShortOfProcessorTimeDemoteNobody(t *testing.T) {
+	runScript(t, func(config *clusterConfig) { config.powers = slices.Repeat([]types.Power{1}, 7) }, func(s *script) {
+		s.enterHeight(s.height + 1)
+		proposer := s.findProposer(s.view, 0)
+		s.runFor(s.view.Parameters.GetBlockInterval() - 50*time.Millisecond)
+		s.pauseNodes(500*time.Millisecond, proposer)
+		s.runFor(250 * time.Millisecond)
+		s.pauseNodes(200*time.Millisecond, s.listOtherNodes(proposer)...)
+		s.requireCondition(!s.isDemotedAfterTurn(), "honest %v is demoted", proposer)
+	})
+}
+
+func TestWastedTurnDemotesAgainAfterASchedulingDelay(t *testing.T) {
+	runAttackScript(t, withThreeByzantineOfTen, func(s *script) {
+		s.pauseNodes(2*time.Second, s.honest...)
+		s.enterHeight(s.height + 5)
+		s.takeNextTurn()
+		s.requireCondition(s.isDemotedAfterTurn(), "the proposer is not demoted")
+	})
+}
