@@ -80,7 +80,7 @@ type inclusionState struct {
 	cutTime time.Duration
 	// firstPassTime is when this node first looks for overdue batches, and proposalTime is 0 until the proposal arrives.
 	firstPassTime, proposalTime time.Duration
-	// lagTime is how long the proposal of a block that was already due waited for this node to enter its height.
+	// lagTime is how long the proposal of a block that was already due waited for this node to enter its height, or to be forwarded.
 	lagTime time.Duration
 	// nextPassTime is the time of the one scheduled pass that is still to run.
 	nextPassTime time.Duration
@@ -256,6 +256,16 @@ func (m *Mempool) sendAdvanceOffers(state *inclusionState) {
 // HandleProposal reports that the current round's new block has been proposed, and returns the time to wait before
 // OmitsTransfers. A proposal that precedes the first offer is judged by what could have been offered in time.
 func (m *Mempool) HandleProposal(height types.Height) time.Duration {
+	return m.recordProposal(height, false)
+}
+
+// HandleForwardedProposal is HandleProposal for a block that came from another validator, which may have accepted it long
+// before. It answers only for its due time, because a later one would split the voters.
+func (m *Mempool) HandleForwardedProposal(height types.Height) time.Duration {
+	return m.recordProposal(height, true)
+}
+
+func (m *Mempool) recordProposal(height types.Height, isForwarded bool) time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	state := m.inclusion
@@ -263,6 +273,9 @@ func (m *Mempool) HandleProposal(height types.Height) time.Duration {
 		return 0
 	}
 	now := m.config.Loop.GetMonotonicTime()
+	if isForwarded {
+		state.lagTime = max(state.lagTime, now-state.cutTime)
+	}
 	if state.proposalTime = now; now < state.firstPassTime {
 		m.findOverdueBatches(state, now-state.getLead())
 		m.scheduleOfferPasses(state, offerInterval)

@@ -56,7 +56,11 @@ func (r *Replica) runEffect(effect consensus.Effect) {
 	case consensus.LoadBlock:
 		r.reportStage(StageProposal, effect.Manifest.Header.Payload.Time)
 		if r.isOfCurrentProposer(&effect.Manifest.Header) {
-			r.height.inclusionCheckAt = max(r.height.inclusionCheckAt, r.loop.GetMonotonicTime()+r.Mempool.HandleProposal(r.view.GetHeight()))
+			handleProposal := r.Mempool.HandleForwardedProposal
+			if effect.IsStreamed {
+				handleProposal = r.Mempool.HandleProposal
+			}
+			r.height.inclusionCheckAt = max(r.height.inclusionCheckAt, r.loop.GetMonotonicTime()+handleProposal(r.view.GetHeight()))
 		}
 		r.assembler.Load(effect.Manifest, effect.Sources, effect.IsStreamed)
 	case consensus.LoadLockedBlock:
