@@ -175,7 +175,8 @@ func (s *Service) processMessage(peer transport.PeerID, payload []byte) {
 
 func (s *Service) handleRecords(peer transport.PeerID, received *message) (err error) {
 	if s.view != nil {
-		s.handleBatches(peer, received.tree, received.batches)
+		s.handleBatches(peer, received.tree, received.batches, true)
+		s.handleBatches(peer, received.tree, received.unverifiedBatches, false)
 		s.serveBatches(peer, received.requestedKeys)
 		s.handleOffer(peer, received.offeredKeys)
 		for _, request := range received.partRequests {

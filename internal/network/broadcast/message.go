@@ -25,6 +25,8 @@ const (
 	partRequestRecord
 	partResponseRecord
 	offerRecord
+	// unverifiedBatchRecord is sent only in protocol 3, in which a root has verified each batchRecord that it sends down its tree.
+	unverifiedBatchRecord
 )
 
 // Key identifies a batch with its signatures. A collision costs only time, because a slice is checked by its own hash.
@@ -139,11 +141,13 @@ type message struct {
 	offeredKeys   []Key
 	partRequests  []partRequest
 	partResponses []partResponse
+	// unverifiedBatches are relayed only because a slice names them.
+	unverifiedBatches [][]byte
 }
 
 func (m *message) encode() []byte {
 	size := 2
-	for _, records := range [][][]byte{m.batches, m.signedParts} {
+	for _, records := range [][][]byte{m.batches, m.unverifiedBatches, m.signedParts} {
 		for _, record := range records {
 			size += 1 + binary.MaxVarintLen32 + len(record)
 		}
@@ -151,6 +155,9 @@ func (m *message) encode() []byte {
 	buffer := append(make([]byte, 0, size), messageVersion, byte(m.tree))
 	for _, batch := range m.batches {
 		buffer = codec.AppendBytes(append(buffer, batchRecord), batch)
+	}
+	for _, batch := range m.unverifiedBatches {
+		buffer = codec.AppendBytes(append(buffer, unverifiedBatchRecord), batch)
 	}
 	for _, part := range m.signedParts {
 		buffer = codec.AppendBytes(append(buffer, signedPartRecord), part)
@@ -184,13 +191,20 @@ func decodeMessage(payload []byte) (*message, error) {
 	})
 }
 
+func readBatch(reader *codec.Reader) []byte {
+	batch := reader.ReadBytes(types.MaxBatchBytes)
+	if len(batch) < types.MinBatchBytes {
+		reader.Fail("batch has %d bytes, expected at least %d", len(batch), types.MinBatchBytes)
+	}
+	return batch
+}
+
 func (m *message) readRecord(reader *codec.Reader) {
 	switch kind := reader.ReadUint8(); {
 	case kind == batchRecord:
-		batch := reader.ReadBytes(types.MaxBatchBytes)
-		if m.batches = append(m.batches, batch); len(batch) < types.MinBatchBytes {
-			reader.Fail("batch has %d bytes, expected at least %d", len(batch), types.MinBatchBytes)
-		}
+		m.batches = append(m.batches, readBatch(reader))
+	case kind == unverifiedBatchRecord:
+		m.unverifiedBatches = append(m.unverifiedBatches, readBatch(reader))
 	case kind == signedPartRecord && len(m.signedParts) < maxStreamParts:
 		m.signedParts = append(m.signedParts, reader.ReadBytes(math.MaxInt32))
 	case kind == batchRequestRecord && m.requestedKeys == nil:

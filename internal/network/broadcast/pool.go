@@ -42,6 +42,8 @@ type poolEntry struct {
 	isOffered bool
 	// receivedTrees holds the trees whose parent has sent the batch, and relayedTrees those whose children were sent it.
 	receivedTrees, relayedTrees overlay.TreeSet
+	// isVerifiedBySource says that source is a root, and claims to have verified the batch. isInvalid is this node's result.
+	isVerifiedBySource, isInvalid bool
 	// isAnnounced says that this node has announced the batch, and has not been charged for the pulls of pulledPower.
 	isAnnounced bool
 	pulledPower types.Power

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
@@ -57,7 +58,7 @@ func (s *Service) relayAsRoot(tree overlay.Tree, batches []Batch) {
 	if s.view == nil {
 		return
 	}
-	fresh := s.storeBatches(s.self, tree, batches)
+	fresh := s.storeBatches(s.self, tree, batches, true)
 	if len(fresh) > 0 && s.proposer != s.self && s.config.Overlay.IsAtSite(s.proposer) {
 		s.sendBatches(s.proposer, fresh)
 	}
@@ -93,7 +94,7 @@ func (s *Service) isRoot(peer transport.PeerID) bool {
 }
 
 // handleBatches takes batches from a parent, from a peer that was asked, and as a proposer from the roots of its site.
-func (s *Service) handleBatches(peer transport.PeerID, tree overlay.Tree, encoded [][]byte) {
+func (s *Service) handleBatches(peer transport.PeerID, tree overlay.Tree, encoded [][]byte, isVerified bool) {
 	if len(encoded) == 0 {
 		return
 	}
@@ -106,12 +107,15 @@ func (s *Service) handleBatches(peer transport.PeerID, tree overlay.Tree, encode
 	for index := range encoded {
 		batches[index] = NewBatch(encoded[index])
 	}
-	s.storeBatches(peer, tree, batches)
+	s.storeBatches(peer, tree, batches, isVerified)
 }
 
 // storeBatches pools batches, queues them for the children of tree unless that is noTree, and completes the parts that
-// waited for them. It returns those that no block has used.
-func (s *Service) storeBatches(source transport.PeerID, tree overlay.Tree, batches []Batch) (unused []Batch) {
+// waited for them. It returns those that no block has used. Unless source claims that a root has verified them, they
+// go to the children only once a slice names them.
+func (s *Service) storeBatches(source transport.PeerID, tree overlay.Tree, batches []Batch, isVerified bool) (unused []Batch) {
+	topology := s.config.Overlay.GetTopology()
+	isVerifiedBySource := isVerified && tree != noTree && s.view.Protocol >= types.Protocol3 && slices.Contains(topology.Roots[tree], source)
 	var completed []*partState
 	var answers peerGroups[Batch]
 	for _, batch := range batches {
@@ -127,14 +131,20 @@ func (s *Service) storeBatches(source transport.PeerID, tree overlay.Tree, batch
 			// Beside a proposer, a node gets a batch that no tree brings and no part needs only in answer to an offer.
 			held.isOffered = tree == noTree && s.proposer != s.self && s.puller.missingBatches[batch.Key] == nil
 		}
-		if missing := s.puller.missingBatches[batch.Key]; missing != nil {
-			completed = append(completed, s.resolveMissingBatch(batch, missing, tree != noTree, &answers)...)
-			s.queueBatch(batch.Key.GetTree(), held)
-			s.trees[batch.Key.GetTree()].isDue = true
+		if isVerifiedBySource && held.source == source {
+			held.isVerifiedBySource = true
+			s.judgeRoot(held)
 		}
 		if tree != noTree {
-			held.receivedTrees.Add(tree)
-			s.queueBatch(tree, held)
+			// A node that has just become a root has not verified what its former parent still sends.
+			if held.receivedTrees.Add(tree); isVerified {
+				s.queueBatch(tree, held, source == s.self || !topology.RootTrees.Contains(tree))
+			}
+		}
+		if missing := s.puller.missingBatches[batch.Key]; missing != nil {
+			completed = append(completed, s.resolveMissingBatch(batch, missing, tree != noTree, &answers)...)
+			s.queueBatch(batch.Key.GetTree(), held, false)
+			s.trees[batch.Key.GetTree()].isDue = true
 		}
 		if held.retiredUntil == 0 {
 			unused = append(unused, held.Batch)
@@ -164,13 +174,17 @@ func (s *Service) addBatch(source transport.PeerID, batch Batch) *poolEntry {
 }
 
 // queueBatch puts a batch into the outbox of tree, once.
-func (s *Service) queueBatch(tree overlay.Tree, held *poolEntry) {
+func (s *Service) queueBatch(tree overlay.Tree, held *poolEntry, isVerified bool) {
 	if held.relayedTrees.Contains(tree) {
 		return
 	}
 	held.relayedTrees.Add(tree)
 	state := &s.trees[tree]
-	state.outbox.batches = append(state.outbox.batches, held.Bytes)
+	if isVerified || s.view.Protocol < types.Protocol3 {
+		state.outbox.batches = append(state.outbox.batches, held.Bytes)
+	} else {
+		state.outbox.unverifiedBatches = append(state.outbox.unverifiedBatches, held.Bytes)
+	}
 	if state.outboxBytes += len(held.Bytes); state.outboxBytes >= maxBundleBytes {
 		s.flushOutbox(tree)
 	}

@@ -33,7 +33,7 @@ func (s *Service) relaySliceBatches(entries []*poolEntry) {
 	for _, held := range entries {
 		held.streamedAt = s.positionCount
 		if tree := held.Key.GetTree(); !held.relayedTrees.Contains(tree) {
-			s.queueBatch(tree, held)
+			s.queueBatch(tree, held, false)
 			s.trees[tree].isDue = true
 		}
 	}
@@ -60,5 +60,21 @@ func (s *Service) judgeParent(tree overlay.Tree) {
 	s.trees[tree].suspicion = nil
 	if !suspected.isCleared && s.config.Overlay.GetTopology().Parents[tree] == suspected.parent {
 		s.config.Overlay.AvoidParent(suspected.parent)
+	}
+}
+
+// ReportInvalidBatch avoids the root that has sent the pooled batch with key as verified. Other relays verify nothing.
+func (s *Service) ReportInvalidBatch(key Key) {
+	s.config.Loop.Post(func() {
+		if held := s.pool.entries[key]; held != nil {
+			held.isInvalid = true
+			s.judgeRoot(held)
+		}
+	})
+}
+
+func (s *Service) judgeRoot(held *poolEntry) {
+	if held.isInvalid && held.isVerifiedBySource {
+		s.config.Overlay.AvoidParent(held.source)
 	}
 }

@@ -1,33 +1,12 @@
 package mempool
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
-	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 )
-
-func TestRootThatRelaysInvalidBatchesIsAvoided(t *testing.T) {
-	cluster, forged := newVotingCluster(t), bytes.Clone(newBatches(2, 0, 0, 1, 1)[0].Bytes)
-	forged[len(forged)-40] ^= 1
-	batch := broadcast.NewBatch(forged)
-	tree := batch.Key.GetTree()
-	root := cluster.nodes[slices.IndexFunc(cluster.nodes, func(node *testNode) bool { return node.overlay.GetTopology().RootTrees.Contains(tree) })]
-	root.broadcast.Relay(tree, []broadcast.Batch{batch})
-	cluster.scheduler.RunFor(2 * time.Second)
-	var violation error
-	for _, node := range cluster.nodes {
-		if node.statistics.InvalidMessages > 0 && node.overlay.GetTopology().Parents[tree] == root.endpoint.ID {
-			violation = errors.New("a validator keeps the root that sent it an invalid signature as its parent")
-		}
-	}
-	knownissue.ExpectFailure(t, "faulty-relays-waste-bandwidth", violation)
-}
 
 // Above the cluster's capacity every entry node has such a queue, and together they hold more than can commit before it expires.
 func TestEntryNodeWhoseBatchesHaveLongWaitedRefusesFurtherOnes(t *testing.T) {

@@ -80,7 +80,7 @@ func (n *testNode) checkBatch(batch *types.Batch) error {
 }
 
 func (n *testNode) getView(validators *types.ValidatorSet) *schedule.View {
-	return &schedule.View{Context: types.Context{Height: n.height + 1}, Parameters: types.NewDefaultParameters(), Validators: validators}
+	return &schedule.View{Context: types.Context{Height: n.height + 1}, Parameters: types.NewDefaultParameters(), Validators: validators, Protocol: types.Protocol3}
 }
 
 func (n *testNode) enterHeight(validators *types.ValidatorSet) {
@@ -94,7 +94,7 @@ func (n *testNode) enterHeight(validators *types.ValidatorSet) {
 	}
 	round := Round{
 		Height: view.GetHeight(), Proposer: proposer, IsAboutToPropose: proposer == n.endpoint.ID, DueAt: dueAt,
-		MaxBlockBytes: int(view.Parameters.MaxBlockBytes), FirmCount: n.firmCount, Protocol: types.Protocol3,
+		MaxBlockBytes: int(view.Parameters.MaxBlockBytes), FirmCount: n.firmCount, Protocol: view.Protocol,
 		NextProposer: validators.GetValidator(view.PredictNextProposer(0)).NodeKey,
 	}
 	if n.changeRound != nil {

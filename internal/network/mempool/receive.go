@@ -141,6 +141,7 @@ func (m *Mempool) decodeBatches(received []receivedBatch) (kept []receivedBatch)
 			var err error
 			if next.decoded, err = types.DecodeBatch(next.Bytes); err != nil {
 				m.muteSource(next.sender)
+				m.config.Broadcast.ReportInvalidBatch(next.Key)
 				continue
 			}
 			if !m.checkAdmission(&next) {
@@ -222,6 +223,7 @@ func (m *Mempool) verifyBatches(received []receivedBatch) []receivedBatch {
 	}
 	for _, invalid := range m.config.VerifyBatches(batches) {
 		m.muteSource(received[indexes[invalid]].sender)
+		m.config.Broadcast.ReportInvalidBatch(received[indexes[invalid]].Key)
 		received[indexes[invalid]].sender = nil
 	}
 	return slices.DeleteFunc(received, func(next receivedBatch) bool { return next.sender == nil })
