@@ -1,9 +1,21 @@
-# A firm can switch off inclusion and demotion for 4 heights
+# A firm could switch off inclusion and demotion for 4 heights
 
-**Found by** a model's review of the [overload rule](overload.md). **Open.**
+**Found by** a model's review of the [overload rule](overload.md).
 
-**Cause.** A block counts as overload if it is large and its decision is slow. A faulty proposer supplies the size, and delays its parts or the certificates.
+**Cause.** One block counted as overload if it was large and its decision was slow. A faulty proposer supplies the size, and delays its parts or the certificates.
 
-**Why it is not fixed.** Measuring the node's own execution time instead would miss congested links, on which the strict rounds made the chain collapse. Requiring two such blocks in a row does not help, since faulty turns often follow each other. Nothing was built, because only an overloaded cluster of many machines could show that a change is safe.
+**Fix.** Such a block raises only a suspicion. Strict rounds end once firms with a third of the power have failed in their latest turn, so at least one honest
+proposer has. A turn fails with a large block that was slow to arrive, check or store, or with a round that is lost during a suspicion. A late certificate fails no turn.
+During a suspicion each firm is excused one turn, or the honest firms whose failures confirm an overload would be demoted for them.
 
-**Test.** `TestDelayedCertificateOfALargeBlockSuspendsNoStrictRound`, expected to fail.
+| Other option, not built | Why |
+|---|---|
+| Measure the node's own execution time | It misses congested links, and one full block that arrives at once is slow to execute |
+| Require two such blocks in a row | Faulty turns often follow each other |
+| Count only the batches outside any third of the power | Under a high honest load every block would qualify, and one firm's real flood would not |
+
+**Cost.** A real overload is recognized after about 14 turns of 40 equal firms instead of one, and can lose that many rounds. A faulty firm can waste one turn in
+4,096 heights without a demotion, at the price of a strict round.
+
+**Tests.** `TestDelayedCertificateOfALargeBlockSuspendsNoStrictRound`, `TestOnlyLargeAndSlowBlocksOfAThirdOfThePowerSuspendStrictRounds`,
+`TestLostRoundsConfirmASuspectedOverloadWithoutAComplaint`, `TestSuspectedOverloadExcusesOneTurnOfAFirm`.

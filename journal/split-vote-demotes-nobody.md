@@ -4,6 +4,19 @@
 
 **Symptom.** A faulty proposer omits a batch that a minority holds, and its accomplices abstain. The round is lost, and no quorum complains.
 
-**Why it is not fixed.** A voter that prevoted sees a timeout without a polka, and the complaints of a minority. It sees the same when the proposer is honest and the faulty validators complain and abstain while one honest voter is slow. Any rule on those signs demotes an honest firm too. Adding "the proposal was late" does not separate the two: a faulty parent makes an honest proposer late, and a faulty one can be on time. Nothing was built. A fix needs a refusal that others can check, such as signed offers, which changes the protocol.
+**Fixed in part.** A proposer that showed its block to one validator needed no further trick. The others got it by forwarding, 250 to 350 ms late, and refused it
+for the batches of that time. A forwarded block now answers only for its due time, and is decided (`TestForwardedBlockAnswersOnlyForItsDueTime`).
+
+**Attempts at the rest.** The runs are those of the [censoring variant](block-omits-timely-batch.md) of the simulator, in which the present rule omitted no batch in 4,000.
+
+| Rule | Result |
+|---|---|
+| A prevoter complains if its round gets no polka | The proposer is demoted. So can an honest one be, when 3 of 10 abstain and one voter is paused |
+| A refuser prevotes after all, unless a quorum complains within 150 ms and two round trips | No round is wasted. A block that 6 of 7 honest validators refuse commits, and 35 of 1,000 runs fail |
+| The same, unless half of the power signs an objection, and then all complain (in `4c0dabd`) | A censor needs a sixth of the power to accept its block by mistake, and a sixth that objects by mistake demotes an honest firm. Both margins are a third now |
+
+**Why no rule on votes suffices.** In the test, 5 of 10 prevote, 2 refuse and 3 are silent. Voters see the same if the proposer is honest, the refusers and one silent validator are
+faulty, and two honest ones are slow. A signed offer does not separate the two, because it does not prove that it was sent. Voters would have to agree on the
+overdue batches before the cut. That takes a message for each pair of validators, or two more round trips in the inclusion bound.
 
 **Test.** `TestProposerThatSplitsTheVotersIsDemoted`, expected to fail.
