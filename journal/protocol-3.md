@@ -10,13 +10,6 @@ unless they start with another directory.
 |---|---|---|
 | [`overlapping-submissions-both-first`](four-wrong-answers.md) | A batch has a nonce, which its outcomes carry | `types/batch.go`, `types/outcome.go`, `client`, both verifiers |
 
-## Demotion
-
-| Ends | Change | Code |
-|---|---|---|
-| [`split-vote-demotes-nobody`](split-vote-demotes-nobody.md) | A refusal for an omitted batch can be checked by others, as with signed offers. This is not designed yet | `consensus`, `types/complaint.go`, `internal/network/mempool` |
-| [`honest-child-refused`](faulty-relays-waste-bandwidth.md) | The roles message tells a child that it is refused. This changes only the peer protocol | `internal/network/overlay/roles.go` |
-
 ## Not ended by any rule
 
 | Known issue | Why |
@@ -28,6 +21,8 @@ unless they start with another directory.
 | [`adjacent-commits-name-nobody`](fork-verdicts.md) | An honest validator can sign both after amnesia, and the forger chooses the format of its proof |
 | [`invalid-votes-hide-equivocation`](invalid-votes-hide-equivocation.md) | A peer can send more invalid votes than any node can check in 20 heights |
 | [`readmitted-key-repeats-offense`](readmitted-key-repeats-offense.md) | The state has no trace of the offenses of a key that protocol 2 forgot and readmitted |
+| [`split-vote-demotes-nobody`](split-vote-demotes-nobody.md) | Voters see the same when the proposer is honest and a fifth of the power is slow |
+| [`saturation-demotes-honest-firms`](saturation-demotes-honest-firms.md) | A faulty proposer can send exactly what a slow one sends |
 | [`unbounded-statements-of-one-key`](surplus-votes-mask-offense.md) | A key can sign more than any node can store or any chain can commit |
 | [`archive-rollback-passes-verify`](pruned-history-rots-unnoticed.md) | An older copy has the bytes that a valid archive had |
 | [`feed-repeats-page-into-pipe`](four-wrong-answers.md) | The command cannot learn how much its consumer has processed |
