@@ -69,7 +69,7 @@ func TestEveryPartyAndEveryRerunFindsThatAGroupHasExpired(t *testing.T) {
 	groups, err := counterparty.ListGroups(t.Context(), &zuvarov1.ListGroupsRequest{IncludeEnded: true})
 	c.requireSuccess(err)
 	position := groups.GetGroups()[0].GetExpiryPosition()
-	firstRow, err := poster.GetTransferAt(t.Context(), types.Position{Height: types.Height(position.GetHeight()), Index: position.GetIndex()})
+	firstRow, err := counterparty.GetTransferAt(t.Context(), types.Position{Height: types.Height(position.GetHeight()), Index: position.GetIndex()})
 	c.requireSuccess(err)
 	for name, result := range map[string]client.Result{"post": repeatedPost, "first row": firstRow, "transfer": c.settleRow(poster, newRow(0, "TRADE-9"))} {
 		if result.Status != expired {
