@@ -12,7 +12,7 @@
 - **The upgrade.** Window entries of protocol 2 lack the new keys, and are hashes, so no node can add them. A batch that was checked below the last such height is therefore invalid
   in protocol 3, and the window extends no index over those heights. Leaving that to entry nodes, as at the last upgrade, would have left a faulty proposer one window in which to pay twice.
   The cost is that batches in flight at the stop expire. The SDK signs them again once an own node or a quorum says so; that of 0.3.0 waits for a window. Drafts need new signatures.
-  [One case stays open](old-group-lookalike-pays-twice.md).
+  Groups that are pending at the stop [need a further check](old-group-lookalike-pays-twice.md).
 - **Test.** `TestPostedGroupAndTransferShareTheLookalikeRule`, `TestPostedGroupIsRefusedAfterATransferWithALookalike`, `TestTransferIsRefusedAfterAPostedGroupWithALookalike`.
   For protocol 3: `TestPostedGroupAndTransferWithALookalikeThatAreAdmittedTogetherPayOnce`, `TestExecutionFindsExactlyTheDuplicatesOfTheReferenceRule`,
   `TestBatchThatWasCheckedBeforeAUseOfProtocol2IsInvalidInProtocol3`, `TestBatchThatAnUpgradeExpiresIsSignedAgainWithinItsWindow`.

@@ -15,7 +15,6 @@ unless they start with another directory.
 | Known issue | Why |
 |---|---|
 | [`recreated-record-signs-again`](recreate-record-loses-acknowledged.md) | A height whose every copy is lost looks like one that was never reached |
-| [`old-group-lookalike-pays-twice`](old-group-lookalike-pays-twice.md) | The state has no trace of the lookalike once it has left the window |
 | [`stale-agreed-height`](recreate-record-misses-joined-validator.md) | No running node has a trace of the later blocks |
 | [`retired-set-forges-receipt`](retired-set-forges-receipt.md) | The forged file is what an honest chain without the retirement could have produced |
 | [`adjacent-commits-name-nobody`](fork-verdicts.md) | An honest validator can sign both after amnesia, and the forger chooses the format of its proof |

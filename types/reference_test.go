@@ -21,7 +21,7 @@ func TestLookalikeIsADuplicateOnlyWithTheSameTerms(t *testing.T) {
 		}
 	}
 	action := &Outcome{Status: StatusSettled, Action: &ActionSummary{Reference: "DVP-1"}}
-	if !(ReferenceQuery{"dvp-1", ActionTerms}).IsUsedBy(action) || (ReferenceQuery{Reference: "dvp-1"}).IsUsedBy(action) {
+	if !(ReferenceQuery{Reference: "dvp-1", Terms: ActionTerms}).IsUsedBy(action) || (ReferenceQuery{Reference: "dvp-1"}).IsUsedBy(action) {
 		t.Error("expected that a lookalike action answers a query with ActionTerms, and none without terms")
 	}
 	if field := (Outcome{Transfer: Transfer{Debit: 1, Credit: 2, Amount: 3, Reference: "123"}}).FindDifferingField(&Outcome{Transfer: first}); field != "reference" {
@@ -30,7 +30,7 @@ func TestLookalikeIsADuplicateOnlyWithTheSameTerms(t *testing.T) {
 }
 
 func TestJoinQueriesNeedsTermsForEachReference(t *testing.T) {
-	queries := []ReferenceQuery{{"a", 7}, {"b", 0}}
+	queries := []ReferenceQuery{{Reference: "a", Terms: 7}, {Reference: "b", Terms: 0}}
 	if joined, err := JoinQueries([]string{"a", "b"}, []uint64{7, 0}); err != nil || !slices.Equal(joined, queries) {
 		t.Errorf("queries = %v, error = %v, expected %v", joined, err, queries)
 	}
@@ -40,11 +40,11 @@ func TestJoinQueriesNeedsTermsForEachReference(t *testing.T) {
 }
 
 func TestSettledActionAnswersATransferOnlyInProtocol1(t *testing.T) {
-	post, query := &Outcome{Status: StatusSettled, Action: &ActionSummary{Reference: "DVP-1"}}, ReferenceQuery{"dvp-1", 77}
+	post, query := &Outcome{Status: StatusSettled, Action: &ActionSummary{Reference: "DVP-1"}}, ReferenceQuery{Reference: "dvp-1", Terms: 77}
 	if !query.IsUsedInBlock(post, &Context{Version: ContextVersion1}) || query.IsUsedInBlock(post, &Context{Version: ContextVersion2}) {
 		t.Error("expected that a settled action with a lookalike reference answers the query under context version 1 only")
 	}
-	if (ReferenceQuery{"dvp-2", 77}).IsUsedInBlock(post, &Context{Version: ContextVersion1}) {
+	if (ReferenceQuery{Reference: "dvp-2", Terms: 77}).IsUsedInBlock(post, &Context{Version: ContextVersion1}) {
 		t.Error("an action with another reference answers the query")
 	}
 }

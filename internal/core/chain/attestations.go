@@ -18,7 +18,7 @@ func (s *State) CheckAttestations(batch *types.Batch) error {
 	current := s.head.Load()
 	var firms []types.FirmID
 	if current.view.Protocol >= types.Protocol3 {
-		firms = batch.ListRowFirms()
+		firms = current.listAttestedFirms(batch)
 	}
 	for index, attestation := range batch.Attestations {
 		if !slices.Contains(firms, attestation.Firm) {
@@ -31,6 +31,20 @@ func (s *State) CheckAttestations(batch *types.Batch) error {
 		}
 	}
 	return nil
+}
+
+// ListAttestedFirms returns the firms for which batch needs attestations from types.Protocol3 on: those of its rows, and the poster
+// of the group that ledger.Directory.FindUncheckedGroup returns.
+func (s *State) ListAttestedFirms(batch *types.Batch) []types.FirmID {
+	return s.head.Load().listAttestedFirms(batch)
+}
+
+func (h *head) listAttestedFirms(batch *types.Batch) []types.FirmID {
+	firms := batch.ListRowFirms()
+	if group := h.directory.FindUncheckedGroup(batch.Action); group != nil && !slices.Contains(firms, group.ID.GetPoster()) {
+		firms = append(firms, group.ID.GetPoster())
+	}
+	return firms
 }
 
 func (h *head) checkAttesters(firm types.FirmID, attestations []types.Attestation) error {

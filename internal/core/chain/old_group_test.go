@@ -1,23 +1,24 @@
 package chain_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-func TestGroupOfProtocol2DoesNotSettleAfterALookalikeHasPaid(t *testing.T) {
+func TestApprovalOfAGroupOfProtocol2NeedsAnAttestationForItsPoster(t *testing.T) {
 	c := newProtocol2Consortium(t)
-	c.expectStatuses("pending settled", c.signPost("TRADE-9", true, 10), c.signPayments(types.TransferBatch, 10, "trade-9"))
-	advanceTo(c.state, 2*types.Height(c.Genesis.Parameters.ReferenceWindow))
+	oldID := c.postGroup(0, newExchange(types.MaxExactInteger))
 	c.UpgradeToProtocol3(c.state)
-	results := c.commitAndReplay(c.signAction(getSigner(1), &action.ApproveGroup{Group: c.getDirectory().Firms[0].Groups[0].ID})).Results
-	var violation error
-	if results.GetOutcome(0).Status == types.StatusSettled {
-		violation = errors.New("execution settled the group, although a lookalike of its row had paid")
+	newID := c.postGroup(0, newExchange(types.MaxExactInteger))
+	c.expectAction(types.StatusApproved, 0, &action.ApproveGroup{Group: oldID})
+	c.state = restoreSnapshot(t, c.Fixture, c.state)
+	signAttested := func(value action.Action) *types.Batch { return c.AttestBatch(c.signAction(getSigner(1), value), 1, 1) }
+	approval := signAttested(&action.ApproveGroup{Group: oldID})
+	requireError(t, c.state.CheckAttestations(approval), chain.ErrUnattested)
+	for _, batch := range []*types.Batch{c.AttestBatch(approval, 0, 0), signAttested(&action.WithdrawGroup{Group: oldID}), signAttested(&action.ApproveGroup{Group: newID})} {
+		requireNoError(t, c.state.CheckAttestations(batch))
 	}
-	knownissue.ExpectFailure(t, "old-group-lookalike-pays-twice", violation)
 }

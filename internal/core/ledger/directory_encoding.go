@@ -103,12 +103,16 @@ func readEnactedProposal(reader *codec.Reader) EnactedProposal {
 	return EnactedProposal{Hash: types.ReadHash(reader), Deadline: types.ReadTime(reader)}
 }
 
+// checkedRowsBit is set in the encoded state of a group with areRowsChecked.
+const checkedRowsBit GroupState = 0x80
+
 func (g *PendingGroup) appendTo(buffer []byte) []byte {
 	buffer = g.AppendTo(codec.AppendBytes(append(buffer, g.ID[:]...), g.Reference))
 	buffer = codec.AppendList(buffer, g.Approvals, func(signer *types.Signer, buffer []byte) []byte {
 		return types.AppendPublicKey(&signer.Key, binary.BigEndian.AppendUint16(buffer, uint16(signer.Firm)))
 	})
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(append(buffer, byte(g.state)), uint64(g.End.Height)), g.End.Index)
+	buffer = append(buffer, byte(g.state|checkedRowsBit*GroupState(toInteger(g.areRowsChecked))))
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, uint64(g.End.Height)), g.End.Index)
 }
 
 func readPendingGroup(reader *codec.Reader) *PendingGroup {
@@ -119,6 +123,7 @@ func readPendingGroup(reader *codec.Reader) *PendingGroup {
 		}),
 		state: GroupState(reader.ReadUint8()), End: types.Position{Height: types.ReadHeight(reader), Index: reader.ReadUint32()},
 	}
+	group.state, group.areRowsChecked = group.state&^checkedRowsBit, group.state >= checkedRowsBit
 	if group.state > GroupExpired {
 		reader.Fail("group %s has state %d", group.ID, uint8(group.state))
 	}

@@ -40,7 +40,9 @@ type PendingGroup struct {
 
 	// state becomes GroupExpired only once a block has recorded the expiry.
 	state GroupState
-	hash  types.Hash
+	// areRowsChecked says that the post was in Protocol3 or later, so that no lookalike of a row can have executed.
+	areRowsChecked bool
+	hash           types.Hash
 }
 
 // GetState returns the state for a block whose parent has parentTime.
@@ -111,7 +113,7 @@ func (e *actionExecution) postGroup(post *action.PostGroup) *Refusal {
 	if !isParty {
 		return newRefusal(types.StatusNotAccountOwner, "firm %q owns no account of the group", firm.Name)
 	}
-	group := &PendingGroup{ID: post.GetID(firm.ID, e.reference), Reference: e.reference, PostGroup: *post}
+	group := &PendingGroup{ID: post.GetID(firm.ID, e.reference), Reference: e.reference, PostGroup: *post, areRowsChecked: e.view.Protocol >= types.Protocol3}
 	if slices.ContainsFunc(firm.Groups, func(earlier *PendingGroup) bool { return earlier.ID == group.ID }) {
 		return newRefusal(types.StatusAlreadyExists, "group %s is already posted", group.ID)
 	}

@@ -7,6 +7,10 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// usedGroupRowFormat takes the name of a group's poster.
+const usedGroupRowFormat = "firm %q has also used a lookalike of the group's reference for the accounts and amount of one of its rows, " +
+	"so the approval could pay twice; check the statements, and withdraw the group"
+
 // Attester is references.Service.
 type Attester interface {
 	AttestOwnRows(firm types.FirmID, batch *types.Batch) (_ types.Attestation, isOwnFirm bool)
@@ -36,7 +40,7 @@ func (c *submission) attestBatch(batch *submittedBatch) (isAttested bool, _ erro
 	progress := &batch.attestation
 	if !progress.isStarted && c.State.GetView().Protocol >= types.Protocol3 {
 		progress.isStarted = true
-		for _, firm := range batch.ListRowFirms() {
+		for _, firm := range c.State.ListAttestedFirms(batch.Batch) {
 			c.startAttestation(batch, firm)
 		}
 	}
@@ -58,8 +62,15 @@ func (c *submission) attestBatch(batch *submittedBatch) (isAttested bool, _ erro
 	return true, nil
 }
 
+// approvesUncheckedGroup reports whether an attestation for poster also covers the rows of a group, which the reference check does not.
+func (c *submission) approvesUncheckedGroup(batch *submittedBatch, poster types.FirmID) bool {
+	directory, _ := c.State.GetDirectory()
+	group := directory.FindUncheckedGroup(batch.Action)
+	return group != nil && group.ID.GetPoster() == poster
+}
+
 func (c *submission) startAttestation(batch *submittedBatch, firm types.FirmID) {
-	if slices.Contains(batch.check.locallyCheckedFirms, firm) {
+	if slices.Contains(batch.check.locallyCheckedFirms, firm) && !c.approvesUncheckedGroup(batch, firm) {
 		if attestation, isOwnFirm := c.Attester.AttestOwnRows(firm, batch.Batch); isOwnFirm {
 			batch.attestation.attestations = append(batch.attestation.attestations, attestation)
 			return
@@ -103,6 +114,8 @@ func (c *submission) recordAttestations(result *firmAttestations) {
 		case result.err != nil:
 			progress.err = newError(codeNodeBehind, "this node got no attestation of the references of firm %q, and submitted no row: %v; "+
 				"retry, or use another node", c.getFirmName(result.firm), result.err)
+		case len(result.attestations[index]) == 0 && c.approvesUncheckedGroup(batch, result.firm):
+			progress.err = newError(codeReferenceUsed, usedGroupRowFormat, c.getFirmName(result.firm))
 		case len(result.attestations[index]) == 0:
 			progress.err = newError(codeReferenceUsed, "the nodes that index firm %q find a reference of the batch, or a lookalike, used up to "+
 				"the checked height %d or on an earlier chain; this node submitted no row", c.getFirmName(result.firm), batch.CheckedHeight)

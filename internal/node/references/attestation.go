@@ -78,7 +78,16 @@ func (s *Service) readAttestationJob(body []byte) (serverJob, error) {
 		return serverJob{}, err
 	}
 	lookup, batchIndexes := received.getLookup()
-	return serverJob{lookup: lookup, signatureCount: len(received.batches), appendAnswer: func(buffer []byte, uses []Use) []byte {
+	addStateQueries := func() {
+		directory, _ := s.config.Local.State.GetDirectory()
+		for index, batch := range received.batches {
+			if group := directory.FindUncheckedGroup(batch.Action); group != nil && group.ID.GetPoster() == received.firm {
+				lookup.queries = group.AppendLookalikeQueries(lookup.queries)
+				batchIndexes = append(batchIndexes, slices.Repeat([]int{index}, len(group.Rows))...)
+			}
+		}
+	}
+	return serverJob{lookup: lookup, signatureCount: len(received.batches), addStateQueries: addStateQueries, appendAnswer: func(buffer []byte, uses []Use) []byte {
 		isRefused := make([]bool, len(received.batches))
 		for query, use := range uses {
 			if index := batchIndexes[query]; use.isUpTo(received.batches[index].CheckedHeight) {

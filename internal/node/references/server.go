@@ -112,6 +112,8 @@ func (s *Service) serveQueue(peer transport.PeerID, queue *peerQueue) {
 type serverJob struct {
 	lookup         *request
 	signatureCount int
+	// addStateQueries, if set, extends lookup once the state has reached its height.
+	addStateQueries func()
 	// appendAnswer takes the complete result of lookup.
 	appendAnswer func(buffer []byte, uses []Use) []byte
 }
@@ -131,6 +133,9 @@ func (s *Service) buildResponse(queued queuedRequest, budget *ratelimit.Bucket) 
 	job, err := s.readJob(queued)
 	if err != nil || s.config.WaitForHeight(ctx, job.lookup.height) != nil {
 		return decline
+	}
+	if job.addStateQueries != nil {
+		job.addStateQueries()
 	}
 	if delay := budget.GetDelay(time.Since(s.startTime), queryBurst); delay > 0 && wait.ForDelay(ctx, delay) != nil {
 		return decline

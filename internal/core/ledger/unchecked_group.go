@@ -1,0 +1,29 @@
+package ledger
+
+import (
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// FindUncheckedGroup returns the group that the action with payload approves if it was posted before Protocol3, and otherwise nil.
+// A lookalike of one of its rows may have executed, which only an index of its poster can tell.
+func (d *Directory) FindUncheckedGroup(payload []byte) *PendingGroup {
+	if len(payload) == 0 {
+		return nil
+	}
+	decoded, err := action.Decode(payload)
+	if approval, isApproval := decoded.(*action.ApproveGroup); err == nil && isApproval {
+		if groups, index := d.findGroup(approval.Group); index >= 0 && !groups[index].areRowsChecked {
+			return groups[index]
+		}
+	}
+	return nil
+}
+
+// AppendLookalikeQueries appends for each row a query of the poster that finds the uses other than the group's own.
+func (g *PendingGroup) AppendLookalikeQueries(queries []types.ReferenceQuery) []types.ReferenceQuery {
+	for _, transfer := range g.getTransfers() {
+		queries = append(queries, types.ReferenceQuery{Reference: g.Reference, Terms: transfer.GetTerms(), IgnoresIdentical: true})
+	}
+	return queries
+}
