@@ -1,6 +1,7 @@
 package blocksync
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -70,5 +71,44 @@ func TestBlockIsFetchedWithoutBeingStored(t *testing.T) {
 	cluster.waitUntil(time.Second, "the fetch", func() bool { return fetched != nil })
 	if fetched.Header != cluster.history[2].Header || fetched.Confirm == nil || client.store.GetRanges().Contains(3) {
 		t.Fatalf("the fetched height is %d, or it lacks its confirm or was stored", fetched.GetHeight())
+	}
+}
+
+func TestBackfillReadsTheOwnArchiveIfNoPeerSuppliesAHeight(t *testing.T) {
+	for _, hasPeers := range []bool{true, false} {
+		cluster := newTestCluster(t, 1, 2, 10)
+		source := cluster.startNode(0, nil)
+		cluster.extendChain(160, source)
+		source.saveSnapshot()
+		cluster.extendChain(1, source)
+		cluster.withholdObjects(func(key objectKey) bool { return key.kind == blockObject && key.index <= 160 })
+		node := cluster.startNode(1, nil)
+		if cluster.waitUntil(time.Minute, "state sync", node.isAtTip); !hasPeers {
+			source.process.Stop()
+		}
+		node.store.SetArchive(source.store)
+		node.requireCompleteHistory()
+	}
+}
+
+func TestBackfillStoresNoArchivedBlockOfAnotherBranch(t *testing.T) {
+	cluster := startSnapshotCluster(t, 1, 10)
+	cluster.withholdObjects(func(key objectKey) bool { return key.kind == blockObject && key.index <= 3 })
+	_, forked := startForkedNode(t, nil)
+	node := cluster.startNode(3, nil)
+	node.store.SetArchive(forked.store)
+	if cluster.RunFor(3 * time.Minute); !slices.Equal(node.store.GetMissingHeights(), store.RangeSet{{First: 1, Last: 3}}) {
+		t.Fatalf("the missing heights are %v, expected 1 to 3", node.store.GetMissingHeights())
+	}
+}
+
+func TestOwnSilentArchiveDoesNotDelayBackfillFromPeers(t *testing.T) {
+	cluster, loop, readCount := startSnapshotCluster(t, 1, 10), new(stallingLoop), 0
+	cluster.withholdObjects(func(key objectKey) bool { return key.kind == blockObject && key.index <= 100 && readCount == 0 })
+	node := cluster.startNode(3, func(config *Config) { loop.Loop, config.Loop = config.Loop, loop })
+	cluster.waitUntil(time.Minute, "the tree of block hashes", func() bool { return !node.FindBlockHash(160).IsZero() })
+	node.store.SetArchive(historygen.SilentArchive(func() { loop.isStalled, readCount = true, readCount+1 }))
+	if node.requireCompleteHistory(); readCount != 1 {
+		t.Fatalf("the archive got %d reads, expected 1", readCount)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -33,14 +34,20 @@ type backfillState struct {
 	// lastSource served the previous block, and so probably holds the next.
 	lastSource   *peer
 	timeSliceEnd time.Duration
+	// isReadingArchive is set while backfillFromArchive runs.
+	isReadingArchive bool
 }
 
 func (s *Syncer) scheduleBackfill(delay time.Duration) { s.config.Loop.PostAfter(delay, s.runBackfill) }
 
+// isBackfillSuspended puts catch-up first only while that has more than a window of blocks to fetch. A distant node is always a few heights behind.
+func (s *Syncer) isBackfillSuspended() bool {
+	return s.GetTarget() > s.getTip()+maxCatchUpWindow || s.lacksOwnEpochProofs()
+}
+
 func (s *Syncer) runBackfill() {
 	gaps := s.config.Store.GetMissingHeights()
-	// Catch-up goes first only while it has more than a window of blocks to fetch. A distant node is always a few heights behind.
-	if len(gaps) == 0 || s.GetTarget() > s.getTip()+maxCatchUpWindow || s.lacksOwnEpochProofs() {
+	if len(gaps) == 0 || s.isBackfillSuspended() {
 		s.scheduleBackfill(backfillRetryInterval)
 		return
 	}
@@ -57,6 +64,7 @@ func (s *Syncer) runBackfill() {
 		return
 	}
 	if source == nil || !isKnown {
+		s.backfillFromArchive(height)
 		s.backfill.gapOffset++
 		s.scheduleBackfill(backfillRetryInterval)
 		return
@@ -77,13 +85,21 @@ func (s *Syncer) runBackfill() {
 		return err
 	}, func(isValid bool) {
 		if storeErr != nil {
-			s.config.Logger.Error("cannot store backfilled block", "height", height, "error", storeErr)
+			s.reportStoreError(source.id, commit, storeErr)
 		}
-		if errors.Is(storeErr, store.ErrConflict) && s.config.OnForeignCommit != nil {
-			s.config.OnForeignCommit(source.id, commit)
+		if !isValid {
+			s.backfillFromArchive(height)
 		}
 		s.finishBackfill(active, isValid && storeErr == nil)
 	})
+}
+
+// reportStoreError reports that storeHistory has failed for the block of commit.
+func (s *Syncer) reportStoreError(sourceID transport.PeerID, commit types.SignedStatement, err error) {
+	s.config.Logger.Error("cannot store backfilled block", "height", commit.Height, "error", err)
+	if errors.Is(err, store.ErrConflict) && s.config.OnForeignCommit != nil {
+		s.config.OnForeignCommit(sourceID, commit)
+	}
 }
 
 // selectBackfillSource returns the last source during its time slice, and then the candidate whose downloads have

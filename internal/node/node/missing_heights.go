@@ -17,7 +17,7 @@ const (
 	maxDescribedRanges = 4
 )
 
-// listMissingHeights returns the heights up to the tip that are neither in the log nor in the node's archive.
+// listMissingHeights returns the heights up to the tip that the node cannot read. Its archive serves only the pruned ones.
 func (n *node) listMissingHeights() store.RangeSet {
 	missing := n.replica.Store.GetMissingHeights()
 	if n.archiver == nil {
@@ -25,9 +25,6 @@ func (n *node) listMissingHeights() store.RangeSet {
 			missing.AddRange(store.Range{First: 1, Last: prunedHeight})
 		}
 		return missing
-	}
-	if archivedHeight := n.archiver.GetArchivedHeight(); archivedHeight > 0 {
-		missing.RemoveRange(store.Range{First: 1, Last: archivedHeight})
 	}
 	for _, lost := range n.archiver.ListLostHeights() {
 		missing.AddRange(lost)

@@ -96,6 +96,7 @@ func (a *Archiver) getOwnBranch() *ownBranch {
 func (a *Archiver) NewReader(ctx context.Context) *Reader {
 	reader := NewReader(ctx, a.Bucket, a.chainID, a.LightClient)
 	reader.branch = a.getOwnBranch()
+	reader.getLastHeight = func() types.Height { return max(a.GetArchivedHeight(), a.Store.GetPrunedHeight()) }
 	reader.onUnreadable = func(height types.Height) bool {
 		a.unreadableHeight.Store(uint64(height))
 		return a.problems.listHeights().Contains(height)

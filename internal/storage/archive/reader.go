@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
@@ -22,6 +23,8 @@ type Reader struct {
 	// onUnreadable, unless it is nil, receives each height for which the archive has given no valid object.
 	// It reports whether that object is already known to be damaged.
 	onUnreadable func(types.Height) (isDamaged bool)
+	// getLastHeight, unless it is nil, returns the height above which no request is made.
+	getLastHeight func() types.Height
 	// manifest is read on first use, so that a node starts while its archive is unavailable. Only its
 	// SegmentHeights is used, which changes only with a new archive.
 	manifest atomic.Pointer[Manifest]
@@ -83,6 +86,9 @@ func (r *Reader) ReadCommitted(height types.Height) (committed *store.Committed,
 
 // checkEntry returns an error that matches store.ErrDamaged if the archive answers and has no valid entry of height.
 func (r *Reader) checkEntry(height types.Height, check func(*entry) error) error {
+	if r.getLastHeight != nil && height > r.getLastHeight() {
+		return fmt.Errorf("archived height %d: %w", height, store.ErrNotFound)
+	}
 	err := r.readAndCheckEntry(height, check)
 	isDamaged := errors.Is(err, ErrInvalid) || isOtherBranch(err)
 	if (isDamaged || isReadError(err)) && r.onUnreadable != nil {

@@ -16,6 +16,12 @@ func (s *Store) SetArchive(archive Archive) {
 	s.archive = archive
 }
 
+// GetArchive returns the archive, or nil. It can also hold heights that the log has lost.
+func (s *Store) GetArchive() Archive {
+	archive, _ := s.getArchive()
+	return archive
+}
+
 // FullHistory reads the log and, for pruned heights, the archive. Unlike the reads of Store, its reads
 // can wait for the network, so an event loop must not call them.
 type FullHistory struct{ store *Store }

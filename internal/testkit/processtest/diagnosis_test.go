@@ -5,9 +5,11 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 )
@@ -32,20 +34,48 @@ func getReportedHeight(t *testing.T, node devnet.Node) string {
 	return findText(t, `\nzuvaro_height (\d+)\n`, metrics)
 }
 
-func TestNodeThatLacksHeightsServesButIsNotReady(t *testing.T) {
+// createDamagedValidator returns a chain whose only validator is stopped, and has a damaged block in its log.
+func createDamagedValidator(t *testing.T, beforeStop func(*consortium), overrides ...string) *consortium {
 	const reference = "reference-in-the-damaged-block"
 	options := devnettest.NewInitOptions(t, 1)
-	options.Parameters.BlockIntervalMs, options.Overrides = 20, []string{"consensus.snapshot_interval=10"}
+	options.Parameters.BlockIntervalMs, options.Overrides = 20, append(overrides, "consensus.snapshot_interval=10")
 	c := &consortium{Devnet: devnettest.Start(t, options), t: t}
 	c.runOnline(0, "transfer submit %s", writeTemporaryFile(t, "payment.csv", paymentHeader+"101,102,1,USD,"+reference+",\n"))
 	waitForHeights(t, c.Devnet, 50)
 	c.waitForOperatorPage(0, "/readyz", http.StatusOK, "ok")
+	beforeStop(c)
 	c.stopNodes("v000")
 
 	segments, _ := filepath.Glob(filepath.Join(c.getDataDirectory("v000"), "log", "*"))
 	content, err := os.ReadFile(segments[0])
 	requireNoError(t, err)
 	requireNoError(t, os.WriteFile(segments[0], bytes.ReplaceAll(content, []byte(reference), bytes.ToUpper([]byte(reference))), 0o600))
+	return c
+}
+
+func TestNodeIsReadyOnlyOnceItHasCopiedALostHeightFromItsArchive(t *testing.T) {
+	archiveDirectory := t.TempDir()
+	c := createDamagedValidator(t, func(c *consortium) {
+		height := chaintest.Must(strconv.Atoi(getReportedHeight(t, c.Nodes[0])))
+		waitUntil(t, "the payment is archived", func() bool {
+			_, metrics := fetchOperatorPage(c.Nodes[0], "/metrics")
+			return chaintest.Must(strconv.Atoi(findText(t, `\nzuvaro_archived_height (\d+)\n`, metrics))) > height
+		})
+	}, "archive.location="+archiveDirectory, "archive.segment_heights=10")
+	c.startNodes("v000")
+	waitUntil(t, "the node finds the damage", func() bool {
+		_, metrics := fetchOperatorPage(c.Nodes[0], "/metrics")
+		return findText(t, `\nzuvaro_store_damage_total (\d+)\n`, metrics) != "0"
+	})
+	c.waitForOperatorPage(0, "/readyz", http.StatusOK, "ok")
+	_, metrics := fetchOperatorPage(c.Nodes[0], "/metrics")
+	if count := findText(t, `\nzuvaro_missing_heights (\d+)\n`, metrics); count != "0" {
+		t.Fatalf("a ready node lacks %s heights", count)
+	}
+}
+
+func TestNodeThatLacksHeightsServesButIsNotReady(t *testing.T) {
+	c := createDamagedValidator(t, func(*consortium) {})
 	c.startNodes("v000")
 	c.waitForOperatorPage(0, "/readyz", http.StatusServiceUnavailable, "this node lacks heights")
 	c.waitForOperatorPage(0, "/servingz", http.StatusOK, "ok")
