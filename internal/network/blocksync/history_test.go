@@ -21,6 +21,15 @@ func (c *testCluster) withholdObjects(isWithheld func(objectKey) bool) {
 	})
 }
 
+func (n *testNode) isDownloadingSnapshot() bool {
+	for _, active := range n.downloads {
+		if active.key.kind == snapshotObject {
+			return true
+		}
+	}
+	return false
+}
+
 func TestNodeInstallsNoSnapshotOfAnotherBranchWhoseBlocksAreWithheld(t *testing.T) {
 	var peerCommit *verify.CommitProof
 	cluster, node := startForkedNode(t, func(config *Config) { config.OnPeerCommit = func(commit *verify.CommitProof) { peerCommit = commit } })
@@ -37,14 +46,7 @@ func TestSnapshotIsNotInstalledAboveABlockOfAnotherBranchThatArrivedAfterTheProo
 	otherBranch := *cluster
 	otherBranch.reference, otherBranch.history, otherBranch.rowCount = cluster.chain.NewState(), nil, 1
 	node := otherBranch.startNode(3, nil)
-	cluster.waitUntil(10*time.Second, "the download of a snapshot", func() bool {
-		for _, active := range node.downloads {
-			if active.key.kind == snapshotObject {
-				return true
-			}
-		}
-		return false
-	})
+	cluster.waitUntil(10*time.Second, "the download of a snapshot", node.isDownloadingSnapshot)
 	otherBranch.extendChain(1, node)
 	if cluster.RunFor(time.Minute); node.installCount > 0 {
 		t.Fatal("the node has left its branch")
@@ -128,4 +130,22 @@ func TestOfferThatIsNeverServedDelaysTheFirstBlockForABoundedTime(t *testing.T) 
 	node.beginStateSync()
 	cluster.waitUntil(maxCatchUpSuspension+2*time.Second, "the first block", func() bool { return node.getTip() > 0 })
 	cluster.waitUntil(10*time.Second, "catch-up beside a download that never ends", node.isAtTip)
+}
+
+func TestSnapshotIsInstalledAfterMoreBlocksThanItsProofHasHashes(t *testing.T) {
+	cluster := newTestCluster(t, 1, 2, 10)
+	source := cluster.startNode(0, nil)
+	cluster.rowCount = 0
+	cluster.extendChain(4400, source)
+	source.saveSnapshot()
+	cluster.extendChain(1, source)
+	cluster.withholdObjects(func(key objectKey) bool { return key.kind == blockObject })
+	node := cluster.startNode(1, nil)
+	cluster.waitUntil(time.Minute, "the download of a snapshot", node.isDownloadingSnapshot)
+	for _, committed := range cluster.history[:4200] {
+		cluster.requireNoError(node.applyBlock(committed.Block, committed.Certificate))
+	}
+	if cluster.waitUntil(time.Minute, "the end of that state sync", func() bool { return !node.stateSync.isActive }); node.installCount != 1 {
+		t.Fatalf("installed %d snapshots, expected 1", node.installCount)
+	}
 }

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func TestCatchUpEndsBehindASlowLink(t *testing.T) {
@@ -60,5 +62,32 @@ func TestStateSyncEndsBehindASlowLink(t *testing.T) {
 		node.config.Network.(*simnet.Endpoint).Location = simnet.Location{Machine: 1}
 		node.ReportPeerTip(source.config.Self, heightCount)
 		cluster.waitUntil(time.Duration(180/megabits)*time.Second, "state sync", func() bool { return node.installCount > 0 })
+	}
+}
+
+func TestNodeCatchesUpByBlocksAfterASnapshotWhoseDownloadTookManyHeights(t *testing.T) {
+	const blockInterval, snapshotInterval = 30 * time.Millisecond, 100
+	cluster, topology := newTestCluster(t, 1, 4, 4), simnet.NewLocalTopology()
+	parameters := cluster.chain.Genesis.Parameters
+	parameters.BlockIntervalMs = uint64(blockInterval.Milliseconds())
+	cluster.chain = modelchain.New([]types.Power{10, 10, 10, 10}, 300_000, parameters)
+	cluster.reference = cluster.chain.NewState()
+	topology.UplinkBytesPerSecond = 8e6 / 8
+	cluster.network, cluster.rowCount = cluster.NewNetworkOn(topology), 0
+	source := cluster.startNode(0, nil)
+	runChain := func(heightCount int) {
+		for range heightCount {
+			if cluster.extendChain(1, source); source.getTip()%snapshotInterval == 0 {
+				source.saveSnapshot()
+			}
+			cluster.RunFor(blockInterval)
+		}
+	}
+	runChain(3 * snapshotInterval)
+	node := cluster.startNode(1, nil)
+	node.config.Network.(*simnet.Endpoint).Location = simnet.Location{Machine: 1}
+	runChain(int(time.Minute / blockInterval))
+	if lag := source.getTip() - node.getTip(); lag > 50 || node.installCount != 1 {
+		t.Fatalf("the node is %d heights behind after %d snapshots, expected at most 50 after 1", lag, node.installCount)
 	}
 }

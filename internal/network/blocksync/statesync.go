@@ -38,6 +38,9 @@ type stateSyncState struct {
 	// startTip and startTime are those of the active download.
 	startTip  types.Height
 	startTime time.Duration
+	// downloadLag is the number of block intervals that the last installed snapshot took. It becomes 0 once the node has
+	// caught up above downloadEndHeight, which the chain had reached by then. The target alone can be outdated.
+	downloadLag, downloadEndHeight types.Height
 }
 
 // isCatchUpSuspended leaves the processor and the network to a snapshot, which will replace the state. One
@@ -75,7 +78,8 @@ func (s *Syncer) getMinSnapshotHeight() types.Height {
 	if s.catchUp.failureCount >= maxBlockFailures {
 		return s.getTip() + 1
 	}
-	return s.getTip() + s.config.StateSyncLag
+	// Another snapshot would leave the node downloadLag behind again, so blocks go first unless the lag has grown well beyond that.
+	return s.getTip() + s.config.StateSyncLag + 2*s.stateSync.downloadLag
 }
 
 // lacksEpochProofOfSnapshot reports whether source's snapshot is at or above a cutoff whose proof the light client
@@ -85,6 +89,9 @@ func (s *Syncer) lacksEpochProofOfSnapshot(source *peer) bool {
 }
 
 func (s *Syncer) advanceStateSync() {
+	if tip := s.getTip(); tip > s.stateSync.downloadEndHeight && s.GetTarget() <= tip {
+		s.stateSync.downloadLag = 0
+	}
 	minHeight := s.getMinSnapshotHeight()
 	if s.stateSync.isActive || s.catchUp.hasRefusedBlock || s.GetTarget() < minHeight ||
 		s.config.Loop.GetMonotonicTime() < s.stateSync.collectionEndTime {
@@ -216,13 +223,27 @@ func (s *Syncer) fetchSnapshot(source *peer, proof *commitProof, snapshotBytes i
 			s.finishStateSync(source, isValid)
 			return
 		}
-		s.config.InstallSnapshot(state, proof.commit, ancestors.checkTip, func(err error) {
-			s.config.Loop.Post(func() {
-				if err != nil {
-					s.config.Logger.Warn("cannot install snapshot", "height", proof.getHeight(), "error", err)
-				}
-				s.finishStateSync(source, err == nil)
-			})
+		installSnapshot := func(ancestors ancestry) { s.installSnapshot(source, state, proof, ancestors) }
+		// A proof has a bounded number of hashes, which catch-up can have passed during the download.
+		if len(ancestors.hashes) > 0 && ancestors.checkTip(&s.config.GetView().Context) != nil {
+			s.proveAncestry(source, proof, installSnapshot)
+		} else {
+			installSnapshot(ancestors)
+		}
+	})
+}
+
+func (s *Syncer) installSnapshot(source *peer, state *chain.State, proof *commitProof, ancestors ancestry) {
+	s.config.InstallSnapshot(state, proof.commit, ancestors.checkTip, func(err error) {
+		s.config.Loop.Post(func() {
+			if err != nil {
+				s.config.Logger.Warn("cannot install snapshot", "height", proof.getHeight(), "error", err)
+			} else {
+				elapsed := s.config.Loop.GetMonotonicTime() - s.stateSync.startTime
+				s.stateSync.downloadLag = types.Height(elapsed / s.config.GetView().Parameters.GetBlockInterval())
+				s.stateSync.downloadEndHeight = proof.getHeight() + s.stateSync.downloadLag
+			}
+			s.finishStateSync(source, err == nil)
 		})
 	})
 }
