@@ -48,12 +48,18 @@ func openS3Bucket(settings Settings, transport http.RoundTripper) (Bucket, error
 	if accessKey == "" || secretKey == "" {
 		return nil, fmt.Errorf("archive %s needs the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", settings.Location)
 	}
+	isSecure := endpoint.Scheme == "https"
+	if transport == nil {
+		if transport, err = minio.DefaultTransport(isSecure); err != nil {
+			return nil, err
+		}
+	}
 	// With fixed keys and a fixed region the client looks neither up, so it never contacts an instance
 	// metadata service.
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(accessKey, secretKey, os.Getenv("AWS_SESSION_TOKEN")),
-		Secure: endpoint.Scheme == "https", Region: cmp.Or(settings.S3Region, s3utils.GetRegionFromURL(*endpoint), "us-east-1"),
-		MaxRetries: s3AttemptCount, Transport: transport,
+		Secure: isSecure, Region: cmp.Or(settings.S3Region, s3utils.GetRegionFromURL(*endpoint), "us-east-1"),
+		MaxRetries: s3AttemptCount, Transport: progressTransport{transport},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("S3 endpoint %s: %w", settings.S3Endpoint, err)

@@ -1,0 +1,77 @@
+package archive
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+)
+
+// openPipeBucket returns an S3 bucket whose server is behind in-memory connections. That calls injectFault after the headers of
+// each request, and stalls if it returns true.
+func openPipeBucket(t *testing.T, injectFault func(*http.Request, io.Writer) bool) Bucket {
+	t.Setenv("AWS_ACCESS_KEY_ID", "id")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	serveRequest := func(connection net.Conn) {
+		defer connection.Close()
+		request, err := http.ReadRequest(bufio.NewReader(connection))
+		if err != nil || injectFault(request, connection) {
+			<-t.Context().Done()
+			return
+		}
+		response, _ := new(recordingTransport).RoundTrip(request)
+		defer response.Body.Close()
+		_ = response.Write(connection)
+	}
+	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(context.Context, string, string) (net.Conn, error) {
+		client, server := net.Pipe()
+		go serveRequest(server)
+		return client, nil
+	}}
+	return chaintest.Must(openS3Bucket(Settings{Location: "s3://bucket/prefix", S3Endpoint: "http://storage.test"}, transport))
+}
+
+func TestS3CallWhoseBodyStallsFailsInBoundedTime(t *testing.T) {
+	writeObject := func(ctx context.Context, bucket Bucket) error {
+		return writeSmallObject(ctx, bucket, "object", make([]byte, 1<<20))
+	}
+	listObjects := func(ctx context.Context, bucket Bucket) error {
+		_, err := bucket.ListObjects(ctx, "segments")
+		return err
+	}
+	for method, callBucket := range map[string]func(context.Context, Bucket) error{http.MethodPut: writeObject, http.MethodPost: writeObject, http.MethodGet: listObjects} {
+		synctest.Test(t, func(t *testing.T) {
+			bucket := openPipeBucket(t, func(request *http.Request, writer io.Writer) bool {
+				isStalled := request.Method == method && !request.URL.Query().Has("uploads")
+				if isStalled && method != http.MethodPut {
+					_, _ = io.Copy(io.Discard, request.Body)
+					_, _ = io.WriteString(writer, "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n")
+				}
+				return isStalled
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
+			defer cancel()
+			if err := callBucket(ctx, bucket); err == nil || ctx.Err() != nil {
+				t.Errorf("a stalled %s gives the error %v, expected a failure within 4 minutes", method, err)
+			}
+		})
+	}
+}
+
+func TestSlowS3UploadThatMakesProgressSucceeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket := openPipeBucket(t, func(request *http.Request, _ io.Writer) bool {
+			for err := error(nil); err == nil; _, err = io.CopyN(io.Discard, request.Body, 64<<10) {
+				time.Sleep(20 * time.Second)
+			}
+			return false
+		})
+		requireNoError(t, writeSmallObject(t.Context(), bucket, "object", make([]byte, 1<<20)))
+	})
+}
