@@ -74,6 +74,10 @@ type Archiver struct {
 	// missingHeights has not changed since backfillTime.
 	missingHeights store.RangeSet
 	backfillTime   time.Time
+	// authenticSnapshots have been decoded and compared with their commits, so later checks need only their hashes.
+	authenticSnapshots map[SnapshotInfo]bool
+	// unreadableSnapshots has the heights of the listed snapshots that were unreadable at their last check.
+	unreadableSnapshots map[types.Height]bool
 
 	problems segmentProblems
 	// unreadableHeight is that of the last failed read since the last repair, or 0.
@@ -85,7 +89,10 @@ type Archiver struct {
 
 // NewArchiver returns an archiver. It makes no request.
 func NewArchiver(config ArchiverConfig) *Archiver {
-	return &Archiver{ArchiverConfig: config, chainID: config.Genesis.GetChainID()}
+	return &Archiver{
+		ArchiverConfig: config, chainID: config.Genesis.GetChainID(),
+		authenticSnapshots: map[SnapshotInfo]bool{}, unreadableSnapshots: map[types.Height]bool{},
+	}
 }
 
 func (a *Archiver) getOwnBranch() *ownBranch {
@@ -321,7 +328,7 @@ func (a *Archiver) copyFile(ctx context.Context, name string, openFile func() (*
 	return writeCompressedObject(ctx, a.Bucket, name, file)
 }
 
-// archiveSnapshot copies the store's newest snapshot, if the last archived one is an interval older.
+// archiveSnapshot copies the store's newest snapshot, if the last archived one is an interval older or is unreadable.
 func (a *Archiver) archiveSnapshot(ctx context.Context) error {
 	heights, err := a.Store.ListSnapshots()
 	if err != nil || len(heights) == 0 {
@@ -331,7 +338,11 @@ func (a *Archiver) archiveSnapshot(ctx context.Context) error {
 	if count := len(a.manifest.Snapshots); count > 0 {
 		previousHeight = a.manifest.Snapshots[count-1].Height
 	}
-	if info.Height < previousHeight+types.Height(a.Settings.SnapshotIntervalHeights) {
+	minHeight := previousHeight
+	if !a.unreadableSnapshots[previousHeight] {
+		minHeight += types.Height(a.Settings.SnapshotIntervalHeights)
+	}
+	if info.Height < minHeight {
 		return nil
 	}
 	commit, err := a.Store.ReadCommit(info.Height)
@@ -339,9 +350,11 @@ func (a *Archiver) archiveSnapshot(ctx context.Context) error {
 		return err
 	}
 	name := getSnapshotName(info.Height)
-	err = ensureObject(name, func() (err error) {
-		_, info.ObjectHash, err = readSnapshot(ctx, a.Bucket, a.Genesis, a.Scheme, info, commit.NextContext)
-		return err
+	err = ensureObject(name, func() error {
+		return a.checkObject(ctx, name, func() (err error) {
+			_, info.ObjectHash, err = readSnapshot(ctx, a.Bucket, a.Genesis, a.Scheme, info, commit.NextContext)
+			return err
+		})
 	}, func() error {
 		return a.copyFile(ctx, name, func() (*vfs.Reader, error) { return a.Store.OpenSnapshot(info.Height) })
 	})
@@ -349,7 +362,11 @@ func (a *Archiver) archiveSnapshot(ctx context.Context) error {
 		return err
 	}
 	manifest := *a.manifest
+	if info.Height == previousHeight {
+		manifest.Snapshots = manifest.Snapshots[:len(manifest.Snapshots)-1]
+	}
 	manifest.Snapshots = append(slices.Clip(manifest.Snapshots), info)
+	a.authenticSnapshots[info], a.unreadableSnapshots[info.Height] = true, false
 	return a.saveManifest(ctx, manifest)
 }
 
@@ -366,6 +383,9 @@ func (a *Archiver) archiveNextSegment(ctx context.Context) (isArchived bool, err
 		return false, a.checkBackfillProgress()
 	}
 	if err := a.ensureSegment(ctx, heights, heights.First <= a.Store.GetPrunedHeight()); err != nil {
+		return false, err
+	}
+	if manifest.Snapshots, err = a.checkSnapshots(ctx, heights); err != nil {
 		return false, err
 	}
 	manifest.LastHeight = heights.Last

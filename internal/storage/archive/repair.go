@@ -2,10 +2,7 @@ package archive
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
@@ -95,36 +92,22 @@ func (a *Archiver) scrubDueSegments(ctx context.Context) error {
 	return nil
 }
 
-// scrubSegment checks the segment with its epoch proofs and snapshots. A damaged snapshot leaves the manifest, because
-// the blocks give its state again. An unreadable one stays, because it may be intact.
+// scrubSegment checks the segment with its epoch proofs and snapshots.
 func (a *Archiver) scrubSegment(ctx context.Context, heights store.Range) (byteCount int64, err error) {
 	if err := a.checkArchivedSegment(ctx, heights); err != nil {
 		return 0, err
 	}
 	byteCount = getObjectSize(ctx, a.Bucket, getSegmentName(heights))
 	for _, info := range a.manifest.Snapshots {
-		if !heights.Contains(info.Height) {
-			continue
-		}
-		byteCount += getObjectSize(ctx, a.Bucket, getSnapshotName(info.Height))
-		err = a.checkObject(ctx, getSnapshotName(info.Height), func() error {
-			_, err := hashSnapshot(ctx, a.Bucket, info)
-			return err
-		})
-		if errors.Is(err, ErrInvalid) {
-			a.Store.ReportDamage(fmt.Errorf("archive: %w", describeObject(getSnapshotName(info.Height), err)))
-			if errors.Is(err, errUnreadableObject) {
-				continue
-			}
-			manifest := *a.manifest
-			manifest.Snapshots = slices.DeleteFunc(slices.Clone(manifest.Snapshots), func(other SnapshotInfo) bool { return other == info })
-			err = a.saveManifest(ctx, manifest)
-		}
-		if err != nil {
-			return byteCount, err
+		if heights.Contains(info.Height) {
+			byteCount += getObjectSize(ctx, a.Bucket, getSnapshotName(info.Height))
 		}
 	}
-	return byteCount, nil
+	manifest := *a.manifest
+	if manifest.Snapshots, err = a.checkSnapshots(ctx, heights); err != nil || len(manifest.Snapshots) == len(a.manifest.Snapshots) {
+		return byteCount, err
+	}
+	return byteCount, a.saveManifest(ctx, manifest)
 }
 
 // getObjectSize returns 0 for an object that cannot be opened.

@@ -124,13 +124,17 @@ func (a *openArchive) rebuildSnapshot(ctx context.Context, blockStore *store.Sto
 	return height, blockStore.SaveSnapshot(height, snapshot)
 }
 
-// loadNewestSnapshot returns nil if the archive has no valid snapshot of an archived height.
+// loadNewestSnapshot returns nil if the archive has no valid, readable snapshot of an archived height.
 func (a *openArchive) loadNewestSnapshot(ctx context.Context, logger *slog.Logger) (*chain.State, error) {
 	for _, info := range slices.Backward(a.manifest.Snapshots) {
 		if info.Height > a.manifest.LastHeight {
 			continue
 		}
-		state, err := a.loadSnapshot(ctx, info)
+		var state *chain.State
+		err := checkWithProbe(ctx, a.Bucket, genesisName, func() (err error) {
+			state, err = a.loadSnapshot(ctx, info)
+			return err
+		})
 		if !errors.Is(err, ErrInvalid) {
 			return state, err
 		}

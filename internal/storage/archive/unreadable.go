@@ -44,16 +44,21 @@ func (m readErrorMarker) ReadAt(buffer []byte, offset int64) (int, error) {
 
 // checkObject returns the error of check, which reads the object with name. That matches errUnreadableObject if
 // the reads keep failing and the archive has no outage.
-func (a *Archiver) checkObject(ctx context.Context, name string, check func() error) (err error) {
+func (a *Archiver) checkObject(ctx context.Context, name string, check func() error) error {
 	probeName := manifestName
 	if name == manifestName {
 		probeName = genesisName
 	}
+	return checkWithProbe(ctx, a.Bucket, probeName, check)
+}
+
+// checkWithProbe is checkObject, for which a failed read of the object probeName shows an outage.
+func checkWithProbe(ctx context.Context, bucket Bucket, probeName string, check func() error) (err error) {
 	for range unreadableAttemptCount {
 		if err = check(); !isReadError(err) || ctx.Err() != nil {
 			return err
 		}
-		if _, probeErr := readSmallObject(ctx, a.Bucket, probeName); probeErr != nil {
+		if _, probeErr := readSmallObject(ctx, bucket, probeName); probeErr != nil {
 			return err
 		}
 	}

@@ -98,8 +98,33 @@ func TestReadErrorStartsTheRepairOfASegment(t *testing.T) {
 
 func TestUnreadableSnapshotStaysListedAndStopsNoScrub(t *testing.T) {
 	n, bucket := createArchivedNode(t, nil).restartWithUnreadable(getSnapshotName(15), getSnapshotName(27))
+	requireNoError(t, n.store.RemoveSnapshot(27))
 	if n.runFor(t, time.Minute); n.store.GetDamageCount() != 2 || bucket.writeCount > 0 {
 		t.Fatalf("the damage count is %d after %d writes, expected 2 and 0", n.store.GetDamageCount(), bucket.writeCount)
+	}
+}
+
+func TestUnreadableLastSnapshotIsWrittenAgainFromTheLocalOne(t *testing.T) {
+	n, _ := createArchivedNode(t, nil).restartWithUnreadable(getSnapshotName(27))
+	n.runFor(t, time.Minute)
+	n.requireArchived()
+	n.requireSnapshots(15, 27)
+}
+
+func TestUnreadableLastSnapshotIsFollowedByANewerOneWithinTheInterval(t *testing.T) {
+	source := getTestChain().openNode(t, crashfs.New(), nil, testSettings).appendHeights(22)
+	requireNoError(t, source.archiver.ArchiveAndPrune(t.Context()))
+	n, _ := source.restartWithUnreadable(getSnapshotName(15))
+	n.archiver.Settings.SnapshotIntervalHeights = 1000
+	n.appendHeights(testTip).runFor(t, time.Minute)
+	n.requireSnapshots(15, 27)
+}
+
+func TestRestoreUsesTheSnapshotBeforeAnUnreadableOne(t *testing.T) {
+	_, bucket := createArchivedNode(t, nil).restartWithUnreadable(getSnapshotName(27))
+	n := getTestChain().openNode(t, crashfs.New(), bucket, testSettings)
+	if report, err := Restore(t.Context(), n.getSource(), n.store, 0, discardLogger); err != nil || report.SnapshotHeight != 15 || report.LastHeight != testArchivedHeight {
+		t.Fatalf("the report is %+v and the error %v, expected the snapshot of height 15", report, err)
 	}
 }
 
