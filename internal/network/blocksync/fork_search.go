@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// maxForkSearches bounds the concurrent searches. Each has one download at a time.
-	maxForkSearches = 4
+	// maxForkSearches bounds the running searches that are younger than forkSearchSlotTime. An older one goes on without
+	// a slot, because its peer can stretch it over minutes. Each has one download at a time.
+	maxForkSearches    = 4
+	forkSearchSlotTime = time.Second
 	// A search that a timeout ends is repeated after forkSearchRetryDelay, up to maxForkSearchAttempts in all.
 	forkSearchRetryDelay  = time.Second
 	maxForkSearchAttempts = 4
@@ -25,8 +27,9 @@ type forkSuspicion struct {
 	// tip is the height that the peer had claimed. It is 0 if no search is pending.
 	tip          types.Height
 	attemptCount int
-	startTime    time.Duration
-	isRunning    bool
+	// startTime is that of the running search, or else the earliest of the next.
+	startTime time.Duration
+	isRunning bool
 }
 
 // forkSearch is a running search. The cutoffs below epoch low are equal, and those from high on differ or are missing.
@@ -52,16 +55,16 @@ func (s *Syncer) advanceForkSearches() {
 	var due []*peer
 	runningCount := 0
 	for _, entry := range s.peers.list {
-		if suspicion := &entry.suspicion; suspicion.isRunning {
+		if suspicion := &entry.suspicion; suspicion.isRunning && now < suspicion.startTime+forkSearchSlotTime {
 			runningCount++
-		} else if suspicion.tip > 0 && suspicion.startTime <= now {
+		} else if !suspicion.isRunning && suspicion.tip > 0 && suspicion.startTime <= now {
 			due = append(due, entry)
 		}
 	}
 	for ; len(due) > 0 && runningCount < maxForkSearches; runningCount++ {
 		index := s.random.IntN(len(due))
 		own := s.config.LightClient.GetEpochProofs()
-		due[index].suspicion.isRunning = true
+		due[index].suspicion.isRunning, due[index].suspicion.startTime = true, now
 		s.probeCutoff(&forkSearch{source: due[index], own: own, high: len(own), stride: 1})
 		due = slices.Delete(due, index, index+1)
 	}
