@@ -2,6 +2,7 @@ package node
 
 import (
 	"io"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -9,9 +10,12 @@ import (
 // pushedEpochProofs implements p2p.EpochProofs. The network is created before the replica.
 type pushedEpochProofs struct{ node *node }
 
-// GetLastEpoch accepts pushes only in a stall: a node that commits learns of new validators from its own blocks.
+// GetLastEpoch accepts pushes unless the node commits recent blocks, from which it learns of new validators itself.
+// Old blocks do not count, because a stale peer can supply them as slowly as it likes.
 func (p pushedEpochProofs) GetLastEpoch() (epoch types.Epoch, isAccepting bool) {
-	return p.node.replica.LightClient.GetLastEpoch(), p.node.isStalled()
+	view := p.node.replica.State.GetView()
+	isTipOld := time.Since(view.Context.ParentTime.ToTime()) > minStallTime+stallIntervalCount*view.Parameters.GetBlockInterval()
+	return p.node.replica.LightClient.GetLastEpoch(), p.node.isStalled() || isTipOld
 }
 
 func (p pushedEpochProofs) EncodeEpochProofs(firstEpoch types.Epoch) []byte {
