@@ -82,12 +82,14 @@ func (s *survey) readTipWithoutRecord(home *config.Home) (err error) {
 		return err
 	}
 	proofs, err := log.GetEpochProofs()
+	// This comes first, because no peer repairs a gap among the proofs of heights that every node has lost.
+	if count := len(proofs); count > 0 && proofs[count-1].Header.Context.Height > s.tip {
+		return fmt.Errorf("height %d is certified, and this node is at %d: start this node, and let it catch up first. Only if no node, backup or "+
+			"archive has these blocks, give them up: stop every node, and on each move the proofs of heights above %[2]d out of data/epochs",
+			proofs[count-1].Header.Context.Height, s.tip)
+	}
 	if err := errors.Join(err, lightClient.RestoreEpochProofs(proofs)); err != nil {
 		return fmt.Errorf("start this node, and let it repair its epoch proofs first: %w", err)
-	}
-	if count := len(proofs); count > 0 && proofs[count-1].Header.Context.Height > s.tip {
-		return fmt.Errorf("height %d is certified, and this node is at %d: start this node, and let it catch up first",
-			proofs[count-1].Header.Context.Height, s.tip)
 	}
 	for _, height := range []types.Height{s.tip + 1, s.tip + 2} {
 		validators, err := lightClient.GetValidators(height)

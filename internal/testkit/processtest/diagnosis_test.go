@@ -130,3 +130,22 @@ func TestSignerRecordIsNotRecreatedWhileAnotherValidatorMayHoldLaterBlocks(t *te
 	c.startNodes("v000")
 	expectBalance(t, c.Directory, "201", "1000001.00")
 }
+
+func TestEpochProofsOfALostLogRefuseANewSignerRecordUntilTheyAreGivenUp(t *testing.T) {
+	const recreate = "node recreate-signer-record --accept-double-signing-risk --agreed-height 0 --home %s"
+	options := devnettest.NewInitOptions(t, 1)
+	options.Parameters.BlockIntervalMs, options.Parameters.EpochLength = 20, 20
+	c := &consortium{Devnet: devnettest.Start(t, options), t: t}
+	c.waitForNodeAboveHeight(0, 60)
+	c.stopNodes("v000")
+	home, dataDirectory := c.GetHomeDirectory("v000"), c.getDataDirectory("v000")
+	requireNoError(t, os.RemoveAll(filepath.Join(dataDirectory, "log")))
+	proofPaths := chaintest.Must(filepath.Glob(filepath.Join(dataDirectory, "epochs", "*.proof")))
+	for _, path := range proofPaths {
+		expectText(t, runCommand(t, 1, recreate, home), "let it catch up first", "move the proofs of heights above 0 out of data/epochs")
+		requireNoError(t, os.Remove(path))
+	}
+	runCommand(t, 0, recreate, home)
+	c.startNodes("v000")
+	c.waitForNodeAboveHeight(0, 60)
+}
