@@ -3,6 +3,7 @@ package replica_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -70,7 +72,15 @@ const protocol2StopHeight = 3
 // contextVersion. Its validator 3 is at genesis.
 func startAboveProtocol2Stop(t *testing.T, contextVersion types.ContextVersion, tip int) *testCluster {
 	cluster := newStoppedCluster(t, types.Protocol1)
-	fixture := cluster.fixture
+	storeProtocol2Stop(t, cluster.fixture, contextVersion, tip, cluster.nodes[:3])
+	for index := range cluster.nodes {
+		cluster.start(index)
+	}
+	return cluster
+}
+
+// storeProtocol2Stop writes the chain of startAboveProtocol2Stop to the stores of nodes, which are stopped.
+func storeProtocol2Stop(t *testing.T, fixture *chaintest.Fixture, contextVersion types.ContextVersion, tip int, nodes []*testNode) {
 	state := fixture.NewState()
 	proposal := fixture.NewProposal("upgrade", nil, &action.ScheduleStop{Height: protocol2StopHeight, Upgrade: types.Protocol2Upgrade})
 	results := []*chain.Result{chaintest.CommitBatches(state, fixture.SignAction(chaintest.GetSigners(0)[0], 0, "upgrade", proposal))}
@@ -78,7 +88,7 @@ func startAboveProtocol2Stop(t *testing.T, contextVersion types.ContextVersion, 
 		state.AdoptCommittedProtocol(types.Context{Version: contextVersion})
 		results = append(results, chaintest.CommitBatches(state))
 	}
-	for _, node := range cluster.nodes[:3] {
+	for _, node := range nodes {
 		node.changeStore(t, func(blockStore *store.Store) (err error) {
 			for _, result := range results {
 				header := result.Block.Header
@@ -89,10 +99,6 @@ func startAboveProtocol2Stop(t *testing.T, contextVersion types.ContextVersion, 
 			return err
 		})
 	}
-	for index := range cluster.nodes {
-		cluster.start(index)
-	}
-	return cluster
 }
 
 func TestCatchUpPassesAProtocol2StopThatWasExecutedInProtocol1(t *testing.T) {
@@ -118,4 +124,27 @@ func TestChainThatHasJustPassedTheProtocol2StopGetsItsQuorumFromALateValidator(t
 	cluster := startAboveProtocol2Stop(t, types.ContextVersion2, protocol2StopHeight)
 	cluster.cutPower(0)
 	cluster.waitUntil(time.Minute, "no later block is confirmed", func() bool { return cluster.nodes[3].confirmed > protocol2StopHeight })
+}
+
+// Validator 0 serves the certified block of the stop as its last one, with a false next context.
+func TestLyingSourceDoesNotSelectProtocol2AtAPassedStop(t *testing.T) {
+	const tip = 5
+	cluster := newStoppedCluster(t, types.Protocol1)
+	storeProtocol2Stop(t, cluster.fixture, types.ContextVersion2, protocol2StopHeight, cluster.nodes[:1])
+	storeProtocol2Stop(t, cluster.fixture, types.ContextVersion1, tip, cluster.nodes[1:3])
+	cluster.start(0)
+	cluster.start(3)
+	cluster.scheduler.RunFor(10 * time.Second)
+	cluster.cutPower(0)
+	cluster.start(1)
+	cluster.start(2)
+	var violation error
+	if state := cluster.nodes[3].replica.State; !cluster.scheduler.RunUntil(time.Minute, func() bool { return state.GetView().GetHeight() > tip }) {
+		context := state.GetView().Context
+		if context.Version != types.ContextVersion2 || context.ParentHash != chaintest.Must(cluster.nodes[1].replica.Store.ReadCommit(protocol2StopHeight)).Header.GetHash() {
+			t.Fatalf("the node waits at height %d for another reason", context.Height)
+		}
+		violation = fmt.Errorf("the node has executed block %d in protocol 2, and stays there", protocol2StopHeight)
+	}
+	knownissue.ExpectFailure(t, "passed-stop-executes-in-protocol-2", violation)
 }
