@@ -47,6 +47,10 @@ type answer[T any] struct {
 	err   error
 }
 
+func (a answer[T]) hasTransientError() bool {
+	return a.err != nil && !isPermanent(a.err) && !lacksHistory(a.err) && !errors.Is(a.err, verify.ErrInvalid)
+}
+
 func getBackoff(failureCount int) time.Duration {
 	return min(minRetryDelay<<min(failureCount, 10), maxBackoff)
 }
@@ -146,10 +150,15 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 	defer retry.Stop()
 	var failedNodes []*node
 	hedgeCount, downloadHedgeCount := 0, 0
+	// hasPromptAnswer shows that the link can carry this response, so that a slow one is its node's fault.
+	hasPromptAnswer := false
 	for len(startTimes) > 0 {
 		select {
 		case <-hedge.C:
 			switch {
+			case pool.downloads.isDownloading() && hasPromptAnswer:
+				hasPromptAnswer, hedgeTime = false, time.Now().Add(-hedgeDelay/2)
+				askNodes(1)
 			case pool.downloads.isDownloading() && time.Since(startTime) < downloadHedgeDelay<<downloadHedgeCount:
 			case pool.downloads.isDownloading():
 				downloadHedgeCount++
@@ -173,7 +182,8 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 		case answer := <-answers:
 			responseTime := time.Since(startTimes[answer.node])
 			delete(startTimes, answer.node)
-			if answer.err != nil && !isPermanent(answer.err) && !lacksHistory(answer.err) && !errors.Is(answer.err, verify.ErrInvalid) {
+			hasPromptAnswer = hasPromptAnswer || (answer.err == nil && responseTime < hedgeDelay)
+			if answer.hasTransientError() {
 				failedNodes = append(failedNodes, answer.node)
 			}
 			switch handleAnswer(answer) {
