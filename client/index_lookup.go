@@ -133,11 +133,19 @@ func (c *Client) proveUses(ctx context.Context, f *firm, transfers []types.Trans
 		for offset, index := range chunk {
 			// The receipt of a pending post does not show its rows, so it proves no use by a lookalike.
 			if first := results[offset]; first.HasReceipt() && transfers[index].GetReferenceQuery().IsDuplicateOf(first.GetOutcome().GetReferenceQuery()) {
-				provenUses[index] = claimedUses[index]
+				if provenUses[index] = (types.Position{}); isFirstUse(first.GetOutcome(), &transfers[index]) {
+					provenUses[index] = claimedUses[index]
+				}
 			}
 		}
 	}
 	return provenUses
+}
+
+// isFirstUse reports whether outcome, which uses the reference of transfer, decides its result. An action shares its
+// reference with the outcomes that follow from it, and the rows of a group share theirs.
+func isFirstUse(outcome *types.Outcome, transfer *types.Transfer) bool {
+	return outcome.Kind == types.ActionOutcome || (isOnlyAnswer(outcome) && (outcome.GroupSize == 0 || outcome.Transfer == *transfer))
 }
 
 func (c *Client) askIndex(ctx context.Context, n *node, f *firm, message *zuvarov1.CheckReferencesRequest) (*indexAnswer, error) {

@@ -41,7 +41,8 @@ type referenceTally struct {
 	mutex sync.Mutex
 	// claims has the highest covered height first.
 	claims []indexClaim
-	// provenUses maps the index of a reference to the position of its verified receipt.
+	// provenUses maps the index of a reference to the position of its verified receipt. The position is zero if an
+	// earlier outcome may have the same reference; a quorum must then name the first.
 	provenUses map[int]types.Position
 }
 
@@ -85,7 +86,8 @@ func (t *referenceTally) getAnswer() *indexAnswer {
 		if answer.firstUses[index] = t.findFirstUse(index, agreements); answer.firstUses[index].Height != 0 {
 			continue
 		}
-		if unused := t.findAgreement(index, types.Position{}, agreements); unused.isReached && !t.hasUnexaminedUse(index) {
+		_, isUsed := t.provenUses[index]
+		if unused := t.findAgreement(index, types.Position{}, agreements); unused.isReached && !isUsed && !t.hasUnexaminedUse(index) {
 			answer.coveredHeight = min(answer.coveredHeight, unused.coveredHeight)
 			continue
 		}
@@ -103,7 +105,7 @@ func (t *referenceTally) hasUnexaminedUse(index int) bool {
 
 // findFirstUse returns the proven or agreed position of the reference at index, or the zero position.
 func (t *referenceTally) findFirstUse(index int, agreements map[string]agreement) types.Position {
-	if position, isProven := t.provenUses[index]; isProven {
+	if position := t.provenUses[index]; position.Height != 0 {
 		return position
 	}
 	var previous types.Position
