@@ -13,7 +13,10 @@ var errReferenceUnused = errors.New("the reference is unused")
 // FindActionResult submits nothing. If reference already decides the result of ExecuteAction, it returns that
 // result: the first one for a repeat, or StatusRefused. Any role of the firm's key suffices.
 func (c *Client) FindActionResult(ctx context.Context, firm, reference string, value action.Action) (result Result, isDecided bool, err error) {
-	return c.findActionResult(ctx, firm, reference, value, 0)
+	if err := c.verifyCurrentCommit(ctx, c.selectOwnFirm(firm)); err != nil {
+		return Result{}, false, err
+	}
+	return c.findActionResult(ctx, firm, reference, value, c.chain.getHeight())
 }
 
 // findActionResult takes reference for unused only after a check through minHeight.

@@ -138,9 +138,9 @@ func (f *epochFollower) followPage(ctx context.Context, n *node, knownEpoch, tar
 }
 
 // GetCheckpoint returns the verified validator set of the latest block's epoch, or of a later one, as a trust anchor
-// for the offline verifiers. It selects that block as GetCommitProof does.
+// for the offline verifiers. It selects that block as GetCommitProof does, but only from nodes that show that they are current.
 func (c *Client) GetCheckpoint(ctx context.Context) (*verify.Checkpoint, error) {
-	if _, err := c.GetCommitProof(ctx, 0); err != nil {
+	if err := c.verifyCurrentCommit(ctx, c.selectOwnFirm("")); err != nil {
 		return nil, err
 	}
 	return c.chain.lightClient.ExportCheckpoint(c.GetGenesis()), nil

@@ -25,7 +25,8 @@ const evidenceSubmissionTime = 8 * time.Second
 
 // ListEvidence returns the cases that the own firm's node holds, or the committed ones on which a quorum of other firms
 // agree. Pending cases and fork proofs differ between nodes, so one that no quorum holds is verified instead, and has the
-// state "verified". If only the own firm's node answers, and it lacks blocks, its cases come with ErrIncompleteEvidence.
+// state "verified". If the nodes that answer are not current, or only the own firm's does and it lacks blocks, the cases come
+// with ErrIncompleteEvidence.
 func (c *Client) ListEvidence(ctx context.Context) ([]*zuvarov1.EvidenceCase, error) {
 	ownFirm := c.selectOwnFirm("")
 	list, err := retryRead(ctx, c, ownFirm, func(ctx context.Context) (caseList, error) { return c.collectCaseLists(ctx, ownFirm) })
@@ -37,6 +38,8 @@ func (c *Client) ListEvidence(ctx context.Context) ([]*zuvarov1.EvidenceCase, er
 type caseList struct {
 	cases         []*zuvarov1.EvidenceCase
 	incompleteErr error
+	// barrierErr is set if the node could not show that it is current.
+	barrierErr error
 }
 
 func compareCases(a, b *zuvarov1.EvidenceCase) int {
@@ -52,16 +55,17 @@ func (l caseList) listCommitted() []*zuvarov1.EvidenceCase {
 
 func (c *Client) collectCaseLists(ctx context.Context, ownFirm string) (caseList, error) {
 	quorum := c.getQuorum(ownFirm)
-	var answers, agreeing []answer[caseList]
+	var answers, agreeing, staleAnswers, staleAgreeing []answer[caseList]
 	var partial caseList
 	err := request[caseList]{
 		getCandidates: func() []*node { return c.getReadNodes(ownFirm) }, workTime: historyReadTime,
 		send: func(ctx context.Context, n *node) (caseList, error) {
+			barrierErr := n.waitUntilCurrent(ctx)
 			cases, err := n.ListEvidence(ctx)
 			if slices.SortFunc(cases, compareCases); errors.Is(err, ErrIncompleteEvidence) {
 				return caseList{cases: cases, incompleteErr: err}, nil
 			}
-			return caseList{cases: cases}, err
+			return caseList{cases: cases, barrierErr: barrierErr}, err
 		},
 	}.collectAnswers(ctx, c.pool, quorum, func(n *node, latest caseList) bool {
 		if latest.incompleteErr != nil {
@@ -70,19 +74,37 @@ func (c *Client) collectCaseLists(ctx context.Context, ownFirm string) (caseList
 			}
 			return false
 		}
+		if latest.barrierErr != nil {
+			if staleAnswers = append(staleAnswers, answer[caseList]{node: n, value: latest}); staleAgreeing == nil {
+				staleAgreeing = findAgreeingLists(quorum, staleAnswers, latest)
+			}
+			return false
+		}
 		answers = append(answers, answer[caseList]{node: n, value: latest})
-		agreeing = slices.DeleteFunc(slices.Clone(answers), func(other answer[caseList]) bool {
-			return !slices.EqualFunc(other.value.listCommitted(), latest.listCommitted(), isSameCase)
-		})
-		return isConfirmed(quorum, agreeing, func(caseList) bool { return true })
+		agreeing = findAgreeingLists(quorum, answers, latest)
+		return agreeing != nil
 	})
 	switch {
 	case err == nil:
 		return caseList{cases: c.mergeCaseLists(ctx, quorum, agreeing)}, nil
 	case partial.incompleteErr != nil:
 		return partial, nil
+	case staleAgreeing != nil: // No node of a halted chain is current, and its evidence must stay readable.
+		incompleteErr := fmt.Errorf("%w: %s", ErrIncompleteEvidence, staleAgreeing[0].value.barrierErr.Error())
+		return caseList{cases: c.mergeCaseLists(ctx, quorum, staleAgreeing), incompleteErr: incompleteErr}, nil
 	}
 	return caseList{}, err
+}
+
+// findAgreeingLists returns the answers that have the committed cases of list, or nil if they are no quorum.
+func findAgreeingLists(quorum firmQuorum, answers []answer[caseList], list caseList) []answer[caseList] {
+	agreeing := slices.DeleteFunc(slices.Clone(answers), func(other answer[caseList]) bool {
+		return !slices.EqualFunc(other.value.listCommitted(), list.listCommitted(), isSameCase)
+	})
+	if !isConfirmed(quorum, agreeing, func(caseList) bool { return true }) {
+		return nil
+	}
+	return agreeing
 }
 
 // mergeCaseLists returns each case of answers once: as it is if a quorum holds it, and otherwise if its file verifies.
@@ -138,6 +160,11 @@ func (c *Client) ExportEvidence(ctx context.Context, id string) ([]byte, error) 
 		ownFirm: c.selectOwnFirm(""), workTime: historyReadTime, isProven: func([]byte) bool { return true },
 		send: func(ctx context.Context, n *node) ([]byte, error) {
 			verified, err := c.exportCase(ctx, n, id)
+			if err != nil && errors.Is(n.convertError(err), ErrNotFound) {
+				if err = n.waitUntilCurrent(ctx); err == nil {
+					verified, err = c.exportCase(ctx, n, id)
+				}
+			}
 			return []byte(verified.GetProofFile()), err
 		},
 	}.fetchAnswer(ctx, c)

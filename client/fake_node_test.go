@@ -281,6 +281,10 @@ func (n *fakeNode) GetAccount(_ context.Context, request *connect.Request[zuvaro
 	return connect.NewResponse(&zuvarov1.GetAccountResponse{Height: height, Account: &zuvarov1.Account{Id: 1, Asset: "USD", Decimals: 2, BalanceMinorUnits: height}}), nil
 }
 
+func (n *fakeNode) ListAssets(context.Context, *connect.Request[zuvarov1.ListAssetsRequest]) (*connect.Response[zuvarov1.ListAssetsResponse], error) {
+	return connect.NewResponse(&zuvarov1.ListAssetsResponse{Height: uint64(len(n.getView().Blocks))}), nil
+}
+
 func (n *fakeNode) GetStatus(context.Context, *connect.Request[zuvarov1.GetStatusRequest]) (*connect.Response[zuvarov1.GetStatusResponse], error) {
 	view := n.getView()
 	var firms []string

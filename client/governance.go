@@ -45,12 +45,7 @@ func (c *Client) PreviewAction(ctx context.Context, firm, reference string, valu
 	if err != nil || reference == "" {
 		return preview, err
 	}
-	// The key may have lost its role by this very action, so that refusal needs a check through its height.
-	var minHeight types.Height
-	if preview.GetStatus() == types.StatusUnauthorized.String() {
-		minHeight = types.Height(preview.GetHeight())
-	}
-	first, isDecided, err := c.findActionResult(ctx, firm, reference, value, minHeight)
+	first, isDecided, err := c.findActionResult(ctx, firm, reference, value, types.Height(preview.GetHeight()))
 	switch {
 	case err != nil:
 		return nil, err

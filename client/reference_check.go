@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
@@ -88,16 +90,24 @@ func (c *Client) fetchLatestCommit(ctx context.Context, minHeight types.Height) 
 	return err
 }
 
-// fetchCurrentCommit verifies the latest commits of a quorum, so that one node cannot make the verified height stale.
+// fetchCurrentCommit verifies the latest commits of a quorum of current nodes, so that one node cannot make the verified height stale.
 // If a pass ends without a quorum, the commits that it got have to do.
 func (c *Client) fetchCurrentCommit(ctx context.Context, quorum firmQuorum) error {
 	latest := c.newLatestCommitRequest(c.chain.getHeight())
+	send := latest.send
+	var hasCommit atomic.Bool
+	latest.send = func(ctx context.Context, n *node) (*provenBlock, error) {
+		barrierErr := n.waitUntilCurrent(ctx)
+		block, err := send(ctx, n)
+		hasCommit.CompareAndSwap(false, err == nil)
+		return block, cmp.Or(err, barrierErr)
+	}
 	var answeredNodes []*node
-	_ = latest.collectAnswers(ctx, c.pool, quorum, func(n *node, _ *provenBlock) bool { // answeredNodes shows a failure.
+	_ = latest.collectAnswers(ctx, c.pool, quorum, func(n *node, _ *provenBlock) bool { // hasCommit shows a failure.
 		answeredNodes = append(answeredNodes, n)
 		return quorum.isReachedBy(answeredNodes)
 	})
-	if len(answeredNodes) > 0 {
+	if hasCommit.Load() {
 		return nil
 	}
 	return c.fetchLatestCommit(ctx, c.chain.getHeight())

@@ -130,11 +130,12 @@ type lyingFirm struct {
 func (c *cluster) startLyingFirm(key client.FirmKey, read readCase) *lyingFirm {
 	f := &lyingFirm{readCase: read, config: client.Config{Genesis: c.Genesis, Keys: []client.FirmKey{key}}}
 	for _, firm := range []int{1, 1, 2, 3} {
-		intercept, rewrite := f.delayHonestAnswer, (func([]byte) ([]byte, error))(nil)
+		nodeIndex, intercept, rewrite := firm, f.delayHonestAnswer, (func([]byte) ([]byte, error))(nil)
 		if firm == 1 {
-			intercept, rewrite = f.writeFalseError, f.falsifyResponse
+			// A conviction leaves v1 behind, and the client would then ignore its lies.
+			nodeIndex, intercept, rewrite = 0, f.writeFalseError, f.falsifyResponse
 		}
-		proxyURL := c.startProxy(firm, key, read.getMethod(), intercept, rewrite)
+		proxyURL := c.startProxy(nodeIndex, key, read.getMethod(), intercept, rewrite)
 		f.config.Endpoints = append(f.config.Endpoints, client.Endpoint{URL: proxyURL, Firm: getFirmName(firm), TrustedBy: []string{client.AnyFirm}})
 	}
 	return f
