@@ -1,11 +1,13 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -25,12 +27,16 @@ type caller struct {
 	state       *chain.State
 	auditorKeys []crypto.Ed25519PublicKey
 	firmKeys    []callerKey
+	// neededKeyErr is the refusal of a key without roles, once the call has needed the rights of its firm.
+	neededKeyErr atomic.Pointer[error]
 }
 
 type callerKey struct {
 	types.Signer
 	// initialRoles are the key's roles when the caller was identified.
 	initialRoles types.Roles
+	// refusal is set if the key had none.
+	refusal error
 }
 
 func (c *caller) isAuditor() bool { return slices.ContainsFunc(c.auditorKeys, c.state.IsAuditor) }
@@ -39,6 +45,11 @@ func (c *caller) getRoles(firm types.FirmID) (roles types.Roles) {
 	for _, key := range c.firmKeys {
 		if key.Firm == firm {
 			roles |= c.state.GetKeyRoles(firm, key.Key)
+		}
+	}
+	for _, key := range c.firmKeys {
+		if roles == 0 && key.Firm == firm && key.refusal != nil {
+			c.neededKeyErr.Store(&key.refusal)
 		}
 	}
 	return roles
@@ -99,7 +110,8 @@ func (s *service) identifyCaller(ctx context.Context, header http.Header) (*call
 	if err != nil {
 		return nil, newError(codeInvalidCredential, "%v", err)
 	}
-	identified := &caller{state: s.State}
+	identified, hasRights := &caller{state: s.State}, false
+	var refusal error
 	for _, text := range tokens {
 		token, err := s.tokens.verifyToken(text)
 		if err == nil {
@@ -108,9 +120,15 @@ func (s *service) identifyCaller(ctx context.Context, header http.Header) (*call
 		if err != nil {
 			return nil, newError(codeInvalidCredential, "%v", err)
 		}
-		if err := s.addRights(identified, token); err != nil {
+		// A firm's key without roles fails only the calls that need that firm's rights.
+		keyCount := len(identified.firmKeys)
+		if err = s.addRights(identified, token); err != nil && len(identified.firmKeys) == keyCount {
 			return nil, err
 		}
+		hasRights, refusal = hasRights || err == nil, cmp.Or(refusal, err)
+	}
+	if refusal != nil && !hasRights {
+		return nil, refusal
 	}
 	return identified, nil
 }
@@ -139,11 +157,14 @@ func (s *service) addRights(identified *caller, token verifiedToken) error {
 	}
 	firm, exists := s.State.FindFirm(token.claims.Firm)
 	roles := s.State.GetKeyRoles(firm.ID, token.key)
+	var refusal error
 	if !exists || roles == 0 {
-		return newError(codePermissionDenied, "key %s is not a key of firm %q at height %d", token.key, token.claims.Firm, s.History.GetHeight())
+		refusal = newError(codePermissionDenied, "key %s is not a key of firm %q at height %d", token.key, token.claims.Firm, s.History.GetHeight())
 	}
-	identified.firmKeys = append(identified.firmKeys, callerKey{types.Signer{Firm: firm.ID, Key: token.key}, roles})
-	return nil
+	if exists {
+		identified.firmKeys = append(identified.firmKeys, callerKey{types.Signer{Firm: firm.ID, Key: token.key}, roles, refusal})
+	}
+	return refusal
 }
 
 type verifiedToken struct {

@@ -32,6 +32,8 @@ func (s *service) runWithCurrentRights(ctx context.Context, request connect.AnyR
 		response, err := run(ctx, request)
 		if identified := getCall(ctx).requiredCaller; identified != nil && identified.hasChangedRights() {
 			continue
+		} else if identified != nil && identified.neededKeyErr.Load() != nil {
+			response, err = nil, *identified.neededKeyErr.Load() // The answer may omit that firm's data.
 		}
 		if isCurrent || !isRefusedByState(err) {
 			return response, err
