@@ -52,4 +52,8 @@ expect_output '"balance": "998750.00"' zuvaro account get 101 --devnet "$devnet"
 echo "== 6. Settle 500 transfers in batches of 10"
 expect_output '500 transfers, 500 credited' node "$example_directory/benchmark.mjs" "$own_url" "$devnet/keys/firm00.key" 500 10 1
 
+echo "== 7. A row that a posted group has paid is a repeat"
+zuvaro group post 101:201:5.00:USD 102:201:6.00:USD --deadline 1h --reference TRADE-1 --firm firm00 --devnet "$devnet"
+expect_output '"is_repeat":true' pay_invoice 5.00 TRADE-1
+
 echo "Every check passed."

@@ -167,10 +167,10 @@ export class Client {
 
   /** Returns the row of a transfer whose reference or a lookalike is used at `position`, in the form of SubmitBatch. */
   async readFirstOutcome({ debitAccount, creditAccount, amount, asset, reference }, position) {
-    const { transfer: first, receipt_file } = await this.callMethod("LedgerService/GetTransfer", {
-      position,
-      include_receipt_file: true,
-    });
+    const getTransfer = (key) => this.callMethod("LedgerService/GetTransfer", { ...key, include_receipt_file: true });
+    let { transfer: first, receipt_file } = await getTransfer({ position });
+    // An outcome without an asset is an action. If that posted a group, its reference leads to the group's result.
+    if (!first.asset) ({ transfer: first, receipt_file } = await getTransfer({ firm: this.firm.name, reference: first.reference }));
     const expected = {
       reference,
       debit_account: BigInt(debitAccount),
