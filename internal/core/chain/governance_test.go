@@ -89,6 +89,13 @@ func TestSuspensionAndRemoval(t *testing.T) {
 	c.expectPowers("map[firm03:10]")
 }
 
+func TestVoteOfAnUnknownFirmIsIgnored(t *testing.T) {
+	c := newConsortium(t)
+	enact := c.NewProposal("grant", []types.FirmID{0, 1, 2, 3}, &action.SetAuditor{PublicKey: chaintest.GetKey(77).GetPublicKey(), IsGranted: true})
+	enact.Sign("firm3", chaintest.GetKey(3))
+	c.expectAction(types.StatusSettled, 1, enact)
+}
+
 func TestLostAdminKeyIsReplacedByVote(t *testing.T) {
 	c := newConsortium(t)
 	replacement := &action.ReplaceAdminKeys{Firm: "firm03", PublicKey: chaintest.GetKey(50).GetPublicKey()}

@@ -57,6 +57,14 @@ func (e *actionExecution) enactProposal(enact *action.Enact) *Refusal {
 	}
 	proposal, now := &enact.Proposal, e.view.Context.ParentTime
 	enacted := EnactedProposal{Hash: proposal.GetHash(), Deadline: proposal.Deadline}
+	if e.view.Protocol >= types.Protocol3 {
+		// A vote under a name that no firm has never counts, so it does not invalidate the others.
+		enact = new(*enact)
+		enact.Votes = slices.DeleteFunc(slices.Clone(enact.Votes), func(vote action.Vote) bool {
+			_, exists := e.directory.FindFirm(vote.Firm)
+			return !exists
+		})
+	}
 	switch {
 	case proposal.ChainID != e.view.ChainID:
 		return newRefusal(types.StatusInvalidAction, "the proposal is for chain %s", proposal.ChainID)
