@@ -26,5 +26,6 @@ func TestReceiptSetVerifiesAndExportsEachRow(t *testing.T) {
 	expectText(t, export(1, "ref-0").Stderr, "2 rows have the reference", "--height")
 	expectText(t, export(1, "absent").Stderr, "no such receipt")
 	expectText(t, export(0, "ref-250").Stdout, "ref-250")
+	expectText(t, export(0, " ref-250 ").Stdout, "ref-250") // As a payment file may spell it.
 	expectText(t, devnettest.Run(t, 0, "verify", "--genesis", genesis, directory).Stdout, "Files: 2", "Status settled: 301", "is a copy of")
 }

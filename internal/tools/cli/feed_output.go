@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"bytes"
 	"io"
 	"os"
@@ -13,7 +14,7 @@ const maxPageOutputBytes = 16 << 20
 // of a page, and not saved its cursor. It drops the lines that the file has, and completes a torn one.
 type resumingWriter struct {
 	output io.Writer
-	// lines are the last lines of the file, or nil from the first new line on. tornLine follows them.
+	// lines are the first and the last lines of the file, or nil from the first new line on. tornLine follows them.
 	lines    map[string]bool
 	tornLine []byte
 	// isHeaderNext holds until the header of a CSV file has been written or dropped.
@@ -23,40 +24,42 @@ type resumingWriter struct {
 
 // newResumingWriter returns output itself unless that is a regular file whose end can be read.
 func newResumingWriter(output io.Writer, hasHeader bool) io.Writer {
-	tail := readOutputTail(output)
+	firstLine, tail := readOutputTail(output)
 	if len(tail) == 0 {
 		return output
 	}
 	lineEnd := bytes.LastIndexByte(tail, '\n') + 1
-	writer := &resumingWriter{output: output, lines: map[string]bool{}, tornLine: tail[lineEnd:], isHeaderNext: hasHeader}
+	writer := &resumingWriter{output: output, lines: map[string]bool{firstLine: true}, tornLine: tail[lineEnd:], isHeaderNext: hasHeader}
 	for line := range bytes.Lines(tail[:lineEnd]) {
 		writer.lines[string(line)] = true
 	}
 	return writer
 }
 
-func readOutputTail(output io.Writer) []byte {
+// readOutputTail also returns the first line, which may be a header that the tail of a large file lacks.
+func readOutputTail(output io.Writer) (firstLine string, tail []byte) {
 	if wrapper, isWrapped := output.(*standardOutput); isWrapped {
 		output = wrapper.writer
 	}
 	file, isFile := output.(*os.File)
 	if !isFile {
-		return nil
+		return "", nil
 	}
 	info, err := file.Stat()
 	if err != nil || !info.Mode().IsRegular() {
-		return nil
+		return "", nil
 	}
 	reader, err := os.Open(file.Name()) // The output itself is open only for writing.
 	if err != nil {
-		return nil
+		return "", nil
 	}
 	defer reader.Close()
-	tail := make([]byte, min(info.Size(), maxPageOutputBytes))
+	tail = make([]byte, min(info.Size(), maxPageOutputBytes))
 	if _, err := reader.ReadAt(tail, info.Size()-int64(len(tail))); err != nil {
-		return nil
+		return "", nil
 	}
-	return tail
+	firstLine, _ = bufio.NewReader(io.NewSectionReader(reader, 0, maxPageOutputBytes)).ReadString('\n') // A torn line matches no line.
+	return firstLine, tail
 }
 
 func (w *resumingWriter) Write(data []byte) (int, error) {

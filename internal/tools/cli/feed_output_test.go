@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -30,5 +31,22 @@ func TestFeedOutputContinuesAfterACrashAtAnyByte(t *testing.T) {
 				t.Errorf("after a crash at byte %d of %q, the file is %q", size, text, data)
 			}
 		}
+	}
+}
+
+func TestLargeFeedOutputGetsNoSecondHeader(t *testing.T) {
+	const header = "height,index\n"
+	file, err := os.Create(filepath.Join(t.TempDir(), "entries"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	for _, lines := range []string{strings.Repeat("7", maxPageOutputBytes) + ",0\n", "8,0\n"} {
+		if _, err := io.WriteString(newResumingWriter(file, true), header+lines); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if data, _ := os.ReadFile(file.Name()); !strings.HasSuffix(string(data), "7,0\n8,0\n") {
+		t.Errorf("the file ends with %q, expected the two entries", data[len(data)-30:])
 	}
 }

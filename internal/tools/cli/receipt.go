@@ -84,9 +84,14 @@ func exportReceipt(content []byte, reference string, position types.Position) ([
 // findReference fails unless exactly one outcome of set has reference, which is unique only within a firm.
 func findReference(set *verify.ReceiptSet, reference string) (types.Position, error) {
 	var matches []types.Position
-	for position, outcome := range set.GetOutcomes() {
-		if outcome.GetReference() == reference {
-			matches = append(matches, position)
+	for _, spelling := range listReferenceSpellings(reference) {
+		for position, outcome := range set.GetOutcomes() {
+			if outcome.GetReference() == spelling {
+				matches = append(matches, position)
+			}
+		}
+		if len(matches) > 0 {
+			break
 		}
 	}
 	switch len(matches) {

@@ -74,8 +74,7 @@ func (l *transferLookup) printTransfer(command *cobra.Command) error {
 // findByReference also tries the spelling under which a payment file pays the reference, and those that a CSV export
 // writes as the reference. It keeps the first that is used.
 func (l *transferLookup) findByReference(ctx context.Context, c *client.Client) (client.Result, error) {
-	fileSpelling := tablefile.ParseReference(l.reference)
-	spellings := slices.Concat([]string{l.reference, fileSpelling}, tablefile.ListUnmarkedTexts(l.reference), tablefile.ListUnmarkedTexts(fileSpelling))
+	spellings := listReferenceSpellings(l.reference)
 	var notFoundErr error
 	for index, spelling := range spellings {
 		// The marks of an export can take a spelling beyond the length of a reference.
@@ -146,4 +145,10 @@ func printFurtherRows(command *cobra.Command, c *client.Client, first *client.Re
 		}
 	}
 	return nil
+}
+
+// listReferenceSpellings returns the references that text stands for as it is, in a payment file and in an export, in that order.
+func listReferenceSpellings(text string) []string {
+	fileSpelling := tablefile.ParseReference(text)
+	return slices.Concat([]string{text, fileSpelling}, tablefile.ListUnmarkedTexts(text), tablefile.ListUnmarkedTexts(fileSpelling))
 }

@@ -47,7 +47,7 @@ func decodeClaim(proof []byte) map[string]any {
 		return nil
 	}
 	receipt, _ := members["receipt"].(map[string]any)
-	for _, name := range []string{"epoch_proofs", "commit", "confirm"} {
+	for _, name := range []string{"epoch_proofs", "commit", "confirm", "successor"} {
 		delete(members, name)
 		delete(receipt, name)
 	}
