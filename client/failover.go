@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -150,14 +151,14 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 	defer retry.Stop()
 	var failedNodes []*node
 	hedgeCount, downloadHedgeCount := 0, 0
-	// hasPromptAnswer shows that the link can carry this response, so that a slow one is its node's fault.
-	hasPromptAnswer := false
+	// A short minResponseTime shows that the link can carry this response, so that a slow one is its node's fault.
+	minResponseTime := time.Duration(math.MaxInt64)
 	for len(startTimes) > 0 {
 		select {
 		case <-hedge.C:
 			switch {
-			case pool.downloads.isDownloading() && hasPromptAnswer:
-				hasPromptAnswer, hedgeTime = false, time.Now().Add(-hedgeDelay/2)
+			case pool.downloads.isDownloading() && minResponseTime < hedgeDelay:
+				minResponseTime, hedgeTime = math.MaxInt64, time.Now().Add(-hedgeDelay/2)
 				askNodes(1)
 			case pool.downloads.isDownloading() && time.Since(startTime) < downloadHedgeDelay<<downloadHedgeCount:
 			case pool.downloads.isDownloading():
@@ -182,7 +183,9 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 		case answer := <-answers:
 			responseTime := time.Since(startTimes[answer.node])
 			delete(startTimes, answer.node)
-			hasPromptAnswer = hasPromptAnswer || (answer.err == nil && responseTime < hedgeDelay)
+			if answer.err == nil {
+				minResponseTime = min(minResponseTime, responseTime)
+			}
 			if answer.hasTransientError() {
 				failedNodes = append(failedNodes, answer.node)
 			}
