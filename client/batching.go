@@ -107,7 +107,13 @@ func (c *Client) signBatch(batch *outgoingBatch, checkedHeight types.Height) {
 	}
 	batch.data, batch.lastHeight = signed.Bytes, signed.CheckedHeight+types.Height(c.genesis.Parameters.ReferenceWindow)
 	signingHeight := max(signed.CheckedHeight, c.chain.getHeight())
+	var saltSeed *types.RowSaltSeed
+	if c.isInProtocol3() {
+		saltSeed = new(signed.GetRowSaltSeed())
+	}
+	firstRow := 0
 	for _, e := range batch.entries {
+		e.saltSeed, e.firstRow, firstRow = saltSeed, firstRow, firstRow+len(e.rows)
 		e.isNew, e.mayHaveExecuted, e.signingHeight, e.requiredHeight = false, true, signingHeight, max(e.requiredHeight, batch.lastHeight)
 		if e.isReplaceable = false; e.isCosigned() {
 			e.refusal = fmt.Errorf("%w after height %d; its firms must sign a new draft", ErrExpired, batch.lastHeight)
@@ -124,7 +130,7 @@ func (c *Client) getSignedBatch(batch *outgoingBatch, checkedHeight types.Height
 		}
 		body := joint.body
 		body.CheckedHeight = checkedHeight
-		return body.Sign(c.chainID, joint.keys...)
+		return body.SignRandomized(c.chainID, joint.keys...)
 	}
 	f := batch.entries[0].rows[0].firm
 	body := types.BatchBody{
@@ -134,5 +140,5 @@ func (c *Client) getSignedBatch(batch *outgoingBatch, checkedHeight types.Height
 	for index, e := range batch.entries {
 		body.Transfers[index] = e.rows[0].transfer
 	}
-	return body.Sign(c.chainID, f.PrivateKey)
+	return body.SignRandomized(c.chainID, f.PrivateKey)
 }

@@ -48,7 +48,9 @@ type Client struct {
 	startMonitor  sync.Once
 	forkDirectory string
 	fork          atomic.Pointer[ForkError]
-	handleFork    sync.Once
+	// hasSeenProtocol3 says that a quorum has reported types.Protocol3.
+	hasSeenProtocol3 atomic.Bool
+	handleFork       sync.Once
 
 	// activeJobCount jobs with activeRowCount rows are unfinished.
 	activeJobCount atomic.Int64

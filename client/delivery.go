@@ -291,7 +291,7 @@ func (d *delivery) handleOutcomes(a *attempt, batch *outgoingBatch, outcomes *ve
 			results := e.newResults()
 			for index := range results {
 				results[index] = d.newResult(outcomes, offset+index)
-				results[index].IsRepeat = e.isRepeat(header.Context.Height)
+				results[index].IsRepeat = e.isRepeat(index, &results[index])
 			}
 			d.finishEntry(e, results)
 		}

@@ -214,8 +214,11 @@ func (c *Client) SubmitDraft(ctx context.Context, draft *Draft) ([]Result, error
 		return nil, fmt.Errorf("draft lacks %d of %d signatures, or is for another chain", len(missing), len(draft.body.Signers))
 	}
 	data := draft.body.Encode()
-	for index := range draft.body.Signers {
+	for index, signer := range draft.body.Signers {
 		signature := draft.signatures[index]
+		if f := c.findFirm(signer.Firm); f != nil && f.signer == signer {
+			signature = f.PrivateKey.SignRandomized(draft.getSigningBytes()) // It tells this submission from another.
+		}
 		data = append(data, signature[:]...)
 	}
 	batch, err := types.DecodeBatch(data)
@@ -224,5 +227,6 @@ func (c *Client) SubmitDraft(ctx context.Context, draft *Draft) ([]Result, error
 	}
 	e := c.newJointEntry(&jointBatch{body: batch.BatchBody, signed: batch})
 	e.isNew = true // Each firm checked before it signed.
+	c.lookUpProtocol(ctx, e)
 	return waitForResults(ctx, func(done func([]Result)) error { return c.enqueueEntry(ctx, e, done) })
 }

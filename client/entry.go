@@ -46,6 +46,9 @@ type entry struct {
 	mayHaveExecuted bool
 	// signingHeight is a height that was committed before the latest batch was first sent.
 	signingHeight types.Height
+	// saltSeed is that of the latest batch, in which the rows start at index firstRow. It is nil before types.Protocol3.
+	saltSeed *types.RowSaltSeed
+	firstRow int
 	// refusal, if set, ends the entry instead of another signing.
 	refusal error
 	// pendingCheckCount and coveredHeight collect the answers of the firms' reference checks.
@@ -160,9 +163,13 @@ func (e *entry) getLastUseHeight() (height types.Height) {
 	return height
 }
 
-// isRepeat reports whether an outcome at height cannot stem from this entry's own sending. An earlier
-// submission may have signed identical bytes, so the batch's window alone does not tell.
-func (e *entry) isRepeat(height types.Height) bool {
+// isRepeat reports whether result, which has a receipt of the row at index, cannot stem from this entry's own sending.
+// Before types.Protocol3 only its height can show that.
+func (e *entry) isRepeat(index int, result *Result) bool {
+	if e.saltSeed != nil && e.saltSeed.GetSalt(e.firstRow+index) != result.GetOutcome().Salt {
+		return true
+	}
+	height := result.Height
 	return !e.mayHaveExecuted || height <= e.signingHeight || height > e.requiredHeight
 }
 

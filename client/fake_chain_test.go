@@ -47,6 +47,7 @@ func newWeightedChain(t testing.TB, referenceWindow uint64, genesisPowers, later
 	parameters.BlockIntervalMs, parameters.EpochLength, parameters.ReferenceWindow = uint64(fakeBlockInterval.Milliseconds()), 10, referenceWindow
 	f := &fakeChain{chain: proofchain.New(parameters, genesisPowers...), positions: map[types.Hash]types.Position{}, uses: map[referenceKey][]types.Position{}}
 	f.chain.NextValidators = proofchain.NewValidatorSet(proofchain.FirmCount, laterPowers...)
+	f.chain.KeepsSalts = true
 	f.chain.AppendBlock()
 	var producer sync.WaitGroup
 	producer.Go(func() {
@@ -130,7 +131,9 @@ func (f *fakeChain) executeBatch(batch *types.Batch) []types.Outcome {
 		return len(uses) > 0 && uint64(start.Height-uses[len(uses)-1].Height) < f.chain.Genesis.Parameters.ReferenceWindow
 	}
 	isGroupRefused := batch.Kind == types.GroupBatch && slices.ContainsFunc(leaves, isInWindow)
+	saltSeed := batch.GetRowSaltSeed()
 	for index := range leaves {
+		leaves[index].Salt = saltSeed.GetSalt(index)
 		switch leaf := &leaves[index]; {
 		case isInWindow(*leaf), f.hasTooManyLookalikes != nil && f.hasTooManyLookalikes(start.Height):
 			leaf.Status = types.StatusDuplicateReference

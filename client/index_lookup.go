@@ -73,7 +73,7 @@ func (c *Client) lookUpReferences(ctx context.Context, f *firm, transfers []type
 				}
 			})
 		}
-		return isComplete
+		return c.recordProtocol(tally) && isComplete
 	})
 	if err != nil {
 		proofs.Wait()
@@ -169,6 +169,7 @@ func (c *Client) askIndex(ctx context.Context, n *node, f *firm, message *zuvaro
 			"index covers heights %d to %d, expected 1 to at least %d", covered.GetFirstHeight(), covered.GetLastHeight(), message.GetMinHeight())}
 	}
 	answer := &indexAnswer{firstUses: make([]types.Position, len(message.GetReferences())), coveredHeight: types.Height(covered.GetLastHeight())}
+	answer.isProtocol3 = response.Msg.GetProtocol() >= uint32(types.Protocol3)
 	for _, used := range response.Msg.GetUsedReferences() {
 		if int(used.GetReferenceIndex()) >= len(answer.firstUses) || used.GetPosition().GetHeight() == 0 {
 			return nil, fmt.Errorf("%w: used reference %d of %d has position %v", verify.ErrInvalid, used.GetReferenceIndex(), len(answer.firstUses), used.GetPosition())

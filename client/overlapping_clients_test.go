@@ -1,15 +1,15 @@
 package client_test
 
 import (
-	"errors"
 	"testing"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-func TestOneOfTwoOverlappingSubmissionsIsARepeat(t *testing.T) {
-	f := newFixture(t, longWindow)
+func (f *fixture) checkOverlappingSubmissions() {
 	f.update(func() { f.isStalled = true })
 	clients := []*client.Client{f.newClient(0), f.newClient(0)}
 	var results [][]client.Result
@@ -21,9 +21,36 @@ func TestOneOfTwoOverlappingSubmissionsIsARepeat(t *testing.T) {
 	f.flush(clients[0])
 	f.flush(clients[1])
 	f.requireSamePositions(results[0], results[1])
-	var violation error
-	if !results[0][0].IsRepeat && !results[1][0].IsRepeat {
-		violation = errors.New("both clients signed the same bytes, and both have IsRepeat unset")
+	if results[0][0].IsRepeat == results[1][0].IsRepeat {
+		f.t.Errorf("both clients have IsRepeat = %t", results[0][0].IsRepeat)
 	}
-	knownissue.ExpectFailure(t, "overlapping-submissions-both-first", violation)
+}
+
+func TestOneOfTwoOverlappingSubmissionsIsARepeat(t *testing.T) {
+	newFixture(t, longWindow).checkOverlappingSubmissions()
+}
+
+// misreportProtocol leaves firm 0 without its own index, and makes the fastest other firm report falseProtocol.
+func (f *fixture) misreportProtocol(protocol, falseProtocol types.ProtocolVersion) {
+	f.update(func() { f.chain.KeepsSalts = protocol >= types.Protocol3 })
+	reportProtocol := func(reported types.ProtocolVersion) func(*zuvarov1.CheckReferencesResponse) {
+		return func(response *zuvarov1.CheckReferencesResponse) { response.Protocol = uint32(reported) }
+	}
+	f.setFaults(nodeFaults{checkError: zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND}, 0)
+	f.setFaults(nodeFaults{rewriteCheck: reportProtocol(falseProtocol)}, 1)
+	f.setFaults(nodeFaults{rewriteCheck: reportProtocol(protocol), checkDelay: 20 * time.Millisecond}, 2, 3)
+}
+
+func TestOneFirmCannotHideProtocol3FromOverlappingSubmissions(t *testing.T) {
+	f := newFixture(t, longWindow)
+	f.misreportProtocol(types.Protocol3, types.Protocol2)
+	f.checkOverlappingSubmissions()
+}
+
+func TestOneFirmCannotMakeARowOfProtocol2ARepeat(t *testing.T) {
+	f := newFixture(t, longWindow)
+	f.misreportProtocol(types.Protocol2, types.Protocol3)
+	if result := f.settle(f.newClient(0), newRow(0, "row", 1))[0]; result.Status != client.StatusSettled || result.IsRepeat {
+		t.Errorf("the row is %s with IsRepeat = %t, expected a first settlement", result.Status, result.IsRepeat)
+	}
 }

@@ -42,7 +42,7 @@ type Result struct {
 	Height types.Height
 	Index  uint32
 	// IsRepeat says that an earlier submission executed the same content. The result is that one's.
-	// Submissions that overlap in time may all have it unset, so book by reference or position.
+	// From protocol 3 at most one submission has it unset. A crash can lose that result, so book by reference or position.
 	IsRepeat bool
 	// Err is the cause of StatusRefused or StatusUnknown.
 	Err error

@@ -106,10 +106,19 @@ func GetBatchSigningBytes(chainID, id Hash) []byte {
 
 // Sign signs the body with keys, which are in the order of Signers.
 func (b *BatchBody) Sign(chainID Hash, keys ...*crypto.Ed25519PrivateKey) (*Batch, error) {
+	return b.signWith((*crypto.Ed25519PrivateKey).Sign, chainID, keys)
+}
+
+// SignRandomized is Sign with other signatures in every call, and so with another RowSaltSeed.
+func (b *BatchBody) SignRandomized(chainID Hash, keys ...*crypto.Ed25519PrivateKey) (*Batch, error) {
+	return b.signWith((*crypto.Ed25519PrivateKey).SignRandomized, chainID, keys)
+}
+
+func (b *BatchBody) signWith(signMessage func(*crypto.Ed25519PrivateKey, []byte) crypto.Ed25519Signature, chainID Hash, keys []*crypto.Ed25519PrivateKey) (*Batch, error) {
 	encoded := b.Encode()
 	message := GetBatchSigningBytes(chainID, crypto.HashBytes(encoded))
 	for _, key := range keys {
-		signature := key.Sign(message)
+		signature := signMessage(key, message)
 		encoded = append(encoded, signature[:]...)
 	}
 	return decodeBatchInPlace(encoded)

@@ -17,7 +17,7 @@ const saltSize = len(types.Salt{})
 // Results are the outcomes of one block, in order. They are immutable and safe for concurrent use.
 // Only statuses and effects are held; the rest of each outcome is in the block.
 type Results struct {
-	// saltKey derives the salt of each outcome: the AES encryption of its 128-bit index.
+	// saltKey derives each salt that setRowSalts does not replace: the AES encryption of its 128-bit index.
 	saltKey       saltKey
 	getSaltCipher func() cipher.Block
 	batches       []*types.Batch
@@ -82,6 +82,7 @@ func (r *Results) hashLeaves() {
 		r.salts = append(r.salts[:0], make([]byte, count*saltSize)...)
 		r.saltStream.XORKeyStream(r.salts, r.salts)
 		if batch := r.batches[batchIndex]; batch.Kind != types.ActionBatch {
+			r.setRowSalts(r.salts, first)
 			batch.AddOutcomeLeaves(r.builder, r.statuses[first:], r.salts)
 			continue
 		}
@@ -194,6 +195,7 @@ func (r *Results) GetSalts(first, count int) []byte {
 		binary.BigEndian.PutUint64(salt[8:], uint64(first+offset))
 		saltCipher.Encrypt(salt, salt)
 	}
+	r.setRowSalts(salts, first)
 	return salts
 }
 

@@ -97,6 +97,8 @@ func (c *submission) admitBatch(ctx context.Context, batch *submittedBatch) erro
 		return err
 	}
 	err := c.Dependencies.SubmitBatch(batch.Batch)
-	batch.isAdmitted = err == nil
+	if batch.isAdmitted = err == nil; batch.isAdmitted {
+		batch.admittedEncodings = append(batch.admittedEncodings, batch.Bytes)
+	}
 	return err
 }

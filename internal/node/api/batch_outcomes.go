@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -34,6 +35,8 @@ func (c *submission) proveBatch(ctx context.Context, batch *submittedBatch, bloc
 		c.proveFirstUses(ctx, batch, uses)
 	}
 	c.addReceiptBlock(batch, block)
+	committed := block.Results.GetBatchAt(first)
+	batch.isRepeat = !slices.ContainsFunc(batch.admittedEncodings, func(encoded []byte) bool { return bytes.Equal(encoded, committed.Bytes) })
 	batch.outcomes = &zuvarov1.BatchOutcomes{
 		FirstPosition: convertPosition(types.Position{Height: block.GetHeight(), Index: uint32(first)}),
 		Statuses:      statuses, Salts: block.Results.GetSalts(first, count), Proof: concatenateHashes(block.Results.ProveRange(first, count)),

@@ -48,7 +48,7 @@ func (s *service) CheckReferences(ctx context.Context, request *connect.Request[
 	if err != nil {
 		return nil, err
 	}
-	response := &zuvarov1.CheckReferencesResponse{CoveredRange: convertRange(covered)}
+	response := &zuvarov1.CheckReferencesResponse{CoveredRange: convertRange(covered), Protocol: uint32(s.State.GetView().Protocol)}
 	if !slices.ContainsFunc(queries, func(query types.ReferenceQuery) bool { return query.Terms == 0 }) {
 		if response.ReferenceRule = types.ReferenceRule; covered.Last <= extendedHeight {
 			response.ReferenceRule = types.ExtendedReferenceRule

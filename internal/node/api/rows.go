@@ -70,7 +70,7 @@ func (s *service) describeRows(ctx context.Context, batch *submittedBatch, block
 		}
 		first := batch.outcomes.FirstPosition
 		position := types.Position{Height: types.Height(first.Height), Index: first.Index + uint32(row)}
-		rows[row].Position = convertPosition(position)
+		rows[row].Position, rows[row].IsRepeat = convertPosition(position), batch.isRepeat
 		if includeFiles {
 			block, err := s.readBlock(ctx, position.Height)
 			if err != nil {

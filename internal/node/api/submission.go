@@ -29,6 +29,10 @@ type submittedBatch struct {
 	check        referenceCheck
 	attestation  attestationProgress
 	isAdmitted   bool
+	// admittedEncodings are those in which this call has admitted the batch. Attestations make each differ from any other call's.
+	admittedEncodings [][]byte
+	// isRepeat says that the batch has committed in another encoding.
+	isRepeat bool
 	// isEarly is set while the node has not committed the batch's checked height.
 	isEarly bool
 	// position is that of the first outcome, once the history has its block.

@@ -92,6 +92,8 @@ type Chain struct {
 	EpochProofs []*types.EpochProof
 	// NextValidators is the set that the next cutoff fixes. Set it at least two blocks before the cutoff.
 	NextValidators *types.ValidatorSet
+	// KeepsSalts makes AppendBlock use the salts that its outcomes have.
+	KeepsSalts bool
 	// UpgradeHeight, unless it is 0, is the last height with a version 1 context.
 	UpgradeHeight types.Height
 	validators    *types.ValidatorSet
@@ -158,8 +160,9 @@ func (c *Chain) AppendBlock(outcomes ...types.Outcome) *Block {
 	block := &Block{Validators: c.validators, Outcomes: slices.Clone(outcomes)}
 	leaves := make([]types.Hash, len(outcomes))
 	for index := range block.Outcomes {
-		salt := deriveHash("salt", uint64(height)<<32|uint64(index))
-		block.Outcomes[index].Salt = types.Salt(salt[:])
+		if salt := deriveHash("salt", uint64(height)<<32|uint64(index)); !c.KeepsSalts {
+			block.Outcomes[index].Salt = types.Salt(salt[:])
+		}
 		leaves[index] = block.Outcomes[index].GetHash()
 	}
 	block.Tree = crypto.NewMerkleTree(leaves)

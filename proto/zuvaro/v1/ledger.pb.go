@@ -521,6 +521,7 @@ type RowResult struct {
 	// Unset if the row has no position.
 	Position *Position `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	// The same transfer was executed earlier; status and position are those of the first outcome.
+	// It is also set if another call submitted the same bytes first.
 	IsRepeat bool `protobuf:"varint,4,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
 	// For a reference that was used with other content: the first field that differs, if the caller
 	// is entitled to the first transfer.
@@ -763,6 +764,8 @@ type CheckReferencesResponse struct {
 	// The rule of the answer: 2 or more if it includes lookalikes. With 0, as for a request without terms
 	// and transfers, it includes only identical references, and does not justify a payment.
 	ReferenceRule uint32 `protobuf:"varint,3,opt,name=reference_rule,json=referenceRule,proto3" json:"reference_rule,omitempty"`
+	// The protocol version of the node's next block.
+	Protocol      uint32 `protobuf:"varint,4,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -814,6 +817,13 @@ func (x *CheckReferencesResponse) GetUsedReferences() []*UsedReference {
 func (x *CheckReferencesResponse) GetReferenceRule() uint32 {
 	if x != nil {
 		return x.ReferenceRule
+	}
+	return 0
+}
+
+func (x *CheckReferencesResponse) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
 	}
 	return 0
 }
@@ -1979,11 +1989,12 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\rTransferTerms\x12#\n" +
 	"\rdebit_account\x18\x01 \x01(\x04R\fdebitAccount\x12%\n" +
 	"\x0ecredit_account\x18\x02 \x01(\x04R\rcreditAccount\x12,\n" +
-	"\x12amount_minor_units\x18\x03 \x01(\x04R\x10amountMinorUnits\"\xc0\x01\n" +
+	"\x12amount_minor_units\x18\x03 \x01(\x04R\x10amountMinorUnits\"\xdc\x01\n" +
 	"\x17CheckReferencesResponse\x12;\n" +
 	"\rcovered_range\x18\x01 \x01(\v2\x16.zuvaro.v1.HeightRangeR\fcoveredRange\x12A\n" +
 	"\x0fused_references\x18\x02 \x03(\v2\x18.zuvaro.v1.UsedReferenceR\x0eusedReferences\x12%\n" +
-	"\x0ereference_rule\x18\x03 \x01(\rR\rreferenceRule\"i\n" +
+	"\x0ereference_rule\x18\x03 \x01(\rR\rreferenceRule\x12\x1a\n" +
+	"\bprotocol\x18\x04 \x01(\rR\bprotocol\"i\n" +
 	"\rUsedReference\x12'\n" +
 	"\x0freference_index\x18\x01 \x01(\rR\x0ereferenceIndex\x12/\n" +
 	"\bposition\x18\x02 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\"G\n" +

@@ -1,0 +1,48 @@
+package processtest
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+)
+
+func TestExactlyOneOfOverlappingSubmissionsIsTheFirst(t *testing.T) {
+	c := startConsortium(t)
+	clients := make([]*client.Client, len(c.Nodes))
+	for index := range clients {
+		clients[index] = chaintest.Must(c.NewClient(client.Options{}))
+		defer clients[index].Close()
+	}
+	for name, submitRow := range map[string]func(index int, reference string) (isFirst bool, _ error){
+		"sdk": func(index int, reference string) (bool, error) {
+			results, err := clients[index].Settle(t.Context(), client.Transfer{Firm: "firm00", Transfer: chaintest.NewTransfer(101, 301, 700, reference)})
+			return err == nil && !results[0].IsRepeat, err
+		},
+		"json": func(index int, reference string) (bool, error) {
+			row, err := c.submitUnchecked(c.getGenesisPath(), c.Nodes[index/2], reference)
+			return !row.GetIsRepeat(), err
+		},
+	} {
+		for trial := range 5 {
+			var submissions sync.WaitGroup
+			var firstCount atomic.Int32
+			for index := range clients {
+				submissions.Go(func() {
+					if isFirst, err := submitRow(index, fmt.Sprint(name, trial)); err != nil {
+						t.Error(err)
+					} else if isFirst {
+						firstCount.Add(1)
+					}
+				})
+			}
+			if submissions.Wait(); firstCount.Load() != 1 {
+				t.Errorf("%s, trial %d: %d submissions are the first, expected 1", name, trial, firstCount.Load())
+			}
+		}
+	}
+	expectBalance(t, c.Directory, "101", "999930.00")
+}

@@ -1,0 +1,24 @@
+package types
+
+import (
+	"encoding/binary"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+)
+
+// RowSaltSeed derives the salts of a batch's rows in Protocol3. Only a holder of the batch knows it. A signer whose signatures
+// are randomized can therefore tell from a receipt whether its own batch executed, or another one with the same rows.
+type RowSaltSeed Hash
+
+// GetRowSaltSeed returns the hash of the batch's signatures.
+func (b *Batch) GetRowSaltSeed() RowSaltSeed {
+	return RowSaltSeed(crypto.HashTagged("zuvaro/row-salts/v1", b.GetSignatureBytes()))
+}
+
+// GetSalt returns the salt of the row at index.
+func (s *RowSaltSeed) GetSalt(index int) Salt {
+	var preimage [len(s) + 4]byte
+	binary.BigEndian.PutUint32(preimage[copy(preimage[:], s[:]):], uint32(index))
+	hash := crypto.HashBytes(preimage[:])
+	return Salt(hash[:])
+}
