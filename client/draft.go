@@ -193,6 +193,9 @@ func (c *Client) checkDraftReferences(ctx context.Context, body *types.BatchBody
 		if _, err := c.checkReferences(ctx, ownRow.firm, []*row{&ownRow}, body.CheckedHeight); err != nil {
 			return err
 		}
+		if ownRow.isUndecided {
+			return c.getQuorum(ownRow.firm.Firm).newError(fmt.Errorf("the indexes disagree on reference %q or a row that it posts", ownRow.transfer.Reference))
+		}
 		if use := ownRow.firstUse; use.Height != 0 {
 			results, err := c.newReceiptRequest(ownRow.firm, []*row{&ownRow}).fetchAnswer(ctx, c.pool)
 			if err == nil && results[0].HasReceipt() && results[0].GetOutcome().GetReference() != ownRow.transfer.Reference {
