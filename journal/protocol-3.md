@@ -8,7 +8,6 @@ unless they start with another directory.
 
 | Ends | Change | Code |
 |---|---|---|
-| [`overlapping-submissions-both-first`](four-wrong-answers.md) | A batch has a nonce, which its outcomes carry | `types/batch.go`, `types/outcome.go`, `client`, both verifiers |
 
 ## Not ended by any rule
 
