@@ -1,13 +1,13 @@
 package blocksync
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -28,7 +28,8 @@ type serverState struct {
 	totalBudget ratelimit.Bucket
 	cache       objectCache
 	// status is the response for the current tip.
-	status *statusResponse
+	status    *statusResponse
+	snapshots []*servedSnapshot
 }
 
 func (s *Syncer) handleStatusRequest(client *peer, request *statusRequest) {
@@ -50,7 +51,7 @@ func (s *Syncer) getStatus() *statusResponse {
 	heights, _ := s.config.Store.ListSnapshots() // Without a list, no snapshot is offered.
 	// Only a snapshot below the tip is offered, because the next commit certifies its context.
 	if count, _ := slices.BinarySearch(heights, tip); count > 0 {
-		if _, size, err := s.readSnapshotChunk(heights[count-1], 0, 0); err == nil {
+		if _, size, err := s.readSnapshotChunk(heights[count-1], nil, 0, 0); err == nil {
 			status.snapshotHeight, status.snapshotBytes = heights[count-1], size
 		}
 	}
@@ -102,7 +103,11 @@ func (s *Syncer) serveNextRequest(client *peer, queue *requestQueue) {
 	queue.requests = slices.Delete(queue.requests, 0, 1)
 	var response *chunkResponse
 	var readBytes int64
-	s.config.Loop.RunInBackground(func() { response, readBytes = s.readChunk(request) }, func() {
+	var retained *vfs.Reader
+	if request.key.kind == snapshotObject {
+		retained = s.retainSnapshot(types.Height(request.key.index))
+	}
+	s.config.Loop.RunInBackground(func() { response, readBytes = s.readChunk(request, retained) }, func() {
 		s.sendMessage(client, response)
 		now, cost := s.config.Loop.GetMonotonicTime(), max(readBytes, minRequestBytes)
 		client.byteBudget.Spend(now, ratelimit.GetCost(cost, s.config.PeerBytesPerSecond))
@@ -116,13 +121,13 @@ func (s *Syncer) serveNextRequest(client *peer, queue *requestQueue) {
 }
 
 // readChunk returns the response to request, and the number of bytes to charge for it, which includes
-// a share of the whole object if that had to be read.
-func (s *Syncer) readChunk(request *chunkRequest) (*chunkResponse, int64) {
+// a share of the whole object if that had to be read. retained is the requested snapshot, or nil.
+func (s *Syncer) readChunk(request *chunkRequest, retained *vfs.Reader) (*chunkResponse, int64) {
 	response := &chunkResponse{downloadID: request.downloadID, chunkIndex: request.chunkIndex}
 	offset := int64(request.chunkIndex) * chunkBytes
 	if request.key.kind == snapshotObject {
 		var err error
-		if response.data, response.objectBytes, err = s.readSnapshotChunk(types.Height(request.key.index), offset, chunkBytes); err != nil {
+		if response.data, response.objectBytes, err = s.readSnapshotChunk(types.Height(request.key.index), retained, offset, chunkBytes); err != nil {
 			s.config.Logger.Debug("cannot serve snapshot", "height", request.key.index, "error", err)
 			response.data, response.objectBytes = nil, 0
 		}
@@ -143,18 +148,20 @@ func (s *Syncer) readChunk(request *chunkRequest) (*chunkResponse, int64) {
 	return response, int64(len(response.data)) + readBytes/4
 }
 
-// readSnapshotChunk returns up to maxBytes from offset, and the size of the snapshot.
-func (s *Syncer) readSnapshotChunk(height types.Height, offset, maxBytes int64) ([]byte, int64, error) {
-	snapshot, err := s.config.Store.OpenSnapshot(height)
-	if err != nil {
-		return nil, 0, err
+// readSnapshotChunk returns up to maxBytes from offset, and the size of the snapshot. It opens that of height if snapshot is nil.
+func (s *Syncer) readSnapshotChunk(height types.Height, snapshot *vfs.Reader, offset, maxBytes int64) (data []byte, size int64, err error) {
+	if snapshot == nil {
+		if snapshot, err = s.config.Store.OpenSnapshot(height); err != nil {
+			return nil, 0, err
+		}
+		defer snapshot.Close()
 	}
 	if offset >= snapshot.Size() {
-		return nil, 0, errors.Join(fmt.Errorf("offset %d is beyond the %d bytes", offset, snapshot.Size()), snapshot.Close())
+		return nil, 0, fmt.Errorf("offset %d is beyond the %d bytes", offset, snapshot.Size())
 	}
-	data := make([]byte, min(maxBytes, snapshot.Size()-offset))
+	data = make([]byte, min(maxBytes, snapshot.Size()-offset))
 	_, err = snapshot.ReadAt(data, offset)
-	return data, snapshot.Size(), errors.Join(err, snapshot.Close())
+	return data, snapshot.Size(), err
 }
 
 // encodeObject returns the object with key, or nil if this node cannot provide it.

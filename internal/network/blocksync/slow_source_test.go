@@ -91,3 +91,24 @@ func TestNodeCatchesUpByBlocksAfterASnapshotWhoseDownloadTookManyHeights(t *test
 		t.Fatalf("the node is %d heights behind after %d snapshots, expected at most 50 after 1", lag, node.installCount)
 	}
 }
+
+func TestDownloadOutlastsTheRemovalOfItsSnapshot(t *testing.T) {
+	cluster, topology := newTestCluster(t, 1, 4, 300_000), simnet.NewLocalTopology()
+	cluster.network, cluster.rowCount = cluster.NewNetworkOn(topology), 0
+	source := cluster.startNode(0, nil)
+	cluster.extendChain(150, source)
+	source.saveSnapshot()
+	cluster.extendChain(1, source)
+	isRemoved := false
+	cluster.rewriteMessages(func(_, _ int, original message) message {
+		if request, isRequest := original.(*chunkRequest); isRequest && request.key.kind == snapshotObject && request.chunkIndex == 1 && !isRemoved {
+			isRemoved = true
+			cluster.requireNoError(source.store.RemoveSnapshot(150))
+		}
+		return original
+	})
+	node := cluster.startNode(1, nil)
+	if cluster.waitUntil(time.Minute, "the tip", node.isAtTip); !isRemoved || node.installCount != 1 {
+		t.Fatalf("installed %d snapshots, expected 1; isRemoved is %t", node.installCount, isRemoved)
+	}
+}
