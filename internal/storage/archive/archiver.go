@@ -197,7 +197,7 @@ func (a *Archiver) loadManifest(ctx context.Context) error {
 	}
 	if isManifestLost(err) {
 		manifest = &Manifest{Version: formatVersion, ChainID: a.chainID, SegmentHeights: a.Settings.SegmentHeights}
-		isRebuilt, err = a.checkLocation(ctx)
+		isRebuilt, err = a.checkLocation(ctx, errors.Is(err, errDamagedManifest))
 	}
 	if errors.Is(err, ErrInvalid) || errors.Is(err, errEmptyLocation) {
 		a.setArchivedHeight(0)

@@ -40,15 +40,41 @@ func (a *Archiver) recordLocation() error {
 // checkLocation decides whether a manifest may be created, and reports whether the location has an archive of this chain.
 // It refuses to start a new archive where one has vanished whole. The node would write to the directory under a mount point
 // and prune, and the mount would then hide the only copy.
-func (a *Archiver) checkLocation(ctx context.Context) (hasArchive bool, err error) {
-	if err := checkGenesisObject(ctx, a.Bucket, a.chainID); !errors.Is(err, errMissingObject) {
-		return err == nil, err
+func (a *Archiver) checkLocation(ctx context.Context, isManifestDamaged bool) (hasArchive bool, err error) {
+	genesisErr := checkGenesisObject(ctx, a.Bucket, a.chainID)
+	isGenesisMissing := errors.Is(genesisErr, errMissingObject)
+	// Segments without either object may have been written under a mount point.
+	if errors.Is(genesisErr, ErrInvalid) && !errors.Is(genesisErr, errOtherGenesis) && (isManifestDamaged || !isGenesisMissing) {
+		if isOwn, err := a.isOwnArchive(ctx); isOwn || err != nil {
+			return isOwn, err
+		}
+	}
+	if !isGenesisMissing {
+		return genesisErr == nil, genesisErr
 	}
 	if isRecorded, err := a.isLocationRecorded(); !isRecorded || err != nil {
 		return false, err
 	}
 	return false, fmt.Errorf("%s %w; mount it, or delete %s to start a new archive there, with the pruned heights from peers",
 		a.Settings.Location, errEmptyLocation, a.getLocationPath())
+}
+
+// isOwnArchive identifies an archive without a valid manifest and genesis by its first or last height. One without
+// segments is the node's own if its location is recorded.
+func (a *Archiver) isOwnArchive(ctx context.Context) (bool, error) {
+	opened := openArchive{Source: a.Source, manifest: &Manifest{ChainID: a.chainID}, lightClient: a.LightClient}
+	if err := addListedSegments(ctx, a.Bucket, opened.manifest); err != nil {
+		return false, err
+	}
+	if opened.manifest.LastHeight == 0 {
+		return a.isLocationRecorded()
+	}
+	for _, height := range []types.Height{1, opened.manifest.LastHeight} {
+		if _, err := opened.newReader(ctx).ReadCommit(height); !errors.Is(err, ErrInvalid) {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // checkManifestUnchanged precedes every write of the manifest and all pruning, so that neither acts on the

@@ -16,9 +16,9 @@ func isManifestLost(err error) bool {
 	return errors.Is(err, errMissingObject) || errors.Is(err, errDamagedManifest)
 }
 
-// addListedObjects extends manifest by the segments and snapshots that bucket holds. It takes SegmentHeights from the names of
+// addListedSegments extends manifest by the segments that bucket holds. It takes SegmentHeights from the names of
 // the segments, unless those of manifest cover as many heights. It verifies no segment.
-func addListedObjects(ctx context.Context, bucket Bucket, manifest *Manifest) error {
+func addListedSegments(ctx context.Context, bucket Bucket, manifest *Manifest) error {
 	names, err := bucket.ListObjects(ctx, "segments")
 	if err != nil {
 		return err
@@ -36,7 +36,16 @@ func addListedObjects(ctx context.Context, bucket Bucket, manifest *Manifest) er
 			bestHeightCount, manifest.SegmentHeights, manifest.LastHeight = heightCounts[length], uint64(length), heights.Last
 		}
 	}
-	if names, err = bucket.ListObjects(ctx, "snapshots"); err != nil {
+	return nil
+}
+
+// addListedObjects extends manifest by the segments and snapshots that bucket holds.
+func addListedObjects(ctx context.Context, bucket Bucket, manifest *Manifest) error {
+	if err := addListedSegments(ctx, bucket, manifest); err != nil {
+		return err
+	}
+	names, err := bucket.ListObjects(ctx, "snapshots")
+	if err != nil {
 		return err
 	}
 	for _, name := range names {
