@@ -31,6 +31,8 @@ The last of these was that one failing run. The others came from reading. Each o
 | Its proposal preceded the parent's commit, which a voter could not tell from its own lag | A proposer sends the parent's certificate ahead of its proposal to those that have not confirmed it. In protocol 3 a proposal counts from that certificate | `TestProposalThatPrecedesASlowParentsCommitAnswersForLaterBatches` |
 | Its parent has changed who proposes it | In protocol 3 that proposer waits 160 ms and two round trips for offers | `TestUnpredictedProposerOfABlockThatIsDueAtOnceAnswersForOlderBatches` |
 
+In 5,000 further runs of such a variant, 1 omitted a batch before these fixes and none after. Honest proposers lost 12 and 15 rounds.
+
 **What the fix broke.** `TestBacklogOnSlowLinksStallsNoHeightAndDrains` failed at 4 Mbit/s. With other seeds it had failed before too: 3 of 10 left batches
 to expire, because the entry node queued whole slices behind their own batches. A congested link now gets no announcement and no whole slice, and all 10 drain.
 

@@ -17,5 +17,8 @@ During a suspicion each firm is excused one turn, or the honest firms whose fail
 **Cost.** A real overload is recognized after about 14 turns of 40 equal firms instead of one, and can lose that many rounds. A faulty firm can waste one turn in
 4,096 heights without a demotion, at the price of a strict round.
 
+24 validator processes on two shared cores were offered 60,000 transfers a second for 40 s, with blocks of 4 MiB. In three alternating runs they executed 11,900, 10,800 and 12,100 a second
+before, and 11,000, 12,700 and 11,000 after. They lost 3, 4 and 6 rounds before, and 5, 7 and 10 after, including those of the start. No cluster of several machines was available.
+
 **Tests.** `TestDelayedCertificateOfALargeBlockSuspendsNoStrictRound`, `TestOnlyLargeAndSlowBlocksOfAThirdOfThePowerSuspendStrictRounds`,
 `TestLostRoundsConfirmASuspectedOverloadWithoutAComplaint`, `TestSuspectedOverloadExcusesOneTurnOfAFirm`.

@@ -6,6 +6,7 @@
 a second and blocks of 4 MiB, three honest firms got a quorum's complaint at one height. Each of those 72 complaints came within 3 s after an event or timer had waited over 100 ms for the complainer's consensus loop.
 
 **Fix.** For 3 s after such a wait, a validator complains only about an invalid block. It still refuses a block and times out as before.
+Of three further runs each, one ended with 18% of the power demoted before the fix, and none with any after.
 
 **Cost.** While validators are that slow, also because of their disks, a faulty proposer can waste its turns without a demotion. If a third of the power abstains, one slow validator is enough for that.
 
