@@ -9,13 +9,15 @@ import (
 // spacingAccents stand for an apostrophe on many keyboards. The table drops them, because they decompose into a space and a mark.
 const spacingAccents = "\u00b4\u0384\u1ffd"
 
-// extendedReplacer replaces what the table leaves: letters with a stroke or a hook, ligatures, and further kinds of quote.
+// extendedCharacters has, by replacement, what the table leaves: letters with a stroke or a hook, ligatures, and further kinds of quote.
+var extendedCharacters = map[string]string{
+	"a": "ⱥ", "b": "ƀɓ", "c": "ȼƈ", "d": "đðɖɗ", "e": "ɇ", "f": "ƒ", "g": "ǥɠ", "h": "ħ", "i": "ɨ", "j": "ɉ", "k": "ƙ", "l": "łƚ", "n": "ɲ",
+	"o": "ø", "p": "ƥ", "r": "ɍ", "t": "ŧⱦƭ", "u": "ʉ", "y": "ɏƴ", "z": "ƶ", "ae": "æ", "oe": "œ", "'": "`‹›ʹʻʽˊˋ‵", `"`: "«»ʺ〝〞〟「」『』",
+}
+
 var extendedReplacer = func() *strings.Replacer {
 	var pairs []string
-	for replacement, characters := range map[string]string{
-		"a": "ⱥ", "b": "ƀɓ", "c": "ȼƈ", "d": "đðɖɗ", "e": "ɇ", "f": "ƒ", "g": "ǥɠ", "h": "ħ", "i": "ɨ", "j": "ɉ", "k": "ƙ", "l": "łƚ", "n": "ɲ",
-		"o": "ø", "p": "ƥ", "r": "ɍ", "t": "ŧⱦƭ", "u": "ʉ", "y": "ɏƴ", "z": "ƶ", "ae": "æ", "oe": "œ", "'": "`‹›ʹʻʽˊˋ‵", `"`: "«»ʺ〝〞〟「」『』",
-	} {
+	for replacement, characters := range extendedCharacters {
 		for _, character := range characters {
 			pairs = append(pairs, string(character), replacement)
 		}

@@ -63,7 +63,7 @@ func AppendFolded(buffer []byte, text string) []byte {
 	}
 	if len(folded) > MaxFoldedLength {
 		hash := sha256.Sum256(buffer[start:])
-		return append(append(buffer[:start], 1), hash[:]...)
+		return append(append(buffer[:start], HashedFormPrefix...), hash[:]...)
 	}
 	return buffer
 }

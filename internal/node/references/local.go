@@ -66,12 +66,17 @@ func (l Local) FindPositions(ctx context.Context, firm types.FirmID, queries []t
 // index that is a few blocks behind delays nobody. It does not over heights of an earlier protocol, whose lookalikes it misses.
 func (l Local) findOutcomes(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery) (positions []types.Position, indexed, covered store.Range, err error) {
 	heightBefore := l.State.GetView().GetHeight() - 1
+	var unsearchableHeight types.Height
+	// Before Protocol3, a node must answer from its first start with this release, and those of 0.3.0 miss the same lookalikes.
+	if l.IndexesFirm(firm) && l.State.GetView().Protocol >= types.Protocol3 {
+		unsearchableHeight = l.Index.GetLastUnsearchableHeight(firm, queries)
+	}
 	if !l.IndexesFirm(firm) {
 		positions = make([]types.Position, len(queries))
 	} else if positions, indexed, err = l.Index.FindReferences(ctx, firm, queries); err != nil {
 		return nil, indexed, indexed, err
 	}
-	indexed.First = max(indexed.First, 1)
+	indexed.First = max(indexed.First, unsearchableHeight+1)
 	if indexed.Last >= heightBefore {
 		return positions, indexed, indexed, nil
 	}

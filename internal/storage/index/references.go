@@ -47,6 +47,7 @@ func (x *Index) FindReferences(ctx context.Context, firm types.FirmID, queries [
 	}
 	// Ascending seeks reuse the iterator's open files and blocks.
 	slices.SortFunc(order, func(left, right *lookup) int { return bytes.Compare(left.key, right.key) })
+	search := unextendedSearch{firm: firm, queries: queries, candidates: map[types.Position][]int{}}
 	covered, err := x.useDatabase(firm, func() error {
 		select {
 		case x.lookupSlots <- struct{}{}:
@@ -54,9 +55,14 @@ func (x *Index) FindReferences(ctx context.Context, firm types.FirmID, queries [
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+		// A height that gains its keys during the lookups must still be searched.
+		search.heights = x.getCoverage().getFirmGroup(firm).unextendedHeights
 		// References move from the buffer to the database, so the buffer must be read first.
 		x.buffer.findUses(lookups)
-		return x.seekAllReferences(ctx, order)
+		if err := x.seekAllReferences(ctx, order); err != nil {
+			return err
+		}
+		return search.findCandidates(ctx, x)
 	})
 	if err != nil {
 		return nil, store.Range{}, err
@@ -66,7 +72,7 @@ func (x *Index) FindReferences(ctx context.Context, firm types.FirmID, queries [
 		position := &positions[lookups[index].queryIndex]
 		*position = cmp.Or(*position, lookups[index].getPosition())
 	}
-	return positions, covered, nil
+	return positions, covered, search.fillPositions(ctx, x.config.Store.GetFullHistory(), positions)
 }
 
 // seekAllReferences adds the uses in the database to lookups, which are in the ascending order of their keys.

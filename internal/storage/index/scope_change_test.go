@@ -126,7 +126,7 @@ func TestIndexOfAnEarlierReleaseKeepsItsCoverageWhileItGainsExtendedSpellings(t 
 		f.config.Store = f.newStoreWithoutHistory()
 	})
 	f.requireLastHeights(map[types.FirmID]types.Height{0: 10, 1: 10, 2: 4, 3: 4})
-	requireUses(0, none, second, none)
+	requireUses(0, first, second, none)
 	f.reopenIndex(func() { f.config.Store = fullStore })
 	requireUses(10, first, second, none)
 	f.requireComplete()

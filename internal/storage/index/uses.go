@@ -35,6 +35,8 @@ type lookup struct {
 	queryIndex int
 	// These are the lowest positions so far, or zero.
 	identicalPosition, lookalikePosition types.Position
+	// visitLookalike, if set, gets the position of each other spelling with the terms of query.
+	visitLookalike func(types.Position)
 }
 
 // newLookups returns one lookup for each query, and then one for each extended spelling.
@@ -70,7 +72,9 @@ func (l *lookup) addUses(value []byte) error {
 		if spelling == ownSpelling {
 			lowerPosition(&l.identicalPosition, position)
 		} else if l.query.Terms != 0 && terms == getFingerprint(l.query.Terms) {
-			lowerPosition(&l.lookalikePosition, position)
+			if lowerPosition(&l.lookalikePosition, position); l.visitLookalike != nil {
+				l.visitLookalike(position)
+			}
 		}
 	}
 	return reader.GetError()
