@@ -14,6 +14,9 @@ import (
 // that the work is linear. One suffices to detect a fork; more find stronger evidence among three or more branches.
 const maxComparedCertificates = 8
 
+// disputedStatus replaces "settled" in AuditReport.StatusCounts for an outcome whose proof has a certificate of a fork.
+const disputedStatus = "disputed"
+
 // Audit checks many proof files and compares them with each other. It keeps each distinct certificate and
 // each outcome, and no file. It is safe for concurrent use, and the order of the calls does not affect its report.
 type Audit struct {
@@ -40,13 +43,15 @@ type auditedCertificate struct {
 	verifiedStatement
 	firstFileIndex int
 	fileIndexes    []int
+	// isConflicting is set by findForks.
+	isConflicting bool
 }
 
 // AuditReport is the result of an Audit. Files are in the order of NewAudit's fileNames.
 type AuditReport struct {
 	FileCount     int            `json:"file_count"`
 	VerdictCounts map[Result]int `json:"verdict_counts"`
-	// StatusCounts counts the outcomes of the valid receipts, without Copies.
+	// StatusCounts counts the outcomes of the valid receipts, without Copies. A settled one that is part of a fork counts as "disputed".
 	StatusCounts map[string]int `json:"status_counts"`
 	// SettledAmounts sums the settled transfers among those outcomes, as decimal strings of minor units.
 	SettledAmounts map[types.Asset]string `json:"settled_amounts"`
@@ -109,19 +114,26 @@ func (a *Audit) CheckFile(fileIndex int, data []byte) Verdict {
 	if verdict.IsFork {
 		a.forkEvidence[fileIndex] = verdict
 	}
+	var certificates []*auditedCertificate
+	if checked.branch != nil {
+		certificates = a.addBranch(fileIndex, checked.branch)
+	}
 	if verdict.Outcome != nil {
 		a.outcomes[fileIndex] = newProvenOutcome(checked.proofFile, fileName)
-	}
-	if checked.branch != nil {
-		for _, certificate := range slices.Concat(checked.branch.cutoffs, checked.branch.finals) {
-			a.addCertificate(fileIndex, certificate)
-		}
+		a.outcomes[fileIndex].certificates = certificates
 	}
 	return verdict
 }
 
+func (a *Audit) addBranch(fileIndex int, branch *Branch) (added []*auditedCertificate) {
+	for _, certificate := range slices.Concat(branch.cutoffs, branch.finals) {
+		added = append(added, a.addCertificate(fileIndex, certificate))
+	}
+	return added
+}
+
 // addCertificate copies what it keeps, so that the decoded file is freed. It requires the mutex.
-func (a *Audit) addCertificate(fileIndex int, certificate *verifiedStatement) {
+func (a *Audit) addCertificate(fileIndex int, certificate *verifiedStatement) *auditedCertificate {
 	key := certificateKey{certificate.Statement, certificate.validators.hash}
 	if a.validatorSets[key.validatorsHash] == nil {
 		a.validatorSets[key.validatorsHash] = certificate.validators
@@ -135,6 +147,7 @@ func (a *Audit) addCertificate(fileIndex int, certificate *verifiedStatement) {
 		known.firstFileIndex, known.verifiedStatement = fileIndex, *certificate
 		known.validators, known.context = a.validatorSets[key.validatorsHash], new(*certificate.context)
 	}
+	return known
 }
 
 // BuildReport compares the files that have been checked.
@@ -195,6 +208,10 @@ func sumOutcomes(outcomes []*provenOutcome) (statusCounts map[string]int, settle
 	sums := map[types.Asset]*big.Int{}
 	for _, proven := range outcomes {
 		outcome := &proven.outcome
+		if outcome.GetReportedStatus() == types.StatusSettled && slices.ContainsFunc(proven.certificates, func(c *auditedCertificate) bool { return c.isConflicting }) {
+			statusCounts[disputedStatus]++
+			continue
+		}
 		statusCounts[outcome.GetReportedStatus().String()]++
 		if outcome.Status == types.StatusSettled && outcome.Kind == types.TransferOutcome {
 			sum := new(big.Int).SetUint64(uint64(outcome.Transfer.Amount))
@@ -214,6 +231,7 @@ func sumOutcomes(outcomes []*provenOutcome) (statusCounts map[string]int, settle
 func (a *Audit) findForks() []Fork {
 	certificatesByHeight := map[types.Height][]*auditedCertificate{}
 	for _, certificate := range slices.SortedFunc(maps.Values(a.certificates), compareCertificates) {
+		certificate.isConflicting = false
 		certificatesByHeight[certificate.Height] = append(certificatesByHeight[certificate.Height], certificate)
 	}
 	forks := []Fork{}
@@ -284,7 +302,7 @@ func (a *Audit) findFork(certificates, next []*auditedCertificate) (fork *Fork) 
 	}
 	var fileIndexes []int
 	for certificate := range isConflicting {
-		fileIndexes = append(fileIndexes, certificate.fileIndexes...)
+		fileIndexes, certificate.isConflicting = append(fileIndexes, certificate.fileIndexes...), true
 	}
 	slices.Sort(fileIndexes)
 	for _, fileIndex := range slices.Compact(fileIndexes) {

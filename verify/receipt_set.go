@@ -161,6 +161,9 @@ func (s *ReceiptSet) verifyBranches(anchor *Anchor) (branches []*Branch, err err
 			branches = append(branches, branch)
 		}
 	}
+	if len(branches) == 0 {
+		return nil, newInvalidError("the set has no receipt")
+	}
 	return branches, nil
 }
 
@@ -196,17 +199,14 @@ func (a *Audit) CheckReceiptSet(fileIndex int, data []byte) Verdict {
 		return verdict
 	}
 	a.verdictCounts[Valid]++
-	for _, branch := range branches {
-		for _, certificate := range slices.Concat(branch.cutoffs, branch.finals) {
-			a.addCertificate(fileIndex, certificate)
-		}
-	}
 	for _, epoch := range set.epochs {
 		for _, block := range epoch.blocks {
+			certificates := a.addBranch(fileIndex, branches[0])
+			branches = branches[1:]
 			position := branchPosition{confirmedContextHash: block.confirmation.NextContext.GetHash()}
 			for offset, index := range block.indexes {
 				position.Position = types.Position{Height: block.confirmation.GetHeight(), Index: uint32(index)}
-				a.outcomes = append(a.outcomes, &provenOutcome{outcome: block.outcomes[offset], position: position, fileName: a.fileNames[fileIndex]})
+				a.outcomes = append(a.outcomes, &provenOutcome{outcome: block.outcomes[offset], position: position, fileName: a.fileNames[fileIndex], certificates: certificates})
 			}
 		}
 	}

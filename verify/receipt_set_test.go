@@ -130,6 +130,13 @@ func TestAlteredOrTruncatedSetProvesNothing(t *testing.T) {
 	}
 }
 
+func TestEmptySetProvesNothing(t *testing.T) {
+	f := newSetFixture(t)
+	if report := f.auditSets(f.encodeSet(nil)); report.GetExitCode() == 0 {
+		t.Errorf("the report is %+v, expected a failure", report)
+	}
+}
+
 func TestSetsAreComparedLikeSingleReceipts(t *testing.T) {
 	f := newSetFixture(t)
 	other := f
@@ -140,6 +147,9 @@ func TestSetsAreComparedLikeSingleReceipts(t *testing.T) {
 	report := f.auditSets(f.encodeSet(nil, early, late), other.encodeSet(nil, early, late))
 	if len(report.Forks) != 1 || len(report.DoublePayments) != 1 || len(report.Copies) != 1 {
 		t.Errorf("got %d forks, %d double payments and %d copies, expected one of each", len(report.Forks), len(report.DoublePayments), len(report.Copies))
+	}
+	if report.StatusCounts["settled"] != 1 || report.StatusCounts["disputed"] != 2 || report.SettledAmounts[proofchain.NewOutcome("other", 1).Transfer.Asset] != "1" {
+		t.Errorf("got the statuses %v and the sums %v, expected only the outcome below the fork as settled", report.StatusCounts, report.SettledAmounts)
 	}
 	var builder verify.ReceiptSetBuilder
 	if err := errors.Join(builder.AddEncodedSet(f.encodeSet(nil, late)), builder.AddEncodedSet(other.encodeSet(nil, late))); err == nil {

@@ -28,10 +28,17 @@ function listCounts(...counts: Parameters<typeof formatCount>[]): string[] {
 
 function countTotals(files: readonly FileResult[], report: AuditReport) {
   const { valid = 0, culprits_named: named = 0, fork_unattributed: unattributed = 0 } = report.verdict_counts;
-  const settled = report.status_counts.settled ?? 0;
+  const { settled = 0, disputed = 0 } = report.status_counts;
   const receipts = Object.values(report.status_counts).reduce((sum, count) => sum + count, 0);
   const evidence = named + unattributed;
-  return { valid, settled, unsettled: receipts - settled, evidence, unproven: files.length - valid - evidence };
+  return {
+    valid,
+    settled,
+    disputed,
+    unsettled: receipts - settled - disputed,
+    evidence,
+    unproven: files.length - valid - evidence,
+  };
 }
 
 function renderSummary(files: readonly FileResult[], report: AuditReport): HTMLElement {
@@ -64,30 +71,17 @@ function renderSummary(files: readonly FileResult[], report: AuditReport): HTMLE
     : renderBanner("good", [`All ${files.length} files are valid`, explanation]);
 }
 
-/** Returns the settled outcomes, without copies, of the receipts that are part of a fork. */
-function listDisputedPayments(files: readonly FileResult[], report: AuditReport) {
-  const names = new Set(report.forks.flatMap((fork) => fork.conflicting_files));
-  for (const { file } of report.copies) names.delete(file);
-  return files.flatMap(({ name, verdict }) => (names.has(name) && verdict?.outcome?.status === "settled" ? verdict.outcome : []));
-}
-
 function renderTotals(files: readonly FileResult[], report: AuditReport): HTMLElement {
-  const { valid, settled, evidence, unproven } = countTotals(files, report);
-  const disputed = listDisputedPayments(files, report);
-  const subtractDisputed = (amount: string, asset: string) =>
-    disputed.reduce(
-      (rest, { kind, transfer }) => (kind === "transfer" && transfer?.asset === asset ? rest - BigInt(transfer.amount) : rest),
-      BigInt(amount),
-    );
+  const { valid, settled, disputed, evidence, unproven } = countTotals(files, report);
   const counts: [string, number][] = [
     ["Valid", valid],
     ["Evidence", evidence],
     ["Prove nothing", unproven],
     ["Copies, counted once", report.copies.length],
-    ["Status settled", settled - disputed.length],
-    ["Disputed by a fork, not counted", disputed.length],
+    ["Status settled", settled],
+    ["Disputed by a fork, not counted", disputed],
     ...Object.entries(report.status_counts).flatMap(([status, count]): [string, number][] =>
-      status === "settled" ? [] : [[`Status ${status}`, count]],
+      status === "settled" || status === "disputed" ? [] : [[`Status ${status}`, count]],
     ),
   ];
   const totals = createCard(
@@ -95,10 +89,7 @@ function renderTotals(files: readonly FileResult[], report: AuditReport): HTMLEl
     renderFacts([
       ["Files", String(files.length)],
       ...counts.filter(([, count]) => count > 0).map(([label, count]): Row => [label, String(count)]),
-      ...Object.entries(report.settled_amounts).map(([asset, amount]): Row => [
-        "Settled amount",
-        formatAmount(String(subtractDisputed(amount, asset)), asset),
-      ]),
+      ...Object.entries(report.settled_amounts).map(([asset, amount]): Row => ["Settled amount", formatAmount(amount, asset)]),
     ]),
   );
   totals.id = "totals";

@@ -148,11 +148,13 @@ export class Audit {
     const positions = groupByKey(this.receipts, ({ confirmedHash, outcome }) => `${confirmedHash} ${outcome.index}`);
     const originals = positions.map(([original]) => original);
     const originalByCopy = new Map(positions.flatMap(([original, ...copies]) => copies.map((copy) => [copy, original.file])));
+    const conflictingNames = new Set(forks.flatMap((fork) => fork.conflicting_files));
+    const isDisputed = ({ file, outcome }: Required<ProvenReceipt>) => outcome.status === "settled" && conflictingNames.has(file);
     return {
       file_count: this.files.length,
       verdict_counts: countByKey(this.files, ({ verdict }) => verdict.verdict),
-      status_counts: countByKey(originals, ({ outcome }) => outcome.status),
-      settled_amounts: sumSettledTransfers(originals),
+      status_counts: countByKey(originals, (receipt) => (isDisputed(receipt) ? "disputed" : receipt.outcome.status)),
+      settled_amounts: sumSettledTransfers(originals.filter((receipt) => !isDisputed(receipt))),
       copies: this.receipts.flatMap((receipt) => {
         const original = originalByCopy.get(receipt);
         return original === undefined ? [] : { file: receipt.file, original };

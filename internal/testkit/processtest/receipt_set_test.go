@@ -1,6 +1,7 @@
 package processtest
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -14,6 +15,7 @@ func TestReceiptSetVerifiesAndExportsEachRow(t *testing.T) {
 		return devnettest.Run(t, expectedExitCode, "transfer", "submit", path, "--devnet", cluster.Directory, "--receipt-set", setPath)
 	}
 	expectText(t, submit(2, payments, payments).Stderr, "another file than a receipt set")
+	requireNoError(t, os.WriteFile(setPath, nil, 0o600))
 	// Neither a rerun nor another payment file removes or repeats a receipt.
 	for _, path := range []string{payments, writeTemporaryFile(t, "more.csv", paymentHeader+"201,401,1,USD,ref-0,\n"), payments} {
 		submit(0, path, setPath)

@@ -129,10 +129,10 @@ func (g *evidenceGenerator) addPaymentCases() {
 	addAudit(AuditExpectation{SettledCount: 5, DoublePayments: [][]string{getPaths("paid-at-2", "paid-at-3", "paid-at-5"), getPaths("minted-at-3", "minted-at-5")}},
 		"Two double payments.", getPaths("paid-at-5", "minted-at-3", "paid-at-2", "minted-at-5", "paid-at-3")...)
 	nextHeight := getPaths("posted-at-3", "minted-at-3", "other-branch-commit-at-4")
-	addAudit(expectForks(2, ExpectedFork{3, lunatic, nextHeight}), "Two receipts of one block, and the next height of another branch.",
+	addAudit(expectForks(1, ExpectedFork{3, lunatic, nextHeight}), "Two receipts of one block, and the next height of another branch.",
 		append(getPaths("paid-at-2"), nextHeight...)...)
 	atCutoff := getPaths("first-leg-at-4", "other-branch-commit-at-7")
-	addAudit(expectForks(1, ExpectedFork{4, lunatic, atCutoff}), "A receipt contradicts an epoch proof of the other file.", atCutoff...)
+	addAudit(expectForks(0, ExpectedFork{4, lunatic, atCutoff}), "A receipt contradicts an epoch proof of the other file.", atCutoff...)
 	oldTime := []string{"culprits_named/commit-ahead-with-old-time.first.json", "culprits_named/commit-ahead-with-old-time.second.json"}
 	addAudit(expectForks(0, ExpectedFork{2, types.ForwardLunatic.String(), oldTime}), "Time does not rise from height 2 to height 5.", oldTime...)
 	brokenLink := []string{"fork_unattributed/commit-with-other-parent.first.json", "fork_unattributed/commit-with-other-parent.second.json"}
@@ -144,6 +144,6 @@ func (g *evidenceGenerator) addPaymentCases() {
 		"fork_unattributed/commits-of-two-rounds.second.json", "culprits_named/commits-of-one-round.first.json", "culprits_named/commit-with-false-state.second.json",
 	}
 	atNextHeight := getPaths("other-branch-commit-at-4", "other-leg-at-5")
-	addAudit(expectForks(1, ExpectedFork{2, lunatic, threeBlocks}, ExpectedFork{4, types.BrokenParentLink.String(), atNextHeight}),
+	addAudit(expectForks(0, ExpectedFork{2, lunatic, threeBlocks}, ExpectedFork{4, types.BrokenParentLink.String(), atNextHeight}),
 		"Two forks. Of three blocks at height 2, the first two are only amnesia.", append(threeBlocks, atNextHeight...)...)
 }

@@ -190,7 +190,7 @@ func (s *transferSubmission) checkReceiptSetPath(chainID types.Hash) error {
 	if filepath.Clean(s.receiptSetPath) == filepath.Clean(s.resultsPath) {
 		return fmt.Errorf("--receipt-set and --out are both %s; choose another name", s.receiptSetPath)
 	}
-	if _, err := os.Stat(s.receiptSetPath); err == nil && !isReceiptSet(s.receiptSetPath) {
+	if info, err := os.Stat(s.receiptSetPath); err == nil && (info.Size() > 0 || !info.Mode().IsRegular()) && !isReceiptSet(s.receiptSetPath) {
 		return fmt.Errorf("--receipt-set %s is another file than a receipt set; choose another name", s.receiptSetPath)
 	}
 	if err := os.MkdirAll(filepath.Dir(s.receiptSetPath), 0o700); err != nil {

@@ -60,7 +60,7 @@ func lockAndReadSet(path string, set *verify.ReceiptSetBuilder) (lock io.Closer,
 		return nil, err
 	}
 	content, err := os.ReadFile(path)
-	if err == nil {
+	if err == nil && len(content) > 0 {
 		err = set.AddEncodedSet(content)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
