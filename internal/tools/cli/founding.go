@@ -204,6 +204,9 @@ func (s *registrationSetup) buildRegistration(charter *founding.Charter, adminKe
 			return nil, err
 		}
 		registration.Validators = append(registration.Validators, file.Validator)
+		if charter.Predecessor != nil && file.OwnershipProof != nil {
+			registration.OwnershipProofs = append(registration.OwnershipProofs, *file.OwnershipProof)
+		}
 	}
 	var err error
 	if s.bond != "" {

@@ -47,6 +47,8 @@ func newRegistrations(charter *Charter, alter func(*Registration)) (registration
 		}
 		if charter.Predecessor == nil {
 			registration.AccountsHash = crypto.HashBytes(encodeShare(firm, types.AccountID(firm)))
+		} else {
+			registration.OwnershipProofs = append(registration.OwnershipProofs, chaintest.ProveOwnership(validator))
 		}
 		if index == len(charter.Founders)-1 && alter != nil {
 			alter(registration)
@@ -108,6 +110,19 @@ func TestBadRegistrationsAreRefused(t *testing.T) {
 	charter.Parameters.BondPerPower = 0
 	_, err = Assemble(charter, registrations, modelscheme.Scheme{})
 	expectError(t, err, "it is for charter")
+}
+
+func TestFounderOfASuccessorRegistersNoKeyOfAnotherFirm(t *testing.T) {
+	charter, other := newCharter(), chaintest.NewValidator("other", 4, 4, 10)
+	charter.Predecessor = new(Predecessor)
+	registration := newRegistrations(charter, func(r *Registration) {
+		r.Validators[0].PublicKey, r.Validators[0].ProofOfPossession = other.PublicKey, other.ProofOfPossession
+		r.OwnershipProofs[0] = chaintest.ProveOwnership(other)
+	})[3]
+	expectError(t, registration.Validate(charter, modelscheme.Scheme{}), "ownership proof of validator")
+	registration.OwnershipProofs = nil
+	registration.Sign(charter, chaintest.GetKey(3))
+	expectError(t, registration.Validate(charter, modelscheme.Scheme{}), "0 ownership proofs")
 }
 
 func TestBadAccountSharesAreRefused(t *testing.T) {

@@ -19,6 +19,8 @@ type Registration struct {
 	Keys        []types.FirmKey   `json:"keys"`
 	Bond        types.Amount      `json:"bond,string"`
 	Validators  []types.Validator `json:"validators"`
+	// OwnershipProofs has one for each of Validators if the chain has a predecessor, whose keys are public.
+	OwnershipProofs []action.OwnershipProof `json:"ownership_proofs,omitempty"`
 	// AccountsHash is the SHA-256 of the firm's share of the accounts file, which has its opening
 	// accounts and its part of the salt seed. It is zero for a chain with a predecessor.
 	AccountsHash types.Hash `json:"accounts_hash"`
@@ -114,6 +116,14 @@ func (r *Registration) checkValidators(charter *Charter, scheme types.Scheme) er
 	if required := ledger.GetRequiredBond(&charter.Parameters, validators.GetTotalPower()); r.Bond < required {
 		return fmt.Errorf("its bond is %s %s, and power %d requires %s", charter.BondAsset.FormatAmount(r.Bond), charter.BondAsset.GetCode(),
 			validators.GetTotalPower(), charter.BondAsset.FormatAmount(required))
+	}
+	if charter.Predecessor != nil && len(r.OwnershipProofs) != len(r.Validators) {
+		return fmt.Errorf("it has %d ownership proofs for %d validators; validator init of this release writes one", len(r.OwnershipProofs), len(r.Validators))
+	}
+	for index := range min(len(r.OwnershipProofs), len(r.Validators)) {
+		if err := r.OwnershipProofs[index].Verify(scheme, &r.Validators[index]); err != nil {
+			return err
+		}
 	}
 	return scheme.VerifyPossession(r.Validators)
 }
