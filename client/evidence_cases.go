@@ -224,12 +224,17 @@ func (c *Client) SubmitEvidence(ctx context.Context, requests []*zuvarov1.Submit
 	})
 }
 
+// submitEvidenceTo sends every request, also after one has failed. As a node does for the items of one request, it
+// reports a failure as an error only if there is no case, and otherwise in UnexaminedCount.
 func (c *Client) submitEvidenceTo(ctx context.Context, n *node, requests []*zuvarov1.SubmitEvidenceRequest) (*zuvarov1.SubmitEvidenceResponse, error) {
 	total := new(zuvarov1.SubmitEvidenceResponse)
+	var firstErr error
 	for _, request := range requests {
 		response, err := unwrapResponse(n.Evidence.SubmitEvidence(ctx, connect.NewRequest(request)))
 		if err != nil {
-			return nil, err
+			firstErr = cmp.Or(firstErr, err)
+			total.UnexaminedCount += uint32(len(request.GetVotes()) + len(request.GetProofFiles()))
+			continue
 		}
 		total.DeferredCount += response.GetDeferredCount()
 		total.UnexaminedCount += response.GetUnexaminedCount()
@@ -242,6 +247,9 @@ func (c *Client) submitEvidenceTo(ctx context.Context, n *node, requests []*zuva
 			verified.State, verified.CommittedHeight = claimed.GetState(), claimed.GetCommittedHeight()
 			total.Cases = append(total.Cases, verified)
 		}
+	}
+	if firstErr != nil && len(total.Cases) == 0 {
+		return nil, firstErr
 	}
 	return total, nil
 }

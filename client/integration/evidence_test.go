@@ -70,3 +70,31 @@ func TestListNeedsAgreementOnlyOnCommittedCasesAndVerifiesTheOthers(t *testing.T
 		t.Fatalf("got %v and error %v, expected only the verified case of v1", cases, err)
 	}
 }
+
+func TestRefusedRequestNeitherWithholdsNorDiscardsAnotherOnesCase(t *testing.T) {
+	c := startCluster(t)
+	own := c.newClient(0)
+	c.waitForHeight(5)
+	file, err := own.GetCommitProof(t.Context(), 3)
+	c.requireSuccess(err)
+	home, err := config.LoadHome(c.GetHomeDirectory("v1"))
+	c.requireSuccess(err)
+	signPrevotes := func(rounds ...types.Round) *zuvarov1.SubmitEvidenceRequest {
+		var votes []types.SignedStatement
+		for index, round := range rounds {
+			statement := file.Header.GetStatement(types.Prevote, round)
+			statement.ValueHash = types.Hash{byte(index + 1)}
+			signature := home.ValidatorKey.Sign(statement.GetSigningBytes(c.Genesis.GetChainID()))
+			votes = append(votes, types.SignedStatement{Statement: statement, Aggregate: types.Aggregate{Signers: types.NewBitmap(firmCount, 1), Signature: signature}})
+		}
+		return client.NewVoteRequests(votes)[0]
+	}
+	var surplusRounds []types.Round
+	for round := range types.Round(20) {
+		surplusRounds = append(surplusRounds, 100+round)
+	}
+	response, err := own.SubmitEvidence(t.Context(), []*zuvarov1.SubmitEvidenceRequest{signPrevotes(surplusRounds...), signPrevotes(200, 200), signPrevotes(300)})
+	if err != nil || len(response.GetCases()) != 1 || response.GetUnexaminedCount() == 0 {
+		t.Fatalf("got %v and error %v, expected one case and unexamined votes", response, err)
+	}
+}

@@ -228,7 +228,7 @@ evidence, and the chain commits it. No credential is needed, and submitting twic
 			command.PrintErrf("%d votes were ignored because their height has expired.\n", result.ExpiredCount)
 		}
 		if result.UnexaminedCount > 0 {
-			err = fmt.Errorf("a node did not examine %d items: submit them again, in smaller files or to another node", result.UnexaminedCount)
+			err = fmt.Errorf("a node did not examine, or could not keep, %d items: submit them again, in smaller files or to another node, with conflicting votes in one file", result.UnexaminedCount)
 		}
 		if len(result.Cases) == 0 && result.DeferredCount+result.ExpiredCount > 0 && !isJSON {
 			_, printErr := fmt.Fprintln(command.OutOrStdout(), "The comparison is not complete, and has found no conflict so far.")
