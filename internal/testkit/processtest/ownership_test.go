@@ -40,7 +40,7 @@ func TestCommandsRegisterKeysOnBothSidesOfTheUpgrade(t *testing.T) {
 	devnettest.Restart(t, c.Devnet, c.ListNames("")...)
 	rotateKey := func(name, firm string) {
 		runCommand(t, 0, "validator new-key --home %s", c.GetHomeDirectory(name))
-		c.runOnline(0, "validator rotate %s --firm %s", filepath.Join(c.GetHomeDirectory(name), "validator.json"), firm)
+		c.runOnline(0, "validator rotate %s --firm %s --reference %s", filepath.Join(c.GetHomeDirectory(name), "validator.json"), firm, name)
 	}
 	createValidator := func(name string) (path string) {
 		path = filepath.Join(t.TempDir(), name, "validator.json")
@@ -49,7 +49,13 @@ func TestCommandsRegisterKeysOnBothSidesOfTheUpgrade(t *testing.T) {
 		return path
 	}
 	rotateKey("v001", "firm01")
-	c.submitProposal(0, "--add-validator "+createValidator("early"), voters...)
+	addition := c.signProposal("--add-validator "+createValidator("early"), voters...)
+	c.runOnline(0, "governance submit %s --firm firm00 --reference early", addition)
+	expectRepeats := func() {
+		expectText(t, c.runOnline(0, "governance submit %s --firm firm00 --reference early", addition), "by an earlier run")
+		expectText(t, c.runOnline(0, "validator rotate %s --firm firm01 --reference v001", filepath.Join(c.GetHomeDirectory("v001"), "validator.json")), "by an earlier run")
+	}
+	expectRepeats()
 
 	oldFile, signed, unsigned := createValidator("late"), filepath.Join(directory, "signed.json"), filepath.Join(directory, "unsigned.json")
 	editJSONFile(t, oldFile, func(members map[string]json.RawMessage) { delete(members, "ownership_proof") })
@@ -64,6 +70,7 @@ func TestCommandsRegisterKeysOnBothSidesOfTheUpgrade(t *testing.T) {
 		c.waitForNodeAboveHeight(index, stopHeight)
 	}
 
+	expectRepeats()
 	rotateKey("v002", "firm02")
 	expectText(t, c.runOnline(1, "governance submit %s --firm firm00", signed), "0 ownership proofs")
 	requireNoError(t, os.Link(c.getGenesisPath(), filepath.Join(filepath.Dir(oldFile), "genesis.json")))

@@ -19,10 +19,14 @@ func readOwnedValidatorFile(path string) (*validatorFile, error) {
 	return file, nil
 }
 
-// selectEncoding returns withProofs, unless the chain cannot decode it because it has yet to reach protocol 3.
+// selectEncoding returns withProofs, unless the chain cannot decode it because it has yet to reach protocol 3, or an
+// earlier run has therefore used the reference for withoutProofs.
 func (r *actionRun) selectEncoding(withProofs, withoutProofs action.Action) action.Action {
 	if action.RequiresProtocol3(withProofs) {
-		// After an error, the preview of executeAction reports its own.
+		// After an error, executeAction reports its own.
+		if first, _, _ := r.client.FindActionResult(r.command.Context(), r.key.Firm, r.reference, withoutProofs); first.IsRepeat {
+			return withoutProofs
+		}
 		preview, _ := r.client.PreviewAction(r.command.Context(), r.key.Firm, r.reference, withProofs)
 		if preview.GetStatus() == types.StatusInvalidAction.String() {
 			if preview, err := r.client.PreviewAction(r.command.Context(), r.key.Firm, r.reference, withoutProofs); err == nil && preview.GetStatus() != types.StatusInvalidAction.String() {
