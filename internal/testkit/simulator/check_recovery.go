@@ -82,6 +82,7 @@ func (c *cluster) checkCommitsResume(height types.Height) bool {
 func (c *cluster) checkTransferIsAcknowledged(entry *node) bool {
 	var batch *types.Batch
 	var position types.Position
+	var signingProtocol types.ProtocolVersion
 	return c.pollUntil(recoveryTimeout, "a transfer is acknowledged", func() bool {
 		if batch != nil && position.Height == 0 {
 			position, _ = entry.replica.State.FindBatch(batch.ID)
@@ -92,8 +93,11 @@ func (c *cluster) checkTransferIsAcknowledged(entry *node) bool {
 			return confirm != nil
 		}
 		// Faulty proposers can outlast a short window, and the upgrade to protocol 3 ends one; the client then signs again.
-		if batch == nil || errors.Is(entry.replica.State.CheckBatch(batch), chain.ErrBatchExpired) {
-			batch = c.workload.newBatch(entry.getTip())
+		view := entry.replica.State.GetView()
+		hasCrossedUpgrade := signingProtocol < types.Protocol3 && view.Protocol >= types.Protocol3
+		if batch == nil || !batch.IsInWindow(view.GetHeight(), view.Parameters.ReferenceWindow) ||
+			(hasCrossedUpgrade && errors.Is(entry.replica.State.CheckBatch(batch), chain.ErrBatchExpired)) {
+			batch, signingProtocol = c.workload.newBatch(entry.getTip()), view.Protocol
 			if entry.replica.Mempool.Submit(batch) != nil {
 				batch = nil
 			}
