@@ -7,10 +7,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 )
-
-// skippedStopFileName marks a data directory that state sync or a restore has taken above the stop of an undeclared upgrade.
-const skippedStopFileName = "SKIPPED_STOP"
 
 // listSkippedUpgrades returns the undeclared upgrades whose stops the committed blocks of state have passed.
 func (r *Replica) listSkippedUpgrades(state *chain.State) []string {
@@ -18,17 +16,20 @@ func (r *Replica) listSkippedUpgrades(state *chain.State) []string {
 }
 
 // enforceStops sets the stop policy of the recovered state. A node that has already run above a stop keeps running without an
-// entry in CompletedUpgrades. Only record, which may be nil, shows that it has: the blocks may come from an archive.
+// entry in CompletedUpgrades. Earlier releases marked no restore, so a voter shows that by record, which may be nil. They kept
+// no current record for any other node.
 func (r *Replica) enforceStops(record *consensus.VotingState) error {
-	hasSkippedStop, err := r.hasMarkerFile(skippedStopFileName)
+	hasSkippedStop, err := r.hasMarkerFile(store.SkippedStopFileName)
 	if err != nil {
 		return err
 	}
 	upgrades := r.listSkippedUpgrades(r.State)
-	hasRunAbove := record != nil && slices.Equal(upgrades, r.State.ListMissingUpgrades(max(record.Position.Height, 1)-1, r.config.CompletedUpgrades))
+	_, isInSet := r.State.GetView().Validators.FindNodeKey(r.config.NodeKey.GetPublicKey())
+	hasRunAbove := !isInSet || r.config.ValidatorKey == nil ||
+		(record != nil && slices.Equal(upgrades, r.State.ListMissingUpgrades(max(record.Position.Height, 1)-1, r.config.CompletedUpgrades)))
 	switch isUndeclared := len(upgrades) > 0; {
 	case hasSkippedStop && !isUndeclared:
-		err = vfs.RemoveIfExists(r.config.FS, filepath.Join(r.config.DataDirectory, skippedStopFileName))
+		err = vfs.RemoveIfExists(r.config.FS, filepath.Join(r.config.DataDirectory, store.SkippedStopFileName))
 	case isUndeclared && !hasSkippedStop && !hasRunAbove:
 		err = r.markSkippedStop(r.State) // The start advances the record.
 	case isUndeclared && !hasSkippedStop:
@@ -44,5 +45,5 @@ func (r *Replica) markSkippedStop(state *chain.State) error {
 	if len(r.listSkippedUpgrades(state)) == 0 {
 		return nil
 	}
-	return vfs.WriteFileAtomically(r.config.FS, filepath.Join(r.config.DataDirectory, skippedStopFileName), nil)
+	return r.Store.MarkSkippedStop()
 }

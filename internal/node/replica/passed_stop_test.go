@@ -6,6 +6,8 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -56,5 +58,18 @@ func TestStopThatStateSyncHasSkippedOutlastsARestart(t *testing.T) {
 		if isStopped := node.replica.State.GetView().IsStopped; getHeight() <= testStopHeight || isStopped != (completedUpgrades == nil) {
 			t.Fatalf("with the upgrades %v, IsStopped is %v at height %d", completedUpgrades, isStopped, getHeight())
 		}
+	}
+}
+
+func TestFollowerAboveAStopNeedsNoRecordToRestart(t *testing.T) {
+	cluster := startClusterAboveAStop(t)
+	node := cluster.nodes[0]
+	cluster.cutPower(0)
+	node.changeStore(t, func(blockStore *store.Store) error {
+		return blockStore.AppendVotingState(consensus.NewVotingState().Encode())
+	})
+	node.completedUpgrades, node.isFollower = nil, true
+	if cluster.start(0); node.replica.State.GetView().IsStopped {
+		t.Fatal("a follower that has run above the stop is stopped")
 	}
 }

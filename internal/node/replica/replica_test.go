@@ -30,6 +30,7 @@ type testNode struct {
 	expectedHalt       error
 	completedUpgrades  []string
 	checksAttestations bool
+	isFollower         bool
 }
 
 type testCluster struct {
@@ -66,9 +67,13 @@ func (c *testCluster) start(index int) {
 	node.process = c.scheduler.NewProcess()
 	endpoint := c.network.Attach(node.process, nodeKey.GetPublicKey())
 	c.startCount++
+	var validatorKey types.SigningKey
+	if !node.isFollower {
+		validatorKey = modelscheme.Key(index)
+	}
 	var err error
 	node.replica, err = replica.Open(replica.Config{
-		Genesis: c.fixture.Genesis, Scheme: &node.scheme, NodeKey: nodeKey, ValidatorKey: modelscheme.Key(index),
+		Genesis: c.fixture.Genesis, Scheme: &node.scheme, NodeKey: nodeKey, ValidatorKey: validatorKey,
 		OpenAccountsFile: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(c.fixture.AccountsFile)), nil },
 		FS:               node.disk, DataDirectory: "data", Network: endpoint, NewLoop: node.process.NewLoop,
 		Seed: crypto.Seed{byte(c.startCount)}, Store: store.Options{LogID: 1}, SnapshotInterval: 5, CompletedUpgrades: node.completedUpgrades,

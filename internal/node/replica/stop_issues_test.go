@@ -31,6 +31,11 @@ func (n *testNode) changeStore(t *testing.T, change func(*store.Store) error) {
 }
 
 func TestRestoreFromAnArchiveDoesNotPassAStop(t *testing.T) {
+	t.Run("validator", func(t *testing.T) { testRestoreAboveAStop(t, false) })
+	t.Run("follower", func(t *testing.T) { testRestoreAboveAStop(t, true) })
+}
+
+func testRestoreAboveAStop(t *testing.T, isFollower bool) {
 	cluster := startClusterAboveAStop(t)
 	archived, accountsFile, logger := cluster.nodes[0].replica, cluster.fixture.AccountsFile, slog.New(slog.DiscardHandler)
 	source := archive.Source{Bucket: archive.DirectoryBucket{FileSystem: crashfs.New(), Path: "archive"}, Genesis: cluster.fixture.Genesis, Scheme: modelscheme.Scheme{}}
@@ -53,8 +58,10 @@ func TestRestoreFromAnArchiveDoesNotPassAStop(t *testing.T) {
 		}
 		return err
 	})
-	node.expectedHalt = chain.ErrInvalidBlock
-	isVoting := func() bool { return node.replica.GetStatus().IsVoting && node.confirmed > testStopHeight+10 }
+	node.expectedHalt, node.isFollower = chain.ErrInvalidBlock, isFollower
+	isVoting := func() bool {
+		return (node.replica.GetStatus().IsVoting || (isFollower && !node.replica.State.GetView().IsStopped)) && node.confirmed > testStopHeight+10
+	}
 	for range 2 {
 		if cluster.start(3); cluster.scheduler.RunUntil(time.Minute, isVoting) {
 			t.Fatalf("a validator without upgrade v2 votes at height %d, above the stop at %d", node.replica.GetStatus().Position.Height, testStopHeight)
