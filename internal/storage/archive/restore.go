@@ -171,6 +171,9 @@ func (a *openArchive) importHeights(ctx context.Context, blockStore *store.Store
 		return nil
 	}
 	archived := store.RangeSet{{First: blockStore.GetPrunedHeight() + 1, Last: a.manifest.LastHeight}}
+	if err := a.importConfirms(ctx, blockStore, archived[0]); err != nil {
+		return err
+	}
 	for _, absent := range archived.Subtract(blockStore.GetRanges()) {
 		for height := absent.First; height <= absent.Last; {
 			segment := a.manifest.getSegmentRange(height)
@@ -181,6 +184,21 @@ func (a *openArchive) importHeights(ctx context.Context, blockStore *store.Store
 				return err
 			}
 			height = segment.Last + 1
+		}
+	}
+	return nil
+}
+
+// importConfirms completes the stored heights among heights. A crash can separate a commit from its confirm certificate.
+func (a *openArchive) importConfirms(ctx context.Context, blockStore *store.Store, heights store.Range) error {
+	reader := a.newReader(ctx).RequireBranchOf(blockStore)
+	for _, height := range blockStore.ListUnconfirmedHeights(heights) {
+		confirm, err := reader.ReadConfirm(height)
+		if err == nil && confirm != nil {
+			err = blockStore.AppendConfirm(height, *confirm)
+		}
+		if err != nil && !errors.Is(err, ErrInvalid) {
+			return err
 		}
 	}
 	return nil
