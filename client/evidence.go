@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -15,10 +16,19 @@ import (
 // ErrIncompleteEvidence accompanies a list of evidence that may lack committed cases, as after a state sync or a restore.
 var ErrIncompleteEvidence = errors.New("the list of evidence may be incomplete")
 
+// maxEvidenceListBytes bounds the memory for one node's list, in which a case or a culprit counts as
+// messageOverheadBytes more than its encoding. That admits about 500,000 cases with one culprit.
+const maxEvidenceListBytes, messageOverheadBytes = 192 << 20, 150
+
 // ListEvidence returns every page of the evidence that one node holds, as that node states it. It
 // fails if the node reports damaged records, because its list may then lack cases. A node that has
-// not read every block gives its cases together with ErrIncompleteEvidence.
-func (s Services) ListEvidence(ctx context.Context) (cases []*zuvarov1.EvidenceCase, err error) {
+// not read every block gives its cases together with ErrIncompleteEvidence. A list above 192 MiB is an error.
+func (s Services) ListEvidence(ctx context.Context) ([]*zuvarov1.EvidenceCase, error) {
+	return s.fetchEvidencePages(ctx, maxEvidenceListBytes)
+}
+
+func (s Services) fetchEvidencePages(ctx context.Context, maxBytes int) (cases []*zuvarov1.EvidenceCase, err error) {
+	var byteCount int
 	var missingCount uint64
 	for {
 		page, err := s.Evidence.ListEvidence(ctx, connect.NewRequest(&zuvarov1.ListEvidenceRequest{Offset: uint32(len(cases))}))
@@ -27,6 +37,11 @@ func (s Services) ListEvidence(ctx context.Context) (cases []*zuvarov1.EvidenceC
 		}
 		if count := page.Msg.GetDamagedCount(); count > 0 {
 			return nil, fmt.Errorf("the node has %d damaged evidence records, so its list may be incomplete", count)
+		}
+		for _, entry := range page.Msg.GetCases() {
+			if byteCount += proto.Size(entry) + messageOverheadBytes*(1+len(entry.GetCulprits())); byteCount > maxBytes {
+				return nil, fmt.Errorf("the node lists %d cases, which exceed the limit of %d bytes", page.Msg.GetTotalCount(), maxBytes)
+			}
 		}
 		missingCount = max(missingCount, page.Msg.GetMissingHeightCount())
 		if cases = append(cases, page.Msg.GetCases()...); len(page.Msg.GetCases()) == 0 || len(cases) >= int(page.Msg.GetTotalCount()) {

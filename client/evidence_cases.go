@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -61,7 +62,11 @@ func (c *Client) collectCaseLists(ctx context.Context, ownFirm string) (caseList
 		getCandidates: func() []*node { return c.getReadNodes(ownFirm) }, workTime: historyReadTime,
 		send: func(ctx context.Context, n *node) (caseList, error) {
 			barrierErr := n.waitUntilCurrent(ctx)
-			cases, err := n.ListEvidence(ctx)
+			maxBytes := maxEvidenceListBytes
+			if quorum.isOwnNode(n) {
+				maxBytes = math.MaxInt // An offender can make the true list longer than any limit.
+			}
+			cases, err := n.fetchEvidencePages(ctx, maxBytes)
 			if slices.SortFunc(cases, compareCases); errors.Is(err, ErrIncompleteEvidence) {
 				return caseList{cases: cases, incompleteErr: err}, nil
 			}
