@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -31,7 +32,7 @@ func listProposals() []*Enact {
 		&AddValidator{validator}, &SetPower{"v1", 2}, &RegisterAsset{usd, "beta"}, &SetAuditor{firmKeys[0].PublicKey, true},
 		&ReplaceAdminKeys{"beta", firmKeys[0].PublicKey}, &SetParameter{"block_interval_ms", 500}, &ScheduleStop{9, "v2"},
 		&SetAccountAllowance{"beta", 4},
-	)}
+	), newEnact(&ResolveOffenses{ResolveBond{"beta", movement}, 2})}
 }
 
 func listActions() []Action {
@@ -39,7 +40,7 @@ func listActions() []Action {
 		&SetKeys{firmKeys}, &OpenAccounts{[]NewAccount{{7, usd}}}, &CloseAccount{7}, &Mint{movement}, &Burn{movement},
 		&PostBond{movement}, &WithdrawBond{movement}, &RotateValidator{Validator: validator}, &RetireValidator{"v1"}, &SetApprovalThreshold{5, usd},
 		&PostGroup{Rows: []GroupRow{{1, 2, 3, usd}}, Deadline: 9}, &ApproveGroup{GroupID{1}}, &WithdrawGroup{GroupID{2}},
-		listProposals()[0], listProposals()[1], &SetDailyThreshold{5, usd},
+		listProposals()[0], listProposals()[1], listProposals()[2], &SetDailyThreshold{5, usd},
 	}
 }
 
@@ -58,7 +59,7 @@ func TestEveryKindRoundTrips(t *testing.T) {
 		}
 		kinds[payload[1]], descriptions[value.String()] = true, true
 	}
-	for _, change := range append(listProposals()[0].Proposal.Changes, listProposals()[1].Proposal.Changes...) {
+	for _, change := range slices.Concat(listProposals()[0].Proposal.Changes, listProposals()[1].Proposal.Changes, listProposals()[2].Proposal.Changes) {
 		descriptions[change.String()] = true
 	}
 	if len(kinds) != len(actionKinds)-1 || len(descriptions) != len(listActions())+len(changeKinds)-1 {

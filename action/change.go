@@ -30,6 +30,7 @@ var changeKinds = kindTable[Change]{
 	11: {name: "schedule_stop", create: newValue[ScheduleStop, Change]},
 	12: {name: "resolve_bond", create: newValue[ResolveBond, Change]},
 	13: {name: "set_account_allowance", create: newValue[SetAccountAllowance, Change]},
+	14: {name: "resolve_offenses", create: newValue[ResolveOffenses, Change]},
 }
 
 // AdmitFirm adds a firm without validators, accounts or bond. One of Keys must have the admin role.
@@ -192,7 +193,7 @@ func (c *ScheduleStop) String() string {
 
 // ResolveBond forfeits Amount of a frozen bond to Account, and releases the rest. With Amount 0 it
 // releases all, and Account is not used. It must be the only change of its proposal, on which the
-// accused firm does not vote.
+// accused firm does not vote. From types.Protocol3 on, it is ResolveOffenses with an OffenseCount of 1.
 type ResolveBond struct {
 	Firm string `json:"firm"`
 	Movement
@@ -210,6 +211,31 @@ func (c *ResolveBond) String() string {
 		return "release the frozen bond of firm " + c.Firm
 	}
 	return c.formatMovement("forfeit %s to account %d") + " from the frozen bond of firm " + c.Firm + ", and release the rest"
+}
+
+// ResolveOffenses is ResolveBond for the first OffenseCount committed offenses of the firm. After a further one, a release
+// fails and a forfeiture leaves the rest frozen. It needs types.Protocol3.
+type ResolveOffenses struct {
+	ResolveBond
+	OffenseCount uint64 `json:"offense_count"`
+}
+
+func (c *ResolveOffenses) visitChange(v *visitor) {
+	c.ResolveBond.visitChange(v)
+	visitInteger(v, "offense_count", &c.OffenseCount, 1, types.MaxExactInteger)
+}
+
+func (c *ResolveOffenses) String() string {
+	return fmt.Sprintf("%s, for its first %d offenses", &c.ResolveBond, c.OffenseCount)
+}
+
+// GetBondResolution returns change as a ResolveOffenses, or nil if it resolves no bond.
+func GetBondResolution(change Change) *ResolveOffenses {
+	if resolution, isResolution := change.(*ResolveBond); isResolution {
+		return &ResolveOffenses{ResolveBond: *resolution, OffenseCount: 1}
+	}
+	resolution, _ := change.(*ResolveOffenses)
+	return resolution
 }
 
 // SetAccountAllowance sets how many more accounts a firm may open.

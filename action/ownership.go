@@ -2,6 +2,7 @@ package action
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -74,7 +75,10 @@ func RequiresProtocol3(value Action) bool {
 	case *RotateValidator:
 		return value.OwnershipProof != nil
 	case *Enact:
-		return len(value.OwnershipProofs) > 0
+		return len(value.OwnershipProofs) > 0 || slices.ContainsFunc(value.Proposal.Changes, func(change Change) bool {
+			_, hasOffenseCount := change.(*ResolveOffenses)
+			return hasOffenseCount
+		})
 	case *SetDailyThreshold:
 		return true
 	}

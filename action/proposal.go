@@ -34,7 +34,7 @@ func (p *Proposal) visitFields(v *visitor) {
 // GetAccusedFirm returns the firm whose bond the proposal resolves, or "".
 func (p *Proposal) GetAccusedFirm() string {
 	for _, change := range p.Changes {
-		if resolution, isResolution := change.(*ResolveBond); isResolution {
+		if resolution := GetBondResolution(change); resolution != nil {
 			return resolution.Firm
 		}
 	}

@@ -24,10 +24,34 @@ func TestOffenseAfterAReleaseFreezesTheBondAgain(t *testing.T) {
 	c.expectProposal(types.StatusSettled, &action.ResolveBond{Firm: "firm03", Movement: moveUSD(0, 0)})
 	expectFreeze(false)
 	c.UpgradeToProtocol3(c.state)
-	for _, forfeiture := range []types.Amount{0, 100, 100} {
+	for index, forfeiture := range []types.Amount{0, 100, 100} {
 		expectFreeze(true)
-		c.expectProposal(types.StatusSettled, &action.ResolveBond{Firm: "firm03", Movement: moveUSD(0, forfeiture)})
+		c.expectProposal(types.StatusSettled, newResolution(forfeiture, uint64(2+index)))
 	}
+}
+
+func newResolution(forfeiture types.Amount, offenseCount uint64) *action.ResolveOffenses {
+	return &action.ResolveOffenses{ResolveBond: action.ResolveBond{Firm: "firm03", Movement: moveUSD(0, forfeiture)}, OffenseCount: offenseCount}
+}
+
+func TestVotesFromBeforeAnOffenseDoNotUnfreezeTheBond(t *testing.T) {
+	fixture := chaintest.NewFixture(chaintest.Options{Protocol: types.Protocol2})
+	c := &consortium{Fixture: fixture, t: t, state: fixture.NewState()}
+	commitEvidence(c.state, chaintest.NewEquivocation(c.state.GetView(), 3))
+	c.expectProposal(types.StatusInvalidAction, newResolution(0, 1))
+	c.UpgradeToProtocol3(c.state)
+	commitEvidence(c.state, chaintest.NewEquivocation(c.state.GetView(), 3))
+	c.state = restoreSnapshot(t, fixture, c.state)
+
+	c.expectProposal(types.StatusNotPermitted, &newResolution(0, 1).ResolveBond)
+	c.expectProposal(types.StatusNotPermitted, newResolution(1, 3))
+	c.expectProposal(types.StatusSettled, &newResolution(1, 1).ResolveBond)
+	c.expectBalance(0, chaintest.OpeningBalance+1)
+	requireEqual(t, "freeze after an outdated forfeiture", c.state.GetFirms()[3].IsBondFrozen, true)
+	c.expectProposal(types.StatusSettled, newResolution(0, 2))
+	requireEqual(t, "freeze after a release", c.state.GetFirms()[3].IsBondFrozen, false)
+	commitEvidence(c.state, chaintest.NewEquivocation(c.state.GetView(), 3))
+	c.expectProposal(types.StatusNotPermitted, newResolution(0, 2))
 }
 
 func TestRemovedFirmWithoutABondAccountWithdrawsItsBond(t *testing.T) {

@@ -1,9 +1,12 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -108,16 +111,46 @@ func (e *actionExecution) withdrawBond(movement action.Movement) *Refusal {
 	return refusal
 }
 
-func (e *actionExecution) resolveBond(firm *Firm, forfeiture action.Movement) *Refusal {
+// countOffenses returns the number of committed offenses of firm. All before types.Protocol3, or a freeze in the genesis, count as one.
+func (d *Directory) countOffenses(firm *Firm) uint64 {
+	if firm.OffenseCount == 0 && (firm.IsBondFrozen || slices.ContainsFunc(d.Tenures, func(tenure Tenure) bool { return tenure.IsConvicted && tenure.Firm == firm.Name })) {
+		return 1
+	}
+	return firm.OffenseCount
+}
+
+func (d *Directory) appendOffenseCounts(buffer []byte) []byte {
+	for index := range d.Firms {
+		buffer = binary.BigEndian.AppendUint64(buffer, d.Firms[index].OffenseCount)
+	}
+	return buffer
+}
+
+func (d *Directory) readOffenseCounts(reader *codec.Reader) {
+	for index := range d.Firms {
+		d.Firms[index].OffenseCount = reader.ReadUint64()
+	}
+}
+
+func (e *actionExecution) resolveBond(firm *Firm, resolution *action.ResolveOffenses) *Refusal {
 	if !firm.IsBondFrozen {
 		return newRefusal(types.StatusNotPermitted, "the bond of firm %q is not frozen", firm.Name)
+	}
+	forfeiture, offenseCount := resolution.Movement, e.directory.countOffenses(firm)
+	// A forfeiture outlasts a further offense, or the firm could void each vote on one by offending again.
+	if resolution.OffenseCount > offenseCount || (resolution.OffenseCount < offenseCount && forfeiture.Amount == 0) {
+		return newRefusal(types.StatusNotPermitted, "the proposal is for an offense count of %d, and that of firm %q is %d; review its evidence, and propose again with --offense-count",
+			resolution.OffenseCount, firm.Name, offenseCount)
 	}
 	refusal := e.directory.checkBondDebit(firm, forfeiture)
 	if refusal == nil && forfeiture.Amount > 0 {
 		refusal = e.creditAccount(forfeiture, false)
 	}
 	if refusal == nil {
-		firm.Bond, firm.IsBondFrozen = firm.Bond-forfeiture.Amount, false
+		firm.Bond, firm.IsBondFrozen = firm.Bond-forfeiture.Amount, resolution.OffenseCount < offenseCount
+		if e.view.Protocol >= types.Protocol3 {
+			firm.OffenseCount = offenseCount
+		}
 	}
 	return refusal
 }

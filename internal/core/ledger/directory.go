@@ -59,6 +59,8 @@ type Firm struct {
 	// Bond is in minor units of Directory.BondAsset.
 	Bond         types.Amount
 	IsBondFrozen bool
+	// OffenseCount is 0 until the first offense or bond resolution in types.Protocol3; see Directory.countOffenses.
+	OffenseCount uint64
 	// AccountAllowance is the number of accounts that the firm may still open.
 	AccountAllowance uint64
 	Thresholds       []ApprovalThreshold

@@ -147,8 +147,9 @@ func (e *actionExecution) applyChange(change action.Change) *Refusal {
 		return nil
 	case *action.ScheduleStop:
 		return e.scheduleStop(change)
-	case *action.ResolveBond:
-		return d.changeFirm(change.Firm, func(firm *Firm) *Refusal { return e.resolveBond(firm, change.Movement) })
+	case *action.ResolveBond, *action.ResolveOffenses:
+		resolution := action.GetBondResolution(change)
+		return d.changeFirm(resolution.Firm, func(firm *Firm) *Refusal { return e.resolveBond(firm, resolution) })
 	case *action.SetAccountAllowance:
 		return d.changeFirm(change.Firm, func(firm *Firm) *Refusal {
 			firm.AccountAllowance = change.AccountCount

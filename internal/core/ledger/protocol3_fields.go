@@ -16,6 +16,7 @@ type directoryField struct {
 // it, so their rules must leave it at its zero value.
 var protocol3Fields = []directoryField{
 	{(*Directory).appendPassedStops, (*Directory).readPassedStops},
+	{(*Directory).appendOffenseCounts, (*Directory).readOffenseCounts},
 }
 
 func (d *Directory) getAddedFields() []directoryField {

@@ -82,13 +82,16 @@ func (d *Directory) Convict(offenses []types.Offense, protocol types.ProtocolVer
 			next = d.clone()
 		}
 		offender := next.Tenures[index]
+		if firm, isKnown := next.FindFirm(offender.Firm); isKnown {
+			if protocol >= types.Protocol3 {
+				firm.OffenseCount = next.countOffenses(firm) + 1
+			}
+			firm.IsBondFrozen = true
+		}
 		for index := range next.Tenures {
 			if tenure := &next.Tenures[index]; tenure.Firm == offender.Firm && tenure.Name == offender.Name {
 				tenure.IsConvicted = true
 			}
-		}
-		if firm, isKnown := next.FindFirm(offender.Firm); isKnown {
-			firm.IsBondFrozen = true
 		}
 	}
 	if next == d {

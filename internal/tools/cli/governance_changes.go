@@ -116,6 +116,7 @@ func addChangeFlags(command *cobra.Command) func(*types.Genesis, *action.Enact) 
 			return nil
 		})
 	}
+	offenseCount := command.Flags().Uint64("offense-count", 1, "`COUNT` of the firm's offenses that a release or a forfeiture is for, from governance status")
 	return func(genesis *types.Genesis, enact *action.Enact) error {
 		changes := make(action.Changes, len(flags))
 		for index, flag := range flags {
@@ -129,6 +130,9 @@ func addChangeFlags(command *cobra.Command) func(*types.Genesis, *action.Enact) 
 			}
 			if err != nil {
 				return fmt.Errorf("--%s: %w", flag.name, err)
+			}
+			if resolution, isResolution := changes[index].(*action.ResolveBond); isResolution && *offenseCount != 1 {
+				changes[index] = &action.ResolveOffenses{ResolveBond: *resolution, OffenseCount: *offenseCount}
 			}
 		}
 		enact.Proposal.Changes = changes

@@ -104,6 +104,8 @@ func printConsortium(output io.Writer, consortium *zuvarov1.Consortium) {
 
 func describeBondState(firm *zuvarov1.Member) string {
 	switch {
+	case firm.GetIsBondFrozen() && firm.GetOffenseCount() > 1:
+		return fmt.Sprintf("frozen, offense count %d", firm.GetOffenseCount())
 	case firm.GetIsBondFrozen():
 		return "frozen"
 	case firm.GetLockingHeight() != 0:

@@ -253,8 +253,11 @@ type Member struct {
 	ApprovalThresholds map[string]string `protobuf:"bytes,11,rep,name=approval_thresholds,json=approvalThresholds,proto3" json:"approval_thresholds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The codes of those thresholds that bound the sum of a day, and not each row.
 	DailyThresholdAssets []string `protobuf:"bytes,12,rep,name=daily_threshold_assets,json=dailyThresholdAssets,proto3" json:"daily_threshold_assets,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The number of the firm's committed offenses, which a proposal on its bond names. All before protocol 3 count as
+	// one, and 0 with a frozen bond means 1.
+	OffenseCount  uint64 `protobuf:"varint,13,opt,name=offense_count,json=offenseCount,proto3" json:"offense_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -369,6 +372,13 @@ func (x *Member) GetDailyThresholdAssets() []string {
 		return x.DailyThresholdAssets
 	}
 	return nil
+}
+
+func (x *Member) GetOffenseCount() uint64 {
+	if x != nil {
+		return x.OffenseCount
+	}
+	return 0
 }
 
 type RosterEntry struct {
@@ -1066,7 +1076,7 @@ const file_zuvaro_v1_governance_proto_rawDesc = "" +
 	" \x03(\v2\x16.zuvaro.v1.RosterEntryR\x11leavingValidators\x1a=\n" +
 	"\x0fParametersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd0\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf5\x04\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1080,7 +1090,8 @@ const file_zuvaro_v1_governance_proto_rawDesc = "" +
 	"\x11account_allowance\x18\n" +
 	" \x01(\x04R\x10accountAllowance\x12Z\n" +
 	"\x13approval_thresholds\x18\v \x03(\v2).zuvaro.v1.Member.ApprovalThresholdsEntryR\x12approvalThresholds\x124\n" +
-	"\x16daily_threshold_assets\x18\f \x03(\tR\x14dailyThresholdAssets\x1a7\n" +
+	"\x16daily_threshold_assets\x18\f \x03(\tR\x14dailyThresholdAssets\x12#\n" +
+	"\roffense_count\x18\r \x01(\x04R\foffenseCount\x1a7\n" +
 	"\tKeysEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aE\n" +
