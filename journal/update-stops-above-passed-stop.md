@@ -13,6 +13,9 @@ has run there already, so it goes on and logs a warning. A validator without a s
 record whose position is above the stop shows that the node has run there; followers store a position too. Otherwise the start writes `SKIPPED_STOP`, before it
 advances the record. A marker that the restore writes was not chosen: it would miss a restore by an earlier release.
 
-**Cost.** A restored node needs the names in `completed_upgrades`.
+**Third fix.** A model tester of the upgrade showed that the second one halted a follower of 0.3.0, which keeps no current position. The record now decides only for
+a member of the current set, and the restore writes the marker after all.
 
-**Tests.** `TestValidatorsThatHaveRunAboveAStopRestartWithoutItsUpgradeName`, `TestStopThatStateSyncHasSkippedOutlastsARestart`, `TestRestoreFromAnArchiveDoesNotPassAStop`.
+**Cost.** A restored node needs the names in `completed_upgrades`. A follower that an earlier release restored above a stop passes it, as it did with that release.
+
+**Tests.** `TestFollowerAboveAStopNeedsNoRecordToRestart`, `TestValidatorsThatHaveRunAboveAStopRestartWithoutItsUpgradeName`, `TestStopThatStateSyncHasSkippedOutlastsARestart`, `TestRestoreFromAnArchiveDoesNotPassAStop`.
