@@ -80,6 +80,8 @@ type Archiver struct {
 	unreadableSnapshots map[types.Height]bool
 
 	problems segmentProblems
+	// savedProblems is the content of the file damageFileName.
+	savedProblems string
 	// unreadableHeight is that of the last failed read since the last repair, or 0.
 	unreadableHeight      atomic.Uint64
 	isArchivedHeightKnown atomic.Bool
@@ -89,10 +91,12 @@ type Archiver struct {
 
 // NewArchiver returns an archiver. It makes no request.
 func NewArchiver(config ArchiverConfig) *Archiver {
-	return &Archiver{
+	a := &Archiver{
 		ArchiverConfig: config, chainID: config.Genesis.GetChainID(),
 		authenticSnapshots: map[SnapshotInfo]bool{}, unreadableSnapshots: map[types.Height]bool{},
 	}
+	a.loadProblems()
+	return a
 }
 
 func (a *Archiver) getOwnBranch() *ownBranch {
@@ -145,6 +149,10 @@ func (a *Archiver) runTaskIfDue(ctx context.Context, runTask func(context.Contex
 		*retry = retryState{}
 		return
 	}
+	if isMissingBucket(err) { // Unlike an outage, that answer says that the pruned heights are gone.
+		a.isManifestStale = true
+		a.setArchivedHeight(0)
+	}
 	retry.delay = min(2*max(retry.delay, checkInterval), maxRetryDelay)
 	retry.dueTime = time.Now().Add(retry.delay)
 	a.failureCount.Add(1)
@@ -154,6 +162,7 @@ func (a *Archiver) runTaskIfDue(ctx context.Context, runTask func(context.Contex
 // ArchiveAndPrune archives every complete segment, repairs those that are known to be damaged, and prunes what the
 // settings allow. It must not run concurrently with itself.
 func (a *Archiver) ArchiveAndPrune(ctx context.Context) error {
+	defer a.saveProblems()
 	if a.manifest == nil || a.isManifestStale {
 		if err := a.loadManifest(ctx); err != nil {
 			return err
@@ -208,6 +217,9 @@ func (a *Archiver) loadManifest(ctx context.Context) error {
 	a.manifestChecksum = manifest.Checksum
 	if isRebuilt || manifest.LastHeight < a.Store.GetPrunedHeight() {
 		if err := addListedObjects(ctx, a.Bucket, manifest); err != nil {
+			return err
+		}
+		if err := a.markUnlistedSegments(ctx, manifest); err != nil {
 			return err
 		}
 	}
@@ -464,6 +476,7 @@ func (a *Archiver) checkSegment(ctx context.Context, heights store.Range, isOnly
 
 // reportProblem records the failed check of a segment, unless that has merely not been written yet or the archive has an outage.
 func (a *Archiver) reportProblem(heights store.Range, err error) {
+	defer a.saveProblems()
 	if foreign, isForeign := errors.AsType[*otherBranchError](err); isForeign {
 		if a.problems.setProblem(heights, err); a.OnForeignCommit != nil {
 			a.OnForeignCommit(&foreign.commit)

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -8,20 +9,23 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 )
 
+// errSuspectedDamage is the problem of a segment that this process has not checked yet.
+var errSuspectedDamage = errors.New("the segment is not listed, or was damaged before the last start")
+
 // segmentProblems holds the segments that failed their last check, with its error. It is safe for concurrent use.
 type segmentProblems struct {
 	mutex  sync.Mutex
 	causes map[store.Range]error
 }
 
-// setProblem reports whether the segment had no problem before.
+// setProblem reports whether the segment had no reported problem before.
 func (p *segmentProblems) setProblem(segment store.Range, cause error) (isNew bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.causes == nil {
 		p.causes = map[store.Range]error{}
 	}
-	isNew, p.causes[segment] = p.causes[segment] == nil, cause
+	isNew, p.causes[segment] = p.causes[segment] == nil || errors.Is(p.causes[segment], errSuspectedDamage), cause
 	return isNew
 }
 

@@ -72,8 +72,11 @@ func ReadManifest(ctx context.Context, bucket Bucket, chainID types.Hash) (*Mani
 func decodeManifest(data []byte, chainID types.Hash) (*Manifest, error) {
 	manifest := new(Manifest)
 	err := types.DecodeJSON(data, manifest)
+	// The checksum covers the version, so it tells a damaged version number from a later format.
+	current := *manifest
+	current.Version = formatVersion
 	switch { // After an unknown member of a later version, the other members are still decoded.
-	case manifest.Version > formatVersion:
+	case manifest.Version > formatVersion && manifest.Checksum != current.computeChecksum():
 		return nil, fmt.Errorf("format version is %d, expected %d", manifest.Version, formatVersion)
 	case err != nil:
 		return nil, fmt.Errorf("%w: %w", errDamagedManifest, err)

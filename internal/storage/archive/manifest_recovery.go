@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
@@ -61,6 +62,21 @@ func addListedObjects(ctx context.Context, bucket Bucket, manifest *Manifest) er
 			manifest.Snapshots = slices.Insert(slices.Clip(manifest.Snapshots), index, info)
 		} else if !errors.Is(err, ErrInvalid) {
 			return err
+		}
+	}
+	return nil
+}
+
+// markUnlistedSegments starts the repair of the pruned segments that a rebuilt manifest covers, and that the bucket lacks.
+func (a *Archiver) markUnlistedSegments(ctx context.Context, manifest *Manifest) error {
+	names, err := a.Bucket.ListObjects(ctx, "segments")
+	if err != nil {
+		return err
+	}
+	for height := types.Height(1); height <= min(manifest.LastHeight, a.Store.GetPrunedHeight()); height += types.Height(manifest.SegmentHeights) {
+		segment := manifest.getSegmentRange(height)
+		if _, isListed := slices.BinarySearch(names, path.Base(getSegmentName(segment))); !isListed {
+			a.problems.setProblem(segment, errSuspectedDamage)
 		}
 	}
 	return nil

@@ -77,6 +77,11 @@ type s3Bucket struct {
 
 var errMissingBucket = errors.New("the bucket does not exist")
 
+func isMissingBucket(err error) bool {
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	return errors.Is(err, errMissingBucket) || response.Code == minio.NoSuchBucket
+}
+
 // errIncompleteContent hides the cause from the client, which takes io.ErrUnexpectedEOF for the end.
 var errIncompleteContent = errors.New("the content of the object is incomplete")
 
