@@ -28,7 +28,10 @@ Within the fault budget such firms cannot meet the rule alone, so they count, as
 attestations. A temporary build that attested with random witnesses, and gave each audited batch to two nodes, passed 1,499 of 1,500 seeds. In the other a witness left the set, and the
 batch missed its inclusion time; that build lacked the API, which attests such a batch again.
 
-**Cost.** A firm pays only while an own validator or the witnesses have its complete index and reference file; an own follower no longer suffices. An entry node of another firm
+**Cost.** With 200 validators at 15,000 transfers a second, [the medians](../docs/performance.md#cost-of-the-fixes-in-040) rose from 0.078 to 0.099 cores a validator and from a p99 of 1.30 to 1.53 s.
+With one firm down they are 0.121 cores and 1.95 s. Distant sites were not measured, nor one signature a transfer, where the signature checks double.
+
+A firm pays only while an own validator or the witnesses have its complete index and reference file; an own follower no longer suffices. An entry node of another firm
 needs a round trip, and 250 ms more if the firm's nodes are silent. A faulty node can replace an own attestation by those of witnesses, which use more of that firm's share of a block.
 
 **Tests.** `TestBatchWithAnUncheckedHeightDoesNotPayAgain`, `TestUncheckedReferencePaysOnceThroughNodesWithoutTheIndex`, `TestEachFirmOfABatchNeedsItsOwnValidatorOrWitnesses`,
