@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -58,9 +59,15 @@ func (c *Client) collectCaseLists(ctx context.Context, ownFirm string) (caseList
 	quorum := c.getQuorum(ownFirm)
 	var answers, agreeing, staleAnswers, staleAgreeing []answer[caseList]
 	var partial caseList
+	// An own node that is cut off can be the only one with a fork proof, and the pass does not wait for its barrier.
+	var ownLists sync.Map
 	err := request[caseList]{
 		getCandidates: func() []*node { return c.getReadNodes(ownFirm) }, workTime: historyReadTime,
 		send: func(ctx context.Context, n *node) (caseList, error) {
+			if quorum.isOwnNode(n) {
+				cases, _ := n.ListEvidence(ctx) // The second call reports errors.
+				ownLists.Store(n, cases)
+			}
 			barrierErr := n.waitUntilCurrent(ctx)
 			maxBytes := maxEvidenceListBytes
 			if quorum.isOwnNode(n) {
@@ -91,6 +98,13 @@ func (c *Client) collectCaseLists(ctx context.Context, ownFirm string) (caseList
 	})
 	switch {
 	case err == nil:
+		for _, n := range c.pool.nodes {
+			stored, _ := ownLists.Load(n)
+			if cases, isListed := stored.([]*zuvarov1.EvidenceCase); isListed {
+				slices.SortFunc(cases, compareCases)
+				agreeing = append(agreeing, answer[caseList]{node: n, value: caseList{cases: cases}})
+			}
+		}
 		return caseList{cases: c.mergeCaseLists(ctx, quorum, agreeing)}, nil
 	case partial.incompleteErr != nil:
 		return partial, nil

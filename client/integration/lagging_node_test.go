@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -46,5 +47,24 @@ func TestOwnNodeThatIsCutOffGivesNoStaleAnswer(t *testing.T) {
 	defer isolated.Close()
 	if _, err := isolated.ListEvidence(t.Context()); !errors.Is(err, client.ErrIncompleteEvidence) {
 		t.Errorf("the evidence list of the isolated node has error %v, expected ErrIncompleteEvidence", err)
+	}
+}
+
+func TestEvidenceListKeepsTheCasesOfAnOwnNodeThatIsCutOff(t *testing.T) {
+	c := startCluster(t, []string{"v0"})
+	c.waitForHeight(5)
+	own := c.newClient(0)
+	_, err := own.ListAssets(t.Context())
+	c.requireSuccess(errors.Join(err, c.Partition("v0")))
+	config := c.loadFirmConfig()
+	config.Endpoints = config.Endpoints[:1]
+	isolated, err := client.New(config, client.Options{})
+	c.requireSuccess(err)
+	defer isolated.Close()
+	forged := c.forgeCommit(own, 1, 99, func(header *types.Header) { header.Payload.Time++ })
+	_, err = isolated.SubmitEvidence(t.Context(), []*zuvarov1.SubmitEvidenceRequest{{ProofFiles: []string{string(forged.Encode())}}})
+	c.requireSuccess(err)
+	if cases, err := c.newClient(0).ListEvidence(t.Context()); len(cases) == 0 {
+		t.Errorf("the list is empty with error %v, expected the fork proof of v0", err)
 	}
 }
