@@ -1,6 +1,7 @@
 package lookalike
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -25,18 +26,25 @@ var extendedReplacer = func() *strings.Replacer {
 	return strings.NewReplacer(pairs...)
 }()
 
+func getExtendedReplacement(character rune, folded string) string {
+	if strings.ContainsRune(spacingAccents, character) {
+		return "'"
+	}
+	return extendedReplacer.Replace(folded)
+}
+
 // FindExtendedSpelling returns a spelling of text without strokes, ligatures and the kinds of quote that AppendFolded
 // keeps apart, if its folded form is another than that of text. It is a consensus rule from protocol 3 on.
 func FindExtendedSpelling(text string) (spelling string, isDifferent bool) {
 	if !MayHaveExtendedSpelling(text) {
 		return text, false
 	}
-	spelling = text
-	for _, character := range spacingAccents {
-		spelling = strings.ReplaceAll(spelling, string(character), "'")
+	var foldedBuffer, extendedBuffer [256]byte
+	folded, extended := appendReplacements(foldedBuffer[:0], text, false), appendReplacements(extendedBuffer[:0], text, true)
+	if bytes.Equal(folded, extended) {
+		return text, false
 	}
-	spelling = extendedReplacer.Replace(string(appendReplacements(nil, spelling)))
-	if Fold(spelling) == Fold(text) {
+	if spelling = string(extended); bytes.Equal(finishFolded(folded, 0), finishFolded(extended, 0)) {
 		return text, false
 	}
 	return spelling, true

@@ -1,7 +1,11 @@
 package lookalike_test
 
 import (
+	"crypto/sha256"
+	"fmt"
+	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/lookalike"
 )
@@ -19,5 +23,37 @@ func TestStrokesLigaturesAndFurtherQuotesMakeLookalikes(t *testing.T) {
 		if lookalike.AreLookalikes(pair[0], pair[1]) {
 			t.Errorf("%q are lookalikes", pair)
 		}
+	}
+}
+
+// Both forms are consensus rules.
+func TestFormsOfEveryCharacterAreFrozen(t *testing.T) {
+	const expected = "c5ceafacd7e9eb1c770343ef5141c203f83400f75c1dbf29b9806ce49120e234"
+	hash := sha256.New()
+	for character := range rune(utf8.MaxRune + 1) {
+		for _, text := range []string{string(character), "0" + string(character) + "7"} {
+			spelling, isDifferent := lookalike.FindExtendedSpelling(text)
+			fmt.Fprintln(hash, lookalike.Fold(text), spelling, isDifferent)
+		}
+	}
+	if actual := fmt.Sprintf("%x", hash.Sum(nil)); actual != expected {
+		t.Errorf("the digest is %s, expected %s", actual, expected)
+	}
+}
+
+func TestExtendedSpellingIsItsOnlyAllocation(t *testing.T) {
+	text := strings.Repeat("ł", 32)
+	if count := testing.AllocsPerRun(100, func() { lookalike.FindExtendedSpelling(text) }); count > 1 {
+		t.Errorf("got %v allocations, expected 1", count)
+	}
+}
+
+func BenchmarkListFoldedForms(b *testing.B) {
+	for name, text := range map[string]string{"strokes": strings.Repeat("ł", 28), "syllables": "ł" + strings.Repeat("각", 20), "ligatures": "ł" + strings.Repeat("\ufdfa", 20)} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				lookalike.ListFoldedForms(text)
+			}
+		})
 	}
 }

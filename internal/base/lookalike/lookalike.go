@@ -25,8 +25,34 @@ const MaxFoldedLength = 62
 //go:embed table.txt
 var tableText string
 
-var getReplacements = sync.OnceValue(func() map[rune]string {
-	replacements := map[rune]string{}
+// replacement is what one character becomes in a folded form, and in an extended spelling.
+type replacement struct{ folded, extended string }
+
+// replacementTable has a page for each 256 code points of which one changes. A firm can fill its share of a block with
+// such characters, and each validator folds them before it prevotes, so a lookup hashes nothing.
+type replacementTable [utf8.MaxRune>>8 + 1]*[256]*replacement
+
+func (t *replacementTable) findReplacement(character rune) *replacement {
+	if page := t[character>>8]; page != nil {
+		return page[byte(character)]
+	}
+	return nil
+}
+
+func (t *replacementTable) setReplacement(character rune, folded string) {
+	if t[character>>8] == nil {
+		t[character>>8] = new([256]*replacement)
+	}
+	t[character>>8][byte(character)] = &replacement{folded, getExtendedReplacement(character, folded)}
+}
+
+var getReplacements = sync.OnceValue(func() *replacementTable {
+	replacements := new(replacementTable)
+	for _, characters := range extendedCharacters {
+		for _, character := range characters {
+			replacements.setReplacement(character, string(character))
+		}
+	}
 	for line := range strings.Lines(tableText) {
 		var characters []rune
 		for field := range strings.FieldsSeq(line) {
@@ -36,7 +62,7 @@ var getReplacements = sync.OnceValue(func() map[rune]string {
 			}
 			characters = append(characters, rune(number))
 		}
-		replacements[characters[0]] = string(characters[1:])
+		replacements.setReplacement(characters[0], string(characters[1:]))
 	}
 	return replacements
 })
@@ -50,8 +76,13 @@ func AppendFolded(buffer []byte, text string) []byte {
 	start := len(buffer)
 	buffer = append(buffer, text...)
 	if !lowerVisibleASCII(buffer[start:]) {
-		buffer = appendReplacements(buffer[:start], text)
+		buffer = appendReplacements(buffer[:start], text, false)
 	}
+	return finishFolded(buffer, start)
+}
+
+// finishFolded trims or hashes buffer from start, where it has the result of appendReplacements.
+func finishFolded(buffer []byte, start int) []byte {
 	folded := buffer[start:]
 	if len(folded) > 0 && (folded[0] < 'a' || folded[len(folded)-1] < '0') {
 		// Trimming builds a set of its characters, which costs as much as all the rest.
@@ -89,20 +120,21 @@ var lowerCaseASCII = func() (table [256]byte) {
 	return table
 }()
 
-func appendReplacements(buffer []byte, text string) []byte {
+func appendReplacements(buffer []byte, text string, isExtended bool) []byte {
+	replacements := getReplacements()
 	for _, character := range text {
-		switch {
+		switch listed := replacements.findReplacement(character); {
+		case listed != nil && isExtended:
+			buffer = append(buffer, listed.extended...)
+		case listed != nil:
+			buffer = append(buffer, listed.folded...)
 		case character <= ' ':
 		case character < utf8.RuneSelf:
 			buffer = append(buffer, lowerCaseASCII[character])
 		case firstSyllable <= character && character <= lastSyllable:
 			buffer = appendJamo(buffer, character)
 		default:
-			if replacement, isListed := getReplacements()[character]; isListed {
-				buffer = append(buffer, replacement...)
-			} else {
-				buffer = utf8.AppendRune(buffer, character)
-			}
+			buffer = utf8.AppendRune(buffer, character)
 		}
 	}
 	return buffer
