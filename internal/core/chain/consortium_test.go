@@ -78,6 +78,10 @@ func (c *consortium) expectBatch(expected types.Status, batch *types.Batch) *cha
 	}
 	result := c.commitAndReplay(batch)
 	first, count := result.Results.GetRangeAt(0)
+	requireEqual(c.t, "outcome count of the block", result.Results.GetOutcomeCount(), first+count)
+	for index := range first {
+		requireEqual(c.t, "status of an outcome before the batch", result.Results.GetOutcome(index).Status, types.StatusExpired)
+	}
 	if status := result.Results.GetOutcome(first).Status; status != expected || (refusal.Status != expected && expected != types.StatusDuplicateReference) {
 		c.t.Fatalf("status is %s and the preview gave %v, expected %s", status, refusal, expected)
 	}

@@ -167,6 +167,26 @@ func TestRowIsRefusedAfterALookalikeWithAStroke(t *testing.T) {
 	node.expectRefusal(node.SignTransfers(0, 0, transfer), types.ReferenceRule, codeReferenceUsed)
 }
 
+func TestLookalikeInProtocol3IsRefusedUpToItsCheckedHeightAndADuplicateAboveIt(t *testing.T) {
+	node := startTestNode(t)
+	node.commitBatches(node.SignTransfers(0, 0, trade.Rows[0].GetTransfer("TRADE-9"), newTransfer(0, 1, 10, "Łódź")))
+	transfer := newTransfer(0, 1, 10, "Lodz")
+	if position := node.findUse(transfer); position.GetHeight() != 1 {
+		t.Errorf("the use is at %v, expected height 1", position)
+	}
+	signBatches := func(checkedHeight types.Height) []*types.Batch {
+		return []*types.Batch{node.SignAction(chaintest.GetSigners(0)[0], checkedHeight, "trade-9", trade), node.SignTransfers(0, checkedHeight, transfer)}
+	}
+	for _, batch := range signBatches(1) {
+		node.expectRefusal(batch, types.ReferenceRule, codeReferenceUsed)
+	}
+	for _, batch := range signBatches(0) {
+		if status := node.commitBatches(batch).Results.GetOutcome(0).Status; status != types.StatusDuplicateReference {
+			t.Errorf("%q is %s, expected duplicate_reference", batch.GetRowReference(0), status)
+		}
+	}
+}
+
 // startUpgradedNode returns a node without an index, on which firm 0 paid "000123" at height 2, the last of Protocol1.
 // Its peers find that payment only if they are asked about that height.
 func startUpgradedNode(t *testing.T) *testNode {
