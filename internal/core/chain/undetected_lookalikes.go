@@ -60,10 +60,16 @@ func (s *State) findExtendedLookalike(firm types.FirmID, query types.ReferenceQu
 func (s *State) checkLookalikes(batch *types.Batch) error {
 	postedTransfers := action.ListPostedTransfers(&batch.BatchBody)
 	var postedRows PostedRows
+	isCheckedElsewhere := postedTransfers == nil && s.GetView().Protocol >= types.Protocol3
 	for row := range batch.GetRowCount() {
 		firm := batch.GetRowFirm(row)
 		if row == 0 || firm != batch.GetRowFirm(row-1) {
 			postedRows, _ = s.ListPostedRows(firm)
+		}
+		// A mempool repeats this check after each commit, and folding such a row is too slow for that. From Protocol3 on,
+		// execution and attestations find its lookalikes.
+		if isCheckedElsewhere && lookalike.MayHaveExtendedSpelling(batch.GetRowReference(row)) {
+			continue
 		}
 		if postedTransfers == nil && postedRows.IsEmpty() && len(s.extendedUses.positionsByFirm[firm]) == 0 && !hasExtendedSpelling(batch.GetRowReference(row)) {
 			continue
