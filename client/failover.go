@@ -157,8 +157,8 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 		select {
 		case <-hedge.C:
 			switch {
-			case pool.downloads.isDownloading() && minResponseTime < hedgeDelay:
-				minResponseTime, hedgeTime = math.MaxInt64, time.Now().Add(-hedgeDelay/2)
+			case pool.downloads.isDownloading() && minResponseTime < max(hedgeDelay, time.Since(startTime)/2):
+				minResponseTime, hedgeTime = math.MaxInt64, time.Now().Add(-max(hedgeDelay/2, minResponseTime))
 				askNodes(1)
 			case pool.downloads.isDownloading() && time.Since(startTime) < downloadHedgeDelay<<downloadHedgeCount:
 			case pool.downloads.isDownloading():

@@ -11,6 +11,12 @@ import (
 )
 
 func TestTricklingNodeIsReplacedByAsManyAsTheQuorumNeeds(t *testing.T) {
+	for _, responseTime := range []time.Duration{0, 1500 * time.Millisecond} {
+		checkReadBesideTricklingNode(t, responseTime)
+	}
+}
+
+func checkReadBesideTricklingNode(t *testing.T, responseTime time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		const requiredPower, tricklingPower = 6, 5
 		pool := &nodePool{minHedgeDelay: time.Second}
@@ -22,7 +28,7 @@ func TestTricklingNodeIsReplacedByAsManyAsTheQuorumNeeds(t *testing.T) {
 			for n == trickling && wait.ForDelay(ctx, 100*time.Millisecond) == nil {
 				pool.downloads.arrivalTime.Store(new(time.Now()))
 			}
-			return true, nil
+			return true, wait.ForDelay(ctx, responseTime)
 		}}.askCandidates(t.Context(), pool, func(pendingNodes []*node) bool {
 			power := answeredPower + len(pendingNodes)
 			if slices.Contains(pendingNodes, trickling) {
@@ -35,8 +41,8 @@ func TestTricklingNodeIsReplacedByAsManyAsTheQuorumNeeds(t *testing.T) {
 			}
 			return awaitPendingNodes
 		})
-		if elapsed := time.Since(startTime); err != nil || answeredPower < requiredPower || elapsed > 2*pool.minHedgeDelay {
-			t.Errorf("power %d answered in %v with error %v, expected %d after one hedge delay", answeredPower, elapsed, err, requiredPower)
+		if elapsed := time.Since(startTime); err != nil || answeredPower < requiredPower || elapsed > 2*pool.minHedgeDelay+3*responseTime {
+			t.Errorf("power %d answered in %v with error %v, expected %d soon from nodes that take %v", answeredPower, elapsed, err, requiredPower, responseTime)
 		}
 	})
 }
