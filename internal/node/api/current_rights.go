@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -24,6 +25,19 @@ func isRefusedByState(err error) bool {
 	return isUnknownFirm || (isRefusal && refusal.code == codePermissionDenied)
 }
 
+// mayOmitData reports whether a lack of rights can show in the result of a call only as missing data.
+func mayOmitData(response connect.AnyResponse, err error) bool {
+	if err != nil {
+		refusal, isRefusal := errors.AsType[*apiError](err)
+		return isRefusal && (refusal.code == codeNotFound || refusal.code == codePermissionDenied)
+	}
+	switch response.Any().(type) {
+	case *zuvarov1.GetAccountsResponse, *zuvarov1.ListGroupsResponse:
+		return true
+	}
+	return false
+}
+
 // runWithCurrentRights repeats a read whose caller's rights changed while it ran. It also repeats a refusal of a key or
 // a firm, if the read barrier then shows that the node was behind.
 func (s *service) runWithCurrentRights(ctx context.Context, request connect.AnyRequest, run connect.UnaryFunc) (connect.AnyResponse, error) {
@@ -32,8 +46,8 @@ func (s *service) runWithCurrentRights(ctx context.Context, request connect.AnyR
 		response, err := run(ctx, request)
 		if identified := getCall(ctx).requiredCaller; identified != nil && identified.hasChangedRights() {
 			continue
-		} else if identified != nil && identified.neededKeyErr.Load() != nil {
-			response, err = nil, *identified.neededKeyErr.Load() // The answer may omit that firm's data.
+		} else if identified != nil && identified.neededKeyErr.Load() != nil && mayOmitData(response, err) {
+			response, err = nil, *identified.neededKeyErr.Load()
 		}
 		if isCurrent || !isRefusedByState(err) {
 			return response, err

@@ -20,7 +20,7 @@ func newCheckpointExportCommand() *cobra.Command {
 		Use: "export --out FILE", Args: cobra.NoArgs, Short: "Verify the current validator set from the genesis, and write it as a checkpoint",
 		Long: `Writes the validator set of the current epoch, which it verifies from the genesis. Give the file to
 "zuvaro verify --genesis". Proofs of that epoch and later ones then verify faster, and no retired set can sign one.
-Earlier heights still need the genesis.`,
+Earlier heights still need the genesis. It fails while no node can show that it is current, as on a chain without a quorum.`,
 	}
 	flags := addClientFlags(command, defaultReadTimeout)
 	addFileFlag(command, &outputPath, "out", "json", "write the checkpoint to `FILE`")
