@@ -5,16 +5,17 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 )
 
-// A probe is a PositionRequest, and any message is its answer. A strict round ends early if its proposer is linked but
+// A probe is a PositionRequest, and any message is its answer. A round ends early if its proposer is linked but
 // has left a probe unanswered. See journal/critical-path.md and journal/probing-ahead.md.
 
 const (
 	// lookaheadPeriod is how long after a lost round the coming proposers are probed. Failures come together, and the
 	// chain takes about this long to record who is absent.
 	lookaheadPeriod = 30 * time.Second
+	// lookaheadRounds is the number of later rounds whose proposers are probed.
+	lookaheadRounds = 2
 	// maxProbeAge is the age at which an unanswered probe is forgotten, because a new link may have lost it.
 	maxProbeAge = 3 * time.Second
 )
@@ -44,7 +45,7 @@ func (m *Machine) startProbing() {
 	if m.round.number > 0 && m.canVote() {
 		m.probes.lookaheadUntil = now + lookaheadPeriod
 	}
-	if m.scheduleProbe(); now < m.probes.lookaheadUntil && m.isStrictRound() {
+	if m.scheduleProbe(); now < m.probes.lookaheadUntil && !m.isOverloaded() {
 		m.round.probe.sendAt, m.round.probe.isLookaheadDue = now, true
 	}
 }
@@ -85,7 +86,7 @@ func (m *Machine) sendProbeIfDue(now time.Duration) {
 
 // probeComingProposers lets the waits for several stopped proposers overlap.
 func (m *Machine) probeComingProposers() {
-	for round := m.round.number + 1; round < schedule.FirstUnfilteredRound; round++ {
+	for round := m.round.number + 1; round <= m.round.number+lookaheadRounds; round++ {
 		m.probeValidator(m.view.GetProposer(round))
 	}
 	m.probeValidator(m.view.PredictNextProposer(0))
@@ -108,13 +109,13 @@ func (m *Machine) probeValidator(index int) {
 	m.sendToPeer(peer, &PositionRequest{Nonce: m.config.Nonce})
 }
 
-// getProbeDeadline returns when the proposer's silence ends the round.
+// getProbeDeadline returns when the proposer's silence ends the round. The timeout grows with the round, so that a slow network still decides.
 func (m *Machine) getProbeDeadline() time.Duration {
 	probe, isPending := m.probes.pending[m.getPeer(m.round.proposer)]
-	if !isPending || !m.isStrictRound() {
+	if !isPending || m.isOverloaded() {
 		return never
 	}
-	return probe.firstSentAt + m.config.Timing.ProposalTimeout + m.getNetworkDelay()
+	return probe.firstSentAt + m.getProposalTimeout() + m.getNetworkDelay()
 }
 
 func (m *Machine) recordProbeAnswer(peer transport.PeerID) { delete(m.probes.pending, peer) }

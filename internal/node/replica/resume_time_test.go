@@ -1,15 +1,13 @@
 package replica_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// The timeouts of failed rounds add up. Here a round fails because its proposer hangs with its links up.
+// The timeouts of failed rounds must overlap. Here a round fails because its proposer hangs with its links up.
 func TestCommitsResumeWithinFiveSecondsAlthoughTheFirstRoundsFail(t *testing.T) {
 	const validatorCount, hungCount, target = 19, 6, 5 * time.Second
 	cluster := newTestCluster(t, validatorCount)
@@ -32,9 +30,8 @@ func TestCommitsResumeWithinFiveSecondsAlthoughTheFirstRoundsFail(t *testing.T) 
 		}
 	}
 	cluster.waitUntil(time.Minute, "commits do not resume", func() bool { return running.replica.State.GetView().GetHeight() > view.GetHeight() })
-	var violation error
-	if elapsed := cluster.scheduler.GetTime() - startTime; elapsed > target {
-		violation = fmt.Errorf("commits resumed %v after the quorum's return, in place of at most %v", elapsed, target)
+	elapsed := cluster.scheduler.GetTime() - startTime
+	if t.Logf("commits resumed after %v", elapsed); elapsed > target {
+		t.Errorf("commits resumed %v after the quorum's return, expected at most %v", elapsed, target)
 	}
-	knownissue.ExpectFailure(t, "slow-resume-after-outage", violation)
 }
