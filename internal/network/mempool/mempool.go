@@ -24,11 +24,12 @@ const (
 	defaultMaxSubmittedBytes = 48 << 20
 	defaultMaxReceivedBytes  = 48 << 20
 
-	// A firm's submissions are refused while its oldest batch has waited for maxQueueHeights and it
-	// has more than minBacklogBytes queued, so that overload causes refusals instead of latency.
-	maxQueueHeights = 4
-	minBacklogBytes = 1 << 20
-	retryAfter      = 500 * time.Millisecond
+	// A batch is overdue after maxQueueHeights. A firm's submissions are refused while it has more than maxOverdueBatches of
+	// them, or one and more than minBacklogBytes queued, so that overload causes refusals instead of latency.
+	maxQueueHeights   = 4
+	maxOverdueBatches = 64
+	minBacklogBytes   = 1 << 20
+	retryAfter        = 500 * time.Millisecond
 )
 
 // ErrOverloaded matches every *OverloadedError.
@@ -124,8 +125,7 @@ func (m *Mempool) Submit(batch *types.Batch) error {
 		return nil
 	}
 	queue, cost := m.getFirmQueue(batch), getCost(batch)
-	isBacklogged := queue.submittedBytes > minBacklogBytes && m.statistics.CommitCount-queue.submitted[0].submitCommitCount >= maxQueueHeights
-	if isBacklogged || !ratelimit.FitsFairShare(cost, queue.submittedBytes, m.submittedBytes, m.config.MaxSubmittedBytes) {
+	if m.isBacklogged(queue) || !ratelimit.FitsFairShare(cost, queue.submittedBytes, m.submittedBytes, m.config.MaxSubmittedBytes) {
 		m.statistics.RefusedBatches++
 		return &OverloadedError{Firm: queue.firm, QueuedBytes: queue.submittedBytes, RetryAfter: retryAfter}
 	}
@@ -139,6 +139,13 @@ func (m *Mempool) Submit(batch *types.Batch) error {
 	m.statistics.SubmittedBatches++
 	m.scheduleForwarding()
 	return nil
+}
+
+func (m *Mempool) isBacklogged(queue *firmQueue) bool {
+	isOverdue := func(index int) bool {
+		return index < len(queue.submitted) && m.statistics.CommitCount-queue.submitted[index].submitCommitCount >= maxQueueHeights
+	}
+	return isOverdue(maxOverdueBatches) || (isOverdue(0) && queue.submittedBytes > minBacklogBytes)
 }
 
 // HandleCommit removes the batches of block, and the peers' batches that have outlived receivedLifetime. Call it
