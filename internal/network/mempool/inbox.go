@@ -7,6 +7,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/overlay"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 const (
@@ -28,7 +29,7 @@ type source struct {
 	isRelay bool
 }
 
-// item is a message of an entry node, or batches from the pool.
+// item is a message of an entry node, or batches from the pool. Once queued, the latter all name firm.
 type item struct {
 	sender *sourceQueue
 	tree   overlay.Tree
@@ -37,6 +38,7 @@ type item struct {
 	batches []broadcast.Batch
 	// lacksKeys is set once payload has been split into batches, which the job hashes.
 	lacksKeys bool
+	firm      types.FirmID
 	cost      int
 }
 
@@ -71,7 +73,9 @@ type inbox struct {
 
 type sourceQueue struct {
 	source
-	items       []item
+	items []*item
+	// firmItems indexes the items of a relay. They take turns, so that one firm's backlog does not delay the other firms.
+	firmItems   map[types.FirmID]*item
 	queuedBytes int
 	waste       ratelimit.Bucket
 }
@@ -92,34 +96,65 @@ func (q *sourceQueue) mute(now, period time.Duration) {
 // push queues added, or returns false if its source is throttled or has filled its share of limit.
 func (i *inbox) push(from source, added item, now time.Duration, limit int) bool {
 	if i.queues[from] == nil {
-		i.queues[from] = &sourceQueue{source: from}
+		i.queues[from] = &sourceQueue{source: from, firmItems: map[types.FirmID]*item{}}
 	}
 	sender := i.queues[from]
 	added.sender, added.cost = sender, added.cost+itemOverheadBytes
 	if sender.isThrottled(now) || !ratelimit.FitsFairShare(added.cost, sender.queuedBytes, i.queuedBytes, limit) {
 		return false
 	}
+	if !from.isRelay {
+		i.appendItem(&added)
+	}
+	for _, batch := range added.batches {
+		firm, _ := types.FindTransferFirm(batch.Bytes)
+		if sender.firmItems[firm] == nil {
+			sender.firmItems[firm] = &item{sender: sender, tree: noTree, firm: firm, cost: itemOverheadBytes}
+			i.appendItem(sender.firmItems[firm])
+		}
+		queued := sender.firmItems[firm]
+		queued.batches = append(queued.batches, batch)
+		i.addCost(queued, len(batch.Bytes))
+	}
+	return true
+}
+
+func (i *inbox) appendItem(added *item) {
+	sender := added.sender
 	sender.queuedBytes += added.cost
 	i.queuedBytes += added.cost
 	if sender.items = append(sender.items, added); len(sender.items) == 1 {
 		i.ready = append(i.ready, sender)
 	}
-	return true
+}
+
+// addCost changes the cost of a queued item by delta.
+func (i *inbox) addCost(queued *item, delta int) {
+	queued.cost += delta
+	queued.sender.queuedBytes += delta
+	i.queuedBytes += delta
 }
 
 // takeItems removes batches of about targetBytes, a few of each source in turn.
 func (i *inbox) takeItems(targetBytes int, now time.Duration) (items []item) {
 	for takenBytes := 0; takenBytes < targetBytes && len(i.ready) > 0; {
 		sender := i.ready[0]
-		first, isThrottled := &sender.items[0], sender.isThrottled(now)
+		first, isThrottled := sender.items[0], sender.isThrottled(now)
 		if !isThrottled {
 			prefix, jobBytes := first.takePrefix()
 			items, takenBytes = append(items, prefix), takenBytes+jobBytes
+			if sender.isRelay {
+				for _, batch := range prefix.batches {
+					i.addCost(first, -len(batch.Bytes))
+				}
+			}
 		}
 		if isThrottled || len(first.batches) == 0 {
-			sender.queuedBytes -= first.cost
-			i.queuedBytes -= first.cost
-			*first, sender.items = item{}, sender.items[1:]
+			i.addCost(first, -first.cost)
+			delete(sender.firmItems, first.firm)
+			sender.items[0], sender.items = nil, sender.items[1:]
+		} else if sender.isRelay {
+			sender.items = append(sender.items[1:], first)
 		}
 		if i.ready = i.ready[1:]; len(sender.items) > 0 {
 			i.ready = append(i.ready, sender)
