@@ -208,7 +208,7 @@ func (s *Service) enterPosition() {
 	s.positionCount++
 	s.discardObsoleteParts()
 	maps.DeleteFunc(s.mutedUntil, func(_ transport.PeerID, endTime time.Duration) bool { return s.getNow() >= endTime })
-	s.pool.expireEntries(s.getNow(), s.positionCount)
+	s.pool.expireEntries(s.getNow(), s.getHeight(), s.positionCount)
 	for peer := range s.server.queuedAnswers {
 		s.forgetSentAnswers(peer)
 	}

@@ -209,7 +209,10 @@ func TestMemoryAndServingAreBounded(t *testing.T) {
 		t.Errorf("one peer was served %d bytes, or left nothing to another", node.server.servedBytes[stranger])
 	}
 	cluster.scheduler.RunFor(PoolLifetime)
-	if cluster.enterHeight(2); len(node.pool.entries) > 0 || node.pool.byteCount != 0 {
+	if cluster.enterHeight(PoolLifetimeHeights); len(node.pool.entries) == 0 {
+		t.Errorf("the pool is empty before %d heights have passed", PoolLifetimeHeights)
+	}
+	if cluster.enterHeight(1 + PoolLifetimeHeights); len(node.pool.entries) > 0 || node.pool.byteCount != 0 {
 		t.Errorf("%d batches of %d bytes outlive the pool's lifetime", len(node.pool.entries), node.pool.byteCount)
 	}
 }

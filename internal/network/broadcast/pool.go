@@ -14,8 +14,10 @@ const (
 	// maxPoolBytes is shared between the peers that the batches came from. A parent's share is about twice what a root relays.
 	maxPoolBytes       = 112 << 20
 	entryOverheadBytes = 128
-	// PoolLifetime is how long a batch that no block takes stays in the pool.
-	PoolLifetime = 10 * time.Second
+	// A batch that no block takes stays in the pool for PoolLifetime, and for at least PoolLifetimeHeights. On slow links one
+	// height can outlast PoolLifetime, and the batches that the links have carried meanwhile are all that can commit.
+	PoolLifetime        = 10 * time.Second
+	PoolLifetimeHeights = 8
 	// retiredPositionCount is the number of heights and rounds for which a retired entry is still served.
 	retiredPositionCount = 3
 )
@@ -28,12 +30,15 @@ type pool struct {
 	// sourceBytes and byteCount count the entries that are not retired.
 	sourceBytes map[transport.PeerID]int
 	byteCount   int
+	// height is that of the last expireEntries.
+	height types.Height
 }
 
 type poolEntry struct {
 	Batch
-	source      transport.PeerID
-	arrivalTime time.Duration
+	source        transport.PeerID
+	arrivalTime   time.Duration
+	arrivalHeight types.Height
 	// retiredUntil is 0, or the position count at which an entry that a block has used is discarded.
 	retiredUntil int
 	// streamedAt is the position count of the last round whose slices held the batch.
@@ -58,7 +63,7 @@ func newPool() pool {
 
 // addEntry stores a new batch in the share of source, or returns nil if that is full.
 func (p *pool) addEntry(batch Batch, source transport.PeerID, now time.Duration) *poolEntry {
-	added := &poolEntry{Batch: batch, source: source, arrivalTime: now}
+	added := &poolEntry{Batch: batch, source: source, arrivalTime: now, arrivalHeight: p.height}
 	if !ratelimit.FitsFairShare(added.getCost(), p.sourceBytes[source], p.byteCount, maxPoolBytes) {
 		return nil
 	}
@@ -93,9 +98,11 @@ func (p *pool) releaseShare(released *poolEntry) {
 	}
 }
 
-func (p *pool) expireEntries(now time.Duration, positionCount int) {
+func (p *pool) expireEntries(now time.Duration, height types.Height, positionCount int) {
+	p.height = height
 	p.order = slices.DeleteFunc(p.order, func(candidate *poolEntry) bool {
-		isExpired := candidate.retiredUntil <= positionCount && (candidate.retiredUntil > 0 || now >= candidate.arrivalTime+PoolLifetime)
+		isOld := now >= candidate.arrivalTime+PoolLifetime && height >= candidate.arrivalHeight+PoolLifetimeHeights
+		isExpired := candidate.retiredUntil <= positionCount && (candidate.retiredUntil > 0 || isOld)
 		if isExpired {
 			p.releaseShare(candidate)
 			delete(p.entries, candidate.Key)

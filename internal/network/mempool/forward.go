@@ -48,6 +48,8 @@ type dispatch struct {
 	attemptCount         int
 	firstTime, retryTime time.Duration
 	commitCount          uint64
+	// retryHeight is the committed height from which the pools may have forgotten an echoed batch.
+	retryHeight types.Height
 	// hasEchoed says that the batch has reached this node through a tree since the last attempt.
 	hasEchoed   bool
 	isAnnounced bool
@@ -79,11 +81,11 @@ func (m *Mempool) EnterRound(round Round) {
 }
 
 // resetWindow starts a round, in which no batch has been streamed yet. After the strict rounds the links are probably
-// congested, so the batches beyond the window wait again, and are not resent.
+// congested, so the undelivered batches beyond the window wait again, and are not resent.
 func (m *Mempool) resetWindow(queue *firmQueue) {
 	queue.includedBytes, queue.inFlightBytes, queue.forwardIndex = 0, 0, 0
 	for _, pending := range queue.submitted {
-		if pending.isIncluded = false; m.round.Number >= schedule.FirstUnfilteredRound && !m.hasOpenWindow(queue) {
+		if pending.isIncluded = false; m.round.Number >= schedule.FirstUnfilteredRound && !m.hasOpenWindow(queue) && !pending.dispatch.hasEchoed {
 			pending.dispatch = dispatch{}
 		}
 		if pending.isInFlight() {
@@ -116,6 +118,7 @@ func (m *Mempool) markEchoed(batches []broadcast.Batch) {
 	for _, batch := range batches {
 		if own := m.entriesByKey[batch.Key]; own != nil && own.dispatch.attemptCount > 0 && !own.dispatch.hasEchoed {
 			own.dispatch.hasEchoed, own.dispatch.retryTime = true, now+broadcast.PoolLifetime
+			own.dispatch.retryHeight = m.committedHeight + broadcast.PoolLifetimeHeights
 			// The time of a retried batch includes the timeout, which would then feed on itself.
 			if own.dispatch.attemptCount == 1 {
 				m.forwarder.echoTime += (min(now-own.dispatch.firstTime, time.Second) - m.forwarder.echoTime) / 8
@@ -178,7 +181,7 @@ func (m *Mempool) retryBatches() {
 	for _, queue := range m.firmQueues {
 		for _, pending := range queue.submitted {
 			sent := &pending.dispatch
-			if pending.isInFlight() && now >= sent.retryTime {
+			if pending.isInFlight() && now >= sent.retryTime && m.committedHeight >= sent.retryHeight {
 				selected = append(selected, pending)
 			}
 			if sent.attemptCount > 0 && !sent.isAnnounced {

@@ -33,3 +33,25 @@ func TestBacklogOnSlowLinksStallsNoHeightAndDrains(t *testing.T) {
 		}
 	}
 }
+
+// Spreading the backlog takes longer than broadcast.PoolLifetime.
+func TestBacklogOfSeveralFirmsOnSlowLinksDrains(t *testing.T) {
+	const validatorCount, batchCount, transfersPerBatch = 7, 500, 200
+	for megabits, timeout := range map[int64]time.Duration{2: 150 * time.Second, 5: time.Minute} {
+		topology := simnet.NewLocalTopology()
+		topology.UplinkBytesPerSecond = megabits * 1e6 / 8
+		cluster := modelchain.Must(NewCluster(Options{Seed: 1, Topology: topology, ValidatorCount: validatorCount, ValidatorsPerMachine: 1, BlockInterval: time.Second}))
+		cluster.RunUntil(startTimeout, func() bool { return len(cluster.blockHashes) >= startHeight })
+		for index := range batchCount {
+			cluster.submitBatch(cluster.Nodes[1+index%(validatorCount-1)], transfersPerBatch)
+		}
+		if len(cluster.submissions) != batchCount {
+			t.Fatalf("%d batches were admitted, expected %d", len(cluster.submissions), batchCount)
+		}
+		cluster.RunFor(10 * time.Second)
+		cluster.submitBatch(cluster.Nodes[0], 1)
+		if !cluster.RunUntil(timeout, func() bool { return len(cluster.submissions) == 0 }) || cluster.err != nil {
+			t.Errorf("%d Mbit/s: %d batches were not committed in %v; error %v", megabits, len(cluster.submissions), timeout, cluster.err)
+		}
+	}
+}
