@@ -12,9 +12,14 @@ import (
 )
 
 const (
-	// minWindowBytes is the smallest window of a firm: what may be sent and not yet seen in a slice. The window grows
+	// minWindowBytes is the initial window of a firm: what may be sent and not yet seen in a slice. The window grows
 	// by the bytes that proposers include, so a backlog stays here instead of in every validator's pool.
 	minWindowBytes = 512 << 10
+	// throttledWindowBytes replaces it while blocks do not take what the firm has sent. Otherwise the windows of all entry
+	// nodes add up to many blocks, which each proposer verifies again.
+	throttledWindowBytes = 16 << 10
+	// minThrottlingAge exceeds the time in which a batch commits on a distant network with short blocks.
+	minThrottlingAge = 1500 * time.Millisecond
 	// forwardInterval is the least time between two passes, whose batches share messages.
 	forwardInterval = 5 * time.Millisecond
 	// A batch that has not come back down its tree is sent to the next tree after minEchoTimeout, or three times
@@ -149,7 +154,31 @@ func (m *Mempool) hasOpenWindow(queue *firmQueue) bool {
 	if round := m.round.Number; round >= schedule.FirstUnfilteredRound {
 		return queue.inFlightBytes+queue.includedBytes <= minWindowBytes>>(round-schedule.FirstUnfilteredRound)
 	}
-	return queue.inFlightBytes < minWindowBytes+max(queue.includedBytes, queue.previousIncludedBytes)
+	spareBytes := minWindowBytes
+	if queue.isThrottled {
+		spareBytes = throttledWindowBytes
+	}
+	return queue.inFlightBytes < spareBytes+max(queue.includedBytes, queue.previousIncludedBytes)
+}
+
+// resizeWindow follows a commit. A firm is throttled once a whole height has passed over one of its batches, or has
+// needed more than the strict rounds, and until none of its batches waits for the window.
+func (m *Mempool) resizeWindow(queue *firmQueue) {
+	var hasWaiting, hasOmitted bool
+	for _, pending := range queue.submitted {
+		switch sent := &pending.dispatch; {
+		case pending.isRemoved:
+		case sent.attemptCount == 0:
+			hasWaiting = true
+		case sent.commitCount+1 < m.statistics.CommitCount && m.config.Loop.GetMonotonicTime() >= sent.firstTime+minThrottlingAge:
+			hasOmitted = true
+		}
+	}
+	isCongested := m.round.Number >= schedule.FirstUnfilteredRound
+	queue.isThrottled = hasOmitted || (hasWaiting && (queue.isThrottled || isCongested))
+	if queue.previousIncludedBytes, queue.includedBytes = queue.includedBytes, 0; isCongested {
+		queue.previousIncludedBytes = 0
+	}
 }
 
 // forwardBatches fills the window of every firm, one batch of each firm in turn.

@@ -177,7 +177,7 @@ func (m *Mempool) HandleCommit(block *types.Block) {
 		return len(queue.items) == 0 && queue.waste.GetRefillTime(now) == 0 && !m.config.Network.IsConnected(from.peer)
 	})
 	for _, queue := range m.firmQueues {
-		queue.previousIncludedBytes, queue.includedBytes = queue.includedBytes, 0
+		m.resizeWindow(queue)
 		for _, pending := range queue.all {
 			pending.isRemoved = pending.isRemoved || (!pending.isSubmitted && pending.expiryTime <= now)
 		}

@@ -75,6 +75,8 @@ type firmQueue struct {
 	// includedBytes counts the submitted batches seen in slices of the current round, and
 	// previousIncludedBytes those of the last committed block.
 	includedBytes, previousIncludedBytes int
+	// isThrottled selects throttledWindowBytes.
+	isThrottled bool
 }
 
 func (m *Mempool) getFirmQueue(batch *types.Batch) *firmQueue {
