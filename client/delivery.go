@@ -117,7 +117,7 @@ func (d *delivery) sendBatches(due []*outgoingBatch) {
 	if d.counters.submissions.Add(1); len(d.previousNodes) > 0 {
 		d.counters.resends.Add(1)
 	} else {
-		d.resendBudget.recordSubmission()
+		d.resendBudget.recordSubmission(len(due))
 	}
 	entryNode := d.pool.selectEntryNode(d.previousNodes, getEntryNodeCount(d.activeRowCount.Load()))
 	d.recordLatestNode(entryNode)
@@ -362,7 +362,7 @@ func (c *Client) getReceiptTimeout() time.Duration {
 
 // mayResend charges the resend of a stalled attempt to the budget, unless the stall is too long for a false alarm.
 func (d *delivery) mayResend(a *attempt, now time.Time) bool {
-	return a.node.isStopped.Load() || now.Sub(a.startTime) >= maxBudgetDelay || d.resendBudget.takeResend()
+	return a.node.isStopped.Load() || now.Sub(a.startTime) >= maxBudgetDelay || d.resendBudget.takeResend(len(a.batches))
 }
 
 func (d *delivery) abandonAttempt(a *attempt, isSilent bool) {

@@ -7,6 +7,8 @@ const (
 	submissionsPerResend = 10
 	// maxSavedResends covers the submissions in flight when their entry nodes stop together.
 	maxSavedResends = 256
+	// A submission counts once for every batchesPerUnit batches, because the work of the nodes grows with them.
+	batchesPerUnit = 8
 )
 
 // resendBudget limits the resends that follow from a stall and not from an error. Under overload every
@@ -17,17 +19,22 @@ type resendBudget struct {
 	debt int
 }
 
-func (b *resendBudget) recordSubmission() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.debt = max(b.debt-1, 0)
+func countBudgetUnits(batchCount int) int {
+	return min(1+max(batchCount-1, 0)/batchesPerUnit, maxSavedResends)
 }
 
-func (b *resendBudget) takeResend() (isAllowed bool) {
+func (b *resendBudget) recordSubmission(batchCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if isAllowed = b.debt+submissionsPerResend <= maxSavedResends*submissionsPerResend; isAllowed {
-		b.debt += submissionsPerResend
+	b.debt = max(b.debt-countBudgetUnits(batchCount), 0)
+}
+
+func (b *resendBudget) takeResend(batchCount int) (isAllowed bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	cost := submissionsPerResend * countBudgetUnits(batchCount)
+	if isAllowed = b.debt+cost <= maxSavedResends*submissionsPerResend; isAllowed {
+		b.debt += cost
 	}
 	return isAllowed
 }
