@@ -167,8 +167,8 @@ func (m *Mempool) checkAdmission(received *receivedBatch) bool {
 	if err == nil {
 		m.statistics.DroppedBatches++
 	}
-	// A relay cannot know what a block has just taken.
-	if !received.sender.isRelay || !errors.Is(err, chain.ErrBatchCommitted) {
+	// A relay cannot know what a block has just taken, or how much space this node has.
+	if !received.sender.isRelay || (err != nil && !errors.Is(err, chain.ErrBatchCommitted)) {
 		received.sender.chargeWaste(m.config.Loop.GetMonotonicTime(), len(received.Bytes))
 	}
 	return false
