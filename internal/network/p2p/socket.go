@@ -37,7 +37,8 @@ func newSocket(connection net.Conn, deadLinkTimeout time.Duration) (*socket, err
 	if !isTCP {
 		return nil, fmt.Errorf("connection has type %T, expected *net.TCPConn", connection)
 	}
-	if err := tcpConnection.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveIdle, Interval: time.Second}); err != nil {
+	// With TCP_USER_TIMEOUT, Linux closes the link one Interval after its first unanswered probe.
+	if err := tcpConnection.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveIdle, Interval: deadLinkTimeout}); err != nil {
 		return nil, err
 	}
 	raw, err := tcpConnection.SyscallConn()
