@@ -272,6 +272,7 @@ func FuzzVotingState(f *testing.F) {
 	state := consensus.NewVotingState()
 	state.Lock = &types.SignedStatement{Statement: types.Statement{Type: types.Prevote, Height: 1}}
 	f.Add(state.Encode())
+	f.Add(append(append([]byte{2}, state.Encode()[1:]...), 0)) // Version 2 without a jump.
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if state, err := consensus.DecodeVotingState(data); err == nil && !bytes.Equal(state.Encode(), data) {
 			t.Fatalf("%x is accepted but is not canonical", data)

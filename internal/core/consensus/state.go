@@ -120,6 +120,9 @@ func DecodeVotingState(data []byte) (*VotingState, error) {
 		if hasJumps {
 			state.Jumps = codec.ReadList(reader, MaxJumps, readJump)
 		}
+		if hasJumps && !hasEpoch && len(state.Jumps) == 0 {
+			reader.Fail("signer record of version %d has no jump", votingStateVersion2)
+		}
 		if hasEpoch {
 			state.MinValidatorsEpoch = new(types.Epoch(reader.ReadUint64()))
 		}
