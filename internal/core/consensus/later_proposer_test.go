@@ -40,3 +40,18 @@ func TestProposerOfALaterRoundAsksEveryPeerThatIsAheadAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestProposerThatJoinsALaterRoundCutsAtOnceAfterAParentFromTheFuture(t *testing.T) {
+	h := newFencedHarness(t)
+	h.clockLag = 2000
+	h.commitBlocks(0, func() bool { return h.view.GetProposer(0) != h.self && h.view.GetProposer(1) == h.self })
+	h.certify(types.Statement{Type: types.Timeout, Height: h.view.GetHeight()})
+	h.now += consensus.NewDefaultTiming().LockWait
+	h.machine.HandleTick()
+	if effects := h.machine.TakeEffects(); !slices.ContainsFunc(effects, func(effect consensus.Effect) bool {
+		build, _ := effect.(consensus.BuildBlock)
+		return build.Round == 1 && build.DueAt <= h.now
+	}) {
+		t.Errorf("effects are %+v, expected a block of round 1 that is due by %v", effects, h.now)
+	}
+}

@@ -14,7 +14,9 @@ type proposerState struct {
 	reportedLocks types.Bitmap
 	// locksDeadline ends the wait for locks, and blockDeadline the wait for a polka's block.
 	locksDeadline, blockDeadline time.Duration
-	hasChosen                    bool
+	// cutAt is when a new block is due.
+	cutAt     time.Duration
+	hasChosen bool
 }
 
 func (m *Machine) startProposing() {
@@ -24,7 +26,7 @@ func (m *Machine) startProposing() {
 	now := m.getNow()
 	m.round.proposing = &proposerState{
 		reportedLocks: types.NewBitmap(m.view.Validators.GetCount(), m.selfIndex),
-		locksDeadline: now + m.getLockWait(), blockDeadline: now + 3*m.getLockWait(),
+		locksDeadline: now + m.getLockWait(), blockDeadline: now + 3*m.getLockWait(), cutAt: m.getCutTime(),
 	}
 	if m.round.number > 0 {
 		// A collector may have withheld the certificate from validators that it means to lock late.
@@ -32,6 +34,16 @@ func (m *Machine) startProposing() {
 	} else if m.height.isProposerUnpredicted {
 		m.sendParentCommit()
 	}
+}
+
+// getCutTime returns when this node cuts its block of the round that it enters. After a parent from the future each validator
+// waits an interval from its own entry into the height, which the others have done if this node starts in a later round.
+func (m *Machine) getCutTime() time.Duration {
+	isParentFromFuture := m.view.Context.ParentTime >= m.config.Clock.GetWallTime()
+	if now := m.getNow(); m.round.number > 0 && isParentFromFuture && now < m.height.enteredAt+lagDelay {
+		return min(m.cutAt, max(now, m.pacer.tokenAt))
+	}
+	return m.cutAt
 }
 
 func (m *Machine) handleLock(peer transport.PeerID, message *LockMessage) {
@@ -80,7 +92,7 @@ func (m *Machine) tryPropose() bool {
 		}
 	}
 	state.hasChosen = true
-	m.emitEffect(BuildBlock{Round: m.round.number, DueAt: max(m.cutAt, m.getOfferDeadline())})
+	m.emitEffect(BuildBlock{Round: m.round.number, DueAt: max(state.cutAt, m.getOfferDeadline())})
 	return true
 }
 
