@@ -1,11 +1,16 @@
 package assembly_test
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/mempool"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/assembly"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -31,5 +36,31 @@ func TestBuilderStopsAtAFirmsRowLimit(t *testing.T) {
 	}).Build(h.view, 0, loop.GetMonotonicTime()+time.Second)
 	if h.scheduler.RunFor(2 * time.Second); batchCount != 5 {
 		t.Errorf("the block has %d batches, expected 5", batchCount)
+	}
+}
+
+func TestBatchesThatTheBuilderDropsHideNoLaterOne(t *testing.T) {
+	h := newHarness()
+	loop, isIncluded := h.process.NewLoop(), false
+	h.mempool.EnterRound(mempool.Round{Height: 1, IsAboutToPropose: true})
+	h.scheduler.RunFor(time.Second)
+	transfer := chaintest.NewTransfer(0, 1, 1, "last")
+	row := action.GroupRow{Debit: 0, Credit: 1, Amount: 1, Asset: transfer.Asset}
+	expiring := &action.PostGroup{Rows: slices.Repeat([]action.GroupRow{row}, types.MaxGroupTransfers), Deadline: h.view.Context.ParentTime + 1}
+	var pooled []broadcast.Batch
+	for weight := 0; weight < 2*types.MaxSliceBytes; {
+		post := h.fixture.SignAction(chaintest.GetSigners(0)[0], 0, strconv.Itoa(weight), expiring)
+		pooled, weight = append(pooled, broadcast.NewBatch(post.Bytes)), weight+post.GetWeight()
+	}
+	last := h.fixture.SignTransfers(0, 0, transfer)
+	h.mempool.HandlePooledBatches(transport.PeerID{1}, append(pooled, broadcast.NewBatch(last.Bytes)), true)
+	if h.scheduler.RunFor(time.Second); h.mempool.GetStatistics().PendingBatches != len(pooled)+1 {
+		t.Fatalf("the mempool holds %d batches, expected %d", h.mempool.GetStatistics().PendingBatches, len(pooled)+1)
+	}
+	assembly.NewBuilder(loop, h.assembler, 100*time.Millisecond, func(_ consensus.Position, built []*types.Slice, _ []types.Evidence) {
+		isIncluded = len(built) == 1 && len(built[0].Batches) == 1 && built[0].Batches[0].ID == last.ID
+	}).Build(h.view, 0, loop.GetMonotonicTime())
+	if h.scheduler.RunFor(time.Second); !isIncluded {
+		t.Error("the block is not the one transfer behind the expiring posts")
 	}
 }

@@ -150,8 +150,9 @@ func (b *Builder) cutSlices(current *draft, budgetShare float64) bool {
 	for len(current.slices) < types.MaxBlockSlices && current.weight < maxBytes && current.signatureCount < maxSignatures {
 		batches := b.assembler.config.Mempool.TakeBatches(current.view.GetHeight(), current.round,
 			min(types.MaxSliceBytes, maxBytes-current.weight), maxSignatures-current.signatureCount)
+		takenCount := len(batches)
 		batches = slices.DeleteFunc(b.omitExpiringActions(current, batches), func(batch *types.Batch) bool { return !current.tryAdd(batch) })
-		previousWeight := current.weight
+		previousWeight, hasDropped := current.weight, len(batches) < takenCount
 		for len(batches) > 0 && len(current.slices) < types.MaxBlockSlices {
 			batchCount := countSliceBatches(batches)
 			slice := types.NewSlice(batches[:batchCount:batchCount])
@@ -162,7 +163,8 @@ func (b *Builder) cutSlices(current *draft, budgetShare float64) bool {
 				current.signatureCount += slice.GetSignatureCount()
 			}
 		}
-		if current.weight-previousWeight < types.MaxSliceBytes-types.MaxBatchBytes {
+		// Dropped batches have used the limits of the call, so the mempool may have more.
+		if !hasDropped && current.weight-previousWeight < types.MaxSliceBytes-types.MaxBatchBytes {
 			break
 		}
 	}
