@@ -14,9 +14,10 @@ const (
 	// maxPoolBytes is shared between the peers that the batches came from. A parent's share is about twice what a root relays.
 	maxPoolBytes       = 112 << 20
 	entryOverheadBytes = 128
-	// A batch that no block takes stays in the pool for PoolLifetime, and for at least PoolLifetimeHeights. On slow links one
-	// height can outlast PoolLifetime, and the batches that the links have carried meanwhile are all that can commit.
-	PoolLifetime        = 10 * time.Second
+	// PoolLifetime is how long a batch that no block takes stays in the pool.
+	PoolLifetime = 10 * time.Second
+	// PoolLifetimeHeights must pass too. On slow links one height can outlast PoolLifetime, and the batches that the links
+	// have carried meanwhile are all that can commit.
 	PoolLifetimeHeights = 8
 	// retiredPositionCount is the number of heights and rounds for which a retired entry is still served.
 	retiredPositionCount = 3
