@@ -40,7 +40,7 @@ var scheduleMutants = []mutant{
 	{"proposer reports without waiting", consensusPackage, []patch{{presenceFile, " && m.getNow()-m.presence.polls[index].startedAt >= minPresenceWait", ""}}},
 
 	{"lagging proposer gets no time", consensusPackage, []patch{{lagFile, "m.height.enteredAt+recoveryTime", "0*recoveryTime"}}},
-	{"lagging proposer waits a whole interval after a parent from the future", consensusPackage, []patch{{proposerFile, "DueAt: max(m.cutAt,", "DueAt: max(m.dueAt,"}}},
+	{"lagging proposer waits a whole interval after a parent from the future", consensusPackage, []patch{{proposerFile, "DueAt: max(state.cutAt,", "DueAt: max(m.dueAt,"}}},
 	{"lagging proposer asks only three peers", consensusPackage, []patch{{lagFile, " || m.isAwaitedAt(entry.position):", ":"}}},
 	{"lagging proposer asks late", consensusPackage, []patch{{lagFile, "delay = 0", ""}}},
 	{"lag check asks the same peers again", consensusPackage, []patch{{lagFile, "case entry.isSenderAsked || ", "case "}}},
