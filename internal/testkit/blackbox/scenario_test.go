@@ -18,7 +18,7 @@ func newSmallOptions(t *testing.T) ScenarioOptions {
 	}
 	t.Parallel()
 	return ScenarioOptions{
-		OutputDirectory: t.TempDir(), ValidatorCount: 4, Seed: 1, Rate: 200, RoundCount: 1, FaultDuration: time.Second,
+		OutputDirectory: devnettest.NewOutputDirectory(t), ValidatorCount: 4, Seed: 1, Rate: 200, RoundCount: 1, FaultDuration: time.Second,
 		Launch: devnettest.NewLaunchOptions(), Progress: t.Output(),
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/blackbox"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
 )
 
 // Package blackbox runs these faults on nodes that log no signature, so only this test finds two
@@ -20,7 +21,7 @@ func TestRestoredAndWipedValidatorsSignNoConflictingStatements(t *testing.T) {
 	t.Parallel()
 	var log bytes.Buffer
 	options := NewDefaultOptions()
-	options.OutputDirectory, options.Log = t.TempDir(), io.MultiWriter(&log, t.Output())
+	options.OutputDirectory, options.Log = devnettest.NewOutputDirectory(t), io.MultiWriter(&log, t.Output())
 	options.ValidatorCount, options.AccountCount, options.Rate, options.BlockInterval = 4, 240, 100, 100*time.Millisecond
 	if _, err := Run(t.Context(), diskRollbackScenario.name, options); err != nil {
 		t.Fatal(err)
@@ -36,7 +37,7 @@ func TestLyingAPISkewedClocksAndKeyRotationsCauseNoWrongAnswer(t *testing.T) {
 	}
 	t.Parallel()
 	options := NewDefaultOptions()
-	options.OutputDirectory, options.Log = t.TempDir(), t.Output()
+	options.OutputDirectory, options.Log = devnettest.NewOutputDirectory(t), t.Output()
 	options.ValidatorCount, options.AccountCount, options.Rate, options.BlockInterval = 5, 240, 100, 100*time.Millisecond
 	if _, err := Run(t.Context(), clientFaultsScenario.name, options); err != nil {
 		t.Fatal(err)
