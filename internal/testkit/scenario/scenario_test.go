@@ -3,7 +3,10 @@ package scenario
 import (
 	"context"
 	"encoding/json"
+	"fmt"
+	"io"
 	"os"
+	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"slices"
@@ -11,21 +14,51 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
-// TestMain lets the test binary serve as the validators' executable.
+// TestMain lets the test binary serve as the validators' executable, and as "scenario NAME DIRECTORY".
 func TestMain(m *testing.M) {
-	if len(os.Args) < 2 || os.Args[1] != "node" {
+	switch {
+	case len(os.Args) > 1 && os.Args[1] == "node":
+		ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+		defer stop()
+		command := NewNodeCommand()
+		if command.SetArgs(os.Args[2:]); command.ExecuteContext(ctx) != nil {
+			os.Exit(1)
+		}
+	case len(os.Args) == 4 && os.Args[1] == "scenario":
+		if _, err := Run(context.Background(), os.Args[2], newSmallOptions(os.Args[3], os.Stderr)); err != nil {
+			fmt.Fprintln(os.Stderr, err)
+			os.Exit(1)
+		}
+	default:
 		m.Run()
-		return
 	}
-	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-	defer stop()
-	command := NewNodeCommand()
-	if command.SetArgs(os.Args[2:]); command.ExecuteContext(ctx) != nil {
-		os.Exit(1)
+}
+
+func newSmallOptions(outputDirectory string, log io.Writer) Options {
+	options := NewDefaultOptions()
+	options.OutputDirectory, options.Log = outputDirectory, log
+	options.ValidatorCount, options.AccountCount, options.Rate = 5, 500, 100
+	options.BlockInterval, options.PermutationCount, options.PartitionDuration = 200*time.Millisecond, 20_000, 10*time.Second
+	return options
+}
+
+// runScenarioProcess gives a scenario its own process and session, as each validator has. Linux divides processor time
+// between sessions, so scenarios in one process would count their wait for each other as a node's response time.
+func runScenarioProcess(t *testing.T, name, outputDirectory string) {
+	t.Helper()
+	executable, err := os.Executable()
+	if err != nil {
+		t.Fatal(err)
+	}
+	command, log := exec.CommandContext(t.Context(), executable, "scenario", name, outputDirectory), t.Output()
+	command.Stdout, command.Stderr, command.SysProcAttr = log, log, &syscall.SysProcAttr{Setsid: true}
+	if err := command.Run(); err != nil {
+		t.Fatal(err)
 	}
 }
 
@@ -50,17 +83,11 @@ func TestScenariosKeepThePromises(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			options := NewDefaultOptions()
-			options.OutputDirectory, options.Log = t.TempDir(), t.Output()
-			options.ValidatorCount, options.AccountCount, options.Rate = 5, 500, 100
-			options.BlockInterval, options.PermutationCount, options.PartitionDuration = 200*time.Millisecond, 20_000, 10*time.Second
-			if _, err := Run(t.Context(), name, options); err != nil {
-				t.Fatal(err)
-			}
-			if entry.attack != nil {
-				checkAttackSummary(t, options.OutputDirectory)
+			directory := devnettest.NewOutputDirectory(t)
+			if runScenarioProcess(t, name, directory); entry.attack != nil {
+				checkAttackSummary(t, directory)
 			} else {
-				checkOutputAsAnAuditor(t, options.OutputDirectory)
+				checkOutputAsAnAuditor(t, directory)
 			}
 		})
 	}
