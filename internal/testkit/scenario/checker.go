@@ -93,9 +93,18 @@ func (r *run) checkForkVerdict(origin string, verdict verify.Verdict, class type
 	}
 }
 
-// showFork submits proofs to an honest node. It must answer in time with evidence of class, which is
-// saved under name, and raise its alarm.
+// showFork is submitFork for evidence of class.
 func (r *run) showFork(name string, node int, class types.EvidenceClass, proofs ...*verify.ProofFile) (verify.Verdict, error) {
+	verdict, err := r.submitFork(name, node, proofs...)
+	if err == nil {
+		r.checkForkVerdict(name, verdict, class)
+	}
+	return verdict, err
+}
+
+// submitFork submits proofs to an honest node. It must answer in time with evidence, which is saved under name, and
+// raise its alarm. The caller passes the verdict to checkForkVerdict.
+func (r *run) submitFork(name string, node int, proofs ...*verify.ProofFile) (verify.Verdict, error) {
 	startTime := time.Now()
 	response, err := r.submitProofs(node, proofs...)
 	if err != nil {
@@ -114,7 +123,6 @@ func (r *run) showFork(name string, node int, class types.EvidenceClass, proofs 
 	if err != nil {
 		return verdict, err
 	}
-	r.checkForkVerdict(name, verdict, class)
 	metrics, err := r.readMetrics(node)
 	if err == nil && metrics[forkProofsMetric] == 0 {
 		r.failf("%s raised no fork alarm", r.getName(node))

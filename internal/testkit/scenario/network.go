@@ -19,9 +19,9 @@ type sideNetwork struct {
 	isTwin bool
 }
 
-// getSplit returns the split once the validator has reached it, and otherwise nil.
+// getSplit returns the split once the network is divided, and otherwise nil.
 func (p *process) getSplit() *splitPlan {
-	if split := p.plan.Load().Split; split != nil && p.getHeight() >= split.Height {
+	if split := p.plan.Load().Split; split != nil && split.IsDivided {
 		return split
 	}
 	return nil
@@ -56,12 +56,12 @@ func (n *sideNetwork) Send(peer transport.PeerID, channel transport.Channel, pay
 		return
 	}
 	current, split := n.plan.Load(), n.getSplit()
-	if channel == transport.Consensus && (split != nil || current.Censorship != nil || current.RecordsSignatures) {
+	if channel == transport.Consensus && (current.Split != nil || current.Censorship != nil || current.RecordsSignatures) {
 		message, _ := consensus.DecodeMessage(payload) // The replica has just encoded it.
 		if current.RecordsSignatures {
 			n.recordSignature(message)
 		}
-		if n.isLost(current, split, message) {
+		if n.isLost(current, message) {
 			return
 		}
 	}
@@ -76,25 +76,27 @@ func (n *sideNetwork) Send(peer transport.PeerID, channel transport.Channel, pay
 	n.network.Send(peer, channel, payload)
 }
 
-func (n *sideNetwork) isLost(current *plan, split *splitPlan, message consensus.Message) bool {
+func (n *sideNetwork) isLost(current *plan, message consensus.Message) bool {
+	split := current.Split
 	switch message := message.(type) {
 	case *consensus.ProposalMessage:
 		height := message.Manifest.Header.Context.Height
 		if censorship := current.Censorship; censorship != nil {
 			return !n.isFaulty && height >= censorship.FirstHeight && height <= censorship.LastLossHeight
 		}
-		if split == nil || height != split.Height {
-			return false
-		}
-		if n.isOnSecondSide(split) {
-			return message.Round < split.FirstRounds[1]
-		}
-		// The first side's block needs a receipt too, and it may use any round before the second side's.
-		return message.Round < split.FirstRounds[0] || (message.Round < split.FirstRounds[1] && len(message.Manifest.SliceHashes) == 0)
+		return split != nil && height == split.Height && message.Round < n.getPlannedRound(split)
 	case *consensus.VoteMessage:
-		return n.isTwin && !split.IsReleased && message.Vote.Type == types.Timeout
+		vote := &message.Vote
+		return split != nil && vote.Type == types.Timeout && vote.Height == split.Height && (!split.IsReleased || vote.Round == n.getPlannedRound(split))
 	}
 	return false
+}
+
+func (n *sideNetwork) getPlannedRound(split *splitPlan) types.Round {
+	if n.isOnSecondSide(split) {
+		return split.Rounds[1]
+	}
+	return split.Rounds[0]
 }
 
 // interceptMessage hands a faulty validator's twin what the second side sends, and shows its attacker every message.

@@ -38,18 +38,21 @@ type plan struct {
 	Votes []plannedVote
 }
 
-// splitPlan divides the network from Height on. Each faulty validator stays on the first side, and
+// splitPlan stalls the chain at Height, and then divides the network. Each faulty validator stays on the first side, and
 // starts a twin with the same keys on the second.
 type splitPlan struct {
 	Height     types.Height
 	SecondSide []int
-	// FirstRounds is, for each side, the round of Height before which all proposals are lost.
-	FirstRounds [2]types.Round
+	// Rounds is, for each side, the round in which it decides Height. The proposals of earlier rounds are lost, and so
+	// are the timeouts of that one.
+	Rounds [2]types.Round
 	// SecondSideBatch is an encoded batch that only the twins hold, so that their block has a receipt.
 	SecondSideBatch []byte
 	// FirstSideBatch is one that is valid only from Height on. It gives the first side a receipt even without load.
 	FirstSideBatch []byte
-	// IsReleased lets the twins leave their first round. Until then their timeouts are lost.
+	// IsDivided is set once every node is at Height, because the second side could not catch up afterwards.
+	IsDivided bool
+	// IsReleased lets both sides leave round 0 of Height. Until then its timeouts are lost.
 	IsReleased bool
 	// AreTwinsSilent stalls the second side.
 	AreTwinsSilent bool

@@ -133,7 +133,8 @@ func (p *process) followPlan(ctx context.Context, group *errgroup.Group) error {
 			return err
 		}
 		current := p.plan.Load()
-		if split := current.Split; split != nil && p.getHeight() == split.Height && !slices.Contains(split.SecondSide, p.self) {
+		split := p.getSplit()
+		if split != nil && p.getHeight() == split.Height && !slices.Contains(split.SecondSide, p.self) {
 			batch, err := types.DecodeBatch(split.FirstSideBatch)
 			if err != nil {
 				return err
@@ -143,7 +144,7 @@ func (p *process) followPlan(ctx context.Context, group *errgroup.Group) error {
 		if !p.isFaulty {
 			continue
 		}
-		if !hasTwin && current.Split != nil && p.getHeight() >= current.Split.Height {
+		if !hasTwin && split != nil {
 			hasTwin = true
 			group.Go(func() error { return p.runTwin(ctx) })
 		}

@@ -21,8 +21,12 @@ import (
 const (
 	// forkRound is above the restart fence of a twin, and its proposer does not depend on who is absent.
 	forkRound = 3
-	// planLead is the time for a new plan to reach every node before the height that it names.
+	// amnesiaRound is the next round whose block has batches.
+	amnesiaRound = forkRound + 2
+	// planLead is the first estimate of the time to compute and publish a plan.
 	planLead = time.Second
+	// planLeadHeights is the least distance from the tip to the height of a published plan, in which the nodes read it.
+	planLeadHeights = 3
 	// descendantCount is the number of heights that each branch builds in fork-descendants.
 	descendantCount = 50
 )
@@ -65,10 +69,59 @@ func (r *run) newView(height types.Height) *schedule.View {
 	return &schedule.View{Context: types.Context{Height: height}, Validators: r.validators}
 }
 
-// getPlanHeight returns the first height that a plan published now can still affect everywhere.
-func (r *run) getPlanHeight() (types.Height, error) {
-	tip, err := r.getHeight(r.getWitness())
-	return tip + 3 + types.Height(planLead/r.BlockInterval), err
+// getHighestTip returns the highest height that any validator has committed.
+func (r *run) getHighestTip() (highest types.Height, err error) {
+	for node := range r.ValidatorCount {
+		tip, err := r.getHeight(node)
+		if err != nil {
+			return 0, err
+		}
+		highest = max(highest, tip)
+	}
+	return highest, nil
+}
+
+// newSplitPlan plans a fork of class at the first height from height on whose proposers suit it.
+func (r *run) newSplitPlan(class types.EvidenceClass, height types.Height) (*splitPlan, error) {
+	rounds := [2]types.Round{forkRound, forkRound}
+	if class == types.Amnesia {
+		rounds[0] = amnesiaRound
+	}
+	// Each side's proposer must hold that side's batch.
+	for slices.Contains(r.branches[1], r.newView(height).GetProposer(rounds[0])) || !slices.Contains(r.faulty, r.newView(height).GetProposer(rounds[1])) {
+		height++
+	}
+	batch, err := r.signTransfer("second-side", 1, height-2)
+	if err != nil {
+		return nil, err
+	}
+	// It fails for lack of funds, so the balances stay those that the load expects.
+	firstSideBatch, err := r.signTransfer("first-side", types.MaxAmount, height-1)
+	if err != nil {
+		return nil, err
+	}
+	return &splitPlan{Height: height, SecondSide: r.branches[1], Rounds: rounds, FirstSideBatch: firstSideBatch.Bytes, SecondSideBatch: batch.Bytes}, nil
+}
+
+// publishSplit returns the height of a split that the nodes know before they reach it. The chain does not wait
+// for this process, so a plan that is late is replaced. It has then only lost messages.
+func (r *run) publishSplit(class types.EvidenceClass) (types.Height, error) {
+	for lead := planLead; ; lead *= 2 {
+		tip, err := r.getHighestTip()
+		if err != nil {
+			return 0, err
+		}
+		if split := r.plan.Split; split != nil && tip+planLeadHeights <= split.Height {
+			return split.Height, nil
+		}
+		if r.plan.Split, err = r.newSplitPlan(class, tip+planLeadHeights+types.Height(lead/r.BlockInterval)); err != nil {
+			return 0, err
+		}
+		r.logf("splitting the honest validators %d to %d at height %d; the tip is %d", len(r.branches[0]), len(r.branches[1]), r.plan.Split.Height, tip)
+		if err := r.publishPlan(); err != nil {
+			return 0, err
+		}
+	}
 }
 
 // stageFork splits the honest validators, under load, so that their commits form evidence of class.
@@ -84,30 +137,16 @@ func (r *run) stageFork(class types.EvidenceClass) (*fork, error) {
 	if _, err := r.startLoad("fork"); err != nil {
 		return nil, err
 	}
-	height, err := r.getPlanHeight()
+	height, err := r.publishSplit(class)
 	if err != nil {
 		return nil, err
 	}
-	// Both sides need the proposer of forkRound. For amnesia, the first side must decide before it.
-	for !slices.Contains(faulty, r.newView(height).GetProposer(forkRound)) || slices.Contains(sides[1], r.newView(height).GetProposer(0)) {
-		height++
+	for node := range r.ValidatorCount {
+		if err := r.waitForHeight(node, height-1); err != nil {
+			return nil, err
+		}
 	}
-	batch, err := r.signTransfer("second-side", 1, height-2)
-	if err != nil {
-		return nil, err
-	}
-	// It fails for lack of funds, so the balances stay those that the load expects.
-	firstSideBatch, err := r.signTransfer("first-side", types.MaxAmount, height-1)
-	if err != nil {
-		return nil, err
-	}
-	r.plan.Split = &splitPlan{
-		Height: height, SecondSide: sides[1], FirstSideBatch: firstSideBatch.Bytes, SecondSideBatch: batch.Bytes, FirstRounds: [2]types.Round{forkRound, forkRound},
-	}
-	if class == types.Amnesia {
-		r.plan.Split.FirstRounds[0] = 0
-	}
-	r.logf("splitting the honest validators %d to %d at height %d", len(sides[0]), len(sides[1]), height)
+	r.plan.Split.IsDivided = true
 	if err := cmp.Or(r.publishPlan(), r.waitForTwins()); err != nil {
 		return nil, err
 	}
@@ -132,7 +171,7 @@ func (r *run) waitForTwins() error {
 	return nil
 }
 
-// collectFork releases the second side, and reads both sides' proofs.
+// collectFork releases both sides, and reads their proofs.
 func (r *run) collectFork(staged *fork) (err error) {
 	var clients [2]*client.Client
 	for side := range clients {
@@ -212,17 +251,26 @@ func (r *run) runSplit(class types.EvidenceClass) error {
 	return nil
 }
 
-// showForkAndCheckCommit is showFork on the witness, whose chain must then commit the evidence in time.
+// showForkAndCheckCommit is commitFork for evidence of class.
 func (r *run) showForkAndCheckCommit(name string, class types.EvidenceClass, proofs ...*verify.ProofFile) error {
+	verdict, err := r.commitFork(name, proofs...)
+	if err == nil {
+		r.checkForkVerdict(name, verdict, class)
+	}
+	return err
+}
+
+// commitFork is submitFork on the witness, whose chain must then commit the evidence in time.
+func (r *run) commitFork(name string, proofs ...*verify.ProofFile) (verify.Verdict, error) {
 	tip, err := r.getHeight(r.getWitness())
 	if err != nil {
-		return err
+		return verify.Verdict{}, err
 	}
-	verdict, err := r.showFork(name, r.getWitness(), class, proofs...)
+	verdict, err := r.submitFork(name, r.getWitness(), proofs...)
 	if err == nil {
 		_, err = r.checkCommitted(name, r.getWitness(), tip+1, r.listVerdictOffenses(verdict))
 	}
-	return err
+	return verdict, err
 }
 
 // waitUntilStalled returns once node has committed nothing for two block intervals.
@@ -281,10 +329,58 @@ func (r *run) runForkDescendants() error {
 	return r.showDescendants(proofs)
 }
 
+// showLastDescendant shows the witness a commit of the second side. The node answers with the pair that names the most
+// power, which may be forward_lunatic if one branch ran ahead of the other.
+func (r *run) showLastDescendant(foreign *verify.ProofFile) error {
+	const name = "last_descendant"
+	verdict, err := r.commitFork(name, foreign)
+	if err != nil {
+		return err
+	}
+	expectedClass := types.Lunatic
+	isInverted, err := r.hasTimeInversion(foreign)
+	if isInverted && verdict.Class == types.ForwardLunatic.String() {
+		expectedClass = types.ForwardLunatic
+	}
+	r.checkForkVerdict(name, verdict, expectedClass)
+	return err
+}
+
+// hasTimeInversion compares the headers in foreign with the witness's cutoffs and its header of the same height. It
+// reports whether, in some pair, the lower height has a parent time that is not lower.
+func (r *run) hasTimeInversion(foreign *verify.ProofFile) (bool, error) {
+	contexts := []types.Context{foreign.Header.Context}
+	for _, proof := range foreign.EpochProofs {
+		contexts = append(contexts, proof.Header.Context)
+	}
+	isInverted := func(lower, higher types.Context) bool {
+		return lower.Height < higher.Height && lower.ParentTime >= higher.ParentTime
+	}
+	tip, err := r.getHeight(r.getWitness())
+	if err != nil {
+		return false, err
+	}
+	for height, length := types.Height(1), r.anchor.GetEpochLength(); height <= tip; height++ {
+		if height != foreign.GetHeight() && height != length.GetCutoffHeight(length.GetEpoch(height)) {
+			continue
+		}
+		own, err := r.getCommitProof(r.getWitness(), height)
+		if err != nil {
+			return false, err
+		}
+		for _, other := range contexts {
+			if isInverted(own.Header.Context, other) || isInverted(other, own.Header.Context) {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
+}
+
 // showDescendants shows headers that honest validators signed on one branch to the other.
 func (r *run) showDescendants(proofs [2][]*verify.ProofFile) error {
 	const stride = 10
-	if err := r.showForkAndCheckCommit("last_descendant", types.Lunatic, proofs[1][descendantCount]); err != nil {
+	if err := r.showLastDescendant(proofs[1][descendantCount]); err != nil {
 		return err
 	}
 	for side := range proofs {
