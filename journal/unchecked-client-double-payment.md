@@ -24,9 +24,9 @@ is valid only if each batch has [attestations](../docs/ledger.md#attestations) o
 **A failed first version** did not count firms with a convicted validator, as the SDK does not. In `scenario equivocation` too few witnesses then remained, and rows ended as `unknown`.
 Within the fault budget such firms cannot meet the rule alone, so they count, as their votes do.
 
-**One batch now has several encodings.** A mempool keeps the first copy, unless a change of the validators has voided its attestations. The simulator has no index, and ignores
-attestations. A temporary build that attested with random witnesses, and gave each audited batch to two nodes, passed 1,499 of 1,500 seeds. In the other a witness left the set, and the
-batch missed its inclusion time; that build lacked the API, which attests such a batch again.
+**One batch now has several encodings.** A mempool keeps the first copy, unless a change of the validators has voided its attestations. The simulator attests with
+an own validator or random witnesses, and its faulty proposers include batches with none or a forged one. It lacks the API, which attests a batch again, so its check of inclusion
+excuses a batch whose attestations have become void.
 
 **Cost.** With 200 validators at 15,000 transfers a second, [the medians](../docs/performance.md#cost-of-the-fixes-in-040) rose from 0.078 to 0.099 cores a validator and from a p99 of 1.30 to 1.53 s.
 With one firm down they are 0.121 cores and 1.95 s. Distant sites were not measured, nor one signature a transfer, where the signature checks double.

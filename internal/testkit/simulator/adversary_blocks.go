@@ -17,7 +17,7 @@ func (a *adversary) newCompliantBody(view *schedule.View, round types.Round) []*
 	c := a.cluster
 	var batches []*types.Batch
 	for _, admitted := range c.inclusion.pending {
-		if admitted.CheckedHeight < view.GetHeight() && !a.censored.contains(admitted.entry.identity) {
+		if admitted.CheckedHeight < view.GetHeight() && !a.censored.contains(admitted.entry.identity) && !c.hasVoidAttestations(admitted.Batch, view) {
 			batches = append(batches, admitted.Batch)
 		}
 	}
@@ -58,7 +58,7 @@ func (a *adversary) drawBody(view *schedule.View, round types.Round) (blockSlice
 	}
 	switch c.Random.IntN(8) {
 	case 0:
-		blockSlices = append(blockSlices, types.NewSlice([]*types.Batch{a.forgeBatch(view)}))
+		blockSlices = append(blockSlices, types.NewSlice([]*types.Batch{a.forgeProposedBatch(view, round)}))
 	case 1:
 		evidence = a.forgeEvidence(view)
 	}

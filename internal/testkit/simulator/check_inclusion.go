@@ -61,6 +61,7 @@ func (c *cluster) checkInclusion(block *types.Block) {
 		switch overdueTime := admitted.admissionTime + inclusionDelay + roundTrip*3/2; {
 		case isIncluded:
 			c.counts["batch included on timely links"]++
+		case c.hasVoidAttestations(admitted.Batch, c.commits.views[block.GetHeight()]):
 		case dueTime < overdueTime || proposal.round >= firstExemptRound:
 		default:
 			c.fail("block %d of %v omits a batch that %v admitted at %v, %v before the block was due", block.GetHeight(),

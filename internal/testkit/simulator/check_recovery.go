@@ -95,7 +95,7 @@ func (c *cluster) checkTransferIsAcknowledged(entry *node) bool {
 		// Faulty proposers can outlast a short window, and the upgrade to protocol 3 ends one; the client then signs again.
 		view := entry.replica.State.GetView()
 		hasCrossedUpgrade := signingProtocol < types.Protocol3 && view.Protocol >= types.Protocol3
-		if batch == nil || !batch.IsInWindow(view.GetHeight(), view.Parameters.ReferenceWindow) ||
+		if batch == nil || c.hasVoidAttestations(batch, view) || !batch.IsInWindow(view.GetHeight(), view.Parameters.ReferenceWindow) ||
 			(hasCrossedUpgrade && errors.Is(entry.replica.State.CheckBatch(batch), chain.ErrBatchExpired)) {
 			batch, signingProtocol = c.workload.newBatch(entry.getTip()), view.Protocol
 			if entry.replica.Mempool.Submit(batch) != nil {

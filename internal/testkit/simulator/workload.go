@@ -50,14 +50,14 @@ func (w *workload) newBatch(checkedHeight types.Height) *types.Batch {
 			Amount: 1 + types.Amount(c.Random.Uint64N(uint64(modelchain.OpeningBalance))),
 		}
 	}
-	return c.chain.SignTransfers(checkedHeight, transfers...)
+	return c.attestBatch(c.chain.SignTransfers(checkedHeight, transfers...), 0)
 }
 
 // newConflictingBatch returns another batch with the references of batch.
 func (w *workload) newConflictingBatch(batch *types.Batch) *types.Batch {
 	transfers := slices.Clone(batch.Transfers)
 	transfers[0].Amount++
-	return w.cluster.chain.SignTransfers(batch.CheckedHeight, transfers...)
+	return w.cluster.attestBatch(w.cluster.chain.SignTransfers(batch.CheckedHeight, transfers...), 0)
 }
 
 // submitAuditedBatches gives an honest node a batch about every meanGap, for the check of inclusion.
@@ -90,7 +90,7 @@ func (w *workload) submitTransfers(entry *node) {
 	}
 	c.Schedule(c.DrawDuration(0, 2*time.Second), func() {
 		if other := drawElement(c.Scheduler, c.nodes...); other.replica != nil {
-			_ = other.replica.Mempool.Submit(batch)
+			_ = other.replica.Mempool.Submit(c.attestBatch(batch, 1))
 		}
 	})
 }
