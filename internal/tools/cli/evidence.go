@@ -98,7 +98,11 @@ func printCases(command *cobra.Command, cases []*zuvarov1.EvidenceCase, isJSON, 
 		return printJSON(command, reports)
 	}
 	if len(reports) == 0 {
-		_, err := fmt.Fprintln(command.OutOrStdout(), "No evidence.")
+		text := "No evidence."
+		if isPartial {
+			text = "This node's partial list has no case."
+		}
+		_, err := fmt.Fprintln(command.OutOrStdout(), text)
 		return err
 	}
 	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
@@ -148,7 +152,9 @@ cases that verify. --endpoint lists what one node claims. Exporting a case verif
 		}
 		defer c.Close()
 		cases, err := c.ListEvidence(command.Context())
-		if err != nil && len(cases) == 0 {
+		// An empty JSON array has no element that could mark it as partial.
+		canPrintEmpty := errors.Is(err, client.ErrIncompleteEvidence) && flags.endpointURL != "" && !isJSON
+		if err != nil && len(cases) == 0 && !canPrintEmpty {
 			return err
 		}
 		// --endpoint asks for what that node holds, which may be a part.
