@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -127,7 +129,49 @@ func (n *node) getCommit(ctx context.Context, height types.Height) (*verify.Comm
 	return commit, err
 }
 
+// verifyBlock returns block or a verified equivalent. A block that fails can be of a branch with other validator sets.
 func (t *chainTracker) verifyBlock(ctx context.Context, n *node, block *provenBlock) (*provenBlock, error) {
+	verified, err := t.verifyBlockOfOwnBranch(ctx, n, block)
+	if errors.Is(err, verify.ErrInvalid) || errors.Is(err, verify.ErrUntrusted) {
+		if fork, isFork := errors.AsType[*ForkError](t.compareCutoff(ctx, n, block.GetHeight())); isFork {
+			return nil, fork
+		}
+	}
+	return verified, err
+}
+
+// compareCutoff compares the header of the last epoch proof up to maxHeight with that of n. The proofs can be of an earlier
+// run, whose other blocks are not cached.
+func (t *chainTracker) compareCutoff(ctx context.Context, n *node, maxHeight types.Height) error {
+	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+	defer cancel()
+	for _, proof := range slices.Backward(t.lightClient.GetEpochProofs()) {
+		if height := proof.Header.Context.Height; height <= maxHeight {
+			commit, err := n.getCommit(ctx, height)
+			if err != nil || commit.Header == proof.Header {
+				return err
+			}
+			known := &provenBlock{CommitProof: verify.CommitProof{Header: proof.Header, Commit: proof.Commit}, lightClient: t.lightClient}
+			other, err := t.verifyCommitOfOtherBranch(ctx, n, commit)
+			if err != nil {
+				return err
+			}
+			return t.stopAtFork(known, other)
+		}
+	}
+	return nil
+}
+
+// verifyCommitOfOtherBranch verifies commit along the epoch proofs of n, because its branch may have other validator sets.
+func (t *chainTracker) verifyCommitOfOtherBranch(ctx context.Context, n *node, commit *verify.CommitProof) (*provenBlock, error) {
+	follower := newEpochFollower(t.lightClient.GetAnchor(), "")
+	if err := follower.followEpochs(ctx, n, commit.GetHeight()); err != nil {
+		return nil, err
+	}
+	return &provenBlock{CommitProof: *commit, lightClient: follower.lightClient}, follower.lightClient.VerifyCommit(&commit.Header, commit.Commit)
+}
+
+func (t *chainTracker) verifyBlockOfOwnBranch(ctx context.Context, n *node, block *provenBlock) (*provenBlock, error) {
 	if known := t.findEquivalent(block); known != nil {
 		return known, nil
 	}

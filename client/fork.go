@@ -121,19 +121,13 @@ func (c *Client) fetchAncestor(ctx context.Context, witness *node, latest *prove
 	fetches.Wait()
 }
 
-// compareCommit verifies commit only if it claims a conflict, and then along the witness's own epoch
-// proofs, because another branch may have other validator sets.
+// compareCommit verifies commit only if it claims a conflict.
 func (c *Client) compareCommit(ctx context.Context, witness *node, commit *verify.CommitProof) error {
-	follower := newEpochFollower(c.chain.lightClient.GetAnchor(), "")
-	block := &provenBlock{CommitProof: *commit, lightClient: follower.lightClient}
-	known := c.chain.findConflict(block)
+	known := c.chain.findConflict(&provenBlock{CommitProof: *commit})
 	if known == nil {
 		return nil
 	}
-	err := follower.followEpochs(ctx, witness, block.GetHeight())
-	if err == nil {
-		err = block.lightClient.VerifyCommit(&block.Header, block.Commit)
-	}
+	block, err := c.chain.verifyCommitOfOtherBranch(ctx, witness, commit)
 	if err != nil {
 		witness.recordFailure(witness.convertError(err))
 		return err
