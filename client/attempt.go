@@ -35,7 +35,9 @@ type attempt struct {
 type batchResult struct {
 	batch    *outgoingBatch
 	outcomes *verify.OutcomeRange
-	err      error
+	// claimsRepeat is the node's unproven statement that another call submitted the batch first.
+	claimsRepeat bool
+	err          error
 }
 
 // attemptEvent is one verified message of an attempt, or its end if err is set.
@@ -134,5 +136,5 @@ func (a *attempt) verifyResult(blocks confirmedBlocks, message *zuvarov1.BatchRe
 		}
 	}
 	outcomes, err := blocks.verifyOutcomes(leaves, claim.GetFirstPosition(), claim.GetProof())
-	return batchResult{batch: batch, outcomes: outcomes}, err
+	return batchResult{batch: batch, outcomes: outcomes, claimsRepeat: claim.GetIsRepeat()}, err
 }

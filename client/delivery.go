@@ -161,7 +161,7 @@ func (d *delivery) handleEvent(event attemptEvent) {
 		if result.err != nil {
 			d.handleFailure(a, result.batch, result.err)
 		} else if !result.batch.isDone && d.fork.Load() == nil {
-			d.handleOutcomes(a, result.batch, result.outcomes)
+			d.handleOutcomes(a, result.batch, result.outcomes, result.claimsRepeat)
 		}
 	}
 	if !a.hasAnswered {
@@ -259,7 +259,7 @@ func (d *delivery) markDone(batch *outgoingBatch) {
 
 // handleOutcomes handles the verified leaves that attempt a got for batch. A leaf does not name its batch, and any
 // proposer can produce the statuses unauthorized and repeated_batch for a copy of the rows. So those are only claims.
-func (d *delivery) handleOutcomes(a *attempt, batch *outgoingBatch, outcomes *verify.OutcomeRange) {
+func (d *delivery) handleOutcomes(a *attempt, batch *outgoingBatch, outcomes *verify.OutcomeRange, claimsRepeat bool) {
 	header := &outcomes.Confirmation.Header
 	hasStatus := func(status types.Status) bool {
 		return slices.ContainsFunc(outcomes.Outcomes, func(leaf types.Outcome) bool { return leaf.Status == status })
@@ -291,7 +291,7 @@ func (d *delivery) handleOutcomes(a *attempt, batch *outgoingBatch, outcomes *ve
 			results := e.newResults()
 			for index := range results {
 				results[index] = d.newResult(outcomes, offset+index)
-				results[index].IsRepeat = e.isRepeat(index, &results[index])
+				results[index].IsRepeat = e.isRepeat(index, &results[index]) || (claimsRepeat && e.lacksOwnSignature())
 			}
 			d.finishEntry(e, results)
 		}

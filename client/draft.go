@@ -216,11 +216,11 @@ func (c *Client) SubmitDraft(ctx context.Context, draft *Draft) ([]Result, error
 	if missing := draft.GetMissingSigners(); len(missing) > 0 || draft.chainID != c.chainID {
 		return nil, fmt.Errorf("draft lacks %d of %d signatures, or is for another chain", len(missing), len(draft.body.Signers))
 	}
-	data := draft.body.Encode()
+	data, hasOwnSignature := draft.body.Encode(), false
 	for index, signer := range draft.body.Signers {
 		signature := draft.signatures[index]
 		if f := c.findFirm(signer.Firm); f != nil && f.signer == signer {
-			signature = f.PrivateKey.SignRandomized(draft.getSigningBytes()) // It tells this submission from another.
+			signature, hasOwnSignature = f.PrivateKey.SignRandomized(draft.getSigningBytes()), true
 		}
 		data = append(data, signature[:]...)
 	}
@@ -228,7 +228,7 @@ func (c *Client) SubmitDraft(ctx context.Context, draft *Draft) ([]Result, error
 	if err != nil {
 		return nil, err
 	}
-	e := c.newJointEntry(&jointBatch{body: batch.BatchBody, signed: batch})
+	e := c.newJointEntry(&jointBatch{body: batch.BatchBody, signed: batch, hasOwnSignature: hasOwnSignature})
 	e.isNew = true // Each firm checked before it signed.
 	c.lookUpProtocol(ctx, e)
 	return waitForResults(ctx, func(done func([]Result)) error { return c.enqueueEntry(ctx, e, done) })

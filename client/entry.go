@@ -67,6 +67,8 @@ type jointBatch struct {
 	keys []*crypto.Ed25519PrivateKey
 	// signed replaces keys in a batch that other processes co-signed.
 	signed *types.Batch
+	// hasOwnSignature says that signed differs from every other submission. Otherwise only the entry node can tell them apart.
+	hasOwnSignature bool
 }
 
 func (c *Client) newRow(transfer *Transfer) (row, error) {
@@ -181,6 +183,8 @@ func (e *entry) hasUndecidedRow() bool {
 
 // isCosigned reports whether the entry is a draft, which the client cannot sign again.
 func (e *entry) isCosigned() bool { return e.joint != nil && e.joint.signed != nil }
+
+func (e *entry) lacksOwnSignature() bool { return e.isCosigned() && !e.joint.hasOwnSignature }
 
 // getEntryQuorum returns the quorum of the first firm of e whose key the client holds.
 func (c *Client) getEntryQuorum(e *entry) firmQuorum {

@@ -146,7 +146,7 @@ func (e *entry) compareWithFirstResults(firstResults map[*row]Result) []Result {
 			if field == "group" && ignoresGroup {
 				field = ""
 			}
-			if first.IsRepeat, groupStart = e.isRepeat(index, &first), start; field != "" {
+			if first.IsRepeat, groupStart = e.isRepeat(index, &first) || e.lacksOwnSignature(), start; field != "" {
 				conflict = &ConflictError{Reference: row.transfer.Reference, Field: field, First: first}
 				first = Result{Status: StatusRefused, Err: conflict}
 			}

@@ -38,8 +38,8 @@ func (c *submission) proveBatch(ctx context.Context, batch *submittedBatch, bloc
 	committed := block.Results.GetBatchAt(first)
 	batch.isRepeat = !slices.ContainsFunc(batch.admittedEncodings, func(encoded []byte) bool { return bytes.Equal(encoded, committed.Bytes) })
 	batch.outcomes = &zuvarov1.BatchOutcomes{
-		FirstPosition: convertPosition(types.Position{Height: block.GetHeight(), Index: uint32(first)}),
-		Statuses:      statuses, Salts: block.Results.GetSalts(first, count), Proof: concatenateHashes(block.Results.ProveRange(first, count)),
+		FirstPosition: convertPosition(types.Position{Height: block.GetHeight(), Index: uint32(first)}), IsRepeat: batch.isRepeat,
+		Statuses: statuses, Salts: block.Results.GetSalts(first, count), Proof: concatenateHashes(block.Results.ProveRange(first, count)),
 	}
 	return nil
 }

@@ -46,3 +46,42 @@ func TestExactlyOneOfOverlappingSubmissionsIsTheFirst(t *testing.T) {
 	}
 	expectBalance(t, c.Directory, "101", "999930.00")
 }
+
+func TestAtMostOneSubmitterWithoutAKeyOfADraftIsTheFirst(t *testing.T) {
+	c := startConsortium(t)
+	author := chaintest.Must(c.NewClient(client.Options{}))
+	defer author.Close()
+	var submitters []*client.Client
+	for _, firm := range []string{"firm01", "firm02", "firm03"} {
+		submitter := chaintest.Must(client.New(chaintest.Must(client.LoadConfig(c.writeFirmConfig(firm, c.getGenesisPath(), c.Nodes))), client.Options{}))
+		defer submitter.Close()
+		submitters = append(submitters, submitter)
+	}
+	signer, totalFirstCount := chaintest.Must(author.GetSigner("firm00")), int32(0)
+	for trial := range 5 {
+		draft := chaintest.Must(author.CreateGroupDraft(t.Context(), []client.DraftRow{
+			{Signer: signer, Transfer: chaintest.NewTransfer(101, 201, 700, fmt.Sprint("first", trial))},
+			{Signer: signer, Transfer: chaintest.NewTransfer(101, 301, 700, fmt.Sprint("second", trial))},
+		}))
+		requireNoError(t, author.SignDraft(t.Context(), draft))
+		var submissions sync.WaitGroup
+		var firstCount atomic.Int32
+		for _, submitter := range submitters {
+			submissions.Go(func() {
+				if results, err := submitter.SubmitDraft(t.Context(), draft); err != nil || results[0].Status != client.StatusSettled {
+					t.Errorf("the results are %+v and the error %v, expected a settlement", results, err)
+				} else if !results[0].IsRepeat {
+					firstCount.Add(1)
+				}
+			})
+		}
+		if submissions.Wait(); firstCount.Load() > 1 {
+			t.Errorf("trial %d: %d submissions are the first, expected at most 1", trial, firstCount.Load())
+		}
+		totalFirstCount += firstCount.Load()
+	}
+	if totalFirstCount == 0 { // A resend through another node can lose one trial's.
+		t.Error("no trial had a first submission")
+	}
+	expectBalance(t, c.Directory, "101", "999930.00")
+}

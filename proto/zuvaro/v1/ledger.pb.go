@@ -241,7 +241,9 @@ type BatchOutcomes struct {
 	// The concatenated salts of the rows.
 	Salts []byte `protobuf:"bytes,3,opt,name=salts,proto3" json:"salts,omitempty"`
 	// The concatenated 32-byte hashes of the Merkle range proof.
-	Proof         []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
+	// The node's claim, without a proof, that another call submitted the batch first.
+	IsRepeat      bool `protobuf:"varint,5,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +304,13 @@ func (x *BatchOutcomes) GetProof() []byte {
 		return x.Proof
 	}
 	return nil
+}
+
+func (x *BatchOutcomes) GetIsRepeat() bool {
+	if x != nil {
+		return x.IsRepeat
+	}
+	return false
 }
 
 // FirstOutcome is the first use of the reference of a row.
@@ -1948,12 +1957,13 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"batchIndex\x124\n" +
 	"\boutcomes\x18\x02 \x01(\v2\x18.zuvaro.v1.BatchOutcomesR\boutcomes\x12&\n" +
 	"\x05error\x18\x03 \x01(\v2\x10.zuvaro.v1.ErrorR\x05error\x12>\n" +
-	"\x0efirst_outcomes\x18\x04 \x03(\v2\x17.zuvaro.v1.FirstOutcomeR\rfirstOutcomes\"\x93\x01\n" +
+	"\x0efirst_outcomes\x18\x04 \x03(\v2\x17.zuvaro.v1.FirstOutcomeR\rfirstOutcomes\"\xb0\x01\n" +
 	"\rBatchOutcomes\x12:\n" +
 	"\x0efirst_position\x18\x01 \x01(\v2\x13.zuvaro.v1.PositionR\rfirstPosition\x12\x1a\n" +
 	"\bstatuses\x18\x02 \x01(\fR\bstatuses\x12\x14\n" +
 	"\x05salts\x18\x03 \x01(\fR\x05salts\x12\x14\n" +
-	"\x05proof\x18\x04 \x01(\fR\x05proof\"\x8b\x01\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\x12\x1b\n" +
+	"\tis_repeat\x18\x05 \x01(\bR\bisRepeat\"\x8b\x01\n" +
 	"\fFirstOutcome\x12\x1b\n" +
 	"\trow_index\x18\x01 \x01(\rR\browIndex\x12/\n" +
 	"\bposition\x18\x02 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\x12-\n" +
