@@ -8,5 +8,8 @@
   `SubmitBatch` sets `is_repeat` unless the committed batch has the randomized attestations that this call obtained. Batches, receipts and verifiers are unchanged.
 - **Not chosen.** A nonce in the batch and the outcome changes both formats, and a client would have to know the protocol before it signs. A node's word on which signature committed can be false.
 - **Cost.** One SHA-256 a row on each node. The salts of a batch are known to whoever holds it, as its rows are.
-- **Limit.** SDK clients that hold no signer's key of a draft submit the same signatures, so two of them can both have the flag unset. So can two SDKs of 0.3.0.
-- **Test.** `TestOneOfTwoOverlappingSubmissionsIsARepeat`, `TestOneFirmCannotHideProtocol3FromOverlappingSubmissions`, `TestOneFirmCannotMakeARowOfProtocol2ARepeat`, `TestExactlyOneOfOverlappingSubmissionsIsTheFirst`.
+- **Drafts.** Clients that hold no signer's key submit the same signatures, and at first all had the flag unset. They cannot vary the batch, so they now take the entry node's
+  `is_repeat`, as JSON clients do. After a resend, or a result from the index, none may be told that it was first.
+- **Limit.** Two SDKs of 0.3.0, or any two before protocol 3, can both have the flag unset.
+- **Test.** `TestOneOfTwoOverlappingSubmissionsIsARepeat`, `TestOneFirmCannotHideProtocol3FromOverlappingSubmissions`, `TestOneFirmCannotMakeARowOfProtocol2ARepeat`, `TestExactlyOneOfOverlappingSubmissionsIsTheFirst`,
+  `TestAtMostOneSubmitterWithoutAKeyOfADraftIsTheFirst`.
