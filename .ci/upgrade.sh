@@ -1,17 +1,18 @@
 #!/usr/bin/env bash
 # Takes a loaded devnet of each earlier release to protocol 3 by the steps in docs/runbooks.md, with the real binaries, and
 # runs programs from the docs of that release against the result. Needs the git history and Node.js.
-# Usage: .ci/upgrade.sh [0.2.0|0.3.0] (default: both).
+# Usage: .ci/upgrade.sh [0.2.0|0.3.0 [PROTOCOL]] (default: both, and then 0.2.0 to protocol 2).
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 declare -rA RELEASE_COMMITS=([0.2.0]=2ffb498 [0.3.0]=52c5fe7)
 if (($# == 0)); then
   bash .ci/upgrade.sh 0.2.0
-  exec bash .ci/upgrade.sh 0.3.0
+  bash .ci/upgrade.sh 0.3.0
+  exec bash .ci/upgrade.sh 0.2.0 2
 fi
 readonly RELEASE=$1 RELEASE_COMMIT=${RELEASE_COMMITS[$1]} MODULE=github.com/zuvaro-exchange-union/zuvaro LOAD_ROW_COUNT=500
-readonly ADVICE="stop-for-upgrade protocol-3=HEIGHT"
+readonly PROTOCOL=${2:-3} ADVICE="stop-for-upgrade protocol-3=HEIGHT"
 if ! git cat-file -e "$RELEASE_COMMIT^{commit}" 2>/dev/null; then
   echo "skipped: the git history lacks $RELEASE_COMMIT, the commit of release $RELEASE"
   exit 0
@@ -24,6 +25,7 @@ genesis=$devnet/genesis.json
 clean_up() {
   local exit_status=$?
   touch "$work/stop-load"
+  [[ -z ${follower_pid:-} ]] || kill "$follower_pid" 2>/dev/null || true
   "$new" devnet down --dir "$devnet" >/dev/null 2>&1 || true
   wait
   cd /
@@ -84,9 +86,16 @@ get_status() { "$new" status --home "$devnet/nodes/$1"; }
 wait_until_ready() { wait_for_output "^200" fetch_text "$(get_operator_url "$1")/readyz"; }
 replace_binary() { "$new" devnet restart --dir "$devnet" "$@"; }
 
-expect_protocol_3() {
+expect_protocol() {
   wait_for_output "Blocks are being committed" get_status "$1"
-  [[ $output != *"protocol 2"* ]] || fail_check "$1 is not in protocol 3: $output"
+  local protocol=3
+  [[ $output != *"protocol 2"* ]] || protocol=2
+  ((protocol == PROTOCOL)) || fail_check "$1 is not in protocol $PROTOCOL: $output"
+}
+
+start_follower() {
+  "$1" node --home follower >>follower.log 2>&1 &
+  follower_pid=$!
 }
 
 # write_payments FILE ROW... writes a payment file.
@@ -135,6 +144,12 @@ group_deadline=$(date -u -d '1 hour' +%FT%TZ)
 pending_groups=("$(post_group "$old" Trade-1 | get_group_id)")
 run_online "$old" group approve "$(post_group "$old" Trade-2 | get_group_id)" --firm firm01 >/dev/null
 wait_for_height v000 25
+follower_port=$(node -e 'const server = require("net").createServer().listen(0, "127.0.0.2", () => { console.log(`${server.address().port}`); server.close() })')
+"$old" follower init --home follower --genesis "$genesis" --accounts-file "$devnet/accounts.bin" --node-key "$devnet/auditor.key" \
+  --set "peer.listen_address=127.0.0.2:$follower_port" --set "api.listen_address=127.0.0.3:$follower_port" \
+  --set "metrics.listen_address=127.0.0.4:$follower_port" >/dev/null
+start_follower "$old"
+wait_for_output "^200" fetch_text "http://127.0.0.4:$follower_port/readyz"
 
 if [[ $RELEASE == 0.2.0 ]]; then
   echo "== 3. The new binary explains itself before the vote, builds its index, and harms nothing"
@@ -160,8 +175,9 @@ fi
 echo "== 4. Vote under load, while v005 is down"
 "$old" devnet kill --dir "$devnet" v005
 run_load &
+load_pid=$!
 stop_height=$(($(get_height v001) + 70))
-"$old" governance propose --genesis "$genesis" --title upgrade --out proposal.json --stop-for-upgrade "protocol-3=$stop_height" >/dev/null
+"$old" governance propose --genesis "$genesis" --title upgrade --out proposal.json --stop-for-upgrade "protocol-$PROTOCOL=$stop_height" >/dev/null
 for firm in firm00 firm01 firm02 firm03; do
   "$old" governance sign proposal.json --firm "$firm" --key "$devnet/keys/$firm.key" --out "vote-$firm.json" >/dev/null
 done
@@ -177,7 +193,7 @@ balance=$(run_online "$old" account get 101 --json | grep '"balance"')
 
 echo "== 5. Replace the binaries at height $stop_height, except that of v003, whose operator only declares the upgrade"
 wait_for_height v003 $((stop_height - 1))
-sed -i '1i completed_upgrades = ["protocol-3"]' "$devnet/nodes/v003/config.toml"
+((PROTOCOL == 2)) || sed -i '1i completed_upgrades = ["protocol-3"]' "$devnet/nodes/v003/config.toml"
 "$old" devnet restart --dir "$devnet" v003
 if [[ $RELEASE == 0.3.0 ]]; then
   # v003 completes a quorum for ending rounds, but votes for no block of the new release, nor that release for its blocks.
@@ -188,7 +204,7 @@ fi
 replace_binary "${replaced_at_stop[@]}"
 wait_for_height v000 $((stop_height + 2))
 touch stop-load
-expect_protocol_3 v000
+expect_protocol v000
 replace_binary v005
 
 echo "== 6. Nothing is lost, and nothing is paid twice"
@@ -215,7 +231,7 @@ expect_repeats payments.csv first.csv
 sed 's/000123/123/' payments.csv >saved.csv
 expect_output '"123" is a lookalike of "000123"' run_online "$new" transfer submit saved.csv
 expect_output "$balance" run_online "$new" account get 101 --json
-wait
+wait "$load_pid"
 load_files=(load-*.csv)
 awk 'NR == 1 || FNR > 1' "${load_files[@]}" >all-load.csv
 run_online "$new" transfer submit all-load.csv --receipts new-receipts
@@ -244,10 +260,16 @@ height=$(get_height v000)
 for name in v003 v004 v005; do
   wait_for_height "$name" $((height + 5))
   wait_until_ready "$name"
-  expect_protocol_3 "$name"
+  expect_protocol "$name"
   wait_for_output '"status":"settled".*"is_repeat":(true|false)' pay_from_nodejs "${name#v00}" "via-$name"
 done
 expect_output "installed a snapshot" cat "$devnet/nodes/v004/node.log"
+kill "$follower_pid" 2>/dev/null || true # It may have halted at the stop.
+wait "$follower_pid" || true
+start_follower "$new"
+compare_follower_height() { fetch_text "http://127.0.0.4:$follower_port/metrics" | awk -v height="$1" '$1 == "zuvaro_height" && $2 >= height { print "reached" }'; }
+wait_for_output reached compare_follower_height "$height"
+wait_for_output "^200" fetch_text "http://127.0.0.4:$follower_port/readyz"
 
 echo "== 8. Programs from the docs of $RELEASE work"
 if [[ $RELEASE == 0.3.0 ]]; then
