@@ -332,7 +332,7 @@ Twelve validators on one machine, at 3,000 rows a second with client faults and 
 | `TestStateSyncedNodeJudgesOldEvidenceAsOthersDo` | Offers are collected for 20 ms | Hides no fault: replay may overtake a snapshot. An earlier change had dropped the check that the node never executed the evidence; it is back |
 | `TestSubmitRefusesOrReportsEveryRow` | Another unwritable path | As strict. It now checks the cause, and that a missing directory is created |
 | The simulator's `checkFence` | Allows a vote at height h after one at (h+1, 0), if a rollback erased the commit of h | Sound: the vote must be above all earlier ones of h, and the checks for conflicting statements and agreement are unchanged |
-| `TestChainStopsForAnUpgradeAndResumes` | | It assumed that five commands take under 5 s, and two reads under 2 s; it now retries both. The reported failure did not recur in 50 runs under load, so the cause is inferred |
+| `TestChainStopsForAnUpgradeAndResumes` | | It assumed that five commands take under 5 s, and two reads under 2 s; it now retries both. The reported failure did not recur in 50 runs under load, so the cause is inferred. A variant that starts with a stop one height ahead passed 12 times with 69 retries, each of a proposal that had rightly expired |
 | The broadcast tests of 0.3.0 | Rewritten for the new data path | Weaker: altered parts, the limits of a stream and of later heights, small sets and stopped relays were untested. `limits_test.go` restores them |
 | The mempool and API limit tests of 0.3.0 | Rewritten for the relay trees and fair shares | The required behaviour changed. A busy evidence client now gets half of a core, not a quarter |
 | `TestAdaptiveLingerCutsJobsWithoutMissingBlocks` | A higher job limit and a longer learning period | Not needed; both limits are restored |
