@@ -199,16 +199,17 @@ func (a *Archiver) ArchiveAndPrune(ctx context.Context) error {
 // another chain or version is an error for the operator.
 func (a *Archiver) loadManifest(ctx context.Context) error {
 	a.isBranchChecked = false
-	manifest, err := a.readOwnManifest(ctx)
+	manifest, err := a.readOwnManifest(ctx, a.chainID)
 	isRebuilt := false
 	if errors.Is(err, errDamagedManifest) {
 		a.Store.ReportDamage(fmt.Errorf("archive: %w", err))
 	}
 	if isManifestLost(err) {
+		a.setArchivedHeight(0) // Readers need the manifest, whichever step of the rebuild fails.
 		manifest = &Manifest{Version: formatVersion, ChainID: a.chainID, SegmentHeights: a.Settings.SegmentHeights}
 		isRebuilt, err = a.checkLocation(ctx, errors.Is(err, errDamagedManifest))
 	}
-	if errors.Is(err, ErrInvalid) || errors.Is(err, errEmptyLocation) {
+	if errors.Is(err, ErrInvalid) {
 		a.setArchivedHeight(0)
 	}
 	if err != nil {
@@ -216,7 +217,7 @@ func (a *Archiver) loadManifest(ctx context.Context) error {
 	}
 	a.manifestChecksum = manifest.Checksum
 	if isRebuilt || manifest.LastHeight < a.Store.GetPrunedHeight() {
-		if err := addListedObjects(ctx, a.Bucket, manifest); err != nil {
+		if err := addListedObjects(ctx, a.Source, manifest); err != nil {
 			return err
 		}
 		if err := a.markUnlistedSegments(ctx, manifest); err != nil {
@@ -225,7 +226,7 @@ func (a *Archiver) loadManifest(ctx context.Context) error {
 	}
 	if hash, err := a.ensureGenesisObjects(ctx); err == nil {
 		manifest.AccountsObjectHash = hash
-	} else if manifest.AccountsObjectHash.IsZero() || a.manifestChecksum.IsZero() || !errors.Is(err, errRepairFailed) {
+	} else if isNew := a.manifestChecksum.IsZero() && !isRebuilt; isNew || !errors.Is(err, errRepairFailed) {
 		return err
 	} else { // No segment depends on these objects. The next start tries again.
 		a.Store.ReportDamage(fmt.Errorf("archive: %w", err))
@@ -421,11 +422,23 @@ func (a *Archiver) ensureSegment(ctx context.Context, heights store.Range, isOnl
 		err := a.checkObject(ctx, getSegmentName(heights), func() error { return a.checkSegment(ctx, heights, isOnlyCopy) })
 		a.reportProblem(heights, err)
 		return err
-	}, func() error { return a.writeSegmentObject(ctx, heights) })
+	}, func() error {
+		if heights.Last > a.manifest.LastHeight { // A rebuilt manifest lists every segment that exists, so its proofs precede it.
+			if err := a.ensureEpochProofs(ctx, heights); err != nil {
+				return err
+			}
+		}
+		return a.writeSegmentObject(ctx, heights)
+	})
 	if err != nil {
 		return err
 	}
 	a.problems.removeProblems(func(segment store.Range) bool { return segment == heights })
+	return a.ensureEpochProofs(ctx, heights)
+}
+
+func (a *Archiver) ensureEpochProofs(ctx context.Context, heights store.Range) error {
+	length := a.Genesis.Parameters.EpochLength
 	for _, proof := range a.LightClient.GetEpochProofs() {
 		if height := proof.Header.Context.Height; heights.Contains(height) {
 			epoch := length.GetEpoch(height)

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -41,10 +42,10 @@ func (a *Archiver) recordLocation() error {
 // It refuses to start a new archive where one has vanished whole. The node would write to the directory under a mount point
 // and prune, and the mount would then hide the only copy.
 func (a *Archiver) checkLocation(ctx context.Context, isManifestDamaged bool) (hasArchive bool, err error) {
-	genesisErr := checkGenesisObject(ctx, a.Bucket, a.chainID)
+	genesisErr := a.checkObject(ctx, genesisName, func() error { return checkGenesisObject(ctx, a.Bucket, a.chainID) })
 	isGenesisMissing := errors.Is(genesisErr, errMissingObject)
 	// Segments without either object may have been written under a mount point.
-	if errors.Is(genesisErr, ErrInvalid) && !errors.Is(genesisErr, errOtherGenesis) && (isManifestDamaged || !isGenesisMissing) {
+	if errors.Is(genesisErr, ErrInvalid) && (isManifestDamaged || !isGenesisMissing) {
 		if isOwn, err := a.isOwnArchive(ctx); isOwn || err != nil {
 			return isOwn, err
 		}
@@ -59,29 +60,58 @@ func (a *Archiver) checkLocation(ctx context.Context, isManifestDamaged bool) (h
 		a.Settings.Location, errEmptyLocation, a.getLocationPath())
 }
 
-// isOwnArchive identifies an archive without a valid manifest and genesis by its first or last height. One without
-// segments is the node's own if its location is recorded.
+// isOwnArchive identifies an archive without a valid manifest and genesis by its certificates, because a damaged genesis can
+// decode as another chain's. It fails if the intact segments do not verify. An archive without any is the node's own if
+// its location is recorded.
 func (a *Archiver) isOwnArchive(ctx context.Context) (bool, error) {
-	opened := openArchive{Source: a.Source, manifest: &Manifest{ChainID: a.chainID}, lightClient: a.LightClient}
-	if err := addListedSegments(ctx, a.Bucket, opened.manifest); err != nil {
+	segments, err := listSegments(ctx, a.Bucket)
+	if err != nil {
 		return false, err
 	}
-	if opened.manifest.LastHeight == 0 {
-		return a.isLocationRecorded()
-	}
-	for _, height := range []types.Height{1, opened.manifest.LastHeight} {
-		if _, err := opened.newReader(ctx).ReadCommit(height); !errors.Is(err, ErrInvalid) {
-			return err == nil, err
+	var certificateErrs []error
+	for _, heights := range segments {
+		first, err := a.readFirstEntry(ctx, heights)
+		if errors.Is(err, ErrInvalid) {
+			continue
+		} else if err != nil {
+			return false, err
+		}
+		if err = first.verifyCertificates(a.LightClient); err == nil {
+			return true, nil
+		}
+		certificateErrs = append(certificateErrs, newSegmentError(heights, heights.First, newInvalidError(err)))
+		if len(certificateErrs) == probedSegmentCount {
+			break
 		}
 	}
-	return false, nil
+	if len(certificateErrs) > 0 {
+		return false, fmt.Errorf("%s has no manifest, genesis or certificate of chain %s: %w", a.Settings.Location, a.chainID, certificateErrs[0])
+	}
+	return a.isLocationRecorded()
+}
+
+// readFirstEntry returns the intact but unauthenticated entry of heights.First.
+func (a *Archiver) readFirstEntry(ctx context.Context, heights store.Range) (first *entry, err error) {
+	err = a.checkObject(ctx, getSegmentName(heights), func() error {
+		segment, err := openSegment(ctx, a.Bucket, heights)
+		if err != nil {
+			return err
+		}
+		defer segment.Close()
+		entries, err := segment.readFrame(segment.frames[0])
+		if err == nil {
+			first = entries[0]
+		}
+		return err
+	})
+	return first, err
 }
 
 // checkManifestUnchanged precedes every write of the manifest and all pruning, so that neither acts on the
 // content of another archive than the one that is at the location now.
 func (a *Archiver) checkManifestUnchanged(ctx context.Context) error {
 	var checksum types.Hash
-	if stored, err := a.readOwnManifest(ctx); err == nil {
+	if stored, err := a.readOwnManifest(ctx, a.chainID); err == nil {
 		checksum = stored.Checksum
 	} else if !isManifestLost(err) {
 		return err

@@ -17,14 +17,12 @@ func isManifestLost(err error) bool {
 	return errors.Is(err, errMissingObject) || errors.Is(err, errDamagedManifest)
 }
 
-// addListedSegments extends manifest by the segments that bucket holds. It takes SegmentHeights from the names of
-// the segments, unless those of manifest cover as many heights. It verifies no segment.
-func addListedSegments(ctx context.Context, bucket Bucket, manifest *Manifest) error {
+// listSegments returns the heights of each object in bucket that has the name of a segment.
+func listSegments(ctx context.Context, bucket Bucket) (segments []store.Range, err error) {
 	names, err := bucket.ListObjects(ctx, "segments")
 	if err != nil {
-		return err
+		return nil, err
 	}
-	heightCounts, bestHeightCount := map[types.Height]types.Height{}, manifest.LastHeight
 	for _, name := range names {
 		var heights store.Range
 		_, err := fmt.Sscanf(name, "%d-%d", &heights.First, &heights.Last)
@@ -33,6 +31,21 @@ func addListedSegments(ctx context.Context, bucket Bucket, manifest *Manifest) e
 			heights.Last > types.MaxExactInteger || heights.First == 0 || heights.Last%length != 0 {
 			continue
 		}
+		segments = append(segments, heights)
+	}
+	return segments, nil
+}
+
+// addListedSegments extends manifest by the segments that bucket holds. It takes SegmentHeights from the names of
+// the segments, unless those of manifest cover as many heights. It verifies no segment.
+func addListedSegments(ctx context.Context, bucket Bucket, manifest *Manifest) error {
+	segments, err := listSegments(ctx, bucket)
+	if err != nil {
+		return err
+	}
+	heightCounts, bestHeightCount := map[types.Height]types.Height{}, manifest.LastHeight
+	for _, heights := range segments {
+		length := heights.Last - heights.First + 1
 		if heightCounts[length] += length; heightCounts[length] > bestHeightCount {
 			bestHeightCount, manifest.SegmentHeights, manifest.LastHeight = heightCounts[length], uint64(length), heights.Last
 		}
@@ -40,12 +53,13 @@ func addListedSegments(ctx context.Context, bucket Bucket, manifest *Manifest) e
 	return nil
 }
 
-// addListedObjects extends manifest by the segments and snapshots that bucket holds.
-func addListedObjects(ctx context.Context, bucket Bucket, manifest *Manifest) error {
-	if err := addListedSegments(ctx, bucket, manifest); err != nil {
+// addListedObjects extends manifest by the segments and snapshots that source holds. An unreadable snapshot may be
+// intact, so it is listed with a zero ObjectHash.
+func addListedObjects(ctx context.Context, source Source, manifest *Manifest) error {
+	if err := addListedSegments(ctx, source.Bucket, manifest); err != nil {
 		return err
 	}
-	names, err := bucket.ListObjects(ctx, "snapshots")
+	names, err := source.Bucket.ListObjects(ctx, "snapshots")
 	if err != nil {
 		return err
 	}
@@ -58,7 +72,11 @@ func addListedObjects(ctx context.Context, bucket Bucket, manifest *Manifest) er
 		if err != nil || isListed || getSnapshotName(info.Height) != "snapshots/"+name {
 			continue
 		}
-		if info.ObjectHash, err = hashSnapshot(ctx, bucket, info); err == nil {
+		err = source.checkObject(ctx, getSnapshotName(info.Height), func() (err error) {
+			info.ObjectHash, err = hashSnapshot(ctx, source.Bucket, info)
+			return err
+		})
+		if err == nil || errors.Is(err, errUnreadableObject) {
 			manifest.Snapshots = slices.Insert(slices.Clip(manifest.Snapshots), index, info)
 		} else if !errors.Is(err, ErrInvalid) {
 			return err

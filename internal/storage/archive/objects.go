@@ -107,8 +107,6 @@ func copyAccountsContent(genesis *types.Genesis, content io.Reader, writer io.Wr
 	return err
 }
 
-var errOtherGenesis = errors.New("it is the genesis of another chain")
-
 func checkGenesisObject(ctx context.Context, bucket Bucket, chainID types.Hash) error {
 	data, err := readSmallObject(ctx, bucket, genesisName)
 	if err != nil {
@@ -116,7 +114,7 @@ func checkGenesisObject(ctx context.Context, bucket Bucket, chainID types.Hash) 
 	}
 	genesis, err := types.DecodeGenesis(data)
 	if err == nil && genesis.GetChainID() != chainID {
-		err = fmt.Errorf("%w: %s, expected %s", errOtherGenesis, genesis.GetChainID(), chainID)
+		err = fmt.Errorf("it is the genesis of another chain: %s, expected %s", genesis.GetChainID(), chainID)
 	}
 	return describeObject(genesisName, newInvalidError(err))
 }

@@ -36,10 +36,13 @@ func CopyAccountsFile(ctx context.Context, source Source, writer io.Writer) erro
 // as after the loss of its disk. Calling it again continues an interrupted restore.
 func Restore(ctx context.Context, source Source, blockStore *store.Store, retainHeights uint64, logger *slog.Logger) (RestoreReport, error) {
 	opened, err := source.openArchive(ctx)
+	if isReadError(err) {
+		opened.manifest, err = source.readOwnManifest(ctx, source.Genesis.GetChainID())
+	}
 	if isManifestLost(err) {
 		logger.Warn("restoring from the names of the objects", "error", err)
 		opened.manifest = &Manifest{ChainID: source.Genesis.GetChainID()}
-		if listErr := addListedObjects(ctx, source.Bucket, opened.manifest); listErr != nil || opened.manifest.LastHeight > 0 {
+		if listErr := addListedObjects(ctx, source, opened.manifest); listErr != nil || opened.manifest.LastHeight > 0 {
 			err = listErr
 		}
 	}
@@ -97,7 +100,11 @@ func (a *openArchive) checkContinuesStore(ctx context.Context, blockStore *store
 			continue
 		}
 		// Damage matters only to a height that has to be imported.
-		if _, err := a.newReader(ctx).RequireBranchOf(blockStore).ReadCommit(height); err != nil && !errors.Is(err, ErrInvalid) {
+		err := a.checkObject(ctx, getSegmentName(a.manifest.getSegmentRange(height)), func() error {
+			_, err := a.newReader(ctx).RequireBranchOf(blockStore).ReadCommit(height)
+			return err
+		})
+		if err != nil && !errors.Is(err, ErrInvalid) {
 			return err
 		}
 	}
@@ -134,7 +141,7 @@ func (a *openArchive) loadNewestSnapshot(ctx context.Context, logger *slog.Logge
 			continue
 		}
 		var state *chain.State
-		err := checkWithProbe(ctx, a.Bucket, genesisName, func() (err error) {
+		err := a.checkObject(ctx, getSnapshotName(info.Height), func() (err error) {
 			state, err = a.loadSnapshot(ctx, info)
 			return err
 		})
@@ -193,7 +200,11 @@ func (a *openArchive) importHeights(ctx context.Context, blockStore *store.Store
 func (a *openArchive) importConfirms(ctx context.Context, blockStore *store.Store, heights store.Range) error {
 	reader := a.newReader(ctx).RequireBranchOf(blockStore)
 	for _, height := range blockStore.ListUnconfirmedHeights(heights) {
-		confirm, err := reader.ReadConfirm(height)
+		var confirm *types.Aggregate
+		err := a.checkObject(ctx, getSegmentName(a.manifest.getSegmentRange(height)), func() (err error) {
+			confirm, err = reader.ReadConfirm(height)
+			return err
+		})
 		if err == nil && confirm != nil {
 			err = blockStore.AppendConfirm(height, *confirm)
 		}

@@ -41,7 +41,7 @@ func (a *Archiver) checkSnapshot(ctx context.Context, info SnapshotInfo) (isInva
 			return describeObject(name, err)
 		}
 		_, _, err = readSnapshot(ctx, a.Bucket, a.Genesis, a.Scheme, info, commit.NextContext)
-		a.authenticSnapshots[info] = err == nil
+		a.authenticSnapshots[info] = err == nil && !info.ObjectHash.IsZero()
 		return err
 	})
 	if err != nil && !errors.Is(err, ErrInvalid) {

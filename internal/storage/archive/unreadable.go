@@ -7,10 +7,16 @@ import (
 	"io"
 	"slices"
 	"syscall"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // unreadableAttemptCount failed reads, each followed by a successful read of another object, make an object unreadable.
 const unreadableAttemptCount = 2
+
+// probedSegmentCount segments with the same failure decide for the whole archive.
+const probedSegmentCount = 3
 
 // errUnreadableObject matches ErrInvalid, so the object is repaired. Its bytes may be intact, so it is never dropped.
 var errUnreadableObject = fmt.Errorf("%w: the object is unreadable while others are readable", ErrInvalid)
@@ -44,31 +50,42 @@ func (m readErrorMarker) ReadAt(buffer []byte, offset int64) (int, error) {
 
 // checkObject returns the error of check, which reads the object with name. That matches errUnreadableObject if
 // the reads keep failing and the archive has no outage.
-func (a *Archiver) checkObject(ctx context.Context, name string, check func() error) error {
-	probeName := manifestName
-	if name == manifestName {
-		probeName = genesisName
-	}
-	return checkWithProbe(ctx, a.Bucket, probeName, check)
-}
-
-// checkWithProbe is checkObject, for which a failed read of the object probeName shows an outage.
-func checkWithProbe(ctx context.Context, bucket Bucket, probeName string, check func() error) (err error) {
+func (s Source) checkObject(ctx context.Context, name string, check func() error) (err error) {
 	for range unreadableAttemptCount {
-		if err = check(); !isReadError(err) || ctx.Err() != nil {
-			return err
-		}
-		if _, probeErr := readSmallObject(ctx, bucket, probeName); probeErr != nil {
+		if err = check(); !isReadError(err) || ctx.Err() != nil || !s.canReadOtherObject(ctx, name) {
 			return err
 		}
 	}
 	return fmt.Errorf("%w: %w", errUnreadableObject, err)
 }
 
+// canReadOtherObject rules out an outage. It tries several objects besides failedName, because each can be lost too.
+func (s Source) canReadOtherObject(ctx context.Context, failedName string) bool {
+	isReadable := func(name string) bool {
+		if name == failedName {
+			return false
+		}
+		object, err := s.Bucket.OpenObject(ctx, name)
+		if err != nil {
+			return false
+		}
+		defer object.Close()
+		_, err = readRange(object, 0, 1)
+		return err == nil
+	}
+	if slices.ContainsFunc([]string{manifestName, genesisName, accountsName}, isReadable) {
+		return true
+	}
+	segments, err := listSegments(ctx, s.Bucket)
+	return err == nil && slices.ContainsFunc(segments[:min(len(segments), probedSegmentCount)], func(heights store.Range) bool {
+		return isReadable(getSegmentName(heights))
+	})
+}
+
 // readOwnManifest is ReadManifest, for which an unreadable manifest is a damaged one.
-func (a *Archiver) readOwnManifest(ctx context.Context) (manifest *Manifest, err error) {
-	err = a.checkObject(ctx, manifestName, func() (err error) {
-		manifest, err = ReadManifest(ctx, a.Bucket, a.chainID)
+func (s Source) readOwnManifest(ctx context.Context, chainID types.Hash) (manifest *Manifest, err error) {
+	err = s.checkObject(ctx, manifestName, func() (err error) {
+		manifest, err = ReadManifest(ctx, s.Bucket, chainID)
 		return err
 	})
 	if errors.Is(err, errUnreadableObject) {
