@@ -102,8 +102,8 @@ func (s *Syncer) reportStoreError(sourceID transport.PeerID, commit types.Signed
 	}
 }
 
-// selectBackfillSource returns the last source during its time slice, and then the candidate whose downloads have
-// exceeded their time slices least, or nil. Each failure takes one candidate away, because only a slow one may hold the height.
+// selectBackfillSource returns the last source during its time slice, and then the candidate whose
+// backfillPenaltyEnd has passed or is the earliest, or nil. Each failure takes one candidate away, because only a slow one may hold the height.
 func (s *Syncer) selectBackfillSource() *peer {
 	state, now := &s.backfill, s.config.Loop.GetMonotonicTime()
 	if state.lastSource != nil && now < state.timeSliceEnd {
@@ -111,8 +111,8 @@ func (s *Syncer) selectBackfillSource() *peer {
 	}
 	state.timeSliceEnd = now + backfillTimeSlice
 	selected := s.selectPeer((*peer).canDownload)
-	for count := 1 + state.failureCount; count < backfillCandidateCount && selected != nil && selected.backfillOverrun > 0; count++ {
-		if candidate := s.selectPeer((*peer).canDownload); candidate != nil && candidate.backfillOverrun < selected.backfillOverrun {
+	for count := 1 + state.failureCount; count < backfillCandidateCount && selected != nil && selected.backfillPenaltyEnd > now; count++ {
+		if candidate := s.selectPeer((*peer).canDownload); candidate != nil && candidate.backfillPenaltyEnd < selected.backfillPenaltyEnd {
 			selected = candidate
 		}
 	}
@@ -164,8 +164,11 @@ func (s *Syncer) checkParticipation(commit *store.Commit, participation *types.A
 }
 
 func (s *Syncer) finishBackfill(finished *download, isStored bool) {
-	state := &s.backfill
-	finished.source.backfillOverrun += max(0, s.config.Loop.GetMonotonicTime()-finished.startTime-backfillTimeSlice)
+	state, now := &s.backfill, s.config.Loop.GetMonotonicTime()
+	if overrun := now - finished.startTime - backfillTimeSlice; overrun > 0 {
+		// With this factor, the overruns of one of n peers take at most 1/n of the time.
+		finished.source.backfillPenaltyEnd = max(finished.source.backfillPenaltyEnd, now+overrun*time.Duration(len(s.peers.list)))
+	}
 	if isStored {
 		state.lastSource, state.failureCount = finished.source, 0
 		s.scheduleBackfill(ratelimit.GetCost(finished.objectBytes, s.config.BackfillBytesPerSecond))

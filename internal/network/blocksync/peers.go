@@ -58,8 +58,8 @@ type peer struct {
 	downloadCount int
 	failureCount  int
 	backoffEnd    time.Duration
-	// backfillOverrun sums the time by which its downloads for backfill have exceeded backfillTimeSlice.
-	backfillOverrun time.Duration
+	// Until backfillPenaltyEnd, backfill avoids the peer, because a download has exceeded backfillTimeSlice.
+	backfillPenaltyEnd time.Duration
 	timeoutAllowance
 	// Snapshots have their own allowance, because a prompt block does not show that the link sustains their rate.
 	snapshotAllowance timeoutAllowance
