@@ -13,7 +13,7 @@ import (
 // Simulated nodes have no index and no API, so this file attests batches as their entry node would have them attested.
 
 func (c *cluster) requiresAttestations(view *schedule.View) bool {
-	return view.Protocol >= types.Protocol3 && !c.config.ignoresAttestations
+	return view.Protocol >= types.Protocol3
 }
 
 // attestBatch returns batch with attestations that count in the height after its checked height: that of an own validator,

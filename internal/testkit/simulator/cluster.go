@@ -35,7 +35,6 @@ type clusterConfig struct {
 	stateSyncLag                     types.Height
 	segmentBytes, snapshotChunkBytes int64
 	hasRestartSnapshots              bool
-	ignoresAttestations              bool
 	// diskAuditRate is the share of votes and acknowledgements for which the disks are inspected.
 	diskAuditRate float64
 	// isOnlyNamingChecked excuses every halt, because a faulty quorum can give a node any history.

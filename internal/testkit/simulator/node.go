@@ -146,7 +146,6 @@ func (n *node) newReplicaConfig() replica.Config {
 		OpenAccountsFile: func() (io.ReadCloser, error) { return io.NopCloser(c.chain.OpenAccountsFile()), nil },
 		FS:               n.disk, DataDirectory: dataDirectory, Network: auditedNetwork{n.endpoint, n, process}, NewLoop: process.NewLoop,
 		Logger: c.newLogger(n), SnapshotInterval: c.config.snapshotInterval, IgnoresReplayBytes: c.config.hasRestartSnapshots,
-		IgnoresAttestations: c.config.ignoresAttestations,
 		// Simulated chains are so short that catch-up would end during the default wait for offers.
 		Sync: blocksync.Config{StateSyncLag: c.config.stateSyncLag, OfferCollectionTime: time.Microsecond}, Store: n.getStoreOptions(),
 	}

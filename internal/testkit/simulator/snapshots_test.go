@@ -20,7 +20,7 @@ func TestRandomFaultsWithChunkedAndRestartSnapshots(t *testing.T) {
 	for seed := range *seedCount / 3 {
 		scheduler := simnet.NewScheduler(seed)
 		config := drawConfig(scheduler)
-		config.hasRestartSnapshots, config.ignoresAttestations = true, true
+		config.hasRestartSnapshots = true
 		config.snapshotInterval, config.snapshotChunkBytes = drawElement[types.Height](scheduler, 2, 4, 8), drawElement[int64](scheduler, 64, 512)
 		c := newCluster(scheduler, config, nil)
 		c.beforeStart = func(started *node) {
