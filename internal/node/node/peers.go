@@ -3,8 +3,6 @@ package node
 import (
 	"cmp"
 	"net"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
@@ -35,18 +33,8 @@ func (n *node) openNetwork(listener net.Listener) (err error) {
 	return err
 }
 
-// getFollowerGroup returns the firms that give key the follow role, or "" if none does. Only an active firm
-// that runs a validator can, because it sees every transfer already.
 func (n *node) getFollowerGroup(key transport.PeerID) string {
-	directory, _ := n.replica.State.GetDirectory()
-	var firms []string
-	for _, validator := range n.replica.State.GetView().Validators.GetValidators() {
-		if firm, isFound := directory.FindFirm(validator.Firm); isFound && firm.Status == ledger.FirmActive && directory.GetKeyRoles(firm.ID, key)&types.RoleFollow != 0 {
-			firms = append(firms, validator.Firm)
-		}
-	}
-	slices.Sort(firms)
-	return strings.Join(slices.Compact(firms), ",")
+	return n.replica.State.GetFollowerGroup(key)
 }
 
 // listVotedPeers lists the keys that the genesis or a vote entitles to every transfer: the auditors, and the roster, which has

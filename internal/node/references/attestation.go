@@ -47,6 +47,9 @@ func countRequestBatches(batches []*types.Batch) int {
 	var rowCount, byteCount int
 	for index, batch := range batches {
 		rowCount, byteCount = rowCount+batch.GetRowCount(), byteCount+len(batch.GetSignedBytes())
+		if batch.Kind == types.ActionBatch {
+			rowCount += types.MaxGroupTransfers // The rows of a group that it posts or approves are looked up too.
+		}
 		if rowCount > maxRequestQueries || byteCount > maxAttestationRequestBytes {
 			return index
 		}

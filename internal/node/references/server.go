@@ -13,12 +13,10 @@ import (
 )
 
 const (
-	// maxPeerLookups leaves half of the index's lookup slots to clients. Peers wait for a slot in turn.
-	maxPeerLookups = 2
-	// A peer may have maxQueuedBytes waiting for one firm, and twice that for all. Each request also counts requestOverheadBytes.
+	// A requester may have maxQueuedBytes waiting for one firm, and twice that for all. Each request also counts requestOverheadBytes.
 	maxQueuedBytes       = 1 << 20
 	requestOverheadBytes = 256
-	// A peer is served queriesPerSecond, divided between the firms that wait, after a burst of queryBurst for each.
+	// A requester is served queriesPerSecond, divided between the firms that wait, after a burst of queryBurst for each.
 	// Each request also counts requestOverheadQueries, and each signature one query.
 	queriesPerSecond       = 50_000
 	queryBurst             = time.Second
@@ -28,15 +26,21 @@ const (
 )
 
 type queuedRequest struct {
+	peer     transport.PeerID
+	sender   requester
 	kind     messageKind
 	id       uint64
 	body     []byte
 	deadline time.Time
-	// otherFirmCount further firms share the rate of the peer when the request is served.
+	// otherFirmCount further firms share the rate of the sender when the request is served.
 	otherFirmCount int
 }
 
-// peerQueue has one peer's requests about one firm, so that the callers of that peer cannot delay another firm's lookups.
+func (r *queuedRequest) getCost(queryCount int) time.Duration {
+	return ratelimit.GetCost(queryCount*(1+r.otherFirmCount), queriesPerSecond)
+}
+
+// peerQueue has one requester's requests about one firm, so that its callers cannot delay another firm's lookups.
 // It has a worker exactly while queuedBytes, which includes the request being served, is positive.
 type peerQueue struct {
 	requests    []queuedRequest
@@ -45,20 +49,20 @@ type peerQueue struct {
 	budget ratelimit.Bucket
 }
 
-func (s *Service) enqueueRequest(peer transport.PeerID, received queuedRequest) (isQueued bool) {
+func (s *Service) enqueueRequest(received queuedRequest) (isQueued bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.lifetime.Err() != nil {
 		return false
 	}
-	queue := s.findQueue(peer, received.body)
-	peerBytes, _ := s.sumQueues(peer)
+	queue := s.findQueue(received.sender, received.body)
+	peerBytes, _ := s.sumQueues(received.sender)
 	cost := len(received.body) + requestOverheadBytes
 	if queue == nil || queue.queuedBytes+cost > maxQueuedBytes || !ratelimit.FitsFairShare(cost, queue.queuedBytes, peerBytes, 2*maxQueuedBytes) {
 		return false
 	}
 	if queue.queuedBytes == 0 {
-		s.workers.Go(func() { s.serveQueue(peer, queue) })
+		s.workers.Go(func() { s.serveQueue(received.sender, queue) })
 	}
 	queue.requests = append(queue.requests, received)
 	queue.queuedBytes += cost
@@ -66,7 +70,7 @@ func (s *Service) enqueueRequest(peer transport.PeerID, received queuedRequest) 
 }
 
 // findQueue returns nil unless body starts with a firm that this node indexes. It requires the mutex.
-func (s *Service) findQueue(peer transport.PeerID, body []byte) *peerQueue {
+func (s *Service) findQueue(sender requester, body []byte) *peerQueue {
 	if len(body) < 2 {
 		return nil
 	}
@@ -74,18 +78,18 @@ func (s *Service) findQueue(peer transport.PeerID, body []byte) *peerQueue {
 	if int(firm) >= len(s.config.Local.State.GetFirms()) || !s.config.Local.IndexesFirm(firm) {
 		return nil
 	}
-	if s.queues[peer] == nil {
-		s.queues[peer] = map[types.FirmID]*peerQueue{}
+	if s.queues[sender] == nil {
+		s.queues[sender] = map[types.FirmID]*peerQueue{}
 	}
-	if s.queues[peer][firm] == nil {
-		s.queues[peer][firm] = new(peerQueue)
+	if s.queues[sender][firm] == nil {
+		s.queues[sender][firm] = new(peerQueue)
 	}
-	return s.queues[peer][firm]
+	return s.queues[sender][firm]
 }
 
-// sumQueues returns the bytes that peer has waiting, and for how many firms. It requires the mutex.
-func (s *Service) sumQueues(peer transport.PeerID) (queuedBytes, firmCount int) {
-	for _, queue := range s.queues[peer] {
+// sumQueues returns the bytes that sender has waiting, and for how many firms. It requires the mutex.
+func (s *Service) sumQueues(sender requester) (queuedBytes, firmCount int) {
+	for _, queue := range s.queues[sender] {
 		if queue.queuedBytes > 0 {
 			queuedBytes, firmCount = queuedBytes+queue.queuedBytes, firmCount+1
 		}
@@ -93,15 +97,15 @@ func (s *Service) sumQueues(peer transport.PeerID) (queuedBytes, firmCount int) 
 	return queuedBytes, firmCount
 }
 
-func (s *Service) serveQueue(peer transport.PeerID, queue *peerQueue) {
+func (s *Service) serveQueue(sender requester, queue *peerQueue) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for len(queue.requests) > 0 {
 		next := queue.requests[0]
-		_, firmCount := s.sumQueues(peer)
+		_, firmCount := s.sumQueues(sender)
 		next.otherFirmCount = firmCount - 1
 		s.mutex.Unlock()
-		s.sendMessage(peer, s.buildResponse(next, &queue.budget))
+		s.sendMessage(next.peer, s.buildResponse(next, &queue.budget))
 		s.mutex.Lock()
 		queue.requests[0] = queuedRequest{}
 		queue.requests, queue.queuedBytes = queue.requests[1:], queue.queuedBytes-len(next.body)-requestOverheadBytes
@@ -130,22 +134,27 @@ func (s *Service) buildResponse(queued queuedRequest, budget *ratelimit.Bucket) 
 	ctx, cancel := context.WithDeadline(s.lifetime, queued.deadline)
 	defer cancel()
 	decline := encodeHeader(declineKind, queued.id)
+	if delay := budget.GetDelay(time.Since(s.startTime), queryBurst); delay > 0 && wait.ForDelay(ctx, delay) != nil {
+		return decline
+	}
 	job, err := s.readJob(queued)
-	if err != nil || s.config.WaitForHeight(ctx, job.lookup.height) != nil {
+	if err != nil {
+		budget.Spend(time.Since(s.startTime), queued.getCost(maxRequestQueries))
+		return decline
+	}
+	if s.config.WaitForHeight(ctx, job.lookup.height) != nil {
 		return decline
 	}
 	if job.addStateQueries != nil {
 		job.addStateQueries()
 	}
-	if delay := budget.GetDelay(time.Since(s.startTime), queryBurst); delay > 0 && wait.ForDelay(ctx, delay) != nil {
-		return decline
-	}
-	if s.lookupSlots.Acquire(ctx, 1) != nil {
-		return decline
-	}
-	defer s.lookupSlots.Release(1)
 	queryCount := len(job.lookup.queries) + job.signatureCount + requestOverheadQueries
-	budget.Spend(time.Since(s.startTime), ratelimit.GetCost(queryCount*(1+queued.otherFirmCount), queriesPerSecond))
+	turn, err := s.waitForLookupSlot(ctx, queued.sender, job.lookup.firm, queryCount)
+	if err != nil {
+		return decline
+	}
+	defer turn.End(0)
+	budget.Spend(time.Since(s.startTime), queued.getCost(queryCount))
 	uses, isComplete := s.config.Local.FindUses(ctx, job.lookup.firm, job.lookup.queries, job.lookup.height)
 	if !isComplete {
 		return decline

@@ -7,10 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/fairshare"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -27,28 +26,30 @@ type Config struct {
 // Service asks peers about references and answers them, on transport.References. Every peer is a validator or
 // a follower, which may read every block, so an answer tells it nothing new. Requests go only to validators.
 type Service struct {
-	config    Config
-	self      transport.PeerID
-	startTime time.Time
+	config           Config
+	self             transport.PeerID
+	startTime        time.Time
+	getFollowerGroup func(transport.PeerID) string
 	// lifetime ends the workers.
 	lifetime    context.Context
 	stopWorkers context.CancelFunc
 	workers     sync.WaitGroup
-	lookupSlots *semaphore.Weighted
+	lookupSlots *fairshare.Arbiter
 
 	mutex  sync.Mutex
 	nextID uint64
-	// lookups holds this node's open requests by id, and queues the requests of each peer by the firm that they concern.
+	// lookups holds this node's open requests by id, and queues the requests of each requester by the firm that they concern.
 	lookups map[uint64]*lookup
-	queues  map[transport.PeerID]map[types.FirmID]*peerQueue
+	queues  map[requester]map[types.FirmID]*peerQueue
 }
 
 // NewService returns a service, which the caller must close before the index.
 func NewService(config Config) *Service {
 	s := &Service{
-		config: config, self: config.NodeKey.GetPublicKey(), startTime: time.Now(), lookupSlots: semaphore.NewWeighted(maxPeerLookups),
+		config: config, self: config.NodeKey.GetPublicKey(), startTime: time.Now(), lookupSlots: newLookupSlots(),
+		getFollowerGroup: config.Local.State.GetFollowerGroup,
 		// A random first id keeps a late answer from matching a request that was made after a restart.
-		nextID: rand.Uint64(), lookups: map[uint64]*lookup{}, queues: map[transport.PeerID]map[types.FirmID]*peerQueue{},
+		nextID: rand.Uint64(), lookups: map[uint64]*lookup{}, queues: map[requester]map[types.FirmID]*peerQueue{},
 	}
 	s.lifetime, s.stopWorkers = context.WithCancel(context.Background())
 	return s
@@ -78,7 +79,7 @@ func (s *Service) HandleMessage(peer transport.PeerID, payload []byte) {
 	}
 	kind, id, body := messageKind(payload[1]), binary.BigEndian.Uint64(payload[2:]), payload[headerSize:]
 	if kind == requestKind || kind == attestationRequestKind {
-		if !s.enqueueRequest(peer, queuedRequest{kind: kind, id: id, body: body, deadline: time.Now().Add(requestTimeout)}) {
+		if !s.enqueueRequest(queuedRequest{peer: peer, sender: s.getRequester(peer), kind: kind, id: id, body: body, deadline: time.Now().Add(requestTimeout)}) {
 			s.sendMessage(peer, encodeHeader(declineKind, id))
 		}
 		return
