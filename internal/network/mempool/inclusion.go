@@ -215,10 +215,15 @@ func (s *inclusionState) selectUnexamined(peer transport.PeerID, batches []broad
 
 // offerIfOverdue queues the offer of a verified batch that a pass has selected. It requires m.mutex.
 func (m *Mempool) offerIfOverdue(verified *entry) {
-	if state := m.inclusion; state != nil && state.isExamined[verified.key] && verified.offeredIn != state {
-		verified.offeredIn = state
-		state.offers = append(state.offers, offer{batch: verified.batch, time: m.config.Loop.GetMonotonicTime()})
-		state.unsentKeys = append(state.unsentKeys, verified.key)
+	m.offerCopyIfOverdue(verified, verified.batch, verified.key)
+}
+
+// offerCopyIfOverdue is offerIfOverdue for a verified batch that may differ from that of stored in its attestations, and so in its key.
+func (m *Mempool) offerCopyIfOverdue(stored *entry, batch *types.Batch, key broadcast.Key) {
+	if state := m.inclusion; state != nil && state.isExamined[key] && stored.offeredIn != state {
+		stored.offeredIn = state
+		state.offers = append(state.offers, offer{batch: batch, time: m.config.Loop.GetMonotonicTime()})
+		state.unsentKeys = append(state.unsentKeys, key)
 	}
 }
 

@@ -249,7 +249,12 @@ func (m *Mempool) admitBatches(verified []receivedBatch) {
 	now := m.config.Loop.GetMonotonicTime()
 	for _, received := range verified {
 		stored := m.entriesByKey[received.Key]
-		if stored == nil && received.decoded != nil && m.findAttestedEntry(received.decoded.ID) == nil && m.hasReceivedSpace(&received) {
+		if isNew := stored == nil && received.decoded != nil; isNew && m.findAttestedEntry(received.decoded.ID) != nil {
+			// A proposer must keep its copy until the block, as it would keep the offered one.
+			otherCopy := m.entries[received.decoded.ID]
+			otherCopy.expiryTime = now + receivedLifetime
+			m.offerCopyIfOverdue(otherCopy, received.decoded, received.Key)
+		} else if isNew && m.hasReceivedSpace(&received) {
 			stored = m.addEntry(received.decoded, received.Key)
 			stored.expiryTime = now + receivedLifetime
 			stored.queue.receivedBytes += getCost(stored.batch)
