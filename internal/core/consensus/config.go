@@ -104,13 +104,7 @@ const (
 	distrustPeriod = 30 * time.Second
 	// maxDeferredPerPeer holds one message of every kind that a peer sends for one position.
 	maxDeferredPerPeer = 8
-	// fastGrowthRounds is the round after which timeouts, by then four times their base, grow slowly.
-	// They stay unbounded, which termination needs, yet short after a long outage.
+	// fastGrowthRounds is the round after which timeouts, by then four times their base, grow slowly, unless a
+	// late message shows that they are too short. Rounds that fail for another reason so leave them short.
 	fastGrowthRounds = 6
 )
-
-// scaleForRound returns the value of a round-0 timeout in round.
-func scaleForRound(base time.Duration, round types.Round) time.Duration {
-	fastRounds := min(round, fastGrowthRounds)
-	return base + base/2*time.Duration(fastRounds) + base/512*time.Duration(round-fastRounds)
-}

@@ -97,6 +97,8 @@ type heightState struct {
 	// seenAt is when the last proposal or else the commit certificate arrived, or never.
 	seenAt          time.Duration
 	quorumRoundTrip time.Duration
+	// lateRoundCount rounds above fastGrowthRounds, up to lastLateRound, have received a message of an earlier round.
+	lateRoundCount, lastLateRound types.Round
 	// decidedAt and parentDecidedAt are when the commit certificates of this height and of the parent arrived, or never.
 	decidedAt, parentDecidedAt time.Duration
 	isProposerUnpredicted      bool
@@ -239,6 +241,7 @@ func (m *Machine) HandleMessage(peer transport.PeerID, message Message) {
 		m.round.isDistrustWaived = true
 	}
 	m.recordProbeAnswer(peer)
+	m.recordLateMessage(peer, message)
 	m.dispatchMessage(peer, message)
 	m.applyRules()
 }

@@ -52,20 +52,46 @@ func (m *Machine) isStrictRound() bool {
 	return m.round.number < schedule.FirstUnfilteredRound && !m.isOverloaded()
 }
 
+// scaleForRound returns the value of a round-0 timeout in round.
+func (m *Machine) scaleForRound(base time.Duration, round types.Round) time.Duration {
+	fastRounds := min(round, fastGrowthRounds+m.height.lateRoundCount)
+	return base + base/2*time.Duration(fastRounds) + base/512*time.Duration(round-fastRounds)
+}
+
+// recordLateMessage lets the timeouts grow fast for one more round if message is a proposal or a vote that a validator sent
+// for a round which this node has left.
+func (m *Machine) recordLateMessage(peer transport.PeerID, message Message) {
+	if m.round.number <= max(fastGrowthRounds, m.height.lastLateRound) {
+		return
+	}
+	var position Position
+	if proposal, isProposal := message.(*ProposalMessage); isProposal {
+		position = Position{proposal.Manifest.Header.Context.Height, proposal.Round}
+	} else if vote, isVote := message.(*VoteMessage); isVote && (vote.Vote.Type == types.Prevote || vote.Vote.Type == types.Precommit) {
+		position = Position{vote.Vote.Height, vote.Vote.Round}
+	}
+	if _, isValidator := m.view.Validators.FindNodeKey(peer); isValidator && position.Height == m.view.GetHeight() && position.Round < m.round.number {
+		m.height.lateRoundCount, m.height.lastLateRound = m.height.lateRoundCount+1, m.round.number
+	}
+}
+
 // getProposalTimeout returns Timing.ProposalTimeout for the current round.
 func (m *Machine) getProposalTimeout() time.Duration {
-	return scaleForRound(m.config.Timing.ProposalTimeout, max(m.round.number+1, schedule.FirstUnfilteredRound)-schedule.FirstUnfilteredRound)
+	return m.scaleForRound(m.config.Timing.ProposalTimeout, max(m.round.number+1, schedule.FirstUnfilteredRound)-schedule.FirstUnfilteredRound)
 }
 
 func (m *Machine) getLockWait() time.Duration {
 	if m.round.number == 0 {
 		return 0
 	}
-	return scaleForRound(m.config.Timing.LockWait, 2*(m.round.number-1)) + m.round.roundTrip
+	return m.scaleForRound(m.config.Timing.LockWait, 2*(m.round.number-1)) + m.round.roundTrip
 }
 
 // startRoundTimers leaves the proposer its waits for locks and for a polka's block.
 func (m *Machine) startRoundTimers() {
+	if m.round.number > 0 { // Links may have come up or become slower during the height.
+		m.height.quorumRoundTrip = m.measureQuorumRoundTrip()
+	}
 	proposerRoundTrip, _ := m.config.GetRoundTrip(m.getPeer(m.round.proposer))
 	m.round.roundTrip = max(m.height.quorumRoundTrip, min(proposerRoundTrip, maxProposerRoundTrip))
 	m.round.timelyUntil = max(m.getNow(), m.timerStartAt, m.getOfferDeadline()) + m.getProposalTimeout()*timelyEighths/8 + 3*m.getLockWait() + m.getNetworkDelay()
@@ -120,7 +146,7 @@ func (m *Machine) hasProposerLeft() bool {
 func (m *Machine) getRoundDeadline() time.Duration {
 	round := &m.round
 	proposalDeadline := m.getTimelyDeadline() + m.getProposalTimeout()*(8-timelyEighths)/8 + m.getNetworkDelay() + m.loadDelay/2
-	decisionDeadline := round.proposedAt + scaleForRound(m.config.Timing.DecisionTimeout, round.number) + 4*round.roundTrip + m.loadDelay
+	decisionDeadline := round.proposedAt + m.scaleForRound(m.config.Timing.DecisionTimeout, round.number) + 4*round.roundTrip + m.loadDelay
 	switch {
 	case round.proposal == nil:
 		return min(proposalDeadline, m.getProbeDeadline())

@@ -19,7 +19,7 @@ const (
 	maxSavedTime        = 1500 * time.Millisecond
 	minBytesPerSecond   = 8 << 20
 	maxTimeoutDoublings = 6
-	// maxSourceRoundTrip bounds the time that a source gains by seeming distant.
+	// maxSourceRoundTrip bounds the time that a source gains by seeming more distant than a quorum.
 	maxSourceRoundTrip = 300 * time.Millisecond
 )
 
@@ -54,7 +54,7 @@ func (s *Syncer) startDownload(source *peer, key objectKey, maxBytes int64, done
 	started.startTime = s.config.Loop.GetMonotonicTime()
 	started.allowance.applyDecay(started.startTime)
 	roundTrip, _ := s.config.Network.GetRoundTrip(source.id)
-	started.roundTrip = min(roundTrip, maxSourceRoundTrip)
+	started.roundTrip = max(min(roundTrip, maxSourceRoundTrip), transport.GetQuorumDelay(s.config.Network))
 	started.deadline = started.startTime + started.scaleTimeout(responseTimeout) + started.getSlowStartTime()
 	s.downloads[started.id] = started
 	source.downloadCount++

@@ -65,6 +65,12 @@ type Answer struct {
 	ClockOffset time.Duration
 }
 
+// newAnswer converts the answer, which has just arrived, to a question of questionTime.
+func newAnswer(received message, questionTime time.Time) Answer {
+	midpoint := questionTime.Add(time.Since(questionTime) / 2)
+	return Answer{received.state, midpoint.Sub(received.time.ToTime())}
+}
+
 // message is a question or, with isAnswer, the answer to the question with the same nonce.
 type message struct {
 	isDetailed bool
@@ -105,6 +111,7 @@ func decodeMessage(payload []byte) (message, error) {
 type Prober struct {
 	network  transport.Network
 	getState func() State
+	meter    delayMeter
 
 	// probeMutex serializes Probe, and guards its last result.
 	probeMutex  sync.Mutex
@@ -125,7 +132,7 @@ type probe struct {
 
 // NewProber returns a prober that answers with getState, which must not block.
 func NewProber(network transport.Network, getState func() State) *Prober {
-	return &Prober{network: network, getState: getState}
+	return &Prober{network: network, getState: getState, meter: delayMeter{network: network}}
 }
 
 // HandleMessage handles a message of transport.Health. The channel's rate limit bounds the answers.
@@ -142,20 +149,21 @@ func (p *Prober) HandleMessage(peer transport.PeerID, payload []byte) {
 		}
 		return
 	}
+	p.meter.handleAnswer(peer, received)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	current := p.current
 	if current == nil || received.nonce != current.nonce || !current.pending[peer] {
 		return
 	}
-	midpoint := current.startTime.Add(time.Since(current.startTime) / 2)
-	current.answers[peer] = Answer{received.state, midpoint.Sub(received.time.ToTime())}
+	current.answers[peer] = newAnswer(received, current.startTime)
 	if delete(current.pending, peer); len(current.pending) == 0 {
 		close(current.complete)
 	}
 }
 
-// Probe returns the answers that the validators give within a second. The caller must not modify them.
+// Probe returns the answers that the validators give within a second, and the latest ones of those that are known to
+// take longer. The caller must not modify them.
 func (p *Prober) Probe(validators *types.ValidatorSet) map[transport.PeerID]Answer {
 	var peers []transport.PeerID
 	for _, validator := range validators.GetValidators() {
@@ -188,6 +196,7 @@ func (p *Prober) ProbePeers(peers []transport.PeerID) map[transport.PeerID]Answe
 		}
 	}
 	p.setCurrent(nil)
+	p.meter.addSlowAnswers(current.answers)
 	p.lastAnswers, p.lastEndTime = current.answers, time.Now()
 	return p.lastAnswers
 }

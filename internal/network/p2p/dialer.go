@@ -11,7 +11,9 @@ import (
 )
 
 const (
-	connectTimeout = 3 * time.Second
+	// connectRetryInterval separates the overlapping connects to an address that does not answer. The kernel's own
+	// retransmissions become too rare to notice a healed partition soon.
+	connectRetryInterval = 3 * time.Second
 	// reconnectDelay separates the loss of a link from the first dial.
 	reconnectDelay = 50 * time.Millisecond
 	// minStableLinkAge is the age below which the loss of a link counts as a failed dial.
@@ -129,8 +131,9 @@ func (n *Network) startDial(ctx context.Context, id transport.PeerID, state *pee
 	state.cancelConnect = cancelConnect
 	n.linkWorkers.Go(func() {
 		defer cancelConnect()
-		dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
-		connection, err := dialer.DialContext(connectContext, "tcp", address)
+		connection, err := connectWithRetries(connectContext, func(ctx context.Context) (net.Conn, error) {
+			return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+		})
 		if err == nil {
 			err = n.establishLink(ctx, connection, &id)
 		}
@@ -144,6 +147,36 @@ func (n *Network) startDial(ctx context.Context, id transport.PeerID, state *pee
 		}
 		n.finishDial(state, address, err)
 	})
+}
+
+// connectWithRetries calls connect every connectRetryInterval, and returns the first result. The first call has the time of
+// the longest round trip.
+func connectWithRetries(parent context.Context, connect func(context.Context) (net.Conn, error)) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(parent, transport.MaxRoundTrip)
+	defer cancel()
+	type result struct {
+		connection net.Conn
+		err        error
+	}
+	for results := make(chan result); ; {
+		go func() {
+			connection, err := connect(ctx)
+			select {
+			case results <- result{connection, err}:
+			case <-ctx.Done():
+				if err == nil {
+					_ = connection.Close()
+				}
+			}
+		}()
+		select {
+		case first := <-results:
+			return first.connection, first.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(connectRetryInterval):
+		}
+	}
 }
 
 func (n *Network) finishDial(state *peerState, address string, err error) {

@@ -39,7 +39,7 @@ func isRefusedByPeer(err error) bool {
 func (n *Network) pushEpochProofs(ctx context.Context, peer transport.PeerID, address string) error {
 	config := n.handshaker.newTLSConfig(func(key transport.PeerID) error { return checkDialedKey(key, peer) })
 	config.NextProtos = []string{n.handshaker.pushProtocol}
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: connectTimeout, KeepAlive: -1}, Config: config}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeTimeout, KeepAlive: -1}, Config: config}
 	stream, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return err

@@ -23,8 +23,9 @@ import (
 
 const (
 	// protocolVersion covers the hello and the frame format. It is negotiated by ALPN.
-	protocolVersion  = 2
-	handshakeTimeout = 10 * time.Second
+	protocolVersion = 2
+	// handshakeTimeout covers the 2.5 round trips until the second hello has arrived.
+	handshakeTimeout = 3 * transport.MaxRoundTrip
 )
 
 var (
@@ -130,7 +131,7 @@ func (n *Network) establishLink(ctx context.Context, connection net.Conn, dialed
 			_ = connection.Close()
 		}
 	}()
-	socket, err := newSocket(connection, n.config.DeadLinkTimeout)
+	socket, err := newSocket(connection, handshakeTimeout)
 	if err != nil {
 		return err
 	}
@@ -165,6 +166,9 @@ func (n *Network) establishLink(ctx context.Context, connection net.Conn, dialed
 		return n.receiveEpochProofs(connection, link.stream)
 	}
 	link.roundTrip.lowest = time.Since(startTime)
+	if err := socket.setTimeouts(n.config.DeadLinkTimeout); err != nil {
+		return err
+	}
 	return n.exchangeHellos(link)
 }
 

@@ -163,7 +163,9 @@ func (n *Network) SetPeers(peers []Peer) {
 		}
 		if state.address != address {
 			state.address = address
-			state.scheduleDial(time.Time{})
+			if state.scheduleDial(time.Time{}); state.isDialing {
+				state.cancelConnect()
+			}
 		}
 		states[id] = state
 	}

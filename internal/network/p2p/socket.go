@@ -23,7 +23,8 @@ var bufferPool = sync.Pool{New: func() any { return new(buffer) }}
 // socket combines them in both directions.
 type socket struct {
 	net.Conn
-	raw syscall.RawConn
+	raw          syscall.RawConn
+	setKeepAlive func(net.KeepAliveConfig) error
 
 	readBuffer *buffer
 	unread     []byte
@@ -37,16 +38,26 @@ func newSocket(connection net.Conn, deadLinkTimeout time.Duration) (*socket, err
 	if !isTCP {
 		return nil, fmt.Errorf("connection has type %T, expected *net.TCPConn", connection)
 	}
-	// With TCP_USER_TIMEOUT, Linux closes the link one Interval after its first unanswered probe.
-	if err := tcpConnection.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveIdle, Interval: deadLinkTimeout}); err != nil {
-		return nil, err
-	}
 	raw, err := tcpConnection.SyscallConn()
 	if err != nil {
 		return nil, err
 	}
-	socket := &socket{Conn: connection, raw: raw}
-	return socket, socket.setOptions(deadLinkTimeout)
+	socket := &socket{Conn: connection, raw: raw, setKeepAlive: tcpConnection.SetKeepAliveConfig}
+	return socket, socket.setTimeouts(deadLinkTimeout)
+}
+
+// setTimeouts adds two of the kernel's round trips to deadLinkTimeout, because no acknowledgement can arrive before one.
+func (s *socket) setTimeouts(deadLinkTimeout time.Duration) error {
+	roundTrip, isKnown := s.readMinRoundTrip()
+	if !isKnown {
+		roundTrip = 0
+	}
+	deadLinkTimeout += (2 * roundTrip).Truncate(time.Second)
+	// With TCP_USER_TIMEOUT, Linux closes the link one Interval after its first unanswered probe.
+	if err := s.setKeepAlive(net.KeepAliveConfig{Enable: true, Idle: keepAliveIdle, Interval: deadLinkTimeout}); err != nil {
+		return err
+	}
+	return s.setOptions(deadLinkTimeout, roundTrip)
 }
 
 // Read implements io.Reader for crypto/tls.

@@ -19,7 +19,7 @@ const (
 	maxRetransmissionPeriod = time.Second
 )
 
-func (s *socket) setOptions(deadLinkTimeout time.Duration) error {
+func (s *socket) setOptions(deadLinkTimeout, roundTrip time.Duration) error {
 	var optionErr error
 	err := s.raw.Control(func(descriptor uintptr) {
 		setOption := func(name, value int) error {
@@ -28,7 +28,7 @@ func (s *socket) setOptions(deadLinkTimeout time.Duration) error {
 		optionErr = setOption(unix.TCP_USER_TIMEOUT, int(deadLinkTimeout.Milliseconds()))
 		// These two only reduce latency, and some kernels lack them.
 		_ = setOption(unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
-		_ = setOption(tcpRTOMaxMilliseconds, int(maxRetransmissionPeriod.Milliseconds()))
+		_ = setOption(tcpRTOMaxMilliseconds, int(max(maxRetransmissionPeriod, 2*roundTrip).Milliseconds()))
 	})
 	return errors.Join(err, os.NewSyscallError("setsockopt TCP_USER_TIMEOUT", optionErr))
 }

@@ -6,7 +6,7 @@ import "time"
 
 // setOptions does nothing: only Linux has TCP_USER_TIMEOUT. Elsewhere a dead link is detected by
 // the system's retransmission timeout, or by the write deadline once the send buffer is full.
-func (s *socket) setOptions(time.Duration) error {
+func (s *socket) setOptions(_, _ time.Duration) error {
 	return nil
 }
 

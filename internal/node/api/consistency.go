@@ -8,7 +8,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
-// waitForHeight waits at most CatchUpTimeout until the node has committed height, and not at all for a height
+// waitForHeight waits at most getCatchUpTimeout until the node has committed height, and not at all for a height
 // that is more than a reference window away.
 func (s *service) waitForHeight(ctx context.Context, height types.Height) error {
 	currentHeight := s.History.GetHeight()
@@ -18,18 +18,18 @@ func (s *service) waitForHeight(ctx context.Context, height types.Height) error 
 	if height-currentHeight > types.Height(s.State.GetView().Parameters.ReferenceWindow) {
 		return newError(codeNodeBehind, "height %d is far above the node's current height %d", height, currentHeight)
 	}
-	return waitWithoutTurn(ctx, s.CatchUpTimeout, func(ctx context.Context) error { return s.History.WaitForHeight(ctx, height) })
+	return waitWithoutTurn(ctx, s.getCatchUpTimeout(), func(ctx context.Context) error { return s.History.WaitForHeight(ctx, height) })
 }
 
-// waitForIndex waits at most CatchUpTimeout until the index reaches height.
+// waitForIndex waits at most getCatchUpTimeout until the index reaches height.
 func (s *service) waitForIndex(ctx context.Context, height types.Height) error {
-	if waitWithoutTurn(ctx, s.CatchUpTimeout, func(ctx context.Context) error { return s.Index.WaitUntilCovered(ctx, height) }) != nil {
+	if waitWithoutTurn(ctx, s.getCatchUpTimeout(), func(ctx context.Context) error { return s.Index.WaitUntilCovered(ctx, height) }) != nil {
 		return newError(codeNodeBehind, "the index has reached height %d, the request needs %d", s.Index.GetCoverage().Last, height)
 	}
 	return nil
 }
 
-// waitForConfirmation waits for both certificates of height, at most CatchUpTimeout unless it is pruned.
+// waitForConfirmation waits for both certificates of height, at most getCatchUpTimeout unless it is pruned.
 func (s *service) waitForConfirmation(ctx context.Context, height types.Height) (confirmation *verify.Confirmation, err error) {
 	if height <= s.History.GetPrunedHeight() {
 		return readArchived(ctx, func(ctx context.Context) (*verify.Confirmation, error) {
@@ -46,14 +46,14 @@ func (s *service) waitForConfirmation(ctx context.Context, height types.Height) 
 			return s.History.WaitForConfirmation(ctx, height)
 		}
 	}
-	err = waitWithoutTurn(ctx, s.CatchUpTimeout, wait)
+	err = waitWithoutTurn(ctx, s.getCatchUpTimeout(), wait)
 	return confirmation, err
 }
 
 // waitUntilCurrent returns a committed height that is at least every height which any node
 // acknowledged before the call. No call says "not found" without it.
 func (s *service) waitUntilCurrent(ctx context.Context) (height types.Height, err error) {
-	err = waitWithoutTurn(ctx, s.CatchUpTimeout, func(ctx context.Context) error {
+	err = waitWithoutTurn(ctx, s.getCatchUpTimeout(), func(ctx context.Context) error {
 		current := make(chan types.Height, 1)
 		cancelBarrier := s.WaitUntilCurrent(func(height types.Height) { current <- height })
 		select {

@@ -66,6 +66,8 @@ type Dependencies struct {
 	StatusPage *StatusPage
 	// CatchUpTimeout is how long a call waits for a lagging node. The default is 3 s.
 	CatchUpTimeout time.Duration
+	// GetQuorumDelay, which may be nil, returns the time within which a quorum answers this node.
+	GetQuorumDelay func() time.Duration
 }
 
 // service implements the handler interfaces of all services.
@@ -138,4 +140,12 @@ func (s *service) interceptUnaryCall(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		return response, nil
 	}
+}
+
+// getCatchUpTimeout adds three round trips: a read barrier waits for the query in progress, for its own, and for a block.
+func (s *service) getCatchUpTimeout() time.Duration {
+	if s.GetQuorumDelay == nil {
+		return s.CatchUpTimeout
+	}
+	return s.CatchUpTimeout + 3*s.GetQuorumDelay()
 }

@@ -91,9 +91,9 @@ func (s *service) isPeriodOpen(request *zuvarov1.GetStatementRequest, height typ
 	return err == nil && int64(commit.Header.Payload.Time)+1 < request.EndTimeMs, err
 }
 
-// waitForPeriodEnd waits at most CatchUpTimeout for a block above height that closes the period of request.
+// waitForPeriodEnd waits at most getCatchUpTimeout for a block above height that closes the period of request.
 func (s *service) waitForPeriodEnd(ctx context.Context, request *zuvarov1.GetStatementRequest, height types.Height) error {
-	return waitWithoutTurn(ctx, s.CatchUpTimeout, func(ctx context.Context) (err error) {
+	return waitWithoutTurn(ctx, s.getCatchUpTimeout(), func(ctx context.Context) (err error) {
 		for isOpen := true; isOpen && err == nil; isOpen, err = s.isPeriodOpen(request, height) {
 			if height++; s.History.WaitForHeight(ctx, height) != nil {
 				return newError(codeNodeBehind, "no block at or after end_time_ms %d has committed, so the period may still get entries", request.EndTimeMs)

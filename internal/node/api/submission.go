@@ -232,10 +232,10 @@ func (c *submission) takeFinishedBatches(ctx context.Context) (finished []*submi
 		case batch.isDecided() && !slices.ContainsFunc(batch.receiptHeights, c.isUnconfirmed):
 		case isTimedOut:
 			*batch = submittedBatch{Batch: batch.Batch, requestIndex: batch.requestIndex, err: errOutcomeUnknown}
-		case batch.isEarly && elapsed >= c.CatchUpTimeout:
+		case batch.isEarly && elapsed >= c.getCatchUpTimeout():
 			batch.err = c.newEarlyError(batch)
 		case batch.isEarly:
-			wakeDelay = min(wakeDelay, c.CatchUpTimeout-elapsed)
+			wakeDelay = min(wakeDelay, c.getCatchUpTimeout()-elapsed)
 			return false
 		default:
 			return false

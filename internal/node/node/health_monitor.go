@@ -19,13 +19,16 @@ const (
 	stallLogInterval = 30 * time.Second
 )
 
-// logHealthChanges logs each stall with its diagnosis, its end, and each new alarm, until ctx ends.
+// logHealthChanges logs each stall with its diagnosis, its end, and each new alarm, until ctx ends. It also measures
+// the quorum delay.
 func (n *node) logHealthChanges(ctx context.Context) {
 	var alarms []string
 	var isStallLogged bool
 	// A node that has just started has committed no block yet.
 	for nextDiagnosisTime := time.Now().Add(minStallTime); wait.ForDelay(ctx, healthCheckInterval) == nil; {
 		n.commits.backfill.observeMissingCount(countHeights(n.listMissingHeights()), n.isCatchingUp())
+		commitTime, _ := n.commits.getLastCommit()
+		n.prober.MeasureQuorumDelay(n.replica.State.GetView().Validators, n.home.NodeKey.GetPublicKey(), time.Since(commitTime) > minStallTime)
 		previous := alarms
 		alarms = health.Diagnose(n.observeHealth(nil)).Alarms
 		for _, alarm := range alarms {

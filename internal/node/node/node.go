@@ -215,6 +215,7 @@ func (n *node) openReplica(halt func(error)) (err error) {
 	if n.options.WrapNetwork != nil {
 		replicaConfig.Network = n.options.WrapNetwork(n.network)
 	}
+	replicaConfig.Network = transport.AddQuorumDelay(replicaConfig.Network, n.prober.GetQuorumDelay)
 	replicaConfig.Scheme = countingScheme{Scheme: replicaConfig.Scheme, checkCount: n.metrics.signatureChecks}
 	n.replica, err = replica.Open(replicaConfig)
 	return err

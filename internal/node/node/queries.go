@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
@@ -57,6 +58,6 @@ func (n *node) openReferenceService() {
 	n.loadPredecessorFiles()
 	n.referenceService = references.NewService(references.Config{
 		Local:   references.Local{State: n.replica.State, Index: n.index, PredecessorFiles: n.predecessorFiles},
-		Network: n.network, NodeKey: n.home.NodeKey, WaitForHeight: n.history.WaitForHeight,
+		Network: transport.AddQuorumDelay(n.network, n.prober.GetQuorumDelay), NodeKey: n.home.NodeKey, WaitForHeight: n.history.WaitForHeight,
 	})
 }

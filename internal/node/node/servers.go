@@ -22,7 +22,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 		State: n.replica.State, History: n.history, LightClient: n.replica.LightClient, Index: n.index, Replayer: n.newReplayer(),
 		VerifyBatches: n.replica.Signatures.VerifyBatches, SubmitBatch: n.replica.Mempool.Submit, Evidence: n.replica.Evidence,
 		PredecessorFiles: n.predecessorFiles, FetchReferenceUses: n.referenceService.FetchUses, Attester: n.referenceService,
-		WaitUntilCurrent: n.replica.Syncer.WaitUntilCurrent, CheckReadiness: n.checkReadiness,
+		WaitUntilCurrent: n.replica.Syncer.WaitUntilCurrent, CheckReadiness: n.checkReadiness, GetQuorumDelay: n.prober.GetQuorumDelay,
 		GetValidatorName: n.getValidatorName, Logger: n.logger, Registerer: n.metrics.registry,
 		StatusPage: &api.StatusPage{
 			ChainName: n.home.Genesis.Name, NodeName: n.home.Config.Name,

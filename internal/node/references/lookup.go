@@ -68,7 +68,9 @@ func (s *Service) collectResponses(ctx context.Context, kind messageKind, body [
 	defer s.closeLookup(id)
 	payload := append(encodeHeader(kind, id), body...)
 	var hedgeTimer <-chan time.Time
-	ownFirmTimer, lookupTimer := time.After(ownFirmTimeout), time.After(lookupTimeout)
+	// The peer may get the requested height a round trip later than this node.
+	delay := transport.GetQuorumDelay(s.config.Network)
+	ownFirmTimer, lookupTimer := time.After(ownFirmTimeout+delay), time.After(lookupTimeout+2*delay+transport.GetSlowStartTime(len(payload), delay))
 	for isHedgeDue := false; !answers.isDecided(); {
 		if (isHedgeDue || count.openCount == 0) && len(tiers) > 0 {
 			for _, validator := range tiers[0] {

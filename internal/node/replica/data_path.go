@@ -18,7 +18,7 @@ import (
 // buildDataPath creates the services that carry a batch from its entry node to every validator.
 func (r *Replica) buildDataPath() {
 	self, network, relayLoop := r.config.NodeKey.GetPublicKey(), r.config.Network, r.config.NewLoop()
-	r.Overlay = overlay.New(overlay.Config{Loop: relayLoop, Network: network, Self: self})
+	r.Overlay = overlay.New(overlay.Config{Loop: relayLoop, Network: transport.RemoveQuorumDelay(network), Self: self})
 	r.Broadcast = broadcast.New(broadcast.Config{
 		Loop: relayLoop, Network: network, Overlay: r.Overlay, ChainID: r.view.ChainID, NodeKey: r.config.NodeKey, OnPart: r.handlePart,
 		OnBatches: func(source transport.PeerID, batches []broadcast.Batch, isProposing bool) {

@@ -1,0 +1,135 @@
+package health
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	// pingInterval separates the measurements of one peer.
+	pingInterval = 5 * time.Second
+	// minDelay is the shortest delay that counts. The default timeouts have room for less, and a busy processor can cause it.
+	minDelay = 250 * time.Millisecond
+)
+
+// delayMeter measures how long validators take to answer. A ping is the question of a probe, so every release answers it.
+type delayMeter struct {
+	network     transport.Network
+	quorumDelay atomic.Int64
+
+	mutex sync.Mutex
+	peers map[transport.PeerID]*peerDelay
+}
+
+type peerDelay struct {
+	// nonce and pingTime are those of the last ping.
+	nonce     uint64
+	pingTime  time.Time
+	isPending bool
+	// delay is 0 if it is below minDelay.
+	delay time.Duration
+	// unconfirmedDelay is the previous sample if that was above delay, and otherwise 0.
+	unconfirmedDelay time.Duration
+	// answerTime is zero before the first measurement and after a lost ping.
+	answer     Answer
+	answerTime time.Time
+}
+
+// GetQuorumDelay returns the last result of MeasureQuorumDelay, for transport.AddQuorumDelay.
+func (p *Prober) GetQuorumDelay() time.Duration { return time.Duration(p.meter.quorumDelay.Load()) }
+
+// MeasureQuorumDelay sends the pings that are due, and sets the quorum delay to the shortest time within which a quorum has
+// answered. Without such a quorum it keeps the value. It sends nothing unless isStalled is set or there is a delay.
+func (p *Prober) MeasureQuorumDelay(validators *types.ValidatorSet, self transport.PeerID, isStalled bool) {
+	if !isStalled && p.GetQuorumDelay() == 0 {
+		return
+	}
+	type member struct {
+		delay time.Duration
+		power types.Power
+	}
+	var members []member
+	m := &p.meter
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	previous := m.peers
+	m.peers = map[transport.PeerID]*peerDelay{}
+	for _, validator := range validators.GetValidators() {
+		if peer := validator.NodeKey; peer == self {
+			members = append(members, member{power: validator.Power})
+		} else if m.network.IsConnected(peer) {
+			state := cmp.Or(previous[peer], new(peerDelay))
+			m.peers[peer] = state
+			if m.sendPingIfDue(peer, state); !state.answerTime.IsZero() {
+				members = append(members, member{state.delay, validator.Power})
+			}
+		}
+	}
+	slices.SortFunc(members, func(left, right member) int { return cmp.Compare(left.delay, right.delay) })
+	var power types.Power
+	for _, next := range members {
+		if power += next.power; validators.IsQuorum(power) {
+			m.quorumDelay.Store(int64(next.delay))
+			return
+		}
+	}
+}
+
+func (m *delayMeter) sendPingIfDue(peer transport.PeerID, state *peerDelay) {
+	age := time.Since(state.pingTime)
+	if state.isPending && age > transport.MaxRoundTrip {
+		*state = peerDelay{}
+	}
+	if !state.isPending && age >= pingInterval {
+		m.sendPing(peer, state)
+	}
+}
+
+func (m *delayMeter) sendPing(peer transport.PeerID, state *peerDelay) {
+	state.nonce, state.pingTime, state.isPending = rand.Uint64(), time.Now(), true
+	m.network.Send(peer, transport.Health, message{nonce: state.nonce}.encode())
+}
+
+// handleAnswer raises a delay only after two samples that do not overlap, so a pause or an outage raises none.
+func (m *delayMeter) handleAnswer(peer transport.PeerID, received message) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	state := m.peers[peer]
+	if state == nil || !state.isPending || received.nonce != state.nonce {
+		return
+	}
+	sample := min(time.Since(state.pingTime), transport.MaxRoundTrip)
+	if sample < minDelay {
+		sample = 0
+	}
+	if sample > state.delay && state.unconfirmedDelay == 0 {
+		if state.unconfirmedDelay = sample; !state.answerTime.IsZero() {
+			state.answer, state.answerTime = newAnswer(received, state.pingTime), time.Now()
+		}
+		m.sendPing(peer, state)
+		return
+	}
+	*state = peerDelay{
+		pingTime: state.pingTime, delay: min(sample, cmp.Or(state.unconfirmedDelay, sample)),
+		answer: newAnswer(received, state.pingTime), answerTime: time.Now(),
+	}
+}
+
+// addSlowAnswers completes answers with the last answer of each slow peer whose next one is not overdue.
+func (m *delayMeter) addSlowAnswers(answers map[transport.PeerID]Answer) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for peer, state := range m.peers {
+		_, hasAnswered := answers[peer]
+		if !hasAnswered && state.delay > 0 && m.network.IsConnected(peer) && time.Since(state.answerTime) < pingInterval+state.delay+probeTimeout {
+			answers[peer] = state.answer
+		}
+	}
+}
