@@ -45,6 +45,7 @@ func (r *Replica) adoptProtocol(nextContext types.Context) {
 	if nextContext.Height != r.view.GetHeight()+1 {
 		return
 	}
+	r.height.isProtocolAdopted = true
 	if r.State.AdoptCommittedProtocol(nextContext); r.State.GetView() != r.view {
 		r.view = r.State.GetView()
 		clear(r.height.results)
@@ -87,6 +88,14 @@ func (r *Replica) applyBlock(block *types.Block, certificate types.Certificate, 
 func (r *Replica) tryCommit() {
 	decision := r.height.decision
 	if decision == nil || r.height.results[decision.PayloadHash] == nil || r.isHalted() {
+		return
+	}
+	// The certificate may be that of a quorum which passed this stop in protocol 1.
+	if r.view.IsLeavingProtocol1() && !r.height.isProtocolAdopted {
+		if !r.height.isStopSurveyed {
+			r.height.isStopSurveyed = true
+			r.Syncer.SurveyStop(r.view.GetHeight())
+		}
 		return
 	}
 	result := r.height.results[decision.PayloadHash]

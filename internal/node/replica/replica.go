@@ -81,6 +81,8 @@ type heightState struct {
 	// decision is the commit that waits for its block's result, and waiters the catch-up calls that wait for it.
 	decision *consensus.Commit
 	waiters  []func(error)
+	// The decision of a height that would end protocol 1 also waits for isProtocolAdopted.
+	isProtocolAdopted, isStopSurveyed bool
 	// inclusionCheckAt is the time from which the mempool can judge the current proposal.
 	inclusionCheckAt time.Duration
 }

@@ -3,21 +3,21 @@ package replica_test
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/archive"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -133,25 +133,52 @@ func TestChainThatHasJustPassedTheProtocol2StopGetsItsQuorumFromALateValidator(t
 	cluster.waitUntil(time.Minute, "no later block is confirmed", func() bool { return cluster.nodes[3].confirmed > protocol2StopHeight })
 }
 
-// Validator 0 serves the certified block of the stop as its last one, with a false next context.
-func TestLyingSourceDoesNotSelectProtocol2AtAPassedStop(t *testing.T) {
-	const tip = 5
+// startBelowALyingSource returns a chain at tip that has passed the stop in protocol 1. Validator 3 has heard only from validator 0,
+// which serves the certified block of the stop as its last one, with a false next context.
+func startBelowALyingSource(t *testing.T, tip int) *testCluster {
 	cluster := newStoppedCluster(t, types.Protocol1)
 	storeProtocol2Stop(t, cluster.fixture, types.ContextVersion2, protocol2StopHeight, cluster.nodes[:1])
 	storeProtocol2Stop(t, cluster.fixture, types.ContextVersion1, tip, cluster.nodes[1:3])
 	cluster.start(0)
 	cluster.start(3)
 	cluster.scheduler.RunFor(10 * time.Second)
+	return cluster
+}
+
+func TestLyingSourceDoesNotSelectProtocol2AtAPassedStop(t *testing.T) {
+	const tip = 5
+	cluster := startBelowALyingSource(t, tip)
 	cluster.cutPower(0)
 	cluster.start(1)
 	cluster.start(2)
-	var violation error
-	if state := cluster.nodes[3].replica.State; !cluster.scheduler.RunUntil(time.Minute, func() bool { return state.GetView().GetHeight() > tip }) {
-		context := state.GetView().Context
-		if context.Version != types.ContextVersion2 || context.ParentHash != chaintest.Must(cluster.nodes[1].replica.Store.ReadCommit(protocol2StopHeight)).Header.GetHash() {
-			t.Fatalf("the node waits at height %d for another reason", context.Height)
-		}
-		violation = fmt.Errorf("the node has executed block %d in protocol 2, and stays there", protocol2StopHeight)
+	cluster.waitUntil(time.Minute, "catch-up ends below the tip", func() bool { return cluster.nodes[3].replica.State.GetView().GetHeight() > tip })
+}
+
+func TestLyingSourceDoesNotSelectProtocol2AtAStopThatIsTheLastHeight(t *testing.T) {
+	cluster := startBelowALyingSource(t, protocol2StopHeight)
+	cluster.start(1)
+	cluster.start(2)
+	cluster.scheduler.RunFor(time.Minute)
+	if context := cluster.nodes[3].replica.State.GetView().Context; context.Version != types.ContextVersion1 {
+		t.Fatalf("the context of height %d is of protocol 2, expected protocol 1", context.Height)
 	}
-	knownissue.ExpectFailure(t, "passed-stop-executes-in-protocol-2", violation)
+}
+
+// Without the sync channel, validator 3 gets the block and its certificate from consensus, as a faulty validator could supply them.
+func TestConsensusCommitsAProtocol2StopOnlyAfterTheSurvey(t *testing.T) {
+	cluster := newStoppedCluster(t, types.Protocol1)
+	storeProtocol2Stop(t, cluster.fixture, types.ContextVersion1, protocol2StopHeight-1, cluster.nodes)
+	isolated := chaintest.GetNodeKey(modelscheme.Key(3)).GetPublicKey()
+	cluster.network.Intercept = func(message *simnet.Message) bool {
+		return message.Channel != transport.Sync || message.To.ID != isolated
+	}
+	for index := range cluster.nodes {
+		cluster.start(index)
+	}
+	cluster.waitUntil(time.Minute, "the chain does not pass the stop", func() bool { return cluster.nodes[0].confirmed > protocol2StopHeight })
+	if height := cluster.nodes[3].replica.State.GetView().GetHeight(); height != protocol2StopHeight {
+		t.Fatalf("validator 3 is at height %d without a survey, expected %d", height, protocol2StopHeight)
+	}
+	cluster.network.Intercept = nil
+	cluster.waitUntil(time.Minute, "validator 3 does not pass the stop", func() bool { return cluster.nodes[3].confirmed > protocol2StopHeight })
 }
