@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
@@ -56,6 +58,9 @@ var connectCodes = map[zuvarov1.ErrorCode]connect.Code{
 	codeInternal:           connect.CodeInternal,
 }
 
+// resourceErrors are failures of the machine, after which the same call can succeed.
+var resourceErrors = []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}
+
 // apiError is an error with its public code.
 type apiError struct {
 	code       zuvarov1.ErrorCode
@@ -93,6 +98,9 @@ func (s *service) classifyError(err error) *apiError {
 	case errors.Is(err, history.ErrBehind), errors.Is(err, index.ErrUnavailable),
 		errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return newError(codeNodeBehind, "node at height %d cannot answer yet: %v", s.History.GetHeight(), err)
+	case slices.ContainsFunc(resourceErrors, func(cause error) bool { return errors.Is(err, cause) }):
+		s.Logger.Error("API call failed", "error", err)
+		return newError(codeNodeBehind, "the node's storage is unavailable; the cause is in the log of the node")
 	default:
 		s.Logger.Error("API call failed", "error", err)
 		return newError(codeInternal, "internal error; the cause is in the log of the node")
