@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -139,7 +140,10 @@ func (s *Syncer) fetchBlock(source *peer, height types.Height, maxBytes int64) {
 func (s *Syncer) downloadBlock(slot *blockSlot, source *peer, maxBytes int64) (started *download) {
 	var proven *provenBlock
 	started = s.fetchVerified(source, objectKey{kind: blockObject, index: uint64(slot.height)}, maxBytes, func(chunks [][]byte) (err error) {
-		proven, err = s.verifyBlockObject(chunks, slot.height)
+		if proven, err = s.verifyBlockObject(chunks, slot.height); err == nil {
+			// The results are not used, but padding in them would earn the source time and shrink the window.
+			_, err = ledger.DecodeResults(proven.block, proven.commit.Results)
+		}
 		return err
 	}, func(isValid bool) {
 		started.chunks = nil
