@@ -1,0 +1,51 @@
+package health
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+)
+
+func TestQuorumDelayFollowsOnlyALastingDelayOfAQuorum(t *testing.T) {
+	const delay = 6 * time.Second
+	for name, test := range map[string]struct {
+		getDelay      func(peer byte, elapsed time.Duration) time.Duration
+		expectedDelay time.Duration
+	}{
+		"slow links":    {func(byte, time.Duration) time.Duration { return delay }, delay},
+		"one slow peer": {func(peer byte, _ time.Duration) time.Duration { return time.Duration(peer/3) * delay }, 0},
+		"a pause":       {func(_ byte, elapsed time.Duration) time.Duration { return max(10*time.Second-elapsed, 0) }, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var prober *Prober
+			validators, startTime := newValidators(t), time.Now()
+			prober = NewProber(sendFunc(func(peer transport.PeerID, payload []byte) {
+				answerDelay := test.getDelay(peer[0], time.Since(startTime))
+				if time.Since(startTime) > 2*time.Minute {
+					answerDelay = 0
+				}
+				question, _ := decodeMessage(payload)
+				time.AfterFunc(answerDelay, func() { prober.HandleMessage(peer, message{nonce: question.nonce, isAnswer: true}.encode()) })
+			}), nil)
+			measureFor := func(seconds int) (highest time.Duration) {
+				for range seconds {
+					prober.MeasureQuorumDelay(validators, transport.PeerID{}, true)
+					highest = max(highest, prober.GetQuorumDelay())
+					time.Sleep(time.Second)
+				}
+				return highest
+			}
+			if highest := measureFor(60); highest != test.expectedDelay {
+				t.Errorf("%s: the quorum delay reached %v, expected %v", name, highest, test.expectedDelay)
+			}
+			if answers := prober.Probe(validators); len(answers) != 3 {
+				t.Errorf("%s: a probe has %d answers, expected 3", name, len(answers))
+			}
+			if measureFor(80); prober.GetQuorumDelay() != 0 {
+				t.Errorf("%s: the quorum delay is %v on fast links, expected 0", name, prober.GetQuorumDelay())
+			}
+		})
+	}
+}
