@@ -13,6 +13,8 @@ const (
 	// many of the recent size would exceed maxCatchUpBytes.
 	maxCatchUpWindow = 16
 	maxCatchUpBytes  = 32 << 20
+	// maxUncheckedResultsBytes of results delay nothing, and a certified block can show a fork whatever they hold.
+	maxUncheckedResultsBytes = 4 << 10
 	// A node that is at most maxStreamedLag heights behind has been streamed their slices. If it lacks
 	// nothing of the next one, consensus gets consensusGracePeriod to commit it before a block is downloaded.
 	maxStreamedLag       = 2
@@ -140,7 +142,7 @@ func (s *Syncer) fetchBlock(source *peer, height types.Height, maxBytes int64) {
 func (s *Syncer) downloadBlock(slot *blockSlot, source *peer, maxBytes int64) (started *download) {
 	var proven *provenBlock
 	started = s.fetchVerified(source, objectKey{kind: blockObject, index: uint64(slot.height)}, maxBytes, func(chunks [][]byte) (err error) {
-		if proven, err = s.verifyBlockObject(chunks, slot.height); err == nil {
+		if proven, err = s.verifyBlockObject(chunks, slot.height); err == nil && len(proven.commit.Results) > maxUncheckedResultsBytes {
 			// The results are not used, but padding in them would earn the source time and shrink the window.
 			_, err = ledger.DecodeResults(proven.block, proven.commit.Results)
 		}
