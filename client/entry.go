@@ -171,8 +171,9 @@ func (e *entry) isRepeat(index int, result *Result) bool {
 	if e.saltSeed != nil && e.saltSeed.GetSalt(e.firstRow+index) != result.GetOutcome().Salt {
 		return true
 	}
+	// The salt outweighs mayHaveExecuted, which a node can clear with the duplicate outcome of another batch.
 	height := result.Height
-	return !e.mayHaveExecuted || height <= e.signingHeight || height > e.requiredHeight
+	return (e.saltSeed == nil && !e.mayHaveExecuted) || height <= e.signingHeight || height > e.requiredHeight
 }
 
 func (e *entry) hasUsedReference() bool { return e.getLastUseHeight() > 0 }

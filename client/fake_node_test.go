@@ -55,6 +55,7 @@ type nodeFaults struct {
 	// receiptTransferTime is how long the body of each GetReceipts response takes.
 	receiptTransferTime time.Duration
 	// forgedStatus, if set, drops each batch and answers with a block that has a copy of its rows with that status.
+	// With forwardsRefused, the batch commits first.
 	forgedStatus types.Status
 	// onEpochPage, if set, precedes each page of epoch proofs.
 	onEpochPage func(context.Context)
@@ -161,6 +162,12 @@ func (n *fakeNode) SubmitBatches(ctx context.Context, request *connect.Request[z
 			n.checkedBatchCount.Add(1)
 		}
 		if faults.forgedStatus != 0 {
+			if faults.forwardsRefused {
+				n.update(func() {
+					n.pool = append(n.pool, batch)
+					n.commitBlock()
+				})
+			}
 			pending[uint32(index)] = n.commitForgedCopy(batch, faults.forgedStatus)
 			continue
 		}

@@ -54,3 +54,11 @@ func TestOneFirmCannotMakeARowOfProtocol2ARepeat(t *testing.T) {
 		t.Errorf("the row is %s with IsRepeat = %t, expected a first settlement", result.Status, result.IsRepeat)
 	}
 }
+
+func TestDuplicateOutcomeOfAnotherBatchDoesNotMakeTheFirstSubmissionARepeat(t *testing.T) {
+	f := newFixture(t, longWindow)
+	f.setFaults(nodeFaults{forgedStatus: types.StatusDuplicateReference, forwardsRefused: true}, 0, 1, 2, 3)
+	if result := f.settle(f.newClient(0), newRows(0, "row-", 1)...)[0]; !result.HasReceipt() || result.IsRepeat {
+		t.Errorf("status %v with IsRepeat = %t, expected a receipt of the first submission", result.Status, result.IsRepeat)
+	}
+}

@@ -98,7 +98,7 @@ func (c *submission) admitBatch(ctx context.Context, batch *submittedBatch) erro
 	}
 	err := c.Dependencies.SubmitBatch(batch.Batch)
 	if batch.isAdmitted = err == nil; batch.isAdmitted {
-		batch.admittedEncodings = append(batch.admittedEncodings, batch.Bytes)
+		batch.admittedAttestations = append(batch.admittedAttestations, batch.Attestations)
 	}
 	return err
 }

@@ -70,3 +70,28 @@ func TestBatchThatWasAdmittedInProtocol2IsAttestedAfterTheUpgrade(t *testing.T) 
 		t.Errorf("rows = %v, expected one that has settled for the first time", rows)
 	}
 }
+
+func TestOnlyAnAttestationOfAnotherCallMakesABatchARepeat(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		committedAttesters []modelscheme.Key
+		isRepeat           bool
+	}{
+		"reordered": {committedAttesters: []modelscheme.Key{2, 1, 0}}, "subset": {committedAttesters: []modelscheme.Key{0, 2}},
+		"overlapping": {[]modelscheme.Key{0, 3}, true},
+	} {
+		node := startTestNode(t, func(node *testNode, d *Dependencies) {
+			d.Attester = testAttester{node, func(batch *types.Batch) ([]types.Attestation, error) {
+				return node.AttestBatch(batch, 3, 0, 1, 2).Attestations, nil
+			}}
+		})
+		request, responses := node.newCheckedRequest(), make(chan *zuvarov1.SubmitBatchResponse, 1)
+		go func() {
+			response, _ := callMethod(node.ledger.SubmitBatch, request) // An error leaves it without rows.
+			responses <- response
+		}()
+		node.commitBatches(node.AttestBatch(chaintest.Must(node.takeAdmitted(1)[0].WithAttestations()), 3, testCase.committedAttesters...))
+		if rows := (<-responses).GetRows(); len(rows) != 1 || rows[0].IsRepeat != testCase.isRepeat {
+			t.Errorf("%s: rows = %v, expected one with is_repeat = %t", name, rows, testCase.isRepeat)
+		}
+	}
+}

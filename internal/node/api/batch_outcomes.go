@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -36,7 +35,10 @@ func (c *submission) proveBatch(ctx context.Context, batch *submittedBatch, bloc
 	}
 	c.addReceiptBlock(batch, block)
 	committed := block.Results.GetBatchAt(first)
-	batch.isRepeat = !slices.ContainsFunc(batch.admittedEncodings, func(encoded []byte) bool { return bytes.Equal(encoded, committed.Bytes) })
+	// No signature covers the order or the number of the attestations.
+	batch.isRepeat = !slices.ContainsFunc(batch.admittedAttestations, func(admitted []types.Attestation) bool {
+		return !slices.ContainsFunc(committed.Attestations, func(attestation types.Attestation) bool { return !slices.Contains(admitted, attestation) })
+	})
 	batch.outcomes = &zuvarov1.BatchOutcomes{
 		FirstPosition: convertPosition(types.Position{Height: block.GetHeight(), Index: uint32(first)}), IsRepeat: batch.isRepeat,
 		Statuses: statuses, Salts: block.Results.GetSalts(first, count), Proof: concatenateHashes(block.Results.ProveRange(first, count)),

@@ -29,9 +29,9 @@ type submittedBatch struct {
 	check        referenceCheck
 	attestation  attestationProgress
 	isAdmitted   bool
-	// admittedEncodings are those in which this call has admitted the batch. Attestations make each differ from any other call's.
-	admittedEncodings [][]byte
-	// isRepeat says that the batch has committed in another encoding.
+	// admittedAttestations has a list for each time that this call has admitted the batch. An honest attester gives no two calls the same signature.
+	admittedAttestations [][]types.Attestation
+	// isRepeat says that this call has not admitted the batch, or that it has committed with an attestation that this call did not obtain.
 	isRepeat bool
 	// isEarly is set while the node has not committed the batch's checked height.
 	isEarly bool
