@@ -153,7 +153,7 @@ func newNode(endpoint Endpoint, config *Config, plainClient *http.Client) (*node
 	if !isConfidential(endpoint.URL) {
 		return nil, fmt.Errorf("endpoint %s would carry transfers, credentials and reference checks beyond loopback without TLS; use https", endpoint.URL)
 	}
-	options := connect.WithClientOptions(connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
+	options := connect.WithClientOptions(connect.WithReadMaxBytes(maxResponseBytes), connect.WithCodec(responseCodec{}), connect.WithAcceptCompression("gzip", nil, nil))
 	n := &node{Endpoint: endpoint, audience: audience, tokens: map[string]token{}}
 	var httpClient connect.HTTPClient = plainClient
 	if len(config.Keys) > 0 {
