@@ -89,6 +89,8 @@ type Observation struct {
 	// IsStopped says that governance has stopped the chain for MissingUpgrades, which this node lacks.
 	IsStopped       bool
 	MissingUpgrades []string
+	// FirmsWithoutReferenceFiles are the indexed firms of a successor chain whose earlier references this node cannot check.
+	FirmsWithoutReferenceFiles []string
 	// IsInProtocol1 says that the node's chain has not reached the upgrade to protocol 2.
 	IsInProtocol1 bool
 	// IsInProtocol2 says the same of protocol 3. Protocol3Height is then the height of that stop, or 0 if none is ahead.
@@ -310,6 +312,8 @@ func (r *Report) addAlarms(o *Observation) {
 		{!o.State.LacksHistory && 3*backfillingPower >= r.TotalPower, "A third of the power or more lacks heights. Do not replace this node's disk."},
 		{o.LacksValidatorKey, "This node is a validator, but cannot vote: validator_key_file is not set, or is not the key in the validator set."},
 		{o.IsIndexClosed, "The index cannot be opened, so this node answers no reference check or statement. Its log has the cause; check the disk of data/index."},
+		{len(o.FirmsWithoutReferenceFiles) > 0, "This node lacks usable .references or .lookalikes files of " + strings.Join(o.FirmsWithoutReferenceFiles, ", ") +
+			", so in protocol 3 it attests no row of theirs. Put the files beside the genesis file, and restart."},
 		{o.HasForeignArchive, "The archive has blocks of another branch, so this node neither prunes nor replaces them. Move the archive aside, or the objects that its log names."},
 		{o.CertificateLifetime > 0 && o.CertificateTimeLeft <= 0, "The API certificate has expired or is not valid yet, so every client fails. Replace it, and send the node SIGHUP."},
 		{o.CertificateTimeLeft > 0 && o.CertificateTimeLeft < o.CertificateLifetime/10, "The API certificate expires soon. Replace it, and send the node SIGHUP."},

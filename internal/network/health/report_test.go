@@ -22,6 +22,7 @@ func TestReportGivesTheCauseOfMissingVotesAndHistory(t *testing.T) {
 		"records lost and all answer":    {Observation{State: voting, IsStalled: true}, []State{wiped, wiped, voting}, "lost their signer records", "bring back"},
 		"all have restarted":             {Observation{State: restarted, IsStalled: true}, []State{restarted, restarted, wiped}, "by itself", "runbooks"},
 		"on another branch":              {Observation{State: voting, IsStalled: true, HasSeenForeignContext: true}, []State{ahead, ahead}, "does not catch up", "by itself"},
+		"no reference file":              {Observation{State: voting, IsInProtocol2: true, FirmsWithoutReferenceFiles: []string{"f1"}}, []State{voting, voting, voting}, "files of f1, so in protocol 3", "heights"},
 		"closed index":                   {Observation{State: voting, IsIndexClosed: true}, []State{voting, voting, voting}, "alarms [The index cannot be opened", "lacks"},
 		"archive of another branch":      {Observation{State: voting, HasForeignArchive: true}, []State{voting, voting, voting}, "alarms [The archive has blocks of another branch", "lacks"},
 		"snapshot without a proof":       {Observation{State: voting, IsStalled: true, LacksHistoryProof: true}, []State{ahead, ahead}, "It fetches every block", "by itself"},

@@ -159,6 +159,7 @@ func (n *node) observeHealth(answers map[transport.PeerID]health.Answer) health.
 	if directory, _ := n.replica.State.GetDirectory(); observation.IsInProtocol2 && directory.Stop.Upgrade == types.Protocol3Upgrade && directory.Stop.Height >= view.GetHeight() {
 		observation.Protocol3Height = directory.Stop.Height
 	}
+	observation.FirmsWithoutReferenceFiles = n.listFirmsWithoutReferenceFiles()
 	observation.IsIndexClosed = n.index.GetFailure() != nil
 	observation.HasForeignArchive = n.archiver != nil && n.archiver.HasOtherBranch()
 	observation.LacksHistoryProof = n.replica.Syncer.LacksHistoryProof()
@@ -207,4 +208,13 @@ func newHealthHandler(check func() error) http.HandlerFunc {
 		}
 		_, _ = fmt.Fprintln(writer, "ok")
 	}
+}
+
+func (n *node) listFirmsWithoutReferenceFiles() (names []string) {
+	for firm := range types.FirmID(len(n.home.Genesis.Firms)) {
+		if _, isMissing := n.predecessorFiles.GetFile(firm); isMissing && n.index.IndexesFirm(firm) {
+			names = append(names, n.home.Genesis.Firms[firm].Name)
+		}
+	}
+	return names
 }

@@ -2,12 +2,15 @@ package processtest
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 )
 
@@ -24,6 +27,13 @@ func downgradeReferenceFile(t *testing.T, exportDirectory string) {
 	requireNoError(t, os.WriteFile(charterPath, bytes.ReplaceAll(chaintest.Must(os.ReadFile(charterPath)), []byte(oldHash), []byte(newHash)), 0o600))
 }
 
+func hashLogSegments(homeDirectory string) (hashes []crypto.Hash) {
+	for _, path := range chaintest.Must(filepath.Glob(filepath.Join(homeDirectory, "data", "log", "*"))) {
+		hashes = append(hashes, crypto.HashBytes(chaintest.Must(os.ReadFile(path))))
+	}
+	return hashes
+}
+
 func TestSuccessorOnReferenceFilesOfVersion1PaysNoLookalike(t *testing.T) {
 	c := startConsortium(t)
 	c.stopNodes("v003") // Every acknowledgement now needs both founders.
@@ -33,7 +43,11 @@ func TestSuccessorOnReferenceFilesOfVersion1PaysNoLookalike(t *testing.T) {
 	const writeLookalikes = "founding lookalikes --genesis %s --home %s"
 	genesisPath, _ := c.foundEditedSuccessor("--height "+height, func(directory string) { downgradeReferenceFile(t, directory) }, func(genesisPath string) {
 		expectText(t, runCommand(t, 2, writeLookalikes, genesisPath, c.GetHomeDirectory("v003")), "1 entries of firm00.references")
+		logHashes := hashLogSegments(c.GetHomeDirectory("v000"))
 		runCommand(t, 0, writeLookalikes, genesisPath, c.GetHomeDirectory("v000"))
+		if len(logHashes) == 0 || !slices.Equal(logHashes, hashLogSegments(c.GetHomeDirectory("v000"))) {
+			t.Errorf("the %d log segments of the predecessor have changed", len(logHashes))
+		}
 	})
 	configPath := c.writeFirmConfig("firm00", genesisPath, c.Nodes[:2])
 	payments := writeTemporaryFile(t, "new.csv", paymentHeader+"101,301,7.00,USD,Muller-7,\n101,301,1.00,USD,unpaid,\n")
@@ -42,4 +56,24 @@ func TestSuccessorOnReferenceFilesOfVersion1PaysNoLookalike(t *testing.T) {
 	requireNoError(t, os.Remove(filepath.Join(filepath.Dir(genesisPath), "firm00.lookalikes")))
 	expectText(t, runCommand(t, 1, "transfer submit %s --config %s", payments, configPath), "founding lookalikes")
 	expectText(t, runCommand(t, 0, "account get 101 --config %s", configPath), "999992.00")
+}
+
+func TestStatusReportsAMissingReferenceFile(t *testing.T) {
+	c := startConsortium(t)
+	c.stopNodes("v003") // Every acknowledgement now needs both founders.
+	c.runOnline(0, "transfer submit %s", writeTemporaryFile(t, "old.csv", paymentHeader+"101,301,7.00,USD,old,\n"))
+	height := c.getHeight()
+	c.stopNodes("v000", "v001", "v002")
+	var firstHome string
+	_, configPath := c.foundEditedSuccessor("--height "+height, func(string) {}, func(genesisPath string) {
+		if firstHome == "" {
+			firstHome = filepath.Dir(genesisPath)
+			requireNoError(t, os.Remove(filepath.Join(firstHome, "firm00.references")))
+			path := filepath.Join(firstHome, config.FileName)
+			settings := regexp.MustCompile(`listen_address = ['"]{2}`).ReplaceAll(chaintest.Must(os.ReadFile(path)), fmt.Appendf(nil, "listen_address = %q", c.Nodes[0].MetricsAddress))
+			requireNoError(t, os.WriteFile(path, settings, 0o600))
+		}
+	})
+	runCommand(t, 0, "transfer submit %s --config %s", writeTemporaryFile(t, "new.csv", paymentHeader+"201,101,1.00,USD,new,\n"), configPath)
+	expectText(t, runCommand(t, 1, "status --home %s", firstHome), "ALARM: This node lacks usable .references or .lookalikes files of firm00,")
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/founding"
@@ -61,25 +62,25 @@ func (e *successorExport) exportState(command *cobra.Command) error {
 			return fmt.Errorf("--forfeit: %w", err)
 		}
 	}
-	node, err := openStoppedNode(command, e.homeDirectory)
+	node, err := openStoppedNode(command, vfs.OS{}, e.homeDirectory)
 	if err != nil {
 		return err
 	}
 	return errors.Join(e.exportNode(command, node), node.Close())
 }
 
-func openStoppedNode(command *cobra.Command, homeDirectory string) (*founding.StoppedNode, error) {
+func openStoppedNode(command *cobra.Command, fileSystem vfs.FS, homeDirectory string) (*founding.StoppedNode, error) {
 	settings, err := config.LoadConfig(homeDirectory)
 	if err != nil {
 		return nil, err
 	}
-	return founding.OpenStoppedNode(command.Context(), &settings, types.BLSScheme{}, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+	return founding.OpenStoppedNode(command.Context(), fileSystem, &settings, types.BLSScheme{}, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
 }
 
 // readFork returns nil if no flag shows a fork.
 func (e *successorExport) readFork(command *cobra.Command, node *founding.StoppedNode) (*founding.Fork, error) {
 	if e.otherHomeDirectory != "" {
-		other, err := openStoppedNode(command, e.otherHomeDirectory)
+		other, err := openStoppedNode(command, vfs.OS{}, e.otherHomeDirectory)
 		if err != nil {
 			return nil, err
 		}

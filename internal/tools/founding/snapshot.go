@@ -31,7 +31,7 @@ type StoppedNode struct {
 }
 
 // OpenStoppedNode opens the data directory of settings. logger receives reports of damage.
-func OpenStoppedNode(ctx context.Context, settings *config.Config, scheme types.Scheme, logger *slog.Logger) (*StoppedNode, error) {
+func OpenStoppedNode(ctx context.Context, fileSystem vfs.FS, settings *config.Config, scheme types.Scheme, logger *slog.Logger) (*StoppedNode, error) {
 	genesis, err := config.ReadGenesis(settings.GenesisFile)
 	if err != nil {
 		return nil, err
@@ -43,7 +43,7 @@ func OpenStoppedNode(ctx context.Context, settings *config.Config, scheme types.
 	if _, err := os.Stat(settings.DataDirectory); err != nil {
 		return nil, err // store.Open would create it.
 	}
-	if n.log, err = store.Open(vfs.OS{}, settings.DataDirectory, store.Options{Logger: logger}); err != nil {
+	if n.log, err = store.Open(fileSystem, settings.DataDirectory, store.Options{Logger: logger}); err != nil {
 		return nil, fmt.Errorf("open the data of a stopped node: %w", err)
 	}
 	n.snapshots = []history.SnapshotSource{history.StoredSnapshots{Store: n.log, Genesis: genesis, Scheme: scheme}}

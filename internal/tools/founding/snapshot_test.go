@@ -46,7 +46,7 @@ func openGeneratedNode(t *testing.T, retainHeights uint64, getBatches func(*hist
 		}).ArchiveAndPrune(t.Context()))
 	}
 	chaintest.Must(0, log.Close())
-	node := chaintest.Must(OpenStoppedNode(t.Context(), settings, generator.Scheme, logger))
+	node := chaintest.Must(OpenStoppedNode(t.Context(), vfs.OS{}, settings, generator.Scheme, logger))
 	t.Cleanup(func() { chaintest.Must(0, node.Close()) })
 	return node
 }
