@@ -6,7 +6,6 @@
 - **Fix.** The replay of a committed block takes the protocol from the block's certified next context: at a start, in the archive's verification, and for past states and exports.
 - **Second fix.** Catch-up executed that block before it knew the next context, so a node below it needed state sync. It now waits for the block's confirm certificate or the next
   block, and takes the protocol from there. A source's unsigned claim never selects protocol 1.
-- **Cost.** If that block is the last one known and has no confirm certificate, it executes in protocol 2 unless its source says otherwise, because a chain that has just upgraded
-  may need the node for its quorum. On a chain that did not upgrade, that takes a lying source and no sight of any later block; the node then stops at the next one.
+- **Cost.** If that block is the last one known and has no confirm certificate, the node [first asks a quorum](passed-stop-executes-in-protocol-2.md).
 - **Tests.** `TestHistoryThatPassedTheProtocol2StopInProtocol1Replays`, `TestCatchUpPassesAProtocol2StopThatWasExecutedInProtocol1`,
   `TestLastBlockAtAProtocol2StopIsNotExecutedInAnotherProtocol`, `TestChainThatHasJustPassedTheProtocol2StopGetsItsQuorumFromALateValidator`.

@@ -39,7 +39,7 @@ No processor without ADX was available. [An emulator](plain-build-needs-adx.md) 
 | | Each running call holds an OS thread, beyond `GOMAXPROCS`, and up to 144 KiB of its stack. glibc's threads have that; musl's default is 128 KiB, and no musl build was tried | Reading |
 | curve25519-voi | Single verification is cofactored, accepts non-canonical points and refuses an unreduced scalar, as [our batch equation](signatures.md) does | `TestEd25519BatchAndSingleVerificationAgreeOnEdgeCases`, `TestBatchVerificationEqualsSingleVerification` |
 | hashtree-bindings 0.2.6 | It equals SHA-256 at every length and writes no further digest. No caller overlaps input and output. Its x86-64 routines take under 1 KiB of their 2 KiB frame. They come as a prebuilt archive, which `go.sum` covers. | `TestHashPairsEqualsSHA256AndStaysInBounds`, only on the instruction set of the machine that runs it |
-| reedsolomon 1.14.2 | Above 256 shards it changes the code; a header allows 128, and no empty shard. Reconstruction detects no wrong shard, so the part's hash is compared | `broadcast.TestInconsistentShardsDeliverNothing` |
+| reedsolomon 1.14.2 | Above 256 shards it changes the code; a header allows 128, and no empty shard. Reconstruction detects no wrong shard, so the part's hash is compared | A test that was later removed with the library |
 | Pebble 2.1.7 | Without a write-ahead log, a crash loses whole batches, newest first, and `Close` does not flush. Its docs call the option untested | `index.TestCrashLosesKeysAndTheirCoverageTogether` |
 | | A merge operator must be associative and copy its operands; the minimum and the sum are and do | `index.TestFirstUseOfAReferenceWinsInAnyIndexingOrder` |
 | | After `Fatalf` for a failed manifest write it returns the error, and `Close` still ends. `Open` flushes only if it finds a log file | `index.TestFullDiskStopsOnlyTheIndexUntilSpaceReturns` |

@@ -12,4 +12,4 @@ minutes that the test waits.
 **Fix.** The test runs before the parallel ones. Its rate, faults, limits and seed are unchanged. Beside the same two black-box scenarios on four cores, all five tests then passed ten times in a row.
 
 **What remains.** A process with far less than half a core can still build such a backlog. In the failed run only about 100 rows a second were acknowledged, of a capacity of 510. That
-was not traced; it fits the known issue `overload-lowers-goodput`.
+was not traced; it fits [the fall of goodput above capacity](overload-lowers-goodput.md).

@@ -1,13 +1,48 @@
-# The rules that protocol 3 must change
+# Protocol 3
 
-Blocks of protocols 1 and 2 must replay, so a fix cannot change their validity, results or state roots. Each change below needs a new protocol version, and ends
-a [known issue](../README.md#known-issues). [The switch](protocol-3-switch.md) is built; a rule leaves this list once it is. The expected-failure test of that issue is its acceptance test. Paths are under `internal/core/`,
-unless they start with another directory.
+Blocks of protocols 1 and 2 must replay, so a fix cannot change their validity, results or state roots. The fixes that need such a change form protocol 3.
+[The switch](protocol-3-switch.md) has its own entry, and each linked entry has its tests. Contexts and proofs are unchanged, so verifiers of 0.3.0 still read an upgraded chain.
 
-## Payments
+## What changed
 
-| Ends | Change | Code |
+| Bug | Rule | Cost |
 |---|---|---|
+| [An unchecked row paid twice](unchecked-client-double-payment.md) | A batch needs attestations that its references are unused | [CPU and latency](../docs/performance.md#cost-of-the-fixes-in-040). An own follower no longer suffices for paying |
+| Lookalikes paid twice [through a post](pending-group-lookalike-pays-twice.md) or [with a stroke](lookalike-table-gaps.md) | The window has keys for posted rows and extended spellings | Batches and drafts in flight at the stop expire. Folding precedes the prevote, and [can cost rounds](folding-demotes-honest-firms.md) |
+| [An older group settled after its lookalike](old-group-lookalike-pays-twice.md) | Its approval needs an attestation for the poster | A lookalike that failed blocks the group too |
+| [Split payments evaded a threshold](split-payment-evades-threshold.md) | A new action bounds a day's single-key debits | An admin must set it. One key can pay twice the amount around midnight |
+| [A group settled late](group-settles-after-deadline.md) | A block whose time reaches the deadline of one of its actions is invalid | A block's time can be early by its proposer's delay |
+| [An expiry had no receipt](expired-group-has-no-receipt.md) | A block's results start with the rows of expired groups | The receipt comes at least one block later |
+| [Two submissions were both first](overlapping-submissions-both-first.md) | A row's salt is derived from its batch's signatures | One SHA-256 a row |
+| [A mistyped vote invalidated a proposal](misnamed-votes-invalidate-proposal.md) | Votes of unknown firms are ignored | |
+| [A second offense froze nothing](second-offense-freezes-nothing.md) | Every committed offense freezes the bond | Any holder of a convicted key can freeze it again |
+| [Old votes released a bond](stale-release-frees-bond.md) | A release or forfeiture signs the firm's offense count | `--offense-count` after a second offense |
+| [A removed firm's bond was stuck](removed-firm-cannot-withdraw-bond.md) | It can withdraw to an active firm's account | A mistyped account pays another firm |
+| [An offense committed twice](readmitted-key-repeats-offense.md) | A key with an unexpired offense is not registered | Its validator needs a new key |
+| [A firm registered another's key](consensus-key-claimed-by-another-firm.md) | A new key needs an ownership proof | A pairing. Commands of 0.3.0 register no key |
+| [A stop cancelled another](upgrade-stop-replaced.md), or [a snapshot hid one](state-sync-skips-upgrade-stop.md) | The ledger refuses a second stop, and lists the passed ones | A name serves once, and a new node needs all names |
+
+Three rules of the data path also start with protocol 3, because they rely on peers of this release. A proposal [counts from its parent's commit certificate](block-omits-timely-batch.md#the-remaining-causes),
+a proposer that its parent has changed waits for offers, and a root [marks the batches that it has not verified](faulty-relays-waste-bandwidth.md).
+
+A chain that never votes for the stop keeps the rules of protocol 2, and their bugs.
+
+## What was rejected
+
+These were judged by reasoning, and not built.
+
+| Rule | Why not |
+|---|---|
+| Each voter checks references in its own index | Every validator would look up every row, and a lagging index would cost an honest proposer its round |
+| The client attaches the attestations | Every program would break, and nothing could be signed offline |
+| All pending groups end at the stop | They would be posted again under new references, which no check relates to a paid row |
+| Stored thresholds become daily ones | Rows that 0.3.0 allowed would fail, and use their references |
+| A nonce in batches and outcomes | It changes both formats, and a client would have to know the protocol before it signs |
+| Only offenses above the last release freeze a bond | The offender chooses the height that it signs |
+| The ownership proof is part of a validator | Earlier verifiers read validator sets |
+| A proposal [replaces a successor's reference file](old-successor-misses-lookalikes.md) | A second file does the same without a vote |
+| A [higher minimum block interval](short-blocks-outrun-evidence.md) | It leaves existing chains as they are. The pace follows the distance instead |
+| An [invalid vote is evidence](invalid-votes-hide-equivocation.md) | It adds a signature to every vote, and the hidden equivocation stays uncommitted |
 
 ## Not ended by any rule
 
@@ -25,4 +60,4 @@ unless they start with another directory.
 | [`archive-rollback-passes-verify`](pruned-history-rots-unnoticed.md) | An older copy has the bytes that a valid archive had |
 | [`feed-repeats-page-into-pipe`](four-wrong-answers.md) | The command cannot learn how much its consumer has processed |
 
-The other known issues, of overload, relays, recovery time and the build, have no fix yet that needs a new rule.
+The other [known issues](../README.md#known-issues) have no fix yet, and no argument that none exists.
