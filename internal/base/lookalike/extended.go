@@ -39,15 +39,39 @@ func FindExtendedSpelling(text string) (spelling string, isDifferent bool) {
 	if !MayHaveExtendedSpelling(text) {
 		return text, false
 	}
-	var foldedBuffer, extendedBuffer [256]byte
-	folded, extended := appendReplacements(foldedBuffer[:0], text, false), appendReplacements(extendedBuffer[:0], text, true)
-	if bytes.Equal(folded, extended) {
+	var buffer [replacementBufferBytes]byte
+	if _, isDifferent = findTrimmedSpelling(buffer[:0], text); !isDifferent {
 		return text, false
 	}
-	if spelling = string(extended); bytes.Equal(finishFolded(folded, 0), finishFolded(extended, 0)) {
-		return text, false
+	return string(appendReplacements(buffer[:0], text, true)), true
+}
+
+// replacementBufferBytes holds the replacements of any reference: U+FDFA grows tenfold.
+const replacementBufferBytes = 640
+
+// AppendExtendedForm appends the folded form of the extended spelling of text, or nothing if it has none. Unlike
+// AppendFolded of that spelling, it looks up only the characters of text, of which the spelling can have 15 times as many.
+func AppendExtendedForm(buffer []byte, text string) (result []byte, isDifferent bool) {
+	if !MayHaveExtendedSpelling(text) {
+		return buffer, false
 	}
-	return spelling, true
+	var spellingBuffer [replacementBufferBytes]byte
+	spelling, isDifferent := findTrimmedSpelling(spellingBuffer[:0], text)
+	if !isDifferent {
+		return buffer, false
+	}
+	return append(buffer, hashLongForm(spelling, 0)...), true
+}
+
+// findTrimmedSpelling writes the extended form of text, before hashing, to emptyBuffer, and compares it with the folded form.
+func findTrimmedSpelling(emptyBuffer []byte, text string) (spelling []byte, isDifferent bool) {
+	var foldedBuffer [replacementBufferBytes]byte
+	folded, spelling := appendReplacements(foldedBuffer[:0], text, false), appendReplacements(emptyBuffer, text, true)
+	if bytes.Equal(folded, spelling) {
+		return nil, false
+	}
+	spelling = trimFolded(spelling, 0)
+	return spelling, !bytes.Equal(trimFolded(folded, 0), spelling)
 }
 
 // MayHaveExtendedSpelling reports false only if text has no extended spelling. It reads bytes instead of runes,
@@ -63,8 +87,12 @@ func MayHaveExtendedSpelling(text string) bool {
 
 // ListFoldedForms returns the folded forms of text and of its extended spelling, which are equal if it has none.
 func ListFoldedForms(text string) [2]string {
-	spelling, _ := FindExtendedSpelling(text)
-	return [2]string{Fold(text), Fold(spelling)}
+	var buffer [replacementBufferBytes]byte
+	folded := string(AppendFolded(buffer[:0], text))
+	if extended, isDifferent := AppendExtendedForm(buffer[:0], text); isDifferent {
+		return [2]string{folded, string(extended)}
+	}
+	return [2]string{folded, folded}
 }
 
 // AreLookalikes reports whether left and right, or their extended spellings, have a folded form in common.

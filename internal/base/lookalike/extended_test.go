@@ -34,6 +34,9 @@ func TestFormsOfEveryCharacterAreFrozen(t *testing.T) {
 		for _, text := range []string{string(character), "0" + string(character) + "7"} {
 			spelling, isDifferent := lookalike.FindExtendedSpelling(text)
 			fmt.Fprintln(hash, lookalike.Fold(text), spelling, isDifferent)
+			if form := lookalike.ListFoldedForms(text)[1]; form != lookalike.Fold(spelling) {
+				t.Errorf("the extended form of %+q is %+q, expected the folded form of %+q", text, form, spelling)
+			}
 		}
 	}
 	if actual := fmt.Sprintf("%x", hash.Sum(nil)); actual != expected {
@@ -45,6 +48,15 @@ func TestExtendedSpellingIsItsOnlyAllocation(t *testing.T) {
 	text := strings.Repeat("ł", 32)
 	if count := testing.AllocsPerRun(100, func() { lookalike.FindExtendedSpelling(text) }); count > 1 {
 		t.Errorf("got %v allocations, expected 1", count)
+	}
+}
+
+func TestFormsOfTheLongestExpansionNeedNoAllocation(t *testing.T) {
+	text, buffer := "`"+strings.Repeat("\ufdfa", 21), make([]byte, 0, 128)
+	count := testing.AllocsPerRun(100, func() { buffer, _ = lookalike.AppendExtendedForm(lookalike.AppendFolded(buffer[:0], text), text) })
+	spelling, _ := lookalike.FindExtendedSpelling(text)
+	if expected := lookalike.Fold(text) + lookalike.Fold(spelling); count > 0 || string(buffer) != expected {
+		t.Errorf("got forms %x with %v allocations, expected %x with none", buffer, count, expected)
 	}
 }
 

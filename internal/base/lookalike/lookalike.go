@@ -76,13 +76,19 @@ func AppendFolded(buffer []byte, text string) []byte {
 	start := len(buffer)
 	buffer = append(buffer, text...)
 	if !lowerVisibleASCII(buffer[start:]) {
-		buffer = appendReplacements(buffer[:start], text, false)
+		return appendReplacedForm(buffer[:start], text)
 	}
-	return finishFolded(buffer, start)
+	return hashLongForm(trimFolded(buffer, start), start)
 }
 
-// finishFolded trims or hashes buffer from start, where it has the result of appendReplacements.
-func finishFolded(buffer []byte, start int) []byte {
+// appendReplacedForm is AppendFolded for any text. It grows buffer only by the result.
+func appendReplacedForm(buffer []byte, text string) []byte {
+	var replaced [replacementBufferBytes]byte
+	return append(buffer, hashLongForm(trimFolded(appendReplacements(replaced[:0], text, false), 0), 0)...)
+}
+
+// trimFolded trims buffer from start, where it has the result of appendReplacements.
+func trimFolded(buffer []byte, start int) []byte {
 	folded := buffer[start:]
 	if len(folded) > 0 && (folded[0] < 'a' || folded[len(folded)-1] < '0') {
 		// Trimming builds a set of its characters, which costs as much as all the rest.
@@ -92,7 +98,12 @@ func finishFolded(buffer []byte, start int) []byte {
 		folded = trimNumber(folded)
 		buffer = append(buffer[:start], folded...)
 	}
-	if len(folded) > MaxFoldedLength {
+	return buffer
+}
+
+// hashLongForm replaces buffer from start by its hash if that part exceeds MaxFoldedLength.
+func hashLongForm(buffer []byte, start int) []byte {
+	if len(buffer)-start > MaxFoldedLength {
 		hash := sha256.Sum256(buffer[start:])
 		return append(append(buffer[:start], HashedFormPrefix...), hash[:]...)
 	}

@@ -10,10 +10,9 @@ import (
 
 var extendedKeySeed = maphash.MakeSeed()
 
-// getExtendedKey hashes the folded form of spelling with terms.
-func getExtendedKey(spelling string, terms uint64) uint64 {
-	var buffer [2 * types.MaxReferenceLength]byte
-	return maphash.Bytes(extendedKeySeed, lookalike.AppendFolded(buffer[:0], spelling)) ^ terms
+// getExtendedKey hashes a folded form with terms.
+func getExtendedKey(form []byte, terms uint64) uint64 {
+	return maphash.Bytes(extendedKeySeed, form) ^ terms
 }
 
 type extendedUse struct {
@@ -32,7 +31,8 @@ type extendedUses struct {
 }
 
 func hasExtendedSpelling(reference string) bool {
-	_, isDifferent := lookalike.FindExtendedSpelling(reference)
+	var buffer [lookalike.MaxFoldedLength]byte
+	_, isDifferent := lookalike.AppendExtendedForm(buffer[:0], reference)
 	return isDifferent
 }
 
@@ -41,7 +41,7 @@ func listExtendedUses(height types.Height, results *ledger.Results) (uses []exte
 	isSelected := map[types.FirmID]bool{}
 	for _, batch := range results.GetBatches() {
 		for row := range batch.GetRowCount() {
-			if hasExtendedSpelling(batch.GetRowReference(row)) {
+			if lookalike.MayHaveExtendedSpelling(batch.GetRowReference(row)) && !isSelected[batch.GetRowFirm(row)] && hasExtendedSpelling(batch.GetRowReference(row)) {
 				isSelected[batch.GetRowFirm(row)] = true
 			}
 		}
@@ -49,10 +49,11 @@ func listExtendedUses(height types.Height, results *ledger.Results) (uses []exte
 	if len(isSelected) == 0 {
 		return nil
 	}
+	var buffer [lookalike.MaxFoldedLength]byte
 	for index, outcome := range results.GetFirmOutcomes(func(firm types.FirmID) bool { return isSelected[firm] }) {
 		query := outcome.GetReferenceQuery()
-		if spelling, isDifferent := lookalike.FindExtendedSpelling(query.Reference); isDifferent && outcome.Status.UsesReference() {
-			uses = append(uses, extendedUse{outcome.Firm, getExtendedKey(spelling, query.Terms), types.Position{Height: height, Index: uint32(index)}})
+		if form, isDifferent := lookalike.AppendExtendedForm(buffer[:0], query.Reference); isDifferent && outcome.Status.UsesReference() {
+			uses = append(uses, extendedUse{outcome.Firm, getExtendedKey(form, query.Terms), types.Position{Height: height, Index: uint32(index)}})
 		}
 	}
 	return uses

@@ -80,12 +80,15 @@ func (r PostedRows) MayLackRows() bool { return len(r.groups) == ledger.MaxFirmG
 
 // FindRow returns the first row that has the terms of query, and its reference or a lookalike.
 func (r PostedRows) FindRow(query types.ReferenceQuery) (PostedRow, bool) {
-	indexesByForm := r.indexesByTerms[query.Terms]
-	if indexesByForm == nil {
+	if r.indexesByTerms[query.Terms] == nil {
 		return PostedRow{}, false
 	}
-	firstIndex := len(r.rows)
-	for _, form := range lookalike.ListFoldedForms(query.Reference) {
+	return r.findRowByForms(lookalike.ListFoldedForms(query.Reference), query.Terms)
+}
+
+func (r PostedRows) findRowByForms(forms [2]string, terms uint64) (PostedRow, bool) {
+	indexesByForm, firstIndex := r.indexesByTerms[terms], len(r.rows)
+	for _, form := range forms {
 		if index, isPosted := indexesByForm[form]; isPosted {
 			firstIndex = min(firstIndex, index)
 		}

@@ -35,25 +35,25 @@ func (s *State) isRowInWindow(batch *types.Batch, row int) bool {
 func (s *State) FindExtendedLookalike(firm types.FirmID, query types.ReferenceQuery) (types.Position, bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.findExtendedLookalike(firm, query)
+	if len(s.extendedUses.positionsByFirm[firm]) == 0 && !lookalike.MayHaveExtendedSpelling(query.Reference) {
+		return types.Position{}, false
+	}
+	return s.findExtendedLookalike(firm, lookalike.ListFoldedForms(query.Reference), query.Terms)
 }
 
-func (s *State) findExtendedLookalike(firm types.FirmID, query types.ReferenceQuery) (position types.Position, isFound bool) {
+func (s *State) findExtendedLookalike(firm types.FirmID, forms [2]string, terms uint64) (position types.Position, isFound bool) {
+	var buffer [lookalike.MaxFoldedLength]byte
 	positions := s.extendedUses.positionsByFirm[firm]
-	if query.Terms == 0 {
+	if terms == 0 {
 		return position, false
 	}
-	if len(positions) > 0 {
-		position, isFound = positions[getExtendedKey(query.Reference, query.Terms)]
-	}
-	spelling, isDifferent := lookalike.FindExtendedSpelling(query.Reference)
-	if isFound || !isDifferent {
+	if position, isFound = positions[getExtendedKey(append(buffer[:0], forms[0]...), terms)]; isFound || forms[0] == forms[1] {
 		return position, isFound
 	}
-	if position, isFound = positions[getExtendedKey(spelling, query.Terms)]; isFound {
+	if position, isFound = positions[getExtendedKey(append(buffer[:0], forms[1]...), terms)]; isFound {
 		return position, true
 	}
-	return s.ledger.FindLookalike(firm, types.ReferenceQuery{Reference: spelling, Terms: query.Terms})
+	return s.ledger.FindLookalike(firm, forms[1], terms)
 }
 
 // checkLookalikes requires the read lock. It passes a row that execution will find in the window.
@@ -66,22 +66,23 @@ func (s *State) checkLookalikes(batch *types.Batch) error {
 		if row == 0 || firm != batch.GetRowFirm(row-1) {
 			postedRows, _ = s.ListPostedRows(firm)
 		}
-		// A mempool repeats this check after each commit, and folding such a row is too slow for that. From Protocol3 on,
-		// execution and attestations find its lookalikes.
-		if isCheckedElsewhere && lookalike.MayHaveExtendedSpelling(batch.GetRowReference(row)) {
+		// From Protocol3 on, execution and attestations find the lookalikes of such a row.
+		mayBeExtended := lookalike.MayHaveExtendedSpelling(batch.GetRowReference(row))
+		if isCheckedElsewhere && mayBeExtended {
 			continue
 		}
-		if postedTransfers == nil && postedRows.IsEmpty() && len(s.extendedUses.positionsByFirm[firm]) == 0 && !hasExtendedSpelling(batch.GetRowReference(row)) {
+		if postedTransfers == nil && postedRows.IsEmpty() && len(s.extendedUses.positionsByFirm[firm]) == 0 && !mayBeExtended {
 			continue
 		}
-		query := batch.GetRowQuery(row)
-		err := s.checkUnused(firm, query, postedRows)
+		// A mempool repeats this check after each commit, so the batch caches its forms. Posted rows have the post's reference.
+		query, forms := batch.GetRowQuery(row), batch.GetRowForms(row)
+		err := s.checkUnused(firm, forms, query.Terms, postedRows)
 		for index := 0; err == nil && index < len(postedTransfers); index++ {
-			postedQuery := postedTransfers[index].GetReferenceQuery()
-			if position, isUsed := s.ledger.FindLookalike(firm, postedQuery); isUsed {
+			terms := postedTransfers[index].GetTerms()
+			if position, isUsed := s.ledger.FindLookalike(firm, forms[0], terms); isUsed {
 				err = fmt.Errorf("posts a row that was used at height %d", position.Height)
 			} else {
-				err = s.checkUnused(firm, postedQuery, postedRows)
+				err = s.checkUnused(firm, forms, terms, postedRows)
 			}
 		}
 		if err != nil && !s.isRowInWindow(batch, row) {
@@ -91,12 +92,12 @@ func (s *State) checkLookalikes(batch *types.Batch) error {
 	return nil
 }
 
-func (s *State) checkUnused(firm types.FirmID, query types.ReferenceQuery, postedRows PostedRows) error {
-	if posted, isPosted := postedRows.FindRow(query); isPosted {
+func (s *State) checkUnused(firm types.FirmID, forms [2]string, terms uint64, postedRows PostedRows) error {
+	if posted, isPosted := postedRows.findRowByForms(forms, terms); isPosted {
 		return fmt.Errorf("has the accounts and amount of a row of group %s, which was posted as %+q and is %s",
 			posted.Group.ID, posted.Group.Reference, posted.Group.GetState(s.GetView().Context.ParentTime))
 	}
-	if position, isUsed := s.findExtendedLookalike(firm, query); isUsed {
+	if position, isUsed := s.findExtendedLookalike(firm, forms, terms); isUsed {
 		return fmt.Errorf("was used in another spelling at height %d", position.Height)
 	}
 	return nil

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -32,7 +31,7 @@ func TestRepeatedCheckOfABatchComputesNoExtendedSpelling(t *testing.T) {
 		return nil
 	}
 	requireNoError(t, findViolation(newConsortium(t)))
-	knownissue.ExpectFailure(t, "folding-demotes-honest-firms", findViolation(newProtocol2Consortium(t)))
+	requireNoError(t, findViolation(newProtocol2Consortium(t)))
 }
 
 func BenchmarkCheckBatch(b *testing.B) {

@@ -145,12 +145,9 @@ func (l *Ledger) FindReference(firm types.FirmID, query types.ReferenceQuery) (t
 	return l.window.findRow(l.directory.Protocol, firm, query)
 }
 
-// FindLookalike is FindReference without the outcomes that have the identical reference for other terms.
-func (l *Ledger) FindLookalike(firm types.FirmID, query types.ReferenceQuery) (types.Position, bool) {
-	if types.ValidateReference(query.Reference) != nil {
-		return types.Position{}, false
-	}
-	return l.window.findRowWithSameTerms(firm, query)
+// FindLookalike returns the position of an outcome of firm in the window with the given folded form and terms.
+func (l *Ledger) FindLookalike(firm types.FirmID, form string, terms uint64) (types.Position, bool) {
+	return l.window.findRowWithSameTerms(firm, form, terms)
 }
 
 // Update is the effect of one block, computed but not yet applied.

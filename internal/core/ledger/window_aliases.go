@@ -16,8 +16,9 @@ func findExtendedKey(protocol types.ProtocolVersion, firm types.FirmID, query ty
 	if protocol < types.Protocol3 {
 		return nil
 	}
-	if spelling, isDifferent := lookalike.FindExtendedSpelling(query.Reference); isDifferent {
-		return new(getSpellingKey(firm, spelling, query))
+	var buffer [lookalike.MaxFoldedLength]byte
+	if form, isDifferent := lookalike.AppendExtendedForm(buffer[:0], query.Reference); isDifferent {
+		return new(getFormKey(firm, form, query))
 	}
 	return nil
 }

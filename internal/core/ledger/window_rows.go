@@ -27,12 +27,15 @@ const (
 
 // putFoldedPreimage writes the 64 bytes that are hashed for a row's key: the firm and the folded reference, padded with zeros.
 func putFoldedPreimage(first, second *types.Hash, firm types.FirmID, reference string) {
-	var preimage [2*crypto.HashSize + types.MaxReferenceLength]byte
-	binary.BigEndian.PutUint16(preimage[:], uint16(firm))
-	folded := lookalike.AppendFolded(preimage[:2], reference)
-	length := copy(preimage[:], folded)
-	clear(preimage[length : 2*crypto.HashSize])
+	var buffer [types.MaxReferenceLength]byte
+	preimage := getFormPreimage(firm, lookalike.AppendFolded(buffer[:0], reference))
 	*first, *second = types.Hash(preimage[:]), types.Hash(preimage[crypto.HashSize:])
+}
+
+func getFormPreimage(firm types.FirmID, form []byte) (preimage [2 * crypto.HashSize]byte) {
+	binary.BigEndian.PutUint16(preimage[:], uint16(firm))
+	copy(preimage[2:], form)
+	return preimage
 }
 
 // completeRowKey turns the hash of putFoldedPreimage into the key of a row.
@@ -47,15 +50,14 @@ func getRowKey(protocol types.ProtocolVersion, firm types.FirmID, query types.Re
 	if protocol == types.Protocol1 {
 		return getReferenceKey(firm, query.Reference)
 	}
-	return getSpellingKey(firm, query.Reference, query)
+	var buffer [types.MaxReferenceLength]byte
+	return getFormKey(firm, lookalike.AppendFolded(buffer[:0], query.Reference), query)
 }
 
-// getSpellingKey returns the key of query under the folded form of spelling.
-func getSpellingKey(firm types.FirmID, spelling string, query types.ReferenceQuery) windowKey {
-	var hashes [3]types.Hash
-	putFoldedPreimage(&hashes[0], &hashes[1], firm, spelling)
-	crypto.HashPairs(hashes[2:], hashes[:2])
-	key := getHashKey(&hashes[2])
+// getFormKey returns the key of query under a folded form.
+func getFormKey(firm types.FirmID, form []byte, query types.ReferenceQuery) windowKey {
+	preimage := getFormPreimage(firm, form)
+	key := getHashKey(new(crypto.HashBytes(preimage[:])))
 	key.completeRowKey(firm, query)
 	return *key
 }
@@ -115,9 +117,10 @@ func (w *referenceWindow) findRow(protocol types.ProtocolVersion, firm types.Fir
 	return position, isFound
 }
 
-// findRowWithSameTerms returns the position of a committed outcome of Protocol2 with the folded reference and the terms of query.
-func (w *referenceWindow) findRowWithSameTerms(firm types.FirmID, query types.ReferenceQuery) (types.Position, bool) {
-	key := getRowKey(types.Protocol2, firm, query)
+// findRowWithSameTerms returns the position of a committed outcome of Protocol2 with the given folded form and terms.
+func (w *referenceWindow) findRowWithSameTerms(firm types.FirmID, form string, terms uint64) (types.Position, bool) {
+	var buffer [lookalike.MaxFoldedLength]byte
+	key := getFormKey(firm, append(buffer[:0], form...), types.ReferenceQuery{Terms: terms})
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for sequence := range w.table.findSequences(&key, w.sequences[0]) {

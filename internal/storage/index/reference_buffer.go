@@ -63,24 +63,25 @@ func (b *referenceBuffer) compareRecords(left, right uint64) int {
 // spelling if that is another. The firms that lacksExtendedKeys selects get only those keys, and those of pending groups.
 func (b *referenceBuffer) addReferences(height types.Height, outcomes iter.Seq2[int, *types.Outcome], isSelected, lacksExtendedKeys func(types.FirmID) bool) {
 	records, recordCount := b.records, b.recordCount // Lookups do not read beyond len(b.records).
-	addRecord := func(index int, outcome *types.Outcome, spelling string) {
+	addRecord := func(index int, outcome *types.Outcome, form []byte) {
 		keyOffset := len(records)
-		records = appendReferenceKey(append(records, 0), outcome.Firm, spelling)
+		records = appendFormKey(append(records, 0), outcome.Firm, form)
 		valueOffset := len(records)
 		records = appendUse(append(records, 0), types.Position{Height: height, Index: uint32(index)}, outcome.GetReferenceQuery())
 		records[keyOffset], records[valueOffset] = byte(valueOffset-keyOffset-1), byte(len(records)-valueOffset-1)
 		recordCount++
 	}
+	var buffer [types.MaxReferenceLength]byte
 	for index, outcome := range outcomes {
 		reference, lacksKeys := outcome.GetReference(), isSelected(outcome.Firm)
 		if reference == "" || !outcome.Status.UsesReference() || (!lacksKeys && !lacksExtendedKeys(outcome.Firm)) {
 			continue
 		}
 		if lacksKeys || outcome.Status.IsInterim() {
-			addRecord(index, outcome, reference)
+			addRecord(index, outcome, lookalike.AppendFolded(buffer[:0], reference))
 		}
-		if spelling, isDifferent := lookalike.FindExtendedSpelling(reference); isDifferent {
-			addRecord(index, outcome, spelling)
+		if form, isDifferent := lookalike.AppendExtendedForm(buffer[:0], reference); isDifferent {
+			addRecord(index, outcome, form)
 		}
 	}
 	b.mutex.Lock()

@@ -132,7 +132,11 @@ func isReferenceKey(key []byte) bool {
 }
 
 func appendReferenceKey(buffer []byte, firm types.FirmID, reference string) []byte {
-	return lookalike.AppendFolded(binary.BigEndian.AppendUint16(append(buffer, referenceTable), uint16(firm)), reference)
+	return lookalike.AppendFolded(appendFormKey(buffer, firm, nil), reference)
+}
+
+func appendFormKey(buffer []byte, firm types.FirmID, form []byte) []byte {
+	return append(binary.BigEndian.AppendUint16(append(buffer, referenceTable), uint16(firm)), form...)
 }
 
 func appendPosition(buffer []byte, position types.Position) []byte {

@@ -50,8 +50,8 @@ func newLookups(firm types.FirmID, queries []types.ReferenceQuery) []lookup {
 		start := len(keys)
 		keys = appendReferenceKey(keys, firm, query.Reference)
 		lookups[index] = lookup{key: keys[start:], query: query, queryIndex: index}
-		if spelling, isDifferent := lookalike.FindExtendedSpelling(query.Reference); isDifferent && query.Terms != 0 {
-			lookups = append(lookups, lookup{key: appendReferenceKey(nil, firm, spelling), query: query, queryIndex: index})
+		if form, isDifferent := lookalike.AppendExtendedForm(nil, query.Reference); isDifferent && query.Terms != 0 {
+			lookups = append(lookups, lookup{key: appendFormKey(nil, firm, form), query: query, queryIndex: index})
 		}
 	}
 	return lookups
