@@ -11,6 +11,8 @@ const (
 	actionBytesPerRow = 16
 	// attestationRows bounds the attestations of a default block by about its limit of signatures.
 	attestationRows = 5
+	// AttestationWeight is the most that one attestation adds to the weight of a batch.
+	AttestationWeight = attestationRows * blockBytesPerRow
 	// maxBatchRows is the highest cost of one batch, which must always fit an empty block.
 	maxBatchRows = actionBaseRows + MaxActionBytes/actionBytesPerRow
 )

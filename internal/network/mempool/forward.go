@@ -108,7 +108,7 @@ func (m *Mempool) MarkIncluded(height types.Height, slice *types.Slice) {
 	}
 	for _, batch := range slice.Batches {
 		if m.inclusion != nil {
-			m.inclusion.streamedCosts[batch.Signers[0].Firm] += m.round.getBlockCost(batch)
+			m.inclusion.streamedCosts.addBatch(batch)
 		}
 		if included := m.entries[batch.ID]; included != nil {
 			included.markIncluded()

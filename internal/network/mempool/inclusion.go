@@ -85,7 +85,7 @@ type inclusionState struct {
 	// nextPassTime is the time of the one scheduled pass that is still to run.
 	nextPassTime time.Duration
 	// streamedCosts holds each firm's part of the slices so far, and examinedCosts what each source was trusted with.
-	streamedCosts  map[types.FirmID]int
+	streamedCosts  *shareCounter
 	examinedCosts  map[sourceFirm]int
 	examinedCounts map[transport.PeerID]int
 	isExamined     map[broadcast.Key]bool
@@ -123,7 +123,7 @@ func (m *Mempool) startInclusion(round Round) {
 	now := m.config.Loop.GetMonotonicTime()
 	state := &inclusionState{
 		Round: round, roundTrip: roundTrip, cutTime: round.DueAt, isExempt: !isConnected || round.Number >= schedule.FirstUnfilteredRound,
-		streamedCosts: map[types.FirmID]int{}, examinedCosts: map[sourceFirm]int{}, isExamined: map[broadcast.Key]bool{},
+		streamedCosts: m.newShareCounter(round), examinedCosts: map[sourceFirm]int{}, isExamined: map[broadcast.Key]bool{},
 		examinedCounts: map[transport.PeerID]int{}, advanceOffers: map[types.Hash]offer{},
 	}
 	switch hasParent := m.round.Height+1 == round.Height; {
@@ -202,7 +202,7 @@ func (s *inclusionState) selectUnexamined(peer transport.PeerID, batches []broad
 	}
 	for ; len(firms) > 0 && len(selected) < limit; firms = firms[1:] {
 		firm, key := firms[0], sourceFirm{peer, firms[0]}
-		if len(candidates[firm]) > 0 && s.streamedCosts[firm]+2*s.examinedCosts[key] < s.getEqualShare() {
+		if len(candidates[firm]) > 0 && s.streamedCosts.getCost(firm, 1, s.getEqualShare())+2*s.examinedCosts[key] < s.getEqualShare() {
 			batch := candidates[firm][0]
 			s.isExamined[batch.Key], selected = true, append(selected, batch)
 			s.examinedCosts[key] += len(batch.Bytes) + s.getSignatureCost()
@@ -330,11 +330,11 @@ func (m *Mempool) OmitsTransfers(block *types.Block) bool {
 	earlyPassTime, timeUntilCut := state.proposalTime+OfferTime, max(state.cutTime-m.config.Loop.GetMonotonicTime(), 0)
 	m.mutex.Unlock()
 
-	isIncluded, firmCosts, totalCost := map[types.Hash]bool{}, map[types.FirmID]int{}, 0
+	isIncluded, firmCosts, totalCost := map[types.Hash]bool{}, m.newShareCounter(state.Round), 0
 	for _, slice := range block.Slices {
 		for _, batch := range slice.Batches {
 			isIncluded[batch.ID], totalCost = true, totalCost+state.getBlockCost(batch)
-			firmCosts[batch.Signers[0].Firm] += state.getBlockCost(batch)
+			firmCosts.addBatch(batch)
 		}
 	}
 	share := state.getEqualShare()
@@ -347,7 +347,7 @@ func (m *Mempool) OmitsTransfers(block *types.Block) bool {
 	lastOfferTime = max(min(lastOfferTime, earlyPassTime), lastOfferTime-timeUntilCut)
 	for _, offered := range offers {
 		if batch := offered.batch; offered.time <= lastOfferTime && !isIncluded[batch.ID] &&
-			firmCosts[batch.Signers[0].Firm]+state.getBlockCost(batch) <= share && m.config.CheckBatch(batch) == nil {
+			firmCosts.getCost(batch.Signers[0].Firm, len(batch.Attestations), share)+state.getBlockCost(batch) <= share && m.config.CheckBatch(batch) == nil {
 			return true
 		}
 	}

@@ -17,7 +17,7 @@ type proposalPosition struct {
 
 // TakeBatches returns verified batches that CheckBatch admits and that no earlier call for (height,
 // round) returned. They hold at most maxSignatures signatures and have a weight of at most
-// maxBytes. The firm with the smallest share of the proposal goes first. A firm whose oldest batch
+// maxBytes. The firm with the smallest share of the proposal goes first. A firm whose next batch
 // exceeds the remaining budget is passed over, so some calls must offer more than
 // types.MaxBatchBytes.
 func (m *Mempool) TakeBatches(height types.Height, round types.Round, maxBytes, maxSignatures int) []*types.Batch {
@@ -26,13 +26,14 @@ func (m *Mempool) TakeBatches(height types.Height, round types.Round, maxBytes, 
 	if m.proposal.height != height || m.proposal.round != round {
 		m.proposal = proposalPosition{height: height, round: round, generation: m.proposal.generation + 1}
 		for _, queue := range m.firmQueues {
-			queue.takeIndex, queue.takenBytes = 0, 0
+			queue.takeIndex, queue.takenUsage = 0, shareUsage{}
 		}
 	}
 	for _, queue := range m.firmQueues {
 		if queue.hasSkippedEntry {
 			queue.takeIndex, queue.hasSkippedEntry = 0, false
 		}
+		m.updateTakenBytes(queue)
 	}
 	var batches []*types.Batch
 	maxBytes -= binary.MaxVarintLen32
@@ -46,16 +47,24 @@ func (m *Mempool) TakeBatches(height types.Height, round types.Round, maxBytes, 
 		next.takeGeneration = m.proposal.generation
 		if m.config.CheckBatch(next.batch) == nil {
 			batches = append(batches, next.batch)
-			queue.takenBytes += m.round.getBlockCost(next.batch)
+			queue.takenUsage.addBatch(&m.round, next.batch)
 			maxBytes -= next.batch.GetWeight()
 			maxSignatures -= len(next.batch.Signers)
 		}
+		m.updateTakenBytes(queue)
 	}
 	m.statistics.TakenBatches += uint64(len(batches))
 	return batches
 }
 
-// findTakeCandidate advances the cursor of queue to its oldest entry that the proposal may include.
+// updateTakenBytes measures the share of queue as a voter would if the proposal omitted its next batch.
+func (m *Mempool) updateTakenBytes(queue *firmQueue) {
+	if next := m.findTakeCandidate(queue); next != nil {
+		queue.takenBytes = queue.takenUsage.getCost(len(next.batch.Attestations))
+	}
+}
+
+// findTakeCandidate advances the cursor of queue to its first entry that the proposal may include.
 func (m *Mempool) findTakeCandidate(queue *firmQueue) *entry {
 	for ; queue.takeIndex < len(queue.all); queue.takeIndex++ {
 		candidate := queue.all[queue.takeIndex]

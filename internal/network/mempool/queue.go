@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
@@ -54,7 +55,8 @@ func (e *entry) markIncluded() {
 	}
 }
 
-// firmQueue holds the entries whose first signer is firm, in order of arrival.
+// firmQueue holds the entries whose first signer is firm, in order of arrival. In all, those with fewer attestations
+// come first, because voters count less of the firm's share against them.
 type firmQueue struct {
 	firm                          types.FirmID
 	all, submitted                []*entry
@@ -64,8 +66,9 @@ type firmQueue struct {
 	// checkedCommitCount is the commit count at the last removeInadmissible.
 	checkedCommitCount uint64
 
-	// takeIndex is the cursor of TakeBatches in all, and takenBytes the firm's share of the proposal.
+	// takeIndex is the cursor of TakeBatches in all, and takenBytes what takenUsage counts against the batch there.
 	takeIndex, takenBytes int
+	takenUsage            shareUsage
 	hasSkippedEntry       bool
 
 	// forwardIndex is the cursor of the forwarder in submitted.
@@ -94,7 +97,8 @@ func (m *Mempool) addEntry(batch *types.Batch, key broadcast.Key) *entry {
 	queue := m.getFirmQueue(batch)
 	added := &entry{batch: batch, key: key, queue: queue}
 	m.entries[batch.ID], m.entriesByKey[key] = added, added
-	queue.all = append(queue.all, added)
+	index := sort.Search(len(queue.all), func(index int) bool { return len(queue.all[index].batch.Attestations) > len(batch.Attestations) })
+	queue.all, queue.takeIndex = slices.Insert(queue.all, index, added), min(queue.takeIndex, index)
 	return added
 }
 
