@@ -67,8 +67,7 @@ func (l Local) FindPositions(ctx context.Context, firm types.FirmID, queries []t
 func (l Local) findOutcomes(ctx context.Context, firm types.FirmID, queries []types.ReferenceQuery) (positions []types.Position, indexed, covered store.Range, err error) {
 	heightBefore := l.State.GetView().GetHeight() - 1
 	var unsearchableHeight types.Height
-	// Before Protocol3, a node must answer from its first start with this release, and those of 0.3.0 miss the same lookalikes.
-	if l.IndexesFirm(firm) && l.State.GetView().Protocol >= types.Protocol3 {
+	if l.IndexesFirm(firm) {
 		unsearchableHeight = l.Index.GetLastUnsearchableHeight(firm, queries)
 	}
 	if !l.IndexesFirm(firm) {
