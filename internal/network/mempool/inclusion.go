@@ -333,8 +333,10 @@ func (m *Mempool) OmitsTransfers(block *types.Block) bool {
 	isIncluded, firmCosts, totalCost := map[types.Hash]bool{}, m.newShareCounter(state.Round), 0
 	for _, slice := range block.Slices {
 		for _, batch := range slice.Batches {
-			isIncluded[batch.ID], totalCost = true, totalCost+state.getBlockCost(batch)
-			firmCosts.addBatch(batch)
+			if !isIncluded[batch.ID] {
+				isIncluded[batch.ID], totalCost = true, totalCost+state.getBlockCost(batch)
+				firmCosts.addBatch(batch)
+			}
 		}
 	}
 	share := state.getEqualShare()

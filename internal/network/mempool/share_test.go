@@ -1,11 +1,13 @@
 package mempool
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -57,4 +59,20 @@ func TestFirmWithManyAttestationsGetsNoFullBlockRefused(t *testing.T) {
 	if count := cluster.countRefusals(taken...); count != 0 || len(taken) > 50 {
 		t.Errorf("%d validators refuse a block with %d of 51 batches, expected none, and a backlog", count, len(taken))
 	}
+}
+
+func TestSizeOfABlockDoesNotVoidEveryOffer(t *testing.T) {
+	findViolation := func(padding []*types.Batch) error {
+		cluster := newVotingCluster(t)
+		cluster.submitBatches(cluster.getNode(1), newBatches(1, 0, 0, 1, 1)...)
+		cluster.scheduler.RunFor(time.Second)
+		if count := cluster.countRefusals(padding...); count != 7 {
+			return fmt.Errorf("%d validators refuse the omission of a batch that is a second old, expected 7", count)
+		}
+		return nil
+	}
+	if err := findViolation(slices.Repeat(newBatches(2, 0, 0, 1, 1000), 40)); err != nil {
+		t.Error(err)
+	}
+	knownissue.ExpectFailure(t, "large-block-omits-timely-batch", findViolation(newBatches(2, 0, 0, 40, 1000)))
 }
