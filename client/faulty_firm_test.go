@@ -20,7 +20,7 @@ const trialCount = 6
 
 // commitForgedCopy commits the rows of batch with status, as a proposer can with a copy that has another signer.
 func (n *fakeNode) commitForgedCopy(batch *types.Batch, status types.Status) *types.Batch {
-	forged, leaves := *batch, getLeaves(batch)
+	forged, leaves := types.Batch{BatchBody: batch.BatchBody, ID: batch.ID, Bytes: batch.Bytes}, getLeaves(batch)
 	forged.ID = crypto.HashBytes(batch.ID[:])
 	for index := range leaves {
 		leaves[index].Status = status
