@@ -1,8 +1,8 @@
 # Above capacity, goodput falls and honest firms are demoted
 
-**Found by** the benchmark at 35,000 signatures a second, and `scenario resource-exhaustion` with 200 validators on one machine. **Open.** Neither run was repeated: both need a cluster or an idle machine, and the simulator's work takes no time. The causes below come from reading.
+**Found by** the benchmark at 35,000 signatures a second, and `scenario resource-exhaustion` with 200 validators on one machine. Neither run was repeated: both need a cluster or an idle machine, and the simulator's work takes no time. The causes below come from reading.
 
-| Symptom | Probable cause | Test, expected to fail |
+| Symptom | Probable cause | Test |
 |---|---|---|
 | 14,900 rows a second execute and 41% time out, though 27,000 hold | An entry node refuses only above 1 MiB of a firm's batches. 200 of them admit about half a million single transfers, 20 s of capacity, and send them all to every pool | `TestEntryNodeWhoseBatchesHaveLongWaitedRefusesFurtherOnes` |
 | Honest firms with 15% of the power are passed over | A proposer that waits 500 ms for a processor looks like one that wastes its turn. The overload rule applies only after a large block has committed | `TestProposerThatIsShortOfProcessorTimeIsNotDemoted` |
