@@ -9,7 +9,8 @@ The other four black-box tests took 200 s each instead of under 70 s.
 other four tests. The slower the faults, the larger the backlog, and the slower the process. The backlog grew to about 90,000 rows, and the chain can take only 61,200 in the two
 minutes that the test waits.
 
-**Fix.** The test runs before the parallel ones. Its rate, faults, limits and seed are unchanged. Beside the same two black-box scenarios on four cores, all five tests then passed ten times in a row.
+**Failed attempt.** Run before the parallel ones, the test passed ten times in a row. A model reviewer found that this only gave it an easier environment, and did not show
+the test to be wrong, so it was undone. With five clusters on four cores, the unchanged test passed three times of three.
 
-**What remains.** A process with far less than half a core can still build such a backlog. In the failed run only about 100 rows a second were acknowledged, of a capacity of 510. That
-was not traced; it fits [the fall of goodput above capacity](overload-lowers-goodput.md).
+**Open.** In the failed run only about 100 rows a second were acknowledged, of a capacity of 510. That was not traced; it fits
+[the fall of goodput above capacity](overload-lowers-goodput.md).

@@ -16,6 +16,7 @@ func newSmallOptions(t *testing.T) ScenarioOptions {
 	if testing.Short() {
 		t.Skip("starts validator processes")
 	}
+	t.Parallel()
 	return ScenarioOptions{
 		OutputDirectory: devnettest.NewOutputDirectory(t), ValidatorCount: 4, Seed: 1, Rate: 200, RoundCount: 1, FaultDuration: time.Second,
 		Launch: devnettest.NewLaunchOptions(), Progress: t.Output(),
@@ -36,7 +37,6 @@ func expectNoViolation(t *testing.T, faults []fault, options ScenarioOptions) *R
 }
 
 func TestChaosBreaksNoPromise(t *testing.T) {
-	t.Parallel()
 	options := newSmallOptions(t)
 	expectNoViolation(t, scenarioFaults["chaos"], options)
 	paths, _ := filepath.Glob(filepath.Join(options.OutputDirectory, "*"+AuditFileSuffix))
@@ -47,7 +47,6 @@ func TestChaosBreaksNoPromise(t *testing.T) {
 }
 
 func TestDiskRollbackBreaksNoPromise(t *testing.T) {
-	t.Parallel()
 	report := expectNoViolation(t, scenarioFaults["disk-rollback"], newSmallOptions(t))
 	if !slices.ContainsFunc(report.Restarts, func(restart Restart) bool { return restart.IsWiped && restart.VotingMs != nil }) {
 		t.Errorf("no wiped validator voted again: %+v", report.Restarts)
@@ -55,7 +54,6 @@ func TestDiskRollbackBreaksNoPromise(t *testing.T) {
 }
 
 func TestTransfersSentWithoutAQuorumAreUnknownAndSettleOnceLater(t *testing.T) {
-	t.Parallel()
 	report := expectNoViolation(t, scenarioFaults["no-quorum"], newSmallOptions(t))
 	if report.Counts["rows_sent_without_quorum"] == 0 || report.Counts["status_unknown"] == 0 {
 		t.Error("the run has no row in an outage, or no unknown answer")
@@ -74,13 +72,11 @@ func newKillFaults(options ScenarioOptions) (faults []fault) {
 }
 
 func TestAnySingleDeadValidatorLeavesReadsAndWritesCorrect(t *testing.T) {
-	t.Parallel()
 	options := newSmallOptions(t)
 	expectNoViolation(t, newKillFaults(options), options)
 }
 
-// The chain takes 510 signatures a second and the clients offer 1,500, so batches expire and are signed again. The backlog grows
-// until the faults end, and so does its processor time, so this test does not share the process with the parallel ones.
+// The chain takes 510 signatures a second and the clients offer 1,500, so batches expire and are signed again.
 func TestOverloadWithCrashingEntryNodesGivesEachRowOneOutcome(t *testing.T) {
 	options := newSmallOptions(t)
 	options.Rate, options.MaxBatch, options.FaultDuration = 1500, 1, 200*time.Millisecond
