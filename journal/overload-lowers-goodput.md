@@ -1,13 +1,34 @@
-# Above capacity, goodput falls and honest firms are demoted
+# Above capacity, goodput falls
 
-**Found by** the benchmark at 35,000 signatures a second, and `scenario resource-exhaustion` with 200 validators on one machine. Neither run was repeated: both need a cluster or an idle machine, and the simulator's work takes no time. The causes below come from reading.
+**Found by** the benchmark: at 35,000 signatures a second 14,900 executed, though 27,000 hold. **Fixed in part, and open.**
+The demotions under such a load have [their own entry](saturation-demotes-honest-firms.md).
 
-| Symptom | Probable cause | Test |
+| Cause | Fix | Test |
 |---|---|---|
-| 14,900 rows a second execute and 41% time out, though 27,000 hold | An entry node refuses only above 1 MiB of a firm's batches. 200 of them admit about half a million single transfers, 20 s of capacity, and send them all to every pool | `TestEntryNodeWhoseBatchesHaveLongWaitedRefusesFurtherOnes` |
-| Honest firms with 15% of the power are passed over | A proposer that waits 500 ms for a processor looks like one that wastes its turn. The overload rule applies only after a large block has committed | `TestProposerThatIsShortOfProcessorTimeIsNotDemoted` |
+| An entry node refused only above 1 MiB of a firm's batches | It also refuses behind more than 64 overdue ones. A few censored batches cause no refusal | `TestEntryNodeWhoseBatchesHaveLongWaitedRefusesFurtherOnes`, `TestFewOverdueBatchesCauseNoRefusal` |
+| Each firm and entry node kept 512 KiB in every pool, which each proposer verified again | 16 KiB, once a height has passed the backlog over | `TestBacklogStaysAtItsEntryNodeOnceABlockHasPassedItOver` |
+| The SDK's resend budget counted calls of any size | It counts batches | `TestResendBudgetCountsBatches` |
 
-Refusing by age alone would also refuse a firm whose one batch is censored or waits for a later height, so it was not done.
+**Cost.** A firm with a backlog is refused sooner. Fewer large calls leave a silent node within its first second.
 
-**Fix.** An entry node refuses a firm's batches while over 64 of them have waited 4 heights, and keeps a backlog that blocks pass over out of the other pools.
-The first test passes. Goodput at 35,000 signatures a second was not measured again. The demotions are [partly open](saturation-demotes-honest-firms.md).
+## Measurements
+
+64 validators and the load shared one machine of 32 cores, with one signature a row. The figures are rows executed a second, in three alternating runs of 20 to 25 s.
+Only the first row had a quiet host. In the others the host withheld a tenth to a half of the processor time, so they show the collapse, but no reliable gain.
+
+| Change | Offered | Before | After |
+|---|---|---|---|
+| The refusal, and [turns for a relay's firms](backlog-starves-firms-of-one-relay.md) | 40,000 | 6,192, 9,525, 7,458 | 9,108, 7,984, 9,031 |
+| All three fixes, with those turns | 13,000 | 279, 533, 5,880 | 783, 6,496, 5,146 |
+| | 24,000 | 346, 300, 5,528 | 4,138, 4,152, 6,433 |
+| On top of those, the attempt below | 30,000 | 311, 1,544, 287 | 734, 1,839, 557 |
+
+## What remains
+
+Every run below 1,000 a second lost two or three rounds a height, and took 6 to 9 s for each. Only a large block raises the [suspicion of an overload](firm-suspends-strict-rounds.md),
+and that of round 3 has at most 1 MiB, so the next height is strict again. `TestHeightsThatLoseEveryStrictRoundConfirmAnOverload` is expected to fail.
+
+**Attempt.** Three lost rounds raised the suspicion, and large blocks prolonged a confirmed overload. The first passes that test, but two of three runs still collapsed, probably
+because a third of the power must fail first. Neither is in the product. Trusting a validator's own scheduling delay was not built: a firm that floods the validators could then suspend inclusion.
+
+Not traced: in one starved black-box run with a reference window of 8 heights and a backlog of 90,000 batches, goodput fell to a fifth. Batches may have expired before they were sent.

@@ -3,3 +3,44 @@
 Commit `4c0dabd` holds work after `52c5fe7` that CI refused: deadlines, waiting for funds, netting, matching, debit limits, external
 signers, flow control, vote groups and restructuring. The next commit restores the tree of `52c5fe7`, because only bug fixes follow
 that release. The work's own commits were lost with the refusal, so `4c0dabd` is their sum.
+
+## Its bugs
+
+A model read its journal, its closing note, and its changes to existing Go and TypeScript files other than tests and generated code.
+
+| Bug that it found | State |
+|---|---|
+| The Go verifier accepted two epoch proofs of one epoch | [Fixed](two-epoch-proofs-of-one-epoch.md) |
+| A group settled after its deadline | [Fixed](group-settles-after-deadline.md) |
+| An expired group had no outcome | [Fixed](expired-group-has-no-receipt.md) |
+| Small rows evaded the approval threshold | [Fixed](split-payment-evades-threshold.md) |
+| Hedged receipt requests saturated every node | [Fixed](old-repeats-decode-whole-blocks.md); `old-receipt-decodes-whole-block` is open |
+| Batches that the builder dropped hid later ones | [Fixed](dropped-batches-end-a-cut.md) |
+| One firm's backlog held up, or throttled, a relay's other firms | [Fixed](backlog-starves-firms-of-one-relay.md) |
+| A keep-alive had only 1 s | [Fixed](late-keep-alive-closes-link.md) |
+| A signer record had two encodings | [Fixed](signer-record-not-canonical.md) |
+| A proposer of a later round waited twice for a parent from the future | [Fixed](later-proposer-waits-twice.md) |
+| Complaints against an honest proposer that was ahead, or behind faulty relays | [Fixed otherwise](honest-proposer-gets-complaint.md) |
+| A follower installed snapshots without end | [Fixed](snapshot-never-ends-on-slow-link.md) |
+| One firm could suspend the strict rounds | [Fixed otherwise](firm-suspends-strict-rounds.md) |
+| Commits resumed late after an outage | [Fixed otherwise](slow-resume-after-outage.md), but not measured again on a cluster |
+| Two firms with wrong clocks ended a read by refusing its credential | That now takes over a third of the power |
+| Twelve failing simulator seeds | The ten that use no feature pass, though the changed code runs them differently |
+| Resends doubled an overload, and a flood made voters refuse honest blocks | [Fixed in part](overload-lowers-goodput.md): `overload-lowers-goodput`, `saturation-demotes-honest-firms` |
+| A block omitted a timely batch | [Fixed in part](block-omits-timely-batch.md): `timely-batch-omitted` |
+| Endless pulls, false roots and invalid batches | [Fixed in part](faulty-relays-waste-bandwidth.md): `faulty-relays-waste-bandwidth` |
+| A block that split the voters demoted nobody | [Open](split-vote-demotes-nobody.md): `split-vote-demotes-nobody` |
+
+| Not ported | Why |
+|---|---|
+| `WatchResults` gave up; a new key had no debit limit; settled trades could be evicted; waiting rows were too cheap; faults of the block limiter | Only in the features |
+| Two posts of one trade are two groups; a post beyond 512 uses its reference; a dry run does not check credit accounts | Changing them is a feature |
+| A resend tries other nodes of a failed machine; a new client asks other firms before its second own node; a retry takes a silent tree; failed confirm collectors, and vanished or catching-up proposers, cost up to 2 s; a lagging root drops early batches; a handshake flood adds 0.4 s | Latency only |
+| A faulty proposer can abstain late without a complaint, lengthen the next timers by a slow decision, or be sent batches alone; silent relays are tried again after 30 s | Bounded delays. Its rule for abstentions would also demote a firm whose proposer restarts |
+| Handshakes, probes and offers overload a set of 1,000 validators | Speed work |
+| Queues and partial messages are bounded for each peer, not each firm; `ListGroups` is charged only for its response; a snapshot's size is rounded up to a chunk | Bounded already |
+| The black-box checker only counts unanswered reads | A gap of the test tools, still there |
+| The upgrade check exits with 0 if the git history lacks a release | Still so; it prints that it was skipped |
+
+Its cluster runs also left these without a cause, and they were not run again: clients got a sixth of their rate for 160 s after a power loss; 13% of the rows
+of a run with client faults waited until their client was replaced; five reads got no answer; some restarts took up to 16.6 s, and one wiped validator 39.3 s.

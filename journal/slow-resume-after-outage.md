@@ -1,14 +1,17 @@
 # Commits resumed more than 5 s after a quorum's return
 
-**Found by** the recorded [fault runs](fault-runs.md): 5.3 to 7.6 s, with 200 validators under load on 40 machines.
+**Found by** the recorded [fault runs](fault-runs.md): 5.3 to 7.6 s, with 200 validators under load on 40 machines. Each miss took several rounds.
 
-**Attempt.** The simulator ran 309 outages of four validators, with transfers and one-way delays of 40 to 100 ms: partitions, power losses, a wipe,
-and lost proposals, prevotes or precommits, also from round 8 on. The slowest return took 3.5 s, so no timer or rule of the protocol explains the misses at that size.
+**Cause.** The timeouts of failed rounds added up. [Probes](probing-ahead.md) ended only rounds 0 to 2, so each later silent proposer cost a whole, growing timeout.
 
-**Cause.** Each recorded miss took several rounds, and the timeouts of failed rounds add up. They must grow, or a slow network never commits.
-Why those rounds failed is known only in part: the logs point to the replay at a start and to the spreading backlog, and confirming that needs the large cluster.
+**Fix.** Probes apply in every round, and cover the next two. Their timeout grows with the round, so a slow network still decides.
 
-**Fix.** Validators also [probe the proposers of the next rounds](../docs/protocol.md#time), and skip silent ones at once. The recorded runs were not repeated, so it is not known whether that ends their misses.
+**Cost.** Up to four probes from each validator in a late round.
 
-**Test.** `TestCommitsResumeWithinFiveSecondsAlthoughTheFirstRoundsFail` makes rounds fail in another way: after a power loss of 19 simulated
-validators, the first six proposers hang. Before the fix, commits resumed after 5.3 s.
+**Test.** `TestCommitsResumeWithinFiveSecondsAlthoughTheFirstRoundsFail`: after a power loss of 19 simulated validators, the first six proposers hang. Commits resume after 2.6 s instead of 5.3 s.
+
+**Not confirmed.** The 40 machines were not available, and why their rounds failed is known only in part. Nothing smaller reproduced their miss. Of 309 simulated outages of four
+validators the slowest took 3.5 s. When 64 validator processes were killed at 15,000 rows a second, the first receipt came within 4 s of the restart, in three runs each before and after the fix.
+
+**Not taken.** `4c0dabd` has no strict round for four heights after a stall, which saved one round on the cluster. A round without a possible polka then waits for the
+decision timeout, which took one of its simulated outages to 6.4 s.

@@ -1,12 +1,15 @@
 package consensus_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -106,4 +109,20 @@ func TestSuspectedOverloadExcusesOneTurnOfAFirm(t *testing.T) {
 			t.Fatalf("wasted turn %d: expected a complaint from the second on", count)
 		}
 	}
+}
+
+// The block of a round after the strict ones is never large.
+func TestHeightsThatLoseEveryStrictRoundConfirmAnOverload(t *testing.T) {
+	h, isStrict := newTurnHarness(t), true
+	for count := 1; count <= 4; count++ {
+		for range schedule.FirstUnfilteredRound {
+			h.loseRound()
+		}
+		isStrict = h.commitTurn(turn{}, count)
+	}
+	var violation error
+	if isStrict {
+		violation = errors.New("rounds stay strict after 4 of 10 firms have lost all of theirs")
+	}
+	knownissue.ExpectFailure(t, "overload-lowers-goodput", violation)
 }
