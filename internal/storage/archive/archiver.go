@@ -311,7 +311,7 @@ func (a *Archiver) ensureGenesisObjects(ctx context.Context) (accountsObjectHash
 		if err != nil {
 			return err
 		}
-		return writeSmallObject(ctx, a.Bucket, genesisName, append(data, '\n'))
+		return writeSmallObject(ctx, a.getGuardedBucket(), genesisName, append(data, '\n'))
 	})
 	if err != nil {
 		return types.Hash{}, err
@@ -342,7 +342,7 @@ func (a *Archiver) copyFile(ctx context.Context, name string, openFile func() (*
 		return err
 	}
 	defer file.Close()
-	return writeCompressedObject(ctx, a.Bucket, name, file)
+	return writeCompressedObject(ctx, a.getGuardedBucket(), name, file)
 }
 
 // archiveSnapshot copies the store's newest snapshot, if the last archived one is an interval older or is unreadable.
@@ -455,7 +455,9 @@ func (a *Archiver) ensureEpochProofs(ctx context.Context, heights store.Range) e
 					}
 					return err
 				},
-				func() error { return writeSmallObject(ctx, a.Bucket, name, proof.AppendTo([]byte{formatVersion})) })
+				func() error {
+					return writeSmallObject(ctx, a.getGuardedBucket(), name, proof.AppendTo([]byte{formatVersion}))
+				})
 			if err != nil {
 				return err
 			}
@@ -514,7 +516,7 @@ func (a *Archiver) writeSegmentObject(ctx context.Context, heights store.Range) 
 		return err
 	}
 	source.isReplacement = !errors.Is(err, errMissingObject)
-	return a.Bucket.WriteObject(ctx, getSegmentName(heights), func(writer io.Writer) error {
+	return a.getGuardedBucket().WriteObject(ctx, getSegmentName(heights), func(writer io.Writer) error {
 		return writeSegment(writer, heights, func(height types.Height) (*entry, error) {
 			if err := a.throttle.pauseIfDue(ctx); err != nil {
 				return nil, err
@@ -571,6 +573,10 @@ func getFirstNeededHeight(state *chain.State, retainHeights uint64) types.Height
 func (a *Archiver) pruneNextSegment(ctx context.Context) (isPruned bool, err error) {
 	heights := a.manifest.getSegmentRange(a.Store.GetPrunedHeight() + 1)
 	if unneededHeight, err := a.getLastUnneededHeight(); err != nil || heights.Last > min(unneededHeight, a.manifest.LastHeight) {
+		return false, err
+	}
+	// The segment of another archive is no damage of the node's own.
+	if err := a.checkManifestUnchanged(ctx); err != nil {
 		return false, err
 	}
 	if err := a.ensureSegment(ctx, heights, true); err != nil {

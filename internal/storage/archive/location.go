@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 
@@ -107,7 +108,7 @@ func (a *Archiver) readFirstEntry(ctx context.Context, heights store.Range) (fir
 	return first, err
 }
 
-// checkManifestUnchanged precedes every write of the manifest and all pruning, so that neither acts on the
+// checkManifestUnchanged precedes every write and all pruning, so that neither acts on the
 // content of another archive than the one that is at the location now.
 func (a *Archiver) checkManifestUnchanged(ctx context.Context) error {
 	var checksum types.Hash
@@ -116,8 +117,27 @@ func (a *Archiver) checkManifestUnchanged(ctx context.Context) error {
 	} else if !isManifestLost(err) {
 		return err
 	}
-	if a.isManifestStale = checksum != a.manifestChecksum; a.isManifestStale {
+	if checksum != a.manifestChecksum {
+		a.isManifestStale = true
 		return errManifestChanged
 	}
 	return nil
+}
+
+// guardedBucket is a Bucket that writes an object only if checkWrite succeeds immediately before.
+type guardedBucket struct {
+	Bucket
+	checkWrite func(context.Context) error
+}
+
+func (b guardedBucket) WriteObject(ctx context.Context, name string, writeContent func(io.Writer) error) error {
+	if err := b.checkWrite(ctx); err != nil {
+		return err
+	}
+	return b.Bucket.WriteObject(ctx, name, writeContent)
+}
+
+// getGuardedBucket returns the bucket for writes. An intact object of another chain looks invalid, and must not be repaired.
+func (a *Archiver) getGuardedBucket() Bucket {
+	return guardedBucket{Bucket: a.Bucket, checkWrite: a.checkManifestUnchanged}
 }

@@ -1,8 +1,12 @@
 package archive
 
 import (
+	"context"
+	"io"
 	"testing"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 )
@@ -23,5 +27,48 @@ func TestDamagedManifestAndGenesisAreRepairedOnlyByANodeOfTheirChain(t *testing.
 		n = n.cloneNode()
 		requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
 		n.requireArchived()
+	}
+}
+
+// switchingBucket replaces Bucket with next when the object triggerName is opened, as a mount does.
+type switchingBucket struct {
+	Bucket
+	next        Bucket
+	triggerName string
+}
+
+func (b *switchingBucket) OpenObject(ctx context.Context, name string) (*vfs.Reader, error) {
+	if name == b.triggerName {
+		b.Bucket = b.next
+	}
+	return b.Bucket.OpenObject(ctx, name)
+}
+
+// readOnlyBucket fails the test at each write.
+type readOnlyBucket struct {
+	Bucket
+	t *testing.T
+}
+
+func (b *readOnlyBucket) WriteObject(_ context.Context, name string, _ func(io.Writer) error) error {
+	b.t.Errorf("the node writes %s, expected no write", name)
+	return errUnavailable
+}
+
+func TestRunningNodeWritesNoObjectToTheArchiveOfAnotherChain(t *testing.T) {
+	foreign := generateChain(2).openNode(t, crashfs.New(), nil, testSettings).appendHeights(testTip)
+	requireNoError(t, foreign.archiver.ArchiveAndPrune(t.Context()))
+	for _, name := range []string{genesisName, getSnapshotName(27), getEpochProofName(1), getSegmentName(store.Range{First: 11, Last: 20})} {
+		t.Run(name, func(t *testing.T) {
+			own := newFaultyBucket()
+			bucket := &switchingBucket{Bucket: own, next: &readOnlyBucket{foreign.bucket, t}, triggerName: name}
+			n := getTestChain().openNode(t, crashfs.New(), bucket, testSettings).appendHeights(testTip)
+			if err := n.archiver.ArchiveAndPrune(t.Context()); err == nil || bucket.Bucket != bucket.next {
+				t.Fatalf("error is %v, expected a failure after the change of the archive", err)
+			}
+			*bucket = switchingBucket{Bucket: own}
+			requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
+			n.requireArchived()
+		})
 	}
 }
