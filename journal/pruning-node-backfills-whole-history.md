@@ -11,3 +11,4 @@
 - **Cost.** With a new archive the node was ready after 182 s, restart included, instead of 133 s.
 - **Tests.** `TestPruningNodeArchivesOldHeightsOfItsBranchWithoutStoringThem`, `TestWipedNodeContinuesItsArchiveWithoutStoringOldHeights`,
   `TestPeerThatWithholdsConfirmCertificatesRemovesNoneFromTheArchive`, `TestBackfillKeepsShortGapsAndAllGapsWithoutPruning`.
+- **Expected failure.** `TestNewHeightsArePrunedBeforeANewArchiveHasCaughtUp` shows that new heights stay in the log.

@@ -8,3 +8,4 @@
 - **Not chosen.** One common attestation does not suffice: a faulty witness can give two calls the same signature, and both would be first.
 - **Limit.** Any node that sees a batch can submit the same bytes with attestations that it obtains itself. That equals another call, so the flag is set. Only the salt tells a signer that its batch executed.
 - **Test.** `TestOnlyAnAttestationOfAnotherCallMakesABatchARepeat`, `TestDuplicateOutcomeOfAnotherBatchDoesNotMakeTheFirstSubmissionARepeat`.
+- **Expected failure.** `TestAttestationsThatAFaultyNodeObtainsDoNotMakeTheOnlySubmissionARepeat` shows the limit.

@@ -2,11 +2,13 @@ package api
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -71,6 +73,22 @@ func TestBatchThatWasAdmittedInProtocol2IsAttestedAfterTheUpgrade(t *testing.T) 
 	}
 }
 
+// submitAndCommitBatch returns the response of a call that obtains the attestations of keys 0 to 2, and whose batch commits with those of committedAttesters.
+func submitAndCommitBatch(t *testing.T, committedAttesters ...modelscheme.Key) *zuvarov1.SubmitBatchResponse {
+	node := startTestNode(t, func(node *testNode, d *Dependencies) {
+		d.Attester = testAttester{node, func(batch *types.Batch) ([]types.Attestation, error) {
+			return node.AttestBatch(batch, 3, 0, 1, 2).Attestations, nil
+		}}
+	})
+	request, responses := node.newCheckedRequest(), make(chan *zuvarov1.SubmitBatchResponse, 1)
+	go func() {
+		response, _ := callMethod(node.ledger.SubmitBatch, request) // An error leaves it without rows.
+		responses <- response
+	}()
+	node.commitBatches(node.AttestBatch(chaintest.Must(node.takeAdmitted(1)[0].WithAttestations()), 3, committedAttesters...))
+	return <-responses
+}
+
 func TestOnlyAnAttestationOfAnotherCallMakesABatchARepeat(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		committedAttesters []modelscheme.Key
@@ -79,19 +97,20 @@ func TestOnlyAnAttestationOfAnotherCallMakesABatchARepeat(t *testing.T) {
 		"reordered": {committedAttesters: []modelscheme.Key{2, 1, 0}}, "subset": {committedAttesters: []modelscheme.Key{0, 2}},
 		"overlapping": {[]modelscheme.Key{0, 3}, true},
 	} {
-		node := startTestNode(t, func(node *testNode, d *Dependencies) {
-			d.Attester = testAttester{node, func(batch *types.Batch) ([]types.Attestation, error) {
-				return node.AttestBatch(batch, 3, 0, 1, 2).Attestations, nil
-			}}
-		})
-		request, responses := node.newCheckedRequest(), make(chan *zuvarov1.SubmitBatchResponse, 1)
-		go func() {
-			response, _ := callMethod(node.ledger.SubmitBatch, request) // An error leaves it without rows.
-			responses <- response
-		}()
-		node.commitBatches(node.AttestBatch(chaintest.Must(node.takeAdmitted(1)[0].WithAttestations()), 3, testCase.committedAttesters...))
-		if rows := (<-responses).GetRows(); len(rows) != 1 || rows[0].IsRepeat != testCase.isRepeat {
+		if rows := submitAndCommitBatch(t, testCase.committedAttesters...).GetRows(); len(rows) != 1 || rows[0].IsRepeat != testCase.isRepeat {
 			t.Errorf("%s: rows = %v, expected one with is_repeat = %t", name, rows, testCase.isRepeat)
 		}
 	}
+}
+
+func TestAttestationsThatAFaultyNodeObtainsDoNotMakeTheOnlySubmissionARepeat(t *testing.T) {
+	rows := submitAndCommitBatch(t, 1, 2, 3).GetRows()
+	if len(rows) != 1 {
+		t.Fatalf("rows = %v, expected one", rows)
+	}
+	var violation error
+	if rows[0].IsRepeat {
+		violation = errors.New("the client's only submission has is_repeat")
+	}
+	knownissue.ExpectFailure(t, "reattested-batch-marks-repeat", violation)
 }

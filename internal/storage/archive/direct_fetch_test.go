@@ -2,11 +2,13 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -75,4 +77,20 @@ func TestBackfillKeepsShortGapsAndAllGapsWithoutPruning(t *testing.T) {
 			t.Errorf("with retain_heights %d backfill fetches %v, expected %v", retainHeights, selected, missing)
 		}
 	}
+}
+
+func TestNewHeightsArePrunedBeforeANewArchiveHasCaughtUp(t *testing.T) {
+	n := getTestChain().openNode(t, crashfs.New(), nil, testSettings).connectPeers(getTestChain())
+	n.archiver.FindBlockHash = func(types.Height) types.Hash { return types.Hash{} } // The old block hashes have not arrived yet.
+	requireNoError(t, n.store.ResetTip(n.heights[10].Commit))
+	requireNoError(t, n.appendHeights(testTip).archiver.ArchiveAndPrune(t.Context()))
+	var violation error
+	if ranges := n.store.GetRanges(); ranges.Contains(testPrunedHeight) {
+		violation = fmt.Errorf("the log holds heights %v, expected none up to %d", ranges, testPrunedHeight)
+	}
+	knownissue.ExpectFailure(t, "new-archive-delays-pruning", violation)
+
+	n.archiver.FindBlockHash = func(height types.Height) types.Hash { return n.heights[height].Header.GetHash() }
+	requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
+	n.requireArchived()
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -67,4 +68,15 @@ func TestRestoreContinuesAfterACrashAtEveryWrite(t *testing.T) {
 		isComplete = err == nil
 		source.openNode(t, n.fileSystem.Crash(uint64(crashIndex)), source.bucket, testSettings).requireRestored(5, 27)
 	}
+}
+
+func TestRestoreRebuildsALostEpochProof(t *testing.T) {
+	source := createArchivedNode(t, nil)
+	requireNoError(t, source.fileSystem.Remove("archive/"+getEpochProofName(1)))
+	n := source.openNode(t, crashfs.New(), source.bucket, testSettings)
+	_, err := Restore(t.Context(), n.getSource(), n.store, 0, discardLogger)
+	if err != nil {
+		requireInvalidHeight(t, err, n.Genesis.Parameters.EpochLength.GetCutoffHeight(1))
+	}
+	knownissue.ExpectFailure(t, "lost-epoch-proof-fails-restore", err)
 }
