@@ -29,7 +29,7 @@ type checkQueue struct {
 	mutex       sync.Mutex
 	calls       []*checkCall
 	workerCount int
-	// failureCount consecutive lookups have failed, the latest with lastErr.
+	// failureCount consecutive lookups have failed. lastErr is the error of the latest, or a refusal in an open lookup.
 	failureCount int
 	lastErr      error
 }
@@ -60,6 +60,15 @@ func (q *checkQueue) fetchAnswer(ctx, lifetime context.Context, transfers []type
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
 		return nil, joinCause(ctx, cmp.Or(q.lastErr, q.pendingErr))
+	}
+}
+
+// recordRefusal sets lastErr while the lookup with lookupCtx is still open, so that a silent node does not hide err.
+func (q *checkQueue) recordRefusal(lookupCtx context.Context, err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if lookupCtx.Err() == nil {
+		q.lastErr = err
 	}
 }
 

@@ -59,7 +59,15 @@ func (c *Client) lookUpReferences(ctx context.Context, f *firm, transfers []type
 	}
 	lookup := request[*indexAnswer]{
 		getCandidates: f.getIndexNodes, workTime: time.Duration(len(transfers)) * referenceLookupTime,
-		send: func(ctx context.Context, n *node) (*indexAnswer, error) { return c.askIndex(ctx, n, f, message) },
+		send: func(ctx context.Context, n *node) (*indexAnswer, error) {
+			answer, err := c.askIndex(ctx, n, f, message)
+			if err != nil {
+				if refusal := n.convertError(err); isPermanent(refusal) {
+					f.checks.recordRefusal(ctx, c.getQuorum(f.Firm).newError(refusal))
+				}
+			}
+			return answer, err
+		},
 	}
 	tally := &referenceTally{quorum: c.getQuorum(f.Firm), referenceCount: len(transfers), provenUses: map[int]types.Position{}}
 	ctx, cancel := context.WithCancel(ctx)
