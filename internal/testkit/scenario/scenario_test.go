@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -57,6 +58,7 @@ func runScenarioProcess(t *testing.T, name, outputDirectory string) {
 	}
 	command, log := exec.CommandContext(t.Context(), executable, "scenario", name, outputDirectory), t.Output()
 	command.Stdout, command.Stderr, command.SysProcAttr = log, log, &syscall.SysProcAttr{Setsid: true}
+	devnet.KillOnParentExit(command.SysProcAttr)
 	if err := command.Run(); err != nil {
 		t.Fatal(err)
 	}

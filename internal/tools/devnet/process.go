@@ -75,7 +75,7 @@ func (p process) start(ctx context.Context, command *exec.Cmd, isDetached bool) 
 	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, []*os.File{pidFile}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if !isDetached {
-		killOnParentExit(command.SysProcAttr)
+		KillOnParentExit(command.SysProcAttr)
 	}
 	if err := command.Start(); err != nil {
 		return err

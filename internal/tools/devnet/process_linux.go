@@ -2,7 +2,7 @@ package devnet
 
 import "syscall"
 
-// killOnParentExit makes the kernel kill the child if the launcher dies without stopping it.
-func killOnParentExit(attributes *syscall.SysProcAttr) {
+// KillOnParentExit makes the kernel kill the child if the launcher dies without stopping it.
+func KillOnParentExit(attributes *syscall.SysProcAttr) {
 	attributes.Pdeathsig = syscall.SIGKILL
 }

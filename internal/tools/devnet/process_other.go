@@ -4,5 +4,5 @@ package devnet
 
 import "syscall"
 
-// killOnParentExit does nothing: only Linux has a parent death signal.
-func killOnParentExit(*syscall.SysProcAttr) {}
+// KillOnParentExit does nothing: only Linux has a parent death signal.
+func KillOnParentExit(*syscall.SysProcAttr) {}
