@@ -214,7 +214,7 @@ func (c *ResolveBond) String() string {
 }
 
 // ResolveOffenses is ResolveBond for the first OffenseCount committed offenses of the firm. After a further one, a release
-// fails and a forfeiture leaves the rest frozen. It needs types.Protocol3.
+// fails and a forfeiture leaves the rest frozen. OffenseCount must exceed that of every enacted resolution. It needs types.Protocol3.
 type ResolveOffenses struct {
 	ResolveBond
 	OffenseCount uint64 `json:"offense_count"`

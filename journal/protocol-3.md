@@ -17,6 +17,8 @@ Blocks of protocols 1 and 2 must replay, so a fix cannot change their validity, 
 | [A mistyped vote invalidated a proposal](misnamed-votes-invalidate-proposal.md) | Votes of unknown firms are ignored | |
 | [A second offense froze nothing](second-offense-freezes-nothing.md) | Every committed offense freezes the bond | Any holder of a convicted key can freeze it again |
 | [Old votes released a bond](stale-release-frees-bond.md) | A release or forfeiture signs the firm's offense count | `--offense-count` after a second offense |
+| [One offense was forfeited twice](resolved-offense-forfeited-again.md) | A resolved offense count is refused | 8 bytes for each firm |
+| [A release of protocol 2 applied again](expired-tenure-resets-offense-count.md) | The switch resolves count 1 of every unfrozen bond | `--offense-count` after any offense on an upgraded chain |
 | [A removed firm's bond was stuck](removed-firm-cannot-withdraw-bond.md) | It can withdraw to an active firm's account | A mistyped account pays another firm |
 | [An offense committed twice](readmitted-key-repeats-offense.md) | A key with an unexpired offense is not registered | Its validator needs a new key |
 | [A firm registered another's key](consensus-key-claimed-by-another-firm.md) | A new key needs an ownership proof | A pairing. Commands of 0.3.0 register no key |

@@ -54,6 +54,45 @@ func TestVotesFromBeforeAnOffenseDoNotUnfreezeTheBond(t *testing.T) {
 	c.expectProposal(types.StatusNotPermitted, newResolution(0, 2))
 }
 
+func TestOffenseIsForfeitedOnlyOnce(t *testing.T) {
+	fixture := chaintest.NewFixture(chaintest.Options{Protocol: types.Protocol3})
+	c := &consortium{Fixture: fixture, t: t, state: fixture.NewState()}
+	commitEvidence(c.state, chaintest.NewEquivocation(c.state.GetView(), 3))
+	c.expectProposal(types.StatusSettled, &newResolution(2, 1).ResolveBond)
+	for range 2 {
+		commitEvidence(c.state, chaintest.NewEquivocation(c.state.GetView(), 3))
+	}
+	c.state = restoreSnapshot(t, fixture, c.state)
+
+	c.expectProposal(types.StatusNotPermitted, &newResolution(5, 1).ResolveBond)
+	c.expectProposal(types.StatusSettled, newResolution(10, 2))
+	c.expectProposal(types.StatusNotPermitted, newResolution(20, 2))
+	c.expectProposal(types.StatusSettled, newResolution(100, 3))
+	c.expectBalance(0, chaintest.OpeningBalance+112)
+	requireEqual(t, "freeze after the last forfeiture", c.state.GetFirms()[3].IsBondFrozen, false)
+}
+
+func TestResolutionOfProtocol2OutlastsTheTenure(t *testing.T) {
+	for _, expiryProtocol := range []types.ProtocolVersion{types.Protocol2, types.Protocol3} {
+		fixture := chaintest.NewFixture(chaintest.Options{ValidatorCount: 8, Parameters: newShortParameters(), Protocol: types.Protocol2})
+		c := &consortium{Fixture: fixture, t: t, state: fixture.NewState()}
+		commitEvidence(c.state, chaintest.NewEquivocation(c.state.GetView(), 7))
+		c.expectProposal(types.StatusSettled, &newResolution(0, 1).ResolveBond)
+		if expiryProtocol == types.Protocol2 {
+			advanceTo(c.state, 100)
+		}
+		c.UpgradeToProtocol3(c.state)
+		advanceTo(c.state, 110)
+		requireEqual(t, "count of tenures", len(c.getDirectory().Tenures), 7)
+		c.state = restoreSnapshot(t, fixture, c.state)
+		commitEvidence(c.state, chaintest.NewEquivocation(c.state.GetView(), 3))
+
+		c.expectProposal(types.StatusNotPermitted, &newResolution(0, 1).ResolveBond)
+		c.expectProposal(types.StatusNotPermitted, &newResolution(5, 1).ResolveBond)
+		c.expectProposal(types.StatusSettled, newResolution(0, 2))
+	}
+}
+
 func TestRemovedFirmWithoutABondAccountWithdrawsItsBond(t *testing.T) {
 	c := newProtocol2Consortium(t)
 	expectWithdrawal := func(expected types.Status, firm types.FirmID, account types.AccountID) {

@@ -3,7 +3,6 @@ package ledger
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
@@ -111,24 +110,36 @@ func (e *actionExecution) withdrawBond(movement action.Movement) *Refusal {
 	return refusal
 }
 
-// countOffenses returns the number of committed offenses of firm. All before types.Protocol3, or a freeze in the genesis, count as one.
-func (d *Directory) countOffenses(firm *Firm) uint64 {
-	if firm.OffenseCount == 0 && (firm.IsBondFrozen || slices.ContainsFunc(d.Tenures, func(tenure Tenure) bool { return tenure.IsConvicted && tenure.Firm == firm.Name })) {
+// countOffenses returns the offense count that a resolution must name to unfreeze the bond. All heights before
+// types.Protocol3, or a freeze in the genesis, count as one offense.
+func (f *Firm) countOffenses() uint64 {
+	if f.OffenseCount == 0 && f.IsBondFrozen {
 		return 1
 	}
-	return firm.OffenseCount
+	return max(f.OffenseCount, f.resolvedOffenseCount)
+}
+
+// initializeOffenseCounts runs at the switch to types.Protocol3. The earlier protocols keep no record of a resolved offense
+// after its tenure has expired, so unused votes for count 1 may exist for any firm whose bond is not frozen.
+func (d *Directory) initializeOffenseCounts() {
+	for index := range d.Firms {
+		if firm := &d.Firms[index]; !firm.IsBondFrozen {
+			firm.resolvedOffenseCount = 1
+		}
+	}
 }
 
 func (d *Directory) appendOffenseCounts(buffer []byte) []byte {
 	for index := range d.Firms {
 		buffer = binary.BigEndian.AppendUint64(buffer, d.Firms[index].OffenseCount)
+		buffer = binary.BigEndian.AppendUint64(buffer, d.Firms[index].resolvedOffenseCount)
 	}
 	return buffer
 }
 
 func (d *Directory) readOffenseCounts(reader *codec.Reader) {
 	for index := range d.Firms {
-		d.Firms[index].OffenseCount = reader.ReadUint64()
+		d.Firms[index].OffenseCount, d.Firms[index].resolvedOffenseCount = reader.ReadUint64(), reader.ReadUint64()
 	}
 }
 
@@ -136,7 +147,11 @@ func (e *actionExecution) resolveBond(firm *Firm, resolution *action.ResolveOffe
 	if !firm.IsBondFrozen {
 		return newRefusal(types.StatusNotPermitted, "the bond of firm %q is not frozen", firm.Name)
 	}
-	forfeiture, offenseCount := resolution.Movement, e.directory.countOffenses(firm)
+	forfeiture, offenseCount := resolution.Movement, firm.countOffenses()
+	if resolution.OffenseCount <= firm.resolvedOffenseCount {
+		return newRefusal(types.StatusNotPermitted, "offense count %d of firm %q is already resolved; review its evidence, and propose again with --offense-count %d",
+			resolution.OffenseCount, firm.Name, offenseCount)
+	}
 	// A forfeiture outlasts a further offense, or the firm could void each vote on one by offending again.
 	if resolution.OffenseCount > offenseCount || (resolution.OffenseCount < offenseCount && forfeiture.Amount == 0) {
 		return newRefusal(types.StatusNotPermitted, "the proposal is for an offense count of %d, and that of firm %q is %d; review its evidence, and propose again with --offense-count",
@@ -149,7 +164,7 @@ func (e *actionExecution) resolveBond(firm *Firm, resolution *action.ResolveOffe
 	if refusal == nil {
 		firm.Bond, firm.IsBondFrozen = firm.Bond-forfeiture.Amount, resolution.OffenseCount < offenseCount
 		if e.view.Protocol >= types.Protocol3 {
-			firm.OffenseCount = offenseCount
+			firm.OffenseCount, firm.resolvedOffenseCount = offenseCount, resolution.OffenseCount
 		}
 	}
 	return refusal

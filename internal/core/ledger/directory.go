@@ -59,8 +59,10 @@ type Firm struct {
 	// Bond is in minor units of Directory.BondAsset.
 	Bond         types.Amount
 	IsBondFrozen bool
-	// OffenseCount is 0 until the first offense or bond resolution in types.Protocol3; see Directory.countOffenses.
+	// OffenseCount is 0 until the first offense or bond resolution in types.Protocol3; see Firm.countOffenses.
 	OffenseCount uint64
+	// resolvedOffenseCount is the highest offense count that no bond resolution may name any more. It is 0 before types.Protocol3.
+	resolvedOffenseCount uint64
 	// AccountAllowance is the number of accounts that the firm may still open.
 	AccountAllowance uint64
 	Thresholds       []ApprovalThreshold

@@ -14,6 +14,9 @@ import (
 func (d *Directory) WithProtocol(protocol types.ProtocolVersion) *Directory {
 	next := d.clone()
 	next.Protocol = protocol
+	if protocol == types.Protocol3 {
+		next.initializeOffenseCounts()
+	}
 	return next.seal()
 }
 

@@ -84,7 +84,7 @@ func (d *Directory) Convict(offenses []types.Offense, protocol types.ProtocolVer
 		offender := next.Tenures[index]
 		if firm, isKnown := next.FindFirm(offender.Firm); isKnown {
 			if protocol >= types.Protocol3 {
-				firm.OffenseCount = next.countOffenses(firm) + 1
+				firm.OffenseCount = firm.countOffenses() + 1
 			}
 			firm.IsBondFrozen = true
 		}

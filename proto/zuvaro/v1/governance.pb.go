@@ -253,8 +253,8 @@ type Member struct {
 	ApprovalThresholds map[string]string `protobuf:"bytes,11,rep,name=approval_thresholds,json=approvalThresholds,proto3" json:"approval_thresholds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The codes of those thresholds that bound the sum of a day, and not each row.
 	DailyThresholdAssets []string `protobuf:"bytes,12,rep,name=daily_threshold_assets,json=dailyThresholdAssets,proto3" json:"daily_threshold_assets,omitempty"`
-	// The number of the firm's committed offenses, which a proposal on its bond names. All before protocol 3 count as
-	// one, and 0 with a frozen bond means 1.
+	// The number of the firm's committed offenses, which a proposal on its bond names. All heights before protocol 3 count
+	// as one from the next offense on, and 0 with a frozen bond means 1.
 	OffenseCount  uint64 `protobuf:"varint,13,opt,name=offense_count,json=offenseCount,proto3" json:"offense_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
