@@ -17,3 +17,5 @@ Of three further runs each, one ended with 18% of the power demoted before the f
 A proposer that is slow alone is demoted (`TestProposerThatIsShortOfProcessorTimeIsNotDemoted`, expected to fail). Its block is 450 ms late, and
 `TestWastedTurnCostsOneProposalTimeoutAndDemotes` requires the demotion of a faulty proposer that is 330 ms late. A faulty proposer can send exactly what the slow one sends, so no rule
 spares one and demotes the other. Forgiving a first complaint would give each faulty firm another wasted turn, and would not spare a machine that stays slow.
+
+A block that is late because of [slow links](slow-links-commit-only-empty-blocks.md) or [a sudden delay](long-delay-stops-chain.md) demotes its proposer for the same reason: voters see only that it is late.
