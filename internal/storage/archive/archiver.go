@@ -87,9 +87,7 @@ type Archiver struct {
 	isArchivedHeightKnown atomic.Bool
 	archivedHeight        atomic.Uint64
 	failureCount          atomic.Uint64
-	// isFailing says that the last ArchiveAndPrune failed.
-	isFailing     atomic.Bool
-	fetchedHeight atomic.Uint64
+	fetchedHeight         atomic.Uint64
 	// manifestSegmentHeights is 0 before the manifest has been read.
 	manifestSegmentHeights atomic.Uint64
 }
@@ -166,8 +164,7 @@ func (a *Archiver) runTaskIfDue(ctx context.Context, runTask func(context.Contex
 
 // ArchiveAndPrune archives every complete segment, repairs those that are known to be damaged, and prunes what the
 // settings allow. It must not run concurrently with itself.
-func (a *Archiver) ArchiveAndPrune(ctx context.Context) (err error) {
-	defer func() { a.isFailing.Store(err != nil) }()
+func (a *Archiver) ArchiveAndPrune(ctx context.Context) error {
 	defer a.saveProblems()
 	if a.manifest == nil || a.isManifestStale {
 		if err := a.loadManifest(ctx); err != nil {

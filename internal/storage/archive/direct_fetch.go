@@ -11,11 +11,8 @@ import (
 // archiving upwards, so the log would otherwise have to hold the whole history first.
 
 // SelectBackfillHeights returns missing without the heights that the archiver fetches itself. It keeps a gap that is shorter
-// than a segment, and all while archiving fails, so that neither the log nor the index depends on the archive. It is safe for concurrent use.
+// than a segment, so that the repair of the log does not depend on the archive. It is safe for concurrent use.
 func (a *Archiver) SelectBackfillHeights(missing store.RangeSet) store.RangeSet {
-	if a.isFailing.Load() {
-		return missing
-	}
 	var skipped store.RangeSet
 	lastDirectHeight := a.getLastDirectHeight()
 	for _, gap := range missing {

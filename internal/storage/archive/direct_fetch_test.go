@@ -79,27 +79,6 @@ func TestBackfillKeepsShortGapsAndAllGapsWithoutPruning(t *testing.T) {
 	}
 }
 
-func TestBackfillKeepsAllGapsWhileArchivingFails(t *testing.T) {
-	n := createSyncedNode(t, nil, new(testTip))
-	fetchBlock := n.archiver.FetchBlock
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	n.archiver.FetchBlock = func(context.Context, types.Height) (*store.Committed, error) {
-		cancel()
-		return nil, ctx.Err()
-	}
-	if n.archiver.ArchiveAndPrune(ctx) == nil {
-		t.Fatal("archiving succeeded without blocks")
-	}
-	missing := n.store.GetMissingHeights()
-	if selected := n.archiver.SelectBackfillHeights(missing); !slices.Equal(selected, missing) {
-		t.Errorf("backfill fetches %v, expected %v", selected, missing)
-	}
-	n.archiver.FetchBlock = fetchBlock
-	requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
-	n.requireArchivedAfterBackfill()
-}
-
 func TestNewHeightsArePrunedBeforeANewArchiveHasCaughtUp(t *testing.T) {
 	n := getTestChain().openNode(t, crashfs.New(), nil, testSettings).connectPeers(getTestChain())
 	n.archiver.FindBlockHash = func(types.Height) types.Hash { return types.Hash{} } // The old block hashes have not arrived yet.

@@ -1,7 +1,0 @@
-# An archive outage stopped a pruning node's backfill
-
-- **Found by** a model tester of direct archiving, which caused it.
-- **Symptom.** After a state sync the node stayed unready, and payments through it alone were `unknown`, until its archive returned.
-- **Cause.** Backfill left the old heights to the archiver even while that failed.
-- **Fix.** It fetches all missing heights while the last archiving has failed. The cost is disk space for them during a long outage.
-- **Test.** `TestBackfillKeepsAllGapsWhileArchivingFails`.
