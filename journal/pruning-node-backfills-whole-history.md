@@ -1,4 +1,4 @@
-# A new or wiped pruning node stored the whole history first
+# A new or wiped pruning node stored the whole history first (open)
 
 - **Found by** a model, from reading; reproduced on real processes.
 - **Symptom.** A log that had taken up to 4 MB took 31 MB after a wipe.
@@ -12,3 +12,8 @@
 - **Tests.** `TestPruningNodeArchivesOldHeightsOfItsBranchWithoutStoringThem`, `TestWipedNodeContinuesItsArchiveWithoutStoringOldHeights`,
   `TestPeerThatWithholdsConfirmCertificatesRemovesNoneFromTheArchive`, `TestBackfillKeepsShortGapsAndAllGapsWithoutPruning`.
 - **Expected failure.** `TestNewHeightsArePrunedBeforeANewArchiveHasCaughtUp` shows that new heights stay in the log.
+
+**That fix and its tests were undone.** It [stopped backfill during an archive outage](archive-outage-stops-backfill.md). In one recorded run of a model tester, two wiped nodes
+also left committed cases out of `ListEvidence` with a `missing_height_count` of 0, in 23 of 337 checks. The suspected cause is that directly archived heights never reach the
+evidence log; that was not confirmed. A wrong answer is worse than the disk space, so the bug is open as `new-archive-delays-pruning`, with
+`TestNewHeightsArePrunedBeforeANewArchiveHasCaughtUp`.

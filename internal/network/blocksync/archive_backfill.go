@@ -12,7 +12,7 @@ import (
 // beside the downloads from peers, so that a silent archive does not delay them.
 func (s *Syncer) backfillFromArchive(height types.Height) {
 	archive := s.config.Store.GetArchive()
-	if archive == nil || s.backfill.isReadingArchive || s.isBackfillSuspended() || !s.listBackfillHeights().Contains(height) {
+	if archive == nil || s.backfill.isReadingArchive || s.isBackfillSuspended() || !s.config.Store.GetMissingHeights().Contains(height) {
 		return
 	}
 	nextContext, isKnown := s.findContext(height + 1)

@@ -45,16 +45,8 @@ func (s *Syncer) isBackfillSuspended() bool {
 	return s.GetTarget() > s.getTip()+maxCatchUpWindow || s.lacksOwnEpochProofs()
 }
 
-func (s *Syncer) listBackfillHeights() store.RangeSet {
-	missing := s.config.Store.GetMissingHeights()
-	if len(missing) == 0 || s.config.SelectBackfillHeights == nil {
-		return missing
-	}
-	return s.config.SelectBackfillHeights(missing)
-}
-
 func (s *Syncer) runBackfill() {
-	gaps := s.listBackfillHeights()
+	gaps := s.config.Store.GetMissingHeights()
 	if len(gaps) == 0 || s.isBackfillSuspended() {
 		s.scheduleBackfill(backfillRetryInterval)
 		return

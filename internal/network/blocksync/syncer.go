@@ -64,8 +64,6 @@ type Config struct {
 	// InstallSnapshot replaces the state with a verified one, and makes it and its commit durable. It first
 	// passes the node's context to checkTip, in the same step, and fails if that does.
 	InstallSnapshot func(state *chain.State, commit store.Commit, checkTip func(*types.Context) error, done func(error))
-	// SelectBackfillHeights, if set, returns the part of the missing heights that backfill fetches.
-	SelectBackfillHeights func(missing store.RangeSet) store.RangeSet
 	// IsRecovered reports whether the node's tip may count in other nodes' read barriers.
 	IsRecovered func() bool
 	// CanCommit, if set, reports whether consensus holds a whole block and a commit certificate of height. It is thread-safe.

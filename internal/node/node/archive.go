@@ -5,7 +5,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/archive"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -31,21 +30,6 @@ func (n *node) openArchive(ctx context.Context) error {
 	})
 	n.replica.Store.SetArchive(n.archiver.NewReader(ctx))
 	return nil
-}
-
-func (n *node) selectBackfillHeights(missing store.RangeSet) store.RangeSet {
-	if n.archiver == nil {
-		return missing
-	}
-	return n.archiver.SelectBackfillHeights(missing)
-}
-
-// getArchiverProgress rises while the archiver fetches the heights of a segment, which stay missing until it is pruned.
-func (n *node) getArchiverProgress() types.Height {
-	if n.archiver == nil {
-		return 0
-	}
-	return n.archiver.GetFetchedHeight()
 }
 
 // runArchiver returns when ctx ends, or at once without an archive.

@@ -24,12 +24,9 @@ const (
 func (n *node) logHealthChanges(ctx context.Context) {
 	var alarms []string
 	var isStallLogged bool
-	archiverProgress := n.getArchiverProgress()
 	// A node that has just started has committed no block yet.
 	for nextDiagnosisTime := time.Now().Add(minStallTime); wait.ForDelay(ctx, healthCheckInterval) == nil; {
-		previousProgress := archiverProgress
-		archiverProgress = n.getArchiverProgress()
-		n.commits.backfill.observeMissingCount(countHeights(n.listMissingHeights()), n.isCatchingUp() || archiverProgress > previousProgress)
+		n.commits.backfill.observeMissingCount(countHeights(n.listMissingHeights()), n.isCatchingUp())
 		commitTime, _ := n.commits.getLastCommit()
 		n.prober.MeasureQuorumDelay(n.replica.State.GetView().Validators, n.home.NodeKey.GetPublicKey(), time.Since(commitTime) > minStallTime)
 		previous := alarms

@@ -65,8 +65,7 @@ type backfillTracker struct {
 	progressTime time.Time
 }
 
-// observeMissingCount takes a periodic sample. isSuspended says that catch-up has priority over backfill, or that the
-// archiver is fetching the heights instead.
+// observeMissingCount takes a periodic sample. isSuspended says that catch-up has priority over backfill.
 func (t *backfillTracker) observeMissingCount(missingCount types.Height, isSuspended bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -211,7 +211,6 @@ func (n *node) openReplica(halt func(error)) (err error) {
 	if n.home.NextValidatorKey != nil {
 		replicaConfig.NextValidatorKey = n.home.NextValidatorKey
 	}
-	replicaConfig.Sync.SelectBackfillHeights = n.selectBackfillHeights
 	replicaConfig.CompletedUpgrades = settings.CompletedUpgrades
 	if n.options.WrapNetwork != nil {
 		replicaConfig.Network = n.options.WrapNetwork(n.network)

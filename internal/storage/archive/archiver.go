@@ -87,9 +87,6 @@ type Archiver struct {
 	isArchivedHeightKnown atomic.Bool
 	archivedHeight        atomic.Uint64
 	failureCount          atomic.Uint64
-	fetchedHeight         atomic.Uint64
-	// manifestSegmentHeights is 0 before the manifest has been read.
-	manifestSegmentHeights atomic.Uint64
 }
 
 // NewArchiver returns an archiver. It makes no request.
@@ -244,7 +241,6 @@ func (a *Archiver) loadManifest(ctx context.Context) error {
 func (a *Archiver) setManifest(manifest *Manifest) {
 	a.manifest, a.manifestChecksum, a.isManifestStale = manifest, manifest.computeChecksum(), false
 	a.setArchivedHeight(manifest.LastHeight)
-	a.manifestSegmentHeights.Store(manifest.SegmentHeights)
 	a.problems.removeProblems(func(segment store.Range) bool {
 		return segment.Last > manifest.LastHeight || segment != manifest.getSegmentRange(segment.First)
 	})
@@ -264,7 +260,7 @@ func (a *Archiver) checkBranch(ctx context.Context) error {
 	}
 	if hash, err := a.Store.FindNextContextHash(height); err != nil {
 		return err
-	} else if hash.IsZero() && height > a.Store.GetPrunedHeight() && !a.hasBlockHashes(height) {
+	} else if hash.IsZero() && height > a.Store.GetPrunedHeight() {
 		return a.checkBackfillProgress()
 	}
 	heights := a.manifest.getSegmentRange(height)
@@ -388,7 +384,7 @@ func (a *Archiver) archiveSnapshot(ctx context.Context) error {
 }
 
 // archiveNextSegment waits for the height after the segment, which carries the last confirm certificate,
-// and for the backfill of heights that the log must hold.
+// and for backfill.
 func (a *Archiver) archiveNextSegment(ctx context.Context) (isArchived bool, err error) {
 	manifest := *a.manifest
 	heights := manifest.getSegmentRange(manifest.LastHeight + 1)
@@ -396,7 +392,7 @@ func (a *Archiver) archiveNextSegment(ctx context.Context) (isArchived bool, err
 	if heights.Last >= a.Store.GetTip() {
 		return false, nil
 	}
-	if presentHeights.GetLastRange() != heights && !a.canFetchDirectly(heights) {
+	if presentHeights.GetLastRange() != heights {
 		return false, a.checkBackfillProgress()
 	}
 	if err := a.ensureSegment(ctx, heights, heights.First <= a.Store.GetPrunedHeight()); err != nil {
@@ -535,7 +531,7 @@ func (a *Archiver) collectConfirms(ctx context.Context, heights store.Range) err
 		switch {
 		case err != nil:
 			return err
-		case confirm != nil || height <= a.Store.GetPrunedHeight() || a.Store.GetMissingHeights().Contains(height):
+		case confirm != nil || height <= a.Store.GetPrunedHeight():
 			height++
 		case time.Now().After(deadline):
 			a.Logger.Warn("archiving a height without its confirm certificate; the archive can prove its commit but give no receipt", "height", height)
@@ -550,15 +546,15 @@ func (a *Archiver) collectConfirms(ctx context.Context, heights store.Range) err
 	return nil
 }
 
-// getLastUnneededHeight returns the last height that neither the retention, evidence,
+// getPrunableHeight returns the last height that is archived and that neither the retention, evidence,
 // the duplicate check nor a restart needs on the local disk.
-func (a *Archiver) getLastUnneededHeight() (types.Height, error) {
+func (a *Archiver) getPrunableHeight() (types.Height, error) {
 	snapshotHeights, err := a.Store.ListSnapshots()
 	if err != nil || a.Settings.RetainHeights == 0 || len(snapshotHeights) == 0 {
 		return 0, err
 	}
 	firstNeeded := min(getFirstNeededHeight(a.State, a.Settings.RetainHeights), snapshotHeights[0])
-	return max(firstNeeded, 1) - 1, nil
+	return min(a.manifest.LastHeight, max(firstNeeded, 1)-1), nil
 }
 
 // getFirstNeededHeight returns the first height that a node with state keeps on its own disk.
@@ -572,7 +568,7 @@ func getFirstNeededHeight(state *chain.State, retainHeights uint64) types.Height
 // object may have been lost or damaged since it was written.
 func (a *Archiver) pruneNextSegment(ctx context.Context) (isPruned bool, err error) {
 	heights := a.manifest.getSegmentRange(a.Store.GetPrunedHeight() + 1)
-	if unneededHeight, err := a.getLastUnneededHeight(); err != nil || heights.Last > min(unneededHeight, a.manifest.LastHeight) {
+	if prunableHeight, err := a.getPrunableHeight(); err != nil || heights.Last > prunableHeight {
 		return false, err
 	}
 	// The segment of another archive is no damage of the node's own.

@@ -10,12 +10,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-const (
-	// fetchTimeout bounds the search for a peer that has a height.
-	fetchTimeout = 15 * time.Second
-	// maxUnconfirmedFetches peers are asked for a height's confirm certificate, so that a faulty one cannot withhold its receipts.
-	maxUnconfirmedFetches = 8
-)
+// fetchTimeout bounds the search for a peer that has a height.
+const fetchTimeout = 15 * time.Second
 
 // segmentSource supplies the heights of a segment that is being written: from the log, else from the intact frames of the
 // object that it replaces, else from peers.
@@ -44,17 +40,11 @@ func (s *segmentSource) readEntry(ctx context.Context, height types.Height) (*en
 	if s.FetchBlock == nil {
 		return nil, err
 	}
-	for deadline, fetchCount := time.Now().Add(fetchTimeout), 0; ; {
-		fetched, err := s.fetchEntry(ctx, height)
-		if err == nil {
-			archived, fetchCount = fetched, fetchCount+1
-			s.fetchedHeight.Store(max(s.fetchedHeight.Load(), uint64(height)))
-		}
-		isExpired := ctx.Err() != nil || time.Now().After(deadline)
-		if archived != nil && (archived.confirm != nil || fetchCount == maxUnconfirmedFetches || isExpired) {
+	for deadline := time.Now().Add(fetchTimeout); ; {
+		if archived, err = s.fetchEntry(ctx, height); err == nil {
 			return archived, nil
 		}
-		if isExpired {
+		if ctx.Err() != nil || time.Now().After(deadline) {
 			return nil, fmt.Errorf("height %d is not in the log, and no peer has supplied it: %w", height, err)
 		}
 	}
@@ -89,13 +79,6 @@ func (s *segmentSource) fetchEntry(ctx context.Context, height types.Height) (*e
 	committed, err := s.FetchBlock(ctx, height)
 	if err != nil {
 		return nil, err
-	}
-	if committed.Confirm == nil { // The log's first block has the certificate of its parent.
-		completed := *committed
-		if completed.Confirm, err = s.Store.ReadConfirm(height); err != nil {
-			return nil, err
-		}
-		committed = &completed
 	}
 	archived, err := newEntry(committed, func() (*store.Commit, error) {
 		if next, err := s.Store.ReadCommit(height + 1); err == nil {
