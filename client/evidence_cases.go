@@ -59,6 +59,8 @@ func (c *Client) collectCaseLists(ctx context.Context, ownFirm string) (caseList
 	quorum := c.getQuorum(ownFirm)
 	var answers, agreeing, staleAnswers, staleAgreeing []answer[caseList]
 	var partial caseList
+	// Each group of agreeing lists is merged under the rule that accepted it.
+	var agreeingQuorum, staleQuorum firmQuorum
 	// An own node that is cut off can be the only one with a fork proof, and the pass does not wait for its barrier.
 	var ownLists sync.Map
 	err := request[caseList]{
@@ -88,12 +90,14 @@ func (c *Client) collectCaseLists(ctx context.Context, ownFirm string) (caseList
 		}
 		if latest.barrierErr != nil {
 			if staleAnswers = append(staleAnswers, answer[caseList]{node: n, value: latest}); staleAgreeing == nil {
-				staleAgreeing = findAgreeingLists(quorum, staleAnswers, latest)
+				staleQuorum = quorum.pinRule()
+				staleAgreeing = findAgreeingLists(staleQuorum, staleAnswers, latest)
 			}
 			return false
 		}
 		answers = append(answers, answer[caseList]{node: n, value: latest})
-		agreeing = findAgreeingLists(quorum, answers, latest)
+		agreeingQuorum = quorum.pinRule()
+		agreeing = findAgreeingLists(agreeingQuorum, answers, latest)
 		return agreeing != nil
 	})
 	switch {
@@ -105,12 +109,12 @@ func (c *Client) collectCaseLists(ctx context.Context, ownFirm string) (caseList
 				agreeing = append(agreeing, answer[caseList]{node: n, value: caseList{cases: cases}})
 			}
 		}
-		return caseList{cases: c.mergeCaseLists(ctx, quorum, agreeing)}, nil
+		return caseList{cases: c.mergeCaseLists(ctx, agreeingQuorum, agreeing)}, nil
 	case partial.incompleteErr != nil:
 		return partial, nil
 	case staleAgreeing != nil: // No node of a halted chain is current, and its evidence must stay readable.
 		incompleteErr := fmt.Errorf("%w: %s", ErrIncompleteEvidence, staleAgreeing[0].value.barrierErr.Error())
-		return caseList{cases: c.mergeCaseLists(ctx, quorum, staleAgreeing), incompleteErr: incompleteErr}, nil
+		return caseList{cases: c.mergeCaseLists(ctx, staleQuorum, staleAgreeing), incompleteErr: incompleteErr}, nil
 	}
 	return caseList{}, err
 }

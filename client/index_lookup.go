@@ -89,6 +89,9 @@ func (c *Client) lookUpReferences(ctx context.Context, f *firm, transfers []type
 	if answer := tally.getAnswer(); answer.hasDecidedReference() {
 		return answer, nil
 	}
+	if err == nil {
+		err = tally.quorum.newError(errors.New("a new witness rule or a late receipt voided the answers"))
+	}
 	if !tally.quorum.isReachableBy(c.lifetime, f.trustedNodes) {
 		return nil, fmt.Errorf("%w: %w", errTooFewEndpoints, err)
 	}

@@ -23,11 +23,21 @@ type firmQuorum struct {
 	ownFirm       string
 	minOtherFirms int
 	witnesses     *witnessTracker
+	// pinnedRule, if set, replaces the current rule of witnesses.
+	pinnedRule *types.WitnessRule
 }
 
 // getQuorum returns the rule for the data of ownFirm, which may be empty.
 func (c *Client) getQuorum(ownFirm string) firmQuorum {
 	return firmQuorum{ownFirm: ownFirm, minOtherFirms: c.minOtherFirms, witnesses: &c.witnesses}
+}
+
+// pinRule returns q under the current rule, for judgements that must agree. A survey or an epoch proof can change the rule at any time.
+func (q firmQuorum) pinRule() firmQuorum {
+	if q.pinnedRule == nil {
+		q.pinnedRule = q.witnesses.getRule()
+	}
+	return q
 }
 
 func (q firmQuorum) isOwnNode(n *node) bool { return n.isOwnedBy(q.ownFirm) }
@@ -49,7 +59,7 @@ func (q firmQuorum) includesEveryKeyHolder(nodes []*node) bool {
 }
 
 func (q firmQuorum) isReachedByOtherFirms(nodes []*node) bool {
-	return q.witnesses.getRule().IsMetBy(q.listOtherFirms(nodes), q.minOtherFirms)
+	return q.pinRule().pinnedRule.IsMetBy(q.listOtherFirms(nodes), q.minOtherFirms)
 }
 
 // isReachableBy is isReachedBy for nodes that have not been asked, under a recent rule.
