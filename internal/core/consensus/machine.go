@@ -123,6 +123,9 @@ type roundState struct {
 	timelyUntil, roundTrip          time.Duration
 	prevotedAt                      time.Duration
 	isStreamed, isJudged, isOffered bool
+	// roundTripCheckAt is when roundTrip is measured again, or never. isShortened says that it has fallen during the round.
+	roundTripCheckAt time.Duration
+	isShortened      bool
 	// isDistrustWaived says that a proposal of the distrusted proposer has been read.
 	isDistrustWaived bool
 	// requesters have complained to this node, and forwardedTo have been sent the proposal by it.
@@ -284,6 +287,7 @@ func (m *Machine) dispatchMessage(peer transport.PeerID, message Message) {
 // HandleTick fires the timers that are due.
 func (m *Machine) HandleTick() {
 	now := m.getNow()
+	m.shortenRoundIfFaster(now)
 	m.retryFence(now)
 	m.retryVotes(now)
 	m.retryBlockRequests(now)
@@ -296,7 +300,7 @@ func (m *Machine) HandleTick() {
 // GetDeadline returns the monotonic time of the next timer, and false if none is set.
 func (m *Machine) GetDeadline() (time.Duration, bool) {
 	deadline := min(m.lagCheckAt, m.fence.retryAt, m.round.probe.sendAt, m.getVoteRetryDeadline(), m.getBlockRequestDeadline(),
-		m.getProposerDeadline(), m.getPresenceDeadline(), m.getJudgmentDeadline())
+		m.getProposerDeadline(), m.getPresenceDeadline(), m.getJudgmentDeadline(), m.round.roundTripCheckAt)
 	if m.round.isPrevoteDelayed {
 		deadline = min(deadline, m.pacer.tokenAt)
 	}

@@ -18,5 +18,6 @@ func (m *Machine) isProposerExcused() bool {
 	if block := m.findCandidate(m.round.payloadHash); block != nil && block.check != nil && block.check.Err != nil {
 		return false
 	}
-	return m.getNow() < m.saturatedUntil || m.tryWaiveComplaint(m.getFirm(m.round.proposer))
+	// The proposer of a shortened round may still use the longer round trip.
+	return m.round.isShortened || m.getNow() < m.saturatedUntil || m.tryWaiveComplaint(m.getFirm(m.round.proposer))
 }

@@ -19,6 +19,9 @@ const (
 	// timelyEighths is the part of Timing.ProposalTimeout, in eighths, within which a block is timely. The rest
 	// lets a block that only some validators have reach the others. streamingEighths is added for a proposer that streams.
 	timelyEighths, streamingEighths = 5, 2
+	// A round is shortened once its round trip has fallen by more than minRoundTripDecrease, which jitter and a proposer's own
+	// distance do not reach. roundTripCheckInterval separates the measurements.
+	minRoundTripDecrease, roundTripCheckInterval = maxProposerRoundTrip, 250 * time.Millisecond
 )
 
 // measureQuorumRoundTrip returns the shortest round trip within which a quorum lies, or else the longest of a live
@@ -92,10 +95,49 @@ func (m *Machine) startRoundTimers() {
 	if m.round.number > 0 { // Links may have come up or become slower during the height.
 		m.height.quorumRoundTrip = m.measureQuorumRoundTrip()
 	}
-	proposerRoundTrip, _ := m.config.GetRoundTrip(m.getPeer(m.round.proposer))
-	m.round.roundTrip = max(m.height.quorumRoundTrip, min(proposerRoundTrip, maxProposerRoundTrip))
-	m.round.timelyUntil = max(m.getNow(), m.timerStartAt, m.getOfferDeadline()) + m.getProposalTimeout()*timelyEighths/8 + 3*m.getLockWait() + m.getNetworkDelay()
+	m.round.roundTrip = m.includeProposerRoundTrip(m.height.quorumRoundTrip)
+	m.round.timelyUntil = m.computeTimelyUntil()
+	m.scheduleRoundTripCheck()
 	m.startProbing()
+}
+
+// includeProposerRoundTrip returns the round trip on which the round's timers are based.
+func (m *Machine) includeProposerRoundTrip(quorumRoundTrip time.Duration) time.Duration {
+	proposerRoundTrip, _ := m.config.GetRoundTrip(m.getPeer(m.round.proposer))
+	return max(quorumRoundTrip, min(proposerRoundTrip, maxProposerRoundTrip))
+}
+
+// computeTimelyUntil returns roundState.timelyUntil for a round that starts now.
+func (m *Machine) computeTimelyUntil() time.Duration {
+	return max(m.getNow(), m.timerStartAt, m.getOfferDeadline()) + m.getProposalTimeout()*timelyEighths/8 + 3*m.getLockWait() + m.getNetworkDelay()
+}
+
+func (m *Machine) scheduleRoundTripCheck() {
+	if m.round.roundTripCheckAt = never; m.round.roundTrip > minRoundTripDecrease {
+		m.round.roundTripCheckAt = m.getNow() + roundTripCheckInterval
+	}
+}
+
+// shortenRoundIfFaster restarts the round's timers if the network has become faster. It postpones none.
+// See journal/stale-delay-stalls-chain.md.
+func (m *Machine) shortenRoundIfFaster(now time.Duration) {
+	round := &m.round
+	if now < round.roundTripCheckAt {
+		return
+	}
+	defer m.scheduleRoundTripCheck()
+	roundTrip := m.includeProposerRoundTrip(m.measureQuorumRoundTrip())
+	if round.roundTrip-roundTrip <= minRoundTripDecrease {
+		return
+	}
+	round.roundTrip, round.isShortened = roundTrip, true
+	round.timelyUntil = min(round.timelyUntil, m.computeTimelyUntil())
+	if state := round.proposing; state != nil {
+		state.locksDeadline, state.blockDeadline = min(state.locksDeadline, now+m.getLockWait()), min(state.blockDeadline, now+3*m.getLockWait())
+	}
+	for _, own := range m.getPendingVotes() {
+		own.retryAt = min(own.retryAt, now+m.config.Timing.RetryDelay+m.getNetworkDelay())
+	}
 }
 
 // getTimelyDeadline adds the time to pull the missing batches, and TCP's slow start for those that are arriving.

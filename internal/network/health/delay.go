@@ -15,6 +15,8 @@ import (
 const (
 	// pingInterval separates the measurements of one peer.
 	pingInterval = 5 * time.Second
+	// A peer whose delay exceeds longDelay is pinged in every call of MeasureQuorumDelay, because a round lasts several delays.
+	longDelay = 500 * time.Millisecond
 	// minDelay is the shortest delay that counts. The default timeouts have room for less, and a busy processor can cause it.
 	minDelay = 250 * time.Millisecond
 )
@@ -87,7 +89,7 @@ func (m *delayMeter) sendPingIfDue(peer transport.PeerID, state *peerDelay) {
 	if state.isPending && age > transport.MaxRoundTrip {
 		*state = peerDelay{}
 	}
-	if !state.isPending && age >= pingInterval {
+	if !state.isPending && (age >= pingInterval || state.delay > longDelay) {
 		m.sendPing(peer, state)
 	}
 }

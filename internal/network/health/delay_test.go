@@ -49,3 +49,25 @@ func TestQuorumDelayFollowsOnlyALastingDelayOfAQuorum(t *testing.T) {
 		})
 	}
 }
+
+func TestQuorumDelayFallsSoonAfterALongDelayEnds(t *testing.T) {
+	const delay = 2 * time.Second
+	for delaySeconds := 20; delaySeconds < 25; delaySeconds++ {
+		synctest.Test(t, func(t *testing.T) {
+			var prober *Prober
+			validators, endTime := newValidators(t), time.Now().Add(time.Duration(delaySeconds)*time.Second)
+			prober = NewProber(sendFunc(func(peer transport.PeerID, payload []byte) {
+				question, _ := decodeMessage(payload)
+				answerDelay := max(min(delay, time.Until(endTime)), 0) + time.Millisecond
+				time.AfterFunc(answerDelay, func() { prober.HandleMessage(peer, message{nonce: question.nonce, isAnswer: true}.encode()) })
+			}), nil)
+			for range delaySeconds + 3 {
+				prober.MeasureQuorumDelay(validators, transport.PeerID{}, true)
+				time.Sleep(time.Second)
+			}
+			if prober.GetQuorumDelay() != 0 {
+				t.Errorf("the quorum delay is %v 2 s after %d s of delay, expected 0", prober.GetQuorumDelay(), delaySeconds)
+			}
+		})
+	}
+}
