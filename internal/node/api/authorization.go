@@ -27,7 +27,11 @@ type caller struct {
 	state       *chain.State
 	auditorKeys []crypto.Ed25519PublicKey
 	firmKeys    []callerKey
-	// neededKeyErr is the refusal of a key without roles, once the call has needed the rights of its firm.
+	// wasAuditor is the result of isAuditor when the caller was identified.
+	wasAuditor bool
+	// auditorRefusal is set if one of auditorKeys was not an auditor's then.
+	auditorRefusal error
+	// neededKeyErr is the refusal of a key without rights, once the call has needed the rights that its token claims.
 	neededKeyErr atomic.Pointer[error]
 }
 
@@ -57,19 +61,27 @@ func (c *caller) getRoles(firm types.FirmID) (roles types.Roles) {
 
 // hasChangedRights reports whether a block since the identification has changed the rights of a key.
 func (c *caller) hasChangedRights() bool {
-	return slices.ContainsFunc(c.auditorKeys, func(key crypto.Ed25519PublicKey) bool { return !c.state.IsAuditor(key) }) ||
+	return c.isAuditor() != c.wasAuditor ||
 		slices.ContainsFunc(c.firmKeys, func(key callerKey) bool { return c.state.GetKeyRoles(key.Firm, key.Key) != key.initialRoles })
+}
+
+// recordAccess returns isPermitted. If that is false, the call has needed the rights of a refused auditor key.
+func (c *caller) recordAccess(isPermitted bool) bool {
+	if !isPermitted && c.auditorRefusal != nil {
+		c.neededKeyErr.Store(&c.auditorRefusal)
+	}
+	return isPermitted
 }
 
 // canReadAccounts reports whether the caller may see the accounts of firm and what settled on them.
 func (c *caller) canReadAccounts(firm types.FirmID) bool {
-	return c.isAuditor() || c.getRoles(firm)&types.RoleRead != 0
+	return c.recordAccess(c.isAuditor() || c.getRoles(firm)&types.RoleRead != 0)
 }
 
 // canReadReferences reports whether the caller may see what firm has signed. Every role may, because
 // a signer must check its references first.
 func (c *caller) canReadReferences(firm types.FirmID) bool {
-	return c.isAuditor() || c.getRoles(firm) != 0
+	return c.recordAccess(c.isAuditor() || c.getRoles(firm) != 0)
 }
 
 // canReadOutcome reports whether the caller is party to outcome. Only its signer is party to a failed
@@ -120,9 +132,9 @@ func (s *service) identifyCaller(ctx context.Context, header http.Header) (*call
 		if err != nil {
 			return nil, newError(codeInvalidCredential, "%v", err)
 		}
-		// A firm's key without roles fails only the calls that need that firm's rights.
+		// A key without rights fails only the calls that need the rights that it claims. An unknown firm fails every call.
 		keyCount := len(identified.firmKeys)
-		if err = s.addRights(identified, token); err != nil && len(identified.firmKeys) == keyCount {
+		if err = s.addRights(identified, token); err != nil && token.claims.Firm != "" && len(identified.firmKeys) == keyCount {
 			return nil, err
 		}
 		hasRights, refusal = hasRights || err == nil, cmp.Or(refusal, err)
@@ -149,10 +161,12 @@ func (s *service) checkClaims(ctx context.Context, claims credential.Claims) err
 
 func (s *service) addRights(identified *caller, token verifiedToken) error {
 	if token.claims.Firm == "" {
-		if !s.State.IsAuditor(token.key) {
-			return newError(codePermissionDenied, "key %s is not an auditor key at height %d", token.key, s.History.GetHeight())
-		}
 		identified.auditorKeys = append(identified.auditorKeys, token.key)
+		if !s.State.IsAuditor(token.key) {
+			identified.auditorRefusal = newError(codePermissionDenied, "key %s is not an auditor key at height %d", token.key, s.History.GetHeight())
+			return identified.auditorRefusal
+		}
+		identified.wasAuditor = true
 		return nil
 	}
 	firm, exists := s.State.FindFirm(token.claims.Firm)
