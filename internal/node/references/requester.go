@@ -11,7 +11,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// requester names the peers that share queues and a rate, so that a firm gains nothing from further keys.
+// requester names the peers that share a rate, so that a firm gains nothing from further keys.
 type requester struct {
 	// firm is that of a validator, and empty for a follower.
 	firm string

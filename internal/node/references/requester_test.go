@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
@@ -55,5 +56,26 @@ func TestPostedRowsCountTowardTheQueriesOfARequest(t *testing.T) {
 	batches := slices.Repeat([]*types.Batch{chaintest.Must(types.DecodeBatch(append(body.Encode(), make([]byte, 64)...)))}, maxRequestQueries)
 	if lookup, _ := (&attestationRequest{batches: batches[:countRequestBatches(batches)]}).getLookup(); len(lookup.queries) > maxRequestQueries {
 		t.Errorf("one request makes %d queries, expected at most %d", len(lookup.queries), maxRequestQueries)
+	}
+}
+
+func TestValidatorWithFullQueuesDelaysNoOtherOfItsFirm(t *testing.T) {
+	service, responses := startServer(t)
+	enqueueLookup := func(peer transport.PeerID, id uint64, lookup *request) bool {
+		return service.enqueueRequest(queuedRequest{
+			peer: peer, sender: requester{firm: "firm03"}, kind: requestKind, id: id, body: lookup.appendTo(nil), deadline: time.Now().Add(time.Minute),
+		})
+	}
+	queries := slices.Repeat([]types.ReferenceQuery{{Reference: strings.Repeat("x", 64)}}, maxRequestQueries)
+	for firm := range types.FirmID(3) {
+		for isQueued := true; isQueued; {
+			isQueued = enqueueLookup(transport.PeerID{1}, 0, &request{firm: firm, height: testHeight + 1, queries: queries})
+		}
+	}
+	if !enqueueLookup(transport.PeerID{2}, 7, &request{queries: queries}) {
+		t.Fatal("the request of the other validator was declined")
+	}
+	if header := (<-responses)[:headerSize]; !slices.Equal(header, encodeHeader(answerKind, 7)) {
+		t.Errorf("the first response has the header %x, expected the answer to request 7", header)
 	}
 }

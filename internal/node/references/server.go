@@ -13,10 +13,10 @@ import (
 )
 
 const (
-	// A requester may have maxQueuedBytes waiting for one firm, and twice that for all. Each request also counts requestOverheadBytes.
+	// A validator or a follower group may have maxQueuedBytes waiting for one firm, and twice that for all. Each request also counts requestOverheadBytes.
 	maxQueuedBytes       = 1 << 20
 	requestOverheadBytes = 256
-	// A requester is served queriesPerSecond, divided between the firms that wait, after a burst of queryBurst for each.
+	// A requester is served queriesPerSecond, divided between its queues that wait, after a burst of queryBurst for each.
 	// Each request also counts requestOverheadQueries, and each signature one query.
 	queriesPerSecond       = 50_000
 	queryBurst             = time.Second
@@ -32,15 +32,30 @@ type queuedRequest struct {
 	id       uint64
 	body     []byte
 	deadline time.Time
-	// otherFirmCount further firms share the rate of the sender when the request is served.
-	otherFirmCount int
+	// otherShareCount further shares of the sender's rate are in use when the request is served.
+	otherShareCount int
 }
 
 func (r *queuedRequest) getCost(queryCount int) time.Duration {
-	return ratelimit.GetCost(queryCount*(1+r.otherFirmCount), queriesPerSecond)
+	return ratelimit.GetCost(queryCount*(1+r.otherShareCount), queriesPerSecond)
 }
 
-// peerQueue has one requester's requests about one firm, so that its callers cannot delay another firm's lookups.
+// getValidator returns the peer if it is a validator, and the zero value for a follower.
+func (r *queuedRequest) getValidator() transport.PeerID {
+	if r.sender.firm == "" {
+		return transport.PeerID{}
+	}
+	return r.peer
+}
+
+// queueKey separates the requests of one requester, so that a validator cannot block the others of its firm, nor a
+// node's callers the lookups about another firm.
+type queueKey struct {
+	validator transport.PeerID
+	firm      types.FirmID
+}
+
+// peerQueue has one requester's requests with one queueKey.
 // It has a worker exactly while queuedBytes, which includes the request being served, is positive.
 type peerQueue struct {
 	requests    []queuedRequest
@@ -55,14 +70,14 @@ func (s *Service) enqueueRequest(received queuedRequest) (isQueued bool) {
 	if s.lifetime.Err() != nil {
 		return false
 	}
-	queue := s.findQueue(received.sender, received.body)
-	peerBytes, _ := s.sumQueues(received.sender)
+	queue := s.findQueue(received.sender, received.getValidator(), received.body)
+	peerBytes, _ := s.sumQueues(&received)
 	cost := len(received.body) + requestOverheadBytes
 	if queue == nil || queue.queuedBytes+cost > maxQueuedBytes || !ratelimit.FitsFairShare(cost, queue.queuedBytes, peerBytes, 2*maxQueuedBytes) {
 		return false
 	}
 	if queue.queuedBytes == 0 {
-		s.workers.Go(func() { s.serveQueue(received.sender, queue) })
+		s.workers.Go(func() { s.serveQueue(queue) })
 	}
 	queue.requests = append(queue.requests, received)
 	queue.queuedBytes += cost
@@ -70,7 +85,7 @@ func (s *Service) enqueueRequest(received queuedRequest) (isQueued bool) {
 }
 
 // findQueue returns nil unless body starts with a firm that this node indexes. It requires the mutex.
-func (s *Service) findQueue(sender requester, body []byte) *peerQueue {
+func (s *Service) findQueue(sender requester, validator transport.PeerID, body []byte) *peerQueue {
 	if len(body) < 2 {
 		return nil
 	}
@@ -79,31 +94,37 @@ func (s *Service) findQueue(sender requester, body []byte) *peerQueue {
 		return nil
 	}
 	if s.queues[sender] == nil {
-		s.queues[sender] = map[types.FirmID]*peerQueue{}
+		s.queues[sender] = map[queueKey]*peerQueue{}
 	}
-	if s.queues[sender][firm] == nil {
-		s.queues[sender][firm] = new(peerQueue)
+	key := queueKey{validator, firm}
+	if s.queues[sender][key] == nil {
+		s.queues[sender][key] = new(peerQueue)
 	}
-	return s.queues[sender][firm]
+	return s.queues[sender][key]
 }
 
-// sumQueues returns the bytes that sender has waiting, and for how many firms. It requires the mutex.
-func (s *Service) sumQueues(sender requester) (queuedBytes, firmCount int) {
-	for _, queue := range s.queues[sender] {
+// sumQueues returns the bytes that wait in the queues of the sender of received, and into how many shares the requester's rate is
+// divided for each of them: first between its validators that wait, then between the firms. It requires the mutex.
+func (s *Service) sumQueues(received *queuedRequest) (queuedBytes, shareCount int) {
+	firmCounts, validator := map[transport.PeerID]int{}, received.getValidator()
+	for key, queue := range s.queues[received.sender] {
 		if queue.queuedBytes > 0 {
-			queuedBytes, firmCount = queuedBytes+queue.queuedBytes, firmCount+1
+			firmCounts[key.validator]++
+		}
+		if key.validator == validator {
+			queuedBytes += queue.queuedBytes
 		}
 	}
-	return queuedBytes, firmCount
+	return queuedBytes, len(firmCounts) * firmCounts[validator]
 }
 
-func (s *Service) serveQueue(sender requester, queue *peerQueue) {
+func (s *Service) serveQueue(queue *peerQueue) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for len(queue.requests) > 0 {
 		next := queue.requests[0]
-		_, firmCount := s.sumQueues(sender)
-		next.otherFirmCount = firmCount - 1
+		_, shareCount := s.sumQueues(&next)
+		next.otherShareCount = shareCount - 1
 		s.mutex.Unlock()
 		s.sendMessage(next.peer, s.buildResponse(next, &queue.budget))
 		s.mutex.Lock()

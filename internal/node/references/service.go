@@ -38,9 +38,9 @@ type Service struct {
 
 	mutex  sync.Mutex
 	nextID uint64
-	// lookups holds this node's open requests by id, and queues the requests of each requester by the firm that they concern.
+	// lookups holds this node's open requests by id, and queues the requests of each requester.
 	lookups map[uint64]*lookup
-	queues  map[requester]map[types.FirmID]*peerQueue
+	queues  map[requester]map[queueKey]*peerQueue
 }
 
 // NewService returns a service, which the caller must close before the index.
@@ -49,7 +49,7 @@ func NewService(config Config) *Service {
 		config: config, self: config.NodeKey.GetPublicKey(), startTime: time.Now(), lookupSlots: newLookupSlots(),
 		getFollowerGroup: config.Local.State.GetFollowerGroup,
 		// A random first id keeps a late answer from matching a request that was made after a restart.
-		nextID: rand.Uint64(), lookups: map[uint64]*lookup{}, queues: map[requester]map[types.FirmID]*peerQueue{},
+		nextID: rand.Uint64(), lookups: map[uint64]*lookup{}, queues: map[requester]map[queueKey]*peerQueue{},
 	}
 	s.lifetime, s.stopWorkers = context.WithCancel(context.Background())
 	return s
