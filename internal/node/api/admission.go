@@ -96,8 +96,10 @@ func (c *submission) admitBatch(ctx context.Context, batch *submittedBatch) erro
 	if isAttested, err := c.attestBatch(batch); !isAttested {
 		return err
 	}
+	validators := c.State.GetView().Validators
 	err := c.Dependencies.SubmitBatch(batch.Batch)
 	if batch.isAdmitted = err == nil; batch.isAdmitted {
+		batch.admissionValidators = validators
 		batch.admittedAttestations = append(batch.admittedAttestations, batch.Attestations)
 	}
 	return err

@@ -1,12 +1,11 @@
 package api
 
 import (
-	"errors"
 	"testing"
-	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -20,15 +19,36 @@ func TestAdmittedBatchIsAttestedAgainAfterItsCallHasClosed(t *testing.T) {
 		t.Fatal("the call succeeded without a block, expected a timeout")
 	}
 	admitted := node.takeAdmitted(1)[0]
-	admittedCount := node.getAdmittedCount()
 	node.commitBatches()
 	if node.dependencies.State.CheckAttestations(admitted) == nil {
 		t.Fatal("the admitted batch needs no new attestations after the upgrade")
 	}
-	time.Sleep(200 * time.Millisecond) // A second admission would be asynchronous.
-	var violation error
-	if node.getAdmittedCount() == admittedCount {
-		violation = errors.New("no block can include the admitted batch, and the node admitted no copy with new attestations")
+	again := node.takeAdmitted(1)[0]
+	if node.check(node.dependencies.State.CheckAttestations(again)); again.ID != admitted.ID {
+		t.Errorf("batch %s was admitted, expected %s", again.ID, admitted.ID)
 	}
-	knownissue.ExpectFailure(t, "unattested-batch-dropped", violation)
+}
+
+func TestBatchOfAClosedCallIsRetainedUntilItExpires(t *testing.T) {
+	fetchErr := references.ErrNoAgreement
+	node := startTestNode(t, func(node *testNode, d *Dependencies) {
+		d.Attester = testAttester{node, func(batch *types.Batch) ([]types.Attestation, error) {
+			return node.AttestBatch(batch, 0, 0).Attestations, fetchErr
+		}}
+	})
+	batch, s := chaintest.Must(node.SignTransfers(0, 0, newTransfer(0, 1, 10, "a")).WithAttestations()), &service{Dependencies: node.dependencies}
+	s.retained.batches = map[types.Hash]*retainedBatch{batch.ID: {Batch: batch}}
+	expectCounts := func(admittedCount, retainedCount int) {
+		t.Helper()
+		if s.readmitBatches(t.Context(), s.listRetainedBatches()); node.getAdmittedCount() != admittedCount || len(s.retained.batches) != retainedCount {
+			t.Fatalf("%d admitted and %d retained batches, expected %d and %d", node.getAdmittedCount(), len(s.retained.batches), admittedCount, retainedCount)
+		}
+	}
+	expectCounts(0, 1)
+	fetchErr = nil
+	expectCounts(1, 1)
+	node.commitBatches()
+	expectCounts(1, 1)
+	node.passReferenceWindow()
+	expectCounts(1, 0)
 }

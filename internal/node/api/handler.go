@@ -73,9 +73,10 @@ type Dependencies struct {
 // service implements the handler interfaces of all services.
 type service struct {
 	Dependencies
-	chainID types.Hash
-	metrics *metrics
-	tokens  *tokenCache
+	chainID  types.Hash
+	metrics  *metrics
+	tokens   *tokenCache
+	retained retainedBatches
 }
 
 // NewHandler returns the handler of all services. Serve it with Serve.

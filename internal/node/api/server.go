@@ -78,9 +78,10 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, con
 
 func newServer(ctx context.Context, address net.Addr, handler http.Handler, config ServerConfig) (*http.Server, error) {
 	identity := &serverIdentity{publicAddresses: config.PublicAddresses, certificate: config.Certificate}
+	baseContext := context.WithValue(context.WithValue(ctx, serverContextKey{}, ctx), serverIdentityKey{}, identity)
 	server := &http.Server{
 		Handler:     handler,
-		BaseContext: func(net.Listener) context.Context { return context.WithValue(ctx, serverIdentityKey{}, identity) },
+		BaseContext: func(net.Listener) context.Context { return baseContext },
 		Protocols:   new(http.Protocols),
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxStreamsPerConnection, MaxReadFrameSize: maxFrameBytes, WriteByteTimeout: readTimeout,

@@ -29,6 +29,9 @@ type submittedBatch struct {
 	check        referenceCheck
 	attestation  attestationProgress
 	isAdmitted   bool
+	// admissionValidators is the set at the last admission, or nil. The mempool may hold a copy with other attestations, and drop
+	// it at a change of the set that leaves those of this call valid.
+	admissionValidators *types.ValidatorSet
 	// admittedAttestations has a list for each time that this call has admitted the batch. An honest attester gives no two calls the same signature.
 	admittedAttestations [][]types.Attestation
 	// isRepeat says that this call has not admitted the batch, or that it has committed with an attestation that this call did not obtain.
@@ -96,6 +99,7 @@ func (s *service) runSubmission(ctx context.Context, caller *caller, request *zu
 	if err := call.prepareBatches(ctx, request.Batches); err != nil {
 		return err
 	}
+	defer s.retainBatches(ctx, slices.Clone(call.open))
 	var examinedHeight types.Height
 	for isFirstPass, needsExamination := true, true; len(call.open) > 0; isFirstPass = false {
 		_ = getCall(ctx).renewTurn(ctx) // Once ctx has ended, only errors remain to be sent.
@@ -172,8 +176,8 @@ func (c *submission) examineBatch(ctx context.Context, batch *submittedBatch, he
 			batch.isAdmitted, batch.check = false, referenceCheck{}
 		}
 	}
-	if err == nil && batch.isAdmitted && c.State.CheckAttestations(batch.Batch) != nil {
-		batch.isAdmitted = false // The mempool drops the batch, and admitBatch attests it again.
+	if err == nil && batch.isAdmitted && (c.State.CheckAttestations(batch.Batch) != nil || batch.admissionValidators != c.State.GetView().Validators) {
+		batch.isAdmitted = false // The mempool may drop the batch, and admitBatch attests it again if necessary.
 	}
 	if err == nil && !batch.isAdmitted {
 		err = c.admitBatch(ctx, batch)
@@ -231,7 +235,7 @@ func (c *submission) takeFinishedBatches(ctx context.Context) (finished []*submi
 		switch {
 		case batch.isDecided() && !slices.ContainsFunc(batch.receiptHeights, c.isUnconfirmed):
 		case isTimedOut:
-			*batch = submittedBatch{Batch: batch.Batch, requestIndex: batch.requestIndex, err: errOutcomeUnknown}
+			*batch = submittedBatch{Batch: batch.Batch, requestIndex: batch.requestIndex, admissionValidators: batch.admissionValidators, err: errOutcomeUnknown}
 		case batch.isEarly && elapsed >= c.getCatchUpTimeout():
 			batch.err = c.newEarlyError(batch)
 		case batch.isEarly:
