@@ -104,13 +104,26 @@ func (j *job) refuseIfUsedOnEarlierChain(e *entry) (isRefused bool) {
 	if e.isCosigned() {
 		return false
 	}
+	var results []Result
 	for index := range e.rows {
-		if err := e.rows[index].checkEarlierChains(); err != nil {
-			j.failEntries(StatusRefused, err, e)
-			return true
+		err := e.rows[index].checkEarlierChains()
+		if err == nil {
+			continue
 		}
+		if results == nil {
+			results = e.newResults()
+			for other := range results {
+				results[other] = Result{Status: StatusRefused, Err: fmt.Errorf("group is refused: %w", err)}
+			}
+		}
+		// Each used row shows its own status: a new reference for a row that has paid would pay it twice.
+		results[index].Err = err
 	}
-	return false
+	if results != nil {
+		j.setWindowOccupancy([]*entry{e}, false)
+		j.finishEntry(e, results)
+	}
+	return results != nil
 }
 
 // firmCheck is the reference check of one firm's rows.

@@ -182,6 +182,11 @@ func TestRunbookLoseMoreThanAThirdForGood(t *testing.T) {
 		t.Errorf("a client without the reference file got the row %v and the error %v, expected REFERENCE_USED", row, err)
 	}
 	expectText(t, runCommand(t, 0, "account get 101 --config %s", payerConfig), "999987.50")
+	groupFile := writeTemporaryFile(t, "group.csv", paymentHeader+
+		"101,301,7.00,USD,paid,g\n101,301,1.00,USD,traded,g\n101,301,2.00,USD,unused,g\n")
+	groupOutput := runCommand(t, 1, "transfer submit %s --config %s", groupFile, payerConfig)
+	expectText(t, groupOutput, `"traded" has the status settled on an earlier chain`)
+	expectText(t, groupOutput, "(unused): refused: group is refused")
 	tradeFile := writeTemporaryFile(t, "trade.csv", paymentHeader+"101,301,1.00,USD,traded,\n")
 	expectText(t, runCommand(t, 1, "transfer submit %s --config %s", tradeFile, payerConfig), "has the status settled on an earlier chain")
 	expectText(t, runCommand(t, 0, postTrade+" --config %s", "posted", payerConfig), "Status:    pending")
