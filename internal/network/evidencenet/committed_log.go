@@ -75,13 +75,6 @@ func (l *committedLog) getRecordHeights() (heights store.RangeSet) {
 	return heights
 }
 
-// coverPrunedHeights trusts an intact log of an earlier release, which kept no coverage, for the heights that only the archive has.
-func (l *committedLog) coverPrunedHeights() {
-	if !l.log.hasLostRecords && l.tip > 0 {
-		l.coverage.heights = store.RangeSet{{First: 1, Last: l.tip}}.Subtract(l.config.Store.GetRanges()).Subtract(l.config.Store.GetMissingHeights())
-	}
-}
-
 // getUncoveredHeights returns the committed heights whose evidence the log may lack.
 func (l *committedLog) getUncoveredHeights() store.RangeSet {
 	heights := l.config.Store.GetMissingHeights()

@@ -126,3 +126,27 @@ func TestForgedCommitOfAPrunedHeightIsComparedWithTheArchiveOrRefused(t *testing
 	expectCase(t, cluster.submitProofs(1, forged), types.Lunatic, 4, evidencenet.Expired)
 	cluster.expectForkAlarm(1)
 }
+
+func TestPrunedHeightsWithoutCoverageAreMissingUntilTheArchiveIsRead(t *testing.T) {
+	skipIfShort(t)
+	cluster := newTestCluster(t, 4, defaults, 3)
+	cluster.sendEvidence(1, 2, cluster.newDoubleVote(2, 3))
+	cluster.runToHeight(300)
+	cluster.pruneHeights(1, 50)
+	cluster.nodes[1].process.Stop()
+	for _, path := range cluster.nodes[1].disk.ListFiles() {
+		if strings.HasPrefix(path, "data/evidence/committed") || strings.HasPrefix(path, "data/evidence/coverage") {
+			if err := cluster.nodes[1].disk.Remove(path); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	cluster.restartAfterKill(1)
+	cluster.scheduler.RunFor(3 * time.Second)
+	if list := modelchain.Must(cluster.nodes[1].Evidence.ListCasesNow(0)); list.TotalCount > 0 || list.MissingHeightCount == 0 {
+		t.Fatalf("without the archive the node lists %+v, expected no case and missing heights", list)
+	}
+	cluster.nodes[1].Store.SetArchive(cluster.nodes[0].Store)
+	cluster.scheduler.RunFor(20 * time.Second)
+	cluster.expectCompleteList(1, 1)
+}

@@ -9,8 +9,6 @@ import (
 type rangeLog struct {
 	log *recordLog
 	rangeRecord
-	// recordCount is 0 if the log has never been saved.
-	recordCount int
 }
 
 type rangeRecord struct {
@@ -25,7 +23,7 @@ func openRangeLog(directory *logDirectory, name string) (*rangeLog, error) {
 			return rangeRecord{heights: store.ReadRangeSet(reader), marked: store.ReadRangeSet(reader)}
 		})
 		if err == nil {
-			opened.rangeRecord, opened.recordCount = record, opened.recordCount+1
+			opened.rangeRecord = record
 		}
 		return err
 	}})
@@ -39,7 +37,7 @@ func openRangeLog(directory *logDirectory, name string) (*rangeLog, error) {
 func (l *rangeLog) save() error {
 	const maxLogBytes = 64 << 10
 	payload := l.marked.AppendTo(l.heights.AppendTo(nil))
-	if l.recordCount++; l.log.hasLostRecords || l.log.getSize() > int64(maxLogBytes+4*len(payload)) {
+	if l.log.hasLostRecords || l.log.getSize() > int64(maxLogBytes+4*len(payload)) {
 		_, err := l.log.replace([][]byte{payload})
 		return err
 	}

@@ -147,9 +147,6 @@ func (s *Service) openFiles() (content pendingContent, err error) {
 	if s.committed, err = openCommittedLog(directory, nextHeight-1); err != nil {
 		return content, err
 	}
-	if s.committed.coverage.recordCount == 0 && len(statementDirectory.logIDs) > 0 {
-		s.committed.coverPrunedHeights()
-	}
 	if s.history.skipped, err = openRangeLog(directory, "skipped"); err != nil {
 		return content, err
 	}
