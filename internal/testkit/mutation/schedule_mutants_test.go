@@ -60,7 +60,7 @@ var scheduleMutants = []mutant{
 	{"timeouts go only to the first collectors", simulator, []patch{{"internal/core/consensus/votes.go", "recipients = m.getVoteRecipients(1)", ""}}},
 	{"complaints go only to the first collectors", simulator, []patch{{complaintsFile, "retryCollectorFactor*m.config", "m.config"}}},
 	{"proposals are not forwarded", simulator, []patch{{complaintsFile, "m.sendToIndexes(recipients, &forwarded)", ""}}},
-	{"timers ignore round trips", simulator, []patch{{timersFile, "max(m.height.quorumRoundTrip, min(proposerRoundTrip, maxProposerRoundTrip))", "0 * proposerRoundTrip"}}},
+	{"timers ignore round trips", simulator, []patch{{timersFile, "max(quorumRoundTrip, min(proposerRoundTrip, maxProposerRoundTrip))", "0 * proposerRoundTrip"}}},
 	{"rows of a block have no bound", chainPackage, []patch{{"types/block_budget.go", " && b.rowCount <= b.MaxRows", ""}}},
 	{"rows of a firm have no bound", chainPackage, []patch{{"types/block_budget.go", " && b.firmRowCounts[firm] <= b.MaxFirmRows", ""}}},
 	{"proposer ignores the row budget", "./internal/node/assembly", []patch{{"internal/node/assembly/builder.go", " || !d.budget.TryAdd(batch)", ""}}},
