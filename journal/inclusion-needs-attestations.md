@@ -11,5 +11,5 @@ Voters cannot also refuse a block for omitting such a batch: no block would be a
 | Count attestations of earlier validators | Retired keys, which are outside the fault budget, could attest a repeat |
 
 **Cost.** The bound starts after the attestation. That takes an index lookup at a firm's own validator, and at least a round trip to the attesters from any other entry node.
-A batch without reachable attesters is not admitted. If a change of the validators or the protocol voids its attestations, the bound starts again once the open call has obtained new ones.
-After the call has closed, [the batch is dropped](unattested-batch-dropped.md), which the argument above does not require. The simulator's check of inclusion excuses batches with void attestations.
+A batch without reachable attesters is not admitted. If a change of the validators or the protocol voids its attestations, the bound starts again once the entry node has [obtained new ones](unattested-batch-dropped.md).
+The simulator's check of inclusion excuses batches with void attestations.

@@ -18,6 +18,7 @@ A delay rises only after two successive samples, so a pause lengthens no round. 
 **Result.** In the same three setups a height takes 10 to 17 s, payments settle, reads and `status` succeed, and a wiped validator votes again.
 
 **Cost.** A stalled node pings each validator every 5 s. An unauthenticated connection can stay for 45 s.
+A call that cannot be served waits up to three quorum delays beyond 3 s for its `NODE_BEHIND`: under such a delay, no answer could arrive within 3 s.
 
 **What remains.** The proposer of the height at which the delay begins can be demoted. No link forms above a round trip of 15 s. `recreate-signer-record` listens for 8 s, so by reading it refuses on such a network.
 

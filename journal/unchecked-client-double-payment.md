@@ -18,6 +18,7 @@ is valid only if each batch has [attestations](../docs/ledger.md#attestations) o
 | Only for batches whose signer has not checked | Nothing shows that but a flag, which such a program would set as well |
 | Attested only by an own validator | A firm could not pay while its nodes are down, and a firm without a node never could |
 | Attached by the client | Every program would break, and nothing could be signed offline |
+| Attested also by an own follower | Its key has only the `follow` role, or is an auditor's. Such a key could then make a firm's payment execute twice |
 | One BLS sum of the witnesses | A pairing for each batch costs more than 14 Ed25519 checks, and would use the consensus key |
 | **Node-key signatures of one own validator or of witnesses, appended by the entry node** | Chosen. The signed bytes, the batch id and receipts do not change |
 
