@@ -12,5 +12,5 @@
   It probably needs its own budget, and its offers must be sent again.
 - **Rejected**, by reasoning. If attestations were free, a firm that adds them itself would be owed about 17 shares. A charge for the smallest known copy
   would let a firm show voters a smaller one than the proposer has streamed.
-- **Cost.** While a firm exceeds its share, its groups and witnessed batches wait behind its others. A voter checks the block's batches of a firm that has an overdue one, until the share is used.
+- **Cost.** While a firm exceeds its share, its groups and witnessed batches waited behind its others, [until a later fix](backlog-starves-own-groups.md). A voter checks the block's batches of a firm that has an overdue one, until the share is used.
 - **Tests.** `TestPaddingUsesNoShareOfACensoredFirm` failed for all three paddings. `TestFirmWithManyAttestationsGetsNoFullBlockRefused` covers the honest proposer.

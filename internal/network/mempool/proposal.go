@@ -8,6 +8,10 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// uncountedCostDivisor bounds what taking a firm's batches in order of arrival adds to a block: attestations that voters do not
+// count toward the firm's share. They get 1/uncountedCostDivisor of the counted cost, and one batch.
+const uncountedCostDivisor = 16
+
 // proposalPosition is the (height, round) that TakeBatches last served.
 type proposalPosition struct {
 	height     types.Height
@@ -26,12 +30,12 @@ func (m *Mempool) TakeBatches(height types.Height, round types.Round, maxBytes, 
 	if m.proposal.height != height || m.proposal.round != round {
 		m.proposal = proposalPosition{height: height, round: round, generation: m.proposal.generation + 1}
 		for _, queue := range m.firmQueues {
-			queue.takeIndex, queue.takenUsage = 0, shareUsage{}
+			queue.takeIndex, queue.arrivalIndex, queue.takenUsage = 0, 0, shareUsage{}
 		}
 	}
 	for _, queue := range m.firmQueues {
 		if queue.hasSkippedEntry {
-			queue.takeIndex, queue.hasSkippedEntry = 0, false
+			queue.takeIndex, queue.arrivalIndex, queue.hasSkippedEntry = 0, 0, false
 		}
 		m.updateTakenBytes(queue)
 	}
@@ -39,7 +43,7 @@ func (m *Mempool) TakeBatches(height types.Height, round types.Round, maxBytes, 
 	maxBytes -= binary.MaxVarintLen32
 	for active := slices.Clone(m.firmQueues); len(active) > 0; {
 		queue := slices.MinFunc(active, func(left, right *firmQueue) int { return cmp.Compare(left.takenBytes, right.takenBytes) })
-		next := m.findTakeCandidate(queue)
+		next := m.selectNextEntry(queue)
 		if next == nil || next.batch.GetWeight() > maxBytes || len(next.batch.Signers) > maxSignatures {
 			active = slices.DeleteFunc(active, func(other *firmQueue) bool { return other == queue })
 			continue
@@ -57,17 +61,30 @@ func (m *Mempool) TakeBatches(height types.Height, round types.Round, maxBytes, 
 	return batches
 }
 
-// updateTakenBytes measures the share of queue as a voter would if the proposal omitted its next batch.
+// selectNextEntry returns the oldest candidate of queue or, beyond the bound of uncountedCostDivisor, the one with the
+// fewest attestations. See journal/backlog-starves-own-groups.md.
+func (m *Mempool) selectNextEntry(queue *firmQueue) *entry {
+	if queue.takenUsage.totalCost-queue.takenBytes <= queue.takenBytes/uncountedCostDivisor {
+		return m.findTakeCandidate(queue, queue.allByArrival, &queue.arrivalIndex)
+	}
+	return m.findTakeCandidate(queue, queue.all, &queue.takeIndex)
+}
+
+// updateTakenBytes measures the share of queue as a voter would if the proposal omitted its batch with the fewest attestations.
+// Once that exceeds an equal share, the firm is owed nothing, and all of its cost counts.
 func (m *Mempool) updateTakenBytes(queue *firmQueue) {
-	if next := m.findTakeCandidate(queue); next != nil {
+	if next := m.findTakeCandidate(queue, queue.all, &queue.takeIndex); next != nil {
 		queue.takenBytes = queue.takenUsage.getCost(len(next.batch.Attestations))
+	}
+	if m.round.FirmCount > 0 && queue.takenBytes > m.round.MaxBlockBytes/m.round.FirmCount {
+		queue.takenBytes = queue.takenUsage.totalCost
 	}
 }
 
-// findTakeCandidate advances the cursor of queue to its first entry that the proposal may include.
-func (m *Mempool) findTakeCandidate(queue *firmQueue) *entry {
-	for ; queue.takeIndex < len(queue.all); queue.takeIndex++ {
-		candidate := queue.all[queue.takeIndex]
+// findTakeCandidate advances cursor to the first of entries, a list of queue, that the proposal may include.
+func (m *Mempool) findTakeCandidate(queue *firmQueue, entries []*entry, cursor *int) *entry {
+	for ; *cursor < len(entries); *cursor++ {
+		candidate := entries[*cursor]
 		// Validators lack a batch that waits for its firm's window. The cursor passes it, so the next call rewinds it.
 		if candidate.isSubmitted && candidate.dispatch.attemptCount == 0 && candidate.expiryTime == 0 {
 			queue.hasSkippedEntry = true

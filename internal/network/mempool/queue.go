@@ -56,10 +56,10 @@ func (e *entry) markIncluded() {
 }
 
 // firmQueue holds the entries whose first signer is firm, in order of arrival. In all, those with fewer attestations
-// come first, because voters count less of the firm's share against them.
+// come first, because voters count less of the firm's share against them. allByArrival has the same entries.
 type firmQueue struct {
 	firm                          types.FirmID
-	all, submitted                []*entry
+	all, allByArrival, submitted  []*entry
 	submittedBytes, receivedBytes int
 	// relayedBytes counts the entries with relayedTrees.
 	relayedBytes int
@@ -68,8 +68,10 @@ type firmQueue struct {
 
 	// takeIndex is the cursor of TakeBatches in all, and takenBytes what takenUsage counts against the batch there.
 	takeIndex, takenBytes int
-	takenUsage            shareUsage
-	hasSkippedEntry       bool
+	// arrivalIndex is the cursor of TakeBatches in allByArrival.
+	arrivalIndex    int
+	takenUsage      shareUsage
+	hasSkippedEntry bool
 
 	// forwardIndex is the cursor of the forwarder in submitted.
 	forwardIndex int
@@ -99,6 +101,7 @@ func (m *Mempool) addEntry(batch *types.Batch, key broadcast.Key) *entry {
 	m.entries[batch.ID], m.entriesByKey[key] = added, added
 	index := sort.Search(len(queue.all), func(index int) bool { return len(queue.all[index].batch.Attestations) > len(batch.Attestations) })
 	queue.all, queue.takeIndex = slices.Insert(queue.all, index, added), min(queue.takeIndex, index)
+	queue.allByArrival = append(queue.allByArrival, added)
 	return added
 }
 
@@ -109,7 +112,7 @@ func (m *Mempool) compactQueues() {
 	m.submittedBytes, m.receivedBytes, m.relayedBytes = 0, 0, 0
 	m.firmQueues = slices.DeleteFunc(m.firmQueues, func(queue *firmQueue) bool {
 		queue.submittedBytes, queue.receivedBytes, queue.relayedBytes, queue.inFlightBytes = 0, 0, 0, 0
-		queue.takeIndex, queue.forwardIndex = 0, 0
+		queue.takeIndex, queue.arrivalIndex, queue.forwardIndex = 0, 0, 0
 		for _, pending := range queue.all {
 			if pending.isRemoved {
 				delete(m.entries, pending.batch.ID)
@@ -130,6 +133,7 @@ func (m *Mempool) compactQueues() {
 			}
 		}
 		queue.all, queue.submitted = slices.DeleteFunc(queue.all, isRemoved), slices.DeleteFunc(queue.submitted, isRemoved)
+		queue.allByArrival = slices.DeleteFunc(queue.allByArrival, isRemoved)
 		m.submittedBytes += queue.submittedBytes
 		m.receivedBytes += queue.receivedBytes
 		m.relayedBytes += queue.relayedBytes
