@@ -6,4 +6,6 @@
 - **Fix.** The manifest is compared immediately before each write of an object, and before the check of a segment that is about to be pruned.
 - **Cost.** One more read of the manifest for each written object and each pruned segment.
 - **Limit.** The comparison and the write are separate requests, so a mount between them is not detected.
-- **Test.** `TestRunningNodeWritesNoObjectToTheArchiveOfAnotherChain`.
+- **Second cause,** found by a model reviewer from reading. A node took a location without a manifest and a genesis for empty, and replaced the other chain's objects there.
+  It now probes the segments first, and refuses unless one verifies. Segments that are all unreadable have to be repaired or moved.
+- **Tests.** `TestRunningNodeWritesNoObjectToTheArchiveOfAnotherChain`, `TestSegmentsWithoutManifestAndGenesisAreAdoptedOnlyByANodeOfTheirChain`.

@@ -54,11 +54,26 @@ func (a *Archiver) checkLocation(ctx context.Context, isManifestDamaged bool) (h
 	if !isGenesisMissing {
 		return genesisErr == nil, genesisErr
 	}
-	if isRecorded, err := a.isLocationRecorded(); !isRecorded || err != nil {
+	if isRecorded, err := a.isLocationRecorded(); err != nil {
 		return false, err
+	} else if !isRecorded {
+		return false, a.checkSegmentsAreOwn(ctx)
 	}
 	return false, fmt.Errorf("%s %w; mount it, or delete %s to start a new archive there, with the pruned heights from peers",
 		a.Settings.Location, errEmptyLocation, a.getLocationPath())
+}
+
+// checkSegmentsAreOwn fails if the location has segments and none verifies, because a new archive would replace them.
+func (a *Archiver) checkSegmentsAreOwn(ctx context.Context) error {
+	segments, err := listSegments(ctx, a.Bucket)
+	if err != nil || len(segments) == 0 {
+		return err
+	}
+	if isOwn, err := a.isOwnArchive(ctx); isOwn || err != nil {
+		return err
+	}
+	return fmt.Errorf("%s has no manifest and no genesis, and none of its %d segments is readable; repair or move them, or change archive.location",
+		a.Settings.Location, len(segments))
 }
 
 // isOwnArchive identifies an archive without a valid manifest and genesis by its certificates, because a damaged genesis can

@@ -72,3 +72,23 @@ func TestRunningNodeWritesNoObjectToTheArchiveOfAnotherChain(t *testing.T) {
 		})
 	}
 }
+
+func TestSegmentsWithoutManifestAndGenesisAreAdoptedOnlyByANodeOfTheirChain(t *testing.T) {
+	source, otherChain := createArchivedNode(t, nil), generateChain(2)
+	for _, segmentFault := range []string{"intact", "unreadable"} {
+		faultsByName := map[string]string{manifestName: "missing", genesisName: "missing"}
+		for _, heights := range chaintest.Must(listSegments(t.Context(), source.bucket)) {
+			faultsByName[getSegmentName(heights)] = segmentFault
+		}
+		_, bucket := source.restartWithFaults(t, faultsByName)
+		err := otherChain.openNode(t, crashfs.New(), bucket, testSettings).appendHeights(testTip).archiver.ArchiveAndPrune(t.Context())
+		if err == nil || bucket.writeCount > 0 {
+			t.Errorf("%s segments: the error is %v after %d writes, expected an error and 0", segmentFault, err, bucket.writeCount)
+			continue
+		}
+		bucket.unreadableNames = nil
+		n := source.openNode(t, crashfs.New(), bucket, testSettings).appendHeights(testTip)
+		requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
+		n.requireFullHistory(testTip)
+	}
+}
