@@ -58,6 +58,21 @@ func TestSuccessorOnReferenceFilesOfVersion1PaysNoLookalike(t *testing.T) {
 	expectText(t, runCommand(t, 0, "account get 101 --config %s", configPath), "999992.00")
 }
 
+func TestExportChangesTheLogOfNeitherBranch(t *testing.T) {
+	c := startConsortium(t)
+	c.runOnline(0, "transfer submit %s", writeTemporaryFile(t, "old.csv", paymentHeader+"101,301,7.00,USD,old,\n"))
+	c.stopNodes("v000", "v001", "v002", "v003")
+	home, otherHome := c.GetHomeDirectory("v000"), c.GetHomeDirectory("v001")
+	hashLogs := func() []crypto.Hash { return slices.Concat(hashLogSegments(home), hashLogSegments(otherHome)) }
+	expected := hashLogs()
+	const export = "founding export --home %s --name second --founders firm00,firm01 --out %s"
+	runCommand(t, 0, export, home, filepath.Join(t.TempDir(), "export"))
+	expectText(t, runCommand(t, 2, export+" --other-branch %s", home, filepath.Join(t.TempDir(), "export"), otherHome), "check the fork")
+	if len(expected) == 0 || !slices.Equal(expected, hashLogs()) {
+		t.Errorf("the %d log segments of the exported nodes have changed", len(expected))
+	}
+}
+
 func TestStatusReportsAMissingReferenceFile(t *testing.T) {
 	c := startConsortium(t)
 	c.stopNodes("v003") // Every acknowledgement now needs both founders.

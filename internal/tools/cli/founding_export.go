@@ -62,25 +62,26 @@ func (e *successorExport) exportState(command *cobra.Command) error {
 			return fmt.Errorf("--forfeit: %w", err)
 		}
 	}
-	node, err := openStoppedNode(command, vfs.OS{}, e.homeDirectory)
+	node, err := openStoppedNode(command, e.homeDirectory)
 	if err != nil {
 		return err
 	}
 	return errors.Join(e.exportNode(command, node), node.Close())
 }
 
-func openStoppedNode(command *cobra.Command, fileSystem vfs.FS, homeDirectory string) (*founding.StoppedNode, error) {
+// openStoppedNode changes no data of the node, which may be the last copy of its chain.
+func openStoppedNode(command *cobra.Command, homeDirectory string) (*founding.StoppedNode, error) {
 	settings, err := config.LoadConfig(homeDirectory)
 	if err != nil {
 		return nil, err
 	}
-	return founding.OpenStoppedNode(command.Context(), fileSystem, &settings, types.BLSScheme{}, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+	return founding.OpenStoppedNode(command.Context(), vfs.ReadOnlyOS{}, &settings, types.BLSScheme{}, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
 }
 
 // readFork returns nil if no flag shows a fork.
 func (e *successorExport) readFork(command *cobra.Command, node *founding.StoppedNode) (*founding.Fork, error) {
 	if e.otherHomeDirectory != "" {
-		other, err := openStoppedNode(command, vfs.OS{}, e.otherHomeDirectory)
+		other, err := openStoppedNode(command, e.otherHomeDirectory)
 		if err != nil {
 			return nil, err
 		}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/founding"
 )
@@ -46,7 +45,7 @@ func (e *lookalikeExport) writeFiles(command *cobra.Command) (err error) {
 	}
 	defer func() { err = errors.Join(err, collector.Close()) }()
 	for _, directory := range e.homeDirectories {
-		node, err := openStoppedNode(command, vfs.ReadOnlyOS{}, directory)
+		node, err := openStoppedNode(command, directory)
 		if err != nil {
 			return err
 		}
