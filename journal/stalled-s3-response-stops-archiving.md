@@ -8,6 +8,10 @@
 
 **Fix.** Every S3 request fails after a minute in which it neither sends nor receives a byte. The archiver counts that and retries. A slow transfer goes on.
 
-**Limit.** A server that keeps sending single bytes still holds a write for six hours, and a listing for as long as it sends.
+**Second fix.** A server that kept sending single bytes still held a write for six hours, and a listing for ever. The body of a response now has 15 minutes,
+and a listing with all its pages an hour. Reads of objects already had a minute each.
 
-**Tests.** `TestS3CallWhoseBodyStallsFailsInBoundedTime`, `TestSlowS3UploadThatMakesProgressSucceeds`.
+**Limit.** A server that receives an upload very slowly holds it for up to six hours, because a slow link looks the same.
+
+**Tests.** `TestS3CallWhoseBodyStallsFailsInBoundedTime`, `TestSlowS3UploadThatMakesProgressSucceeds`, `TestS3CallThatReceivesSingleBytesFailsInBoundedTime`,
+`TestS3ListingWithoutALastPageFailsInBoundedTime`.

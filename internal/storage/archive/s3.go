@@ -26,6 +26,7 @@ const (
 	// s3PartBytes is the upload buffer. With the 10,000 parts of S3 it allows objects of 156 GiB.
 	s3PartBytes    = 16 << 20
 	s3ReadTimeout  = time.Minute
+	s3ListTimeout  = time.Hour
 	s3WriteTimeout = 6 * time.Hour
 	s3AttemptCount = 3
 )
@@ -126,6 +127,8 @@ func (b *s3Bucket) OpenObject(ctx context.Context, name string) (*vfs.Reader, er
 }
 
 func (b *s3Bucket) ListObjects(ctx context.Context, directory string) (names []string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, s3ListTimeout)
+	defer cancel()
 	prefix := path.Join(b.prefix, directory) + "/"
 	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix}) {
 		if object.Err != nil {

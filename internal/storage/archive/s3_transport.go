@@ -11,9 +11,15 @@ import (
 // s3ProgressTimeout bounds the time in which a request neither sends nor receives a byte.
 const s3ProgressTimeout = time.Minute
 
-var errS3Timeout = fmt.Errorf("the request has made no progress for %v", s3ProgressTimeout)
+// s3ResponseTimeout bounds the body of a response. S3 can send only whitespace for several minutes while it completes an upload.
+const s3ResponseTimeout = 15 * time.Minute
 
-// progressTransport applies s3ProgressTimeout to each request. An http.Transport limits only the wait for the response headers.
+var (
+	errS3Timeout         = fmt.Errorf("the request has made no progress for %v", s3ProgressTimeout)
+	errS3ResponseTimeout = fmt.Errorf("the response has not ended after %v", s3ResponseTimeout)
+)
+
+// progressTransport applies s3ProgressTimeout and s3ResponseTimeout to each request. An http.Transport limits only the wait for the response headers.
 type progressTransport struct{ transport http.RoundTripper }
 
 func (t progressTransport) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -29,6 +35,8 @@ func (t progressTransport) RoundTrip(request *http.Request) (*http.Response, err
 		return nil, err
 	}
 	timer.Reset(s3ProgressTimeout)
+	responseTimer := time.AfterFunc(s3ResponseTimeout, func() { cancel(errS3ResponseTimeout) })
+	context.AfterFunc(ctx, func() { responseTimer.Stop() })
 	response.Body = responseBody{progressBody{ReadCloser: response.Body, timer: timer}, cancel}
 	return response, nil
 }

@@ -37,15 +37,17 @@ func openPipeBucket(t *testing.T, injectFault func(*http.Request, io.Writer) boo
 	return chaintest.Must(openS3Bucket(Settings{Location: "s3://bucket/prefix", S3Endpoint: "http://storage.test"}, transport))
 }
 
+func writeTestObject(ctx context.Context, bucket Bucket) error {
+	return writeSmallObject(ctx, bucket, "object", make([]byte, 1<<20))
+}
+
+func listTestObjects(ctx context.Context, bucket Bucket) error {
+	_, err := bucket.ListObjects(ctx, "segments")
+	return err
+}
+
 func TestS3CallWhoseBodyStallsFailsInBoundedTime(t *testing.T) {
-	writeObject := func(ctx context.Context, bucket Bucket) error {
-		return writeSmallObject(ctx, bucket, "object", make([]byte, 1<<20))
-	}
-	listObjects := func(ctx context.Context, bucket Bucket) error {
-		_, err := bucket.ListObjects(ctx, "segments")
-		return err
-	}
-	for method, callBucket := range map[string]func(context.Context, Bucket) error{http.MethodPut: writeObject, http.MethodPost: writeObject, http.MethodGet: listObjects} {
+	for method, callBucket := range map[string]func(context.Context, Bucket) error{http.MethodPut: writeTestObject, http.MethodPost: writeTestObject, http.MethodGet: listTestObjects} {
 		synctest.Test(t, func(t *testing.T) {
 			bucket := openPipeBucket(t, func(request *http.Request, writer io.Writer) bool {
 				isStalled := request.Method == method && !request.URL.Query().Has("uploads")
