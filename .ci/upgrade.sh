@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Takes a loaded devnet of each earlier release to protocol 3 by the steps in docs/runbooks.md, with the real binaries, and
-# runs programs from the docs of that release against the result. Needs the git history and Node.js.
+# runs programs from the docs of that release against the result. Needs Node.js. Without the git history, it prints SKIPPED and exits with 0.
 # Usage: .ci/upgrade.sh [0.2.0|0.3.0 [PROTOCOL]] (default: both, and then 0.2.0 to protocol 2).
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -14,7 +14,9 @@ fi
 readonly RELEASE=$1 RELEASE_COMMIT=${RELEASE_COMMITS[$1]} MODULE=github.com/zuvaro-exchange-union/zuvaro LOAD_ROW_COUNT=500
 readonly PROTOCOL=${2:-3} ADVICE="stop-for-upgrade protocol-3=HEIGHT"
 if ! git cat-file -e "$RELEASE_COMMIT^{commit}" 2>/dev/null; then
-  echo "skipped: the git history lacks $RELEASE_COMMIT, the commit of release $RELEASE"
+  echo "SKIPPED: the upgrade from $RELEASE to protocol $PROTOCOL was NOT tested, because the git history lacks that release's commit $RELEASE_COMMIT." \
+    "Use a full clone, or run: git fetch --unshallow" >&2
+  [[ -z ${SKIPPED_CHECKS_FILE:-} ]] || echo "the upgrade from $RELEASE to protocol $PROTOCOL (no git history)" >>"$SKIPPED_CHECKS_FILE"
   exit 0
 fi
 
