@@ -9,7 +9,7 @@
 | A connect had 3 s, a handshake 10 s, and an acknowledgement 4 s | 15 s, with a further attempt every 3 s; 45 s; 4 s and two round trips |
 | The kernel's round trip ends at a proxy, and rises only after minutes | A node without a recent commit pings the validators. The time within which a quorum answers is the least round trip for consensus, inclusion and downloads |
 | Consensus read the round trips once a height | It reads them in each round |
-| Timeouts hardly grew after round 6 | They keep growing by half their base in each round that gets a late proposal or vote |
+| Timeouts hardly grew after round 6 | They keep growing by half their base while [over a third of the power](stale-delay-stalls-chain.md) sends late proposals or votes |
 | Lookups, attestations and the read barrier had 3 s | They add the quorum delay |
 | A health probe had 1 s, so `status` said "cut off" | It uses the pings' answers of slow peers, and the stall time adds the quorum delay |
 

@@ -11,7 +11,14 @@
 
 ## What peers with under a third of the power can add, by reading
 
-- **The quorum delay** cannot exceed an honest validator's while an honest quorum answers. If a quorum needs their answers, they can raise it to 15 s, but could then also halt the chain.
-  The round is now shortened once the honest validators are back.
-- **`lateRoundCount`** grows with one stale vote a round from any validator. That matters only above round 6 of one height, adds half a base timeout a round, and ends with the height.
-  It was left: a late proposal has one sender, so a threshold of power could keep the timeouts below an unmeasured delay.
+The quorum delay cannot exceed an honest validator's while an honest quorum answers. If a quorum needs their answers, they can raise it to 15 s, but could then also halt the chain.
+The round is now shortened once the honest validators are back.
+
+## One validator's stale votes lengthened the late rounds
+
+- **Found by** a model, by reading; a test of the machine reproduced it. After 20 rounds with one stale vote each, a silent proposer's round took 5.8 s instead of 2.1 s.
+- **Cause.** `lateRoundCount` grew in each round above 6 that got a late proposal or vote from any validator.
+- **Fix.** It grows once the senders since its last increase hold over a third of the power. They add up across rounds, because a late proposal has one sender.
+- **Cost.** In the simulation of an unmeasured one-way delay of 2 to 10 s, three heights take as long as before with 4 and 7 validators, and up to 6% longer with 31.
+  Faulty validators still count toward that third once an honest one is late.
+- **Test.** `TestOnlyLateVotesOfOverAThirdOfThePowerLengthenRounds` failed before the fix.

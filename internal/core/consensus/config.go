@@ -104,7 +104,7 @@ const (
 	distrustPeriod = 30 * time.Second
 	// maxDeferredPerPeer holds one message of every kind that a peer sends for one position.
 	maxDeferredPerPeer = 8
-	// fastGrowthRounds is the round after which timeouts, by then four times their base, grow slowly, unless a
-	// late message shows that they are too short. Rounds that fail for another reason so leave them short.
+	// fastGrowthRounds is the round after which timeouts, by then four times their base, grow slowly, unless
+	// late messages show that they are too short. Rounds that fail for another reason so leave them short.
 	fastGrowthRounds = 6
 )

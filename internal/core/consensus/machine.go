@@ -97,8 +97,11 @@ type heightState struct {
 	// seenAt is when the last proposal or else the commit certificate arrived, or never.
 	seenAt          time.Duration
 	quorumRoundTrip time.Duration
-	// lateRoundCount rounds above fastGrowthRounds, up to lastLateRound, have received a message of an earlier round.
+	// In lateRoundCount rounds above fastGrowthRounds, up to lastLateRound, latePower has exceeded a third of the power.
 	lateRoundCount, lastLateRound types.Round
+	// lateSenders, who hold latePower, have sent a message of an earlier round since lastLateRound.
+	lateSenders types.Bitmap
+	latePower   types.Power
 	// decidedAt and parentDecidedAt are when the commit certificates of this height and of the parent arrived, or never.
 	decidedAt, parentDecidedAt time.Duration
 	isProposerUnpredicted      bool

@@ -61,8 +61,8 @@ func (m *Machine) scaleForRound(base time.Duration, round types.Round) time.Dura
 	return base + base/2*time.Duration(fastRounds) + base/512*time.Duration(round-fastRounds)
 }
 
-// recordLateMessage lets the timeouts grow fast for one more round if message is a proposal or a vote that a validator sent
-// for a round which this node has left.
+// recordLateMessage lets the timeouts grow fast for one more round once validators with over a third of the power have sent a
+// proposal or a vote for a round which this node has left. They add up across rounds, because a proposal has one sender.
 func (m *Machine) recordLateMessage(peer transport.PeerID, message Message) {
 	if m.round.number <= max(fastGrowthRounds, m.height.lastLateRound) {
 		return
@@ -73,8 +73,18 @@ func (m *Machine) recordLateMessage(peer transport.PeerID, message Message) {
 	} else if vote, isVote := message.(*VoteMessage); isVote && (vote.Vote.Type == types.Prevote || vote.Vote.Type == types.Precommit) {
 		position = Position{vote.Vote.Height, vote.Vote.Round}
 	}
-	if _, isValidator := m.view.Validators.FindNodeKey(peer); isValidator && position.Height == m.view.GetHeight() && position.Round < m.round.number {
-		m.height.lateRoundCount, m.height.lastLateRound = m.height.lateRoundCount+1, m.round.number
+	validators, height := m.view.Validators, &m.height
+	index, isValidator := validators.FindNodeKey(peer)
+	if !isValidator || position.Height != m.view.GetHeight() || position.Round >= m.round.number || height.lateSenders.Contains(index) {
+		return
+	}
+	if height.lateSenders == nil {
+		height.lateSenders = types.NewBitmap(validators.GetCount())
+	}
+	height.lateSenders.Add(index)
+	if height.latePower += validators.GetValidator(index).Power; 3*height.latePower > validators.GetTotalPower() {
+		height.lateRoundCount, height.lastLateRound = height.lateRoundCount+1, m.round.number
+		height.lateSenders, height.latePower = nil, 0
 	}
 }
 
