@@ -26,8 +26,8 @@ type Audit struct {
 	mutex         sync.Mutex
 	verdictCounts map[Result]int
 	failures      map[int]FailedFile
-	// forkEvidence holds the verdicts of the evidence files that prove a fork, by file index.
-	forkEvidence  map[int]Verdict
+	// evidenceFiles holds the evidence files with a commit or confirm certificate, by file index.
+	evidenceFiles map[int]checkedFile
 	outcomes      []*provenOutcome // By file index; nil unless the file is a valid receipt.
 	certificates  map[certificateKey]*auditedCertificate
 	validatorSets map[types.Hash]*storedSet
@@ -43,7 +43,7 @@ type auditedCertificate struct {
 	verifiedStatement
 	firstFileIndex int
 	fileIndexes    []int
-	// isConflicting is set by findForks.
+	// isConflicting is set by BuildReport.
 	isConflicting bool
 }
 
@@ -77,13 +77,16 @@ type FailedFile struct {
 	Reason  string `json:"reason"`
 }
 
-// Fork is a height whose certificates contradict each other or later ones, or an evidence file that proves a fork, which is both Files.
+// Fork is a height whose certificates contradict each other or later ones, or an evidence file that proves a fork. If it
+// does so without another file, it is both Files.
 type Fork struct {
 	Height types.Height `json:"height"`
 	// Files hold the strongest Evidence, and ConflictingFiles any of the contradictory certificates.
 	Files            [2]string `json:"files"`
 	ConflictingFiles []string  `json:"conflicting_files"`
 	Evidence         Verdict   `json:"evidence"`
+	// hasEvidenceFile says that one of Files is an evidence file, which CheckProofs does not accept in a pair.
+	hasEvidenceFile bool
 }
 
 // AuditedDoublePayment is a double payment with the further proof for its first and last payments.
@@ -95,7 +98,7 @@ type AuditedDoublePayment struct {
 // NewAudit returns an audit of fileNames. Give it an anchor with a caching scheme.
 func NewAudit(anchor *Anchor, fileNames []string) *Audit {
 	return &Audit{
-		anchor: anchor, fileNames: fileNames, verdictCounts: map[Result]int{}, failures: map[int]FailedFile{}, forkEvidence: map[int]Verdict{},
+		anchor: anchor, fileNames: fileNames, verdictCounts: map[Result]int{}, failures: map[int]FailedFile{}, evidenceFiles: map[int]checkedFile{},
 		outcomes: make([]*provenOutcome, len(fileNames)), certificates: map[certificateKey]*auditedCertificate{},
 		validatorSets: map[types.Hash]*storedSet{},
 	}
@@ -111,8 +114,8 @@ func (a *Audit) CheckFile(fileIndex int, data []byte) Verdict {
 	if verdict.GetExitCode() != 0 {
 		a.failures[fileIndex] = FailedFile{File: fileName, Verdict: verdict.Result, Reason: verdict.Reason}
 	}
-	if verdict.IsFork {
-		a.forkEvidence[fileIndex] = verdict
+	if len(checked.evidenceCertificates) > 0 {
+		a.evidenceFiles[fileIndex] = checked
 	}
 	var certificates []*auditedCertificate
 	if checked.branch != nil {
@@ -154,17 +157,20 @@ func (a *Audit) addCertificate(fileIndex int, certificate *verifiedStatement) *a
 func (a *Audit) BuildReport() *AuditReport {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	certificates := slices.SortedFunc(maps.Values(a.certificates), func(left, right *auditedCertificate) int {
+		return cmp.Or(cmp.Compare(left.Height, right.Height), compareCertificates(left, right))
+	})
 	report := &AuditReport{
 		FileCount: len(a.fileNames), VerdictCounts: maps.Clone(a.verdictCounts), Failures: []FailedFile{},
-		Forks: a.findForks(), DoublePayments: []AuditedDoublePayment{},
+		Forks: a.findForks(certificates), DoublePayments: []AuditedDoublePayment{},
 	}
 	for _, fileIndex := range slices.Sorted(maps.Keys(a.failures)) {
 		report.Failures = append(report.Failures, a.failures[fileIndex])
 	}
-	for _, fileIndex := range slices.Sorted(maps.Keys(a.forkEvidence)) {
-		verdict, name := a.forkEvidence[fileIndex], a.fileNames[fileIndex]
-		verdict.Culprits = append([]Culprit{}, verdict.Culprits...)
-		report.Forks = append(report.Forks, Fork{Height: verdict.Height, Files: [2]string{name, name}, ConflictingFiles: []string{name}, Evidence: verdict})
+	for _, fileIndex := range slices.Sorted(maps.Keys(a.evidenceFiles)) {
+		if fork := a.findEvidenceFork(fileIndex, certificates); fork != nil {
+			report.Forks = append(report.Forks, *fork)
+		}
 	}
 	slices.SortStableFunc(report.Forks, func(left, right Fork) int { return cmp.Compare(left.Height, right.Height) })
 	if len(report.Forks) > 0 {
@@ -228,9 +234,9 @@ func sumOutcomes(outcomes []*provenOutcome) (statusCounts map[string]int, settle
 // those of a handover with the cutoffs up to the next handover. That misses no conflict: the rule of rising time is
 // transitive, and a cutoff that denies a handover also denies every later one below it. A cutoff is also compared with
 // the last handover of its own validator set, because only that pair need share signers.
-func (a *Audit) findForks() []Fork {
+func (a *Audit) findForks(sortedCertificates []*auditedCertificate) []Fork {
 	certificatesByHeight := map[types.Height][]*auditedCertificate{}
-	for _, certificate := range slices.SortedFunc(maps.Values(a.certificates), compareCertificates) {
+	for _, certificate := range sortedCertificates {
 		certificate.isConflicting = false
 		certificatesByHeight[certificate.Height] = append(certificatesByHeight[certificate.Height], certificate)
 	}
@@ -278,37 +284,79 @@ func compareCertificates(left, right *auditedCertificate) int {
 }
 
 // findFork returns the strongest conflict of one of certificates with a later one or with one of next, or nil.
-func (a *Audit) findFork(certificates, next []*auditedCertificate) (fork *Fork) {
-	var best judgment
-	isConflicting := map[*auditedCertificate]bool{}
+func (a *Audit) findFork(certificates, next []*auditedCertificate) *Fork {
+	search := forkSearch{audit: a, isConflicting: map[*auditedCertificate]bool{}}
 	comparedCounts := map[types.StatementType]int{}
 	for index, lower := range certificates {
 		if comparedCounts[lower.Type]++; comparedCounts[lower.Type] > maxComparedCertificates {
 			continue
 		}
 		for _, higher := range slices.Concat(certificates[index+1:], next) {
-			pair := judgePair(&lower.verifiedStatement, &higher.verifiedStatement, a.anchor.GetEpochLength())
-			if pair.result == NoConflict {
-				continue
-			}
-			isConflicting[lower], isConflicting[higher] = true, true
-			if fork == nil || compareStrength(pair, best, types.MaxExactInteger) > 0 {
-				best, fork = pair, &Fork{Height: lower.Height, Files: [2]string{a.fileNames[lower.firstFileIndex], a.fileNames[higher.firstFileIndex]}}
+			search.considerPair(lower, higher)
+		}
+	}
+	return search.finishFork()
+}
+
+// findEvidenceFork returns the fork that an evidence file proves, alone or with one of certificates, or nil.
+func (a *Audit) findEvidenceFork(fileIndex int, certificates []*auditedCertificate) *Fork {
+	search, evidence := forkSearch{audit: a, isConflicting: map[*auditedCertificate]bool{}}, a.evidenceFiles[fileIndex]
+	for _, statement := range evidence.evidenceCertificates {
+		own := &auditedCertificate{verifiedStatement: *statement, firstFileIndex: fileIndex, fileIndexes: []int{fileIndex}}
+		for _, certificate := range certificates {
+			if certificate.Height < own.Height {
+				search.considerPair(certificate, own)
+			} else {
+				search.considerPair(own, certificate)
 			}
 		}
 	}
+	fork, verdict, name := search.finishFork(), evidence.verdict, a.fileNames[fileIndex]
+	if verdict.IsFork {
+		verdict.Culprits = append([]Culprit{}, verdict.Culprits...)
+		fork = cmp.Or(fork, &Fork{ConflictingFiles: []string{name}})
+		fork.Height, fork.Files, fork.Evidence = verdict.Height, [2]string{name, name}, verdict
+	}
+	if fork != nil {
+		fork.hasEvidenceFile = true
+	}
+	return fork
+}
+
+// forkSearch collects the conflicts of one Fork.
+type forkSearch struct {
+	audit         *Audit
+	fork          *Fork
+	best          judgment
+	isConflicting map[*auditedCertificate]bool
+}
+
+func (s *forkSearch) considerPair(lower, higher *auditedCertificate) {
+	pair := judgePair(&lower.verifiedStatement, &higher.verifiedStatement, s.audit.anchor.GetEpochLength())
+	if pair.result == NoConflict {
+		return
+	}
+	s.isConflicting[lower], s.isConflicting[higher] = true, true
+	if names := s.audit.fileNames; s.fork == nil || compareStrength(pair, s.best, types.MaxExactInteger) > 0 {
+		s.best, s.fork = pair, &Fork{Height: lower.Height, Files: [2]string{names[lower.firstFileIndex], names[higher.firstFileIndex]}}
+	}
+}
+
+// finishFork marks the conflicting certificates, and returns nil if there is none.
+func (s *forkSearch) finishFork() *Fork {
+	fork := s.fork
 	if fork == nil {
 		return nil
 	}
 	var fileIndexes []int
-	for certificate := range isConflicting {
+	for certificate := range s.isConflicting {
 		fileIndexes, certificate.isConflicting = append(fileIndexes, certificate.fileIndexes...), true
 	}
 	slices.Sort(fileIndexes)
 	for _, fileIndex := range slices.Compact(fileIndexes) {
-		fork.ConflictingFiles = append(fork.ConflictingFiles, a.fileNames[fileIndex])
+		fork.ConflictingFiles = append(fork.ConflictingFiles, s.audit.fileNames[fileIndex])
 	}
-	fork.Evidence = best.newVerdict(a.anchor)
+	fork.Evidence = s.best.newVerdict(s.audit.anchor)
 	if fork.Evidence.Culprits == nil {
 		fork.Evidence.Culprits = []Culprit{}
 	}

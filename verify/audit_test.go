@@ -15,7 +15,7 @@ import (
 )
 
 func summarizeReport(report *verify.AuditReport) proofvectors.AuditExpectation {
-	summary := proofvectors.AuditExpectation{SettledCount: report.StatusCounts["settled"]}
+	summary := proofvectors.AuditExpectation{SettledCount: report.StatusCounts["settled"], DisputedCount: report.StatusCounts["disputed"]}
 	for _, copied := range report.Copies {
 		summary.Copies = append(summary.Copies, copied.File)
 	}

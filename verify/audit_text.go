@@ -39,9 +39,12 @@ func (r *AuditReport) WriteText(writer io.Writer) error {
 		if fork.Files[0] == fork.Files[1] {
 			return fmt.Sprintf("FORK: %q proves a conflict at height %d (%s, %d validators named)", fork.Files[0], fork.Height, fork.Evidence.Class, len(fork.Evidence.Culprits))
 		}
-		return fmt.Sprintf("FORK: %q and %q conflict at height %d (%s, %d validators named); verify the two together for the evidence, "+
-			"after exporting any that is in a receipt set",
-			fork.Files[0], fork.Files[1], fork.Height, fork.Evidence.Class, len(fork.Evidence.Culprits))
+		advice := "verify the two together for the evidence, after exporting any that is in a receipt set"
+		if fork.hasEvidenceFile {
+			advice = "--json lists the two certificates"
+		}
+		return fmt.Sprintf("FORK: %q and %q conflict at height %d (%s, %d validators named); %s",
+			fork.Files[0], fork.Files[1], fork.Height, fork.Evidence.Class, len(fork.Evidence.Culprits), advice)
 	})
 	writeEntries(&text, r.DoublePayments, "double payments", describeDoublePayment)
 	_, err := io.WriteString(writer, text.String())

@@ -39,6 +39,8 @@ type checkedFile struct {
 	// branch is set for a commit proof, a receipt or an account proof that verifies, and proofFile for the first two.
 	branch    *Branch
 	proofFile *ProofFile
+	// evidenceCertificates are the statements of an evidence file with a class that are commit or confirm certificates.
+	evidenceCertificates []*verifiedStatement
 }
 
 func checkFile(anchor *Anchor, data []byte) checkedFile {
@@ -64,7 +66,17 @@ func decodeAndCheckFile(anchor *Anchor, data []byte) (checkedFile, error) {
 		if err != nil {
 			return checkedFile{}, err
 		}
-		return checkedFile{verdict: file.Check(anchor)}, nil
+		pair, err := file.judgeStatements(anchor)
+		if err != nil {
+			return checkedFile{}, err
+		}
+		checked := checkedFile{verdict: pair.newVerdict(anchor)}
+		for _, statement := range []*verifiedStatement{pair.first, pair.second} {
+			if pair.result != NoConflict && statement.isFinalityCertificate() {
+				checked.evidenceCertificates = append(checked.evidenceCertificates, statement)
+			}
+		}
+		return checked, nil
 	}
 	file, err := DecodeProofFile(data)
 	if err != nil {

@@ -80,21 +80,29 @@ func (f *EvidenceFile) GetEvidence() types.Evidence {
 
 // Check verifies the whole file from anchor and applies the naming rules.
 func (f *EvidenceFile) Check(anchor *Anchor) Verdict {
-	if err := anchor.checkChainID(f.ChainID); err != nil {
+	pair, err := f.judgeStatements(anchor)
+	if err != nil {
 		return NewErrorVerdict(err)
+	}
+	return pair.newVerdict(anchor)
+}
+
+func (f *EvidenceFile) judgeStatements(anchor *Anchor) (judgment, error) {
+	if err := anchor.checkChainID(f.ChainID); err != nil {
+		return judgment{}, err
 	}
 	first, err := f.First.verifyStatement(anchor)
 	if err != nil {
-		return NewErrorVerdict(fmt.Errorf("first statement: %w", err))
+		return judgment{}, fmt.Errorf("first statement: %w", err)
 	}
 	second, err := f.Second.verifyStatement(anchor)
 	if err != nil {
-		return NewErrorVerdict(fmt.Errorf("second statement: %w", err))
+		return judgment{}, fmt.Errorf("second statement: %w", err)
 	}
 	if first.context, second.context = f.FirstContext, f.SecondContext; !first.hasOwnContext() || !second.hasOwnContext() {
-		return NewErrorVerdict(newInvalidError("first_context or second_context does not have its statement's context hash"))
+		return judgment{}, newInvalidError("first_context or second_context does not have its statement's context hash")
 	}
-	return judgePair(first, second, anchor.GetEpochLength()).newVerdict(anchor)
+	return judgePair(first, second, anchor.GetEpochLength()), nil
 }
 
 func (s *EvidenceSide) verifyStatement(anchor *Anchor) (*verifiedStatement, error) {

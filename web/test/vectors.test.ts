@@ -67,6 +67,7 @@ for (const { description, files, ...expected } of audits) {
     assert.deepEqual(
       {
         settled_count: report.status_counts.settled ?? 0,
+        disputed_count: report.status_counts.disputed ?? 0,
         copies: report.copies.map(({ file }) => file),
         forks: report.forks.map(({ height, evidence, conflicting_files }) => ({
           height: Number(height),
@@ -75,7 +76,7 @@ for (const { description, files, ...expected } of audits) {
         })),
         double_payments: report.double_payments.map(({ payments }) => payments.map(({ file }) => file)),
       },
-      { copies: [], forks: [], double_payments: [], ...expected },
+      { disputed_count: 0, copies: [], forks: [], double_payments: [], ...expected },
     );
   });
 }

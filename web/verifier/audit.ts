@@ -35,6 +35,7 @@ interface AuditedFile {
   readonly index: number;
   readonly name: string;
   readonly verdict: Verdict;
+  readonly evidenceCertificates: readonly VerifiedStatement[];
 }
 
 /** The first file's certificate for a statement, and every file that has one for it. */
@@ -68,22 +69,16 @@ function compareCertificates({ statement: a, files: [fileA] }: Certificate, { st
   );
 }
 
-/** Returns the best conflict of one of `certificates`, which have one height, with a later one or with one of `next`. */
-function findFork(anchor: Anchor, certificates: readonly Certificate[], next: readonly Certificate[]): Fork | undefined {
-  const compared = new Set(
-    groupByKey(certificates, ({ statement }) => statement.type).flatMap((group) => group.slice(0, MAX_COMPARED_CERTIFICATES)),
-  );
+/** Returns the best conflict among `pairs`, each of which has the lower height first. */
+function findBestConflict(anchor: Anchor, pairs: readonly (readonly [Certificate, Certificate])[]): Fork | undefined {
   const conflicting = new Set<Certificate>();
   let best: (Candidate & { lower: Certificate; higher: Certificate }) | undefined;
-  for (const [index, lower] of certificates.entries()) {
-    if (!compared.has(lower)) continue;
-    for (const higher of [...certificates.slice(index + 1), ...next]) {
-      const verdict = judgeStatements(anchor, lower, higher);
-      if (!verdict) continue;
-      conflicting.add(lower).add(higher);
-      const candidate = { verdict, rank: verdict.culprits.length === 0 ? 0 : 2, lower, higher };
-      if (!best || isBetter(candidate, best)) best = candidate;
-    }
+  for (const [lower, higher] of pairs) {
+    const verdict = judgeStatements(anchor, lower, higher);
+    if (!verdict) continue;
+    conflicting.add(lower).add(higher);
+    const candidate = { verdict, rank: verdict.culprits.length === 0 ? 0 : 2, lower, higher };
+    if (!best || isBetter(candidate, best)) best = candidate;
   }
   const files = [...new Set([...conflicting].flatMap((certificate) => certificate.files))];
   return (
@@ -94,6 +89,32 @@ function findFork(anchor: Anchor, certificates: readonly Certificate[], next: re
       evidence: best.verdict,
     }
   );
+}
+
+/** Returns the best conflict of one of `certificates`, which have one height, with a later one or with one of `next`. */
+function findFork(anchor: Anchor, certificates: readonly Certificate[], next: readonly Certificate[]): Fork | undefined {
+  const compared = new Set(
+    groupByKey(certificates, ({ statement }) => statement.type).flatMap((group) => group.slice(0, MAX_COMPARED_CERTIFICATES)),
+  );
+  const pairs = certificates.flatMap((lower, index) =>
+    compared.has(lower) ? [...certificates.slice(index + 1), ...next].map((higher) => [lower, higher] as const) : [],
+  );
+  return findBestConflict(anchor, pairs);
+}
+
+/** Returns the fork that `file` proves if it is an evidence file, alone or with one of `certificates`. */
+function findEvidenceFork(anchor: Anchor, file: AuditedFile, certificates: readonly Certificate[]): Fork | undefined {
+  const pairs = file.evidenceCertificates.flatMap((verified) => {
+    const own: Certificate = { ...verified, files: [file] };
+    return certificates.map((other) =>
+      other.statement.height < own.statement.height ? ([other, own] as const) : ([own, other] as const),
+    );
+  });
+  const fork = findBestConflict(anchor, pairs);
+  const { name, verdict } = file;
+  return verdict.is_fork
+    ? { height: verdict.height, files: [name, name], conflicting_files: fork?.conflicting_files ?? [name], evidence: verdict }
+    : fork;
 }
 
 /** `heights` holds the certificates of each height, in ascending order. */
@@ -125,8 +146,8 @@ export class Audit {
 
   /** Returns the verdict for the file alone. `name` identifies it in the report. */
   addFile(name: string, bytes: Uint8Array, onProgress?: ProgressListener): Verdict {
-    const { verdict, proof } = checkFile(this.anchor, bytes, onProgress);
-    const file = { index: this.files.length, name, verdict };
+    const { verdict, proof, evidenceCertificates = [] } = checkFile(this.anchor, bytes, onProgress);
+    const file = { index: this.files.length, name, verdict, evidenceCertificates };
     this.files.push(file);
     if (verdict.outcome && proof?.receipt) this.receipts.push({ ...proof.receipt, file: name });
     for (const verified of proof ? [...proof.cutoffs, ...proof.blockCertificates] : []) {
@@ -140,10 +161,9 @@ export class Audit {
   }
 
   buildReport(): AuditReport {
-    const heights = groupByKey([...this.certificates.values()].sort(compareCertificates), ({ statement }) => statement.height);
-    const provenForks = this.files.flatMap(({ name, verdict }): Fork[] =>
-      verdict.is_fork ? [{ height: verdict.height, files: [name, name], conflicting_files: [name], evidence: verdict }] : [],
-    );
+    const certificates = [...this.certificates.values()].sort(compareCertificates);
+    const heights = groupByKey(certificates, ({ statement }) => statement.height);
+    const provenForks = this.files.flatMap((file) => findEvidenceFork(this.anchor, file, certificates) ?? []);
     const forks = [...findForks(this.anchor, heights), ...provenForks].sort((a, b) => Number(a.height - b.height));
     const positions = groupByKey(this.receipts, ({ confirmedHash, outcome }) => `${confirmedHash} ${outcome.index}`);
     const originals = positions.map(([original]) => original);

@@ -147,20 +147,28 @@ function attachContext(verified: VerifiedStatement, context: Context | undefined
   return { ...verified, context };
 }
 
-/** Returns the verdict for an evidence file of the anchor's chain, or throws a ProofError. */
-export function verifyEvidence(anchor: Anchor, file: ProofFile<"evidence">, onProgress?: ProgressListener): Verdict {
+/**
+ * Returns the verdict for an evidence file of the anchor's chain, or throws a ProofError. If the verdict has a class,
+ * `evidenceCertificates` are the statements that are commit or confirm certificates.
+ */
+export function verifyEvidence(
+  anchor: Anchor,
+  file: ProofFile<"evidence">,
+  onProgress?: ProgressListener,
+): { verdict: Verdict; evidenceCertificates?: VerifiedStatement[] } {
   const first = labelErrors("first", () => verifySide(anchor, file.first, onProgress));
   const second = labelErrors("second", () => verifySide(anchor, file.second, onProgress));
-  return (
-    judgeStatements(
-      anchor,
-      attachContext(first, file.first_context, "first"),
-      attachContext(second, file.second_context, "second"),
-    ) ??
-    createVerdict("no_conflict", {
+  const statements = [
+    attachContext(first, file.first_context, "first"),
+    attachContext(second, file.second_context, "second"),
+  ] as const;
+  const verdict = judgeStatements(anchor, ...statements);
+  if (verdict) return { verdict, evidenceCertificates: statements.filter((statement) => isFinal(anchor, statement)) };
+  return {
+    verdict: createVerdict("no_conflict", {
       total_power: orderByHeight(first, second)[0].set.totalPower,
       reason: "both statements are authentic, but validators that follow the protocol can have signed them",
       statements: [first.statement, second.statement],
-    })
-  );
+    }),
+  };
 }

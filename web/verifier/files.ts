@@ -1,5 +1,6 @@
 /** The verdict for one file or for two. */
 import { MAX_HEIGHT_OR_TIME, type Anchor } from "./anchor.js";
+import type { VerifiedStatement } from "./certificates.js";
 import { compareProofs } from "./comparison.js";
 import { labelErrors, ProofError, requireTrusted } from "./errors.js";
 import { verifyEvidence } from "./evidence.js";
@@ -32,16 +33,16 @@ function convertError(error: unknown): Verdict {
   throw error;
 }
 
-/** Returns the verdict for one file, with its certificates if it is a commit proof, receipt or account proof that verifies. */
+/** Returns the verdict for one file, with its certificates if it verifies. */
 export function checkFile(
   anchor: Anchor,
   bytes: Uint8Array,
   onProgress?: ProgressListener,
-): { verdict: Verdict; proof?: VerifiedProof } {
+): { verdict: Verdict; proof?: VerifiedProof; evidenceCertificates?: VerifiedStatement[] } {
   try {
     const file = decodeProofFile(parseJson(bytes), ["commit", "receipt", "account", "evidence"]);
     checkChainId(anchor, file);
-    if (file.kind === "evidence") return { verdict: batchChecks(() => verifyEvidence(anchor, file, onProgress)) };
+    if (file.kind === "evidence") return batchChecks(() => verifyEvidence(anchor, file, onProgress));
     const proof = batchChecks(() => verifyProof(anchor, file, onProgress));
     const isTimeValid = file.header.payload.time <= MAX_HEIGHT_OR_TIME;
     return {

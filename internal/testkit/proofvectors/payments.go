@@ -15,7 +15,8 @@ type AuditCase struct {
 
 // AuditExpectation summarizes a verify.AuditReport.
 type AuditExpectation struct {
-	SettledCount int `json:"settled_count"`
+	SettledCount  int `json:"settled_count"`
+	DisputedCount int `json:"disputed_count,omitempty"`
 	// Copies has the file of each copy, and DoublePayments the files of the payments of each double payment.
 	Copies         []string       `json:"copies,omitempty"`
 	Forks          []ExpectedFork `json:"forks,omitempty"`
@@ -88,6 +89,11 @@ func (g *evidenceGenerator) addPaymentFiles() map[string]string {
 			addFile(entry.name, branch.NewReceiptFile(branch.GetHeight(), index))
 		}
 	}
+	precommit, otherPrecommit := branch.Blocks[2].Header.GetStatement(types.Precommit, 0), g.getStatement(types.Precommit, 3, 0)
+	for name, signers := range map[string][]int{"fork-at-3": nil, "vote-against-commit-at-3": {0}} {
+		paths[name] = "payments/" + name + ".json"
+		g.files[paths[name]] = g.newFile(g.sign(precommit, signers...), g.sign(otherPrecommit)).Encode()
+	}
 	addFile("other-branch-commit-at-4", g.chain.NewCommitFile(4))
 	addFile("other-branch-commit-at-7", g.chain.NewCommitFile(epochLength+1))
 	return paths
@@ -120,8 +126,8 @@ func (g *evidenceGenerator) addPaymentCases() {
 	addAudit := func(expected AuditExpectation, description string, paths ...string) {
 		g.manifest.Audits = append(g.manifest.Audits, AuditCase{Description: description, Files: paths, AuditExpectation: expected})
 	}
-	expectForks := func(settledCount int, forks ...ExpectedFork) AuditExpectation {
-		return AuditExpectation{SettledCount: settledCount, Forks: forks}
+	expectForks := func(settledCount, disputedCount int, forks ...ExpectedFork) AuditExpectation {
+		return AuditExpectation{SettledCount: settledCount, DisputedCount: disputedCount, Forks: forks}
 	}
 	lunatic := types.Lunatic.String()
 	addAudit(AuditExpectation{SettledCount: 4, Copies: getPaths("paid-at-2-copy")}, "One branch, with a copy that has other bytes.",
@@ -129,21 +135,30 @@ func (g *evidenceGenerator) addPaymentCases() {
 	addAudit(AuditExpectation{SettledCount: 5, DoublePayments: [][]string{getPaths("paid-at-2", "paid-at-3", "paid-at-5"), getPaths("minted-at-3", "minted-at-5")}},
 		"Two double payments.", getPaths("paid-at-5", "minted-at-3", "paid-at-2", "minted-at-5", "paid-at-3")...)
 	nextHeight := getPaths("posted-at-3", "minted-at-3", "other-branch-commit-at-4")
-	addAudit(expectForks(1, ExpectedFork{3, lunatic, nextHeight}), "Two receipts of one block, and the next height of another branch.",
+	addAudit(expectForks(1, 1, ExpectedFork{3, lunatic, nextHeight}), "Two receipts of one block, and the next height of another branch.",
 		append(getPaths("paid-at-2"), nextHeight...)...)
 	atCutoff := getPaths("first-leg-at-4", "other-branch-commit-at-7")
-	addAudit(expectForks(0, ExpectedFork{4, lunatic, atCutoff}), "A receipt contradicts an epoch proof of the other file.", atCutoff...)
+	addAudit(expectForks(0, 1, ExpectedFork{4, lunatic, atCutoff}), "A receipt contradicts an epoch proof of the other file.", atCutoff...)
 	oldTime := []string{"culprits_named/commit-ahead-with-old-time.first.json", "culprits_named/commit-ahead-with-old-time.second.json"}
-	addAudit(expectForks(0, ExpectedFork{2, types.ForwardLunatic.String(), oldTime}), "Time does not rise from height 2 to height 5.", oldTime...)
+	addAudit(expectForks(0, 0, ExpectedFork{2, types.ForwardLunatic.String(), oldTime}), "Time does not rise from height 2 to height 5.", oldTime...)
 	brokenLink := []string{"fork_unattributed/commit-with-other-parent.first.json", "fork_unattributed/commit-with-other-parent.second.json"}
-	addAudit(expectForks(0, ExpectedFork{2, types.BrokenParentLink.String(), brokenLink}), "Height 3 has another parent.", brokenLink...)
+	addAudit(expectForks(0, 0, ExpectedFork{2, types.BrokenParentLink.String(), brokenLink}), "Height 3 has another parent.", brokenLink...)
 	forkEvidence := "fork_unattributed/amnesia.json"
-	addAudit(expectForks(0, ExpectedFork{2, types.Amnesia.String(), []string{forkEvidence}}), "An evidence file proves a fork; one of an offense does not.",
+	addAudit(expectForks(0, 0, ExpectedFork{2, types.Amnesia.String(), []string{forkEvidence}}), "An evidence file proves a fork; one of an offense does not.",
 		"culprits_named/unaltered.json", forkEvidence)
 	threeBlocks := []string{
 		"fork_unattributed/commits-of-two-rounds.second.json", "culprits_named/commits-of-one-round.first.json", "culprits_named/commit-with-false-state.second.json",
 	}
 	atNextHeight := getPaths("other-branch-commit-at-4", "other-leg-at-5")
-	addAudit(expectForks(0, ExpectedFork{2, lunatic, threeBlocks}, ExpectedFork{4, types.BrokenParentLink.String(), atNextHeight}),
+	addAudit(expectForks(0, 1, ExpectedFork{2, lunatic, threeBlocks}, ExpectedFork{4, types.BrokenParentLink.String(), atNextHeight}),
 		"Two forks. Of three blocks at height 2, the first two are only amnesia.", append(threeBlocks, atNextHeight...)...)
+	addAudit(expectForks(0, 1, ExpectedFork{2, types.Amnesia.String(), []string{forkEvidence, pathByName["paid-at-2"]}}),
+		"An evidence file proves a fork at the block of a receipt.", forkEvidence, pathByName["paid-at-2"])
+	equivocation := types.Equivocation.String()
+	withForkEvidence := getPaths("minted-at-3", "fork-at-3", "first-leg-at-4")
+	addAudit(expectForks(1, 2, ExpectedFork{3, equivocation, withForkEvidence}),
+		"Fork evidence contradicts the receipts of its height and of the next, and none below.", append(getPaths("paid-at-2"), withForkEvidence...)...)
+	withOffense := getPaths("paid-at-3", "vote-against-commit-at-3")
+	addAudit(expectForks(0, 1, ExpectedFork{3, equivocation, withOffense}), "The commit certificate in the evidence of an offense contradicts a receipt.", withOffense...)
+	addAudit(expectForks(1, 0), "A vote without a quorum disputes no receipt.", "culprits_named/vote-against-certificate.json", pathByName["paid-at-2"])
 }

@@ -95,7 +95,7 @@ func (g *evidenceGenerator) addSecondHandoverAudit(forgedPath string) {
 	g.files[realPath] = selectEpochProofs(chain.NewCommitFile(chain.GetHeight()), 0, handoverEpoch, secondEpoch).Encode()
 	g.manifest.Audits = append(g.manifest.Audits, AuditCase{
 		Description: "A cutoff denies two handovers. Only the first shares its signers.", Files: []string{realPath, forgedPath},
-		AuditExpectation: AuditExpectation{Forks: forks},
+		AuditExpectation: AuditExpectation{DisputedCount: 1, Forks: forks},
 	})
 }
 
@@ -112,7 +112,7 @@ func (g *evidenceGenerator) addDeniedHandoverCases() {
 	g.files[between] = selectEpochProofs(chain.NewCommitFile(handoverHeight+epochLength), 0, handoverEpoch).Encode()
 	g.manifest.Audits = append(g.manifest.Audits, AuditCase{
 		Description: "A proven height lies between a handover and its denial.", Files: []string{between, pair[1]},
-		AuditExpectation: AuditExpectation{Forks: []ExpectedFork{{handoverHeight, types.Lunatic.String(), []string{between, pair[1]}}}},
+		AuditExpectation: AuditExpectation{DisputedCount: 1, Forks: []ExpectedFork{{handoverHeight, types.Lunatic.String(), []string{between, pair[1]}}}},
 	})
 	g.addSecondHandoverAudit(pair[1])
 
