@@ -15,4 +15,4 @@
 - **Fix.** Each one that is a commit or confirm certificate is compared with every certificate of the proofs. A conflict makes the receipt `disputed`, and is a fork.
 - **Cost.** At most two comparisons for each pair of an evidence file and a distinct certificate, without a signature check.
 - **Limit.** As between proofs, a receipt further above the fork stays `settled` if none of its certificates is contradicted. The report lists the fork, and the exit status is 1.
-- **Tests.** The last four audit vectors of `addPaymentCases`, in both verifiers. Three failed before the fix.
+- **Tests.** The last four audit vectors of `addPaymentCases`, in both verifiers. Three failed before the fix. The differential test also draws directories with evidence.

@@ -75,6 +75,11 @@ function createDirectory(name: string): Case {
   return { name, ...new Forger(random, 4 + random.drawInteger(6), 4).drawDirectory() };
 }
 
+function createEvidenceDirectory(name: string): Case {
+  const random = new Random(name);
+  return { name, ...new Forger(random, 4 + random.drawInteger(6), 4).drawEvidenceDirectory() };
+}
+
 /** Returns each case as its source and a function that builds it. */
 function listCaseBuilders(): [source: string, buildCase: () => Case][] {
   const listSeeded = (source: string, count: string, createCase: (name: string) => Case) =>
@@ -89,6 +94,7 @@ function listCaseBuilders(): [source: string, buildCase: () => Case][] {
     ...listSeeded("mutation", options.mutations, createMutation),
     ...listSeeded("fork", options.forks, createFork),
     ...listSeeded("directory", options.directories, createDirectory),
+    ...listSeeded("evidence-directory", options.directories, createEvidenceDirectory),
   ];
 }
 

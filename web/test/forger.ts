@@ -435,6 +435,25 @@ export class Forger {
     return { anchor: encodeFile(this.genesis), files: [...files, random.drawElement(files)] };
   }
 
+  /** Returns two evidence files about two branches, and receipts of both near the height of the fork. */
+  drawEvidenceDirectory(): Omit<Case, "name"> {
+    const { random } = this;
+    const sharedCount = 1 + random.drawInteger(20);
+    const trunk = this.extendBranch([], sharedCount + 3);
+    const other = this.extendBranch(trunk.slice(0, sharedCount), sharedCount + 3, random.drawElement(DEVIATIONS));
+    const drawPrefix = (branch: Block[]) => branch.slice(0, sharedCount + random.drawElement([0, 1, 1, 1, 1, 2, 2, 3]));
+    const drawEvidence = () => {
+      const [first, second] = [drawPrefix(trunk), drawPrefix(other)];
+      return this.encodeProof("evidence", {
+        first: this.signEvidenceSide(first),
+        second: this.signEvidenceSide(second),
+        second_context: random.drawBoolean(50) ? second.at(-1)?.header.context : undefined,
+      });
+    };
+    const drawReceipt = () => this.signProof(drawPrefix(random.drawElement([trunk, trunk, trunk, other])), "receipt");
+    return { anchor: encodeFile(this.genesis), files: [drawReceipt(), drawEvidence(), drawReceipt(), drawEvidence()] };
+  }
+
   /** Returns a proof, two proofs or evidence from two branches of a random fork. */
   drawCase(): Omit<Case, "name"> {
     const { random } = this;
