@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
@@ -32,6 +33,8 @@ type checkQueue struct {
 	// failureCount consecutive lookups have failed. lastErr is the error of the latest, or a refusal in an open lookup.
 	failureCount int
 	lastErr      error
+	// refusalCount counts those refusals. A lookup does not overwrite one that arrived while it was open.
+	refusalCount atomic.Uint64
 }
 
 // checkCall is a queued check. Closing done publishes answer and err.
@@ -69,6 +72,7 @@ func (q *checkQueue) recordRefusal(lookupCtx context.Context, err error) {
 	defer q.mutex.Unlock()
 	if lookupCtx.Err() == nil {
 		q.lastErr = err
+		q.refusalCount.Add(1)
 	}
 }
 
@@ -118,12 +122,16 @@ func (q *checkQueue) serveCalls(lifetime context.Context, calls []*checkCall) (r
 	for _, call := range calls {
 		transfers, minHeight = append(transfers, call.transfers...), max(minHeight, call.minHeight)
 	}
+	refusalCount := q.refusalCount.Load()
 	answer, err := q.lookUp(lifetime, transfers, minHeight)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if err != nil && !isPermanent(err) && !errors.Is(err, errTooFewEndpoints) {
 		// The calls take turns: without a quorum, receipts still decide those with used references.
-		q.calls, q.lastErr = append(q.calls, calls...), err
+		q.calls = append(q.calls, calls...)
+		if lifetime.Err() == nil && (q.lastErr == nil || q.refusalCount.Load() == refusalCount) {
+			q.lastErr = err
+		}
 		q.failureCount++
 		return getRetryDelay(err, min(getBackoff(q.failureCount-1), maxCheckBackoff))
 	}

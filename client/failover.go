@@ -85,9 +85,9 @@ func joinCause(ctx context.Context, lastErr error) error {
 
 // runPass returns the first successful answer of one pass over the candidates.
 func (r request[T]) runPass(ctx context.Context, pool *nodePool) (value T, err error) {
-	refusalCount := 0
+	refusalCount, isAnswered := 0, false
 	timeoutErr := r.askCandidates(ctx, pool, func(pendingNodes []*node) bool { return len(pendingNodes) == 0 }, func(answer answer[T]) passAction {
-		if answer.err == nil || errors.Is(answer.err, ErrNotFound) {
+		if isAnswered = true; answer.err == nil || errors.Is(answer.err, ErrNotFound) {
 			value, err = answer.value, answer.err
 			return acceptAnswer
 		}
@@ -102,6 +102,9 @@ func (r request[T]) runPass(ctx context.Context, pool *nodePool) (value T, err e
 		}
 		return askNextNode
 	})
+	if timeoutErr == nil && !isAnswered {
+		return value, errors.New("the request has no candidate node")
+	}
 	if timeoutErr != nil && lacksHistory(err) {
 		err = nil // The silent nodes may have it.
 	}

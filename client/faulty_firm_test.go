@@ -181,9 +181,14 @@ func TestCredentialErrorOfOneNodeIsNeverARefusal(t *testing.T) {
 		first := f.settle(f.newClient(0), row)
 		f.setFaults(nodeFaults{checkError: zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND})
 		f.setFaults(nodeFaults{checkError: zuvarov1.ErrorCode_ERROR_CODE_INVALID_CREDENTIAL}, nodeIndex)
-		result := f.settle(f.openClient(f.newConfig(0), client.Options{Timeout: time.Second}), row)[0]
-		if f.requireStatus(client.StatusUnknown, result); !strings.Contains(result.Err.Error(), "invalid_credential") {
-			t.Errorf("error is %v, expected the credential error", result.Err)
+		f.requireStatus(client.StatusUnknown, f.settle(f.openClient(f.newConfig(0), client.Options{Timeout: time.Second}), row)...)
+		// A starved process may receive no answer before a timeout. So this row ends once the client has the node's answer.
+		closed := f.newClient(0)
+		unknown := f.submitEach(closed, []client.Transfer{row})
+		f.waitUntil(func() bool { return closed.GetCheckFailureCount(row.Firm) >= 2 })
+		_ = closed.Close()
+		if f.requireStatus(client.StatusUnknown, unknown...); !strings.Contains(unknown[0].Err.Error(), "invalid_credential") {
+			t.Errorf("error is %v, expected the credential error", unknown[0].Err)
 		}
 		c := f.newClient(0)
 		results := f.submitEach(c, []client.Transfer{row})

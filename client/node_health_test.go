@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,4 +65,53 @@ func TestPermanentErrorEndsACheckThatWasUndecided(t *testing.T) {
 			t.Errorf("the check ended with %v after %d lookups, expected the refusal after 2", err, lookupCount)
 		}
 	})
+}
+
+func TestFailedLookupDoesNotHideARefusalOfAnOpenOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := new(checkQueue)
+		queue.lookUp = func(ctx context.Context, _ []types.Transfer, minHeight types.Height) (*indexAnswer, error) {
+			if minHeight == 1 {
+				time.Sleep(100 * time.Millisecond)
+				return nil, errors.New("connection reset")
+			}
+			queue.recordRefusal(ctx, errors.New("invalid_credential"))
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		go func() { _, _ = queue.fetchAnswer(ctx, t.Context(), make([]types.Transfer, 1), 1) }()
+		time.Sleep(time.Millisecond)
+		if _, err := queue.fetchAnswer(ctx, t.Context(), make([]types.Transfer, 1), 2); !strings.Contains(err.Error(), "invalid_credential") {
+			t.Errorf("the check ended with %v, expected the refusal", err)
+		}
+	})
+}
+
+func TestLookupThatTheClientCancelsDoesNotHideTheLastError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lookupCount := 0
+		queue := &checkQueue{lookUp: func(ctx context.Context, _ []types.Transfer, _ types.Height) (*indexAnswer, error) {
+			if lookupCount++; lookupCount == 1 {
+				return nil, errors.New("invalid_credential")
+			}
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}}
+		lifetime, cancelLifetime := context.WithTimeout(t.Context(), time.Second)
+		defer cancelLifetime()
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		if _, err := queue.fetchAnswer(ctx, lifetime, make([]types.Transfer, 1), 0); !strings.Contains(err.Error(), "invalid_credential") {
+			t.Errorf("the check ended with %v, expected the error of the first lookup", err)
+		}
+	})
+}
+
+func TestPassWithoutCandidatesFails(t *testing.T) {
+	pool := new(nodePool)
+	if _, err := (request[*node]{getCandidates: pool.getAllNodes}).runPass(t.Context(), pool); err == nil {
+		t.Error("a pass without candidates succeeded")
+	}
 }
