@@ -100,6 +100,8 @@ type Observation struct {
 	PassedOverFirms []schedule.PassedOverFirm
 	OmissionCounts  map[string]int
 	Answers         map[transport.PeerID]Answer
+	// RefusingPower is that of the validators which refuse this node's key.
+	RefusingPower types.Power
 
 	HasSeenFork, IsNamed, HasSeenForeignContext bool
 	DiskAvailableBytes, DiskSizeBytes           uint64
@@ -248,6 +250,9 @@ func (r *Report) explainVerdict(o *Observation, networkHeight types.Height) (Ver
 		return NodeProblem, Protocol1Advice
 	case !o.IsStalled:
 		return Settling, "Blocks are being committed."
+	case o.isRefused():
+		return NodeProblem, "This node reaches validators with over a third of the power, but they refuse its node key. On their chain it is no validator or " +
+			"follower: it was removed, convicted or given another key, or is not registered yet. If it has just joined, they may be behind."
 	case 3*r.AnsweringPower < r.TotalPower || len(o.Answers) == 0:
 		return NodeProblem, "This node is cut off: it hears too few validators to know the state of the network. " +
 			"Check its links and firewall. If other firms' nodes say the same, most of the network is down."
@@ -262,6 +267,11 @@ func (r *Report) explainVerdict(o *Observation, networkHeight types.Height) (Ver
 	default:
 		return NetworkStalled, "A quorum answers and can vote, but commits nothing. Check the validators' clocks, disks and load."
 	}
+}
+
+// isRefused needs an honest validator among those that refuse this node.
+func (o *Observation) isRefused() bool {
+	return o.IsStalled && 3*o.RefusingPower > o.Validators.GetTotalPower()
 }
 
 func (o *Observation) explainMissingVotes() string {
@@ -299,12 +309,15 @@ func (r *Report) addNotices(o *Observation, networkHeight types.Height) {
 func (r *Report) addAlarms(o *Observation) {
 	// Faulty validators alone cannot raise an alarm on another node.
 	_, backfillingPower := o.listValidators(lacksHistory)
+	_, isMember := o.Validators.FindNodeKey(o.Self)
 	for _, alarm := range []struct {
 		isRaised bool
 		text     string
 	}{
 		{o.HasSeenFork, "This node holds proof of a fork."},
 		{o.IsNamed, "Committed evidence names this validator."},
+		{isMember && o.isRefused(), "This validator may have been removed or convicted: over a third of the power refuses its node key. " +
+			"Run zuvaro evidence list through another node."},
 		{o.HasSeenForeignContext, "A quorum certified a state that differs from this node's."},
 		{o.State.LacksHistory && !o.IsBackfillStalled, "This node lacks heights, and is backfilling them. Replace no other disk until it has finished."},
 		{o.State.LacksHistory && o.IsBackfillStalled, "This node lacks heights that no peer supplies: " + o.MissingHeights +

@@ -30,6 +30,8 @@ func TestReportGivesTheCauseOfMissingVotesAndHistory(t *testing.T) {
 		"behind in protocol 2":           {Observation{State: voting, IsInProtocol2: true}, []State{ahead, ahead}, "behind", "protocol"},
 		"at the stop for protocol 3":     {Observation{State: voting, IsStalled: true, Protocol3Height: voting.Height + 1}, []State{voting, voting}, "stopped for protocol 3", "clocks"},
 		"without an upgrade":             {Observation{State: voting, IsStopped: true, MissingUpgrades: []string{"v2"}}, nil, `must list ["v2"]`, "protocol"},
+		"refused by one of four":         {Observation{State: voting, IsStalled: true, RefusingPower: 10}, nil, "cut off", "refuse"},
+		"refused by two of four":         {Observation{State: voting, IsStalled: true, RefusingPower: 20}, nil, "alarms [This validator may have been removed", "firewall"},
 		"own backfill":                   {Observation{State: backfilling}, []State{voting, voting, voting}, "alarms [This node lacks heights, and is", "no peer"},
 		"no source for backfill":         {Observation{State: backfilling, IsBackfillStalled: true, MissingHeights: "1 to 9"}, nil, "no peer supplies: 1 to 9", "and is backfilling"},
 		"one peer backfills":             {Observation{State: voting}, []State{backfilling, voting, voting}, "their history: v1.] alarms []", "A third"},

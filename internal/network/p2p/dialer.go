@@ -36,6 +36,7 @@ type peerState struct {
 	dialTime   time.Time
 	hasFailed  bool // The next dial is charged to the shared budget.
 	isDialing  bool
+	isRefusing bool // The latest dial ended with errKeyRefused.
 	lastLinkID uint64
 	// cancelConnect abandons the TCP connect of the latest dial. It has no effect once that has ended.
 	cancelConnect context.CancelFunc
@@ -186,7 +187,16 @@ func (n *Network) finishDial(state *peerState, address string, err error) {
 	state.isDialing = false
 	if err != nil && state.address == address && !errors.Is(err, context.Canceled) {
 		state.dialTime, state.hasFailed = time.Now().Add(redialDelay), true
+		state.isRefusing = errors.Is(err, errKeyRefused)
 	}
+}
+
+// IsRefusedBy reports whether peer has no link to this node, and has refused this node's key in the latest dial.
+func (n *Network) IsRefusedBy(peer transport.PeerID) bool {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	state := n.peers[peer]
+	return state != nil && state.isRefusing && n.links[peer] == nil
 }
 
 // startDialBurst gives every failed peer one immediate attempt. A connect in progress is replaced,

@@ -49,3 +49,13 @@ func TestRefusedNodePushesEpochProofsAndGetsNoLinkForThem(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusalOfTheOwnKeyIsReportedUntilThePeerAdmitsIt(t *testing.T) {
+	for _, numbers := range [][2]int{{1, 2}, {2, 1}} { // Either side can be the arbiter.
+		refusing, refused := startNode(t, numbers[0], func(*Config) {}), startNode(t, numbers[1], func(*Config) {})
+		refused.SetPeers([]Peer{refusing.peer})
+		waitUntil(t, "the refusal is reported", func() bool { return refused.IsRefusedBy(refusing.peer.ID) })
+		refusing.SetPeers([]Peer{refused.peer})
+		waitUntil(t, "the link is up", func() bool { return refused.IsConnected(refusing.peer.ID) && !refused.IsRefusedBy(refusing.peer.ID) })
+	}
+}

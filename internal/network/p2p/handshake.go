@@ -30,6 +30,7 @@ const (
 
 var (
 	errNotAdmitted      = errors.New("the node key is neither a listed peer nor an admitted follower")
+	errKeyRefused       = errors.New("the peer does not admit this node's key")
 	errDuplicateLink    = errors.New("a link to this peer is already up")
 	errReplacedLink     = errors.New("replaced by a newer connection")
 	errEvictedFollower  = errors.New("its group has more than its share of MaxFollowers")
@@ -180,7 +181,10 @@ func (n *Network) exchangeHellos(link *link) error {
 		}
 	}
 	var received hello
-	if err := binary.Read(link.stream, binary.BigEndian, &received); err != nil {
+	if err := binary.Read(link.stream, binary.BigEndian, &received); isRefusedByPeer(err) {
+		// A TLS 1.3 server checks the client's key last, so this alert is encrypted and comes from the authenticated peer.
+		return fmt.Errorf("%w: %w", errKeyRefused, err)
+	} else if err != nil {
 		return fmt.Errorf("read hello: %w", err)
 	}
 	if err := link.socket.SetDeadline(time.Time{}); err != nil {
@@ -236,6 +240,7 @@ func (n *Network) installLink(link *link, isArbiter bool, lostLinkID uint64) err
 		previous.close(errReplacedLink)
 	}
 	if state != nil {
+		state.isRefusing = false
 		// A link to a peer that had failed, whichever side dialed, indicates a healed partition.
 		if state.lastLinkID = link.id; state.hasFailed {
 			n.startDialBurst(time.Now())

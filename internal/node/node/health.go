@@ -160,6 +160,11 @@ func (n *node) observeHealth(answers map[transport.PeerID]health.Answer) health.
 		observation.Protocol3Height = directory.Stop.Height
 	}
 	observation.FirmsWithoutReferenceFiles = n.listFirmsWithoutReferenceFiles()
+	for _, validator := range view.Validators.GetValidators() {
+		if n.network.IsRefusedBy(validator.NodeKey) {
+			observation.RefusingPower += validator.Power
+		}
+	}
 	observation.IsIndexClosed = n.index.GetFailure() != nil
 	observation.HasForeignArchive = n.archiver != nil && n.archiver.HasOtherBranch()
 	observation.LacksHistoryProof = n.replica.Syncer.LacksHistoryProof()

@@ -92,6 +92,22 @@ func TestConvictedValidatorKeepsItsAlarmAfterItLeavesTheSet(t *testing.T) {
 	c.waitForOperatorPage(3, "/metrics", http.StatusOK, "zuvaro_validator_named 1")
 }
 
+func TestValidatorThatWasRemovedWhileStoppedReportsTheRefusalOfItsKey(t *testing.T) {
+	const epochLength = 20
+	options := devnettest.NewInitOptions(t, 4)
+	options.Parameters.BlockIntervalMs, options.Parameters.EpochLength = 100, epochLength
+	c := &consortium{Devnet: devnettest.Start(t, options), t: t}
+	c.stopNodes("v003")
+	c.runOnline(0, "evidence submit --votes %s --out %s", c.writeConflictingVotes(3), t.TempDir())
+	// A validator stays a peer for the epoch after it has left the set.
+	height := chaintest.Must(strconv.Atoi(getReportedHeight(t, c.Nodes[0])))
+	for epochCount := 1; epochCount <= 5; epochCount++ {
+		c.waitForNodeAboveHeight(0, height+epochCount*epochLength)
+	}
+	requireNoError(t, c.Start(t.Context(), "v003"))
+	waitForStatus(t, c.Devnet, "v003", "STALLED: THIS NODE", "refuse its node key", "ALARM: This validator may have been removed")
+}
+
 func TestStatusNamesTheValidatorsThatHaveNotUpgraded(t *testing.T) {
 	c := startConsortium(t)
 	c.scheduleStop("v2")
