@@ -30,7 +30,7 @@ func (s Services) ListEvidence(ctx context.Context) ([]*zuvarov1.EvidenceCase, e
 func (s Services) fetchEvidencePages(ctx context.Context, maxBytes int) (cases []*zuvarov1.EvidenceCase, err error) {
 	var byteCount int
 	var missingCount uint64
-	for {
+	for totalCount := uint32(0); ; {
 		page, err := s.Evidence.ListEvidence(ctx, connect.NewRequest(&zuvarov1.ListEvidenceRequest{Offset: uint32(len(cases))}))
 		if err != nil {
 			return nil, err
@@ -43,6 +43,15 @@ func (s Services) fetchEvidencePages(ctx context.Context, maxBytes int) (cases [
 				return nil, fmt.Errorf("the node lists %d cases, which exceed the limit of %d bytes", page.Msg.GetTotalCount(), maxBytes)
 			}
 		}
+		hasShrunk := page.Msg.GetTotalCount() < totalCount
+		if totalCount = page.Msg.GetTotalCount(); hasShrunk {
+			if hasMoved, err := s.hasLastCommittedCaseMoved(ctx, cases); err != nil {
+				return nil, err
+			} else if hasMoved {
+				cases = nil // byteCount bounds the restarts.
+				continue
+			}
+		}
 		missingCount = max(missingCount, page.Msg.GetMissingHeightCount())
 		if cases = append(cases, page.Msg.GetCases()...); len(page.Msg.GetCases()) == 0 || len(cases) >= int(page.Msg.GetTotalCount()) {
 			if missingCount > 0 {
@@ -51,6 +60,17 @@ func (s Services) fetchEvidencePages(ctx context.Context, maxBytes int) (cases [
 			return cases, err
 		}
 	}
+}
+
+// hasLastCommittedCaseMoved reports whether the node has removed expired cases since it listed cases, which shifts the offsets of the others.
+func (s Services) hasLastCommittedCaseMoved(ctx context.Context, cases []*zuvarov1.EvidenceCase) (bool, error) {
+	for offset, entry := range slices.Backward(cases) {
+		if entry.GetCommittedHeight() > 0 {
+			page, err := unwrapResponse(s.Evidence.ListEvidence(ctx, connect.NewRequest(&zuvarov1.ListEvidenceRequest{Offset: uint32(offset)})))
+			return len(page.GetCases()) == 0 || page.GetCases()[0].GetId() != entry.GetId(), err
+		}
+	}
+	return false, nil
 }
 
 // NewVoteRequests splits votes into requests of SubmitEvidence that are within its limit.

@@ -25,15 +25,25 @@ const unconfirmedCaseState = "verified"
 // evidenceSubmissionTime is how long a node may examine submitted votes, beyond the timeout of a trivial request.
 const evidenceSubmissionTime = 8 * time.Second
 
-// ListEvidence returns the cases that the own firm's node holds, or the committed ones on which a quorum of other firms
-// agree. Pending cases and fork proofs differ between nodes, so one that no quorum holds is verified instead, and has the
+// ListEvidence returns the cases that the own firm's node holds, or every committed one that any of a quorum of other firms
+// holds. Pending cases, fork proofs and expired cases differ between nodes, so one that no quorum holds is verified instead, and has the
 // state "verified". If the nodes that answer are not current, or only the own firm's does and it lacks blocks, the cases come
 // with ErrIncompleteEvidence.
 func (c *Client) ListEvidence(ctx context.Context) ([]*zuvarov1.EvidenceCase, error) {
 	ownFirm := c.selectOwnFirm("")
-	list, err := retryRead(ctx, c, ownFirm, func(ctx context.Context) (caseList, error) { return c.collectCaseLists(ctx, ownFirm) })
+	read := &caseListRead{Client: c, verifiedCases: map[string]*zuvarov1.EvidenceCase{}, committedCounts: map[*node]int{}}
+	list, err := retryRead(ctx, c, ownFirm, func(ctx context.Context) (caseList, error) { return read.collectCaseLists(ctx, ownFirm) })
 	slices.SortFunc(list.cases, compareCases)
 	return list.cases, cmp.Or(err, list.incompleteErr)
+}
+
+// caseListRead is the state that the passes of one ListEvidence share.
+type caseListRead struct {
+	*Client
+	// verifiedCases has the cases that were exported and verified, by id.
+	verifiedCases map[string]*zuvarov1.EvidenceCase
+	// committedCounts has the number of committed cases in each node's latest list.
+	committedCounts map[*node]int
 }
 
 // caseList is the answer of one node, or the result of several.
@@ -55,7 +65,7 @@ func (l caseList) listCommitted() []*zuvarov1.EvidenceCase {
 	return slices.DeleteFunc(slices.Clone(l.cases), func(entry *zuvarov1.EvidenceCase) bool { return entry.GetCommittedHeight() == 0 })
 }
 
-func (c *Client) collectCaseLists(ctx context.Context, ownFirm string) (caseList, error) {
+func (c *caseListRead) collectCaseLists(ctx context.Context, ownFirm string) (caseList, error) {
 	quorum := c.getQuorum(ownFirm)
 	var answers, agreeing, staleAnswers, staleAgreeing []answer[caseList]
 	var partial caseList
@@ -91,38 +101,68 @@ func (c *Client) collectCaseLists(ctx context.Context, ownFirm string) (caseList
 		if latest.barrierErr != nil {
 			if staleAnswers = append(staleAnswers, answer[caseList]{node: n, value: latest}); staleAgreeing == nil {
 				staleQuorum = quorum.pinRule()
-				staleAgreeing = findAgreeingLists(staleQuorum, staleAnswers, latest)
+				staleAgreeing = findAgreeingLists(staleQuorum, staleAnswers)
 			}
 			return false
 		}
 		answers = append(answers, answer[caseList]{node: n, value: latest})
 		agreeingQuorum = quorum.pinRule()
-		agreeing = findAgreeingLists(agreeingQuorum, answers, latest)
+		agreeing = findAgreeingLists(agreeingQuorum, answers)
 		return agreeing != nil
 	})
-	switch {
-	case err == nil:
-		for _, n := range c.pool.nodes {
-			stored, _ := ownLists.Load(n)
-			if cases, isListed := stored.([]*zuvarov1.EvidenceCase); isListed {
-				slices.SortFunc(cases, compareCases)
-				agreeing = append(agreeing, answer[caseList]{node: n, value: caseList{cases: cases}})
-			}
+	var ownAnswers []answer[caseList]
+	for _, n := range c.pool.nodes {
+		stored, _ := ownLists.Load(n)
+		if cases, isListed := stored.([]*zuvarov1.EvidenceCase); isListed {
+			slices.SortFunc(cases, compareCases)
+			ownAnswers = append(ownAnswers, answer[caseList]{node: n, value: caseList{cases: cases}})
 		}
-		return caseList{cases: c.mergeCaseLists(ctx, agreeingQuorum, agreeing)}, nil
+	}
+	if err == nil {
+		return caseList{cases: c.mergeCaseLists(ctx, agreeingQuorum, slices.Concat(answers, ownAnswers), slices.Concat(agreeing, ownAnswers))}, nil
+	}
+	if cases, isComplete := c.mergeDifferingLists(ctx, quorum.pinRule(), answers, ownAnswers); isComplete {
+		return caseList{cases: cases}, nil
+	}
+	switch {
 	case partial.incompleteErr != nil:
 		return partial, nil
 	case staleAgreeing != nil: // No node of a halted chain is current, and its evidence must stay readable.
 		incompleteErr := fmt.Errorf("%w: %s", ErrIncompleteEvidence, staleAgreeing[0].value.barrierErr.Error())
-		return caseList{cases: c.mergeCaseLists(ctx, staleQuorum, staleAgreeing), incompleteErr: incompleteErr}, nil
+		return caseList{cases: c.mergeCaseLists(ctx, staleQuorum, staleAnswers, staleAgreeing), incompleteErr: incompleteErr}, nil
+	case len(staleAnswers) > 0 && !isConfirmed(quorum, answers, func(caseList) bool { return true }):
+		if cases, isComplete := c.mergeDifferingLists(ctx, quorum.pinRule(), slices.Concat(answers, staleAnswers), ownAnswers); isComplete {
+			return caseList{cases: cases, incompleteErr: fmt.Errorf("%w: %s", ErrIncompleteEvidence, staleAnswers[0].value.barrierErr.Error())}, nil
+		}
+	}
+	for _, held := range slices.Concat(answers, staleAnswers) {
+		c.committedCounts[held.node] = len(held.value.listCommitted())
 	}
 	return caseList{}, err
 }
 
-// findAgreeingLists returns the answers that have the committed cases of list, or nil if they are no quorum.
-func findAgreeingLists(quorum firmQuorum, answers []answer[caseList], list caseList) []answer[caseList] {
-	agreeing := slices.DeleteFunc(slices.Clone(answers), func(other answer[caseList]) bool {
-		return !slices.EqualFunc(other.value.listCommitted(), list.listCommitted(), isSameCase)
+func (l caseList) containsCase(entry *zuvarov1.EvidenceCase) bool {
+	index, isFound := slices.BinarySearchFunc(l.cases, entry, compareCases)
+	return isFound && isSameCase(l.cases[index], entry)
+}
+
+func isHeldByQuorum(quorum firmQuorum, answers []answer[caseList], entry *zuvarov1.EvidenceCase) bool {
+	return isConfirmed(quorum, answers, func(witness caseList) bool { return witness.containsCase(entry) })
+}
+
+// findAgreeingLists returns the answers each of whose committed cases a quorum holds, or nil if they are no quorum. One of
+// them is honest, so those cases are complete. The lists need not be equal: each node removes expired cases at its own heights.
+func findAgreeingLists(quorum firmQuorum, answers []answer[caseList]) []answer[caseList] {
+	confirmedCases := map[string]*zuvarov1.EvidenceCase{}
+	isUnconfirmed := func(entry *zuvarov1.EvidenceCase) bool {
+		if !isSameCase(confirmedCases[entry.GetId()], entry) && !isHeldByQuorum(quorum, answers, entry) {
+			return true
+		}
+		confirmedCases[entry.GetId()] = entry
+		return false
+	}
+	agreeing := slices.DeleteFunc(slices.Clone(answers), func(held answer[caseList]) bool {
+		return slices.ContainsFunc(held.value.listCommitted(), isUnconfirmed)
 	})
 	if !isConfirmed(quorum, agreeing, func(caseList) bool { return true }) {
 		return nil
@@ -130,32 +170,54 @@ func findAgreeingLists(quorum firmQuorum, answers []answer[caseList], list caseL
 	return agreeing
 }
 
-// mergeCaseLists returns each case of answers once: as it is if a quorum holds it, and otherwise if its file verifies.
-func (c *Client) mergeCaseLists(ctx context.Context, quorum firmQuorum, answers []answer[caseList]) (merged []*zuvarov1.EvidenceCase) {
+// mergeDifferingLists verifies the cases on which answers differ, and reports whether the result has every committed case
+// of a quorum of them. It takes only the lists whose length is that of the previous pass, because a retry ends most differences.
+func (c *caseListRead) mergeDifferingLists(ctx context.Context, quorum firmQuorum, answers, ownAnswers []answer[caseList]) (merged []*zuvarov1.EvidenceCase, isComplete bool) {
+	unchanged := slices.DeleteFunc(slices.Clone(answers), func(held answer[caseList]) bool {
+		count, isKnown := c.committedCounts[held.node]
+		return !isKnown || count != len(held.value.listCommitted())
+	})
+	if !isConfirmed(quorum, unchanged, func(caseList) bool { return true }) {
+		return nil, false
+	}
+	merged = c.mergeCaseLists(ctx, quorum, slices.Concat(answers, ownAnswers), slices.Concat(unchanged, ownAnswers))
 	isListed := map[string]bool{}
-	for _, held := range answers {
-		for _, entry := range held.value.cases {
-			if !isListed[entry.GetId()] && isConfirmed(quorum, answers, func(witness caseList) bool {
-				index, isFound := slices.BinarySearchFunc(witness.cases, entry, compareCases)
-				return isFound && isSameCase(witness.cases[index], entry)
-			}) {
-				merged, isListed[entry.GetId()] = append(merged, entry), true
+	for _, entry := range merged {
+		isListed[entry.GetId()] = true
+	}
+	return merged, isConfirmed(quorum, unchanged, func(witness caseList) bool {
+		return !slices.ContainsFunc(witness.listCommitted(), func(entry *zuvarov1.EvidenceCase) bool { return !isListed[entry.GetId()] })
+	})
+}
+
+// mergeCaseLists returns each case of selected once: as it is if a quorum of answers holds it, and otherwise if its file verifies.
+func (c *caseListRead) mergeCaseLists(ctx context.Context, quorum firmQuorum, answers, selected []answer[caseList]) (merged []*zuvarov1.EvidenceCase) {
+	isListed := map[string]bool{}
+	// Another quorum may still hold a committed case as pending.
+	for _, isCommitted := range []bool{true, false} {
+		for _, held := range selected {
+			for _, entry := range held.value.cases {
+				if (entry.GetCommittedHeight() > 0) == isCommitted && !isListed[entry.GetId()] && isHeldByQuorum(quorum, answers, entry) {
+					merged, isListed[entry.GetId()] = append(merged, entry), true
+				}
 			}
 		}
 	}
-	for _, held := range answers {
+	for _, held := range selected {
 		// A faulty node can list any number of cases, and answer slowly. It gets a share of the time that remains.
 		timeout := witnessTimeout
 		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-			timeout = min(timeout, time.Until(deadline)/time.Duration(len(answers)+1))
+			timeout = min(timeout, time.Until(deadline)/time.Duration(len(selected)+1))
 		}
 		exportCtx, cancel := context.WithTimeout(ctx, timeout)
 		for _, entry := range held.value.cases {
-			if isListed[entry.GetId()] || exportCtx.Err() != nil {
-				continue
+			id := entry.GetId()
+			if !isListed[id] && c.verifiedCases[id] == nil && exportCtx.Err() == nil {
+				if verified, err := c.exportCase(exportCtx, held.node, id); err == nil {
+					verified.ProofFile, c.verifiedCases[id] = "", verified
+				}
 			}
-			if verified, err := c.exportCase(exportCtx, held.node, entry.GetId()); err == nil && !isListed[verified.GetId()] {
-				verified.ProofFile = ""
+			if verified := c.verifiedCases[id]; verified != nil && !isListed[verified.GetId()] {
 				merged, isListed[verified.GetId()] = append(merged, verified), true
 			}
 		}

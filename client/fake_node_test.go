@@ -59,6 +59,8 @@ type nodeFaults struct {
 	forgedStatus types.Status
 	// onEpochPage, if set, precedes each page of epoch proofs.
 	onEpochPage func(context.Context)
+	// evidence, if set, is what the node lists and exports.
+	evidence []*zuvarov1.EvidenceCase
 	// branch replaces the chain in ChainService.
 	branch *proofchain.Chain
 }

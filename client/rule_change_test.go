@@ -15,7 +15,10 @@ import (
 
 const fakeCaseCount = 20
 
-func (*fakeNode) ListEvidence(context.Context, *connect.Request[zuvarov1.ListEvidenceRequest]) (*connect.Response[zuvarov1.ListEvidenceResponse], error) {
+func (n *fakeNode) ListEvidence(context.Context, *connect.Request[zuvarov1.ListEvidenceRequest]) (*connect.Response[zuvarov1.ListEvidenceResponse], error) {
+	if cases := n.faults.Load().evidence; cases != nil {
+		return connect.NewResponse(&zuvarov1.ListEvidenceResponse{Cases: cases, TotalCount: uint32(len(cases))}), nil
+	}
 	page := &zuvarov1.ListEvidenceResponse{TotalCount: fakeCaseCount}
 	for index := range fakeCaseCount {
 		page.Cases = append(page.Cases, &zuvarov1.EvidenceCase{Id: fmt.Sprintf("%064x", index), CommittedHeight: 1})
