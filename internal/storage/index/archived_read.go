@@ -1,8 +1,10 @@
 package index
 
 import (
+	"fmt"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -22,6 +24,19 @@ type archivedRead struct {
 type heightReader struct {
 	history store.FullHistory
 	pending *archivedRead
+}
+
+// readResults is readCommitted with decoded results.
+func (r *heightReader) readResults(height types.Height) (*types.Header, *ledger.Results, error) {
+	committed, err := r.readCommitted(height)
+	if committed == nil {
+		return nil, nil, err
+	}
+	results, err := ledger.DecodeResults(committed.Block, committed.Results)
+	if err != nil {
+		return nil, nil, fmt.Errorf("decode results of height %d: %w", height, err)
+	}
+	return &committed.Header, results, nil
 }
 
 // readCommitted returns nil without an error if the archive has not answered yet. A later call continues that read.

@@ -80,6 +80,7 @@ type Index struct {
 	lock                 io.Closer
 	appliedScope         *Scope
 	lastBlock            indexedBlock
+	skipped              skippedHeights
 	unreadableSince      time.Time
 	unflushedHeightCount int
 

@@ -100,12 +100,12 @@ func (x *Index) followsShortGap(height types.Height) bool {
 	return gap.Contains(height-1) && gap.Last-gap.First < maxAscendingHeights
 }
 
-// findNextHeight returns the stored height to index next, or 0. A long gap is filled downwards, so that
+// findNextHeight returns the stored height outside excluded to index next, or 0. A long gap is filled downwards, so that
 // recent heights come first. The firms that lack the fewest heights come before the others.
-func (x *Index) findNextHeight() types.Height {
+func (x *Index) findNextHeight(excluded store.RangeSet) types.Height {
 	var gap store.Range
 	for _, heights := range x.getCoverage().listScopeHeights() {
-		if gap = x.findLastGap(heights); gap != (store.Range{}) {
+		if gap = x.config.Store.GetFullHistory().GetRanges().Subtract(heights).Subtract(excluded).GetLastRange(); gap != (store.Range{}) {
 			break
 		}
 	}
@@ -116,19 +116,19 @@ func (x *Index) findNextHeight() types.Height {
 }
 
 func (x *Index) addNextStoredHeight(ctx context.Context, reader *heightReader) (isBehind bool, err error) {
-	height := x.findNextHeight()
+	height := x.skipped.selectHeight(x.findNextHeight)
 	if height == 0 {
 		return false, nil
 	}
-	committed, err := reader.readCommitted(height)
-	if committed == nil {
+	header, results, err := reader.readResults(height)
+	// Passing a height above the last block would split the coverage, which reference checks need from height 1.
+	if err != nil && height < x.lastBlock.height {
+		x.skipped.addHeight(height, skipIntervalCount*x.config.retryInterval)
+	}
+	if header == nil {
 		return err == nil, err
 	}
-	results, err := ledger.DecodeResults(committed.Block, committed.Results)
-	if err != nil {
-		return false, fmt.Errorf("decode results of height %d: %w", height, err)
-	}
-	return true, x.addBlock(ctx, &committed.Header, results)
+	return true, x.addBlock(ctx, header, results)
 }
 
 // selectOutcomes skips the outcomes of other firms, unless they can have entries for the accounts of indexed firms.
