@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
@@ -59,6 +61,11 @@ type testChain struct {
 var getTestChain = sync.OnceValue(func() *testChain { return generateChain(1) })
 
 func generateChain(evidenceAgeHeights uint64) *testChain {
+	return generateChainWithPowers(evidenceAgeHeights, nil)
+}
+
+// generateChainWithPowers enacts a power of the first validator at each height of powersByHeight.
+func generateChainWithPowers(evidenceAgeHeights uint64, powersByHeight map[types.Height]types.Power) *testChain {
 	parameters := types.NewDefaultParameters()
 	parameters.EpochLength, parameters.ReferenceWindow = 8, 4
 	parameters.EvidenceMaxAgeHeights, parameters.EvidenceMaxAgeMs = evidenceAgeHeights, 1
@@ -67,7 +74,13 @@ func generateChain(evidenceAgeHeights uint64) *testChain {
 		heights:   []*historygen.Height{nil}, snapshots: map[types.Height]io.WriterTo{},
 	}
 	for height := types.Height(1); height <= testTip; height++ {
-		generated.heights = append(generated.heights, generated.CommitBatches(generated.GenerateBatches(int(height%3), 3)...))
+		batches := generated.GenerateBatches(int(height%3), 3)
+		if power, isChanged := powersByHeight[height]; isChanged {
+			title := fmt.Sprint("power-", height)
+			proposal := generated.NewProposal(title, []types.FirmID{0, 1, 2, 3}, &action.SetPower{Validator: "v000", Power: power})
+			batches = append(batches, generated.SignAction(chaintest.GetSigners(0)[0], height-1, title, proposal))
+		}
+		generated.heights = append(generated.heights, generated.CommitBatches(batches...))
 		if height == 15 || height == 27 {
 			generated.snapshots[height] = generated.State.CaptureSnapshot()
 		}

@@ -49,8 +49,7 @@ func Restore(ctx context.Context, source Source, blockStore *store.Store, retain
 	if err != nil {
 		return RestoreReport{}, err
 	}
-	lastHeight := opened.manifest.LastHeight
-	if err := opened.addEpochProofsUpTo(ctx, lastHeight); err != nil {
+	if err := opened.loadEpochProofs(ctx, logger); err != nil {
 		return RestoreReport{}, err
 	}
 	if err := opened.checkContinuesStore(ctx, blockStore); err != nil {
@@ -119,19 +118,23 @@ func (a *openArchive) rebuildSnapshot(ctx context.Context, blockStore *store.Sto
 	}
 	height := slices.Max(append(heights, blockStore.GetPrunedHeight()+1))
 	blockStore.SetArchive(a.newReader(ctx).RequireBranchOf(blockStore))
-	replayer := history.NewReplayer(history.New(history.Config{Store: blockStore.GetFullHistory(), Height: blockStore.GetTip()}), history.ReplayConfig{
-		Genesis: a.Genesis, Scheme: a.Scheme,
-		Snapshots: []history.SnapshotSource{history.StoredSnapshots{Store: blockStore, Genesis: a.Genesis, Scheme: a.Scheme}, a.Source},
-		OpenAccountsFile: func() (io.ReadCloser, error) {
-			var file bytes.Buffer
-			return io.NopCloser(&file), CopyAccountsFile(ctx, a.Source, &file)
-		},
-	})
+	replayer := a.newReplayer(ctx, history.Config{Store: blockStore.GetFullHistory(), Height: blockStore.GetTip()},
+		history.StoredSnapshots{Store: blockStore, Genesis: a.Genesis, Scheme: a.Scheme}, a.Source)
 	var snapshot *chain.Snapshot
 	if err := replayer.ReadState(ctx, height, func(state *chain.State) { snapshot = state.CaptureSnapshot() }); err != nil {
 		return 0, fmt.Errorf("no archived snapshot is above the pruned heights, and their replay failed: %w", err)
 	}
 	return height, blockStore.SaveSnapshot(height, snapshot)
+}
+
+func (a *openArchive) newReplayer(ctx context.Context, config history.Config, snapshots ...history.SnapshotSource) *history.Replayer {
+	return history.NewReplayer(history.New(config), history.ReplayConfig{
+		Genesis: a.Genesis, Scheme: a.Scheme, Snapshots: snapshots,
+		OpenAccountsFile: func() (io.ReadCloser, error) {
+			var file bytes.Buffer
+			return io.NopCloser(&file), CopyAccountsFile(ctx, a.Source, &file)
+		},
+	})
 }
 
 // loadNewestSnapshot returns nil if the archive has no valid, readable snapshot of an archived height.

@@ -2,12 +2,12 @@ package archive
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -70,13 +70,49 @@ func TestRestoreContinuesAfterACrashAtEveryWrite(t *testing.T) {
 	}
 }
 
+// requireRebuiltEpochProofs restores from the archive of source, which has faultsByName.
+func requireRebuiltEpochProofs(t *testing.T, source *testNode, faultsByName map[string]string) {
+	t.Helper()
+	_, bucket := source.restartWithFaults(t, faultsByName)
+	n := source.openNode(t, crashfs.New(), bucket, testSettings)
+	_, err := Restore(t.Context(), n.getSource(), n.store, 0, discardLogger)
+	requireNoError(t, err)
+	n.requireFullHistory(testArchivedHeight)
+	if !slices.EqualFunc(chaintest.Must(n.store.GetEpochProofs()), source.LightClient.GetEpochProofs(), func(actual, expected *types.EpochProof) bool {
+		return bytes.Equal(actual.AppendTo(nil), expected.AppendTo(nil))
+	}) || bucket.writeCount > 0 {
+		t.Fatalf("the restored epoch proofs differ from the chain's, or the archive has had %d writes", bucket.writeCount)
+	}
+}
+
 func TestRestoreRebuildsALostEpochProof(t *testing.T) {
 	source := createArchivedNode(t, nil)
-	requireNoError(t, source.fileSystem.Remove("archive/"+getEpochProofName(1)))
-	n := source.openNode(t, crashfs.New(), source.bucket, testSettings)
-	_, err := Restore(t.Context(), n.getSource(), n.store, 0, discardLogger)
-	if err != nil {
-		requireInvalidHeight(t, err, n.Genesis.Parameters.EpochLength.GetCutoffHeight(1))
+	runFaultCombinations(t, []string{getEpochProofName(1)}, func(t *testing.T, faultsByName map[string]string) {
+		requireRebuiltEpochProofs(t, source, faultsByName)
+	})
+}
+
+func TestRestoreRebuildsTheEpochProofsOfChangedValidatorSets(t *testing.T) {
+	changed := generateChainWithPowers(1, map[types.Height]types.Power{2: 11, 28: 12})
+	faultsByName := map[string]string{}
+	for epoch, proof := range changed.LightClient.GetEpochProofs() {
+		if faultsByName[getEpochProofName(types.Epoch(epoch))] = "missing"; (proof.NextValidators != nil) != (epoch == 0 || epoch == 3) {
+			t.Fatalf("the next validators of epoch %d are %v, expected a change only in epochs 0 and 3", epoch, proof.NextValidators)
+		}
 	}
-	knownissue.ExpectFailure(t, "lost-epoch-proof-fails-restore", err)
+	source := changed.openNode(t, crashfs.New(), nil, testSettings).appendHeights(testTip)
+	requireNoError(t, source.archiver.ArchiveAndPrune(t.Context()))
+	for _, name := range []string{getSnapshotName(27), manifestName} {
+		requireRebuiltEpochProofs(t, source, faultsByName)
+		faultsByName[name] = "missing"
+	}
+	requireRebuiltEpochProofs(t, source, faultsByName)
+}
+
+func TestRestoreFailsIfAnEpochProofAndItsSegmentAreLost(t *testing.T) {
+	source := createArchivedNode(t, nil)
+	_, bucket := source.restartWithFaults(t, map[string]string{getEpochProofName(0): "missing", getSegmentName(firstSegment): "missing"})
+	n := source.openNode(t, crashfs.New(), bucket, testSettings)
+	_, err := Restore(t.Context(), n.getSource(), n.store, 5, discardLogger)
+	requireInvalidHeight(t, err, n.Genesis.Parameters.EpochLength.GetCutoffHeight(0))
 }

@@ -167,6 +167,9 @@ func (g *Generator) commitBlock(blockSlices []*types.Slice, list []types.Evidenc
 		g.participation = nil
 	case epochLength.GetCutoffHeight(epoch):
 		generated.EpochProof = &types.EpochProof{Header: block.Header, Commit: generated.Certificate}
+		if view.NextValidators.GetHash() != view.Validators.GetHash() {
+			generated.EpochProof.NextValidators = view.NextValidators
+		}
 		if err := g.LightClient.AddEpochProof(generated.EpochProof); err != nil {
 			panic(err)
 		}
