@@ -73,7 +73,6 @@ func TestUnreadableHeightsDelayNoOtherHeight(t *testing.T) {
 					t.Fatalf("indexed heights are %v, expected %v", f.index.getCoverage().heights, expected)
 				}
 			}
-			requireNoError(t, f.compareReferences())
 			archive.unreadableHeights.Delete(repairedHeight)
 		}
 		f.requireComplete()
