@@ -8,6 +8,11 @@
 
 **Fix.** The source keeps a snapshot open until two minutes after its last request.
 
-**Cost.** Up to four removed snapshots can still take disk space. Beyond four, a snapshot is served by name, so a faulty peer that keeps four open brings the old behavior back at that source.
+**Second fix.** Beyond four open snapshots, one is served by name, so one faulty peer that kept four open brought the old behavior back. Each peer now keeps only the one that it requested last.
 
-**Tests.** `TestDownloadOutlastsTheRemovalOfItsSnapshot`, `TestRetainedSnapshotsAreBoundedInNumberAndTime`.
+**Cost.** Up to four removed snapshots can still take disk space.
+
+**Open.** Four faulty peers that each keep another snapshot open still do that. Without the total limit, peers could fill the disk. An eviction would end honest slow downloads, which look the same.
+
+**Tests.** `TestDownloadOutlastsTheRemovalOfItsSnapshot`, `TestRetainedSnapshotsAreBoundedInNumberAndTime`, `TestOnePeerCannotExhaustTheRetainedSnapshots`,
+`TestSnapshotStaysOpenUntilItsLastClientRequestsAnother`. `TestSeveralPeersCannotExhaustTheRetainedSnapshots` is expected to fail.

@@ -212,14 +212,30 @@ func (s *Syncer) finishBlock(slot *blockSlot, err error) {
 			s.reportPeerCommit(&commit.Header, commit.Certificate)
 			s.suspectFork(source, height)
 		}
-	} else if slot.proven.confirm != nil {
-		s.deliverVerifiedConfirm(slot.proven.commitProof)
+	} else {
+		s.checkResultsSize(source, slot.proven)
+		if slot.proven.confirm != nil {
+			s.deliverVerifiedConfirm(slot.proven.commitProof)
+		}
 	}
 	if height == s.GetTarget() && len(s.subscription.publishers) == 0 {
 		// The chain has moved on during the download.
 		s.sendMessage(source, &statusRequest{})
 	}
 	s.advanceSync()
+}
+
+// checkResultsSize records a failure of source if it has padded the results of an applied block. False effects decode, and
+// a source can omit the confirm that authenticates their root, so only the node's own results show them.
+func (s *Syncer) checkResultsSize(source *peer, proven *provenBlock) {
+	servedBytes := len(proven.commit.Results)
+	if servedBytes <= maxUncheckedResultsBytes {
+		return
+	}
+	own, err := s.config.Store.ReadCommit(proven.getHeight())
+	if err == nil && own.Header == proven.commit.Header && servedBytes > len(own.Results)+maxUncheckedResultsBytes {
+		s.recordFailure(source, fmt.Errorf("the results of height %d have %d bytes, expected %d", proven.getHeight(), servedBytes, len(own.Results)))
+	}
 }
 
 // deliverVerifiedConfirm passes on the confirm of proof if it is for this node's own block and results.

@@ -1,10 +1,15 @@
 package blocksync
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func TestCatchUpRefusesABlockWithPaddedResults(t *testing.T) {
@@ -27,4 +32,68 @@ func TestCatchUpRefusesABlockWithPaddedResults(t *testing.T) {
 	}
 	cluster.network.Intercept = nil
 	cluster.waitUntil(2*invalidDataBackoff, "catch-up without padding", node.isAtTip)
+}
+
+func TestCatchUpAvoidsASourceThatPadsResultsWithFalseEffects(t *testing.T) {
+	const actionCount, resultsHeaderBytes = 100, 17
+	cluster, key := newTestCluster(t, 1, 4, 10), modelchain.GetFirmKey(0)
+	enact := &action.Enact{Proposal: action.Proposal{ChainID: cluster.chain.ID, Title: "stop", Deadline: 1, Changes: []action.Change{&action.ScheduleStop{Height: 100, Upgrade: "v2"}}}}
+	enact.Sign(cluster.chain.Genesis.Firms[0].Name, key)
+	transfer := types.Transfer{Credit: 1, Asset: cluster.chain.Genesis.BondAsset, Amount: 1, Reference: "padding"}
+	var batches []*types.Batch
+	var padding []byte
+	for index := range actionCount {
+		body := types.BatchBody{
+			Kind: types.ActionBatch, ActionReference: fmt.Sprint("action-", index), Action: modelchain.Must(action.Encode(enact)),
+			Signers: []types.Signer{{Key: key.GetPublicKey()}},
+		}
+		batches, padding = append(batches, modelchain.Must(body.Sign(cluster.chain.ID, key))), append(padding, types.MaxGroupTransfers)
+		for range types.MaxGroupTransfers {
+			padding = transfer.AppendTo(append(padding, byte(types.TransferOutcome), 0, 0, 0, 0))
+		}
+	}
+	sources := cluster.startNodes(3)
+	cluster.commitBlock([]*types.Slice{types.NewSlice(batches)}, sources...)
+	paddingSource := -1
+	cluster.rewriteMessages(func(from, _ int, original message) message {
+		if chunk, isChunk := original.(*chunkResponse); isChunk {
+			proven, err := codec.Decode(chunk.data, readProvenBlock)
+			if err != nil {
+				return nil
+			}
+			proven.commit.Results = slices.Concat(proven.commit.Results[:resultsHeaderBytes], padding)
+			chunk.data = proven.block.AppendTo(proven.appendTo(nil))
+			chunk.objectBytes, paddingSource = int64(len(chunk.data)), from
+		}
+		return original
+	})
+	node := cluster.startNode(3, nil)
+	cluster.waitUntil(5*time.Second, "catch-up of the certified block", node.isAtTip)
+	if commit := modelchain.Must(node.store.ReadCommit(1)); !slices.Equal(commit.Results, cluster.history[0].Results) {
+		t.Fatal("the node has stored the padded results")
+	}
+	cluster.RunFor(invalidDataBackoff - 5*time.Second)
+	for index, source := range sources {
+		isAvoided := node.selectPeer(func(candidate *peer) bool { return candidate.id == source.config.Self }) == nil
+		if isAvoided != (index == paddingSource) {
+			t.Errorf("isAvoided is %t for source %d, after %d bytes of false effects from source %d", isAvoided, index, len(padding), paddingSource)
+		}
+	}
+}
+
+func TestCatchUpKeepsASourceOfLargeAuthenticResults(t *testing.T) {
+	cluster := newTestCluster(t, 1, 4, 10)
+	transfers := make([]types.Transfer, types.MaxBatchTransfers)
+	for row := range transfers {
+		transfers[row] = types.Transfer{Debit: 0, Credit: 1000, Amount: 1, Reference: fmt.Sprint("unknown-account-", row)}
+	}
+	cluster.commitBlock([]*types.Slice{types.NewSlice([]*types.Batch{cluster.chain.SignTransfers(0, transfers...)})}, cluster.startNodes(3)...)
+	if size := len(cluster.history[0].Results); size <= maxUncheckedResultsBytes {
+		t.Fatalf("the results have %d bytes, expected more than maxUncheckedResultsBytes", size)
+	}
+	node := cluster.startNode(3, nil)
+	cluster.waitUntil(5*time.Second, "catch-up", node.isAtTip)
+	if cluster.RunFor(time.Second); node.selectPeer(func(candidate *peer) bool { return candidate.failureCount > 0 }) != nil || node.peers.ignoresDistanceUntil > 0 {
+		t.Fatal("a failure is recorded for an honest source")
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -19,17 +20,40 @@ const (
 type servedSnapshot struct {
 	height     types.Height
 	file       *vfs.Reader
+	leaseCount int
+}
+
+// snapshotLease keeps the snapshot that one client requested last open. snapshot is nil if that could not be retained.
+type snapshotLease struct {
+	snapshot   *servedSnapshot
 	expiryTime time.Duration
 }
 
-// retainSnapshot returns the snapshot of height, which stays open for servedSnapshotTimeout. It returns nil if
-// that cannot be opened, or maxServedSnapshots others are open.
-func (s *Syncer) retainSnapshot(height types.Height) *vfs.Reader {
-	state, expiryTime := &s.server, s.config.Loop.GetMonotonicTime()+servedSnapshotTimeout
+// retainSnapshot returns the snapshot of height, which stays open for servedSnapshotTimeout or until client requests
+// another. It returns nil if that cannot be opened, or other clients keep maxServedSnapshots others open.
+func (s *Syncer) retainSnapshot(client transport.PeerID, height types.Height) *vfs.Reader {
+	lease, expiryTime := s.server.snapshotLeases[client], s.config.Loop.GetMonotonicTime()+servedSnapshotTimeout
+	if lease == nil {
+		lease = &snapshotLease{expiryTime: expiryTime}
+		s.server.snapshotLeases[client] = lease
+		s.endLeaseAtExpiry(client, lease)
+	}
+	if lease.expiryTime = expiryTime; lease.snapshot == nil || lease.snapshot.height != height {
+		s.releaseSnapshot(lease.snapshot)
+		if lease.snapshot = s.openServedSnapshot(height); lease.snapshot == nil {
+			return nil
+		}
+		lease.snapshot.leaseCount++
+	}
+	return lease.snapshot.file
+}
+
+// openServedSnapshot returns the entry of height in s.server.snapshots, which it adds if possible, or nil.
+func (s *Syncer) openServedSnapshot(height types.Height) *servedSnapshot {
+	state := &s.server
 	for _, served := range state.snapshots {
 		if served.height == height {
-			served.expiryTime = expiryTime
-			return served.file
+			return served
 		}
 	}
 	if len(state.snapshots) >= maxServedSnapshots {
@@ -39,17 +63,27 @@ func (s *Syncer) retainSnapshot(height types.Height) *vfs.Reader {
 	if err != nil {
 		return nil
 	}
-	served := &servedSnapshot{height: height, file: file, expiryTime: expiryTime}
+	served := &servedSnapshot{height: height, file: file}
 	state.snapshots = append(state.snapshots, served)
-	s.closeSnapshotAtExpiry(served)
-	return file
+	return served
 }
 
-func (s *Syncer) closeSnapshotAtExpiry(served *servedSnapshot) {
-	if remaining := served.expiryTime - s.config.Loop.GetMonotonicTime(); remaining > 0 {
-		s.config.Loop.PostAfter(remaining, func() { s.closeSnapshotAtExpiry(served) })
+func (s *Syncer) endLeaseAtExpiry(client transport.PeerID, lease *snapshotLease) {
+	if remaining := lease.expiryTime - s.config.Loop.GetMonotonicTime(); remaining > 0 {
+		s.config.Loop.PostAfter(remaining, func() { s.endLeaseAtExpiry(client, lease) })
 		return
 	}
-	s.server.snapshots = slices.DeleteFunc(s.server.snapshots, func(other *servedSnapshot) bool { return other == served })
-	s.config.Loop.RunInBackground(func() { _ = served.file.Close() }, nil)
+	delete(s.server.snapshotLeases, client)
+	s.releaseSnapshot(lease.snapshot)
+}
+
+// releaseSnapshot closes served, which may be nil, at the end of its last lease.
+func (s *Syncer) releaseSnapshot(served *servedSnapshot) {
+	if served == nil {
+		return
+	}
+	if served.leaseCount--; served.leaseCount == 0 {
+		s.server.snapshots = slices.DeleteFunc(s.server.snapshots, func(other *servedSnapshot) bool { return other == served })
+		s.config.Loop.RunInBackground(func() { _ = served.file.Close() }, nil)
+	}
 }

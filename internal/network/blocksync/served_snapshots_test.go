@@ -3,6 +3,8 @@ package blocksync
 import (
 	"testing"
 	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 )
 
 func TestRetainedSnapshotsAreBoundedInNumberAndTime(t *testing.T) {
@@ -11,11 +13,27 @@ func TestRetainedSnapshotsAreBoundedInNumberAndTime(t *testing.T) {
 	for count := range maxServedSnapshots + 1 {
 		cluster.extendChain(1, source)
 		source.saveSnapshot()
-		if isRetained := source.retainSnapshot(source.getTip()) != nil; isRetained != (count < maxServedSnapshots) {
+		if isRetained := source.retainSnapshot(transport.PeerID{byte(count)}, source.getTip()) != nil; isRetained != (count < maxServedSnapshots) {
 			t.Fatalf("isRetained is %t after %d snapshots", isRetained, count)
 		}
 	}
-	if cluster.RunFor(servedSnapshotTimeout + time.Second); source.retainSnapshot(1) != nil || source.retainSnapshot(source.getTip()) == nil {
+	if cluster.RunFor(servedSnapshotTimeout + time.Second); source.retainSnapshot(transport.PeerID{}, 1) != nil || source.retainSnapshot(transport.PeerID{}, source.getTip()) == nil {
 		t.Fatal("a removed snapshot is still open after servedSnapshotTimeout")
+	}
+}
+
+func TestSnapshotStaysOpenUntilItsLastClientRequestsAnother(t *testing.T) {
+	cluster := newTestCluster(t, 1, 1, 10)
+	source, first, second := cluster.startNode(0, nil), transport.PeerID{1}, transport.PeerID{2}
+	cluster.extendChain(1, source)
+	source.saveSnapshot()
+	file := source.retainSnapshot(first, 1)
+	source.retainSnapshot(second, 1)
+	cluster.requireNoError(source.store.RemoveSnapshot(1))
+	if source.retainSnapshot(first, 2); file == nil || source.retainSnapshot(second, 1) != file {
+		t.Fatal("the request of one client has closed the snapshot of another")
+	}
+	if source.retainSnapshot(second, 2); source.retainSnapshot(second, 1) != nil {
+		t.Fatal("a removed snapshot is still open without a client")
 	}
 }

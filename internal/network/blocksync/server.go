@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/ratelimit"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -28,8 +29,9 @@ type serverState struct {
 	totalBudget ratelimit.Bucket
 	cache       objectCache
 	// status is the response for the current tip.
-	status    *statusResponse
-	snapshots []*servedSnapshot
+	status         *statusResponse
+	snapshots      []*servedSnapshot
+	snapshotLeases map[transport.PeerID]*snapshotLease
 }
 
 func (s *Syncer) handleStatusRequest(client *peer, request *statusRequest) {
@@ -105,7 +107,7 @@ func (s *Syncer) serveNextRequest(client *peer, queue *requestQueue) {
 	var readBytes int64
 	var retained *vfs.Reader
 	if request.key.kind == snapshotObject {
-		retained = s.retainSnapshot(types.Height(request.key.index))
+		retained = s.retainSnapshot(client.id, types.Height(request.key.index))
 	}
 	s.config.Loop.RunInBackground(func() { response, readBytes = s.readChunk(request, retained) }, func() {
 		s.sendMessage(client, response)

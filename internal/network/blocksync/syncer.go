@@ -131,6 +131,7 @@ func New(config Config) *Syncer {
 	return &Syncer{
 		config: config, chainID: config.GetView().ChainID, random: random,
 		peers:     peerTable{byID: map[transport.PeerID]*peer{}},
+		server:    serverState{snapshotLeases: map[transport.PeerID]*snapshotLease{}},
 		catchUp:   catchUpState{slots: map[types.Height]*blockSlot{}},
 		history:   historyState{tree: historytree.New(config.Store.GetSideFile(historyTreeFileName))},
 		downloads: map[uint32]*download{}, lastDownload: random.Uint32(),
