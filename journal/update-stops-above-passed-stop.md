@@ -16,6 +16,13 @@ advances the record. A marker that the restore writes was not chosen: it would m
 **Third fix.** A model tester of the upgrade showed that the second one halted a follower of 0.3.0, which keeps no current position. The record now decides only for
 a member of the current set, and the restore writes the marker after all.
 
-**Cost.** A restored node needs the names in `completed_upgrades`. A follower that an earlier release restored above a stop passes it, as it did with that release.
+**Fourth fix.** A follower that an earlier release restored still passed the stop. Every release creates `data/evidence/` at its start, and no restore does,
+so a follower without that directory now stops.
 
-**Tests.** `TestFollowerAboveAStopNeedsNoRecordToRestart`, `TestValidatorsThatHaveRunAboveAStopRestartWithoutItsUpgradeName`, `TestStopThatStateSyncHasSkippedOutlastsARestart`, `TestRestoreFromAnArchiveDoesNotPassAStop`.
+**Cost.** A restored node needs the names in `completed_upgrades`, and so does a follower that has lost `data/evidence/`.
+
+**Open.** After such a restore into a used data directory, the follower passes the stop, as it did with that release. Its log is that of a follower that has run there.
+Only the index could differ, and that may be deleted or behind at any time.
+
+**Tests.** `TestFollowerAboveAStopNeedsNoRecordToRestart`, `TestValidatorsThatHaveRunAboveAStopRestartWithoutItsUpgradeName`, `TestStopThatStateSyncHasSkippedOutlastsARestart`, `TestRestoreFromAnArchiveDoesNotPassAStop`,
+`TestFollowerThatAnEarlierReleaseRestoredIntoANewDirectoryDoesNotPassAStop`. `TestFollowerThatAnEarlierReleaseRestoredDoesNotPassAStop` is expected to fail.

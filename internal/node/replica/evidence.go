@@ -11,6 +11,9 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
+// evidenceDirectoryName is a directory that the start of every release creates, and no restore does.
+const evidenceDirectoryName = "evidence"
+
 // openEvidence opens the evidence layer, and directs to it what the syncer's search for a fork will find.
 func (r *Replica) openEvidence() (*evidencenet.Service, error) {
 	r.config.Sync.OnPeerCommit = func(commit *verify.CommitProof) { r.Evidence.CompareCommit(commit) }
@@ -19,7 +22,7 @@ func (r *Replica) openEvidence() (*evidencenet.Service, error) {
 	}
 	seed, logID := r.deriveSecret("evidence"), r.deriveSecret("evidence-log")
 	return evidencenet.New(evidencenet.Config{
-		Loop: r.config.NewLoop(), Network: r.config.Network, FS: r.config.FS, Directory: filepath.Join(r.config.DataDirectory, "evidence"),
+		Loop: r.config.NewLoop(), Network: r.config.Network, FS: r.config.FS, Directory: filepath.Join(r.config.DataDirectory, evidenceDirectoryName),
 		State: r.State, Store: r.Store, LightClient: r.LightClient, Self: r.config.NodeKey.GetPublicKey(), Peers: r.config.Sync.Peers,
 		Seed: binary.BigEndian.Uint64(seed[:]), LogID: binary.BigEndian.Uint64(logID[:]), Logger: r.config.Logger, Metrics: r.config.Metrics,
 	})

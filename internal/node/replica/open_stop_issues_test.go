@@ -10,13 +10,18 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/replica"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-func TestFollowerThatAnEarlierReleaseRestoredDoesNotPassAStop(t *testing.T) {
+// findPassedStopAfterRestore restores a follower as an earlier release does, and returns an error if it then runs above the stop.
+func findPassedStopAfterRestore(t *testing.T, isDirectoryNew bool) error {
 	cluster := startClusterAboveAStop(t)
 	source, node := cluster.nodes[0].replica, cluster.nodes[3]
+	if isDirectoryNew {
+		node.disk = crashfs.New()
+	}
 	tip := source.State.GetView().GetHeight() - 1
 	// The restore of an earlier release stores a snapshot and its tip, but no store.SkippedStopFileName.
 	node.changeStore(t, func(blockStore *store.Store) error {
@@ -26,11 +31,21 @@ func TestFollowerThatAnEarlierReleaseRestoredDoesNotPassAStop(t *testing.T) {
 	if cluster.start(3); node.replica.State.GetView().GetHeight() != tip+1 {
 		t.Fatalf("the follower starts at height %d, expected %d", node.replica.State.GetView().GetHeight(), tip+1)
 	}
-	var violation error
-	if cluster.scheduler.RunUntil(time.Minute, func() bool { return node.confirmed > tip+1 }) {
-		violation = fmt.Errorf("a follower without upgrade v2 has executed height %d, above the stop at %d", node.confirmed, testStopHeight)
+	cluster.cutPower(3) // The second start finds the files of the first.
+	if cluster.start(3); cluster.scheduler.RunUntil(time.Minute, func() bool { return node.confirmed > tip+1 }) {
+		return fmt.Errorf("a follower without upgrade v2 has executed height %d, above the stop at %d", node.confirmed, testStopHeight)
 	}
-	knownissue.ExpectFailure(t, "update-stops-above-passed-stop", violation)
+	return nil
+}
+
+func TestFollowerThatAnEarlierReleaseRestoredIntoANewDirectoryDoesNotPassAStop(t *testing.T) {
+	if err := findPassedStopAfterRestore(t, true); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestFollowerThatAnEarlierReleaseRestoredDoesNotPassAStop(t *testing.T) {
+	knownissue.ExpectFailure(t, "update-stops-above-passed-stop", findPassedStopAfterRestore(t, false))
 }
 
 func TestSurveyBeforeAQuorumStoresTheStopDoesNotSelectProtocol2(t *testing.T) {

@@ -17,16 +17,20 @@ func (r *Replica) listSkippedUpgrades(state *chain.State) []string {
 
 // enforceStops sets the stop policy of the recovered state. A node that has already run above a stop keeps running without an
 // entry in CompletedUpgrades. Earlier releases marked no restore, so a voter shows that by record, which may be nil. They kept
-// no current record for any other node.
+// no current record for any other node, which shows only that it has run at all, by its evidence directory.
 func (r *Replica) enforceStops(record *consensus.VotingState) error {
 	hasSkippedStop, err := r.hasMarkerFile(store.SkippedStopFileName)
 	if err != nil {
 		return err
 	}
+	hasRunAbove, err := r.hasMarkerFile(evidenceDirectoryName)
+	if err != nil {
+		return err
+	}
 	upgrades := r.listSkippedUpgrades(r.State)
-	_, isInSet := r.State.GetView().Validators.FindNodeKey(r.config.NodeKey.GetPublicKey())
-	hasRunAbove := !isInSet || r.config.ValidatorKey == nil ||
-		(record != nil && slices.Equal(upgrades, r.State.ListMissingUpgrades(max(record.Position.Height, 1)-1, r.config.CompletedUpgrades)))
+	if _, isInSet := r.State.GetView().Validators.FindNodeKey(r.config.NodeKey.GetPublicKey()); isInSet && r.config.ValidatorKey != nil {
+		hasRunAbove = record != nil && slices.Equal(upgrades, r.State.ListMissingUpgrades(max(record.Position.Height, 1)-1, r.config.CompletedUpgrades))
+	}
 	switch isUndeclared := len(upgrades) > 0; {
 	case hasSkippedStop && !isUndeclared:
 		err = vfs.RemoveIfExists(r.config.FS, filepath.Join(r.config.DataDirectory, store.SkippedStopFileName))
