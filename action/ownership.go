@@ -84,3 +84,14 @@ func RequiresProtocol3(value Action) bool {
 	}
 	return false
 }
+
+// OmitsOwnershipProof reports whether value registers a validator in the encoding from before types.Protocol3.
+func OmitsOwnershipProof(value Action) bool {
+	switch value := value.(type) {
+	case *RotateValidator:
+		return value.OwnershipProof == nil
+	case *Enact:
+		return len(value.OwnershipProofs) == 0 && len(value.Proposal.Changes.ListAddedValidators()) > 0
+	}
+	return false
+}

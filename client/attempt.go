@@ -131,6 +131,7 @@ func (a *attempt) verifyResult(blocks confirmedBlocks, message *zuvarov1.BatchRe
 	for _, e := range batch.entries {
 		for index := range e.rows {
 			leaf := e.getExpectedOutcome(index)
+			leaf.Action = batch.actionSummary
 			leaf.Status, leaf.Salt = types.Status(statuses[len(leaves)]), types.Salt(salts[len(leaves)*saltSize:])
 			leaves = append(leaves, leaf)
 		}

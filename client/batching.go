@@ -20,9 +20,10 @@ type outgoingBatch struct {
 	// entries is one group or action, or transfers of one firm.
 	entries  []*entry
 	rowCount int
-	// data and lastHeight, the end of the window, are set by signing.
-	data       []byte
-	lastHeight types.Height
+	// data, lastHeight, the end of the window, and actionSummary, if the batch is an action, are set by signing.
+	data          []byte
+	lastHeight    types.Height
+	actionSummary *types.ActionSummary
 	// wasChecked says that this client found all references unused.
 	wasChecked bool
 
@@ -106,6 +107,7 @@ func (c *Client) signBatch(batch *outgoingBatch, checkedHeight types.Height) {
 		panic(fmt.Sprintf("sign a batch of %d validated rows: %v", batch.rowCount, err))
 	}
 	batch.data, batch.lastHeight = signed.Bytes, signed.CheckedHeight+types.Height(c.genesis.Parameters.ReferenceWindow)
+	batch.actionSummary = signed.GetRowOutcome(0).Action
 	signingHeight := max(signed.CheckedHeight, c.chain.getHeight())
 	var saltSeed *types.RowSaltSeed
 	if c.isInProtocol3() {
@@ -129,7 +131,9 @@ func (c *Client) getSignedBatch(batch *outgoingBatch, checkedHeight types.Height
 			return joint.signed, nil
 		}
 		body := joint.body
-		body.CheckedHeight = checkedHeight
+		if body.CheckedHeight = checkedHeight; joint.protocol3Payload != nil && c.isInProtocol3() {
+			body.Action = joint.protocol3Payload
+		}
 		return body.SignRandomized(c.chainID, joint.keys...)
 	}
 	f := batch.entries[0].rows[0].firm

@@ -65,6 +65,8 @@ type entry struct {
 type jointBatch struct {
 	body types.BatchBody
 	keys []*crypto.Ed25519PrivateKey
+	// protocol3Payload is Action.Protocol3Payload.
+	protocol3Payload []byte
 	// signed replaces keys in a batch that other processes co-signed.
 	signed *types.Batch
 	// hasOwnSignature says that signed differs from every other submission. Otherwise only the entry node can tell them apart.
@@ -155,6 +157,12 @@ func (e *entry) getExpectedOutcome(index int) types.Outcome {
 		return types.Outcome{Kind: types.TransferOutcome, Firm: e.rows[0].firm.signer.Firm, Transfer: e.rows[0].transfer}
 	}
 	return e.joint.body.GetRowOutcome(index)
+}
+
+// isProtocol3Outcome reports whether outcome is that of the entry's Action.Protocol3Payload.
+func (e *entry) isProtocol3Outcome(outcome *types.Outcome) bool {
+	return e.joint != nil && e.joint.protocol3Payload != nil && outcome.Action != nil &&
+		*outcome.Action == types.ActionSummary{Reference: e.joint.body.ActionReference, Hash: crypto.HashBytes(e.joint.protocol3Payload)}
 }
 
 // getLastUseHeight returns the highest height at which the latest check found a reference, or 0.

@@ -137,6 +137,8 @@ func (e *entry) compareWithFirstResults(firstResults map[*row]Result) []Result {
 			expected := e.getExpectedOutcome(index)
 			if expected.Action == nil {
 				expected.Transfer.Reference = row.transfer.Reference
+			} else if e.isProtocol3Outcome(first.GetOutcome()) {
+				expected.Action = first.GetOutcome().Action
 			}
 			field := expected.FindDifferingField(first.GetOutcome())
 			start := types.Position{Height: first.Height, Index: first.Index - uint32(index)}

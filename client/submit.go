@@ -33,7 +33,10 @@ type Action struct {
 	// Reference belongs to the firm of the first signer, whose key the client's config must hold.
 	Reference string
 	Payload   []byte
-	Signers   []FirmKey
+	// Protocol3Payload, if set, replaces Payload in each batch that is signed once the chain runs types.Protocol3.
+	// A first use of the reference with either payload is a repeat.
+	Protocol3Payload []byte
+	Signers          []FirmKey
 }
 
 // submissionQueue holds the entries that linger.
@@ -82,6 +85,13 @@ func (c *Client) SubmitAction(ctx context.Context, action Action) (Result, error
 		return Result{}, err
 	}
 	joint.body = *body
+	if len(action.Protocol3Payload) > 0 {
+		body.Action = action.Protocol3Payload
+		if body, err = types.DecodeBatchBody(body.Encode()); err != nil {
+			return Result{}, err
+		}
+		joint.protocol3Payload = body.Action
+	}
 	e := c.newJointEntry(joint)
 	if e.rows[0].firm == nil {
 		return Result{}, errors.New("the client has no key with which to check the reference of the action's first signer")

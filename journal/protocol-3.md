@@ -22,6 +22,7 @@ Blocks of protocols 1 and 2 must replay, so a fix cannot change their validity, 
 | [A removed firm's bond was stuck](removed-firm-cannot-withdraw-bond.md) | It can withdraw to an active firm's account | A mistyped account pays another firm |
 | [An offense committed twice](readmitted-key-repeats-offense.md) | A key with an unexpired offense is not registered | Its validator needs a new key |
 | [A firm registered another's key](consensus-key-claimed-by-another-firm.md) | A new key needs an ownership proof | A pairing. Commands of 0.3.0 register no key |
+| [A rotation failed across the stop](rotation-rerun-refused.md) | A registration without a proof expires if its checked height is below the stop | It is signed again |
 | [A stop cancelled another](upgrade-stop-replaced.md), or [a snapshot hid one](state-sync-skips-upgrade-stop.md) | The ledger refuses a second stop, and lists the passed ones | A name serves once, and a new node needs all names |
 
 Three rules of the data path also start with protocol 3, because they rely on peers of this release. A proposal [counts from its parent's commit certificate](block-omits-timely-batch.md#the-remaining-causes),

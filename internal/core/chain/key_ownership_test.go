@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -53,4 +54,22 @@ func TestOwnershipProofsStartWithProtocol3AndKeepEarlierVotes(t *testing.T) {
 	c.UpgradeToProtocol3(c.state)
 	c.expectAction(types.StatusInvalidAction, 0, &action.Enact{Proposal: open.Proposal, Votes: open.Votes})
 	c.expectAction(types.StatusSettled, 0, open)
+}
+
+func TestRegistrationWithoutProofThatWasSignedForProtocol2ExpiresAtTheStop(t *testing.T) {
+	c, rotated := newProtocol2Consortium(t), chaintest.NewValidator("v001", 1, 8, 1)
+	// Only height 1 has a batch, so the window expires none of the later ones.
+	const lastHeight = 2
+	c.expectProposal(types.StatusSettled, &action.ScheduleStop{Height: lastHeight, Upgrade: types.Protocol3Upgrade})
+	chaintest.CommitBatches(c.state)
+	open := c.NewProposal("open", nil, &action.AddValidator{Validator: chaintest.NewValidator("v004", 0, 9, 1)})
+	for _, value := range []action.Action{&action.RotateValidator{Validator: rotated}, &action.Enact{Proposal: open.Proposal, Votes: open.Votes}} {
+		late := c.SignAction(getSigner(1), lastHeight-1, "late", value)
+		c.state = restoreSnapshot(t, c.Fixture, c.state)
+		requireError(t, c.state.CheckBatch(late), chain.ErrBatchExpired)
+		_, err := c.state.ExecuteBlock(chaintest.NewBlock(c.state.GetView(), []*types.Batch{late}))
+		requireError(t, err, chain.ErrInvalidBlock)
+	}
+	c.expectBatch(types.StatusInvalidAction, c.SignAction(getSigner(1), lastHeight, "current", &action.RotateValidator{Validator: rotated}))
+	c.expectBatch(types.StatusSettled, c.SignAction(getSigner(1), lastHeight-1, "late", chaintest.NewRotation(rotated)))
 }

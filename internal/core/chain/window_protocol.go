@@ -3,6 +3,7 @@ package chain
 import (
 	"fmt"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -23,6 +24,28 @@ func (s *State) checkWindowProtocol(batches ...*types.Batch) error {
 	for _, batch := range batches {
 		if batch.CheckedHeight < minHeight {
 			return fmt.Errorf("checked height is %d, expected at least %d since the upgrade to protocol 3", batch.CheckedHeight, minHeight)
+		}
+		if err := s.checkRegistrationProtocol(batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkRegistrationProtocol fails if batch was signed before the upgrade to types.Protocol3, and therefore omits an ownership
+// proof. Its execution would only use up the reference.
+func (s *State) checkRegistrationProtocol(batch *types.Batch) error {
+	if batch.Kind != types.ActionBatch {
+		return nil
+	}
+	current := s.head.Load()
+	for _, stop := range current.directory.ListReachedStops(current.view.GetHeight()) {
+		if stop.Upgrade != types.Protocol3Upgrade || batch.CheckedHeight >= stop.Height {
+			continue
+		}
+		if decoded, err := action.Decode(batch.Action); err == nil && action.OmitsOwnershipProof(decoded) {
+			return fmt.Errorf("checked height is %d, expected at least %d for a registration without an ownership proof since the upgrade to protocol 3",
+				batch.CheckedHeight, stop.Height)
 		}
 	}
 	return nil

@@ -4,12 +4,19 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
+	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
 )
 
 func editJSONFile(t *testing.T, path string, edit func(members map[string]json.RawMessage)) {
@@ -23,12 +30,11 @@ func editJSONFile(t *testing.T, path string, edit func(members map[string]json.R
 	requireNoError(t, os.WriteFile(path, data, 0o600))
 }
 
-func TestCommandsRegisterKeysOnBothSidesOfTheUpgrade(t *testing.T) {
-	if testing.Short() {
-		t.Skip("runs a cluster through an upgrade")
-	}
+// startProtocol2Consortium starts four firms on a genesis of protocol 2.
+func startProtocol2Consortium(t *testing.T, overrides ...string) *consortium {
 	options, directory := devnettest.NewInitOptions(t, 4), t.TempDir()
 	options.Parameters.BlockIntervalMs, options.Parameters.EpochLength, options.Parameters.BondPerPower = 100, 100_000, 0
+	options.Overrides = append(options.Overrides, overrides...)
 	requireNoError(t, devnet.Init(directory, options))
 	requireNoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
 		if filepath.Base(path) == "genesis.json" {
@@ -36,8 +42,16 @@ func TestCommandsRegisterKeysOnBothSidesOfTheUpgrade(t *testing.T) {
 		}
 		return err
 	}))
-	c, voters := &consortium{Devnet: devnettest.Open(t, directory), t: t}, []string{"firm00", "firm01", "firm02", "firm03"}
+	c := &consortium{Devnet: devnettest.Open(t, directory), t: t}
 	devnettest.Restart(t, c.Devnet, c.ListNames("")...)
+	return c
+}
+
+func TestCommandsRegisterKeysOnBothSidesOfTheUpgrade(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs a cluster through an upgrade")
+	}
+	c, voters := startProtocol2Consortium(t), []string{"firm00", "firm01", "firm02", "firm03"}
 	rotateKey := func(name, firm string) {
 		runCommand(t, 0, "validator new-key --home %s", c.GetHomeDirectory(name))
 		c.runOnline(0, "validator rotate %s --firm %s --reference %s", filepath.Join(c.GetHomeDirectory(name), "validator.json"), firm, name)
@@ -57,7 +71,7 @@ func TestCommandsRegisterKeysOnBothSidesOfTheUpgrade(t *testing.T) {
 	}
 	expectRepeats()
 
-	oldFile, signed, unsigned := createValidator("late"), filepath.Join(directory, "signed.json"), filepath.Join(directory, "unsigned.json")
+	oldFile, signed, unsigned := createValidator("late"), filepath.Join(c.Directory, "signed.json"), filepath.Join(c.Directory, "unsigned.json")
 	editJSONFile(t, oldFile, func(members map[string]json.RawMessage) { delete(members, "ownership_proof") })
 	const propose = "governance propose --genesis %s --title late --deadline 2100-01-01T00:00:00Z --add-validator %s --out %s"
 	runCommand(t, 0, propose, c.getGenesisPath(), oldFile, signed)
@@ -77,4 +91,47 @@ func TestCommandsRegisterKeysOnBothSidesOfTheUpgrade(t *testing.T) {
 	runCommand(t, 0, "validator set-address --home %s --address 127.0.0.1:1", filepath.Dir(oldFile))
 	runCommand(t, 0, propose, c.getGenesisPath(), oldFile, unsigned)
 	c.runOnline(0, "governance submit %s %s --firm firm00", signed, unsigned)
+}
+
+func TestKeyRotationWhoseSubmissionSpansTheUpgradeSettles(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs a cluster through an upgrade")
+	}
+	proxy := httptest.NewUnstartedServer(nil)
+	defer proxy.Close()
+	c := startProtocol2Consortium(t, fmt.Sprintf("api.public_addresses=[%q]", proxy.Listener.Addr()))
+	forward, isSigned, isUpgraded := httputil.NewSingleHostReverseProxy(chaintest.Must(url.Parse(c.Nodes[1].GetAPIURL()))), make(chan struct{}), make(chan struct{})
+	reportSigning, releaseSubmissions := sync.OnceFunc(func() { close(isSigned) }), sync.OnceFunc(func() { close(isUpgraded) })
+	defer releaseSubmissions()
+	proxy.Config.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == zuvarov1connect.LedgerServiceSubmitBatchesProcedure {
+			reportSigning()
+			<-isUpgraded
+		}
+		forward.ServeHTTP(writer, request)
+	})
+	proxy.Start()
+	configPath, home := filepath.Join(c.Directory, "proxy.toml"), c.GetHomeDirectory("v001")
+	const config = "version = 1\ngenesis = %q\n[[endpoints]]\nurl = %q\nfirm = 'firm01'\n[[keys]]\nfirm = 'firm01'\nfile = %q\n"
+	requireNoError(t, os.WriteFile(configPath, fmt.Appendf(nil, config, c.getGenesisPath(), proxy.URL, c.getKeyPath("firm01")), 0o600))
+	runCommand(t, 0, "validator new-key --home %s", home)
+
+	// The blocks between the signing and the stop are empty, so the window's rule does not expire the batch.
+	stopHeight := int(c.getNodeHeight(c.Nodes[0])) + 200
+	c.submitProposal(0, fmt.Sprint("--stop-for-upgrade protocol-3=", stopHeight), "firm00", "firm01", "firm02", "firm03")
+	c.waitForNodeAboveHeight(1, stopHeight-60)
+	arguments := []string{"validator", "rotate", filepath.Join(home, "validator.json"), "--reference", "rotation", "--config", configPath, "--timeout", "5m"}
+	isDone := make(chan struct{})
+	go func() {
+		defer close(isDone)
+		devnettest.Run(t, 0, arguments...)
+	}()
+	select {
+	case <-isSigned:
+	case <-isDone:
+	}
+	c.waitForNodeAboveHeight(1, stopHeight)
+	releaseSubmissions()
+	<-isDone
+	expectText(t, devnettest.Run(t, 0, arguments...).Stdout, "by an earlier run")
 }

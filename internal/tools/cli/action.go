@@ -28,6 +28,8 @@ type actionRun struct {
 	client *client.Client
 	key    client.FirmKey
 	assets []types.Asset
+	// protocol3Action, if set, replaces the action if the chain reaches protocol 3 before that executes.
+	protocol3Action action.Action
 }
 
 // actionReport is the output of an action command with --json.
@@ -141,7 +143,7 @@ func (r *actionRun) executeAction(value action.Action) error {
 		return newUsageError(fmt.Errorf("nothing was submitted: %w", err))
 	}
 	if !isDecided {
-		if result, err = r.client.ExecuteAction(ctx, r.key.Firm, r.reference, value); err != nil {
+		if result, err = r.submitAction(value); err != nil {
 			return fmt.Errorf("%w; to learn the outcome, rerun with --reference %s", err, r.reference)
 		}
 	}

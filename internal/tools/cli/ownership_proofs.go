@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
+	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -30,9 +31,25 @@ func (r *actionRun) selectEncoding(withProofs, withoutProofs action.Action) acti
 		preview, _ := r.client.PreviewAction(r.command.Context(), r.key.Firm, r.reference, withProofs)
 		if preview.GetStatus() == types.StatusInvalidAction.String() {
 			if preview, err := r.client.PreviewAction(r.command.Context(), r.key.Firm, r.reference, withoutProofs); err == nil && preview.GetStatus() != types.StatusInvalidAction.String() {
+				r.protocol3Action = withProofs
 				return withoutProofs
 			}
 		}
 	}
 	return withProofs
+}
+
+// submitAction executes value, or r.protocol3Action after the upgrade.
+func (r *actionRun) submitAction(value action.Action) (result client.Result, err error) {
+	if r.protocol3Action == nil {
+		return r.client.ExecuteAction(r.command.Context(), r.key.Firm, r.reference, value)
+	}
+	submission := client.Action{Reference: r.reference, Signers: []client.FirmKey{r.key}}
+	if submission.Payload, err = action.Encode(value); err != nil {
+		return result, err
+	}
+	if submission.Protocol3Payload, err = action.Encode(r.protocol3Action); err != nil {
+		return result, err
+	}
+	return r.client.SubmitAction(r.command.Context(), submission)
 }
