@@ -1,7 +1,11 @@
 package api
 
 import (
+	"context"
 	"testing"
+	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
@@ -51,4 +55,25 @@ func TestBatchOfAClosedCallIsRetainedUntilItExpires(t *testing.T) {
 	expectCounts(1, 1)
 	node.passReferenceWindow()
 	expectCounts(1, 0)
+}
+
+func TestClosingACallDoesNotEndTheAdmissionOfItsBatch(t *testing.T) {
+	isAnswered := make(chan struct{})
+	node := startTestNode(t, func(node *testNode, d *Dependencies) {
+		d.Attester = testAttester{node, func(batch *types.Batch) ([]types.Attestation, error) {
+			<-isAnswered
+			return node.AttestBatch(batch, 3, 0, 1, 2).Attestations, nil
+		}}
+	})
+	request := node.newCheckedRequest()
+	ctx, closeCall := context.WithCancel(t.Context())
+	defer closeCall()
+	stream, err := node.ledger.SubmitBatches(ctx, connect.NewRequest(&zuvarov1.SubmitBatchesRequest{Batches: [][]byte{request.Batch}, CheckedRule: request.CheckedRule}))
+	if node.check(err); !stream.Receive() || len(stream.Msg().Results) > 0 {
+		t.Fatalf("first message = %v with the error %v, expected an empty one", stream.Msg(), stream.Err())
+	}
+	closeCall()
+	time.Sleep(200 * time.Millisecond) // The server notices the close.
+	close(isAnswered)
+	node.check(node.dependencies.State.CheckAttestations(node.takeAdmitted(1)[0]))
 }

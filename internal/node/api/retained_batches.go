@@ -26,6 +26,10 @@ type retainedBatch struct {
 // serverContextKey is the key of the context that outlives a call and ends with the server.
 type serverContextKey struct{}
 
+func getServerContext(ctx context.Context) context.Context {
+	return ctx.Value(serverContextKey{}).(context.Context) //nolint:forcetypeassert // newServer sets it.
+}
+
 // retainBatches takes over the batches that the call of ctx has admitted and not seen committed.
 func (s *service) retainBatches(ctx context.Context, batches []*submittedBatch) {
 	s.retained.mutex.Lock()
@@ -36,7 +40,7 @@ func (s *service) retainBatches(ctx context.Context, batches []*submittedBatch) 
 		}
 		if s.retained.batches == nil {
 			s.retained.batches = map[types.Hash]*retainedBatch{}
-			go s.watchRetainedBatches(ctx.Value(serverContextKey{}).(context.Context)) //nolint:forcetypeassert // newServer sets it.
+			go s.watchRetainedBatches(getServerContext(ctx))
 		}
 		s.retained.batches[batch.ID] = &retainedBatch{batch.Batch, batch.admissionValidators}
 	}

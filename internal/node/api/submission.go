@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
@@ -52,6 +53,10 @@ type submittedBatch struct {
 
 func (b *submittedBatch) isDecided() bool { return b.err != nil || b.outcomes != nil }
 
+func (b *submittedBatch) awaitsAdmission() bool {
+	return !b.isDecided() && b.admissionValidators == nil && b.position.Height == 0
+}
+
 // submission follows the batches of one call from admission to their results. It runs on the call's
 // goroutine and registers nothing, so a commit costs the node the same with any number of callers.
 // Proofs are built at the commit; after the confirm certificate only sending remains.
@@ -78,13 +83,25 @@ type submission struct {
 }
 
 // runSubmission submits the batches of request and passes each to emit exactly once, when its result is
-// final. The first call of emit follows admission and may be empty.
+// final. The first call of emit may be empty, and does not wait for lookups and attestations.
 func (s *service) runSubmission(ctx context.Context, caller *caller, request *zuvarov1.SubmitBatchesRequest,
 	emit func([]*submittedBatch, map[types.Height]*receiptBlock) error,
 ) error {
 	timeout := min(cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, zuvarov1.DefaultSubmitTimeout), zuvarov1.MaxSubmitTimeout)
+	callerContext := ctx
+	ctx, endCall := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer endCall(nil)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	defer context.AfterFunc(getServerContext(ctx), cancel)()
+	// A close ends the call at once, except from the first message until each batch is admitted or refused.
+	var isAdmitting atomic.Bool
+	endIfClosed := func() {
+		if callerContext.Err() != nil && (!isAdmitting.Load() || getCall(ctx).getRefusal() != nil) {
+			endCall(context.Cause(callerContext))
+		}
+	}
+	defer context.AfterFunc(callerContext, endIfClosed)()
 	call := &submission{
 		service: s, caller: caller, startTime: time.Now(), blocks: map[types.Height]*receiptBlock{},
 		areReferencesChecked: request.CheckedRule >= types.ReferenceRule, refusesOnlyExponents: request.ReferencesChecked,
@@ -101,6 +118,7 @@ func (s *service) runSubmission(ctx context.Context, caller *caller, request *zu
 	}
 	defer s.retainBatches(ctx, slices.Clone(call.open))
 	var examinedHeight types.Height
+	var emitErr error
 	for isFirstPass, needsExamination := true, true; len(call.open) > 0; isFirstPass = false {
 		_ = getCall(ctx).renewTurn(ctx) // Once ctx has ended, only errors remain to be sent.
 		height, changed := s.History.WatchChanges()
@@ -109,10 +127,13 @@ func (s *service) runSubmission(ctx context.Context, caller *caller, request *zu
 			call.examineBatches(ctx, height)
 		}
 		finished, wakeDelay := call.takeFinishedBatches(ctx)
-		if isFirstPass || len(finished) > 0 {
-			if err := emit(finished, call.blocks); err != nil || len(call.open) == 0 {
-				return err
-			}
+		isAdmitting.Store(slices.ContainsFunc(call.open, (*submittedBatch).awaitsAdmission))
+		endIfClosed()
+		if emitErr == nil && (isFirstPass || len(finished) > 0) {
+			emitErr = emit(finished, call.blocks)
+		}
+		if len(call.open) == 0 || (emitErr != nil && !isAdmitting.Load()) {
+			return emitErr
 		}
 		getCall(ctx).releaseTurn()
 		select {
