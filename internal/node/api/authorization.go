@@ -84,6 +84,16 @@ func (c *caller) canReadReferences(firm types.FirmID) bool {
 	return c.recordAccess(c.isAuditor() || c.getRoles(firm) != 0)
 }
 
+// canReadGroup reports whether the caller is party to a posted group. If so, it has needed no refused key for that.
+func (c *caller) canReadGroup(poster types.FirmID, debitFirms, creditFirms []types.FirmID) bool {
+	earlierErr := c.neededKeyErr.Load()
+	isParty := c.canReadReferences(poster) || slices.ContainsFunc(debitFirms, c.canReadReferences) || slices.ContainsFunc(creditFirms, c.canReadAccounts)
+	if isParty {
+		c.neededKeyErr.Store(earlierErr)
+	}
+	return isParty
+}
+
 // canReadOutcome reports whether the caller is party to outcome. Only its signer is party to a failed
 // transfer, so a counterparty does not learn that an account was short. The counterparties of a posted group know its rows anyway.
 func (s *service) canReadOutcome(caller *caller, outcome *types.Outcome) bool {

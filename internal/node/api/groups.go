@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"slices"
 
 	"connectrpc.com/connect"
 
@@ -35,8 +34,7 @@ func (s *governanceService) ListGroups(ctx context.Context, request *connect.Req
 				continue
 			}
 			debitFirms, creditFirms := s.getGroupOwners(group)
-			if caller.canReadReferences(group.ID.GetPoster()) || slices.ContainsFunc(debitFirms, caller.canReadReferences) ||
-				slices.ContainsFunc(creditFirms, caller.canReadAccounts) {
+			if caller.canReadGroup(group.ID.GetPoster(), debitFirms, creditFirms) {
 				response.Groups = append(response.Groups, convertGroup(directory, group, state, debitFirms))
 			}
 		}
