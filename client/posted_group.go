@@ -35,7 +35,9 @@ func (j *job) resolveInterimResults(firstResults map[*row]Result) {
 		if !first.HasReceipt() {
 			continue
 		}
-		if isProtocol1Post := r.transfer.Amount > 0 && first.GetOutcome().MayBeProtocol1Post(first.getContext()); !isProtocol1Post && !first.GetOutcome().Status.IsInterim() {
+		// A post has StatusSettled if its group settled at once, and always in protocol 1.
+		outcome := first.GetOutcome()
+		if maybePost := r.transfer.Amount > 0 && outcome.Action != nil && outcome.Status == types.StatusSettled; !maybePost && !outcome.Status.IsInterim() {
 			continue
 		}
 		latest, err := j.GetTransfer(j.ctx, r.firm.Firm, first.GetOutcome().GetReference())
@@ -47,8 +49,27 @@ func (j *job) resolveInterimResults(firstResults map[*row]Result) {
 		case latest.HasReceipt() && latest.GetOutcome().MayBeProtocol1Post(latest.getContext()):
 			first.Status = types.StatusApplied.String() // "settled" would read as paid.
 		default:
-			first = latest
+			first = j.selectGroupRow(r, latest)
 		}
 		firstResults[r] = first
 	}
+}
+
+// selectGroupRow returns the result with the transfer of r in the group that starts at first, or first if there is none.
+// The rows of a posted group share their reference.
+func (j *job) selectGroupRow(r *row, first Result) Result {
+	outcome := first.GetOutcome()
+	if outcome.Transfer == r.transfer || outcome.GetReference() != r.transfer.Reference {
+		return first
+	}
+	for offset := uint32(1); offset < uint32(outcome.GroupSize); offset++ {
+		later, err := j.GetTransferAt(j.ctx, types.Position{Height: first.Height, Index: first.Index + offset})
+		if err != nil {
+			return Result{Status: StatusUnknown, Err: fmt.Errorf("get row %d of the group that was posted with reference %q: %w", offset, r.transfer.Reference, err)}
+		}
+		if later.GetOutcome().Transfer == r.transfer {
+			return later
+		}
+	}
+	return first
 }

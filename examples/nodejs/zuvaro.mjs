@@ -169,8 +169,6 @@ export class Client {
   async readFirstOutcome({ debitAccount, creditAccount, amount, asset, reference }, position) {
     const getTransfer = (key) => this.callMethod("LedgerService/GetTransfer", { ...key, include_receipt_file: true });
     let { transfer: first, receipt_file } = await getTransfer({ position });
-    // An outcome without an asset is an action. If that posted a group, its reference leads to the group's result.
-    if (!first.asset) ({ transfer: first, receipt_file } = await getTransfer({ firm: this.firm.name, reference: first.reference }));
     const expected = {
       reference,
       debit_account: BigInt(debitAccount),
@@ -178,7 +176,20 @@ export class Client {
       asset: asset.code,
       amount: parseAmount(amount, asset.decimals),
     };
-    const differingField = Object.keys(expected).find((field) => String(expected[field]) !== first[field]);
+    const findDifferingField = (outcome) => Object.keys(expected).find((field) => String(expected[field]) !== outcome[field]);
+    // An outcome without an asset is an action. If that posted a group, its reference leads to the group's first row.
+    if (!first.asset) {
+      ({ transfer: first, receipt_file } = await getTransfer({ firm: this.firm.name, reference: first.reference }));
+      // The other rows of a settled group follow it, with the same firm and reference.
+      for (let offset = 1; first.status === "settled" && findDifferingField(first); offset++) {
+        const later = await getTransfer({ position: { ...first.position, index: (first.position.index ?? 0) + offset } }).catch((error) => {
+          if (error.code !== "NOT_FOUND") throw error;
+        });
+        if (!["firm", "reference", "status"].every((field) => later?.transfer[field] === first[field])) break;
+        if (!findDifferingField(later.transfer)) ({ transfer: first, receipt_file } = later);
+      }
+    }
+    const differingField = findDifferingField(first);
     const spelling = differingField === "reference" ? { first_reference: first.reference } : {};
     return differingField
       ? { reference, status: "duplicate_reference", is_repeat: false, differing_field: differingField, ...spelling }

@@ -146,11 +146,12 @@ func (c *submission) proveFirstUses(ctx context.Context, batch *submittedBatch, 
 			continue
 		}
 		outcomeBlock := block
-		if outcome.Status.IsInterim() && batch.Kind != types.ActionBatch {
+		if block.Results.IsResolvable(int(use.position.Index)) && batch.Kind != types.ActionBatch {
 			if outcome, outcomeBlock = c.proveLatestOutcome(ctx, outcome); outcome == nil {
 				use.isCompared = false
 				continue
 			}
+			outcome = selectGroupRow(outcomeBlock, outcome, batch.GetRowOutcome(use.row).Transfer)
 			use.position = outcome.position
 		}
 		if field := batch.findDifferingField(use.row, &outcome.Outcome); field == "" || field == "reference" || c.canReadOutcome(c.caller, &outcome.Outcome) {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // proveLatestOutcome returns the resolution of post, or post if it has none, and its block. Both are nil if the node cannot tell.
@@ -17,4 +18,14 @@ func (s *service) proveLatestOutcome(ctx context.Context, post *provenOutcome) (
 		return nil, nil
 	}
 	return proveOutcome(block, position.Index), block
+}
+
+// selectGroupRow returns the row with transfer in the group of block that starts at first, or first if there is none.
+func selectGroupRow(block *history.Block, first *provenOutcome, transfer types.Transfer) *provenOutcome {
+	for offset := range uint32(first.GroupSize) {
+		if row := proveOutcome(block, first.position.Index+offset); row.Transfer == transfer {
+			return row
+		}
+	}
+	return first
 }
