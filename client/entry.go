@@ -19,6 +19,8 @@ type row struct {
 	postedTransfers []types.Transfer
 	// firstUse is where the latest check found the reference; its Height is 0 if it found none.
 	firstUse types.Position
+	// earlierUseErr is set if the reference was used on an earlier chain. The row is checked all the same, because it may have paid on this one.
+	earlierUseErr error
 	// isUndecided says that the latest check had neither a quorum nor a receipt for the reference.
 	isUndecided bool
 	// isReferenceOriginal is Transfer.IsReferenceOriginal.
@@ -184,7 +186,9 @@ func (e *entry) isRepeat(index int, result *Result) bool {
 	return (e.saltSeed == nil && !e.mayHaveExecuted) || height <= e.signingHeight || height > e.requiredHeight
 }
 
-func (e *entry) hasUsedReference() bool { return e.getLastUseHeight() > 0 }
+func (e *entry) hasUsedReference() bool {
+	return e.getLastUseHeight() > 0 || slices.ContainsFunc(e.rows, func(r row) bool { return r.earlierUseErr != nil })
+}
 
 func (e *entry) hasUndecidedRow() bool {
 	return slices.ContainsFunc(e.rows, func(r row) bool { return r.isUndecided })

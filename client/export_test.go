@@ -1,5 +1,7 @@
 package client
 
+import "github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
+
 // SetConvictedFirms changes the witness rule as the end of a survey does.
 func (c *Client) SetConvictedFirms(firms ...string) {
 	c.witnesses.mutex.Lock()
@@ -13,4 +15,9 @@ func (c *Client) GetCheckFailureCount(name string) int {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	return queue.failureCount
+}
+
+// SetEarlierReferences gives the firm with name the reference file of a predecessor chain. Call it while no row is pending.
+func (c *Client) SetEarlierReferences(name string, file referencefile.File) {
+	c.firms[name].earlierReferences = file
 }

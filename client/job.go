@@ -84,7 +84,10 @@ func (c *Client) settleEntries(ctx context.Context, entries []*entry) {
 	j := &job{Client: c, ctx: ctx, startTime: time.Now(), uncheckedRowCount: countRows(entries)}
 	releaseAllRows := func() { j.releaseUncheckedRows(math.MaxInt) }
 	timer := time.AfterFunc(maxCheckWindowTime, releaseAllRows)
-	j.checkEntries(slices.DeleteFunc(entries, j.refuseIfUsedOnEarlierChain))
+	for _, e := range entries {
+		e.recordEarlierUses()
+	}
+	j.checkEntries(entries)
 	timer.Stop()
 	releaseAllRows()
 	j.steps.Wait()
@@ -96,34 +99,6 @@ func (j *job) releaseUncheckedRows(maxRowCount int) {
 	rowCount := min(maxRowCount, j.uncheckedRowCount)
 	j.uncheckedRowCount -= rowCount
 	j.window.addRows(-rowCount)
-}
-
-// refuseIfUsedOnEarlierChain skips a co-signed batch, which another firm may hold and execute all the same.
-// SignDraft has checked it.
-func (j *job) refuseIfUsedOnEarlierChain(e *entry) (isRefused bool) {
-	if e.isCosigned() {
-		return false
-	}
-	var results []Result
-	for index := range e.rows {
-		err := e.rows[index].checkEarlierChains()
-		if err == nil {
-			continue
-		}
-		if results == nil {
-			results = e.newResults()
-			for other := range results {
-				results[other] = Result{Status: StatusRefused, Err: fmt.Errorf("group is refused: %w", err)}
-			}
-		}
-		// Each used row shows its own status: a new reference for a row that has paid would pay it twice.
-		results[index].Err = err
-	}
-	if results != nil {
-		j.setWindowOccupancy([]*entry{e}, false)
-		j.finishEntry(e, results)
-	}
-	return results != nil
 }
 
 // firmCheck is the reference check of one firm's rows.

@@ -27,6 +27,24 @@ func (r *row) checkEarlierChains() error {
 	return nil
 }
 
+// recordEarlierUses skips a co-signed batch, which another firm may hold and execute all the same. SignDraft has checked it.
+func (e *entry) recordEarlierUses() {
+	for index := 0; index < len(e.rows) && !e.isCosigned(); index++ {
+		e.rows[index].earlierUseErr = e.rows[index].checkEarlierChains()
+	}
+}
+
+// addEarlierUse returns earlierUseErr, and the use on this chain that current shows, if any.
+func (r *row) addEarlierUse(current Result) error {
+	switch {
+	case current.HasReceipt():
+		return fmt.Errorf("%w; on this chain it has the status %s", r.earlierUseErr, current.Status)
+	case current.Status == StatusRefused:
+		return fmt.Errorf("%w; on this chain, %w", r.earlierUseErr, current.Err)
+	}
+	return r.earlierUseErr
+}
+
 // checkReferenceDamage fails if an unused reference may be what a spreadsheet left of a used one. It skips an entry that
 // is signed already, which may execute all the same.
 func (e *entry) checkReferenceDamage() error {

@@ -153,6 +153,11 @@ func (e *entry) compareWithFirstResults(firstResults map[*row]Result) []Result {
 				first = Result{Status: StatusRefused, Err: conflict}
 			}
 		}
+		// An earlier release may have paid the row here, under a narrower rule for lookalikes.
+		if row.earlierUseErr != nil && first.Status != StatusSettled {
+			conflict = row.addEarlierUse(first)
+			first = Result{Status: StatusRefused, Err: conflict}
+		}
 		results[index] = first
 	}
 	if conflict == nil && failure == nil {

@@ -183,10 +183,11 @@ func TestRunbookLoseMoreThanAThirdForGood(t *testing.T) {
 	}
 	expectText(t, runCommand(t, 0, "account get 101 --config %s", payerConfig), "999987.50")
 	groupFile := writeTemporaryFile(t, "group.csv", paymentHeader+
-		"101,301,7.00,USD,paid,g\n101,301,1.00,USD,traded,g\n101,301,2.00,USD,unused,g\n")
+		"101,301,7.00,USD,paid,g\n101,301,1.00,USD,traded,g\n101,301,2.00,USD,unused,g\n101,301,0.50,USD,unpaid,g\n")
 	groupOutput := runCommand(t, 1, "transfer submit %s --config %s", groupFile, payerConfig)
 	expectText(t, groupOutput, `"traded" has the status settled on an earlier chain`)
 	expectText(t, groupOutput, "(unused): refused: group is refused")
+	expectText(t, groupOutput, "that use has the status settled") // The row "unpaid" has paid on the successor.
 	tradeFile := writeTemporaryFile(t, "trade.csv", paymentHeader+"101,301,1.00,USD,traded,\n")
 	expectText(t, runCommand(t, 1, "transfer submit %s --config %s", tradeFile, payerConfig), "has the status settled on an earlier chain")
 	expectText(t, runCommand(t, 0, postTrade+" --config %s", "posted", payerConfig), "Status:    pending")
