@@ -316,6 +316,11 @@ func TestRowThatIsDeclaredNewIsCheckedToo(t *testing.T) {
 	first := f.settleBeforeWindow(row)
 	row.IsNew = true
 	f.requireSamePositions(first, f.settle(f.newClient(0), row))
+	row.Transfer.Amount++
+	result := f.settle(f.newClient(0), row)[0]
+	if f.requireStatus(client.StatusRefused, result); !errors.Is(result.Err, client.ErrReferenceUsed) {
+		t.Errorf("error of a row with another amount is %v, expected ErrReferenceUsed", result.Err)
+	}
 }
 
 func TestRequestSaysOnlyOfCheckedBatchesThatTheyAreChecked(t *testing.T) {

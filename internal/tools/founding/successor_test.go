@@ -53,12 +53,17 @@ func TestSuccessorKeepsThresholdsStatusesAndAllowances(t *testing.T) {
 	result := chaintest.CommitBatches(successorState,
 		successor.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, 2, "above"), chaintest.NewTransfer(0, 1, 1, "within")),
 		successor.SignTransfers(1, 0, chaintest.NewTransfer(1, 2, 1, "to-suspended"), chaintest.NewTransfer(1, 3, 1, "to-removed")),
-		successor.SignTransfers(3, 0, chaintest.NewTransfer(3, 1, 1, "payout")))
+		successor.SignTransfers(3, 0, chaintest.NewTransfer(3, 1, 1, "payout")),
+		successor.SignTransfers(2, 0, chaintest.NewTransfer(2, 1, 1, "from-suspended")),
+		successor.SignTransfers(1, 0, chaintest.NewTransfer(1, 0, 2, "without-threshold")))
 	var statuses []types.Status
 	for _, outcome := range result.Results.GetOutcomes() {
 		statuses = append(statuses, outcome.Status)
 	}
-	if expected := []types.Status{types.StatusApprovalRequired, types.StatusSettled, types.StatusSuspended, types.StatusSuspended, types.StatusSettled}; !slices.Equal(statuses, expected) {
+	expected := []types.Status{
+		types.StatusApprovalRequired, types.StatusSettled, types.StatusSuspended, types.StatusSuspended, types.StatusSettled, types.StatusSuspended, types.StatusSettled,
+	}
+	if !slices.Equal(statuses, expected) {
 		t.Errorf("the statuses are %v, expected %v", statuses, expected)
 	}
 }
