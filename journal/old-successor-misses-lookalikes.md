@@ -9,4 +9,6 @@
   The second file is trusted as an index is: each firm writes its own, and a checksum binds it to the first.
 - **Cost.** Such a successor's firms cannot pay with this release until they have run the command. The file takes 58 bytes a reference. If every copy of the old blocks is lost,
   nothing can recover the spellings; `--allow-missing` then restores the earlier behaviour.
-- **Test.** `TestFileOfVersion1FindsEveryLookalike`, `TestDamagedOrForeignLookalikeFileIsRefused`, `TestSuccessorOnReferenceFilesOfVersion1PaysNoLookalike`.
+- **The same on an export of 0.3.0,** found by a model tester of the upgrade, on real processes: `Lodz-1` paid again after `Łódź-1`. The keys of extended spellings had been added without a new
+  file version, so a file of 0.3.0 counted as complete. Complete files now have version 3, and one of version 2 needs a lookalike file, at the same cost.
+- **Tests.** `TestFileOfVersion2FindsExtendedLookalikesAlsoInASecondSuccessor`, `TestFilesOfEveryReleaseStillOpen`, `TestFileOfVersion1FindsEveryLookalike`, `TestDamagedOrForeignLookalikeFileIsRefused`, `TestSuccessorOnReferenceFilesOfVersion1PaysNoLookalike`.

@@ -51,13 +51,13 @@ func (r *entryRuns) addMemoryRun(data []byte) { r.addRun(bytes.NewReader(data), 
 // Builder collects the uses of one firm, oldest first, and writes their file by a merge sort.
 type Builder struct {
 	// resolutions take precedence over entries with the same key.
-	entries, resolutions entryRuns
-	lacksTerms           bool
+	entries, resolutions          entryRuns
+	lacksTerms, lacksExtendedKeys bool
 }
 
 // AddFile adds every use in file, without a copy.
 func (b *Builder) AddFile(file File) {
-	b.lacksTerms = b.lacksTerms || file.lacksTerms
+	b.lacksTerms, b.lacksExtendedKeys = b.lacksTerms || file.lacksTerms, b.lacksExtendedKeys || file.lacksExtendedKeys
 	b.entries.addMemoryRun(b.entries.takeUnsorted())
 	b.entries.addMemoryRun(file.entries)
 }
@@ -122,6 +122,8 @@ func (b *Builder) Write(writer io.Writer) error {
 	output, version := bufio.NewWriter(writer), byte(formatVersion)
 	if b.lacksTerms {
 		version = spellingsVersion
+	} else if b.lacksExtendedKeys {
+		version = unextendedVersion
 	}
 	_ = output.WriteByte(version) // Flush reports errors.
 	var previous entry

@@ -14,7 +14,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// A reference file of spellingsVersion has only hashes of exact spellings, and the genesis fixes it. Its lookalike file adds
+// A reference file of a version below formatVersion lacks keys of lookalikes, and the genesis fixes it. Its lookalike file adds
 // the missing keys. That is a reference file of formatVersion, then the SHA-256 of GenesisFirm.UsedReferencesHash and of that file.
 
 // GetLookalikesName returns the name of the lookalike file of firm.
@@ -40,7 +40,7 @@ func ReadLookalikes(directory string, firm *types.GenesisFirm) ([]byte, error) {
 
 // WithLookalikes returns the file of firm with data, its lookalike file, which may be nil. It keeps data.
 func (f File) WithLookalikes(data []byte, firm *types.GenesisFirm) (File, error) {
-	if data == nil || !f.lacksTerms {
+	if data == nil || !f.lacksExtendedKeys {
 		return f, nil
 	}
 	hasher, size := newLookalikesHasher(firm), max(len(data)-sha256.Size, 0)
@@ -74,12 +74,12 @@ func LoadWithoutLookalikes(directory string, firm *types.GenesisFirm) (File, err
 }
 
 // ErrLookalikesMissing means that a nil result of File.CheckUnused justifies no payment.
-var ErrLookalikesMissing = errors.New("the firm's reference file has only exact spellings, because release 0.2.0 exported them; " +
+var ErrLookalikesMissing = errors.New("the firm's reference file lacks lookalikes, because release 0.2.0 or 0.3.0 exported its references; " +
 	"write FIRM.lookalikes with \"zuvaro founding lookalikes\", and put it beside the genesis file")
 
 // CheckCoverage returns ErrLookalikesMissing if the file needs a lookalike file and has none.
 func (f File) CheckCoverage() error {
-	if f.lacksTerms && f.lookalikes == nil {
+	if f.lacksExtendedKeys && f.lookalikes == nil {
 		return ErrLookalikesMissing
 	}
 	return nil

@@ -58,3 +58,29 @@ func TestDamagedOrForeignLookalikeFileIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestFileOfVersion2FindsExtendedLookalikesAlsoInASecondSuccessor(t *testing.T) {
+	used := types.ReferenceQuery{Reference: "\u0141\u00f3d\u017a-1", Terms: 2}
+	var unextended Builder // It has the two entries that release 0.3.0 writes.
+	unextended.entries.unsorted = []entry{newEntry(getKey(used.Reference), newUse(1)), newEntry(getLookalikeKey(used), newUse(1))}
+	first, err := decodeTrusted(append([]byte{2}, unextended.Encode()[1:]...))
+	requireNoError(t, err)
+	var successor Builder
+	successor.AddFile(first)
+	for generation, file := range []File{first, decodeBuilder(t, &successor)} {
+		if err := file.CheckCoverage(); !errors.Is(err, ErrLookalikesMissing) {
+			t.Errorf("generation %d: coverage without a lookalike file = %v, expected ErrLookalikesMissing", generation, err)
+		}
+		builder, data := NewLookalikesBuilder(file), new(bytes.Buffer)
+		builder.Add(used)
+		requireNoError(t, builder.Write(data, genesisFirm))
+		file, err := file.WithLookalikes(data.Bytes(), genesisFirm)
+		requireNoError(t, errors.Join(err, file.CheckCoverage(), file.CheckUnused(types.ReferenceQuery{Reference: "Lodz-1", Terms: 6})))
+		if err := file.CheckUnused(types.ReferenceQuery{Reference: "Lodz-1", Terms: 2}); err == nil || builder.CountMissingEntries() > 0 {
+			t.Errorf("generation %d: the error is %v with %d missing entries, expected a use and 0", generation, err, builder.CountMissingEntries())
+		}
+	}
+	var current Builder
+	current.Add(used, newUse(1))
+	requireNoError(t, decodeBuilder(t, &current).CheckCoverage())
+}

@@ -16,12 +16,15 @@ import (
 
 // A file is the version, then entries that ascend by key: key, u64(height), u32(index), u8(status). A use has one
 // entry for its reference and, except for uses from a file of version 1, one for each of listLookalikeKeys.
+// A use from a file of version 2 has only the first of those.
 const (
 	// spellingsVersion marks a file with uses that only their exact spelling finds.
 	spellingsVersion = 1
-	formatVersion    = 2
-	keySize          = 16
-	entrySize        = keySize + 8 + 4 + 1
+	// unextendedVersion marks a file with uses that lack the key of their extended spelling.
+	unextendedVersion = 2
+	formatVersion     = 3
+	keySize           = 16
+	entrySize         = keySize + 8 + 4 + 1
 )
 
 // GetName returns the name of the file of firm.
@@ -57,6 +60,8 @@ type File struct {
 	entries []byte
 	// lacksTerms marks a file of spellingsVersion.
 	lacksTerms bool
+	// lacksExtendedKeys marks a file of spellingsVersion or unextendedVersion.
+	lacksExtendedKeys bool
 	// lookalikes is nil, or the lookalike file of such a file.
 	lookalikes *File
 }
@@ -82,10 +87,10 @@ func Decode(data []byte, firm *types.GenesisFirm) (File, error) {
 	if hash := crypto.HashBytes(data); hash != firm.UsedReferencesHash {
 		return File{}, fmt.Errorf("%s has %d bytes and SHA-256 %s, but the genesis names %s", GetName(firm.Name), len(data), hash, firm.UsedReferencesHash)
 	}
-	if len(data)%entrySize != 1 || (data[0] != formatVersion && data[0] != spellingsVersion) {
-		return File{}, fmt.Errorf("%s is not a reference file of version %d or %d", GetName(firm.Name), spellingsVersion, formatVersion)
+	if len(data)%entrySize != 1 || data[0] < spellingsVersion || data[0] > formatVersion {
+		return File{}, fmt.Errorf("%s is not a reference file of version %d to %d", GetName(firm.Name), spellingsVersion, formatVersion)
 	}
-	return File{entries: data[1:], lacksTerms: data[0] == spellingsVersion}, nil
+	return File{entries: data[1:], lacksTerms: data[0] == spellingsVersion, lacksExtendedKeys: data[0] <= unextendedVersion}, nil
 }
 
 // Find returns the use of exactly reference.

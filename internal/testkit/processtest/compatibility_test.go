@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"flag"
+	"io"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -16,6 +19,9 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/devnet"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/founding"
@@ -83,6 +89,7 @@ func TestFilesOfEveryReleaseStillOpen(t *testing.T) {
 			}
 			f.checkOfflineFiles()
 			f.checkExport()
+			f.checkLookalikeFiles()
 			oldIndex := f.readOldIndex()
 			f.checkRunningNode()
 			if f.readOldIndex() != oldIndex {
@@ -147,6 +154,25 @@ func (f formatFixture) checkExport() {
 		} else if strings.NewReplacer(replacements...).Replace(stored) != exported {
 			f.t.Errorf("the export of the same state has another %s", name)
 		}
+	}
+}
+
+// checkLookalikeFiles expects the log to explain every entry of the stored reference files that need a lookalike file.
+func (f formatFixture) checkLookalikeFiles() {
+	genesis := new(types.Genesis)
+	for _, path := range f.listFiles("export/*.references") {
+		if f.decodeReferenceFile(f.readFile(path)).CheckCoverage() == nil {
+			return
+		}
+		name := strings.TrimSuffix(filepath.Base(path), ".references")
+		genesis.Firms = append(genesis.Firms, types.GenesisFirm{Name: name, UsedReferencesHash: crypto.HashBytes([]byte(f.readFile(path)))})
+	}
+	settings := chaintest.Must(config.LoadConfig(f.getPath("home")))
+	node := chaintest.Must(founding.OpenStoppedNode(f.t.Context(), vfs.ReadOnlyOS{}, &settings, types.BLSScheme{}, slog.New(slog.DiscardHandler)))
+	collector := chaintest.Must(founding.NewLookalikeCollector(genesis, f.getPath("export")))
+	requireNoError(f.t, errors.Join(collector.AddPredecessor(f.t.Context(), node), collector.WriteFiles(io.Discard, false), collector.Close(), node.Close()))
+	for index := range genesis.Firms {
+		requireNoError(f.t, chaintest.Must(referencefile.Load(f.getPath("export"), &genesis.Firms[index])).CheckCoverage())
 	}
 }
 

@@ -21,8 +21,8 @@ func newFoundingLookalikesCommand() *cobra.Command {
 	e := new(lookalikeExport)
 	command := &cobra.Command{
 		Use:   "lookalikes --genesis FILE --home DIR",
-		Short: "Complete the reference files of a successor chain that release 0.2.0 exported",
-		Long: `Such a FIRM.references finds only exact spellings. For each one beside the genesis file, this reads the blocks of the
+		Short: "Complete the reference files of a successor chain that release 0.2.0 or 0.3.0 exported",
+		Long: `Such a FIRM.references does not find all lookalikes. For each one beside the genesis file, this reads the blocks of the
 earlier chains and writes FIRM.lookalikes, without which that firm cannot pay.`,
 		Args: cobra.NoArgs,
 		RunE: runOffline(func(command *cobra.Command, _ []string) error { return e.writeFiles(command) }),
