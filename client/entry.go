@@ -42,6 +42,9 @@ type entry struct {
 	// requiredHeight is 0 before the first signing. Afterwards the index must cover it before an
 	// unused reference proves that the signed batch had no effect and can have none.
 	requiredHeight types.Height
+	// currentHeight, once hasCurrentHeight is set, is a height that was current after the entry's submission.
+	currentHeight    types.Height
+	hasCurrentHeight bool
 	// isReplaceable allows another signing, but no refusal, before the index covers requiredHeight.
 	isReplaceable bool
 	// mayHaveExecuted says that no receipt of the latest signed batch arrived.
@@ -188,6 +191,19 @@ func (e *entry) isRepeat(index int, result *Result) bool {
 
 func (e *entry) hasUsedReference() bool {
 	return e.getLastUseHeight() > 0 || slices.ContainsFunc(e.rows, func(r row) bool { return r.earlierUseErr != nil })
+}
+
+// findUnusedRow returns a row for which the latest check found no use, or nil.
+func (e *entry) findUnusedRow() *row {
+	if index := slices.IndexFunc(e.rows, func(r row) bool { return r.firm != nil && r.firstUse.Height == 0 }); index >= 0 {
+		return &e.rows[index]
+	}
+	return nil
+}
+
+// isRefusedWithUnusedRow reports whether the latest check leads to a refusal that a later use of a reference would change.
+func (e *entry) isRefusedWithUnusedRow() bool {
+	return (e.hasUsedReference() || e.checkReferenceDamage() != nil) && e.findUnusedRow() != nil
 }
 
 func (e *entry) hasUndecidedRow() bool {

@@ -28,6 +28,8 @@ type nodeFaults struct {
 	roundTrip time.Duration
 	// frozenHeight, if set, cuts the node off at that height.
 	frozenHeight types.Height
+	// failsReadBarrier makes the node admit that it may be behind, as an honest one that is cut off does.
+	failsReadBarrier bool
 	// dropsBatches admits batches and forwards none; hidesReceipts forwards them and never answers.
 	dropsBatches, hidesReceipts bool
 	falsifiesStatuses           bool
@@ -291,6 +293,9 @@ func (n *fakeNode) GetAccount(_ context.Context, request *connect.Request[zuvaro
 }
 
 func (n *fakeNode) ListAssets(context.Context, *connect.Request[zuvarov1.ListAssetsRequest]) (*connect.Response[zuvarov1.ListAssetsResponse], error) {
+	if n.faults.Load().failsReadBarrier {
+		return nil, newCallError(zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND)
+	}
 	return connect.NewResponse(&zuvarov1.ListAssetsResponse{Height: uint64(len(n.getView().Blocks))}), nil
 }
 

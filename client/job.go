@@ -127,7 +127,7 @@ func (j *job) planChecks(entries []*entry) (checks map[*firm]*firmCheck, uncheck
 				check = new(firmCheck)
 				checks[row.firm] = check
 			}
-			check.rows, check.minHeight = append(check.rows, row), max(check.minHeight, min(e.requiredHeight, verifiedHeight))
+			check.rows, check.minHeight = append(check.rows, row), max(check.minHeight, min(max(e.requiredHeight, e.currentHeight), verifiedHeight))
 			if len(check.entries) == 0 || check.entries[len(check.entries)-1] != e {
 				check.entries = append(check.entries, e)
 				e.pendingCheckCount++
@@ -186,7 +186,7 @@ func (f *firmCheck) appendCheckedEntries(checked []*entry) []*entry {
 // has found its references unused through requiredHeight.
 func (j *job) routeEntries(entries []*entry) {
 	defer j.releaseUncheckedRows(countRows(entries))
-	var used, undecided []*entry
+	var used, undecided, unconfirmed []*entry
 	unused := entries[:0]
 	for _, e := range entries {
 		switch {
@@ -198,6 +198,8 @@ func (j *job) routeEntries(entries []*entry) {
 		case e.hasUsedReference() && e.coveredHeight < e.getLastUseHeight():
 			// The index of another firm of the group has not reached the block that may hold its rows too.
 			undecided = append(undecided, e)
+		case !e.hasCurrentHeight && e.isRefusedWithUnusedRow():
+			unconfirmed = append(unconfirmed, e)
 		case e.hasUsedReference():
 			used = append(used, e)
 		case e.requiredHeight > 0 && e.coveredHeight == noHeightLimit:
@@ -218,11 +220,33 @@ func (j *job) routeEntries(entries []*entry) {
 		j.window.recordAdmission(countRows(used)) // A repeated file needs a wide window too.
 		j.steps.Go(func() { j.resolveUsedReferences(used) })
 	}
+	if len(unconfirmed) > 0 {
+		j.steps.Go(func() { j.checkAtCurrentHeight(unconfirmed) })
+	}
 	j.checkLater(undecided, min(max(time.Since(j.startTime)/8, minRetryDelay), maxBackoff))
 	if len(unused) > 0 {
 		j.setWindowOccupancy(unused, true)
 		j.signAndDeliver(unused)
 	}
+}
+
+// checkAtCurrentHeight checks entries again. A stale "unused" suffices for signing, because the chain checks the later
+// heights, but a refusal would hide a payment at those.
+func (j *job) checkAtCurrentHeight(entries []*entry) {
+	errorsByFirm := map[*firm]error{}
+	entries = slices.DeleteFunc(entries, func(e *entry) bool {
+		f := e.findUnusedRow().firm
+		if _, isKnown := errorsByFirm[f]; !isKnown {
+			errorsByFirm[f] = j.verifyCurrentCommit(j.ctx, f.Firm)
+		}
+		if err := errorsByFirm[f]; err != nil {
+			j.failEntries(StatusUnknown, fmt.Errorf("get the current height, to check whether a refused row has paid: %w", err), e)
+			return true
+		}
+		e.currentHeight, e.hasCurrentHeight = j.chain.getHeight(), true
+		return false
+	})
+	j.checkEntries(entries)
 }
 
 // checkLater checks entries again after delay.
