@@ -30,6 +30,10 @@ func (s *service) locateLatestOutcome(ctx context.Context, first types.Position)
 		}
 		if view.Protocol >= types.Protocol3 && group.IsExpiryDue(view.Context.ParentTime) {
 			// A caller that has seen a block from after the deadline must not be told that the group is pending.
+			if view.IsStopped {
+				return first, newError(codeHistoryUnavailable, "the group of reference %q has expired unpaid, and has no receipt of that: "+
+					"governance stopped the chain before height %d, which would record it", group.Reference, view.GetHeight())
+			}
 			if err := s.waitForHeight(ctx, view.GetHeight()); err != nil {
 				return first, err
 			}

@@ -86,3 +86,12 @@ func TestReferenceOfAnExpiredGroupLeadsToItsRows(t *testing.T) {
 	node.passReferenceWindow()
 	node.expectTransfer("expires", "expired", 100)
 }
+
+func TestLookupOfAGroupWhoseExpiryAStopPreventsIsNotRetried(t *testing.T) {
+	node := startTestNode(t)
+	node.dependencies.State.EnforceStops(nil)
+	node.commitBatches(node.signAction(0, "expires", &action.PostGroup{Deadline: node.Genesis.Time + 2000, Rows: trade.Rows}))
+	node.commitBatches(node.signAction(0, "stop", node.NewProposal("stop", nil, &action.ScheduleStop{Height: 3, Upgrade: "successor"})))
+	_, err := node.getTransfer("expires")
+	expectErrorCode(t, err, codeHistoryUnavailable)
+}
