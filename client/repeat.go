@@ -123,7 +123,6 @@ func (e *entry) compareWithFirstResults(firstResults map[*row]Result) []Result {
 	results := e.newResults()
 	var conflict, failure error
 	var groupStart types.Position
-	e.adoptPaidSpellings(firstResults)
 	ignoresGroup := e.joint == nil || e.isPaidRowByRow(firstResults)
 	for index := range e.rows {
 		row := &e.rows[index]
@@ -134,9 +133,9 @@ func (e *entry) compareWithFirstResults(firstResults map[*row]Result) []Result {
 		case isUsed && !first.HasReceipt():
 			failure = first.Err
 		case isUsed:
-			expected := e.getExpectedOutcome(index)
+			expected, paid := e.getExpectedOutcome(index), row.getPaidTransfer(first.GetOutcome())
 			if expected.Action == nil {
-				expected.Transfer.Reference = row.transfer.Reference
+				expected.Transfer = paid
 			} else if e.isProtocol3Outcome(first.GetOutcome()) {
 				expected.Action = first.GetOutcome().Action
 			}
@@ -149,7 +148,7 @@ func (e *entry) compareWithFirstResults(firstResults map[*row]Result) []Result {
 				field = ""
 			}
 			if first.IsRepeat, groupStart = e.isRepeat(index, &first) || e.lacksOwnSignature(), start; field != "" {
-				conflict = &ConflictError{Reference: row.transfer.Reference, Field: field, First: first}
+				conflict = &ConflictError{Reference: paid.Reference, Field: field, First: first}
 				first = Result{Status: StatusRefused, Err: conflict}
 			}
 		}
@@ -179,23 +178,22 @@ func (e *entry) compareWithFirstResults(firstResults map[*row]Result) []Result {
 	return results
 }
 
-// adoptPaidSpellings gives a row the reference of its first use, if that differs only by the apostrophe which marks a
-// damaged-looking reference as genuine. A row that was paid before it needed the mark is then still a repeat.
-func (e *entry) adoptPaidSpellings(firstResults map[*row]Result) {
-	for index := range e.rows {
-		if first := firstResults[&e.rows[index]]; first.HasReceipt() && first.GetOutcome().Action == nil {
-			transfer, paidReference := &e.rows[index].transfer, first.GetOutcome().GetReference()
-			if unmarked := strings.TrimPrefix(paidReference, "'"); unmarked == strings.TrimPrefix(transfer.Reference, "'") && lookalike.CheckDamage(unmarked) != nil {
-				transfer.Reference = paidReference
-			}
-		}
+// getPaidTransfer returns the row's transfer with the reference of its first use, if that differs only by the apostrophe which
+// marks a damaged-looking reference as genuine. A row that was paid before it needed the mark is then still a repeat.
+// The row itself must not change, because an open attempt may read it.
+func (r *row) getPaidTransfer(first *types.Outcome) types.Transfer {
+	transfer := r.transfer
+	if unmarked := strings.TrimPrefix(first.GetReference(), "'"); first.Action == nil &&
+		unmarked == strings.TrimPrefix(transfer.Reference, "'") && lookalike.CheckDamage(unmarked) != nil {
+		transfer.Reference = first.GetReference()
 	}
+	return transfer
 }
 
 // isPaidRowByRow reports whether the transfer of every row has settled, alone or in any group.
 func (e *entry) isPaidRowByRow(firstResults map[*row]Result) bool {
 	for index := range e.rows {
-		if first := firstResults[&e.rows[index]]; first.Status != StatusSettled || first.GetOutcome().Transfer != e.rows[index].transfer {
+		if first := firstResults[&e.rows[index]]; first.Status != StatusSettled || first.GetOutcome().Transfer != e.rows[index].getPaidTransfer(first.GetOutcome()) {
 			return false
 		}
 	}
