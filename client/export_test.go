@@ -21,3 +21,8 @@ func (c *Client) GetCheckFailureCount(name string) int {
 func (c *Client) SetEarlierReferences(name string, file referencefile.File) {
 	c.firms[name].earlierReferences = file
 }
+
+// GetPendingRowCount returns the number of rows of the firm with name that have no result.
+func (c *Client) GetPendingRowCount(name string) int {
+	return int(c.firms[name].pendingRowCount.Load())
+}

@@ -233,6 +233,9 @@ func (n *fakeNode) CheckReferences(_ context.Context, request *connect.Request[z
 	if time.Sleep(faults.checkDelay); faults.checkError != 0 {
 		return nil, newCallError(faults.checkError)
 	}
+	if len(request.Msg.GetReferences()) > zuvarov1.MaxReferences {
+		return nil, newCallError(zuvarov1.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED)
+	}
 	view := n.getView()
 	firm, _ := view.Genesis.FindFirm(request.Msg.GetFirm())
 	tokens, _ := credential.ParseHeader(request.Header().Get("Authorization"))

@@ -1,12 +1,15 @@
 package client_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -22,4 +25,23 @@ func TestFaultyIndexCannotRefuseARowWithTheReceiptOfAPendingPost(t *testing.T) {
 	// The honest indexes answer after the client has fetched the receipt that the faulty ones name.
 	f.setFaults(nodeFaults{checkDelay: 600 * time.Millisecond}, 2, 3)
 	f.requireStatus(client.StatusSettled, f.settle(f.openClient(config, client.Options{}), row)...)
+}
+
+func TestRowsOfAPostKeepAReferenceCheckWithinItsLimit(t *testing.T) {
+	t.Parallel()
+	const postCount = zuvarov1.MaxReferences/(1+types.MaxGroupTransfers) + 1
+	f, row := newFixture(t, longWindow), action.GroupRow{Debit: 1, Credit: 0, Amount: 7, Asset: newRow(0, "", 1).Transfer.Asset}
+	post := &action.PostGroup{Deadline: types.MaxExactInteger, Rows: slices.Repeat([]action.GroupRow{row}, types.MaxGroupTransfers)}
+	c, results := f.openClient(f.newConfig(0), client.Options{Linger: time.Hour, Timeout: 5 * time.Minute}), make(chan client.Result, postCount)
+	for index := range postCount {
+		go func() {
+			result, _ := c.ExecuteAction(t.Context(), chaintest.GetFirmName(0), fmt.Sprint("trade-", index), post) // An error leaves no status.
+			results <- result
+		}()
+	}
+	f.waitUntil(func() bool { return c.GetPendingRowCount(chaintest.GetFirmName(0))+len(results) == postCount })
+	f.flush(c)
+	for range postCount {
+		f.requireStatus(types.StatusPending.String(), <-results)
+	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxJobRows starts a job before the linger ends. It keeps a firm's references within one request.
+	// maxJobRows starts a job before the linger ends. It counts the rows of posted groups too, and so keeps a firm's references within one request.
 	maxJobRows = 8192
 	// maxJobBatches does the same once a small Options.MaxBatch leaves nothing to gain by waiting.
 	maxJobBatches = 1024
@@ -44,7 +44,9 @@ type submissionQueue struct {
 	mutex    sync.Mutex
 	entries  []*entry
 	rowCount int
-	timer    *time.Timer
+	// postedRowCount counts the rows of the groups that the entries post.
+	postedRowCount int
+	timer          *time.Timer
 }
 
 // Submit queues one transfer, or an atomic group of 2 to 16. It blocks only while Options.MaxPending
@@ -143,7 +145,8 @@ func (c *Client) enqueueEntry(ctx context.Context, e *entry, done func([]Result)
 	}
 	e.addToPendingRowCounts(1)
 	queue.entries, queue.rowCount = append(queue.entries, e), queue.rowCount+len(e.rows)
-	if queue.rowCount >= min(maxJobRows, maxJobBatches*c.options.MaxBatch) {
+	queue.postedRowCount += len(e.rows[0].postedTransfers)
+	if queue.rowCount+queue.postedRowCount >= maxJobRows || queue.rowCount >= maxJobBatches*c.options.MaxBatch {
 		c.startJob()
 	} else if queue.timer == nil {
 		queue.timer = time.AfterFunc(c.linger.getDelay(time.Now(), c.activeJobCount.Load(), c.activeRowCount.Load()), c.flushQueue)
@@ -163,7 +166,7 @@ func (c *Client) flushQueue() {
 func (c *Client) startJob() {
 	queue := &c.queue
 	entries, rowCount := queue.entries, int64(queue.rowCount)
-	queue.entries, queue.rowCount = make([]*entry, 0, len(entries)), 0
+	queue.entries, queue.rowCount, queue.postedRowCount = make([]*entry, 0, len(entries)), 0, 0
 	if queue.timer != nil {
 		queue.timer.Stop()
 		queue.timer = nil
