@@ -27,6 +27,8 @@ type caller struct {
 	state       *chain.State
 	auditorKeys []crypto.Ed25519PublicKey
 	firmKeys    []callerKey
+	// unknownFirms are the names in tokens that no firm had when the caller was identified.
+	unknownFirms []string
 	// wasAuditor is the result of isAuditor when the caller was identified.
 	wasAuditor bool
 	// auditorRefusal is set if one of auditorKeys was not an auditor's then.
@@ -61,7 +63,11 @@ func (c *caller) getRoles(firm types.FirmID) (roles types.Roles) {
 
 // hasChangedRights reports whether a block since the identification has changed the rights of a key.
 func (c *caller) hasChangedRights() bool {
-	return c.isAuditor() != c.wasAuditor ||
+	isAdmitted := func(name string) bool {
+		_, exists := c.state.FindFirm(name)
+		return exists
+	}
+	return c.isAuditor() != c.wasAuditor || slices.ContainsFunc(c.unknownFirms, isAdmitted) ||
 		slices.ContainsFunc(c.firmKeys, func(key callerKey) bool { return c.state.GetKeyRoles(key.Firm, key.Key) != key.initialRoles })
 }
 
@@ -142,11 +148,8 @@ func (s *service) identifyCaller(ctx context.Context, header http.Header) (*call
 		if err != nil {
 			return nil, newError(codeInvalidCredential, "%v", err)
 		}
-		// A key without rights fails only the calls that need the rights that it claims. An unknown firm fails every call.
-		keyCount := len(identified.firmKeys)
-		if err = s.addRights(identified, token); err != nil && token.claims.Firm != "" && len(identified.firmKeys) == keyCount {
-			return nil, err
-		}
+		// A key without rights fails only the calls that need the rights that it claims. An unknown firm has no data that a call could omit.
+		err = s.addRights(identified, token)
 		hasRights, refusal = hasRights || err == nil, cmp.Or(refusal, err)
 	}
 	if refusal != nil && !hasRights {
@@ -187,6 +190,8 @@ func (s *service) addRights(identified *caller, token verifiedToken) error {
 	}
 	if exists {
 		identified.firmKeys = append(identified.firmKeys, callerKey{types.Signer{Firm: firm.ID, Key: token.key}, roles, refusal})
+	} else {
+		identified.unknownFirms = append(identified.unknownFirms, token.claims.Firm)
 	}
 	return refusal
 }

@@ -90,3 +90,18 @@ func TestLaggingNodeRefusesNoSignerOrFirmThatItMayNotKnowYet(t *testing.T) {
 	stream.receiveResults(0)
 	stream.expectStatuses(batch, stream.receiveResults(1)[0], types.StatusSettled)
 }
+
+func TestLaggingNodeOmitsNoAccountOfAFirmThatItAdmitsDuringTheCall(t *testing.T) {
+	node := startLaggingNode(t)
+	node.catchUp.Store(new(func() {
+		keys := []types.FirmKey{{PublicKey: chaintest.GetKey(laterKeyNumber).GetPublicKey(), Roles: types.AllRoles}}
+		node.commitBatches(node.signAction(0, "admit", node.NewProposal("admit", nil, &action.AdmitFirm{Firm: "applicant", Keys: keys})))
+		signer := chaintest.Signer{Firm: types.FirmID(len(node.Genesis.Firms)), KeyNumber: laterKeyNumber}
+		node.commitBatches(node.SignAction(signer, 1, "open", &action.OpenAccounts{Accounts: []action.NewAccount{{ID: 100, Asset: chaintest.USD}}}))
+	}))
+	request := &zuvarov1.GetAccountsRequest{Ids: []uint64{0, 100}}
+	response, err := callMethod(node.ledger.GetAccounts, request, signToken(laterKeyNumber, node.getClaims("applicant")), node.signFirmToken(0))
+	if node.check(err); len(response.Accounts) != 2 {
+		t.Errorf("accounts are %v, expected those of both firms", response.Accounts)
+	}
+}

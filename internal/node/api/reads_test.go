@@ -43,6 +43,17 @@ func TestCredentialMustFitChainNodeClockAndKey(t *testing.T) {
 	}
 }
 
+func TestTokenOfAnUnknownFirmFailsOnlyTheCallsThatNameIt(t *testing.T) {
+	node := startTestNode(t)
+	tokens := []string{signToken(1, node.getClaims("applicant")), node.signFirmToken(0)}
+	response, err := callMethod(node.ledger.GetAccounts, &zuvarov1.GetAccountsRequest{Ids: []uint64{0, 1}}, tokens...)
+	if node.check(err); len(response.Accounts) != 1 {
+		t.Errorf("accounts are %v, expected only that of firm 0", response.Accounts)
+	}
+	_, err = callMethod(node.ledger.CheckReferences, &zuvarov1.CheckReferencesRequest{Firm: "applicant"}, tokens...)
+	expectErrorCode(t, err, codeInvalidRequest)
+}
+
 func TestBulkReadReturnsOnlyTheCallersAccounts(t *testing.T) {
 	node := startTestNode(t)
 	node.commitBatches(node.SignTransfers(0, 0, newTransfer(0, 1, 250, "a")))
