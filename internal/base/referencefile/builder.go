@@ -106,13 +106,13 @@ func (b *Builder) Encode() []byte {
 	return buffer.Bytes()
 }
 
-// Write writes the file with the first use of each reference.
+// Write writes the file with the first use of each key that settled, or else its first use.
 func (b *Builder) Write(writer io.Writer) error {
 	var cursors cursorHeap
 	for _, list := range []*entryRuns{&b.resolutions, &b.entries} {
 		list.addMemoryRun(list.takeUnsorted())
 		for _, run := range list.runs {
-			cursor := &runCursor{reader: bufio.NewReader(io.NewSectionReader(run, 0, run.Size())), precedence: len(cursors)}
+			cursor := &runCursor{reader: bufio.NewReader(io.NewSectionReader(run, 0, run.Size())), precedence: len(cursors), list: list}
 			if err := cursor.readNext(); err != nil {
 				return err
 			}
@@ -126,23 +126,35 @@ func (b *Builder) Write(writer io.Writer) error {
 		version = unextendedVersion
 	}
 	_ = output.WriteByte(version) // Flush reports errors.
-	var previous entry
-	for isFirst := true; len(cursors) > 0; isFirst = false {
-		cursor := cursors[0]
-		if isFirst || compareKeys(&previous, &cursor.current) != 0 {
-			previous = cursor.current
-			_, _ = output.Write(previous[:])
+	for len(cursors) > 0 {
+		selected, err := cursors.takeKey()
+		if err != nil {
+			return err
+		}
+		_, _ = output.Write(selected[:])
+	}
+	return output.Flush()
+}
+
+// takeKey consumes the entries of the lowest key, and returns the one to keep. A resolution yields only to another.
+func (h *cursorHeap) takeKey() (selected entry, err error) {
+	isSettled := func(candidate *entry) bool { return types.Status(candidate[entrySize-1]) == types.StatusSettled }
+	selected, list := (*h)[0].current, (*h)[0].list
+	for len(*h) > 0 && compareKeys(&selected, &(*h)[0].current) == 0 {
+		cursor := (*h)[0]
+		if cursor.list == list && isSettled(&cursor.current) && !isSettled(&selected) {
+			selected = cursor.current
 		}
 		switch err := cursor.readNext(); {
 		case errors.Is(err, io.EOF):
-			heap.Pop(&cursors)
+			heap.Pop(h)
 		case err != nil:
-			return err
+			return entry{}, err
 		default:
-			heap.Fix(&cursors, 0)
+			heap.Fix(h, 0)
 		}
 	}
-	return output.Flush()
+	return selected, nil
 }
 
 // runCursor is a position in one run. Among equal keys, the lowest precedence comes first.
@@ -150,6 +162,7 @@ type runCursor struct {
 	reader     io.Reader
 	current    entry
 	precedence int
+	list       *entryRuns
 }
 
 func (c *runCursor) readNext() error {

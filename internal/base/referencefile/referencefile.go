@@ -4,6 +4,7 @@ package referencefile
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"path/filepath"
@@ -49,7 +50,7 @@ func listLookalikeKeys(query types.ReferenceQuery) [][]byte {
 	return keys
 }
 
-// Use is the first outcome of a reference.
+// Use is the outcome of a reference: the first that settled, or else the first.
 type Use struct {
 	types.Position
 	Status types.Status
@@ -104,34 +105,45 @@ func (f File) Find(reference string) (use Use, isFound bool) {
 // CheckUnused returns an error that describes the use of which the row of query would be a duplicate, if there is one.
 // Without the terms of a use, any row with a lookalike reference counts as its duplicate.
 func (f File) CheckUnused(query types.ReferenceQuery) error {
+	lookalikeUse, hasLookalike := f.findLookalike(query)
 	if use, isUsed := f.Find(query.Reference); isUsed {
+		if use.Status != types.StatusSettled && hasLookalike && lookalikeUse.Status == types.StatusSettled {
+			return fmt.Errorf("%+q is a lookalike of a reference that has %s; itself it has %s", query.Reference, f.describeUse(lookalikeUse), f.describeUse(use))
+		}
 		return fmt.Errorf("%q has %s", query.Reference, f.describeUse(use))
 	}
-	if len(f.entries) == 0 || query.Terms == 0 {
+	if query.Terms == 0 || (!hasLookalike && !f.lacksTerms) {
 		return nil
 	}
-	var lookalikeUse Use
-	var hasLookalike bool
-	for _, key := range listLookalikeKeys(query) {
-		if lookalikeUse, hasLookalike = f.findKey(key); !hasLookalike && f.lookalikes != nil {
-			lookalikeUse, hasLookalike = f.lookalikes.findKey(key)
-		}
-		if hasLookalike {
-			break
-		}
-	}
-	if !hasLookalike && !f.lacksTerms {
-		return nil
-	}
+	var spellingErr error
 	for _, spelling := range listSpellings(query.Reference) {
 		if use, isUsed := f.Find(spelling); isUsed && (!hasLookalike || use == lookalikeUse) {
-			return fmt.Errorf("%+q is a lookalike of %+q, which has %s", query.Reference, spelling, f.describeUse(use))
+			err := fmt.Errorf("%+q is a lookalike of %+q, which has %s", query.Reference, spelling, f.describeUse(use))
+			if hasLookalike || use.Status == types.StatusSettled {
+				return err
+			}
+			spellingErr = cmp.Or(spellingErr, err)
 		}
 	}
 	if hasLookalike {
 		return fmt.Errorf("%+q is a lookalike of the reference with the same accounts and amount that has %s", query.Reference, f.describeUse(lookalikeUse))
 	}
-	return nil
+	return spellingErr
+}
+
+// findLookalike returns a use with the terms of query and a lookalike of its reference, and prefers one that settled.
+func (f File) findLookalike(query types.ReferenceQuery) (use Use, isFound bool) {
+	if query.Terms == 0 || (len(f.entries) == 0 && f.lookalikes == nil) {
+		return Use{}, false
+	}
+	for _, key := range listLookalikeKeys(query) {
+		for file := &f; file != nil; file = file.lookalikes {
+			if other, hasKey := file.findKey(key); hasKey && (!isFound || (other.Status == types.StatusSettled && use.Status != types.StatusSettled)) {
+				use, isFound = other, true
+			}
+		}
+	}
+	return use, isFound
 }
 
 func (f File) describeUse(u Use) string {
