@@ -147,7 +147,7 @@ func (c *Client) addKeys(keys []FirmKey) error {
 			return fmt.Errorf("firm %q trusts no endpoint for its reference checks; name it in an endpoint's firm or trusted_by", key.Firm)
 		}
 		genesisFirm := getGenesisFirm(c.genesis, key.Firm)
-		earlierReferences, err := referencefile.Decode(key.UsedReferences, genesisFirm)
+		earlierReferences, err := referencefile.DecodeForChain(key.UsedReferences, c.genesis, genesisFirm)
 		if err == nil {
 			earlierReferences, err = earlierReferences.WithLookalikes(key.UsedLookalikes, genesisFirm)
 		}

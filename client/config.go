@@ -47,7 +47,7 @@ type FirmKey struct {
 	// UsedReferences is the firm's reference file. It is required if the genesis names one, as that of a
 	// successor chain does. LoadConfig reads it from FIRM.references beside the genesis file.
 	UsedReferences []byte
-	// UsedLookalikes is FIRM.lookalikes. The firm cannot pay without it if release 0.2.0 or 0.3.0 exported UsedReferences.
+	// UsedLookalikes is FIRM.lookalikes. The firm cannot pay without it if release 0.2.0 or 0.3.0 exported the chain.
 	UsedLookalikes []byte
 }
 

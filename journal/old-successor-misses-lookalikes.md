@@ -3,8 +3,8 @@
 - **Found by** a model tester of the known bugs.
 - **Symptom.** `Müller-7` was paid on the old chain, and `Muller-7` paid again on the successor.
 - **Cause.** A reference file of version 1 has hashes of exact spellings. A hash cannot be folded, and the genesis fixes the file.
-- **Fix.** `founding lookalikes` reads the old chain's blocks, and writes the missing keys to a second file. It takes only references that the fixed file has, and fails unless
-  it has found them all, so a wrong node or height is noticed. Without that file the SDK signs nothing for the firm, and a node vouches for none of its references.
+- **Fix.** `founding lookalikes` reads the old chain's blocks, and writes the missing keys to a second file. It fails unless
+  it has found all references of the fixed file, so a wrong node or height is noticed. Without that file the SDK signs nothing for the firm, and a node vouches for none of its references.
 - **Not chosen.** A proposal that replaces the hash in the genesis needs the same old blocks, and also protocol 3, a vote, and a way for each client to verify the new hash.
   The second file is trusted as an index is: each firm writes its own, and a checksum binds it to the first.
 - **Cost.** Such a successor's firms cannot pay with this release until they have run the command. The file takes 58 bytes a reference. If every copy of the old blocks is lost,

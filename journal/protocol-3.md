@@ -51,6 +51,7 @@ These were judged by reasoning, and not built.
 
 | Known issue | Why |
 |---|---|
+| [`unmarked-successor-pays-again`](successor-pays-again.md) | Its genesis is what a first chain could have |
 | [`recreated-record-signs-again`](recreate-record-loses-acknowledged.md) | A height whose every copy is lost looks like one that was never reached |
 | [`stale-agreed-height`](recreate-record-misses-joined-validator.md) | No running node has a trace of the later blocks |
 | [`retired-set-forges-receipt`](retired-set-forges-receipt.md) | The forged file is what an honest chain without the retirement could have produced |

@@ -57,7 +57,7 @@ type Builder struct {
 
 // AddFile adds every use in file, without a copy.
 func (b *Builder) AddFile(file File) {
-	b.lacksTerms, b.lacksExtendedKeys = b.lacksTerms || file.lacksTerms, b.lacksExtendedKeys || file.lacksExtendedKeys
+	b.lacksTerms, b.lacksExtendedKeys = b.lacksTerms || file.lacksTerms, b.lacksExtendedKeys || file.lacksExtendedKeys || file.lookalikes != nil
 	b.entries.addMemoryRun(b.entries.takeUnsorted())
 	b.entries.addMemoryRun(file.entries)
 }
@@ -94,10 +94,12 @@ func (b *Builder) Spill(spillFile *os.File) error {
 	return nil
 }
 
-// IsEmpty reports whether no use was added.
-func (b *Builder) IsEmpty() bool { return len(b.entries.runs) == 0 && len(b.entries.unsorted) == 0 }
+// IsEmpty reports whether no use was added, and no file that needs a lookalike file.
+func (b *Builder) IsEmpty() bool {
+	return len(b.entries.runs) == 0 && len(b.entries.unsorted) == 0 && !b.lacksExtendedKeys
+}
 
-// Encode returns what Write writes, or nil if there is no use. It is for a builder that has not spilled.
+// Encode returns what Write writes, or nil if IsEmpty. It is for a builder that has not spilled.
 func (b *Builder) Encode() []byte {
 	var buffer bytes.Buffer
 	if b.IsEmpty() || b.Write(&buffer) != nil {

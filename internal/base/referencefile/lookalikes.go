@@ -10,25 +10,51 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // A reference file of a version below formatVersion lacks keys of lookalikes, and the genesis fixes it. Its lookalike file adds
 // the missing keys. That is a reference file of formatVersion, then the SHA-256 of GenesisFirm.UsedReferencesHash and of that file.
+// Those releases could also omit the references below a height, and thus a firm's whole file. The lookalike file has them too.
 
 // GetLookalikesName returns the name of the lookalike file of firm.
 func GetLookalikesName(firm string) string { return firm + ".lookalikes" }
 
-func newLookalikesHasher(firm *types.GenesisFirm) hash.Hash {
+func (f File) newLookalikesHasher(firm *types.GenesisFirm) hash.Hash {
 	hasher := sha256.New()
-	hasher.Write(firm.UsedReferencesHash[:])
+	if f.chainID.IsZero() {
+		hasher.Write(firm.UsedReferencesHash[:])
+	} else {
+		hasher.Write(append(f.chainID[:], firm.Name...))
+	}
 	return hasher
 }
 
+// MayOmitFiles reports whether genesis is of a release whose export could omit the file of a firm that had used references.
+func MayOmitFiles(genesis *types.Genesis) bool { return genesis.Version < uint8(types.Protocol3) }
+
+// DecodeForChain is Decode for a firm of genesis. If genesis may omit that firm's file, the result accepts a lookalike file,
+// and needs one if the file of another firm shows that the chain is a successor.
+func DecodeForChain(data []byte, genesis *types.Genesis, firm *types.GenesisFirm) (File, error) {
+	if !firm.UsedReferencesHash.IsZero() || firm.Name == "" || !MayOmitFiles(genesis) {
+		return Decode(data, firm)
+	}
+	return File{chainID: genesis.GetChainID(), lacksExtendedKeys: HasFiles(genesis)}, nil
+}
+
+// HasFiles reports whether genesis names the reference file of any firm.
+func HasFiles(genesis *types.Genesis) bool {
+	return slices.ContainsFunc(genesis.Firms, func(firm types.GenesisFirm) bool { return !firm.UsedReferencesHash.IsZero() })
+}
+
+// AcceptsLookalikes reports whether a lookalike file can add anything to the file.
+func (f File) AcceptsLookalikes() bool { return f.lacksExtendedKeys || !f.chainID.IsZero() }
+
 // ReadLookalikes is Read for the lookalike file of firm. It returns nil if there is none.
 func ReadLookalikes(directory string, firm *types.GenesisFirm) ([]byte, error) {
-	if firm.UsedReferencesHash.IsZero() {
+	if firm.Name == "" {
 		return nil, nil
 	}
 	data, err := loadFile(filepath.Join(directory, GetLookalikesName(firm.Name)))
@@ -40,10 +66,10 @@ func ReadLookalikes(directory string, firm *types.GenesisFirm) ([]byte, error) {
 
 // WithLookalikes returns the file of firm with data, its lookalike file, which may be nil. It keeps data.
 func (f File) WithLookalikes(data []byte, firm *types.GenesisFirm) (File, error) {
-	if data == nil || !f.lacksExtendedKeys {
+	if data == nil || !f.AcceptsLookalikes() {
 		return f, nil
 	}
-	hasher, size := newLookalikesHasher(firm), max(len(data)-sha256.Size, 0)
+	hasher, size := f.newLookalikesHasher(firm), max(len(data)-sha256.Size, 0)
 	if hasher.Write(data[:size]); size%entrySize != 1 || data[0] != formatVersion || !bytes.Equal(hasher.Sum(nil), data[size:]) {
 		return f, fmt.Errorf("%s is damaged, or belongs to another chain; write it again with \"zuvaro founding lookalikes\"", GetLookalikesName(firm.Name))
 	}
@@ -52,8 +78,8 @@ func (f File) WithLookalikes(data []byte, firm *types.GenesisFirm) (File, error)
 }
 
 // Load reads and decodes the file of firm in directory, with its lookalike file if there is one.
-func Load(directory string, firm *types.GenesisFirm) (File, error) {
-	file, err := LoadWithoutLookalikes(directory, firm)
+func Load(directory string, genesis *types.Genesis, firm *types.GenesisFirm) (File, error) {
+	file, err := LoadWithoutLookalikes(directory, genesis, firm)
 	if err != nil {
 		return file, err
 	}
@@ -64,13 +90,13 @@ func Load(directory string, firm *types.GenesisFirm) (File, error) {
 	return file.WithLookalikes(lookalikes, firm)
 }
 
-// LoadWithoutLookalikes is Read and Decode.
-func LoadWithoutLookalikes(directory string, firm *types.GenesisFirm) (File, error) {
+// LoadWithoutLookalikes is Read and DecodeForChain.
+func LoadWithoutLookalikes(directory string, genesis *types.Genesis, firm *types.GenesisFirm) (File, error) {
 	data, err := Read(directory, firm)
 	if err != nil {
 		return File{}, err
 	}
-	return Decode(data, firm)
+	return DecodeForChain(data, genesis, firm)
 }
 
 // ErrLookalikesMissing means that a nil result of File.CheckUnused justifies no payment.
@@ -114,6 +140,15 @@ func (b *LookalikesBuilder) Add(query types.ReferenceQuery) {
 	}
 }
 
+// IsExported reports whether the reference file has reference.
+func (b *LookalikesBuilder) IsExported(reference string) bool {
+	_, isExported := b.file.Find(reference)
+	return isExported
+}
+
+// GetBuilder returns the builder of the lookalike file, for the uses that the export omitted.
+func (b *LookalikesBuilder) GetBuilder() *Builder { return &b.builder }
+
 // CountMissingEntries returns how many entries of the reference file belong to no added use.
 func (b *LookalikesBuilder) CountMissingEntries() int { return len(b.isMatched) - b.matchedCount }
 
@@ -122,7 +157,7 @@ func (b *LookalikesBuilder) Spill(spillFile *os.File) error { return b.builder.S
 
 // Write writes the lookalike file of firm.
 func (b *LookalikesBuilder) Write(writer io.Writer, firm *types.GenesisFirm) error {
-	hasher := newLookalikesHasher(firm)
+	hasher := b.file.newLookalikesHasher(firm)
 	if err := b.builder.Write(io.MultiWriter(writer, hasher)); err != nil {
 		return err
 	}

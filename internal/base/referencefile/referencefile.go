@@ -65,6 +65,8 @@ type File struct {
 	lacksExtendedKeys bool
 	// lookalikes is nil, or the lookalike file of such a file.
 	lookalikes *File
+	// chainID is set only for a firm that has no reference file but can have a lookalike file, which this binds to its chain.
+	chainID types.Hash
 }
 
 // Read returns the content of firm's file in directory, or nil if the genesis names none. A large file is
@@ -96,10 +98,14 @@ func Decode(data []byte, firm *types.GenesisFirm) (File, error) {
 
 // Find returns the use of exactly reference.
 func (f File) Find(reference string) (use Use, isFound bool) {
-	if len(f.entries) == 0 {
+	if len(f.entries) == 0 && f.lookalikes == nil {
 		return Use{}, false
 	}
-	return f.findKey(getKey(reference))
+	key := getKey(reference)
+	if use, isFound = f.findKey(key); !isFound && f.lookalikes != nil {
+		return f.lookalikes.findKey(key)
+	}
+	return use, isFound
 }
 
 // CheckUnused returns an error that describes the use of which the row of query would be a duplicate, if there is one.

@@ -39,7 +39,7 @@ type Dependencies struct {
 	LightClient *verify.LightClient
 	// Index is nil on a node that indexes no firm.
 	Index *index.Index
-	// PredecessorFiles is empty unless the chain is a successor.
+	// PredecessorFiles lists no reference unless the chain is a successor.
 	PredecessorFiles references.PredecessorFiles
 	// FetchReferenceUses is references.Service.FetchUses.
 	FetchReferenceUses func(context.Context, types.FirmID, []types.ReferenceQuery, types.Height) ([]references.Use, error)

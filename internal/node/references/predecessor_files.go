@@ -8,7 +8,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// PredecessorFiles has an entry for each firm whose genesis entry names a reference file. It holds nil while
+// PredecessorFiles has an entry for each firm whose genesis entry names a reference file, or may omit one. It holds nil while
 // this node lacks the file.
 type PredecessorFiles map[types.FirmID]*atomic.Pointer[referencefile.File]
 
@@ -16,7 +16,7 @@ type PredecessorFiles map[types.FirmID]*atomic.Pointer[referencefile.File]
 func NewPredecessorFiles(genesis *types.Genesis) PredecessorFiles {
 	files := PredecessorFiles{}
 	for id := range types.FirmID(len(genesis.Firms)) {
-		if !genesis.Firms[id].UsedReferencesHash.IsZero() {
+		if !genesis.Firms[id].UsedReferencesHash.IsZero() || referencefile.MayOmitFiles(genesis) {
 			files[id] = new(atomic.Pointer[referencefile.File])
 		}
 	}
@@ -27,11 +27,11 @@ func NewPredecessorFiles(genesis *types.Genesis) PredecessorFiles {
 // is logged, and this node then vouches for no reference of that firm. It may run during lookups.
 func (f PredecessorFiles) LoadFiles(genesis *types.Genesis, directory string, isIndexed func(types.FirmID) bool, logger *slog.Logger) {
 	for id, entry := range f {
-		if entry.Load() != nil || !isIndexed(id) {
+		firm := &genesis.Firms[id]
+		if entry.Load() != nil || (!isIndexed(id) && referencefile.HasFiles(genesis)) { // Otherwise the files are optional, and only a load shows that.
 			continue
 		}
-		firm := &genesis.Firms[id]
-		file, err := referencefile.Load(directory, firm)
+		file, err := referencefile.Load(directory, genesis, firm)
 		if err == nil {
 			entry.Store(&file)
 			err = file.CheckCoverage()

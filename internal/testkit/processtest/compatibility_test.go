@@ -167,12 +167,16 @@ func (f formatFixture) checkLookalikeFiles() {
 		name := strings.TrimSuffix(filepath.Base(path), ".references")
 		genesis.Firms = append(genesis.Firms, types.GenesisFirm{Name: name, UsedReferencesHash: crypto.HashBytes([]byte(f.readFile(path)))})
 	}
+	var charter founding.Charter
+	requireNoError(f.t, json.Unmarshal([]byte(f.readFile(f.getPath("export/charter.json"))), &charter))
+	genesis.Time, genesis.AccountsHash = charter.Time, charter.Predecessor.AccountsHash
 	settings := chaintest.Must(config.LoadConfig(f.getPath("home")))
 	node := chaintest.Must(founding.OpenStoppedNode(f.t.Context(), vfs.ReadOnlyOS{}, &settings, types.BLSScheme{}, slog.New(slog.DiscardHandler)))
 	collector := chaintest.Must(founding.NewLookalikeCollector(genesis, f.getPath("export")))
-	requireNoError(f.t, errors.Join(collector.AddPredecessor(f.t.Context(), node), collector.WriteFiles(io.Discard, false), collector.Close(), node.Close()))
+	requireNoError(f.t, errors.Join(collector.AddPredecessors(f.t.Context(), []*founding.StoppedNode{node}, f.getPath("export/accounts.bin")),
+		collector.WriteFiles(io.Discard, false), collector.Close(), node.Close()))
 	for index := range genesis.Firms {
-		requireNoError(f.t, chaintest.Must(referencefile.Load(f.getPath("export"), &genesis.Firms[index])).CheckCoverage())
+		requireNoError(f.t, chaintest.Must(referencefile.Load(f.getPath("export"), genesis, &genesis.Firms[index])).CheckCoverage())
 	}
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"path/filepath"
 
@@ -13,6 +14,7 @@ import (
 // lookalikeExport is one run of founding lookalikes.
 type lookalikeExport struct {
 	genesisPath     string
+	accountsPath    string
 	homeDirectories []string
 	allowsMissing   bool
 }
@@ -22,14 +24,16 @@ func newFoundingLookalikesCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "lookalikes --genesis FILE --home DIR",
 		Short: "Complete the reference files of a successor chain that release 0.2.0 or 0.3.0 exported",
-		Long: `Such a FIRM.references does not find all lookalikes. For each one beside the genesis file, this reads the blocks of the
-earlier chains and writes FIRM.lookalikes, without which that firm cannot pay.`,
+		Long: `Such a FIRM.references does not find all lookalikes, and the export may have omitted older references. For each one beside
+the genesis file, and each firm that has none, this reads the blocks of the earlier chains and writes FIRM.lookalikes,
+without which that firm cannot pay.`,
 		Args: cobra.NoArgs,
 		RunE: runOffline(func(command *cobra.Command, _ []string) error { return e.writeFiles(command) }),
 	}
 	addFileFlag(command, &e.genesisPath, "genesis", "json", "genesis `FILE` of the successor chain")
+	addFileFlag(command, &e.accountsPath, "accounts-file", "bin", "accounts `FILE` of the successor chain, read if its export omitted references (default: accounts.bin beside the genesis)")
 	command.Flags().StringArrayVar(&e.homeDirectories, "home", nil, "home `DIR` of a stopped node of an earlier chain (repeatable)")
-	command.Flags().BoolVar(&e.allowsMissing, "allow-missing", false, "accept that earlier blocks are lost; a lookalike of their references can then pay again")
+	command.Flags().BoolVar(&e.allowsMissing, "allow-missing", false, "accept that earlier blocks are lost; a lookalike of their references, or one that the export omitted, can then pay again")
 	requireFlags(command, "genesis")
 	return command
 }
@@ -44,14 +48,21 @@ func (e *lookalikeExport) writeFiles(command *cobra.Command) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, collector.Close()) }()
+	var nodes []*founding.StoppedNode
+	defer func() {
+		for _, node := range nodes {
+			err = errors.Join(err, node.Close())
+		}
+	}()
 	for _, directory := range e.homeDirectories {
 		node, err := openStoppedNode(command, directory)
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(collector.AddPredecessor(command.Context(), node), node.Close()); err != nil {
-			return err
-		}
+		nodes = append(nodes, node)
+	}
+	if err := collector.AddPredecessors(command.Context(), nodes, cmp.Or(e.accountsPath, filepath.Join(filepath.Dir(e.genesisPath), "accounts.bin"))); err != nil {
+		return err
 	}
 	return collector.WriteFiles(command.OutOrStdout(), e.allowsMissing)
 }

@@ -1,13 +1,18 @@
 package founding
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
@@ -23,17 +28,19 @@ type LookalikeCollector struct {
 	builders          map[types.FirmID]*referencefile.LookalikesBuilder
 	spillFile         *os.File
 	unspilledUseCount int
+	// hasFirstChain is set if the exported block of every earlier chain was found.
+	hasFirstChain bool
 }
 
 // NewLookalikeCollector reads those reference files of genesis that are in directory. The caller must close the collector.
 func NewLookalikeCollector(genesis *types.Genesis, directory string) (c *LookalikeCollector, err error) {
 	c = &LookalikeCollector{genesis: genesis, directory: directory, builders: map[types.FirmID]*referencefile.LookalikesBuilder{}}
 	for firm := range types.FirmID(len(genesis.Firms)) {
-		file, err := referencefile.LoadWithoutLookalikes(directory, &genesis.Firms[firm])
+		file, err := referencefile.LoadWithoutLookalikes(directory, genesis, &genesis.Firms[firm])
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return nil, err
 		}
-		if file.CheckCoverage() != nil {
+		if file.AcceptsLookalikes() {
 			c.builders[firm] = referencefile.NewLookalikesBuilder(file)
 		}
 	}
@@ -49,34 +56,102 @@ func (c *LookalikeCollector) Close() error {
 	return errors.Join(c.spillFile.Close(), os.Remove(c.spillFile.Name()))
 }
 
-// AddPredecessor reads every block of node.
-func (c *LookalikeCollector) AddPredecessor(ctx context.Context, node *StoppedNode) error {
-	for height := types.Height(1); height <= node.log.GetTip(); height++ {
-		if err := errors.Join(ctx.Err(), c.addBlock(node, height), c.spillIfFull()); err != nil {
-			return fmt.Errorf("read the references of height %d: %w", height, err)
+// AddPredecessors reads every block of nodes. accountsPath is the successor's accounts file, which is read only if the
+// export omitted references.
+func (c *LookalikeCollector) AddPredecessors(ctx context.Context, nodes []*StoppedNode, accountsPath string) error {
+	successor := c.genesis
+	newestFirst := slices.SortedStableFunc(slices.Values(nodes), func(left, right *StoppedNode) int { return cmp.Compare(right.genesis.Time, left.genesis.Time) })
+	for _, node := range newestFirst {
+		exportHeight, hasOmittedUse, err := c.addExportedUses(ctx, node, successor.Time)
+		isPredecessor := exportHeight > 0
+		if err == nil && isPredecessor && hasOmittedUse {
+			isPredecessor, err = c.addOmittedUses(ctx, node, exportHeight, successor, accountsPath)
+		}
+		if err != nil {
+			return err
+		}
+		if isPredecessor {
+			successor, accountsPath, c.hasFirstChain = node.genesis, node.settings.AccountsFile, !referencefile.HasFiles(node.genesis)
 		}
 	}
 	return nil
 }
 
-func (c *LookalikeCollector) addBlock(node *StoppedNode, height types.Height) error {
+// addExportedUses adds the uses whose references the files have. An export gives the successor the time of the exported
+// block, so exportHeight is that of the block with exportTime, or 0. hasOmittedUse is about the blocks up to it.
+func (c *LookalikeCollector) addExportedUses(ctx context.Context, node *StoppedNode, exportTime types.Time,
+) (exportHeight types.Height, hasOmittedUse bool, err error) {
+	for height := types.Height(1); height <= node.log.GetTip(); height++ {
+		blockTime, isOmitted, err := c.addBlock(node, height)
+		if err := errors.Join(ctx.Err(), err, c.spillIfFull()); err != nil {
+			return 0, false, fmt.Errorf("read the references of height %d: %w", height, err)
+		}
+		if hasOmittedUse = hasOmittedUse || (isOmitted && blockTime <= exportTime); blockTime == exportTime {
+			exportHeight = height
+		}
+	}
+	return exportHeight, hasOmittedUse, nil
+}
+
+// addOmittedUses adds the other uses up to exportHeight, if successor continues the state of node at that height. Two
+// branches can have one block time, but the salt seed of the successor's accounts depends on the block's hash.
+func (c *LookalikeCollector) addOmittedUses(ctx context.Context, node *StoppedNode, exportHeight types.Height, successor *types.Genesis, accountsPath string,
+) (isPredecessor bool, err error) {
+	saltSeed, err := readSaltSeed(accountsPath, successor)
+	if err != nil {
+		return false, fmt.Errorf("the export omitted references, and the accounts file of chain %q shows their branch; see --accounts-file: %w", successor.Name, err)
+	}
+	snapshot, err := node.replaySnapshot(ctx, exportHeight)
+	if err != nil || snapshot.DeriveSaltSeed() != saltSeed {
+		return false, err
+	}
+	collector := newReferenceCollector(snapshot)
+	collector.isSkipped = func(firm types.FirmID, reference string) bool { return !c.isOmitted(firm, reference) }
+	for firm, builder := range c.builders {
+		if int(firm) < len(collector.builders) {
+			collector.builders[firm] = builder.GetBuilder()
+		}
+	}
+	return true, collector.addBlocks(ctx, node, exportHeight, c.spillFile)
+}
+
+func readSaltSeed(accountsPath string, genesis *types.Genesis) (crypto.Seed, error) {
+	data, err := os.ReadFile(accountsPath)
+	if err != nil {
+		return crypto.Seed{}, err
+	}
+	if hash := crypto.HashBytes(data); hash != genesis.AccountsHash {
+		return crypto.Seed{}, fmt.Errorf("%s has SHA-256 %s, but the genesis names %s", accountsPath, hash, genesis.AccountsHash)
+	}
+	_, saltSeed, err := ledger.ReadAccountsFile(bytes.NewReader(data))
+	return saltSeed, err
+}
+
+func (c *LookalikeCollector) addBlock(node *StoppedNode, height types.Height) (blockTime types.Time, hasOmittedUse bool, err error) {
 	committed, err := node.log.GetFullHistory().ReadCommitted(height)
 	if err != nil {
-		return err
+		return 0, false, err
 	}
 	results, err := ledger.DecodeResults(committed.Block, committed.Results)
 	if err != nil {
-		return err
+		return 0, false, err
 	}
 	for _, outcome := range results.GetOutcomes() {
 		if outcome.Status.UsesReference() {
 			c.addUse(outcome.Firm, outcome.GetReferenceQuery())
+			hasOmittedUse = hasOmittedUse || c.isOmitted(outcome.Firm, outcome.GetReference())
 		}
 	}
 	for _, row := range results.GetPendingRows() {
 		c.addUse(row.Firm, row.GetReferenceQuery())
 	}
-	return nil
+	return committed.Block.Header.Payload.Time, hasOmittedUse, nil
+}
+
+// isOmitted reports whether the lookalike file of firm is being written, and its reference file lacks reference.
+func (c *LookalikeCollector) isOmitted(firm types.FirmID, reference string) bool {
+	builder := c.builders[firm]
+	return builder != nil && reference != "" && !builder.IsExported(reference)
 }
 
 func (c *LookalikeCollector) addUse(firm types.FirmID, query types.ReferenceQuery) {
@@ -96,24 +171,36 @@ func (c *LookalikeCollector) spillIfFull() (err error) {
 	return err
 }
 
+// checkComplete fails at a reference file with an entry that no predecessor has explained, or if an earlier chain is missing.
+func (c *LookalikeCollector) checkComplete() error {
+	const advice = "give --home for each earlier chain, with a node that has reached the exported height on the exported branch"
+	for _, id := range slices.Sorted(maps.Keys(c.builders)) {
+		if missingCount := c.builders[id].CountMissingEntries(); missingCount > 0 {
+			return fmt.Errorf("%d entries of %s are in no block that was read; %s", missingCount, referencefile.GetName(c.genesis.Firms[id].Name), advice)
+		}
+	}
+	if !c.hasFirstChain {
+		return errors.New("no node has the exported block of an earlier chain; " + advice)
+	}
+	return nil
+}
+
 // WriteFiles writes the lookalike files beside the reference files, and describes each on output. Unless allowsMissing is
-// set, it fails at a reference file with an entry that no predecessor has explained.
+// set, it writes none if blocks of an earlier chain are missing.
 func (c *LookalikeCollector) WriteFiles(output io.Writer, allowsMissing bool) error {
-	for id := range types.FirmID(len(c.genesis.Firms)) {
+	if err := c.checkComplete(); err != nil {
+		if !allowsMissing {
+			return err
+		}
+		fmt.Fprintf(output, "The files are incomplete: %v\n", err)
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.builders)) {
 		firm, builder := &c.genesis.Firms[id], c.builders[id]
-		if builder == nil {
-			continue
-		}
-		missingCount := builder.CountMissingEntries()
-		if missingCount > 0 && !allowsMissing {
-			return fmt.Errorf("%d entries of %s are in no block that was read; give --home for each earlier chain, "+
-				"with a node that has reached the exported height", missingCount, referencefile.GetName(firm.Name))
-		}
 		path := filepath.Join(c.directory, referencefile.GetLookalikesName(firm.Name))
 		if err := vfs.WriteAtomically(vfs.OS{}, path, func(writer io.Writer) error { return builder.Write(writer, firm) }); err != nil {
 			return err
 		}
-		fmt.Fprintf(output, "Wrote %s. Missing entries: %d\n", path, missingCount)
+		fmt.Fprintf(output, "Wrote %s. Missing entries: %d\n", path, builder.CountMissingEntries())
 	}
 	return nil
 }

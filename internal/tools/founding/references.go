@@ -35,19 +35,12 @@ func (n *StoppedNode) WriteReferenceFiles(ctx context.Context, snapshot *chain.S
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, spillFile.Close(), os.Remove(spillFile.Name())) }()
-	for height := types.Height(1); height <= snapshot.GetHeight(); height++ {
-		committed, err := n.log.GetFullHistory().ReadCommitted(height)
-		if err == nil {
-			err = errors.Join(ctx.Err(), collector.addBlock(committed), collector.spillIfFull(spillFile))
-		}
-		if err != nil {
-			return nil, fmt.Errorf("read the references of height %d: %w", height, err)
-		}
+	if err := collector.addBlocks(ctx, n, snapshot.GetHeight(), spillFile); err != nil {
+		return nil, err
 	}
-	collector.addExpiredRows()
 	hashes = map[types.FirmID]types.Hash{}
 	for _, firm := range snapshot.GetDirectory().Firms {
-		builder, hasher := &collector.builders[firm.ID], sha256.New()
+		builder, hasher := collector.builders[firm.ID], sha256.New()
 		if builder.IsEmpty() {
 			continue
 		}
@@ -67,7 +60,9 @@ type firmReference struct {
 
 type referenceCollector struct {
 	// builders is indexed by types.FirmID.
-	builders []referencefile.Builder
+	builders []*referencefile.Builder
+	// isSkipped selects the references that are not collected.
+	isSkipped func(firm types.FirmID, reference string) bool
 	// groupStates holds the state of each group that has neither settled nor been withdrawn.
 	groupStates map[firmReference]ledger.GroupState
 	// expiredRows holds the rows of each posted group that is no longer pending, until its resolution is found.
@@ -82,9 +77,11 @@ type expiredRow struct {
 
 func newReferenceCollector(snapshot *chain.Snapshot) *referenceCollector {
 	firms := snapshot.GetDirectory().Firms
-	c := &referenceCollector{builders: make([]referencefile.Builder, len(firms)), groupStates: map[firmReference]ledger.GroupState{}}
+	c := &referenceCollector{builders: make([]*referencefile.Builder, len(firms)), groupStates: map[firmReference]ledger.GroupState{}}
 	c.expiredRows = map[firmReference][]expiredRow{}
+	c.isSkipped = func(types.FirmID, string) bool { return false }
 	for _, firm := range firms {
+		c.builders[firm.ID] = new(referencefile.Builder)
 		for _, group := range firm.Groups {
 			if state := group.GetState(snapshot.GetView().Context.ParentTime); state == ledger.GroupPending || state == ledger.GroupExpired {
 				c.groupStates[firmReference{firm.ID, group.Reference}] = state
@@ -96,16 +93,31 @@ func newReferenceCollector(snapshot *chain.Snapshot) *referenceCollector {
 
 func (c *referenceCollector) addEarlierFiles(genesis *types.Genesis, directory string) error {
 	for index := range genesis.Firms {
-		data, err := referencefile.Read(directory, &genesis.Firms[index])
-		if err != nil {
-			return err
+		load := referencefile.LoadWithoutLookalikes
+		if !referencefile.HasFiles(genesis) && referencefile.MayOmitFiles(genesis) {
+			load = referencefile.Load // Only a lookalike file shows that this chain is a successor.
 		}
-		file, err := referencefile.Decode(data, &genesis.Firms[index])
+		file, err := load(directory, genesis, &genesis.Firms[index])
 		if err != nil {
 			return err
 		}
 		c.builders[index].AddFile(file)
 	}
+	return nil
+}
+
+// addBlocks adds the uses in the blocks of node up to lastHeight.
+func (c *referenceCollector) addBlocks(ctx context.Context, node *StoppedNode, lastHeight types.Height, spillFile *os.File) error {
+	for height := types.Height(1); height <= lastHeight; height++ {
+		committed, err := node.log.GetFullHistory().ReadCommitted(height)
+		if err == nil {
+			err = errors.Join(ctx.Err(), c.addBlock(committed), c.spillIfFull(spillFile))
+		}
+		if err != nil {
+			return fmt.Errorf("read the references of height %d: %w", height, err)
+		}
+	}
+	c.addExpiredRows()
 	return nil
 }
 
@@ -120,7 +132,7 @@ func (c *referenceCollector) addBlock(committed *store.Committed) error {
 	}
 	for index, outcome := range results.GetOutcomes() {
 		reference, status := outcome.GetReference(), outcome.GetReportedStatus()
-		if !outcome.Status.UsesReference() || reference == "" {
+		if !outcome.Status.UsesReference() || reference == "" || c.isSkipped(outcome.Firm, reference) {
 			continue
 		}
 		if state, isUnsettled := c.groupStates[firmReference{outcome.Firm, reference}]; isUnsettled && outcome.Kind == types.ActionOutcome && status.IsAccepted() {
@@ -133,13 +145,15 @@ func (c *referenceCollector) addBlock(committed *store.Committed) error {
 	}
 	for index, row := range results.GetPendingRows() {
 		group := firmReference{row.Firm, row.GetReference()}
-		if state, isUnsettled := c.groupStates[group]; !isUnsettled || state == ledger.GroupExpired {
+		if state, isUnsettled := c.groupStates[group]; (!isUnsettled || state == ledger.GroupExpired) && !c.isSkipped(group.firm, group.reference) {
 			c.expiredRows[group] = append(c.expiredRows[group], expiredRow{row.GetReferenceQuery(), newUse(index, types.StatusExpired)})
 		}
 	}
 	for index, outcome := range results.GetResolutions() {
 		delete(c.expiredRows, firmReference{outcome.Firm, outcome.GetReference()})
-		c.builders[outcome.Firm].AddResolution(outcome.GetReference(), newUse(index, outcome.Status))
+		if !c.isSkipped(outcome.Firm, outcome.GetReference()) {
+			c.builders[outcome.Firm].AddResolution(outcome.GetReference(), newUse(index, outcome.Status))
+		}
 	}
 	return nil
 }

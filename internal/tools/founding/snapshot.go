@@ -87,6 +87,11 @@ func (n *StoppedNode) LoadSnapshot(ctx context.Context, height types.Height, for
 	if err := n.checkDiscardedBlocks(height, fork); err != nil {
 		return nil, err
 	}
+	return n.replaySnapshot(ctx, height)
+}
+
+func (n *StoppedNode) replaySnapshot(ctx context.Context, height types.Height) (snapshot *chain.Snapshot, err error) {
+	tip := n.log.GetTip()
 	replayer := history.NewReplayer(history.New(history.Config{Store: n.log.GetFullHistory(), Height: tip}), history.ReplayConfig{
 		Genesis: n.genesis, Scheme: n.scheme, Snapshots: n.snapshots,
 		OpenAccountsFile: func() (io.ReadCloser, error) { return os.Open(n.settings.AccountsFile) },

@@ -1,0 +1,127 @@
+package founding
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// oldSuccessor is what release 0.3.0 exports with --references-from.
+type oldSuccessor struct {
+	genesis   *types.Genesis
+	directory string
+}
+
+func newPaymentQuery(reference string) types.ReferenceQuery {
+	transfer := chaintest.NewTransfer(0, 4, 1, reference)
+	return transfer.GetReferenceQuery()
+}
+
+// exportOldSuccessor exports height 20 of node, with one reference in the file of each firm in keptReferences.
+func exportOldSuccessor(t *testing.T, node *StoppedNode, keptReferences map[types.FirmID]string) oldSuccessor {
+	t.Helper()
+	s, snapshot := oldSuccessor{directory: t.TempDir()}, chaintest.Must(node.LoadSnapshot(t.Context(), 20, &Fork{Height: 21}))
+	options := SuccessorOptions{Name: "second", Founders: []string{"firm00"}, ReferenceHashes: map[types.FirmID]types.Hash{}}
+	for firm, reference := range keptReferences {
+		var builder referencefile.Builder
+		builder.Add(newPaymentQuery(reference), referencefile.Use{Position: types.Position{Height: 12}, Status: types.StatusSettled})
+		data := append([]byte{2}, builder.Encode()[1:]...)
+		options.ReferenceHashes[firm] = crypto.HashBytes(data)
+		chaintest.Must(0, os.WriteFile(filepath.Join(s.directory, referencefile.GetName(node.genesis.Firms[firm].Name)), data, 0o600))
+	}
+	accounts := chaintest.Must(os.Create(s.getAccountsPath()))
+	charter, _, err := ExportSuccessor(snapshot, options, accounts)
+	chaintest.Must(0, errors.Join(err, accounts.Close()))
+	s.genesis = charter.newGenesis()
+	s.genesis.Version, s.genesis.Validators, s.genesis.AccountsHash = uint8(types.Protocol2), node.genesis.Validators, charter.Predecessor.AccountsHash
+	for index := range s.genesis.Firms {
+		s.genesis.Firms[index].Inherited = nil
+	}
+	return s
+}
+
+func (s oldSuccessor) getAccountsPath() string { return filepath.Join(s.directory, "accounts.bin") }
+
+func (s oldSuccessor) writeLookalikes(t *testing.T, nodes ...*StoppedNode) error {
+	collector := chaintest.Must(NewLookalikeCollector(s.genesis, s.directory))
+	err := collector.AddPredecessors(t.Context(), nodes, s.getAccountsPath())
+	if err == nil {
+		err = collector.WriteFiles(io.Discard, false)
+	}
+	return errors.Join(err, collector.Close())
+}
+
+// checkPayable returns nil if the SDK of firm00 would sign the payment with reference.
+func (s oldSuccessor) checkPayable(reference string) error {
+	file, err := referencefile.Load(s.directory, s.genesis, &s.genesis.Firms[0])
+	return errors.Join(err, file.CheckUnused(newPaymentQuery(reference)), file.CheckCoverage())
+}
+
+func TestLookalikeFileHasTheReferencesThatAnOldExportForgot(t *testing.T) {
+	node := openGeneratedNode(t, 0, payAtHeights(map[types.Height]string{3: "forgotten", 12: "kept", 24: "above-the-export"}))
+	for name, keptReferences := range map[string]map[types.FirmID]string{"with a reference file": {0: "kept"}, "without any reference file": nil} {
+		t.Run(name, func(t *testing.T) {
+			successor := exportOldSuccessor(t, node, keptReferences)
+			chaintest.Must(0, successor.writeLookalikes(t, node))
+			for _, reference := range []string{"forgotten", "FORGOTTEN", "kept"} {
+				expectError(t, successor.checkPayable(reference), "status settled")
+			}
+			if err := successor.checkPayable("above-the-export"); err != nil {
+				t.Errorf("a reference of a discarded block is refused: %v", err)
+			}
+		})
+	}
+}
+
+func TestForgottenReferencesComeOnlyFromTheExportedBranch(t *testing.T) {
+	node := openGeneratedNode(t, 0, payAtHeights(map[types.Height]string{3: "forgotten", 12: "kept"}))
+	otherBranch := openGeneratedNode(t, 0, payAtHeights(map[types.Height]string{3: "discarded", 12: "kept"}))
+	successor := exportOldSuccessor(t, node, map[types.FirmID]string{0: "kept"})
+	expectError(t, successor.writeLookalikes(t, otherBranch), "no node has the exported block")
+	chaintest.Must(0, successor.writeLookalikes(t, otherBranch, node))
+	expectError(t, successor.checkPayable("forgotten"), "status settled")
+	if err := successor.checkPayable("discarded"); err != nil {
+		t.Errorf("a reference of the discarded branch is refused: %v", err)
+	}
+	chaintest.Must(0, os.Remove(successor.getAccountsPath()))
+	expectError(t, successor.writeLookalikes(t, node), "--accounts-file")
+}
+
+func TestFirmWithoutAReferenceFileNeedsItsOwnLookalikeFile(t *testing.T) {
+	node := openGeneratedNode(t, 0, payAtHeights(map[types.Height]string{3: "forgotten"}))
+	successor := exportOldSuccessor(t, node, map[types.FirmID]string{1: "kept"})
+	if err := successor.checkPayable("forgotten"); !errors.Is(err, referencefile.ErrLookalikesMissing) {
+		t.Errorf("without a lookalike file: got %v, expected ErrLookalikesMissing", err)
+	}
+	// A successor of this successor must require the file too.
+	collector := newReferenceCollector(chaintest.Must(node.LoadSnapshot(t.Context(), 0, nil)))
+	chaintest.Must(0, collector.addEarlierFiles(successor.genesis, successor.directory))
+	if data := collector.builders[0].Encode(); string(data) != "\x02" {
+		t.Errorf("the next export has the file %x, expected an empty one of version 2", data)
+	}
+	chaintest.Must(0, os.Remove(filepath.Join(successor.directory, "firm01.references")))
+	chaintest.Must(0, successor.writeLookalikes(t, node))
+	expectError(t, successor.checkPayable("forgotten"), "status settled")
+	successor.genesis.Name = "other"
+	expectError(t, successor.checkPayable("unused"), "another chain")
+}
+
+func TestSuccessorWithoutAnyReferenceFilePaysNothingAgain(t *testing.T) {
+	var violation error
+	successor := exportOldSuccessor(t, openGeneratedNode(t, 0, payAtHeights(map[types.Height]string{3: "forgotten"})), nil)
+	if err := successor.checkPayable("forgotten"); err == nil {
+		violation = errors.New("a settled reference can pay again before founding lookalikes has run")
+	} else if !strings.Contains(err.Error(), "lookalikes") {
+		t.Fatal(err)
+	}
+	knownissue.ExpectFailure(t, "unmarked-successor-pays-again", violation)
+}
