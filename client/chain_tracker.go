@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,15 @@ type provenBlock struct {
 	// confirmation is nil if only the commit certificate is known.
 	confirmation *verify.Confirmation
 	lightClient  *verify.LightClient
+	// supersededPaths are the block files of earlier runs whose blocks the source of this one has at or below it.
+	supersededPaths []string
+}
+
+func (b *provenBlock) verifyCertificates() error {
+	if b.confirmation != nil {
+		return b.lightClient.VerifyConfirmation(b.confirmation)
+	}
+	return b.lightClient.VerifyCommit(&b.Header, b.Commit)
 }
 
 // conflictsWith reports whether the two blocks cannot both be on one chain. The height of other is not lower.
@@ -39,6 +49,7 @@ func (b *provenBlock) conflictsWith(other *provenBlock) bool {
 // chainTracker verifies each block's certificates once, follows the epochs, and notices forks.
 type chainTracker struct {
 	*epochFollower
+	saved             *savedBlocks
 	stopAtFork        func(first, second *provenBlock) error
 	verificationCount atomic.Uint64
 	// verificationMutex makes concurrent receipts of one block wait for one verification.
@@ -54,7 +65,7 @@ type chainTracker struct {
 }
 
 func newChainTracker(follower *epochFollower, stopAtFork func(first, second *provenBlock) error) *chainTracker {
-	return &chainTracker{epochFollower: follower, stopAtFork: stopAtFork, blocks: map[types.Height]*provenBlock{}}
+	return &chainTracker{epochFollower: follower, saved: new(savedBlocks), stopAtFork: stopAtFork, blocks: map[types.Height]*provenBlock{}}
 }
 
 func (t *chainTracker) getHeight() types.Height {
@@ -182,6 +193,11 @@ func (t *chainTracker) verifyBlockOfOwnBranch(ctx context.Context, n *node, bloc
 	if err := t.followEpochs(ctx, n, lastHeight); err != nil {
 		return nil, err
 	}
+	// This precedes addBlock, because a call signs for any verified height.
+	var err error
+	if block.supersededPaths, err = t.compareSavedBlocks(ctx, n, block.GetHeight()); err != nil {
+		return nil, err
+	}
 	t.verificationMutex.Lock()
 	defer t.verificationMutex.Unlock()
 	if known := t.findEquivalent(block); known != nil {
@@ -191,16 +207,10 @@ func (t *chainTracker) verifyBlockOfOwnBranch(ctx context.Context, n *node, bloc
 		return nil, context.Cause(ctx)
 	}
 	t.verificationCount.Add(1)
-	var err error
-	if block.confirmation != nil {
-		err = block.lightClient.VerifyConfirmation(block.confirmation)
-	} else {
-		err = block.lightClient.VerifyCommit(&block.Header, block.Commit)
-	}
-	if err != nil {
+	if err := block.verifyCertificates(); err != nil {
 		return nil, err
 	}
-	if known := t.findConflict(block); known != nil {
+	if known := cmp.Or(t.findConflict(block), t.saved.findConflict(t.lightClient.GetAnchor(), block)); known != nil {
 		return nil, t.stopAtFork(known, block)
 	}
 	t.addBlock(block)
@@ -230,6 +240,9 @@ func (t *chainTracker) addBlock(block *provenBlock) {
 	if t.blocks[height] = block; len(t.insertionOrder) > maxCachedBlocks {
 		delete(t.blocks, t.insertionOrder[0])
 		t.insertionOrder = t.insertionOrder[1:]
+	}
+	if height >= t.height {
+		t.saved.scheduleSave(block)
 	}
 	if height > t.height {
 		t.height, t.heightTime = height, time.Now()

@@ -123,6 +123,7 @@ func New(config Config, options Options) (*Client, error) {
 		return nil, err
 	}
 	c.lifetime, c.stop = context.WithCancelCause(context.Background())
+	c.chain.saved = loadSavedBlocks(c.lifetime, config.StateDirectory, c.chainID)
 	c.witnesses.client = c
 	c.warnOfMissingWitnesses()
 	return c, nil
@@ -189,6 +190,7 @@ func (c *Client) Close() error {
 	c.flushQueue()
 	c.tasks.Wait()
 	c.handleFork.Do(func() {}) // Waits for a report that is under way.
+	c.chain.saved.closeFiles()
 	c.pool.closeConnections()
 	if fork := c.fork.Load(); fork != nil {
 		return fork

@@ -64,8 +64,8 @@ type Config struct {
 	RootCAs *x509.CertPool
 	// ForkDirectory receives the proof of a fork. If it is empty, only ForkError holds the proof.
 	ForkDirectory string
-	// StateDirectory keeps the verified validator sets between runs. Only the client's user may be able to write to it.
-	// If it is empty, each client verifies them from the genesis.
+	// StateDirectory keeps the verified validator sets and the highest verified block between runs. Only the client's user may be
+	// able to write to it. If it is empty, each client starts from the genesis, and cannot compare its branch with that of an earlier run.
 	StateDirectory string
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -52,15 +53,9 @@ func restoreEpochFile(lightClient *verify.LightClient, path string) error {
 	if err != nil {
 		return err
 	}
-	size := len(data) - crypto.HashSize
-	if size < 0 || crypto.HashBytes(data[:size]) != types.Hash(data[size:]) {
-		return fmt.Errorf("epoch file %s has a wrong checksum", path)
-	}
-	proofs, err := codec.Decode(data[:size], func(reader *codec.Reader) (proofs []*types.EpochProof) {
-		for reader.ExpectVersion("epoch file", epochFileVersion); reader.GetError() == nil && reader.GetRemainingCount() > 0; {
-			proofs = append(proofs, types.ReadEpochProof(reader))
-		}
-		return proofs
+	proofs, err := decodeStateFile(data, func(reader *codec.Reader) []*types.EpochProof {
+		reader.ExpectVersion("epoch file", epochFileVersion)
+		return readEpochProofs(reader)
 	})
 	if err != nil {
 		return err
@@ -68,29 +63,59 @@ func restoreEpochFile(lightClient *verify.LightClient, path string) error {
 	return lightClient.RestoreShortEpochProofs(proofs)
 }
 
-// saveEpochFile ignores failures, and does not sync: the next run then verifies the proofs again.
+// readEpochProofs reads to the end of the input.
+func readEpochProofs(reader *codec.Reader) (proofs []*types.EpochProof) {
+	for reader.GetError() == nil && reader.GetRemainingCount() > 0 {
+		proofs = append(proofs, types.ReadEpochProof(reader))
+	}
+	return proofs
+}
+
+// decodeStateFile decodes the content of a file that writeStateFile wrote.
+func decodeStateFile[T any](data []byte, read func(*codec.Reader) T) (value T, err error) {
+	size := len(data) - crypto.HashSize
+	if size < 0 || crypto.HashBytes(data[:size]) != types.Hash(data[size:]) {
+		return value, fmt.Errorf("state file of %d bytes has a wrong checksum", len(data))
+	}
+	return codec.Decode(data[:size], read)
+}
+
+// writeStateFile replaces path with data and its checksum. It does not sync.
+func writeStateFile(path string, data []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	// Several processes can share the directory, so each writes its own temporary file.
+	file, err := os.CreateTemp(filepath.Dir(path), "*.tmp")
+	if err != nil {
+		return err
+	}
+	checksum := crypto.HashBytes(data)
+	_, err = file.Write(slices.Concat(data, checksum[:]))
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		_ = os.Remove(file.Name())
+	}
+	return err
+}
+
+// saveEpochFile ignores failures: the next run then verifies the proofs again.
 func (f *epochFollower) saveEpochFile() {
 	f.saveMutex.Lock()
 	defer f.saveMutex.Unlock()
 	epoch := f.lightClient.GetLastEpoch()
-	if f.path == "" || epoch == f.savedEpoch || os.MkdirAll(filepath.Dir(f.path), 0o700) != nil {
+	if f.path == "" || epoch == f.savedEpoch {
 		return
 	}
 	data := []byte{epochFileVersion}
 	for _, proof := range f.lightClient.GetEpochProofsBetween(0, epoch) {
 		data = proof.AppendTo(data)
 	}
-	checksum := crypto.HashBytes(data)
-	// Several processes can share the directory, so each writes its own temporary file.
-	file, err := os.CreateTemp(filepath.Dir(f.path), "*.tmp")
-	if err != nil {
-		return
+	if writeStateFile(f.path, data) == nil {
+		f.savedEpoch = epoch
 	}
-	_, err = file.Write(slices.Concat(data, checksum[:]))
-	if file.Close() != nil || err != nil || os.Rename(file.Name(), f.path) != nil {
-		_ = os.Remove(file.Name())
-	}
-	f.savedEpoch = epoch
 }
 
 // followEpochs adds epoch proofs from n until the light client knows the validators of height.

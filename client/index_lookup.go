@@ -65,7 +65,10 @@ func (c *Client) lookUpReferences(ctx context.Context, f *firm, transfers []type
 				if refusal := n.convertError(err); isPermanent(refusal) {
 					f.checks.recordRefusal(ctx, c.getQuorum(f.Firm).newError(refusal))
 				}
+				return nil, err
 			}
+			// On another branch, a reference that an earlier run paid is unused.
+			_, err = c.chain.compareSavedBlocks(ctx, n, answer.coveredHeight)
 			return answer, err
 		},
 	}

@@ -67,7 +67,15 @@ func (r quorumRead[T]) runPass(ctx context.Context, c *Client) (T, error) {
 	}
 	var answers []answer[readAnswer[T]]
 	var accepted readAnswer[T]
-	err := request[readAnswer[T]]{getCandidates: func() []*node { return candidates }, workTime: r.workTime, send: r.askNode}.collectAnswers(
+	send := func(ctx context.Context, n *node) (readAnswer[T], error) {
+		latest, err := r.askNode(ctx, n)
+		// The verification of a proof has already compared the branch of n with that of earlier runs.
+		if err == nil && (latest.notFound != nil || r.isProven == nil || !r.isProven(latest.value)) {
+			_, err = c.chain.compareSavedBlocks(ctx, n, 0)
+		}
+		return latest, err
+	}
+	err := request[readAnswer[T]]{getCandidates: func() []*node { return candidates }, workTime: r.workTime, send: send}.collectAnswers(
 		ctx, c.pool, quorum, func(n *node, latest readAnswer[T]) bool {
 			if latest.notFound == nil && r.isProven != nil && r.isProven(latest.value) {
 				accepted = latest

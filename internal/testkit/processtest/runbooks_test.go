@@ -227,6 +227,7 @@ func TestRunbookRestartAfterAFork(t *testing.T) {
 	first := c.finishBranch(proofHeight)
 	restoreSecond()
 	restoreThird()
+	requireNoError(t, os.RemoveAll(filepath.Join(c.Directory, "state"))) // A client that knows the first branch would stop at the fork.
 	c.startBranch("200.00", "v001", "v002", "v003")
 	second := c.finishBranch(proofHeight)
 	verdict := runCommand(t, 0, "verify --genesis %s %s %s --json", c.getGenesisPath(), first, second)

@@ -1,0 +1,301 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+const (
+	// blockFileVersion starts a block file. The rest is whether the block is confirmed, its proof, the epoch proofs
+	// of its branch, and the SHA-256 of all that precedes it.
+	blockFileVersion = 1
+	blockFileSuffix  = ".block"
+	// maxSavedBlocks bounds the block files that a run compares. It deletes the lower ones.
+	maxSavedBlocks = 8
+	// blockSaveDelay is the longest time for which the highest verified block is unsaved.
+	blockSaveDelay = 2 * time.Second
+)
+
+// savedBlock is the highest block of an earlier run. Its lightClient is nil: it is verified only if it shows a conflict.
+type savedBlock struct {
+	provenBlock
+	path        string
+	epochProofs []*types.EpochProof
+}
+
+// savedBlocks keeps the highest verified block between runs. Each block has its own file, so that processes which share
+// the directory lose none, and a file is deleted only once a higher block of the same branch is saved.
+type savedBlocks struct {
+	// lifetime is that of the client.
+	lifetime context.Context
+	// pathPrefix is empty without a state directory.
+	pathPrefix string
+	// loaded is in descending order of height, and constant.
+	loaded []*savedBlock
+	// commitRequests maps each commitRequestKey to a *commitRequest.
+	commitRequests sync.Map
+
+	// fileMutex orders the writes, and guards lastPath.
+	fileMutex sync.Mutex
+	lastPath  string
+
+	mutex    sync.Mutex
+	unsaved  *provenBlock
+	timer    *time.Timer
+	isClosed bool
+}
+
+type commitRequestKey struct {
+	node   *node
+	height types.Height
+}
+
+// commitRequest is the only request of a run for a commit of one node. commit is unverified, and nil after a failure.
+type commitRequest struct {
+	done   chan struct{}
+	commit *verify.CommitProof
+	// stopErr is set if the client stopped during the request.
+	stopErr error
+}
+
+// loadSavedBlocks reads the block files in directory, and deletes those that are damaged.
+func loadSavedBlocks(lifetime context.Context, directory string, chainID types.Hash) *savedBlocks {
+	saved := &savedBlocks{lifetime: lifetime}
+	if directory == "" {
+		return saved
+	}
+	namePrefix := chainID.String() + "-"
+	saved.pathPrefix = filepath.Join(directory, namePrefix)
+	// A concurrent run can replace a listed file. Its successor is in the next listing.
+	for attemptCount, isComplete := 0, false; !isComplete && attemptCount < maxSavedBlocks; attemptCount++ {
+		entries, _ := os.ReadDir(directory)
+		saved.loaded, isComplete = nil, true
+		for _, entry := range slices.Backward(entries) {
+			if !strings.HasPrefix(entry.Name(), namePrefix) || !strings.HasSuffix(entry.Name(), blockFileSuffix) {
+				continue
+			}
+			path := filepath.Join(directory, entry.Name())
+			data, err := os.ReadFile(path)
+			if err != nil {
+				isComplete = isComplete && !errors.Is(err, fs.ErrNotExist)
+			} else if block, err := decodeBlockFile(data); err == nil && len(saved.loaded) < maxSavedBlocks {
+				block.path, saved.loaded = path, append(saved.loaded, block)
+			} else {
+				_ = os.Remove(path)
+			}
+		}
+	}
+	return saved
+}
+
+func decodeBlockFile(data []byte) (*savedBlock, error) {
+	var isConfirmed bool
+	var proof []byte
+	block, err := decodeStateFile(data, func(reader *codec.Reader) *savedBlock {
+		reader.ExpectVersion("block file", blockFileVersion)
+		isConfirmed, proof = reader.ReadBool(), reader.ReadBytes(len(data))
+		return &savedBlock{epochProofs: readEpochProofs(reader)}
+	})
+	if err != nil {
+		return nil, err
+	}
+	commit := new(verify.CommitProof)
+	if !isConfirmed {
+		commit, err = verify.DecodeCommitProof(proof)
+	} else if block.confirmation, err = verify.DecodeConfirmation(proof); err == nil {
+		commit = &block.confirmation.CommitProof
+	}
+	if err != nil {
+		return nil, err
+	}
+	block.CommitProof = *commit
+	return block, nil
+}
+
+// scheduleSave saves block within blockSaveDelay, unless an earlier run saved a higher one.
+func (s *savedBlocks) scheduleSave(block *provenBlock) {
+	if s.pathPrefix == "" || (len(s.loaded) > 0 && block.GetHeight() < s.loaded[0].GetHeight()) {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return
+	}
+	if s.unsaved == nil {
+		s.timer = time.AfterFunc(blockSaveDelay, s.saveBlockFile)
+	}
+	s.unsaved = block
+}
+
+// closeFiles saves the scheduled block. No file is written afterwards.
+func (s *savedBlocks) closeFiles() {
+	s.mutex.Lock()
+	if s.isClosed = true; s.timer != nil {
+		s.timer.Stop()
+	}
+	s.mutex.Unlock()
+	s.saveBlockFile()
+}
+
+// saveBlockFile ignores failures: the next run then compares the earlier files.
+func (s *savedBlocks) saveBlockFile() {
+	s.fileMutex.Lock()
+	defer s.fileMutex.Unlock()
+	s.mutex.Lock()
+	block := s.unsaved
+	s.unsaved = nil
+	s.mutex.Unlock()
+	if block == nil {
+		return
+	}
+	proof, kind, lastHeight := block.AppendTo(nil), "commit", block.GetHeight()
+	if block.confirmation != nil {
+		proof, kind, lastHeight = block.confirmation.AppendTo(nil), "confirmed", block.confirmation.GetLastCommit().GetHeight()
+	}
+	data := codec.AppendBytes(codec.AppendBool([]byte{blockFileVersion}, block.confirmation != nil), proof)
+	for _, epochProof := range block.lightClient.GetEpochProofsTo(lastHeight) {
+		data = epochProof.AppendTo(data)
+	}
+	// The names sort by height.
+	path := fmt.Sprintf("%s%016d-%.16s-%s%s", s.pathPrefix, block.GetHeight(), block.Header.GetHash(), kind, blockFileSuffix)
+	if writeStateFile(path, data) != nil {
+		return
+	}
+	for _, superseded := range append([]string{s.lastPath}, block.supersededPaths...) {
+		if superseded != "" && superseded != path {
+			_ = os.Remove(superseded)
+		}
+	}
+	s.lastPath = path
+}
+
+// requestCommit starts the request for the commit of height, or the latest for 0, unless n has been asked. It
+// ends with the client and not with a call, whose timeout could otherwise end every attempt.
+func (s *savedBlocks) requestCommit(n *node, height types.Height) *commitRequest {
+	stored, isKnown := s.commitRequests.LoadOrStore(commitRequestKey{n, height}, &commitRequest{done: make(chan struct{})})
+	request := stored.(*commitRequest)
+	if !isKnown {
+		go func() {
+			defer close(request.done)
+			ctx, cancel := context.WithTimeout(s.lifetime, witnessTimeout)
+			defer cancel()
+			if commit, err := n.getCommit(ctx, height); err == nil {
+				request.commit = commit
+			}
+			request.stopErr = context.Cause(s.lifetime)
+		}()
+	}
+	return request
+}
+
+// waitForCommit returns an error only if ctx ends or the client has stopped.
+func (r *commitRequest) waitForCommit(ctx context.Context) (*verify.CommitProof, error) {
+	select {
+	case <-r.done:
+		return r.commit, r.stopErr
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// getLastHeight returns the highest height whose header can contradict the block directly: only the next one shows its results.
+func (b *savedBlock) getLastHeight() types.Height {
+	if b.confirmation != nil {
+		return b.GetHeight() + 1
+	}
+	return b.GetHeight()
+}
+
+// isContradictedBy is conflictsWith for any height of other. Distant blocks conflict if time does not rise between them.
+func (b *savedBlock) isContradictedBy(other *provenBlock) bool {
+	lower, higher := &b.provenBlock, other
+	if lower.GetHeight() > higher.GetHeight() {
+		lower, higher = higher, lower
+	}
+	if higher.GetHeight()-lower.GetHeight() <= 1 {
+		return lower.conflictsWith(higher)
+	}
+	return lower.Header.Context.ParentTime >= higher.Header.Context.ParentTime
+}
+
+// findConflict returns a block of an earlier run that verifies from anchor and contradicts block, or nil.
+func (s *savedBlocks) findConflict(anchor *verify.Anchor, block *provenBlock) *provenBlock {
+	for _, saved := range s.loaded {
+		if !saved.isContradictedBy(block) {
+			continue
+		}
+		known := saved.provenBlock
+		var err error
+		if known.lightClient, err = anchor.FollowEpochProofs(saved.epochProofs); err == nil && known.verifyCertificates() == nil {
+			return &known
+		}
+	}
+	return nil
+}
+
+// compareSavedBlocks compares the chain of n, which claims to have height, with the blocks of earlier runs. It returns the
+// paths of those that n has at or below height. A commit that n does not serve decides nothing, and its file stays.
+func (t *chainTracker) compareSavedBlocks(ctx context.Context, n *node, height types.Height) (matchingPaths []string, err error) {
+	saved, nodeHeight := t.saved, height
+	var latest *verify.CommitProof
+	// A request for a height that n lacks would wait for that block.
+	if len(saved.loaded) > 0 && height < saved.loaded[0].getLastHeight() {
+		if latest, err = saved.requestCommit(n, 0).waitForCommit(ctx); err != nil {
+			return nil, err
+		} else if latest != nil {
+			nodeHeight = max(height, latest.GetHeight())
+		}
+	}
+	requests := make([][]*commitRequest, len(saved.loaded))
+	for index, block := range saved.loaded {
+		for requestedHeight := block.GetHeight(); requestedHeight <= min(block.getLastHeight(), nodeHeight); requestedHeight++ {
+			requests[index] = append(requests[index], saved.requestCommit(n, requestedHeight))
+		}
+	}
+	for index, block := range saved.loaded {
+		isMatching := block.getLastHeight() <= height
+		for _, request := range requests[index] {
+			commit, err := request.waitForCommit(ctx)
+			if err == nil {
+				err = t.compareSavedCommit(ctx, n, commit)
+			}
+			if err != nil {
+				return nil, err
+			}
+			isMatching = isMatching && commit != nil
+		}
+		if isMatching {
+			matchingPaths = append(matchingPaths, block.path)
+		}
+	}
+	return matchingPaths, t.compareSavedCommit(ctx, n, latest)
+}
+
+// compareSavedCommit verifies commit, which n sent and can be nil, only if it contradicts a block of an earlier run.
+func (t *chainTracker) compareSavedCommit(ctx context.Context, n *node, commit *verify.CommitProof) error {
+	if commit == nil {
+		return nil
+	}
+	known := t.saved.findConflict(t.lightClient.GetAnchor(), &provenBlock{CommitProof: *commit})
+	if known == nil {
+		return nil
+	}
+	other, err := t.verifyCommitOfOtherBranch(ctx, n, commit)
+	if err != nil {
+		return err
+	}
+	return t.stopAtFork(known, other)
+}
