@@ -6,7 +6,9 @@ set -euo pipefail
 example_directory=$(cd "$(dirname "$0")" && pwd)
 work=$(mktemp -d)
 devnet=$work/devnet
-trap 'zuvaro devnet down --dir "$devnet" >/dev/null 2>&1 || true; rm -rf "$work"' EXIT
+follower_pid=
+trap '[[ -z $follower_pid ]] || { kill "$follower_pid" && wait "$follower_pid"; } || true
+  zuvaro devnet down --dir "$devnet" >/dev/null 2>&1 || true; rm -rf "$work"' EXIT
 
 # expect_output TEXT COMMAND... runs the command, whatever its exit status, and requires TEXT in its output.
 expect_output() {
@@ -22,6 +24,11 @@ expect_output() {
 # pay_invoice AMOUNT REFERENCE [URLS] pays from account 101 of firm00 to account 201.
 pay_invoice() {
   node "$example_directory/pay.mjs" "${3:-$own_url}" firm00 "$devnet/keys/firm00.key" 101 201 "$1" USD "$2" "$work/receipt.json"
+}
+
+is_ready() {
+  node -e 'fetch(process.argv[1], { method: "POST", headers: { "Content-Type": "application/json" }, body: "{}" })
+    .then((response) => response.json()).then((status) => process.exit(status.is_ready ? 0 : 1), () => process.exit(1))' "$1/zuvaro.v1.ChainService/GetStatus"
 }
 
 verify_receipt() { zuvaro verify --genesis "$devnet/genesis.json" "$work/receipt.json" --json; }
@@ -58,5 +65,19 @@ expect_output '"is_repeat":true' pay_invoice 5.00 TRADE-1
 expect_output '"is_repeat":true' pay_invoice 7.00 TRADE-1
 printf 'debit_account,credit_account,amount,asset,reference\n101,201,7.00,USD,TRADE-1\n' >"$work/row.csv"
 zuvaro transfer submit "$work/row.csv" --devnet "$devnet"
+
+echo "== 8. A follower does not say who operates it, so it is refused unless it is marked as an own one"
+follower_address=127.0.0.2:${own_url##*:}
+zuvaro follower init --home "$work/follower" --genesis "$devnet/genesis.json" --accounts-file "$devnet/accounts.bin" --node-key "$devnet/auditor.key" \
+  --set "api.listen_address=$follower_address" --set peer.listen_address=127.0.0.1:0 --set metrics.listen_address=127.0.0.1:0
+zuvaro node --home "$work/follower" 2>"$work/follower.log" &
+follower_pid=$!
+until is_ready "http://$follower_address"; do
+  kill -0 "$follower_pid"
+  sleep 0.2
+done
+expect_output 'is no current validator' pay_invoice 1.00 INV-2027-4 "http://$follower_address"
+expect_output '"is_repeat":false' pay_invoice 1.00 INV-2027-4 "own=http://$follower_address"
+expect_output 'list only nodes of firm00' pay_invoice 1.00 INV-2027-5 "own=${urls##*,}"
 
 echo "Every check passed."

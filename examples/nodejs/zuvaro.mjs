@@ -223,16 +223,19 @@ export async function postJson(url, method, request, extraHeaders = {}) {
 }
 
 /**
- * Returns those of `urls` that answer, and throws if one is a validator of another firm, whose false "unused" would
- * make the client pay twice. That finds a mistake in the list; it cannot find a node that lies about its name.
+ * Returns those of `urls` that answer, and throws unless each is a current validator of the firm: the client would believe another
+ * firm's false answer. A follower does not say who operates it, so an own one needs the prefix `own=`, which the result omits.
+ * That finds a mistake in the list; it cannot find a node that lies about its name.
  */
 export async function selectOwnUrls(urls, firmName) {
-  const answers = await Promise.allSettled(urls.map(async (url) => {
+  const answers = await Promise.allSettled(urls.map(async (entry) => {
+    const url = entry.replace(/^own=/, "");
     const [status, { validators }] = await Promise.all([postJson(url, "ChainService/GetStatus", {}), postJson(url, "ChainService/GetValidatorSet", {})]);
-    return { url, firm: validators.find(({ name }) => name === status.validator)?.firm ?? firmName };
+    return { url, firm: validators.find(({ name }) => name === status.validator)?.firm ?? (url === entry ? undefined : firmName) };
   }));
   const nodes = answers.filter(({ status }) => status === "fulfilled").map(({ value }) => value);
   const foreign = nodes.find(({ firm }) => firm !== firmName);
+  if (foreign && !foreign.firm) throw new Error(`${foreign.url} is no current validator; if ${firmName} operates it, list it as own=${foreign.url}`);
   if (foreign) throw new Error(`${foreign.url} is a node of ${foreign.firm}; list only nodes of ${firmName}`);
   if (nodes.length === 0) throw answers[0].reason;
   return nodes.map(({ url }) => url);
