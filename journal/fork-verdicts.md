@@ -14,7 +14,15 @@
 **Test.** The vectors under `undetermined/`, `double_payment/` and `payments/`, in both verifiers.
 
 **Limits and other attempts.** Two commits of adjacent heights cannot name anybody: after amnesia an honest validator can have signed both.
-For any one signer there is such a run: it precommits the first block, never sees that commit, and follows a faulty quorum's commit of a later round.
-A commit proof that must hold its parent's certificate would attribute it, but proofs of the present format stay valid, and the forger
-chooses the format. One further proof, or any node of the other branch, attributes it. `TestKnownIssueCommitsOfAdjacentHeightsNameNobody`
-shows the limit.
+For any one signer with less than a third of the power there is such a run: it precommits the first block, never sees that commit, and follows a faulty quorum's commit of a later round.
+The higher header does not hold the round of its parent. So an equivocation and an amnesia can give the same two files, and amnesia must name nobody.
+
+| Option, judged by reasoning | Result |
+|---|---|
+| Name the signers of both commits | It names the honest validator of the run above |
+| Add the higher block's participation aggregate | That is a confirm, and an honest validator can confirm another block than it precommitted |
+| Put the parent's round into the context | One block can have commits of several rounds, so honest nodes would disagree on the context |
+| Allow the parent's commit in a commit proof | The forger omits it. An honest source can already give it as the further proof |
+| Require it | The forger's bare commit becomes `invalid`, which hides the fork and still names nobody |
+
+One further proof, or any node of the other branch, attributes it. `TestKnownIssueCommitsOfAdjacentHeightsNameNobody` shows the limit.
