@@ -13,12 +13,13 @@ import (
 )
 
 const (
-	// pingInterval separates the measurements of one peer.
-	pingInterval = 5 * time.Second
-	// A peer whose delay exceeds longDelay is pinged in every call of MeasureQuorumDelay, because a round lasts several delays.
+	// pingInterval separates the measurements of one peer during a stall or a quorum delay, and idlePingInterval otherwise.
+	pingInterval, idlePingInterval = 5 * time.Second, 30 * time.Second
+	// A peer whose delay exceeds longDelay is then pinged in every call of MeasureQuorumDelay, because a round lasts several delays.
 	longDelay = 500 * time.Millisecond
-	// minDelay is the shortest delay that counts. The default timeouts have room for less, and a busy processor can cause it.
-	minDelay = 250 * time.Millisecond
+	// A delay counts if it reaches minDelay, or exceeds the link's own round trip by minHiddenDelay, as behind a proxy.
+	// The default timeouts have room for less, and a busy processor can cause it.
+	minDelay, minHiddenDelay = 250 * time.Millisecond, 100 * time.Millisecond
 )
 
 // delayMeter measures how long validators take to answer. A ping is the question of a probe, so every release answers it.
@@ -35,7 +36,7 @@ type peerDelay struct {
 	nonce     uint64
 	pingTime  time.Time
 	isPending bool
-	// delay is 0 if it is below minDelay.
+	// delay is 0 if it does not count.
 	delay time.Duration
 	// unconfirmedDelay is the previous sample if that was above delay, and otherwise 0.
 	unconfirmedDelay time.Duration
@@ -48,11 +49,9 @@ type peerDelay struct {
 func (p *Prober) GetQuorumDelay() time.Duration { return time.Duration(p.meter.quorumDelay.Load()) }
 
 // MeasureQuorumDelay sends the pings that are due, and sets the quorum delay to the shortest time within which a quorum has
-// answered. Without such a quorum it keeps the value. It sends nothing unless isStalled is set or there is a delay.
+// answered. Without such a quorum it keeps the value. isStalled makes the pings more frequent.
 func (p *Prober) MeasureQuorumDelay(validators *types.ValidatorSet, self transport.PeerID, isStalled bool) {
-	if !isStalled && p.GetQuorumDelay() == 0 {
-		return
-	}
+	isIdle := !isStalled && p.GetQuorumDelay() == 0
 	type member struct {
 		delay time.Duration
 		power types.Power
@@ -69,7 +68,7 @@ func (p *Prober) MeasureQuorumDelay(validators *types.ValidatorSet, self transpo
 		} else if m.network.IsConnected(peer) {
 			state := cmp.Or(previous[peer], new(peerDelay))
 			m.peers[peer] = state
-			if m.sendPingIfDue(peer, state); !state.answerTime.IsZero() {
+			if m.sendPingIfDue(peer, state, isIdle); !state.answerTime.IsZero() {
 				members = append(members, member{state.delay, validator.Power})
 			}
 		}
@@ -84,12 +83,13 @@ func (p *Prober) MeasureQuorumDelay(validators *types.ValidatorSet, self transpo
 	}
 }
 
-func (m *delayMeter) sendPingIfDue(peer transport.PeerID, state *peerDelay) {
+func (m *delayMeter) sendPingIfDue(peer transport.PeerID, state *peerDelay, isIdle bool) {
 	age := time.Since(state.pingTime)
 	if state.isPending && age > transport.MaxRoundTrip {
 		*state = peerDelay{}
 	}
-	if !state.isPending && (age >= pingInterval || state.delay > longDelay) {
+	isDue := age >= idlePingInterval || (!isIdle && (age >= pingInterval || state.delay > longDelay))
+	if !state.isPending && isDue {
 		m.sendPing(peer, state)
 	}
 }
@@ -108,7 +108,7 @@ func (m *delayMeter) handleAnswer(peer transport.PeerID, received message) {
 		return
 	}
 	sample := min(time.Since(state.pingTime), transport.MaxRoundTrip)
-	if sample < minDelay {
+	if roundTrip, _ := m.network.GetRoundTrip(peer); sample < min(minDelay, roundTrip+minHiddenDelay) {
 		sample = 0
 	}
 	if sample > state.delay && state.unconfirmedDelay == 0 {
@@ -130,7 +130,7 @@ func (m *delayMeter) addSlowAnswers(answers map[transport.PeerID]Answer) {
 	defer m.mutex.Unlock()
 	for peer, state := range m.peers {
 		_, hasAnswered := answers[peer]
-		if !hasAnswered && state.delay > 0 && m.network.IsConnected(peer) && time.Since(state.answerTime) < pingInterval+state.delay+probeTimeout {
+		if !hasAnswered && state.delay >= minDelay && m.network.IsConnected(peer) && time.Since(state.answerTime) < pingInterval+state.delay+probeTimeout {
 			answers[peer] = state.answer
 		}
 	}

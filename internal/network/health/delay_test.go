@@ -1,6 +1,7 @@
 package health
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -67,6 +68,50 @@ func TestQuorumDelayFallsSoonAfterALongDelayEnds(t *testing.T) {
 			}
 			if prober.GetQuorumDelay() != 0 {
 				t.Errorf("the quorum delay is %v 2 s after %d s of delay, expected 0", prober.GetQuorumDelay(), delaySeconds)
+			}
+		})
+	}
+}
+
+// measuredNetwork is a network whose links measure roundTrip themselves.
+type measuredNetwork struct {
+	sendFunc
+	roundTrip time.Duration
+}
+
+func (n measuredNetwork) GetRoundTrip(transport.PeerID) (time.Duration, bool) {
+	return n.roundTrip, true
+}
+
+func TestDelayBehindAProxyIsMeasuredWithoutAStall(t *testing.T) {
+	const delay = 200 * time.Millisecond
+	for name, test := range map[string]struct {
+		delay, linkRoundTrip, startOffset, expectedDelay time.Duration
+		seconds, maxPingCount                            int
+	}{
+		"from the start":       {delay, 0, 0, delay, 2, 6},
+		"from a later time":    {delay, 0, 10 * time.Second, delay, 32, 9},
+		"measured by the link": {delay, delay - 10*time.Millisecond, 0, 0, 60, 6},
+		"a busy processor":     {50 * time.Millisecond, 0, 0, 0, 60, 6},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var prober *Prober
+			var pingCount atomic.Int64
+			validators, startTime := newValidators(t), time.Now().Add(test.startOffset)
+			prober = NewProber(measuredNetwork{func(peer transport.PeerID, payload []byte) {
+				answerDelay := test.delay
+				if pingCount.Add(1); time.Now().Before(startTime) {
+					answerDelay = time.Millisecond
+				}
+				question, _ := decodeMessage(payload)
+				time.AfterFunc(answerDelay, func() { prober.HandleMessage(peer, message{nonce: question.nonce, isAnswer: true}.encode()) })
+			}, test.linkRoundTrip}, nil)
+			for range test.seconds {
+				prober.MeasureQuorumDelay(validators, transport.PeerID{}, false)
+				time.Sleep(time.Second)
+			}
+			if prober.GetQuorumDelay() != test.expectedDelay || int(pingCount.Load()) > test.maxPingCount {
+				t.Errorf("%s: the quorum delay is %v after %d pings, expected %v after at most %d", name, prober.GetQuorumDelay(), pingCount.Load(), test.expectedDelay, test.maxPingCount)
 			}
 		})
 	}
