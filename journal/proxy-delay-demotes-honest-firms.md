@@ -13,6 +13,8 @@
   | 118 ms | 3,000 | 4, 1 | 0, 0 |
   | 100 ms | 8,000 | 18, 1 | 0, 0 |
 
+  With 47 ms each way, which still counts as 0, three runs at 8,000 rows a second lost 2 or 3 rounds and demoted nobody, like one run with 1 ms.
+
 - **Cost.** One ping to each validator every 30 s, and every 5 s behind such proxies. Saturated validators that answer 100 ms late twice in a row lengthen the timers too.
 - **What remains.** A delay that begins on a running link goes unmeasured for up to 32 s. That is the sudden rise of `saturation-demotes-honest-firms`.
 - **Test.** `TestDelayBehindAProxyIsMeasuredWithoutAStall` failed before the fix.
