@@ -65,6 +65,7 @@ expect_output '"is_repeat":true' pay_invoice 5.00 TRADE-1
 expect_output '"is_repeat":true' pay_invoice 7.00 TRADE-1
 printf 'debit_account,credit_account,amount,asset,reference\n101,201,7.00,USD,TRADE-1\n' >"$work/row.csv"
 zuvaro transfer submit "$work/row.csv" --devnet "$devnet"
+node --test "$example_directory/posted-group.test.mjs"
 
 echo "== 8. A follower does not say who operates it, so it is refused unless it is marked as an own one"
 follower_address=127.0.0.2:${own_url##*:}

@@ -180,10 +180,10 @@ export class Client {
     // An outcome without an asset is an action. If that posted a group, its reference leads to the group's first row.
     if (!first.asset) {
       ({ transfer: first, receipt_file } = await getTransfer({ firm: this.firm.name, reference: first.reference }));
-      // The other rows of a settled group follow it, with the same firm and reference.
-      for (let offset = 1; first.status === "settled" && findDifferingField(first); offset++) {
+      // Its other rows follow, with the same firm, reference and status. Another firm's outcome or the block's end comes next.
+      for (let offset = 1; first.asset && findDifferingField(first); offset++) {
         const later = await getTransfer({ position: { ...first.position, index: (first.position.index ?? 0) + offset } }).catch((error) => {
-          if (error.code !== "NOT_FOUND") throw error;
+          if (error.code !== "NOT_FOUND" && error.code !== "PERMISSION_DENIED") throw error;
         });
         if (!["firm", "reference", "status"].every((field) => later?.transfer[field] === first[field])) break;
         if (!findDifferingField(later.transfer)) ({ transfer: first, receipt_file } = later);
