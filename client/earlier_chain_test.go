@@ -30,7 +30,14 @@ func TestRowThatSettledOnThisChainIsARepeatDespiteAnEarlierUse(t *testing.T) {
 	if result := f.settle(c, unpaid)[0]; result.Status != client.StatusRefused || !errors.Is(result.Err, client.ErrReferenceUsed) {
 		t.Errorf("the unpaid row is %s with the error %v, expected a refusal with ErrReferenceUsed", result.Status, result.Err)
 	}
-	err := f.settle(c, newRow(0, "paid", 2))[0].Err
+	found, err := c.GetTransfer(t.Context(), paid.Firm, "paid")
+	if err != nil || found.Status != client.StatusSettled {
+		t.Errorf("the lookup of the paid row gives %q and the error %v, expected settled", found.Status, err)
+	}
+	if _, err := c.GetTransfer(t.Context(), paid.Firm, "unpaid"); !errors.Is(err, client.ErrReferenceUsed) {
+		t.Errorf("the lookup of the unpaid row gives the error %v, expected ErrReferenceUsed", err)
+	}
+	err = f.settle(c, newRow(0, "paid", 2))[0].Err
 	if conflict, isConflict := errors.AsType[*client.ConflictError](err); !isConflict || conflict.First.Status != client.StatusSettled || !strings.Contains(err.Error(), "earlier chain") {
 		t.Errorf("error for another amount = %v, expected one with both uses", err)
 	}

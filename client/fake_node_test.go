@@ -295,6 +295,19 @@ func (n *fakeNode) GetAccount(_ context.Context, request *connect.Request[zuvaro
 	return connect.NewResponse(&zuvarov1.GetAccountResponse{Height: height, Account: &zuvarov1.Account{Id: 1, Asset: "USD", Decimals: 2, BalanceMinorUnits: height}}), nil
 }
 
+func (n *fakeNode) GetTransfer(ctx context.Context, request *connect.Request[zuvarov1.GetTransferRequest]) (*connect.Response[zuvarov1.GetTransferResponse], error) {
+	firm, _ := n.getView().Genesis.FindFirm(request.Msg.GetFirm())
+	var uses []types.Position
+	if n.update(func() { uses = n.uses[referenceKey{firm, request.Msg.GetReference()}] }); len(uses) == 0 {
+		return nil, newCallError(zuvarov1.ErrorCode_ERROR_CODE_NOT_FOUND)
+	}
+	receipts, err := n.GetReceipts(ctx, connect.NewRequest(&zuvarov1.GetReceiptsRequest{Positions: []*zuvarov1.Position{newPosition(uses[0])}}))
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&zuvarov1.GetTransferResponse{Block: receipts.Msg.GetBlocks()[0], Proof: receipts.Msg.GetProofs()[0]}), nil
+}
+
 func (n *fakeNode) ListAssets(context.Context, *connect.Request[zuvarov1.ListAssetsRequest]) (*connect.Response[zuvarov1.ListAssetsResponse], error) {
 	if n.faults.Load().failsReadBarrier {
 		return nil, newCallError(zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -15,19 +16,26 @@ const historyReadTime = time.Second
 
 // GetTransfer returns the verified result of the transfer or action with which the firm with firmName
 // used reference, or ErrNotFound. For a posted group that has ended, it is that of the first row.
-// A use on an earlier chain has no receipt here, and gives ErrReferenceUsed with its status.
+// A use on an earlier chain alone has no receipt here, and gives ErrReferenceUsed with its status.
 func (c *Client) GetTransfer(ctx context.Context, firmName, reference string) (Result, error) {
-	if f := c.firms[firmName]; f != nil {
-		if err := f.earlierReferences.CheckUnused(types.ReferenceQuery{Reference: reference}); err != nil {
-			return Result{}, fmt.Errorf("%w: %w", ErrReferenceUsed, err)
-		}
-	}
 	firmID, isKnown := c.findFirmID(firmName)
 	isProven := func(result Result) bool { return isKnown && isOnlyAnswer(result.GetOutcome()) }
-	return c.readTransfer(ctx, &zuvarov1.GetTransferRequest{Firm: firmName, Reference: reference}, isProven, func(result *Result) bool {
+	result, err := c.readTransfer(ctx, &zuvarov1.GetTransferRequest{Firm: firmName, Reference: reference}, isProven, func(result *Result) bool {
 		outcome := result.GetOutcome()
 		return outcome.GetReference() == reference && outcome.Status.UsesReference() && (!isKnown || outcome.Firm == firmID)
 	})
+	f := c.firms[firmName]
+	if err == nil || f == nil {
+		return result, err
+	}
+	switch earlierErr := f.earlierReferences.CheckUnused(types.ReferenceQuery{Reference: reference}); {
+	case earlierErr == nil:
+		return result, err
+	case errors.Is(err, ErrNotFound) || getErrorCode(err) == zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_USED:
+		return result, fmt.Errorf("%w: %w", ErrReferenceUsed, earlierErr)
+	default:
+		return result, fmt.Errorf("%w: %w; its lookup on this chain failed: %w", ErrReferenceUsed, earlierErr, err)
+	}
 }
 
 // isOnlyAnswer reports whether a lookup of the reference of outcome can have no other true result. An action shares

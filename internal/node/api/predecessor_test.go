@@ -8,6 +8,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -27,4 +28,25 @@ func TestLookupDoesNotDenyAReferenceOfThePredecessor(t *testing.T) {
 	}
 	_, err = node.getTransfer("INV-2")
 	expectErrorCode(t, err, codeNotFound)
+}
+
+func TestRowThatSettledOnThisChainIsARepeatDespiteThePredecessor(t *testing.T) {
+	files, builder := references.PredecessorFiles{0: {}}, new(referencefile.Builder)
+	node := startTestNode(t, func(_ *testNode, d *Dependencies) { d.PredecessorFiles = files })
+	paid, unpaid := newTransfer(0, 1, 10, "INV-1"), newTransfer(0, 1, 10, "INV-2")
+	node.commitBatches(node.SignTransfers(0, 0, paid))
+	for _, transfer := range []types.Transfer{paid, unpaid} {
+		builder.Add(transfer.GetReferenceQuery(), referencefile.Use{Position: types.Position{Height: 99}, Status: types.StatusInsufficientFunds})
+	}
+	data := builder.Encode()
+	files[0].Store(new(chaintest.Must(referencefile.Decode(data, &types.GenesisFirm{UsedReferencesHash: crypto.HashBytes(data)}))))
+
+	response, err := callMethod(node.ledger.SubmitBatch, &zuvarov1.SubmitBatchRequest{Batch: node.SignTransfers(0, 1, paid).Bytes})
+	if node.check(err); response.Rows[0].Status != "settled" || !response.Rows[0].IsRepeat {
+		t.Errorf("row = %v, expected a settled repeat", response.Rows[0])
+	}
+	_, err = callMethod(node.ledger.SubmitBatch, &zuvarov1.SubmitBatchRequest{Batch: node.SignTransfers(0, 1, unpaid, paid).Bytes})
+	if message := expectErrorCode(t, err, codeReferenceUsed).Message; !strings.Contains(message, "1 on this chain") || node.getAdmittedCount() > 0 {
+		t.Errorf("the message is %q with %d admitted batches, expected the use on this chain and no batch", message, node.getAdmittedCount())
+	}
 }

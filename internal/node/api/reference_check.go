@@ -112,9 +112,11 @@ func (f *firmCheck) recordUses() {
 		if batch.Kind == types.ActionBatch && len(batch.check.uses)+len(batch.check.predecessorRows) > 0 {
 			continue
 		}
-		if check := &batch.check; use.IsOnPredecessor {
+		check := &batch.check
+		if use.IsOnPredecessor {
 			check.predecessorRows = append(check.predecessorRows, int(location.row))
-		} else if use.Height != 0 {
+		}
+		if use.Height != 0 {
 			check.uses = append(check.uses, firstUse{row: int(location.row), position: use.Position})
 		}
 	}
@@ -132,12 +134,13 @@ func (f *firmCheck) recordUses() {
 // getReferenceError returns why the finished check forbids admitting batch.
 func (c *submission) getReferenceError(ctx context.Context, batch *submittedBatch) error {
 	uses, rows := batch.check.uses, batch.check.predecessorRows
-	if len(rows) > 0 {
-		return newError(codeReferenceUsed, "reference %q of row %d, or a lookalike, was used on an earlier chain, and the firm's reference file "+
-			"has its status; %d of %d rows are affected, and this node submitted none", batch.GetRowReference(slices.Min(rows)), slices.Min(rows),
-			len(rows), batch.GetRowCount())
-	}
 	sortFirstUses(uses)
+	if len(rows) > 0 {
+		c.proveFirstUses(ctx, batch, uses)
+		return newError(codeReferenceUsed, "reference %q of row %d, or a lookalike, was used on an earlier chain, and the firm's reference file "+
+			"has its status; %d of %d rows have a use there and %d on this chain, and this node submitted none", batch.GetRowReference(slices.Min(rows)),
+			slices.Min(rows), len(rows), batch.GetRowCount(), len(uses))
+	}
 	if index := slices.IndexFunc(uses, func(use firstUse) bool { return !c.isDetectedByExecution(batch, use) }); index >= 0 {
 		c.proveFirstUses(ctx, batch, uses)
 		use, spelling := uses[index], ""

@@ -14,7 +14,7 @@ import (
 // Use is the outcome that answers a query. The zero value means that there is none.
 type Use struct {
 	types.Position
-	// IsOnPredecessor marks a use on a chain that this chain succeeds. It has no position.
+	// IsOnPredecessor marks a use on a chain that this chain succeeds. Position is that of a use on this chain, which an earlier release may have allowed too.
 	IsOnPredecessor bool
 }
 
@@ -111,9 +111,7 @@ func (l Local) FindUses(ctx context.Context, firm types.FirmID, queries []types.
 	file, isFileMissing := l.PredecessorFiles.GetFile(firm)
 	uses = make([]Use, len(queries))
 	for index, query := range queries {
-		if uses[index].IsOnPredecessor = file != nil && file.CheckUnused(query) != nil; !uses[index].IsOnPredecessor {
-			uses[index].Position = positions[index]
-		}
+		uses[index] = Use{Position: positions[index], IsOnPredecessor: file != nil && file.CheckUnused(query) != nil}
 	}
 	return uses, covered.First == 1 && covered.Last >= height && !isFileMissing
 }

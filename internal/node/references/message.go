@@ -64,6 +64,9 @@ func (u Use) isUpTo(height types.Height) bool {
 // Height 0 stands for a predecessor.
 func (r *request) appendAnswer(buffer []byte, uses []Use) []byte {
 	for index, use := range uses {
+		if use.Height > r.height {
+			use.Position = types.Position{}
+		}
 		if use.isUpTo(r.height) {
 			buffer = binary.BigEndian.AppendUint16(buffer, uint16(index))
 			buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, uint64(use.Height)), use.Index)
