@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -107,10 +108,12 @@ type Output struct {
 	ExitCode       int
 }
 
-// NewCommand returns a zuvaro command that is killed when the test ends.
+// NewCommand returns a zuvaro command that is killed when the test ends. It has its own session, as each node of a devnet has.
+// Linux divides processor time between sessions, so it would otherwise share one node's time with every package of "go test".
 func NewCommand(t testing.TB, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(t.Context(), executable, arguments...)
-	command.Env = append(os.Environ(), raceOptions)
+	command.Env, command.SysProcAttr = append(os.Environ(), raceOptions), &syscall.SysProcAttr{Setsid: true}
+	devnet.KillOnParentExit(command.SysProcAttr)
 	return command
 }
 

@@ -23,9 +23,7 @@ func TestRestoredAndWipedValidatorsSignNoConflictingStatements(t *testing.T) {
 	options := NewDefaultOptions()
 	options.OutputDirectory, options.Log = devnettest.NewOutputDirectory(t), io.MultiWriter(&log, t.Output())
 	options.ValidatorCount, options.AccountCount, options.Rate, options.BlockInterval = 4, 240, 100, 100*time.Millisecond
-	if _, err := Run(t.Context(), diskRollbackScenario.name, options); err != nil {
-		t.Fatal(err)
-	}
+	runScenarioProcess(t, diskRollbackScenario.name, options)
 	if !regexp.MustCompile(`compared [1-9]\d* pairs`).Match(log.Bytes()) {
 		t.Error("the scenario compared no signed statements")
 	}
@@ -39,9 +37,7 @@ func TestLyingAPISkewedClocksAndKeyRotationsCauseNoWrongAnswer(t *testing.T) {
 	options := NewDefaultOptions()
 	options.OutputDirectory, options.Log = devnettest.NewOutputDirectory(t), t.Output()
 	options.ValidatorCount, options.AccountCount, options.Rate, options.BlockInterval = 5, 240, 100, 100*time.Millisecond
-	if _, err := Run(t.Context(), clientFaultsScenario.name, options); err != nil {
-		t.Fatal(err)
-	}
+	runScenarioProcess(t, clientFaultsScenario.name, options)
 	var report blackbox.Report
 	if err := json.Unmarshal(readOutput(t, options.OutputDirectory, "report.json"), &report); err != nil {
 		t.Fatal(err)

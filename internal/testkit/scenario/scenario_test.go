@@ -20,7 +20,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
-// TestMain lets the test binary serve as the validators' executable, and as "scenario NAME DIRECTORY".
+// TestMain lets the test binary serve as the validators' executable, and as "scenario NAME OPTIONS_JSON".
 func TestMain(m *testing.M) {
 	switch {
 	case len(os.Args) > 1 && os.Args[1] == "node":
@@ -31,7 +31,12 @@ func TestMain(m *testing.M) {
 			os.Exit(1)
 		}
 	case len(os.Args) == 4 && os.Args[1] == "scenario":
-		if _, err := Run(context.Background(), os.Args[2], newSmallOptions(os.Args[3], os.Stderr)); err != nil {
+		var options Options
+		err := json.Unmarshal([]byte(os.Args[3]), &options)
+		if options.Log = os.Stderr; err == nil {
+			_, err = Run(context.Background(), os.Args[2], options)
+		}
+		if err != nil {
 			fmt.Fprintln(os.Stderr, err)
 			os.Exit(1)
 		}
@@ -50,13 +55,19 @@ func newSmallOptions(outputDirectory string, log io.Writer) Options {
 
 // runScenarioProcess gives a scenario its own process and session, as each validator has. Linux divides processor time
 // between sessions, so scenarios in one process would count their wait for each other as a node's response time.
-func runScenarioProcess(t *testing.T, name, outputDirectory string) {
+func runScenarioProcess(t *testing.T, name string, options Options) {
 	t.Helper()
 	executable, err := os.Executable()
 	if err != nil {
 		t.Fatal(err)
 	}
-	command, log := exec.CommandContext(t.Context(), executable, "scenario", name, outputDirectory), t.Output()
+	log := options.Log
+	options.Log = nil
+	optionsJSON, err := json.Marshal(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	command := exec.CommandContext(t.Context(), executable, "scenario", name, string(optionsJSON))
 	command.Stdout, command.Stderr, command.SysProcAttr = log, log, &syscall.SysProcAttr{Setsid: true}
 	devnet.KillOnParentExit(command.SysProcAttr)
 	if err := command.Run(); err != nil {
@@ -86,7 +97,7 @@ func TestScenariosKeepThePromises(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			directory := devnettest.NewOutputDirectory(t)
-			if runScenarioProcess(t, name, directory); entry.attack != nil {
+			if runScenarioProcess(t, name, newSmallOptions(directory, t.Output())); entry.attack != nil {
 				checkAttackSummary(t, directory)
 			} else {
 				checkOutputAsAnAuditor(t, directory)
