@@ -10,6 +10,7 @@ import (
 
 const (
 	// minWindowRows is the window of an idle client: one job in its reference check and one in admission.
+	// getIdleWindowRows lowers it on a chain with small blocks.
 	minWindowRows = 2 * maxJobRows
 	// targetAdmissionTime is the queueing delay that a backlog adds in the nodes, beyond that of minWindowRows.
 	targetAdmissionTime = 500 * time.Millisecond
@@ -17,15 +18,24 @@ const (
 
 // admissionWindow keeps a backlog in the client, unchecked and unsigned, where it costs no work and cannot expire.
 // It counts the rows that have started and that no entry node has admitted, and those with late receipts. A job starts
-// while they are fewer than minWindowRows plus the rows admitted in about the last targetAdmissionTime, so the window
+// while they are fewer than idleRowCount plus the rows admitted in about the last targetAdmissionTime, so the window
 // doubles with each round trip until the nodes are saturated. See journal/saturation-scheduling.md.
 type admissionWindow struct {
+	// idleRowCount is constant.
+	idleRowCount int
+
 	mutex    sync.Mutex
 	rowCount int
 	// admittedRowCount decays exponentially, and was last updated at decayTime.
 	admittedRowCount float64
 	decayTime        time.Time
 	waiters          []*windowWaiter
+}
+
+// getIdleWindowRows limits minWindowRows to the rows of two blocks of full batches. More batches would
+// expire in a short reference window, and be checked and signed again at the cost of those that can execute.
+func getIdleWindowRows(maxBlockSignatures uint64, maxBatch int) int {
+	return int(min(minWindowRows, 2*maxBlockSignatures*uint64(maxBatch)))
 }
 
 type windowWaiter struct {
@@ -86,7 +96,7 @@ func (w *admissionWindow) recordAdmission(rowCount int) {
 }
 
 // hasSpace, applyDecay and wakeWaiters require the mutex.
-func (w *admissionWindow) hasSpace() bool { return w.rowCount < minWindowRows+int(w.admittedRowCount) }
+func (w *admissionWindow) hasSpace() bool { return w.rowCount < w.idleRowCount+int(w.admittedRowCount) }
 
 func (w *admissionWindow) applyDecay() {
 	now := time.Now()

@@ -31,7 +31,7 @@ func TestAdmittedRowsOccupyTheWindowAgainWhenTheirReceiptsAreLate(t *testing.T) 
 
 func TestAdmissionWindowFollowsTheAdmissionRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var window admissionWindow
+		window := admissionWindow{idleRowCount: minWindowRows}
 		var startedCount, canceledCount atomic.Int64
 		ctx, cancel := context.WithCancel(t.Context())
 		for range 10 {

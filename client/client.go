@@ -113,6 +113,7 @@ func New(config Config, options Options) (*Client, error) {
 		linger:   newLingerPolicy(options.Linger, options.MaxLinger, parameters.GetBlockInterval()),
 		capacity: semaphore.NewWeighted(int64(options.MaxPending)), forkDirectory: config.ForkDirectory,
 		receipts:       receiptQueue{slots: semaphore.NewWeighted(maxReceiptRequests), waitingRows: map[firmHeight][]*queuedReceipt{}},
+		window:         admissionWindow{idleRowCount: getIdleWindowRows(parameters.MaxBlockSignatures, options.MaxBatch)},
 		admissionSlots: make(chan struct{}, maxUnansweredAttempts),
 	}
 	c.chain = newChainTracker(newEpochFollower(anchor, config.StateDirectory), c.stopAtFork)

@@ -42,9 +42,12 @@ func newFakeChain(t testing.TB, referenceWindow uint64) *fakeChain {
 }
 
 // newWeightedChain returns a chain whose firms have genesisPowers in the first epoch, and laterPowers afterwards.
-func newWeightedChain(t testing.TB, referenceWindow uint64, genesisPowers, laterPowers []types.Power) *fakeChain {
+func newWeightedChain(t testing.TB, referenceWindow uint64, genesisPowers, laterPowers []types.Power, overrides ...func(*types.Parameters)) *fakeChain {
 	parameters := types.NewDefaultParameters()
 	parameters.BlockIntervalMs, parameters.EpochLength, parameters.ReferenceWindow = uint64(fakeBlockInterval.Milliseconds()), 10, referenceWindow
+	for _, override := range overrides {
+		override(&parameters)
+	}
 	f := &fakeChain{chain: proofchain.New(parameters, genesisPowers...), positions: map[types.Hash]types.Position{}, uses: map[referenceKey][]types.Position{}}
 	f.chain.NextValidators = proofchain.NewValidatorSet(proofchain.FirmCount, laterPowers...)
 	f.chain.KeepsSalts = true

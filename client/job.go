@@ -58,7 +58,7 @@ func (c *Client) runJob(entries []*entry) {
 }
 
 // splitBacklog exempts from the wait for a full window the firms with the fewest pending rows, as many as have at most
-// minWindowRows together. So the backlog of one firm does not starve the others.
+// the window's idleRowCount together. So the backlog of one firm does not starve the others.
 func (c *Client) splitBacklog(entries []*entry) (exempt, backlog []*entry) {
 	rowCounts := make(map[*firm]int64, len(c.firms))
 	for _, f := range c.firms {
@@ -67,7 +67,7 @@ func (c *Client) splitBacklog(entries []*entry) (exempt, backlog []*entry) {
 	hasBacklog, totalRowCount := map[*firm]bool{}, int64(0)
 	for _, f := range slices.SortedFunc(maps.Keys(rowCounts), func(left, right *firm) int { return cmp.Compare(rowCounts[left], rowCounts[right]) }) {
 		totalRowCount += rowCounts[f]
-		hasBacklog[f] = totalRowCount > minWindowRows
+		hasBacklog[f] = totalRowCount > int64(c.window.idleRowCount)
 	}
 	for _, e := range entries {
 		if slices.ContainsFunc(e.rows, func(r row) bool { return hasBacklog[r.firm] }) {

@@ -31,4 +31,4 @@ and that of round 3 has at most 1 MiB, so the next height is strict again. `Test
 **Attempt.** Three lost rounds raised the suspicion, and large blocks prolonged a confirmed overload. The first passes that test, but two of three runs still collapsed, probably
 because a third of the power must fail first. Neither is in the product. Trusting a validator's own scheduling delay was not built: a firm that floods the validators could then suspend inclusion.
 
-Not traced: in one starved black-box run with a reference window of 8 heights and a backlog of 90,000 batches, goodput fell to a fifth. Batches may have expired before they were sent.
+On a chain with small blocks, the SDK also [signed more than could execute](overload-test-shared-its-process.md).

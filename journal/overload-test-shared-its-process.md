@@ -12,5 +12,20 @@ minutes that the test waits.
 **Failed attempt.** Run before the parallel ones, the test passed ten times in a row. A model reviewer found that this only gave it an easier environment, and did not show
 the test to be wrong, so it was undone. With five clusters on four cores, the unchanged test passed three times of three.
 
-**Open.** In the failed run only about 100 rows a second were acknowledged, of a capacity of 510. That was not traced; it fits
-[the fall of goodput above capacity](overload-lowers-goodput.md).
+**A cause in the SDK, fixed.** A model traced the backlog of a failed run: one client had signed 107,000 batches while all four had 11,000 rows acknowledged. The admission window of an idle client
+was 16,384 rows on any chain, but this one takes 2,040 signatures within its reference window. The other batches expired, and were checked and signed again. The window is now at most
+2 × `MaxBatch` × `max_block_signatures` rows. `TestSignedBacklogIsLimitedToTheSignaturesOfTwoBlocks` fails without that.
+
+The test alone on one core of a busy host, with both builds at the same time on two cores, which were swapped for the second run:
+
+| | Before | After |
+|---|---|---|
+| Rows acknowledged a second, of 510 | 268, 239 | 344, 327 |
+| Signatures of one client for each of its rows, about | 3.6, 4.1 | 2.1, 1.8 |
+
+**Cost.** None with the default `max_block_signatures`, or with a `MaxBatch` above 32. Otherwise a firm waits behind another firm of its client with fewer pending rows than before.
+The limit uses the genesis's value, and assumes full batches, so it does not restrain groups under a large `MaxBatch`.
+
+**Still open.** With all five black-box clusters on two cores the test fails with that fix too; `go test` runs two at a time there. Its load is open loop until its faults end, so once they take
+about a minute, no chain of this capacity can drain the backlog in two. A process and session for each test did not help, and was undone: the validators were then starved instead, and
+[their goodput fell](overload-lowers-goodput.md).

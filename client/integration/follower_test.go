@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -61,7 +62,8 @@ func (c *cluster) loadFirmConfig() client.Config {
 
 func (f *follower) startProcess() {
 	f.process = exec.Command(os.Args[0], "node", "--home", f.home.Directory)
-	f.process.Stderr = f.t.Output()
+	f.process.Stderr, f.process.SysProcAttr = f.t.Output(), &syscall.SysProcAttr{Setsid: true} // See devnettest.NewCommand.
+	devnet.KillOnParentExit(f.process.SysProcAttr)
 	f.requireSuccess(f.process.Start())
 }
 
