@@ -191,6 +191,7 @@ func (c *Client) Close() error {
 	c.flushQueue()
 	c.tasks.Wait()
 	c.handleFork.Do(func() {}) // Waits for a report that is under way.
+	c.chain.closeEpochFile()
 	c.chain.saved.closeFiles()
 	c.pool.closeConnections()
 	if fork := c.fork.Load(); fork != nil {

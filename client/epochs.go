@@ -33,6 +33,7 @@ type epochFollower struct {
 
 	saveMutex  sync.Mutex
 	savedEpoch types.Epoch
+	isClosed   bool
 }
 
 // newEpochFollower resumes from the file in directory. Without a usable one, it starts at the anchor.
@@ -106,7 +107,7 @@ func (f *epochFollower) saveEpochFile() {
 	f.saveMutex.Lock()
 	defer f.saveMutex.Unlock()
 	epoch := f.lightClient.GetLastEpoch()
-	if f.path == "" || epoch == f.savedEpoch {
+	if f.path == "" || f.isClosed || epoch == f.savedEpoch {
 		return
 	}
 	data := []byte{epochFileVersion}
@@ -116,6 +117,14 @@ func (f *epochFollower) saveEpochFile() {
 	if writeStateFile(f.path, data) == nil {
 		f.savedEpoch = epoch
 	}
+}
+
+// closeEpochFile saves the file for the last time. A survey or a hedged request can outlast Client.Close.
+func (f *epochFollower) closeEpochFile() {
+	f.saveEpochFile()
+	f.saveMutex.Lock()
+	defer f.saveMutex.Unlock()
+	f.isClosed = true
 }
 
 // followEpochs adds epoch proofs from n until the light client knows the validators of height.
