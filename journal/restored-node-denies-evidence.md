@@ -11,7 +11,7 @@ heights old.
 archived height outside them. Until it has, `ListEvidence` gives `missing_height_count`, the SDK asks other firms or returns
 `ErrIncompleteEvidence`, and an export of an unknown case fails with `NODE_BEHIND`.
 
-**Cost.** The first start after the upgrade reads every stored header once, in the background; it trusts the old log for pruned heights. A
+**Cost.** The first start after the upgrade reads every stored header once, in the background; a pruning node also [reads its archive](pruned-node-denies-evidence.md). A
 node that is backfilling gives no complete list.
 
 **Test.** `TestCommittedEvidenceIsReadAgainFromTheBlocksAndTheArchive`, `TestListAfterAStateSyncIsIncompleteUntilBackfillAddsTheOlderCases`.

@@ -17,6 +17,8 @@ const (
 	historyPollInterval = time.Second
 	// revisitedHeightsPerStep bounds the heights that one task of the loop compares.
 	revisitedHeightsPerStep = 64
+	// maxScanFailuresPerPoll bounds the heights that a scan finds unreadable for the first time between two polls.
+	maxScanFailuresPerPoll = 256
 )
 
 // historyState belongs to the loop.
@@ -26,6 +28,10 @@ type historyState struct {
 	// scanHeight is where the next scan starts. It moves on after a failure, so that one unreadable height blocks no other.
 	scanHeight types.Height
 	isScanning bool
+	// unreadable holds the heights at which a scan has failed. One of them is tried at each poll that finds no other.
+	unreadable store.RangeSet
+	// scanFailureCount is the number of failures since the last poll.
+	scanFailureCount int
 	// skipped holds the heights below the tip for which a statement is stored, but was not compared with the commit.
 	skipped        *rangeLog
 	isSkippedDirty bool
@@ -34,18 +40,15 @@ type historyState struct {
 func (s *Service) pollHistory() {
 	s.config.Loop.PostAfter(historyPollInterval, s.pollHistory)
 	s.committed.tip, s.history.polledTip = max(s.committed.tip, s.history.polledTip), s.getSection().GetView().GetHeight()-1
+	s.history.scanFailureCount = 0
 	s.scanBlocks()
 	s.revisitSkippedHeights()
 }
 
 // scanBlocks copies to the committed log, in the background, the evidence of the stored and archived heights that it does not cover.
 func (s *Service) scanBlocks() {
-	uncovered := s.committed.getUncoveredHeights()
-	readable := uncovered.Subtract(uncovered.Subtract(s.config.Store.GetRanges()))
-	if len(readable) == 0 { // An archive that does not answer delays no stored height.
-		readable = uncovered.Subtract(uncovered.Subtract(s.config.Store.GetFullHistory().GetRanges()))
-	}
-	if len(readable) == 0 || s.history.isScanning {
+	readable, isRetry := s.selectScanHeights()
+	if len(readable) == 0 || s.history.isScanning || (isRetry && s.history.scanFailureCount > 0) || s.history.scanFailureCount >= maxScanFailuresPerPoll {
 		return
 	}
 	heights := readable[0]
@@ -71,13 +74,30 @@ func (s *Service) scanBlocks() {
 			s.recordCommittedEvidence(heights.First+types.Height(index), list)
 		}
 		s.history.isScanning, s.history.scanHeight = false, heights.First+types.Height(len(lists))
-		if err == nil {
-			s.scanBlocks()
-			return
+		if isRetry && len(lists) > 0 { // The archive answers again.
+			s.history.unreadable = nil
 		}
-		s.logger.Debug("cannot read the evidence of a block", "height", s.history.scanHeight, "error", err)
-		s.history.scanHeight++
+		if err != nil {
+			s.logger.Debug("cannot read the evidence of a block", "height", s.history.scanHeight, "error", err)
+			s.history.unreadable.AddRange(store.Range{First: s.history.scanHeight, Last: s.history.scanHeight})
+			s.history.scanHeight++
+			s.history.scanFailureCount++
+		}
+		s.scanBlocks()
 	})
+}
+
+// selectScanHeights returns the uncovered heights that come next: the stored ones, so that an archive that does not answer
+// delays none of them, then the archived ones, and last, with isRetry, those at which a scan has failed.
+func (s *Service) selectScanHeights() (heights store.RangeSet, isRetry bool) {
+	uncovered := s.committed.getUncoveredHeights()
+	for _, available := range []store.RangeSet{s.config.Store.GetRanges(), s.config.Store.GetFullHistory().GetRanges()} {
+		heights = uncovered.Subtract(uncovered.Subtract(available))
+		if untried := heights.Subtract(s.history.unreadable); len(untried) > 0 {
+			return untried, false
+		}
+	}
+	return heights, true
 }
 
 // recoverCommittedEvidence copies the evidence that a crash kept out of the committed log, before anything is listed.

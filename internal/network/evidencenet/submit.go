@@ -40,7 +40,7 @@ type SubmitResult struct {
 	// or to backfill. It keeps them, and compares them again then.
 	DeferredCount int
 	// UnexaminedCount is the number of items that the node discarded for lack of time, room or history. If it is
-	// not 0 and there is no case, Submit fails with ErrOverloaded or ErrNotCompared.
+	// not 0 and there is no case, Submit fails with ErrOverloaded, ErrNotCompared or ErrIncomplete.
 	UnexaminedCount int
 	// ExpiredCount is the number of votes that were ignored because their height has expired.
 	ExpiredCount int
@@ -75,7 +75,7 @@ type openSubmission struct {
 
 // Submit compares proofs and votes with each other and with what the node has seen, and waits for
 // the evidence that results. It verifies proof files on the calling goroutine, so the caller bounds
-// the concurrent calls. It fails with ErrInvalidSubmission, ErrOverloaded, ErrNotStored or ErrNotCompared.
+// the concurrent calls. It fails with ErrInvalidSubmission, ErrOverloaded, ErrNotStored, ErrNotCompared or ErrIncomplete.
 func (s *Service) Submit(ctx context.Context, submission Submission) (SubmitResult, error) {
 	open, err := s.prepareSubmission(submission)
 	if err == nil && submission.WaitForAdmission != nil {
@@ -114,7 +114,7 @@ func (s *Service) getResult(o *openSubmission) (SubmitResult, error) {
 	return o.result, nil
 }
 
-// refuseItems records that count items can be neither compared nor kept. cause is an ErrNotCompared.
+// refuseItems records that count items can be neither compared nor kept. cause is an ErrNotCompared or an ErrIncomplete.
 func (o *openSubmission) refuseItems(count int, cause error) {
 	o.result.UnexaminedCount, o.uncomparedErr = o.result.UnexaminedCount+count, cause
 }
@@ -198,8 +198,22 @@ func (s *Service) answerSubmission(open *openSubmission) {
 			open.addCase(s.describeOwnEvidence(found), file)
 		}
 	}
+	s.withholdExpiredCases(open)
 	slices.SortStableFunc(open.result.Cases, func(left, right Case) int { return cmp.Compare(getAnswerRank(left), getAnswerRank(right)) })
 	close(open.done)
+}
+
+// withholdExpiredCases counts each expired case as unexamined while a block that the node has not read may hold it.
+// A fork stays in the answer, because the submitter may have no other source of its file.
+func (s *Service) withholdExpiredCases(open *openSubmission) {
+	heightCount := s.countUncoveredHeights()
+	open.result.Cases = slices.DeleteFunc(open.result.Cases, func(found Case) bool {
+		if found.State != Expired || heightCount == 0 {
+			return false
+		}
+		open.refuseItems(1, fmt.Errorf("%w: case %s has expired, and may be committed in one of the other %d", ErrIncomplete, found.ID, heightCount))
+		return !found.Verdict.IsFork
+	})
 }
 
 func (s *Service) syncDeferred(open *openSubmission) error {

@@ -1,0 +1,9 @@
+# A committed case was called expired until the archive scan reached it
+
+- **Found by** a model tester of the operator's tools.
+- **Symptom.** After an upgrade or a loss of `evidence/`, a pruning node answered `evidence submit` with `expired` for a case that a block holds. A lost segment delayed the scan of all later heights by 1 s for each of its heights.
+- **Cause.** The state of a case ignored the heights that the committed log does not cover. After any failed read, the scan waited for the next poll.
+- **Fix.** While heights are uncovered, an expired case counts as unexamined, and a call without another case fails with `NODE_BEHIND`. A fork is still returned, as `expired` and with `unexamined_count`, because its file
+  may exist nowhere else. The scan goes on after a failure, up to 256 times a second, and remembers the height; it tries one such height a second when no other is left.
+- **Cost.** A node with a gap in its history gives no state for an expired case. While its archive is down, a scanning node tries each uncovered height once.
+- **Tests.** `TestCommittedCaseIsNotCalledExpiredBeforeItsBlockIsRead`, `TestLostSegmentDoesNotDelayTheScanOfLaterHeights`.
