@@ -11,4 +11,6 @@
   nothing can recover the spellings; `--allow-missing` then restores the earlier behaviour.
 - **The same on an export of 0.3.0,** found by a model tester of the upgrade, on real processes: `Lodz-1` paid again after `Łódź-1`. The keys of extended spellings had been added without a new
   file version, so a file of 0.3.0 counted as complete. Complete files now have version 3, and one of version 2 needs a lookalike file, at the same cost.
-- **Tests.** `TestFileOfVersion2FindsExtendedLookalikesAlsoInASecondSuccessor`, `TestFilesOfEveryReleaseStillOpen`, `TestFileOfVersion1FindsEveryLookalike`, `TestDamagedOrForeignLookalikeFileIsRefused`, `TestSuccessorOnReferenceFilesOfVersion1PaysNoLookalike`.
+- **The same with a lagging node,** found by a model tester of the upgrade, on real processes: a node that had a group's post but not its approval explained every entry of a file of version 1, so the command
+  passed, and a lookalike of the group's row paid again. It now [requires the exported block](successor-pays-again.md#a-successor-that-already-runs-on-such-an-export) of each earlier chain.
+- **Tests.** `TestNodeWithoutTheExportedBlockIsRefusedAlthoughItExplainsEveryEntry`, `TestFileOfVersion2FindsExtendedLookalikesAlsoInASecondSuccessor`, `TestFilesOfEveryReleaseStillOpen`, `TestFileOfVersion1FindsEveryLookalike`, `TestDamagedOrForeignLookalikeFileIsRefused`, `TestSuccessorOnReferenceFilesOfVersion1PaysNoLookalike`.

@@ -17,7 +17,7 @@
 - **Fix.** The lookalike file also has the omitted uses, as today's export would write them, and exact lookups search it. The genesis has no predecessor or height, but its time is that of the exported
   block, and the salt seed of its accounts file depends on that block's hash. So no use above that block or of another branch is added, and the command fails unless it finds the exported block of each earlier chain.
   In a genesis of version 1 or 2 that names any reference file, the other firms need a lookalike file too, and a further export gives them a file of version 2, which passes that need on.
-- **Cost.** Those firms cannot pay until they have the file. If references were omitted, the command needs the successor's accounts file, replays the exported state and reads the blocks twice.
+- **Cost.** Those firms cannot pay until they have the file. If references were omitted, the command needs the successor's accounts file. With that file it replays the exported state and reads the blocks twice.
 - **Not chosen.** Taking the uses below the lowest exported height needs no accounts file, but a firm without a file has no such height, and a file mixes the heights of several chains.
 - **Open: `unmarked-successor-pays-again`.** If the export omitted every reference, the genesis has no member that a first chain lacks, so no program can know that a predecessor exists. Demanding files on every
   chain of version 1 or 2 would stop all first chains. SDK and nodes use the files once the operators have written them. For the same reason, the command cannot ask for the predecessor of such a chain.

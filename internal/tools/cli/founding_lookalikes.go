@@ -31,7 +31,7 @@ without which that firm cannot pay.`,
 		RunE: runOffline(func(command *cobra.Command, _ []string) error { return e.writeFiles(command) }),
 	}
 	addFileFlag(command, &e.genesisPath, "genesis", "json", "genesis `FILE` of the successor chain")
-	addFileFlag(command, &e.accountsPath, "accounts-file", "bin", "accounts `FILE` of the successor chain, read if its export omitted references (default: accounts.bin beside the genesis)")
+	addFileFlag(command, &e.accountsPath, "accounts-file", "bin", "accounts `FILE` of the successor chain, which identifies the exported branch; required if the export omitted references (default: accounts.bin beside the genesis)")
 	command.Flags().StringArrayVar(&e.homeDirectories, "home", nil, "home `DIR` of a stopped node of an earlier chain (repeatable)")
 	command.Flags().BoolVar(&e.allowsMissing, "allow-missing", false, "accept that earlier blocks are lost; a lookalike of their references, or one that the export omitted, can then pay again")
 	requireFlags(command, "genesis")

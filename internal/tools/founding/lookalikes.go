@@ -56,15 +56,15 @@ func (c *LookalikeCollector) Close() error {
 	return errors.Join(c.spillFile.Close(), os.Remove(c.spillFile.Name()))
 }
 
-// AddPredecessors reads every block of nodes. accountsPath is the successor's accounts file, which is read only if the
-// export omitted references.
+// AddPredecessors reads every block of nodes. accountsPath is the successor's accounts file, which tells the exported
+// branch. It may be absent unless the export omitted references.
 func (c *LookalikeCollector) AddPredecessors(ctx context.Context, nodes []*StoppedNode, accountsPath string) error {
 	successor := c.genesis
 	newestFirst := slices.SortedStableFunc(slices.Values(nodes), func(left, right *StoppedNode) int { return cmp.Compare(right.genesis.Time, left.genesis.Time) })
 	for _, node := range newestFirst {
 		exportHeight, hasOmittedUse, err := c.addExportedUses(ctx, node, successor.Time)
 		isPredecessor := exportHeight > 0
-		if err == nil && isPredecessor && hasOmittedUse {
+		if _, statErr := os.Stat(accountsPath); err == nil && isPredecessor && (hasOmittedUse || statErr == nil) {
 			isPredecessor, err = c.addOmittedUses(ctx, node, exportHeight, successor, accountsPath)
 		}
 		if err != nil {
@@ -99,7 +99,7 @@ func (c *LookalikeCollector) addOmittedUses(ctx context.Context, node *StoppedNo
 ) (isPredecessor bool, err error) {
 	saltSeed, err := readSaltSeed(accountsPath, successor)
 	if err != nil {
-		return false, fmt.Errorf("the export omitted references, and the accounts file of chain %q shows their branch; see --accounts-file: %w", successor.Name, err)
+		return false, fmt.Errorf("read the accounts file of chain %q, which identifies the exported branch; see --accounts-file: %w", successor.Name, err)
 	}
 	snapshot, err := node.replaySnapshot(ctx, exportHeight)
 	if err != nil || snapshot.DeriveSaltSeed() != saltSeed {

@@ -125,3 +125,12 @@ func TestSuccessorWithoutAnyReferenceFilePaysNothingAgain(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "unmarked-successor-pays-again", violation)
 }
+
+func TestNodeWithoutTheExportedBlockIsRefusedAlthoughItExplainsEveryEntry(t *testing.T) {
+	node := openGeneratedNode(t, 0, payAtHeights(map[types.Height]string{12: "kept", 20: "last"}))
+	successor := exportOldSuccessor(t, node, map[types.FirmID]string{0: "kept"})
+	otherBranch := openGeneratedNode(t, 0, payAtHeights(map[types.Height]string{12: "kept"}))
+	expectError(t, successor.writeLookalikes(t, otherBranch), "no node has the exported block")
+	successor.genesis.Time = chaintest.Must(node.log.ReadCommit(node.log.GetTip())).Header.Payload.Time + 1 // The node stopped below the export.
+	expectError(t, successor.writeLookalikes(t, node), "no node has the exported block")
+}
