@@ -102,6 +102,8 @@ type heightState struct {
 	// lateSenders, who hold latePower, have sent a message of an earlier round since lastLateRound.
 	lateSenders types.Bitmap
 	latePower   types.Power
+	// noQuorumTimeoutCount is the number of rounds in which this node has timed out only because no quorum was left.
+	noQuorumTimeoutCount int
 	// decidedAt and parentDecidedAt are when the commit certificates of this height and of the parent arrived, or never.
 	decidedAt, parentDecidedAt time.Duration
 	isProposerUnpredicted      bool

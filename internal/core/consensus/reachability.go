@@ -11,6 +11,10 @@ const (
 	participationAge = 2
 	// maxSightingAge is the number of heights for which a listed confirm shows that its signer runs.
 	maxSightingAge = 8
+	// maxNoQuorumTimeouts bounds the rounds of a height that a node ends early on the assumption that the validators without a
+	// link have stopped, which only a commit could refute. It leaves room for the fenced rounds of several restarts.
+	// See journal/cut-links-spin-rounds.md.
+	maxNoQuorumTimeouts = 6
 )
 
 // sighting tells a validator that has stopped from one that only this node has no link to.

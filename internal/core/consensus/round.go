@@ -194,8 +194,14 @@ func (m *Machine) canTimeOut() bool { return m.isActive() && m.round.ownVotes[ty
 // fenced round, after a refused proposal, if the proposer has stopped or abstains, or if no
 // quorum is left.
 func (m *Machine) tryTimeout() bool {
-	if !m.canTimeOut() || (m.getNow() < m.getRoundDeadline() && m.canVote() && !m.hasProposerFailed() && m.isQuorumLeft()) {
+	if !m.canTimeOut() {
 		return false
+	}
+	if m.getNow() < m.getRoundDeadline() && m.canVote() && !m.hasProposerFailed() {
+		if m.isQuorumLeft() {
+			return false
+		}
+		m.height.noQuorumTimeoutCount++
 	}
 	m.castVote(types.Statement{Type: types.Timeout, Height: m.view.GetHeight(), Round: m.round.number})
 	return true
@@ -232,7 +238,7 @@ func (m *Machine) handleAbstention(peer transport.PeerID, position Position) {
 }
 
 // isQuorumLeft reports whether the running validators that have neither timed out nor abstained are
-// still a quorum.
+// still a quorum. After maxNoQuorumTimeouts, every validator counts as running.
 func (m *Machine) isQuorumLeft() bool {
 	var timedOut types.Bitmap
 	if timeouts := m.height.tallies[tallyKey{types.Timeout, m.round.number}]; timeouts != nil {
@@ -241,8 +247,9 @@ func (m *Machine) isQuorumLeft() bool {
 		return true
 	}
 	var power types.Power
+	countsUnlinked := m.height.noQuorumTimeoutCount >= maxNoQuorumTimeouts
 	for index := range m.view.Validators.GetCount() {
-		if !timedOut.Contains(index) && !m.round.abstainers.Contains(index) && m.isRunning(index) {
+		if !timedOut.Contains(index) && !m.round.abstainers.Contains(index) && (countsUnlinked || m.isRunning(index)) {
 			power += m.view.Validators.GetValidator(index).Power
 		}
 	}
