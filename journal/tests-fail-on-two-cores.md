@@ -13,4 +13,7 @@ Limits, loads, seeds and parallelism are unchanged. The documented command and `
 
 **Tests.** `TestCommandHasItsOwnSession`, and [a complete run on two cores](../docs/testing.md#two-cores).
 
+**What remains.** On a busier host, two complete runs passed, but `TestLyingAPISkewedClocksAndKeyRotationsCauseNoWrongAnswer` took 12 minutes in each, against 3 with only one other test beside it on a quieter one.
+Its load continues while it audits the disks, which took up to two minutes, so it still builds a backlog.
+
 **Cost.** Ctrl-C no longer reaches those processes; Linux kills them when the test process ends.
