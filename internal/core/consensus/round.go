@@ -238,7 +238,8 @@ func (m *Machine) handleAbstention(peer transport.PeerID, position Position) {
 }
 
 // isQuorumLeft reports whether the running validators that have neither timed out nor abstained are
-// still a quorum. After maxNoQuorumTimeouts, every validator counts as running.
+// still a quorum. After maxNoQuorumTimeouts, every validator counts as running, unless abstentions alone leave no quorum:
+// a restart causes those, and a cut link does not.
 func (m *Machine) isQuorumLeft() bool {
 	var timedOut types.Bitmap
 	if timeouts := m.height.tallies[tallyKey{types.Timeout, m.round.number}]; timeouts != nil {
@@ -246,10 +247,17 @@ func (m *Machine) isQuorumLeft() bool {
 	} else if m.round.abstainers == nil {
 		return true
 	}
+	if m.round.abstainers != nil && !m.isQuorumWithout(nil, false) {
+		return false
+	}
+	return m.isQuorumWithout(timedOut, m.height.noQuorumTimeoutCount >= maxNoQuorumTimeouts)
+}
+
+// isQuorumWithout reports whether a quorum runs apart from excluded and the round's abstainers.
+func (m *Machine) isQuorumWithout(excluded types.Bitmap, countsUnlinked bool) bool {
 	var power types.Power
-	countsUnlinked := m.height.noQuorumTimeoutCount >= maxNoQuorumTimeouts
 	for index := range m.view.Validators.GetCount() {
-		if !timedOut.Contains(index) && !m.round.abstainers.Contains(index) && (countsUnlinked || m.isRunning(index)) {
+		if !excluded.Contains(index) && !m.round.abstainers.Contains(index) && (countsUnlinked || m.isRunning(index)) {
 			power += m.view.Validators.GetValidator(index).Power
 		}
 	}
