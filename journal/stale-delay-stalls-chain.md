@@ -22,3 +22,13 @@ The round is now shortened once the honest validators are back.
 - **Cost.** In the simulation of an unmeasured one-way delay of 2 to 10 s, three heights take as long as before with 4 and 7 validators, and up to 6% longer with 31.
   Faulty validators still count toward that third once an honest one is late.
 - **Test.** `TestOnlyLateVotesOfOverAThirdOfThePowerLengthenRounds` failed before the fix.
+
+## A reconnect kept the long delay for 15 s
+
+- **Found by** a model tester of this fix.
+- **Symptom.** A one-way delay of 3 s ended with a reset of all connections. One paused validator of four then stopped commits for 10.4 to 11.5 s.
+- **Cause.** The reset lost the pending pings, and the links were back before the next measurement. No other ping was sent until the lost one was 15 s old.
+- **Fix.** A pending ping to a peer whose delay exceeds 500 ms is retried every second with a new nonce, and the first answer to any of them is the sample.
+- **Result.** The longest gap in four such runs on real processes is 1.0 s.
+- **Cost.** Such a peer gets one ping a second instead of one per round trip.
+- **Test.** `TestQuorumDelayFallsSoonAfterAReconnect` failed before the fix.

@@ -32,10 +32,12 @@ type delayMeter struct {
 }
 
 type peerDelay struct {
-	// nonce and pingTime are those of the last ping.
+	// nonce and pingTime are those of the last ping that is no retry.
 	nonce     uint64
 	pingTime  time.Time
 	isPending bool
+	// retryTimes maps the nonces of the pending ping's retries to their send times. A reconnect may have lost that ping.
+	retryTimes map[uint64]time.Time
 	// delay is 0 if it does not count.
 	delay time.Duration
 	// unconfirmedDelay is the previous sample if that was above delay, and otherwise 0.
@@ -91,11 +93,15 @@ func (m *delayMeter) sendPingIfDue(peer transport.PeerID, state *peerDelay, isId
 	isDue := age >= idlePingInterval || (!isIdle && (age >= pingInterval || state.delay > longDelay))
 	if !state.isPending && isDue {
 		m.sendPing(peer, state)
+	} else if state.isPending && state.delay > longDelay {
+		nonce := rand.Uint64()
+		state.retryTimes[nonce] = time.Now()
+		m.network.Send(peer, transport.Health, message{nonce: nonce}.encode())
 	}
 }
 
 func (m *delayMeter) sendPing(peer transport.PeerID, state *peerDelay) {
-	state.nonce, state.pingTime, state.isPending = rand.Uint64(), time.Now(), true
+	state.nonce, state.pingTime, state.isPending, state.retryTimes = rand.Uint64(), time.Now(), true, map[uint64]time.Time{}
 	m.network.Send(peer, transport.Health, message{nonce: state.nonce}.encode())
 }
 
@@ -104,7 +110,12 @@ func (m *delayMeter) handleAnswer(peer transport.PeerID, received message) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	state := m.peers[peer]
-	if state == nil || !state.isPending || received.nonce != state.nonce {
+	if state == nil || !state.isPending {
+		return
+	}
+	if retryTime, isRetry := state.retryTimes[received.nonce]; isRetry {
+		state.pingTime = retryTime
+	} else if received.nonce != state.nonce {
 		return
 	}
 	sample := min(time.Since(state.pingTime), transport.MaxRoundTrip)

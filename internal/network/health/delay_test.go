@@ -116,3 +116,34 @@ func TestDelayBehindAProxyIsMeasuredWithoutAStall(t *testing.T) {
 		})
 	}
 }
+
+// A reconnect between two measurements ends the delay and loses the pings in flight.
+func TestQuorumDelayFallsSoonAfterAReconnect(t *testing.T) {
+	const delay = 6 * time.Second
+	for delaySeconds := 30; delaySeconds < 38; delaySeconds++ {
+		synctest.Test(t, func(t *testing.T) {
+			var prober *Prober
+			validators, reconnectTime := newValidators(t), time.Now().Add(time.Duration(delaySeconds)*time.Second-time.Second/2)
+			prober = NewProber(sendFunc(func(peer transport.PeerID, payload []byte) {
+				question, _ := decodeMessage(payload)
+				answerDelay := time.Millisecond
+				if remaining := time.Until(reconnectTime); remaining > delay {
+					answerDelay += delay
+				} else if remaining > 0 {
+					return
+				}
+				time.AfterFunc(answerDelay, func() { prober.HandleMessage(peer, message{nonce: question.nonce, isAnswer: true}.encode()) })
+			}), nil)
+			measureFor := func(seconds int) time.Duration {
+				for range seconds {
+					prober.MeasureQuorumDelay(validators, transport.PeerID{}, true)
+					time.Sleep(time.Second)
+				}
+				return prober.GetQuorumDelay()
+			}
+			if before, after := measureFor(delaySeconds), measureFor(2); before < delay || after != 0 {
+				t.Errorf("the quorum delay is %v before and %v after a reconnect at %d s, expected at least %v and 0", before, after, delaySeconds, delay)
+			}
+		})
+	}
+}
