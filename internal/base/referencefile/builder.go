@@ -50,7 +50,7 @@ func (r *entryRuns) addMemoryRun(data []byte) { r.addRun(bytes.NewReader(data), 
 
 // Builder collects the uses of one firm, oldest first, and writes their file by a merge sort.
 type Builder struct {
-	// resolutions take precedence over entries with the same key.
+	// resolutions take precedence over entries with the same key, unless only the entry is settled.
 	entries, resolutions          entryRuns
 	lacksTerms, lacksExtendedKeys bool
 }
@@ -114,7 +114,7 @@ func (b *Builder) Write(writer io.Writer) error {
 	for _, list := range []*entryRuns{&b.resolutions, &b.entries} {
 		list.addMemoryRun(list.takeUnsorted())
 		for _, run := range list.runs {
-			cursor := &runCursor{reader: bufio.NewReader(io.NewSectionReader(run, 0, run.Size())), precedence: len(cursors), list: list}
+			cursor := &runCursor{reader: bufio.NewReader(io.NewSectionReader(run, 0, run.Size())), precedence: len(cursors)}
 			if err := cursor.readNext(); err != nil {
 				return err
 			}
@@ -138,13 +138,13 @@ func (b *Builder) Write(writer io.Writer) error {
 	return output.Flush()
 }
 
-// takeKey consumes the entries of the lowest key, and returns the one to keep. A resolution yields only to another.
+// takeKey consumes the entries of the lowest key, and returns the one to keep. Only a settled use replaces an earlier one.
 func (h *cursorHeap) takeKey() (selected entry, err error) {
 	isSettled := func(candidate *entry) bool { return types.Status(candidate[entrySize-1]) == types.StatusSettled }
-	selected, list := (*h)[0].current, (*h)[0].list
+	selected = (*h)[0].current
 	for len(*h) > 0 && compareKeys(&selected, &(*h)[0].current) == 0 {
 		cursor := (*h)[0]
-		if cursor.list == list && isSettled(&cursor.current) && !isSettled(&selected) {
+		if isSettled(&cursor.current) && !isSettled(&selected) {
 			selected = cursor.current
 		}
 		switch err := cursor.readNext(); {
@@ -164,7 +164,6 @@ type runCursor struct {
 	reader     io.Reader
 	current    entry
 	precedence int
-	list       *entryRuns
 }
 
 func (c *runCursor) readNext() error {

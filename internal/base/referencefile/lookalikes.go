@@ -52,6 +52,9 @@ func HasFiles(genesis *types.Genesis) bool {
 // AcceptsLookalikes reports whether a lookalike file can add anything to the file.
 func (f File) AcceptsLookalikes() bool { return f.lacksExtendedKeys || !f.chainID.IsZero() }
 
+// HasLookalikes reports whether the file has a lookalike file.
+func (f File) HasLookalikes() bool { return f.lookalikes != nil }
+
 // ReadLookalikes is Read for the lookalike file of firm. It returns nil if there is none.
 func ReadLookalikes(directory string, firm *types.GenesisFirm) ([]byte, error) {
 	if firm.Name == "" {
@@ -140,10 +143,10 @@ func (b *LookalikesBuilder) Add(query types.ReferenceQuery) {
 	}
 }
 
-// IsExported reports whether the reference file has reference.
-func (b *LookalikesBuilder) IsExported(reference string) bool {
-	_, isExported := b.file.Find(reference)
-	return isExported
+// IsOmitted reports whether the reference file lacks reference or, if maySettle is set, lacks a settled use of it.
+func (b *LookalikesBuilder) IsOmitted(reference string, maySettle bool) bool {
+	use, isExported := b.file.Find(reference)
+	return !isExported || (maySettle && use.Status != types.StatusSettled)
 }
 
 // GetBuilder returns the builder of the lookalike file, for the uses that the export omitted.

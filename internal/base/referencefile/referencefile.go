@@ -96,14 +96,16 @@ func Decode(data []byte, firm *types.GenesisFirm) (File, error) {
 	return File{entries: data[1:], lacksTerms: data[0] == spellingsVersion, lacksExtendedKeys: data[0] <= unextendedVersion}, nil
 }
 
-// Find returns the use of exactly reference.
+// Find returns the use of exactly reference, and prefers one that settled.
 func (f File) Find(reference string) (use Use, isFound bool) {
 	if len(f.entries) == 0 && f.lookalikes == nil {
 		return Use{}, false
 	}
 	key := getKey(reference)
-	if use, isFound = f.findKey(key); !isFound && f.lookalikes != nil {
-		return f.lookalikes.findKey(key)
+	if use, isFound = f.findKey(key); f.lookalikes != nil && (!isFound || use.Status != types.StatusSettled) {
+		if other, hasKey := f.lookalikes.findKey(key); hasKey && (!isFound || other.Status == types.StatusSettled) {
+			return other, true
+		}
 	}
 	return use, isFound
 }

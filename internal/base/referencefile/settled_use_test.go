@@ -41,3 +41,12 @@ func TestRefusalNamesTheLookalikeThatSettled(t *testing.T) {
 		}
 	}
 }
+
+func TestWithdrawnGroupDoesNotHideASettledUseOfItsReference(t *testing.T) {
+	var builder Builder
+	builder.Add(types.ReferenceQuery{Reference: "paid", Terms: 2}, newUse(1))
+	builder.AddResolution("paid", Use{Position: types.Position{Height: 3}, Status: types.StatusWithdrawn})
+	if use, _ := decodeBuilder(t, &builder).Find("paid"); use != newUse(1) {
+		t.Errorf("Find = %+v, expected the settled use", use)
+	}
+}

@@ -71,10 +71,22 @@ func (c *LookalikeCollector) AddPredecessors(ctx context.Context, nodes []*Stopp
 			return err
 		}
 		if isPredecessor {
-			successor, accountsPath, c.hasFirstChain = node.genesis, node.settings.AccountsFile, !referencefile.HasFiles(node.genesis)
+			successor, accountsPath, c.hasFirstChain = node.genesis, node.settings.AccountsFile, isFirstChain(node, successor)
 		}
 	}
 	return nil
+}
+
+// isFirstChain reports whether nothing shows that the chain of node, the predecessor of successor, has a predecessor too.
+// This release's export of a first chain needs no lookalike files, and neither does any successor of that export.
+func isFirstChain(node *StoppedNode, successor *types.Genesis) bool {
+	if referencefile.HasFiles(node.genesis) || !referencefile.MayOmitFiles(successor) {
+		return false
+	}
+	return !slices.ContainsFunc(node.genesis.Firms, func(firm types.GenesisFirm) bool {
+		file, err := referencefile.Load(filepath.Dir(node.settings.GenesisFile), node.genesis, &firm)
+		return err == nil && file.HasLookalikes()
+	})
 }
 
 // addExportedUses adds the uses whose references the files have. An export gives the successor the time of the exported
@@ -106,7 +118,7 @@ func (c *LookalikeCollector) addOmittedUses(ctx context.Context, node *StoppedNo
 		return false, err
 	}
 	collector := newReferenceCollector(snapshot)
-	collector.isSkipped = func(firm types.FirmID, reference string) bool { return !c.isOmitted(firm, reference) }
+	collector.isSkipped = func(firm types.FirmID, reference string) bool { return !c.isOmitted(firm, reference, true) }
 	for firm, builder := range c.builders {
 		if int(firm) < len(collector.builders) {
 			collector.builders[firm] = builder.GetBuilder()
@@ -139,7 +151,7 @@ func (c *LookalikeCollector) addBlock(node *StoppedNode, height types.Height) (b
 	for _, outcome := range results.GetOutcomes() {
 		if outcome.Status.UsesReference() {
 			c.addUse(outcome.Firm, outcome.GetReferenceQuery())
-			hasOmittedUse = hasOmittedUse || c.isOmitted(outcome.Firm, outcome.GetReference())
+			hasOmittedUse = hasOmittedUse || c.isOmitted(outcome.Firm, outcome.GetReference(), outcome.GetReportedStatus() == types.StatusSettled)
 		}
 	}
 	for _, row := range results.GetPendingRows() {
@@ -149,9 +161,10 @@ func (c *LookalikeCollector) addBlock(node *StoppedNode, height types.Height) (b
 }
 
 // isOmitted reports whether the lookalike file of firm is being written, and its reference file lacks reference.
-func (c *LookalikeCollector) isOmitted(firm types.FirmID, reference string) bool {
+// If maySettle is set, a failed use does not count: it can be a later chain's rerun of an omitted row that settled.
+func (c *LookalikeCollector) isOmitted(firm types.FirmID, reference string, maySettle bool) bool {
 	builder := c.builders[firm]
-	return builder != nil && reference != "" && !builder.IsExported(reference)
+	return builder != nil && reference != "" && builder.IsOmitted(reference, maySettle)
 }
 
 func (c *LookalikeCollector) addUse(firm types.FirmID, query types.ReferenceQuery) {

@@ -1,6 +1,7 @@
 package founding
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"os"
@@ -133,4 +134,46 @@ func TestNodeWithoutTheExportedBlockIsRefusedAlthoughItExplainsEveryEntry(t *tes
 	expectError(t, successor.writeLookalikes(t, otherBranch), "no node has the exported block")
 	successor.genesis.Time = chaintest.Must(node.log.ReadCommit(node.log.GetTip())).Header.Payload.Time + 1 // The node stopped below the export.
 	expectError(t, successor.writeLookalikes(t, node), "no node has the exported block")
+}
+
+func TestOmittedSettledUseReplacesAnExportedFailedUse(t *testing.T) {
+	node := openGeneratedNode(t, 0, payAtHeights(map[types.Height]string{3: "rerun"}))
+	successor := exportOldSuccessor(t, node, nil)
+	// A chain between the two refused the rerun of the omitted row.
+	var builder referencefile.Builder
+	builder.Add(newPaymentQuery("rerun"), referencefile.Use{Position: types.Position{Height: 7}, Status: types.StatusInsufficientFunds})
+	successor.setReferenceFile(append([]byte{2}, builder.Encode()[1:]...))
+	chaintest.Must(0, successor.writeLookalikes(t, node))
+	for _, reference := range []string{"rerun", "RERUN"} {
+		expectError(t, successor.checkPayable(reference), "status settled")
+	}
+	file := chaintest.Must(referencefile.Load(successor.directory, successor.genesis, &successor.genesis.Firms[0]))
+	if use, _ := file.Find("rerun"); use.Status != types.StatusSettled || use.Height != 3 {
+		t.Errorf("Find = %+v, expected the settled use of height 3", use)
+	}
+	chaintest.Must(0, os.Remove(successor.getAccountsPath()))
+	expectError(t, successor.writeLookalikes(t, node), "--accounts-file")
+}
+
+func (s oldSuccessor) setReferenceFile(data []byte) {
+	s.genesis.Firms[0].UsedReferencesHash = crypto.HashBytes(data)
+	chaintest.Must(0, os.WriteFile(filepath.Join(s.directory, referencefile.GetName(s.genesis.Firms[0].Name)), data, 0o600))
+}
+
+func TestPredecessorOfAnUnmarkedChainIsRequired(t *testing.T) {
+	node := openGeneratedNode(t, 0, payAtHeights(nil))
+	successor := exportOldSuccessor(t, node, nil)
+	successor.setReferenceFile([]byte{2})
+	chaintest.Must(0, successor.writeLookalikes(t, node))
+	successor.genesis.Version = uint8(types.Protocol3)
+	expectError(t, successor.writeLookalikes(t, node), "give --home for each earlier chain")
+
+	// After an export by an earlier release, only the lookalike files of the node show that its chain is a successor.
+	successor.genesis.Version, node.genesis.Version = uint8(types.Protocol2), uint8(types.Protocol2)
+	firm, data := &node.genesis.Firms[0], new(bytes.Buffer)
+	chaintest.Must(0, referencefile.NewLookalikesBuilder(chaintest.Must(referencefile.DecodeForChain(nil, node.genesis, firm))).Write(data, firm))
+	node.settings.GenesisFile = filepath.Join(t.TempDir(), "genesis.json")
+	chaintest.Must(0, os.WriteFile(filepath.Join(filepath.Dir(node.settings.GenesisFile), referencefile.GetLookalikesName(firm.Name)), data.Bytes(), 0o600))
+	chaintest.Must(0, os.Remove(successor.getAccountsPath())) // The node cannot replay under its changed genesis.
+	expectError(t, successor.writeLookalikes(t, node), "give --home for each earlier chain")
 }
