@@ -28,10 +28,10 @@ func (a *damagedArchive) ReadCommit(height types.Height) (*store.Commit, error) 
 }
 
 // startWithUnreadArchive leaves node 1 without a record of an expired case, which is committed in a pruned height above 40.
-func startWithUnreadArchive(t *testing.T) (*testCluster, *types.Evidence) {
+func startWithUnreadArchive(t *testing.T, faulty ...int) (*testCluster, *types.Evidence) {
 	parameters := defaults
 	parameters.EvidenceMaxAgeHeights, parameters.EvidenceMaxAgeMs = 30, 1
-	cluster := newTestCluster(t, 4, parameters, 3)
+	cluster := newTestCluster(t, 4, parameters, faulty...)
 	cluster.runToHeight(45)
 	doubleVote := cluster.newDoubleVote(44, 3)
 	cluster.sendEvidence(1, 2, doubleVote)
@@ -51,7 +51,7 @@ func startWithUnreadArchive(t *testing.T) (*testCluster, *types.Evidence) {
 
 func TestCommittedCaseIsNotCalledExpiredBeforeItsBlockIsRead(t *testing.T) {
 	skipIfShort(t)
-	cluster, doubleVote := startWithUnreadArchive(t)
+	cluster, doubleVote := startWithUnreadArchive(t, 3)
 	file := modelchain.Must(cluster.nodes[0].LightClient.NewEvidenceFile(doubleVote))
 	if result, err := cluster.submit(1, evidencenet.Submission{ProofFiles: [][]byte{file.Encode()}}); !errors.Is(err, evidencenet.ErrIncomplete) {
 		t.Errorf("before the scan: got %d cases and error %v, expected ErrIncomplete", len(result.Cases), err)
@@ -63,7 +63,7 @@ func TestCommittedCaseIsNotCalledExpiredBeforeItsBlockIsRead(t *testing.T) {
 
 func TestLostSegmentDoesNotDelayTheScanOfLaterHeights(t *testing.T) {
 	skipIfShort(t)
-	cluster, _ := startWithUnreadArchive(t)
+	cluster, _ := startWithUnreadArchive(t, 3)
 	archive := &damagedArchive{Archive: cluster.nodes[0].Store, lastLostHeight: 40}
 	cluster.nodes[1].Store.SetArchive(archive)
 	cluster.scheduler.RunFor(5 * time.Second)
@@ -77,4 +77,32 @@ func TestLostSegmentDoesNotDelayTheScanOfLaterHeights(t *testing.T) {
 	archive.lastLostHeight = 0
 	cluster.scheduler.RunFor(3 * time.Second)
 	cluster.expectCompleteList(1, 1)
+}
+
+func TestExpiredCaseIsCommittedIfOtherEvidenceCommittedItsOffenses(t *testing.T) {
+	parameters := defaults
+	parameters.EvidenceMaxAgeHeights, parameters.EvidenceMaxAgeMs = 30, 1
+	cluster := newTestCluster(t, 7, parameters, 5, 6)
+	cluster.runToHeight(5)
+	cluster.sendEvidence(1, 2, cluster.newDoubleVote(4, 6))
+	cluster.runToHeight(80)
+	cluster.restartAfterKill(1)
+	submitOtherPair := func(height types.Height, signers ...int) evidencenet.Case {
+		pair := cluster.newDoubleVote(height, signers...)
+		pair.Second.SignedStatement = cluster.sign(withValue(pair.Second.Statement, 3), signers...)
+		return cluster.submitProofs(1, modelchain.Must(cluster.nodes[0].LightClient.NewEvidenceFile(&pair)))
+	}
+	expectCase(t, submitOtherPair(4, 6), types.Equivocation, 4, evidencenet.Committed)
+	expectCase(t, submitOtherPair(3, 6), types.Equivocation, 3, evidencenet.Expired)
+	expectCase(t, submitOtherPair(4, 5, 6), types.Equivocation, 4, evidencenet.Expired)
+}
+
+func TestForkIsNotCalledExpiredWhileBlocksAreUnread(t *testing.T) {
+	skipIfShort(t)
+	cluster, _ := startWithUnreadArchive(t, 1, 2, 3)
+	forged := cluster.forgeCommit(100, 0, func(header *types.Header) { header.Context.StateRoot[0]++ })
+	expectCase(t, cluster.submitProofs(1, forged), types.Lunatic, 100, "verified")
+	cluster.nodes[1].Store.SetArchive(cluster.nodes[0].Store)
+	cluster.scheduler.RunFor(5 * time.Second)
+	expectCase(t, cluster.submitProofs(1, forged), types.Lunatic, 100, evidencenet.Expired)
 }

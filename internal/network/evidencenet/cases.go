@@ -39,6 +39,9 @@ const (
 	Throttled CaseState = "throttled"
 	// Expired evidence is too old for a block. It still verifies offline.
 	Expired CaseState = "expired"
+	// Unconfirmed evidence is too old for a block, but a block that the node has not read may hold it. The SDK gives the same
+	// value to a state on which too few firms agree.
+	Unconfirmed CaseState = "verified"
 	// Reported evidence cannot enter a block: a broken parent link, or statements under a validator set
 	// of another branch. It verifies offline.
 	Reported CaseState = "reported"
@@ -211,6 +214,13 @@ func (s *Service) newCase(verified *types.Evidence, verdict verify.Verdict) Case
 	s.withPool(func(pool *evidence.Pool, section *evidence.Section) {
 		described.State = getState(pool, section, verified, verdict.Height)
 	})
+	if described.State == Expired { // The state has forgotten which offenses of that height are committed.
+		if isCommitted, err := s.committed.hasOffenses(&verdict); isCommitted {
+			described.State = Committed
+		} else if err != nil || s.countUncoveredHeights() > 0 {
+			described.State = Unconfirmed
+		}
+	}
 	return described
 }
 

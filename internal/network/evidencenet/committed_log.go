@@ -12,6 +12,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
 const (
@@ -46,6 +47,8 @@ type committedBlock struct {
 	height                  types.Height
 	at                      recordLocation
 	firstNumber, entryCount int
+	// statementHeights has the distinct heights of the statements in the block's evidence.
+	statementHeights []types.Height
 }
 
 func openCommittedLog(directory *logDirectory, tip types.Height) (*committedLog, error) {
@@ -119,7 +122,13 @@ func (l *committedLog) indexBlock(height types.Height, at recordLocation, list [
 	if isFound {
 		return
 	}
-	l.blocks = slices.Insert(l.blocks, index, committedBlock{height: height, at: at, entryCount: len(list)})
+	var statementHeights []types.Height
+	for index := range list {
+		statementHeights = append(statementHeights, list[index].First.Height, list[index].Second.Height)
+	}
+	slices.Sort(statementHeights)
+	statementHeights = slices.Clone(slices.Compact(statementHeights))
+	l.blocks = slices.Insert(l.blocks, index, committedBlock{height: height, at: at, entryCount: len(list), statementHeights: statementHeights})
 	l.entryCount += len(list)
 	for later, number := len(l.blocks)-1, l.entryCount; later >= index; later-- {
 		number -= l.blocks[later].entryCount
@@ -168,6 +177,45 @@ func (l *committedLog) findEntry(id caseID) (*types.Evidence, error) {
 		}
 	}
 	return nil, err
+}
+
+// hasOffenses reports whether verdict has an offense, and the entries have all of its offenses.
+func (l *committedLog) hasOffenses(verdict *verify.Verdict) (bool, error) {
+	length := l.config.LightClient.GetAnchor().GetEpochLength()
+	isOffenseHeight := func(height types.Height) bool {
+		return height == verdict.Height || (verdict.Class == types.ForwardLunatic.String() && length.GetEpoch(height) == length.GetEpoch(verdict.Height))
+	}
+	missingKeys := listOffenderKeys(verdict)
+	for _, block := range l.blocks {
+		if len(missingKeys) == 0 || !slices.ContainsFunc(block.statementHeights, isOffenseHeight) {
+			continue
+		}
+		list, err := l.readBlock(block)
+		if err != nil {
+			return false, err
+		}
+		for index := range list {
+			if conflict, _ := verify.ClassifyEvidence(&list[index], length); conflict.Class.String() != verdict.Class || !isOffenseHeight(conflict.Height) {
+				continue
+			}
+			keys := listOffenderKeys(new(l.config.LightClient.DescribeEvidence(&list[index])))
+			if missingKeys = slices.DeleteFunc(missingKeys, func(key crypto.BLSPublicKey) bool { return slices.Contains(keys, key) }); len(missingKeys) == 0 {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
+}
+
+// listOffenderKeys returns types.Offense.Validator of each offense of verdict, which is zero for a fork report.
+func listOffenderKeys(verdict *verify.Verdict) (keys []crypto.BLSPublicKey) {
+	if verdict.IsFork {
+		keys = append(keys, crypto.BLSPublicKey{})
+	}
+	for _, culprit := range verdict.Culprits {
+		keys = append(keys, culprit.PublicKey)
+	}
+	return keys
 }
 
 // readBlock returns the evidence of block. The block store replaces a record that was damaged since the start.

@@ -15,6 +15,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/records"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -240,6 +241,33 @@ func FuzzReadStoredRecords(f *testing.F) {
 		_, _, _ = openPendingLog(directory, nil)
 		_, _ = openCommittedLog(directory, 1)
 	})
+}
+
+func TestRemovedCaseIsStillKnownAsCommitted(t *testing.T) {
+	genesis, directory := proofchain.New(types.NewDefaultParameters(), 1, 1, 1, 1).Genesis, openTestDirectory(t, crashfs.New(), types.ContextVersion2)
+	var err error
+	directory.config.LightClient, err = verify.NewLightClient(genesis, types.BLSScheme{})
+	requireNoError(t, err)
+	log, err := openCommittedLog(directory, 0)
+	requireNoError(t, err)
+	var pair types.Evidence
+	for height := types.Height(1); height <= minRemovedEntries; height++ {
+		pair.First = types.EvidenceStatement{ValidatorsHash: genesis.Validators.GetHash()}
+		pair.First.Statement, pair.First.Signers = types.Statement{Type: types.Prevote, Height: height}, types.NewBitmap(4, 0)
+		pair.Second = pair.First
+		pair.Second.ValueHash[0] = 1
+		log.add(height, []types.Evidence{pair})
+	}
+	verdict := directory.config.LightClient.DescribeEvidence(&pair)
+	if isCommitted, err := log.hasOffenses(&verdict); !isCommitted {
+		t.Fatalf("the last case is not committed before the removal: %v", err)
+	}
+	log.removeExpired(minRemovedEntries + 1)
+	isCommitted, violation := log.hasOffenses(&verdict)
+	if requireNoError(t, violation); !isCommitted {
+		violation = errors.New("a committed case is expired after its removal from the log")
+	}
+	knownissue.ExpectFailure(t, "removed-case-called-expired", violation)
 }
 
 func TestCommittedLogKeepsOnlyTheConvictionsAmongManyExpiredEntries(t *testing.T) {

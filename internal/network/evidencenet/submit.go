@@ -203,12 +203,12 @@ func (s *Service) answerSubmission(open *openSubmission) {
 	close(open.done)
 }
 
-// withholdExpiredCases counts each expired case as unexamined while a block that the node has not read may hold it.
+// withholdExpiredCases counts each unconfirmed case as unexamined.
 // A fork stays in the answer, because the submitter may have no other source of its file.
 func (s *Service) withholdExpiredCases(open *openSubmission) {
 	heightCount := s.countUncoveredHeights()
 	open.result.Cases = slices.DeleteFunc(open.result.Cases, func(found Case) bool {
-		if found.State != Expired || heightCount == 0 {
+		if found.State != Unconfirmed {
 			return false
 		}
 		open.refuseItems(1, fmt.Errorf("%w: case %s has expired, and may be committed in one of the other %d", ErrIncomplete, found.ID, heightCount))

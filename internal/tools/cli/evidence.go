@@ -234,7 +234,13 @@ evidence, and the chain commits it. No credential is needed, and submitting twic
 			command.PrintErrf("%d votes were ignored because their height has expired.\n", result.ExpiredCount)
 		}
 		if result.UnexaminedCount > 0 {
-			err = fmt.Errorf("a node did not examine, or could not keep, %d items: submit them again, in smaller files or to another node, with conflicting votes in one file", result.UnexaminedCount)
+			advice := "in smaller files or to another node, with conflicting votes in one file"
+			if unconfirmed := slices.DeleteFunc(slices.Clone(result.Cases), func(found *zuvarov1.EvidenceCase) bool {
+				return found.GetState() != "verified"
+			}); len(unconfirmed) >= int(result.UnexaminedCount) {
+				advice = "to another node, or later: a node gives no state for an expired case until it has read all its blocks"
+			}
+			err = fmt.Errorf("a node did not examine, or could not keep, %d items: submit them again, %s", result.UnexaminedCount, advice)
 		}
 		if len(result.Cases) == 0 && result.DeferredCount+result.ExpiredCount > 0 && !isJSON {
 			_, printErr := fmt.Fprintln(command.OutOrStdout(), "The comparison is not complete, and has found no conflict so far.")
