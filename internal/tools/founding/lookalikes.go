@@ -78,9 +78,9 @@ func (c *LookalikeCollector) AddPredecessors(ctx context.Context, nodes []*Stopp
 }
 
 // isFirstChain reports whether nothing shows that the chain of node, the predecessor of successor, has a predecessor too.
-// This release's export of a first chain needs no lookalike files, and neither does any successor of that export.
+// Only an earlier release's successor can lack every reference file, and this release's export of a first chain needs no lookalike files.
 func isFirstChain(node *StoppedNode, successor *types.Genesis) bool {
-	if referencefile.HasFiles(node.genesis) || !referencefile.MayOmitFiles(successor) {
+	if referencefile.HasFiles(node.genesis) || (referencefile.MayOmitFiles(node.genesis) && !referencefile.MayOmitFiles(successor)) {
 		return false
 	}
 	return !slices.ContainsFunc(node.genesis.Firms, func(firm types.GenesisFirm) bool {

@@ -164,16 +164,17 @@ func TestPredecessorOfAnUnmarkedChainIsRequired(t *testing.T) {
 	node := openGeneratedNode(t, 0, payAtHeights(nil))
 	successor := exportOldSuccessor(t, node, nil)
 	successor.setReferenceFile([]byte{2})
+	node.genesis.Version = uint8(types.Protocol2)
+	chaintest.Must(0, os.Remove(successor.getAccountsPath())) // The node cannot replay under its changed genesis.
 	chaintest.Must(0, successor.writeLookalikes(t, node))
 	successor.genesis.Version = uint8(types.Protocol3)
 	expectError(t, successor.writeLookalikes(t, node), "give --home for each earlier chain")
 
 	// After an export by an earlier release, only the lookalike files of the node show that its chain is a successor.
-	successor.genesis.Version, node.genesis.Version = uint8(types.Protocol2), uint8(types.Protocol2)
+	successor.genesis.Version = uint8(types.Protocol2)
 	firm, data := &node.genesis.Firms[0], new(bytes.Buffer)
 	chaintest.Must(0, referencefile.NewLookalikesBuilder(chaintest.Must(referencefile.DecodeForChain(nil, node.genesis, firm))).Write(data, firm))
 	node.settings.GenesisFile = filepath.Join(t.TempDir(), "genesis.json")
 	chaintest.Must(0, os.WriteFile(filepath.Join(filepath.Dir(node.settings.GenesisFile), referencefile.GetLookalikesName(firm.Name)), data.Bytes(), 0o600))
-	chaintest.Must(0, os.Remove(successor.getAccountsPath())) // The node cannot replay under its changed genesis.
 	expectError(t, successor.writeLookalikes(t, node), "give --home for each earlier chain")
 }
