@@ -124,7 +124,7 @@ func New(config Config, options Options) (*Client, error) {
 		return nil, err
 	}
 	c.lifetime, c.stop = context.WithCancelCause(context.Background())
-	c.chain.saved = loadSavedBlocks(c.lifetime, config.StateDirectory, c.chainID)
+	c.chain.saved = loadSavedBlocks(c.lifetime, config.StateDirectory, c.chainID, c.options)
 	c.witnesses.client = c
 	c.warnOfMissingWitnesses()
 	return c, nil

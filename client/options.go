@@ -30,7 +30,8 @@ type Options struct {
 	// CrossCheckInterval is the time between comparisons of the latest verified block with another
 	// node's, while rows are pending (default 2 s).
 	CrossCheckInterval time.Duration
-	// Logger receives the warning that the config's endpoints cannot replace a firm's own nodes (default slog.Default()).
+	// Logger receives the warning that the config's endpoints cannot replace a firm's own nodes, and
+	// that of a damaged block file in the state directory (default slog.Default()).
 	Logger *slog.Logger
 }
 

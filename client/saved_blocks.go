@@ -26,6 +26,9 @@ const (
 	maxSavedBlocks = 8
 	// blockSaveDelay is the longest time for which the highest verified block is unsaved.
 	blockSaveDelay = 2 * time.Second
+	// lowerBlockWait bounds the wait for the commit of a saved block after the node has served a higher one. The node
+	// reads a pruned height from its archive, which can be silent.
+	lowerBlockWait = 250 * time.Millisecond
 )
 
 // savedBlock is the highest block of an earlier run. Its lightClient is nil: it is verified only if it shows a conflict.
@@ -42,6 +45,8 @@ type savedBlocks struct {
 	lifetime context.Context
 	// pathPrefix is empty without a state directory.
 	pathPrefix string
+	// maxWait bounds the wait for the commit of a saved block, so that it leaves a call time for its own requests.
+	maxWait time.Duration
 	// loaded is in descending order of height, and constant.
 	loaded []*savedBlock
 	// commitRequests maps each commitRequestKey to a *commitRequest.
@@ -64,15 +69,18 @@ type commitRequestKey struct {
 
 // commitRequest is the only request of a run for a commit of one node. commit is unverified, and nil after a failure.
 type commitRequest struct {
-	done   chan struct{}
-	commit *verify.CommitProof
+	startTime time.Time
+	// done is closed once the fields below are set.
+	done    chan struct{}
+	endTime time.Time
+	commit  *verify.CommitProof
 	// stopErr is set if the client stopped during the request.
 	stopErr error
 }
 
 // loadSavedBlocks reads the block files in directory, and deletes those that are damaged.
-func loadSavedBlocks(lifetime context.Context, directory string, chainID types.Hash) *savedBlocks {
-	saved := &savedBlocks{lifetime: lifetime}
+func loadSavedBlocks(lifetime context.Context, directory string, chainID types.Hash, options Options) *savedBlocks {
+	saved := &savedBlocks{lifetime: lifetime, maxWait: options.Timeout / 2}
 	if directory == "" {
 		return saved
 	}
@@ -93,6 +101,9 @@ func loadSavedBlocks(lifetime context.Context, directory string, chainID types.H
 			} else if block, err := decodeBlockFile(data); err == nil && len(saved.loaded) < maxSavedBlocks {
 				block.path, saved.loaded = path, append(saved.loaded, block)
 			} else {
+				if err != nil {
+					options.Logger.Warn("deleting a damaged block file; the client cannot compare nodes with its block to detect a fork", "path", path, "error", err)
+				}
 				_ = os.Remove(path)
 			}
 		}
@@ -185,7 +196,7 @@ func (s *savedBlocks) saveBlockFile() {
 // requestCommit starts the request for the commit of height, or the latest for 0, unless n has been asked. It
 // ends with the client and not with a call, whose timeout could otherwise end every attempt.
 func (s *savedBlocks) requestCommit(n *node, height types.Height) *commitRequest {
-	stored, isKnown := s.commitRequests.LoadOrStore(commitRequestKey{n, height}, &commitRequest{done: make(chan struct{})})
+	stored, isKnown := s.commitRequests.LoadOrStore(commitRequestKey{n, height}, &commitRequest{startTime: time.Now(), done: make(chan struct{})})
 	request := stored.(*commitRequest)
 	if !isKnown {
 		go func() {
@@ -195,7 +206,7 @@ func (s *savedBlocks) requestCommit(n *node, height types.Height) *commitRequest
 			if commit, err := n.getCommit(ctx, height); err == nil {
 				request.commit = commit
 			}
-			request.stopErr = context.Cause(s.lifetime)
+			request.endTime, request.stopErr = time.Now(), context.Cause(s.lifetime)
 		}()
 	}
 	return request
@@ -208,6 +219,23 @@ func (r *commitRequest) waitForCommit(ctx context.Context) (*verify.CommitProof,
 		return r.commit, r.stopErr
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
+	}
+}
+
+// waitForCommitUntil is waitForCommit, but returns nil if the request is pending at deadline. A later call can get the commit.
+func (r *commitRequest) waitForCommitUntil(ctx context.Context, deadline time.Time) (*verify.CommitProof, error) {
+	select {
+	case <-r.done:
+	case <-time.After(time.Until(deadline)):
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	// The first select chooses at random if the deadline has also passed.
+	select {
+	case <-r.done:
+		return r.commit, r.stopErr
+	default:
+		return nil, nil
 	}
 }
 
@@ -265,15 +293,25 @@ func (t *chainTracker) compareSavedBlocks(ctx context.Context, n *node, height t
 			requests[index] = append(requests[index], saved.requestCommit(n, requestedHeight))
 		}
 	}
+	// servedTime is when n served the highest saved block that it has, or zero.
+	var servedTime time.Time
 	for index, block := range saved.loaded {
 		isMatching := block.getLastHeight() <= height
+		isHigherServed := !servedTime.IsZero()
 		for _, request := range requests[index] {
-			commit, err := request.waitForCommit(ctx)
+			deadline := request.startTime.Add(saved.maxWait)
+			if lowerDeadline := servedTime.Add(lowerBlockWait); isHigherServed && lowerDeadline.Before(deadline) {
+				deadline = lowerDeadline
+			}
+			commit, err := request.waitForCommitUntil(ctx, deadline)
 			if err == nil {
 				err = t.compareSavedCommit(ctx, n, commit)
 			}
 			if err != nil {
 				return nil, err
+			}
+			if commit != nil && commit.GetHeight() == block.GetHeight() && servedTime.IsZero() {
+				servedTime = request.endTime
 			}
 			isMatching = isMatching && commit != nil
 		}

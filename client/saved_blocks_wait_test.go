@@ -1,0 +1,196 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+const (
+	prunedHeight   types.Height = 5
+	outageDuration              = time.Hour
+)
+
+var errForkFound = errors.New("the client found a fork")
+
+// archivingNode serves the commits of chain, and those up to prunedHeight only after archiveLatency.
+type archivingNode struct {
+	zuvarov1connect.ChainServiceClient
+	chain          *proofchain.Chain
+	archiveLatency time.Duration
+}
+
+func (a *archivingNode) GetCommit(ctx context.Context, request *connect.Request[zuvarov1.GetCommitRequest]) (*connect.Response[zuvarov1.GetCommitResponse], error) {
+	height := types.Height(request.Msg.GetHeight())
+	if height == 0 {
+		height = types.Height(len(a.chain.Blocks))
+	} else if height <= prunedHeight {
+		select {
+		case <-time.After(a.archiveLatency):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return connect.NewResponse(&zuvarov1.GetCommitResponse{Commit: a.chain.Blocks[height-1].CommitProof.AppendTo(nil)}), nil
+}
+
+// archiveFixture runs clients of one node in virtual time. Its state directory starts with the block of prunedHeight.
+type archiveFixture struct {
+	archivingNode
+	t         *testing.T
+	directory string
+}
+
+func runWithArchiveFixture(t *testing.T, test func(*testing.T, *archiveFixture)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := &archiveFixture{t: t, directory: t.TempDir()}
+		f.chain = proofchain.New(types.NewDefaultParameters(), 1, 1, 1, 1)
+		f.chain.AppendEmptyBlocks(20)
+		f.measureRun(prunedHeight, Options{})
+		test(t, f)
+	})
+}
+
+func (f *archiveFixture) openClient(options Options) *Client {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	c, err := New(Config{Genesis: f.chain.Genesis, StateDirectory: f.directory, Endpoints: []Endpoint{{URL: "http://127.0.0.1:1"}}}, options)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	f.t.Cleanup(func() { _ = c.Close() })
+	c.pool.nodes[0].Chain = new(f.archivingNode)
+	c.chain.stopAtFork = func(_, _ *provenBlock) error { return errForkFound }
+	return c
+}
+
+func (f *archiveFixture) verifyCommit(c *Client, height types.Height) error {
+	ctx, cancel := context.WithTimeout(f.t.Context(), c.options.Timeout)
+	defer cancel()
+	_, err := c.chain.fetchCommit(ctx, c.pool.nodes[0], height)
+	return err
+}
+
+// measureRun returns how long a new client takes to verify the commits of height and of the height before it.
+func (f *archiveFixture) measureRun(height types.Height, options Options) time.Duration {
+	f.t.Helper()
+	c, start := f.openClient(options), time.Now()
+	if err := errors.Join(f.verifyCommit(c, height-1), f.verifyCommit(c, height), c.Close()); err != nil {
+		f.t.Fatal(err)
+	}
+	return time.Since(start)
+}
+
+func (f *archiveFixture) switchBranch() {
+	f.chain = proofchain.New(f.chain.Genesis.Parameters, 1, 1, 1, 1)
+	f.chain.AppendBlock(proofchain.NewOutcome("other branch", 1))
+	f.chain.AppendEmptyBlocks(20)
+}
+
+func (f *archiveFixture) listBlockFiles() []string {
+	paths, _ := filepath.Glob(filepath.Join(f.directory, "*"+blockFileSuffix))
+	return paths
+}
+
+func TestSilentArchiveDoesNotHoldUpRunsWithAHigherSavedBlock(t *testing.T) {
+	runWithArchiveFixture(t, func(t *testing.T, f *archiveFixture) {
+		f.archiveLatency = outageDuration
+		f.measureRun(10, Options{})
+		if duration := f.measureRun(15, Options{}); duration > 250*time.Millisecond {
+			t.Errorf("the second run of the outage took %s, expected at most 250ms", duration)
+		}
+		f.archiveLatency = 100 * time.Millisecond
+		if f.measureRun(20, Options{}); len(f.listBlockFiles()) != 1 {
+			t.Errorf("got files %v after the outage, expected one", f.listBlockFiles())
+		}
+	})
+}
+
+func TestSilentArchiveDoesNotHoldUpARunBeforeTheSuccessorOfAConfirmedBlock(t *testing.T) {
+	runWithArchiveFixture(t, func(t *testing.T, f *archiveFixture) {
+		f.archiveLatency = outageDuration
+		c := f.openClient(Options{})
+		_, err := c.chain.verifyConfirmation(t.Context(), c.pool.nodes[0], f.chain.Blocks[19].AppendTo(nil))
+		if err = errors.Join(err, c.Close()); err != nil {
+			t.Fatal(err)
+		}
+		if duration := f.measureRun(20, Options{}); duration > 250*time.Millisecond {
+			t.Errorf("the second run of the outage took %s, expected at most 250ms", duration)
+		}
+	})
+}
+
+func TestSilentArchiveDoesNotUseUpAShortTimeout(t *testing.T) {
+	runWithArchiveFixture(t, func(_ *testing.T, f *archiveFixture) {
+		f.archiveLatency = outageDuration
+		f.measureRun(10, Options{Timeout: 4 * time.Second})
+	})
+}
+
+func TestSlowArchiveShowsAForkBeforeTheFirstBlock(t *testing.T) {
+	runWithArchiveFixture(t, func(t *testing.T, f *archiveFixture) {
+		f.switchBranch()
+		f.archiveLatency = 4 * time.Second
+		if err := f.verifyCommit(f.openClient(Options{}), 10); !errors.Is(err, errForkFound) {
+			t.Errorf("got error %v, expected a fork", err)
+		}
+	})
+}
+
+func TestLateAnswerForALowerSavedBlockShowsAFork(t *testing.T) {
+	runWithArchiveFixture(t, func(t *testing.T, f *archiveFixture) {
+		f.switchBranch()
+		f.archiveLatency = outageDuration
+		f.measureRun(10, Options{})
+		f.archiveLatency = 2 * time.Second
+		c := f.openClient(Options{})
+		_ = f.verifyCommit(c, 15) // It can precede the archive's answer.
+		time.Sleep(3 * time.Second)
+		if err := f.verifyCommit(c, 16); !errors.Is(err, errForkFound) {
+			t.Errorf("got error %v, expected a fork", err)
+		}
+	})
+}
+
+func TestDamagedBlockFileIsLogged(t *testing.T) {
+	runWithArchiveFixture(t, func(t *testing.T, f *archiveFixture) {
+		path := f.listBlockFiles()[0]
+		if err := os.Truncate(path, 100); err != nil {
+			t.Fatal(err)
+		}
+		var output bytes.Buffer
+		f.measureRun(10, Options{Logger: slog.New(slog.NewTextHandler(&output, nil))})
+		if strings.Count(output.String(), filepath.Base(path)) != 1 {
+			t.Errorf("got log %q, expected one warning with %s", &output, path)
+		}
+	})
+}
+
+func TestKnownIssueSilentArchiveDelaysTheFirstRun(t *testing.T) {
+	runWithArchiveFixture(t, func(t *testing.T, f *archiveFixture) {
+		f.archiveLatency = outageDuration
+		var violation error
+		if duration := f.measureRun(10, Options{}); duration > time.Second {
+			violation = fmt.Errorf("the first run of an archive outage took %s", duration)
+		}
+		knownissue.ExpectFailure(t, "silent-archive-delays-first-run", violation)
+	})
+}

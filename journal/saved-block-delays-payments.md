@@ -1,0 +1,14 @@
+# A silent archive delayed every run of a client
+
+- **Found by** a model tester of the client fixes, on real processes. It was a regression of [the saved block](saved-epochs-hide-fork-from-client.md#branches-with-equal-validator-sets), in no release.
+- **Symptom.** The client's node had pruned the saved height, and its S3 archive stopped answering. Every run then took 5 s longer, and one with `--timeout 4s` failed.
+- **Cause.** The client waited the whole 5 s for each saved height. A block that no node served stays saved, so each run waited again.
+- **Fix.** Once a node has served a saved block, the client waits only 250 ms more for the lower ones. No wait for a saved height exceeds half of `Timeout`.
+  The request goes on, its answer is compared at the node's next block, check or read, and the file stays until a node has served it.
+  A damaged block file, which was deleted silently, now gives a warning.
+- **Cost.** An answer that misses the wait shows its fork only after the client may have signed, or not in this run if that ends first. This takes a slow node or archive, and either
+  a `Timeout` below 10 s or a higher saved block of the node's own branch, which an earlier or concurrent run has then used already.
+- **Still open** as `silent-archive-delays-first-run`. The client cannot tell a silent archive from a slow one. With the short wait for the highest block too,
+  `TestSlowArchiveShowsAForkBeforeTheFirstBlock` fails: the client accepts another branch, where it would pay a row again. A fix needs the node's help, such as an immediate
+  error during a known outage, which was not tried.
+- **Tests.** `client/saved_blocks_wait_test.go`, in virtual time.
