@@ -28,6 +28,8 @@ type provenBlock struct {
 	lightClient  *verify.LightClient
 	// supersededPaths are the block files of earlier runs whose blocks the source of this one has at or below it.
 	supersededPaths []string
+	// source is the node that sent the block, if it was verified for the cache.
+	source *node
 }
 
 func (b *provenBlock) verifyCertificates() error {
@@ -213,6 +215,7 @@ func (t *chainTracker) verifyBlockOfOwnBranch(ctx context.Context, n *node, bloc
 	if known := cmp.Or(t.findConflict(block), t.saved.findConflict(t.lightClient.GetAnchor(), block)); known != nil {
 		return nil, t.stopAtFork(known, block)
 	}
+	block.source = n
 	t.addBlock(block)
 	return block, nil
 }
@@ -242,7 +245,7 @@ func (t *chainTracker) addBlock(block *provenBlock) {
 		t.insertionOrder = t.insertionOrder[1:]
 	}
 	if height >= t.height {
-		t.saved.scheduleSave(block)
+		t.saved.scheduleSave(block, t.saveAndCompareBlock)
 	}
 	if height > t.height {
 		t.height, t.heightTime = height, time.Now()

@@ -30,8 +30,13 @@ func (s Services) ListEvidence(ctx context.Context) ([]*zuvarov1.EvidenceCase, e
 func (s Services) fetchEvidencePages(ctx context.Context, maxBytes int) (cases []*zuvarov1.EvidenceCase, err error) {
 	var byteCount int
 	var missingCount uint64
-	for totalCount := uint32(0); ; {
-		page, err := s.Evidence.ListEvidence(ctx, connect.NewRequest(&zuvarov1.ListEvidenceRequest{Offset: uint32(len(cases))}))
+	for {
+		// A removal of expired cases shifts the offsets. So a page starts with the last listed case, if that is committed.
+		offset := len(cases)
+		if offset > 0 && cases[offset-1].GetCommittedHeight() > 0 {
+			offset--
+		}
+		page, err := s.Evidence.ListEvidence(ctx, connect.NewRequest(&zuvarov1.ListEvidenceRequest{Offset: uint32(offset)}))
 		if err != nil {
 			return nil, err
 		}
@@ -43,17 +48,20 @@ func (s Services) fetchEvidencePages(ctx context.Context, maxBytes int) (cases [
 				return nil, fmt.Errorf("the node lists %d cases, which exceed the limit of %d bytes", page.Msg.GetTotalCount(), maxBytes)
 			}
 		}
-		hasShrunk := page.Msg.GetTotalCount() < totalCount
-		if totalCount = page.Msg.GetTotalCount(); hasShrunk {
-			if hasMoved, err := s.hasLastCommittedCaseMoved(ctx, cases); err != nil {
-				return nil, err
-			} else if hasMoved {
-				cases = nil // byteCount bounds the restarts.
-				continue
+		entries, hasMoved := page.Msg.GetCases(), false
+		if offset < len(cases) {
+			if hasMoved = len(entries) == 0 || entries[0].GetId() != cases[offset].GetId(); !hasMoved {
+				entries = entries[1:]
 			}
+		} else if hasMoved, err = s.hasLastCommittedCaseMoved(ctx, cases); err != nil {
+			return nil, err
+		}
+		if hasMoved {
+			cases = nil // byteCount bounds the restarts.
+			continue
 		}
 		missingCount = max(missingCount, page.Msg.GetMissingHeightCount())
-		if cases = append(cases, page.Msg.GetCases()...); len(page.Msg.GetCases()) == 0 || len(cases) >= int(page.Msg.GetTotalCount()) {
+		if cases = append(cases, entries...); len(entries) == 0 || len(cases) >= int(page.Msg.GetTotalCount()) {
 			if missingCount > 0 {
 				err = fmt.Errorf("%w: the node has yet to fetch or to read %d blocks", ErrIncompleteEvidence, missingCount)
 			}

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -106,10 +107,11 @@ func TestEvidenceListFailsIfADisputedCaseCannotBeVerified(t *testing.T) {
 	}
 }
 
-// shrinkingEvidence lists pages of two cases, and removes those at the indexes 1 and 2 after the first page.
+// shrinkingEvidence lists pages of two cases, and removes those at the indexes 1 and 2 after the first page. It then appends added.
 type shrinkingEvidence struct {
 	zuvarov1connect.EvidenceServiceClient
 	cases    []*zuvarov1.EvidenceCase
+	added    []*zuvarov1.EvidenceCase
 	isShrunk bool
 }
 
@@ -117,7 +119,7 @@ func (s *shrinkingEvidence) ListEvidence(_ context.Context, request *connect.Req
 	rest := s.cases[min(int(request.Msg.GetOffset()), len(s.cases)):]
 	page := &zuvarov1.ListEvidenceResponse{TotalCount: uint32(len(s.cases)), Cases: rest[:min(2, len(rest))]}
 	if !s.isShrunk {
-		s.cases, s.isShrunk = slices.Concat(s.cases[:1], s.cases[3:]), true
+		s.cases, s.isShrunk = slices.Concat(s.cases[:1], s.cases[3:], s.added), true
 	}
 	return connect.NewResponse(page), nil
 }
@@ -130,4 +132,33 @@ func TestRemovalBetweenTwoPagesSkipsNoCase(t *testing.T) {
 	if cases, err := (client.Services{Evidence: node}).ListEvidence(t.Context()); err != nil || !slices.Equal(cases, node.cases) {
 		t.Errorf("the list is %v with error %v, expected %v", cases, err, node.cases)
 	}
+}
+
+func TestRemovalThatAdditionsOffsetSkipsNoCase(t *testing.T) {
+	for _, committedCount := range []int{2, 9} {
+		for _, addedCount := range []int{2, 3} {
+			var all []*zuvarov1.EvidenceCase
+			for index := range 7 + addedCount {
+				if all = append(all, &zuvarov1.EvidenceCase{Id: fmt.Sprint(index)}); index < committedCount {
+					all[index].CommittedHeight = 1
+				}
+			}
+			node := &shrinkingEvidence{cases: all[:7], added: all[7:]}
+			if cases, err := (client.Services{Evidence: node}).ListEvidence(t.Context()); err != nil || !slices.Equal(cases, node.cases) {
+				t.Errorf("the list is %v with error %v, expected %v", cases, err, node.cases)
+			}
+		}
+	}
+}
+
+func TestKnownIssueRemovalOfAPendingCaseSkipsAnother(t *testing.T) {
+	node := new(shrinkingEvidence)
+	for index := range 7 {
+		node.cases = append(node.cases, &zuvarov1.EvidenceCase{Id: fmt.Sprint(index)})
+	}
+	var violation error
+	if cases, err := (client.Services{Evidence: node}).ListEvidence(t.Context()); err == nil && !slices.Contains(cases, node.cases[1]) {
+		violation = fmt.Errorf("the list lacks case %s, which the node held throughout", node.cases[1].GetId())
+	}
+	knownissue.ExpectFailure(t, "evidence-list-skips-pending-case", violation)
 }

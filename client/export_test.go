@@ -1,6 +1,11 @@
 package client
 
-import "github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
+import (
+	"net/http"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
+	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
+)
 
 // SetConvictedFirms changes the witness rule as the end of a survey does.
 func (c *Client) SetConvictedFirms(firms ...string) {
@@ -25,4 +30,12 @@ func (c *Client) SetEarlierReferences(name string, file referencefile.File) {
 // GetPendingRowCount returns the number of rows of the firm with name that have no result.
 func (c *Client) GetPendingRowCount(name string) int {
 	return int(c.firms[name].pendingRowCount.Load())
+}
+
+// SetHTTPClient makes the node at index use httpClient. Call it before the first request.
+func (c *Client) SetHTTPClient(index int, httpClient *http.Client) {
+	n := c.pool.nodes[index]
+	n.Ledger = zuvarov1connect.NewLedgerServiceClient(httpClient, n.URL)
+	n.Chain = zuvarov1connect.NewChainServiceClient(httpClient, n.URL)
+	n.Evidence = zuvarov1connect.NewEvidenceServiceClient(httpClient, n.URL)
 }

@@ -31,7 +31,7 @@ const (
 	lowerBlockWait = 250 * time.Millisecond
 )
 
-// savedBlock is the highest block of an earlier run. Its lightClient is nil: it is verified only if it shows a conflict.
+// savedBlock is the block of a file. If an earlier run wrote that, its lightClient is nil: it is verified only if it shows a conflict.
 type savedBlock struct {
 	provenBlock
 	path        string
@@ -52,9 +52,10 @@ type savedBlocks struct {
 	// commitRequests maps each commitRequestKey to a *commitRequest.
 	commitRequests sync.Map
 
-	// fileMutex orders the writes, and guards lastPath.
+	// fileMutex orders the writes, and guards written.
 	fileMutex sync.Mutex
-	lastPath  string
+	// written has the files of this run that remain, oldest first.
+	written []*savedBlock
 
 	mutex    sync.Mutex
 	unsaved  *provenBlock
@@ -135,8 +136,8 @@ func decodeBlockFile(data []byte) (*savedBlock, error) {
 	return block, nil
 }
 
-// scheduleSave saves block within blockSaveDelay, unless an earlier run saved a higher one.
-func (s *savedBlocks) scheduleSave(block *provenBlock) {
+// scheduleSave calls save for block within blockSaveDelay, unless an earlier run saved a higher one.
+func (s *savedBlocks) scheduleSave(block *provenBlock, save func()) {
 	if s.pathPrefix == "" || (len(s.loaded) > 0 && block.GetHeight() < s.loaded[0].GetHeight()) {
 		return
 	}
@@ -146,7 +147,7 @@ func (s *savedBlocks) scheduleSave(block *provenBlock) {
 		return
 	}
 	if s.unsaved == nil {
-		s.timer = time.AfterFunc(blockSaveDelay, s.saveBlockFile)
+		s.timer = time.AfterFunc(blockSaveDelay, save)
 	}
 	s.unsaved = block
 }
@@ -161,8 +162,9 @@ func (s *savedBlocks) closeFiles() {
 	s.saveBlockFile()
 }
 
-// saveBlockFile ignores failures: the next run then compares the earlier files.
-func (s *savedBlocks) saveBlockFile() {
+// saveBlockFile ignores failures: the next run then compares the earlier files. It returns the previous block of this
+// run if its file remains, because only source can tell whether the new block extends it.
+func (s *savedBlocks) saveBlockFile() (previous *savedBlock, source *node) {
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
 	s.mutex.Lock()
@@ -170,7 +172,7 @@ func (s *savedBlocks) saveBlockFile() {
 	s.unsaved = nil
 	s.mutex.Unlock()
 	if block == nil {
-		return
+		return nil, nil
 	}
 	proof, kind, lastHeight := block.AppendTo(nil), "commit", block.GetHeight()
 	if block.confirmation != nil {
@@ -183,14 +185,58 @@ func (s *savedBlocks) saveBlockFile() {
 	// The names sort by height.
 	path := fmt.Sprintf("%s%016d-%.16s-%s%s", s.pathPrefix, block.GetHeight(), block.Header.GetHash(), kind, blockFileSuffix)
 	if writeStateFile(path, data) != nil {
-		return
+		return nil, nil
 	}
-	for _, superseded := range append([]string{s.lastPath}, block.supersededPaths...) {
-		if superseded != "" && superseded != path {
+	for _, superseded := range block.supersededPaths {
+		if superseded != path {
 			_ = os.Remove(superseded)
 		}
 	}
-	s.lastPath = path
+	if count := len(s.written); count > 0 {
+		if previous = s.written[count-1]; previous.path == path {
+			return nil, nil
+		}
+		if block.GetHeight() <= previous.GetHeight()+1 && !previous.isContradictedBy(block) {
+			s.deleteWrittenFile(previous)
+			previous = nil
+		}
+	}
+	if s.written = append(s.written, &savedBlock{provenBlock: *block, path: path}); len(s.written) > maxSavedBlocks {
+		s.deleteWrittenFile(s.written[0])
+	}
+	return previous, block.source
+}
+
+// deleteWrittenFile requires fileMutex.
+func (s *savedBlocks) deleteWrittenFile(block *savedBlock) {
+	s.written = slices.DeleteFunc(s.written, func(other *savedBlock) bool { return other == block })
+	_ = os.Remove(block.path)
+}
+
+// saveAndCompareBlock saves the scheduled block, and deletes the previous file of this run if the new block's source
+// has that file's block. If the source does not answer, the next run compares the file.
+func (t *chainTracker) saveAndCompareBlock() {
+	previous, source := t.saved.saveBlockFile()
+	if previous == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(t.saved.lifetime, witnessTimeout)
+	defer cancel()
+	for height := previous.GetHeight(); height <= previous.getLastHeight(); height++ {
+		commit, err := source.getCommit(ctx, height)
+		if err != nil {
+			return
+		}
+		if previous.isContradictedBy(&provenBlock{CommitProof: *commit}) {
+			if other, err := t.verifyCommitOfOtherBranch(ctx, source, commit); err == nil {
+				_ = t.stopAtFork(&previous.provenBlock, other) // Every call returns the error.
+			}
+			return
+		}
+	}
+	t.saved.fileMutex.Lock()
+	defer t.saved.fileMutex.Unlock()
+	t.saved.deleteWrittenFile(previous)
 }
 
 // requestCommit starts the request for the commit of height, or the latest for 0, unless n has been asked. It

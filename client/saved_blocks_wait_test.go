@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -192,5 +193,53 @@ func TestKnownIssueSilentArchiveDelaysTheFirstRun(t *testing.T) {
 			violation = fmt.Errorf("the first run of an archive outage took %s", duration)
 		}
 		knownissue.ExpectFailure(t, "silent-archive-delays-first-run", violation)
+	})
+}
+
+// verifyAndSave verifies the commit of height, and waits until c has saved it.
+func (f *archiveFixture) verifyAndSave(c *Client, height types.Height) {
+	f.t.Helper()
+	if err := f.verifyCommit(c, height); err != nil {
+		f.t.Fatal(err)
+	}
+	time.Sleep(blockSaveDelay + time.Second)
+}
+
+func TestRunThatChangesBranchKeepsItsEarlierBlockFile(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"closes at once": 0, "keeps running": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			runWithArchiveFixture(t, func(t *testing.T, f *archiveFixture) {
+				c := f.openClient(Options{})
+				var isForkFound atomic.Bool
+				c.chain.stopAtFork = func(_, _ *provenBlock) error {
+					isForkFound.Store(true)
+					return errForkFound
+				}
+				f.verifyAndSave(c, 10)
+				f.switchBranch()
+				c.pool.nodes[0].Chain = new(f.archivingNode)
+				if err := f.verifyCommit(c, 15); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(delay)
+				if _ = c.Close(); delay > 0 && !isForkFound.Load() {
+					t.Error("the running client found no fork")
+				}
+				if err := f.verifyCommit(f.openClient(Options{}), 20); !errors.Is(err, errForkFound) {
+					t.Errorf("the next run got error %v, expected a fork", err)
+				}
+			})
+		})
+	}
+}
+
+func TestRunOnOneBranchDeletesItsEarlierBlockFiles(t *testing.T) {
+	runWithArchiveFixture(t, func(t *testing.T, f *archiveFixture) {
+		c := f.openClient(Options{})
+		for _, height := range []types.Height{8, 9, 12, 20} {
+			if f.verifyAndSave(c, height); len(f.listBlockFiles()) != 1 {
+				t.Fatalf("after height %d, got files %v, expected one", height, f.listBlockFiles())
+			}
+		}
 	})
 }

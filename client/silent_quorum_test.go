@@ -2,8 +2,11 @@ package client_test
 
 import (
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
@@ -28,5 +31,34 @@ func TestSilentNodesDoNotHideACredentialError(t *testing.T) {
 	result := f.settle(f.openClient(f.newConfig(0), client.Options{Timeout: 5 * time.Second}), newRow(0, "a", 1))[0]
 	if f.requireStatus(client.StatusUnknown, result); !errors.Is(result.Err, client.ErrTimeout) || !strings.Contains(result.Err.Error(), "invalid_credential") {
 		t.Errorf("error is %v, expected a timeout that names the credential error", result.Err)
+	}
+}
+
+// handlerTransport serves unary calls without a socket, so that they run in virtual time.
+type handlerTransport struct{ http.Handler }
+
+func (h handlerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	recorder := httptest.NewRecorder()
+	h.ServeHTTP(recorder, request)
+	return recorder.Result(), nil
+}
+
+func TestTimeoutNamesTheCredentialErrorOfAnyNode(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, longWindow)
+	for refusingIndex := range f.nodes {
+		f.setFaults(nodeFaults{checkError: zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND})
+		f.setFaults(nodeFaults{checkError: zuvarov1.ErrorCode_ERROR_CODE_INVALID_CREDENTIAL}, refusingIndex)
+		synctest.Test(t, func(t *testing.T) {
+			f := &fixture{fakeChain: f.fakeChain, t: t, nodes: f.nodes}
+			c := f.openClient(f.newConfig(0), client.Options{Timeout: time.Second})
+			for index, node := range f.nodes {
+				c.SetHTTPClient(index, &http.Client{Transport: handlerTransport{node.server.Config.Handler}})
+			}
+			result := f.settle(c, newRow(0, "a", 1))[0]
+			if f.requireStatus(client.StatusUnknown, result); !errors.Is(result.Err, client.ErrTimeout) || !strings.Contains(result.Err.Error(), "invalid_credential") {
+				t.Errorf("error is %v, expected a timeout that names the credential error of node %d", result.Err, refusingIndex)
+			}
+		})
 	}
 }

@@ -5,9 +5,13 @@
 - **Cause.** `removeExpired` runs at another height on each node, and the client required equal lists.
 - **Fix.** The client accepts the lists of a quorum of firms once it has each of their committed cases. One of those firms is honest, so no firm can hide a case.
   A case counts if a quorum holds it. If two passes end without such lists, the client exports and verifies the other cases, and keeps them for its next pass.
-- **Same mistake.** A removal between two pages shifted the offsets, and the list silently skipped cases, also with an own node. When the total falls,
-  the client now checks the offset of its last committed case, and starts again if that has moved.
+- **Same mistake.** A removal between two pages shifted the offsets, and the list silently skipped cases, also with an own node. With every page,
+  the client now checks the offset of its last committed case, and starts again if that has moved. A first version checked only when the total fell;
+  a model tester of the client fixes noted that additions hide this. Pages of committed cases overlap by one, so only a page after a pending case costs a further request.
+- **Still open** as `evidence-list-skips-pending-case`. The cases that are not committed have no stable order. A restart at each of their shifts was not tried,
+  because an offender who keeps adding cases could then block the list. A fix needs a cursor in the API.
 - **Rejected.** A removal at the same heights on all nodes. What a node keeps also depends on when it backfilled its blocks, and nodes of 0.3.0 would still differ.
 - **Cost.** If exactly a quorum answers, the client exports each case on which the lists differ, and shows it as `verified`.
-- **Tests.** `TestEvidenceListNeedsNoEqualRemovalOfExpiredCases`, `TestEvidenceListFailsIfADisputedCaseCannotBeVerified` and `TestRemovalBetweenTwoPagesSkipsNoCase`,
+- **Tests.** `TestEvidenceListNeedsNoEqualRemovalOfExpiredCases`, `TestEvidenceListFailsIfADisputedCaseCannotBeVerified`, `TestRemovalBetweenTwoPagesSkipsNoCase`
+  and `TestRemovalThatAdditionsOffsetSkipsNoCase`,
   on fake nodes. The tester's run with 5,400 cases was not repeated.

@@ -18,6 +18,9 @@
   a distant block whose time does not rise. Each block has its own file, which is deleted only when a higher block of a node that has it is saved.
   So neither a concurrent run nor a shorter branch overwrites it.
 - **A failed first version** compared only before it accepted a block. In the first quarter of a reference window, the client signs without verifying any.
+- **A run deleted its own earlier file** without that check, as a model tester of the client fixes noted, so a run that changed branch lost the first one.
+  It now asks the new block's source for the earlier block, in the background: one or two requests every 2 s. At `Close`, or without an answer, the file stays for the next run.
+  `TestRunThatChangesBranchKeepsItsEarlierBlockFile` shows it.
 - **Cost.** Each run asks each node that it uses for up to three more commits, or two more for each further saved block. That delays the node's first answer by one or
   two round trips, and by at most 5 s for each. A running client writes one file every 2 s, of about the size of a binary receipt. After a fork, a client of the
   discarded branch fails until its `state_directory` is deleted. So does one that outlives a devnet which is created again from the same `--seed`: that is a second branch of one genesis.

@@ -15,3 +15,4 @@
   It now reads the error's text after two failed lookups and `Close`, which takes the path of a timeout and does not depend on the clock.
 - **Also.** `request.runPass` returned no value and no error without candidates. Every caller ensures a candidate; it now fails all the same.
 - **Tests.** `TestFailedLookupDoesNotHideARefusalOfAnOpenOne`, `TestLookupThatTheClientCancelsDoesNotHideTheLastError`, `TestPassWithoutCandidatesFails`.
+  `TestTimeoutNamesTheCredentialErrorOfAnyNode` checks the text after a real timeout, in virtual time.
