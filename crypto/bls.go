@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 
 	blst "github.com/supranational/blst/bindings/go"
 )
@@ -34,6 +35,10 @@ var (
 
 // randomWeightBits is the length of the weights that keep invalid signatures of a batch from cancelling.
 const randomWeightBits = 64
+
+// maxPointsPerAddition bounds the thread stack that one bulk addition of blst takes, at 288 bytes for each point of G2.
+// musl gives a thread only 128 KiB.
+const maxPointsPerAddition = 256
 
 // NewBLSPrivateKey derives a key from seed.
 func NewBLSPrivateKey(seed Seed) *BLSPrivateKey {
@@ -88,7 +93,11 @@ func AggregateBLS(signatures []BLSSignature) (BLSSignature, error) {
 		}
 		points[index] = *point
 	}
-	return BLSSignature(points.Add().ToAffine().Serialize()), nil
+	var sum blst.P1
+	for chunk := range slices.Chunk(points, maxPointsPerAddition) {
+		sum.AddAssign(chunk.Add())
+	}
+	return BLSSignature(sum.ToAffine().Serialize()), nil
 }
 
 // BLSCheck is one aggregate signature of Keys over Message. Every key needs a verified proof of possession.
@@ -146,7 +155,11 @@ func sumKeys(keys []BLSVerificationKey) *blst.P2Affine {
 	for index, key := range keys {
 		points[index] = *key.point
 	}
-	return points.Add().ToAffine()
+	var sum blst.P2
+	for chunk := range slices.Chunk(points, maxPointsPerAddition) {
+		sum.AddAssign(chunk.Add())
+	}
+	return sum.ToAffine()
 }
 
 func generateWeight() *blst.Scalar {
