@@ -220,15 +220,17 @@ func (t *chainTracker) verifyBlockOfOwnBranch(ctx context.Context, n *node, bloc
 	return block, nil
 }
 
-// findConflict compares block with the known blocks of its height and the adjacent ones.
+// findConflict returns a known block that contradicts block, or nil. It prefers one of the same height, then an adjacent one.
 func (t *chainTracker) findConflict(block *provenBlock) *provenBlock {
-	for _, height := range []types.Height{block.GetHeight(), block.GetHeight() - 1} {
-		if known := t.getBlock(height); known != nil && known.conflictsWith(block) {
-			return known
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	nearestHeights := []types.Height{block.GetHeight(), block.GetHeight() - 1, block.GetHeight() + 1}
+	for _, heights := range [][]types.Height{nearestHeights, t.insertionOrder} {
+		for _, height := range heights {
+			if known := t.blocks[height]; known != nil && known.isContradictedBy(block) {
+				return known
+			}
 		}
-	}
-	if child := t.getBlock(block.GetHeight() + 1); child != nil && block.conflictsWith(child) {
-		return child
 	}
 	return nil
 }

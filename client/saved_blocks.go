@@ -294,8 +294,8 @@ func (b *savedBlock) getLastHeight() types.Height {
 }
 
 // isContradictedBy is conflictsWith for any height of other. Distant blocks conflict if time does not rise between them.
-func (b *savedBlock) isContradictedBy(other *provenBlock) bool {
-	lower, higher := &b.provenBlock, other
+func (b *provenBlock) isContradictedBy(other *provenBlock) bool {
+	lower, higher := b, other
 	if lower.GetHeight() > higher.GetHeight() {
 		lower, higher = higher, lower
 	}

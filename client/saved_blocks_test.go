@@ -109,6 +109,27 @@ func TestLowerBlockWithALaterTimeShowsAFork(t *testing.T) {
 	f.requireFork(f.readCommit(branch, 0))
 }
 
+func TestLowerBlockWithALaterTimeShowsAForkWithinOneRun(t *testing.T) {
+	t.Parallel()
+	for _, heights := range [][2]types.Height{{25, 15}, {15, 25}} {
+		f := newSavedBlockFixture(t)
+		branch := f.newEqualSetBranch(12, 15)
+		last := branch.Blocks[len(branch.Blocks)-1]
+		last.Header.Context.ParentTime += 60_000
+		last.Commit = branch.SignCommit(&last.Header, last.Validators)
+		branches := map[types.Height]*proofchain.Chain{15: branch}
+
+		c := f.openClient(f.config, client.Options{})
+		f.setFaults(nodeFaults{branch: branches[heights[0]]})
+		if _, err := c.GetCommitProof(t.Context(), heights[0]); err != nil {
+			t.Fatal(err)
+		}
+		f.setFaults(nodeFaults{branch: branches[heights[1]]})
+		_, err := c.GetCommitProof(t.Context(), heights[1])
+		f.requireFork(err)
+	}
+}
+
 func TestRowOfAnEarlierRunIsNotSignedAgainOnAnotherBranch(t *testing.T) {
 	t.Parallel()
 	f := newSavedBlockFixture(t)
