@@ -178,7 +178,7 @@ Without a page cache a miss costs 0.2 ms of CPU on this disk in both.
 **What would have grown.** With 350 million references in tables of 128 MiB, a call took 0.6 ms with cached filters, 19 ms without, and 57 ms if no table
 was open either (one run, overloaded machine). At most 8,192 tables stayed open, which is 20 billion references, or ten weeks. The four lookup slots
 would then have been saturated at about 3,500 checks a second. So the deep levels now have tables of 1 GiB, and up to 65,536 stay open.
-The memory of that many open tables was not measured.
+Opening 1,964 tables of 2,000 keys added 1.4 KB of Go heap each, beside the bounded block cache, which gives about 90 MB for 65,536. Tables of 1 GiB were not measured.
 
 | Not built | Why |
 |---|---|
@@ -213,7 +213,7 @@ existing copy disappears. A change of scope used to rebuild everything; an upgra
 Pebble calls `Fatalf` when a write of its manifest fails, and that panicked. Now it returns, as Pebble's source allows at those
 calls. A file system wrapper rejects all later changes, so the files are as after a crash, and the worker opens them again. Two
 waits in Pebble never end on a full disk, and had to go: its write stall, and the flush of its empty write-ahead log in `Open`. A failed
-fsync of the directory still panics inside Pebble. The first replacement of the write stall counted memtables and waited forever,
+fsync of the directory would panic inside Pebble, so `directorySyncGuard` takes that error (`TestFailedDirectorySyncStopsOnlyTheIndex`). The first replacement of the write stall counted memtables and waited forever,
 because Pebble flushes by size; only the benchmark wrote enough to show it. Each `Open` that failed on a write leaked a goroutine
 with a ticker, so the worker now writes a probe file before it tries again.
 

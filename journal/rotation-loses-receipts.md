@@ -7,4 +7,6 @@
 **Cause.** A kill between a commit and its confirms left the height without a certificate. One that a reader had collected later was stored only by
 that reader's node, so a single lost disk lost it again.
 
-**Fix, cost and tests.** Every node collects and syncs every missing certificate; see [confirm-never-collected.md](confirm-never-collected.md).
+**Fix and cost.** Every node collects and syncs every missing certificate; see [confirm-never-collected.md](confirm-never-collected.md).
+
+**Test.** `TestConfirmCertificateLostInAPowerLossOutlivesTheRotationOfItsKeys`, which fails without that collection.

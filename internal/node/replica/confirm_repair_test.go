@@ -9,6 +9,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelscheme"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -108,4 +110,31 @@ func TestConfirmCertificateOfAPrunedHeightIsServedFromTheArchive(t *testing.T) {
 		t.Fatal("the node has the certificate already")
 	}
 	cluster.waitUntil(time.Minute, "the certificate is not served", func() bool { return cluster.hasConfirm(0, height) })
+}
+
+func TestConfirmCertificateLostInAPowerLossOutlivesTheRotationOfItsKeys(t *testing.T) {
+	const height = 3
+	cluster, indexes := newTestCluster(t, 4), []int{0, 1, 2, 3}
+	cluster.waitUntil(10*time.Second, "the height is not confirmed", func() bool { return cluster.hasConfirm(0, height) })
+	cluster.cutPower(indexes...)
+	for _, index := range indexes {
+		if cluster.start(index); cluster.hasConfirm(index, height) {
+			t.Fatalf("the certificate survived the power loss on validator %d", index)
+		}
+	}
+	for _, oldIndex := range []int{2, 3} {
+		newIndex, firm := len(cluster.nodes), types.FirmID(oldIndex)
+		cluster.nodes = append(cluster.nodes, &testNode{disk: crashfs.New()})
+		cluster.start(newIndex)
+		cluster.scheduler.RunFor(3 * time.Second)
+		previous := cluster.fixture.Genesis.Validators.GetValidator(oldIndex)
+		rotated := chaintest.NewValidator(previous.Name, firm, modelscheme.Key(newIndex), previous.Power)
+		cluster.submitAction(firm, "rotation", chaintest.NewRotation(rotated))()
+		cluster.waitUntil(time.Minute, "the new key does not vote", func() bool { return cluster.nodes[newIndex].replica.GetStatus().IsVoting })
+		cluster.cutPower(oldIndex)
+	}
+	cluster.cutPower(0)
+	cluster.start(0)
+	cluster.nodes[0].replica.RequestConfirm(height)
+	cluster.waitUntil(time.Minute, "the certificate is lost with its keys", func() bool { return cluster.hasConfirm(0, height) })
 }
