@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 
-	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -24,7 +23,7 @@ func (a *openArchive) loadEpochProofs(ctx context.Context, logger *slog.Logger) 
 		err := a.checkObject(ctx, getEpochProofName(epoch), func() error { return addEpochProof(ctx, a.Bucket, a.lightClient, length, epoch) })
 		if errors.Is(err, ErrInvalid) {
 			logger.Warn("rebuilding an epoch proof from the segments", "error", err)
-			if rebuildErr := a.rebuildEpochProof(ctx, reader, replayer, length.GetCutoffHeight(epoch)); rebuildErr != nil {
+			if rebuildErr := replayer.RebuildEpochProof(ctx, a.lightClient, length.GetCutoffHeight(epoch)); rebuildErr != nil {
 				return fmt.Errorf("%w; rebuild it: %w", err, rebuildErr)
 			}
 		} else if err != nil {
@@ -32,21 +31,4 @@ func (a *openArchive) loadEpochProofs(ctx context.Context, logger *slog.Logger) 
 		}
 	}
 	return nil
-}
-
-// rebuildEpochProof adds the proof of cutoffHeight to the light client. A header has only the hash of a new validator
-// set, so that takes a replay.
-func (a *openArchive) rebuildEpochProof(ctx context.Context, reader *Reader, replayer *history.Replayer, cutoffHeight types.Height) error {
-	commit, err := reader.ReadCommit(cutoffHeight)
-	if err != nil {
-		return err
-	}
-	proof := &types.EpochProof{Header: commit.Header, Commit: commit.Certificate}
-	if cutoff := &commit.Header.Context; cutoff.NextValidatorsHash != cutoff.ValidatorsHash {
-		err := replayer.ReadState(ctx, cutoffHeight-1, func(state *chain.State) { proof.NextValidators = state.GetView().NextValidators })
-		if err != nil {
-			return err
-		}
-	}
-	return a.lightClient.AddEpochProof(proof)
 }

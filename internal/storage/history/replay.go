@@ -12,6 +12,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
 const (
@@ -37,6 +38,7 @@ type ReplayConfig struct {
 // large as the node's own. The oldest unfinished replay keeps one while its caller goes on asking, so it always ends. All
 // other heights share the second, so none waits for it.
 type Replayer struct {
+	store Store
 	// mutex guards shared and reserved, and the height and reservedUntil of each.
 	mutex            sync.Mutex
 	shared, reserved *replay
@@ -61,7 +63,7 @@ type replay struct {
 // NewReplayer returns a replayer that reads blocks from the store of history.
 func NewReplayer(history *History, config ReplayConfig) *Replayer {
 	newReplay := func() *replay { return &replay{config: config, history: history, lock: make(chan struct{}, 1)} }
-	return &Replayer{shared: newReplay(), reserved: newReplay()}
+	return &Replayer{store: history.config.Store, shared: newReplay(), reserved: newReplay()}
 }
 
 // ProveAccount returns the proof of an account after the committed block of height, or nil if the
@@ -99,6 +101,23 @@ func (r *Replayer) ReadState(ctx context.Context, height types.Height, read func
 		return fmt.Errorf("the state of height %d is %w: the replay is at height %d and continues with the next call", height, ErrBehind, selected.reachedHeight.Load())
 	}
 	return err
+}
+
+// RebuildEpochProof adds the proof of cutoffHeight to lightClient. A header has only the hash of a new validator
+// set, so that takes a replay.
+func (r *Replayer) RebuildEpochProof(ctx context.Context, lightClient *verify.LightClient, cutoffHeight types.Height) error {
+	commit, err := r.store.ReadCommit(cutoffHeight)
+	if err != nil {
+		return err
+	}
+	proof := &types.EpochProof{Header: commit.Header, Commit: commit.Certificate}
+	if cutoff := &commit.Header.Context; cutoff.NextValidatorsHash != cutoff.ValidatorsHash {
+		err := r.ReadState(ctx, cutoffHeight-1, func(state *chain.State) { proof.NextValidators = state.GetView().NextValidators })
+		if err != nil {
+			return err
+		}
+	}
+	return lightClient.AddEpochProof(proof)
 }
 
 func (r *Replayer) selectReplay(height types.Height) *replay {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
@@ -49,13 +50,32 @@ func OpenStoppedNode(ctx context.Context, fileSystem vfs.FS, settings *config.Co
 	n.snapshots = []history.SnapshotSource{history.StoredSnapshots{Store: n.log, Genesis: genesis, Scheme: scheme}}
 	proofs, err := n.log.GetEpochProofs()
 	if err == nil {
-		_ = n.lightClient.RestoreEpochProofs(proofs) // After a gap, only the certificates of later epochs fail.
+		_ = n.lightClient.RestoreEpochProofs(proofs) // rebuildEpochProofs continues after a gap.
 		err = n.attachArchive(ctx)
 	}
 	if err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
+	if err := n.rebuildEpochProofs(ctx, proofs); err != nil {
+		logger.Warn("an epoch proof is missing, so no certificate of a later epoch can be verified", "error", err)
+	}
 	return n, nil
+}
+
+// rebuildEpochProofs gives the light client the proofs up to the tip that storedProofs lacks, from the node's history.
+func (n *StoppedNode) rebuildEpochProofs(ctx context.Context, storedProofs []*types.EpochProof) error {
+	replayer := n.newReplayer()
+	for {
+		height := n.genesis.Parameters.EpochLength.GetCutoffHeight(n.lightClient.GetLastEpoch())
+		if height > n.log.GetTip() {
+			return nil
+		}
+		if err := replayer.RebuildEpochProof(ctx, n.lightClient, height); err != nil {
+			return fmt.Errorf("rebuild the epoch proof of height %d: %w", height, err)
+		}
+		storedProofs = slices.DeleteFunc(storedProofs, func(proof *types.EpochProof) bool { return proof.Header.Context.Height <= height })
+		_ = n.lightClient.RestoreEpochProofs(storedProofs) // It stops at the next gap.
+	}
 }
 
 func (n *StoppedNode) attachArchive(ctx context.Context) error {
@@ -90,13 +110,15 @@ func (n *StoppedNode) LoadSnapshot(ctx context.Context, height types.Height, for
 	return n.replaySnapshot(ctx, height)
 }
 
-func (n *StoppedNode) replaySnapshot(ctx context.Context, height types.Height) (snapshot *chain.Snapshot, err error) {
-	tip := n.log.GetTip()
-	replayer := history.NewReplayer(history.New(history.Config{Store: n.log.GetFullHistory(), Height: tip}), history.ReplayConfig{
+func (n *StoppedNode) newReplayer() *history.Replayer {
+	return history.NewReplayer(history.New(history.Config{Store: n.log.GetFullHistory(), Height: n.log.GetTip()}), history.ReplayConfig{
 		Genesis: n.genesis, Scheme: n.scheme, Snapshots: n.snapshots,
 		OpenAccountsFile: func() (io.ReadCloser, error) { return os.Open(n.settings.AccountsFile) },
 	})
-	err = replayer.ReadState(ctx, height, func(state *chain.State) { snapshot = state.CaptureSnapshot() })
+}
+
+func (n *StoppedNode) replaySnapshot(ctx context.Context, height types.Height) (snapshot *chain.Snapshot, err error) {
+	err = n.newReplayer().ReadState(ctx, height, func(state *chain.State) { snapshot = state.CaptureSnapshot() })
 	return snapshot, err
 }
 

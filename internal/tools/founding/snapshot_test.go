@@ -1,6 +1,7 @@
 package founding
 
 import (
+	"bytes"
 	"errors"
 	"log/slog"
 	"os"
@@ -129,5 +130,32 @@ func TestExportFreesTheReferenceOfAPendingGroupOnly(t *testing.T) {
 		if err := file.CheckUnused(row.GetReferenceQuery()); (err != nil) != isUsed {
 			t.Errorf("the check of the group's row as %q returns %v, expected a use: %t", reference, err, isUsed)
 		}
+	}
+}
+
+func TestExportRebuildsDamagedAndMissingEpochProofs(t *testing.T) {
+	node := openGeneratedNode(t, 5, payAtHeights(map[types.Height]string{18: "pruned"}))
+	if height := node.log.GetPrunedHeight(); height < 18 {
+		t.Fatalf("the pruned height is %d, expected at least 18", height)
+	}
+	for name, damageProofs := range map[string]func(paths []string) error{
+		"first is damaged":  func(paths []string) error { return os.Truncate(paths[0], 10) },
+		"second is missing": func(paths []string) error { return os.Remove(paths[1]) },
+		"all are missing":   func(paths []string) error { return os.RemoveAll(filepath.Dir(paths[0])) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			settings := *node.settings
+			settings.DataDirectory = filepath.Join(t.TempDir(), "data")
+			chaintest.Must(0, os.CopyFS(settings.DataDirectory, os.DirFS(node.settings.DataDirectory)))
+			chaintest.Must(0, damageProofs(chaintest.Must(filepath.Glob(filepath.Join(settings.DataDirectory, "epochs", "*.proof")))))
+			damaged := chaintest.Must(OpenStoppedNode(t.Context(), vfs.OS{}, &settings, node.scheme, slog.New(slog.DiscardHandler)))
+			t.Cleanup(func() { chaintest.Must(0, damaged.Close()) })
+			if use, _ := exportReferences(t, damaged).Find("pruned"); use.Height != 18 {
+				t.Errorf("the reference has the use %+v, expected height 18", use)
+			}
+			if !bytes.Equal(chaintest.Must(damaged.readCommitFile(30)).Encode(), chaintest.Must(node.readCommitFile(30)).Encode()) {
+				t.Error("the commit proof of height 30 differs from that of the intact node")
+			}
+		})
 	}
 }
