@@ -158,6 +158,9 @@ func (f File) describeUse(u Use) string {
 	if f.lacksTerms && u.Status == types.StatusSettled { // Such a file has this status for the post of a group too.
 		return fmt.Sprintf("been used on an earlier chain, at height %d, index %d, by a payment or by an action such as a posted group", u.Height, u.Index)
 	}
+	if u.Status == types.StatusPending { // Release 0.3.0 exported this for a group without a resolution. No group continues on a successor.
+		return fmt.Sprintf("been used on an earlier chain, at height %d, index %d, by a group that expired or ended with that chain, and moved no money", u.Height, u.Index)
+	}
 	return fmt.Sprintf("the status %s on an earlier chain, at height %d, index %d", u.Status, u.Height, u.Index)
 }
 

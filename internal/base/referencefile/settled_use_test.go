@@ -50,3 +50,14 @@ func TestWithdrawnGroupDoesNotHideASettledUseOfItsReference(t *testing.T) {
 		t.Errorf("Find = %+v, expected the settled use", use)
 	}
 }
+
+func TestGroupOfAnEarlierChainIsNeverCalledPending(t *testing.T) {
+	var builder Builder
+	builder.Add(types.ReferenceQuery{Reference: "trade-1", Terms: 2}, Use{Position: types.Position{Height: 3}, Status: types.StatusPending})
+	for _, reference := range []string{"trade-1", "TRADE-1"} {
+		text := fmt.Sprint(decodeBuilder(t, &builder).CheckUnused(types.ReferenceQuery{Reference: reference, Terms: 2}))
+		if strings.Contains(text, "pending") || !strings.Contains(text, "moved no money") {
+			t.Errorf("refusal of %q = %s, expected a group that has ended unpaid", reference, text)
+		}
+	}
+}
