@@ -10,9 +10,14 @@
 
 **Second fix.** Beyond four open snapshots, one is served by name, so one faulty peer that kept four open brought the old behavior back. Each peer now keeps only the one that it requested last.
 
-**Cost.** Up to four removed snapshots can still take disk space.
+**Third fix.** Four peers that each kept another snapshot open still did that, also honest ones, whose leases outlast their downloads. Further snapshots now stay open while they
+together take at most a quarter of the available disk space. Every request checks that, so they close when the disk fills. On real processes, after four nodes had synchronized
+from one source, a fifth at 3 Mbit/s installed no snapshot in 60 s (two runs); with the fix it took 21 and 23 s.
 
-**Open.** Four faulty peers that each keep another snapshot open still do that. Without the total limit, peers could fill the disk. An eviction would end honest slow downloads, which look the same.
+**Cost.** Four removed snapshots can take disk space, and further ones up to a fifth of what would be free without them.
+
+**Open.** On a disk without that space, four such peers still make a slow download fail. Without a limit, peers could fill the disk. An eviction would end honest slow downloads, which look the same.
 
 **Tests.** `TestDownloadOutlastsTheRemovalOfItsSnapshot`, `TestRetainedSnapshotsAreBoundedInNumberAndTime`, `TestOnePeerCannotExhaustTheRetainedSnapshots`,
-`TestSnapshotStaysOpenUntilItsLastClientRequestsAnother`. `TestSeveralPeersCannotExhaustTheRetainedSnapshots` is expected to fail.
+`TestSnapshotStaysOpenUntilItsLastClientRequestsAnother`, `TestFurtherSnapshotsStayOpenWhileTheDiskHasSpace`.
+`TestSeveralPeersCannotExhaustTheRetainedSnapshots`, whose source has no available space, is expected to fail.

@@ -49,6 +49,7 @@ func TestOnePeerCannotExhaustTheRetainedSnapshots(t *testing.T) {
 	}
 }
 
+// The source has no Config.GetAvailableDiskBytes, so it keeps only maxServedSnapshots open, as on a full disk.
 func TestSeveralPeersCannotExhaustTheRetainedSnapshots(t *testing.T) {
 	if !isServedAfterRemoval(t, maxServedSnapshots-1, 2*maxServedSnapshots) {
 		t.Fatal("a removed snapshot is not served with fewer faulty peers than maxServedSnapshots")

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// maxServedSnapshots bounds the disk space that peers can keep in use.
+	// Peers can always keep maxServedSnapshots open. Further ones may together take 1/diskSpaceDivisor of the available disk space.
 	maxServedSnapshots = 4
+	diskSpaceDivisor   = 4
 	// servedSnapshotTimeout exceeds the longest time for which a client waits for a chunk.
 	servedSnapshotTimeout = 2 * time.Minute
 )
@@ -30,7 +31,7 @@ type snapshotLease struct {
 }
 
 // retainSnapshot returns the snapshot of height, which stays open for servedSnapshotTimeout or until client requests
-// another. It returns nil if that cannot be opened, or other clients keep maxServedSnapshots others open.
+// another. It returns nil if that cannot be opened, or the disk lacks the space to keep it.
 func (s *Syncer) retainSnapshot(client transport.PeerID, height types.Height) *vfs.Reader {
 	lease, expiryTime := s.server.snapshotLeases[client], s.config.Loop.GetMonotonicTime()+servedSnapshotTimeout
 	if lease == nil {
@@ -45,7 +46,25 @@ func (s *Syncer) retainSnapshot(client transport.PeerID, height types.Height) *v
 		}
 		lease.snapshot.leaseCount++
 	}
+	if !s.hasDiskSpaceFor(lease.snapshot) { // Every request checks, because the space can shrink during a lease.
+		s.releaseSnapshot(lease.snapshot)
+		lease.snapshot = nil
+		return nil
+	}
 	return lease.snapshot.file
+}
+
+// hasDiskSpaceFor reports whether served may stay open in addition to the snapshots that were opened before it.
+func (s *Syncer) hasDiskSpaceFor(served *servedSnapshot) bool {
+	index := slices.Index(s.server.snapshots, served)
+	if index < maxServedSnapshots {
+		return true
+	}
+	var byteCount uint64
+	for _, other := range s.server.snapshots[maxServedSnapshots : index+1] {
+		byteCount += uint64(other.file.Size())
+	}
+	return s.config.GetAvailableDiskBytes != nil && byteCount <= s.config.GetAvailableDiskBytes()/diskSpaceDivisor
 }
 
 // openServedSnapshot returns the entry of height in s.server.snapshots, which it adds if possible, or nil.
@@ -55,9 +74,6 @@ func (s *Syncer) openServedSnapshot(height types.Height) *servedSnapshot {
 		if served.height == height {
 			return served
 		}
-	}
-	if len(state.snapshots) >= maxServedSnapshots {
-		return nil
 	}
 	file, err := s.config.Store.OpenSnapshot(height)
 	if err != nil {

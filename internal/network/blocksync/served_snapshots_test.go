@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func TestRetainedSnapshotsAreBoundedInNumberAndTime(t *testing.T) {
@@ -36,4 +37,35 @@ func TestSnapshotStaysOpenUntilItsLastClientRequestsAnother(t *testing.T) {
 	if source.retainSnapshot(second, 2); source.retainSnapshot(second, 1) != nil {
 		t.Fatal("a removed snapshot is still open without a client")
 	}
+}
+
+func TestFurtherSnapshotsStayOpenWhileTheDiskHasSpace(t *testing.T) {
+	const peerCount = 3 * maxServedSnapshots
+	cluster, availableBytes := newTestCluster(t, 1, 1, 10), uint64(1<<30)
+	source := cluster.startNode(0, func(config *Config) { config.GetAvailableDiskBytes = func() uint64 { return availableBytes } })
+	isRetained := func(height types.Height) bool {
+		return source.retainSnapshot(transport.PeerID{byte(height)}, height) != nil
+	}
+	expectRetainedUpTo := func(lastHeight types.Height) {
+		t.Helper()
+		for height := types.Height(peerCount); height > 0; height-- {
+			if actual := isRetained(height); actual != (height <= lastHeight) {
+				t.Fatalf("isRetained is %t for the removed snapshot %d with availableBytes of %d", actual, height, availableBytes)
+			}
+		}
+		if openCount := len(source.server.snapshots); openCount != int(lastHeight) {
+			t.Fatalf("%d snapshots are open, expected %d", openCount, lastHeight)
+		}
+	}
+	for range peerCount {
+		cluster.extendChain(1, source)
+		source.saveSnapshot()
+		isRetained(source.getTip())
+		cluster.requireNoError(source.store.RemoveSnapshot(source.getTip()))
+	}
+	expectRetainedUpTo(peerCount)
+	availableBytes = diskSpaceDivisor * uint64(source.server.snapshots[maxServedSnapshots].file.Size())
+	expectRetainedUpTo(maxServedSnapshots + 1)
+	availableBytes = 0
+	expectRetainedUpTo(maxServedSnapshots)
 }

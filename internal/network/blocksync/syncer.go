@@ -78,6 +78,8 @@ type Config struct {
 	OnPeerStatement func(peer transport.PeerID, statement types.SignedStatement)
 	// OnEpochProof, if set, receives each proof that the syncer added to the light client.
 	OnEpochProof func(proof *types.EpochProof)
+	// GetAvailableDiskBytes, if set, returns the free space of the file system that holds the snapshots.
+	GetAvailableDiskBytes func() uint64
 
 	// StateSyncLag is how many heights a snapshot must be ahead of the tip to be preferred to blocks.
 	StateSyncLag types.Height

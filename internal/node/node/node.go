@@ -205,6 +205,10 @@ func (n *node) openReplica(halt func(error)) (err error) {
 		return err
 	}
 	replicaConfig.Sync.Peers = slices.Collect(maps.Keys(n.bootstrapPeers))
+	replicaConfig.Sync.GetAvailableDiskBytes = func() uint64 {
+		availableBytes, _ := getDiskSpace(settings.DataDirectory)
+		return availableBytes
+	}
 	if n.home.ValidatorKey != nil {
 		replicaConfig.ValidatorKey = n.home.ValidatorKey
 	}
