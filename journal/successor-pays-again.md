@@ -20,6 +20,7 @@
 - **Cost.** Those firms cannot pay until they have the file. If references were omitted, the command needs the successor's accounts file. With that file it replays the exported state and reads the blocks twice.
 - **Not chosen.** Taking the uses below the lowest exported height needs no accounts file, but a firm without a file has no such height, and a file mixes the heights of several chains.
 - **Open: `unmarked-successor-pays-again`.** If the export omitted every reference, the genesis has no member that a first chain lacks, so no program can know that a predecessor exists. Demanding files on every
-  chain of version 1 or 2 would stop all first chains. SDK and nodes use the files once the operators have written them. The command [asks for the predecessor](lookalikes-skip-unmarked-predecessor.md) of such a chain only once they have.
+  chain of version 1 or 2 would stop all first chains. A firm without a validator is no mark either, because a founder can register none.
+  SDK and nodes use the files once the operators have written them. The command [asks for the predecessor](lookalikes-skip-unmarked-predecessor.md) of such a chain only once they have.
 - **Tests.** `TestLookalikeFileHasTheReferencesThatAnOldExportForgot`, `TestForgottenReferencesComeOnlyFromTheExportedBranch`, `TestFirmWithoutAReferenceFileNeedsItsOwnLookalikeFile`, and the expected
   failure `TestSuccessorWithoutAnyReferenceFilePaysNothingAgain`.
