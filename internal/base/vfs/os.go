@@ -83,7 +83,14 @@ func (OS) Lock(path string) (io.Closer, error) {
 		}
 		return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), file.Close())
 	}
-	return file, nil
+	return fileLock{file}, nil
+}
+
+type fileLock struct{ file *os.File }
+
+// Close unlocks first, because a concurrent fork keeps the descriptor open until its exec.
+func (l fileLock) Close() error {
+	return errors.Join(unix.Flock(int(l.file.Fd()), unix.LOCK_UN), l.file.Close())
 }
 
 type osFile struct{ *os.File }

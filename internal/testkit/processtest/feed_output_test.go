@@ -1,6 +1,7 @@
 package processtest
 
 import (
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -28,10 +29,36 @@ func TestCommandFailsIfItsOutputIsLost(t *testing.T) {
 	if exitCode := cli.Run(t.Context(), feed, unsyncableFile{output}, &stderr); exitCode != 1 {
 		t.Errorf("feed without a sync exited with %d, expected 1: %s", exitCode, &stderr)
 	}
+	requireNoError(t, os.Remove(output.Name()))
+	if exitCode := cli.Run(t.Context(), feed, output, &stderr); exitCode != 1 || !strings.Contains(stderr.String(), "read back") {
+		t.Errorf("feed into a file that it cannot read back exited with %d, expected 1: %s", exitCode, &stderr)
+	}
 	expectText(t, devnettest.Run(t, 0, feed...).Stdout, "FEED-1")
 
 	requireNoError(t, output.Close())
 	if exitCode := cli.Run(t.Context(), []string{"account", "get", "101", "--devnet", cluster.Directory}, output, io.Discard); exitCode != 1 {
 		t.Errorf("account get with a closed output exited with %d, expected 1", exitCode)
 	}
+}
+
+func TestFeedRefusesACursorFileThatAnotherRunUses(t *testing.T) {
+	t.Parallel()
+	cluster, cursorPath := devnettest.Start(t, devnettest.NewInitOptions(t, 4)), filepath.Join(t.TempDir(), "cursor")
+	feed := []string{"feed", "--firm", "firm01", "--cursor-file", cursorPath, "--devnet", cluster.Directory}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	exitCodes := make(chan int, 1)
+	go func() { exitCodes <- cli.Run(ctx, append(feed, "--follow"), io.Discard, io.Discard) }()
+	waitUntil(t, "the first run has saved its cursor", func() bool {
+		_, err := os.Stat(cursorPath)
+		return err == nil
+	})
+	output := devnettest.Run(t, 1, feed...)
+	if expectText(t, output.Stderr, "another run"); output.Stdout != "" {
+		t.Errorf("the refused run printed %q", output.Stdout)
+	}
+	if cancel(); <-exitCodes != 0 {
+		t.Error("the first run failed")
+	}
+	devnettest.Run(t, 0, feed...)
 }

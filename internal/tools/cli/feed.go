@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	cursorFormat   = "zuvaro/feed-cursor/v1"
-	feedRetryDelay = time.Second
+	cursorFormat     = "zuvaro/feed-cursor/v1"
+	cursorLockSuffix = ".lock"
+	feedRetryDelay   = time.Second
 )
 
 // feedReader is one run of feed.
@@ -45,7 +46,8 @@ JSON lines. It stops at the current end of the chain unless --follow is set.
 
 --cursor-file is updated after each page is written and, if the output is a file, synced. So the next
 run continues with no gap, and after a crash it does not repeat what the file has. A pipe cannot be read
-back, so there a crash can repeat one page; height, index and direction identify an entry.`,
+back, so there a crash can repeat one page; height, index and direction identify an entry. A run fails while
+another uses the cursor file.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return f.readFeed(command) },
 	}
@@ -60,6 +62,16 @@ back, so there a crash can repeat one page; height, index and direction identify
 }
 
 func (f *feedReader) readFeed(command *cobra.Command) error {
+	if f.cursorPath != "" {
+		// Two runs from one cursor would both print the entries after it.
+		lock, err := vfs.OS{}.Lock(f.cursorPath + cursorLockSuffix)
+		if errors.Is(err, vfs.ErrLocked) {
+			return fmt.Errorf("another run uses --cursor-file %s, so nothing was printed", f.cursorPath)
+		} else if err != nil {
+			return newUsageError(fmt.Errorf("--cursor-file %s: %w", f.cursorPath, err))
+		}
+		defer lock.Close()
+	}
 	c, clientConfig, err := f.clientFlags.openClient()
 	if err != nil {
 		return err
@@ -68,7 +80,9 @@ func (f *feedReader) readFeed(command *cobra.Command) error {
 	f.cursorPrefix = fmt.Sprintf("%s %s %s ", cursorFormat, clientConfig.Genesis.GetChainID(), f.firm)
 	output := command.OutOrStdout()
 	if _, err := os.Stat(f.cursorPath); err == nil {
-		output = newResumingWriter(output, !f.isJSON)
+		if output, err = newResumingWriter(output, !f.isJSON); err != nil {
+			return fmt.Errorf("cannot read back the output file, which may hold entries after the cursor; nothing was printed: %w", err)
+		}
 	}
 	if err := f.loadCursor(); err != nil {
 		return newUsageError(fmt.Errorf("--cursor-file %s: %w", f.cursorPath, err))

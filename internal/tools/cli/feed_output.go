@@ -22,44 +22,44 @@ type resumingWriter struct {
 	buffer       []byte
 }
 
-// newResumingWriter returns output itself unless that is a regular file whose end can be read.
-func newResumingWriter(output io.Writer, hasHeader bool) io.Writer {
-	firstLine, tail := readOutputTail(output)
+// newResumingWriter returns output itself unless that is a regular file with content. It fails if it cannot read that.
+func newResumingWriter(output io.Writer, hasHeader bool) (io.Writer, error) {
+	firstLine, tail, err := readOutputTail(output)
 	if len(tail) == 0 {
-		return output
+		return output, err
 	}
 	lineEnd := bytes.LastIndexByte(tail, '\n') + 1
 	writer := &resumingWriter{output: output, lines: map[string]bool{firstLine: true}, tornLine: tail[lineEnd:], isHeaderNext: hasHeader}
 	for line := range bytes.Lines(tail[:lineEnd]) {
 		writer.lines[string(line)] = true
 	}
-	return writer
+	return writer, nil
 }
 
 // readOutputTail also returns the first line, which may be a header that the tail of a large file lacks.
-func readOutputTail(output io.Writer) (firstLine string, tail []byte) {
+func readOutputTail(output io.Writer) (firstLine string, tail []byte, err error) {
 	if wrapper, isWrapped := output.(*standardOutput); isWrapped {
 		output = wrapper.writer
 	}
 	file, isFile := output.(*os.File)
 	if !isFile {
-		return "", nil
+		return "", nil, nil
 	}
 	info, err := file.Stat()
-	if err != nil || !info.Mode().IsRegular() {
-		return "", nil
+	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+		return "", nil, err
 	}
 	reader, err := os.Open(file.Name()) // The output itself is open only for writing.
 	if err != nil {
-		return "", nil
+		return "", nil, err
 	}
 	defer reader.Close()
 	tail = make([]byte, min(info.Size(), maxPageOutputBytes))
 	if _, err := reader.ReadAt(tail, info.Size()-int64(len(tail))); err != nil {
-		return "", nil
+		return "", nil, err
 	}
 	firstLine, _ = bufio.NewReader(io.NewSectionReader(reader, 0, maxPageOutputBytes)).ReadString('\n') // A torn line matches no line.
-	return firstLine, tail
+	return firstLine, tail, nil
 }
 
 func (w *resumingWriter) Write(data []byte) (int, error) {

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 )
 
 func TestFeedOutputContinuesAfterACrashAtAnyByte(t *testing.T) {
@@ -20,7 +22,7 @@ func TestFeedOutputContinuesAfterACrashAtAnyByte(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			writer := newResumingWriter(file, header != "")
+			writer := chaintest.Must(newResumingWriter(file, header != ""))
 			for _, part := range []string{text[:5], text[5:], "9,0\n"} {
 				if _, err := io.WriteString(writer, part); err != nil {
 					t.Fatal(err)
@@ -42,7 +44,7 @@ func TestLargeFeedOutputGetsNoSecondHeader(t *testing.T) {
 	}
 	defer file.Close()
 	for _, lines := range []string{strings.Repeat("7", maxPageOutputBytes) + ",0\n", "8,0\n"} {
-		if _, err := io.WriteString(newResumingWriter(file, true), header+lines); err != nil {
+		if _, err := io.WriteString(chaintest.Must(newResumingWriter(file, true)), header+lines); err != nil {
 			t.Fatal(err)
 		}
 	}
