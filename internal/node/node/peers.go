@@ -37,14 +37,16 @@ func (n *node) getFollowerGroup(key transport.PeerID) string {
 	return n.replica.State.GetFollowerGroup(key)
 }
 
-// listVotedPeers lists the keys that the genesis or a vote entitles to every transfer: the auditors, and the roster, which has
-// the validators that wait for their first epoch. They are never dialed, and do not compete with the firms' followers for links.
+// listVotedPeers lists the keys that the genesis or a vote entitles to every transfer: the auditors, and the active firms' part of the
+// roster, which has the validators that wait for their first epoch. They are never dialed, and do not compete with the firms' followers for links.
 func listVotedPeers(directory *ledger.Directory) (peers []p2p.Peer) {
 	for _, key := range directory.Auditors {
 		peers = append(peers, p2p.Peer{ID: key})
 	}
 	for _, validator := range directory.Roster.GetValidators() {
-		peers = append(peers, p2p.Peer{ID: validator.NodeKey})
+		if firm, isKnown := directory.FindFirm(validator.Firm); isKnown && firm.Status == ledger.FirmActive {
+			peers = append(peers, p2p.Peer{ID: validator.NodeKey})
+		}
 	}
 	return peers
 }
