@@ -122,7 +122,7 @@ func (s *transferSubmission) validateFile(c *client.Client, clientConfig client.
 	if networkErr != nil && !s.isDryRun {
 		return nil, fmt.Errorf("the ledger does not answer, and nothing was sent: %w", networkErr)
 	}
-	if err := file.CheckSigners(); err != nil {
+	if err := file.CheckSigners(s.command.Context(), c); err != nil {
 		return nil, newUsageError(fmt.Errorf("the file was refused, and nothing was sent:\n%w", err))
 	}
 	warnings := file.ListWarnings()

@@ -74,7 +74,7 @@ func (f *File) getSigner(debit types.AccountID) string {
 
 // CheckSigners refuses a row whose signer is not known or has no key, and a reference that one firm would sign twice.
 // Before FindOwners, only the rows of one debit account are known to have one signer among several firms.
-func (f *File) CheckSigners() error {
+func (f *File) CheckSigners(ctx context.Context, c *client.Client) error {
 	getSigner := f.getSigner
 	if f.owners == nil && len(f.firms) > 1 {
 		getSigner = func(debit types.AccountID) string { return fmt.Sprintf("account %d", debit) }
@@ -92,7 +92,26 @@ func (f *File) CheckSigners() error {
 		}
 		return tablefile.AddPath(f.Path, &tablefile.LineError{Line: row.Line, Cause: cause})
 	}
-	return tablefile.AddPath(f.Path, tablefile.CheckRepeatedReferences(f.Rows, getSigner))
+	return tablefile.AddPath(f.Path, tablefile.CheckRepeatedReferences(f.Rows, getSigner, f.newExecutionLookup(ctx, c)))
+}
+
+// newExecutionLookup returns a function that reports whether a row's exact reference is used. After an error it asks no node again.
+func (f *File) newExecutionLookup(ctx context.Context, c *client.Client) func(*tablefile.TransferRow) (bool, error) {
+	var lookupErr error
+	if f.owners == nil {
+		lookupErr = errors.New("no node answered")
+	}
+	return func(row *tablefile.TransferRow) (bool, error) {
+		if lookupErr != nil {
+			return false, lookupErr
+		}
+		_, err := c.GetTransfer(ctx, f.getSigner(row.Debit), row.Reference)
+		isUsed := err == nil || errors.Is(err, client.ErrReferenceUsed)
+		if !isUsed && !errors.Is(err, client.ErrNotFound) {
+			lookupErr = err
+		}
+		return isUsed, lookupErr
+	}
 }
 
 // ListWarnings describes what is valid in the file but probably not intended.

@@ -194,6 +194,6 @@ func TestLookalikeReferencesInOneFileNeedDifferentPayments(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	err = CheckRepeatedReferences(rows, func(types.AccountID) string { return "firm" })
+	err = CheckRepeatedReferences(rows, func(types.AccountID) string { return "firm" }, findNoExecution)
 	expectRefusal(t, err, 4, `"0123" is a lookalike of "000123" on line 2`)
 }

@@ -38,7 +38,8 @@ func (r *referenceReader) checkRounding() error {
 }
 
 // CheckRepeatedReferences refuses a row that the ledger would take for a duplicate of another row of its firm.
-func CheckRepeatedReferences(rows []TransferRow, getFirm func(types.AccountID) string) error {
+// isExecuted reports whether a row's exact reference is used. Two lookalikes that an earlier rule executed are both repeats.
+func CheckRepeatedReferences(rows []TransferRow, getFirm func(types.AccountID) string, isExecuted func(*TransferRow) (bool, error)) error {
 	type identity struct{ firm, reference string }
 	err := findRepeatedKeys(rows, func(row *TransferRow) identity { return identity{getFirm(row.Debit), row.Reference} }, func(row, first *TransferRow) error {
 		return fmt.Errorf("reference %q is repeated from line %d; each transfer of %s needs its own reference", row.Reference, first.Line, getFirm(row.Debit))
@@ -47,8 +48,15 @@ func CheckRepeatedReferences(rows []TransferRow, getFirm func(types.AccountID) s
 		return err
 	}
 	describeLookalike := func(row, first *TransferRow) error {
-		return fmt.Errorf("reference %+q is a lookalike of %+q on line %d, which has the same accounts and amount; "+
-			"delete one row, or give it a clearly different reference", row.Reference, first.Reference, first.Line)
+		cause := fmt.Sprintf("reference %+q is a lookalike of %+q on line %d, which has the same accounts and amount", row.Reference, first.Reference, first.Line)
+		for _, candidate := range []*TransferRow{row, first} {
+			if isUsed, err := isExecuted(candidate); err != nil {
+				return fmt.Errorf("%s; change neither reference yet, because it is unknown whether both were executed: %w", cause, err)
+			} else if !isUsed {
+				return fmt.Errorf("%s; delete one row, or give it a clearly different reference", cause)
+			}
+		}
+		return nil
 	}
 	// The terms include the debit account, which decides the firm.
 	hasExtendedSpelling := false
@@ -67,15 +75,16 @@ func CheckRepeatedReferences(rows []TransferRow, getFirm func(types.AccountID) s
 	}, describeLookalike)
 }
 
+// findRepeatedKeys accepts a repeat for which describeRepeat returns nil.
 func findRepeatedKeys[K comparable](rows []TransferRow, getKey func(*TransferRow) K, describeRepeat func(row, first *TransferRow) error) error {
 	firstIndexes := make(map[K]int, len(rows))
 	var errs []error
 	for index := 0; index < len(rows) && len(errs) < maxReportedErrors; index++ {
 		key := getKey(&rows[index])
-		if first, isUsed := firstIndexes[key]; isUsed {
-			errs = append(errs, &LineError{rows[index].Line, describeRepeat(&rows[index], &rows[first])})
-		} else {
+		if first, isUsed := firstIndexes[key]; !isUsed {
 			firstIndexes[key] = index
+		} else if err := describeRepeat(&rows[index], &rows[first]); err != nil {
+			errs = append(errs, &LineError{rows[index].Line, err})
 		}
 	}
 	return errors.Join(errs...)

@@ -143,7 +143,7 @@ func TestReferencesAreUniqueWithinAFirm(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	err = CheckRepeatedReferences(rows, func(id types.AccountID) string { return fmt.Sprint("firm", id%2) })
+	err = CheckRepeatedReferences(rows, func(id types.AccountID) string { return fmt.Sprint("firm", id%2) }, findNoExecution)
 	expectRefusal(t, err, 4, "repeated from line 2")
 }
 
