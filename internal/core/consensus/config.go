@@ -54,6 +54,8 @@ type Config struct {
 	Clock            Clock
 	IsConnected      func(transport.PeerID) bool
 	FindConfirmation func(types.Height) (Confirmation, bool)
+	// GetProvenHeight returns the highest height that a verified commit certificate or epoch proof shows to be committed, or 0.
+	GetProvenHeight func() types.Height
 	// RequiresEvidence reports whether a new block without evidence breaks this node's inclusion rule.
 	RequiresEvidence func(*schedule.View) bool
 	// GetRoundTrip returns the round trip of a live link.

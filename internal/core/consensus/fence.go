@@ -34,6 +34,7 @@ type fenceState struct {
 	unapplied []peerAnswer
 	// genesisPeers have said that they are at height 1. It is nil unless Config.IsKeyDerived.
 	genesisPeers map[transport.PeerID]bool
+	startedAt    time.Duration
 	selfCountAt  time.Duration
 	retryAt      time.Duration
 }
@@ -48,7 +49,7 @@ func newFenceState(config Config) fenceState {
 		return fenceState{phase: phaseFollowing, retryAt: never}
 	}
 	now := config.Clock.GetMonotonicTime()
-	fence := fenceState{answers: map[transport.PeerID]Position{}, selfCountAt: now + config.Timing.FenceGracePeriod, retryAt: now}
+	fence := fenceState{answers: map[transport.PeerID]Position{}, startedAt: now, selfCountAt: now + config.Timing.FenceGracePeriod, retryAt: now}
 	if config.IsKeyDerived && config.Record == nil {
 		fence.genesisPeers = map[transport.PeerID]bool{}
 	}
@@ -62,7 +63,7 @@ func (m *Machine) IsRecovered() bool {
 
 // IsVoting reports whether this node is a validator that may vote at the current position.
 func (m *Machine) IsVoting() bool {
-	return m.isSigningMember() && !m.GetPosition().IsFencedBy(m.fence.position)
+	return m.isSigningMember() && !m.isSuperseded() && !m.GetPosition().IsFencedBy(m.fence.position)
 }
 
 // isSigningMember reports whether this node is a recovered validator of the current height, and has the height's rules.
@@ -145,6 +146,9 @@ func (m *Machine) tryCompleteFence() bool {
 		return false
 	}
 	if !m.hasAnsweringQuorum(m.view.Validators) || !m.hasAnsweringQuorum(m.view.GetValidatorsOfNextHeight()) {
+		return false
+	}
+	if m.isProvenBehind() || m.getNow() < m.fence.startedAt+m.getDiscoveryPeriod() {
 		return false
 	}
 	m.fence = fenceState{phase: phaseRebuilding, position: m.GetPosition(), retryAt: never}

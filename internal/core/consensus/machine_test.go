@@ -32,6 +32,7 @@ type harness struct {
 	// hasOverdueEvidence makes every block, which has no evidence, break the inclusion rule.
 	hasOverdueEvidence bool
 	loadCount          int
+	provenHeight       types.Height
 	// clockLag is how far the wall clock is behind the time at which the block is due.
 	clockLag  types.Time
 	roundTrip time.Duration
@@ -69,6 +70,7 @@ func newHarnessWithOptions(t testing.TB, options chaintest.Options) *harness {
 		FindConfirmation: func(types.Height) (consensus.Confirmation, bool) { return consensus.Confirmation{}, false },
 		GetRoundTrip:     func(transport.PeerID) (time.Duration, bool) { return h.roundTrip, true }, IsBlockReceived: func(types.Hash) bool { return false },
 		GetSiteCollectors: func(consensus.Position) []transport.PeerID { return nil }, GetLateBytes: func() int { return 0 },
+		GetProvenHeight:  func() types.Height { return h.provenHeight },
 		RequiresEvidence: func(*schedule.View) bool { return h.hasOverdueEvidence },
 	})
 	h.machine.EnterHeight(h.view, nil)

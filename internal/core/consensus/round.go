@@ -46,7 +46,7 @@ func (m *Machine) canVote() bool {
 // isActive reports whether this node takes part in the current height. A known commit certificate
 // does not end that: its block may be unobtainable until a later round supplies it.
 func (m *Machine) isActive() bool {
-	return m.isSigningMember() && !m.height.isCommitting
+	return m.isSigningMember() && !m.height.isCommitting && !m.isSuperseded()
 }
 
 func (m *Machine) handleProposal(peer transport.PeerID, message *ProposalMessage) {

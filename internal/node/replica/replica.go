@@ -136,7 +136,7 @@ func (r *Replica) buildComponents() error {
 		Self: r.config.NodeKey.GetPublicKey(), Scheme: r.config.Scheme, Record: record, IsKeyDerived: isKeyDerived, Nonce: r.deriveSecret("fence"),
 		Clock: r.loop, IsConnected: r.config.Network.IsConnected, FindConfirmation: r.findConfirmation, Timing: r.config.Timing,
 		RequiresEvidence: r.assembler.RequiresEvidence, GetRoundTrip: r.config.Network.GetRoundTrip, IsBlockReceived: r.assembler.HasAllParts,
-		GetSiteCollectors: r.getSiteCollectors, IsAtSite: r.Overlay.IsAtSite, GetLateBytes: r.Broadcast.GetLateBytes,
+		GetSiteCollectors: r.getSiteCollectors, IsAtSite: r.Overlay.IsAtSite, GetLateBytes: r.Broadcast.GetLateBytes, GetProvenHeight: r.getProvenHeight,
 	}
 	if r.config.ValidatorKey != nil {
 		guard := signer.New(r.config.ValidatorKey, machineConfig.Self, r.view.ChainID, r.view.Parameters.EpochLength, record, storedBranch{r.Store})
@@ -152,6 +152,15 @@ func (r *Replica) buildComponents() error {
 		r.runConfirmRepair()
 	})
 	return nil
+}
+
+// getProvenHeight is consensus.Config.GetProvenHeight.
+func (r *Replica) getProvenHeight() types.Height {
+	height := r.Syncer.GetTarget()
+	if proofs := r.LightClient.GetEpochProofs(); len(proofs) > 0 {
+		height = max(height, proofs[len(proofs)-1].Header.Context.Height)
+	}
+	return height
 }
 
 func (r *Replica) buildServices() (err error) {

@@ -1,0 +1,50 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// The fence asks the validators of this node's own state. Restored validators that are within the fault budget now can
+// have been a quorum of that set, and only the current validators can tell them. See journal/old-backup-signs-again.md.
+const (
+	// The discovery period is 1/discoveryPeriodDivisor of the tip's age, and at most maxDiscoveryPeriod.
+	discoveryPeriodDivisor = 4
+	maxDiscoveryPeriod     = 3 * time.Second
+	// maxLoneDiscoveryPeriod applies to a validator that is a quorum by itself, where one restored backup is enough for a fork.
+	maxLoneDiscoveryPeriod = 15 * time.Second
+)
+
+// getDiscoveryPeriod returns how long after the start the fence waits for validators of a later set to dial this node and
+// prove that set. It is 0 if the tip is too recent for its epoch to have ended.
+func (m *Machine) getDiscoveryPeriod() time.Duration {
+	parameters, height := &m.view.Parameters, m.view.GetHeight()
+	remainingHeights := parameters.EpochLength.GetLastHeight(parameters.EpochLength.GetEpoch(height)) - height + 1
+	ageMs := max(m.config.Clock.GetWallTime(), m.view.Context.ParentTime) - m.view.Context.ParentTime
+	if uint64(ageMs)/parameters.BlockIntervalMs*paceRatePercent/100+paceBurst < uint64(remainingHeights) {
+		return 0
+	}
+	limit := maxDiscoveryPeriod
+	if m.view.Validators.IsQuorum(m.getOwnPower()) {
+		limit = maxLoneDiscoveryPeriod
+	}
+	return time.Duration(min(int64(ageMs/discoveryPeriodDivisor), limit.Milliseconds())) * time.Millisecond
+}
+
+// isProvenBehind ignores a certificate of the current height, whose block may need another round to be obtainable.
+func (m *Machine) isProvenBehind() bool { return m.config.GetProvenHeight() > m.view.GetHeight() }
+
+// isSuperseded stops a validator that gets the proof only after its fence. No quorum exists without it, so its key has
+// decided this height already. A smaller validator goes on, or a forged certificate would keep its own evidence from a block.
+func (m *Machine) isSuperseded() bool {
+	validators := m.view.Validators
+	return !validators.IsQuorum(validators.GetTotalPower()-m.getOwnPower()) && m.isProvenBehind()
+}
+
+func (m *Machine) getOwnPower() types.Power {
+	if m.selfIndex < 0 {
+		return 0
+	}
+	return m.view.Validators.GetValidator(m.selfIndex).Power
+}
