@@ -13,7 +13,7 @@ const (
 	discoveryPeriodDivisor = 4
 	maxDiscoveryPeriod     = 3 * time.Second
 	// maxLoneDiscoveryPeriod applies to a validator that is a quorum by itself, where one restored backup is enough for a fork.
-	maxLoneDiscoveryPeriod = 15 * time.Second
+	maxLoneDiscoveryPeriod = 6 * time.Second
 )
 
 // getDiscoveryPeriod returns how long after the start the fence waits for validators of a later set to dial this node and

@@ -40,7 +40,7 @@ func runOldBackupScript(t *testing.T, restoredCount int, steps func(s *script, r
 }
 
 func TestRestoredQuorumOfAnOldSetWaitsForLatePeers(t *testing.T) {
-	for restoredCount, peerDelay := range map[int]time.Duration{1: 12 * time.Second, 4: 2 * time.Second} {
+	for restoredCount, peerDelay := range map[int]time.Duration{1: 5 * time.Second, 4: 2 * time.Second} {
 		runOldBackupScript(t, restoredCount, func(s *script, _ []*node) {
 			s.runFor(peerDelay)
 			s.healAndRecover()
