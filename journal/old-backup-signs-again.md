@@ -13,6 +13,8 @@ payments on that branch, and lost its bond. It did so even while it was download
 | If the tip is old enough for its epoch to have ended, the fence first waits for the current validators to dial: a quarter of that age, up to 3 s, or 6 s for a validator that is a quorum alone | `TestRestoredQuorumOfAnOldSetWaitsForLatePeers` |
 | A validator with a third of the power always accepts pushed epoch proofs, and stops voting below a proven height after its fence too | `TestValidatorThatCommitsAloneAcceptsPushedEpochProofs`, `TestOnlyAValidatorOfEveryQuorumStopsVotingBelowAProvenHeight` |
 
+The tester's case passes with peers that are paused for 2 s, and with the long download. With a pause of 10 s the validator still forks, but stops within 0.3 s of their return.
+
 **Cost.** After an outage that outlasts its epoch, commits resume up to 3 s later, or 6 s if one validator is a quorum, which can miss the target of 5 s. The same holds for
 the first start on a genesis of that age. An epoch proof whose blocks are lost now keeps every node that has it from voting, until it is moved aside.
 
