@@ -116,3 +116,13 @@ func TestRestoreFailsIfAnEpochProofAndItsSegmentAreLost(t *testing.T) {
 	_, err := Restore(t.Context(), n.getSource(), n.store, 5, discardLogger)
 	requireInvalidHeight(t, err, n.Genesis.Parameters.EpochLength.GetCutoffHeight(0))
 }
+
+func TestRestoredSnapshotOutlastsAHigherDamagedOne(t *testing.T) {
+	n := createArchivedNode(t, nil)
+	requireNoError(t, n.store.SaveSnapshot(testTip, bytes.NewBufferString("damaged")))
+	report, err := Restore(t.Context(), n.getSource(), n.store, 5, discardLogger)
+	requireNoError(t, err)
+	snapshot, err := n.store.OpenSnapshot(report.SnapshotHeight)
+	requireNoError(t, err)
+	chaintest.Must(chain.ReadSnapshot(n.Genesis, snapshot, n.Scheme))
+}

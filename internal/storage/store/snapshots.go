@@ -49,7 +49,8 @@ func (s *Store) listHeights(directoryName, suffix string) ([]types.Height, error
 }
 
 // SaveSnapshot durably stores the state after height as a RegularSnapshot and removes all but the newest
-// Options.SnapshotCount snapshots. It syncs the log first, so that the commit which authenticates the
+// Options.SnapshotCount snapshots. The new one stays in any case, because the higher ones may be damaged.
+// It syncs the log first, so that the commit which authenticates the
 // snapshot is durable. It cancels an incomplete SnapshotWriter. A failure to write the snapshot is not sticky.
 func (s *Store) SaveSnapshot(height types.Height, snapshot io.WriterTo) error {
 	s.snapshotMutex.Lock()
@@ -71,9 +72,9 @@ func (s *Store) writeSnapshot(kind SnapshotKind, height types.Height, snapshot i
 		}, s.options.SnapshotChunkBytes, afterChunk)
 	}
 	if err == nil && kind == RestartSnapshot {
-		err = s.removeSnapshots(RestartSnapshot, 1)
+		err = s.removeSnapshots(RestartSnapshot, 1, height)
 	} else if err == nil {
-		err = errors.Join(s.removeSnapshots(RegularSnapshot, s.options.SnapshotCount), s.removeSnapshots(RestartSnapshot, 0))
+		err = errors.Join(s.removeSnapshots(RegularSnapshot, s.options.SnapshotCount, height), s.removeSnapshots(RestartSnapshot, 0))
 	}
 	if err != nil {
 		return fmt.Errorf("save snapshot of height %d: %w", height, err)
@@ -85,10 +86,13 @@ func (s *Store) getSnapshotPath(kind SnapshotKind, height types.Height) string {
 	return s.getHeightPath(snapshotDirectoryName, height, string(kind))
 }
 
-func (s *Store) removeSnapshots(suffix SnapshotKind, keptCount int) error {
+// removeSnapshots keeps the keptCount highest files, and those of keptHeights.
+func (s *Store) removeSnapshots(suffix SnapshotKind, keptCount int, keptHeights ...types.Height) error {
 	heights, err := s.listHeights(snapshotDirectoryName, string(suffix))
 	for _, height := range heights[:max(0, len(heights)-keptCount)] {
-		err = errors.Join(err, vfs.RemoveIfExists(s.fileSystem, s.getSnapshotPath(suffix, height)))
+		if !slices.Contains(keptHeights, height) {
+			err = errors.Join(err, vfs.RemoveIfExists(s.fileSystem, s.getSnapshotPath(suffix, height)))
+		}
 	}
 	if err == nil && len(heights) > keptCount {
 		err = s.fileSystem.SyncDirectory(filepath.Join(s.directory, snapshotDirectoryName))
