@@ -223,6 +223,8 @@ func (a *Archiver) loadManifest(ctx context.Context) error {
 		if err := a.markUnlistedSegments(ctx, manifest); err != nil {
 			return err
 		}
+	} else {
+		a.tryMarkUnlistedSegments(ctx, manifest)
 	}
 	if hash, err := a.ensureGenesisObjects(ctx); err == nil {
 		manifest.AccountsObjectHash = hash
@@ -420,6 +422,9 @@ func (a *Archiver) ensureSegment(ctx context.Context, heights store.Range, isOnl
 	}
 	err := ensureObject(getSegmentName(heights), func() error {
 		err := a.checkObject(ctx, getSegmentName(heights), func() error { return a.checkSegment(ctx, heights, isOnlyCopy) })
+		if errors.Is(err, errMissingObject) && heights.Last <= a.manifest.LastHeight && !a.problems.listHeights().Contains(heights.First) {
+			a.tryMarkUnlistedSegments(ctx, a.manifest) // The same cause may have removed others.
+		}
 		a.reportProblem(heights, err)
 		return err
 	}, func() error {

@@ -71,3 +71,29 @@ func TestManifestWithADamagedVersionNumberIsRebuilt(t *testing.T) {
 	requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
 	n.requireArchived()
 }
+
+func TestEveryMissingSegmentIsLostBeforeTheFirstIsRepaired(t *testing.T) {
+	for name, startDetection := range map[string]func(*testNode) *testNode{
+		"start": (*testNode).cloneNode,
+		"read": func(n *testNode) *testNode {
+			_, _ = n.store.GetFullHistory().ReadCommit(1)
+			return n
+		},
+		"scrub": func(n *testNode) *testNode {
+			n.archiver.Scrub = ScrubSchedule{BytesPerSecond: 1} // It reaches one segment.
+			return n
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := createArchivedNode(t, nil)
+			requireNoError(t, n.fileSystem.Remove(getSegmentPath(firstSegment)))
+			requireNoError(t, n.fileSystem.Remove(getSegmentPath(store.Range{First: firstSegment.Last + 1, Last: testPrunedHeight})))
+			n = startDetection(n)
+			n.runFor(t, time.Second)
+			n.requireLostHeights(store.Range{First: 1, Last: testPrunedHeight})
+			requireNoError(t, n.connectPeers(n.testChain).archiver.ArchiveAndPrune(t.Context()))
+			n.requireLostHeights()
+			n.requireArchived()
+		})
+	}
+}

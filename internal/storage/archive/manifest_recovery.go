@@ -85,7 +85,17 @@ func addListedObjects(ctx context.Context, source Source, manifest *Manifest) er
 	return nil
 }
 
-// markUnlistedSegments starts the repair of the pruned segments that a rebuilt manifest covers, and that the bucket lacks.
+// tryMarkUnlistedSegments is markUnlistedSegments for an archive that works without a listing. The scrub reaches every segment anyway.
+func (a *Archiver) tryMarkUnlistedSegments(ctx context.Context, manifest *Manifest) {
+	if a.Store.GetPrunedHeight() == 0 {
+		return
+	}
+	if err := a.markUnlistedSegments(ctx, manifest); err != nil && ctx.Err() == nil {
+		a.Logger.Warn("cannot list the archive's segments to find missing ones", "error", err)
+	}
+}
+
+// markUnlistedSegments starts the repair of the pruned segments that manifest covers, and that the bucket lacks.
 func (a *Archiver) markUnlistedSegments(ctx context.Context, manifest *Manifest) error {
 	names, err := a.Bucket.ListObjects(ctx, "segments")
 	if err != nil {

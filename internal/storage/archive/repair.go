@@ -69,6 +69,9 @@ func (a *Archiver) scrubDueSegments(ctx context.Context) error {
 	}
 	for !state.dueTime.After(startTime) && time.Since(startTime) < checkInterval {
 		if state.remainingCount == 0 {
+			if a.checkManifestUnchanged(ctx) == nil { // Otherwise the first segment fails in the same way.
+				a.tryMarkUnlistedSegments(ctx, a.manifest)
+			}
 			state.remainingCount = uint64(a.manifest.LastHeight) / a.manifest.SegmentHeights
 			state.nextHeight = 1 + rand.N(a.manifest.LastHeight) //nolint:gosec // Any start is correct.
 		}
