@@ -38,6 +38,8 @@ type peerState struct {
 	isDialing  bool
 	isRefusing bool // The latest dial ended with errKeyRefused.
 	lastLinkID uint64
+	// isRestricted is that of the Peer.
+	isRestricted bool
 	// cancelConnect abandons the TCP connect of the latest dial. It has no effect once that has ended.
 	cancelConnect context.CancelFunc
 }

@@ -29,12 +29,13 @@ const (
 )
 
 var (
-	errNotAdmitted      = errors.New("the node key is neither a listed peer nor an admitted follower")
-	errKeyRefused       = errors.New("the peer does not admit this node's key")
-	errDuplicateLink    = errors.New("a link to this peer is already up")
-	errReplacedLink     = errors.New("replaced by a newer connection")
-	errEvictedFollower  = errors.New("its group has more than its share of MaxFollowers")
-	errTooManyFollowers = errors.New("the number of followers has reached MaxFollowers")
+	errNotAdmitted        = errors.New("the node key is neither a listed peer nor an admitted follower")
+	errKeyRefused         = errors.New("the peer does not admit this node's key")
+	errDuplicateLink      = errors.New("a link to this peer is already up")
+	errReplacedLink       = errors.New("replaced by a newer connection")
+	errChangedRestriction = errors.New("the peer's IsRestricted has changed")
+	errEvictedFollower    = errors.New("its group has more than its share of MaxFollowers")
+	errTooManyFollowers   = errors.New("the number of followers has reached MaxFollowers")
 )
 
 // hello follows the TLS handshake and resolves simultaneous dials. The node with the lower ID is the
@@ -225,12 +226,15 @@ func (n *Network) getLostLinkID(peer transport.PeerID) uint64 {
 
 // installLink makes link the connection to its peer and starts its reader.
 func (n *Network) installLink(link *link, isArbiter bool, lostLinkID uint64) error {
+	isFollower := n.config.AdmitFollower != nil && n.config.AdmitFollower(link.peer)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	previous, state := n.links[link.peer], n.peers[link.peer]
 	switch {
 	case n.isClosed:
 		return net.ErrClosed
+	case state == nil && !isFollower: // SetPeers has removed it during the handshake.
+		return errNotAdmitted
 	case state == nil && previous == nil && !n.reserveFollowerSlot(link.followerGroup):
 		return errTooManyFollowers
 	case isArbiter && previous.isOpen() && previous.peerIncarnation == link.peerIncarnation && previous.id != lostLinkID:
@@ -240,7 +244,7 @@ func (n *Network) installLink(link *link, isArbiter bool, lostLinkID uint64) err
 		previous.close(errReplacedLink)
 	}
 	if state != nil {
-		state.isRefusing = false
+		state.isRefusing, link.isRestricted = false, state.isRestricted
 		// A link to a peer that had failed, whichever side dialed, indicates a healed partition.
 		if state.lastLinkID = link.id; state.hasFailed {
 			n.startDialBurst(time.Now())

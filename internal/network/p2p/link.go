@@ -17,6 +17,7 @@ type link struct {
 	network         *Network
 	peer            transport.PeerID
 	followerGroup   string
+	isRestricted    bool
 	id              uint64
 	peerIncarnation uint64
 	socket          *socket
@@ -33,6 +34,10 @@ type link struct {
 // isOpen accepts a nil receiver.
 func (l *link) isOpen() bool {
 	return l != nil && l.closeCause.Load() == nil
+}
+
+func (l *link) allowsMessage(channel transport.Channel, payload []byte, isInbound bool) bool {
+	return !l.isRestricted || l.network.config.AllowRestrictedMessage(channel, payload, isInbound)
 }
 
 // close ends the link without a TLS alert, whose write could block. The first cause is kept.
@@ -129,6 +134,8 @@ func (n *Network) readMessages(link *link) error {
 		}
 		counters.receivedMessages.Add(1)
 		counters.receivedBytes.Add(uint64(len(payload)))
-		n.config.OnMessage(link.peer, channel, payload)
+		if link.allowsMessage(channel, payload, true) {
+			n.config.OnMessage(link.peer, channel, payload)
+		}
 	}
 }

@@ -41,6 +41,9 @@ type Config struct {
 	AdmitFollower func(peer transport.PeerID) bool
 	// GetFollowerGroup, if set, names the party that authorized a follower's key. Groups share MaxFollowers equally.
 	GetFollowerGroup func(peer transport.PeerID) string
+	// AllowRestrictedMessage decides which messages pass on the link of a peer that IsRestricted, and is required for one.
+	// It is called concurrently.
+	AllowRestrictedMessage func(channel transport.Channel, payload []byte, isInbound bool) bool
 	// EpochProofs, if set, are sent to a peer that refuses this node's key, and accepted from unlisted nodes.
 	EpochProofs EpochProofs
 	// MaxFollowers bounds the links admitted by AdmitFollower. The default is 64.
@@ -58,6 +61,8 @@ type Peer struct {
 	ID transport.PeerID
 	// Address is host:port. A peer with an empty Address is accepted but never dialed.
 	Address string
+	// IsRestricted limits the link to the messages that Config.AllowRestrictedMessage allows.
+	IsRestricted bool
 }
 
 // Network is the set of links of one node. All methods are thread-safe.
@@ -146,23 +151,23 @@ func (n *Network) Run(ctx context.Context) {
 
 // SetPeers replaces the list of peers. The node's own ID is ignored, and the last entry for an ID
 // wins, so address overrides can be appended. A link is closed if its peer is no longer listed and
-// AdmitFollower refuses it. A changed address applies to the next dial.
+// AdmitFollower refuses it, or if IsRestricted has changed. A changed address applies to the next dial.
 func (n *Network) SetPeers(peers []Peer) {
-	addresses := make(map[transport.PeerID]string, len(peers))
+	listed := make(map[transport.PeerID]Peer, len(peers))
 	for _, peer := range peers {
-		addresses[peer.ID] = peer.Address
+		listed[peer.ID] = peer
 	}
-	delete(addresses, n.self)
+	delete(listed, n.self)
 
 	n.mutex.Lock()
-	states := make(map[transport.PeerID]*peerState, len(addresses))
-	for id, address := range addresses {
+	states := make(map[transport.PeerID]*peerState, len(listed))
+	for id, peer := range listed {
 		state := n.peers[id]
 		if state == nil {
 			state = &peerState{}
 		}
-		if state.address != address {
-			state.address = address
+		if state.isRestricted = peer.IsRestricted; state.address != peer.Address {
+			state.address = peer.Address
 			if state.scheduleDial(time.Time{}); state.isDialing {
 				state.cancelConnect()
 			}
@@ -172,7 +177,9 @@ func (n *Network) SetPeers(peers []Peer) {
 	n.peers = states
 	var unlistedLinks []*link
 	for id, link := range n.links {
-		if states[id] == nil {
+		if link.isRestricted != listed[id].IsRestricted {
+			link.close(errChangedRestriction)
+		} else if states[id] == nil {
 			unlistedLinks = append(unlistedLinks, link)
 		}
 	}
@@ -195,7 +202,7 @@ func (n *Network) Send(peer transport.PeerID, channel transport.Channel, payload
 	case len(payload) > n.limits[channel].MaxMessageBytes:
 		counters.oversized.Add(1)
 		n.config.Logger.Error("message exceeds the channel's size limit", "channel", channel, "bytes", len(payload))
-	case link == nil:
+	case link == nil || !link.allowsMessage(channel, payload, false):
 		counters.disconnected.Add(1)
 	case !link.enqueue(channel, payload):
 		counters.queueFull.Add(1)

@@ -87,6 +87,8 @@ type node struct {
 	bootstrapTime  time.Time
 	// peerDirectory is the directory under which the followers were last checked.
 	peerDirectory *ledger.Directory
+	// admitsFormerValidators holds from a stall of the backfill until its end.
+	admitsFormerValidators bool
 }
 
 // CreateSignerRecord creates the signer record of a new key in dataDirectory.

@@ -199,7 +199,7 @@ func (s *survey) collectAnswers(ctx context.Context, home *config.Home) error {
 	}
 	state := health.State{Height: s.tip, Obstacle: health.MissingSignerRecord}
 	prober = health.NewProber(network, func() health.State { return state })
-	network.SetPeers(listPeers(home.Config.Peer.AddressOverrides, nil, s.sets...))
+	network.SetPeers(listPeers(home.Config.Peer.AddressOverrides, nil, nil, s.sets...))
 
 	surveyContext, cancel := context.WithTimeout(ctx, surveyTimeout)
 	var group sync.WaitGroup
