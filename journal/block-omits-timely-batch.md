@@ -53,3 +53,13 @@ Batches beyond the budgets are not announced: with 200 validators, over 41 KiB a
 They bind a faulty proposer only if a tree delivers them. Without relays, a firm's share of 410 KiB would have to reach 134 validators in about 90 ms, which takes an uplink of 5 Gbit/s.
 Without a budget, a large file on a distant or slow link would fill an honest entry node's uplink, and delay its votes. Erasure coding over all validators would fit, but adds a hop
 to the bound, and was not built. `TestDroppedBatchBeyondTheAnnouncementBudgetBindsTheProposer` is expected to fail.
+
+**Attempts.** In one simulated run each, 200 validators had uplinks of 1 Gbit/s, and every root dropped a batch of 151 kB. At the promised age, 67 must refuse its omission.
+
+| Rule | Refusals: local, regional, global network | MB sent by all |
+|---|---|---|
+| The present one | 1, 4, 2 | 1 to 3 |
+| The entry node announces without the budget for copies | 2, 53, 98 | 30 to 32 |
+| It offers the batch to 14 validators, and each that pulls it does the same | 199, 60, 97 | 143 to 194 |
+
+Neither keeps the bound on every network. With the second, any faulty validator could also make the others send a thousand times its batch. Neither is in the product.

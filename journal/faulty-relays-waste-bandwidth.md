@@ -16,3 +16,6 @@ False roots make an entry node send up to 24 copies (`TestFalseRootIsDropped`, e
 test, but dropped a true root on the regional network, where three sites are equally far. A node knows only its own round trips, and an honest validator that avoids its parents is a root too.
 
 Dropping them would not end the waste. Each faulty validator can pull each batch, and looks like an honest one with a faulty parent. A relay below a root cannot be blamed for an invalid batch, since it verifies nothing.
+
+**Attempt.** A validator avoided any parent that still sent invalid batches 2 s after its first. Of 200 simulated validators, the faulty relay's 8 children left it, but 63 others
+avoided 8 honest relays, which had passed the same batches on. It is not in the product. Signed bundles of a root would separate the two, at a signature check for each hop, and were not built.

@@ -31,4 +31,7 @@ and that of round 3 has at most 1 MiB, so the next height is strict again. `Test
 **Attempt.** Three lost rounds raised the suspicion, and large blocks prolonged a confirmed overload. The first passes that test, but two of three runs still collapsed, probably
 because a third of the power must fail first. Neither is in the product. Trusting a validator's own scheduling delay was not built: a firm that floods the validators could then suspend inclusion.
 
+The first rule was built again, and run alone: 24 validators and the load on four cores, 8,000 rows a second with one signature each, two alternating runs.
+They executed 218 and 72 rows a second without it, and 138 and 127 with it.
+
 On a chain with small blocks, the SDK also [signed more than could execute](overload-test-shared-its-process.md).

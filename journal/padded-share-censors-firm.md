@@ -9,7 +9,7 @@
   so 8% of a block voids them. Repeated batches no longer count toward that time.
 - **Open.** Distinct batches, such as the proposer's own, still do: `large-block-omits-timely-batch`, in `TestSizeOfABlockDoesNotVoidEveryOffer`.
 - **Failed.** One more pass 500 ms earlier broke `TestBacklogIsOfferedOnlyInPartAndHidesNoQuietFirm` and `TestHonestProposerGetsABatchThatWasShownOnlyToOthers`.
-  It probably needs its own budget, and its offers must be sent again.
+  [Two further attempts](large-block-omits-timely-batch.md) failed too.
 - **Rejected**, by reasoning. If attestations were free, a firm that adds them itself would be owed about 17 shares. A charge for the smallest known copy
   would let a firm show voters a smaller one than the proposer has streamed.
 - **Cost.** While a firm exceeds its share, its groups and witnessed batches waited behind its others, [until a later fix](backlog-starves-own-groups.md). A voter checks the block's batches of a firm that has an overdue one, until the share is used.

@@ -13,5 +13,12 @@
 **Not confirmed.** The 40 machines were not available, and why their rounds failed is known only in part. Nothing smaller reproduced their miss. Of 309 simulated outages of four
 validators the slowest took 3.5 s. When 64 validator processes were killed at 15,000 rows a second, the first receipt came within 4 s of the restart, in three runs each before and after the fix.
 
+**Still open:** `slow-resume-after-outage`, in `TestCommitsResumeWithinFiveSecondsAfterManyFailedRoundsOrWithALoneValidator`. Each silent proposer still costs a probe timeout, which
+cannot shrink without ending the rounds of slow honest ones. An outage that outlasts its epoch adds [the wait for later validators](old-backup-signs-again.md). With that wait, the test above
+takes 4.2 s, 11 hung proposers of 34 take 7.0 s, and a lone validator takes 6.0 s.
+
+The fourth fault run's restart of 15.2 s and its four stalls of 3.3 to 7.3 s were not reproduced, and have no test. Three of the stalls fell in periods of slow disks, where
+[snapshots then delayed the log](log-sync.md#snapshots-on-the-same-disk). Neither the restart nor the stalls recurred in the sixth run.
+
 **Not taken.** `4c0dabd` has no strict round for four heights after a stall, which saved one round on the cluster. A round without a possible polka then waits for the
 decision timeout, which took one of its simulated outages to 6.4 s.

@@ -1,15 +1,18 @@
 package replica_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // The timeouts of failed rounds must overlap. Here a round fails because its proposer hangs with its links up.
-func TestCommitsResumeWithinFiveSecondsAlthoughTheFirstRoundsFail(t *testing.T) {
-	const validatorCount, hungCount, target = 19, 6, 5 * time.Second
+// checkResumeTime restarts all validators after an outage that outlasts its epoch. The first hungCount proposers hang.
+func checkResumeTime(t *testing.T, validatorCount, hungCount int) error {
+	const target = 5 * time.Second
 	cluster := newTestCluster(t, validatorCount)
 	cluster.settleTransfer(0, time.Minute)
 	view := cluster.nodes[0].replica.State.GetView()
@@ -32,6 +35,18 @@ func TestCommitsResumeWithinFiveSecondsAlthoughTheFirstRoundsFail(t *testing.T) 
 	cluster.waitUntil(time.Minute, "commits do not resume", func() bool { return running.replica.State.GetView().GetHeight() > view.GetHeight() })
 	elapsed := cluster.scheduler.GetTime() - startTime
 	if t.Logf("commits resumed after %v", elapsed); elapsed > target {
-		t.Errorf("commits resumed %v after the quorum's return, expected at most %v", elapsed, target)
+		return fmt.Errorf("commits resumed %v after the quorum's return, expected at most %v", elapsed, target)
 	}
+	return nil
+}
+
+func TestCommitsResumeWithinFiveSecondsAlthoughTheFirstRoundsFail(t *testing.T) {
+	if err := checkResumeTime(t, 19, 6); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestCommitsResumeWithinFiveSecondsAfterManyFailedRoundsOrWithALoneValidator(t *testing.T) {
+	knownissue.ExpectFailure(t, "slow-resume-after-outage", checkResumeTime(t, 34, 11))
+	knownissue.ExpectFailure(t, "slow-resume-after-outage", checkResumeTime(t, 1, 0))
 }
