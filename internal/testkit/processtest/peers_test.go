@@ -69,10 +69,10 @@ func TestFormerValidatorSuppliesItsOnlyCopyOfABlockAndReceivesNone(t *testing.T)
 	const reference = "only-copy-of-this-row"
 	c := startConsortium(t)
 	c.runOnline(0, "transfer submit %s", writeTemporaryFile(t, "payment.csv", paymentHeader+"101,201,1.00,USD,"+reference+",\n"))
-	c.waitForNodeAboveHeight(3, int(getAccount(t, c.Directory, "101").Height))
+	c.waitForNodeAboveHeight(3, getAccount(t, c.Directory, "101").Height)
 	c.submitProposal(0, "--set-power v003=0", "firm00", "firm01", "firm02")
 	// The validator leaves the set within two epochs, and loses its links one epoch later.
-	exitHeight := int(getAccount(t, c.Directory, "101").Height) + 5*int(c.Genesis.Parameters.EpochLength)
+	exitHeight := getAccount(t, c.Directory, "101").Height + 5*int(c.Genesis.Parameters.EpochLength)
 	for index, node := range c.Nodes[:3] {
 		c.waitForNodeAboveHeight(index, exitHeight)
 		c.startNodes(node.Name) // This empties its cache of blocks.
