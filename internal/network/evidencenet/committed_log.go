@@ -34,8 +34,9 @@ type committedLog struct {
 	entryCount int
 	// examinedCount is the number of expired entries that the last removal kept.
 	examinedCount int
-	// coverage has the heights whose evidence was added, and marks those with a record, which shows a later loss.
+	// coverage has the heights whose evidence was added, and marks those with a record in log or in removed, which shows a later loss.
 	coverage *rangeLog
+	removed  *removedOffenses
 	// tip is a height that the chain has reached.
 	tip types.Height
 	// cached is the list of the block that was read last, which has cachedHeight.
@@ -57,6 +58,9 @@ func openCommittedLog(directory *logDirectory, tip types.Height) (*committedLog,
 	if l.coverage, err = openRangeLog(directory, "coverage"); err != nil {
 		return nil, err
 	}
+	if l.removed, err = openRemovedOffenses(directory); err != nil {
+		return nil, errors.Join(err, l.coverage.log.close())
+	}
 	l.log, err = directory.openLog("committed", recordVisitor{visitRecord: func(at recordLocation, payload []byte) error {
 		height, list, err := decodeCommittedBlock(payload)
 		if err == nil {
@@ -65,13 +69,14 @@ func openCommittedLog(directory *logDirectory, tip types.Height) (*committedLog,
 		return err
 	}})
 	if err != nil {
-		return nil, errors.Join(err, l.coverage.log.close())
+		return nil, errors.Join(err, l.coverage.log.close(), l.removed.log.close())
 	}
 	l.coverage.heights = l.coverage.heights.Subtract(l.coverage.marked.Subtract(l.getRecordHeights()))
 	return l, nil
 }
 
-func (l *committedLog) getRecordHeights() (heights store.RangeSet) {
+func (l *committedLog) getRecordHeights() store.RangeSet {
+	heights := slices.Clone(l.removed.blockHeights)
 	for _, block := range l.blocks {
 		heights.AddRange(store.Range{First: block.height, Last: block.height})
 	}
@@ -92,7 +97,7 @@ func (l *committedLog) sync() error {
 	if l.log.hasLostRecords {
 		l.rewrite(func(types.Height, []types.Evidence) bool { return true })
 	}
-	if err := l.log.sync(); err != nil {
+	if err := errors.Join(l.log.sync(), l.removed.syncRecord()); err != nil {
 		return err
 	}
 	l.coverage.marked = l.getRecordHeights()
@@ -100,7 +105,7 @@ func (l *committedLog) sync() error {
 }
 
 func (l *committedLog) close() error {
-	return errors.Join(l.sync(), l.log.close(), l.coverage.log.close())
+	return errors.Join(l.sync(), l.log.close(), l.coverage.log.close(), l.removed.log.close())
 }
 
 func encodeCommittedBlock(height types.Height, list []types.Evidence) []byte {
@@ -179,15 +184,21 @@ func (l *committedLog) findEntry(id caseID) (*types.Evidence, error) {
 	return nil, err
 }
 
-// hasOffenses reports whether verdict has an offense, and the entries have all of its offenses.
+// hasOffenses reports whether verdict has an offense, and the entries, with the removed ones, have all of its offenses.
 func (l *committedLog) hasOffenses(verdict *verify.Verdict) (bool, error) {
 	length := l.config.LightClient.GetAnchor().GetEpochLength()
 	isOffenseHeight := func(height types.Height) bool {
 		return height == verdict.Height || (verdict.Class == types.ForwardLunatic.String() && length.GetEpoch(height) == length.GetEpoch(verdict.Height))
 	}
 	missingKeys := listOffenderKeys(verdict)
+	if len(missingKeys) == 0 {
+		return false, nil
+	}
+	if missingKeys = slices.DeleteFunc(missingKeys, func(key crypto.BLSPublicKey) bool { return l.removed.hasOffense(key, verdict, length) }); len(missingKeys) == 0 {
+		return true, nil
+	}
 	for _, block := range l.blocks {
-		if len(missingKeys) == 0 || !slices.ContainsFunc(block.statementHeights, isOffenseHeight) {
+		if !slices.ContainsFunc(block.statementHeights, isOffenseHeight) {
 			continue
 		}
 		list, err := l.readBlock(block)
@@ -255,7 +266,7 @@ func readEvidence(history commitReader, height types.Height) ([]types.Evidence, 
 }
 
 // removeExpired bounds the log against an offender that uses its whole quota. Once the expired entries are
-// many and the majority, it keeps only those of their blocks that hold a fork or first name a key.
+// many and the majority, it keeps only those of their blocks that hold a fork or first name a key, and the offenses of the others.
 func (l *committedLog) removeExpired(firstUnexpiredHeight types.Height) {
 	expiredCount := l.entryCount
 	if index, _ := l.findHeight(firstUnexpiredHeight); index < len(l.blocks) {
@@ -269,17 +280,37 @@ func (l *committedLog) removeExpired(firstUnexpiredHeight types.Height) {
 		if height >= firstUnexpiredHeight {
 			return true
 		}
+		var verdicts []*verify.Verdict
 		for index := range list {
 			verdict := l.config.LightClient.DescribeEvidence(&list[index])
-			isKept = isKept || verdict.IsFork
+			// Without a fork, a verdict has no culprit only if the light client lacks its validator set.
+			isKept, verdicts = isKept || verdict.IsFork || len(verdict.Culprits) == 0, append(verdicts, &verdict)
 			for _, culprit := range verdict.Culprits {
 				isKept, isNamed[culprit.PublicKey] = isKept || !isNamed[culprit.PublicKey], true
 			}
+		}
+		if !isKept {
+			l.recordRemoval(height, verdicts)
 		}
 		return isKept
 	})
 	l.examinedCount = l.entryCount - unexpiredCount
 	l.reportDiskError("sync committed evidence", l.sync())
+}
+
+// recordRemoval keeps the offenses of the block of height, which is still in blocks.
+func (l *committedLog) recordRemoval(height types.Height, verdicts []*verify.Verdict) {
+	for _, verdict := range verdicts {
+		l.removed.addOffenses(verdict, l.config.LightClient.GetAnchor().GetEpochLength())
+	}
+	heights := store.Range{First: height, Last: height}
+	// The covered heights since the previous block have no evidence. With them, consecutive removals are one range.
+	if index, _ := l.findHeight(height); index > 0 {
+		if extended := (store.RangeSet{{First: l.blocks[index-1].height + 1, Last: height}}); len(extended.Subtract(l.coverage.heights)) == 0 {
+			heights = extended[0]
+		}
+	}
+	l.removed.blockHeights.AddRange(heights)
 }
 
 // rewrite replaces the log by the blocks for which isKept holds.

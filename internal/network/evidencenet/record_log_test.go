@@ -15,7 +15,6 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/records"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -234,7 +233,7 @@ func FuzzReadStoredRecords(f *testing.F) {
 		}
 		disk := crashfs.New()
 		directory := openTestDirectory(t, disk, types.ContextVersion2)
-		for _, path := range []string{"evidence/pending.log", "evidence/committed.log"} {
+		for _, path := range []string{"evidence/pending.log", "evidence/committed.log", "evidence/removed.log"} {
 			requireNoError(t, vfs.WriteFileAtomically(disk, path, append(encodeLegacyLog(string(payload)), payload...)))
 		}
 		// Either may refuse the content; neither may panic.
@@ -263,11 +262,9 @@ func TestRemovedCaseIsStillKnownAsCommitted(t *testing.T) {
 		t.Fatalf("the last case is not committed before the removal: %v", err)
 	}
 	log.removeExpired(minRemovedEntries + 1)
-	isCommitted, violation := log.hasOffenses(&verdict)
-	if requireNoError(t, violation); !isCommitted {
-		violation = errors.New("a committed case is expired after its removal from the log")
+	if isCommitted, err := log.hasOffenses(&verdict); !isCommitted {
+		t.Errorf("a committed case is expired after its removal from the log, with error %v", err)
 	}
-	knownissue.ExpectFailure(t, "removed-case-called-expired", violation)
 }
 
 func TestCommittedLogKeepsOnlyTheConvictionsAmongManyExpiredEntries(t *testing.T) {
