@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +13,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1/zuvarov1connect"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -151,14 +151,83 @@ func TestRemovalThatAdditionsOffsetSkipsNoCase(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRemovalOfAPendingCaseSkipsAnother(t *testing.T) {
+func TestRemovalOfAPendingCaseSkipsNoOther(t *testing.T) {
 	node := new(shrinkingEvidence)
 	for index := range 7 {
 		node.cases = append(node.cases, &zuvarov1.EvidenceCase{Id: fmt.Sprint(index)})
 	}
-	var violation error
-	if cases, err := (client.Services{Evidence: node}).ListEvidence(t.Context()); err == nil && !slices.Contains(cases, node.cases[1]) {
-		violation = fmt.Errorf("the list lacks case %s, which the node held throughout", node.cases[1].GetId())
+	if cases, err := (client.Services{Evidence: node}).ListEvidence(t.Context()); err != nil || !slices.Contains(cases, node.cases[1]) {
+		t.Errorf("the list lacks case %s, which the node held throughout; error %v", node.cases[1].GetId(), err)
 	}
-	knownissue.ExpectFailure(t, "evidence-list-skips-pending-case", violation)
+}
+
+// changingEvidence lists pages of 8 cases. After each, it commits, drops and adds pending cases, and once it removes expired ones.
+type changingEvidence struct {
+	zuvarov1connect.EvidenceServiceClient
+	random                    *rand.Rand
+	committed, pending, forks []*zuvarov1.EvidenceCase
+	addedCount                int
+	pagesUntilRemoval         int
+}
+
+func (c *changingEvidence) newCases(count int) (cases []*zuvarov1.EvidenceCase) {
+	for range count {
+		c.addedCount++
+		cases = append(cases, &zuvarov1.EvidenceCase{Id: fmt.Sprint(c.addedCount)})
+	}
+	return cases
+}
+
+func (c *changingEvidence) removePendingCases(count int, isCommitted bool) {
+	for range min(count, len(c.pending)) {
+		index := c.random.IntN(len(c.pending))
+		if isCommitted {
+			c.committed = append(c.committed, &zuvarov1.EvidenceCase{Id: c.pending[index].GetId(), CommittedHeight: 1})
+		}
+		c.pending = slices.Delete(c.pending, index, index+1)
+	}
+}
+
+func (c *changingEvidence) listCases() []*zuvarov1.EvidenceCase {
+	return slices.Concat(c.committed, c.pending, c.forks)
+}
+
+func (c *changingEvidence) ListEvidence(_ context.Context, request *connect.Request[zuvarov1.ListEvidenceRequest]) (*connect.Response[zuvarov1.ListEvidenceResponse], error) {
+	cases := c.listCases()
+	rest := cases[min(int(request.Msg.GetOffset()), len(cases)):]
+	c.removePendingCases(c.random.IntN(5), true)
+	c.removePendingCases(c.random.IntN(7), false)
+	c.pending = append(c.pending, c.newCases(c.random.IntN(7))...)
+	c.forks = slices.Insert(c.forks, c.random.IntN(len(c.forks)+1), c.newCases(c.random.IntN(2))...)
+	if c.pagesUntilRemoval--; c.pagesUntilRemoval == 0 {
+		c.committed = c.committed[len(c.committed)/2:]
+	}
+	return connect.NewResponse(&zuvarov1.ListEvidenceResponse{TotalCount: uint32(len(cases)), Cases: rest[:min(8, len(rest))]}), nil
+}
+
+func TestListHasEachCaseThatTheNodeHeldThroughoutOnce(t *testing.T) {
+	countByID := func(cases []*zuvarov1.EvidenceCase) map[string]int {
+		counts := map[string]int{}
+		for _, entry := range cases {
+			counts[entry.GetId()]++
+		}
+		return counts
+	}
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		node := &changingEvidence{random: random, pagesUntilRemoval: random.IntN(30)}
+		node.pending, node.forks = node.newCases(random.IntN(150)), node.newCases(random.IntN(20))
+		node.removePendingCases(random.IntN(40), true)
+		initialCounts := countByID(node.listCases())
+		cases, err := (client.Services{Evidence: node}).ListEvidence(t.Context())
+		listedCounts := countByID(cases)
+		if err != nil || len(listedCounts) != len(cases) {
+			t.Fatalf("seed %d: got %d cases with %d ids and error %v", seed, len(cases), len(listedCounts), err)
+		}
+		for _, entry := range node.listCases() {
+			if listedCounts[entry.GetId()] < initialCounts[entry.GetId()] {
+				t.Fatalf("seed %d: the list lacks case %s", seed, entry.GetId())
+			}
+		}
+	}
 }

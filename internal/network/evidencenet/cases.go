@@ -1,10 +1,12 @@
 package evidencenet
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
@@ -111,7 +113,7 @@ type CaseList struct {
 }
 
 // ListCases returns up to MaxListedCases cases after the first offset. Committed evidence comes first,
-// in order of commit, then pending evidence, and then the other stored fork proofs.
+// in order of commit, then pending offenses, and then the pending or stored forks.
 func (s *Service) ListCases(ctx context.Context, offset int) (CaseList, error) {
 	list, err := callOnLoop(ctx, s, func() (CaseList, error) { return s.listCases(max(offset, 0)) })
 	s.markInvalidCases(list.Cases)
@@ -119,32 +121,43 @@ func (s *Service) ListCases(ctx context.Context, offset int) (CaseList, error) {
 }
 
 func (s *Service) listCases(offset int) (CaseList, error) {
-	entries, isPending := s.listPoolEntries(), map[caseID]bool{}
-	for _, entry := range entries {
-		isPending[newCaseID(&entry.Claim.Evidence)] = true
-	}
-	forks := slices.DeleteFunc(slices.Clone(s.forks.list()), func(proof *verifiedFile) bool {
-		_, isCommitted := s.committed.heightByID[proof.id]
-		return isCommitted || isPending[proof.id]
-	})
-	firstFork := s.committed.entryCount + len(entries)
-	list := CaseList{TotalCount: firstFork + len(forks), DamagedCount: s.getDamagedCount(), MissingHeightCount: s.countUncoveredHeights()}
+	uncommitted := s.listUncommitted()
+	list := CaseList{TotalCount: s.committed.entryCount + len(uncommitted), DamagedCount: s.getDamagedCount(), MissingHeightCount: s.countUncoveredHeights()}
 	for number := offset; number < list.TotalCount && len(list.Cases) < MaxListedCases; number++ {
-		switch {
-		case number < s.committed.entryCount:
-			committed, err := s.committed.readEntry(number)
-			if err != nil {
-				return CaseList{}, err
-			}
-			list.Cases = append(list.Cases, s.describeOwnEvidence(committed))
-		case number < firstFork:
-			list.Cases = append(list.Cases, s.describeOwnEvidence(&entries[number-s.committed.entryCount].Claim.Evidence))
-		default:
-			proof := forks[number-firstFork]
-			list.Cases = append(list.Cases, s.newCase(new(proof.file.GetEvidence()), proof.verdict))
+		if number >= s.committed.entryCount {
+			list.Cases = append(list.Cases, uncommitted[number-s.committed.entryCount]())
+			continue
 		}
+		committed, err := s.committed.readEntry(number)
+		if err != nil {
+			return CaseList{}, err
+		}
+		list.Cases = append(list.Cases, s.describeOwnEvidence(committed))
 	}
 	return list, nil
+}
+
+// listUncommitted returns, for each case that no block holds, a function that describes it. Their relative order never changes,
+// so a client can continue after a case that it has. A fork can enter and leave the pool, so forks are in order of id.
+func (s *Service) listUncommitted() (describers []func() Case) {
+	forks := map[caseID]func() Case{}
+	for _, proof := range s.forks.list() {
+		forks[proof.id] = func() Case { return s.newCase(new(proof.file.GetEvidence()), proof.verdict) }
+	}
+	for _, entry := range s.listPoolEntries() {
+		describe := func() Case { return s.describeOwnEvidence(&entry.Claim.Evidence) }
+		if id := newCaseID(&entry.Claim.Evidence); entry.Claim.IsFork() || forks[id] != nil {
+			forks[id] = describe
+		} else if s.committed.heightByID[id] == 0 {
+			describers = append(describers, describe)
+		}
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(forks), func(left, right caseID) int { return bytes.Compare(left[:], right[:]) }) {
+		if s.committed.heightByID[id] == 0 {
+			describers = append(describers, forks[id])
+		}
+	}
+	return describers
 }
 
 // ExportCase returns the self-contained file of the case with id.

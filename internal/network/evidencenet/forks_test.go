@@ -130,3 +130,24 @@ func TestForgedSuccessorAtAHandoverIsAttributedAndReplacesAWeakerProof(t *testin
 	cluster.restartAfterPowerLoss(0)
 	cluster.expectForkAlarm(0)
 }
+
+// A client continues its list after a case that it has, so uncommitted cases must keep their relative order.
+func TestOrderOfUncommittedForksIsIndependentOfTheirState(t *testing.T) {
+	cluster := newTestCluster(t, 4, defaults, 1, 2, 3)
+	cluster.isolate(0)
+	next := cluster.nodes[0].State.GetView().Context
+	next.ParentHash[0] ^= 1
+	forkIDs := []string{cluster.submitProofs(0, cluster.forgeCommit(cluster.getTip(), 0, func(header *types.Header) { header.Context = next })).ID}
+	for height := types.Height(1); height <= 3; height++ {
+		forkIDs = append(forkIDs, cluster.submitProofs(0, cluster.forgeCommit(height, 5, func(header *types.Header) { header.Payload.Time++ })).ID)
+	}
+	doubleVote := cluster.submitProofs(0, modelchain.Must(cluster.nodes[0].LightClient.NewEvidenceFile(new(cluster.newDoubleVote(2, 3)))))
+	slices.Sort(forkIDs)
+	var listedIDs []string
+	for _, listed := range modelchain.Must(cluster.nodes[0].Evidence.ListCasesNow(0)).Cases {
+		listedIDs = append(listedIDs, listed.ID)
+	}
+	if expected := append([]string{doubleVote.ID}, forkIDs...); !slices.Equal(listedIDs, expected) {
+		t.Errorf("the node lists %v, expected %v", listedIDs, expected)
+	}
+}
