@@ -140,11 +140,11 @@ func (s *Service) listCases(offset int) (CaseList, error) {
 // listUncommitted returns, for each case that no block holds, a function that describes it. Their relative order never changes,
 // so a client can continue after a case that it has. A fork can enter and leave the pool, so forks are in order of id.
 func (s *Service) listUncommitted() (describers []func() Case) {
-	forks := map[caseID]func() Case{}
+	entries, forks := s.listPendingEntries(), map[caseID]func() Case{}
 	for _, proof := range s.forks.list() {
 		forks[proof.id] = func() Case { return s.newCase(new(proof.file.GetEvidence()), proof.verdict) }
 	}
-	for _, entry := range s.listPoolEntries() {
+	for _, entry := range entries {
 		describe := func() Case { return s.describeOwnEvidence(&entry.Claim.Evidence) }
 		if id := newCaseID(&entry.Claim.Evidence); entry.Claim.IsFork() || forks[id] != nil {
 			forks[id] = describe
@@ -177,6 +177,7 @@ func (s *Service) ExportCase(ctx context.Context, id string) (*verify.EvidenceFi
 }
 
 func (s *Service) exportCase(id caseID) (*verify.EvidenceFile, error) {
+	entries := s.listPendingEntries()
 	for _, proof := range s.forks.list() {
 		if proof.id == id {
 			return proof.file, nil
@@ -187,7 +188,7 @@ func (s *Service) exportCase(id caseID) (*verify.EvidenceFile, error) {
 	} else if committed != nil {
 		return s.config.LightClient.NewEvidenceFile(committed)
 	}
-	for _, entry := range s.listPoolEntries() {
+	for _, entry := range entries {
 		if newCaseID(&entry.Claim.Evidence) == id {
 			return s.config.LightClient.NewEvidenceFile(&entry.Claim.Evidence)
 		}

@@ -1,5 +1,7 @@
 package evidencenet
 
+import "github.com/zuvaro-exchange-union/zuvaro/verify"
+
 // The blocking calls cannot wait under a simulated scheduler, so tests use their parts.
 
 // StartSubmission is Submit without the wait. getResult reports whether the answer is ready.
@@ -24,4 +26,9 @@ func (s *Service) ListCasesNow(offset int) (CaseList, error) {
 	list, err := s.listCases(offset)
 	s.markInvalidCases(list.Cases)
 	return list, err
+}
+
+// ExportCaseNow is ExportCase for a caller between two tasks.
+func (s *Service) ExportCaseNow(found Case) (*verify.EvidenceFile, error) {
+	return s.exportCase(newCaseID(found.evidence))
 }

@@ -102,7 +102,21 @@ func (s *Service) selectScanHeights() (heights store.RangeSet, isRetry bool) {
 
 // recoverCommittedEvidence copies the evidence that a crash kept out of the committed log, before anything is listed.
 func (s *Service) recoverCommittedEvidence(tip types.Height) {
-	for height := max(tip, recoveryHeightCount) - recoveryHeightCount + 1; height <= tip; height++ {
+	s.copyRecentEvidence(1, tip)
+	s.reportDiskError("sync committed evidence", s.committed.sync())
+}
+
+// listPendingEntries returns the entries of the pool, and adds to the committed log those that blocks have taken from it.
+// The pool follows the state, which is ahead of the loop.
+func (s *Service) listPendingEntries() []*evidence.PoolEntry {
+	entries := s.listPoolEntries()
+	s.copyRecentEvidence(s.lastDecision.Confirm.Height+1, s.getSection().GetView().GetHeight()-1)
+	return entries
+}
+
+// copyRecentEvidence covers the stored heights from firstHeight to tip, but at most the last recoveryHeightCount.
+func (s *Service) copyRecentEvidence(firstHeight, tip types.Height) {
+	for height := max(firstHeight, max(tip, recoveryHeightCount)-recoveryHeightCount+1); height <= tip; height++ {
 		if s.committed.coverage.heights.Contains(height) {
 			continue
 		}
@@ -110,7 +124,6 @@ func (s *Service) recoverCommittedEvidence(tip types.Height) {
 			s.recordCommittedEvidence(height, list)
 		}
 	}
-	s.reportDiskError("sync committed evidence", s.committed.sync())
 }
 
 // noteSkippedHeight remembers height if it is below the tip and the detector lacks its decision. A state sync leaves such

@@ -150,3 +150,25 @@ func TestPrunedHeightsWithoutCoverageAreMissingUntilTheArchiveIsRead(t *testing.
 	cluster.scheduler.RunFor(20 * time.Second)
 	cluster.expectCompleteList(1, 1)
 }
+
+// The state drops a case from the pool before the evidence loop gets its block.
+func TestCaseIsListedAndExportedAtEveryStepOfItsCommit(t *testing.T) {
+	for _, isExport := range []bool{false, true} {
+		cluster := newTestCluster(t, 4, defaults, 3)
+		service, deadline := cluster.nodes[0].Evidence, cluster.getTip()+5
+		found := cluster.submitProofs(0, modelchain.Must(cluster.nodes[0].LightClient.NewEvidenceFile(new(cluster.newDoubleVote(2, 3)))))
+		cluster.scheduler.RunUntil(time.Minute, func() bool {
+			if isExport {
+				if _, err := service.ExportCaseNow(found); err != nil {
+					t.Errorf("at height %d: %v", cluster.getTip(), err)
+				}
+			} else if count := modelchain.Must(service.ListCasesNow(0)).TotalCount; count != 1 {
+				t.Errorf("at height %d the node lists %d cases, expected 1", cluster.getTip(), count)
+			}
+			return cluster.getTip() >= deadline
+		})
+		if len(cluster.commitHeights) != 1 {
+			t.Errorf("%d offenses are committed, expected 1", len(cluster.commitHeights))
+		}
+	}
+}
