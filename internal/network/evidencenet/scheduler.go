@@ -32,6 +32,10 @@ const (
 	ownShare = 16
 )
 
+// maxSubmissionJobs is the number of jobs of submissions after which any work of peers goes first. The budgets of
+// submissions together can keep the job busy.
+const maxSubmissionJobs = 3
+
 // retryDelay is the pause of a scheduler whose remaining work is not due or has no budget.
 const retryDelay = 250 * time.Millisecond
 
@@ -124,7 +128,8 @@ type scheduler struct {
 	run     func()
 	sources map[sourceID]*source
 	// active holds the sources that have work, the next to be served first.
-	active           []*source
+	active []*source
+	// submissionBudget pays for the stored votes of submissions that have their answer.
 	submissionBudget *sourceBudget
 	refunds          tokenBudget
 	floodChecks      tokenBudget
@@ -135,6 +140,8 @@ type scheduler struct {
 	claimDelay     float64
 	isJobRunning   bool
 	nextRun, retry timer
+	// submissionJobCount is the number of jobs of submissions since all work of peers was last offered the job.
+	submissionJobCount int
 }
 
 func newScheduler(shared *environment, run func()) *scheduler {
@@ -175,7 +182,7 @@ func (s *scheduler) findSubmission(observation *evidence.Observation) *openSubmi
 func (s *scheduler) addSubmissionSource(submission *openSubmission) *source {
 	s.lastQueueID++
 	added := s.getSource(sourceID{peer: submissionPeer, queueID: s.lastQueueID})
-	added.submission = submission
+	added.submission, added.sourceBudget = submission, submission.budget.sourceBudget
 	return added
 }
 
@@ -205,11 +212,17 @@ func (s *scheduler) refundChecks(offender *source, now time.Duration) {
 	}
 }
 
-// startJob offers the job to each source in turn, and moves the first one that takes it to the end.
+// startJob offers the job to each source in turn, and moves the first one that takes it to the end, behind the
+// others of its budget. So budgets get equal turns, however many submissions each has.
 func (s *scheduler) startJob(tryStart func(*source) bool) bool {
 	for index := 0; index < len(s.active); index++ {
 		if next := s.active[index]; tryStart(next) {
 			s.active = append(slices.Delete(s.active, index, index+1), next)
+			if next.id.peer == submissionPeer {
+				s.submissionJobCount++
+				moved := slices.DeleteFunc(slices.Clone(s.active), func(other *source) bool { return other.sourceBudget != next.sourceBudget })
+				s.active = append(slices.DeleteFunc(s.active, func(other *source) bool { return other.sourceBudget == next.sourceBudget }), moved...)
+			}
 			return true
 		}
 	}
@@ -233,22 +246,16 @@ func (s *Service) runScheduler() {
 		s.votes.enqueueObservation(section, observation)
 	}
 	hasMore := false
-	// Submissions share a budget, so a short one goes first.
+	// Submissions can share a budget, so a short one goes first.
 	byLength := func(left, right *source) int { return left.uncompared.getLength() - right.uncompared.getLength() }
 	for _, next := range slices.SortedStableFunc(slices.Values(scheduler.active), byLength) {
 		hasMore = s.votes.compareObservations(section, next, now) || hasMore
 	}
-	// Jobs that can yield evidence come before the folding of other votes. A submitter waits for all of its votes.
-	startPriorityJob := func(next *source) bool {
-		return s.startClaimJob(section, next, now) || s.votes.startUrgentJob(section, next, now) ||
-			(next.submission != nil && s.votes.startLazyJob(section, next, now))
+	if !scheduler.isJobRunning && scheduler.submissionJobCount >= maxSubmissionJobs {
+		scheduler.submissionJobCount = 0
+		s.startNextJob(section, now, func(next *source) bool { return next.id.peer != submissionPeer })
 	}
-	if !scheduler.isJobRunning && !s.startPreviewJob() && !scheduler.startJob(startPriorityJob) {
-		scheduler.startJob(func(next *source) bool { return s.votes.startLazyJob(section, next, now) })
-	}
-	if !scheduler.isJobRunning {
-		s.votes.startFloodJob(section, now)
-	}
+	s.startNextJob(section, now, func(*source) bool { return true })
 	scheduler.active = slices.DeleteFunc(scheduler.active, func(next *source) bool {
 		scheduler.refundChecks(next, now)
 		next.isActive = next.hasWork()
@@ -259,5 +266,20 @@ func (s *Service) runScheduler() {
 		s.startTimer(&scheduler.nextRun, 0, s.runScheduler)
 	} else if len(scheduler.active)+len(s.submissions.open) > 0 || s.floods.hasWork() {
 		s.startTimer(&scheduler.retry, s.scaleDelay(retryDelay), s.runScheduler)
+	}
+}
+
+// startNextJob starts the most urgent job, unless one is running. Of the sources, it considers those for which isEligible holds.
+func (s *Service) startNextJob(section *evidence.Section, now time.Duration, isEligible func(*source) bool) {
+	// Jobs that can yield evidence come before the folding of other votes. A submitter waits for all of its votes.
+	startPriorityJob := func(next *source) bool {
+		return isEligible(next) && (s.startClaimJob(section, next, now) || s.votes.startUrgentJob(section, next, now) ||
+			(next.submission != nil && s.votes.startLazyJob(section, next, now)))
+	}
+	if !s.scheduler.isJobRunning && !s.startPreviewJob() && !s.scheduler.startJob(startPriorityJob) {
+		s.scheduler.startJob(func(next *source) bool { return isEligible(next) && s.votes.startLazyJob(section, next, now) })
+	}
+	if !s.scheduler.isJobRunning {
+		s.votes.startFloodJob(section, now)
 	}
 }

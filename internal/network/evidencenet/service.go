@@ -118,7 +118,9 @@ func New(config Config) (*Service, error) {
 		environment: service.environment, detector: service.detector, scheduler: service.scheduler, forwarder: service.forwarder,
 		admitClaim: service.admitClaim, storeStatement: service.storeStatement, timeSearches: map[crypto.BLSPublicKey]*ratelimit.Bucket{},
 	}
-	service.submissions = &submissionTable{environment: service.environment, scheduler: service.scheduler, votes: service.votes, answer: service.answerSubmission}
+	service.submissions = &submissionTable{
+		environment: service.environment, scheduler: service.scheduler, votes: service.votes, answer: service.answerSubmission, budgets: newCallerBudgets(),
+	}
 	service.restorePending(service.getSection(), content)
 	service.updateGauges()
 	config.Loop.Post(func() {

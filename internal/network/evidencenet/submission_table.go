@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 )
 
 const (
-	// maxOpenSubmissions and maxOpenVotes bound the submissions that wait for signature checks.
+	// maxOpenSubmissions and maxOpenVotes bound the submissions of one budget that wait for signature checks.
 	maxOpenSubmissions = 64
 	maxOpenVotes       = 2 * MaxSubmittedVotes
 	// submissionTimeout is the time after which a submission is answered with its unexamined votes counted.
@@ -20,28 +21,67 @@ const (
 )
 
 // submissionTable holds the submissions that wait for an answer. Each has its own queues, so the invalid
-// votes of one caller take no room from another; all share one budget.
+// votes of one caller take no room from another.
 type submissionTable struct {
 	*environment
 	scheduler *scheduler
 	votes     *voteChecker
 	answer    func(*openSubmission)
+	budgets   []*callerBudget
 	open      []*openSubmission
 }
 
-// makeRoom ends larger submissions early until one with voteCount votes fits, or fails with ErrOverloaded.
-func (t *submissionTable) makeRoom(voteCount int) error {
-	for voteCount > 0 && len(t.open) > 0 {
-		openVoteCount := 0
-		for _, open := range t.open {
-			openVoteCount += len(open.observations)
+// callerBudget pays for the submissions of some callers, either with or without a credential.
+type callerBudget struct {
+	*sourceBudget
+	lastCaller Caller
+}
+
+// newCallerBudgets returns two budgets for callers with a credential, and two for the others. So one caller
+// cannot use up the budget of another, and the work is bounded however many callers there are.
+func newCallerBudgets() (budgets []*callerBudget) {
+	for _, hasCredential := range []bool{false, false, true, true} {
+		budgets = append(budgets, &callerBudget{sourceBudget: newSourceBudget(&submissionLimits), lastCaller: Caller{HasCredential: hasCredential}})
+	}
+	return budgets
+}
+
+// selectBudget returns the budget that caller was the last to use, or else the one of its kind with the least backlog.
+func (t *submissionTable) selectBudget(caller Caller) (selected *callerBudget) {
+	now, leastBacklog := t.config.Loop.GetMonotonicTime(), math.Inf(1)
+	for _, budget := range t.budgets {
+		if budget.lastCaller == caller {
+			return budget
 		}
-		if len(t.open) < maxOpenSubmissions && openVoteCount+voteCount <= maxOpenVotes {
+		_, voteCount := t.listSubmissions(budget)
+		backlog := float64(voteCount) - budget.checks.getTokens(now, 0) - budget.comparisons.getTokens(now, 0)
+		if budget.lastCaller.HasCredential == caller.HasCredential && backlog < leastBacklog {
+			selected, leastBacklog = budget, backlog
+		}
+	}
+	return selected
+}
+
+// listSubmissions returns the open submissions of budget, and the number of their votes.
+func (t *submissionTable) listSubmissions(budget *callerBudget) (submissions []*openSubmission, voteCount int) {
+	for _, open := range t.open {
+		if open.budget == budget {
+			submissions, voteCount = append(submissions, open), voteCount+len(open.observations)
+		}
+	}
+	return submissions, voteCount
+}
+
+// makeRoom ends larger submissions of budget early until one with voteCount votes fits, or fails with ErrOverloaded.
+func (t *submissionTable) makeRoom(budget *callerBudget, voteCount int) error {
+	for voteCount > 0 {
+		submissions, openVoteCount := t.listSubmissions(budget)
+		if len(submissions) < maxOpenSubmissions && openVoteCount+voteCount <= maxOpenVotes {
 			break
 		}
-		largest := slices.MaxFunc(t.open, func(left, right *openSubmission) int { return len(left.observations) - len(right.observations) })
+		largest := slices.MaxFunc(submissions, func(left, right *openSubmission) int { return len(left.observations) - len(right.observations) })
 		if len(largest.observations) <= voteCount {
-			return fmt.Errorf("%w: %d submissions with %d votes wait", ErrOverloaded, len(t.open), openVoteCount)
+			return fmt.Errorf("%w: %d submissions with %d votes wait", ErrOverloaded, len(submissions), openVoteCount)
 		}
 		t.finishSubmissions(func(open *openSubmission) bool { return open == largest })
 	}
@@ -61,7 +101,7 @@ func (t *submissionTable) add(section *evidence.Section, open *openSubmission) {
 	if len(open.votes) == 0 {
 		return
 	}
-	open.source = t.scheduler.addSubmissionSource(open)
+	open.source, open.budget.lastCaller = t.scheduler.addSubmissionSource(open), open.caller
 	// In order of height, each old height is read from the disk once. The votes of one signer in one
 	// step are adjacent, so they meet in the detector however many others there are.
 	for _, vote := range slices.SortedStableFunc(slices.Values(open.votes), compareSteps) {

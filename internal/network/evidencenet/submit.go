@@ -26,9 +26,18 @@ type Submission struct {
 	// Votes are single votes or aggregates whose bitmaps index the validator set of their height, or
 	// the latest set if that is not fixed yet. Those with an invalid signature are ignored.
 	Votes []types.SignedStatement
+	// Caller selects the budget that pays for Votes.
+	Caller Caller
 	// WaitForAdmission, if set, runs after the work on the calling goroutine. hasVotes says that votes need a check.
 	// With it the caller divides the open submissions between its clients.
 	WaitForAdmission func(hasVotes bool) error
+}
+
+// Caller identifies the sender of a submission.
+type Caller struct {
+	// Name is the firm or the auditor if HasCredential is set, and otherwise the address.
+	Name          string
+	HasCredential bool
 }
 
 // SubmitResult is what a submission revealed.
@@ -59,6 +68,8 @@ type openSubmission struct {
 	// uncomparedErr is why an item could be neither compared nor kept.
 	uncomparedErr error
 	isNotStored   bool
+	caller        Caller
+	budget        *callerBudget
 
 	// source holds the work on observations, which are the votes. It is nil if there is none.
 	source       *source
@@ -128,7 +139,7 @@ func (s *Service) prepareSubmission(submission Submission) (*openSubmission, err
 			ErrInvalidSubmission, fileCount, voteCount, MaxSubmittedFiles, MaxSubmittedVotes)
 	}
 	section := s.getSection()
-	open := &openSubmission{votes: slices.Clip(submission.Votes), done: make(chan struct{})}
+	open := &openSubmission{votes: slices.Clip(submission.Votes), caller: submission.Caller, done: make(chan struct{})}
 	for index, vote := range submission.Votes {
 		if vote.Type == types.Timeout {
 			return nil, fmt.Errorf("%w: vote %d is a timeout, which is never evidence", ErrInvalidSubmission, index+1)
@@ -166,7 +177,8 @@ func (s *Service) countDeferred(open *openSubmission, section *evidence.Section,
 }
 
 func (s *Service) startSubmission(open *openSubmission) error {
-	if err := s.submissions.makeRoom(len(open.votes)); err != nil {
+	open.budget = s.submissions.selectBudget(open.caller)
+	if err := s.submissions.makeRoom(open.budget, len(open.votes)); err != nil {
 		return err
 	}
 	section := s.getSection()

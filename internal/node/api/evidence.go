@@ -28,6 +28,10 @@ func (s *service) SubmitEvidence(ctx context.Context, request *connect.Request[z
 	if err != nil {
 		return nil, err
 	}
+	submission.Caller = evidencenet.Caller{Name: getCall(ctx).connection.address}
+	if tenant := getCall(ctx).tenant; !tenant.IsAnonymous {
+		submission.Caller = evidencenet.Caller{Name: tenant.Name, HasCredential: true}
+	}
 	submission.WaitForAdmission = func(hasVotes bool) error {
 		if getCall(ctx).releaseTurn(); !hasVotes {
 			return nil
