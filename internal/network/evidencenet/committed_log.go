@@ -48,8 +48,8 @@ type committedBlock struct {
 	height                  types.Height
 	at                      recordLocation
 	firstNumber, entryCount int
-	// statementHeights has the distinct heights of the statements in the block's evidence.
-	statementHeights []types.Height
+	// conflictHeights has the distinct heights of the conflicts in the block's evidence. Two confirms conflict at the next height.
+	conflictHeights []types.Height
 }
 
 func openCommittedLog(directory *logDirectory, tip types.Height) (*committedLog, error) {
@@ -127,13 +127,14 @@ func (l *committedLog) indexBlock(height types.Height, at recordLocation, list [
 	if isFound {
 		return
 	}
-	var statementHeights []types.Height
+	var conflictHeights []types.Height
 	for index := range list {
-		statementHeights = append(statementHeights, list[index].First.Height, list[index].Second.Height)
+		conflict, _ := verify.ClassifyEvidence(&list[index], l.config.LightClient.GetAnchor().GetEpochLength())
+		conflictHeights = append(conflictHeights, conflict.Height)
 	}
-	slices.Sort(statementHeights)
-	statementHeights = slices.Clone(slices.Compact(statementHeights))
-	l.blocks = slices.Insert(l.blocks, index, committedBlock{height: height, at: at, entryCount: len(list), statementHeights: statementHeights})
+	slices.Sort(conflictHeights)
+	conflictHeights = slices.Clone(slices.Compact(conflictHeights))
+	l.blocks = slices.Insert(l.blocks, index, committedBlock{height: height, at: at, entryCount: len(list), conflictHeights: conflictHeights})
 	l.entryCount += len(list)
 	for later, number := len(l.blocks)-1, l.entryCount; later >= index; later-- {
 		number -= l.blocks[later].entryCount
@@ -198,7 +199,7 @@ func (l *committedLog) hasOffenses(verdict *verify.Verdict) (bool, error) {
 		return true, nil
 	}
 	for _, block := range l.blocks {
-		if !slices.ContainsFunc(block.statementHeights, isOffenseHeight) {
+		if !slices.ContainsFunc(block.conflictHeights, isOffenseHeight) {
 			continue
 		}
 		list, err := l.readBlock(block)

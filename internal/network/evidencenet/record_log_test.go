@@ -227,12 +227,17 @@ func FuzzReadStoredRecords(f *testing.F) {
 	f.Add((&storedStatement{EvidenceStatement: statement}).encode())
 	f.Add(encodePendingEvidence(&pair))
 	f.Add(encodeCommittedBlock(1, []types.Evidence{pair}))
+	lightClient, err := verify.NewLightClient(proofchain.New(types.NewDefaultParameters(), 1, 1, 1, 1).Genesis, types.BLSScheme{})
+	if err != nil {
+		f.Fatal(err)
+	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if stored, err := codec.Decode(payload, readStoredStatement); err == nil && !bytes.Equal(stored.encode(), payload) {
 			t.Error("the statement has a second encoding")
 		}
 		disk := crashfs.New()
 		directory := openTestDirectory(t, disk, types.ContextVersion2)
+		directory.config.LightClient = lightClient
 		for _, path := range []string{"evidence/pending.log", "evidence/committed.log", "evidence/removed.log"} {
 			requireNoError(t, vfs.WriteFileAtomically(disk, path, append(encodeLegacyLog(string(payload)), payload...)))
 		}

@@ -139,3 +139,16 @@ func TestCrashAtEveryWriteOfARemovalLosesNoOffense(t *testing.T) {
 		f.expectKnownOrUncovered(f.openLog(disk.Crash(uint64(writeCount))))
 	}
 }
+
+// The height of this offense is that of neither statement.
+func TestOffenseOfTwoConfirmsIsCommittedBeforeAndAfterItsRemoval(t *testing.T) {
+	f := newRemovalFixture(t)
+	log, confirms := f.createLog(crashfs.New()), f.newEquivocation(5, 0)
+	confirms.First.Type, confirms.Second.Type = types.Confirm, types.Confirm
+	if log.add(removalTip+1, []types.Evidence{confirms}); !f.isCommitted(log, confirms) {
+		t.Error("the listed offense is not committed")
+	}
+	if log.removeExpired(removalTip + 2); !f.isCommitted(log, confirms) {
+		t.Error("the removed offense is not committed")
+	}
+}
