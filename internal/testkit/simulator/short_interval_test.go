@@ -1,14 +1,27 @@
 package simulator
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // Gossip takes the same time at any block interval, and the one witness is distant and too small to propose meanwhile.
 func TestOffenseCommitsWithinTwentyShortHeights(t *testing.T) {
+	if err := checkOffenseOfDistantWitness(t, 250*time.Millisecond); err != nil {
+		t.Error(err)
+	}
+}
+
+// The pace follows a distant validator only up to 100 ms a block.
+func TestKnownIssueOffenseOfAWitnessWithASlowLinkCommitsLate(t *testing.T) {
+	knownissue.ExpectFailure(t, "slow-witness-misses-twenty-heights", checkOffenseOfDistantWitness(t, 2500*time.Millisecond))
+}
+
+func checkOffenseOfDistantWitness(t *testing.T, linkDelay time.Duration) error {
 	s := newScript(t, 0, func(config *clusterConfig) {
 		config.powers, config.byzantine, config.diskAuditRate, config.parameters.BlockIntervalMs = []types.Power{1, 1000, 1000, 1, 1000}, []int{3}, 0, 10
 	})
@@ -16,7 +29,7 @@ func TestOffenseCommitsWithinTwentyShortHeights(t *testing.T) {
 		member.diskDelay = 100 * time.Microsecond
 	}
 	witness := s.nodes[0]
-	witness.extraLinkDelay = 250 * time.Millisecond
+	witness.extraLinkDelay = linkDelay
 	s.startAll()
 	s.enterHeight(100)
 	s.honest = []*node{witness}
@@ -25,6 +38,7 @@ func TestOffenseCommitsWithinTwentyShortHeights(t *testing.T) {
 	seenHeight := s.commits.tip
 	s.waitUntil(time.Minute, "the offense commits", func() bool { return len(s.offenses.commitHeights) > 0 })
 	if heightCount := s.commits.tip - seenHeight; heightCount > maxOffenseHeights {
-		t.Errorf("the offense committed %d heights after its detection, expected at most %d", heightCount, maxOffenseHeights)
+		return fmt.Errorf("the offense committed %d heights after its detection, expected at most %d", heightCount, maxOffenseHeights)
 	}
+	return nil
 }
