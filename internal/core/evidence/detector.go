@@ -206,6 +206,16 @@ func (d *Detector) EvictBeyond(source transport.PeerID, height types.Height, max
 	return evicted
 }
 
+// CountWaitingNear returns the number of waiting observations of source that one of height is compared with.
+func (d *Detector) CountWaitingNear(source transport.PeerID, height types.Height) (count int) {
+	for _, near := range [...]types.Height{height - 1, height, height + 1} {
+		if record := d.records[near]; record != nil {
+			count += len(record.waiting[source])
+		}
+	}
+	return count
+}
+
 // KeepSurplus keeps in memory a verified observation for which there is no room, until its signers have
 // maxSurplusStatements later ones. So a signer that has used its allowances cannot equivocate unnoticed.
 func (d *Detector) KeepSurplus(observation *Observation) {

@@ -32,3 +32,11 @@ func (s *Service) ListCasesNow(offset int) (CaseList, error) {
 func (s *Service) ExportCaseNow(found Case) (*verify.EvidenceFile, error) {
 	return s.exportCase(newCaseID(found.evidence))
 }
+
+// CountUncomparedVotes returns the number of submitted votes that wait for the detector.
+func (s *Service) CountUncomparedVotes() (count int) {
+	for _, open := range s.submissions.open {
+		count += open.source.uncompared.getLength()
+	}
+	return count
+}

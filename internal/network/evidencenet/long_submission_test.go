@@ -81,3 +81,16 @@ func TestSubmissionsLeaveTurnsForTheLazyChecksOfPeers(t *testing.T) {
 		t.Error("the peer's vote is not verified and forwarded after 3 s")
 	}
 }
+
+// One run of the scheduler starts one signature check, so its comparisons bound the rate of checks for all callers.
+func TestOneRunComparesFewVotesOfACrowdedHeight(t *testing.T) {
+	cluster := newTestCluster(t, 4, defaults, 3)
+	cluster.startInvalidSubmissions(evidencenet.Caller{}, 1, 2000)
+	service := cluster.nodes[0].Evidence
+	cluster.scheduler.RunUntil(time.Second, func() bool { return service.CountUncomparedVotes() < 900 })
+	previousCount := service.CountUncomparedVotes()
+	cluster.scheduler.RunUntil(time.Second, func() bool { return service.CountUncomparedVotes() < previousCount })
+	if comparedCount := previousCount - service.CountUncomparedVotes(); comparedCount != 1 {
+		t.Errorf("one run compared %d votes with 1,024 others each, expected 1", comparedCount)
+	}
+}

@@ -17,6 +17,9 @@ const (
 	lazyDelay = 2 * time.Second
 	// comparisonsPerTurn bounds one source's share of one run of the scheduler.
 	comparisonsPerTurn = 256
+	// A submitted vote uses a further comparison of its turn for each waitingVotesPerComparison votes that it is compared
+	// with. A run starts only one signature check, so long turns of one caller would stall the checks of all others.
+	waitingVotesPerComparison = 4
 	// maxQueuedForwards bounds a peer's forwards, which its backlog of old votes must not block.
 	maxQueuedForwards = 512
 	// Each signer has a budget of heights that its statements with a foreign time make the node load.
@@ -94,7 +97,7 @@ func resolveValidators(section *evidence.Section, observation *evidence.Observat
 
 // compareObservations reports whether sender has used its turn with work and budget left.
 func (c *voteChecker) compareObservations(section *evidence.Section, sender *source, now time.Duration) bool {
-	for range comparisonsPerTurn {
+	for workCount := 0; workCount < comparisonsPerTurn; workCount++ {
 		queue, share := &sender.uncompared, comparisonShare
 		if sender.forwarded.getLength() > 0 {
 			queue, share = &sender.forwarded, urgentShare
@@ -108,7 +111,9 @@ func (c *voteChecker) compareObservations(section *evidence.Section, sender *sou
 			if !isExpired(section, observation.Height) && !c.detector.IsCached(observation.Height) {
 				sender.comparisons.spendTokens(now, diskReadCost)
 			}
-			c.handleObservation(section, observation)
+			if c.handleObservation(section, observation); sender.submission != nil {
+				workCount += c.detector.CountWaitingNear(submissionPeer, observation.Height) / waitingVotesPerComparison
+			}
 			return tokens - sender.comparisons.getTokens(now, share)
 		})
 	}
