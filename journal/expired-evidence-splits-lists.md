@@ -8,8 +8,7 @@
 - **Same mistake.** A removal between two pages shifted the offsets, and the list silently skipped cases, also with an own node. With every page,
   the client now checks the offset of its last committed case, and starts again if that has moved. A first version checked only when the total fell;
   a model tester of the client fixes noted that additions hide this. Pages of committed cases overlap by one, so only a page after a pending case costs a further request.
-- **Still open** as `evidence-list-skips-pending-case`. The cases that are not committed have no stable order. A restart at each of their shifts was not tried,
-  because an offender who keeps adding cases could then block the list. A fix needs a cursor in the API.
+- **Later fix.** [Pending cases](evidence-list-skips-pending-case.md) could still be skipped.
 - **Rejected.** A removal at the same heights on all nodes. What a node keeps also depends on when it backfilled its blocks, and nodes of 0.3.0 would still differ.
 - **Cost.** If exactly a quorum answers, the client exports each case on which the lists differ, and shows it as `verified`.
 - **Tests.** `TestEvidenceListNeedsNoEqualRemovalOfExpiredCases`, `TestEvidenceListFailsIfADisputedCaseCannotBeVerified`, `TestRemovalBetweenTwoPagesSkipsNoCase`

@@ -10,6 +10,6 @@
 the first fix lacked that, and 4 of 48 runs of its test took 15.7 s.
 On four processes, beside 32 callers of 2,000 votes, the slowest call took 0.24 s (`BenchmarkQuietFirm/plain/many-votes`, one run).
 
-**Cost.** An address can have 8 open submissions instead of 4. The budget of signature checks is the same, so a long call beside such noise can still get `unexamined_count` or `OVERLOADED`.
+**Cost.** An address can have 8 open submissions instead of 4. The budget of signature checks is the same, so a [long call](flood-fails-long-evidence-call.md) beside such noise can still get `unexamined_count` or `OVERLOADED`.
 
 **Test.** `TestEvidenceCallIsAnsweredBesideANoisyCallerOfItsAddress`.

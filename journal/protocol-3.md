@@ -59,6 +59,8 @@ These were judged by reasoning, and not built.
 | [`adjacent-commits-name-nobody`](fork-verdicts.md) | An honest validator can sign both after amnesia, and the forger chooses the format of its proof |
 | [`invalid-votes-hide-equivocation`](invalid-votes-hide-equivocation.md) | A peer can send more invalid votes than any node can check in 20 heights |
 | [`readmitted-key-repeats-offense`](readmitted-key-repeats-offense.md) | The state has no trace of the offenses of a key that protocol 2 forgot and readmitted |
+| [`slow-witness-misses-twenty-heights`](short-blocks-outrun-evidence.md) | A quorum that waits for the slowest link also waits for a faulty validator |
+| [`flood-fails-long-evidence-call`](flood-fails-long-evidence-call.md) | Callers that a node cannot tell apart can send more votes than it checks in 8 s |
 | [`split-vote-demotes-nobody`](split-vote-demotes-nobody.md) | Voters see the same when the proposer is honest and a fifth of the power is slow |
 | [`saturation-demotes-honest-firms`](saturation-demotes-honest-firms.md) | A faulty proposer can send exactly what a slow one sends |
 | [`unbounded-statements-of-one-key`](surplus-votes-mask-offense.md) | A key can sign more than any node can store or any chain can commit |

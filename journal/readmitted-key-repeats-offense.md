@@ -14,5 +14,8 @@ now covers every unexpired offense, so a node that started from a snapshot gives
 
 **Test.** `TestKeyIsNotReadmittedUntilItsOffensesHaveExpired`.
 
-**What stays open.** A key that was readmitted under protocol 2 is in the set already, and the state has no trace of its forgotten offenses.
+**What stays open** is `readmitted-key-repeats-offense`. A key that was readmitted under protocol 2 is in the set already, and the state has no trace of its forgotten offenses.
 Refusing all its offenses below the farthest one would make it immune. `TestKnownIssueDistantOffenseOfProtocol1CommitsAgainForAReadmittedKey` shows it.
+No rule on the registry can do better: `TestRegistryHasNoTraceOfAForgottenDistantOffense` has two chains with equal registries, of which only one committed the offense.
+Validators could refuse to prevote a repeat that their old blocks show. That was not built, because it would not end the issue: one that pruned them or loaded a snapshot cannot tell, and an
+entry that also proves another key's offense must be committed, with all of its offenses.

@@ -13,7 +13,7 @@ refused. At first only those of future heights were, so a vote whose counterpart
 
 **Test.** `TestSurplusVotesMaskNoEquivocationOfTwoCalls`, `TestFutureVoteBeyondTheAllowanceIsRefusedInsteadOfDeferred`.
 
-**Limits and other attempts.** A key can sign any number of statements, and a node has finite storage and a chain finite blocks. So whatever
+**What stays open** is `unbounded-statements-of-one-key`. A key can sign any number of statements, and a node has finite storage and a chain finite blocks. So whatever
 the allowances, a signer can put enough valid votes between two conflicting ones that the first is forgotten, and can offend beyond its
 quota. The two votes in one call are always found, and a key that uses its quota is convicted already.
 `TestKnownIssueSurplusVotesBetweenTwoCallsHideEquivocation` and `TestKnownIssueOffensesBeyondTheQuotaAreNotCommitted` show both.

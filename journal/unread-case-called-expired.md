@@ -15,6 +15,5 @@
 - **Cause.** The state forgets expired offenses, and the committed log was searched by case id only.
 - **Fix.** An expired case is `committed` if the log has all its offenses, and otherwise `verified` while blocks are unread. The command then advises to wait or to ask another node.
 - **Cost.** The log keeps the statement heights of each block in memory, and reads the matching blocks for an expired case.
-- **Open: `removed-case-called-expired`.** The new lookup misses the entries that the log has removed. Keeping their offenses would undo the log's bound against an offender that uses its whole quota.
-  Reading the blocks again, or storing the removed heights, was not tried.
-- **Tests.** `TestExpiredCaseIsCommittedIfOtherEvidenceCommittedItsOffenses`, `TestForkIsNotCalledExpiredWhileBlocksAreUnread`, and the expected failure `TestRemovedCaseIsStillKnownAsCommitted`.
+- **Later fixes.** The new lookup missed [removed entries](removed-case-called-expired.md) and [offenses of two confirms](confirm-offense-called-expired.md).
+- **Tests.** `TestExpiredCaseIsCommittedIfOtherEvidenceCommittedItsOffenses`, `TestForkIsNotCalledExpiredWhileBlocksAreUnread`.
