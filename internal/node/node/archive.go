@@ -21,7 +21,7 @@ func (n *node) openArchive(ctx context.Context) error {
 	}
 	n.archiveSource = archive.Source{Bucket: bucket, Genesis: n.home.Genesis, Scheme: types.BLSScheme{}}
 	n.archiver = archive.NewArchiver(archive.ArchiverConfig{
-		Source: n.archiveSource, FileSystem: vfs.OS{}, DataDirectory: settings.DataDirectory,
+		Source: n.archiveSource, FileSystem: vfs.OS{}, DataDirectory: settings.DataDirectory, HomeDirectory: n.home.Directory,
 		Settings: settings.Archive, Store: n.replica.Store, State: n.replica.State, LightClient: n.replica.LightClient,
 		OpenAccountsFile: func() (*vfs.Reader, error) { return vfs.OpenReader(vfs.OS{}, settings.AccountsFile) },
 		RequestConfirm:   n.replica.RequestConfirm, Logger: n.logger,

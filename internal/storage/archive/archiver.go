@@ -39,6 +39,8 @@ type ArchiverConfig struct {
 	// FileSystem and DataDirectory are the node's own.
 	FileSystem    vfs.FS
 	DataDirectory string
+	// HomeDirectory is the base of a relative archive.location.
+	HomeDirectory string
 	Store         *store.Store
 	State         *chain.State
 	LightClient   *verify.LightClient

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"strings"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
@@ -22,21 +23,50 @@ var errManifestChanged = errors.New("the manifest has changed since this node re
 
 func (a *Archiver) getLocationPath() string { return filepath.Join(a.DataDirectory, locationFileName) }
 
-func (a *Archiver) encodeLocation() string { return "1 " + a.Settings.Location + "\n" }
+// encodeLocation returns the content of the location file. A directory has a line with its absolute path and one with its
+// path relative to HomeDirectory, so one line survives a move of the home directory, with or without the archive.
+func (a *Archiver) encodeLocation(settings Settings) (string, error) {
+	if settings.IsS3() {
+		return "1 " + strings.TrimRight(settings.Location, "/") + "\n", nil
+	}
+	absolutePath, locationErr := filepath.Abs(settings.Location)
+	homeDirectory, homeErr := filepath.Abs(a.HomeDirectory)
+	relativePath, err := filepath.Rel(homeDirectory, absolutePath)
+	return "1 " + absolutePath + "\n" + relativePath + "\n", errors.Join(locationErr, homeErr, err)
+}
 
-func (a *Archiver) isLocationRecorded() (bool, error) {
+// readLocationFile returns "" if the file does not exist.
+func (a *Archiver) readLocationFile() (string, error) {
 	data, err := vfs.ReadFile(a.FileSystem, a.getLocationPath())
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		return "", nil
 	}
-	return string(data) == a.encodeLocation(), err
+	return string(data), err
+}
+
+func (a *Archiver) isLocationRecorded() (bool, error) {
+	recorded, err := a.readLocationFile()
+	if err != nil || recorded == "" {
+		return false, err
+	}
+	firstLine, recordedRelativePath, _ := strings.Cut(recorded, "\n")
+	// Release 0.3.0 wrote only the first line, and did not normalize it.
+	normalized, normalizeErr := a.encodeLocation(Settings{Location: strings.TrimPrefix(firstLine, "1 ")})
+	current, err := a.encodeLocation(a.Settings)
+	if err := errors.Join(normalizeErr, err); err != nil {
+		return false, err
+	}
+	currentLine, relativePath, _ := strings.Cut(current, "\n")
+	return strings.HasPrefix(normalized, currentLine+"\n") || (relativePath != "" && relativePath == recordedRelativePath), nil
 }
 
 func (a *Archiver) recordLocation() error {
-	if isRecorded, err := a.isLocationRecorded(); isRecorded || err != nil {
+	recorded, readErr := a.readLocationFile()
+	current, err := a.encodeLocation(a.Settings)
+	if err := errors.Join(readErr, err); err != nil || recorded == current {
 		return err
 	}
-	return vfs.WriteFileAtomically(a.FileSystem, a.getLocationPath(), []byte(a.encodeLocation()))
+	return vfs.WriteFileAtomically(a.FileSystem, a.getLocationPath(), []byte(current))
 }
 
 // checkLocation decides whether a manifest may be created, and reports whether the location has an archive of this chain.

@@ -1,0 +1,43 @@
+package archive
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+)
+
+func TestUnmountedArchiveIsAwaitedUnderAnotherPath(t *testing.T) {
+	type paths struct{ home, location string }
+	absoluteHome := chaintest.Must(filepath.Abs("home"))
+	for name, test := range map[string]struct {
+		before, after paths
+		expected      error
+	}{
+		"moved home":                  {paths{"/a", "/a/archive"}, paths{"/b/c", "/b/c/archive"}, errEmptyLocation},
+		"moved home, archive outside": {paths{"/a", "/mnt/archive"}, paths{"/b/c", "/mnt/archive"}, errEmptyLocation},
+		"moved home, S3":              {paths{"/a", "s3://bucket/v0"}, paths{"/b", "s3://bucket/v0"}, errEmptyLocation},
+		"absolute home":               {paths{"home", "home/archive"}, paths{absoluteHome, absoluteHome + "/archive"}, errEmptyLocation},
+		"trailing slash":              {paths{"/a", "/mnt/archive"}, paths{"/a", "/mnt/archive/"}, errEmptyLocation},
+		"new directory":               {paths{"/a", "/a/archive"}, paths{"/a", "/a/archive2"}, nil},
+		"new S3 prefix":               {paths{"/a", "s3://bucket/v0"}, paths{"/a", "s3://bucket/v1"}, nil},
+	} {
+		n := getTestChain().openNode(t, crashfs.New(), nil, testSettings).appendHeights(11)
+		archiveToEmptyBucket := func(current paths) error {
+			config := n.archiver.ArchiverConfig
+			config.HomeDirectory, config.Settings.Location, config.Bucket = current.home, current.location, newFaultyBucket()
+			return NewArchiver(config).ArchiveAndPrune(t.Context())
+		}
+		requireNoError(t, archiveToEmptyBucket(test.before))
+		if err := archiveToEmptyBucket(test.after); !errors.Is(err, test.expected) {
+			t.Errorf("%s: the error is %v, expected %v", name, err, test.expected)
+		}
+		requireNoError(t, vfs.WriteFileAtomically(n.fileSystem, "data/"+locationFileName, []byte("1 "+test.before.location+"\n")))
+		if err := archiveToEmptyBucket(test.before); !errors.Is(err, errEmptyLocation) {
+			t.Errorf("%s: with the file of 0.3.0 the error is %v, expected %v", name, err, errEmptyLocation)
+		}
+	}
+}

@@ -1,0 +1,10 @@
+# After a move of its home directory, a node started a new archive under the mount point
+
+- **Found by** a model tester of the operator's tools, by reading; then reproduced on real processes.
+- **Symptom.** With a relative `archive.location`, a moved home and an empty mount point, the node wrote a new archive there instead of waiting. A later mount hides what it writes.
+- **Cause.** `archive-location` held the location as joined with `--home`, and was compared as text. Another spelling of `--home`, or a trailing slash, had the same effect.
+- **Fix.** The file holds the absolute path and the path relative to the home directory, and either identifies the location. A file of 0.3.0 is read, and rewritten once the archive is found.
+- **Rejected.** Waiting at any empty location: an operator starts a new archive by changing `archive.location`.
+- **Cost.** Release 0.3.0 does not recognize the new file until it has found the archive once. A home that moves before this release has run in it is not recognized.
+  Symbolic links are not resolved, because that can block on a hung mount.
+- **Test.** `TestUnmountedArchiveIsAwaitedUnderAnotherPath`.
