@@ -45,6 +45,8 @@ func Restore(ctx context.Context, source Source, blockStore *store.Store, retain
 		if listErr := addListedObjects(ctx, source, opened.manifest); listErr != nil || opened.manifest.LastHeight > 0 {
 			err = listErr
 		}
+	} else if err == nil {
+		err = opened.addUnlistedObjects(ctx, logger)
 	}
 	if err != nil {
 		return RestoreReport{}, err
