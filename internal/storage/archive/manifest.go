@@ -72,6 +72,9 @@ func ReadManifest(ctx context.Context, bucket Bucket, chainID types.Hash) (*Mani
 func decodeManifest(data []byte, chainID types.Hash) (*Manifest, error) {
 	manifest := new(Manifest)
 	err := types.DecodeJSON(data, manifest)
+	if err == nil {
+		err = checkMemberNames(data)
+	}
 	// The checksum covers the version, so it tells a damaged version number from a later format.
 	current := *manifest
 	current.Version = formatVersion

@@ -116,6 +116,9 @@ func checkGenesisObject(ctx context.Context, bucket Bucket, chainID types.Hash) 
 	if err == nil && genesis.GetChainID() != chainID {
 		err = fmt.Errorf("it is the genesis of another chain: %s, expected %s", genesis.GetChainID(), chainID)
 	}
+	if err == nil {
+		err = checkMemberNames(data)
+	}
 	return describeObject(genesisName, newInvalidError(err))
 }
 

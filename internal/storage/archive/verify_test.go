@@ -197,3 +197,23 @@ func FuzzDecodeObjects(f *testing.F) {
 		_, _ = decodeFrame(data, frameInfo{heights: heights, hash: crypto.HashBytes(data)})
 	})
 }
+
+func TestVerifyFindsAChangedLetterCase(t *testing.T) {
+	n := createArchivedNode(t, nil)
+	for _, name := range []string{manifestName, genesisName} {
+		intact := chaintest.Must(readSmallObject(t.Context(), n.bucket, name))
+		for offset := 0; offset < len(intact); offset += getFaultStride() {
+			changed := bytes.Clone(intact)
+			if changed[offset] ^= 'a' - 'A'; !bytes.EqualFold(changed, intact) {
+				continue
+			}
+			requireNoError(t, writeSmallObject(t.Context(), n.bucket, name, changed))
+			if _, err := Verify(t.Context(), n.getSource(), VerifyOptions{}); !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), name) {
+				t.Fatalf("another letter case at offset %d of %s gave %v", offset, name, err)
+			}
+		}
+		n = n.cloneNode()
+		requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
+		n.requireArchived()
+	}
+}
