@@ -13,7 +13,7 @@ const (
 	// maxCachedConfirms bounds the confirm states in memory, of about 200 bytes each.
 	maxCachedConfirms = 1024
 	// The next height's commit stands in for a confirm certificate that is still missing newHeightConfirmTimeout after
-	// that commit or, for a height from before the start, after unansweredRequestCount requests.
+	// that commit, and after the time of unansweredRequestCount requests.
 	newHeightConfirmTimeout = 10 * time.Second
 	unansweredRequestCount  = 2
 )
@@ -22,8 +22,9 @@ type confirmState struct {
 	// aggregate is nil while the certificate is missing.
 	aggregate       *types.Aggregate
 	nextRequestTime time.Time
-	// successorTime ends the wait for the certificate. It is zero before the first request and the next commit.
-	successorTime time.Time
+	// The wait for the certificate ends once both times have passed. successorTime is zero without a next commit since
+	// the start, and requestDeadline until the store has been read and the certificate requested.
+	successorTime, requestDeadline time.Time
 }
 
 // HandleConfirm publishes the verified confirm certificate of height. It may precede HandleCommit.
@@ -72,9 +73,7 @@ func (h *History) FindConfirm(height types.Height) (confirm *types.Aggregate, re
 		h.mutex.Unlock()
 		return confirm, retryDelay
 	}
-	if state.nextRequestTime = time.Now().Add(h.config.ConfirmRetryInterval); state.successorTime.IsZero() {
-		state.successorTime = time.Now().Add(unansweredRequestCount * h.config.ConfirmRetryInterval)
-	}
+	state.nextRequestTime = time.Now().Add(h.config.ConfirmRetryInterval)
 	h.mutex.Unlock()
 
 	// A certificate that cannot be read is collected again, like one that was never stored.
@@ -83,6 +82,11 @@ func (h *History) FindConfirm(height types.Height) (confirm *types.Aggregate, re
 		return stored, 0
 	}
 	h.config.RequestConfirm(height)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if state.requestDeadline.IsZero() {
+		state.requestDeadline = time.Now().Add(unansweredRequestCount * h.config.ConfirmRetryInterval)
+	}
 	return nil, h.config.ConfirmRetryInterval
 }
 
@@ -101,9 +105,9 @@ func (h *History) canCollectConfirm(context, nextContext *types.Context) bool {
 // gone and FindConfirm has failed for long enough. Otherwise it returns nil.
 func (h *History) FindSuccessor(height types.Height) *verify.Successor {
 	h.mutex.Lock()
-	successorTime := h.getConfirmState(height).successorTime
+	state := *h.getConfirmState(height)
 	h.mutex.Unlock()
-	if successorTime.IsZero() || time.Now().Before(successorTime) {
+	if now := time.Now(); state.aggregate != nil || state.requestDeadline.IsZero() || now.Before(state.requestDeadline) || now.Before(state.successorTime) {
 		return nil
 	}
 	if commit, nextContext, err := h.GetCommit(height); err != nil || h.canCollectConfirm(&commit.Header.Context, nextContext) {

@@ -37,3 +37,22 @@ func TestNextCommitStandsInOnlyAfterTheConfirmWasAwaited(t *testing.T) {
 		}
 	})
 }
+
+func TestNextCommitDoesNotStandInBeforeTheFirstRequestsAreUnanswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		chain := newTestChain(t)
+		history := chain.newHistory(0)
+		for range 2 {
+			history.HandleCommit(chain.commitBlock(t), types.Certificate{})
+		}
+		time.Sleep(time.Minute)
+		// A second reader calls this while the first still reads the store.
+		if history.FindSuccessor(1) != nil {
+			t.Error("the next commit stands in although the store has not been read")
+		}
+		time.AfterFunc(time.Second/2, func() { history.HandleConfirm(1, types.Aggregate{}) })
+		if confirmation, err := history.WaitForConfirmation(t.Context(), 1); err != nil || confirmation.Successor != nil {
+			t.Errorf("WaitForConfirmation = %+v, %v, expected the certificate that answers its request", confirmation, err)
+		}
+	})
+}
