@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -31,7 +32,7 @@ const evidenceSubmissionTime = 8 * time.Second
 // with ErrIncompleteEvidence.
 func (c *Client) ListEvidence(ctx context.Context) ([]*zuvarov1.EvidenceCase, error) {
 	ownFirm := c.selectOwnFirm("")
-	read := &caseListRead{Client: c, verifiedCases: map[string]*zuvarov1.EvidenceCase{}, committedCounts: map[*node]int{}}
+	read := &caseListRead{Client: c, verifiedCases: map[string]*zuvarov1.EvidenceCase{}}
 	list, err := retryRead(ctx, c, ownFirm, func(ctx context.Context) (caseList, error) { return read.collectCaseLists(ctx, ownFirm) })
 	slices.SortFunc(list.cases, compareCases)
 	return list.cases, cmp.Or(err, list.incompleteErr)
@@ -42,8 +43,7 @@ type caseListRead struct {
 	*Client
 	// verifiedCases has the cases that were exported and verified, by id.
 	verifiedCases map[string]*zuvarov1.EvidenceCase
-	// committedCounts has the number of committed cases in each node's latest list.
-	committedCounts map[*node]int
+	passCount     int
 }
 
 // caseList is the answer of one node, or the result of several.
@@ -73,6 +73,8 @@ func (c *caseListRead) collectCaseLists(ctx context.Context, ownFirm string) (ca
 	var agreeingQuorum, staleQuorum firmQuorum
 	// An own node that is cut off can be the only one with a fork proof, and the pass does not wait for its barrier.
 	var ownLists sync.Map
+	passCtx, cancelPass := context.WithCancel(ctx)
+	merger := c.startDelayedMerge(passCtx, cancelPass, quorum, &ownLists)
 	err := request[caseList]{
 		getCandidates: func() []*node { return c.getReadNodes(ownFirm) }, workTime: historyReadTime,
 		send: func(ctx context.Context, n *node) (caseList, error) {
@@ -91,7 +93,7 @@ func (c *caseListRead) collectCaseLists(ctx context.Context, ownFirm string) (ca
 			}
 			return caseList{cases: cases, barrierErr: barrierErr}, err
 		},
-	}.collectAnswers(ctx, c.pool, quorum, func(n *node, latest caseList) bool {
+	}.collectAnswers(passCtx, c.pool, quorum, func(n *node, latest caseList) bool {
 		if latest.incompleteErr != nil {
 			if quorum.isOwnNode(n) {
 				partial = latest
@@ -106,23 +108,25 @@ func (c *caseListRead) collectCaseLists(ctx context.Context, ownFirm string) (ca
 			return false
 		}
 		answers = append(answers, answer[caseList]{node: n, value: latest})
+		merger.setAnswers(answers)
 		agreeingQuorum = quorum.pinRule()
 		agreeing = findAgreeingLists(agreeingQuorum, answers)
 		return agreeing != nil
 	})
-	var ownAnswers []answer[caseList]
-	for _, n := range c.pool.nodes {
-		stored, _ := ownLists.Load(n)
-		if cases, isListed := stored.([]*zuvarov1.EvidenceCase); isListed {
-			slices.SortFunc(cases, compareCases)
-			ownAnswers = append(ownAnswers, answer[caseList]{node: n, value: caseList{cases: cases}})
-		}
-	}
+	cancelPass()
+	merger.worker.Wait()
+	ownAnswers := c.listOwnAnswers(&ownLists)
 	if err == nil {
 		return caseList{cases: c.mergeCaseLists(ctx, agreeingQuorum, slices.Concat(answers, ownAnswers), slices.Concat(agreeing, ownAnswers))}, nil
 	}
-	if cases, isComplete := c.mergeDifferingLists(ctx, quorum.pinRule(), answers, ownAnswers); isComplete {
-		return caseList{cases: cases}, nil
+	if merger.isComplete {
+		return caseList{cases: merger.cases}, nil
+	}
+	// A second pass ends most differences.
+	if c.passCount++; c.passCount > 1 {
+		if cases, isComplete := c.mergeDifferingLists(ctx, quorum.pinRule(), answers, ownAnswers); isComplete {
+			return caseList{cases: cases}, nil
+		}
 	}
 	switch {
 	case partial.incompleteErr != nil:
@@ -130,15 +134,59 @@ func (c *caseListRead) collectCaseLists(ctx context.Context, ownFirm string) (ca
 	case staleAgreeing != nil: // No node of a halted chain is current, and its evidence must stay readable.
 		incompleteErr := fmt.Errorf("%w: %s", ErrIncompleteEvidence, staleAgreeing[0].value.barrierErr.Error())
 		return caseList{cases: c.mergeCaseLists(ctx, staleQuorum, staleAnswers, staleAgreeing), incompleteErr: incompleteErr}, nil
-	case len(staleAnswers) > 0 && !isConfirmed(quorum, answers, func(caseList) bool { return true }):
+	case c.passCount > 1 && len(staleAnswers) > 0 && !isConfirmed(quorum, answers, func(caseList) bool { return true }):
 		if cases, isComplete := c.mergeDifferingLists(ctx, quorum.pinRule(), slices.Concat(answers, staleAnswers), ownAnswers); isComplete {
 			return caseList{cases: cases, incompleteErr: fmt.Errorf("%w: %s", ErrIncompleteEvidence, staleAnswers[0].value.barrierErr.Error())}, nil
 		}
 	}
-	for _, held := range slices.Concat(answers, staleAnswers) {
-		c.committedCounts[held.node] = len(held.value.listCommitted())
-	}
 	return caseList{}, err
+}
+
+// listOwnAnswers returns the lists in ownLists, which has the cases of each own node that has answered.
+func (c *caseListRead) listOwnAnswers(ownLists *sync.Map) (ownAnswers []answer[caseList]) {
+	for _, n := range c.pool.nodes {
+		stored, _ := ownLists.Load(n)
+		if cases, isListed := stored.([]*zuvarov1.EvidenceCase); isListed {
+			ownAnswers = append(ownAnswers, answer[caseList]{node: n, value: caseList{cases: slices.SortedFunc(slices.Values(cases), compareCases)}})
+		}
+	}
+	return ownAnswers
+}
+
+// delayedMerge merges differing lists while their pass still waits for a node, which may be faulty and never answer.
+type delayedMerge struct {
+	timer   *time.Timer
+	answers atomic.Pointer[[]answer[caseList]]
+	worker  sync.WaitGroup
+	// cases and isComplete are the result, once worker has ended.
+	cases      []*zuvarov1.EvidenceCase
+	isComplete bool
+}
+
+func (m *delayedMerge) setAnswers(answers []answer[caseList]) {
+	m.answers.Store(&answers)
+	m.timer.Reset(witnessTimeout)
+}
+
+// startDelayedMerge tries a merge after each witnessTimeout without a new answer, until ctx ends. A complete one calls cancelPass.
+func (c *caseListRead) startDelayedMerge(ctx context.Context, cancelPass func(), quorum firmQuorum, ownLists *sync.Map) *delayedMerge {
+	m := &delayedMerge{timer: time.NewTimer(witnessTimeout)}
+	m.setAnswers(nil)
+	m.worker.Go(func() {
+		defer cancelPass()
+		for !m.isComplete {
+			select {
+			case <-ctx.Done():
+				return
+			case <-m.timer.C:
+			}
+			m.cases, m.isComplete = c.mergeDifferingLists(ctx, quorum.pinRule(), *m.answers.Load(), c.listOwnAnswers(ownLists))
+			// The end of ctx interrupts the exports, so uncommitted cases may be missing.
+			m.isComplete = m.isComplete && ctx.Err() == nil
+			m.timer.Reset(witnessTimeout)
+		}
+	})
+	return m
 }
 
 func (l caseList) containsCase(entry *zuvarov1.EvidenceCase) bool {
@@ -171,21 +219,17 @@ func findAgreeingLists(quorum firmQuorum, answers []answer[caseList]) []answer[c
 }
 
 // mergeDifferingLists verifies the cases on which answers differ, and reports whether the result has every committed case
-// of a quorum of them. It takes only the lists whose length is that of the previous pass, because a retry ends most differences.
+// of a quorum of them.
 func (c *caseListRead) mergeDifferingLists(ctx context.Context, quorum firmQuorum, answers, ownAnswers []answer[caseList]) (merged []*zuvarov1.EvidenceCase, isComplete bool) {
-	unchanged := slices.DeleteFunc(slices.Clone(answers), func(held answer[caseList]) bool {
-		count, isKnown := c.committedCounts[held.node]
-		return !isKnown || count != len(held.value.listCommitted())
-	})
-	if !isConfirmed(quorum, unchanged, func(caseList) bool { return true }) {
+	if !isConfirmed(quorum, answers, func(caseList) bool { return true }) {
 		return nil, false
 	}
-	merged = c.mergeCaseLists(ctx, quorum, slices.Concat(answers, ownAnswers), slices.Concat(unchanged, ownAnswers))
+	merged = c.mergeCaseLists(ctx, quorum, slices.Concat(answers, ownAnswers), slices.Concat(answers, ownAnswers))
 	isListed := map[string]bool{}
 	for _, entry := range merged {
 		isListed[entry.GetId()] = true
 	}
-	return merged, isConfirmed(quorum, unchanged, func(witness caseList) bool {
+	return merged, isConfirmed(quorum, answers, func(witness caseList) bool {
 		return !slices.ContainsFunc(witness.listCommitted(), func(entry *zuvarov1.EvidenceCase) bool { return !isListed[entry.GetId()] })
 	})
 }

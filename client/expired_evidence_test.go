@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -229,5 +230,35 @@ func TestListHasEachCaseThatTheNodeHeldThroughoutOnce(t *testing.T) {
 				t.Fatalf("seed %d: the list lacks case %s", seed, entry.GetId())
 			}
 		}
+	}
+}
+
+// Two honest firms have removed different cases, and blocks commit a further one before each of their answers.
+func TestActiveOffenderDoesNotBlockTheEvidenceList(t *testing.T) {
+	t.Parallel()
+	for name, isSilent := range map[string]bool{"killed offender": false, "silent offender": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, longWindow)
+			cases := f.newCommittedCases(8)
+			var listCounts [2]atomic.Int64
+			for index := range listCounts {
+				f.setFaults(nodeFaults{evidence: cases, listEvidence: func(context.Context) []*zuvarov1.EvidenceCase {
+					return cases[index:min(2+listCounts[index].Add(1), int64(len(cases)))]
+				}}, 1+index)
+			}
+			f.setFaults(nodeFaults{listEvidence: func(ctx context.Context) []*zuvarov1.EvidenceCase {
+				<-ctx.Done()
+				return nil
+			}}, 3)
+			const maxPassCount = 5 // The lists grow until the sixth.
+			if f.nodes[0].kill(); !isSilent {
+				f.nodes[3].kill()
+			}
+			listed, err := f.openClient(f.newConfig(0), client.Options{Timeout: 30 * time.Second}).ListEvidence(t.Context())
+			if passCount := listCounts[0].Load(); err != nil || passCount > maxPassCount || len(listed) < 3 {
+				t.Errorf("got %d cases and error %v after %d passes, expected 3 or more after at most %d", len(listed), err, passCount, maxPassCount)
+			}
+		})
 	}
 }

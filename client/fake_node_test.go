@@ -63,6 +63,8 @@ type nodeFaults struct {
 	onEpochPage func(context.Context)
 	// evidence, if set, is what the node lists and exports.
 	evidence []*zuvarov1.EvidenceCase
+	// listEvidence, if set, gives the answer to each ListEvidence.
+	listEvidence func(context.Context) []*zuvarov1.EvidenceCase
 	// branch replaces the chain in ChainService.
 	branch *proofchain.Chain
 }

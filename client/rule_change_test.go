@@ -15,7 +15,11 @@ import (
 
 const fakeCaseCount = 20
 
-func (n *fakeNode) ListEvidence(context.Context, *connect.Request[zuvarov1.ListEvidenceRequest]) (*connect.Response[zuvarov1.ListEvidenceResponse], error) {
+func (n *fakeNode) ListEvidence(ctx context.Context, _ *connect.Request[zuvarov1.ListEvidenceRequest]) (*connect.Response[zuvarov1.ListEvidenceResponse], error) {
+	if listEvidence := n.faults.Load().listEvidence; listEvidence != nil {
+		cases := listEvidence(ctx)
+		return connect.NewResponse(&zuvarov1.ListEvidenceResponse{Cases: cases, TotalCount: uint32(len(cases))}), ctx.Err()
+	}
 	if cases := n.faults.Load().evidence; cases != nil {
 		return connect.NewResponse(&zuvarov1.ListEvidenceResponse{Cases: cases, TotalCount: uint32(len(cases))}), nil
 	}
