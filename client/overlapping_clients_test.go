@@ -9,7 +9,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-func (f *fixture) checkOverlappingSubmissions() {
+// submitOverlapping returns the results of two clients that have both signed one row before it executes.
+func (f *fixture) submitOverlapping() (first, second client.Result) {
 	f.update(func() { f.isStalled = true })
 	clients := []*client.Client{f.newClient(0), f.newClient(0)}
 	var results [][]client.Result
@@ -21,8 +22,12 @@ func (f *fixture) checkOverlappingSubmissions() {
 	f.flush(clients[0])
 	f.flush(clients[1])
 	f.requireSamePositions(results[0], results[1])
-	if results[0][0].IsRepeat == results[1][0].IsRepeat {
-		f.t.Errorf("both clients have IsRepeat = %t", results[0][0].IsRepeat)
+	return results[0][0], results[1][0]
+}
+
+func (f *fixture) checkOverlappingSubmissions() {
+	if first, second := f.submitOverlapping(); first.IsRepeat == second.IsRepeat {
+		f.t.Errorf("both clients have IsRepeat = %t", first.IsRepeat)
 	}
 }
 
