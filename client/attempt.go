@@ -18,14 +18,18 @@ var errStreamEnded = errors.New("the stream ended without a result")
 
 // attempt is one SubmitBatches request to one node.
 type attempt struct {
-	node      *node
-	batches   []*outgoingBatch
-	cancel    context.CancelFunc
+	node     *node
+	batches  []*outgoingBatch
+	cancel   context.CancelFunc
+	sendTime time.Time
+	// answerDelay after startTime, the first message is due.
+	answerDelay time.Duration
+	// The remaining fields belong to the delivery loop. startTime is sendTime, or when a full uplink last delayed the request.
 	startTime time.Time
-	// answerTime is when the first message is due, and overdueHeight when the receipts are.
-	answerTime    time.Time
+	// overdueHeight is when the receipts are due.
 	overdueHeight types.Height
-	// The remaining fields belong to the delivery loop.
+	// reservedBytes is the attempt's part of uplink.submissionBytes.
+	reservedBytes                         int64
 	hasAnswered, hasReceipts, isAbandoned bool
 	// omissionTime is when the client first saw a block that should have had the batches.
 	omissionTime time.Time
@@ -54,7 +58,7 @@ func (c *Client) runAttempt(ctx context.Context, a *attempt, events chan<- attem
 	defer a.node.attemptCount.Add(-1)
 	releaseSlot := sync.OnceFunc(func() { <-c.admissionSlots })
 	defer releaseSlot()
-	defer time.AfterFunc(time.Until(a.answerTime), releaseSlot).Stop()
+	defer time.AfterFunc(a.answerDelay, releaseSlot).Stop()
 	sendEvent := func(event attemptEvent) {
 		releaseSlot()
 		select {

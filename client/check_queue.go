@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,8 @@ import (
 const (
 	// maxCheckWorkers bounds the reference checks of one firm that are in flight.
 	maxCheckWorkers = 8
+	// A lookup in flight is canceled if it has more than maxLookupExcessFactor times the references that the uplink allows.
+	maxLookupExcessFactor = 4
 	// maxCheckBackoff is the longest delay between the passes of a firm whose checks fail.
 	maxCheckBackoff = 250 * time.Millisecond
 )
@@ -26,6 +29,8 @@ type checkQueue struct {
 	lookUp func(ctx context.Context, transfers []types.Transfer, minHeight types.Height) (*indexAnswer, error)
 	// pendingErr explains a timeout before any lookup has failed: one silent node keeps a lookup open for passTimeout.
 	pendingErr error
+	// uplink, if set, limits the size of a lookup.
+	uplink *uplink
 
 	mutex       sync.Mutex
 	calls       []*checkCall
@@ -102,7 +107,7 @@ func (q *checkQueue) takeCalls(lifetime context.Context) (calls []*checkCall) {
 	mayContinue := q.workerCount <= q.getWorkerLimit() && lifetime.Err() == nil
 	for referenceCount := 0; mayContinue && len(q.calls) > 0; q.calls[0], q.calls = nil, q.calls[1:] {
 		if call := q.calls[0]; call.ctx.Err() == nil {
-			if referenceCount += len(call.transfers); len(calls) > 0 && (referenceCount > zuvarov1.MaxReferences || q.failureCount > 0) {
+			if referenceCount += len(call.transfers); len(calls) > 0 && (referenceCount > min(zuvarov1.MaxReferences, q.uplink.getReferenceLimit()) || q.failureCount > 0) {
 				q.startWorker(lifetime)
 				break
 			}
@@ -123,7 +128,7 @@ func (q *checkQueue) serveCalls(lifetime context.Context, calls []*checkCall) (r
 		transfers, minHeight = append(transfers, call.transfers...), max(minHeight, call.minHeight)
 	}
 	refusalCount := q.refusalCount.Load()
-	answer, err := q.lookUp(lifetime, transfers, minHeight)
+	answer, err := q.lookUpWithinLimit(lifetime, transfers, minHeight, len(calls) == 1)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if err != nil && !isPermanent(err) && !errors.Is(err, errTooFewEndpoints) {
@@ -148,4 +153,29 @@ func (q *checkQueue) serveCalls(lifetime context.Context, calls []*checkCall) (r
 		}
 	}
 	return 0
+}
+
+// lookUpWithinLimit is lookUp within the uplink's limit. If mayTruncate is set, the references beyond that stay undecided, and
+// their caller asks again. A lookup that started before the link was found full fails, so that smaller ones replace it and its copies.
+func (q *checkQueue) lookUpWithinLimit(ctx context.Context, transfers []types.Transfer, minHeight types.Height, mayTruncate bool) (*indexAnswer, error) {
+	sentCount := len(transfers)
+	if mayTruncate {
+		sentCount = min(sentCount, q.uplink.getReferenceLimit())
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if requiredLimit := sentCount / maxLookupExcessFactor; requiredLimit > minLookupReferences {
+		go func() {
+			for wait.ForDelay(ctx, probeInterval) == nil {
+				if q.uplink.getReferenceLimit() < requiredLimit {
+					cancel(fmt.Errorf("the client's uplink is too slow for a lookup of %d references", sentCount))
+				}
+			}
+		}()
+	}
+	answer, err := q.lookUp(ctx, transfers[:sentCount], minHeight)
+	if err == nil && sentCount < len(transfers) {
+		answer = answer.appendUndecided(len(transfers) - sentCount)
+	}
+	return answer, err
 }

@@ -158,6 +158,7 @@ func (c *Client) addKeys(keys []FirmKey) error {
 		}
 		f := &firm{FirmKey: key, signer: signer, trustedNodes: trustedNodes, earlierReferences: earlierReferences}
 		f.checks.pendingErr = c.getQuorum(key.Firm).newError(errors.New("too few nodes have answered so far"))
+		f.checks.uplink = &c.pool.uplink
 		f.checks.lookUp = func(ctx context.Context, transfers []types.Transfer, minHeight types.Height) (*indexAnswer, error) {
 			return c.lookUpReferences(ctx, f, transfers, minHeight)
 		}

@@ -28,6 +28,8 @@ const (
 	maxAnswerDelay = 2 * maxHedgeDelay
 	// maxBudgetDelay is the age from which a stalled attempt is abandoned even if the resend budget is empty.
 	maxBudgetDelay = 8 * time.Second
+	// maxUploadTime is the age up to which a full uplink keeps the first attempt of a delivery from being abandoned.
+	maxUploadTime = 8 * time.Second
 	// For backlogMemory after a late receipt, the chain is taken to have a backlog.
 	backlogMemory = 10 * time.Second
 	// signatureCheckTime is the time allowed to an entry node for each batch of a request.
@@ -60,7 +62,7 @@ func (j *job) deliverBatches(batches []*outgoingBatch) {
 	defer ticker.Stop()
 	for due := batches; d.pendingCount > 0; {
 		var admissionSlots chan<- struct{}
-		if len(due) > 0 {
+		if len(due) > 0 && d.pool.uplink.hasSpace(d.pool.uplink.submissionBytes.Load()) {
 			admissionSlots = d.admissionSlots
 		}
 		select {
@@ -79,6 +81,7 @@ func (j *job) deliverBatches(batches []*outgoingBatch) {
 		d.rechecks = nil
 	}
 	for _, a := range d.attempts {
+		d.releaseBytes(a)
 		// A moment's grace lets a finished stream end without a reset.
 		time.AfterFunc(reviewInterval, a.cancel)
 	}
@@ -112,7 +115,16 @@ func (d *delivery) updateWindow() {
 }
 
 // sendBatches starts an attempt, which releases the admission slot that the caller has taken.
+// If another delivery has just filled the uplink, the batches stay due.
 func (d *delivery) sendBatches(due []*outgoingBatch) {
+	var byteCount int64
+	for _, batch := range due {
+		byteCount += int64(len(batch.data))
+	}
+	if !d.pool.uplink.tryReserveBytes(byteCount) {
+		<-d.admissionSlots
+		return
+	}
 	now, verifiedHeight := time.Now(), d.chain.getHeight()
 	if d.counters.submissions.Add(1); len(d.previousNodes) > 0 {
 		d.counters.resends.Add(1)
@@ -123,7 +135,10 @@ func (d *delivery) sendBatches(due []*outgoingBatch) {
 	d.recordLatestNode(entryNode)
 	answerDelay := (d.pool.getHedgeDelay() + entryNode.getTransitTime() + time.Duration(len(due))*signatureCheckTime) << getSlowdown(d.stallCount)
 	ctx, cancel := context.WithCancel(d.lifetime)
-	a := &attempt{node: entryNode, batches: due, cancel: cancel, startTime: now, answerTime: now.Add(min(answerDelay, max(maxAnswerDelay, d.options.HedgeDelay)))}
+	a := &attempt{
+		node: entryNode, batches: due, cancel: cancel, sendTime: now, startTime: now, reservedBytes: byteCount,
+		answerDelay: min(answerDelay, max(maxAnswerDelay, d.options.HedgeDelay)),
+	}
 	if verifiedHeight > 0 {
 		a.overdueHeight = verifiedHeight + overdueBlockCount<<getSlowdown(d.overdueCount)
 	}
@@ -132,6 +147,11 @@ func (d *delivery) sendBatches(due []*outgoingBatch) {
 	}
 	d.attempts = append(d.attempts, a)
 	go d.runAttempt(ctx, a, d.events)
+}
+
+func (d *delivery) releaseBytes(a *attempt) {
+	d.pool.uplink.submissionBytes.Add(-a.reservedBytes)
+	a.reservedBytes = 0
 }
 
 // getSlowdown returns how often a wait is doubled. The first resend is not slowed down: two nodes of one machine fail together.
@@ -172,7 +192,8 @@ func (d *delivery) handleEvent(event attemptEvent) {
 // recordFirstAnswer follows the handling of the answer's results: the node has admitted the batches that it did not refuse.
 func (d *delivery) recordFirstAnswer(a *attempt) {
 	a.hasAnswered = true
-	d.pool.recordResponseTime(a.node, time.Since(a.startTime))
+	d.releaseBytes(a)
+	d.pool.recordResponseTime(a.node, time.Since(a.sendTime))
 	admittedRowCount := 0
 	for _, batch := range a.batches {
 		if batch.attempt == a && !d.wasLate {
@@ -302,7 +323,11 @@ func (d *delivery) handleOutcomes(a *attempt, batch *outgoingBatch, outcomes *ve
 func (d *delivery) abandonStalledAttempts() {
 	now := time.Now()
 	for _, a := range d.attempts {
-		isDue, isLate := now.After(a.answerTime), now.Sub(a.startTime) > d.getReceiptTimeout()
+		if d.isUploading(a, now) {
+			a.startTime, a.overdueHeight, a.omissionTime = now, 0, time.Time{}
+			continue
+		}
+		isDue, isLate := now.Sub(a.startTime) > a.answerDelay, now.Sub(a.startTime) > d.getReceiptTimeout()
 		d.recordOmission(a, now, isLate)
 		isOverdue := !a.omissionTime.IsZero() && now.Sub(a.omissionTime) >= d.pool.getMaxLag(a.node) && isDue
 		if !d.wasLate && (isOverdue || isLate) {
@@ -321,6 +346,12 @@ func (d *delivery) abandonStalledAttempts() {
 	for d.countAbandonedAttempts() > maxAbandonedAttempts {
 		d.closeAttempt(d.attempts[slices.IndexFunc(d.attempts, func(a *attempt) bool { return a.isAbandoned })])
 	}
+}
+
+// isUploading reports whether a waits for the full uplink. The time allowed for that doubles with each stall, so
+// that a faulty node cannot hold the batches, and the next attempt has more time.
+func (d *delivery) isUploading(a *attempt, now time.Time) bool {
+	return !a.hasAnswered && d.pool.uplink.isDelaying(a.node) && now.Sub(a.sendTime) < maxUploadTime<<getSlowdown(d.stallCount+1)
 }
 
 // recordOmission sets a.omissionTime once blocks should have had the batches. Heights count only if isLate: alone
@@ -372,6 +403,7 @@ func (d *delivery) abandonAttempt(a *attempt, isSilent bool) {
 		a.node.avoidAsEntry()
 	}
 	a.isAbandoned = true
+	d.releaseBytes(a)
 	d.recordLatestNode(a.node)
 	d.stallCount++
 	for _, batch := range a.batches {
@@ -394,6 +426,7 @@ func (d *delivery) countAbandonedAttempts() (count int) {
 
 func (d *delivery) closeAttempt(a *attempt) {
 	a.cancel()
+	d.releaseBytes(a)
 	d.attempts = slices.DeleteFunc(d.attempts, func(other *attempt) bool { return other == a })
 }
 

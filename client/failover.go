@@ -124,19 +124,17 @@ const (
 // askCandidates makes one pass: it asks the candidates, healthy ones first, and a further one whenever needsMoreNodes
 // says so. Silence for the hedge delay and the transit time doubles the number of nodes that are asked. While a silent node keeps the
 // pass open, those with a transient error are asked again every maxBackoff. A response
-// that is still arriving is no silence. It fails only if the pass times out.
+// that is still arriving is no silence, nor is a request that waits for a full uplink. It fails only if the pass times out.
 func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMoreNodes func(pendingNodes []*node) bool, handleAnswer func(answer[T]) passAction) error {
 	ctx, cancel := context.WithTimeout(ctx, maxDownloadTime+r.workTime)
 	defer cancel()
-	startTime := time.Now()
+	hedges := hedgePolicy{pool: pool, isCostly: r.isCostly, startTime: time.Now(), minResponseTime: math.MaxInt64}
 	candidates := moveToFront(r.getCandidates(), (*node).mayBeHealthy)
 	answers := make(chan answer[T])
 	startTimes := map[*node]time.Time{}
 	var hedgeDelay time.Duration
-	// The answers of nodes that were asked before hedgeTime are overdue, and no longer expected.
-	var hedgeTime time.Time
 	listExpectedNodes := func() []*node {
-		return slices.DeleteFunc(slices.Collect(maps.Keys(startTimes)), func(n *node) bool { return startTimes[n].Before(hedgeTime) })
+		return slices.DeleteFunc(slices.Collect(maps.Keys(startTimes)), func(n *node) bool { return startTimes[n].Before(hedges.hedgeTime) && !pool.uplink.isDelaying(n) })
 	}
 	askNodes := func(minCount int) {
 		for ; len(candidates) > 0 && (minCount > 0 || needsMoreNodes(listExpectedNodes())); minCount, candidates = minCount-1, candidates[1:] {
@@ -153,28 +151,14 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 	defer hedge.Stop()
 	defer retry.Stop()
 	var failedNodes []*node
-	hedgeCount, downloadHedgeCount := 0, 0
-	// A short minResponseTime shows that the link can carry this response, so that a slow one is its node's fault.
-	minResponseTime := time.Duration(math.MaxInt64)
 	for len(startTimes) > 0 {
 		select {
 		case <-hedge.C:
-			switch {
-			case pool.downloads.isDownloading() && minResponseTime < max(hedgeDelay, time.Since(startTime)/2):
-				minResponseTime, hedgeTime = math.MaxInt64, time.Now().Add(-max(hedgeDelay/2, minResponseTime))
-				askNodes(1)
-			case pool.downloads.isDownloading() && time.Since(startTime) < downloadHedgeDelay<<downloadHedgeCount:
-			case pool.downloads.isDownloading():
-				downloadHedgeCount++
-				askNodes(1)
-			case r.isCostly:
-				askNodes(1)
-			default:
-				hedgeCount, hedgeTime = hedgeCount+1, time.Now().Add(-hedgeDelay/2)
-				askNodes(1 << min(hedgeCount, 3))
+			if minCount, isDue := hedges.planHedge(slices.Collect(maps.Keys(startTimes)), hedgeDelay, len(candidates) > 0); isDue {
+				askNodes(minCount)
 			}
 		case <-timeout.C:
-			if !pool.downloads.isDownloading() {
+			if !pool.isDelayedByLink(slices.Collect(maps.Keys(startTimes))) {
 				return context.DeadlineExceeded
 			}
 			timeout.Reset(downloadMemory)
@@ -187,7 +171,7 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 			responseTime := time.Since(startTimes[answer.node])
 			delete(startTimes, answer.node)
 			if answer.err == nil {
-				minResponseTime = min(minResponseTime, responseTime)
+				hedges.minResponseTime = min(hedges.minResponseTime, responseTime)
 			}
 			if answer.hasTransientError() {
 				failedNodes = append(failedNodes, answer.node)
@@ -209,6 +193,47 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 		}
 	}
 	return nil
+}
+
+// hedgePolicy decides how many further nodes one pass asks.
+type hedgePolicy struct {
+	pool     *nodePool
+	isCostly bool
+	// The answers of nodes that were asked before hedgeTime are overdue, and no longer expected.
+	startTime, hedgeTime           time.Time
+	hedgeCount, downloadHedgeCount int
+	// A short minResponseTime shows that the link can carry this response, so that a slow one is its node's fault.
+	minResponseTime time.Duration
+}
+
+// planHedge follows each hedgeDelay. If isDue, the pass asks minCount further nodes, or as many as replace the overdue ones.
+func (h *hedgePolicy) planHedge(pendingNodes []*node, hedgeDelay time.Duration, hasCandidates bool) (minCount int, isDue bool) {
+	if h.hedgeCount > 0 || !hasCandidates {
+		h.pool.uplink.recordFailedHedge(pendingNodes)
+	}
+	isDownloading, isDelayed := h.pool.downloads.isDownloading(), h.pool.isDelayedByLink(pendingNodes)
+	switch {
+	case isDownloading && h.minResponseTime < max(hedgeDelay, time.Since(h.startTime)/2):
+		h.minResponseTime, h.hedgeTime = math.MaxInt64, time.Now().Add(-max(hedgeDelay/2, h.minResponseTime))
+		return 1, true
+	case isDelayed && time.Since(h.startTime) >= downloadHedgeDelay<<h.downloadHedgeCount:
+		h.downloadHedgeCount++
+		return 1, true
+	case isDownloading:
+		return 0, false
+	case isDelayed:
+		h.hedgeTime = time.Now().Add(-hedgeDelay / 2)
+		return 0, true
+	case h.isCostly:
+		return 1, true
+	}
+	h.hedgeCount, h.hedgeTime = h.hedgeCount+1, time.Now().Add(-hedgeDelay/2)
+	return 1 << min(h.hedgeCount, 3), true
+}
+
+// isDelayedByLink reports whether the client's link, in either direction, explains the silence of one of pendingNodes.
+func (p *nodePool) isDelayedByLink(pendingNodes []*node) bool {
+	return p.downloads.isDownloading() || slices.ContainsFunc(pendingNodes, p.uplink.isDelaying)
 }
 
 func (r request[T]) askNode(ctx context.Context, n *node, answers chan<- answer[T]) {

@@ -59,6 +59,7 @@ func (c *Client) monitorNodes() {
 			}
 		case <-probeTicker.C:
 			if tickCount++; c.activeJobCount.Load() > 0 {
+				c.pool.uplink.sampleSockets(c.pool.nodes, sampleSocket)
 				c.startProbes(probes, answers, tickCount)
 			}
 		}
@@ -66,7 +67,7 @@ func (c *Client) monitorNodes() {
 }
 
 // startProbes probes the entry nodes, their standbys, and the nodes with batches or with few probes. Every slowProbeFactor-th
-// tick adds those that are down, and one more in turn, whose distance may have changed.
+// tick adds those that are down, and one more in turn, whose distance may have changed. On a full uplink, only that tick sends probes.
 func (c *Client) startProbes(probes map[*node]*probe, answers chan<- probeAnswer, tickCount int) {
 	c.pool.updateNetworkDelay()
 	selected, _ := rankEntryNodes(c.pool.getEntryCandidates())
@@ -77,11 +78,14 @@ func (c *Client) startProbes(probes map[*node]*probe, answers chan<- probeAnswer
 	}
 	for n, probe := range probes {
 		switch {
+		case !probe.startTime.IsZero() && c.pool.uplink.isDelaying(n):
+			probe.startTime = time.Now()
 		case !probe.startTime.IsZero():
 			if silence := time.Since(probe.startTime) - n.getTransitTime(); silence >= c.pool.getHedgeDelay()-probeInterval/10 {
 				n.markDown(0)
 				n.isStopped.CompareAndSwap(false, silence >= stoppedDelay)
 			}
+		case c.pool.uplink.isFull() && tickCount%slowProbeFactor != 0:
 		case probe.count < initialProbeCount || slices.Contains(selected, n) || n.attemptCount.Load() > 0 || (includesDownNodes && !n.isHealthy()):
 			probe.startTime = time.Now()
 			claimedHeight := probe.claimedHeight
@@ -96,6 +100,9 @@ func (c *Client) probeNode(n *node, previousClaim types.Height) types.Height {
 	defer cancel()
 	verifiedHeight, startTime := c.chain.getHeight(), time.Now()
 	response, err := n.Chain.GetStatus(ctx, connect.NewRequest(&zuvarov1.GetStatusRequest{}))
+	if err != nil && ctx.Err() != nil && c.pool.uplink.isDelaying(n) {
+		return 0
+	}
 	if err != nil || response.Msg.GetChainId() != c.chainID.String() {
 		n.markDown(failurePenalty)
 		n.isStopped.Store(true)

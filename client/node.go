@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"slices"
 	"strings"
@@ -109,6 +110,7 @@ type node struct {
 	// convictedFirms is the claim of the node's latest status, or nil.
 	convictedFirms atomic.Pointer[[]string]
 	downloads      downloadMeter
+	uploads        uploadMeter
 
 	mutex sync.Mutex
 	// isDown holds from a failure until the first good probe after avoidUntil.
@@ -134,13 +136,27 @@ type token struct {
 // identifiedClient adds a credential to each call that has none, so that the node charges the call to the client's
 // firm and not to the small share of all anonymous callers.
 type identifiedClient struct {
-	*http.Client
+	connect.HTTPClient
 	addCredential func(http.Header) error
 }
 
 func (c identifiedClient) Do(request *http.Request) (*http.Response, error) {
 	if request.Header.Get("Authorization") == "" {
 		_ = c.addCredential(request.Header) // The call needs none.
+	}
+	return c.HTTPClient.Do(request)
+}
+
+// meteredClient adds the socket of each call with a body to meter.
+type meteredClient struct {
+	*http.Client
+	meter *uploadMeter
+}
+
+func (c meteredClient) Do(request *http.Request) (*http.Response, error) {
+	if request.ContentLength != 0 {
+		trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { c.meter.addSocket(info.Conn) }}
+		request = request.WithContext(httptrace.WithClientTrace(request.Context(), trace))
 	}
 	return c.Client.Do(request)
 }
@@ -155,10 +171,10 @@ func newNode(endpoint Endpoint, config *Config, plainClient *http.Client) (*node
 	}
 	options := connect.WithClientOptions(connect.WithReadMaxBytes(maxResponseBytes), connect.WithCodec(responseCodec{}), connect.WithAcceptCompression("gzip", nil, nil))
 	n := &node{Endpoint: endpoint, audience: audience, tokens: map[string]token{}}
-	var httpClient connect.HTTPClient = plainClient
+	var httpClient connect.HTTPClient = meteredClient{plainClient, &n.uploads}
 	if len(config.Keys) > 0 {
 		chainID, key := config.Genesis.GetChainID(), config.Keys[0]
-		httpClient = identifiedClient{plainClient, func(header http.Header) error { return n.addCredentials(header, chainID, key) }}
+		httpClient = identifiedClient{httpClient, func(header http.Header) error { return n.addCredentials(header, chainID, key) }}
 	}
 	n.Services = Services{
 		Ledger:     zuvarov1connect.NewLedgerServiceClient(httpClient, endpoint.URL, options),

@@ -38,6 +38,7 @@ type nodePool struct {
 	lateReceiptTime atomic.Pointer[time.Time]
 	// downloads covers the reads from all nodes.
 	downloads downloadMeter
+	uplink    uplink
 }
 
 func newNodePool(config Config, minHedgeDelay time.Duration) (*nodePool, error) {

@@ -29,6 +29,16 @@ func (a *indexAnswer) getRange(offset, count int) indexAnswer {
 	return part
 }
 
+// appendUndecided returns a copy of the answer with count further references, which are undecided.
+func (a *indexAnswer) appendUndecided(count int) *indexAnswer {
+	isUndecided := make([]bool, len(a.firstUses))
+	copy(isUndecided, a.isUndecided)
+	return &indexAnswer{
+		firstUses: slices.Concat(a.firstUses, make([]types.Position, count)), coveredHeight: a.coveredHeight,
+		isUndecided: slices.Concat(isUndecided, slices.Repeat([]bool{true}, count)),
+	}
+}
+
 func (a *indexAnswer) hasDecidedReference() bool {
 	return a.isUndecided == nil || slices.Contains(a.isUndecided, false)
 }
