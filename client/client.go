@@ -58,7 +58,8 @@ type Client struct {
 	counters       counters
 	// feedStallCount reads of the feed have ended with a short page since the last one that met none.
 	feedStallCount atomic.Int64
-	feedPageSize   atomic.Uint32
+
+	feedPages, statementPages pageSizer
 }
 
 // firm is a firm whose key the client holds.

@@ -53,24 +53,21 @@ func (c *Client) ReadFeed(ctx context.Context, request FeedRequest) (*FeedPage, 
 		workTime += min(c.genesis.Parameters.GetBlockInterval(), maxFollowTime)
 	}
 	ownFirm := c.selectOwnFirm(request.Firm)
-	return retryRead(ctx, c, ownFirm, func(ctx context.Context) (*FeedPage, error) {
-		pageSize, startTime := max(c.feedPageSize.Load(), minFeedPageSize), time.Now()
-		page, err := c.runFeedPass(ctx, ownFirm, workTime, &zuvarov1.ReadFeedRequest{
-			Firm: request.Firm, Cursor: convertPosition(cursor), PageSize: cmp.Or(request.PageSize, pageSize), Follow: request.Follow, IncludeProofs: true,
+	return retryRead(ctx, c, ownFirm, func(ctx context.Context) (page *FeedPage, err error) {
+		c.feedPages.readPage(&c.pool.downloads, func(pageSize uint32) (entryCount int) {
+			page, err = c.runFeedPass(ctx, ownFirm, workTime, &zuvarov1.ReadFeedRequest{
+				Firm: request.Firm, Cursor: convertPosition(cursor), PageSize: cmp.Or(request.PageSize, pageSize), Follow: request.Follow, IncludeProofs: true,
+			})
+			if err != nil {
+				return 0
+			}
+			return len(page.Entries)
 		})
-		if duration := time.Since(startTime); duration > 2*targetFeedPageTime {
-			c.feedPageSize.Store(pageSize / 2)
-		} else if err == nil && duration < targetFeedPageTime/2 && len(page.Entries) >= int(pageSize) {
-			c.feedPageSize.Store(min(2*pageSize, zuvarov1.MaxPageSize))
-		}
 		return page, err
 	})
 }
 
 const (
-	// The default page starts with minFeedPageSize outcomes, about 400 kB, and doubles or halves to take about targetFeedPageTime.
-	minFeedPageSize    = 625
-	targetFeedPageTime = 2 * time.Second
 	// maxFeedStallCount doublings make the wait for a further firm as long as the pass.
 	maxFeedStallCount = 4
 )

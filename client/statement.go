@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,7 +75,7 @@ type StatementLine struct {
 
 // GetStatement returns the statement of an account. A range without an end reaches the current height.
 // One whose EndTime has passed waits for the block that closes it.
-// pageSize is the number of outcomes in one request; 0 selects the limit.
+// pageSize is the number of outcomes in one request; with 0 it follows the speed of the link.
 func (c *Client) GetStatement(ctx context.Context, id types.AccountID, bounds StatementRange, pageSize uint32) (*Statement, error) {
 	ownFirm, err := c.findOwnFirm(ctx, id)
 	if err != nil {
@@ -170,6 +171,18 @@ func convertBound(bound time.Time) int64 {
 }
 
 func (c *Client) readStatementPage(ctx context.Context, ownFirm string, message *zuvarov1.GetStatementRequest) (*zuvarov1.GetStatementResponse, error) {
+	return retryRead(ctx, c, ownFirm, func(ctx context.Context) (page *zuvarov1.GetStatementResponse, err error) {
+		c.statementPages.readPage(&c.pool.downloads, func(pageSize uint32) (entryCount int) {
+			sized := proto.CloneOf(message)
+			sized.PageSize = cmp.Or(message.PageSize, pageSize)
+			page, err = c.runStatementPass(ctx, ownFirm, sized)
+			return len(page.GetEntries())
+		})
+		return page, err
+	})
+}
+
+func (c *Client) runStatementPass(ctx context.Context, ownFirm string, message *zuvarov1.GetStatementRequest) (*zuvarov1.GetStatementResponse, error) {
 	return quorumRead[*zuvarov1.GetStatementResponse]{
 		ownFirm: ownFirm, workTime: historyReadTime,
 		send: func(ctx context.Context, n *node) (*zuvarov1.GetStatementResponse, error) {
@@ -180,7 +193,7 @@ func (c *Client) readStatementPage(ctx context.Context, ownFirm string, message 
 			return page, err
 		},
 		confirms: func(witness, candidate *zuvarov1.GetStatementResponse) bool { return proto.Equal(witness, candidate) },
-	}.fetchAnswer(ctx, c)
+	}.runPass(ctx, c)
 }
 
 // ReadLines iterates over the entries in order, fetching the further pages. An error is the last
