@@ -1,0 +1,24 @@
+# On a slow uplink, a payment file congested itself
+
+- **Found by** a model tester of the clients, on real processes with traffic shaping.
+- **Symptom.** At 1 Mbit/s, 22,781 of 30,000 rows were `unknown` after 180 s and 22.6 MB. They need about 3.5 MB. Nothing was paid twice.
+- **Cause.** A request that was still being sent counted as a silent node. Its copies shared the link, none arrived in time, and the next attempt was as large.
+- **Fix.** Every 100 ms, the client reads each socket's acknowledged and queued bytes from the kernel. That tells a full link from a node that is
+  unreachable or reads slowly. On a [full uplink](../docs/sdk-internals.md#slow-links), an advancing upload is no silence, and requests shrink and wait for each other.
+
+| Uplink, rows | Before | After: all settled |
+|---|---|---|
+| 1 Mbit/s, 30,000 | As above | 28 to 38 s, 3.2 to 3.9 MB |
+| 10 Mbit/s, 250,000, 16 nodes | 46,636 `unknown`, 228 MB | 27 s, 30 MB |
+| 20 Mbit/s, 100,000 | 9.4 s, 21 MB | 5.5 s, 10 MB |
+| 128 kbit/s, 10,000 | Not run | 146 s, 2.3 MB |
+| Unlimited, 30,000; two nodes have a slow link, read slowly, or read nothing | 2.9, 1.9 and 2.8 s | 2.8, 1.9 and 3.0 s |
+| Unlimited, 200,000 | 6.4 s | 6.8 s |
+
+The first row has three runs after the fix; the other figures are single runs on shared cores.
+
+- **Failed attempt.** Keeping the first, large checks and canceling only their copies. At 256 kbit/s, 17,440 of 20,000 rows stayed `unknown`: the link delayed even the connections to
+  other nodes, and the checks exceeded the node's read timeout of 30 s or lost their connection.
+- **Cost.** While the link counts as full, a faulty node that takes a request slowly delays it by 8 s, or by the doubled time of a later attempt. The kernel holds at most 32 KiB of unsent data for a socket.
+- **Limit.** The client sees only its own TCP connections, and only on Linux. Elsewhere, or if a local proxy ends the connection before the slow link, it behaves as before.
+- **Tests.** `client/uplink_test.go`, in virtual time, and `TestUplinkCountsTheAcknowledgedBytesOfATLSSocket`.
