@@ -57,10 +57,13 @@ type Builder struct {
 
 // AddFile adds every use in file, without a copy.
 func (b *Builder) AddFile(file File) {
-	b.lacksTerms, b.lacksExtendedKeys = b.lacksTerms || file.lacksTerms, b.lacksExtendedKeys || file.lacksExtendedKeys || file.lookalikes != nil
+	b.lacksTerms, b.lacksExtendedKeys = b.lacksTerms || file.lacksTerms, b.lacksExtendedKeys || file.lacksExtendedKeys
 	b.entries.addMemoryRun(b.entries.takeUnsorted())
 	b.entries.addMemoryRun(file.entries)
 }
+
+// RequireLookalikes makes the written file need a lookalike file, even if it has no use.
+func (b *Builder) RequireLookalikes() { b.lacksExtendedKeys = true }
 
 func (r *entryRuns) addUse(query types.ReferenceQuery, use Use) {
 	r.unsorted = append(r.unsorted, newEntry(getKey(query.Reference), use))

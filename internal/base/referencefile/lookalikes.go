@@ -143,6 +143,23 @@ func (b *LookalikesBuilder) Add(query types.ReferenceQuery) {
 	}
 }
 
+// MergeFile adds the entries of the lookalike file that directory has for firm, if any. genesis is that of the builder's
+// chain or of a predecessor. The file's checksum binds it to genesis, so the reference file is not required.
+func (b *LookalikesBuilder) MergeFile(directory string, genesis *types.Genesis, firm *types.GenesisFirm) error {
+	data, err := ReadLookalikes(directory, firm)
+	if err != nil {
+		return err
+	}
+	file := File{lacksExtendedKeys: true}
+	if firm.UsedReferencesHash.IsZero() {
+		file.chainID = genesis.GetChainID()
+	}
+	if file, err = file.WithLookalikes(data, firm); file.HasLookalikes() {
+		b.builder.AddFile(*file.lookalikes)
+	}
+	return err
+}
+
 // IsOmitted reports whether the reference file lacks reference or, if maySettle is set, lacks a settled use of it.
 func (b *LookalikesBuilder) IsOmitted(reference string, maySettle bool) bool {
 	use, isExported := b.file.Find(reference)

@@ -33,7 +33,8 @@ func newFoundingExportCommand() *cobra.Command {
 		Short: "Write the charter and the accounts of a new chain from a stopped node's state",
 		Long: `Writes ` + charterFileName + ` and ` + accountsFileName + ` for a chain that continues the balances, bonds and firms of
 this one under a new chain id, and FIRM.references with the references that each firm has used. If this
-chain is itself a successor, its own .references files must be in the home directory.
+chain is itself a successor, its own .references and .lookalikes files must be beside the node's genesis
+file or in the home directory.
 Pruned heights are read from the archive. The same height and flags give the same files on every node.`,
 		Args: cobra.NoArgs,
 		RunE: runOffline(func(command *cobra.Command, _ []string) error { return e.exportState(command) }),

@@ -30,6 +30,8 @@ type LookalikeCollector struct {
 	unspilledUseCount int
 	// hasFirstChain is set if the exported block of every earlier chain was found.
 	hasFirstChain bool
+	// predecessorNodes has the nodes of each earlier chain whose exported block was found.
+	predecessorNodes []*StoppedNode
 }
 
 // NewLookalikeCollector reads those reference files of genesis that are in directory. The caller must close the collector.
@@ -59,7 +61,7 @@ func (c *LookalikeCollector) Close() error {
 // AddPredecessors reads every block of nodes. accountsPath is the successor's accounts file, which tells the exported
 // branch. It may be absent unless the export omitted references.
 func (c *LookalikeCollector) AddPredecessors(ctx context.Context, nodes []*StoppedNode, accountsPath string) error {
-	successor := c.genesis
+	successor, isPredecessorChain := c.genesis, map[types.Hash]bool{}
 	newestFirst := slices.SortedStableFunc(slices.Values(nodes), func(left, right *StoppedNode) int { return cmp.Compare(right.genesis.Time, left.genesis.Time) })
 	for _, node := range newestFirst {
 		exportHeight, hasOmittedUse, err := c.addExportedUses(ctx, node, successor.Time)
@@ -72,8 +74,10 @@ func (c *LookalikeCollector) AddPredecessors(ctx context.Context, nodes []*Stopp
 		}
 		if isPredecessor {
 			successor, accountsPath, c.hasFirstChain = node.genesis, node.settings.AccountsFile, isFirstChain(node, successor)
+			isPredecessorChain[node.genesis.GetChainID()] = true
 		}
 	}
+	c.predecessorNodes = slices.DeleteFunc(newestFirst, func(node *StoppedNode) bool { return !isPredecessorChain[node.genesis.GetChainID()] })
 	return nil
 }
 
@@ -84,7 +88,7 @@ func isFirstChain(node *StoppedNode, successor *types.Genesis) bool {
 		return false
 	}
 	return !slices.ContainsFunc(node.genesis.Firms, func(firm types.GenesisFirm) bool {
-		file, err := referencefile.Load(filepath.Dir(node.settings.GenesisFile), node.genesis, &firm)
+		file, err := referencefile.Load(node.getGenesisDirectory(), node.genesis, &firm)
 		return err == nil && file.HasLookalikes()
 	})
 }
@@ -198,11 +202,34 @@ func (c *LookalikeCollector) checkComplete() error {
 	return nil
 }
 
+// mergeExistingFiles adds the lookalike files of this chain and its predecessors, which can be the only record of lost blocks.
+func (c *LookalikeCollector) mergeExistingFiles() error {
+	err := c.mergeDirectory(c.directory, c.genesis)
+	for _, node := range c.predecessorNodes {
+		err = errors.Join(err, c.mergeDirectory(node.getGenesisDirectory(), node.genesis))
+	}
+	return err
+}
+
+func (c *LookalikeCollector) mergeDirectory(directory string, genesis *types.Genesis) error {
+	for id := range types.FirmID(len(genesis.Firms)) {
+		if builder := c.builders[id]; builder != nil {
+			if err := builder.MergeFile(directory, genesis, &genesis.Firms[id]); err != nil {
+				return fmt.Errorf("--allow-missing cannot keep the entries of a lookalike file in %s, so first restore or remove it: %w", directory, err)
+			}
+		}
+	}
+	return nil
+}
+
 // WriteFiles writes the lookalike files beside the reference files, and describes each on output. Unless allowsMissing is
 // set, it writes none if blocks of an earlier chain are missing.
 func (c *LookalikeCollector) WriteFiles(output io.Writer, allowsMissing bool) error {
 	if err := c.checkComplete(); err != nil {
 		if !allowsMissing {
+			return err
+		}
+		if err := c.mergeExistingFiles(); err != nil {
 			return err
 		}
 		fmt.Fprintf(output, "The files are incomplete: %v\n", err)

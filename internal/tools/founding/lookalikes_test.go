@@ -20,6 +20,8 @@ import (
 type oldSuccessor struct {
 	genesis   *types.Genesis
 	directory string
+	// allowsMissing is the flag --allow-missing of writeLookalikes.
+	allowsMissing bool
 }
 
 func newPaymentQuery(reference string) types.ReferenceQuery {
@@ -56,7 +58,7 @@ func (s oldSuccessor) writeLookalikes(t *testing.T, nodes ...*StoppedNode) error
 	collector := chaintest.Must(NewLookalikeCollector(s.genesis, s.directory))
 	err := collector.AddPredecessors(t.Context(), nodes, s.getAccountsPath())
 	if err == nil {
-		err = collector.WriteFiles(io.Discard, false)
+		err = collector.WriteFiles(io.Discard, s.allowsMissing)
 	}
 	return errors.Join(err, collector.Close())
 }
@@ -172,9 +174,80 @@ func TestPredecessorOfAnUnmarkedChainIsRequired(t *testing.T) {
 
 	// After an export by an earlier release, only the lookalike files of the node show that its chain is a successor.
 	successor.genesis.Version = uint8(types.Protocol2)
-	firm, data := &node.genesis.Firms[0], new(bytes.Buffer)
-	chaintest.Must(0, referencefile.NewLookalikesBuilder(chaintest.Must(referencefile.DecodeForChain(nil, node.genesis, firm))).Write(data, firm))
-	node.settings.GenesisFile = filepath.Join(t.TempDir(), "genesis.json")
-	chaintest.Must(0, os.WriteFile(filepath.Join(filepath.Dir(node.settings.GenesisFile), referencefile.GetLookalikesName(firm.Name)), data.Bytes(), 0o600))
+	writeNodeLookalikeFile(t, node)
 	expectError(t, successor.writeLookalikes(t, node), "give --home for each earlier chain")
+}
+
+// writeNodeLookalikeFile gives node a new genesis directory with the lookalike file of firm00, and returns that file's path.
+func writeNodeLookalikeFile(t *testing.T, node *StoppedNode, settledReferences ...string) string {
+	firm, data := &node.genesis.Firms[0], new(bytes.Buffer)
+	builder := referencefile.NewLookalikesBuilder(chaintest.Must(referencefile.DecodeForChain(nil, node.genesis, firm)))
+	for _, reference := range settledReferences {
+		builder.GetBuilder().Add(newPaymentQuery(reference), referencefile.Use{Position: types.Position{Height: 3}, Status: types.StatusSettled})
+	}
+	chaintest.Must(0, builder.Write(data, firm))
+	node.settings.GenesisFile = filepath.Join(t.TempDir(), "genesis.json")
+	path := filepath.Join(filepath.Dir(node.settings.GenesisFile), referencefile.GetLookalikesName(firm.Name))
+	chaintest.Must(0, os.WriteFile(path, data.Bytes(), 0o600))
+	return path
+}
+
+func TestAllowMissingKeepsTheLookalikeFileOfAPredecessor(t *testing.T) {
+	node := openGeneratedNode(t, 0, payAtHeights(nil))
+	successor := exportOldSuccessor(t, node, nil)
+	successor.setReferenceFile([]byte{2})
+	node.genesis.Version, successor.genesis.Version, successor.allowsMissing = uint8(types.Protocol2), uint8(types.Protocol3), true
+	chaintest.Must(0, os.Remove(successor.getAccountsPath())) // The node cannot replay under its changed genesis.
+	path := writeNodeLookalikeFile(t, node, "omitted")
+	chaintest.Must(0, successor.writeLookalikes(t, node))
+	for _, reference := range []string{"omitted", "OMITTED"} {
+		expectError(t, successor.checkPayable(reference), "status settled")
+	}
+	chaintest.Must(0, os.Truncate(path, 40))
+	expectError(t, successor.writeLookalikes(t, node), "restore or remove")
+
+	writeNodeLookalikeFile(t, node, "unrelated")
+	successor.genesis.Time++ // No block of the node has this time, so it is no predecessor.
+	chaintest.Must(0, successor.writeLookalikes(t, node))
+	if err := successor.checkPayable("unrelated"); err != nil {
+		t.Errorf("a reference of an unrelated chain is refused: %v", err)
+	}
+}
+
+func TestAllowMissingKeepsTheEntriesOfTheFileThatItReplaces(t *testing.T) {
+	node := openGeneratedNode(t, 0, payAtHeights(map[types.Height]string{3: "omitted", 12: "kept"}))
+	for _, keptReferences := range []map[types.FirmID]string{{0: "kept"}, nil} {
+		successor := exportOldSuccessor(t, node, keptReferences)
+		chaintest.Must(0, successor.writeLookalikes(t, node))
+		successor.allowsMissing = true
+		chaintest.Must(0, successor.writeLookalikes(t))
+		expectError(t, successor.checkPayable("omitted"), "status settled")
+	}
+}
+
+func TestOneLookalikeFileBesideTheGenesisMarksEveryFirmOfAnExport(t *testing.T) {
+	node := openGeneratedNode(t, 0, payAtHeights(nil))
+	snapshot := chaintest.Must(node.LoadSnapshot(t.Context(), 0, nil))
+	node.genesis.Version = uint8(types.Protocol2)
+	writeNodeLookalikeFile(t, node, "omitted")
+	hashes := chaintest.Must(node.WriteReferenceFiles(t.Context(), snapshot, t.TempDir(), t.TempDir()))
+	for firm := range types.FirmID(len(node.genesis.Firms)) {
+		if hashes[firm] != crypto.HashBytes([]byte{2}) {
+			t.Errorf("firm %d has the file hash %s, expected that of an empty file of version 2", firm, hashes[firm])
+		}
+	}
+}
+
+func TestExportReadsAReferenceFileBesideTheGenesisOrInTheHomeDirectory(t *testing.T) {
+	node := openGeneratedNode(t, 0, payAtHeights(nil))
+	snapshot := chaintest.Must(node.LoadSnapshot(t.Context(), 0, nil))
+	earlier := exportOldSuccessor(t, node, map[types.FirmID]string{0: "kept"})
+	expectedHash := earlier.genesis.Firms[0].UsedReferencesHash
+	node.genesis.Firms[0].UsedReferencesHash = expectedHash
+	for genesisDirectory, homeDirectory := range map[string]string{earlier.directory: t.TempDir(), t.TempDir(): earlier.directory} {
+		node.settings.GenesisFile = filepath.Join(genesisDirectory, "genesis.json")
+		if hashes, err := node.WriteReferenceFiles(t.Context(), snapshot, homeDirectory, t.TempDir()); err != nil || hashes[0] != expectedHash {
+			t.Errorf("got hash %s and error %v, expected hash %s", hashes[0], err, expectedHash)
+		}
+	}
 }

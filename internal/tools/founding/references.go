@@ -23,11 +23,12 @@ import (
 const maxUnspilledUseCount = 2 << 20
 
 // WriteReferenceFiles writes to outputDirectory the file of each firm that used a reference up to the height of
-// snapshot, and returns their hashes. If this chain is itself a successor, its files in earlierDirectory are included.
+// snapshot, and returns their hashes. If this chain is itself a successor, its files are included. Each is
+// beside the genesis file or in earlierDirectory.
 func (n *StoppedNode) WriteReferenceFiles(ctx context.Context, snapshot *chain.Snapshot, earlierDirectory, outputDirectory string,
 ) (hashes map[types.FirmID]types.Hash, err error) {
 	collector := newReferenceCollector(snapshot)
-	if err := collector.addEarlierFiles(n.genesis, earlierDirectory); err != nil {
+	if err := collector.addEarlierFiles(n.genesis, earlierDirectory, n.getGenesisDirectory()); err != nil {
 		return nil, err
 	}
 	spillFile, err := os.CreateTemp(outputDirectory, "references-*"+vfs.TemporarySuffix)
@@ -91,17 +92,51 @@ func newReferenceCollector(snapshot *chain.Snapshot) *referenceCollector {
 	return c
 }
 
-func (c *referenceCollector) addEarlierFiles(genesis *types.Genesis, directory string) error {
+// addEarlierFiles adds each reference file of genesis from the first of directories that has an intact copy.
+func (c *referenceCollector) addEarlierFiles(genesis *types.Genesis, directories ...string) error {
+	if !referencefile.HasFiles(genesis) && referencefile.MayOmitFiles(genesis) {
+		return c.markIfSuccessor(genesis, directories)
+	}
 	for index := range genesis.Firms {
-		load := referencefile.LoadWithoutLookalikes
-		if !referencefile.HasFiles(genesis) && referencefile.MayOmitFiles(genesis) {
-			load = referencefile.Load // Only a lookalike file shows that this chain is a successor.
-		}
-		file, err := load(directory, genesis, &genesis.Firms[index])
+		file, err := findReferenceFile(directories, genesis, &genesis.Firms[index])
 		if err != nil {
 			return err
 		}
 		c.builders[index].AddFile(file)
+	}
+	return nil
+}
+
+// findReferenceFile prefers the error of an unusable file to that of a missing one.
+func findReferenceFile(directories []string, genesis *types.Genesis, firm *types.GenesisFirm) (_ referencefile.File, err error) {
+	for _, directory := range directories {
+		file, loadErr := referencefile.LoadWithoutLookalikes(directory, genesis, firm)
+		if loadErr == nil {
+			return file, nil
+		}
+		if err == nil || errors.Is(err, os.ErrNotExist) {
+			err = loadErr
+		}
+	}
+	return referencefile.File{}, err
+}
+
+// markIfSuccessor is for a genesis that names no reference file, so that only a lookalike file shows that its chain is a
+// successor. If directories have that of any firm, every firm of genesis needs one on the next chain.
+func (c *referenceCollector) markIfSuccessor(genesis *types.Genesis, directories []string) error {
+	for _, directory := range directories {
+		for _, firm := range genesis.Firms {
+			file, err := referencefile.Load(directory, genesis, &firm)
+			if err != nil {
+				return err
+			}
+			if file.HasLookalikes() {
+				for index := range genesis.Firms {
+					c.builders[index].RequireLookalikes()
+				}
+				return nil
+			}
+		}
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
@@ -93,6 +94,9 @@ func (n *StoppedNode) attachArchive(ctx context.Context) error {
 	n.snapshots = append(n.snapshots, archive.Source{Bucket: bucket, Genesis: n.genesis, Scheme: n.scheme})
 	return nil
 }
+
+// getGenesisDirectory returns the directory from which the node reads its reference and lookalike files.
+func (n *StoppedNode) getGenesisDirectory() string { return filepath.Dir(n.settings.GenesisFile) }
 
 // Close releases the data directory.
 func (n *StoppedNode) Close() error { return n.log.Close() }
