@@ -24,6 +24,8 @@ const (
 	blockFileSuffix  = ".block"
 	// maxSavedBlocks bounds the block files that a run compares. It deletes the lower ones.
 	maxSavedBlocks = 8
+	// maxBlocksPerSave keeps one save from evicting all earlier files.
+	maxBlocksPerSave = maxSavedBlocks / 2
 	// blockSaveDelay is the longest time for which the highest verified block is unsaved.
 	blockSaveDelay = 2 * time.Second
 	// lowerBlockWait bounds the wait for the commit of a saved block after the node has served a higher one. The node
@@ -57,8 +59,9 @@ type savedBlocks struct {
 	// written has the files of this run that remain, oldest first.
 	written []*savedBlock
 
-	mutex    sync.Mutex
-	unsaved  *provenBlock
+	mutex sync.Mutex
+	// unsaved ascends by height. It has the first block since the last save, and the highest one of each node.
+	unsaved  []*provenBlock
 	timer    *time.Timer
 	isClosed bool
 }
@@ -149,31 +152,49 @@ func (s *savedBlocks) scheduleSave(block *provenBlock, save func()) {
 	if s.unsaved == nil {
 		s.timer = time.AfterFunc(blockSaveDelay, save)
 	}
-	s.unsaved = block
+	// The tracker has compared adjacent blocks. Others can be of two branches, even from one endpoint with a load balancer.
+	var retained []*provenBlock
+	for index, earlier := range s.unsaved {
+		if block.GetHeight() > earlier.GetHeight()+1 && (index == 0 || earlier.source != block.source) {
+			retained = append(retained, earlier)
+		}
+	}
+	retained = append(retained, block)
+	s.unsaved = retained
 }
 
-// closeFiles saves the scheduled block. No file is written afterwards.
+// closeFiles saves the scheduled blocks. No file is written afterwards.
 func (s *savedBlocks) closeFiles() {
 	s.mutex.Lock()
 	if s.isClosed = true; s.timer != nil {
 		s.timer.Stop()
 	}
 	s.mutex.Unlock()
-	s.saveBlockFile()
+	s.saveScheduledBlocks()
 }
 
-// saveBlockFile ignores failures: the next run then compares the earlier files. It returns the previous block of this
-// run if its file remains, because only source can tell whether the new block extends it.
-func (s *savedBlocks) saveBlockFile() (previous *savedBlock, source *node) {
+// saveScheduledBlocks returns the lower blocks whose files remain, because only source can tell whether the highest block extends them.
+func (s *savedBlocks) saveScheduledBlocks() (lowerBlocks []*savedBlock, source *node) {
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
 	s.mutex.Lock()
-	block := s.unsaved
+	blocks := s.unsaved
 	s.unsaved = nil
 	s.mutex.Unlock()
-	if block == nil {
-		return nil, nil
+	if len(blocks) > maxBlocksPerSave {
+		blocks = slices.Delete(blocks, maxBlocksPerSave-1, len(blocks)-1)
 	}
+	for _, block := range blocks {
+		if previous := s.saveBlockFile(block); previous != nil {
+			lowerBlocks, source = append(lowerBlocks, previous), block.source
+		}
+	}
+	return lowerBlocks, source
+}
+
+// saveBlockFile requires fileMutex. It ignores failures: the next run then compares the earlier files. It returns the
+// previous block of this run if its file remains.
+func (s *savedBlocks) saveBlockFile(block *provenBlock) (previous *savedBlock) {
 	proof, kind, lastHeight := block.AppendTo(nil), "commit", block.GetHeight()
 	if block.confirmation != nil {
 		proof, kind, lastHeight = block.confirmation.AppendTo(nil), "confirmed", block.confirmation.GetLastCommit().GetHeight()
@@ -185,7 +206,7 @@ func (s *savedBlocks) saveBlockFile() (previous *savedBlock, source *node) {
 	// The names sort by height.
 	path := fmt.Sprintf("%s%016d-%.16s-%s%s", s.pathPrefix, block.GetHeight(), block.Header.GetHash(), kind, blockFileSuffix)
 	if writeStateFile(path, data) != nil {
-		return nil, nil
+		return nil
 	}
 	for _, superseded := range block.supersededPaths {
 		if superseded != path {
@@ -194,7 +215,7 @@ func (s *savedBlocks) saveBlockFile() (previous *savedBlock, source *node) {
 	}
 	if count := len(s.written); count > 0 {
 		if previous = s.written[count-1]; previous.path == path {
-			return nil, nil
+			return nil
 		}
 		if block.GetHeight() <= previous.GetHeight()+1 && !previous.isContradictedBy(block) {
 			s.deleteWrittenFile(previous)
@@ -204,7 +225,7 @@ func (s *savedBlocks) saveBlockFile() (previous *savedBlock, source *node) {
 	if s.written = append(s.written, &savedBlock{provenBlock: *block, path: path}); len(s.written) > maxSavedBlocks {
 		s.deleteWrittenFile(s.written[0])
 	}
-	return previous, block.source
+	return previous
 }
 
 // deleteWrittenFile requires fileMutex.
@@ -213,13 +234,16 @@ func (s *savedBlocks) deleteWrittenFile(block *savedBlock) {
 	_ = os.Remove(block.path)
 }
 
-// saveAndCompareBlock saves the scheduled block, and deletes the previous file of this run if the new block's source
-// has that file's block. If the source does not answer, the next run compares the file.
+// saveAndCompareBlock saves the scheduled blocks, and compares the lower ones with the source of the highest.
 func (t *chainTracker) saveAndCompareBlock() {
-	previous, source := t.saved.saveBlockFile()
-	if previous == nil {
-		return
+	lowerBlocks, source := t.saved.saveScheduledBlocks()
+	for _, previous := range lowerBlocks {
+		t.compareWrittenBlock(previous, source)
 	}
+}
+
+// compareWrittenBlock deletes the file of previous if source has that block. If source does not answer, the next run compares the file.
+func (t *chainTracker) compareWrittenBlock(previous *savedBlock, source *node) {
 	ctx, cancel := context.WithTimeout(t.saved.lifetime, witnessTimeout)
 	defer cancel()
 	for height := previous.GetHeight(); height <= previous.getLastHeight(); height++ {

@@ -243,3 +243,53 @@ func TestRunOnOneBranchDeletesItsEarlierBlockFiles(t *testing.T) {
 		}
 	})
 }
+
+func TestBranchChangeBeforeASaveKeepsTheUnsavedBlock(t *testing.T) {
+	// Each read is two heights above the previous one. The next run is on the branch of the last read.
+	type commitRead struct{ nodeIndex, branchIndex int }
+	for name, test := range map[string]struct {
+		reads []commitRead
+		delay time.Duration
+	}{
+		"one endpoint, closes at once":  {[]commitRead{{0, 0}, {0, 1}, {0, 1}}, 0},
+		"one endpoint, keeps running":   {[]commitRead{{0, 0}, {0, 1}, {0, 1}}, time.Minute},
+		"two endpoints, closes at once": {[]commitRead{{0, 1}, {1, 0}, {0, 1}}, 0},
+		"two endpoints, keeps running":  {[]commitRead{{0, 1}, {1, 0}, {0, 1}}, time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithArchiveFixture(t, func(t *testing.T, f *archiveFixture) {
+				f.directory = t.TempDir() // The fixture's saved block is above the fork.
+				c, firstBranch := f.openClient(Options{}), f.archivingNode
+				f.switchBranch()
+				nodes, branches := []*node{c.pool.nodes[0], f.openClient(Options{}).pool.nodes[0]}, []archivingNode{firstBranch, f.archivingNode}
+				var forkCount atomic.Int32
+				c.chain.stopAtFork = func(_, _ *provenBlock) error { forkCount.Add(1); return errForkFound }
+				for index, read := range test.reads {
+					nodes[read.nodeIndex].Chain = &branches[read.branchIndex]
+					if _, err := c.chain.fetchCommit(t.Context(), nodes[read.nodeIndex], types.Height(10+2*index)); err != nil {
+						t.Fatal(err)
+					}
+				}
+				time.Sleep(test.delay)
+				if _ = c.Close(); test.delay > 0 && forkCount.Load() == 0 {
+					t.Error("the running client found no fork")
+				}
+				if err := f.verifyCommit(f.openClient(Options{}), 20); !errors.Is(err, errForkFound) {
+					t.Errorf("the next run got error %v, expected a fork", err)
+				}
+			})
+		})
+	}
+}
+
+func TestOneSaveOnOneBranchLeavesOneBlockFile(t *testing.T) {
+	runWithArchiveFixture(t, func(t *testing.T, f *archiveFixture) {
+		c := f.openClient(Options{})
+		if err := errors.Join(f.verifyCommit(c, 8), f.verifyCommit(c, 12)); err != nil {
+			t.Fatal(err)
+		}
+		if f.verifyAndSave(c, 16); len(f.listBlockFiles()) != 1 {
+			t.Errorf("got files %v, expected one", f.listBlockFiles())
+		}
+	})
+}
