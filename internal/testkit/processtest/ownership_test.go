@@ -10,8 +10,10 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
@@ -111,9 +113,7 @@ func TestKeyRotationWhoseSubmissionSpansTheUpgradeSettles(t *testing.T) {
 		forward.ServeHTTP(writer, request)
 	})
 	proxy.Start()
-	configPath, home := filepath.Join(c.Directory, "proxy.toml"), c.GetHomeDirectory("v001")
-	const config = "version = 1\ngenesis = %q\n[[endpoints]]\nurl = %q\nfirm = 'firm01'\n[[keys]]\nfirm = 'firm01'\nfile = %q\n"
-	requireNoError(t, os.WriteFile(configPath, fmt.Appendf(nil, config, c.getGenesisPath(), proxy.URL, c.getKeyPath("firm01")), 0o600))
+	configPath, home := c.writeProxyConfig(proxy.URL), c.GetHomeDirectory("v001")
 	runCommand(t, 0, "validator new-key --home %s", home)
 
 	// The blocks between the signing and the stop are empty, so the window's rule does not expire the batch.
@@ -134,4 +134,41 @@ func TestKeyRotationWhoseSubmissionSpansTheUpgradeSettles(t *testing.T) {
 	releaseSubmissions()
 	<-isDone
 	expectText(t, devnettest.Run(t, 0, arguments...).Stdout, "by an earlier run")
+}
+
+func TestKeyRotationWhosePreviewTimesOutSubmitsNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs a cluster")
+	}
+	const timeout = 3 * time.Second
+	proxy := httptest.NewUnstartedServer(nil)
+	defer proxy.Close()
+	c := startProtocol2Consortium(t, fmt.Sprintf("api.public_addresses=[%q]", proxy.Listener.Addr()))
+	forward := httputil.NewSingleHostReverseProxy(chaintest.Must(url.Parse(c.Nodes[1].GetAPIURL())))
+	// The outage starts with the first preview and outlasts its timeout, but not that of a second one.
+	getOutageEnd := sync.OnceValue(func() time.Time { return time.Now().Add(timeout * 11 / 6) })
+	proxy.Config.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == zuvarov1connect.GovernanceServicePreviewActionProcedure {
+			time.Sleep(time.Until(getOutageEnd()))
+		}
+		forward.ServeHTTP(writer, request)
+	})
+	proxy.Start()
+	configPath, home := c.writeProxyConfig(proxy.URL), c.GetHomeDirectory("v001")
+	runCommand(t, 0, "validator new-key --home %s", home)
+	c.waitForNodeAboveHeight(1, 2)
+
+	const rotate = "validator rotate %s --reference rotation --config %s --timeout %s"
+	runCommand(t, 1, rotate, filepath.Join(home, "validator.json"), configPath, timeout.String())
+	if output := runCommand(t, 0, rotate, filepath.Join(home, "validator.json"), configPath, "5m"); strings.Contains(output, "by an earlier run") {
+		t.Errorf("the rerun printed %q, expected a first execution", output)
+	}
+}
+
+// writeProxyConfig returns the path of a client config of firm01 whose only endpoint is proxyURL.
+func (c *consortium) writeProxyConfig(proxyURL string) string {
+	const config = "version = 1\ngenesis = %q\n[[endpoints]]\nurl = %q\nfirm = 'firm01'\n[[keys]]\nfirm = 'firm01'\nfile = %q\n"
+	path := filepath.Join(c.Directory, "proxy.toml")
+	requireNoError(c.t, os.WriteFile(path, fmt.Appendf(nil, config, c.getGenesisPath(), proxyURL, c.getKeyPath("firm01")), 0o600))
+	return path
 }

@@ -28,6 +28,8 @@ type actionRun struct {
 	client *client.Client
 	key    client.FirmKey
 	assets []types.Asset
+	// actionWithoutProofs, if set, is the action without its ownership proofs, for a chain before protocol 3.
+	actionWithoutProofs action.Action
 	// protocol3Action, if set, replaces the action if the chain reaches protocol 3 before that executes.
 	protocol3Action action.Action
 }
@@ -112,7 +114,15 @@ func (r *actionRun) openClient() error {
 	return err
 }
 
+func newNotSubmittedError(cause error) error {
+	return fmt.Errorf("this run submitted nothing, and has no result of an earlier one: %w", cause)
+}
+
 func (r *actionRun) executeAction(value action.Action) error {
+	value, err := r.selectEncoding(value, r.actionWithoutProofs)
+	if err != nil {
+		return newNotSubmittedError(err)
+	}
 	ctx := r.command.Context()
 	report := actionReport{Action: value.String(), Reference: r.reference, IsDryRun: r.isDryRun}
 	if post, isPost := value.(*action.PostGroup); isPost {
@@ -129,7 +139,7 @@ func (r *actionRun) executeAction(value action.Action) error {
 		err = r.checkSideEffects(value)
 	}
 	if err != nil {
-		return fmt.Errorf("this run submitted nothing, and has no result of an earlier one: %w", err)
+		return newNotSubmittedError(err)
 	}
 	// The SDK would report a missing role only after the whole reference window.
 	if !isDecided && (r.isDryRun || preview.GetStatus() == types.StatusUnauthorized.String()) {

@@ -33,7 +33,8 @@ func newGovernanceCommand() *cobra.Command {
 			if err != nil {
 				return nil, err
 			}
-			return r.selectEncoding(enact, &action.Enact{Proposal: enact.Proposal, Votes: enact.Votes}), nil
+			r.actionWithoutProofs = &action.Enact{Proposal: enact.Proposal, Votes: enact.Votes}
+			return enact, nil
 		})
 	return newCommandGroup("governance", "Change the consortium by a vote of more than two thirds of the power",
 		newGovernanceProposeCommand(), show, newGovernanceSignCommand(), submit, newGovernanceStatusCommand())

@@ -22,21 +22,22 @@ func readOwnedValidatorFile(path string) (*validatorFile, error) {
 
 // selectEncoding returns withProofs, unless the chain cannot decode it because it has yet to reach protocol 3, or an
 // earlier run has therefore used the reference for withoutProofs.
-func (r *actionRun) selectEncoding(withProofs, withoutProofs action.Action) action.Action {
-	if action.RequiresProtocol3(withProofs) {
-		// After an error, executeAction reports its own.
-		if first, _, _ := r.client.FindActionResult(r.command.Context(), r.key.Firm, r.reference, withoutProofs); first.IsRepeat {
-			return withoutProofs
-		}
-		preview, _ := r.client.PreviewAction(r.command.Context(), r.key.Firm, r.reference, withProofs)
-		if preview.GetStatus() == types.StatusInvalidAction.String() {
-			if preview, err := r.client.PreviewAction(r.command.Context(), r.key.Firm, r.reference, withoutProofs); err == nil && preview.GetStatus() != types.StatusInvalidAction.String() {
-				r.protocol3Action = withProofs
-				return withoutProofs
-			}
-		}
+func (r *actionRun) selectEncoding(withProofs, withoutProofs action.Action) (action.Action, error) {
+	if withoutProofs == nil || !action.RequiresProtocol3(withProofs) {
+		return withProofs, nil
 	}
-	return withProofs
+	ctx := r.command.Context()
+	if first, _, err := r.client.FindActionResult(ctx, r.key.Firm, r.reference, withoutProofs); err != nil || first.IsRepeat {
+		return withoutProofs, err
+	}
+	if preview, err := r.client.PreviewAction(ctx, r.key.Firm, r.reference, withProofs); err != nil || preview.GetStatus() != types.StatusInvalidAction.String() {
+		return withProofs, err
+	}
+	if preview, err := r.client.PreviewAction(ctx, r.key.Firm, r.reference, withoutProofs); err != nil || preview.GetStatus() == types.StatusInvalidAction.String() {
+		return withProofs, err
+	}
+	r.protocol3Action = withProofs
+	return withoutProofs, nil
 }
 
 // submitAction executes value, or r.protocol3Action after the upgrade.

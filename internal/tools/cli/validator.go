@@ -173,7 +173,8 @@ func newValidatorRotateCommand() *cobra.Command {
 				return nil, err
 			}
 			founding.RegisterValidator(&file.Validator, r.key.PrivateKey)
-			return r.selectEncoding(&action.RotateValidator{Validator: file.Validator, OwnershipProof: file.OwnershipProof}, &action.RotateValidator{Validator: file.Validator}), nil
+			r.actionWithoutProofs = &action.RotateValidator{Validator: file.Validator}
+			return &action.RotateValidator{Validator: file.Validator, OwnershipProof: file.OwnershipProof}, nil
 		})
 	command.Flags().Bool(changeKeyAndAddressFlag, false, "permit a file that changes both the consensus key and the address")
 	return command
