@@ -12,7 +12,9 @@ In one run all 29,998 repeats had their outcome in time, with 50 s of node CPU i
 
 **Failed attempt.** Less hedging alone: 19,016 of 30,000 had their outcome.
 
-**Limit.** Repeats that each lie in another large block still cost one decode each. Storing each batch's offset with the block would end that.
+**Limit.** Repeats that each lie in another large block still cost one decode each. Storing each batch's offset with the block would not end that,
+because a receipt's path needs the hashes of all other rows. For 36,000 rows on one core, decoding the batches took 5 to 7 ms, and hashing 9 ms (`BenchmarkResults`).
+A fix must also store the inner nodes of the results tree, in the log and the archive. That change of both formats was not built.
 
 **Test.** `TestBacklogOfRepeatsSharesTheReadsOfABlock`.
 
