@@ -8,6 +8,6 @@
 
 **Fix.** Only the roster entries of active firms are admitted. Validators of the previous, current and next set keep their links.
 
-**Cost.** A suspended firm uses other firms' nodes. Its validators start to catch up only at its reinstatement, as new ones do at their admission.
+**Cost.** A suspended firm uses other firms' nodes, and so needs two other firms, like any firm without a node. In a consortium of two it can no longer change its keys. Its validators start to catch up only at its reinstatement, as new ones do at their admission.
 
 **Test.** `TestValidatorOfASuspendedFirmIsNoPeerUntilItsReinstatement`.

@@ -23,7 +23,7 @@ type confirmState struct {
 	aggregate       *types.Aggregate
 	nextRequestTime time.Time
 	// The wait for the certificate ends once both times have passed. successorTime is zero without a next commit since
-	// the start, and requestDeadline until the store has been read and the certificate requested.
+	// the start, and requestDeadline until a reader holds the block but not the certificate.
 	successorTime, requestDeadline time.Time
 }
 
@@ -76,18 +76,33 @@ func (h *History) FindConfirm(height types.Height) (confirm *types.Aggregate, re
 	state.nextRequestTime = time.Now().Add(h.config.ConfirmRetryInterval)
 	h.mutex.Unlock()
 
-	// A certificate that cannot be read is collected again, like one that was never stored.
-	if stored, err := h.config.Store.ReadConfirm(height); err == nil && stored != nil {
-		h.HandleConfirm(height, *stored)
+	if stored := h.loadConfirm(height); stored != nil {
 		return stored, 0
 	}
 	h.config.RequestConfirm(height)
+	return nil, h.config.ConfirmRetryInterval
+}
+
+// loadConfirm publishes and returns the stored certificate of height, or nil. One that cannot be read is collected again,
+// like one that was never stored.
+func (h *History) loadConfirm(height types.Height) *types.Aggregate {
+	stored, err := h.config.Store.ReadConfirm(height)
+	if err != nil || stored == nil {
+		return nil
+	}
+	h.HandleConfirm(height, *stored)
+	return stored
+}
+
+// hasAwaitedConfirm reports whether the certificate of height is still missing after its wait, which the first call starts.
+func (h *History) hasAwaitedConfirm(height types.Height) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	state, now := h.getConfirmState(height), time.Now()
 	if state.requestDeadline.IsZero() {
-		state.requestDeadline = time.Now().Add(unansweredRequestCount * h.config.ConfirmRetryInterval)
+		state.requestDeadline = now.Add(unansweredRequestCount * h.config.ConfirmRetryInterval)
 	}
-	return nil, h.config.ConfirmRetryInterval
+	return state.aggregate == nil && !now.Before(state.requestDeadline) && !now.Before(state.successorTime)
 }
 
 // canCollectConfirm reports whether a quorum that commits can also confirm the height of context: its validators are the
@@ -102,19 +117,17 @@ func (h *History) canCollectConfirm(context, nextContext *types.Context) bool {
 }
 
 // FindSuccessor returns the commit of the height after height, if the signers of the confirm certificate may be
-// gone and FindConfirm has failed for long enough. Otherwise it returns nil.
+// gone and FindConfirm has failed for long enough. Otherwise it returns nil. The caller has read the commit of height,
+// without which no certificate can be requested.
 func (h *History) FindSuccessor(height types.Height) *verify.Successor {
-	h.mutex.Lock()
-	state := *h.getConfirmState(height)
-	h.mutex.Unlock()
-	if now := time.Now(); state.aggregate != nil || state.requestDeadline.IsZero() || now.Before(state.requestDeadline) || now.Before(state.successorTime) {
+	if !h.hasAwaitedConfirm(height) {
 		return nil
 	}
 	if commit, nextContext, err := h.GetCommit(height); err != nil || h.canCollectConfirm(&commit.Header.Context, nextContext) {
 		return nil
 	}
 	commit, _, err := h.GetCommit(height + 1)
-	if err != nil {
+	if err != nil || h.loadConfirm(height) != nil {
 		return nil // The caller goes on waiting, and tries again.
 	}
 	return &verify.Successor{Payload: commit.Header.Payload, Commit: commit.Commit}

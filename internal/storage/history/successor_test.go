@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,6 +54,29 @@ func TestNextCommitDoesNotStandInBeforeTheFirstRequestsAreUnanswered(t *testing.
 		time.AfterFunc(time.Second/2, func() { history.HandleConfirm(1, types.Aggregate{}) })
 		if confirmation, err := history.WaitForConfirmation(t.Context(), 1); err != nil || confirmation.Successor != nil {
 			t.Errorf("WaitForConfirmation = %+v, %v, expected the certificate that answers its request", confirmation, err)
+		}
+	})
+}
+
+func TestTimeWithoutTheBlockDoesNotCountAsAWaitForItsConfirm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		chain := newTestChain(t)
+		history := New(Config{Store: chain, Height: 2, RequestConfirm: func(types.Height) {}})
+		history.FindConfirm(1)
+		time.Sleep(time.Minute)
+		history.FindConfirm(1)
+		// The blocks arrive as by backfill, without a call of HandleCommit or HandleConfirm.
+		chain.commitBlock(t)
+		chain.commitBlock(t)
+		if history.FindSuccessor(1) != nil {
+			t.Error("the next commit stands in as soon as the block has arrived")
+		}
+		time.Sleep(time.Minute)
+		history.FindConfirm(1)
+		appendErr := chain.AppendConfirm(1, testConfirm)
+		confirmation, err := history.WaitForConfirmation(t.Context(), 1)
+		if err = errors.Join(appendErr, err); err != nil || confirmation.Successor != nil {
+			t.Errorf("WaitForConfirmation returned error %v or the next commit, expected the stored certificate", err)
 		}
 	})
 }
