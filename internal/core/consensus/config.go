@@ -56,6 +56,8 @@ type Config struct {
 	FindConfirmation func(types.Height) (Confirmation, bool)
 	// GetProvenHeight returns the highest height that a verified commit certificate or epoch proof shows to be committed, or 0.
 	GetProvenHeight func() types.Height
+	// GetLatestValidators returns the set of the last epoch that this node has verified.
+	GetLatestValidators func() *types.ValidatorSet
 	// RequiresEvidence reports whether a new block without evidence breaks this node's inclusion rule.
 	RequiresEvidence func(*schedule.View) bool
 	// GetRoundTrip returns the round trip of a live link.

@@ -34,9 +34,11 @@ type fenceState struct {
 	unapplied []peerAnswer
 	// genesisPeers have said that they are at height 1. It is nil unless Config.IsKeyDerived.
 	genesisPeers map[transport.PeerID]bool
-	startedAt    time.Duration
-	selfCountAt  time.Duration
-	retryAt      time.Duration
+	// startedAt is the time of the first EnterHeight. No peer can reach the node before that.
+	startedAt time.Duration
+	retryAt   time.Duration
+	// minHeight is 0, or the proven height at which the other conditions of the fence first held.
+	minHeight types.Height
 }
 
 type peerAnswer struct {
@@ -48,8 +50,7 @@ func newFenceState(config Config) fenceState {
 	if config.Signer == nil {
 		return fenceState{phase: phaseFollowing, retryAt: never}
 	}
-	now := config.Clock.GetMonotonicTime()
-	fence := fenceState{answers: map[transport.PeerID]Position{}, startedAt: now, selfCountAt: now + config.Timing.FenceGracePeriod, retryAt: now}
+	fence := fenceState{answers: map[transport.PeerID]Position{}, retryAt: config.Clock.GetMonotonicTime()}
 	if config.IsKeyDerived && config.Record == nil {
 		fence.genesisPeers = map[transport.PeerID]bool{}
 	}
@@ -148,7 +149,7 @@ func (m *Machine) tryCompleteFence() bool {
 	if !m.hasAnsweringQuorum(m.view.Validators) || !m.hasAnsweringQuorum(m.view.GetValidatorsOfNextHeight()) {
 		return false
 	}
-	if m.isProvenBehind() || m.getNow() < m.fence.startedAt+m.getDiscoveryPeriod() {
+	if m.getNow() < m.fence.startedAt+m.getDiscoveryPeriod() || !m.checkProvenHeight() {
 		return false
 	}
 	m.fence = fenceState{phase: phaseRebuilding, position: m.GetPosition(), retryAt: never}
@@ -164,7 +165,7 @@ func (m *Machine) hasAnsweringQuorum(validators *types.ValidatorSet) bool {
 		validator := validators.GetValidator(index)
 		answer, hasAnswered := m.fence.answers[validator.NodeKey]
 		isSelf := validator.NodeKey == m.config.Self
-		if (hasAnswered && answer.Compare(m.GetPosition()) <= 0) || (isSelf && m.record != nil && m.getNow() >= m.fence.selfCountAt) {
+		if (hasAnswered && answer.Compare(m.GetPosition()) <= 0) || (isSelf && m.record != nil && m.getNow() >= m.fence.startedAt+m.config.Timing.FenceGracePeriod) {
 			power += validator.Power
 		}
 	}

@@ -182,7 +182,9 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 		m.sightings = make([]sighting, view.Validators.GetCount())
 	}
 	now, isFirstHeight := m.getNow(), m.view == nil
-	if !isFirstHeight {
+	if isFirstHeight {
+		m.fence.startedAt = now
+	} else {
 		m.pacer.spendToken(now, m.measurePaceInterval(view))
 	}
 	parent := m.view

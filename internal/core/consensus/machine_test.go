@@ -33,6 +33,7 @@ type harness struct {
 	hasOverdueEvidence bool
 	loadCount          int
 	provenHeight       types.Height
+	latestValidators   *types.ValidatorSet
 	// clockLag is how far the wall clock is behind the time at which the block is due.
 	clockLag  types.Time
 	roundTrip time.Duration
@@ -59,6 +60,12 @@ func newFencedHarness(t testing.TB) *harness {
 }
 
 func newHarnessWithOptions(t testing.TB, options chaintest.Options) *harness {
+	h := newUnstartedHarness(t, options)
+	h.startMachine()
+	return h
+}
+
+func newUnstartedHarness(t testing.TB, options chaintest.Options) *harness {
 	h := &harness{t: t, view: chaintest.NewFixture(options).NewState().GetView()}
 	for slices.Contains([]int{h.view.GetProposer(2), h.view.GetProposer(3), h.view.GetProposer(4)}, h.self) {
 		h.self++
@@ -70,15 +77,20 @@ func newHarnessWithOptions(t testing.TB, options chaintest.Options) *harness {
 		FindConfirmation: func(types.Height) (consensus.Confirmation, bool) { return consensus.Confirmation{}, false },
 		GetRoundTrip:     func(transport.PeerID) (time.Duration, bool) { return h.roundTrip, true }, IsBlockReceived: func(types.Hash) bool { return false },
 		GetSiteCollectors: func(consensus.Position) []transport.PeerID { return nil }, GetLateBytes: func() int { return 0 },
-		GetProvenHeight:  func() types.Height { return h.provenHeight },
-		RequiresEvidence: func(*schedule.View) bool { return h.hasOverdueEvidence },
+		GetProvenHeight:     func() types.Height { return h.provenHeight },
+		RequiresEvidence:    func(*schedule.View) bool { return h.hasOverdueEvidence },
+		GetLatestValidators: func() *types.ValidatorSet { return h.latestValidators },
 	})
+	return h
+}
+
+// startMachine enters height 1, where every peer answers that it is too.
+func (h *harness) startMachine() {
 	h.machine.EnterHeight(h.view, nil)
 	for _, key := range h.getOthers() {
-		h.machine.HandleMessage(h.getPeer(int(key)), &consensus.PositionResponse{Position: record.Position})
+		h.machine.HandleMessage(h.getPeer(int(key)), &consensus.PositionResponse{Position: consensus.Position{Height: 1}})
 	}
 	h.machine.TakeEffects()
-	return h
 }
 
 func (h *harness) getPeer(index int) transport.PeerID {

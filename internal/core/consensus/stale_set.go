@@ -32,6 +32,16 @@ func (m *Machine) getDiscoveryPeriod() time.Duration {
 	return time.Duration(min(int64(ageMs/discoveryPeriodDivisor), limit.Milliseconds())) * time.Millisecond
 }
 
+// checkProvenHeight reports whether the proofs of later heights allow a fence here. It records the first such height, because
+// a node that trails the chain never reaches a rising one. A later proof counts only if it shows another validator set.
+func (m *Machine) checkProvenHeight() bool {
+	if m.fence.minHeight == 0 {
+		m.fence.minHeight = m.config.GetProvenHeight()
+	}
+	return !m.isProvenBehind() ||
+		(m.view.GetHeight() >= m.fence.minHeight && m.config.GetLatestValidators().GetHash() == m.view.GetValidatorsOfNextHeight().GetHash())
+}
+
 // isProvenBehind ignores a certificate of the current height, whose block may need another round to be obtainable.
 func (m *Machine) isProvenBehind() bool { return m.config.GetProvenHeight() > m.view.GetHeight() }
 

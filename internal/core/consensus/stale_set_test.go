@@ -31,3 +31,32 @@ func TestOnlyAValidatorOfEveryQuorumStopsVotingBelowAProvenHeight(t *testing.T) 
 		}
 	}
 }
+
+func TestTrailingValidatorSetsItsFenceAtTheFirstProvenHeightUnlessTheSetChanges(t *testing.T) {
+	for _, isSetChanged := range []bool{false, true} {
+		h := newUnstartedHarness(t, chaintest.Options{ValidatorCount: validatorCount})
+		if h.provenHeight, h.latestValidators = 4, h.view.Validators; isSetChanged {
+			h.latestValidators = chaintest.NewFixture(chaintest.Options{}).Genesis.Validators
+		}
+		for h.startMachine(); h.view.GetHeight() < 7; {
+			if height := h.view.GetHeight(); h.machine.IsRecovered() != (height >= 4 && !isSetChanged) {
+				t.Errorf("isSetChanged %t: IsRecovered is %t at height %d", isSetChanged, h.machine.IsRecovered(), height)
+			}
+			h.provenHeight++
+			h.enterView(h.newNextView(), h.newBlock(1, 0).Header.GetStatement(types.Precommit, 0))
+		}
+	}
+}
+
+func TestSlowStartUsesNoPartOfTheDiscoveryPeriod(t *testing.T) {
+	h := newUnstartedHarness(t, chaintest.Options{ValidatorCount: validatorCount})
+	h.clockLag -= types.Time(2 * uint64(h.view.Parameters.EpochLength) * h.view.Parameters.BlockIntervalMs)
+	h.now += time.Minute
+	if h.startMachine(); h.machine.IsRecovered() {
+		t.Error("the fence is set at the start, although the tip is two epochs old")
+	}
+	h.now += 3 * time.Second
+	if h.machine.HandleTick(); !h.machine.IsRecovered() {
+		t.Error("the fence is not set after the discovery period")
+	}
+}

@@ -137,6 +137,7 @@ func (r *Replica) buildComponents() error {
 		Clock: r.loop, IsConnected: r.config.Network.IsConnected, FindConfirmation: r.findConfirmation, Timing: r.config.Timing,
 		RequiresEvidence: r.assembler.RequiresEvidence, GetRoundTrip: r.config.Network.GetRoundTrip, IsBlockReceived: r.assembler.HasAllParts,
 		GetSiteCollectors: r.getSiteCollectors, IsAtSite: r.Overlay.IsAtSite, GetLateBytes: r.Broadcast.GetLateBytes, GetProvenHeight: r.getProvenHeight,
+		GetLatestValidators: func() *types.ValidatorSet { return r.LightClient.GetCheckpoint().Validators },
 	}
 	if r.config.ValidatorKey != nil {
 		guard := signer.New(r.config.ValidatorKey, machineConfig.Self, r.view.ChainID, r.view.Parameters.EpochLength, record, storedBranch{r.Store})
