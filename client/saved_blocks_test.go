@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -186,4 +187,20 @@ func TestUncertifiedConflictWithASavedBlockIsNoFork(t *testing.T) {
 	if _, err := f.openClient(f.config, client.Options{}).GetCommitProof(t.Context(), 30); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestNodeThatServesTheSavedBlockCannotHideAnotherBranch(t *testing.T) {
+	t.Parallel()
+	const savedHeight = 25
+	f := newSavedBlockFixture(t)
+	f.requireCommit(nil, savedHeight)
+	branch := f.newEqualSetBranch(savedHeight-3, savedHeight+30)
+	copy(branch.Blocks[savedHeight-1:], f.chain.Blocks[savedHeight-1:savedHeight+1])
+	var violation error
+	if err := f.readCommit(branch, 0); err == nil {
+		violation = errors.New("the client accepted a block that does not descend from its saved block")
+	} else {
+		f.requireFork(err)
+	}
+	knownissue.ExpectFailure(t, "faulty-node-hides-branch-change", violation)
 }

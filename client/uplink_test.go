@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/wait"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -26,6 +28,7 @@ type simulatedSocket struct {
 	sample            socketSample
 	maxRate           uint64
 	isReceiverLimited bool
+	writtenBytes      uint64
 	// requests holds the unsent bytes of each request.
 	requests []*uint64
 }
@@ -33,13 +36,15 @@ type simulatedSocket struct {
 // simulatedLink divides its rate between the sockets with requests, in virtual time.
 type simulatedLink struct {
 	*nodePool
-	mutex   sync.Mutex
-	sockets map[*node]*simulatedSocket
+	mutex      sync.Mutex
+	sockets    map[*node]*simulatedSocket
+	takeSample func(net.Conn) (sample socketSample, isOpen bool)
 }
 
 // startSimulatedLink returns a link to four nodes, of which the first have faultySockets.
 func startSimulatedLink(t *testing.T, rate uint64, faultySockets ...simulatedSocket) *simulatedLink {
 	link := &simulatedLink{nodePool: &nodePool{minHedgeDelay: 250 * time.Millisecond}, sockets: map[*node]*simulatedSocket{}}
+	link.takeSample = func(socket net.Conn) (socketSample, bool) { return socket.(*simulatedSocket).sample, true }
 	for index := range 4 {
 		n, socket := new(node), &simulatedSocket{maxRate: rate}
 		if index < len(faultySockets) {
@@ -77,7 +82,7 @@ func (l *simulatedLink) transferBytes(rate uint64) {
 			socket.sample.receiverLimitedTime += probeInterval
 		}
 	}
-	l.uplink.sampleSockets(l.nodes, func(socket net.Conn) (socketSample, bool) { return socket.(*simulatedSocket).sample, true })
+	l.uplink.sampleSockets(l.nodes, l.takeSample)
 }
 
 func (l *simulatedLink) uploadBytes(ctx context.Context, n *node, unsentBytes uint64) (err error) {
@@ -86,6 +91,7 @@ func (l *simulatedLink) uploadBytes(ctx context.Context, n *node, unsentBytes ui
 	defer cancel()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.sockets[n].writtenBytes += unsentBytes
 	for l.sockets[n].requests = append(l.sockets[n].requests, &unsentBytes); unsentBytes > 0 && err == nil; {
 		l.mutex.Unlock()
 		err = wait.ForDelay(ctx, 10*time.Millisecond)
@@ -103,40 +109,66 @@ func (l *simulatedLink) runRequest(ctx context.Context, byteCount int) error {
 	return err
 }
 
+// checkReferences fails unless the references of one job are decided in 1.5 times their transmission time.
+func (l *simulatedLink) checkReferences(t *testing.T) error {
+	queue := &checkQueue{uplink: &l.uplink, lookUp: func(ctx context.Context, transfers []types.Transfer, _ types.Height) (*indexAnswer, error) {
+		answer := new(indexAnswer)
+		for _, transfer := range transfers {
+			answer.firstUses = append(answer.firstUses, types.Position{Height: types.Height(transfer.Amount)})
+		}
+		return answer, l.runRequest(ctx, len(transfers)*referenceBytes)
+	}}
+	transfers := make([]types.Transfer, maxJobRows)
+	for index := range transfers {
+		transfers[index].Amount = types.Amount(index + 1)
+	}
+	const linkTime = maxJobRows * referenceBytes / slowLinkRate * probeInterval
+	ctx, cancel := context.WithTimeout(t.Context(), linkTime*3/2)
+	defer cancel()
+	for len(transfers) > 0 {
+		answer, err := queue.fetchAnswer(ctx, ctx, transfers, 0)
+		if err != nil {
+			return fmt.Errorf("%d references are undecided: %w", len(transfers), err)
+		}
+		var undecided []types.Transfer
+		for index, transfer := range transfers {
+			var checked row
+			if checked.takeAnswer(answer, index); checked.isUndecided {
+				undecided = append(undecided, transfer)
+			} else if checked.firstUse.Height != types.Height(transfer.Amount) {
+				t.Fatalf("the reference of height %d has the first use %v", transfer.Amount, checked.firstUse)
+			}
+		}
+		transfers = undecided
+	}
+	return nil
+}
+
 func TestReferenceCheckFinishesOnASlowUplink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		link := startSimulatedLink(t, slowLinkRate)
-		queue := &checkQueue{uplink: &link.uplink, lookUp: func(ctx context.Context, transfers []types.Transfer, _ types.Height) (*indexAnswer, error) {
-			answer := new(indexAnswer)
-			for _, transfer := range transfers {
-				answer.firstUses = append(answer.firstUses, types.Position{Height: types.Height(transfer.Amount)})
-			}
-			return answer, link.runRequest(ctx, len(transfers)*referenceBytes)
-		}}
-		transfers := make([]types.Transfer, maxJobRows)
-		for index := range transfers {
-			transfers[index].Amount = types.Amount(index + 1)
-		}
-		const linkTime = maxJobRows * referenceBytes / slowLinkRate * probeInterval
-		ctx, cancel := context.WithTimeout(t.Context(), linkTime*3/2)
-		defer cancel()
-		for len(transfers) > 0 {
-			answer, err := queue.fetchAnswer(ctx, ctx, transfers, 0)
-			if err != nil {
-				t.Fatalf("%d references are undecided: %v", len(transfers), err)
-			}
-			var undecided []types.Transfer
-			for index, transfer := range transfers {
-				var checked row
-				if checked.takeAnswer(answer, index); checked.isUndecided {
-					undecided = append(undecided, transfer)
-				} else if checked.firstUse.Height != types.Height(transfer.Amount) {
-					t.Fatalf("the reference of height %d has the first use %v", transfer.Amount, checked.firstUse)
-				}
-			}
-			transfers = undecided
+		if err := startSimulatedLink(t, slowLinkRate).checkReferences(t); err != nil {
+			t.Fatal(err)
 		}
 	})
+}
+
+func TestReferenceCheckFinishesOnASlowUplinkThatNoSocketShows(t *testing.T) {
+	for name, takeSample := range map[string]func(net.Conn) (socketSample, bool){
+		"local proxy acknowledges every byte": func(socket net.Conn) (socketSample, bool) {
+			return socketSample{acknowledgedBytes: socket.(*simulatedSocket).writtenBytes}, true
+		},
+		"no socket statistics outside Linux": func(net.Conn) (socketSample, bool) { return socketSample{}, false },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				link := startSimulatedLink(t, slowLinkRate)
+				link.mutex.Lock()
+				link.takeSample = takeSample
+				link.mutex.Unlock()
+				knownissue.ExpectFailure(t, "undetected-slow-uplink-congests", link.checkReferences(t))
+			})
+		})
+	}
 }
 
 func TestSlowNodesDoNotDelayFailoverOnAFastUplink(t *testing.T) {

@@ -5,6 +5,8 @@
 - **Cause.** `archive-location` held the location as joined with `--home`, and was compared as text. Another spelling of `--home`, or a trailing slash, had the same effect.
 - **Fix.** The file holds the absolute path and the path relative to the home directory, and either identifies the location. A file of 0.3.0 is read, and rewritten once the archive is found.
 - **Rejected.** Waiting at any empty location: an operator starts a new archive by changing `archive.location`.
-- **Cost.** Release 0.3.0 does not recognize the new file until it has found the archive once. A home that moves before this release has run in it is not recognized.
+- **Cost.** Release 0.3.0 does not recognize the new file until it has found the archive once.
   Symbolic links are not resolved, because that can block on a hung mount.
+- **Still open** as `moved-old-home-starts-new-archive`. The file of 0.3.0 does not name the home directory, so a move before its rewrite looks like a changed `archive.location`. No fix was built.
+  `TestUnmountedArchiveIsAwaitedAfterAMoveWithTheLocationFileOf030` is expected to fail.
 - **Test.** `TestUnmountedArchiveIsAwaitedUnderAnotherPath`.

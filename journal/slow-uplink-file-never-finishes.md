@@ -20,5 +20,7 @@ The first row has three runs after the fix; the other figures are single runs on
 - **Failed attempt.** Keeping the first, large checks and canceling only their copies. At 256 kbit/s, 17,440 of 20,000 rows stayed `unknown`: the link delayed even the connections to
   other nodes, and the checks exceeded the node's read timeout of 30 s or lost their connection.
 - **Cost.** While the link counts as full, a faulty node that takes a request slowly delays it by 8 s, or by the doubled time of a later attempt. The kernel holds at most 32 KiB of unsent data for a socket.
-- **Limit.** The client sees only its own TCP connections, and only on Linux. Elsewhere, or if a local proxy ends the connection before the slow link, it behaves as before.
+- **Still open** as `undetected-slow-uplink-congests`. The client sees only its own TCP connections, and only on Linux. Elsewhere, or if a local proxy ends the connection before the slow link, it behaves as before.
+  Behind a local TCP proxy, 29,470 and 22,080 rows of the first case were `unknown` after 181 s and 22.6 MB (queues of 30 and 100 packets). All settled without the proxy, and with it if `offset_ms` paced them.
+  No other system was run. A fix must infer the link's rate from answers alone, where a full link looks like silent nodes; none was built. `TestReferenceCheckFinishesOnASlowUplinkThatNoSocketShows` is expected to fail.
 - **Tests.** `client/uplink_test.go`, in virtual time, and `TestUplinkCountsTheAcknowledgedBytesOfATLSSocket`.
