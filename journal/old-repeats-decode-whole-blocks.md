@@ -19,3 +19,7 @@ A fix must also store the inner nodes of the results tree, in the log and the ar
 **Test.** `TestBacklogOfRepeatsSharesTheReadsOfABlock`.
 
 **Still open: `old-receipt-decodes-whole-block`.** `TestReceiptOfAnOldRowDecodesOnlyAPartOfItsBlock` counts the bytes that one receipt decodes.
+
+**The recorded run at its first rate.** `scenario client-faults --validators 12 --rate 15000` ran six times on a busy machine with 32 cores, and resolved every unknown answer each time.
+The first two failed on [another bug](successor-replaces-collectable-confirm.md), and the next two served to trace it. With its fix (`2e035a5`), two concurrent runs kept every promise, with
+1.9 and 3.0 million acknowledged rows. Of the target firms' reads, 66 of 716 and 172 of 1,490 got no answer. The faults include stalls without a quorum, and the checker only counts such reads.
