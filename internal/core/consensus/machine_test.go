@@ -66,11 +66,15 @@ func newHarnessWithOptions(t testing.TB, options chaintest.Options) *harness {
 }
 
 func newUnstartedHarness(t testing.TB, options chaintest.Options) *harness {
+	return newHarnessWithRecord(t, options, consensus.NewVotingState())
+}
+
+// newHarnessWithRecord returns a machine that has not started. record is nil for an empty disk.
+func newHarnessWithRecord(t testing.TB, options chaintest.Options, record *consensus.VotingState) *harness {
 	h := &harness{t: t, view: chaintest.NewFixture(options).NewState().GetView()}
 	for slices.Contains([]int{h.view.GetProposer(2), h.view.GetProposer(3), h.view.GetProposer(4)}, h.self) {
 		h.self++
 	}
-	record := consensus.NewVotingState()
 	h.machine = consensus.NewMachine(consensus.Config{
 		Self: h.getPeer(h.self), Scheme: countingScheme{harness: h}, Signer: signer.New(modelscheme.Key(h.self), h.getPeer(h.self), h.view.ChainID, h.view.Parameters.EpochLength, record, nil), Record: record,
 		Clock: h, Timing: consensus.NewDefaultTiming(), IsConnected: func(transport.PeerID) bool { return true },

@@ -34,8 +34,11 @@ func (m *Machine) getDiscoveryPeriod() time.Duration {
 
 // checkProvenHeight reports whether the proofs of later heights allow a fence here. It records the first such height, because
 // a node that trails the chain never reaches a rising one. A later proof counts only if it shows another validator set.
+//
+// A node without a record has no minHeight, because it needs a commit above its fence, which a stalled chain never supplies.
+// It does not count itself, so a quorum of other validators of the latest set has bounded what it signed before its start.
 func (m *Machine) checkProvenHeight() bool {
-	if m.fence.minHeight == 0 {
+	if m.fence.minHeight == 0 && m.record != nil {
 		m.fence.minHeight = m.config.GetProvenHeight()
 	}
 	return !m.isProvenBehind() ||

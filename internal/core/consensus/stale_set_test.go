@@ -48,6 +48,21 @@ func TestTrailingValidatorSetsItsFenceAtTheFirstProvenHeightUnlessTheSetChanges(
 	}
 }
 
+func TestWipedValidatorSetsItsFenceAtTheAnsweredHeightUnlessTheSetChanges(t *testing.T) {
+	for _, isSetChanged := range []bool{false, true} {
+		h := newHarnessWithRecord(t, chaintest.Options{ValidatorCount: validatorCount}, nil)
+		if h.provenHeight, h.latestValidators = 5, h.view.Validators; isSetChanged {
+			h.latestValidators = chaintest.NewFixture(chaintest.Options{}).Genesis.Validators
+		}
+		for h.startMachine(); h.view.GetHeight() < 7; {
+			if height := h.view.GetHeight(); h.machine.IsRecovered() != (height >= 3 && !isSetChanged) {
+				t.Errorf("isSetChanged %t: IsRecovered is %t at height %d", isSetChanged, h.machine.IsRecovered(), height)
+			}
+			h.enterView(h.newNextView(), h.newBlock(1, 0).Header.GetStatement(types.Precommit, 0))
+		}
+	}
+}
+
 func TestSlowStartUsesNoPartOfTheDiscoveryPeriod(t *testing.T) {
 	h := newUnstartedHarness(t, chaintest.Options{ValidatorCount: validatorCount})
 	h.clockLag -= types.Time(2 * uint64(h.view.Parameters.EpochLength) * h.view.Parameters.BlockIntervalMs)
