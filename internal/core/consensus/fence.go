@@ -39,6 +39,10 @@ type fenceState struct {
 	retryAt   time.Duration
 	// minHeight is 0, or the proven height at which the other conditions of the fence first held.
 	minHeight types.Height
+	// isRollbackProven is set once a commit certificate shows that this key signed above the record of the start.
+	isRollbackProven bool
+	// startValidatorsHash identifies the set of the first EnterHeight.
+	startValidatorsHash types.Hash
 }
 
 type peerAnswer struct {
@@ -160,14 +164,19 @@ func (m *Machine) tryCompleteFence() bool {
 }
 
 func (m *Machine) hasAnsweringQuorum(validators *types.ValidatorSet) bool {
-	var power types.Power
+	var power, ownPower types.Power
 	for index := range validators.GetCount() {
 		validator := validators.GetValidator(index)
 		answer, hasAnswered := m.fence.answers[validator.NodeKey]
 		isSelf := validator.NodeKey == m.config.Self
 		if (hasAnswered && answer.Compare(m.GetPosition()) <= 0) || (isSelf && m.record != nil && m.getNow() >= m.fence.startedAt+m.config.Timing.FenceGracePeriod) {
-			power += validator.Power
+			if power += validator.Power; isSelf {
+				ownPower = validator.Power
+			}
 		}
+	}
+	if m.isAwaitingRollbackAnswers(validators, ownPower, power-ownPower) {
+		return false
 	}
 	return validators.IsQuorum(power)
 }

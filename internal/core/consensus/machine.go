@@ -183,8 +183,9 @@ func (m *Machine) EnterHeight(view *schedule.View, parentCommit *types.SignedSta
 	}
 	now, isFirstHeight := m.getNow(), m.view == nil
 	if isFirstHeight {
-		m.fence.startedAt = now
+		m.fence.startedAt, m.fence.startValidatorsHash = now, view.Context.ValidatorsHash
 	} else {
+		m.detectRollback(view, parentCommit)
 		m.pacer.spendToken(now, m.measurePaceInterval(view))
 	}
 	parent := m.view

@@ -3,6 +3,7 @@ package consensus
 import (
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -43,6 +44,34 @@ func (m *Machine) checkProvenHeight() bool {
 	}
 	return !m.isProvenBehind() ||
 		(m.view.GetHeight() >= m.fence.minHeight && m.config.GetLatestValidators().GetHash() == m.view.GetValidatorsOfNextHeight().GetHash())
+}
+
+// detectRollback looks for the own precommit above the record of the start. An intact disk never has one, because a position
+// is synced before any vote in it. A new record proves nothing: the operator has recreated it for a key that signed before.
+func (m *Machine) detectRollback(view *schedule.View, parentCommit *types.SignedStatement) {
+	record, length := m.config.Record, view.Parameters.EpochLength
+	if m.fence.phase != phaseAsking || parentCommit == nil || record == nil || record.ContextHash == (types.Hash{}) || parentCommit.Height <= record.Position.Height {
+		return
+	}
+	index := -1
+	if parentCommit.Height == m.view.GetHeight() {
+		index = m.selfIndex
+	} else if length.GetEpoch(parentCommit.Height) == length.GetEpoch(view.GetHeight()) {
+		// State sync has skipped heights.
+		index = m.findSelf(view.Validators)
+	}
+	if index >= 0 && parentCommit.Signers.Contains(index) {
+		m.fence.isRollbackProven = true
+	}
+}
+
+// isAwaitingRollbackAnswers reports whether a rolled-back validator has caught up to another set, in which it is in every quorum,
+// and otherPower, which has answered, is under two thirds of the rest. Two quorums of that set can share this validator only.
+// It cannot wait for a quorum without itself: if the set is current, none exists. See journal/backup-forks-in-intermediate-epoch.md.
+func (m *Machine) isAwaitingRollbackAnswers(validators *types.ValidatorSet, ownPower, otherPower types.Power) bool {
+	remainingPower := validators.GetTotalPower() - ownPower
+	return m.fence.isRollbackProven && validators.GetHash() != m.fence.startValidatorsHash &&
+		!validators.IsQuorum(remainingPower) && 3*otherPower < 2*remainingPower
 }
 
 // isProvenBehind ignores a certificate of the current height, whose block may need another round to be obtainable.

@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -61,6 +63,63 @@ func TestRestoredQuorumOfAnOldSetSignsNothingBelowAProvenHeight(t *testing.T) {
 			s.healAndRecover()
 		})
 	}
+}
+
+// runRaisedPowerScript runs steps at height 20, where the first validator has 54% of the power. It had 25% in backup.
+func runRaisedPowerScript(t *testing.T, steps func(s *script, backup *crashfs.FS)) {
+	t.Helper()
+	runScriptWithSeed(t, 0, func(config *clusterConfig) {
+		config.powers, config.parameters.EpochLength = []types.Power{2, 2, 2, 2}, 16
+	}, func(s *script) {
+		backup := s.nodes[0].disk.Clone()
+		s.workload.submitReconfiguration(s.newReconfiguration([]types.Power{7, 2, 2, 2}))
+		s.enterHeight(20)
+		s.requireCondition(s.view.Validators.GetTotalPower() == 13, "the power was not raised")
+		steps(s, backup)
+	})
+}
+
+func TestRestoredValidatorSignsNothingWithAStalePeerOfAnIntermediateSet(t *testing.T) {
+	runRaisedPowerScript(t, func(s *script, backup *crashfs.FS) {
+		restored, stale := s.nodes[0], s.nodes[3]
+		stale.kill()
+		reversal := s.newReconfiguration(s.config.powers)
+		reversal.changes, reversal.predecessorCount = action.Changes{&action.SetPower{Validator: modelchain.NewValidator(0, 0, 2).Name, Power: 2}}, 1
+		s.workload.submitReconfiguration(reversal)
+		s.awaitCommit(2*time.Minute, 36, s.listOtherNodes(stale)...)
+		s.requireCondition(s.commits.views[36].Validators.GetTotalPower() == 8, "the power was not lowered")
+		restored.kill()
+		s.isolateNodes(restored, stale)
+		stale.start()
+		s.restoreAndStart(restored, backup)
+		s.runFor(time.Minute)
+		s.requireNoViolation()
+		s.requireCondition(restored.getTip() == stale.getTip(), "the restored validator has not reached the intermediate set")
+		s.healAndRecover()
+	})
+}
+
+func TestRestoredValidatorOfEveryCurrentQuorumResumesWithTwoThirdsOfTheOthers(t *testing.T) {
+	runRaisedPowerScript(t, func(s *script, backup *crashfs.FS) {
+		s.nodes[3].kill()
+		s.nodes[0].kill()
+		s.restoreAndStart(s.nodes[0], backup)
+		s.awaitCommit(time.Minute, 24, s.nodes[:3]...)
+	})
+}
+
+func TestValidatorWhosePowerRoseWhileItWasDownResumesWithAnyQuorum(t *testing.T) {
+	runScriptWithSeed(t, 0, func(config *clusterConfig) {
+		config.powers, config.parameters.EpochLength = []types.Power{2, 2, 2, 2}, 16
+	}, func(s *script) {
+		s.nodes[0].kill()
+		s.workload.submitReconfiguration(s.newReconfiguration([]types.Power{7, 2, 2, 2}))
+		s.awaitCommit(2*time.Minute, 16, s.nodes[1:]...)
+		s.nodes[2].kill()
+		s.nodes[3].kill()
+		s.nodes[0].start()
+		s.awaitCommit(2*time.Minute, 20, s.nodes[:2]...)
+	})
 }
 
 func TestRestoredQuorumOfAnOldSetSignsNothingWhileItIsCutOff(t *testing.T) {

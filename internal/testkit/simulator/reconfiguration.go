@@ -16,6 +16,8 @@ type reconfiguration struct {
 	validators *types.ValidatorSet
 	changes    action.Changes
 	proofs     []action.OwnershipProof
+	// predecessorCount is the number of proposals that are enacted before this one.
+	predecessorCount int
 }
 
 // newReconfiguration gives identity i the power powers[i]. A power of 0 leaves it out of the set.
@@ -38,7 +40,7 @@ func (c *cluster) newReconfiguration(powers []types.Power) *reconfiguration {
 			validators = append(validators, validator)
 		}
 	}
-	return &reconfiguration{modelchain.Must(types.NewValidatorSet(validators)), slices.Concat(additions, updates), proofs}
+	return &reconfiguration{validators: modelchain.Must(types.NewValidatorSet(validators)), changes: slices.Concat(additions, updates), proofs: proofs}
 }
 
 // drawReconfiguration seats every candidate and changes or removes honest validators. It returns nil
@@ -75,7 +77,7 @@ func (w *workload) submitReconfiguration(planned *reconfiguration) {
 	var submit func()
 	submit = func() {
 		if entry := drawElement(c.Scheduler, c.nodes...); entry.replica != nil {
-			if directory, _ := entry.replica.State.GetDirectory(); len(directory.Enacted) > 0 {
+			if directory, _ := entry.replica.State.GetDirectory(); len(directory.Enacted) > planned.predecessorCount {
 				return
 			}
 			body := types.BatchBody{
