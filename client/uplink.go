@@ -17,6 +17,8 @@ const (
 	slowStartRoundTripCount = 6
 	// uplinkMemory is how long a slow upload counts as evidence, and the time constant of the byte counts.
 	uplinkMemory = 2 * time.Second
+	// majorityMemory is how long slow uploads to a majority of the nodes suspend failover.
+	majorityMemory = 8 * time.Second
 	// An upload has stalled after minUploadStallTime plus stallRoundTripCount round trips of the full link without an acknowledgement.
 	minUploadStallTime  = 500 * time.Millisecond
 	stallRoundTripCount = 4
@@ -39,6 +41,23 @@ type socketProgress struct {
 	socketSample
 	// The socket has had a backlog since backlogTime. progressTime is the later of that and its last acknowledgement.
 	sampleTime, backlogTime, progressTime time.Time
+	// pendingWrites has the samples whose queued bytes are not all acknowledged, oldest first.
+	pendingWrites []pendingWrite
+}
+
+// pendingWrite says that the bytes of a socket up to endOffset were written by sampleTime.
+type pendingWrite struct {
+	endOffset  uint64
+	sampleTime time.Time
+}
+
+// updatePendingWrites reports whether a byte is unacknowledged for longer than the distance to the node explains.
+func (p *socketProgress) updatePendingWrites(sample socketSample, now time.Time) (isOverdue bool) {
+	if endOffset := sample.acknowledgedBytes + sample.queuedBytes; endOffset > p.acknowledgedBytes+p.queuedBytes {
+		p.pendingWrites = append(p.pendingWrites, pendingWrite{endOffset, now})
+	}
+	p.pendingWrites = slices.DeleteFunc(p.pendingWrites, func(write pendingWrite) bool { return write.endOffset <= sample.acknowledgedBytes })
+	return len(p.pendingWrites) > 0 && now.Sub(p.pendingWrites[0].sampleTime) > sample.minRoundTrip+probeInterval/2
 }
 
 // applySample returns the bytes that were acknowledged since the previous sample. Bytes that wait for
@@ -46,7 +65,8 @@ type socketProgress struct {
 func (p *socketProgress) applySample(sample socketSample, now time.Time) (byteCount uint64, hasBacklog bool) {
 	byteCount, interval := sample.acknowledgedBytes-p.acknowledgedBytes, now.Sub(p.sampleTime)
 	isReceiverLimited := sample.receiverLimitedTime-p.receiverLimitedTime > interval/2 && sample.roundTrip < sample.minRoundTrip+slowUploadTime
-	if hasBacklog = (sample.unsentBytes > 0 || byteCount < p.queuedBytes) && !isReceiverLimited && interval < uplinkMemory; !hasBacklog {
+	isOverdue := p.updatePendingWrites(sample, now)
+	if hasBacklog = (sample.unsentBytes > 0 || isOverdue) && !isReceiverLimited && interval < uplinkMemory; !hasBacklog {
 		p.backlogTime = now
 	}
 	if !hasBacklog || byteCount > 0 {
@@ -71,7 +91,8 @@ func (f *expiringFlag) isSet() bool {
 // uploadMeter follows the sockets to one node.
 type uploadMeter struct {
 	// progress says that a socket has a backlog and has not stalled, and slowness that its upload is slow too.
-	progress, slowness expiringFlag
+	// recentSlowness keeps slowness for uplinkMemory.
+	progress, slowness, recentSlowness expiringFlag
 
 	mutex   sync.Mutex
 	sockets map[net.Conn]*socketProgress
@@ -101,7 +122,9 @@ func (m *uploadMeter) addSocket(socket net.Conn) {
 // uplink notices that the client's own link limits its uploads. A copy of a request would then only
 // slow down the original, and so would further requests. See journal/slow-uplink-file-never-finishes.md.
 type uplink struct {
-	congestion expiringFlag
+	// congestion limits requests to the measured throughput. Only majoritySlowness also suspends failover:
+	// until then, the copies of a request show whether other nodes take it faster.
+	congestion, majoritySlowness expiringFlag
 	// isPrompt says that most of recentBytes met no backlog, so that a slow upload is the fault of its node.
 	isPrompt atomic.Bool
 	// recentBytes were acknowledged in about the last uplinkMemory.
@@ -118,14 +141,21 @@ type uplink struct {
 // sampleSockets finds the link full once the uploads to two nodes are slow, because a single one may have a slow link itself.
 // That holds while any upload is slow, unless most bytes reach their nodes promptly.
 func (u *uplink) sampleSockets(nodes []*node, takeSample func(net.Conn) (sample socketSample, isOpen bool)) {
-	now, slowNodeCount := time.Now(), 0
+	now, slowNodeCount, recentSlowNodeCount := time.Now(), 0, 0
 	decay := math.Exp(-now.Sub(u.sampleTime).Seconds() / uplinkMemory.Seconds())
 	u.sampleTime, u.backlogBytes, u.promptBytes = now, u.backlogBytes*decay, u.promptBytes*decay
 	u.stallTimeout = time.Duration(float64(u.stallTimeout) * decay)
 	for _, n := range nodes {
 		if u.sampleNode(&n.uploads, takeSample) {
 			slowNodeCount++
+			n.uploads.recentSlowness.setFor(uplinkMemory)
 		}
+		if n.uploads.recentSlowness.isSet() {
+			recentSlowNodeCount++
+		}
+	}
+	if 2*recentSlowNodeCount > len(nodes) {
+		u.majoritySlowness.setFor(majorityMemory)
 	}
 	u.recentBytes.Store(int64(u.backlogBytes + u.promptBytes))
 	u.isPrompt.Store(u.promptBytes > 2*u.backlogBytes)
@@ -177,8 +207,10 @@ func (u *uplink) recordFailedHedge(pendingNodes []*node) {
 
 func (u *uplink) isFull() bool { return u.congestion.isSet() }
 
-// isDelaying reports whether the full link explains the silence of n.
-func (u *uplink) isDelaying(n *node) bool { return u.isFull() && n.uploads.progress.isSet() }
+// isDelaying reports whether the full link explains the silence of n. A minority of slow nodes can neither cause nor prolong that.
+func (u *uplink) isDelaying(n *node) bool {
+	return u.isFull() && u.majoritySlowness.isSet() && n.uploads.progress.isSet()
+}
 
 // tryReserveBytes adds byteCount to submissionBytes, unless a full link needs uplinkMemory for the earlier ones.
 // Requests that share the link for longer may all exceed a node's read timeout.

@@ -236,3 +236,43 @@ func TestSubmissionWaitsWhileEarlierOnesFillTheUplink(t *testing.T) {
 		t.Errorf("submissionBytes is %d after the last attempt, expected 0", link.submissionBytes.Load())
 	}
 }
+
+func TestBytesInFlightAreNoBacklog(t *testing.T) {
+	for _, roundTripSampleCount := range []uint64{0, 1, 2, 6} {
+		for _, queueSampleCount := range []uint64{0, 2} {
+			var progress socketProgress
+			now, hasBacklog := time.Now(), false
+			for sampleCount := range uint64(20) {
+				pendingCount := min(sampleCount, roundTripSampleCount+queueSampleCount)
+				now = now.Add(probeInterval)
+				_, hasBacklog = progress.applySample(socketSample{
+					acknowledgedBytes: (sampleCount - pendingCount) * slowLinkRate, queuedBytes: pendingCount * slowLinkRate,
+					minRoundTrip: time.Duration(roundTripSampleCount) * probeInterval,
+				}, now)
+			}
+			if hasBacklog != (queueSampleCount > 0) {
+				t.Errorf("hasBacklog is %t with a round trip of %d samples and a queue of %d", hasBacklog, roundTripSampleCount, queueSampleCount)
+			}
+		}
+	}
+}
+
+func TestSlowMinorityDoesNotSuspendFailover(t *testing.T) {
+	for _, slowNodeCount := range []int{1, 2} {
+		synctest.Test(t, func(t *testing.T) {
+			link := startSimulatedLink(t, fastLinkRate, slices.Repeat([]simulatedSocket{{maxRate: slowLinkRate}}, slowNodeCount)...)
+			// The link was full until now.
+			link.uplink.congestion.setFor(uplinkMemory)
+			link.uplink.majoritySlowness.setFor(majorityMemory)
+			for _, n := range link.nodes[:slowNodeCount] {
+				go func() { _ = link.uploadBytes(t.Context(), n, 1<<20) }()
+			}
+			time.Sleep(majorityMemory)
+			ctx, cancel := context.WithTimeout(t.Context(), 3*link.minHedgeDelay)
+			defer cancel()
+			if err := link.runRequest(ctx, 1<<20); err != nil || link.uplink.isFull() {
+				t.Errorf("%d slow nodes: the error is %v and isFull is %t, expected neither", slowNodeCount, err, link.uplink.isFull())
+			}
+		})
+	}
+}
