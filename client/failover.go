@@ -139,12 +139,19 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 	askNodes := func(minCount int) {
 		for ; len(candidates) > 0 && (minCount > 0 || needsMoreNodes(listExpectedNodes())); minCount, candidates = minCount-1, candidates[1:] {
 			startTimes[candidates[0]] = time.Now()
-			hedgeDelay = max(hedgeDelay, pool.getHedgeDelay()+r.workTime+candidates[0].getTransitTime())
+			if !hedges.isComparison {
+				hedgeDelay = max(hedgeDelay, pool.getHedgeDelay()+r.workTime+candidates[0].getTransitTime())
+			}
 			go r.askNode(withDownloadMeters(ctx, &pool.downloads, &candidates[0].downloads), candidates[0], answers)
 		}
 	}
 	if askNodes(1); len(startTimes) == 0 {
 		return nil
+	}
+	if index, isComparison := ctx.Value(comparisonIndexKey{}).(int); isComparison && len(candidates) > 0 {
+		index %= len(candidates)
+		hedges.isComparison, candidates = true, slices.Concat(candidates[index:], candidates[:index])
+		hedgeDelay = max(pool.minHedgeDelay, slowDownloadTime) // The adaptive delay has grown with the slow pages.
 	}
 	hedge, retry, timeout := time.NewTicker(hedgeDelay), time.NewTicker(maxBackoff), time.NewTimer(passTimeout+r.workTime)
 	defer timeout.Stop()
@@ -179,7 +186,7 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 			switch handleAnswer(answer) {
 			case acceptAnswer:
 				pool.recordResponseTime(answer.node, responseTime-r.workTime)
-				markSilentNodes(startTimes, max(hedgeDelay, 2*responseTime))
+				markSilentNodes(startTimes, max(hedgeDelay, 2*responseTime), hedges.isComparison)
 				return nil
 			case abortPass:
 				return nil
@@ -199,6 +206,8 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 type hedgePolicy struct {
 	pool     *nodePool
 	isCostly bool
+	// If isComparison, the first hedge asks one further node despite a slow download, and sets hasCompared.
+	isComparison, hasCompared bool
 	// The answers of nodes that were asked before hedgeTime are overdue, and no longer expected.
 	startTime, hedgeTime           time.Time
 	hedgeCount, downloadHedgeCount int
@@ -212,9 +221,14 @@ func (h *hedgePolicy) planHedge(pendingNodes []*node, hedgeDelay time.Duration, 
 		h.pool.uplink.recordFailedHedge(pendingNodes)
 	}
 	isDownloading, isDelayed := h.pool.downloads.isDownloading(), h.pool.isDelayedByLink(pendingNodes)
+	// The hedgeDelay of a comparison is too short to show silence.
+	isDownloading = isDownloading || (h.isComparison && time.Since(h.startTime) < downloadMemory)
 	switch {
 	case isDownloading && h.minResponseTime < max(hedgeDelay, time.Since(h.startTime)/2):
 		h.minResponseTime, h.hedgeTime = math.MaxInt64, time.Now().Add(-max(hedgeDelay/2, h.minResponseTime))
+		return 1, true
+	case h.isComparison && !h.hasCompared:
+		h.hasCompared = true
 		return 1, true
 	case isDelayed && time.Since(h.startTime) >= downloadHedgeDelay<<h.downloadHedgeCount:
 		h.downloadHedgeCount++
@@ -237,7 +251,7 @@ func (p *nodePool) isDelayedByLink(pendingNodes []*node) bool {
 }
 
 func (r request[T]) askNode(ctx context.Context, n *node, answers chan<- answer[T]) {
-	value, err := r.send(ctx, n)
+	value, err := r.send(context.WithValue(ctx, comparisonIndexKey{}, nil), n) // A nested pass is no comparison.
 	if ctx.Err() != nil {
 		return
 	}
@@ -251,11 +265,11 @@ func (r request[T]) askNode(ctx context.Context, n *node, answers chan<- answer[
 	}
 }
 
-func markSilentNodes(startTimes map[*node]time.Time, maxSilence time.Duration) {
+func markSilentNodes(startTimes map[*node]time.Time, maxSilence time.Duration, isComparison bool) {
 	for n, startTime := range startTimes {
 		switch silence := time.Since(startTime); {
 		case silence < maxSilence:
-		case silence >= downloadHedgeDelay && n.downloads.isDownloading():
+		case (isComparison || silence >= downloadHedgeDelay) && n.downloads.isDownloading():
 			n.markDown(invalidProofPenalty) // Another node was much faster over the same link.
 		default:
 			n.markDown(failurePenalty)

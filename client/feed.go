@@ -54,7 +54,7 @@ func (c *Client) ReadFeed(ctx context.Context, request FeedRequest) (*FeedPage, 
 	}
 	ownFirm := c.selectOwnFirm(request.Firm)
 	return retryRead(ctx, c, ownFirm, func(ctx context.Context) (page *FeedPage, err error) {
-		c.feedPages.readPage(&c.pool.downloads, func(pageSize uint32) (entryCount int) {
+		c.feedPages.readPage(ctx, &c.pool.downloads, func(ctx context.Context, pageSize uint32) (entryCount int) {
 			page, err = c.runFeedPass(ctx, ownFirm, workTime, &zuvarov1.ReadFeedRequest{
 				Firm: request.Firm, Cursor: convertPosition(cursor), PageSize: cmp.Or(request.PageSize, pageSize), Follow: request.Follow, IncludeProofs: true,
 			})

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"sync/atomic"
 	"time"
 
@@ -14,15 +15,34 @@ const (
 	initialPageSize = 625
 	minPageSize     = 32
 	targetPageTime  = 2 * time.Second
+	// maxComparisonDoublings bounds the growth of the interval between comparisons.
+	maxComparisonDoublings = 3
 )
 
 // pageSizer chooses the default page size of one kind of read, so that a page arrives before it is requested again.
-type pageSizer struct{ size atomic.Uint32 }
+type pageSizer struct {
+	size atomic.Uint32
+	// slowPageTime is the duration in nanoseconds of the consecutive slow pages since the last of comparisonCount comparisons.
+	slowPageTime, comparisonCount atomic.Int64
+}
+
+// comparisonIndexKey marks the context of a comparison: a pass that asks one further node early, to tell a slow node
+// from a full downlink. Its int value selects that node.
+type comparisonIndexKey struct{}
+
+// planComparison marks ctx once slow pages have together taken downloadHedgeDelay, which then doubles. No single page takes that long.
+func (s *pageSizer) planComparison(ctx context.Context) context.Context {
+	if time.Duration(s.slowPageTime.Load()) < downloadHedgeDelay<<min(s.comparisonCount.Load(), maxComparisonDoublings) {
+		return ctx
+	}
+	s.slowPageTime.Store(0)
+	return context.WithValue(ctx, comparisonIndexKey{}, int(s.comparisonCount.Add(1)-1))
+}
 
 // readPage calls read with the current size, and adapts that to its duration.
-func (s *pageSizer) readPage(downloads *downloadMeter, read func(pageSize uint32) (entryCount int)) {
+func (s *pageSizer) readPage(ctx context.Context, downloads *downloadMeter, read func(ctx context.Context, pageSize uint32) (entryCount int)) {
 	size, startTime := cmp.Or(s.size.Load(), initialPageSize), time.Now()
-	isFull := read(size) >= int(size)
+	isFull := read(s.planComparison(ctx), size) >= int(size)
 	if duration := time.Since(startTime); duration > 2*targetPageTime {
 		size /= 2
 	} else if isFull && duration < targetPageTime/2 {
@@ -30,6 +50,10 @@ func (s *pageSizer) readPage(downloads *downloadMeter, read func(pageSize uint32
 	}
 	if arrivalTime := downloads.arrivalTime.Load(); arrivalTime == nil || !arrivalTime.After(startTime) {
 		size = max(size, initialPageSize)
+		s.slowPageTime.Store(0)
+		s.comparisonCount.Store(0)
+	} else {
+		s.slowPageTime.Add(int64(time.Since(startTime)))
 	}
 	s.size.Store(min(max(size, minPageSize), zuvarov1.MaxPageSize))
 }

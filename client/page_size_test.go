@@ -3,7 +3,10 @@ package client
 import (
 	"cmp"
 	"context"
+	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -52,6 +55,70 @@ func TestDefaultPageOfAStatementFollowsTheLink(t *testing.T) {
 			if entryCount != int(test.expectedSize) {
 				t.Errorf("%+v: the sixth page has %d entries", test, entryCount)
 			}
+		}
+	})
+}
+
+// readPages reads entryCount entries from the first of seven nodes, or from three others. It returns the number of requests.
+func readPages(t *testing.T, entryCount int, getEntryTime func(nodeIndex int) time.Duration) int {
+	pool := &nodePool{minHedgeDelay: 100 * time.Millisecond}
+	for range 7 {
+		pool.nodes = append(pool.nodes, new(node))
+	}
+	var sizer pageSizer
+	var requestCount atomic.Int64
+	for entryCount > 0 {
+		sizer.readPage(t.Context(), &pool.downloads, func(ctx context.Context, pageSize uint32) int {
+			var answeredNodes []*node
+			needsMoreNodes := func(pendingNodes []*node) bool {
+				nodes := slices.Concat(answeredNodes, pendingNodes)
+				return len(nodes) < 3 && !slices.Contains(nodes, pool.nodes[0])
+			}
+			err := request[bool]{getCandidates: pool.getAllNodes, workTime: historyReadTime, send: func(ctx context.Context, n *node) (bool, error) {
+				requestCount.Add(1)
+				remainingTime := time.Duration(pageSize) * getEntryTime(slices.Index(pool.nodes, n))
+				for ; remainingTime > slowDownloadTime && wait.ForDelay(ctx, slowDownloadTime) == nil; remainingTime -= slowDownloadTime {
+					pool.downloads.arrivalTime.Store(new(time.Now()))
+					n.downloads.arrivalTime.Store(new(time.Now()))
+				}
+				return true, wait.ForDelay(ctx, remainingTime)
+			}}.askCandidates(ctx, pool, needsMoreNodes, func(answer answer[bool]) passAction {
+				if answeredNodes = append(answeredNodes, answer.node); needsMoreNodes(nil) {
+					return awaitPendingNodes
+				}
+				return acceptAnswer
+			})
+			if entryCount -= int(pageSize); err != nil {
+				t.Fatal(err)
+			}
+			return int(pageSize)
+		})
+	}
+	return int(requestCount.Load())
+}
+
+func TestPagedReadLeavesASlowOwnNode(t *testing.T) {
+	for slowNodeCount, maxDuration := range map[int]time.Duration{1: 2 * downloadHedgeDelay, 2: 4 * downloadHedgeDelay} {
+		synctest.Test(t, func(t *testing.T) {
+			startTime := time.Now()
+			readPages(t, 60_000, func(nodeIndex int) time.Duration {
+				if nodeIndex < slowNodeCount {
+					return 2 * time.Millisecond
+				}
+				return time.Microsecond
+			})
+			if duration := time.Since(startTime); duration > maxDuration {
+				t.Errorf("the read took %v with %d slow nodes, expected at most %v", duration, slowNodeCount, maxDuration)
+			}
+		})
+	}
+}
+
+func TestPagedReadRequestsFewCopiesIfAllNodesAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pageCount, maxCopyCount = 100, 5
+		if requestCount := readPages(t, pageCount*initialPageSize, func(int) time.Duration { return 2 * time.Millisecond }); requestCount > pageCount+maxCopyCount {
+			t.Errorf("%d pages took %d requests, expected at most %d copies", pageCount, requestCount, maxCopyCount)
 		}
 	})
 }

@@ -172,7 +172,7 @@ func convertBound(bound time.Time) int64 {
 
 func (c *Client) readStatementPage(ctx context.Context, ownFirm string, message *zuvarov1.GetStatementRequest) (*zuvarov1.GetStatementResponse, error) {
 	return retryRead(ctx, c, ownFirm, func(ctx context.Context) (page *zuvarov1.GetStatementResponse, err error) {
-		c.statementPages.readPage(&c.pool.downloads, func(pageSize uint32) (entryCount int) {
+		c.statementPages.readPage(ctx, &c.pool.downloads, func(ctx context.Context, pageSize uint32) (entryCount int) {
 			sized := proto.CloneOf(message)
 			sized.PageSize = cmp.Or(message.PageSize, pageSize)
 			page, err = c.runStatementPass(ctx, ownFirm, sized)
