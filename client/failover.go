@@ -148,9 +148,10 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 	if askNodes(1); len(startTimes) == 0 {
 		return nil
 	}
-	if index, isComparison := ctx.Value(comparisonIndexKey{}).(int); isComparison && len(candidates) > 0 {
-		index %= len(candidates)
-		hedges.isComparison, candidates = true, slices.Concat(candidates[index:], candidates[:index])
+	if comparison, isComparison := ctx.Value(nodeComparisonKey{}).(nodeComparison); isComparison && len(candidates) > 0 {
+		index := comparison.candidateIndex % len(candidates)
+		hedges.isComparison, hedges.expectedDuration = true, comparison.expectedDuration
+		candidates = slices.Concat(candidates[index:], candidates[:index])
 		hedgeDelay = max(pool.minHedgeDelay, slowDownloadTime) // The adaptive delay has grown with the slow pages.
 	}
 	hedge, retry, timeout := time.NewTicker(hedgeDelay), time.NewTicker(maxBackoff), time.NewTimer(passTimeout+r.workTime)
@@ -186,7 +187,9 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 			switch handleAnswer(answer) {
 			case acceptAnswer:
 				pool.recordResponseTime(answer.node, responseTime-r.workTime)
-				markSilentNodes(startTimes, max(hedgeDelay, 2*responseTime), hedges.isComparison)
+				if !hedges.hasComparisonFailed() {
+					markSilentNodes(startTimes, max(hedgeDelay, 2*responseTime), hedges.isComparison)
+				}
 				return nil
 			case abortPass:
 				return nil
@@ -208,6 +211,7 @@ type hedgePolicy struct {
 	isCostly bool
 	// If isComparison, the first hedge asks one further node despite a slow download, and sets hasCompared.
 	isComparison, hasCompared bool
+	expectedDuration          time.Duration
 	// The answers of nodes that were asked before hedgeTime are overdue, and no longer expected.
 	startTime, hedgeTime           time.Time
 	hedgeCount, downloadHedgeCount int
@@ -224,6 +228,8 @@ func (h *hedgePolicy) planHedge(pendingNodes []*node, hedgeDelay time.Duration, 
 	// The hedgeDelay of a comparison is too short to show silence.
 	isDownloading = isDownloading || (h.isComparison && time.Since(h.startTime) < downloadMemory)
 	switch {
+	case isDownloading && h.hasComparisonFailed():
+		return 0, false
 	case isDownloading && h.minResponseTime < max(hedgeDelay, time.Since(h.startTime)/2):
 		h.minResponseTime, h.hedgeTime = math.MaxInt64, time.Now().Add(-max(hedgeDelay/2, h.minResponseTime))
 		return 1, true
@@ -245,13 +251,20 @@ func (h *hedgePolicy) planHedge(pendingNodes []*node, hedgeDelay time.Duration, 
 	return 1 << min(h.hedgeCount, 3), true
 }
 
+// hasComparisonFailed reports whether the other nodes have been no faster. A copy that wins now may only have
+// starved the original. From downloadHedgeDelay on, the rules of any pass apply.
+func (h *hedgePolicy) hasComparisonFailed() bool {
+	elapsed := time.Since(h.startTime)
+	return h.isComparison && elapsed > h.expectedDuration && elapsed < downloadHedgeDelay
+}
+
 // isDelayedByLink reports whether the client's link, in either direction, explains the silence of one of pendingNodes.
 func (p *nodePool) isDelayedByLink(pendingNodes []*node) bool {
 	return p.downloads.isDownloading() || slices.ContainsFunc(pendingNodes, p.uplink.isDelaying)
 }
 
 func (r request[T]) askNode(ctx context.Context, n *node, answers chan<- answer[T]) {
-	value, err := r.send(context.WithValue(ctx, comparisonIndexKey{}, nil), n) // A nested pass is no comparison.
+	value, err := r.send(context.WithValue(ctx, nodeComparisonKey{}, nil), n) // A nested pass is no comparison.
 	if ctx.Err() != nil {
 		return
 	}

@@ -24,25 +24,35 @@ type pageSizer struct {
 	size atomic.Uint32
 	// slowPageTime is the duration in nanoseconds of the consecutive slow pages since the last of comparisonCount comparisons.
 	slowPageTime, comparisonCount atomic.Int64
+	// entryTime is the duration in nanoseconds of the last slow page, divided by its size.
+	entryTime atomic.Int64
 }
 
-// comparisonIndexKey marks the context of a comparison: a pass that asks one further node early, to tell a slow node
-// from a full downlink. Its int value selects that node.
-type comparisonIndexKey struct{}
+// nodeComparison makes a pass ask one further node early, to tell a slow node from a full downlink.
+type nodeComparison struct {
+	// candidateIndex selects that node, modulo the number of candidates.
+	candidateIndex int
+	// expectedDuration is what the page would take at the previous rate. On a full link, no copy arrives sooner.
+	expectedDuration time.Duration
+}
+
+type nodeComparisonKey struct{}
 
 // planComparison marks ctx once slow pages have together taken downloadHedgeDelay, which then doubles. No single page takes that long.
-func (s *pageSizer) planComparison(ctx context.Context) context.Context {
+func (s *pageSizer) planComparison(ctx context.Context, pageSize uint32) context.Context {
 	if time.Duration(s.slowPageTime.Load()) < downloadHedgeDelay<<min(s.comparisonCount.Load(), maxComparisonDoublings) {
 		return ctx
 	}
 	s.slowPageTime.Store(0)
-	return context.WithValue(ctx, comparisonIndexKey{}, int(s.comparisonCount.Add(1)-1))
+	return context.WithValue(ctx, nodeComparisonKey{}, nodeComparison{
+		candidateIndex: int(s.comparisonCount.Add(1) - 1), expectedDuration: time.Duration(s.entryTime.Load() * int64(pageSize)),
+	})
 }
 
 // readPage calls read with the current size, and adapts that to its duration.
 func (s *pageSizer) readPage(ctx context.Context, downloads *downloadMeter, read func(ctx context.Context, pageSize uint32) (entryCount int)) {
 	size, startTime := cmp.Or(s.size.Load(), initialPageSize), time.Now()
-	isFull := read(s.planComparison(ctx), size) >= int(size)
+	isFull, requestedSize := read(s.planComparison(ctx, size), size) >= int(size), size
 	if duration := time.Since(startTime); duration > 2*targetPageTime {
 		size /= 2
 	} else if isFull && duration < targetPageTime/2 {
@@ -54,6 +64,7 @@ func (s *pageSizer) readPage(ctx context.Context, downloads *downloadMeter, read
 		s.comparisonCount.Store(0)
 	} else {
 		s.slowPageTime.Add(int64(time.Since(startTime)))
+		s.entryTime.Store(int64(time.Since(startTime)) / int64(requestedSize))
 	}
 	s.size.Store(min(max(size, minPageSize), zuvarov1.MaxPageSize))
 }

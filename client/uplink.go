@@ -18,7 +18,9 @@ const (
 	// uplinkMemory is how long a slow upload counts as evidence, and the time constant of the byte counts.
 	uplinkMemory = 2 * time.Second
 	// majorityMemory is how long slow uploads to a majority of the nodes suspend failover.
-	majorityMemory = 8 * time.Second
+	// It doubles up to maxMajorityDoublings times while the link stays full, because each renewal costs copies.
+	majorityMemory       = 8 * time.Second
+	maxMajorityDoublings = 2
 	// An upload has stalled after minUploadStallTime plus stallRoundTripCount round trips of the full link without an acknowledgement.
 	minUploadStallTime  = 500 * time.Millisecond
 	stallRoundTripCount = 4
@@ -91,7 +93,7 @@ func (f *expiringFlag) isSet() bool {
 // uploadMeter follows the sockets to one node.
 type uploadMeter struct {
 	// progress says that a socket has a backlog and has not stalled, and slowness that its upload is slow too.
-	// recentSlowness keeps slowness for uplinkMemory.
+	// recentSlowness keeps slowness for uplinkMemory plus the stall timeout.
 	progress, slowness, recentSlowness expiringFlag
 
 	mutex   sync.Mutex
@@ -136,6 +138,8 @@ type uplink struct {
 	backlogBytes, promptBytes float64
 	sampleTime                time.Time
 	stallTimeout              time.Duration
+	// majorityCount is how often majoritySlowness has begun since the link was last not full.
+	majorityCount int
 }
 
 // sampleSockets finds the link full once the uploads to two nodes are slow, because a single one may have a slow link itself.
@@ -148,15 +152,13 @@ func (u *uplink) sampleSockets(nodes []*node, takeSample func(net.Conn) (sample 
 	for _, n := range nodes {
 		if u.sampleNode(&n.uploads, takeSample) {
 			slowNodeCount++
-			n.uploads.recentSlowness.setFor(uplinkMemory)
+			n.uploads.recentSlowness.setFor(uplinkMemory + u.stallTimeout)
 		}
 		if n.uploads.recentSlowness.isSet() {
 			recentSlowNodeCount++
 		}
 	}
-	if 2*recentSlowNodeCount > len(nodes) {
-		u.majoritySlowness.setFor(majorityMemory)
-	}
+	u.updateMajoritySlowness(2*recentSlowNodeCount > len(nodes))
 	u.recentBytes.Store(int64(u.backlogBytes + u.promptBytes))
 	u.isPrompt.Store(u.promptBytes > 2*u.backlogBytes)
 	switch {
@@ -165,6 +167,19 @@ func (u *uplink) sampleSockets(nodes []*node, takeSample func(net.Conn) (sample 
 	case slowNodeCount >= min(2, len(nodes)) || (slowNodeCount > 0 && u.isFull()):
 		u.congestion.setFor(uplinkMemory)
 	}
+}
+
+func (u *uplink) updateMajoritySlowness(isMajoritySlow bool) {
+	if !u.isFull() {
+		u.majorityCount = 0
+	}
+	if !isMajoritySlow {
+		return
+	}
+	if u.majorityCount == 0 || !u.majoritySlowness.isSet() {
+		u.majorityCount++
+	}
+	u.majoritySlowness.setFor(majorityMemory << min(u.majorityCount-1, maxMajorityDoublings))
 }
 
 func (u *uplink) sampleNode(meter *uploadMeter, takeSample func(net.Conn) (socketSample, bool)) (isSlow bool) {
