@@ -11,7 +11,7 @@
 | 1 Mbit/s, 30,000 | As above | 28 to 38 s, 3.2 to 3.9 MB |
 | 10 Mbit/s, 250,000, 16 nodes | 46,636 `unknown`, 228 MB | 27 s, 30 MB |
 | 20 Mbit/s, 100,000 | 9.4 s, 21 MB | 5.5 s, 10 MB |
-| 128 kbit/s, 10,000 | Not run | 146 s, 2.3 MB |
+| 128 kbit/s, 10,000 | Not run | 146 s, 2.3 MB; [later runs did not finish](slow-node-taken-for-full-uplink.md) |
 | Unlimited, 30,000; two nodes have a slow link, read slowly, or read nothing | 2.9, 1.9 and 2.8 s | 2.8, 1.9 and 3.0 s |
 | Unlimited, 200,000 | 6.4 s | 6.8 s |
 
