@@ -55,6 +55,7 @@ These were judged by reasoning, and not built.
 | [`recreated-record-signs-again`](recreate-record-loses-acknowledged.md) | A height whose every copy is lost looks like one that was never reached |
 | [`stale-agreed-height`](recreate-record-misses-joined-validator.md) | No running node has a trace of the later blocks |
 | [`signer-lies-about-its-disk`](signer-lies-about-its-disk.md) | A validator without a disk can send all that an honest one sends |
+| [`isolated-old-backup-signs-again`](old-backup-signs-again.md) | A restored quorum that hears nobody else sees what it would see after a long outage |
 | [`retired-set-forges-receipt`](retired-set-forges-receipt.md) | The forged file is what an honest chain without the retirement could have produced |
 | [`adjacent-commits-name-nobody`](fork-verdicts.md) | An honest validator can sign both after amnesia, and the forger chooses the format of its proof |
 | [`invalid-votes-hide-equivocation`](invalid-votes-hide-equivocation.md) | A peer can send more invalid votes than any node can check in 20 heights |

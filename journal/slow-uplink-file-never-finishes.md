@@ -24,3 +24,5 @@ The first row has three runs after the fix; the other figures are single runs on
   Behind a local TCP proxy, 29,470 and 22,080 rows of the first case were `unknown` after 181 s and 22.6 MB (queues of 30 and 100 packets). All settled without the proxy, and with it if `offset_ms` paced them.
   No other system was run. A fix must infer the link's rate from answers alone, where a full link looks like silent nodes; none was built. `TestReferenceCheckFinishesOnASlowUplinkThatNoSocketShows` is expected to fail.
 - **Tests.** `client/uplink_test.go`, in virtual time, and `TestUplinkCountsTheAcknowledgedBytesOfATLSSocket`.
+
+**Suspected, from reading only.** With a full uplink and no quorum of indexes, a shortened reference check repeats its undecided first references. Used ones after them would stay `unknown` until a quorum returns.
