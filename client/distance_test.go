@@ -8,8 +8,8 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/client"
 )
 
+// This test is not parallel: another one can saturate the process, and so add seconds to the round trips that it sets.
 func TestDistantOwnNodeAnswersTheCheckAndANearNodeGetsTheBatch(t *testing.T) {
-	t.Parallel()
 	f := newFixture(t, longWindow)
 	f.setFaults(nodeFaults{roundTrip: 200 * time.Millisecond}, 0)
 	c, rowCount := f.newClient(0), 0
