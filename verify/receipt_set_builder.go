@@ -57,6 +57,23 @@ func (b *ReceiptSetBuilder) AddEncodedSet(data []byte) error {
 	if err != nil {
 		return err
 	}
+	return b.addSet(set)
+}
+
+// VerifyAndAddSet is AddEncodedSet, but adds nothing unless every receipt of data verifies from anchor.
+// Use it for a set that was stored: one damaged certificate would make the whole new set prove nothing.
+func (b *ReceiptSetBuilder) VerifyAndAddSet(anchor *Anchor, data []byte) error {
+	set, err := DecodeReceiptSet(data)
+	if err != nil || len(set.epochs) == 0 {
+		return err
+	}
+	if _, err := set.verifyBranches(anchor); err != nil {
+		return err
+	}
+	return b.addSet(set)
+}
+
+func (b *ReceiptSetBuilder) addSet(set *ReceiptSet) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, epoch := range set.epochs {

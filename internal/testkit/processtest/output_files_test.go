@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -102,6 +103,23 @@ func TestOverlappingRunsKeepEveryReceiptOfASet(t *testing.T) {
 		expectText(t, devnettest.Run(t, 2, "transfer", "submit", payments, "--devnet", directory, "--receipt-set", path).Stderr, "receipt set")
 		devnettest.Run(t, 1, "transfer", "get", "--firm", "firm00", "--reference", "SET-LAST", "--devnet", directory)
 	}
+}
+
+func TestSetWithADamagedCertificateIsRefusedBeforeThePayment(t *testing.T) {
+	t.Parallel()
+	cluster := devnettest.Start(t, devnettest.NewInitOptions(t, 1))
+	setPath := filepath.Join(t.TempDir(), "day.receipts")
+	submitRow := func(expectedExitCode int, reference string) string {
+		payments := writeTemporaryFile(t, "payments.csv", paymentHeader+"101,101,0.01,USD,"+reference+",\n")
+		return devnettest.Run(t, expectedExitCode, "transfer", "submit", payments, "--devnet", cluster.Directory, "--receipt-set", setPath).Stderr
+	}
+	submitRow(0, "SET-1")
+	content, err := os.ReadFile(setPath)
+	requireNoError(t, err)
+	damaged := regexp.MustCompile(`("state_root": ?")[0-9a-f]{16}`).ReplaceAll(content, []byte("${1}0123456789abcdef"))
+	requireNoError(t, os.WriteFile(setPath, damaged, 0o600))
+	expectText(t, submitRow(2, "SET-2"), "choose another name")
+	devnettest.Run(t, 1, "transfer", "get", "--firm", "firm00", "--reference", "SET-2", "--devnet", cluster.Directory)
 }
 
 func TestReceiptsDirectoryKeepsAnotherProofOfThePosition(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
 const (
@@ -136,11 +137,20 @@ func (s *transferSubmission) validateFile(c *client.Client, clientConfig client.
 }
 
 func (s *transferSubmission) settleFile(c *client.Client, file *payment.File) error {
-	resultsFile, err := s.createOutputs(file.Path, c.GetGenesis().GetChainID())
+	if s.receiptsDirectory != "" {
+		if err := os.MkdirAll(s.receiptsDirectory, 0o700); err != nil {
+			return newUsageError(err)
+		}
+	}
+	receiptSet, err := s.openReceiptSet(c.GetGenesis())
 	if err != nil {
 		return newUsageError(err)
 	}
-	settlement, rowCount := &payment.Settlement{File: file, ReceiptsDirectory: s.receiptsDirectory, ReceiptSetPath: s.receiptSetPath}, len(file.Rows)
+	resultsFile, err := s.createResultsFile(file.Path)
+	if err != nil {
+		return newUsageError(err)
+	}
+	settlement, rowCount := &payment.Settlement{File: file, ReceiptsDirectory: s.receiptsDirectory, ReceiptSet: receiptSet}, len(file.Rows)
 	stopProgress := trackProgress(s.command.ErrOrStderr(), "Answered", rowCount, settlement.ResultCount.Load)
 	err = settlement.Run(s.command.Context(), c)
 	stopProgress()
@@ -159,16 +169,8 @@ func (s *transferSubmission) settleFile(c *client.Client, file *payment.File) er
 	return nil
 }
 
-// createOutputs runs before anything is sent, so that a wrong path costs nothing. It returns nil without --out.
-func (s *transferSubmission) createOutputs(inputPath string, chainID types.Hash) (*os.File, error) {
-	if s.receiptsDirectory != "" {
-		if err := os.MkdirAll(s.receiptsDirectory, 0o700); err != nil {
-			return nil, err
-		}
-	}
-	if err := s.checkReceiptSetPath(chainID); err != nil {
-		return nil, err
-	}
+// createResultsFile runs before anything is sent, so that a wrong path costs nothing. It returns nil without --out.
+func (s *transferSubmission) createResultsFile(inputPath string) (*os.File, error) {
 	if s.resultsPath == "" {
 		return nil, nil
 	}
@@ -182,19 +184,24 @@ func (s *transferSubmission) createOutputs(inputPath string, chainID types.Hash)
 	return outputfile.Open(s.resultsPath, 0o600, outputfile.MatchPrefix(payment.ResultsHeader))
 }
 
-// checkReceiptSetPath refuses a path that cannot be written, or whose replacement would destroy another kind of file.
-func (s *transferSubmission) checkReceiptSetPath(chainID types.Hash) error {
+// openReceiptSet refuses a path that cannot be written, or whose replacement would destroy another kind of file.
+// It returns nil without --receipt-set.
+func (s *transferSubmission) openReceiptSet(genesis *types.Genesis) (*payment.ReceiptSetFile, error) {
 	if s.receiptSetPath == "" {
-		return nil
+		return nil, nil
 	}
 	if filepath.Clean(s.receiptSetPath) == filepath.Clean(s.resultsPath) {
-		return fmt.Errorf("--receipt-set and --out are both %s; choose another name", s.receiptSetPath)
+		return nil, fmt.Errorf("--receipt-set and --out are both %s; choose another name", s.receiptSetPath)
 	}
 	if info, err := os.Stat(s.receiptSetPath); err == nil && (info.Size() > 0 || !info.Mode().IsRegular()) && !isReceiptSet(s.receiptSetPath) {
-		return fmt.Errorf("--receipt-set %s is another file than a receipt set; choose another name", s.receiptSetPath)
+		return nil, fmt.Errorf("--receipt-set %s is another file than a receipt set; choose another name", s.receiptSetPath)
 	}
 	if err := os.MkdirAll(filepath.Dir(s.receiptSetPath), 0o700); err != nil {
-		return err
+		return nil, err
 	}
-	return payment.CheckReceiptSet(s.receiptSetPath, chainID)
+	anchor, err := verify.NewGenesisAnchor(genesis, types.BLSScheme{})
+	if err != nil {
+		return nil, err
+	}
+	return payment.OpenReceiptSet(s.receiptSetPath, anchor)
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
-	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
@@ -21,50 +20,58 @@ const (
 	setLockTimeout    = 10 * time.Minute
 )
 
-// CheckReceiptSet fails if receipts of chainID cannot be added to the set at path, which need not exist.
-func CheckReceiptSet(path string, chainID types.Hash) error {
-	var set verify.ReceiptSetBuilder
-	lock, err := lockAndReadSet(path, &set)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	if setChainID := set.GetChainID(); setChainID != (types.Hash{}) && setChainID != chainID {
-		return fmt.Errorf("the receipt set %s is of chain %s, expected %s; choose another name", path, setChainID, chainID)
-	}
-	return nil
+// ReceiptSetFile is a receipt set on disk to which receipts can be added.
+type ReceiptSetFile struct {
+	path string
+	// anchor caches its signature checks, so the second read of the file checks only new certificates.
+	anchor *verify.Anchor
 }
 
-// addToReceiptSet keeps the receipts that the file holds, so that neither an interrupted rerun nor another run loses any.
-func addToReceiptSet(path string, set *verify.ReceiptSetBuilder) error {
-	lock, err := lockAndReadSet(path, set)
+// OpenReceiptSet fails unless every receipt of the set at path verifies from anchor. The file need not exist.
+func OpenReceiptSet(path string, anchor *verify.Anchor) (*ReceiptSetFile, error) {
+	f := &ReceiptSetFile{path: path, anchor: anchor.WithCachingScheme()}
+	lock, err := f.acquireLock()
+	if err != nil {
+		return nil, err
+	}
+	// A write replaces the file atomically, so other runs need not wait for this read.
+	return f, errors.Join(lock.Close(), f.readReceipts(new(verify.ReceiptSetBuilder)))
+}
+
+// addReceipts keeps the receipts that the file holds, so that neither an interrupted rerun nor another run loses any.
+func (f *ReceiptSetFile) addReceipts(set *verify.ReceiptSetBuilder) error {
+	lock, err := f.acquireLock()
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	return outputfile.Replace(path, 0o600, func(writer io.Writer) error {
+	if err := f.readReceipts(set); err != nil {
+		return err
+	}
+	return outputfile.Replace(f.path, 0o600, func(writer io.Writer) error {
 		_, err := set.WriteTo(writer)
 		return err
 	})
 }
 
-// lockAndReadSet adds the receipts of the file at path to set. No other run changes the file until lock is closed.
-func lockAndReadSet(path string, set *verify.ReceiptSetBuilder) (lock io.Closer, err error) {
-	lockPath := outputfile.ResolveLinks(path) + setLockSuffix
+// acquireLock waits for other runs. None changes the file until lock is closed.
+func (f *ReceiptSetFile) acquireLock() (lock io.Closer, err error) {
+	lockPath := outputfile.ResolveLinks(f.path) + setLockSuffix
 	for deadline := time.Now().Add(setLockTimeout); ; time.Sleep(setLockRetryDelay) {
 		if lock, err = (vfs.OS{}).Lock(lockPath); !errors.Is(err, vfs.ErrLocked) || time.Now().After(deadline) {
-			break
+			return lock, err
 		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	content, err := os.ReadFile(path)
+}
+
+// readReceipts verifies the receipts of the file, and adds them to set.
+func (f *ReceiptSetFile) readReceipts(set *verify.ReceiptSetBuilder) error {
+	content, err := os.ReadFile(f.path)
 	if err == nil && len(content) > 0 {
-		err = set.AddEncodedSet(content)
+		err = set.VerifyAndAddSet(f.anchor, content)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, errors.Join(fmt.Errorf("add to the receipt set %s: %w", path, err), lock.Close())
+		return fmt.Errorf("add to the receipt set %s: %w; choose another name", f.path, err)
 	}
-	return lock, nil
+	return nil
 }

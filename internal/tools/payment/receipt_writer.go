@@ -24,9 +24,10 @@ const maxReceiptWorkers = 8
 
 // receiptWriter writes receipts as they arrive, and then drops their proofs. A nil writer writes none.
 type receiptWriter struct {
-	// directory gets one file for each receipt, and setPath gets set at the end. Either may be "".
-	directory, setPath string
-	set                verify.ReceiptSetBuilder
+	// directory gets one file for each receipt, and setFile gets set at the end. Either may be unset.
+	directory string
+	setFile   *ReceiptSetFile
+	set       verify.ReceiptSetBuilder
 	// slots has one element for each row without a result, and for each repeat in queue: a repeat has a proof
 	// of its own, of 800 bytes. Other results share the proof of their batch, and delay no payment.
 	slots chan struct{}
@@ -37,12 +38,12 @@ type receiptWriter struct {
 	numberedPaths sync.Map
 }
 
-// startReceiptWriter returns nil if directory and setPath are "".
-func startReceiptWriter(directory, setPath string, rowCount, slotCount int) *receiptWriter {
-	if directory == "" && setPath == "" {
+// startReceiptWriter returns nil if directory and setFile are unset.
+func startReceiptWriter(directory string, setFile *ReceiptSetFile, rowCount, slotCount int) *receiptWriter {
+	if directory == "" && setFile == nil {
 		return nil
 	}
-	w := &receiptWriter{directory: directory, setPath: setPath, slots: make(chan struct{}, slotCount), queue: make(chan client.Result, rowCount)}
+	w := &receiptWriter{directory: directory, setFile: setFile, slots: make(chan struct{}, slotCount), queue: make(chan client.Result, rowCount)}
 	for range min(runtime.GOMAXPROCS(0), maxReceiptWorkers) {
 		w.workers.Go(w.drainQueue)
 	}
@@ -72,10 +73,10 @@ func (w *receiptWriter) waitForFiles() error {
 		return nil
 	}
 	close(w.queue)
-	if err := w.workers.Wait(); err != nil || w.setPath == "" {
+	if err := w.workers.Wait(); err != nil || w.setFile == nil {
 		return err
 	}
-	return addToReceiptSet(w.setPath, &w.set)
+	return w.setFile.addReceipts(&w.set)
 }
 
 // drainQueue keeps releasing slots after an error, so that a full disk does not stop the settlement.
@@ -92,7 +93,7 @@ func (w *receiptWriter) drainQueue() (err error) {
 }
 
 func (w *receiptWriter) writeReceipt(result *client.Result) error {
-	if w.setPath != "" {
+	if w.setFile != nil {
 		if err := result.AddToReceiptSet(&w.set); err != nil || w.directory == "" {
 			return err
 		}

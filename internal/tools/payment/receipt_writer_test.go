@@ -10,7 +10,7 @@ import (
 func TestRowWithoutReceiptReleasesItsSlotAndWritesNoFile(t *testing.T) {
 	const rowCount, slotCount = 20, 2
 	directory := t.TempDir()
-	writer := startReceiptWriter(directory, "", rowCount, slotCount)
+	writer := startReceiptWriter(directory, nil, rowCount, slotCount)
 	for index := range rowCount {
 		writer.reserveSlot()
 		writer.enqueueResult(client.Result{Status: client.StatusUnknown, IsRepeat: index%2 == 0})

@@ -23,8 +23,8 @@ type Settlement struct {
 	File *File
 	// ReceiptsDirectory, if set, is an existing directory that gets one file for each receipt.
 	ReceiptsDirectory string
-	// ReceiptSetPath, if set, gets all receipts as one set, together with those that it holds already.
-	ReceiptSetPath string
+	// ReceiptSet, if set, gets all receipts as one set, together with those that it holds already.
+	ReceiptSet *ReceiptSetFile
 	// ResultCount counts the rows that have their result.
 	ResultCount atomic.Int64
 
@@ -65,7 +65,7 @@ func (s *Settlement) Run(ctx context.Context, c *client.Client) error {
 	rows := s.File.Rows
 	s.results = make([]rowResult, len(rows))
 	defer context.AfterFunc(ctx, func() { _ = c.Close() })() // The caller's own Close reports a fork.
-	receipts := startReceiptWriter(s.ReceiptsDirectory, s.ReceiptSetPath, len(rows), MaxPendingRows)
+	receipts := startReceiptWriter(s.ReceiptsDirectory, s.ReceiptSet, len(rows), MaxPendingRows)
 	s.receipts = receipts
 	var pending sync.WaitGroup
 	var group []client.Transfer
