@@ -51,6 +51,8 @@ func (c *Client) findActionResult(ctx context.Context, firm, reference string, v
 func (r *Result) reportGroupAction(value action.Action) {
 	switch value.(type) {
 	case *action.PostGroup, *action.ApproveGroup, *action.WithdrawGroup:
-		r.reportUnsettledGroup()
+		if !r.hasGroupStatus {
+			r.reportUnsettledGroup()
+		}
 	}
 }

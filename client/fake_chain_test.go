@@ -30,6 +30,8 @@ type fakeChain struct {
 	positions map[types.Hash]types.Position
 	// uses holds every outcome that used a reference; a second one is a double payment.
 	uses map[referenceKey][]types.Position
+	// resolutions holds the rows of each posted group that has ended.
+	resolutions map[referenceKey][]types.Position
 	// isStalled stops blocks, and isCensoring empties them.
 	isStalled, isCensoring bool
 	// hasTooManyLookalikes, if set, makes each row of a block a duplicate without a first use if it returns true.

@@ -61,7 +61,7 @@ type nodeFaults struct {
 	forgedStatus types.Status
 	// onEpochPage, if set, precedes each page of epoch proofs.
 	onEpochPage func(context.Context)
-	// evidence, if set, is what the node lists and exports.
+	// evidence, if set, is what the node lists, exports, and finds in a submission.
 	evidence []*zuvarov1.EvidenceCase
 	// listEvidence, if set, gives the answer to each ListEvidence.
 	listEvidence func(context.Context) []*zuvarov1.EvidenceCase
@@ -300,7 +300,8 @@ func (n *fakeNode) GetAccount(_ context.Context, request *connect.Request[zuvaro
 func (n *fakeNode) GetTransfer(ctx context.Context, request *connect.Request[zuvarov1.GetTransferRequest]) (*connect.Response[zuvarov1.GetTransferResponse], error) {
 	firm, _ := n.getView().Genesis.FindFirm(request.Msg.GetFirm())
 	var uses []types.Position
-	if n.update(func() { uses = n.uses[referenceKey{firm, request.Msg.GetReference()}] }); len(uses) == 0 {
+	key := referenceKey{firm, request.Msg.GetReference()}
+	if n.update(func() { uses = slices.Concat(n.resolutions[key], n.uses[key]) }); len(uses) == 0 {
 		return nil, newCallError(zuvarov1.ErrorCode_ERROR_CODE_NOT_FOUND)
 	}
 	receipts, err := n.GetReceipts(ctx, connect.NewRequest(&zuvarov1.GetReceiptsRequest{Positions: []*zuvarov1.Position{newPosition(uses[0])}}))
@@ -355,5 +356,5 @@ func (n *fakeNode) ListEpochProofs(ctx context.Context, request *connect.Request
 
 func (n *fakeNode) SubmitEvidence(_ context.Context, request *connect.Request[zuvarov1.SubmitEvidenceRequest]) (*connect.Response[zuvarov1.SubmitEvidenceResponse], error) {
 	n.proofCount.Add(int64(len(request.Msg.GetProofFiles())))
-	return connect.NewResponse(new(zuvarov1.SubmitEvidenceResponse)), nil
+	return connect.NewResponse(&zuvarov1.SubmitEvidenceResponse{Cases: n.faults.Load().evidence}), nil
 }

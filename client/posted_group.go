@@ -37,7 +37,9 @@ func (j *job) resolveInterimResults(firstResults map[*row]Result) {
 		}
 		// A post has StatusSettled if its group settled at once, and always in protocol 1.
 		outcome := first.GetOutcome()
-		if maybePost := r.transfer.Amount > 0 && outcome.Action != nil && outcome.Status == types.StatusSettled; !maybePost && !outcome.Status.IsInterim() {
+		maybePost := (r.transfer.Amount > 0 && outcome.Action != nil && outcome.Status == types.StatusSettled) ||
+			(len(r.postedTransfers) > 0 && outcome.MayBeProtocol1Post(first.getContext()))
+		if !maybePost && !outcome.Status.IsInterim() {
 			continue
 		}
 		latest, err := j.GetTransfer(j.ctx, r.firm.Firm, first.GetOutcome().GetReference())
@@ -45,7 +47,7 @@ func (j *job) resolveInterimResults(firstResults map[*row]Result) {
 		case err != nil:
 			first = Result{Status: StatusUnknown, Err: fmt.Errorf("get the state of the group that was posted with reference %q: %w", first.GetOutcome().GetReference(), err)}
 		case r.transfer.Amount == 0:
-			first.Status = latest.Status
+			first.Status, first.hasGroupStatus = latest.Status, true
 		case latest.HasReceipt() && latest.GetOutcome().MayBeProtocol1Post(latest.getContext()):
 			first.Status = types.StatusApplied.String() // "settled" would read as paid.
 		default:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -43,5 +44,24 @@ func TestRowsOfAPostKeepAReferenceCheckWithinItsLimit(t *testing.T) {
 	f.flush(c)
 	for range postCount {
 		f.requireStatus(types.StatusPending.String(), <-results)
+	}
+}
+
+func TestRepeatedPostOfProtocol1HasTheStatusOfItsGroup(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, longWindow)
+	post := &action.PostGroup{Deadline: 1, Rows: []action.GroupRow{{Debit: 1, Credit: 0, Amount: 7, Asset: newRow(0, "", 1).Transfer.Asset}}}
+	c, postHash := f.newClient(0), crypto.HashBytes(chaintest.Must(action.Encode(post)))
+	for _, status := range []types.Status{types.StatusApplied, types.StatusExpired, types.StatusSettled} {
+		key := referenceKey{reference: "trade-" + status.String()}
+		f.update(func() {
+			f.chain.AppendBlock(types.Outcome{Kind: types.ActionOutcome, Status: types.StatusSettled, Action: &types.ActionSummary{Reference: key.reference, Hash: postHash}})
+			if f.uses[key] = []types.Position{{Height: f.chain.GetHeight()}}; status != types.StatusApplied {
+				f.chain.AppendBlock(types.Outcome{Kind: types.TransferOutcome, Status: status, Transfer: newRow(0, key.reference, 7).Transfer})
+				f.resolutions = map[referenceKey][]types.Position{key: {{Height: f.chain.GetHeight()}}}
+			}
+		})
+		found, _, err := c.FindActionResult(t.Context(), chaintest.GetFirmName(0), key.reference, post)
+		f.requireStatus(status.String(), chaintest.Must(found, err), chaintest.Must(c.ExecuteAction(t.Context(), chaintest.GetFirmName(0), key.reference, post)))
 	}
 }

@@ -44,6 +44,8 @@ type Result struct {
 	// IsRepeat says that an earlier submission executed the same content. The result is that one's.
 	// From protocol 3 at most one submission has it unset. A crash can lose that result, so book by reference or position.
 	IsRepeat bool
+	// hasGroupStatus says that Status is the present one of a posted group, not that of the post's receipt.
+	hasGroupStatus bool
 	// Err is the cause of StatusRefused or StatusUnknown.
 	Err error
 
