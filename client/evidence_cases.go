@@ -280,7 +280,7 @@ func (c *Client) exportCase(ctx context.Context, n *node, id string) (*zuvarov1.
 	if err == nil && !strings.EqualFold(verified.GetId(), id) {
 		return nil, fmt.Errorf("%w: got case %s, expected %.64q", verify.ErrInvalid, verified.GetId(), id)
 	}
-	return verified, err
+	return verified.EvidenceCase, err
 }
 
 // ExportEvidence returns the verified file of the case with id, or ErrNotFound.
@@ -299,15 +299,28 @@ func (c *Client) ExportEvidence(ctx context.Context, id string) ([]byte, error) 
 	}.fetchAnswer(ctx, c)
 }
 
+// verifiedCase is a case that the client has derived from its file.
+type verifiedCase struct {
+	*zuvarov1.EvidenceCase
+	// offenseKey is equal for the cases that prove the same offenses, and differs between a fork and a lesser proof.
+	offenseKey string
+}
+
+// evidenceAnswer is one node's answer to all requests of a submission.
+type evidenceAnswer struct {
+	counts *zuvarov1.SubmitEvidenceResponse
+	cases  []verifiedCase
+}
+
 // verifyCase returns the case that the file text proves, without its state.
-func (c *Client) verifyCase(text string) (*zuvarov1.EvidenceCase, error) {
+func (c *Client) verifyCase(text string) (verifiedCase, error) {
 	file, err := verify.DecodeEvidenceFile([]byte(text))
 	if err != nil {
-		return nil, err
+		return verifiedCase{}, err
 	}
 	verdict := file.Check(c.chain.lightClient.GetAnchor())
 	if verdict.Result != verify.CulpritsNamed && verdict.Result != verify.ForkUnattributed {
-		return nil, fmt.Errorf("%w: the node sent evidence with verdict %s: %s", verify.ErrInvalid, verdict.Result, verdict.Reason)
+		return verifiedCase{}, fmt.Errorf("%w: the node sent evidence with verdict %s: %s", verify.ErrInvalid, verdict.Result, verdict.Reason)
 	}
 	id := new(file.GetEvidence()).GetCaseID()
 	verified := &zuvarov1.EvidenceCase{
@@ -317,11 +330,20 @@ func (c *Client) verifyCase(text string) (*zuvarov1.EvidenceCase, error) {
 	for _, culprit := range verdict.Culprits {
 		verified.Culprits = append(verified.Culprits, &zuvarov1.Culprit{Validator: culprit.Validator, Firm: culprit.Firm, Power: uint64(culprit.Power)})
 	}
-	return verified, nil
+	return verifiedCase{verified, getOffenseKey(&verdict)}, nil
+}
+
+func getOffenseKey(verdict *verify.Verdict) string {
+	key := fmt.Appendf(nil, "%s %d %t %d", verdict.Class, verdict.Height, verdict.IsFork, verdict.TotalPower)
+	for _, culprit := range verdict.Culprits {
+		key = fmt.Appendf(key, " %x %d", culprit.PublicKey[:], culprit.Power)
+	}
+	return string(key)
 }
 
 // SubmitEvidence sends requests to the own firm's node or to a quorum of other firms, so that no accused firm can
-// discard them. It returns every case that results, verified, and each count as the highest that a node gave.
+// discard them. It returns the cases that result, verified, and each count as the highest that a node gave. Of the cases
+// that prove the same offenses it returns one.
 // Proof files that exceed the limit of a request are compared by the client, which submits the evidence instead.
 func (c *Client) SubmitEvidence(ctx context.Context, requests []*zuvarov1.SubmitEvidenceRequest) (*zuvarov1.SubmitEvidenceResponse, error) {
 	requests, err := c.replaceOversizedRequests(ctx, requests)
@@ -330,20 +352,20 @@ func (c *Client) SubmitEvidence(ctx context.Context, requests []*zuvarov1.Submit
 	}
 	ownFirm := c.selectOwnFirm("")
 	quorum := c.getQuorum(ownFirm)
-	submission := request[*zuvarov1.SubmitEvidenceResponse]{
+	submission := request[evidenceAnswer]{
 		getCandidates: func() []*node {
 			return moveToFront(c.pool.nodes, func(n *node) bool { return n.isTrustedBy(ownFirm) })
 		},
 		workTime: evidenceSubmissionTime,
-		send: func(ctx context.Context, n *node) (*zuvarov1.SubmitEvidenceResponse, error) {
+		send: func(ctx context.Context, n *node) (evidenceAnswer, error) {
 			return c.submitEvidenceTo(ctx, n, requests)
 		},
 	}
 	return retryRead(ctx, c, ownFirm, func(ctx context.Context) (*zuvarov1.SubmitEvidenceResponse, error) {
-		var answers []answer[*zuvarov1.SubmitEvidenceResponse]
-		err := submission.collectAnswers(ctx, c.pool, quorum, func(n *node, response *zuvarov1.SubmitEvidenceResponse) bool {
-			answers = append(answers, answer[*zuvarov1.SubmitEvidenceResponse]{node: n, value: response})
-			return isConfirmed(quorum, answers, func(*zuvarov1.SubmitEvidenceResponse) bool { return true })
+		var answers []answer[evidenceAnswer]
+		err := submission.collectAnswers(ctx, c.pool, quorum, func(n *node, response evidenceAnswer) bool {
+			answers = append(answers, answer[evidenceAnswer]{node: n, value: response})
+			return isConfirmed(quorum, answers, func(evidenceAnswer) bool { return true })
 		})
 		// A verified case needs no quorum, and an accuser must get it even if few firms answer.
 		if merged := mergeEvidenceAnswers(quorum, answers); err == nil || (errors.Is(err, ErrNoQuorum) && len(merged.GetCases()) > 0) {
@@ -355,8 +377,9 @@ func (c *Client) SubmitEvidence(ctx context.Context, requests []*zuvarov1.Submit
 
 // submitEvidenceTo sends every request, also after one has failed. As a node does for the items of one request, it
 // reports a failure as an error only if there is no case, and otherwise in UnexaminedCount.
-func (c *Client) submitEvidenceTo(ctx context.Context, n *node, requests []*zuvarov1.SubmitEvidenceRequest) (*zuvarov1.SubmitEvidenceResponse, error) {
+func (c *Client) submitEvidenceTo(ctx context.Context, n *node, requests []*zuvarov1.SubmitEvidenceRequest) (evidenceAnswer, error) {
 	total := new(zuvarov1.SubmitEvidenceResponse)
+	var cases []verifiedCase
 	var firstErr error
 	for _, request := range requests {
 		response, err := unwrapResponse(n.Evidence.SubmitEvidence(ctx, connect.NewRequest(request)))
@@ -371,44 +394,79 @@ func (c *Client) submitEvidenceTo(ctx context.Context, n *node, requests []*zuva
 		for _, claimed := range response.GetCases() {
 			verified, err := c.verifyCase(claimed.GetProofFile())
 			if err != nil {
-				return nil, err
+				return evidenceAnswer{}, err
 			}
 			verified.State, verified.CommittedHeight = claimed.GetState(), claimed.GetCommittedHeight()
-			total.Cases = append(total.Cases, verified)
+			cases = append(cases, verified)
 		}
 	}
-	if firstErr != nil && len(total.Cases) == 0 {
-		return nil, firstErr
+	if firstErr != nil && len(cases) == 0 {
+		return evidenceAnswer{}, firstErr
 	}
-	return total, nil
+	return evidenceAnswer{counts: total, cases: cases}, nil
 }
 
-// mergeEvidenceAnswers lists each case of answers once. It returns nil if there is no answer.
-func mergeEvidenceAnswers(quorum firmQuorum, answers []answer[*zuvarov1.SubmitEvidenceResponse]) (merged *zuvarov1.SubmitEvidenceResponse) {
-	var cases []*zuvarov1.EvidenceCase
-	isListed := map[string]bool{}
+// mergeEvidenceAnswers returns the highest counts of answers, and their merged cases. It returns nil if there is no answer.
+func mergeEvidenceAnswers(quorum firmQuorum, answers []answer[evidenceAnswer]) (merged *zuvarov1.SubmitEvidenceResponse) {
 	for _, answer := range answers {
 		merged = &zuvarov1.SubmitEvidenceResponse{
-			DeferredCount:   max(merged.GetDeferredCount(), answer.value.GetDeferredCount()),
-			UnexaminedCount: max(merged.GetUnexaminedCount(), answer.value.GetUnexaminedCount()),
-			ExpiredCount:    max(merged.GetExpiredCount(), answer.value.GetExpiredCount()),
-		}
-		for _, found := range answer.value.GetCases() {
-			if isListed[found.GetId()] {
-				continue
-			}
-			if !isConfirmed(quorum, answers, func(witness *zuvarov1.SubmitEvidenceResponse) bool {
-				return slices.ContainsFunc(witness.GetCases(), func(other *zuvarov1.EvidenceCase) bool {
-					return other.GetId() == found.GetId() && other.GetState() == found.GetState() && other.GetCommittedHeight() == found.GetCommittedHeight()
-				})
-			}) {
-				found.State, found.CommittedHeight = unconfirmedCaseState, 0
-			}
-			cases, isListed[found.GetId()] = append(cases, found), true
+			DeferredCount:   max(merged.GetDeferredCount(), answer.value.counts.GetDeferredCount()),
+			UnexaminedCount: max(merged.GetUnexaminedCount(), answer.value.counts.GetUnexaminedCount()),
+			ExpiredCount:    max(merged.GetExpiredCount(), answer.value.counts.GetExpiredCount()),
 		}
 	}
 	if merged != nil {
-		merged.Cases = cases
+		merged.Cases = mergeSubmittedCases(quorum, answers)
 	}
 	return merged
+}
+
+// mergeSubmittedCases returns one case for each offenseKey, because nodes prove the same offenses with different statements.
+// It selects the case of which a quorum confirms the most.
+func mergeSubmittedCases(quorum firmQuorum, answers []answer[evidenceAnswer]) (cases []*zuvarov1.EvidenceCase) {
+	indexes, ranks := map[string]int{}, map[string]int{}
+	for _, answer := range answers {
+		for _, found := range answer.value.cases {
+			confirmed, rank := confirmCaseState(quorum, answers, found)
+			if index, isListed := indexes[found.offenseKey]; !isListed {
+				indexes[found.offenseKey], ranks[found.offenseKey] = len(cases), rank
+				cases = append(cases, confirmed)
+			} else if rank > ranks[found.offenseKey] {
+				cases[index], ranks[found.offenseKey] = confirmed, rank
+			}
+		}
+	}
+	return cases
+}
+
+// The ranks of a submitted case, by what a quorum confirms of it.
+const (
+	unconfirmedCaseRank = iota
+	confirmedStateRank
+	confirmedCaseRank
+	committedCaseRank
+)
+
+// confirmCaseState returns a copy of found without the claims that no quorum of answers makes.
+func confirmCaseState(quorum firmQuorum, answers []answer[evidenceAnswer], found verifiedCase) (confirmed *zuvarov1.EvidenceCase, rank int) {
+	hasQuorum := func(isMatch func(verifiedCase) bool) bool {
+		return isConfirmed(quorum, answers, func(witness evidenceAnswer) bool {
+			return slices.ContainsFunc(witness.cases, func(other verifiedCase) bool { return other.State == found.State && isMatch(other) })
+		})
+	}
+	confirmed = proto.CloneOf(found.EvidenceCase)
+	if hasQuorum(func(other verifiedCase) bool {
+		return other.Id == found.Id && other.CommittedHeight == found.CommittedHeight
+	}) {
+		if found.CommittedHeight > 0 {
+			return confirmed, committedCaseRank
+		}
+		return confirmed, confirmedCaseRank
+	}
+	confirmed.CommittedHeight = 0
+	if hasQuorum(func(other verifiedCase) bool { return other.offenseKey == found.offenseKey }) {
+		return confirmed, confirmedStateRank
+	}
+	confirmed.State = unconfirmedCaseState
+	return confirmed, unconfirmedCaseRank
 }

@@ -30,7 +30,12 @@ func (n *fakeNode) ExportEvidence(_ context.Context, request *connect.Request[zu
 }
 
 // newCommittedCases returns an equivocation for each of the heights 1 to count.
-func (f *fixture) newCommittedCases(count types.Height) (cases []*zuvarov1.EvidenceCase) {
+func (f *fixture) newCommittedCases(count types.Height) []*zuvarov1.EvidenceCase {
+	return f.newCasesWithValue(count, 2)
+}
+
+// newCasesWithValue is newCommittedCases with a second vote for secondValue, which changes the ids but not the offenses.
+func (f *fixture) newCasesWithValue(count types.Height, secondValue byte) (cases []*zuvarov1.EvidenceCase) {
 	chain := f.nodes[0].getView()
 	lightClient, err := verify.NewLightClient(chain.Genesis, types.BLSScheme{})
 	if err != nil {
@@ -42,7 +47,7 @@ func (f *fixture) newCommittedCases(count types.Height) (cases []*zuvarov1.Evide
 			vote.Aggregate = chain.Sign(vote.Statement, chain.Genesis.Validators, 3)
 			return vote
 		}
-		evidence := types.Evidence{First: signPrevote(1), Second: signPrevote(2)}
+		evidence := types.Evidence{First: signPrevote(1), Second: signPrevote(secondValue)}
 		file, err := lightClient.NewEvidenceFile(&evidence)
 		if err != nil {
 			f.t.Fatal(err)
