@@ -89,20 +89,29 @@ func Restore(ctx context.Context, source Source, blockStore *store.Store, retain
 	return report, errors.Join(err, blockStore.Sync())
 }
 
-// checkContinuesStore fails if the archive lacks a pruned height, or differs from the store at their last common height.
+// checkContinuesStore fails if the archive lacks a pruned height, or differs from the store at their last common height
+// or the one after it, whose segment can be the only intact one.
 func (a *openArchive) checkContinuesStore(ctx context.Context, blockStore *store.Store) error {
 	if prunedHeight := blockStore.GetPrunedHeight(); a.manifest.LastHeight < prunedHeight {
 		return fmt.Errorf("the archive ends at height %d, and the data directory is pruned up to height %d", a.manifest.LastHeight, prunedHeight)
 	}
 	stored := blockStore.GetRanges()
 	stored.RemoveRange(store.Range{First: a.manifest.LastHeight + 1, Last: types.MaxExactInteger})
-	for _, height := range []types.Height{min(blockStore.GetTip(), a.manifest.LastHeight), stored.GetLastRange().Last} {
-		if height == 0 {
+	tip := blockStore.GetTip()
+	for _, height := range []types.Height{min(tip, a.manifest.LastHeight), stored.GetLastRange().Last, min(tip+1, a.manifest.LastHeight)} {
+		if height == 0 || tip == 0 {
 			continue
 		}
 		// Damage matters only to a height that has to be imported.
 		err := a.checkObject(ctx, getSegmentName(a.manifest.getSegmentRange(height)), func() error {
-			_, err := a.newReader(ctx).RequireBranchOf(blockStore).ReadCommit(height)
+			commit, err := a.newReader(ctx).RequireBranchOf(blockStore).ReadCommit(height)
+			if err != nil || height <= tip {
+				return err
+			}
+			expected, err := blockStore.FindNextContextHash(tip)
+			if !expected.IsZero() && commit.Header.Context.GetHash() != expected {
+				return newSegmentError(a.manifest.getSegmentRange(height), height, newOtherBranchError(commit))
+			}
 			return err
 		})
 		if err != nil && !errors.Is(err, ErrInvalid) {

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
@@ -43,5 +45,42 @@ func TestRestoreEndsBeforeAnUnlistedSegmentThatDoesNotContinueTheArchive(t *test
 		if proofCount := len(chaintest.Must(n.store.GetEpochProofs())); err != nil || report.LastHeight != 30 || proofCount != 4 {
 			t.Errorf("the last segment is %s: got %+v, %d epoch proofs and the error %v, expected 30 heights and 4 proofs", fault, report, proofCount, err)
 		}
+	}
+}
+
+func TestDamageBelowTheLastSegmentHasTheSameEffectWithAStaleManifest(t *testing.T) {
+	for _, heights := range []store.Range{firstSegment, secondSegment} {
+		for _, fault := range objectFaults[:3] {
+			t.Run(fmt.Sprint(heights, fault), func(t *testing.T) {
+				source, bucket := createNodeWithStaleManifest(t).restartWithFaults(t, map[string]string{getSegmentName(heights): fault})
+				restoreNewNode := func(retainHeights uint64) (RestoreReport, error) {
+					n := source.openNode(t, crashfs.New(), bucket, testSettings)
+					return Restore(t.Context(), n.getSource(), n.store, retainHeights, discardLogger)
+				}
+				if report, err := restoreNewNode(5); err != nil || report.LastHeight != testArchivedHeight {
+					t.Errorf("without a need for the segment: got %+v and the error %v, expected height %d", report, err, testArchivedHeight)
+				}
+				if report, err := restoreNewNode(0); err == nil || !strings.Contains(err.Error(), getSegmentName(heights)) {
+					t.Errorf("got %+v and the error %v, expected an error that names the segment", report, err)
+				}
+			})
+		}
+	}
+}
+
+func TestRestoreFailsIfTheSegmentsAboveAGapCannotBeVerified(t *testing.T) {
+	source, bucket := createNodeWithStaleManifest(t).restartWithFaults(t, map[string]string{getSegmentName(secondSegment): "missing", getEpochProofName(1): "missing"})
+	n := source.openNode(t, crashfs.New(), bucket, testSettings)
+	_, err := Restore(t.Context(), n.getSource(), n.store, 5, discardLogger)
+	requireInvalidHeight(t, err, secondSegment.First)
+}
+
+func TestRestoreRefusesAnotherBranchAboveALostSegment(t *testing.T) {
+	other := getOtherBranch().openNode(t, crashfs.New(), nil, testSettings).appendHeights(testTip)
+	requireNoError(t, other.archiver.ArchiveAndPrune(t.Context()))
+	requireNoError(t, other.fileSystem.Remove(getSegmentPath(secondSegment)))
+	n := getTestChain().openNode(t, crashfs.New(), other.bucket, testSettings).appendHeights(secondSegment.Last)
+	if _, err := Restore(t.Context(), n.getSource(), n.store, 0, discardLogger); !isOtherBranch(err) || n.store.GetTip() != secondSegment.Last {
+		t.Fatalf("the error is %v and the tip %d, expected another branch and %d", err, n.store.GetTip(), secondSegment.Last)
 	}
 }
