@@ -7,6 +7,5 @@
 - **Rejected.** Waiting at any empty location: an operator starts a new archive by changing `archive.location`.
 - **Cost.** Release 0.3.0 does not recognize the new file until it has found the archive once.
   Symbolic links are not resolved, because that can block on a hung mount.
-- **Still open** as `moved-old-home-starts-new-archive`. The file of 0.3.0 does not name the home directory, so a move before its rewrite looks like a changed `archive.location`. No fix was built.
-  `TestUnmountedArchiveIsAwaitedAfterAMoveWithTheLocationFileOf030` is expected to fail.
+- **Second cause.** The same happened [with the file of 0.3.0, and after a restore](moved-old-home-starts-new-archive.md).
 - **Test.** `TestUnmountedArchiveIsAwaitedUnderAnotherPath`.

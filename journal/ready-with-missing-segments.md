@@ -6,7 +6,6 @@
 - **Cause.** The archiver listed the segments only for a rebuilt or outdated manifest. Otherwise it knew only of the segment that it was repairing.
 - **Fix.** It also lists them whenever it loads the manifest, finds a segment newly missing, or starts a scrub pass. The same node was then ready with none missing.
 - **Cost.** One listing at each of those times. A failed one is logged, and does not stop archiving.
-- **Still open** as `ready-before-archive-answers`. An outage of the archive is no damage, so a starting node is ready until the archive answers. Counting its pruned heights as missing until then
-  was not built; it would stop rolling maintenance during an outage. `TestMissingSegmentIsLostBeforeTheArchiveFirstAnswers` is expected to fail.
+- **Second cause.** The node was also [ready while its archive did not answer](ready-before-archive-answers.md).
 - **Limit.** A listing does not show a segment with wrong content.
 - **Test.** `TestEveryMissingSegmentIsLostBeforeTheFirstIsRepaired`.

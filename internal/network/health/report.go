@@ -113,6 +113,8 @@ type Observation struct {
 	IsIndexClosed bool
 	// HasForeignArchive says that the node's archive has a certified block which is not on the node's branch.
 	HasForeignArchive bool
+	// IsArchiveUnchecked says that the archive has not shown whether it holds the pruned heights. That also sets State.LacksHistory.
+	IsArchiveUnchecked bool
 	// IsOutsideSet says that the node has a validator key, and that Validators does not have the node.
 	IsOutsideSet bool
 	// MissingHeights describes the heights that the node lacks if State.LacksHistory. IsBackfillStalled says that none has arrived lately.
@@ -310,6 +312,7 @@ func (r *Report) addAlarms(o *Observation) {
 	// Faulty validators alone cannot raise an alarm on another node.
 	_, backfillingPower := o.listValidators(lacksHistory)
 	_, isMember := o.Validators.FindNodeKey(o.Self)
+	isBackfilling := o.State.LacksHistory && (!o.IsArchiveUnchecked || o.MissingHeights != "")
 	for _, alarm := range []struct {
 		isRaised bool
 		text     string
@@ -319,7 +322,8 @@ func (r *Report) addAlarms(o *Observation) {
 		{isMember && o.isRefused(), "This validator may have been removed or convicted: over a third of the power refuses its node key. " +
 			"Run zuvaro evidence list through another node."},
 		{o.HasSeenForeignContext, "A quorum certified a state that differs from this node's."},
-		{o.State.LacksHistory && !o.IsBackfillStalled, "This node lacks heights, and is backfilling them. Replace no other disk until it has finished."},
+		{o.IsArchiveUnchecked, "This node's archive has not answered, so it may lack the pruned heights. Its log has the cause. Replace no other disk."},
+		{isBackfilling && !o.IsBackfillStalled, "This node lacks heights, and is backfilling them. Replace no other disk until it has finished."},
 		{o.State.LacksHistory && o.IsBackfillStalled, "This node lacks heights that no peer supplies: " + o.MissingHeights +
 			". Bring back a node or an archive that has them, and replace no other disk."},
 		{!o.State.LacksHistory && 3*backfillingPower >= r.TotalPower, "A third of the power or more lacks heights. Do not replace this node's disk."},

@@ -90,7 +90,7 @@ func (n *node) checkLiveness() error {
 
 func (n *node) getHealthState() health.State {
 	view, status := n.replica.State.GetView(), n.replica.GetStatus()
-	state := health.State{Height: view.GetHeight() - 1, LacksHistory: len(n.listMissingHeights()) > 0}
+	state := health.State{Height: view.GetHeight() - 1, LacksHistory: n.checkHistory() != nil}
 	switch {
 	case n.home.ValidatorKey == nil || n.lacksValidatorKey():
 		state.Obstacle = health.MissingKey
@@ -167,6 +167,7 @@ func (n *node) observeHealth(answers map[transport.PeerID]health.Answer) health.
 	}
 	observation.IsIndexClosed = n.index.GetFailure() != nil
 	observation.HasForeignArchive = n.archiver != nil && n.archiver.HasOtherBranch()
+	observation.IsArchiveUnchecked = len(n.listUncheckedHeights()) > 0
 	observation.LacksHistoryProof = n.replica.Syncer.LacksHistoryProof()
 	observation.OmissionCounts = n.metrics.omissionCounts.copyCounts()
 	observation.DiskAvailableBytes, observation.DiskSizeBytes = getDiskSpace(n.home.Config.DataDirectory)

@@ -32,10 +32,22 @@ func (n *node) listMissingHeights() store.RangeSet {
 	return missing
 }
 
+// listUncheckedHeights returns the pruned heights while the archive has not shown whether it holds them.
+func (n *node) listUncheckedHeights() store.RangeSet {
+	if n.archiver == nil {
+		return nil
+	}
+	return n.archiver.ListUncheckedHeights()
+}
+
 // checkHistory fails while the node does not count as a copy of the chain's history.
 func (n *node) checkHistory() error {
+	unchecked := n.listUncheckedHeights() // First, because a height becomes missing before it counts as checked.
 	if missing := n.listMissingHeights(); len(missing) > 0 {
 		return fmt.Errorf("backfilling: this node lacks heights %s", describeHeights(missing))
+	}
+	if len(unchecked) > 0 {
+		return fmt.Errorf("waiting for the archive: this node may lack the pruned heights %s", describeHeights(unchecked))
 	}
 	return nil
 }

@@ -84,6 +84,8 @@ type Archiver struct {
 	problems segmentProblems
 	// savedProblems is the content of the file damageFileName.
 	savedProblems string
+	// isListed says that problems has every pruned segment that was missing after the start, or after the last outage.
+	isListed atomic.Bool
 	// unreadableHeight is that of the last failed read since the last repair, or 0.
 	unreadableHeight      atomic.Uint64
 	isArchivedHeightKnown atomic.Bool
@@ -159,6 +161,7 @@ func (a *Archiver) runTaskIfDue(ctx context.Context, runTask func(context.Contex
 	retry.dueTime = time.Now().Add(retry.delay)
 	a.failureCount.Add(1)
 	a.Logger.Warn("archiving failed and will be retried", "error", err, "delay", retry.delay)
+	a.detectOutage(ctx)
 }
 
 // ArchiveAndPrune archives every complete segment, repairs those that are known to be damaged, and prunes what the
@@ -174,11 +177,12 @@ func (a *Archiver) ArchiveAndPrune(ctx context.Context) error {
 			return err
 		}
 	}
+	listErr := a.listSegmentsIfUnchecked(ctx)
 	if err := a.checkBranch(ctx); err != nil || !a.isBranchChecked {
-		return err
+		return errors.Join(listErr, err)
 	}
 	a.throttle.markWorkStart()
-	errs := []error{a.archiveSnapshot(ctx)}
+	errs := []error{listErr, a.archiveSnapshot(ctx)}
 	// A step that has failed waits for the next call, and holds up no other.
 	steps := []func(context.Context) (bool, error){a.repairNextSegment, a.archiveNextSegment, a.pruneNextSegment}
 	for hasAdvanced := true; hasAdvanced; {
@@ -219,6 +223,7 @@ func (a *Archiver) loadManifest(ctx context.Context) error {
 	}
 	a.manifestChecksum = manifest.Checksum
 	if isRebuilt || manifest.LastHeight < a.Store.GetPrunedHeight() {
+		a.setArchivedHeight(manifest.LastHeight)
 		if err := addListedObjects(ctx, a.Source, manifest); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -53,6 +54,40 @@ func (a *Archiver) ListLostHeights() store.RangeSet {
 		}
 	}
 	return lost.Subtract(a.Store.GetRanges())
+}
+
+// ListUncheckedHeights returns the heights that only the archive should hold, from the start or an outage until it has
+// listed its segments. They are not known to be lost, so nothing repairs them.
+func (a *Archiver) ListUncheckedHeights() store.RangeSet {
+	prunedHeight := a.Store.GetPrunedHeight()
+	if prunedHeight == 0 || a.isListed.Load() {
+		return nil
+	}
+	return store.RangeSet{{First: 1, Last: prunedHeight}}.Subtract(a.Store.GetRanges())
+}
+
+// detectOutage makes the pruned heights unchecked if the manifest is unreadable. A disk that has failed for good looks like an outage.
+func (a *Archiver) detectOutage(ctx context.Context) {
+	if a.Store.GetPrunedHeight() == 0 || !a.isListed.Load() {
+		return
+	}
+	if _, err := a.readOwnManifest(ctx, a.chainID); isReadError(err) {
+		a.isListed.Store(false)
+	}
+}
+
+func (a *Archiver) listSegmentsIfUnchecked(ctx context.Context) error {
+	if a.Store.GetPrunedHeight() == 0 { // Each segment is verified when it is pruned.
+		a.isListed.Store(true)
+	}
+	if a.isListed.Load() {
+		return nil
+	}
+	// The objects of an archive that is not mounted are not lost.
+	if err := a.checkManifestUnchanged(ctx); err != nil {
+		return err
+	}
+	return a.markUnlistedSegments(ctx, a.manifest)
 }
 
 // HasOtherBranch reports whether the archive has a certified block that is not on the node's branch.

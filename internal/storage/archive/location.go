@@ -51,13 +51,40 @@ func (a *Archiver) isLocationRecorded() (bool, error) {
 	}
 	firstLine, recordedRelativePath, _ := strings.Cut(recorded, "\n")
 	// Release 0.3.0 wrote only the first line, and did not normalize it.
-	normalized, normalizeErr := a.encodeLocation(Settings{Location: strings.TrimPrefix(firstLine, "1 ")})
+	previous := Settings{Location: strings.TrimPrefix(firstLine, "1 ")}
+	normalized, normalizeErr := a.encodeLocation(previous)
 	current, err := a.encodeLocation(a.Settings)
 	if err := errors.Join(normalizeErr, err); err != nil {
 		return false, err
 	}
 	currentLine, relativePath, _ := strings.Cut(current, "\n")
-	return strings.HasPrefix(normalized, currentLine+"\n") || (relativePath != "" && relativePath == recordedRelativePath), nil
+	switch {
+	case strings.HasPrefix(normalized, currentLine+"\n"):
+		return true, nil
+	case a.Settings.IsS3() || previous.IsS3():
+		return false, nil
+	case recordedRelativePath == "":
+		return mayHaveRelativePath(previous.Location, strings.TrimSuffix(relativePath, "\n")), nil
+	default:
+		return relativePath == recordedRelativePath, nil
+	}
+}
+
+// mayHaveRelativePath reports whether relativePath leads to path from some home directory.
+func mayHaveRelativePath(path, relativePath string) bool {
+	const root = string(filepath.Separator)
+	suffix := filepath.Join(root, relativePath) // This drops each leading "..".
+	return suffix == root || strings.HasSuffix(filepath.Join(root, path), suffix)
+}
+
+// RecordRestoredLocation makes a restored node wait for the archive at config.Settings.Location, unless a location is
+// recorded already. Of the other fields of config, it needs only FileSystem, DataDirectory and HomeDirectory.
+func RecordRestoredLocation(config ArchiverConfig) error {
+	a := &Archiver{ArchiverConfig: config}
+	if recorded, err := a.readLocationFile(); err != nil || recorded != "" {
+		return err
+	}
+	return a.recordLocation()
 }
 
 func (a *Archiver) recordLocation() error {

@@ -107,6 +107,7 @@ func (a *Archiver) markUnlistedSegments(ctx context.Context, manifest *Manifest)
 			a.problems.setProblem(segment, errSuspectedDamage)
 		}
 	}
+	a.isListed.Store(true)
 	return nil
 }
 

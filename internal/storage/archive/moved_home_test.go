@@ -41,3 +41,28 @@ func TestUnmountedArchiveIsAwaitedUnderAnotherPath(t *testing.T) {
 		}
 	}
 }
+
+func TestUnmountedArchiveIsAwaitedAfterAMoveWithTheLocationFileOf030(t *testing.T) {
+	for _, test := range []struct {
+		recorded, location string
+		expected           error
+	}{
+		{"/old-home/archive", "/new/home/archive", errEmptyLocation},
+		{"archive", "/new/home/archive", errEmptyLocation},
+		{"../home/mnt/archive", "/new/home/mnt/archive", errEmptyLocation},
+		{"/old/archives/v0", "/new/archives/v0", errEmptyLocation},
+		{"/old-home/first-archive", "/new/home/archive", nil},
+		{"/old-home/archive", "/new/home/archive2", nil},
+		{"/mnt/archive", "/mnt2/archive", nil},
+		{"s3://bucket/archive", "/new/home/archive", nil},
+		{"/old-home/archive", "s3://bucket/archive", nil},
+	} {
+		n := getTestChain().openNode(t, crashfs.New(), nil, testSettings).appendHeights(11)
+		requireNoError(t, vfs.WriteFileAtomically(n.fileSystem, "data/"+locationFileName, []byte("1 "+test.recorded+"\n")))
+		config := n.archiver.ArchiverConfig
+		config.HomeDirectory, config.Settings.Location, config.Bucket = "/new/home", test.location, newFaultyBucket()
+		if err := NewArchiver(config).ArchiveAndPrune(t.Context()); !errors.Is(err, test.expected) {
+			t.Errorf("from %s to %s: the error is %v, expected %v", test.recorded, test.location, err, test.expected)
+		}
+	}
+}

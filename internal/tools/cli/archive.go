@@ -166,7 +166,7 @@ It creates no signer record: a restored validator signs nothing until it has cau
 			if err != nil {
 				return newUsageError(err)
 			}
-			report, err := restoreNode(command.Context(), source, &settings, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+			report, err := restoreNode(command.Context(), source, homeDirectory, &settings, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
 			if err != nil {
 				return err
 			}
@@ -185,7 +185,7 @@ It creates no signer record: a restored validator signs nothing until it has cau
 	return command
 }
 
-func restoreNode(ctx context.Context, source archive.Source, settings *config.Config, logger *slog.Logger) (archive.RestoreReport, error) {
+func restoreNode(ctx context.Context, source archive.Source, homeDirectory string, settings *config.Config, logger *slog.Logger) (archive.RestoreReport, error) {
 	options := settings.Storage.GetStoreOptions()
 	options.Logger = logger
 	blockStore, err := store.Open(vfs.OS{}, settings.DataDirectory, options)
@@ -193,6 +193,11 @@ func restoreNode(ctx context.Context, source archive.Source, settings *config.Co
 		return archive.RestoreReport{}, err
 	}
 	report, err := archive.Restore(ctx, source, blockStore, settings.Archive.RetainHeights, logger)
+	if err == nil {
+		err = archive.RecordRestoredLocation(archive.ArchiverConfig{
+			Settings: settings.Archive, FileSystem: vfs.OS{}, DataDirectory: settings.DataDirectory, HomeDirectory: homeDirectory,
+		})
+	}
 	if _, statErr := os.Stat(settings.AccountsFile); err == nil && errors.Is(statErr, fs.ErrNotExist) {
 		err = vfs.WriteAtomically(vfs.OS{}, settings.AccountsFile, func(writer io.Writer) error { return archive.CopyAccountsFile(ctx, source, writer) })
 	}

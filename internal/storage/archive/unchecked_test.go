@@ -1,0 +1,70 @@
+package archive
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+)
+
+var prunedHeights = store.Range{First: 1, Last: testPrunedHeight}
+
+// A node's /readyz passes its history check while no height is unchecked or lost.
+func (n *testNode) requireUncheckedHeights(expected ...store.Range) {
+	n.t.Helper()
+	if unchecked := n.archiver.ListUncheckedHeights(); !slices.Equal(unchecked, expected) {
+		n.t.Fatalf("unchecked heights are %v, expected %v", unchecked, expected)
+	}
+}
+
+func TestPrunedHeightsAreUncheckedUntilTheArchiveAnswers(t *testing.T) {
+	for _, hasAnsweredBefore := range []bool{false, true} {
+		n, bucket := createArchivedNode(t, nil).restartWithUnreadable()
+		if n.requireUncheckedHeights(prunedHeights); hasAnsweredBefore {
+			requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
+			n.requireUncheckedHeights()
+		}
+		bucket.hasOutage = true
+		requireNoError(t, n.fileSystem.Remove(getSegmentPath(firstSegment)))
+		n.runFor(t, time.Minute)
+		n.requireUncheckedHeights(prunedHeights)
+		n.requireLostHeights()
+
+		bucket.hasOutage, n.archiver.Scrub = false, ScrubSchedule{}
+		n.runFor(t, time.Second)
+		n.requireUncheckedHeights()
+		n.requireLostHeights(firstSegment)
+	}
+}
+
+// failingListBucket lists no object while err is set.
+type failingListBucket struct {
+	Bucket
+	err error
+}
+
+func (b *failingListBucket) ListObjects(ctx context.Context, directory string) ([]string, error) {
+	if b.err != nil {
+		return nil, b.err
+	}
+	return b.Bucket.ListObjects(ctx, directory)
+}
+
+func TestFailedListingIsRetriedAndDoesNotStopArchiving(t *testing.T) {
+	bucket := &failingListBucket{Bucket: newFaultyBucket(), err: errUnavailable}
+	n := getTestChain().openNode(t, crashfs.New(), bucket.Bucket, testSettings).appendHeights(16)
+	n.requireUncheckedHeights()
+	requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
+	n.requireUncheckedHeights()
+
+	n = n.openNode(t, n.fileSystem.Clone(), bucket, testSettings).appendHeights(testTip)
+	n.runFor(t, time.Minute)
+	n.requireArchived()
+	n.requireUncheckedHeights(prunedHeights)
+	bucket.err = nil
+	n.runFor(t, time.Second)
+	n.requireUncheckedHeights()
+}

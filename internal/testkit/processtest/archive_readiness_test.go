@@ -1,0 +1,67 @@
+package processtest
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
+)
+
+// createPrunedValidator returns a chain whose only validator is stopped and has pruned, and the directory of its archive.
+func createPrunedValidator(t *testing.T) (c *consortium, archiveDirectory string) {
+	archiveDirectory = filepath.Join(t.TempDir(), "archive")
+	options := devnettest.NewInitOptions(t, 1)
+	options.Parameters.BlockIntervalMs, options.Parameters.EpochLength, options.Parameters.ReferenceWindow = 20, 16, 40
+	options.Parameters.EvidenceMaxAgeHeights, options.Parameters.EvidenceMaxAgeMs = 20, 500
+	options.Overrides = []string{
+		"consensus.snapshot_interval=10", "archive.location=" + archiveDirectory,
+		"archive.segment_heights=10", "archive.snapshot_interval_heights=10", "archive.retain_heights=20",
+	}
+	c = &consortium{Devnet: devnettest.Start(t, options), t: t}
+	c.waitForMetricAbove("zuvaro_pruned_height", 30)
+	c.stopNodes("v000")
+	return c, archiveDirectory
+}
+
+func (c *consortium) waitForMetricAbove(name string, bound int) {
+	c.t.Helper()
+	c.waitForOperatorPage(0, "/metrics", http.StatusOK, "\n"+name+" ")
+	waitUntil(c.t, name+" has risen", func() bool {
+		_, metrics := fetchOperatorPage(c.Nodes[0], "/metrics")
+		_, rest, _ := strings.Cut(metrics, "\n"+name+" ")
+		var value int
+		_, err := fmt.Sscan(rest, &value)
+		return err == nil && value > bound
+	})
+}
+
+func TestPrunedNodeServesButIsNotReadyUntilItsArchiveAnswers(t *testing.T) {
+	c, archiveDirectory := createPrunedValidator(t)
+	// A symbolic link to itself makes every request fail, without saying that an object is missing.
+	requireNoError(t, errors.Join(os.Rename(archiveDirectory, archiveDirectory+".volume"), os.Symlink(archiveDirectory, archiveDirectory)))
+	requireNoError(t, c.Start(t.Context(), "v000"))
+	c.waitForOperatorPage(0, "/servingz", http.StatusOK, "ok")
+	c.waitForOperatorPage(0, "/livez", http.StatusOK, "ok")
+	c.waitForOperatorPage(0, "/readyz", http.StatusServiceUnavailable, "waiting for the archive")
+	expectText(t, c.runOnline(1, "status"), "ALARM: This node's archive has not answered")
+
+	requireNoError(t, errors.Join(os.Remove(archiveDirectory), os.Rename(archiveDirectory+".volume", archiveDirectory)))
+	c.waitForOperatorPage(0, "/readyz", http.StatusOK, "ok")
+}
+
+func TestRestoredNodeStartsNoArchiveUnderAnEmptyMountPoint(t *testing.T) {
+	c, archiveDirectory := createPrunedValidator(t)
+	requireNoError(t, c.Wipe("v000"))
+	runCommand(t, 0, "archive restore --home %s", c.GetHomeDirectory("v000"))
+	requireNoError(t, os.RemoveAll(archiveDirectory))
+	requireNoError(t, c.Start(t.Context(), "v000"))
+	c.waitForMetricAbove("zuvaro_archive_failures_total", 0)
+	if _, err := os.Stat(filepath.Join(archiveDirectory, "genesis.json")); !errors.Is(err, os.ErrNotExist) {
+		t.Fatalf("the error for the genesis of a new archive is %v, expected %v", err, os.ErrNotExist)
+	}
+}
