@@ -15,8 +15,7 @@ its requests for blocks and their answers, which it verifies as usual, so the fo
 **Cost.** Payments still wait until the backfill ends, including those 30 s. Former validators get about a tenth of a node's requests.
 A retired key can hold a link to such a node, and learns which heights it lacks. A former validator that is switched off supplies nothing.
 
-**Still open** as `stalled-chain-refuses-former-validators`. A node updates its peers only when it enters a height or learns of a new set, so the 30 s have no effect while the chain is stalled.
-No fix was built. `TestFormerValidatorSuppliesItsOnlyCopyOfABlockWhileTheChainIsStalled` is expected to fail, on real processes.
+At first, this [had no effect on a stalled chain](stalled-chain-refuses-former-validators.md).
 
 **Tests.** `TestFormerValidatorSuppliesItsOnlyCopyOfABlockAndReceivesNone`, `TestRestrictedLinkCarriesOnlyAllowedMessagesUntilTheRestrictionEnds`,
 `TestPeerThatIsRemovedDuringItsHandshakeGetsNoFollowerLink`.

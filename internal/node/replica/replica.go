@@ -262,3 +262,8 @@ func (r *Replica) HandleLinkChange(peer transport.PeerID, isUp bool) {
 func (r *Replica) RequestConfirm(height types.Height) {
 	r.loop.TryPost(func() { r.runStep(func() { r.machine.RequestConfirm(height) }) })
 }
+
+// VisitView calls visit with the current view on the consensus loop, like a hook, unless the queue of that loop is full.
+func (r *Replica) VisitView(visit func(*schedule.View)) {
+	r.loop.TryPost(func() { visit(r.view) })
+}

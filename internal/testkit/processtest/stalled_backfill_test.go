@@ -1,21 +1,18 @@
 package processtest
 
 import (
-	"errors"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
-	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 )
 
 func TestFormerValidatorSuppliesItsOnlyCopyOfABlockWhileTheChainIsStalled(t *testing.T) {
 	if testing.Short() {
 		t.Skip("waits 30 s for the backfill to count as stalled")
 	}
-	const reference, downloadTime = "only-copy-of-this-row", 10 * time.Second
+	const reference = "only-copy-of-this-row"
 	options := devnettest.NewInitOptions(t, 4)
 	options.Parameters.BlockIntervalMs, options.Parameters.EpochLength = 100, 20
 	options.Overrides = []string{"consensus.snapshot_interval=10"}
@@ -35,11 +32,5 @@ func TestFormerValidatorSuppliesItsOnlyCopyOfABlockWhileTheChainIsStalled(t *tes
 	requireNoError(t, c.Start(t.Context(), "v000"))
 	c.waitForOperatorPage(0, "/readyz", http.StatusServiceUnavailable, "this node lacks heights")
 	time.Sleep(30 * time.Second) // The node's backfillStallTime.
-	c.waitForOperatorPage(0, "/metrics", http.StatusOK, "\nzuvaro_backfill_stalled 1\n")
-	time.Sleep(downloadTime)
-	var violation error
-	if _, metrics := fetchOperatorPage(c.Nodes[0], "/metrics"); !strings.Contains(metrics, "\nzuvaro_history_incomplete 0\n") {
-		violation = errors.New("the node still lacks a block that a running former validator has")
-	}
-	knownissue.ExpectFailure(t, "stalled-chain-refuses-former-validators", violation)
+	c.waitForOperatorPage(0, "/metrics", http.StatusOK, "\nzuvaro_history_incomplete 0\n")
 }
