@@ -48,7 +48,9 @@ func (r *Replica) handleChecked(header *types.Header, block *types.Block, check 
 	r.postAt(header.Context.Height, func() {
 		payloadHash := header.Payload.GetHash()
 		if check.Err != nil {
-			r.config.Logger.Warn("invalid block", "height", header.Context.Height, "error", check.Err)
+			if !r.view.IsStopped { // A stopped node refuses every block, without judging it.
+				r.config.Logger.Warn("invalid block", "height", header.Context.Height, "error", check.Err)
+			}
 			if r.height.decision != nil && r.height.decision.PayloadHash == payloadHash {
 				r.haltOnError(fmt.Errorf("%w: %w", consensus.ErrInvalidCertifiedBlock, check.Err))
 			}

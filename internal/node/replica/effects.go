@@ -143,6 +143,9 @@ func (r *Replica) isHalted() bool { return r.counters.HaltCause != nil }
 // haltOnError stops consensus for good if err is not nil, and reports whether it is stopped.
 func (r *Replica) haltOnError(err error) bool {
 	if err != nil && !r.isHalted() {
+		if r.view.IsStopped && errors.Is(err, consensus.ErrInvalidCertifiedBlock) {
+			err = missingUpgradeError{cause: err, upgrades: r.State.ListMissingUpgrades(r.view.GetHeight(), r.config.CompletedUpgrades)}
+		}
 		r.counters.HaltCause = fmt.Errorf("halted at height %d: %w", r.view.GetHeight(), err)
 		r.publishStatus()
 		if r.config.Hooks.OnHalt != nil {

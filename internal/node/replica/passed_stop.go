@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 
@@ -9,6 +10,18 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 )
+
+// missingUpgradeError replaces the text of cause, which would accuse a quorum that has merely upgraded.
+type missingUpgradeError struct {
+	cause    error
+	upgrades []string
+}
+
+func (e missingUpgradeError) Error() string {
+	return fmt.Sprintf("governance stopped the chain, and a quorum has resumed it; install the upgrades %q and list them in completed_upgrades", e.upgrades)
+}
+
+func (e missingUpgradeError) Unwrap() error { return e.cause }
 
 // listSkippedUpgrades returns the undeclared upgrades whose stops the committed blocks of state have passed.
 func (r *Replica) listSkippedUpgrades(state *chain.State) []string {

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -71,5 +72,16 @@ func TestFollowerAboveAStopNeedsNoRecordToRestart(t *testing.T) {
 	node.completedUpgrades, node.isFollower = nil, true
 	if cluster.start(0); node.replica.State.GetView().IsStopped {
 		t.Fatal("a follower that has run above the stop is stopped")
+	}
+}
+
+func TestHaltAtAStopNamesTheUpgradeAndNoInvalidBlock(t *testing.T) {
+	cluster := startClusterAboveAStop(t)
+	node := cluster.nodes[3]
+	node.expectedHalt = chain.ErrInvalidBlock
+	cluster.start(3)
+	cluster.waitUntil(time.Minute, "the node does not halt", func() bool { return node.replica.GetStatus().HaltCause != nil })
+	if text := node.replica.GetStatus().HaltCause.Error(); strings.Contains(text, "invalid") || !strings.Contains(text, `["v2"]`) {
+		t.Fatalf("the cause is %q, expected only the missing upgrade", text)
 	}
 }
