@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
 )
@@ -68,6 +69,34 @@ func TestOutputsReplaceOnlyTheirEarlierVersion(t *testing.T) {
 		for range 2 {
 			devnettest.Run(t, 0, append(command, path)...)
 		}
+	}
+}
+
+func TestRunReplacesTheResultsThatAnOverlappingRunHasWritten(t *testing.T) {
+	t.Parallel()
+	cluster := devnettest.Start(t, devnettest.NewInitOptions(t, 1))
+	resultsPath := filepath.Join(t.TempDir(), "results.csv")
+	delayed := writeTemporaryFile(t, "delayed.csv", "debit_account,credit_account,amount,asset,reference,offset_ms\n101,101,0.01,USD,DELAYED,3600000\n")
+	firstRun := devnettest.NewCommand(t, "transfer", "submit", delayed, "--devnet", cluster.Directory, "--out", resultsPath)
+	requireNoError(t, firstRun.Start())
+	exit := make(chan error, 1)
+	go func() { exit <- firstRun.Wait() }()
+	for _, err := os.Stat(resultsPath); err != nil && len(exit) == 0; _, err = os.Stat(resultsPath) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	var text strings.Builder
+	for row := range 20 {
+		fmt.Fprintf(&text, "101,101,0.01,USD,ROW-%d,\n", row)
+	}
+	devnettest.Run(t, 0, "transfer", "submit", writeTemporaryFile(t, "payments.csv", paymentHeader+text.String()), "--devnet", cluster.Directory, "--out", resultsPath)
+	requireNoError(t, firstRun.Process.Signal(os.Interrupt))
+	if <-exit == nil {
+		t.Error("the interrupted run has exit status 0")
+	}
+	content, err := os.ReadFile(resultsPath)
+	requireNoError(t, err)
+	if strings.Count(string(content), "\n") != 2 || !strings.Contains(string(content), "DELAYED") {
+		t.Errorf("the results are %q, expected only the header and the row of the run that ended last", content)
 	}
 }
 

@@ -155,7 +155,7 @@ func (s *transferSubmission) settleFile(c *client.Client, file *payment.File) er
 	err = settlement.Run(s.command.Context(), c)
 	stopProgress()
 	if resultsFile != nil {
-		err = errors.Join(err, settlement.WriteResults(resultsFile), resultsFile.Close())
+		err = errors.Join(err, outputfile.Rewrite(resultsFile, settlement.WriteResults), resultsFile.Close())
 	}
 	if err = errors.Join(err, settlement.WriteSummary(s.command.OutOrStdout())); err != nil {
 		return fmt.Errorf("%w\nRun the same command again to write the results; it pays nothing twice", err)

@@ -12,12 +12,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
+
+const lockTimeout, lockRetryDelay = time.Minute, 10 * time.Millisecond
 
 // ErrOtherContent means that the output would destroy a file.
 var ErrOtherContent = errors.New("it exists and has other content; choose another name, or delete it")
@@ -49,7 +52,8 @@ func Check(path string, isReplaceable Matcher) error {
 	}
 	defer file.Close()
 	existing, err := verify.ReadFile(file)
-	if err == nil && !isReplaceable(existing) {
+	// Another run may have emptied the file meanwhile.
+	if err == nil && len(existing) > 0 && !isReplaceable(existing) {
 		err = fmt.Errorf("%s was not written: %w", path, ErrOtherContent)
 	}
 	return err
@@ -83,7 +87,7 @@ func Write(path string, data []byte, permissions fs.FileMode, isReplaceable Matc
 	if err != nil {
 		return err
 	}
-	return errors.Join(writeData(file), file.Close())
+	return errors.Join(Rewrite(file, writeData), file.Close())
 }
 
 // Open opens path for writing if Check allows it. It appends to a stream, and empties any other file.
@@ -91,11 +95,43 @@ func Open(path string, permissions fs.FileMode, isReplaceable Matcher) (*os.File
 	if err := Check(path, isReplaceable); err != nil {
 		return nil, err
 	}
-	mode := os.O_TRUNC
-	if info, err := os.Stat(path); err == nil && isStream(info) {
-		mode = os.O_APPEND
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, permissions)
+	if err != nil {
+		return nil, err
 	}
-	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|mode, permissions)
+	if err := Rewrite(file, func(io.Writer) error { return nil }); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// Rewrite replaces the content of a file from Open, or appends to a stream. Processes that have opened the same file
+// write one at a time, so it holds the whole output of one of them.
+func Rewrite(file *os.File, writeContent func(io.Writer) error) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if isStream(info) {
+		return writeContent(file)
+	}
+	for deadline := time.Now().Add(lockTimeout); !trySetLock(file, unix.F_WRLCK); time.Sleep(lockRetryDelay) {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%s was not written: another process has locked it for %v", file.Name(), lockTimeout)
+		}
+	}
+	defer trySetLock(file, unix.F_UNLCK)
+	if err := file.Truncate(0); err != nil {
+		return err
+	}
+	return writeContent(file)
+}
+
+// trySetLock returns false only if another process holds the record lock of file, so a file system without locks stays
+// usable. Unlike flock, it does not conflict with a script that runs the command under flock(1) on the same file.
+func trySetLock(file *os.File, lockType int16) bool {
+	err := unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: lockType})
+	return !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EACCES)
 }
 
 // isStream reports whether info is of a device, a pipe, or the file to which standard output or standard error is redirected.

@@ -2,6 +2,7 @@ package payment
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/outputfile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
@@ -128,7 +130,12 @@ func writeReceiptFile(path string, receipt []byte) error {
 	case bytes.Equal(existing, receipt):
 		return nil
 	case !json.Valid(existing):
-		return os.WriteFile(path, receipt, 0o600)
+		// Another run may still be writing to this file, so the receipt needs a new one.
+		temporaryPath := filepath.Join(filepath.Dir(path), "."+rand.Text())
+		if err = os.WriteFile(temporaryPath, receipt, 0o600); err == nil {
+			err = os.Rename(temporaryPath, path)
+		}
+		return errors.Join(err, vfs.RemoveIfExists(vfs.OS{}, temporaryPath))
 	}
 	return outputfile.WriteProof(path, receipt, 0o600)
 }

@@ -1,7 +1,9 @@
 package payment
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
@@ -29,5 +31,19 @@ func TestOnlyAnUnwrittenRepeatKeepsItsSlot(t *testing.T) {
 	}
 	if len(writer.slots) != 1 {
 		t.Errorf("%d slots are in use, expected 1", len(writer.slots))
+	}
+}
+
+func TestReceiptIsNotMixedWithThatOfAnOverlappingRun(t *testing.T) {
+	const receipt = `{"successor": 1}`
+	path := filepath.Join(t.TempDir(), "1-0.json")
+	otherRun, err := os.Create(path)
+	if err := errors.Join(err, writeReceiptFile(path, []byte(receipt))); err != nil {
+		t.Fatal(err)
+	}
+	_, err = otherRun.WriteString("{}")
+	content, readErr := os.ReadFile(path)
+	if err := errors.Join(err, readErr, otherRun.Close()); err != nil || string(content) != receipt {
+		t.Errorf("the file holds %s with the error %v, expected %s", content, err, receipt)
 	}
 }
