@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Takes a loaded devnet of each earlier release to protocol 3 by the steps in docs/runbooks.md, with the real binaries, and
-# runs programs from the docs of that release against the result. Needs Node.js. Without the git history, it prints SKIPPED and exits with 0.
+# runs programs from the docs of that release against the result. Needs Node.js. Without the git history, it fails, except under .ci/run, which lists it as skipped.
 # Usage: .ci/upgrade.sh [0.2.0|0.3.0 [PROTOCOL]] (default: both, and then 0.2.0 to protocol 2).
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -16,7 +16,8 @@ readonly PROTOCOL=${2:-3} ADVICE="stop-for-upgrade protocol-3=HEIGHT"
 if ! git cat-file -e "$RELEASE_COMMIT^{commit}" 2>/dev/null; then
   echo "SKIPPED: the upgrade from $RELEASE to protocol $PROTOCOL was NOT tested, because the git history lacks that release's commit $RELEASE_COMMIT." \
     "Use a full clone, or run: git fetch --unshallow" >&2
-  [[ -z ${SKIPPED_CHECKS_FILE:-} ]] || echo "the upgrade from $RELEASE to protocol $PROTOCOL (no git history)" >>"$SKIPPED_CHECKS_FILE"
+  [[ -n ${SKIPPED_CHECKS_FILE:-} ]] || exit 1
+  echo "the upgrade from $RELEASE to protocol $PROTOCOL (no git history)" >>"$SKIPPED_CHECKS_FILE"
   exit 0
 fi
 
@@ -289,7 +290,10 @@ for name in v000 v005; do
 done
 named_alarm='ALARM: Committed evidence names this validator." node=v006'
 grep -qF "$named_alarm" "$devnet/nodes/v006/node.log" || fail_check "the convicted validator raised no alarm"
-# A snapshot leaves a gap in the history, for which a node must raise one alarm until it has backfilled it.
+# A snapshot leaves a gap in the history, for which a node must raise one alarm until it has backfilled it. It is ready only then.
+for name in v000 v001 v002 v003 v004 v005; do
+  if grep -qF "is backfilling them" "$devnet/nodes/$name/node.log"; then wait_until_ready "$name"; fi
+done
 awk -v named_alarm="$named_alarm" '
   FNR == 1 { has_gap = 0 }
   /installed a snapshot/ { has_gap = 1 }

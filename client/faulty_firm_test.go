@@ -181,7 +181,10 @@ func TestCredentialErrorOfOneNodeIsNeverARefusal(t *testing.T) {
 		first := f.settle(f.newClient(0), row)
 		f.setFaults(nodeFaults{checkError: zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND})
 		f.setFaults(nodeFaults{checkError: zuvarov1.ErrorCode_ERROR_CODE_INVALID_CREDENTIAL}, nodeIndex)
-		f.requireStatus(client.StatusUnknown, f.settle(f.openClient(f.newConfig(0), client.Options{Timeout: time.Second}), row)...)
+		timedOut := f.settle(f.openClient(f.newConfig(0), client.Options{Timeout: time.Second}), row)[0]
+		if f.requireStatus(client.StatusUnknown, timedOut); !errors.Is(timedOut.Err, client.ErrTimeout) {
+			t.Errorf("error is %v, expected ErrTimeout", timedOut.Err)
+		}
 		// A starved process may receive no answer before a timeout. So this row ends once the client has the node's answer.
 		closed := f.newClient(0)
 		unknown := f.submitEach(closed, []client.Transfer{row})
@@ -320,6 +323,25 @@ func TestRowThatIsDeclaredNewIsCheckedToo(t *testing.T) {
 	result := f.settle(f.newClient(0), row)[0]
 	if f.requireStatus(client.StatusRefused, result); !errors.Is(result.Err, client.ErrReferenceUsed) {
 		t.Errorf("error of a row with another amount is %v, expected ErrReferenceUsed", result.Err)
+	}
+}
+
+// A client without a key of the draft's firms cannot check its references, so a refusal may concern rows that have paid.
+func TestConflictOfAnUncheckedDraftIsUnknown(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 4*shortWindow)
+	f.update(func() { f.isStalled = true }) // The draft must not expire before it is signed.
+	draft, err := f.signDraft(f.newDraft("a", "b"), 0, 1)
+	if f.update(func() { f.isStalled = false }); err != nil {
+		t.Fatal(err)
+	}
+	f.setFaults(nodeFaults{refusal: &zuvarov1.Error{Code: zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_USED}})
+	results, err := f.newClient(2).SubmitDraft(t.Context(), draft)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if f.requireStatus(client.StatusUnknown, results...); !strings.Contains(results[0].Err.Error(), "holds no key") {
+		t.Errorf("error is %v, expected it to name the missing key", results[0].Err)
 	}
 }
 

@@ -46,16 +46,24 @@ func (h handlerTransport) RoundTrip(request *http.Request) (*http.Response, erro
 func TestTimeoutNamesTheCredentialErrorOfAnyNode(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, longWindow)
-	for refusingIndex := range f.nodes {
+	row := newRow(0, "paid", 1)
+	f.requireStatus(client.StatusSettled, f.settle(f.newClient(0), row)...)
+	for number := range 2 * len(f.nodes) {
+		// The other nodes are behind, or silent, which keeps the lookup open.
+		refusingIndex, areOthersSilent := number/2, number%2 == 1
 		f.setFaults(nodeFaults{checkError: zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND})
 		f.setFaults(nodeFaults{checkError: zuvarov1.ErrorCode_ERROR_CODE_INVALID_CREDENTIAL}, refusingIndex)
 		synctest.Test(t, func(t *testing.T) {
 			f := &fixture{fakeChain: f.fakeChain, t: t, nodes: f.nodes}
 			c := f.openClient(f.newConfig(0), client.Options{Timeout: time.Second})
 			for index, node := range f.nodes {
-				c.SetHTTPClient(index, &http.Client{Transport: handlerTransport{node.server.Config.Handler}})
+				handler := node.server.Config.Handler
+				if areOthersSilent && index != refusingIndex {
+					handler = http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
+				}
+				c.SetHTTPClient(index, &http.Client{Transport: handlerTransport{handler}})
 			}
-			result := f.settle(c, newRow(0, "a", 1))[0]
+			result := f.settle(c, row)[0]
 			if f.requireStatus(client.StatusUnknown, result); !errors.Is(result.Err, client.ErrTimeout) || !strings.Contains(result.Err.Error(), "invalid_credential") {
 				t.Errorf("error is %v, expected a timeout that names the credential error of node %d", result.Err, refusingIndex)
 			}

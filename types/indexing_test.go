@@ -2,9 +2,11 @@ package types_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -27,7 +29,6 @@ func listAssignedNodes(firm types.FirmID, nodeCount int) (numbers []int) {
 
 func TestAnIndexIsOnEveryOwnNodeAndOnOneNodeOfEachOtherFirm(t *testing.T) {
 	const firmCount = 4000
-	// Hashing spreads the indexes like random draws, so these are within three standard deviations of the mean.
 	for _, expectedCounts := range [][]int{
 		{4000}, {1970, 2030}, {1297, 1331, 1372}, {963, 1007, 1003, 1027}, {771, 812, 800, 834, 783},
 		{638, 682, 669, 706, 657, 648}, {561, 596, 577, 607, 557, 545, 557}, {488, 514, 505, 528, 492, 478, 498, 497},
@@ -46,6 +47,33 @@ func TestAnIndexIsOnEveryOwnNodeAndOnOneNodeOfEachOtherFirm(t *testing.T) {
 		}
 		if !slices.Equal(indexCounts, expectedCounts) {
 			t.Fatalf("the nodes of a firm keep %v indexes, expected %v", indexCounts, expectedCounts)
+		}
+		// Hashing spreads the indexes like random draws. This bound also applies to any later expectedCounts.
+		mean := firmCount / float64(nodeCount)
+		maxDeviation := 3 * math.Sqrt(mean*(1-1/float64(nodeCount)))
+		if float64(slices.Max(indexCounts)) > mean+maxDeviation || float64(slices.Min(indexCounts)) < mean-maxDeviation {
+			t.Fatalf("the nodes of a firm keep %v indexes, expected each within %.0f of %.0f", indexCounts, maxDeviation, mean)
+		}
+	}
+}
+
+func TestEveryFirmOfAValidatorSetKeepsEveryIndex(t *testing.T) {
+	for firmCount := 1; firmCount <= 50; firmCount++ {
+		genesis := chaintest.NewFixture(chaintest.Options{FirmCount: firmCount, ValidatorCount: 5 * firmCount / 2}).Genesis
+		for indexedFirm := range types.FirmID(firmCount + 1) { // The last one has no validator.
+			copyCounts, expectedCounts := make([]int, firmCount), make([]int, firmCount)
+			for _, validator := range genesis.Validators.GetValidators() {
+				operator, _ := genesis.FindFirm(validator.Firm)
+				if operator == indexedFirm || expectedCounts[operator] == 0 {
+					expectedCounts[operator]++
+				}
+				if genesis.Validators.GetIndexNode(&validator, operator).IsAssigned(indexedFirm) {
+					copyCounts[operator]++
+				}
+			}
+			if !slices.Equal(copyCounts, expectedCounts) || slices.Min(copyCounts) == 0 {
+				t.Fatalf("the firms keep %v copies of the index of firm %d, expected %v", copyCounts, indexedFirm, expectedCounts)
+			}
 		}
 	}
 }

@@ -46,7 +46,16 @@ func (h *harness) commitTurn(decided turn, nextOffset int) (isStrict bool) {
 	for _, key := range slices.Delete(h.getOthers(), nextOffset, nextOffset+1) {
 		next.Demoted.Add(int(key))
 	}
-	return !findEffect[consensus.EnterRound](h.t, h.enterView(next, commit)).IsOverloaded
+	var entries []consensus.EnterRound
+	for _, effect := range h.enterView(next, commit) {
+		if entry, isEntry := effect.(consensus.EnterRound); isEntry {
+			entries = append(entries, entry)
+		}
+	}
+	if len(entries) != 1 {
+		h.t.Fatalf("the next height starts with the EnterRound effects %+v, expected one", entries)
+	}
+	return !entries[0].IsOverloaded
 }
 
 // loseRound lets the current round end without a proposal, and reports whether the machine has complained.

@@ -35,7 +35,13 @@ func TestCatchUpRefusesABlockWithPaddedResults(t *testing.T) {
 }
 
 func TestCatchUpAvoidsASourceThatPadsResultsWithFalseEffects(t *testing.T) {
-	const actionCount, resultsHeaderBytes = 100, 17
+	for _, actionCount := range []int{13, 100} { // 13 actions are the fewest whose padding exceeds 4 KiB.
+		t.Run(fmt.Sprint(actionCount), func(t *testing.T) { checkPaddingSourceIsAvoided(t, actionCount) })
+	}
+}
+
+func checkPaddingSourceIsAvoided(t *testing.T, actionCount int) {
+	const resultsHeaderBytes, expectedBackoff = 17, 30 * time.Second
 	cluster, key := newTestCluster(t, 1, 4, 10), modelchain.GetFirmKey(0)
 	enact := &action.Enact{Proposal: action.Proposal{ChainID: cluster.chain.ID, Title: "stop", Deadline: 1, Changes: []action.Change{&action.ScheduleStop{Height: 100, Upgrade: "v2"}}}}
 	enact.Sign(cluster.chain.Genesis.Firms[0].Name, key)
@@ -54,7 +60,7 @@ func TestCatchUpAvoidsASourceThatPadsResultsWithFalseEffects(t *testing.T) {
 	}
 	sources := cluster.startNodes(3)
 	cluster.commitBlock([]*types.Slice{types.NewSlice(batches)}, sources...)
-	paddingSource := -1
+	paddingSource, paddedCount := -1, 0
 	cluster.rewriteMessages(func(from, _ int, original message) message {
 		if chunk, isChunk := original.(*chunkResponse); isChunk {
 			proven, err := codec.Decode(chunk.data, readProvenBlock)
@@ -64,6 +70,7 @@ func TestCatchUpAvoidsASourceThatPadsResultsWithFalseEffects(t *testing.T) {
 			proven.commit.Results = slices.Concat(proven.commit.Results[:resultsHeaderBytes], padding)
 			chunk.data = proven.block.AppendTo(proven.appendTo(nil))
 			chunk.objectBytes, paddingSource = int64(len(chunk.data)), from
+			paddedCount++
 		}
 		return original
 	})
@@ -72,12 +79,17 @@ func TestCatchUpAvoidsASourceThatPadsResultsWithFalseEffects(t *testing.T) {
 	if commit := modelchain.Must(node.store.ReadCommit(1)); !slices.Equal(commit.Results, cluster.history[0].Results) {
 		t.Fatal("the node has stored the padded results")
 	}
-	cluster.RunFor(invalidDataBackoff - 5*time.Second)
-	for index, source := range sources {
-		isAvoided := node.selectPeer(func(candidate *peer) bool { return candidate.id == source.config.Self }) == nil
-		if isAvoided != (index == paddingSource) {
-			t.Errorf("isAvoided is %t for source %d, after %d bytes of false effects from source %d", isAvoided, index, len(padding), paddingSource)
+	for _, delay := range []time.Duration{100 * time.Millisecond, expectedBackoff - time.Second} {
+		cluster.RunFor(delay)
+		for index, source := range sources {
+			isAvoided := node.selectPeer(func(candidate *peer) bool { return candidate.id == source.config.Self }) == nil
+			if isAvoided != (index == paddingSource) {
+				t.Errorf("isAvoided is %t for source %d, %s after %d bytes of false effects from source %d", isAvoided, index, delay, len(padding), paddingSource)
+			}
 		}
+	}
+	if paddedCount != 1 {
+		t.Errorf("the node has received %d padded blocks, expected 1", paddedCount)
 	}
 }
 

@@ -46,7 +46,11 @@ type scriptedNetwork struct {
 }
 
 func newScriptedNetwork(validatorCount int, scripts map[types.FirmID]script) *scriptedNetwork {
-	fixture := chaintest.NewFixture(chaintest.Options{FirmCount: testFirmCount, ValidatorCount: validatorCount})
+	return newScriptedNetworkOfFirms(testFirmCount, validatorCount, scripts)
+}
+
+func newScriptedNetworkOfFirms(firmCount, validatorCount int, scripts map[types.FirmID]script) *scriptedNetwork {
+	fixture := chaintest.NewFixture(chaintest.Options{FirmCount: firmCount, ValidatorCount: validatorCount})
 	network := &scriptedNetwork{scripts: map[transport.PeerID]script{}}
 	for _, validator := range fixture.Genesis.Validators.GetValidators() {
 		firm, _ := fixture.Genesis.FindFirm(validator.Firm)
@@ -131,6 +135,15 @@ func TestOtherFirmsDecideForAFirmWithoutAValidator(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		if uses, err := network.service.FetchUses(t.Context(), 2, testQueries, 10); !slices.Equal(uses, []Use{testUse}) {
 			t.Errorf("uses = %v with error %v, expected %v", uses, err, testUse)
+		}
+	})
+}
+
+func TestTwoNodesOfOneOtherFirmDoNotDecideEvenWithOverAThirdOfThePower(t *testing.T) {
+	network := newScriptedNetworkOfFirms(2, 4, map[types.FirmID]script{1: answersUnused})
+	synctest.Test(t, func(t *testing.T) {
+		if uses, err := network.service.FetchUses(t.Context(), 0, testQueries, 10); !errors.Is(err, ErrNoAgreement) || network.requestCount != 2 {
+			t.Errorf("uses = %v with error %v after %d requests, expected ErrNoAgreement after 2", uses, err, network.requestCount)
 		}
 	})
 }

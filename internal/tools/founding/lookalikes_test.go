@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/referencefile"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -80,6 +82,15 @@ func TestLookalikeFileHasTheReferencesThatAnOldExportForgot(t *testing.T) {
 			}
 			if err := successor.checkPayable("above-the-export"); err != nil {
 				t.Errorf("a reference of a discarded block is refused: %v", err)
+			}
+			nodeFiles := references.NewPredecessorFiles(successor.genesis)
+			nodeFiles.LoadFiles(successor.genesis, successor.directory, func(types.FirmID) bool { return true }, slog.New(slog.DiscardHandler))
+			file, isMissing := nodeFiles.GetFile(0)
+			if file == nil || isMissing {
+				t.Fatal("a node of the successor does not load the lookalike file")
+			}
+			if use, isFound := file.Find("forgotten"); !isFound || use.Height != 3 {
+				t.Errorf("a node finds the use %+v, expected one at height 3", use)
 			}
 		})
 	}

@@ -43,6 +43,8 @@ func TestSuccessorKeepsThresholdsStatusesAndAllowances(t *testing.T) {
 	proposal := fixture.NewProposal("restrictions", []types.FirmID{0, 1, 2, 3},
 		&action.SuspendFirm{Firm: "firm02"}, &action.RemoveFirm{Firm: "firm03"}, &action.SetAccountAllowance{Firm: "firm01", AccountCount: 7})
 	chaintest.CommitBatches(state, fixture.SignAction(signer, 0, "a", &action.SetApprovalThreshold{Amount: 1, Asset: chaintest.USD}), fixture.SignAction(signer, 0, "b", proposal))
+	reader := types.FirmKey{PublicKey: chaintest.GetKey(100).GetPublicKey(), Roles: types.RoleRead}
+	chaintest.CommitBatches(state, fixture.SignAction(chaintest.GetSigners(2)[0], 0, "c", &action.SetKeys{Keys: []types.FirmKey{reader}}))
 
 	successor := foundSuccessor(t, state, SuccessorOptions{Founders: []string{"firm00", "firm01"}})
 	successorState := successor.NewState()
@@ -50,21 +52,31 @@ func TestSuccessorKeepsThresholdsStatusesAndAllowances(t *testing.T) {
 	if firms[1].AccountAllowance != 7 || firms[2].Status != ledger.FirmSuspended || firms[3].Status != ledger.FirmRemoved {
 		t.Errorf("the successor has the firms %+v", firms)
 	}
-	result := chaintest.CommitBatches(successorState,
-		successor.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, 2, "above"), chaintest.NewTransfer(0, 1, 1, "within")),
-		successor.SignTransfers(1, 0, chaintest.NewTransfer(1, 2, 1, "to-suspended"), chaintest.NewTransfer(1, 3, 1, "to-removed")),
-		successor.SignTransfers(3, 0, chaintest.NewTransfer(3, 1, 1, "payout")),
-		successor.SignTransfers(2, 0, chaintest.NewTransfer(2, 1, 1, "from-suspended")),
-		successor.SignTransfers(1, 0, chaintest.NewTransfer(1, 0, 2, "without-threshold")))
-	var statuses []types.Status
-	for _, outcome := range result.Results.GetOutcomes() {
-		statuses = append(statuses, outcome.Status)
+	// The founders, firms 0 and 1, register keys of their own choice.
+	charter, _ := exportState(t, state, SuccessorOptions{Founders: []string{"firm00", "firm01"}})
+	for id, firm := range state.CaptureSnapshot().GetDirectory().Firms {
+		if exportedKeys := charter.Predecessor.Firms[id].Keys; !slices.Equal(exportedKeys, firm.Keys) || (id > 1 && !slices.Equal(firms[id].Keys, firm.Keys)) {
+			t.Errorf("firm %d has the keys %v in the charter and %v on the successor, expected %v", id, exportedKeys, firms[id].Keys, firm.Keys)
+		}
 	}
 	expected := []types.Status{
 		types.StatusApprovalRequired, types.StatusSettled, types.StatusSuspended, types.StatusSuspended, types.StatusSettled, types.StatusSuspended, types.StatusSettled,
 	}
-	if !slices.Equal(statuses, expected) {
-		t.Errorf("the statuses are %v, expected %v", statuses, expected)
+	// Equal statuses on both chains show that no key can pay more than before.
+	for chainFixture, chainState := range map[*chaintest.Fixture]*chain.State{fixture: state, successor: successorState} {
+		result := chaintest.CommitBatches(chainState,
+			chainFixture.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, 2, "above"), chaintest.NewTransfer(0, 1, 1, "within")),
+			chainFixture.SignTransfers(1, 0, chaintest.NewTransfer(1, 2, 1, "to-suspended"), chaintest.NewTransfer(1, 3, 1, "to-removed")),
+			chainFixture.SignTransfers(3, 0, chaintest.NewTransfer(3, 1, 1, "payout")),
+			chainFixture.SignTransfers(2, 0, chaintest.NewTransfer(2, 1, 1, "from-suspended")),
+			chainFixture.SignTransfers(1, 0, chaintest.NewTransfer(1, 0, 2, "without-threshold")))
+		var statuses []types.Status
+		for _, outcome := range result.Results.GetOutcomes() {
+			statuses = append(statuses, outcome.Status)
+		}
+		if !slices.Equal(statuses, expected) {
+			t.Errorf("the statuses on chain %q are %v, expected %v", chainFixture.Genesis.Name, statuses, expected)
+		}
 	}
 }
 

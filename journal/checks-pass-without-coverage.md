@@ -1,0 +1,19 @@
+# Two checks passed without covering their subject
+
+**Found by** a model's reading of [the work that did not ship](refused-work.md). Both are fixed in part.
+
+## The upgrade check
+
+- **Symptom and cause.** Without the commit of an earlier release, `.ci/upgrade.sh` tested nothing and exited with 0.
+- **Fix.** It exits with 1, except under `.ci/run`.
+- **Open** as `shallow-clone-skips-upgrade-check`: `.ci/run` lists the skip and passes, because nothing guarantees that a CI checkout has the history.
+- **Test.** `TestUpgradeCheckFailsWithoutTheGitHistory`.
+
+## Unanswered reads
+
+- **Symptom and cause.** The black-box checker only counted the failed reads of target firms, so a run passed even if all failed.
+- **Fix.** Such a run breaks `complete_record`.
+- **Open** as `checker-accepts-unanswered-reads`: any smaller share passes. One run of `client-faults` with five validators had 88 failed reads, beside 753 answered balance reads and lookups.
+  Of the 88, 51 were refused for a key that the firm did not have at the node's height, 17 for a skewed clock, and 20 ended with their client or the run.
+  The scenario's own rotations and faults thus decide the share. The unshipped work failed on each read outside a declared fault, which on a busy machine would depend on a timeout.
+- **Test.** `TestUnansweredReadsOfATargetFirmAreCaught`.
