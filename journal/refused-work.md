@@ -30,6 +30,8 @@ A model read its journal, its closing note, and its changes to existing Go and T
 | A block omitted a timely batch | [Fixed in part](block-omits-timely-batch.md): `timely-batch-omitted` |
 | Endless pulls, false roots and invalid batches | [Fixed in part](faulty-relays-waste-bandwidth.md): `faulty-relays-waste-bandwidth` |
 | A block that split the voters demoted nobody | [Open](split-vote-demotes-nobody.md): `split-vote-demotes-nobody` |
+| A retry takes a silent tree; failed confirm collectors, and vanished or catching-up proposers, cost up to 2 s; a lagging root drops early batches | [Open](bounded-delays.md): `failed-validator-delays-receipts` |
+| A faulty proposer can abstain late without a complaint, lengthen the next timers by a slow decision, or be sent batches alone; silent relays are tried again after 30 s | [Open](bounded-delays.md): `faulty-validator-delays-blocks`. Its rule for abstentions would also demote a firm whose proposer restarts |
 | A resend tries other nodes of a failed machine; a new client asks other firms before its second own node | Open: `failover-order-adds-latency`. Its fixes were not tried: they are speed work, and a resend through another firm now needs attestations |
 | A handshake flood adds 0.4 s; queues and partial messages are bounded for each peer, not each firm; `ListGroups` has no pages, and is charged afterwards | Open: `resources-not-shared-by-firm`. No fix was tried. A handshake precedes any credential, and pages would break programs that read one response |
 | A snapshot's size is rounded up to a chunk | Not in this code, by reading: a download is limited to exactly the offered size |
@@ -40,8 +42,6 @@ A model read its journal, its closing note, and its changes to existing Go and T
 |---|---|
 | `WatchResults` gave up; a new key had no debit limit; settled trades could be evicted; waiting rows were too cheap; faults of the block limiter | Only in the features |
 | Two posts of one trade are two groups; a post beyond 512 uses its reference; a dry run does not check credit accounts | Changing them is a feature |
-| A retry takes a silent tree; failed confirm collectors, and vanished or catching-up proposers, cost up to 2 s; a lagging root drops early batches; a handshake flood adds 0.4 s | Latency only |
-| A faulty proposer can abstain late without a complaint, lengthen the next timers by a slow decision, or be sent batches alone; silent relays are tried again after 30 s | Bounded delays. Its rule for abstentions would also demote a firm whose proposer restarts |
 | Handshakes, probes and offers overload a set of 1,000 validators | Speed work |
 
 Its cluster runs also left these without a cause, and they were not run again: clients got a sixth of their rate for 160 s after a power loss; 13% of the rows
