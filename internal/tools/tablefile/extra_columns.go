@@ -19,7 +19,10 @@ var (
 		`notbefore|before|after|until|delay|offset|release|hold|held|skip|ignore|exclude|void|status|state|paid|draft|test|dry|action|direction|sign|side|` +
 		`priority|urgent|repeat|times|count|quantity|qty|multiplier|scale|unit|units|fx|rate|fees?|charges?|ccy|depends|requires)\b`)
 	memoNamePattern = regexp.MustCompile(`\bnot(es?|iz|izen|as?)\b|comment|kommentar|descri|remark|bemerkung|narrative|purpose|zweck|libelle|` +
-		`\b(details?|text|name|invoice|created|exported|modified|updated|issued?)\b`)
+		`\b(details?|text|name)\b`)
+	// recordNamePattern matches a whole name that describes the invoice or the record behind a row.
+	recordNamePattern = regexp.MustCompile(`^((supplier|vendor|customer|client|our|your) )?invoice( (ref|reference|num|code|amount|total))?$|` +
+		`^(last )?(created|exported|modified|updated|issued?)( by)?$`)
 	// identifierNamePattern matches a whole name that identifies a party or a row.
 	identifierNamePattern = regexp.MustCompile(`^((account|bank|beneficiary|payee|payer|recipient|sender|debtor|creditor|counterparty|holder|corporate|` +
 		`client|customer|supplier|vendor|company|cost|center|centre|department|project|order|iban|bic|address|email|id|no|nr|number|row|line|index) ?)+$| (id|no|nr|number)$`)
@@ -55,7 +58,7 @@ func getInformationRule(words string) func(cell string) bool {
 	case recordTimeNamePattern.MatchString(words):
 		return isText
 	case groupNamePattern.MatchString(words) || instructionNamePattern.MatchString(words):
-	case memoNamePattern.MatchString(words):
+	case memoNamePattern.MatchString(words) || recordNamePattern.MatchString(words):
 		return isText
 	case identifierNamePattern.MatchString(words):
 		return func(cell string) bool { return isText(cell) && !dateCellPattern.MatchString(cell) }

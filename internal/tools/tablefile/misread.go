@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -13,6 +14,9 @@ import (
 
 // maxQuantityCellCount is the number of cells that the commas of the largest quantity make.
 const maxQuantityCellCount = 10
+
+// fractionPattern matches up to three decimal places with at most a sign or an asset code, or two after grouped digits.
+var fractionPattern = regexp.MustCompile(`^[^,]*(,\d{1,3} ?([^\pL\d]|[A-Z]{2,3})?$|\.\d{3},\d\d\b)`)
 
 var errEnclosedRow = errors.New("a quoted cell spans several lines and encloses another data row; " +
 	"remove the stray quotes, or enclose each cell in quotes and double each quote inside it")
@@ -88,7 +92,7 @@ func (t *tableReader) checkSplitQuantity() error {
 		}
 		joined := strings.Join(cells[first:last], ",") + "," + getLeadingNumber(cells[last])
 		_, isGrouped := splitDecimal(joined, '.')
-		if _, isDecimal := splitDecimal(joined, ','); isGrouped || (isDecimal && t.mayUseDecimalComma()) {
+		if _, isDecimal := splitDecimal(joined, ','); isGrouped || (isDecimal && (t.isFractionInMemo(cells, last) || t.mayUseDecimalComma())) {
 			err = fmt.Errorf("%s %.80q and what follows it may be the one number %.80q, split at an unquoted comma; "+
 				"enclose the %[1]s in quotes, or write it with a decimal point and no comma", t.columns[t.quantityColumn].name, cells[first], joined)
 		}
@@ -118,6 +122,18 @@ func (t *tableReader) isCompleteWithout(cellCount int) bool {
 		}
 	}
 	return true
+}
+
+// isFractionInMemo reports whether cells[index] is in a column of free text, but resembles the decimal places of the
+// cell before it more than a text.
+func (t *tableReader) isFractionInMemo(cells []string, index int) bool {
+	if index >= len(t.header) {
+		return false
+	}
+	if words := splitWords(t.header[index]); !strings.Contains(words, "memo") && !memoNamePattern.MatchString(words) {
+		return false
+	}
+	return fractionPattern.MatchString(cells[index-1] + "," + cells[index])
 }
 
 func (t *tableReader) mayUseDecimalComma() bool {

@@ -100,3 +100,34 @@ func TestNoCellIsAFormulaUnderAnotherSeparator(t *testing.T) {
 func TestMisdecodedLastLetterOfAReferenceIsNotTrimmed(t *testing.T) {
 	expectRefusals(t, []refusalCase{{paymentHeader + "1,2,5,USD,voilÃ\u00a0\n", 2, "encoding"}})
 }
+
+func TestSplitDecimalCommaIsRefusedBesideDecimalPoints(t *testing.T) {
+	var cases []refusalCase
+	for _, name := range []string{"memo", "Description"} {
+		for _, amount := range []string{"4.750,00", "4,75", "4,5", "4,75 EUR", "4,75€", "4.750,00 (2 items)"} {
+			cases = append(cases, refusalCase{amountLastHeader + name + "\n1,2,USD,a,12.50,rent\n1,2,USD,b," + amount + "\n", 3, "one number"})
+		}
+	}
+	expectRefusals(t, cases)
+	expectTotals(t, map[string]types.Amount{
+		amountLastHeader + "Customer ID\n1,2,USD,a,12.50,11\n1,2,USD,b,4,75\n": 1650,
+		amountLastHeader + "Invoice\n1,2,USD,a,12.50,11\n1,2,USD,b,4,75\n":     1650,
+		amountLastHeader + "memo\n1,2,USD,a,12.50,11\n1,2,USD,b,4,4711\n":      1650,
+		amountLastHeader + "memo\n1,2,USD,a,12.50,11\n1,2,USD,b,\"4\",75\n":    1650,
+	})
+}
+
+func TestRecordWordDoesNotMakeAnUnknownColumnInformation(t *testing.T) {
+	var cases []refusalCase
+	for name, cell := range map[string]string{
+		"Invoice blocked": "X", "Invoice disputed": "Y", "Rejected invoice": "1", "Invoice maturity": "2031-03-01", "Stop issued": "X", "Created in error": "Y",
+	} {
+		cases = append(cases, refusalCase{addColumn(name, cell), 2, "how or when to pay"})
+	}
+	expectRefusals(t, cases)
+	totals := map[string]types.Amount{}
+	for name, cell := range map[string]string{"Invoice": "4711", "Invoice #": "4711", "Invoice ref": "A-1", "Supplier invoice": "A-1", "Invoice total": "10.00", "Created by": "desk", "Last modified by": "desk"} {
+		totals[addColumn(name, cell)] = 1000
+	}
+	expectTotals(t, totals)
+}

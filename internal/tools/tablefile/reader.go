@@ -29,6 +29,7 @@ const (
 var (
 	errRowTooLong = fmt.Errorf("the row is longer than %d bytes; check for an unclosed quote", maxRowSize)
 	errTotalsRow  = errors.New("this looks like a totals row; delete it")
+	errNULByte    = errors.New("the row has a NUL byte; the file is probably an incomplete copy, so export or copy it again")
 	errNoDataRow  = errors.New("the header is followed by no data row")
 )
 
@@ -215,10 +216,16 @@ func (t *tableReader) readRecord() (record, bool) {
 		if hasLineBreak(cells) && t.countEnclosedRows(cells) > min(len(t.header), 1) {
 			row.err = errEnclosedRow
 		}
+		if len(cells) < len(t.header) && t.source.isInsideLine(t.csv.InputOffset()) {
+			row.err = fmt.Errorf("the file may be truncated: it ends after %d of the header's %d cells, without a line end; "+
+				"export or copy it again, or add a line end if this row is complete", len(cells), len(t.header))
+		}
 		isEmpty := true
 		for index, cell := range cells {
 			if !utf8.ValidString(cell) {
 				row.err = errNotUTF8
+			} else if strings.IndexByte(cell, 0) >= 0 {
+				row.err = errNULByte
 			}
 			cells[index] = trimCell(cell)
 			isEmpty = isEmpty && cells[index] == ""
@@ -311,6 +318,14 @@ func (t *tableReader) recordCellError(column int, err error) {
 type rowLimiter struct {
 	input   io.Reader
 	rowSize int
+	// byteCount and lastByte describe all that was read.
+	byteCount int64
+	lastByte  byte
+}
+
+// isInsideLine reports whether a record that ends at endOffset lacks a line end.
+func (l *rowLimiter) isInsideLine(endOffset int64) bool {
+	return endOffset == l.byteCount && l.lastByte != '\n'
 }
 
 func (l *rowLimiter) Read(buffer []byte) (int, error) {
@@ -319,6 +334,9 @@ func (l *rowLimiter) Read(buffer []byte) (int, error) {
 	}
 	count, err := l.input.Read(buffer)
 	l.rowSize += count
+	if count > 0 {
+		l.byteCount, l.lastByte = l.byteCount+int64(count), buffer[count-1]
+	}
 	return count, err
 }
 
