@@ -1,4 +1,4 @@
-/** Lists the files that the user chooses or drops. Hidden files inside a directory are left out. */
+/** Lists the files that the user chooses or drops. Hidden files inside a directory are left out, unless they are named like proofs. */
 import type { InputFile } from "./messages.js";
 
 interface DirectoryItem extends DataTransferItem {
@@ -7,7 +7,9 @@ interface DirectoryItem extends DataTransferItem {
 
 function sortVisibleFiles(files: InputFile[]): InputFile[] {
   const collator = new Intl.Collator("en", { numeric: true });
-  return files.filter(({ name }) => !name.includes("/.")).sort((a, b) => collator.compare(a.name, b.name));
+  return files
+    .filter(({ name }) => !name.includes("/.") || /\.(json|receipts)$/i.test(name))
+    .sort((a, b) => collator.compare(a.name, b.name));
 }
 
 export function listChosenFiles(files: FileList | null): InputFile[] {

@@ -48,6 +48,8 @@ export class Session {
   private anchor: SessionState["anchor"];
   private audit: Audit | undefined;
   private notices: string[] = [];
+  /** The notices of damaged files that have no row. Later selections keep them. */
+  private readonly unlistedFileNotices = new Set<string>();
   private files: FileResult[] = [];
   private readonly nameCounts = new Map<string, number>();
   private readonly uncheckedContents = new Map<FileResult, Blob>();
@@ -55,11 +57,13 @@ export class Session {
   constructor(private readonly reportProgress: (progress: Progress) => void) {}
 
   getState(): SessionState {
-    return { anchor: this.anchor, notices: this.notices, files: this.files, report: this.audit?.buildReport() };
+    const notices = [...new Set([...this.unlistedFileNotices, ...this.notices])];
+    return { anchor: this.anchor, notices, files: this.files, report: this.audit?.buildReport() };
   }
 
   clearProofs(): void {
     [this.files, this.notices, this.audit] = [[], [], this.anchor && new Audit(this.anchor)];
+    this.unlistedFileNotices.clear();
     this.nameCounts.clear();
     this.uncheckedContents.clear();
   }
@@ -121,11 +125,11 @@ export class Session {
         return { ...parseAnchor(bytes, onProgress), fileName };
       } catch (error) {
         if (!(error instanceof ProofError)) throw error;
-        // Among proofs it may be an altered proof, and a summary that left it out would call the others all.
-        if (this.files.length > 0) this.listFile({ name: fileName }, content);
-        notices.push(
-          `${fileName} is a damaged genesis or checkpoint, and was not loaded. Get it again from a source that you trust. Cause: ${error.message}.`,
-        );
+        const notice = `${fileName} is a damaged genesis or checkpoint, and was not loaded. Get it again from a source that you trust. Cause: ${error.message}.`;
+        // Beside any other file it may be an altered proof, and a summary that left it out would call the others all.
+        if (this.anchor || this.files.length > 0 || anchorFiles.length > 1) this.listFile({ name: fileName }, content);
+        else this.unlistedFileNotices.add(notice);
+        notices.push(notice);
         return [];
       }
     });

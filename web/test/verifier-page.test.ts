@@ -270,6 +270,34 @@ void test("a receipt set and files that only resemble a trust anchor are listed 
   await waitForResult("Of 3 files, 2 files prove nothing");
 });
 
+void test("files that only resemble a trust anchor stay reported when proofs follow them", async () => {
+  const receipt = readFileSync(join(VECTORS_DIRECTORY, "proofs/valid/receipt-settled.json"));
+  await page.goto(PAGE_URL);
+  await addFiles({ "first.json": Buffer.from('{"parameters":{}}') });
+  await waitForNotice(/first\.json is a damaged genesis/);
+  await addVectors("proofs/genesis.json");
+  await addFiles({ "second.json": Buffer.from('{"parameters":{}}') });
+  await waitForNotice(/second\.json is a damaged genesis/);
+  await addFiles({ "good.json": receipt, "copy.json": receipt });
+  await waitForResult("Of 3 files, 1 file proves nothing");
+  await waitForNotice(/first\.json is a damaged genesis/);
+});
+
+void test("a hidden JSON file of a directory is checked", async (context) => {
+  const directory = mkdtempSync(join(tmpdir(), "zuvaro-hidden-"));
+  context.after(() => {
+    rmSync(directory, { recursive: true });
+  });
+  const receipt = readFileSync(join(VECTORS_DIRECTORY, "proofs/valid/receipt-settled.json"));
+  for (const [name, bytes] of Object.entries({ "good.json": receipt, "copy.json": receipt, ".hidden.json": "{}" })) {
+    writeFileSync(join(directory, name), bytes);
+  }
+  await page.goto(PAGE_URL);
+  await addVectors("proofs/genesis.json");
+  await page.setInputFiles("#directory", directory);
+  await waitForResult("Of 3 files, 1 file proves nothing");
+});
+
 void test("a receipt with many epoch proofs shows their progress", async () => {
   await page.goto(PAGE_URL);
   const progressTexts = await recordProgress();
