@@ -1,0 +1,13 @@
+# A row with `Invoice blocked` = `X` was paid
+
+**Found by** a model tester of payment files, on real processes.
+
+**Symptom.** The column was ignored with a warning. Without "Invoice" in its name, the file was refused.
+
+**Cause.** The words "invoice", "created", "issued" and the like made a column information beside any unknown word.
+
+**Fix.** They count only in a whole name that is known, such as `Invoice ref` or `Created by`.
+
+**Cost.** Other such columns need `memo` in their names.
+
+**Test.** `TestRecordWordDoesNotMakeAnUnknownColumnInformation`.
