@@ -12,4 +12,10 @@
 **The pipe.** The command cannot learn how much a killed consumer had processed, so saving the cursor before a write loses entries, and after it repeats them.
 No order is exact; the consumer must keep the cursor.
 
+**No rule of the command ends it.** Take two runs in which the consumer reads the same bytes at the same times and then crashes, in one before it has processed the last line, and in the other after.
+The command sees the same in both, so its next run either omits that line in the first or repeats it in the second. That also holds for a cursor after each line, for the count of bytes that a write returns,
+and for a wait until the pipe is empty: each shows what was read, not what was processed. Nor is a write to a pipe atomic with one to the cursor file, if the command itself crashes.
+On real processes, two consumers read 100 entries, and processed 1 and 100. Both runs exited with 0, and both next runs printed nothing. So a consumer that crashes can also lose entries,
+unless it stores the cursor with them and passes `--cursor`.
+
 **Tests.** `TestReadsAtTheEdgeOfWhatIsKnown`, `TestFeedOutputContinuesAfterACrashAtAnyByte`. One subtest of the first is expected to fail.

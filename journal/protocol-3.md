@@ -67,5 +67,6 @@ These were judged by reasoning, and not built.
 | [`unbounded-statements-of-one-key`](surplus-votes-mask-offense.md) | A key can sign more than any node can store or any chain can commit |
 | [`archive-rollback-passes-verify`](pruned-history-rots-unnoticed.md) | An older copy has the bytes that a valid archive had |
 | [`feed-repeats-page-into-pipe`](four-wrong-answers.md) | The command cannot learn how much its consumer has processed |
+| [`reattested-batch-marks-repeat`](reordered-attestations-mark-repeat.md) | A faulty node that submits the bytes which it saw sends what a second client would send |
 
 The other [known issues](../README.md#known-issues) have no fix yet, and no argument that none exists.

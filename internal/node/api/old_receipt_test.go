@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -55,4 +56,49 @@ func TestReceiptOfAnOldRowDecodesOnlyAPartOfItsBlock(t *testing.T) {
 		violation = fmt.Errorf("the receipt of 1 of %d rows decodes %d of the block's %d bytes", batchCount*rowsPerBatch, decodedBytes, blockBytes)
 	}
 	knownissue.ExpectFailure(t, "old-receipt-decodes-whole-block", violation)
+}
+
+// blockingStore blocks the reads of every height above 1 from the time that isBlocking is set until unblock is closed.
+type blockingStore struct {
+	*store.Store
+	isBlocking   atomic.Bool
+	blockedCount atomic.Int64
+	unblock      chan struct{}
+}
+
+func (s *blockingStore) ReadCommitted(height types.Height) (*store.Committed, error) {
+	if height > 1 && s.isBlocking.Load() {
+		s.blockedCount.Add(1)
+		<-s.unblock
+	}
+	return s.Store.ReadCommitted(height)
+}
+
+func TestFirmThatOccupiesTheBlockLaneDelaysNoOtherFirm(t *testing.T) {
+	const blockCount = 4
+	blocking := blockingStore{unblock: make(chan struct{})}
+	node := startLimitedNode(t, func(n *testNode, dependencies *Dependencies) {
+		blocking.Store, dependencies.History = n.store, history.New(history.Config{Store: &blocking, RequestConfirm: n.requestConfirm})
+	})
+	for index := range blockCount {
+		node.commitBatches(node.SignTransfers(0, types.Height(index), newTransfer(0, 1, 1, fmt.Sprint("row-", index))))
+	}
+	for node.dependencies.History.FindRecentBlock(blockCount) != nil {
+		node.commitBatches()
+	}
+	fetchReceipt := func(firm types.FirmID, height uint64) {
+		request := &zuvarov1.GetReceiptsRequest{Positions: []*zuvarov1.Position{{Height: height}}}
+		if _, err := callMethod(node.ledger.GetReceipts, request, node.signFirmToken(firm)); err != nil {
+			t.Errorf("the receipt of height %d for firm %d: %v", height, firm, err)
+		}
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer close(blocking.unblock)
+	blocking.isBlocking.Store(true)
+	for height := uint64(2); height <= blockCount; height++ {
+		calls.Go(func() { fetchReceipt(0, height) })
+	}
+	node.waitUntil("firm00 decodes a block", func() bool { return blocking.blockedCount.Load() > 0 })
+	fetchReceipt(1, 1)
 }
