@@ -84,6 +84,8 @@ type Observation struct {
 	State    State
 	Round    types.Round
 	BlockAge time.Duration
+	// MaxClockDrift is how far a block's time may be ahead of a voter's clock.
+	MaxClockDrift time.Duration
 	// IsStalled says that the node has committed no block for several block intervals.
 	IsStalled bool
 	// IsStopped says that governance has stopped the chain for MissingUpgrades, which this node lacks.
@@ -335,6 +337,8 @@ func (r *Report) addAlarms(o *Observation) {
 		{o.CertificateLifetime > 0 && o.CertificateTimeLeft <= 0, "The API certificate has expired or is not valid yet, so every client fails. Replace it, and send the node SIGHUP."},
 		{o.CertificateTimeLeft > 0 && o.CertificateTimeLeft < o.CertificateLifetime/10, "The API certificate expires soon. Replace it, and send the node SIGHUP."},
 		{float64(o.DiskAvailableBytes) < lowDiskShare*float64(o.DiskSizeBytes), "The data disk is more than 90% full."},
+		{-o.BlockAge > o.MaxClockDrift+maxClockOffset, "The last block's time is ahead of this node's clock. If that clock is right, " +
+			"deadlines pass early, and statements by date omit payments."},
 		{max(r.ClockOffsetMs, -r.ClockOffsetMs) > maxClockOffset.Milliseconds(), "This node's clock differs from the other validators'."},
 	} {
 		if alarm.isRaised {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 )
@@ -26,6 +27,8 @@ func TestReportGivesTheCauseOfMissingVotesAndHistory(t *testing.T) {
 		"closed index":                   {Observation{State: voting, IsIndexClosed: true}, []State{voting, voting, voting}, "alarms [The index cannot be opened", "lacks"},
 		"archive of another branch":      {Observation{State: voting, HasForeignArchive: true}, []State{voting, voting, voting}, "alarms [The archive has blocks of another branch", "lacks"},
 		"snapshot without a proof":       {Observation{State: voting, IsStalled: true, LacksHistoryProof: true}, []State{ahead, ahead}, "It fetches every block", "by itself"},
+		"block from the future":          {Observation{State: voting, BlockAge: -time.Hour, MaxClockDrift: time.Minute}, []State{voting, voting}, "alarms [The last block's time is ahead", "differs"},
+		"block within the clock drift":   {Observation{State: voting, BlockAge: -time.Minute, MaxClockDrift: time.Minute}, []State{voting, voting}, "alarms []", "ahead"},
 		"protocol 2":                     {Observation{State: voting, IsInProtocol2: true}, []State{voting, voting}, "notices [The chain is still in protocol 2", "stopped"},
 		"behind in protocol 2":           {Observation{State: voting, IsInProtocol2: true}, []State{ahead, ahead}, "behind", "protocol"},
 		"at the stop for protocol 3":     {Observation{State: voting, IsStalled: true, Protocol3Height: voting.Height + 1}, []State{voting, voting}, "stopped for protocol 3", "clocks"},

@@ -152,7 +152,8 @@ func (n *node) observeHealth(answers map[transport.PeerID]health.Answer) health.
 	observation := health.Observation{
 		Name: n.home.Config.Name, Self: n.home.NodeKey.GetPublicKey(), State: n.getHealthState(), Round: status.Position.Round,
 		BlockAge: time.Since(view.Context.ParentTime.ToTime()), IsStalled: n.isStalled(), IsStopped: view.IsStopped,
-		Validators: view.Validators, PassedOverFirms: view.ListPassedOverFirms(), Answers: answers, IsInProtocol1: n.isInProtocol1(),
+		MaxClockDrift: time.Duration(view.Parameters.MaxClockDriftMs) * time.Millisecond,
+		Validators:    view.Validators, PassedOverFirms: view.ListPassedOverFirms(), Answers: answers, IsInProtocol1: n.isInProtocol1(),
 		HasSeenFork: n.replica.Evidence.GetStatus().ForkCount > 0, IsNamed: n.isNamed(), HasSeenForeignContext: status.HasSeenForeignContext,
 	}
 	observation.IsInProtocol2, observation.MissingUpgrades = view.Protocol == types.Protocol2, n.replica.State.ListMissingUpgrades(view.GetHeight(), n.home.Config.CompletedUpgrades)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -43,7 +44,7 @@ func addCharterFlag(command *cobra.Command) (readCharter func() (*founding.Chart
 		if err != nil {
 			return nil, err
 		}
-		return charter, tablefile.AddPath(path, charter.Validate())
+		return charter, tablefile.AddPath(path, cmp.Or(charter.Validate(), charter.CheckTime(time.Now())))
 	}
 }
 

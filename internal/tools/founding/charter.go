@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -101,4 +102,14 @@ func (c *Charter) Validate() error {
 		return err
 	}
 	return genesis.Validate()
+}
+
+// CheckTime refuses a first chain's charter whose time is ahead of now, because no block can be earlier than that time.
+// A successor's time is that of its predecessor's block.
+func (c *Charter) CheckTime(now time.Time) error {
+	if offset := c.Time.ToTime().Sub(now); c.Predecessor == nil && offset > time.Duration(c.Parameters.MaxClockDriftMs)*time.Millisecond {
+		return fmt.Errorf("charter has the time %s, which is %v ahead of this machine's clock; correct this clock, or write the charter again on a machine whose clock is right",
+			c.Time.ToTime().UTC().Format(time.RFC3339), offset.Round(time.Millisecond))
+	}
+	return nil
 }
