@@ -32,7 +32,7 @@ type header struct {
 // findHeader returns the first row of text that names every required column, under any separator.
 func findHeader(text []byte, columns []column) (header, error) {
 	offset := len(text) - len(bytes.TrimPrefix(text, byteOrderMark))
-	separators := []rune{',', ';', '\t'}
+	separators := []rune(cellSeparators)
 	var closest header
 	lineNumber := 0
 	for line := range bytes.Lines(text[offset:]) {

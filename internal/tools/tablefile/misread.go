@@ -12,6 +12,9 @@ import (
 
 // This file refuses valid CSV whose rows or cells are probably not those that its author sees.
 
+// cellSeparators are those that need no sep= line.
+const cellSeparators = ",;\t"
+
 // maxQuantityCellCount is the number of cells that the commas of the largest quantity make.
 const maxQuantityCellCount = 10
 
@@ -23,8 +26,8 @@ var errEnclosedRow = errors.New("a quoted cell spans several lines and encloses 
 
 // resemblesDataRow reports whether one line has a number in the quantity column, or else in the first column, and
 // lacks at most one required cell. A row with a mistake must be recognized too.
-func (t *tableReader) resemblesDataRow(line []byte) bool {
-	reader := newCSVReader(bytes.NewReader(line), t.layout.Separator)
+func (t *tableReader) resemblesDataRow(line []byte, separator rune) bool {
+	reader := newCSVReader(bytes.NewReader(line), separator)
 	reader.LazyQuotes = true
 	cells, _ := reader.Read()
 	row, filledCount, emptyCount := record{cells: cells}, 0, 0
@@ -47,7 +50,8 @@ func (t *tableReader) resemblesDataRow(line []byte) bool {
 func (t *tableReader) checkTitleRows(text []byte) error {
 	lineNumber := 0
 	for line := range bytes.Lines(bytes.TrimPrefix(text, byteOrderMark)) {
-		if lineNumber++; t.resemblesDataRow(line) {
+		lineNumber++
+		if strings.ContainsFunc(cellSeparators+string(t.layout.Separator), func(separator rune) bool { return t.resemblesDataRow(line, separator) }) {
 			return &LineError{lineNumber, fmt.Errorf("this looks like a data row, but is above the header on line %d; "+
 				"move the header to the top, or delete this row", t.layout.HeaderLine)}
 		}
@@ -58,7 +62,7 @@ func (t *tableReader) checkTitleRows(text []byte) error {
 // countEnclosedRows returns the number of data rows that the lines of a record with line breaks would be without quotes.
 func (t *tableReader) countEnclosedRows(cells []string) (rowCount int) {
 	for line := range strings.Lines(strings.Join(cells, string(t.layout.Separator))) {
-		if t.resemblesDataRow([]byte(line)) {
+		if t.resemblesDataRow([]byte(line), t.layout.Separator) {
 			rowCount++
 		}
 	}

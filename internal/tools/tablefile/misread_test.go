@@ -131,3 +131,10 @@ func TestRecordWordDoesNotMakeAnUnknownColumnInformation(t *testing.T) {
 	}
 	expectTotals(t, totals)
 }
+
+func TestDataRowWithAnotherSeparatorAboveTheHeaderIsRefused(t *testing.T) {
+	expectRefusals(t, []refusalCase{
+		{"1;2;5,00;USD;a\n" + paymentHeader + "1,2,5.00,USD,b\n", 1, "above the header"},
+		{"1\t2\t5.00\tUSD\ta\n" + semicolonHeader + "1;2;5.00;USD;b\n", 1, "above the header"},
+	})
+}
