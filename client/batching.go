@@ -109,13 +109,13 @@ func (c *Client) signBatch(batch *outgoingBatch, checkedHeight types.Height) {
 	batch.data, batch.lastHeight = signed.Bytes, signed.CheckedHeight+types.Height(c.genesis.Parameters.ReferenceWindow)
 	batch.actionSummary = signed.GetRowOutcome(0).Action
 	signingHeight := max(signed.CheckedHeight, c.chain.getHeight())
-	var saltSeed *types.RowSaltSeed
+	saltSeed, protocol2Height := new(signed.GetRowSaltSeed()), noHeightLimit
 	if c.isInProtocol3() {
-		saltSeed = new(signed.GetRowSaltSeed())
+		protocol2Height = 0
 	}
 	firstRow := 0
 	for _, e := range batch.entries {
-		e.saltSeed, e.firstRow, firstRow = saltSeed, firstRow, firstRow+len(e.rows)
+		e.saltSeed, e.protocol2Height, e.firstRow, firstRow = saltSeed, protocol2Height, firstRow, firstRow+len(e.rows)
 		e.isNew, e.mayHaveExecuted, e.signingHeight, e.requiredHeight = false, true, signingHeight, max(e.requiredHeight, batch.lastHeight)
 		if e.isReplaceable = false; e.isCosigned() {
 			e.refusal = fmt.Errorf("%w after height %d; its firms must sign a new draft", ErrExpired, batch.lastHeight)

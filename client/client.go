@@ -50,7 +50,10 @@ type Client struct {
 	fork          atomic.Pointer[ForkError]
 	// hasSeenProtocol3 says that a quorum has reported types.Protocol3.
 	hasSeenProtocol3 atomic.Bool
-	handleFork       sync.Once
+	// A quorum has reported an earlier protocol for the blocks up to protocol2Height, and types.Protocol3 for those above
+	// protocol3StopHeight, unless that is 0.
+	protocol2Height, protocol3StopHeight atomic.Uint64
+	handleFork                           sync.Once
 
 	// activeJobCount jobs with activeRowCount rows are unfinished.
 	activeJobCount atomic.Int64
@@ -69,6 +72,8 @@ type firm struct {
 	// trustedNodes are the nodes that may answer its reference checks, in order of preference.
 	trustedNodes []*node
 	checks       checkQueue
+	// protocolLookup has one unit, so that the receipts of one block share a lookup.
+	protocolLookup *semaphore.Weighted
 	// pendingRowCount counts the firm's rows without a result.
 	pendingRowCount atomic.Int64
 	// earlierReferences were used on the chain's predecessors.
@@ -157,7 +162,7 @@ func (c *Client) addKeys(keys []FirmKey) error {
 		if err != nil {
 			return err
 		}
-		f := &firm{FirmKey: key, signer: signer, trustedNodes: trustedNodes, earlierReferences: earlierReferences}
+		f := &firm{FirmKey: key, signer: signer, trustedNodes: trustedNodes, earlierReferences: earlierReferences, protocolLookup: semaphore.NewWeighted(1)}
 		f.checks.pendingErr = c.getQuorum(key.Firm).newError(errors.New("too few nodes have answered so far"))
 		f.checks.uplink = &c.pool.uplink
 		f.checks.lookUp = func(ctx context.Context, transfers []types.Transfer, minHeight types.Height) (*indexAnswer, error) {

@@ -300,24 +300,38 @@ func (d *delivery) handleOutcomes(a *attempt, batch *outgoingBatch, outcomes *ve
 	d.markDone(batch)
 	d.recordReceipts(a)
 	d.linger.recordInclusion(header, d.startTime, batch.rowCount)
+	first := d.newResult(outcomes, 0)
+	if !batch.entries[0].needsProtocol(0, &first) {
+		d.rechecks = append(d.rechecks, d.finishBatch(batch, outcomes, claimsRepeat)...)
+		return
+	}
+	d.steps.Go(func() {
+		d.setProtocol2Height(batch.entries, first.Height)
+		d.checkLater(d.finishBatch(batch, outcomes, claimsRepeat), 0)
+	})
+}
+
+// finishBatch reports the results in outcomes, and returns the entries of batch that need another reference check instead.
+func (j *job) finishBatch(batch *outgoingBatch, outcomes *verify.OutcomeRange, claimsRepeat bool) (rechecks []*entry) {
 	offset := 0
 	for _, e := range batch.entries {
 		leaves := outcomes.Outcomes[offset : offset+len(e.rows)]
 		if slices.ContainsFunc(leaves, func(leaf types.Outcome) bool { return !leaf.Status.UsesReference() }) {
 			// Another batch has used a reference of the entry, and the reference check finds that outcome. If it finds
 			// none, the reference has too many lookalikes in the window, so the next signing waits until those have left it.
-			e.requiredHeight = max(e.requiredHeight, header.Context.Height+types.Height(d.genesis.Parameters.ReferenceWindow))
-			e.mayHaveExecuted, d.rechecks = false, append(d.rechecks, e)
+			e.requiredHeight = max(e.requiredHeight, outcomes.Confirmation.GetHeight()+types.Height(j.genesis.Parameters.ReferenceWindow))
+			e.mayHaveExecuted, rechecks = false, append(rechecks, e)
 		} else {
 			results := e.newResults()
 			for index := range results {
-				results[index] = d.newResult(outcomes, offset+index)
+				results[index] = j.newResult(outcomes, offset+index)
 				results[index].IsRepeat = e.isRepeat(index, &results[index]) || (claimsRepeat && e.lacksOwnSignature())
 			}
-			d.finishEntry(e, results)
+			j.finishEntry(e, results)
 		}
 		offset += len(leaves)
 	}
+	return rechecks
 }
 
 func (d *delivery) abandonStalledAttempts() {

@@ -51,9 +51,11 @@ type entry struct {
 	mayHaveExecuted bool
 	// signingHeight is a height that was committed before the latest batch was first sent.
 	signingHeight types.Height
-	// saltSeed is that of the latest batch, in which the rows start at index firstRow. It is nil before types.Protocol3.
+	// saltSeed is that of the latest batch, in which the rows start at index firstRow. It is nil before the first signing.
 	saltSeed *types.RowSaltSeed
 	firstRow int
+	// The salts of outcomes above protocol2Height are known to derive from their batch, as in types.Protocol3.
+	protocol2Height types.Height
 	// refusal, if set, ends the entry instead of another signing.
 	refusal error
 	// pendingCheckCount and coveredHeight collect the answers of the firms' reference checks.
@@ -181,12 +183,16 @@ func (e *entry) getLastUseHeight() (height types.Height) {
 // isRepeat reports whether result, which has a receipt of the row at index, cannot stem from this entry's own sending.
 // Before types.Protocol3 only its height can show that.
 func (e *entry) isRepeat(index int, result *Result) bool {
-	if e.saltSeed != nil && e.saltSeed.GetSalt(e.firstRow+index) != result.GetOutcome().Salt {
+	height, hasOwnSalt := result.Height, e.hasOwnSalt(index, result)
+	if !hasOwnSalt && height > e.protocol2Height {
 		return true
 	}
 	// The salt outweighs mayHaveExecuted, which a node can clear with the duplicate outcome of another batch.
-	height := result.Height
-	return (e.saltSeed == nil && !e.mayHaveExecuted) || height <= e.signingHeight || height > e.requiredHeight
+	return (!hasOwnSalt && !e.mayHaveExecuted) || height <= e.signingHeight || height > e.requiredHeight
+}
+
+func (e *entry) hasOwnSalt(index int, result *Result) bool {
+	return e.saltSeed != nil && e.saltSeed.GetSalt(e.firstRow+index) == result.GetOutcome().Salt
 }
 
 func (e *entry) hasUsedReference() bool {

@@ -65,6 +65,8 @@ type nodeFaults struct {
 	evidence []*zuvarov1.EvidenceCase
 	// listEvidence, if set, gives the answer to each ListEvidence.
 	listEvidence func(context.Context) []*zuvarov1.EvidenceCase
+	// stopHeight, if set, is that of the upgrade to protocol 3. The node reports protocol 2 until it has a later block.
+	stopHeight types.Height
 	// branch replaces the chain in ChainService.
 	branch *proofchain.Chain
 }
@@ -74,6 +76,7 @@ type fakeNode struct {
 	zuvarov1connect.UnimplementedLedgerServiceHandler
 	zuvarov1connect.UnimplementedChainServiceHandler
 	zuvarov1connect.UnimplementedEvidenceServiceHandler
+	zuvarov1connect.UnimplementedGovernanceServiceHandler
 	*fakeChain
 	server                                  *httptest.Server
 	faults                                  atomic.Pointer[nodeFaults]
@@ -89,6 +92,7 @@ func newFakeNode(t testing.TB, chain *fakeChain) *fakeNode {
 	mux.Handle(zuvarov1connect.NewLedgerServiceHandler(n))
 	mux.Handle(zuvarov1connect.NewChainServiceHandler(n))
 	mux.Handle(zuvarov1connect.NewEvidenceServiceHandler(n))
+	mux.Handle(zuvarov1connect.NewGovernanceServiceHandler(n))
 	n.server = httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		for n.faults.Load().isPaused && request.Context().Err() == nil {
 			time.Sleep(fakeBlockInterval)
@@ -249,6 +253,9 @@ func (n *fakeNode) CheckReferences(_ context.Context, request *connect.Request[z
 	}
 	covered := &zuvarov1.HeightRange{FirstHeight: max(n.faults.Load().firstIndexedHeight, 1), LastHeight: uint64(view.GetHeight())}
 	response := &zuvarov1.CheckReferencesResponse{CoveredRange: covered, ReferenceRule: types.ReferenceRule, Protocol: uint32(types.Protocol3)}
+	if view.GetHeight() <= n.faults.Load().stopHeight {
+		response.Protocol = uint32(types.Protocol2)
+	}
 	if n.faults.Load().hidesUses {
 		return connect.NewResponse(response), nil
 	}

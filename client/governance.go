@@ -59,7 +59,11 @@ func (c *Client) PreviewAction(ctx context.Context, firm, reference string, valu
 
 // GetConsortium returns the firms, bonds, validator roster and parameters, at the response's height or a later one.
 func (c *Client) GetConsortium(ctx context.Context) (*zuvarov1.GetConsortiumResponse, error) {
-	return readGovernance(ctx, c, "", func(ctx context.Context, n *node) (*zuvarov1.GetConsortiumResponse, error) {
+	return c.readConsortium(ctx, "")
+}
+
+func (c *Client) readConsortium(ctx context.Context, firmName string) (*zuvarov1.GetConsortiumResponse, error) {
+	return readGovernance(ctx, c, firmName, func(ctx context.Context, n *node) (*zuvarov1.GetConsortiumResponse, error) {
 		return callAuthorized(ctx, c, n, n.Governance.GetConsortium, &zuvarov1.GetConsortiumRequest{})
 	})
 }

@@ -30,6 +30,7 @@ func (j *job) resolveUsedReferences(entries []*entry) {
 	}
 	firstResults := j.fetchFirstResults(rowsByFirm)
 	j.resolveInterimResults(firstResults)
+	j.resolveProtocols(entries, firstResults)
 	for _, e := range entries {
 		j.finishEntry(e, e.compareWithFirstResults(firstResults))
 	}
