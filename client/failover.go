@@ -151,7 +151,7 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 	if comparison, isComparison := ctx.Value(nodeComparisonKey{}).(nodeComparison); isComparison && len(candidates) > 0 {
 		index := comparison.candidateIndex % len(candidates)
 		hedges.isComparison, hedges.expectedDuration = true, comparison.expectedDuration
-		candidates = slices.Concat(candidates[index:], candidates[:index])
+		candidates = moveToFront(slices.Concat(candidates[index:], candidates[:index]), func(n *node) bool { return n.hasAnsweredSurvey.Load() })
 		hedgeDelay = max(pool.minHedgeDelay, slowDownloadTime) // The adaptive delay has grown with the slow pages.
 	}
 	hedge, retry, timeout := time.NewTicker(hedgeDelay), time.NewTicker(maxBackoff), time.NewTimer(passTimeout+r.workTime)

@@ -103,6 +103,8 @@ type node struct {
 	audience string
 	// isStopped says that the latest probe failed, or showed silence or lag for stoppedDelay.
 	isStopped atomic.Bool
+	// hasAnsweredSurvey says that the node's status arrived before the latest survey ended.
+	hasAnsweredSurvey atomic.Bool
 	// attemptCount submissions to the node are open.
 	attemptCount atomic.Int64
 	// roundTrip is in nanoseconds.

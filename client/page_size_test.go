@@ -19,8 +19,8 @@ import (
 // pagingNode serves full pages of a statement over a link that needs entryTime for each entry.
 type pagingNode struct {
 	zuvarov1connect.QueryServiceClient
-	downloads *downloadMeter
-	entryTime time.Duration
+	downloads, nodeDownloads *downloadMeter
+	entryTime                time.Duration
 }
 
 func (n pagingNode) GetStatement(ctx context.Context, request *connect.Request[zuvarov1.GetStatementRequest]) (*connect.Response[zuvarov1.GetStatementResponse], error) {
@@ -31,6 +31,7 @@ func (n pagingNode) GetStatement(ctx context.Context, request *connect.Request[z
 		}
 		if page.Entries = append(page.Entries, new(zuvarov1.Entry)); time.Since(startTime) > slowDownloadTime {
 			n.downloads.arrivalTime.Store(new(time.Now()))
+			n.nodeDownloads.arrivalTime.Store(new(time.Now()))
 		}
 	}
 	return connect.NewResponse(page), nil
@@ -44,7 +45,7 @@ func TestDefaultPageOfAStatementFollowsTheLink(t *testing.T) {
 			entryTime                   time.Duration
 			requestedSize, expectedSize uint32
 		}{{40 * time.Millisecond, 0, initialPageSize / 8}, {time.Microsecond, 0, zuvarov1.MaxPageSize}, {time.Microsecond, 7, 7}} {
-			c.pool.nodes[0].Query = pagingNode{downloads: &c.pool.downloads, entryTime: test.entryTime}
+			c.pool.nodes[0].Query = pagingNode{downloads: &c.pool.downloads, nodeDownloads: &c.pool.nodes[0].downloads, entryTime: test.entryTime}
 			entryCount := 0
 			for range 6 {
 				page, err := c.readStatementPage(t.Context(), "", &zuvarov1.GetStatementRequest{PageSize: test.requestedSize})

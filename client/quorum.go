@@ -104,6 +104,10 @@ func (r request[T]) collectAnswers(ctx context.Context, pool *nodePool, quorum f
 		}
 		return send(ctx, n)
 	}
+	// The answers of other firms wait for a survey. That must not count against them in a comparison.
+	if ctx.Value(nodeComparisonKey{}) != nil && len(quorum.listOtherFirms(r.getCandidates())) > 0 {
+		quorum.witnesses.startSurvey()(ctx)
+	}
 	timeoutErr := r.askCandidates(ctx, pool, func(pendingNodes []*node) bool {
 		return !quorum.isReachedBy(slices.Concat(answeredNodes, pendingNodes))
 	}, func(answer answer[T]) passAction {

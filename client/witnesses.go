@@ -113,7 +113,7 @@ func (t *witnessTracker) runSurvey() {
 // surveyNode returns the firm of n, or "" if n gave no answer. followerCount includes n while its epoch proofs are awaited.
 func (t *witnessTracker) surveyNode(ctx context.Context, n *node, followerCount *atomic.Int64) string {
 	status, err := unwrapResponse(n.Chain.GetStatus(ctx, connect.NewRequest(&zuvarov1.GetStatusRequest{})))
-	if err != nil || status.GetChainId() != t.client.chainID.String() {
+	if n.hasAnsweredSurvey.Store(err == nil); err != nil || status.GetChainId() != t.client.chainID.String() {
 		return ""
 	}
 	n.convictedFirms.Store(&status.ConvictedFirms)
