@@ -47,6 +47,8 @@ type checkCall struct {
 	ctx       context.Context
 	transfers []types.Transfer
 	minHeight types.Height
+	// firstIndex is where the next shortened lookup starts.
+	firstIndex int
 
 	done   chan struct{}
 	answer indexAnswer
@@ -128,7 +130,7 @@ func (q *checkQueue) serveCalls(lifetime context.Context, calls []*checkCall) (r
 		transfers, minHeight = append(transfers, call.transfers...), max(minHeight, call.minHeight)
 	}
 	refusalCount := q.refusalCount.Load()
-	answer, err := q.lookUpWithinLimit(lifetime, transfers, minHeight, len(calls) == 1)
+	answer, err := q.lookUpWithinLimit(lifetime, transfers, minHeight, calls)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if err != nil && !isPermanent(err) && !errors.Is(err, errTooFewEndpoints) {
@@ -155,12 +157,13 @@ func (q *checkQueue) serveCalls(lifetime context.Context, calls []*checkCall) (r
 	return 0
 }
 
-// lookUpWithinLimit is lookUp within the uplink's limit. If mayTruncate is set, the references beyond that stay undecided, and
+// lookUpWithinLimit is lookUp within the uplink's limit. If calls has one element, the references beyond that stay undecided, and
 // their caller asks again. A lookup that started before the link was found full fails, so that smaller ones replace it and its copies.
-func (q *checkQueue) lookUpWithinLimit(ctx context.Context, transfers []types.Transfer, minHeight types.Height, mayTruncate bool) (*indexAnswer, error) {
-	sentCount := len(transfers)
-	if mayTruncate {
+func (q *checkQueue) lookUpWithinLimit(ctx context.Context, transfers []types.Transfer, minHeight types.Height, calls []*checkCall) (*indexAnswer, error) {
+	firstIndex, sentCount := 0, len(transfers)
+	if len(calls) == 1 {
 		sentCount = min(sentCount, q.uplink.getReferenceLimit())
+		firstIndex = min(calls[0].firstIndex, len(transfers)-sentCount)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -173,9 +176,15 @@ func (q *checkQueue) lookUpWithinLimit(ctx context.Context, transfers []types.Tr
 			}
 		}()
 	}
-	answer, err := q.lookUp(ctx, transfers[:sentCount], minHeight)
+	answer, err := q.lookUp(ctx, transfers[firstIndex:][:sentCount], minHeight)
+	// Without a quorum, receipts can still decide the later references.
+	if err == nil {
+		calls[0].firstIndex = 0
+	} else if errors.Is(err, ErrNoQuorum) && ctx.Err() == nil {
+		calls[0].firstIndex = (firstIndex + sentCount) % max(len(transfers), 1)
+	}
 	if err == nil && sentCount < len(transfers) {
-		answer = answer.appendUndecided(len(transfers) - sentCount)
+		answer = answer.padWithUndecided(firstIndex, len(transfers))
 	}
 	return answer, err
 }

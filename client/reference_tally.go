@@ -29,14 +29,15 @@ func (a *indexAnswer) getRange(offset, count int) indexAnswer {
 	return part
 }
 
-// appendUndecided returns a copy of the answer with count further references, which are undecided.
-func (a *indexAnswer) appendUndecided(count int) *indexAnswer {
-	isUndecided := make([]bool, len(a.firstUses))
-	copy(isUndecided, a.isUndecided)
-	return &indexAnswer{
-		firstUses: slices.Concat(a.firstUses, make([]types.Position, count)), coveredHeight: a.coveredHeight,
-		isUndecided: slices.Concat(isUndecided, slices.Repeat([]bool{true}, count)),
+// padWithUndecided returns the answer for totalCount references, of which this one covers those from firstIndex. The others
+// are undecided. So are the unused ones unless firstIndex is 0, because their rows would be signed before earlier rows.
+func (a *indexAnswer) padWithUndecided(firstIndex, totalCount int) *indexAnswer {
+	padded := &indexAnswer{firstUses: make([]types.Position, totalCount), coveredHeight: a.coveredHeight, isUndecided: slices.Repeat([]bool{true}, totalCount)}
+	for index, firstUse := range a.firstUses {
+		padded.firstUses[firstIndex+index] = firstUse
+		padded.isUndecided[firstIndex+index] = (a.isUndecided != nil && a.isUndecided[index]) || (firstIndex > 0 && !isUsedPosition(firstUse))
 	}
+	return padded
 }
 
 func (a *indexAnswer) hasDecidedReference() bool {
