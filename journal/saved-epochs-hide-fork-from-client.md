@@ -25,7 +25,7 @@
   two round trips, and by at most 5 s for each. A running client writes one file every 2 s, of about the size of a binary receipt. After a fork, a client of the
   discarded branch fails until its `state_directory` is deleted. So does one that outlives a devnet which is created again from the same `--seed`: that is a second branch of one genesis.
 - **Also.** A request in the background could write the epoch file after `Close`. That failed 10 of 100 runs of `TestUncertifiedConflictWithASavedBlockIsNoFork`, in the removal of its directory.
-- **Still open** as `faulty-node-hides-branch-change`. A faulty node can serve the saved block and then another branch; the API has no proof of an ancestor under `history_root`, and none was built.
+- **Still open** as `faulty-node-hides-branch-change`. A faulty node can serve the saved block and then another branch. [A proof of ancestry did not prevent the second payment](faulty-node-hides-branch-change.md).
   `TestNodeThatServesTheSavedBlockCannotHideAnotherBranch` is expected to fail.
 - **Limits.** A node that does not serve the height is used, and compared
   again in the next run. A branch that stopped below the saved block and before its time looks like a lagging node. The files are not synced, and a killed client loses its last 2 s.

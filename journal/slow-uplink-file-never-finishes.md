@@ -22,7 +22,13 @@ The first row has three runs after the fix; the other figures are single runs on
 - **Cost.** While the link counts as full, a faulty node that takes a request slowly delays it by 8 s, or by the doubled time of a later attempt. The kernel holds at most 32 KiB of unsent data for a socket.
 - **Still open** as `undetected-slow-uplink-congests`. The client sees only its own TCP connections, and only on Linux. Elsewhere, or if a local proxy ends the connection before the slow link, it behaves as before.
   Behind a local TCP proxy, 29,470 and 22,080 rows of the first case were `unknown` after 181 s and 22.6 MB (queues of 30 and 100 packets). All settled without the proxy, and with it if `offset_ms` paced them.
-  No other system was run. A fix must infer the link's rate from answers alone, where a full link looks like silent nodes; none was built. `TestReferenceCheckFinishesOnASlowUplinkThatNoSocketShows` is expected to fail.
+  No other system was run. A fix must infer the link's rate from answers alone, where a full link looks like silent nodes; [one attempt](#inferring-a-full-link-from-answers) failed. `TestReferenceCheckFinishesOnASlowUplinkThatNoSocketShows` is expected to fail.
 - **Tests.** `client/uplink_test.go`, in virtual time, and `TestUplinkCountsTheAcknowledgedBytesOfATLSSocket`.
 
-**Suspected, from reading only.** With a full uplink and no quorum of indexes, a shortened reference check repeats its undecided first references. Used ones after them would stay `unknown` until a quorum returns.
+## Inferring a full link from answers
+
+A lookup of 256 or more references without an answer for 2 s marked the link as full for 30 s, and any such lookup above 100 ms renewed that. Meanwhile lookups had
+256 references, unanswered submissions 64 KiB, and no request was copied before 8 s. Behind the proxy, all 30,000 rows then settled in 51 and 62 s; without the change, 28,455 were `unknown`.
+
+But a pause of all nodes for 3 s looks the same, and the limits then sustained themselves. With 10,000 rows a second on an unlimited link with a round trip of 200 ms, and a later
+pause of the own node, the rows from 2 s after the first pause on took up to 34 s instead of 2.5 s (one run each). The change was dropped.
