@@ -19,10 +19,15 @@ a member of the current set, and the restore writes the marker after all.
 **Fourth fix.** A follower that an earlier release restored still passed the stop. Every release creates `data/evidence/` at its start, and no restore does,
 so a follower without that directory now stops.
 
-**Cost.** A restored node needs the names in `completed_upgrades`, and so does a follower that has lost `data/evidence/`.
+**Fifth fix.** After such a restore into a used data directory, the follower still passed the stop, as real processes of 0.3.0 showed. The guess that its log is that of a follower
+that has run there was wrong. A node syncs each commit before it appends the next, a restore syncs once a segment, and each record has the size that was synced before it.
+A follower now stops if its last commit follows an unsynced one, or has no block, as after state sync.
 
-**Open.** After such a restore into a used data directory, the follower passes the stop, as it did with that release. Its log is that of a follower that has run there.
-Only the index could differ, and that may be deleted or behind at any time.
+**Cost.** A restored node needs the names in `completed_upgrades`. So does a follower that has lost `data/evidence/`, or that restarts between a state sync and its next commit.
+
+**Open.** If that restore synced just before its last height, the follower passes the stop, as it did with that release. That takes `segment_heights = 1`, or a restore of one height.
+The restore then writes and syncs the same records as catch-up, so a rule that stops it also halts followers that have run there, as the second fix did.
 
 **Tests.** `TestFollowerAboveAStopNeedsNoRecordToRestart`, `TestValidatorsThatHaveRunAboveAStopRestartWithoutItsUpgradeName`, `TestStopThatStateSyncHasSkippedOutlastsARestart`, `TestRestoreFromAnArchiveDoesNotPassAStop`,
-`TestFollowerThatAnEarlierReleaseRestoredIntoANewDirectoryDoesNotPassAStop`. `TestFollowerThatAnEarlierReleaseRestoredDoesNotPassAStop` is expected to fail.
+`TestFollowerThatAnEarlierReleaseRestoredIntoANewDirectoryDoesNotPassAStop`, `TestFollowerThatAnEarlierReleaseRestoredDoesNotPassAStop`.
+`TestFollowerThatAnEarlierReleaseRestoredHeightByHeightDoesNotPassAStop` is expected to fail.

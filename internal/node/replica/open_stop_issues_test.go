@@ -16,7 +16,8 @@ import (
 )
 
 // findPassedStopAfterRestore restores a follower as an earlier release does, and returns an error if it then runs above the stop.
-func findPassedStopAfterRestore(t *testing.T, isDirectoryNew bool) error {
+// The restore imports blockCount blocks after its last sync.
+func findPassedStopAfterRestore(t *testing.T, isDirectoryNew bool, blockCount types.Height) error {
 	cluster := startClusterAboveAStop(t)
 	source, node := cluster.nodes[0].replica, cluster.nodes[3]
 	if isDirectoryNew {
@@ -25,7 +26,12 @@ func findPassedStopAfterRestore(t *testing.T, isDirectoryNew bool) error {
 	tip := source.State.GetView().GetHeight() - 1
 	// The restore of an earlier release stores a snapshot and its tip, but no store.SkippedStopFileName.
 	node.changeStore(t, func(blockStore *store.Store) error {
-		return errors.Join(blockStore.SaveSnapshot(tip, source.State.CaptureSnapshot()), blockStore.ResetTip(*chaintest.Must(source.Store.ReadCommit(tip))))
+		err := errors.Join(blockStore.ResetTip(*chaintest.Must(source.Store.ReadCommit(tip - blockCount))), blockStore.Sync())
+		for height := tip - blockCount + 1; height <= tip; height++ {
+			committed := chaintest.Must(source.Store.ReadCommitted(height))
+			err = errors.Join(err, blockStore.AppendBlock(committed.Block), blockStore.AppendCommit(committed.Commit))
+		}
+		return errors.Join(err, blockStore.SaveSnapshot(tip, source.State.CaptureSnapshot()))
 	})
 	node.expectedHalt, node.isFollower = chain.ErrInvalidBlock, true
 	if cluster.start(3); node.replica.State.GetView().GetHeight() != tip+1 {
@@ -39,13 +45,19 @@ func findPassedStopAfterRestore(t *testing.T, isDirectoryNew bool) error {
 }
 
 func TestFollowerThatAnEarlierReleaseRestoredIntoANewDirectoryDoesNotPassAStop(t *testing.T) {
-	if err := findPassedStopAfterRestore(t, true); err != nil {
+	if err := errors.Join(findPassedStopAfterRestore(t, true, 0), findPassedStopAfterRestore(t, true, 1)); err != nil {
 		t.Fatal(err)
 	}
 }
 
 func TestFollowerThatAnEarlierReleaseRestoredDoesNotPassAStop(t *testing.T) {
-	knownissue.ExpectFailure(t, "update-stops-above-passed-stop", findPassedStopAfterRestore(t, false))
+	if err := errors.Join(findPassedStopAfterRestore(t, false, 0), findPassedStopAfterRestore(t, false, 2)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestFollowerThatAnEarlierReleaseRestoredHeightByHeightDoesNotPassAStop(t *testing.T) {
+	knownissue.ExpectFailure(t, "update-stops-above-passed-stop", findPassedStopAfterRestore(t, false, 1))
 }
 
 func TestSurveyBeforeAQuorumStoresTheStopDoesNotSelectProtocol2(t *testing.T) {

@@ -30,7 +30,7 @@ func (r *Replica) listSkippedUpgrades(state *chain.State) []string {
 
 // enforceStops sets the stop policy of the recovered state. A node that has already run above a stop keeps running without an
 // entry in CompletedUpgrades. Earlier releases marked no restore, so a voter shows that by record, which may be nil. They kept
-// no current record for any other node, which shows only that it has run at all, by its evidence directory.
+// no current record for any other node, which shows it by its evidence directory and by a tip that it has executed itself.
 func (r *Replica) enforceStops(record *consensus.VotingState) error {
 	hasSkippedStop, err := r.hasMarkerFile(store.SkippedStopFileName)
 	if err != nil {
@@ -43,6 +43,8 @@ func (r *Replica) enforceStops(record *consensus.VotingState) error {
 	upgrades := r.listSkippedUpgrades(r.State)
 	if _, isInSet := r.State.GetView().Validators.FindNodeKey(r.config.NodeKey.GetPublicKey()); isInSet && r.config.ValidatorKey != nil {
 		hasRunAbove = record != nil && slices.Equal(upgrades, r.State.ListMissingUpgrades(max(record.Position.Height, 1)-1, r.config.CompletedUpgrades))
+	} else if len(upgrades) > 0 && r.Store.IsTipImported() {
+		hasRunAbove = false
 	}
 	switch isUndeclared := len(upgrades) > 0; {
 	case hasSkippedStop && !isUndeclared:
