@@ -99,6 +99,7 @@ func NewArchiver(config ArchiverConfig) *Archiver {
 		ArchiverConfig: config, chainID: config.Genesis.GetChainID(),
 		authenticSnapshots: map[SnapshotInfo]bool{}, unreadableSnapshots: map[types.Height]bool{},
 	}
+	a.archiver = a
 	a.loadProblems()
 	return a
 }
@@ -122,7 +123,7 @@ func (a *Archiver) NewReader(ctx context.Context) *Reader {
 // GetArchivedHeight returns the last height in the archive, or 0 before the manifest has been read.
 func (a *Archiver) GetArchivedHeight() types.Height { return types.Height(a.archivedHeight.Load()) }
 
-// GetFailureCount returns the number of failed attempts of Run.
+// GetFailureCount returns the number of failed attempts of Run, and of their failed reads.
 func (a *Archiver) GetFailureCount() uint64 { return a.failureCount.Load() }
 
 // Run calls ArchiveAndPrune and scrubs the archive until ctx ends, and retries after every error. It uses at most half a core.
@@ -161,7 +162,6 @@ func (a *Archiver) runTaskIfDue(ctx context.Context, runTask func(context.Contex
 	retry.dueTime = time.Now().Add(retry.delay)
 	a.failureCount.Add(1)
 	a.Logger.Warn("archiving failed and will be retried", "error", err, "delay", retry.delay)
-	a.detectOutage(ctx)
 }
 
 // ArchiveAndPrune archives every complete segment, repairs those that are known to be damaged, and prunes what the

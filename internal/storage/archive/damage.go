@@ -66,12 +66,17 @@ func (a *Archiver) ListUncheckedHeights() store.RangeSet {
 	return store.RangeSet{{First: 1, Last: prunedHeight}}.Subtract(a.Store.GetRanges())
 }
 
-// detectOutage makes the pruned heights unchecked if the manifest is unreadable. A disk that has failed for good looks like an outage.
-func (a *Archiver) detectOutage(ctx context.Context) {
-	if a.Store.GetPrunedHeight() == 0 || !a.isListed.Load() {
-		return
+// reportFailedRead counts a failure at once, because a task can take many timeouts to end. a may be nil.
+func (a *Archiver) reportFailedRead(name string, err error) {
+	if a != nil {
+		a.failureCount.Add(1)
+		a.Logger.Warn("cannot read an object of the archive", "object", name, "error", err)
 	}
-	if _, err := a.readOwnManifest(ctx, a.chainID); isReadError(err) {
+}
+
+// reportOutage makes the pruned heights unchecked, because a disk that has failed for good looks the same. a may be nil.
+func (a *Archiver) reportOutage() {
+	if a != nil {
 		a.isListed.Store(false)
 	}
 }

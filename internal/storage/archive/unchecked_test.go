@@ -2,8 +2,11 @@ package archive
 
 import (
 	"context"
+	"io"
+	"net/http"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
@@ -67,4 +70,23 @@ func TestFailedListingIsRetriedAndDoesNotStopArchiving(t *testing.T) {
 	bucket.err = nil
 	n.runFor(t, time.Second)
 	n.requireUncheckedHeights()
+}
+
+// ZuvaroArchiveFailing needs an increase of the failure count in every 10 minutes.
+func TestSilentArchiveCountsAFailureInEveryAlertWindow(t *testing.T) {
+	bucket := &switchingBucket{Bucket: newFaultyBucket()}
+	n := getTestChain().openNode(t, crashfs.New(), bucket, testSettings).appendHeights(16)
+	requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
+	n.appendHeights(testTip).archiver.Scrub = ScrubSchedule{BytesPerSecond: 1 << 20}
+	synctest.Test(t, func(t *testing.T) {
+		bucket.Bucket = openPipeBucket(t, func(*http.Request, io.Writer) bool { return true })
+		go n.archiver.Run(t.Context())
+		for range 10 {
+			previousCount := n.archiver.GetFailureCount()
+			if time.Sleep(6 * time.Minute); n.archiver.GetFailureCount() == previousCount || len(n.archiver.ListUncheckedHeights()) == 0 {
+				t.Fatalf("6 minutes after %d failures there are %d, and the unchecked heights are %v",
+					previousCount, n.archiver.GetFailureCount(), n.archiver.ListUncheckedHeights())
+			}
+		}
+	})
 }

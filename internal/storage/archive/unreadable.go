@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -17,6 +18,9 @@ const unreadableAttemptCount = 2
 
 // probedSegmentCount segments with the same failure decide for the whole archive.
 const probedSegmentCount = 3
+
+// outageProbeTimeout bounds the search for a readable object, which allows two reads to time out.
+const outageProbeTimeout = 150 * time.Second
 
 // errUnreadableObject matches ErrInvalid, so the object is repaired. Its bytes may be intact, so it is never dropped.
 var errUnreadableObject = fmt.Errorf("%w: the object is unreadable while others are readable", ErrInvalid)
@@ -52,7 +56,11 @@ func (m readErrorMarker) ReadAt(buffer []byte, offset int64) (int, error) {
 // the reads keep failing and the archive has no outage.
 func (s Source) checkObject(ctx context.Context, name string, check func() error) (err error) {
 	for range unreadableAttemptCount {
-		if err = check(); !isReadError(err) || ctx.Err() != nil || !s.canReadOtherObject(ctx, name) {
+		if err = check(); !isReadError(err) || ctx.Err() != nil {
+			return err
+		}
+		if s.archiver.reportFailedRead(name, err); !s.canReadOtherObject(ctx, name) {
+			s.archiver.reportOutage()
 			return err
 		}
 	}
@@ -61,6 +69,8 @@ func (s Source) checkObject(ctx context.Context, name string, check func() error
 
 // canReadOtherObject rules out an outage. It tries several objects besides failedName, because each can be lost too.
 func (s Source) canReadOtherObject(ctx context.Context, failedName string) bool {
+	ctx, cancel := context.WithTimeout(ctx, outageProbeTimeout)
+	defer cancel()
 	isReadable := func(name string) bool {
 		if name == failedName {
 			return false

@@ -24,6 +24,8 @@ type Source struct {
 	Bucket  Bucket
 	Genesis *types.Genesis
 	Scheme  types.Scheme
+	// archiver, which may be nil, is told of failed reads.
+	archiver *Archiver
 }
 
 // openArchive is a Source with its manifest, and a light client that learns from the archive alone.
