@@ -69,6 +69,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is backfilling its history. Replace no other disk."
 
+      - alert: ZuvaroDiskFull
+        expr: max_over_time(zuvaro_disk_full[2m]) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has stopped, because its data disk has no space, inodes or quota left."
+
       - alert: ZuvaroDiskLow
         expr: zuvaro_disk_available_bytes / zuvaro_disk_size_bytes < 0.1
         for: 5m

@@ -113,6 +113,8 @@ type Observation struct {
 	LacksHistoryProof bool
 	// IsIndexClosed says that the index has failed, and has not been opened again.
 	IsIndexClosed bool
+	// IsIndexIncomplete says that the index is closed or lacks heights. That also sets State.LacksHistory.
+	IsIndexIncomplete bool
 	// HasForeignArchive says that the node's archive has a certified block which is not on the node's branch.
 	HasForeignArchive bool
 	// IsArchiveUnchecked says that the archive has not shown whether it holds the pruned heights. That also sets State.LacksHistory.
@@ -314,7 +316,7 @@ func (r *Report) addAlarms(o *Observation) {
 	// Faulty validators alone cannot raise an alarm on another node.
 	_, backfillingPower := o.listValidators(lacksHistory)
 	_, isMember := o.Validators.FindNodeKey(o.Self)
-	isBackfilling := o.State.LacksHistory && (!o.IsArchiveUnchecked || o.MissingHeights != "")
+	isBackfilling := o.State.LacksHistory && (o.MissingHeights != "" || (!o.IsArchiveUnchecked && !o.IsIndexIncomplete))
 	for _, alarm := range []struct {
 		isRaised bool
 		text     string
@@ -330,6 +332,7 @@ func (r *Report) addAlarms(o *Observation) {
 			". Bring back a node or an archive that has them, and replace no other disk."},
 		{!o.State.LacksHistory && 3*backfillingPower >= r.TotalPower, "A third of the power or more lacks heights. Do not replace this node's disk."},
 		{o.LacksValidatorKey, "This node is a validator, but cannot vote: validator_key_file is not set, or is not the key in the validator set."},
+		{o.IsIndexIncomplete && !o.IsIndexClosed, "This node's index is incomplete, and payments need complete ones. Stop no other node until this one has read its history."},
 		{o.IsIndexClosed, "The index cannot be opened, so this node answers no reference check or statement. Its log has the cause; check the disk of data/index."},
 		{len(o.FirmsWithoutReferenceFiles) > 0, "This node lacks usable .references or .lookalikes files of " + strings.Join(o.FirmsWithoutReferenceFiles, ", ") +
 			", so in protocol 3 it attests no row of theirs. Put the files beside the genesis file, and restart."},

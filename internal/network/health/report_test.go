@@ -38,6 +38,7 @@ func TestReportGivesTheCauseOfMissingVotesAndHistory(t *testing.T) {
 		"own backfill":                   {Observation{State: backfilling}, []State{voting, voting, voting}, "alarms [This node lacks heights, and is", "no peer"},
 		"no source for backfill":         {Observation{State: backfilling, IsBackfillStalled: true, MissingHeights: "1 to 9"}, nil, "no peer supplies: 1 to 9", "and is backfilling"},
 		"silent archive":                 {Observation{State: backfilling, IsArchiveUnchecked: true}, nil, "alarms [This node's archive has not answered", "and is backfilling"},
+		"incomplete index":               {Observation{State: backfilling, IsIndexIncomplete: true}, nil, "alarms [This node's index is incomplete", "and is backfilling"},
 		"one peer backfills":             {Observation{State: voting}, []State{backfilling, voting, voting}, "their history: v1.] alarms []", "A third"},
 		"two peers backfill":             {Observation{State: voting}, []State{backfilling, backfilling, voting}, "alarms [A third of the power", "This node lacks"},
 	} {

@@ -167,12 +167,15 @@ func (n *node) observeHealth(answers map[transport.PeerID]health.Answer) health.
 		}
 	}
 	observation.IsIndexClosed = n.index.GetFailure() != nil
+	observation.IsIndexIncomplete = n.checkIndex() != nil
 	observation.HasForeignArchive = n.archiver != nil && n.archiver.HasOtherBranch()
 	observation.IsArchiveUnchecked = len(n.listUncheckedHeights()) > 0
 	observation.LacksHistoryProof = n.replica.Syncer.LacksHistoryProof()
 	observation.OmissionCounts = n.metrics.omissionCounts.copyCounts()
 	observation.DiskAvailableBytes, observation.DiskSizeBytes = getDiskSpace(n.home.Config.DataDirectory)
 	observation.MissingHeights, observation.IsBackfillStalled = describeHeights(n.listMissingHeights()), n.commits.backfill.isStalled()
+	// One sample decides which alarm applies.
+	observation.State.LacksHistory = observation.MissingHeights != "" || observation.IsArchiveUnchecked || observation.IsIndexIncomplete
 	// The set of a node that is catching up can precede its admission or a rotation of its key.
 	if !n.isCatchingUp() {
 		_, isMember := view.Validators.FindNodeKey(observation.Self)

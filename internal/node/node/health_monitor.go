@@ -30,8 +30,11 @@ func (n *node) logHealthChanges(ctx context.Context) {
 		n.replica.VisitView(n.updatePeers) // The peers depend on the backfill, which also changes on a stalled chain.
 		commitTime, _ := n.commits.getLastCommit()
 		n.prober.MeasureQuorumDelay(n.replica.State.GetView().Validators, n.home.NodeKey.GetPublicKey(), time.Since(commitTime) > minStallTime)
-		previous := alarms
-		alarms = health.Diagnose(n.observeHealth(nil)).Alarms
+		previous, observation := alarms, n.observeHealth(nil)
+		// These two are no errors after a start or an upgrade. The archiver and the index log their own failures.
+		observation.IsArchiveUnchecked, observation.IsIndexIncomplete = false, false
+		observation.State.LacksHistory = observation.MissingHeights != ""
+		alarms = health.Diagnose(observation).Alarms
 		for _, alarm := range alarms {
 			if !slices.Contains(previous, alarm) {
 				n.logger.Error("ALARM: " + alarm)

@@ -110,12 +110,12 @@ func (n *node) registerHealthGauges(addGauge func(name, help string, getValue fu
 	addGauge("zuvaro_stalled", "1 if this node has committed no block for several block intervals.", func() float64 { return convertFlag(n.isStalled()) })
 	addGauge("zuvaro_present_power_ratio", "Share of the power that confirmed the last block or, in a stall, that answers and can vote.", n.getPresentPowerRatio)
 	addGauge("zuvaro_validator_named", "1 if committed evidence names this validator.", func() float64 { return convertFlag(n.isNamed()) })
-	addGauge("zuvaro_history_incomplete", "1 if this node lacks heights that are not in its archive.", func() float64 { return convertFlag(n.checkHistory() != nil) })
+	addGauge("zuvaro_history_incomplete", "1 if this node's log, archive or index may lack heights.", func() float64 { return convertFlag(n.checkHistory() != nil) })
 	addGauge("zuvaro_backfill_stalled", "1 if no peer has supplied any of these heights lately.", func() float64 { return convertFlag(n.commits.backfill.isStalled()) })
 	addGauge("zuvaro_clock_offset_seconds", "Median of this node's clock minus the block time, at recent commits.",
 		func() float64 { return n.commits.getClockOffset().Seconds() })
 	n.metrics.registry.MustRegister(scheduleCollector(n.replica.State.GetView))
-	registerDiskGauges(n.metrics.registry, n.home.Config.DataDirectory)
+	registerDiskGauges(n.metrics.registry, n.home.Config.DataDirectory, false)
 	addGauge("zuvaro_api_certificate_remaining_ratio", "Share of the API certificate's lifetime that remains: 0 or less once it has expired, and 1 without TLS.", func() float64 {
 		if n.certificate == nil {
 			return 1
@@ -129,8 +129,9 @@ func (n *node) registerHealthGauges(addGauge func(name, help string, getValue fu
 	})
 }
 
-func registerDiskGauges(registry *prometheus.Registry, directory string) {
+func registerDiskGauges(registry *prometheus.Registry, directory string, isFull bool) {
 	factory := promauto.With(registry)
+	factory.NewGauge(prometheus.GaugeOpts{Name: "zuvaro_disk_full", Help: "1 while the node is stopped for lack of space, inodes or quota."}).Set(convertFlag(isFull))
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zuvaro_disk_available_bytes", Help: "Free space of the data directory's file system."}, func() float64 {
 		availableBytes, _ := getDiskSpace(directory)
 		return float64(availableBytes)
@@ -155,7 +156,7 @@ func (n *node) registerStorageMetrics() {
 	if n.archiver != nil {
 		addGauge("zuvaro_archived_height", "Last height that was archived and verified.", n.archiver.GetArchivedHeight)
 	}
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: "zuvaro_archive_failures_total", Help: "Failed attempts to archive or prune."}, func() float64 {
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "zuvaro_archive_failures_total", Help: "Failed attempts to archive or prune, and their failed reads."}, func() float64 {
 		if n.archiver == nil {
 			return 0
 		}

@@ -80,6 +80,8 @@ type node struct {
 	metrics       *metrics
 	prober        *health.Prober
 	commits       commitTracker
+	// startHeight is the last height that the node had at its start.
+	startHeight types.Height
 	// peerSets holds the hashes of the validator sets behind the current peer list.
 	peerSets [3]types.Hash
 	// bootstrapPeers are listed until the node has a block from after bootstrapTime, the time of its start.
@@ -152,6 +154,7 @@ func (n *node) runUntilHalt(parent context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.replica.Close()) }()
+	n.startHeight = n.replica.State.GetView().GetHeight() - 1
 	if err := n.openArchive(ctx); err != nil {
 		return err
 	}

@@ -55,7 +55,7 @@ func (s *operatorServer) close() {
 // newFullDiskHandler answers for a node that waits for space. A restart would not help, so the node is live.
 func newFullDiskHandler(settings *config.Config, cause error) *http.ServeMux {
 	mux, registry := http.NewServeMux(), prometheus.NewRegistry()
-	registerDiskGauges(registry, settings.DataDirectory)
+	registerDiskGauges(registry, settings.DataDirectory, true)
 	mux.Handle("/metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	passCheck := func() error { return nil }
 	registerHealthHandlers(mux, passCheck, func() error { return fmt.Errorf("the disk is full: %w", cause) }, passCheck, func() *health.Report {

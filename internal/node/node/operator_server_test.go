@@ -27,6 +27,7 @@ func TestFullDiskIsDiagnosedUntilSpaceReturns(t *testing.T) {
 			}{
 				"/livez": {http.StatusOK, "ok"}, "/readyz": {http.StatusServiceUnavailable, "the disk is full"},
 				"/statusz": {http.StatusOK, "The data disk is full"}, "/metrics": {http.StatusOK, "zuvaro_disk_available_bytes"},
+				"/metrics?alert": {http.StatusOK, "\nzuvaro_disk_full 1\n"},
 			} {
 				response := httptest.NewRecorder()
 				operator.handler.Load().ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil))

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/devnettest"
@@ -64,4 +65,21 @@ func TestRestoredNodeStartsNoArchiveUnderAnEmptyMountPoint(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(archiveDirectory, "genesis.json")); !errors.Is(err, os.ErrNotExist) {
 		t.Fatalf("the error for the genesis of a new archive is %v, expected %v", err, os.ErrNotExist)
 	}
+}
+
+func TestNodeServesButIsNotReadyUntilItsIndexIsComplete(t *testing.T) {
+	c, archiveDirectory := createPrunedValidator(t)
+	// The segment stays listed, and opening it blocks the rebuild of the index.
+	segmentPath := filepath.Join(archiveDirectory, "segments", "0000000000000001-0000000000000010.segment")
+	savedPath := filepath.Join(t.TempDir(), "segment")
+	requireNoError(t, errors.Join(os.Rename(segmentPath, savedPath), syscall.Mkfifo(segmentPath, 0o600)))
+	requireNoError(t, os.RemoveAll(filepath.Join(c.getDataDirectory("v000"), "index")))
+	requireNoError(t, c.Start(t.Context(), "v000"))
+	c.waitForOperatorPage(0, "/servingz", http.StatusOK, "ok")
+	c.waitForOperatorPage(0, "/readyz", http.StatusServiceUnavailable, "indexing: ")
+	expectText(t, c.runOnline(1, "status"), "ALARM: This node's index is incomplete")
+
+	requireNoError(t, os.Rename(savedPath, segmentPath))
+	requireNoError(t, c.Restart(t.Context(), "v000"))
+	c.waitForOperatorPage(0, "/readyz", http.StatusOK, "ok")
 }
