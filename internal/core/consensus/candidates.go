@@ -34,6 +34,8 @@ type candidate struct {
 	certificate  *types.SignedStatement
 	requestAt    time.Duration
 	requestCount int
+	// certifiedAt is when the first certificate that names the block arrived, or never.
+	certifiedAt time.Duration
 }
 
 // blockRequestFanout is the number of signers that each retry asks.
@@ -52,7 +54,7 @@ func (m *Machine) findCandidate(payloadHash types.Hash) *candidate {
 func (m *Machine) addCandidate(payloadHash types.Hash) *candidate {
 	block := m.findCandidate(payloadHash)
 	if block == nil {
-		block = &candidate{payloadHash: payloadHash, requestAt: never}
+		block = &candidate{payloadHash: payloadHash, requestAt: never, certifiedAt: never}
 		m.height.candidates = append(m.height.candidates, block)
 	}
 	block.round = m.round.number
@@ -94,6 +96,7 @@ func (m *Machine) HandleCheckedBlock(payloadHash types.Hash, check BlockCheck) {
 // requestBlock starts to obtain the block of a certificate that came from peer.
 func (m *Machine) requestBlock(peer transport.PeerID, certificate types.SignedStatement) {
 	block := m.addCandidate(certificate.ValueHash)
+	block.certifiedAt = min(block.certifiedAt, m.getNow())
 	if block.certificate = &certificate; block.check != nil {
 		return
 	}

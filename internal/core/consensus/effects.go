@@ -29,6 +29,8 @@ type EnterRound struct {
 	Position Position
 	// DueAt is the monotonic time at which the height's block is due.
 	DueAt time.Duration
+	// MaxCutAdvance is how long before DueAt an honest proposer of this round may cut its block.
+	MaxCutAdvance time.Duration
 	// ProposedAt is 0, or the monotonic time by which the round's proposal and the parent's commit certificate had arrived while this node lagged.
 	ProposedAt time.Duration
 	// CommitDelay is how long this node took from the parent's commit certificate to this height.

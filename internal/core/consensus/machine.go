@@ -43,9 +43,11 @@ type Machine struct {
 	// timerStartAt is the earliest start of a round's timer. A backdated parent does not advance it, so that its
 	// proposer cannot shorten the next proposer's time.
 	timerStartAt time.Duration
-	// cutAt is dueAt for this node's own block. It is earlier if this node entered the height late.
+	// cutAt is dueAt for the inclusion rule. It is earlier if this node entered the height late.
 	cutAt time.Duration
-	pacer pacer
+	// ownCutAt is cutAt for this node's own block. It is later if the voters may have seen the parent later than this node.
+	ownCutAt time.Duration
+	pacer    pacer
 	// loadDelay is how long the parent took from its proposal, or its due time if that was later, to its commit.
 	// It lengthens the timers,
 	// because under load validators finish a height further apart.
@@ -231,6 +233,19 @@ func (m *Machine) scheduleBlock(isFirstHeight bool) {
 		}
 		m.cutAt = min(m.dueAt, max(cutAt, m.pacer.tokenAt))
 	}
+	m.ownCutAt = min(m.dueAt, max(m.cutAt, m.estimateParentArrival()+interval))
+}
+
+// estimateParentArrival returns the time by which a quorum had the parent's proposal. This node's own copy does not show that: it
+// can be of another block, or have come first. See journal/honest-proposer-refused-for-omission.md.
+func (m *Machine) estimateParentArrival() time.Duration {
+	certifiedAt := m.getNow()
+	if m.parentCommit != nil {
+		if parent := m.findCandidate(m.parentCommit.ValueHash); parent != nil {
+			certifiedAt = min(certifiedAt, parent.certifiedAt)
+		}
+	}
+	return certifiedAt - m.height.quorumRoundTrip
 }
 
 // getTimeUntilDue paces blocks from the parent's time, and never waits more than one interval.

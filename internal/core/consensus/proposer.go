@@ -41,9 +41,18 @@ func (m *Machine) startProposing() {
 func (m *Machine) getCutTime() time.Duration {
 	isParentFromFuture := m.view.Context.ParentTime >= m.config.Clock.GetWallTime()
 	if now := m.getNow(); m.round.number > 0 && isParentFromFuture && now < m.height.enteredAt+lagDelay {
-		return min(m.cutAt, max(now, m.pacer.tokenAt))
+		return min(m.ownCutAt, max(now, m.pacer.tokenAt))
 	}
-	return m.cutAt
+	return m.ownCutAt
+}
+
+// getMaxCutAdvance returns EnterRound.MaxCutAdvance, which allows for the early cut of getCutTime.
+func (m *Machine) getMaxCutAdvance() time.Duration {
+	wasParentFromFuture := m.dueAt >= m.height.enteredAt+m.view.Parameters.GetBlockInterval()
+	if m.round.number == 0 || !wasParentFromFuture {
+		return 0
+	}
+	return max(m.cutAt-max(m.getNow(), m.pacer.tokenAt), 0)
 }
 
 func (m *Machine) handleLock(peer transport.PeerID, message *LockMessage) {

@@ -20,7 +20,7 @@ func (m *Machine) enterRound(number types.Round, admission *types.SignedStatemen
 	m.saveState(types.Hash{})
 	m.emitEffect(EnterRound{
 		Position: m.GetPosition(), DueAt: m.cutAt, ProposedAt: m.getLaggingProposalTime(), CommitDelay: m.getCommitDelay(),
-		IsOverloaded: m.isOverloaded(), DroppedBlocks: m.dropOldCandidates(),
+		MaxCutAdvance: m.getMaxCutAdvance(), IsOverloaded: m.isOverloaded(), DroppedBlocks: m.dropOldCandidates(),
 	})
 	// This may be the only copy. It is read at the start, after a repair of the log below it, and again after a read error.
 	if lock := m.height.lock; lock != nil && !m.findCandidate(lock.ValueHash).isValid() {

@@ -39,8 +39,8 @@ type Round struct {
 	Proposer transport.PeerID
 	// NextProposer is the probable proposer of round 0 of the next height.
 	NextProposer transport.PeerID
-	// DueAt is the monotonic time before which an honest proposer does not cut its block.
-	DueAt time.Duration
+	// DueAt is the monotonic time at which the block is due. After round 0 an honest proposer may cut it MaxCutAdvance earlier.
+	DueAt, MaxCutAdvance time.Duration
 	// ProposedAt is 0, or the monotonic time by which the proposal and the parent's commit certificate had arrived, if that
 	// was before this node entered the round.
 	ProposedAt time.Duration
@@ -128,7 +128,7 @@ func (m *Mempool) startInclusion(round Round) {
 	}
 	switch hasParent := m.round.Height+1 == round.Height; {
 	case round.Number > 0:
-		state.cutTime = max(round.DueAt, now+OfferTime+state.getLead())
+		state.cutTime = max(round.DueAt-round.MaxCutAdvance, now+OfferTime+state.getLead())
 		state.keepAdvanceOffers(previous, now)
 	case hasParent && m.round.NextProposer != round.Proposer && round.Protocol >= types.Protocol3:
 		// The advance offers went to another validator, so this one waits for the offers of those that commit promptly.
@@ -279,7 +279,7 @@ func (m *Mempool) recordProposal(height types.Height, isForwarded bool) time.Dur
 	}
 	now := m.config.Loop.GetMonotonicTime()
 	if isForwarded {
-		state.lagTime = max(state.lagTime, now-state.cutTime)
+		state.lagTime = max(state.lagTime, now-max(state.cutTime, state.DueAt))
 	}
 	if state.proposalTime = now; now < state.firstPassTime {
 		m.findOverdueBatches(state, now-state.getLead())
@@ -326,8 +326,9 @@ func (m *Mempool) OmitsTransfers(block *types.Block) bool {
 	}
 	// What the proposer has pulled from this node has crossed a link that may have been idle.
 	slowStartTime := transport.GetSlowStartTime(m.config.Broadcast.GetProposerPullBytes(), state.roundTrip)
-	offers, lastOfferTime := state.offers, max(state.cutTime, state.proposalTime)-state.lagTime-state.getLead()-slowStartTime
-	earlyPassTime, timeUntilCut := state.proposalTime+OfferTime, max(state.cutTime-m.config.Loop.GetMonotonicTime(), 0)
+	now := m.config.Loop.GetMonotonicTime()
+	offers, lastOfferTime := state.offers, max(state.cutTime, state.proposalTime, min(now, state.DueAt))-state.lagTime-state.getLead()-slowStartTime
+	earlyPassTime, timeUntilCut := state.proposalTime+OfferTime, max(state.cutTime-now, 0)
 	m.mutex.Unlock()
 
 	isIncluded, firmCosts, totalCost := map[types.Hash]bool{}, m.newShareCounter(state.Round), 0

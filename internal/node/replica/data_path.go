@@ -54,8 +54,8 @@ func (r *Replica) announceRound(effect consensus.EnterRound) {
 	round := mempool.Round{
 		Height: effect.Position.Height, Number: number, Proposer: r.view.Validators.GetValidator(r.view.GetProposer(number)).NodeKey,
 		DueAt: effect.DueAt, IsAboutToPropose: r.view.IsAboutToPropose(self, number), MaxBlockBytes: int(r.view.Parameters.MaxBlockBytes),
-		MaxBlockSignatures: int(r.view.Parameters.MaxBlockSignatures),
-		NextProposer:       r.view.Validators.GetValidator(r.view.PredictNextProposer(0)).NodeKey,
+		MaxBlockSignatures: int(r.view.Parameters.MaxBlockSignatures), MaxCutAdvance: effect.MaxCutAdvance,
+		NextProposer: r.view.Validators.GetValidator(r.view.PredictNextProposer(0)).NodeKey,
 	}
 	if _, isValidator := r.view.Validators.FindNodeKey(self); isValidator {
 		round.FirmCount = len(r.State.GetFirms())

@@ -1,0 +1,146 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/network/broadcast"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// enterFaultyTurn runs to the start of a height whose round 0 is the script's to propose. The proposers of round 1 and of
+// the next height are honest and differ. It returns the latter.
+func (s *script) enterFaultyTurn() *node {
+	for {
+		second, next := s.nodes[s.view.PredictNextProposer(1)], s.nodes[s.view.PredictProposer(s.height+2, 0)]
+		if s.findNextProposer(s.view).isByzantine && !second.isByzantine && !next.isByzantine && second != next {
+			s.adversary.strategy.proposalRate = 0
+			s.enterHeight(s.height + 1)
+			return s.findNextProposer(s.view)
+		}
+		s.enterHeight(s.height + 1)
+	}
+}
+
+func (s *script) getBlockTimeAfter(delay time.Duration) types.Time {
+	return simnet.StartTime + types.Time((s.GetTime() + delay).Milliseconds())
+}
+
+// hideBatchesFrom makes a byzantine entry node announce a batch every 50 ms to all validators but proposer.
+func (s *script) hideBatchesFrom(proposer *node) {
+	path := s.adversary.nodes[0].dataPath
+	path.enterRound(s.commits.views[s.commits.tip+1], 0)
+	path.audience = ^newKeySet(proposer.identity)
+	path.broadcast.Announce(broadcast.Announcement{{broadcast.NewBatch(s.workload.newBatch(s.commits.tip - 1).Bytes)}})
+	s.Schedule(50*time.Millisecond, func() { s.hideBatchesFrom(proposer) })
+}
+
+// checkAllPrevote commits height, and returns an error if an honest validator has not prevoted in round.
+func (s *script) checkAllPrevote(height types.Height, round types.Round) error {
+	s.enterHeight(height)
+	s.awaitCommit(time.Minute, height, s.honest...)
+	for _, voter := range s.honest {
+		if _, hasPrevoted := s.findVote(voter, types.Prevote, round); !hasPrevoted {
+			return fmt.Errorf("%v has not prevoted the block of honest %v", voter, s.findProposer(s.view, round))
+		}
+	}
+	return nil
+}
+
+func (s *script) requireAllPrevote(height types.Height, round types.Round) {
+	s.t.Helper()
+	if err := s.checkAllPrevote(height, round); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+// Voters judge a block that precedes their offers by batches which they have not offered.
+func TestHonestProposerDoesNotCutBeforeTheOffers(t *testing.T) {
+	for name, decideParent := range map[string]func(s *script, proposer *node){
+		"it saw only the proposal of a lost round": func(s *script, proposer *node) {
+			s.runFor(600 * time.Millisecond)
+			s.sendBlock(newFaultyBlock(s.view, 0, s.view.Context.ParentTime, nil), s.honest...)
+			s.filterMessage = func(message *simnet.Message) bool {
+				statement, _ := findStatement(message)
+				return message.To != proposer.endpoint || statement.Type != types.Proposal || statement.Round == 0
+			}
+		},
+		"it saw the parent before the voters": func(s *script, proposer *node) {
+			block := newFaultyBlock(s.view, 0, s.getBlockTimeAfter(time.Second), nil)
+			s.runFor(600 * time.Millisecond)
+			s.sendBlock(block, proposer)
+			s.runFor(400 * time.Millisecond)
+			s.sendBlock(block, s.honest...)
+		},
+		"it got the parent by catch-up": func(s *script, proposer *node) {
+			s.runFor(time.Second)
+			s.filterMessage = func(message *simnet.Message) bool {
+				return message.To != proposer.endpoint || message.Channel != transport.Consensus
+			}
+			s.sendBlock(newFaultyBlock(s.view, 0, s.getBlockTimeAfter(0), nil), s.listOtherNodes(proposer)...)
+			s.adversary.strategy.certificateRate = 0
+			s.awaitCommit(time.Minute, s.height, s.listOtherNodes(proposer)...)
+			s.deliver(&consensus.StatusMessage{Position: consensus.Position{Height: s.height + 1}}, proposer)
+			s.hideBatchesFrom(proposer)
+			s.awaitCommit(time.Minute, s.height, proposer)
+			s.healNetwork()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runAttackScript(t, withThreeByzantineOfTen, func(s *script) {
+				proposer := s.enterFaultyTurn()
+				decideParent(s, proposer)
+				s.awaitCommit(time.Minute, s.height, s.honest...)
+				s.adversary.strategy = strategy{isCompliant: true}
+				s.hideBatchesFrom(proposer)
+				s.requireAllPrevote(s.height+1, 0)
+			})
+		})
+	}
+}
+
+const firstByzantineHeight = lastFencedHeight + 5
+
+// withTwoByzantineTurns makes the proposers of firstByzantineHeight and of the next height byzantine, among 7 validators.
+func withTwoByzantineTurns(config *clusterConfig) {
+	config.powers, config.diskAuditRate = slices.Repeat([]types.Power{1}, 7), 0
+	unstarted := newCluster(simnet.NewScheduler(0), *config, nil)
+	view := &schedule.View{Validators: unstarted.chain.Genesis.Validators, Context: types.Context{Height: firstByzantineHeight}}
+	config.byzantine = []int{unstarted.findProposer(view, 0).identity, unstarted.findNextProposer(view).identity}
+}
+
+// One faulty proposer dates its block ahead, and the next ends round 0 at once with an invalid block.
+func TestProposerOfRoundOneAfterAParentFromTheFutureGetsTheOffers(t *testing.T) {
+	runAttackScript(t, withTwoByzantineTurns, func(s *script) {
+		s.enterHeight(firstByzantineHeight - 1)
+		s.takeNextTurn()
+		s.adversary.strategy = strategy{isCompliant: true}
+		s.sendBlock(newFaultyBlock(s.view, 0, s.getBlockTimeAfter(time.Second), nil), s.honest...)
+		s.enterHeight(s.height + 1)
+		s.requireCondition(!s.findProposer(s.view, 1).isByzantine, "the script needs an honest proposer of round 1")
+		s.hideBatchesFrom(s.findProposer(s.view, 1))
+		s.sendBlock(newFaultyBlock(s.view, 0, s.view.Context.ParentTime, nil), s.honest...)
+		s.requireAllPrevote(s.height, 1)
+	})
+}
+
+func TestProposerWhoseClockIsAheadGetsTheOffers(t *testing.T) {
+	runAttackScript(t, withThreeByzantineOfTen, func(s *script) {
+		for s.findNextProposer(s.view).isByzantine {
+			s.enterHeight(s.height + 1)
+		}
+		proposer := s.findNextProposer(s.view)
+		proposer.setClockOffset(400 * time.Millisecond)
+		s.enterHeight(s.height + 1)
+		s.adversary.strategy = strategy{isCompliant: true}
+		s.hideBatchesFrom(proposer)
+		knownissue.ExpectFailure(t, "honest-proposer-refused-for-omission", s.checkAllPrevote(s.height, 0))
+	})
+}
