@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/consensus"
@@ -16,6 +17,29 @@ func TestNewBlockThatExecutesAnActionAfterItsDeadlineGetsNoPrevote(t *testing.T)
 		h.machine.HandleCheckedBlock(block.Header.Payload.GetHash(), consensus.BlockCheck{OpenDeadline: h.GetWallTime() - overdueMs})
 		if steps := h.propose(block, 2); (steps == "prevote") != isAccepted {
 			t.Errorf("round 2, %d ms after the deadline: steps = %q, expected a prevote: %t", overdueMs, steps, isAccepted)
+		}
+	}
+}
+
+// Otherwise a network that loses round 0 of every height would commit no action with a deadline.
+func TestEveryFourthHeightDefersNoActionAfterALostRound(t *testing.T) {
+	for _, isDeferred := range []bool{false, true} {
+		h := newFencedHarness(t)
+		h.commitBlocks(0, func() bool {
+			return h.view.GetProposer(0) != h.self && h.view.GetProposer(1) == h.self && (h.view.GetHeight()%4 != 0) == isDeferred
+		})
+		h.isWithheld = true
+		block, deadline := h.newBlock(1, 0), h.GetWallTime()+60_000
+		h.propose(block, 0)
+		h.machine.HandleCheckedBlock(block.Header.Payload.GetHash(), consensus.BlockCheck{OpenDeadline: deadline})
+		h.certify(types.Statement{Type: types.Timeout, Height: h.view.GetHeight()})
+		h.now += consensus.NewDefaultTiming().LockWait
+		h.machine.HandleTick()
+		if effects := h.machine.TakeEffects(); !slices.ContainsFunc(effects, func(effect consensus.Effect) bool {
+			build, isBuild := effect.(consensus.BuildBlock)
+			return isBuild && (build.LastDeferredDeadline >= deadline) == isDeferred
+		}) {
+			t.Errorf("effects at height %d are %+v, expected a block that defers deadline %d: %t", h.view.GetHeight(), effects, deadline, isDeferred)
 		}
 	}
 }

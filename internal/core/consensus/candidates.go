@@ -88,6 +88,9 @@ func (m *Machine) HandleStoredBlock(manifest *types.Manifest) {
 // HandleCheckedBlock reports that the block of a LoadBlock effect of this height is in hand.
 func (m *Machine) HandleCheckedBlock(payloadHash types.Hash, check BlockCheck) {
 	if block := m.findCandidate(payloadHash); block != nil && block.manifest != nil {
+		if block.check == nil {
+			m.recordOpenDeadline(check.OpenDeadline)
+		}
 		block.check, block.requestAt = &check, never
 		m.applyRules()
 	}

@@ -45,6 +45,8 @@ type EnterRound struct {
 type BuildBlock struct {
 	Round types.Round
 	DueAt time.Duration
+	// LastDeferredDeadline keeps out the actions whose deadline is after the parent's time, and not after this one.
+	LastDeferredDeadline types.Time
 }
 
 // LoadBlock asks to collect the manifest's parts and validate the block, for HandleCheckedBlock.

@@ -109,6 +109,8 @@ type heightState struct {
 	// decidedAt and parentDecidedAt are when the commit certificates of this height and of the parent arrived, or never.
 	decidedAt, parentDecidedAt time.Duration
 	isProposerUnpredicted      bool
+	// lastDeferredDeadline is BuildBlock.LastDeferredDeadline.
+	lastDeferredDeadline types.Time
 	// complaintTallies is indexed by the first round that the firm proposes.
 	complaintTallies [schedule.FirstUnfilteredRound]*tally
 }

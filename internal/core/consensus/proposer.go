@@ -101,7 +101,7 @@ func (m *Machine) tryPropose() bool {
 		}
 	}
 	state.hasChosen = true
-	m.emitEffect(BuildBlock{Round: m.round.number, DueAt: max(state.cutAt, m.getOfferDeadline())})
+	m.emitEffect(BuildBlock{Round: m.round.number, DueAt: max(state.cutAt, m.getOfferDeadline()), LastDeferredDeadline: m.height.lastDeferredDeadline})
 	return true
 }
 

@@ -143,7 +143,7 @@ func TestBuilderTakesBatchesUntilTheDueTime(t *testing.T) {
 		builtAt, built = loop.GetMonotonicTime(), slices
 	})
 	dueAt := loop.GetMonotonicTime() + time.Second
-	builder.Build(h.view, 0, dueAt)
+	builder.Build(h.view, consensus.BuildBlock{DueAt: dueAt})
 	for index, delayMs := range []int{50, 500, 440, 60} {
 		h.scheduler.RunFor(time.Duration(delayMs) * time.Millisecond)
 		if err := h.mempool.Submit(h.newSlice(fmt.Sprint(index), 1).Batches[0]); err != nil {

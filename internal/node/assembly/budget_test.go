@@ -33,7 +33,7 @@ func TestBuilderStopsAtAFirmsRowLimit(t *testing.T) {
 		for _, slice := range slices {
 			batchCount += len(slice.Batches)
 		}
-	}).Build(h.view, 0, loop.GetMonotonicTime()+time.Second)
+	}).Build(h.view, consensus.BuildBlock{DueAt: loop.GetMonotonicTime()+time.Second})
 	if h.scheduler.RunFor(2 * time.Second); batchCount != 5 {
 		t.Errorf("the block has %d batches, expected 5", batchCount)
 	}
@@ -59,7 +59,7 @@ func TestBatchesThatTheBuilderDropsHideNoLaterOne(t *testing.T) {
 	}
 	assembly.NewBuilder(loop, h.assembler, 100*time.Millisecond, func(_ consensus.Position, built []*types.Slice, _ []types.Evidence) {
 		isIncluded = len(built) == 1 && len(built[0].Batches) == 1 && built[0].Batches[0].ID == last.ID
-	}).Build(h.view, 0, loop.GetMonotonicTime())
+	}).Build(h.view, consensus.BuildBlock{DueAt: loop.GetMonotonicTime()})
 	if h.scheduler.RunFor(time.Second); !isIncluded {
 		t.Error("the block is not the one transfer behind the expiring posts")
 	}

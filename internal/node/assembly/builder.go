@@ -62,7 +62,8 @@ type draft struct {
 	weight, signatureCount int
 	budget                 *types.BlockBudget
 	// firmSignatureCounts is by the firm of the first signer.
-	firmSignatureCounts map[types.FirmID]int
+	firmSignatureCounts  map[types.FirmID]int
+	lastDeferredDeadline types.Time
 }
 
 // NewBuilder returns a builder that cuts a slice every sliceInterval, hands its parts to assembler,
@@ -73,13 +74,16 @@ func NewBuilder(loop eventloop.Loop, assembler *Assembler, sliceInterval time.Du
 	return &Builder{loop: loop, assembler: assembler, sliceInterval: sliceInterval, onBuilt: onBuilt}
 }
 
-// Build streams slices until monotonic time dueAt.
-func (b *Builder) Build(view *schedule.View, round types.Round, dueAt time.Duration) {
+// Build streams slices until monotonic time request.DueAt.
+func (b *Builder) Build(view *schedule.View, request consensus.BuildBlock) {
 	b.loop.Post(func() {
-		current := &draft{view: view, round: round, startedAt: b.loop.GetMonotonicTime(), dueAt: dueAt, budget: types.NewBlockBudget(&view.Parameters)}
+		current := &draft{
+			view: view, round: request.Round, startedAt: b.loop.GetMonotonicTime(), dueAt: request.DueAt,
+			lastDeferredDeadline: request.LastDeferredDeadline, budget: types.NewBlockBudget(&view.Parameters),
+		}
 		b.current = current
 		interval := view.Parameters.GetBlockInterval()
-		firstCutAt := dueAt - interval + min(firstCutDelay, interval/minSlicesPerInterval)
+		firstCutAt := current.dueAt - interval + min(firstCutDelay, interval/minSlicesPerInterval)
 		b.loop.PostAfter(max(firstCutAt-current.startedAt, 0), func() { b.continueDraft(current) })
 	})
 }
@@ -195,13 +199,13 @@ func getSliceWeight(slice *types.Slice) int {
 
 // omitExpiringActions removes each action whose deadline falls between the parent's time and this block's.
 // Execution knows only the parent's time, which after a stall is long past. A later block takes the
-// action, and refuses it as expired.
+// action, and refuses it as expired. It also removes the actions up to current.lastDeferredDeadline.
 func (b *Builder) omitExpiringActions(current *draft, batches []*types.Batch) []*types.Batch {
 	directory, _ := b.assembler.config.State.GetDirectory()
 	blockTime := b.loop.GetWallTime() + types.Time(max(0, current.dueAt-b.loop.GetMonotonicTime()).Milliseconds())
 	return slices.DeleteFunc(batches, func(batch *types.Batch) bool {
 		deadline, isFound := directory.FindDeadline(batch)
-		return isFound && current.view.Context.ParentTime < deadline && deadline <= max(blockTime, current.view.Context.ParentTime+1)
+		return isFound && current.view.Context.ParentTime < deadline && deadline <= max(blockTime, current.view.Context.ParentTime+1, current.lastDeferredDeadline)
 	})
 }
 

@@ -52,7 +52,7 @@ func (r *Replica) runEffect(effect consensus.Effect) {
 	case consensus.EnterRound:
 		r.enterRound(effect)
 	case consensus.BuildBlock:
-		r.builder.Build(r.view, effect.Round, effect.DueAt)
+		r.builder.Build(r.view, effect)
 	case consensus.LoadBlock:
 		r.reportStage(StageProposal, effect.Manifest.Header.Payload.Time)
 		if r.isOfCurrentProposer(&effect.Manifest.Header) {
