@@ -33,7 +33,7 @@ func TestBuilderStopsAtAFirmsRowLimit(t *testing.T) {
 		for _, slice := range slices {
 			batchCount += len(slice.Batches)
 		}
-	}).Build(h.view, consensus.BuildBlock{DueAt: loop.GetMonotonicTime()+time.Second})
+	}).Build(h.view, consensus.BuildBlock{DueAt: loop.GetMonotonicTime() + time.Second})
 	if h.scheduler.RunFor(2 * time.Second); batchCount != 5 {
 		t.Errorf("the block has %d batches, expected 5", batchCount)
 	}

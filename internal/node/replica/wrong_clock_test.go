@@ -1,12 +1,14 @@
 package replica_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -17,12 +19,17 @@ func (c *testCluster) postGroup(lifetime time.Duration) (waitForCommit func()) {
 	return c.submitAction(0, fmt.Sprint("post-", lifetime), &action.PostGroup{Deadline: deadline, Rows: rows})
 }
 
-// Every quorum needs a validator by whose clock the deadlines have passed.
-func TestActionsThatAFastClockRefusesStopNoPayment(t *testing.T) {
+// newFastClockCluster returns a cluster in which every quorum needs the third validator, whose clock is ahead by offset.
+func newFastClockCluster(t *testing.T, offset time.Duration) *testCluster {
 	cluster := newTestCluster(t, 4)
 	cluster.settleTransfer(0, time.Minute)
 	cluster.cutPower(3)
-	cluster.nodes[2].process.ClockOffset = 1000 * time.Hour
+	cluster.nodes[2].process.ClockOffset = offset
+	return cluster
+}
+
+func TestActionsThatAFastClockRefusesStopNoPayment(t *testing.T) {
+	cluster := newFastClockCluster(t, 1000*time.Hour)
 	var waitForPosts []func()
 	for lifetime := 5 * time.Minute; lifetime < 1000*time.Hour; lifetime *= 2 {
 		waitForPosts = append(waitForPosts, cluster.postGroup(lifetime))
@@ -37,10 +44,35 @@ func TestActionsThatAFastClockRefusesStopNoPayment(t *testing.T) {
 }
 
 func TestActionThatAFastClockRefusesStopsNoneWithADistantDeadline(t *testing.T) {
-	cluster := newTestCluster(t, 4)
-	cluster.settleTransfer(0, time.Minute)
-	cluster.cutPower(3)
-	cluster.nodes[2].process.ClockOffset = time.Hour
+	cluster := newFastClockCluster(t, time.Hour)
 	cluster.postGroup(30 * time.Minute)
 	cluster.postGroup(24 * time.Hour)()
+}
+
+// Every quorum needs a validator for which the other proposers' blocks are from the future.
+func TestSlowClockInEveryQuorumDelaysNoPayment(t *testing.T) {
+	cluster := newTestCluster(t, 19)
+	cluster.settleTransfer(0, time.Minute)
+	cluster.cutPower(13, 14, 15, 16, 17, 18)
+	cluster.nodes[2].process.ClockOffset = -time.Hour
+	var violation error
+	for index := 0; index < 10 && violation == nil; index++ {
+		startTime := cluster.scheduler.GetTime()
+		cluster.settleTransfer(0, time.Hour)
+		if latency := cluster.scheduler.GetTime() - startTime; latency > 15*time.Second {
+			violation = fmt.Errorf("a payment took %v, expected at most 15 s", latency)
+		}
+	}
+	knownissue.ExpectFailure(t, "wrong-clock-in-every-quorum", violation)
+}
+
+func TestFastClockInEveryQuorumKeepsOutNoTimelyAction(t *testing.T) {
+	cluster := newFastClockCluster(t, time.Hour)
+	cluster.postGroup(30 * time.Minute)
+	cluster.scheduler.RunFor(15 * time.Second)
+	var violation error
+	if len(cluster.nodes[0].replica.State.GetFirms()[0].Groups) == 0 {
+		violation = errors.New("a post with a deadline in 30 minutes has not executed after 15 s")
+	}
+	knownissue.ExpectFailure(t, "wrong-clock-in-every-quorum", violation)
 }

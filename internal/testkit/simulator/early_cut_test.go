@@ -33,13 +33,16 @@ func (s *script) getBlockTimeAfter(delay time.Duration) types.Time {
 	return simnet.StartTime + types.Time((s.GetTime() + delay).Milliseconds())
 }
 
-// hideBatchesFrom makes a byzantine entry node announce a batch every 50 ms to all validators but proposer.
-func (s *script) hideBatchesFrom(proposer *node) {
+// hideBatchesFrom makes a byzantine entry node announce a batch every 50 ms to all validators but excluded.
+func (s *script) hideBatchesFrom(excluded ...*node) {
 	path := s.adversary.nodes[0].dataPath
 	path.enterRound(s.commits.views[s.commits.tip+1], 0)
-	path.audience = ^newKeySet(proposer.identity)
+	path.audience = ^keySet(0)
+	for _, member := range excluded {
+		path.audience &^= newKeySet(member.identity)
+	}
 	path.broadcast.Announce(broadcast.Announcement{{broadcast.NewBatch(s.workload.newBatch(s.commits.tip - 1).Bytes)}})
-	s.Schedule(50*time.Millisecond, func() { s.hideBatchesFrom(proposer) })
+	s.Schedule(50*time.Millisecond, func() { s.hideBatchesFrom(excluded...) })
 }
 
 // checkAllPrevote commits height, and returns an error if an honest validator has not prevoted in round.
@@ -143,4 +146,33 @@ func TestProposerWhoseClockIsAheadGetsTheOffers(t *testing.T) {
 		s.hideBatchesFrom(proposer)
 		knownissue.ExpectFailure(t, "honest-proposer-refused-for-omission", s.checkAllPrevote(s.height, 0))
 	})
+}
+
+// The proposer waits only for the offers within the round trip of a quorum.
+func TestProposerOfRoundOneGetsTheOffersOfADistantVoter(t *testing.T) {
+	runAttackScript(t, withLargeHonestMajority, func(s *script) {
+		s.enterFaultyTurn()
+		s.adversary.strategy = strategy{isCompliant: true}
+		distant, firm := s.listOtherNodes(s.findProposer(s.view, 1))[0], s.view.Validators.GetValidator(s.view.GetProposer(1)).Firm
+		distant.endpoint.ExtraDelay = maxTimelyDelay
+		// The first batch reaches the voter shortly before round 0 ends.
+		s.runFor(s.view.Parameters.GetBlockInterval() + 280*time.Millisecond)
+		s.hideBatchesFrom(s.listOtherNodes(distant)...)
+		var violation error
+		s.filterMessage = func(message *simnet.Message) bool {
+			if decoded, isComplaint := decodeConsensusMessage(message).(*consensus.ComplaintMessage); isComplaint && decoded.Complaint.Firm == firm {
+				violation = fmt.Errorf("%v has refused the block of honest firm %s", s.nodes[message.From.Label], firm)
+			}
+			// A polka would end the round without the voter's judgment.
+			statement, _ := findStatement(message)
+			return statement.Type != types.Prevote
+		}
+		s.awaitVotes(types.Timeout, 1, distant)
+		knownissue.ExpectFailure(t, "honest-proposer-refused-for-omission", violation)
+	})
+}
+
+func withLargeHonestMajority(config *clusterConfig) {
+	withThreeByzantineOfTen(config)
+	config.byzantine = config.byzantine[:1]
 }

@@ -1,0 +1,40 @@
+package simload
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/modelchain"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/simnet"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// sendToProposerOnly makes sender forward a batch of about 40 kB to the current proposer, and to no root, every period.
+func (c *Cluster) sendToProposerOnly(sender *Node, period time.Duration) {
+	c.Schedule(period, func() {
+		if c.sendToProposerOnly(sender, period); len(c.blockHashes) < startHeight {
+			return
+		}
+		view, transfers := sender.State.GetView(), make([]types.Transfer, 1000)
+		for index := range transfers {
+			transfers[index] = types.Transfer{Credit: 1, Amount: 1, Reference: fmt.Sprintf("%024d-%04d", c.GetTime(), index)}
+		}
+		const messageVersion, noTree = 2, 255
+		payload := codec.AppendBytes([]byte{messageVersion, noTree}, c.Chain.SignTransfers(view.GetHeight()-1, transfers...).Bytes)
+		sender.Endpoint.Send(view.Validators.GetValidator(view.GetProposer(sender.GetStatus().Position.Round)).NodeKey, transport.Mempool, payload)
+	})
+}
+
+func TestBatchesThatOnlyTheProposerIsSentDoNotDelayTheOthers(t *testing.T) {
+	cluster := newTestCluster(simnet.NewGlobalTopology())
+	cluster.sendToProposerOnly(cluster.Nodes[len(cluster.Nodes)-1], 40*time.Millisecond)
+	var violation error
+	if latency := modelchain.Must(cluster.Run(testLoad)).GetLatency(0.99); latency > 1800*time.Millisecond {
+		violation = fmt.Errorf("p99 is %v, expected at most 1.8 s", latency)
+	}
+	knownissue.ExpectFailure(t, "faulty-validator-delays-blocks", violation)
+}
