@@ -13,9 +13,12 @@
 **Not confirmed.** The 40 machines were not available, and why their rounds failed is known only in part. Nothing smaller reproduced their miss. Of 309 simulated outages of four
 validators the slowest took 3.5 s. When 64 validator processes were killed at 15,000 rows a second, the first receipt came within 4 s of the restart, in three runs each before and after the fix.
 
-**Still open:** `slow-resume-after-outage`, in `TestCommitsResumeWithinFiveSecondsAfterManyFailedRoundsOrWithALoneValidator`. Each silent proposer still costs a probe timeout, which
-cannot shrink without ending the rounds of slow honest ones. An outage that outlasts its epoch adds [the wait for later validators](old-backup-signs-again.md). With that wait, the test above
-takes 4.2 s, 11 hung proposers of 34 take 7.0 s, and a lone validator takes 6.0 s.
+**Second fix.** With probes for two rounds ahead, only three waits overlapped, and 11 hung proposers of 34 took 7.0 s. From round 3 the probes cover eight rounds, which costs up to six more
+messages a validator and round. That case takes 4.8 s (`TestCommitsResumeWithinFiveSecondsAfterElevenHungProposers`). Covering 32 rounds gave the same.
+
+**Still open:** `slow-resume-after-outage`, in `TestCommitsResumeWithinFiveSecondsAfterManyFailedRoundsOrWithALoneValidator`. A probe's timeout must grow with the round, so that a slow network decides.
+An outage that outlasts its epoch adds [the wait for later validators](old-backup-signs-again.md). With that wait, 6 hung proposers of 19
+take 4.2 s, 16 of 49 take 6.0 s, 21 of 64 take 6.4 s, and a lone validator takes 6.0 s.
 
 The fourth fault run's restart of 15.2 s and its four stalls of 3.3 to 7.3 s were not reproduced, and have no test. Three of the stalls fell in periods of slow disks, where
 [snapshots then delayed the log](log-sync.md#snapshots-on-the-same-disk). Neither the restart nor the stalls recurred in the sixth run.

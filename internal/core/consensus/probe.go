@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/schedule"
 )
 
 // A probe is a PositionRequest, and any message is its answer. A round ends early if its proposer is linked but
@@ -14,8 +15,8 @@ const (
 	// lookaheadPeriod is how long after a lost round the coming proposers are probed. Failures come together, and the
 	// chain takes about this long to record who is absent.
 	lookaheadPeriod = 30 * time.Second
-	// lookaheadRounds is the number of later rounds whose proposers are probed.
-	lookaheadRounds = 2
+	// lookaheadRounds is the number of later rounds whose proposers are probed, and lateLookaheadRounds that number after the strict rounds.
+	lookaheadRounds, lateLookaheadRounds = 2, 8
 	// maxProbeAge is the age at which an unanswered probe is forgotten, because a new link may have lost it.
 	maxProbeAge = 3 * time.Second
 )
@@ -86,7 +87,11 @@ func (m *Machine) sendProbeIfDue(now time.Duration) {
 
 // probeComingProposers lets the waits for several stopped proposers overlap.
 func (m *Machine) probeComingProposers() {
-	for round := m.round.number + 1; round <= m.round.number+lookaheadRounds; round++ {
+	lastRound := m.round.number + lookaheadRounds
+	if m.round.number >= schedule.FirstUnfilteredRound {
+		lastRound = m.round.number + lateLookaheadRounds
+	}
+	for round := m.round.number + 1; round <= lastRound; round++ {
 		m.probeValidator(m.view.GetProposer(round))
 	}
 	m.probeValidator(m.view.PredictNextProposer(0))

@@ -46,7 +46,13 @@ func TestCommitsResumeWithinFiveSecondsAlthoughTheFirstRoundsFail(t *testing.T) 
 	}
 }
 
+func TestCommitsResumeWithinFiveSecondsAfterElevenHungProposers(t *testing.T) {
+	if err := checkResumeTime(t, 34, 11); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestCommitsResumeWithinFiveSecondsAfterManyFailedRoundsOrWithALoneValidator(t *testing.T) {
-	knownissue.ExpectFailure(t, "slow-resume-after-outage", checkResumeTime(t, 34, 11))
+	knownissue.ExpectFailure(t, "slow-resume-after-outage", checkResumeTime(t, 49, 16))
 	knownissue.ExpectFailure(t, "slow-resume-after-outage", checkResumeTime(t, 1, 0))
 }
