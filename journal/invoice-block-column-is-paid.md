@@ -11,3 +11,5 @@
 **Cost.** Other such columns need `memo` in their names.
 
 **Test.** `TestRecordWordDoesNotMakeAnUnknownColumnInformation`.
+
+**A regression.** The first fix refused `Invoice No` = `27-01-0042` and `Created at (UTC)`, which a model tester of the fixes found. Both names are now known: `TestInvoiceNumberMayResembleADate`.

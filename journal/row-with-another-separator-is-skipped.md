@@ -9,3 +9,5 @@
 **Fix.** They are split at each accepted separator, and a data row refuses the file.
 
 **Test.** `TestDataRowWithAnotherSeparatorAboveTheHeaderIsRefused`.
+
+**A regression.** The first fix refused the title `Payment run, Friday, January 8, 2027`, which a model tester of the fixes found. Another separator now also needs an integer account: `TestTitleWithCommasIsNoDataRow`.

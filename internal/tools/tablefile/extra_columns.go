@@ -13,15 +13,15 @@ import (
 var (
 	groupNamePattern = regexp.MustCompile(`group|grupp|grupo|groep|atomic|bundle|allornone|all or none|\b(batch|link|linked|legs?|dvp|pvp|grp)\b`)
 	// recordTimeNamePattern matches the time of a past event, which is no instruction.
-	recordTimeNamePattern  = regexp.MustCompile(`^(last |date |time )?(of )?(invoice|created|creation|exported|export|modified|updated|issued?)( date| time| at| on)*$`)
+	recordTimeNamePattern  = regexp.MustCompile(`^(last |date |time )?(of )?(invoice|created|creation|exported|export|modified|updated|issued?)( date| time| timestamp| datetime| at| on| utc| gmt| local)*$`)
 	instructionNamePattern = regexp.MustCompile(`date\b|datum|fecha|valuta|fallig|faellig|echeance|schedul|execut|ausfuhr|effective|expir|deadline|cutoff|` +
 		`cancel|approv|authori[sz]|recurr|frequen|install?ment|condition|revers|withhold|discount|currency|instruct|\b(time|day|when|due|pay|payon|payat|settle|settlement|` +
 		`notbefore|before|after|until|delay|offset|release|hold|held|skip|ignore|exclude|void|status|state|paid|draft|test|dry|action|direction|sign|side|` +
-		`priority|urgent|repeat|times|count|quantity|qty|multiplier|scale|unit|units|fx|rate|fees?|charges?|ccy|depends|requires)\b`)
+		`priority|urgent|repeat|times|count|quantity|qty|multiplier|scale|unit|units|fx|rate|fees?|charges?|ccy|depends|requires|yes (or )?no)\b`)
 	memoNamePattern = regexp.MustCompile(`\bnot(es?|iz|izen|as?)\b|comment|kommentar|descri|remark|bemerkung|narrative|purpose|zweck|libelle|` +
 		`\b(details?|text|name)\b`)
 	// recordNamePattern matches a whole name that describes the invoice or the record behind a row.
-	recordNamePattern = regexp.MustCompile(`^((supplier|vendor|customer|client|our|your) )?invoice( (ref|reference|num|code|amount|total))?$|` +
+	recordNamePattern = regexp.MustCompile(`^((supplier|vendor|customer|client|our|your) )?invoice( (id|no|nr|number|ref|reference|num|code|amount|total))?$|` +
 		`^(last )?(created|exported|modified|updated|issued?)( by)?$`)
 	// identifierNamePattern matches a whole name that identifies a party or a row.
 	identifierNamePattern = regexp.MustCompile(`^((account|bank|beneficiary|payee|payer|recipient|sender|debtor|creditor|counterparty|holder|corporate|` +

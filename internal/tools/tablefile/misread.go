@@ -19,7 +19,7 @@ const cellSeparators = ",;\t"
 const maxQuantityCellCount = 10
 
 // fractionPattern matches up to three decimal places with at most a sign or an asset code, or two after grouped digits.
-var fractionPattern = regexp.MustCompile(`^[^,]*(,\d{1,3} ?([^\pL\d]|[A-Z]{2,3})?$|\.\d{3},\d\d\b)`)
+var fractionPattern = regexp.MustCompile(`^[^,]*(,\d{1,3}\pZ?([^\pL\d]|[A-Za-z]{2,3})?$|\.\d{3},\d\d\b)`)
 
 var errEnclosedRow = errors.New("a quoted cell spans several lines and encloses another data row; " +
 	"remove the stray quotes, or enclose each cell in quotes and double each quote inside it")
@@ -39,6 +39,10 @@ func (t *tableReader) resemblesDataRow(line []byte, separator rune) bool {
 		default:
 			filledCount++
 		}
+	}
+	// Any title may have commas, so another separator needs an integer in the first column too.
+	if first := strings.TrimSpace(row.getCell(t.cellIndexes[0])); separator != t.layout.Separator && !isDigits(first) {
+		return false
 	}
 	number := strings.TrimFunc(row.getCell(t.cellIndexes[max(t.quantityColumn, 0)]), func(character rune) bool { return !unicode.IsDigit(character) })
 	_, isPointValid := splitDecimal(number, '.')
@@ -97,11 +101,28 @@ func (t *tableReader) checkSplitQuantity() error {
 		joined := strings.Join(cells[first:last], ",") + "," + getLeadingNumber(cells[last])
 		_, isGrouped := splitDecimal(joined, '.')
 		if _, isDecimal := splitDecimal(joined, ','); isGrouped || (isDecimal && (t.isFractionInMemo(cells, last) || t.mayUseDecimalComma())) {
-			err = fmt.Errorf("%s %.80q and what follows it may be the one number %.80q, split at an unquoted comma; "+
-				"enclose the %[1]s in quotes, or write it with a decimal point and no comma", t.columns[t.quantityColumn].name, cells[first], joined)
+			err = t.newSplitError(cells[first], joined)
 		}
 	}
 	return err
+}
+
+// checkSplitFraction refuses a quantity such as 4.750 whose last digits are too many for decimalPlaces, if the next
+// cell could hold its true decimal places.
+func (t *tableReader) checkSplitFraction(decimalPlaces int) error {
+	text := t.getCell(t.quantityColumn)
+	if !t.current.isQuantityBare || decimalPlaces >= 3 || !t.isCompleteWithout(1) || !groupedPattern.MatchString(strings.ReplaceAll(text, ".", "_")) {
+		return nil
+	}
+	if next := t.current.getCell(t.cellIndexes[t.quantityColumn] + 1); len(getLeadingNumber(next)) == 2 || next == "-" || next == "--" {
+		return t.newSplitError(text, text+","+next)
+	}
+	return nil
+}
+
+func (t *tableReader) newSplitError(cell, joined string) error {
+	return fmt.Errorf("%s %.80q and what follows it may be the one number %.80q, split at an unquoted comma; "+
+		"enclose the %[1]s in quotes, or write it with a decimal point and no comma", t.columns[t.quantityColumn].name, cell, joined)
 }
 
 // getLeadingNumber returns the digits and points that start cell, up to the last digit. Digits that only start a date

@@ -7,6 +7,7 @@ import (
 	"testing/iotest"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/knownissue"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -137,4 +138,43 @@ func TestDataRowWithAnotherSeparatorAboveTheHeaderIsRefused(t *testing.T) {
 		{"1;2;5,00;USD;a\n" + paymentHeader + "1,2,5.00,USD,b\n", 1, "above the header"},
 		{"1\t2\t5.00\tUSD\ta\n" + semicolonHeader + "1;2;5.00;USD;b\n", 1, "above the header"},
 	})
+}
+
+func TestTitleWithCommasIsNoDataRow(t *testing.T) {
+	expectTotals(t, map[string]types.Amount{
+		"Payment run, Friday, January 8, 2027\n" + semicolonHeader + "1;2;5.00;USD;a\n":                    500,
+		"Acme GmbH, Hauptstrasse 5, 60311 Frankfurt, Germany;;;;\n" + semicolonHeader + "1;2;5.00;USD;a\n": 500,
+	})
+}
+
+func TestInvoiceNumberMayResembleADate(t *testing.T) {
+	expectTotals(t, map[string]types.Amount{
+		addColumn("Invoice No", "27-01-0042"): 1000, addColumn("Invoice number", "1/27/0042"): 1000, addColumn("Created at (UTC)", "2026-12-01"): 1000,
+	})
+}
+
+func TestYesOrNoColumnIsNoIdentifier(t *testing.T) {
+	expectRefusals(t, []refusalCase{
+		{addColumn("Blocked (yes/no)", "Y"), 2, "how or when to pay"}, {addColumn("Disputed, yes or no", "1"), 2, "how or when to pay"},
+	})
+}
+
+func TestGroupedAmountWithASplitFractionIsRefusedBeforeAnyColumn(t *testing.T) {
+	const rows = "\n1,2,USD,a,12.50,Acme\n1,2,"
+	expectRefusals(t, []refusalCase{
+		{amountLastHeader + "Payee" + rows + "USD,b,4.750,00\n", 3, "one number"},
+		{amountLastHeader + "memo" + rows + "USD,b,4.750,-\n", 3, "one number"},
+		{amountLastHeader + "memo" + rows + "USD,b,4,75\u00a0usd\n", 3, "one number"},
+	})
+	expectTotals(t, map[string]types.Amount{
+		amountLastHeader + "Payee" + rows + "KWD,b,4.750,12\n": 6000, amountLastHeader + "Payee" + rows + "USD,b,4.750,4711\n": 1725,
+	})
+}
+
+func TestSplitFractionIsRefusedBeforeAnIdentifierColumn(t *testing.T) {
+	var violation error
+	if rows, err := readTransfers(amountLastHeader+"Customer ID\n1,2,USD,a,12.50,11\n1,2,USD,b,4,75\n", Options{}); err == nil {
+		violation = fmt.Errorf("4,75 was read as %d minor units", rows[1].Amount)
+	}
+	knownissue.ExpectFailure(t, "split-amount-before-identifier", violation)
 }

@@ -95,6 +95,9 @@ func (t *tableReader) parseQuantity(decimalPlaces int) uint64 {
 }
 
 func (t *tableReader) readQuantity(decimalPlaces int) (uint64, error) {
+	if err := t.checkSplitFraction(decimalPlaces); err != nil {
+		return 0, err
+	}
 	number, err := t.readDecimal(t.getCell(t.quantityColumn), decimalPlaces)
 	if err != nil {
 		return 0, err
