@@ -22,13 +22,18 @@ const (
 func (m *Machine) getDiscoveryPeriod() time.Duration {
 	parameters, height := &m.view.Parameters, m.view.GetHeight()
 	remainingHeights := parameters.EpochLength.GetLastHeight(parameters.EpochLength.GetEpoch(height)) - height + 1
-	ageMs := max(m.config.Clock.GetWallTime(), m.view.Context.ParentTime) - m.view.Context.ParentTime
-	if uint64(ageMs)/parameters.BlockIntervalMs*paceRatePercent/100+paceBurst < uint64(remainingHeights) {
-		return 0
-	}
 	limit := maxDiscoveryPeriod
 	if m.view.Validators.IsQuorum(m.getOwnPower()) {
 		limit = maxLoneDiscoveryPeriod
+	}
+	now, tipTime := m.config.Clock.GetWallTime(), m.view.Context.ParentTime
+	if now+types.Time(parameters.MaxClockDriftMs) < tipTime {
+		// The clock is wrong, so the age is unknown.
+		return limit
+	}
+	ageMs := max(now, tipTime) - tipTime
+	if uint64(ageMs)/parameters.BlockIntervalMs*paceRatePercent/100+paceBurst < uint64(remainingHeights) {
+		return 0
 	}
 	return time.Duration(min(int64(ageMs/discoveryPeriodDivisor), limit.Milliseconds())) * time.Millisecond
 }

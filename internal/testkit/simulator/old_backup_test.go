@@ -50,6 +50,24 @@ func TestRestoredQuorumOfAnOldSetWaitsForLatePeers(t *testing.T) {
 	}
 }
 
+func TestRestoredQuorumWithAClockBeforeItsTipWaitsForLatePeers(t *testing.T) {
+	for restoredCount, peerDelay := range map[int]time.Duration{1: 5 * time.Second, 4: 2 * time.Second} {
+		runOldBackupScript(t, restoredCount, func(s *script, restored []*node) {
+			for _, member := range restored {
+				member.kill()
+				member.setClockOffset(-time.Hour)
+			}
+			s.startAll()
+			s.runFor(peerDelay)
+			s.requireCondition(!restored[0].status.IsRecovered, "the fence was set before the discovery period ended")
+			for _, member := range restored {
+				member.setClockOffset(0)
+			}
+			s.healAndRecover()
+		})
+	}
+}
+
 func TestRestoredQuorumOfAnOldSetSignsNothingBelowAProvenHeight(t *testing.T) {
 	for _, restoredCount := range []int{1, 4} {
 		runOldBackupScript(t, restoredCount, func(s *script, restored []*node) {
