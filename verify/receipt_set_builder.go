@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -21,6 +22,8 @@ type ReceiptSetBuilder struct {
 	// commitFiles holds the commit proof of each epoch that AddReceipt has met.
 	commitFiles map[types.Epoch]*ProofFile
 	chainID     types.Hash
+	// epochLength is 0 until a verified receipt or set is added.
+	epochLength types.EpochLength
 }
 
 type blockBuilder struct {
@@ -41,7 +44,8 @@ func (b *ReceiptSetBuilder) AddReceipt(lightClient *LightClient, outcomes *Outco
 	proof, confirmation := outcomes.GetProof(offset), outcomes.Confirmation
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	epoch := lightClient.GetAnchor().GetEpochLength().GetEpoch(confirmation.GetLastCommit().GetHeight())
+	b.epochLength = lightClient.GetAnchor().GetEpochLength()
+	epoch := b.epochLength.GetEpoch(confirmation.GetLastCommit().GetHeight())
 	if b.commitFiles[epoch] == nil {
 		if b.commitFiles == nil {
 			b.commitFiles = map[types.Epoch]*ProofFile{}
@@ -70,6 +74,9 @@ func (b *ReceiptSetBuilder) VerifyAndAddSet(anchor *Anchor, data []byte) error {
 	if _, err := set.verifyBranches(anchor); err != nil {
 		return err
 	}
+	b.mutex.Lock()
+	b.epochLength = anchor.GetEpochLength()
+	b.mutex.Unlock()
 	return b.addSet(set)
 }
 
@@ -125,15 +132,39 @@ func (b *ReceiptSetBuilder) addOutcome(commitFile *ProofFile, confirmation *Conf
 	return nil
 }
 
-// groupByEpoch returns the blocks in ascending order, grouped by their commit proof.
+// epochKey is equal for commit proofs that can replace each other in a set.
+type epochKey struct {
+	epoch types.Epoch
+	// height is set instead of epoch while the epoch length is unknown.
+	height          types.Height
+	epochProofsHash types.Hash
+}
+
+func (b *ReceiptSetBuilder) getEpochKey(commitFile *ProofFile) epochKey {
+	var encoded []byte
+	for _, proof := range commitFile.EpochProofs {
+		encoded = proof.AppendTo(encoded)
+	}
+	if b.epochLength == 0 {
+		return epochKey{height: commitFile.GetHeight(), epochProofsHash: sha256.Sum256(encoded)}
+	}
+	return epochKey{epoch: b.epochLength.GetEpoch(commitFile.GetHeight()), epochProofsHash: sha256.Sum256(encoded)}
+}
+
+// groupByEpoch returns the blocks in ascending order, grouped by the epochKey of their commit proof.
 func (b *ReceiptSetBuilder) groupByEpoch() (epochs [][]*blockBuilder) {
-	groupIndexes := map[*ProofFile]int{}
+	keys, groupIndexes := map[*ProofFile]epochKey{}, map[epochKey]int{}
 	for _, height := range slices.Sorted(maps.Keys(b.blocks)) {
 		block := b.blocks[height]
-		if _, hasGroup := groupIndexes[block.commitFile]; !hasGroup {
-			groupIndexes[block.commitFile], epochs = len(epochs), append(epochs, nil)
+		key, hasKey := keys[block.commitFile]
+		if !hasKey {
+			key = b.getEpochKey(block.commitFile)
+			keys[block.commitFile] = key
 		}
-		index := groupIndexes[block.commitFile]
+		if _, hasGroup := groupIndexes[key]; !hasGroup {
+			groupIndexes[key], epochs = len(epochs), append(epochs, nil)
+		}
+		index := groupIndexes[key]
 		epochs[index] = append(epochs[index], block)
 	}
 	return epochs

@@ -116,6 +116,19 @@ func TestEveryReceiptOfASetIsExportedAsItWouldHaveBeenWritten(t *testing.T) {
 	}
 }
 
+func TestManyRunsStoreTheEpochProofsOfAnEpochOnce(t *testing.T) {
+	f := newSetFixture(t)
+	var content []byte
+	var positions []types.Position
+	for _, block := range f.chain.Blocks {
+		position := types.Position{Height: block.GetHeight()}
+		content, positions = f.encodeSet(content, position), append(positions, position)
+	}
+	if expected := f.encodeSet(nil, positions...); !bytes.Equal(content, expected) {
+		t.Errorf("%d runs wrote %d bytes, expected the %d bytes of one run", len(positions), len(content), len(expected))
+	}
+}
+
 func TestAlteredOrTruncatedSetProvesNothing(t *testing.T) {
 	f := newSetFixture(t)
 	content := f.encodeSet(nil, types.Position{Height: 5, Index: 1}, types.Position{Height: 5, Index: 4})
