@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/ledger"
@@ -27,16 +28,27 @@ func (s *governanceService) ListGroups(ctx context.Context, request *connect.Req
 		return nil, err
 	}
 	response := &zuvarov1.ListGroupsResponse{Height: uint64(view.GetHeight() - 1)}
+	c, responseSize := getCall(ctx), 0
 	for firmIndex := range directory.Firms {
+		if err := c.renewTurn(ctx); err != nil {
+			return nil, err
+		}
 		for _, group := range directory.Firms[firmIndex].Groups {
 			state := group.GetState(view.Context.ParentTime)
 			if (request.Msg.Id != "" && group.ID != id) || (state != ledger.GroupPending && !request.Msg.IncludeEnded) {
 				continue
 			}
 			debitFirms, creditFirms := s.getGroupOwners(group)
-			if caller.canReadGroup(group.ID.GetPoster(), debitFirms, creditFirms) {
-				response.Groups = append(response.Groups, convertGroup(directory, group, state, debitFirms))
+			if !caller.canReadGroup(group.ID.GetPoster(), debitFirms, creditFirms) {
+				continue
 			}
+			message := convertGroup(directory, group, state, debitFirms)
+			// The response has no pages, so it is charged as it grows. chargeResponse replaces this charge.
+			responseSize += proto.Size(message)
+			if err := c.setResponseBytes(responseByteFactor * responseSize); err != nil {
+				return nil, err
+			}
+			response.Groups = append(response.Groups, message)
 		}
 	}
 	return connect.NewResponse(response), nil

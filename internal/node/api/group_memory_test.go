@@ -1,0 +1,48 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/fairshare"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+)
+
+// The test calls the handler without its interceptor, which charges only a complete response.
+func TestListGroupsStopsBuildingAtTheMemoryShareOfItsTenant(t *testing.T) {
+	const groupCount = 64
+	node, post := startTestNode(t), *trade
+	post.Rows = slices.Repeat(trade.Rows, types.MaxGroupTransfers/len(trade.Rows))
+	var batches []*types.Batch
+	for number := range groupCount {
+		batches = append(batches, node.signAction(0, fmt.Sprint("trade-", number), &post))
+	}
+	node.commitBatches(batches...)
+	handler := &governanceService{service: &service{Dependencies: node.dependencies, chainID: node.Genesis.GetChainID(), tokens: newTokenCache()}}
+	handler.CatchUpTimeout = queryTimeout
+	ctx := context.WithValue(t.Context(), serverIdentityKey{}, &serverIdentity{publicAddresses: []string{strings.TrimPrefix(node.url, "http://")}})
+	listGroups := func(memoryBytes int64) (*connect.Response[zuvarov1.ListGroupsResponse], error) {
+		arbiter := newShares(ServerConfig{changeShares: func(config *fairshare.Config) { config.Capacities[fairshare.Memory] = memoryBytes }})
+		link, tenant := &connection{shares: arbiter, address: "127.0.0.1/32"}, fairshare.Tenant{Name: node.Genesis.Firms[0].Name}
+		c := &call{connection: link, tenant: tenant, account: link.openAccount(tenant), cancel: func(error) {}, lane: readLane}
+		c.memory = c.account.NewLease(fairshare.Memory, func() {})
+		defer c.setPhase(endedPhase)
+		request := connect.NewRequest(&zuvarov1.ListGroupsRequest{IncludeEnded: true})
+		request.Header().Set("Authorization", "Bearer "+node.signFirmToken(0))
+		return handler.ListGroups(context.WithValue(ctx, callKey{}, c), request)
+	}
+	if response, err := listGroups(maxMemoryBytes); err != nil || len(response.Msg.Groups) != groupCount {
+		t.Fatalf("the error is %v, expected %d groups", err, groupCount)
+	}
+	_, err := listGroups(callBytes)
+	if refusal, isRefusal := errors.AsType[*apiError](err); !isRefusal || refusal.code != codeOverloaded {
+		t.Errorf("with a share of %d bytes the error is %v, expected OVERLOADED", callBytes, err)
+	}
+}
