@@ -223,4 +223,6 @@ func TestQueryCommands(t *testing.T) {
 	if len(statement.Entries) != 1 || statement.Entries[0].Reference != formula || statement.Closing != "9.99" {
 		t.Errorf("JSON statement = %+v", statement)
 	}
+	c.runCommand(2, "account", "statement", "0", "--first-height", "9", "--last-height", "3", "--devnet", c.Directory)
+	c.runCommand(2, "account", "statement", "0", "--start", "2020-02-02", "--end", "2020-01-01", "--devnet", c.Directory)
 }

@@ -31,7 +31,7 @@ func TestRerunOfAPostKeepsTheFinalReceipt(t *testing.T) {
 	c.runOnline(0, "transfer get --firm firm00 --reference trade --receipt %s", path)
 	expected, err := os.ReadFile(path)
 	requireNoError(t, err)
-	expectText(t, c.runOnline(0, post, path), "settled", "by an earlier run")
+	expectText(t, c.runOnline(0, post, path), "settled; the post is at", "by an earlier run")
 	if actual, err := os.ReadFile(path); err != nil || string(actual) != string(expected) {
 		t.Errorf("the rerun replaced the final receipt, or reading it failed with %v", err)
 	}

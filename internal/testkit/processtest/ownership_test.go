@@ -67,7 +67,9 @@ func TestCommandsRegisterKeysOnBothSidesOfTheUpgrade(t *testing.T) {
 	rotateKey("v001", "firm01")
 	addition := c.signProposal("--add-validator "+createValidator("early"), voters...)
 	c.runOnline(0, "governance submit %s --firm firm00 --reference early", addition)
+	c.runOnline(0, "firm set-threshold 500.00 USD --firm firm03 --reference threshold --per-row") // As the command of 0.3.0.
 	expectRepeats := func() {
+		expectText(t, c.runOnline(0, "firm set-threshold 500.00 USD --firm firm03 --reference threshold"), "by an earlier run", "per-row threshold")
 		expectText(t, c.runOnline(0, "governance submit %s --firm firm00 --reference early", addition), "by an earlier run")
 		expectText(t, c.runOnline(0, "validator rotate %s --firm firm01 --reference v001", filepath.Join(c.GetHomeDirectory("v001"), "validator.json")), "by an earlier run")
 	}

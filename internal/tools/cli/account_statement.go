@@ -45,6 +45,9 @@ has just passed, the command waits for the block that closes the period.`,
 		if command.Flags().Changed("last-height") && bounds.LastHeight == 0 {
 			return newUsageError(errors.New("--last-height is 0; heights start at 1"))
 		}
+		if err := checkStatementRange(bounds); err != nil {
+			return newUsageError(err)
+		}
 		c, _, err := flags.openClient()
 		if err != nil {
 			return err
@@ -63,6 +66,17 @@ has just passed, the command waits for the block that closes the period.`,
 		return writeStatementCSV(command.Context(), command.OutOrStdout(), statement)
 	}
 	return command
+}
+
+// checkStatementRange refuses bounds in descending order.
+func checkStatementRange(bounds client.StatementRange) error {
+	if bounds.LastHeight != 0 && bounds.FirstHeight > bounds.LastHeight {
+		return fmt.Errorf("--first-height %d is above --last-height %d", bounds.FirstHeight, bounds.LastHeight)
+	}
+	if !bounds.EndTime.IsZero() && bounds.StartTime.After(bounds.EndTime) {
+		return fmt.Errorf("--start %s is after --end %s", bounds.StartTime.Format(time.RFC3339Nano), bounds.EndTime.Format(time.RFC3339Nano))
+	}
+	return nil
 }
 
 // writeStatementCSV writes the balances as rows whose direction is opening and closing.

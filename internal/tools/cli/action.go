@@ -32,6 +32,8 @@ type actionRun struct {
 	actionWithoutProofs action.Action
 	// protocol3Action, if set, replaces the action if the chain reaches protocol 3 before that executes.
 	protocol3Action action.Action
+	// perRowThreshold, if set, is the action that the command of 0.3.0 submits for the same arguments.
+	perRowThreshold *action.SetApprovalThreshold
 }
 
 // actionReport is the output of an action command with --json.
@@ -120,6 +122,9 @@ func newNotSubmittedError(cause error) error {
 
 func (r *actionRun) executeAction(value action.Action) error {
 	value, err := r.selectEncoding(value, r.actionWithoutProofs)
+	if err == nil {
+		value, err = r.selectThreshold(value)
+	}
 	if err != nil {
 		return newNotSubmittedError(err)
 	}
@@ -225,6 +230,8 @@ func (r *actionRun) printReport(report actionReport) (err error) {
 	} else {
 		status := report.Status
 		switch {
+		case report.IsRepeat && report.Group != nil && status != types.StatusPending.String(): // The group may have ended at a later position.
+			status += fmt.Sprintf("; the post is at %d:%d, by an earlier run", report.Position.Height, report.Position.Index)
 		case report.IsRepeat:
 			status += fmt.Sprintf(" at %d:%d, by an earlier run", report.Position.Height, report.Position.Index)
 		case report.IsDryRun:

@@ -28,10 +28,24 @@ func newFirmCommand() *cobra.Command {
 			if isPerRow || threshold.Amount == types.MaxAmount {
 				return threshold, err
 			}
+			r.perRowThreshold = threshold
 			return (*action.SetDailyThreshold)(threshold), err
 		})
 	setThreshold.Flags().BoolVar(&isPerRow, "per-row", false, "bound each row and no sum, so that one key can pay any total; required before protocol 3")
 	return newCommandGroup("firm", "Manage a firm's keys and approval thresholds", setKeys, setThreshold)
+}
+
+// selectThreshold returns value, unless an earlier run has used the reference for r.perRowThreshold.
+func (r *actionRun) selectThreshold(value action.Action) (action.Action, error) {
+	if r.perRowThreshold == nil {
+		return value, nil
+	}
+	first, _, err := r.client.FindActionResult(r.command.Context(), r.key.Firm, r.reference, r.perRowThreshold)
+	if err != nil || !first.IsRepeat {
+		return value, err
+	}
+	r.command.PrintErrln("An earlier run used this reference for a per-row threshold. A daily threshold needs a new reference.")
+	return r.perRowThreshold, nil
 }
 
 // splitAssignment splits text at its first "=". form names the expected text in the error.

@@ -1,0 +1,7 @@
+# The rerun of a post gave the post's position as that of the settlement
+
+- **Found by** a model tester of the commands.
+- **Symptom.** After the last approval, `group post` printed `settled at` with a position at which no money had moved.
+- **Cause.** A repeated post has [its own receipt and the group's present status](settled-group-reported-pending.md), and the text joined the two.
+- **Fix.** It prints `settled; the post is at`. In JSON, `position` remains that of the receipt. That costs nothing.
+- **Test.** `TestRerunOfAPostKeepsTheFinalReceipt`.
