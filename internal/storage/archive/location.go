@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
@@ -49,6 +50,25 @@ func (a *Archiver) isLocationRecorded() (bool, error) {
 	if err != nil || recorded == "" {
 		return false, err
 	}
+	for _, entry := range splitLocationFile(recorded) {
+		if isMatch, err := a.matchesLocation(entry); isMatch || err != nil {
+			return isMatch, err
+		}
+	}
+	return false, nil
+}
+
+// splitLocationFile returns the entries of content, which empty lines separate. There are several only after a restore.
+func splitLocationFile(content string) (entries []string) {
+	for entry := range strings.SplitSeq(content+"\n", "\n\n") {
+		if entry = strings.TrimSuffix(entry, "\n"); entry != "" {
+			entries = append(entries, entry+"\n")
+		}
+	}
+	return entries
+}
+
+func (a *Archiver) matchesLocation(recorded string) (bool, error) {
 	firstLine, recordedRelativePath, _ := strings.Cut(recorded, "\n")
 	// Release 0.3.0 wrote only the first line, and did not normalize it.
 	previous := Settings{Location: strings.TrimPrefix(firstLine, "1 ")}
@@ -77,14 +97,22 @@ func mayHaveRelativePath(path, relativePath string) bool {
 	return suffix == root || strings.HasSuffix(filepath.Join(root, path), suffix)
 }
 
-// RecordRestoredLocation makes a restored node wait for the archive at config.Settings.Location, unless a location is
-// recorded already. Of the other fields of config, it needs only FileSystem, DataDirectory and HomeDirectory.
-func RecordRestoredLocation(config ArchiverConfig) error {
+// RecordRestoredLocation precedes a restore. If config.Settings.Location has an archive, the node then waits for it, as well as for
+// those that are recorded already. Of the other fields of config, it needs only Source, FileSystem, DataDirectory and HomeDirectory.
+func RecordRestoredLocation(ctx context.Context, config ArchiverConfig) error {
+	if _, err := ReadManifest(ctx, config.Bucket, config.Genesis.GetChainID()); err != nil {
+		if segments, _ := listSegments(ctx, config.Bucket); len(segments) == 0 {
+			return nil // The restore reports the cause.
+		}
+	}
 	a := &Archiver{ArchiverConfig: config}
-	if recorded, err := a.readLocationFile(); err != nil || recorded != "" {
+	recorded, readErr := a.readLocationFile()
+	current, err := a.encodeLocation(a.Settings)
+	entries := splitLocationFile(recorded)
+	if err := errors.Join(readErr, err); err != nil || slices.Contains(entries, current) {
 		return err
 	}
-	return a.recordLocation()
+	return vfs.WriteFileAtomically(a.FileSystem, a.getLocationPath(), []byte(strings.Join(append(entries, current), "\n")))
 }
 
 func (a *Archiver) recordLocation() error {

@@ -66,3 +66,22 @@ func TestUnmountedArchiveIsAwaitedAfterAMoveWithTheLocationFileOf030(t *testing.
 		}
 	}
 }
+
+func TestRestoreAddsOnlyALocationWithAnArchiveToTheRecordedOnes(t *testing.T) {
+	n := getTestChain().openNode(t, crashfs.New(), nil, testSettings).appendHeights(11)
+	getConfig := func(location string, bucket Bucket) ArchiverConfig {
+		config := n.archiver.ArchiverConfig
+		config.HomeDirectory, config.Settings.Location, config.Bucket = "/home", location, bucket
+		return config
+	}
+	requireNoError(t, NewArchiver(getConfig("/own", n.bucket)).ArchiveAndPrune(t.Context()))
+	for _, config := range []ArchiverConfig{getConfig("s3://copy", n.bucket), getConfig("/copy", n.bucket), getConfig("/empty", newFaultyBucket())} {
+		requireNoError(t, RecordRestoredLocation(t.Context(), config))
+	}
+	for _, location := range []string{"/own", "s3://copy", "/copy"} {
+		if err := NewArchiver(getConfig(location, newFaultyBucket())).ArchiveAndPrune(t.Context()); !errors.Is(err, errEmptyLocation) {
+			t.Errorf("%s: the error is %v, expected %v", location, err, errEmptyLocation)
+		}
+	}
+	requireNoError(t, NewArchiver(getConfig("/empty", newFaultyBucket())).ArchiveAndPrune(t.Context()))
+}

@@ -59,6 +59,23 @@ func TestRestoredNodeStartsNoArchiveUnderAnEmptyMountPoint(t *testing.T) {
 	c, archiveDirectory := createPrunedValidator(t)
 	requireNoError(t, c.Wipe("v000"))
 	runCommand(t, 0, "archive restore --home %s", c.GetHomeDirectory("v000"))
+	expectWaitForArchive(t, c, archiveDirectory)
+}
+
+func TestNodeWaitsForTheNewLocationOfARestoreThatFailed(t *testing.T) {
+	c, archiveDirectory := createPrunedValidator(t)
+	newDirectory := archiveDirectory + "2"
+	requireNoError(t, os.Rename(archiveDirectory, newDirectory))
+	editConfig(t, c.GetHomeDirectory("v000"), "archive.location="+newDirectory)
+	for _, name := range []string{"epochs", "segments"} {
+		requireNoError(t, os.RemoveAll(filepath.Join(newDirectory, name)))
+	}
+	runCommand(t, 1, "archive restore --home %s", c.GetHomeDirectory("v000"))
+	expectWaitForArchive(t, c, newDirectory)
+}
+
+// expectWaitForArchive starts the stopped validator without its archive, and fails if it starts a new one.
+func expectWaitForArchive(t *testing.T, c *consortium, archiveDirectory string) {
 	requireNoError(t, os.RemoveAll(archiveDirectory))
 	requireNoError(t, c.Start(t.Context(), "v000"))
 	c.waitForMetricAbove("zuvaro_archive_failures_total", 0)

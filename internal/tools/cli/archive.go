@@ -192,12 +192,13 @@ func restoreNode(ctx context.Context, source archive.Source, homeDirectory strin
 	if err != nil {
 		return archive.RestoreReport{}, err
 	}
-	report, err := archive.Restore(ctx, source, blockStore, settings.Archive.RetainHeights, logger)
-	if err == nil {
-		err = archive.RecordRestoredLocation(archive.ArchiverConfig{
-			Settings: settings.Archive, FileSystem: vfs.OS{}, DataDirectory: settings.DataDirectory, HomeDirectory: homeDirectory,
-		})
+	err = archive.RecordRestoredLocation(ctx, archive.ArchiverConfig{
+		Source: source, Settings: settings.Archive, FileSystem: vfs.OS{}, DataDirectory: settings.DataDirectory, HomeDirectory: homeDirectory,
+	})
+	if err != nil {
+		return archive.RestoreReport{}, errors.Join(err, blockStore.Close())
 	}
+	report, err := archive.Restore(ctx, source, blockStore, settings.Archive.RetainHeights, logger)
 	if _, statErr := os.Stat(settings.AccountsFile); err == nil && errors.Is(statErr, fs.ErrNotExist) {
 		err = vfs.WriteAtomically(vfs.OS{}, settings.AccountsFile, func(writer io.Writer) error { return archive.CopyAccountsFile(ctx, source, writer) })
 	}
