@@ -182,9 +182,11 @@ func (a *Archiver) ArchiveAndPrune(ctx context.Context) error {
 		return errors.Join(listErr, err)
 	}
 	a.throttle.markWorkStart()
-	errs := []error{listErr, a.archiveSnapshot(ctx)}
+	errs := []error{listErr}
+	// A backlog can keep this call from ending, so the snapshot is a step too.
+	archiveSnapshot := func(ctx context.Context) (bool, error) { return false, a.archiveSnapshot(ctx) }
 	// A step that has failed waits for the next call, and holds up no other.
-	steps := []func(context.Context) (bool, error){a.repairNextSegment, a.archiveNextSegment, a.pruneNextSegment}
+	steps := []func(context.Context) (bool, error){archiveSnapshot, a.repairNextSegment, a.archiveNextSegment, a.pruneNextSegment}
 	for hasAdvanced := true; hasAdvanced; {
 		hasAdvanced = false
 		steps = slices.DeleteFunc(steps, func(runStep func(context.Context) (bool, error)) bool {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/crashfs"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 var prunedHeights = store.Range{First: 1, Last: testPrunedHeight}
@@ -89,4 +90,15 @@ func TestSilentArchiveCountsAFailureInEveryAlertWindow(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestArchiverWithABacklogArchivesANewSnapshot(t *testing.T) {
+	n := getTestChain().openNode(t, crashfs.New(), nil, testSettings).appendHeights(22)
+	// The chain advances while the segment of unconfirmedHeight is written.
+	n.archiver.RequestConfirm = func(types.Height) { n.appendHeights(testTip).archiver.RequestConfirm = nil }
+	requireNoError(t, n.archiver.ArchiveAndPrune(t.Context()))
+	if snapshots := n.archiver.manifest.Snapshots; len(snapshots) != 2 {
+		t.Fatalf("the snapshots at height %d are %v, expected two", n.archiver.GetArchivedHeight(), snapshots)
+	}
+	n.requireArchived()
 }
