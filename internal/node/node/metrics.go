@@ -116,11 +116,14 @@ func (n *node) registerHealthGauges(addGauge func(name, help string, getValue fu
 		func() float64 { return n.commits.getClockOffset().Seconds() })
 	n.metrics.registry.MustRegister(scheduleCollector(n.replica.State.GetView))
 	registerDiskGauges(n.metrics.registry, n.home.Config.DataDirectory, false)
-	addGauge("zuvaro_api_certificate_remaining_ratio", "Share of the API certificate's lifetime that remains: 0 or less once it has expired, and 1 without TLS.", func() float64 {
+	addGauge("zuvaro_api_certificate_remaining_ratio", "Share of the API certificate's lifetime that remains: 0 or less while it is not valid, and 1 without TLS.", func() float64 {
 		if n.certificate == nil {
 			return 1
 		}
 		notBefore, notAfter := n.certificate.GetValidity()
+		if time.Now().Before(notBefore) {
+			return 0
+		}
 		return time.Until(notAfter).Seconds() / notAfter.Sub(notBefore).Seconds()
 	})
 	addGauge("zuvaro_proposing", "1 if this node is the proposer of the current round.", func() float64 {

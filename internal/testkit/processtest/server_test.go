@@ -27,7 +27,7 @@ import (
 func writeCertificate(t *testing.T, path string, notAfter time.Time) []byte {
 	t.Helper()
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	template := &x509.Certificate{SerialNumber: big.NewInt(1), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotBefore: time.Now().Add(-2 * time.Hour), NotAfter: notAfter}
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotBefore: notAfter.Add(-2 * time.Hour), NotAfter: notAfter}
 	certificate, certificateErr := x509.CreateCertificate(nil, template, template, key.Public(), key)
 	encodedKey, keyErr := x509.MarshalPKCS8PrivateKey(key)
 	content := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})...)
@@ -104,6 +104,17 @@ func TestExpiredCertificateIsReportedAndAHangupReplacesIt(t *testing.T) {
 	requireNoError(t, s.command.Process.Signal(syscall.SIGHUP))
 	s.waitForLog("keeps its API certificate")
 	s.expectCertificate(renewed)
+}
+
+func TestCertificateThatIsNotValidYetMeetsTheConditionOfItsAlert(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "api.pem")
+	writeCertificate(t, path, time.Now().Add(24*time.Hour))
+	s := startServer(t, 1, "api.tls_certificate_file="+path, "api.tls_key_file="+path)
+	s.waitForReadiness(http.StatusServiceUnavailable, "certificate")
+	_, metrics := fetchOperatorPage(s.cluster.Nodes[0], "/metrics")
+	if ratio := findText(t, `\nzuvaro_api_certificate_remaining_ratio (\S+)\n`, metrics); ratio != "0" {
+		t.Fatalf("the remaining ratio is %s, expected 0", ratio)
+	}
 }
 
 func TestUnitRestartsACrashedNodeAndAHangupEndsNone(t *testing.T) {
