@@ -25,12 +25,14 @@ func TestFormerValidatorSuppliesItsOnlyCopyOfABlockWhileTheChainIsStalled(t *tes
 	for epochCount := 1; epochCount <= 5; epochCount++ {
 		c.waitForNodeAboveHeight(0, height+epochCount*int(options.Parameters.EpochLength))
 	}
-	c.stopNodes("v000", "v001", "v002")
+	c.stopNodes("v000", "v001", "v002", "v003")
 	for _, node := range c.Nodes[:3] {
 		c.corruptLog(node.Name, reference)
 	}
 	requireNoError(t, c.Start(t.Context(), "v000"))
 	c.waitForOperatorPage(0, "/readyz", http.StatusServiceUnavailable, "this node lacks heights")
 	time.Sleep(30 * time.Second) // The node's backfillStallTime.
+	c.waitForOperatorPage(0, "/metrics", http.StatusOK, "\nzuvaro_backfill_stalled 1\n")
+	requireNoError(t, c.Start(t.Context(), "v003")) // If it ran earlier, the stall could end between two polls.
 	c.waitForOperatorPage(0, "/metrics", http.StatusOK, "\nzuvaro_history_incomplete 0\n")
 }
