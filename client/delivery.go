@@ -306,7 +306,7 @@ func (d *delivery) handleOutcomes(a *attempt, batch *outgoingBatch, outcomes *ve
 		return
 	}
 	d.steps.Go(func() {
-		d.setProtocol2Height(batch.entries, first.Height)
+		d.setProtocol2Height(d.ctx, batch.entries, first.Height)
 		d.checkLater(d.finishBatch(batch, outcomes, claimsRepeat), 0)
 	})
 }

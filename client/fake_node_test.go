@@ -59,6 +59,8 @@ type nodeFaults struct {
 	// forgedStatus, if set, drops each batch and answers with a block that has a copy of its rows with that status.
 	// With forwardsRefused, the batch commits first.
 	forgedStatus types.Status
+	// onGetTransfer, if set, precedes each GetTransfer.
+	onGetTransfer func(context.Context)
 	// onEpochPage, if set, precedes each page of epoch proofs.
 	onEpochPage func(context.Context)
 	// evidence, if set, is what the node lists, exports, and finds in a submission.
@@ -305,6 +307,9 @@ func (n *fakeNode) GetAccount(_ context.Context, request *connect.Request[zuvaro
 }
 
 func (n *fakeNode) GetTransfer(ctx context.Context, request *connect.Request[zuvarov1.GetTransferRequest]) (*connect.Response[zuvarov1.GetTransferResponse], error) {
+	if onGetTransfer := n.faults.Load().onGetTransfer; onGetTransfer != nil {
+		onGetTransfer(ctx)
+	}
 	firm, _ := n.getView().Genesis.FindFirm(request.Msg.GetFirm())
 	var uses []types.Position
 	key := referenceKey{firm, request.Msg.GetReference()}

@@ -1,8 +1,11 @@
 package client_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -63,5 +66,59 @@ func TestRepeatedPostOfProtocol1HasTheStatusOfItsGroup(t *testing.T) {
 		})
 		found, _, err := c.FindActionResult(t.Context(), chaintest.GetFirmName(0), key.reference, post)
 		f.requireStatus(status.String(), chaintest.Must(found, err), chaintest.Must(c.ExecuteAction(t.Context(), chaintest.GetFirmName(0), key.reference, post)))
+	}
+}
+
+// appendSettledGroups posts each of rows as a group, and settles it in the next block.
+func (f *fixture) appendSettledGroups(rows []client.Transfer) {
+	f.update(func() {
+		f.resolutions = map[referenceKey][]types.Position{}
+		for _, row := range rows {
+			key := referenceKey{reference: row.Transfer.Reference}
+			f.chain.AppendBlock(types.Outcome{Kind: types.ActionOutcome, Status: types.StatusPending, Action: &types.ActionSummary{Reference: key.reference}})
+			f.uses[key] = []types.Position{{Height: f.chain.GetHeight()}}
+			f.chain.AppendBlock(types.Outcome{Kind: types.TransferOutcome, Status: types.StatusSettled, Transfer: row.Transfer})
+			f.resolutions[key] = []types.Position{{Height: f.chain.GetHeight()}}
+		}
+	})
+}
+
+func TestRerunFinishesIfItsGroupLookupsTakeLongerThanTheTimeout(t *testing.T) {
+	t.Parallel()
+	const timeout, groupCount = 5 * time.Second, 10
+	f, rows := newFixture(t, longWindow), newRows(0, "trade-", groupCount)
+	f.appendSettledGroups(rows)
+	f.setFaults(nodeFaults{onGetTransfer: func(context.Context) { time.Sleep(timeout / (groupCount - 1)) }})
+	c := f.openClient(f.newConfig(0), client.Options{Timeout: timeout, Linger: time.Hour})
+	f.requireStatus(client.StatusSettled, f.settleEach(c, rows)...)
+}
+
+func TestRepeatedTransferDoesNotWaitForAGroupLookup(t *testing.T) {
+	t.Parallel()
+	f, rows := newFixture(t, longWindow), newRows(0, "row-", 2)
+	f.appendSettledGroups(rows[:1])
+	f.appendPaidRows(rows[1:])
+	c := f.openClient(f.newConfig(0), client.Options{Linger: time.Hour})
+	f.setFaults(nodeFaults{onGetTransfer: func(ctx context.Context) {
+		for ctx.Err() == nil && c.GetPendingRowCount(rows[0].Firm) > 1 {
+			time.Sleep(time.Millisecond)
+		}
+	}})
+	f.requireStatus(client.StatusSettled, f.settleEach(c, rows)...)
+}
+
+func TestUnansweredGroupLookupsShareOneTimeout(t *testing.T) {
+	t.Parallel()
+	f, rows := newFixture(t, longWindow), newRows(0, "trade-", 20)
+	f.appendSettledGroups(rows)
+	var lookupCount atomic.Int64
+	f.setFaults(nodeFaults{onGetTransfer: func(context.Context) {
+		lookupCount.Add(1)
+		<-t.Context().Done()
+	}})
+	results := f.settleEach(f.openClient(f.newConfig(0), client.Options{Timeout: 2 * time.Second, Linger: time.Hour}), rows)
+	f.requireStatus(client.StatusUnknown, results...)
+	if err := results[len(rows)-1].Err; !errors.Is(err, client.ErrTimeout) || lookupCount.Load() >= int64(len(rows)) {
+		t.Errorf("the last row has the error %v after %d lookups, expected ErrTimeout after fewer than %d", err, lookupCount.Load(), len(rows))
 	}
 }

@@ -69,7 +69,7 @@ func (e *entry) needsProtocol(index int, result *Result) bool {
 }
 
 // resolveProtocols calls setProtocol2Height for those of entries whose firstResults need it.
-func (j *job) resolveProtocols(entries []*entry, firstResults map[*row]Result) {
+func (j *job) resolveProtocols(ctx context.Context, entries []*entry, firstResults map[*row]Result) {
 	var undecided []*entry
 	var maxHeight types.Height
 	for _, e := range entries {
@@ -79,12 +79,12 @@ func (j *job) resolveProtocols(entries []*entry, firstResults map[*row]Result) {
 			}
 		}
 	}
-	j.setProtocol2Height(undecided, maxHeight)
+	j.setProtocol2Height(ctx, undecided, maxHeight)
 }
 
 // setProtocol2Height sets the protocol2Height of entries if the block of height is of types.Protocol3. Without an answer
 // it leaves them unchanged: a receipt must reach its caller even if no index answers.
-func (j *job) setProtocol2Height(entries []*entry, height types.Height) {
+func (j *job) setProtocol2Height(ctx context.Context, entries []*entry, height types.Height) {
 	if len(entries) == 0 {
 		return
 	}
@@ -92,7 +92,7 @@ func (j *job) setProtocol2Height(entries []*entry, height types.Height) {
 	if index < 0 {
 		return
 	}
-	if stopHeight := j.findProtocol3Stop(entries[0].rows[index].firm, height); stopHeight != 0 {
+	if stopHeight := j.findProtocol3Stop(ctx, entries[0].rows[index].firm, height); stopHeight != 0 {
 		for _, e := range entries {
 			e.protocol2Height = stopHeight
 		}
@@ -101,8 +101,8 @@ func (j *job) setProtocol2Height(entries []*entry, height types.Height) {
 
 // findProtocol3Stop returns the last height before types.Protocol3 according to a quorum of f. It can return 0
 // if that is not below height, and does so after receiptProtocolTimeout.
-func (j *job) findProtocol3Stop(f *firm, height types.Height) types.Height {
-	ctx, cancel := context.WithTimeout(j.ctx, receiptProtocolTimeout)
+func (j *job) findProtocol3Stop(ctx context.Context, f *firm, height types.Height) types.Height {
+	ctx, cancel := context.WithTimeout(ctx, receiptProtocolTimeout)
 	defer cancel()
 	if f.protocolLookup.Acquire(ctx, 1) != nil {
 		return 0

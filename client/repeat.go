@@ -29,8 +29,30 @@ func (j *job) resolveUsedReferences(entries []*entry) {
 		}
 	}
 	firstResults := j.fetchFirstResults(rowsByFirm)
-	j.resolveInterimResults(firstResults)
-	j.resolveProtocols(entries, firstResults)
+	// The receipts may have outlasted j.ctx. The timeout starts again here, and after each entry whose group lookup succeeds.
+	ctx, cancel := context.WithCancelCause(j.lifetime)
+	defer cancel(nil)
+	timeout := time.AfterFunc(j.options.Timeout, func() { cancel(ErrTimeout) })
+	defer timeout.Stop()
+	var final, interim []*entry
+	for _, e := range entries {
+		if e.needsGroupLookup(firstResults) {
+			interim = append(interim, e)
+		} else {
+			final = append(final, e)
+		}
+	}
+	j.finishUsedEntries(ctx, firstResults, final...)
+	for _, e := range interim {
+		if j.resolveInterimResults(ctx, e, firstResults) {
+			timeout.Reset(j.options.Timeout)
+		}
+		j.finishUsedEntries(ctx, firstResults, e)
+	}
+}
+
+func (j *job) finishUsedEntries(ctx context.Context, firstResults map[*row]Result, entries ...*entry) {
+	j.resolveProtocols(ctx, entries, firstResults)
 	for _, e := range entries {
 		j.finishEntry(e, e.compareWithFirstResults(firstResults))
 	}
