@@ -140,6 +140,8 @@ func (b *s3Bucket) ListObjects(ctx context.Context, directory string) (names []s
 	return names, ctx.Err()
 }
 
+var errS3ReadTimeout = fmt.Errorf("the read has received less than %d bytes in %v", readChunkBytes, s3ReadTimeout)
+
 // s3Object makes one request for each read, which fails unless it gets the version that was opened.
 type s3Object struct {
 	ctx       context.Context
@@ -153,8 +155,10 @@ func (o *s3Object) ReadAt(buffer []byte, offset int64) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
-	ctx, cancel := context.WithTimeout(o.ctx, s3ReadTimeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(o.ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(s3ReadTimeout, func() { cancel(errS3ReadTimeout) })
+	defer timer.Stop()
 	var options minio.GetObjectOptions
 	isWhole := int64(len(buffer)) == o.size
 	if !isWhole {
@@ -168,9 +172,20 @@ func (o *s3Object) ReadAt(buffer []byte, offset int64) (int, error) {
 		if info.ETag != o.entityTag || (isWhole && info.Size >= 0 && info.Size != o.size) {
 			return 0, errObjectReplaced
 		}
-		_, err = io.ReadFull(body, buffer)
+		for chunk := range slices.Chunk(buffer, readChunkBytes) {
+			if _, err = io.ReadFull(body, chunk); err != nil {
+				break
+			}
+			timer.Reset(s3ReadTimeout)
+		}
 	}
 	if err != nil {
+		// markReadError ignores context.Canceled and io.EOF, but these two cases are failures of the storage.
+		if errors.Is(context.Cause(ctx), errS3ReadTimeout) {
+			err = errS3ReadTimeout
+		} else if body != nil && errors.Is(err, io.EOF) {
+			err = io.ErrUnexpectedEOF
+		}
 		return 0, fmt.Errorf("S3 bucket %s: %w", o.bucket.name, err)
 	}
 	return len(buffer), nil

@@ -5,12 +5,15 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/vfs"
 )
 
 const (
+	// fileTimeout and s3ReadTimeout restart after each readChunkBytes, so that the minimum rate does not grow with the size of a read.
+	readChunkBytes = 64 << 10
 	// fileTimeout bounds one read, and the time for which a write makes no progress.
 	fileTimeout = time.Minute
 	// maxPendingReads bounds the threads that a hung mount can block.
@@ -84,12 +87,15 @@ type timeoutObject struct {
 }
 
 func (o *timeoutObject) ReadAt(buffer []byte, offset int64) (int, error) {
-	// An abandoned read must not write to buffer.
-	data, err := runRead(o.ctx, o.slots, func() ([]byte, error) { return readRange(o.file, offset, int64(len(buffer))) }, nil)
-	if err != nil {
-		return 0, err
+	for chunk := range slices.Chunk(buffer, readChunkBytes) {
+		// An abandoned read must not write to buffer.
+		data, err := runRead(o.ctx, o.slots, func() ([]byte, error) { return readRange(o.file, offset, int64(len(chunk))) }, nil)
+		if err != nil {
+			return 0, err
+		}
+		offset += int64(copy(chunk, data))
 	}
-	return copy(buffer, data), nil
+	return len(buffer), nil
 }
 
 // Close does not wait, because closing a file can hang too.
