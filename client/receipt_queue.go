@@ -135,23 +135,33 @@ func (c *Client) fetchReceipts(startTime time.Time, f *firm, rows []*row) []Resu
 	return results
 }
 
-// requestReceipts sets the result of each of taken.
+// requestReceipts sets the result of each of taken. A failed pass discards the work on all its blocks, and its retry may fail
+// in the same way. So after one, each block has a request of its own, whose success restarts the timeout.
 func (c *Client) requestReceipts(deadline time.Time, f *firm, taken []*queuedReceipt) {
-	ctx, cancel := context.WithDeadlineCause(c.lifetime, deadline, ErrTimeout)
-	defer cancel()
-	rows := make([]*row, len(taken))
-	for index, queued := range taken {
-		rows[index] = queued.row
-	}
-	results, err := c.newReceiptRequest(f, rows).fetchAnswer(ctx, c.pool)
-	if err != nil {
-		results = slices.Repeat([]Result{{Status: StatusUnknown, Err: fmt.Errorf("get the receipt of a used reference: %w", err)}}, len(taken))
-	} else {
-		c.receipts.mutex.Lock()
-		c.receipts.progressTime = time.Now()
-		c.receipts.mutex.Unlock()
-	}
-	for index, queued := range taken {
-		queued.result = results[index]
+	for hasFailed := false; len(taken) > 0; deadline = time.Now().Add(c.options.Timeout) {
+		ctx, cancel := context.WithDeadlineCause(c.lifetime, deadline, ErrTimeout)
+		results, err := request[[]Result]{}.retryPasses(ctx, func() ([]Result, error) {
+			var rows []*row
+			for _, queued := range taken {
+				if hasFailed && queued.getKey() != taken[0].getKey() {
+					break
+				}
+				rows = append(rows, queued.row)
+			}
+			results, err := c.newReceiptRequest(f, rows).runPass(ctx, c.pool)
+			hasFailed = hasFailed || err != nil
+			return results, err
+		})
+		if cancel(); err != nil {
+			results = slices.Repeat([]Result{{Status: StatusUnknown, Err: fmt.Errorf("get the receipt of a used reference: %w", err)}}, len(taken))
+		} else {
+			c.receipts.mutex.Lock()
+			c.receipts.progressTime = time.Now()
+			c.receipts.mutex.Unlock()
+		}
+		for index, result := range results {
+			taken[index].result = result
+		}
+		taken = taken[len(results):]
 	}
 }

@@ -28,13 +28,9 @@ type Reader struct {
 	// manifest is read on first use, so that a node starts while its archive is unavailable. Only its
 	// SegmentHeights is used, which changes only with a new archive.
 	manifest atomic.Pointer[Manifest]
-	// lastFrame serves consecutive heights, and the commit and block of one height, with one read.
-	lastFrame atomic.Pointer[cachedFrame]
-}
-
-type cachedFrame struct {
-	segment, heights store.Range
-	entries          []*entry
+	// cache serves consecutive heights, the commit and block of one height, and the retry of a call that has timed out,
+	// with one read, also while other callers read other frames.
+	cache frameCache
 }
 
 var _ store.Archive = (*Reader)(nil)
@@ -98,7 +94,7 @@ func (r *Reader) checkEntry(height types.Height, check func(*entry) error) error
 		return err
 	}
 	// The object, or the whole archive, may be replaced.
-	r.lastFrame.Store(nil)
+	r.cache.removeFrames()
 	r.manifest.Store(nil)
 	return unreadableHeightError{err}
 }
@@ -108,12 +104,12 @@ type unreadableHeightError struct{ error }
 func (e unreadableHeightError) Unwrap() []error { return []error{e.error, store.ErrDamaged} }
 
 func (r *Reader) readAndCheckEntry(height types.Height, check func(*entry) error) (err error) {
-	frame := r.lastFrame.Load()
-	if frame == nil || !frame.heights.Contains(height) {
+	frame := r.cache.findFrame(height)
+	if frame == nil {
 		if frame, err = r.readFrame(height); err != nil {
 			return err
 		}
-		r.lastFrame.Store(frame)
+		r.cache.addFrame(frame)
 	}
 	archived := frame.entries[height-frame.heights.First]
 	if err = newInvalidError(check(archived)); err == nil && r.branch != nil {
