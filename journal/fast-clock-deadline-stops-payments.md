@@ -19,6 +19,7 @@ all with a deadline. Every fourth height leaves out none, because an overloaded 
 
 **The refused action waits** for the clock's correction (`TestFastClockInEveryQuorumKeepsOutNoTimelyAction`). The fast validator sees what a correct one sees when a faulty proposer backdates a block
 after a stall. If it accepted that, groups could settle after their deadline.
+A model tester of the fix found that actions of any firm with a deadline up to 16 times as distant wait too, because proposers defer them with the refused one. That was so before the fix; no narrower rule was tried, and it has no test of its own.
 
 **A slow clock** refuses every other proposer's block for its time, so a height waits for the slow validator's turn (`TestSlowClockInEveryQuorumDelaysNoPayment`). With 4 or 7 simulated validators
 a payment took up to 2 s; with 31, up to 248 s.

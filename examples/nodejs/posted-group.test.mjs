@@ -22,3 +22,11 @@ for (const code of ["NOT_FOUND", "PERMISSION_DENIED"]) {
     assert.equal((await readRow("7.00")).differing_field, "amount");
   });
 }
+
+test("the reference of a pending post differs in its kind", async () => {
+  const post = { firm: "firm00", reference: "TRADE-1", status: "pending", position: { height: "2", index: 0 } };
+  const client = { firm: { name: "firm00" }, callMethod: async () => ({ transfer: post }) };
+  const row = await Client.prototype.readFirstOutcome.call(
+    client, { debitAccount: 101, creditAccount: 201, amount: "5.00", asset: { code: "USD", decimals: 2 }, reference: "TRADE-1" }, post.position);
+  assert.deepEqual([row.status, row.differing_field], ["duplicate_reference", "kind"]);
+});

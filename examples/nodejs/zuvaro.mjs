@@ -176,7 +176,8 @@ export class Client {
       asset: asset.code,
       amount: parseAmount(amount, asset.decimals),
     };
-    const findDifferingField = (outcome) => Object.keys(expected).find((field) => String(expected[field]) !== outcome[field]);
+    const findDifferingField = (outcome) =>
+      !outcome.asset && outcome.reference === reference ? "kind" : Object.keys(expected).find((field) => String(expected[field]) !== outcome[field]);
     // An outcome without an asset is an action. If that posted a group, its reference leads to the group's first row.
     if (!first.asset) {
       ({ transfer: first, receipt_file } = await getTransfer({ firm: this.firm.name, reference: first.reference }));
