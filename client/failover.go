@@ -39,7 +39,9 @@ type request[T any] struct {
 	failsWithoutHistory bool
 	// isCostly makes each hedge delay add one node instead of doubling their number: a slow answer is more often an overload.
 	isCostly bool
-	send     func(context.Context, *node) (T, error)
+	// ownFirm is that of the quorum, if the request has one.
+	ownFirm string
+	send    func(context.Context, *node) (T, error)
 }
 
 type answer[T any] struct {
@@ -151,7 +153,7 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 	if comparison, isComparison := ctx.Value(nodeComparisonKey{}).(nodeComparison); isComparison && len(candidates) > 0 {
 		index := comparison.candidateIndex % len(candidates)
 		hedges.isComparison, hedges.expectedDuration = true, comparison.expectedDuration
-		candidates = moveToFront(slices.Concat(candidates[index:], candidates[:index]), func(n *node) bool { return n.hasAnsweredSurvey.Load() })
+		candidates, hedges.extraCopyCount = orderComparedNodes(slices.Concat(candidates[index:], candidates[:index]), r.ownFirm)
 		hedgeDelay = max(pool.minHedgeDelay, slowDownloadTime) // The adaptive delay has grown with the slow pages.
 	}
 	hedge, retry, timeout := time.NewTicker(hedgeDelay), time.NewTicker(maxBackoff), time.NewTimer(passTimeout+r.workTime)
@@ -205,12 +207,23 @@ func (r request[T]) askCandidates(ctx context.Context, pool *nodePool, needsMore
 	return nil
 }
 
+// orderComparedNodes moves the nodes of ownFirm and those that answered the survey to the front. An own node
+// that missed the survey may be distant or paused, so a node that answered gets an extra copy.
+func orderComparedNodes(candidates []*node, ownFirm string) (ordered []*node, extraCopyCount int) {
+	ordered = moveToFront(candidates, func(n *node) bool { return n.hasAnsweredSurvey.Load() || n.isOwnedBy(ownFirm) })
+	if len(ordered) > 1 && !ordered[0].hasAnsweredSurvey.Load() && ordered[1].hasAnsweredSurvey.Load() {
+		return ordered, 1
+	}
+	return ordered, 0
+}
+
 // hedgePolicy decides how many further nodes one pass asks.
 type hedgePolicy struct {
 	pool     *nodePool
 	isCostly bool
-	// If isComparison, the first hedge asks one further node despite a slow download, and sets hasCompared.
+	// If isComparison, the first hedge asks 1+extraCopyCount further nodes despite a slow download, and sets hasCompared.
 	isComparison, hasCompared bool
+	extraCopyCount            int
 	expectedDuration          time.Duration
 	// The answers of nodes that were asked before hedgeTime are overdue, and no longer expected.
 	startTime, hedgeTime           time.Time
@@ -235,7 +248,7 @@ func (h *hedgePolicy) planHedge(pendingNodes []*node, hedgeDelay time.Duration, 
 		return 1, true
 	case h.isComparison && !h.hasCompared:
 		h.hasCompared = true
-		return 1, true
+		return 1 + h.extraCopyCount, true
 	case isDelayed && time.Since(h.startTime) >= downloadHedgeDelay<<h.downloadHedgeCount:
 		h.downloadHedgeCount++
 		return 1, true

@@ -98,6 +98,7 @@ func (r request[T]) collectAnswers(ctx context.Context, pool *nodePool, quorum f
 	var answeredNodes, refusingNodes []*node
 	var refusal, transientErr, historyErr error
 	isComplete, send := false, r.send
+	r.ownFirm = quorum.ownFirm
 	r.send = func(ctx context.Context, n *node) (T, error) {
 		if !quorum.isOwnNode(n) {
 			defer quorum.witnesses.startSurvey()(ctx)
