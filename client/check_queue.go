@@ -56,9 +56,9 @@ type checkCall struct {
 }
 
 // fetchAnswer waits until a lookup decides the reference of at least one of transfers or fails for good, or until ctx ends.
-// lifetime bounds the lookups, which serve other callers too.
-func (q *checkQueue) fetchAnswer(ctx, lifetime context.Context, transfers []types.Transfer, minHeight types.Height) (*indexAnswer, error) {
-	call := &checkCall{ctx: ctx, transfers: transfers, minHeight: minHeight, done: make(chan struct{})}
+// lifetime bounds the lookups, which serve other callers too. The first shortened lookup starts at firstIndex.
+func (q *checkQueue) fetchAnswer(ctx, lifetime context.Context, transfers []types.Transfer, minHeight types.Height, firstIndex int) (*indexAnswer, error) {
+	call := &checkCall{ctx: ctx, transfers: transfers, minHeight: minHeight, firstIndex: firstIndex, done: make(chan struct{})}
 	q.mutex.Lock()
 	q.calls = append(q.calls, call)
 	q.startWorker(lifetime)
@@ -147,6 +147,7 @@ func (q *checkQueue) serveCalls(lifetime context.Context, calls []*checkCall) (r
 	for _, call := range calls {
 		if call.answer, call.err = (indexAnswer{}), err; err == nil {
 			call.answer = answer.getRange(offset, len(call.transfers))
+			call.answer.nextIndex = answer.nextIndex
 		}
 		if offset += len(call.transfers); call.answer.hasDecidedReference() {
 			close(call.done)
@@ -185,6 +186,7 @@ func (q *checkQueue) lookUpWithinLimit(ctx context.Context, transfers []types.Tr
 	}
 	if err == nil && sentCount < len(transfers) {
 		answer = answer.padWithUndecided(firstIndex, len(transfers))
+		answer.nextIndex = (firstIndex + sentCount) % len(transfers)
 	}
 	return answer, err
 }

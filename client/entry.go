@@ -25,6 +25,8 @@ type row struct {
 	isUndecided bool
 	// isReferenceOriginal is Transfer.IsReferenceOriginal.
 	isReferenceOriginal bool
+	// checkCursor is that of the latest reference check that had this row first.
+	checkCursor checkCursor
 }
 
 // entry is the unit that gets its results together: one transfer, one group or one action. One

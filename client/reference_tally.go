@@ -11,6 +11,8 @@ import (
 
 // indexAnswer is what one index, or a quorum of them, says about a list of references.
 type indexAnswer struct {
+	// nextIndex is the first reference after those of a shortened lookup, or 0.
+	nextIndex int
 	// firstUses has a zero position for each reference that is unused in heights 1 to coveredHeight, or undecided.
 	firstUses     []types.Position
 	coveredHeight types.Height

@@ -126,7 +126,7 @@ func (l *simulatedLink) checkReferences(t *testing.T) error {
 	ctx, cancel := context.WithTimeout(t.Context(), linkTime*3/2)
 	defer cancel()
 	for len(transfers) > 0 {
-		answer, err := queue.fetchAnswer(ctx, ctx, transfers, 0)
+		answer, err := queue.fetchAnswer(ctx, ctx, transfers, 0, 0)
 		if err != nil {
 			return fmt.Errorf("%d references are undecided: %w", len(transfers), err)
 		}

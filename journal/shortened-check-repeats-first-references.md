@@ -7,5 +7,5 @@
   All 200 then settled within 25 s at 1 and 2 Mbit/s, and within 100 s at 256 and 500 kbit/s.
 - **Failed attempt.** Returning to the first reference after any other error. The link is found full again and again, which cancels lookups, so none settled at 1 Mbit/s.
 - **Cost.** One wasted small lookup when the quorum returns.
-- **Limit,** from reading. A group with used and unused references among the first ones still restarts the check there, until a quorum returns.
+- **Limit,** from reading. A group with used and unused references among the first ones restarted the check there, until [a later fix](mixed-group-blocks-paid-rows.md).
 - **Test.** `TestShortenedReferenceCheckWithoutAQuorumReachesLaterReferences`.
