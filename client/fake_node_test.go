@@ -69,6 +69,8 @@ type nodeFaults struct {
 	listEvidence func(context.Context) []*zuvarov1.EvidenceCase
 	// stopHeight, if set, is that of the upgrade to protocol 3. The node reports protocol 2 until it has a later block.
 	stopHeight types.Height
+	// stopUpgrade, if set, replaces the name of that upgrade.
+	stopUpgrade string
 	// branch replaces the chain in ChainService.
 	branch *proofchain.Chain
 }

@@ -1,18 +1,20 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"testing"
 
 	"connectrpc.com/connect"
 
 	"github.com/zuvaro-exchange-union/zuvaro/client"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func (n *fakeNode) GetConsortium(context.Context, *connect.Request[zuvarov1.GetConsortiumRequest]) (*connect.Response[zuvarov1.GetConsortiumResponse], error) {
-	consortium := &zuvarov1.Consortium{StopUpgrade: types.Protocol3Upgrade, StopHeight: uint64(n.faults.Load().stopHeight)}
+	consortium := &zuvarov1.Consortium{StopUpgrade: cmp.Or(n.faults.Load().stopUpgrade, types.Protocol3Upgrade), StopHeight: uint64(n.faults.Load().stopHeight)}
 	return connect.NewResponse(&zuvarov1.GetConsortiumResponse{Height: uint64(n.getView().GetHeight()), Consortium: consortium}), nil
 }
 
@@ -64,5 +66,22 @@ func TestFirstSubmissionInProtocol2IsNoRepeat(t *testing.T) {
 				t.Errorf("the row is %s with IsRepeat = %t, expected a first settlement", results[0].Status, results[0].IsRepeat)
 			}
 		})
+	}
+}
+
+func TestProtocolLookupSkipsAnIndexBelowTheReceiptAndTheStopOfAnotherUpgrade(t *testing.T) {
+	f := newFixture(t, longWindow)
+	stopHeight := f.stallBeforeProtocol3(0)
+	f.appendPaidRows(newRows(0, "row-", 1))
+	for stopUpgrade, expectedHeight := range map[string]types.Height{types.Protocol3Upgrade: stopHeight, "another-upgrade": 0} {
+		faults := nodeFaults{stopHeight: stopHeight, stopUpgrade: stopUpgrade}
+		f.setFaults(faults)
+		faults.rewriteCheck = func(response *zuvarov1.CheckReferencesResponse) {
+			response.CoveredRange.LastHeight, response.Protocol = uint64(stopHeight), uint32(types.Protocol2)
+		}
+		f.setFaults(faults, 0)
+		if height := f.newClient(0).FindProtocol3Stop(proofchain.GetFirmName(0), stopHeight+1); height != expectedHeight {
+			t.Errorf("the stop for %q gave the height %d, expected %d", stopUpgrade, height, expectedHeight)
+		}
 	}
 }
