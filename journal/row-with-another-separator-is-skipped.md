@@ -10,4 +10,4 @@
 
 **Test.** `TestDataRowWithAnotherSeparatorAboveTheHeaderIsRefused`.
 
-**A regression.** The first fix refused the title `Payment run, Friday, January 8, 2027`, which a model tester of the fixes found. Another separator now also needs an integer account: `TestTitleWithCommasIsNoDataRow`.
+**A regression.** The first fix refused the title `Payment run, Friday, January 8, 2027`, which a model tester of the fixes found. Another separator now also needs an integer account and, after a further tester's street address, an amount without letters: `TestTitleWithCommasIsNoDataRow`.

@@ -6,6 +6,6 @@
 
 **Cause.** Any name that ends in "no" counted as a number, like `Order no`.
 
-**Fix.** "yes/no" and "yes or no" mark an instruction. A one-letter flag in a column whose name ends in `ID` or has `note` is still taken for information.
+**Fix.** The word "yes" marks an instruction, and so does "sí/no", which a further tester found. A one-letter flag in a column whose name ends in `ID` or has `note` is still taken for information.
 
 **Test.** `TestYesOrNoColumnIsNoIdentifier`.

@@ -17,7 +17,7 @@ var (
 	instructionNamePattern = regexp.MustCompile(`date\b|datum|fecha|valuta|fallig|faellig|echeance|schedul|execut|ausfuhr|effective|expir|deadline|cutoff|` +
 		`cancel|approv|authori[sz]|recurr|frequen|install?ment|condition|revers|withhold|discount|currency|instruct|\b(time|day|when|due|pay|payon|payat|settle|settlement|` +
 		`notbefore|before|after|until|delay|offset|release|hold|held|skip|ignore|exclude|void|status|state|paid|draft|test|dry|action|direction|sign|side|` +
-		`priority|urgent|repeat|times|count|quantity|qty|multiplier|scale|unit|units|fx|rate|fees?|charges?|ccy|depends|requires|yes (or )?no)\b`)
+		`priority|urgent|repeat|times|count|quantity|qty|multiplier|scale|unit|units|fx|rate|fees?|charges?|ccy|depends|requires|yes|si (\pL )?no)\b`)
 	memoNamePattern = regexp.MustCompile(`\bnot(es?|iz|izen|as?)\b|comment|kommentar|descri|remark|bemerkung|narrative|purpose|zweck|libelle|` +
 		`\b(details?|text|name)\b`)
 	// recordNamePattern matches a whole name that describes the invoice or the record behind a row.

@@ -40,11 +40,12 @@ func (t *tableReader) resemblesDataRow(line []byte, separator rune) bool {
 			filledCount++
 		}
 	}
-	// Any title may have commas, so another separator needs an integer in the first column too.
-	if first := strings.TrimSpace(row.getCell(t.cellIndexes[0])); separator != t.layout.Separator && !isDigits(first) {
+	// Any title may have commas, so another separator needs an integer in the first column, and a quantity without letters.
+	first, quantity := strings.TrimSpace(row.getCell(t.cellIndexes[0])), row.getCell(t.cellIndexes[max(t.quantityColumn, 0)])
+	if separator != t.layout.Separator && (!isDigits(first) || strings.ContainsFunc(quantity, unicode.IsLetter)) {
 		return false
 	}
-	number := strings.TrimFunc(row.getCell(t.cellIndexes[max(t.quantityColumn, 0)]), func(character rune) bool { return !unicode.IsDigit(character) })
+	number := strings.TrimFunc(quantity, func(character rune) bool { return !unicode.IsDigit(character) })
 	_, isPointValid := splitDecimal(number, '.')
 	_, isCommaValid := splitDecimal(number, ',')
 	return filledCount > 1 && emptyCount <= 1 && (isPointValid || isCommaValid || exponentPattern.MatchString(number))

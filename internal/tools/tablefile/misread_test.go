@@ -143,6 +143,7 @@ func TestDataRowWithAnotherSeparatorAboveTheHeaderIsRefused(t *testing.T) {
 func TestTitleWithCommasIsNoDataRow(t *testing.T) {
 	expectTotals(t, map[string]types.Amount{
 		"Payment run, Friday, January 8, 2027\n" + semicolonHeader + "1;2;5.00;USD;a\n":                    500,
+		"15, rue de la Paix, 75002 Paris, France\n" + semicolonHeader + "1;2;5.00;USD;a\n":                 500,
 		"Acme GmbH, Hauptstrasse 5, 60311 Frankfurt, Germany;;;;\n" + semicolonHeader + "1;2;5.00;USD;a\n": 500,
 	})
 }
@@ -155,6 +156,8 @@ func TestInvoiceNumberMayResembleADate(t *testing.T) {
 
 func TestYesOrNoColumnIsNoIdentifier(t *testing.T) {
 	expectRefusals(t, []refusalCase{
+		{addColumn("Pagar (sí/no)", "N"), 2, "how or when to pay"}, {addColumn("Bloccato sì o no", "1"), 2, "how or when to pay"},
+		{addColumn("Blocked (Y=yes N=no)", "Y"), 2, "how or when to pay"},
 		{addColumn("Blocked (yes/no)", "Y"), 2, "how or when to pay"}, {addColumn("Disputed, yes or no", "1"), 2, "how or when to pay"},
 	})
 }
