@@ -11,11 +11,11 @@
 | Consensus read the round trips once a height | It reads them in each round |
 | Timeouts hardly grew after round 6 | They keep growing by half their base while [over a third of the power](stale-delay-stalls-chain.md) sends late proposals or votes |
 | Lookups, attestations and the read barrier had 3 s | They add the quorum delay |
-| A health probe had 1 s, so `status` said "cut off" | It uses the pings' answers of slow peers, and the stall time adds the quorum delay |
+| A health probe had 1 s, so `status` said "cut off" | It uses the pings' answers of slow peers. A longer stall time was [undone](congested-stall-reports-settling.md) |
 
 A delay rises only after two successive samples, so a pause lengthens no round. The relay trees keep the kernel's round trips, because pings include queues.
 
-**Result.** In the same three setups a height takes 10 to 17 s, payments settle, reads and `status` succeed, and a wiped validator votes again.
+**Result.** In the same three setups a height takes 10 to 17 s, payments settle, reads succeed, and a wiped validator votes again.
 
 **Cost.** A stalled node pings each validator every 5 s. An unauthenticated connection can stay for 45 s.
 A call that cannot be served waits up to three quorum delays beyond 3 s for its `NODE_BEHIND`: under such a delay, no answer could arrive within 3 s.

@@ -65,10 +65,11 @@ type Answer struct {
 	ClockOffset time.Duration
 }
 
-// newAnswer converts the answer, which has just arrived, to a question of questionTime.
+// newAnswer converts the answer, which has just arrived, to a question of questionTime. The peer read its clock at any
+// time between the two, so the offset is the smallest that explains the answer.
 func newAnswer(received message, questionTime time.Time) Answer {
-	midpoint := questionTime.Add(time.Since(questionTime) / 2)
-	return Answer{received.state, midpoint.Sub(received.time.ToTime())}
+	peerTime := received.time.ToTime()
+	return Answer{received.state, max(questionTime.Sub(peerTime), min(time.Since(peerTime), 0))}
 }
 
 // message is a question or, with isAnswer, the answer to the question with the same nonce.

@@ -20,16 +20,15 @@ const (
 	// A node is stalled after stallIntervalCount block intervals without a commit, and at least minStallTime.
 	stallIntervalCount = 4
 	minStallTime       = 3 * time.Second
-	// stallDelayCount quorum delays, those of a height with one pull, are added.
-	stallDelayCount = 4
 	// livenessTimeout is how long an event loop may be blocked.
 	livenessTimeout = 20 * time.Second
 )
 
-// isStalled uses the monotonic clock, so a wrong wall clock does not look like a stall.
+// isStalled uses the monotonic clock, so a wrong wall clock does not look like a stall. It allows nothing for
+// the quorum delay, which the congestion that causes a stall raises.
 func (n *node) isStalled() bool {
 	commitTime, _ := n.commits.getLastCommit()
-	return time.Since(commitTime)-stallDelayCount*n.prober.GetQuorumDelay() > max(minStallTime, stallIntervalCount*n.replica.State.GetView().Parameters.GetBlockInterval())
+	return time.Since(commitTime) > max(minStallTime, stallIntervalCount*n.replica.State.GetView().Parameters.GetBlockInterval())
 }
 
 func (n *node) isInProtocol1() bool { return n.replica.State.GetView().Protocol == types.Protocol1 }
