@@ -184,7 +184,16 @@ func (a *Archiver) ArchiveAndPrune(ctx context.Context) error {
 	a.throttle.markWorkStart()
 	errs := []error{listErr}
 	// A backlog can keep this call from ending, so the snapshot is a step too.
-	archiveSnapshot := func(ctx context.Context) (bool, error) { return false, a.archiveSnapshot(ctx) }
+	// A further one waits until the segments have reached the last, or slow snapshots would starve them.
+	var snapshotHeight types.Height
+	archiveSnapshot := func(ctx context.Context) (bool, error) {
+		if a.GetArchivedHeight() < snapshotHeight {
+			return false, nil
+		}
+		err := a.archiveSnapshot(ctx)
+		snapshotHeight = a.getLastSnapshotHeight()
+		return false, err
+	}
 	// A step that has failed waits for the next call, and holds up no other.
 	steps := []func(context.Context) (bool, error){archiveSnapshot, a.repairNextSegment, a.archiveNextSegment, a.pruneNextSegment}
 	for hasAdvanced := true; hasAdvanced; {
@@ -358,10 +367,7 @@ func (a *Archiver) archiveSnapshot(ctx context.Context) error {
 	if err != nil || len(heights) == 0 {
 		return err
 	}
-	info, previousHeight := SnapshotInfo{Height: slices.Max(heights)}, types.Height(0)
-	if count := len(a.manifest.Snapshots); count > 0 {
-		previousHeight = a.manifest.Snapshots[count-1].Height
-	}
+	info, previousHeight := SnapshotInfo{Height: slices.Max(heights)}, a.getLastSnapshotHeight()
 	minHeight := previousHeight
 	if !a.unreadableSnapshots[previousHeight] {
 		minHeight += types.Height(a.Settings.SnapshotIntervalHeights)
@@ -600,4 +606,12 @@ func (a *Archiver) pruneNextSegment(ctx context.Context) (isPruned bool, err err
 	}
 	a.Logger.Info("pruned the block log", "last_height", heights.Last)
 	return true, nil
+}
+
+// getLastSnapshotHeight returns 0 if the manifest lists no snapshot.
+func (a *Archiver) getLastSnapshotHeight() types.Height {
+	if count := len(a.manifest.Snapshots); count > 0 {
+		return a.manifest.Snapshots[count-1].Height
+	}
+	return 0
 }
