@@ -45,4 +45,15 @@ func TestListGroupsStopsBuildingAtTheMemoryShareOfItsTenant(t *testing.T) {
 	if refusal, isRefusal := errors.AsType[*apiError](err); !isRefusal || refusal.code != codeOverloaded {
 		t.Errorf("with a share of %d bytes the error is %v, expected OVERLOADED", callBytes, err)
 	}
+	// Other goroutines only add allocations, so the least count is that of the handler.
+	countAllocations := func(memoryBytes int64) float64 {
+		counts := make([]float64, 20)
+		for index := range counts {
+			counts[index] = testing.AllocsPerRun(1, func() { _, _ = listGroups(memoryBytes) })
+		}
+		return slices.Min(counts)
+	}
+	if refusedCount, completeCount := countAllocations(callBytes), countAllocations(maxMemoryBytes); refusedCount > completeCount/4 {
+		t.Errorf("a refused call allocates %v times, expected at most a quarter of the %v of a complete one", refusedCount, completeCount)
+	}
 }

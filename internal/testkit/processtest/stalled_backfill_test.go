@@ -12,7 +12,12 @@ func TestFormerValidatorSuppliesItsOnlyCopyOfABlockWhileTheChainIsStalled(t *tes
 	if testing.Short() {
 		t.Skip("waits 30 s for the backfill to count as stalled")
 	}
-	const reference = "only-copy-of-this-row"
+	t.Run("it runs", func(t *testing.T) { testStalledBackfill(t, false) })
+	t.Run("it starts late", func(t *testing.T) { testStalledBackfill(t, true) })
+}
+
+func testStalledBackfill(t *testing.T, isSourceLate bool) {
+	const reference, downloadTime = "only-copy-of-this-row", 10 * time.Second
 	options := devnettest.NewInitOptions(t, 4)
 	options.Parameters.BlockIntervalMs, options.Parameters.EpochLength = 100, 20
 	options.Overrides = []string{"consensus.snapshot_interval=10"}
@@ -25,14 +30,23 @@ func TestFormerValidatorSuppliesItsOnlyCopyOfABlockWhileTheChainIsStalled(t *tes
 	for epochCount := 1; epochCount <= 5; epochCount++ {
 		c.waitForNodeAboveHeight(0, height+epochCount*int(options.Parameters.EpochLength))
 	}
-	c.stopNodes("v000", "v001", "v002", "v003")
+	c.stopNodes("v000", "v001", "v002")
+	if isSourceLate {
+		c.stopNodes("v003")
+	}
 	for _, node := range c.Nodes[:3] {
 		c.corruptLog(node.Name, reference)
 	}
 	requireNoError(t, c.Start(t.Context(), "v000"))
 	c.waitForOperatorPage(0, "/readyz", http.StatusServiceUnavailable, "this node lacks heights")
 	time.Sleep(30 * time.Second) // The node's backfillStallTime.
-	c.waitForOperatorPage(0, "/metrics", http.StatusOK, "\nzuvaro_backfill_stalled 1\n")
-	requireNoError(t, c.Start(t.Context(), "v003")) // If it ran earlier, the stall could end between two polls.
+	if isSourceLate { // With a running source, the stall can end between two polls.
+		c.waitForOperatorPage(0, "/metrics", http.StatusOK, "\nzuvaro_backfill_stalled 1\n")
+		requireNoError(t, c.Start(t.Context(), "v003"))
+	}
+	startTime := time.Now()
 	c.waitForOperatorPage(0, "/metrics", http.StatusOK, "\nzuvaro_history_incomplete 0\n")
+	if elapsed := time.Since(startTime); elapsed > downloadTime {
+		t.Errorf("the download took %v, expected at most %v", elapsed, downloadTime)
+	}
 }
