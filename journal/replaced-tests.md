@@ -23,6 +23,8 @@ Each mutation below was applied temporarily, and the tests as they are now faile
 | `TestCredentialErrorOfOneNodeIsNeverARefusal` (`a6f9320`) | The error's text after 1 s of real time [depended on the scheduler](silent-node-hides-credential-error.md). It now requires `ErrTimeout` there. The next test has the old assertion, now also for a paid row | The timeout names no cause |
 | `TestTimeoutNamesTheCredentialErrorOfAnyNode` | It passed without the fix of `6109e2c`, and without that of `a6f9320`. It now also runs with silent nodes, and detects the first. The second has two tests of its own, which fail without it | Each fix is undone |
 | The tests of `dc16bc4` in `founding/lookalikes_test.go` | They detected six of eight mutations. They passed if `File.Find` ignored the lookalike file, or if a node loaded none for a firm without a reference file. Both are now asserted | Each of eight parts of the fix is undone |
+| `TestListGroupsStopsBuildingAtTheMemoryShareOfItsTenant` | It passed with one charge after the whole response. It now bounds the allocations of a refused call. The renewal of the turn has no test | A charge for the last group only |
+| `TestFormerValidatorSuppliesItsOnlyCopyOfABlockWhileTheChainIsStalled` | It had lost its limit of 10 s and its running source; both are back | |
 | The backfill alarms in `.ci/upgrade.sh` | The exemption of two nodes had already become one alarm for each installed snapshot. Every unconvicted validator that raises it must now also become ready | None |
 
 Sixteen further tests were added and removed after 0.3.0, among them the first one of padded results. Five went with the direct archiving that was undone,

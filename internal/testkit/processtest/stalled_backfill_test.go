@@ -40,7 +40,8 @@ func testStalledBackfill(t *testing.T, isSourceLate bool) {
 	requireNoError(t, c.Start(t.Context(), "v000"))
 	c.waitForOperatorPage(0, "/readyz", http.StatusServiceUnavailable, "this node lacks heights")
 	time.Sleep(30 * time.Second) // The node's backfillStallTime.
-	if isSourceLate { // With a running source, the stall can end between two polls.
+	if isSourceLate {
+		// With a running source, the stall can end between two polls.
 		c.waitForOperatorPage(0, "/metrics", http.StatusOK, "\nzuvaro_backfill_stalled 1\n")
 		requireNoError(t, c.Start(t.Context(), "v003"))
 	}
