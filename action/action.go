@@ -71,6 +71,20 @@ func Decode(payload []byte) (Action, error) {
 	})
 }
 
+// DecodeInProtocol is Decode for a block of protocol. It refuses what the releases of that protocol could not decode, so that
+// the block replays to the same result.
+func DecodeInProtocol(payload []byte, protocol types.ProtocolVersion) (Action, error) {
+	value, err := Decode(payload)
+	if enact, isEnact := value.(*Enact); err == nil && isEnact && protocol < types.Protocol4 {
+		for _, change := range enact.Proposal.Changes {
+			if parameter, isParameter := change.(*SetParameter); isParameter && parameter.Name == types.MaxBlockWorkName {
+				return nil, fmt.Errorf("parameter %s needs protocol 4", parameter.Name)
+			}
+		}
+	}
+	return value, err
+}
+
 // GetRoles returns the roles of which each signer of payload needs one. It reads only the kind; a
 // payload of no known kind needs the admin role, and then fails as invalid.
 func GetRoles(payload []byte) types.Roles {

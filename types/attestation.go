@@ -8,11 +8,13 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 )
 
-// MaxBatchAttestations bounds the attestations of one batch.
+// MaxBatchAttestations bounds the attestations of one bundle.
 const MaxBatchAttestations = 1024
 
-// Attestation is a validator's statement that Firm has used no reference of its rows in a batch, and no lookalike, up to the
-// batch's checked height. An entry node appends attestations after the signatures, so the batch's id does not cover them.
+const attestationSize = signerSize + signatureSize
+
+// Attestation is a validator's statement that Firm has used no reference of its rows in a bundle, and no lookalike, up to each
+// batch's checked height. It signs the id of the bundle, which in Protocol3 is that of the one batch.
 type Attestation struct {
 	Firm      FirmID
 	NodeKey   crypto.Ed25519PublicKey
@@ -41,9 +43,23 @@ func readAttestations(reader *codec.Reader) []Attestation {
 	if reader.GetRemainingCount() == 0 {
 		return nil
 	}
-	attestations := make([]Attestation, reader.ReadCount(MaxBatchAttestations, signerSize+signatureSize))
+	attestations := readAttestationList(reader)
 	if len(attestations) == 0 {
 		reader.Fail("the bytes after the signatures hold no attestation")
+	}
+	return attestations
+}
+
+func appendAttestationChecks(checks []crypto.Ed25519Check, chainID, id Hash, attestations []Attestation) []crypto.Ed25519Check {
+	for index := range attestations {
+		checks = append(checks, attestations[index].GetSignatureCheck(chainID, id))
+	}
+	return checks
+}
+
+func readAttestationList(reader *codec.Reader) (attestations []Attestation) {
+	if count := reader.ReadCount(MaxBatchAttestations, attestationSize); count > 0 {
+		attestations = make([]Attestation, count)
 	}
 	for index := range attestations {
 		attestations[index].Firm = FirmID(reader.ReadUint16())

@@ -1,7 +1,6 @@
 package types
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -25,7 +24,9 @@ const (
 )
 
 const (
-	batchVersion  = 1
+	batchVersion1 = 1
+	// batchVersion2 adds the checked block's hash and a nonce.
+	batchVersion2 = 2
 	signatureSize = len(crypto.Ed25519Signature{})
 	signerSize    = 2 + len(crypto.Ed25519PublicKey{})
 )
@@ -36,13 +37,21 @@ type Signer struct {
 	Key  crypto.Ed25519PublicKey `json:"key"`
 }
 
+// Nonce distinguishes the submissions of the same rows.
+type Nonce [16]byte
+
 // BatchBody is what every signer of a batch signs, through its hash.
 type BatchBody struct {
 	Kind BatchKind
 	// CheckedHeight is a height up to which the signers found their references unused.
 	CheckedHeight Height
-	Signers       []Signer
-	Transfers     []Transfer
+	// CheckedHash is the hash of the block at CheckedHeight, or the chain id at height 0. It makes the batch invalid on any
+	// branch without that block. If it is zero, the batch has version 1, which encodes neither it nor Nonce.
+	CheckedHash Hash
+	// Nonce is random, so that two submissions of the same rows are two batches.
+	Nonce     Nonce
+	Signers   []Signer
+	Transfers []Transfer
 	// RowSigners holds, in a group, the index into Signers for each row.
 	RowSigners []uint8
 	// ActionReference and Action are set in an action batch. Execution decodes Action.
@@ -66,8 +75,12 @@ type Batch struct {
 
 // Encode returns the canonical encoding of the body.
 func (b *BatchBody) Encode() []byte {
-	buffer := make([]byte, 0, 16+len(b.Signers)*(signerSize+signatureSize)+len(b.Transfers)*48+len(b.Action))
-	buffer = binary.BigEndian.AppendUint64(append(buffer, batchVersion, byte(b.Kind)), uint64(b.CheckedHeight))
+	buffer := make([]byte, 0, 64+len(b.Signers)*(signerSize+signatureSize)+len(b.Transfers)*48+len(b.Action))
+	buffer = binary.BigEndian.AppendUint64(append(buffer, batchVersion1, byte(b.Kind)), uint64(b.CheckedHeight))
+	if b.HasCheckedHash() {
+		buffer[0] = batchVersion2
+		buffer = append(append(buffer, b.CheckedHash[:]...), b.Nonce[:]...)
+	}
 	buffer = binary.AppendUvarint(buffer, uint64(len(b.Signers)))
 	for _, signer := range b.Signers {
 		buffer = append(binary.BigEndian.AppendUint16(buffer, uint16(signer.Firm)), signer.Key[:]...)
@@ -84,10 +97,16 @@ func (b *BatchBody) Encode() []byte {
 
 // getRowsOffset returns the offset of the first row in the encoding of a transfer batch or a group.
 func (b *BatchBody) getRowsOffset() int {
-	const versionKindAndHeightSize = 10
-	return versionKindAndHeightSize + codec.GetUvarintSize(uint64(len(b.Signers))) + len(b.Signers)*signerSize +
+	prefixSize := 10 // The version, the kind and the checked height.
+	if b.HasCheckedHash() {
+		prefixSize += len(b.CheckedHash) + len(b.Nonce)
+	}
+	return prefixSize + codec.GetUvarintSize(uint64(len(b.Signers))) + len(b.Signers)*signerSize +
 		codec.GetUvarintSize(uint64(len(b.Transfers)))
 }
+
+// HasCheckedHash reports whether the batch has version 2, which is valid from Protocol4 on.
+func (b *BatchBody) HasCheckedHash() bool { return !b.CheckedHash.IsZero() }
 
 // GetRowFirm returns the firm that authorizes the row at index.
 func (b *BatchBody) GetRowFirm(index int) FirmID {
@@ -158,9 +177,23 @@ func DecodeBatchBody(data []byte) (*BatchBody, error) {
 	})
 }
 
+// readPrefix reads the fields before the signers.
+func (b *BatchBody) readPrefix(reader *codec.Reader) {
+	isVersion1 := reader.SkipPrefix(batchVersion1)
+	if !isVersion1 {
+		reader.ExpectVersion("batch", batchVersion2)
+	}
+	if b.Kind, b.CheckedHeight = BatchKind(reader.ReadUint8()), ReadHeight(reader); isVersion1 {
+		return
+	}
+	b.CheckedHash = ReadHash(reader)
+	if reader.ReadInto(b.Nonce[:]); !b.HasCheckedHash() {
+		reader.Fail("batch of version %d has a zero checked hash", batchVersion2)
+	}
+}
+
 func (b *BatchBody) readFields(reader *codec.Reader) {
-	reader.ExpectVersion("batch", batchVersion)
-	b.Kind, b.CheckedHeight = BatchKind(reader.ReadUint8()), ReadHeight(reader)
+	b.readPrefix(reader)
 	b.Signers = make([]Signer, reader.ReadCount(MaxBatchSigners, signerSize))
 	for index := range b.Signers {
 		b.Signers[index].Firm = FirmID(reader.ReadUint16())
@@ -223,26 +256,48 @@ func (b *Batch) GetSignature(index int) crypto.Ed25519Signature {
 	return crypto.Ed25519Signature(b.GetSignatureBytes()[index*signatureSize:])
 }
 
-// VerifyBatches checks all signatures of batches and their attestations together. It returns nil if all are valid, and
-// otherwise the ascending indexes of the batches with an invalid one.
-func VerifyBatches(chainID Hash, batches []*Batch) (invalidIndexes []int) {
-	checks := make([]crypto.Ed25519Check, 0, len(batches))
-	owners := make([]int, 0, len(batches))
-	template := GetBatchSigningBytes(chainID, Hash{})
-	messages := bytes.Repeat(template, len(batches))
-	for batchIndex, batch := range batches {
-		message := messages[batchIndex*len(template):][:len(template)]
-		copy(message[len(message)-len(batch.ID):], batch.ID[:])
-		for index, signer := range batch.Signers {
-			checks = append(checks, crypto.Ed25519Check{Key: signer.Key, Message: message, Signature: batch.GetSignature(index)})
-			owners = append(owners, batchIndex)
-		}
-		for index := range batch.Attestations {
-			checks, owners = append(checks, batch.Attestations[index].GetSignatureCheck(chainID, batch.ID)), append(owners, batchIndex)
+// GetDigest returns a hash that covers every byte, unlike ID.
+func (b *Batch) GetDigest() Hash {
+	return hashWithSuffix(b.ID, b.getSuffix())
+}
+
+// getSuffix returns the part of Bytes that ID does not cover.
+func (b *Batch) getSuffix() []byte {
+	return b.Bytes[len(b.GetSignedBytes())-len(b.Signers)*signatureSize:]
+}
+
+// AppendOwnSignatureChecks appends the checks of the signatures and of any attestations that the batch carries.
+func (b *Batch) AppendOwnSignatureChecks(checks []crypto.Ed25519Check, chainID Hash) []crypto.Ed25519Check {
+	message := GetBatchSigningBytes(chainID, b.ID)
+	for index, signer := range b.Signers {
+		checks = append(checks, crypto.Ed25519Check{Key: signer.Key, Message: message, Signature: b.GetSignature(index)})
+	}
+	return appendAttestationChecks(checks, chainID, b.ID, b.Attestations)
+}
+
+// Signed is a batch, or a bundle without its batches.
+type Signed interface {
+	GetDigest() Hash
+	AppendOwnSignatureChecks(checks []crypto.Ed25519Check, chainID Hash) []crypto.Ed25519Check
+}
+
+// VerifySignatures checks the own signatures of all items together. It returns nil if all are valid, and otherwise the
+// ascending indexes of the items with an invalid one.
+func VerifySignatures[T Signed](chainID Hash, items []T) (invalidIndexes []int) {
+	checks := make([]crypto.Ed25519Check, 0, len(items))
+	owners := make([]int, 0, len(items))
+	for index, item := range items {
+		for checks = item.AppendOwnSignatureChecks(checks, chainID); len(owners) < len(checks); {
+			owners = append(owners, index)
 		}
 	}
 	for _, checkIndex := range crypto.VerifyEd25519Batch(checks) {
 		invalidIndexes = append(invalidIndexes, owners[checkIndex])
 	}
 	return slices.Compact(invalidIndexes)
+}
+
+// VerifyBatches is VerifySignatures for batches.
+func VerifyBatches(chainID Hash, batches []*Batch) (invalidIndexes []int) {
+	return VerifySignatures(chainID, batches)
 }

@@ -6,10 +6,9 @@ import "github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 // for an action, and if the first fields are malformed.
 func FindTransferFirm(encoded []byte) (FirmID, bool) {
 	reader := codec.NewReader(encoded)
-	reader.ExpectVersion("batch", batchVersion)
-	kind := BatchKind(reader.ReadUint8())
-	ReadHeight(reader)
+	var body BatchBody
+	body.readPrefix(reader)
 	reader.ReadCount(MaxBatchSigners, signerSize)
 	firm := FirmID(reader.ReadUint16())
-	return firm, reader.GetError() == nil && kind != ActionBatch
+	return firm, reader.GetError() == nil && body.Kind != ActionBatch
 }

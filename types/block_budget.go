@@ -17,7 +17,7 @@ const (
 	maxBatchRows = actionBaseRows + MaxActionBytes/actionBytesPerRow
 )
 
-// BlockBudget counts the rows of one block of protocol version 2, in total and for each firm. Rows bound the
+// BlockBudget counts the rows of one block of Protocol2 or Protocol3, in total and for each firm. Rows bound the
 // execution time and the growth of the reference window, whether or not they settle.
 type BlockBudget struct {
 	// MaxRows and MaxFirmRows are the limits.
@@ -66,12 +66,15 @@ func (b *BlockBudget) chargeBatches(batches []*Batch, sign int) bool {
 	return isWithinLimits
 }
 
-func (b *Batch) getRowCost() int {
-	rowCount := len(b.Transfers)
+func (b *BatchBody) getRowEquivalent() int {
 	if b.Kind == ActionBatch {
-		rowCount = actionBaseRows + len(b.Action)/actionBytesPerRow
+		return actionBaseRows + len(b.Action)/actionBytesPerRow
 	}
-	return min(rowCount+attestationRows*len(b.Attestations), maxBatchRows)
+	return len(b.Transfers)
+}
+
+func (b *Batch) getRowCost() int {
+	return min(b.getRowEquivalent()+attestationRows*len(b.Attestations), maxBatchRows)
 }
 
 // GetWeight returns the part of Parameters.MaxBlockBytes that the batch uses, by its size in a slice or by its rows,

@@ -62,8 +62,11 @@ func DecodeGenesis(data []byte) (*Genesis, error) {
 
 // GetContextVersion returns the version of the context of height 1.
 func (g *Genesis) GetContextVersion() ContextVersion {
-	if g.Version == uint8(Protocol1) {
+	switch ProtocolVersion(g.Version) {
+	case Protocol1:
 		return ContextVersion1
+	case Protocol4:
+		return ContextVersion4
 	}
 	return ContextVersion2
 }
@@ -76,8 +79,11 @@ func (g *Genesis) FindFirm(name string) (FirmID, bool) {
 
 // Validate checks the structure: ranges, distinct names and keys, and that every name resolves.
 func (g *Genesis) Validate() error {
-	if g.Version < uint8(Protocol1) || g.Version > GenesisVersion {
-		return fmt.Errorf("version is %d, expected 1 to %d", g.Version, GenesisVersion)
+	if g.Version < uint8(Protocol1) || g.Version > uint8(Protocol4) {
+		return fmt.Errorf("version is %d, expected 1 to %d", g.Version, Protocol4)
+	}
+	if g.Version < uint8(Protocol4) && g.Parameters.MaxBlockWork != 0 {
+		return fmt.Errorf("version %d has no parameter %s", g.Version, MaxBlockWorkName)
 	}
 	if g.Time > MaxExactInteger || g.Validators == nil || len(g.Firms) > math.MaxUint16 {
 		return errors.New("time exceeds 2^53-1, validators are missing, or there are more than 65535 firms")

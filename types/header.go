@@ -55,6 +55,8 @@ func ReadContext(reader *codec.Reader) Context {
 	version, validatorsEpoch := ContextVersion1, Epoch(0)
 	if reader.SkipPrefix(byte(ContextVersion2)) {
 		version, validatorsEpoch = ContextVersion2, Epoch(reader.ReadUint64())
+	} else if reader.SkipPrefix(byte(ContextVersion4)) {
+		version, validatorsEpoch = ContextVersion4, Epoch(reader.ReadUint64())
 	}
 	return Context{
 		Version: version, ValidatorsEpoch: validatorsEpoch, Height: ReadHeight(reader), ParentHash: ReadHash(reader), ParentTime: ReadTime(reader),

@@ -1,6 +1,7 @@
 package types
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -29,10 +30,24 @@ type Parameters struct {
 	EvidenceMaxAgeMs      uint64 `json:"evidence_max_age_ms"`
 	// BondPerPower is the bond, in minor units of the bond asset, that each unit of power requires.
 	BondPerPower uint64 `json:"bond_per_power"`
+	// MaxBlockWork bounds the work of a block. It is 0 before Protocol4. A genesis may omit it for DefaultMaxBlockWork.
+	MaxBlockWork Work `json:"max_block_work,omitzero"`
 }
+
+const (
+	// MaxBlockWorkName is the JSON name of Parameters.MaxBlockWork.
+	MaxBlockWorkName = "max_block_work"
+	// DefaultMaxBlockWork is the value with which a chain enters Protocol4, unless its genesis has one.
+	DefaultMaxBlockWork Work = 400_000
+	// blockWorkPrefix precedes an encoded MaxBlockWork. The other parameters follow, and start with a zero byte.
+	blockWorkPrefix = 0x80
+)
 
 // MaxBlockBytesLimit is the largest permitted value of Parameters.MaxBlockBytes.
 const MaxBlockBytesLimit = 128 << 20
+
+// MaxReferenceWindow is the largest permitted value of Parameters.ReferenceWindow.
+const MaxReferenceWindow = 4096
 
 // NewDefaultParameters returns one block a second, one epoch a day and two weeks of evidence age.
 func NewDefaultParameters() Parameters {
@@ -55,13 +70,32 @@ type parameterField struct {
 	minimum, maximum uint64
 }
 
-// getFields lists the parameters in encoding order.
+// getFields lists the parameters that are present.
 func (p *Parameters) getFields() []parameterField {
+	if p.MaxBlockWork == 0 {
+		return p.getRequiredFields()
+	}
+	return p.getAllFields()
+}
+
+func (p *Parameters) getAllFields() []parameterField {
+	return append(p.getRequiredFields(), parameterField{MaxBlockWorkName, (*uint64)(&p.MaxBlockWork), uint64(MaxBundleWork), 1 << 23})
+}
+
+func (f *parameterField) validate() error {
+	if *f.value < f.minimum || *f.value > f.maximum {
+		return fmt.Errorf("parameter %s is %d, expected %d to %d", f.name, *f.value, f.minimum, f.maximum)
+	}
+	return nil
+}
+
+// getRequiredFields lists the parameters of every protocol in encoding order.
+func (p *Parameters) getRequiredFields() []parameterField {
 	return []parameterField{
 		{"block_interval_ms", &p.BlockIntervalMs, 10, 60_000},
 		{"max_clock_drift_ms", &p.MaxClockDriftMs, 10, 600_000},
 		{"epoch_length", (*uint64)(&p.EpochLength), uint64(MinEpochLength), 1 << 32},
-		{"reference_window", &p.ReferenceWindow, 4, 4096},
+		{"reference_window", &p.ReferenceWindow, 4, MaxReferenceWindow},
 		{"max_block_bytes", &p.MaxBlockBytes, MaxSliceBytes, MaxBlockBytesLimit},
 		{"max_block_signatures", &p.MaxBlockSignatures, MaxBatchSigners, 1 << 20},
 		{"evidence_max_age_heights", &p.EvidenceMaxAgeHeights, 1, 1 << 32},
@@ -73,8 +107,8 @@ func (p *Parameters) getFields() []parameterField {
 // Validate checks the range of every parameter.
 func (p *Parameters) Validate() error {
 	for _, field := range p.getFields() {
-		if *field.value < field.minimum || *field.value > field.maximum {
-			return fmt.Errorf("parameter %s is %d, expected %d to %d", field.name, *field.value, field.minimum, field.maximum)
+		if err := field.validate(); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -92,10 +126,10 @@ func (p *Parameters) GetValues() map[string]uint64 {
 // SetValue sets the parameter whose JSON name is name, and validates the result.
 func (p *Parameters) SetValue(name string, value uint64) error {
 	var names []string
-	for _, field := range p.getFields() {
+	for _, field := range p.getAllFields() {
 		if field.name == name {
 			*field.value = value
-			return p.Validate()
+			return cmp.Or(field.validate(), p.Validate())
 		}
 		names = append(names, field.name)
 	}
@@ -104,7 +138,10 @@ func (p *Parameters) SetValue(name string, value uint64) error {
 
 // AppendTo appends the canonical encoding.
 func (p *Parameters) AppendTo(buffer []byte) []byte {
-	for _, field := range p.getFields() {
+	if p.MaxBlockWork != 0 {
+		buffer = binary.BigEndian.AppendUint64(append(buffer, blockWorkPrefix), uint64(p.MaxBlockWork))
+	}
+	for _, field := range p.getRequiredFields() {
 		buffer = binary.BigEndian.AppendUint64(buffer, *field.value)
 	}
 	return buffer
@@ -113,7 +150,12 @@ func (p *Parameters) AppendTo(buffer []byte) []byte {
 // ReadParameters reads valid parameters.
 func ReadParameters(reader *codec.Reader) Parameters {
 	var parameters Parameters
-	for _, field := range parameters.getFields() {
+	if reader.SkipPrefix(blockWorkPrefix) {
+		if parameters.MaxBlockWork = Work(reader.ReadUint64()); parameters.MaxBlockWork == 0 {
+			reader.Fail("parameter %s is present and 0", MaxBlockWorkName)
+		}
+	}
+	for _, field := range parameters.getRequiredFields() {
 		*field.value = reader.ReadUint64()
 	}
 	if err := parameters.Validate(); err != nil {

@@ -2,16 +2,20 @@ package types
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 )
 
-// RowSaltSeed derives the salts of a batch's rows in Protocol3. Only a holder of the batch knows it. A signer whose signatures
-// are randomized can therefore tell from a receipt whether its own batch executed, or another one with the same rows.
+// RowSaltSeed derives the salts of a batch's rows from Protocol3 on. Only a holder of the batch knows it. A signer with a random
+// nonce or randomized signatures can therefore tell from a receipt whether its own batch executed, or another with the same rows.
 type RowSaltSeed Hash
 
-// GetRowSaltSeed returns the hash of the batch's signatures.
+// GetRowSaltSeed returns the hash of the id and the nonce or, in version 1, of the signatures.
 func (b *Batch) GetRowSaltSeed() RowSaltSeed {
+	if b.HasCheckedHash() {
+		return RowSaltSeed(crypto.HashTagged("zuvaro/row-salts/v2", slices.Concat(b.ID[:], b.Nonce[:])))
+	}
 	return RowSaltSeed(crypto.HashTagged("zuvaro/row-salts/v1", b.GetSignatureBytes()))
 }
 

@@ -9,26 +9,46 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
 )
 
-// Slice is an immutable, non-empty run of batches: the unit in which a proposer streams its block.
+// Slice is an immutable, non-empty run of bundles: the unit in which a proposer streams its block.
 type Slice struct {
+	Bundles []*Bundle
+	// Batches are those of the bundles, in order.
 	Batches []*Batch
-	// Bytes is the batch count and each length-prefixed batch.
+	// Bytes is the bundle count and each length-prefixed bundle.
 	Bytes []byte
 	// Hash is the SHA-256 of Bytes.
 	Hash Hash
 }
 
-// NewSlice encodes batches. The caller keeps the size within MaxSliceBytes.
+// NewSlice encodes batches as legacy bundles.
 func NewSlice(batches []*Batch) *Slice {
+	bundles := make([]*Bundle, len(batches))
+	for index, batch := range batches {
+		bundles[index] = batch.AsLegacyBundle()
+	}
+	return NewBundleSlice(bundles)
+}
+
+// NewBundleSlice encodes bundles. The caller keeps the size within MaxSliceBytes.
+func NewBundleSlice(bundles []*Bundle) *Slice {
 	size := binary.MaxVarintLen32
-	for _, batch := range batches {
-		size += binary.MaxVarintLen32 + len(batch.Bytes)
+	for _, bundle := range bundles {
+		size += binary.MaxVarintLen32 + len(bundle.Bytes)
 	}
-	buffer := binary.AppendUvarint(make([]byte, 0, size), uint64(len(batches)))
-	for _, batch := range batches {
-		buffer = codec.AppendBytes(buffer, batch.Bytes)
+	buffer := binary.AppendUvarint(make([]byte, 0, size), uint64(len(bundles)))
+	for _, bundle := range bundles {
+		buffer = codec.AppendBytes(buffer, bundle.Bytes)
 	}
-	return &Slice{Batches: batches, Bytes: buffer, Hash: crypto.HashBytes(buffer)}
+	return &Slice{Bundles: bundles, Batches: ListBatches(bundles), Bytes: buffer, Hash: crypto.HashBytes(buffer)}
+}
+
+// ListBatches returns the batches of bundles, in order.
+func ListBatches(bundles []*Bundle) []*Batch {
+	batches := make([]*Batch, 0, len(bundles))
+	for _, bundle := range bundles {
+		batches = append(batches, bundle.Batches...)
+	}
+	return batches
 }
 
 // DecodeSlice decodes a slice.
@@ -43,17 +63,18 @@ func ReadSlice(outer *codec.Reader, hash Hash) (*Slice, error) {
 		return nil, fmt.Errorf("%w: slice has %d bytes, the limit is %d", ErrMalformed, len(data), MaxSliceBytes)
 	}
 	return codec.Decode(data, func(reader *codec.Reader) *Slice {
-		batches := make([]*Batch, reader.ReadCount(MaxSliceBytes, signerSize+signatureSize))
-		if len(batches) == 0 {
-			reader.Fail("slice has no batch")
+		bundles := make([]*Bundle, reader.ReadCount(MaxSliceBytes, MinBatchBytes))
+		if len(bundles) == 0 {
+			reader.Fail("slice has no bundle")
 		}
-		for index := 0; index < len(batches) && reader.GetError() == nil; index++ {
+		for index := range bundles {
 			var err error
-			if batches[index], err = decodeBatchInPlace(reader.ReadBytes(MaxBatchBytes)); err != nil {
-				reader.Fail("batch %d: %w", index, err)
+			if bundles[index], err = DecodeBundle(reader.ReadBytes(MaxBundleBytes)); err != nil {
+				reader.Fail("bundle %d: %w", index, err)
+				return nil
 			}
 		}
-		return &Slice{Batches: batches, Bytes: data, Hash: hash}
+		return &Slice{Bundles: bundles, Batches: ListBatches(bundles), Bytes: data, Hash: hash}
 	})
 }
 

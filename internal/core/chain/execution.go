@@ -1,8 +1,10 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/evidence"
@@ -34,7 +36,9 @@ type Execution struct {
 	sliceHashes    []types.Hash
 	byteCount      uint64
 	signatureCount uint64
-	budget         *types.BlockBudget
+	work           types.Work
+	// budget replaces work before types.Protocol4.
+	budget *types.BlockBudget
 	// checked is the last block that passed the checks.
 	checked *checkedBlock
 }
@@ -107,30 +111,49 @@ func (e *Execution) AddSlice(slice *types.Slice) error {
 	if e.state.head.Load() != e.parent {
 		return ErrStaleExecution
 	}
-	height, parameters := e.parent.view.GetHeight(), &e.parent.view.Parameters
+	parameters := &e.parent.view.Parameters
 	byteCount, signatureCount := e.byteCount+uint64(len(slice.Bytes)), e.signatureCount+uint64(slice.GetSignatureCount())
 	if len(e.sliceHashes) == types.MaxBlockSlices || byteCount > parameters.MaxBlockBytes || signatureCount > parameters.MaxBlockSignatures {
 		return fmt.Errorf("%w: %d slices, %d bytes or %d signatures exceed the limits %d, %d and %d", ErrInvalidBlock,
 			len(e.sliceHashes)+1, byteCount, signatureCount, types.MaxBlockSlices, parameters.MaxBlockBytes, parameters.MaxBlockSignatures)
 	}
-	for _, batch := range slice.Batches {
-		if !batch.IsInWindow(height, parameters.ReferenceWindow) {
-			return fmt.Errorf("%w: height %d is outside the window of batch %s with checked height %d", ErrInvalidBlock, height, batch.ID, batch.CheckedHeight)
-		}
+	var batchErr error
+	if err := e.readLedger(func() { batchErr = e.checkBatches(slice) }); err != nil || batchErr != nil {
+		return cmp.Or(err, batchErr)
 	}
-	var protocolErr error
-	if err := e.readLedger(func() { protocolErr = e.state.checkWindowProtocol(slice.Batches...) }); err != nil {
-		return err
-	} else if protocolErr != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidBlock, protocolErr)
-	}
-	if e.parent.view.Protocol != types.Protocol1 && !e.budget.TryAdd(slice.Batches...) {
-		return fmt.Errorf("%w: slice %d exceeds the limit of %d rows, or of %d rows for one firm", ErrInvalidBlock, len(e.sliceHashes), e.budget.MaxRows, e.budget.MaxFirmRows)
+	if err := e.chargeWork(slice); err != nil {
+		return fmt.Errorf("%w: slice %d %w", ErrInvalidBlock, len(e.sliceHashes), err)
 	}
 	return e.readLedger(func() {
 		e.batches.ExecuteBatches(slice.Batches)
 		e.sliceHashes, e.byteCount, e.signatureCount = append(e.sliceHashes, slice.Hash), byteCount, signatureCount
 	})
+}
+
+func (e *Execution) checkBatches(slice *types.Slice) error {
+	for _, batch := range slice.Batches {
+		if err := e.state.checkValidity(batch); err != nil {
+			return fmt.Errorf("%w: batch %s: %w", ErrInvalidBlock, batch.ID, err)
+		}
+	}
+	return nil
+}
+
+// chargeWork counts slice toward the limits of its protocol, or returns an error and counts nothing.
+func (e *Execution) chargeWork(slice *types.Slice) error {
+	switch view := e.parent.view; {
+	case view.Protocol >= types.Protocol4:
+		work := e.work + slice.GetWork()
+		if work > view.Parameters.MaxBlockWork {
+			return fmt.Errorf("brings the work to %d, and %s is %d", work, types.MaxBlockWorkName, view.Parameters.MaxBlockWork)
+		}
+		e.work = work
+	case slices.ContainsFunc(slice.Bundles, func(bundle *types.Bundle) bool { return !bundle.IsLegacy() }):
+		return fmt.Errorf("has a bundle, which protocol %d lacks", view.Protocol)
+	case view.Protocol != types.Protocol1 && !e.budget.TryAdd(slice.Batches...):
+		return fmt.Errorf("exceeds the limit of %d rows, or of %d rows for one firm", e.budget.MaxRows, e.budget.MaxFirmRows)
+	}
+	return nil
 }
 
 // CheckBlock checks every validity rule of block, all of whose slices were added, except batch and
@@ -154,6 +177,9 @@ func (e *Execution) checkBlock(block *types.Block) error {
 	}
 	if err := e.checkHeader(&block.Header); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidBlock, err)
+	}
+	if e.parent.view.IsProtocol4Due && block.Report.IsUpgradeMarker() && len(block.Slices) > 0 {
+		return fmt.Errorf("%w: it has the marker of protocol 4 and %d slices, expected none", ErrInvalidBlock, len(block.Slices))
 	}
 	if err := e.checkDeadlines(block); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidBlock, err)

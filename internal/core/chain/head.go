@@ -19,6 +19,8 @@ type head struct {
 	history   historyAccumulator
 	// parentContext is zero at height 1. Participation data signs its confirm statement.
 	parentContext types.Context
+	// recentHashes is empty before types.Protocol4.
+	recentHashes  recentHashes
 	remainderHash types.Hash
 	stopPolicy    stopPolicy
 }
@@ -36,12 +38,16 @@ func (h *head) completeView(roots ledger.Roots) {
 	view.Parameters, view.Excluded = h.directory.Parameters, h.directory.GetConvicted(view.Validators)
 	view.Protocol = h.getProtocol()
 	view.IsProtocol3Due = view.Protocol == types.Protocol2 && h.isAtStop(types.Protocol3Upgrade)
+	view.IsProtocol4Due = view.Protocol == types.Protocol3 && h.directory.Stop.Height == view.GetHeight() && types.IsProtocol4Upgrade(h.directory.Stop.Upgrade)
 	view.IsStopped, view.Demoted = h.isStopped(), view.SelectDemoted()
 	registryHash := h.registry.GetHash()
 	remainder := codec.AppendBytes(h.parentContext.AppendTo(slices.Concat(roots.Remainder[:], registryHash[:])), view.Absent)
 	if context.Version != types.ContextVersion1 {
 		remainder = view.Reports.AppendTo(remainder)
 		remainder = view.Penalties.AppendTo(remainder)
+	}
+	if context.Version >= types.ContextVersion4 {
+		remainder = h.recentHashes.appendTo(remainder)
 	}
 	h.remainderHash = crypto.HashTagged("zuvaro/chain/v1", remainder)
 	context.StateRoot = types.HashState(roots.Accounts, h.remainderHash)
@@ -86,7 +92,7 @@ func (h *head) withStopPolicy(policy stopPolicy) *head {
 	copied.view = &schedule.View{
 		ChainID: view.ChainID, Protocol: view.Protocol, Context: view.Context, Parameters: view.Parameters, Validators: view.Validators,
 		NextValidators: view.NextValidators, Reports: view.Reports, Absent: view.Absent, Excluded: view.Excluded, IsStopped: copied.isStopped(),
-		Penalties: view.Penalties, Demoted: view.Demoted, IsProtocol3Due: view.IsProtocol3Due,
+		Penalties: view.Penalties, Demoted: view.Demoted, IsProtocol3Due: view.IsProtocol3Due, IsProtocol4Due: view.IsProtocol4Due,
 	}
 	return &copied
 }
@@ -123,6 +129,12 @@ func (h *head) deriveSuccessor(block *types.Block, directory *ledger.Directory, 
 	}
 	if h.view.IsProtocol3Due && block.Report.IsUpgradeMarker() {
 		next.directory = next.directory.WithProtocol(types.Protocol3)
+	}
+	if h.view.IsProtocol4Due && block.Report.IsUpgradeMarker() {
+		next.directory = next.directory.WithProtocol(types.Protocol4)
+	}
+	if next.directory.Protocol >= types.Protocol4 {
+		view.Context.Version, next.recentHashes = types.ContextVersion4, h.recentHashes.addBlock(blockHash, h.view.Parameters.ReferenceWindow)
 	}
 	deriveAbsence(h.view, view, block)
 	view.Penalties = h.view.GetPenaltiesAfter(block)

@@ -86,6 +86,9 @@ func (h *head) encode() []byte {
 	if view.Context.Version != types.ContextVersion1 {
 		buffer = view.Penalties.AppendTo(view.Reports.AppendTo(buffer))
 	}
+	if view.Context.Version >= types.ContextVersion4 {
+		buffer = h.recentHashes.appendTo(buffer)
+	}
 	return codec.AppendBytes(buffer, h.registry.Encode())
 }
 
@@ -108,6 +111,9 @@ func readHead(reader *codec.Reader) *head {
 	}
 	if view.Context.Version != types.ContextVersion1 && view.Validators != nil {
 		view.Reports, view.Penalties = schedule.ReadReports(reader, view.Validators.GetCount()), schedule.ReadPenalties(reader)
+	}
+	if view.Context.Version >= types.ContextVersion4 {
+		decoded.recentHashes = codec.ReadList(reader, types.MaxReferenceWindow, types.ReadHash)
 	}
 	var err error
 	if decoded.registry, err = evidence.DecodeRegistry(reader.ReadBytes(math.MaxInt32)); err != nil {

@@ -64,6 +64,9 @@ func NewState(genesis *types.Genesis, accountsFile io.Reader, scheme types.Schem
 			Version: genesis.GetContextVersion(), Height: 1, ParentHash: chainID, ParentTime: genesis.Time, ResultsRoot: crypto.HashMerkleRoot(0, nil),
 		},
 	}}
+	if first.directory.Protocol >= types.Protocol4 {
+		first.recentHashes = recentHashes{chainID}
+	}
 	return assembleState(genesisLedger, first, scheme), nil
 }
 
@@ -218,26 +221,61 @@ func (s *State) FindReference(firm types.FirmID, query types.ReferenceQuery) (ty
 	return s.ledger.FindReference(firm, query)
 }
 
-// CheckBatch reports why the next block should not include batch. It checks no signature. Of several
-// causes it returns the first of ErrBatchCommitted, ErrBatchExpired, ErrUnauthorized, ErrBatchEarly and
-// ErrUndetectedLookalike. The last is no validity rule: it only keeps an honest proposer from including the batch.
+// CheckBatch reports why the next block should not include batch. It checks no signature. Of several causes it returns the
+// first of ErrBatchCommitted, ErrBatchExpired, ErrOtherBranch, ErrUnauthorized, ErrBatchEarly and ErrUndetectedLookalike.
+// The last is no validity rule: it only keeps an honest proposer from including the batch.
 func (s *State) CheckBatch(batch *types.Batch) error {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	position, isCommitted := s.ledger.FindBatch(batch.ID)
-	current := s.head.Load()
-	height, window := current.view.GetHeight(), current.view.Parameters.ReferenceWindow
-	switch protocolErr := s.checkWindowProtocol(batch); {
-	case isCommitted:
+	return s.checkBatch(batch)
+}
+
+// CheckBundle reports why the next block should not include bundle: the error of CheckBatch for one of its batches, or that of
+// CheckAttesters. A committed batch only repeats, so it is a cause only if all are committed or it has left its window.
+func (s *State) CheckBundle(bundle *types.Bundle) error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	committedCount := 0
+	for _, batch := range bundle.Batches {
+		err := s.checkBatch(batch)
+		if errors.Is(err, ErrBatchCommitted) {
+			if committedCount++; committedCount < len(bundle.Batches) && s.checkValidity(batch) == nil {
+				continue
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return s.CheckAttesters(bundle)
+}
+
+func (s *State) checkBatch(batch *types.Batch) error {
+	if position, isCommitted := s.ledger.FindBatch(batch.ID); isCommitted {
 		return fmt.Errorf("%w at height %d", ErrBatchCommitted, position.Height)
-	case batch.CheckedHeight < height && !batch.IsInWindow(height, window):
-		return fmt.Errorf("%w: checked height %d is more than %d below height %d", ErrBatchExpired, batch.CheckedHeight, window, height)
-	case protocolErr != nil:
-		return fmt.Errorf("%w: %w", ErrBatchExpired, protocolErr)
-	case !current.directory.IsAuthorized(batch):
+	}
+	err := s.checkValidity(batch)
+	if (err == nil || errors.Is(err, ErrBatchEarly)) && !s.head.Load().directory.IsAuthorized(batch) {
 		return fmt.Errorf("%w: a signer is not a key of its firm with the needed role", ErrUnauthorized)
-	case batch.CheckedHeight >= height:
-		return fmt.Errorf("%w: it is %d, and the last committed height is %d", ErrBatchEarly, batch.CheckedHeight, height-1)
+	}
+	if err != nil {
+		return err
 	}
 	return s.checkLookalikes(batch)
+}
+
+// checkValidity reports why batch would make the next block invalid. It requires the read lock.
+func (s *State) checkValidity(batch *types.Batch) error {
+	current := s.head.Load()
+	height, window := current.view.GetHeight(), current.view.Parameters.ReferenceWindow
+	if batch.CheckedHeight >= height {
+		return fmt.Errorf("%w: it is %d, and the last committed height is %d", ErrBatchEarly, batch.CheckedHeight, height-1)
+	}
+	if !batch.IsInWindow(height, window) {
+		return fmt.Errorf("%w: checked height %d is more than %d below height %d", ErrBatchExpired, batch.CheckedHeight, window, height)
+	}
+	if err := s.checkWindowProtocol(batch); err != nil {
+		return fmt.Errorf("%w: %w", ErrBatchExpired, err)
+	}
+	return current.checkCheckedBlock(batch)
 }

@@ -43,7 +43,7 @@ func (s *State) checkRegistrationProtocol(batch *types.Batch) error {
 		if stop.Upgrade != types.Protocol3Upgrade || batch.CheckedHeight >= stop.Height {
 			continue
 		}
-		if decoded, err := action.Decode(batch.Action); err == nil && action.OmitsOwnershipProof(decoded) {
+		if decoded, err := action.DecodeInProtocol(batch.Action, current.view.Protocol); err == nil && action.OmitsOwnershipProof(decoded) {
 			return fmt.Errorf("checked height is %d, expected at least %d for a registration without an ownership proof since the upgrade to protocol 3",
 				batch.CheckedHeight, stop.Height)
 		}

@@ -77,7 +77,7 @@ func (e *Execution) PreviewAction(signer types.Signer, reference string, payload
 }
 
 func (e *actionExecution) executePayload(payload []byte) *Refusal {
-	decoded, err := action.Decode(payload)
+	decoded, err := action.DecodeInProtocol(payload, e.view.Protocol)
 	if err != nil {
 		return newRefusal(types.StatusInvalidAction, "%v", err)
 	}

@@ -12,7 +12,7 @@ func (d *Directory) FindDeadline(batch *types.Batch) (deadline types.Time, isFou
 	if batch.Kind != types.ActionBatch {
 		return 0, false
 	}
-	decoded, err := action.Decode(batch.Action)
+	decoded, err := action.DecodeInProtocol(batch.Action, d.Protocol)
 	if err != nil {
 		return 0, false
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -102,6 +103,9 @@ func newDirectory(genesis *types.Genesis) (*Directory, error) {
 	directory := &Directory{Parameters: genesis.Parameters, BondAsset: genesis.BondAsset, Auditors: genesis.Auditors, Roster: genesis.Validators}
 	if protocol := types.ProtocolVersion(genesis.Version); protocol >= types.Protocol3 {
 		directory.Protocol = protocol
+	}
+	if directory.Protocol >= types.Protocol4 {
+		directory.Parameters.MaxBlockWork = cmp.Or(genesis.Parameters.MaxBlockWork, types.DefaultMaxBlockWork)
 	}
 	for _, entry := range genesis.Assets {
 		issuer, _ := genesis.FindFirm(entry.Issuer)

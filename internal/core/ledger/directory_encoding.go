@@ -45,6 +45,8 @@ func ReadDirectory(reader *codec.Reader) *Directory {
 	var protocol types.ProtocolVersion
 	if reader.SkipPrefix(byte(types.Protocol3)) {
 		protocol = types.Protocol3
+	} else if reader.SkipPrefix(byte(types.Protocol4)) {
+		protocol = types.Protocol4
 	}
 	directory := &Directory{
 		Protocol: protocol, Parameters: types.ReadParameters(reader), BondAsset: types.ReadAsset(reader),
@@ -103,15 +105,18 @@ func readEnactedProposal(reader *codec.Reader) EnactedProposal {
 	return EnactedProposal{Hash: types.ReadHash(reader), Deadline: types.ReadTime(reader)}
 }
 
-// checkedRowsBit is set in the encoded state of a group with areRowsChecked.
-const checkedRowsBit GroupState = 0x80
+// These bits are set in the encoded state of a group with areRowsChecked and with isExpiredByUpgrade.
+const (
+	checkedRowsBit   GroupState = 0x80
+	upgradeExpiryBit GroupState = 0x40
+)
 
 func (g *PendingGroup) appendTo(buffer []byte) []byte {
 	buffer = g.AppendTo(codec.AppendBytes(append(buffer, g.ID[:]...), g.Reference))
 	buffer = codec.AppendList(buffer, g.Approvals, func(signer *types.Signer, buffer []byte) []byte {
 		return types.AppendPublicKey(&signer.Key, binary.BigEndian.AppendUint16(buffer, uint16(signer.Firm)))
 	})
-	buffer = append(buffer, byte(g.state|checkedRowsBit*GroupState(toInteger(g.areRowsChecked))))
+	buffer = append(buffer, byte(g.state|checkedRowsBit*GroupState(toInteger(g.areRowsChecked))|upgradeExpiryBit*GroupState(toInteger(g.isExpiredByUpgrade))))
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, uint64(g.End.Height)), g.End.Index)
 }
 
@@ -123,7 +128,8 @@ func readPendingGroup(reader *codec.Reader) *PendingGroup {
 		}),
 		state: GroupState(reader.ReadUint8()), End: types.Position{Height: types.ReadHeight(reader), Index: reader.ReadUint32()},
 	}
-	group.state, group.areRowsChecked = group.state&^checkedRowsBit, group.state >= checkedRowsBit
+	group.areRowsChecked, group.isExpiredByUpgrade = group.state&checkedRowsBit != 0, group.state&upgradeExpiryBit != 0
+	group.state &^= checkedRowsBit | upgradeExpiryBit
 	if group.state > GroupExpired {
 		reader.Fail("group %s has state %d", group.ID, uint8(group.state))
 	}

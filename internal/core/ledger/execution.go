@@ -47,7 +47,7 @@ func (l *Ledger) Begin(view *schedule.View, offenses OffenseRegistry, scheme typ
 		ledger: l, view: view, offenses: offenses, directory: l.directory, scheme: scheme,
 		accounts:   accountOverlay{base: &l.accounts, accountCount: len(l.accounts.records)},
 		references: windowOverlay{base: &l.window}, hasProtocol1Keys: l.window.hasProtocol1Keys(),
-		results: newResults(key),
+		results: newResults(key, &view.Context),
 	}
 	if view.Protocol >= types.Protocol3 {
 		execution.expireGroups()

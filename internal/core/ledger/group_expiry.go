@@ -35,7 +35,23 @@ func (e *Execution) expireGroups() {
 
 // IsExpiryDue reports whether the group has expired for a block whose parent has parentTime, and no block has recorded that.
 func (g *PendingGroup) IsExpiryDue(parentTime types.Time) bool {
-	return g.state == GroupPending && parentTime >= g.Deadline
+	return g.state == GroupPending && (parentTime >= g.Deadline || g.isExpiredByUpgrade)
+}
+
+// expireUncheckedGroups ends the pending groups from before Protocol3, since a lookalike of one of their rows may have executed.
+// The following blocks record that as they do any expiry.
+func (d *Directory) expireUncheckedGroups() {
+	for firmIndex := range d.Firms {
+		groups := slices.Clone(d.Firms[firmIndex].Groups)
+		for index, group := range groups {
+			if group.state == GroupPending && !group.areRowsChecked {
+				expired := *group
+				expired.isExpiredByUpgrade = true
+				groups[index] = expired.seal()
+			}
+		}
+		d.Firms[firmIndex].Groups = groups
+	}
 }
 
 // isEvictable reports whether a new post may replace group. From Protocol3 on, the rows of an expired group must have their outcomes first.

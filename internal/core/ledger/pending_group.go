@@ -42,7 +42,9 @@ type PendingGroup struct {
 	state GroupState
 	// areRowsChecked says that the post was in Protocol3 or later, so that no lookalike of a row can have executed.
 	areRowsChecked bool
-	hash           types.Hash
+	// isExpiredByUpgrade says that the group was pending without areRowsChecked at the upgrade to Protocol4, which acts as its deadline.
+	isExpiredByUpgrade bool
+	hash               types.Hash
 }
 
 // GetState returns the state for a block whose parent has parentTime.

@@ -20,6 +20,7 @@ type Results struct {
 	// saltKey derives each salt that setRowSalts does not replace: the AES encryption of its 128-bit index.
 	saltKey       saltKey
 	getSaltCipher func() cipher.Block
+	isOfProtocol4 bool
 	batches       []*types.Batch
 	// firstIndexes[i] is the index of the first outcome of batches[i].
 	firstIndexes []uint32
@@ -38,8 +39,11 @@ type Results struct {
 	batchIndex map[types.Hash]int
 }
 
-func newResults(key saltKey) *Results {
-	return &Results{saltKey: key, getSaltCipher: sync.OnceValue(func() cipher.Block { return newSaltCipher(key) })}
+func newResults(key saltKey, context *types.Context) *Results {
+	return &Results{
+		saltKey: key, getSaltCipher: sync.OnceValue(func() cipher.Block { return newSaltCipher(key) }),
+		isOfProtocol4: context.Version >= types.ContextVersion4,
+	}
 }
 
 // appendBatch adds the batch's own outcomes, and returns their statuses for the caller to fill.

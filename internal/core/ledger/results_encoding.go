@@ -58,7 +58,7 @@ func DecodeResults(block *types.Block, data []byte) (*Results, error) {
 		}
 		var key saltKey
 		reader.ReadInto(key[:])
-		results := newResults(key)
+		results := newResults(key, &block.Header.Context)
 		if hasExpiredRows {
 			results.readExpiredRows(reader)
 		}

@@ -55,7 +55,7 @@ func appendRandomBatch(t *testing.T, results *Results, random *rand.Rand) {
 
 func TestResultsTreeEqualsTheMerkleTreeOfTheOutcomes(t *testing.T) {
 	for batchCount := range 60 {
-		random, results := rand.New(rand.NewPCG(uint64(batchCount), 1)), newResults(saltKey{byte(batchCount)})
+		random, results := rand.New(rand.NewPCG(uint64(batchCount), 1)), newResults(saltKey{byte(batchCount)}, new(types.Context))
 		for range batchCount {
 			if appendRandomBatch(t, results, random); random.IntN(4) == 0 {
 				results.hashLeaves()
@@ -78,7 +78,7 @@ func TestResultsTreeEqualsTheMerkleTreeOfTheOutcomes(t *testing.T) {
 }
 
 func TestGetFirmOutcomesYieldsExactlyThoseOfTheSelectedFirms(t *testing.T) {
-	random, results := rand.New(rand.NewPCG(1, 2)), newResults(saltKey{})
+	random, results := rand.New(rand.NewPCG(1, 2)), newResults(saltKey{}, new(types.Context))
 	for range 100 {
 		appendRandomBatch(t, results, random)
 	}
@@ -114,7 +114,7 @@ func BenchmarkResults(b *testing.B) {
 		batches[index] = decodeUnsigned(b, body)
 	}
 	buildResults := func() *Results {
-		results := newResults(saltKey{})
+		results := newResults(saltKey{}, new(types.Context))
 		for run := range slices.Chunk(batches, 8) {
 			for _, batch := range run {
 				fillStatuses(results.appendBatch(batch), types.StatusSettled)

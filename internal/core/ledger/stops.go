@@ -14,8 +14,12 @@ import (
 func (d *Directory) WithProtocol(protocol types.ProtocolVersion) *Directory {
 	next := d.clone()
 	next.Protocol = protocol
-	if protocol == types.Protocol3 {
+	switch protocol {
+	case types.Protocol3:
 		next.initializeOffenseCounts()
+	case types.Protocol4:
+		next.Parameters.MaxBlockWork = types.DefaultMaxBlockWork
+		next.expireUncheckedGroups()
 	}
 	return next.seal()
 }
@@ -36,7 +40,7 @@ func (e *actionExecution) scheduleStop(stop *action.ScheduleStop) *Refusal {
 		case d.Stop.Height > height && d.Stop.Upgrade != stop.Upgrade:
 			return newRefusal(types.StatusNotPermitted, "the stop of upgrade %q would cancel that of %q at height %d; wait for that stop, or cancel it first with %s=0",
 				stop.Upgrade, d.Stop.Upgrade, d.Stop.Height, d.Stop.Upgrade)
-		case stop.Height != 0 && types.IsProtocolUpgrade(stop.Upgrade):
+		case stop.Height != 0 && types.IsProtocolUpgrade(stop.Upgrade) && (e.view.Protocol >= types.Protocol4 || !types.IsProtocol4Upgrade(stop.Upgrade)):
 			return newRefusal(types.StatusAlreadyExists, "the chain runs protocol %d already, so it would not stop for %q; choose another name", e.view.Protocol, stop.Upgrade)
 		case stop.Height != 0 && slices.ContainsFunc(passedStops, func(passed action.ScheduleStop) bool { return passed.Upgrade == stop.Upgrade }):
 			return newRefusal(types.StatusAlreadyExists, "the chain has passed a stop of upgrade %q, so it would not stop again; choose another name", stop.Upgrade)

@@ -12,7 +12,7 @@ import (
 func getProtocolMarker(protocol types.ProtocolVersion, height types.Height) (key windowKey) {
 	binary.BigEndian.PutUint64(key[:], uint64(height))
 	copy(key[8:], "window/")
-	key[len(key)-1] = '0' + byte(protocol)
+	key[len(key)-1] = '0' + byte(min(protocol, types.Protocol3)) // Protocol4 has the keys of Protocol3.
 	return key
 }
 
@@ -31,7 +31,7 @@ func (w *referenceWindow) hasProtocol1Keys() bool {
 // GetLastOutdatedHeight returns the highest height with entries in the window whose protocol is Protocol1, or
 // earlier than that of the next block, or 0. Up to that height, FindReference and execution miss lookalikes.
 func (l *Ledger) GetLastOutdatedHeight() types.Height {
-	heights, protocol := l.window.heights, max(l.directory.Protocol, types.Protocol2)
+	heights, protocol := l.window.heights, min(max(l.directory.Protocol, types.Protocol2), types.Protocol3)
 	count := sort.Search(len(heights), func(index int) bool { return heights[index].getProtocol() >= protocol })
 	if count == 0 {
 		return 0

@@ -36,6 +36,9 @@ type View struct {
 	// IsProtocol3Due is set at the stop of types.Protocol3Upgrade. This height's block follows types.Protocol2, and the
 	// next one types.Protocol3 if this one has the upgrade marker.
 	IsProtocol3Due bool
+	// IsProtocol4Due is set in types.Protocol3 at a stop for which types.IsProtocol4Upgrade holds. The next block follows
+	// types.Protocol4 if this one has the upgrade marker, with which it has no slice.
+	IsProtocol4Due bool
 
 	wheelOnce sync.Once
 	// wheel lists the validators grouped by firm, and wheelEnds their cumulative powers.

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
@@ -35,27 +34,46 @@ func (v *Verifier) getSlot(digest *types.Hash) *types.Hash {
 
 // VerifyBatches returns what types.VerifyBatches does. Concurrent calls never wait for each other's signature checks.
 func (v *Verifier) VerifyBatches(batches []*types.Batch) (invalidIndexes []int) {
-	digests := make([]types.Hash, len(batches))
-	var preimage []byte
-	for index, batch := range batches {
-		// The id does not cover the signatures and the attestations.
-		preimage = append(append(preimage[:0], batch.ID[:]...), batch.GetSignatureBytes()...)
-		preimage = append(preimage, batch.Bytes[len(batch.GetSignedBytes()):]...)
-		digests[index] = crypto.HashBytes(preimage)
+	return verifyItems(v, batches)
+}
+
+// VerifyBundles checks the signatures of the entry nodes, the attesters and the batches together. It returns the ascending
+// indexes of the bundles with an invalid one.
+func (v *Verifier) VerifyBundles(bundles []*types.Bundle) (invalidIndexes []int) {
+	var items []types.Signed
+	var owners []int
+	for index, bundle := range bundles {
+		if !bundle.IsLegacy() {
+			items, owners = append(items, bundle), append(owners, index)
+		}
+		for _, batch := range bundle.Batches {
+			items, owners = append(items, batch), append(owners, index)
+		}
+	}
+	for _, index := range verifyItems(v, items) {
+		invalidIndexes = append(invalidIndexes, owners[index])
+	}
+	return slices.Compact(invalidIndexes)
+}
+
+func verifyItems[T types.Signed](v *Verifier, items []T) (invalidIndexes []int) {
+	digests := make([]types.Hash, len(items))
+	for index, item := range items {
+		digests[index] = item.GetDigest()
 	}
 	unknownIndexes := v.findUnknown(digests)
-	unknownBatches := make([]*types.Batch, len(unknownIndexes))
+	unknownItems := make([]T, len(unknownIndexes))
 	for offset, index := range unknownIndexes {
-		unknownBatches[offset] = batches[index]
+		unknownItems[offset] = items[index]
 	}
-	for _, offset := range types.VerifyBatches(v.chainID, unknownBatches) {
+	for _, offset := range types.VerifySignatures(v.chainID, unknownItems) {
 		invalidIndexes = append(invalidIndexes, unknownIndexes[offset])
 	}
 	v.addValid(digests, unknownIndexes, invalidIndexes)
 	return invalidIndexes
 }
 
-// GetVerifiedCount returns how many batches have had their signatures checked, and were not just looked up.
+// GetVerifiedCount returns how many batches and bundles have had their signatures checked, and were not just looked up.
 func (v *Verifier) GetVerifiedCount() uint64 {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()

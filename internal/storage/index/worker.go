@@ -55,7 +55,7 @@ func (x *Index) runWorker(ctx context.Context) {
 			if height := result.Block.GetHeight(); !x.followsShortGap(height) {
 				err = x.addBlock(ctx, &result.Block.Header, result.Results)
 			}
-			if result.Block.Header.Context.Version == types.ContextVersion2 {
+			if result.Block.Header.Context.Version != types.ContextVersion1 {
 				removeProtocol1Database()
 			}
 			isBehind = true // addNextStoredHeight looks for a gap.

@@ -33,7 +33,16 @@ func (f *Fixture) NewProposal(title string, voters []types.FirmID, changes ...ac
 
 // UpgradeToProtocol3 commits the two blocks that move state to types.Protocol3: the vote, and the block at the stop.
 func (f *Fixture) UpgradeToProtocol3(state *chain.State) []*chain.Result {
+	return f.passStop(state, types.Protocol3Upgrade)
+}
+
+// UpgradeToProtocol4 is UpgradeToProtocol3 for a state of types.Protocol3.
+func (f *Fixture) UpgradeToProtocol4(state *chain.State) []*chain.Result {
+	return f.passStop(state, types.Protocol4Upgrade)
+}
+
+func (f *Fixture) passStop(state *chain.State, upgrade string) []*chain.Result {
 	height := state.GetView().GetHeight()
-	proposal := f.NewProposal("upgrade", nil, &action.ScheduleStop{Height: height + 1, Upgrade: types.Protocol3Upgrade})
-	return []*chain.Result{CommitBatches(state, f.SignAction(GetSigners(0)[0], height-1, types.Protocol3Upgrade, proposal)), CommitBatches(state)}
+	proposal := f.NewProposal("upgrade", nil, &action.ScheduleStop{Height: height + 1, Upgrade: upgrade})
+	return []*chain.Result{CommitBatches(state, f.SignAction(GetSigners(0)[0], height-1, upgrade, proposal)), CommitBatches(state)}
 }

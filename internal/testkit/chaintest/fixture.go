@@ -162,14 +162,14 @@ func (f *Fixture) SignTransfers(firm types.FirmID, checkedHeight types.Height, t
 	return f.SignBody(types.BatchBody{Kind: types.TransferBatch, CheckedHeight: checkedHeight, Transfers: transfers}, GetSigners(firm)...)
 }
 
-// NewBlock returns the block that follows view one second later, with batches in one slice.
+// NewBlock returns the block that follows view one second later, with NewSlice of batches.
 func NewBlock(view *schedule.View, batches []*types.Batch, evidence ...types.Evidence) *types.Block {
 	var slices []*types.Slice
 	if len(batches) > 0 {
-		slices = append(slices, types.NewSlice(batches))
+		slices = append(slices, NewSlice(view, batches...))
 	}
 	block := types.NewBlock(view.Context, view.Context.ParentTime+1000, 0, slices, evidence, nil)
-	if view.IsProtocol3Due {
+	if view.IsProtocol3Due || view.IsProtocol4Due {
 		return block.WithUpgradeMarker()
 	}
 	return block

@@ -1,0 +1,172 @@
+package types
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+)
+
+// Limits of one bundle. Any one batch fits them with MaxBatchAttestations attestations.
+const (
+	MaxBundleBatches      = 1024
+	MaxBundleBytes        = 768 << 10
+	MaxBundleWork    Work = 32_768
+)
+
+// bundlePrefix is the first byte of a bundle. No batch starts with it, so no bundle has the id of a batch.
+const bundlePrefix = 0x80
+
+// Bundle is the immutable unit of attestation, relay, pools and slices: the transfer batches of one firm, or one group, or
+// one action, signed by the entry node that gathered them. It has no height, so each batch keeps its own window.
+//
+// An entry of a block before Protocol4 is a legacy bundle: one batch that carries its own attestations, and no entry node.
+type Bundle struct {
+	Batches []*Batch
+	// EntryNode is the node key that signed the bundle. For a firm without Attestations, that signature is the attestation,
+	// and must be of one of the firm's validators.
+	EntryNode crypto.Ed25519PublicKey
+	// Attestations sign ID. Each covers every batch up to that batch's checked height.
+	Attestations []Attestation
+	// ID is HashBundle of EntryNode and Batches. In a legacy bundle it is the id of the batch.
+	ID Hash
+	// Bytes is the encoding.
+	Bytes []byte
+
+	// suffix is the part of Bytes that ID does not cover.
+	suffix []byte
+}
+
+// HashBundle returns the id of the bundle in which entryNode gathers batches. It covers their signatures.
+func HashBundle(entryNode crypto.Ed25519PublicKey, batches []*Batch) Hash {
+	return crypto.HashBytes(encodeBundleBody(entryNode, batches, 0))
+}
+
+func encodeBundleBody(entryNode crypto.Ed25519PublicKey, batches []*Batch, spareCapacity int) []byte {
+	size := 1 + len(entryNode) + binary.MaxVarintLen32 + spareCapacity
+	for _, batch := range batches {
+		size += binary.MaxVarintLen32 + len(batch.Bytes)
+	}
+	buffer := append(append(make([]byte, 0, size), bundlePrefix), entryNode[:]...)
+	return codec.AppendList(buffer, batches, func(batch **Batch, buffer []byte) []byte { return codec.AppendBytes(buffer, (*batch).Bytes) })
+}
+
+// NewBundle signs batches, with attestations of their HashBundle, as the entry node with nodeKey. The caller has checked the
+// references of each firm for which it passes no attestation.
+func NewBundle(chainID Hash, nodeKey *crypto.Ed25519PrivateKey, batches []*Batch, attestations ...Attestation) (*Bundle, error) {
+	bundle := &Bundle{Batches: slices.Clone(batches), EntryNode: nodeKey.GetPublicKey(), Attestations: slices.Clone(attestations)}
+	body := encodeBundleBody(bundle.EntryNode, batches, binary.MaxVarintLen32+len(attestations)*attestationSize+signatureSize)
+	bundle.ID = crypto.HashBytes(body)
+	encoded := codec.AppendList(body, attestations, (*Attestation).appendTo)
+	signature := nodeKey.Sign(getBundleSigningBytes(chainID, bundle.ID, encoded[len(body):]))
+	bundle.Bytes = append(encoded, signature[:]...)
+	bundle.suffix = bundle.Bytes[len(body):]
+	if err := bundle.validate(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return bundle, nil
+}
+
+// getBundleSigningBytes covers the attestations, so a relay can neither vary them nor make the entry node the attester.
+func getBundleSigningBytes(chainID, id Hash, encodedAttestations []byte) []byte {
+	return append(append(NewSigningBytes("zuvaro/bundle/v1", chainID), id[:]...), encodedAttestations...)
+}
+
+// AsLegacyBundle returns the batch as an entry of a block before Protocol4.
+func (b *Batch) AsLegacyBundle() *Bundle {
+	return &Bundle{Batches: []*Batch{b}, Attestations: b.Attestations, ID: b.ID, Bytes: b.Bytes, suffix: b.getSuffix()}
+}
+
+// IsLegacy reports whether the bundle is an entry of a block before Protocol4.
+func (b *Bundle) IsLegacy() bool { return b.Bytes[0] != bundlePrefix }
+
+// DecodeBundle decodes a bundle, legacy or not. The result aliases data, which the caller must not modify afterwards.
+func DecodeBundle(data []byte) (*Bundle, error) {
+	reader := codec.NewReader(data)
+	if !reader.SkipPrefix(bundlePrefix) {
+		batch, err := decodeBatchInPlace(data)
+		if err != nil {
+			return nil, err
+		}
+		return batch.AsLegacyBundle(), nil
+	}
+	if len(data) > MaxBundleBytes {
+		return nil, fmt.Errorf("%w: bundle has %d bytes, the limit is %d", ErrMalformed, len(data), MaxBundleBytes)
+	}
+	bundle := &Bundle{Bytes: data, EntryNode: ReadPublicKey(reader)}
+	bundle.Batches = make([]*Batch, reader.ReadCount(MaxBundleBatches, MinBatchBytes))
+	for index := 0; index < len(bundle.Batches) && reader.GetError() == nil; index++ {
+		var err error
+		if bundle.Batches[index], err = decodeBatchInPlace(reader.ReadBytes(MaxBatchBytes)); err != nil {
+			reader.Fail("batch %d: %w", index, err)
+		}
+	}
+	bodySize := reader.GetOffset()
+	bundle.Attestations = readAttestationList(reader)
+	reader.ReadFixed(signatureSize)
+	if err := reader.Finish(); err != nil {
+		return nil, err
+	}
+	if err := bundle.validate(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	bundle.ID, bundle.suffix = crypto.HashBytes(data[:bodySize]), data[bodySize:]
+	return bundle, nil
+}
+
+func (b *Bundle) validate() error {
+	switch {
+	case len(b.Batches) == 0:
+		return errors.New("bundle has no batch")
+	case len(b.Batches) > MaxBundleBatches || len(b.Attestations) > MaxBatchAttestations || len(b.Bytes) > MaxBundleBytes || b.GetWork() > MaxBundleWork:
+		return fmt.Errorf("bundle has %d batches, %d attestations, %d bytes and work %d, the limits are %d, %d, %d and %d",
+			len(b.Batches), len(b.Attestations), len(b.Bytes), b.GetWork(), MaxBundleBatches, MaxBatchAttestations, MaxBundleBytes, MaxBundleWork)
+	}
+	ids := make(map[Hash]struct{}, len(b.Batches))
+	for index, batch := range b.Batches {
+		ids[batch.ID] = struct{}{}
+		switch {
+		case len(ids) <= index:
+			return fmt.Errorf("batch %d of the bundle repeats an earlier one", index)
+		case len(batch.Attestations) > 0:
+			return fmt.Errorf("batch %d of the bundle has attestations of its own", index)
+		case len(b.Batches) > 1 && (batch.Kind != TransferBatch || batch.Signers[0].Firm != b.GetFirm()):
+			return fmt.Errorf("batch %d of %d in the bundle is no transfer batch of firm %d", index, len(b.Batches), b.GetFirm())
+		}
+	}
+	return nil
+}
+
+// GetFirm returns the firm of the first signer.
+func (b *Bundle) GetFirm() FirmID { return b.Batches[0].Signers[0].Firm }
+
+// GetKind returns the kind of the batches.
+func (b *Bundle) GetKind() BatchKind { return b.Batches[0].Kind }
+
+// ListRowFirms returns each firm that owns a reference of the bundle, once.
+func (b *Bundle) ListRowFirms() []FirmID { return b.Batches[0].ListRowFirms() }
+
+// GetDigest returns a hash that covers every byte, unlike ID. Pools and verification caches use it as their key.
+func (b *Bundle) GetDigest() Hash { return hashWithSuffix(b.ID, b.suffix) }
+
+func hashWithSuffix(id Hash, suffix []byte) Hash {
+	var buffer [256]byte
+	return crypto.HashBytes(append(append(buffer[:0], id[:]...), suffix...))
+}
+
+// AppendOwnSignatureChecks appends the checks of the entry node's signature and of the attestations, and none of the batches.
+// A legacy bundle has none of its own.
+func (b *Bundle) AppendOwnSignatureChecks(checks []crypto.Ed25519Check, chainID Hash) []crypto.Ed25519Check {
+	if b.IsLegacy() {
+		return checks
+	}
+	signatureOffset := len(b.suffix) - signatureSize
+	checks = append(checks, crypto.Ed25519Check{
+		Key: b.EntryNode, Message: getBundleSigningBytes(chainID, b.ID, b.suffix[:signatureOffset]),
+		Signature: crypto.Ed25519Signature(b.suffix[signatureOffset:]),
+	})
+	return appendAttestationChecks(checks, chainID, b.ID, b.Attestations)
+}
