@@ -27,6 +27,7 @@ const (
 	codeBatchExpired       = zuvarov1.ErrorCode_ERROR_CODE_BATCH_EXPIRED
 	codeReferenceUsed      = zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_USED
 	codeReferenceDamaged   = zuvarov1.ErrorCode_ERROR_CODE_REFERENCE_DAMAGED
+	codeOtherBranch        = zuvarov1.ErrorCode_ERROR_CODE_OTHER_BRANCH
 	codeOverloaded         = zuvarov1.ErrorCode_ERROR_CODE_OVERLOADED
 	codeNodeBehind         = zuvarov1.ErrorCode_ERROR_CODE_NODE_BEHIND
 	codeOutcomeUnknown     = zuvarov1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
@@ -47,6 +48,7 @@ var connectCodes = map[zuvarov1.ErrorCode]connect.Code{
 	codeBatchExpired:       connect.CodeFailedPrecondition,
 	codeReferenceUsed:      connect.CodeAlreadyExists,
 	codeReferenceDamaged:   connect.CodeInvalidArgument,
+	codeOtherBranch:        connect.CodeFailedPrecondition,
 	codeOverloaded:         connect.CodeResourceExhausted,
 	codeNodeBehind:         connect.CodeUnavailable,
 	codeOutcomeUnknown:     connect.CodeDeadlineExceeded,

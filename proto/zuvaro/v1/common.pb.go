@@ -60,6 +60,9 @@ const (
 	ErrorCode_ERROR_CODE_INTERNAL ErrorCode = 16
 	// An unused reference looks like what a spreadsheet leaves of another one. This node submitted no row.
 	ErrorCode_ERROR_CODE_REFERENCE_DAMAGED ErrorCode = 17
+	// The checked hash of the batch is not the hash of this node's block at the checked height. Either the signer
+	// took a wrong hash, or the chain has forked. Do not sign the rows again before you know which.
+	ErrorCode_ERROR_CODE_OTHER_BRANCH ErrorCode = 18
 )
 
 // Enum value maps for ErrorCode.
@@ -83,6 +86,7 @@ var (
 		15: "ERROR_CODE_INVALID_EVIDENCE",
 		16: "ERROR_CODE_INTERNAL",
 		17: "ERROR_CODE_REFERENCE_DAMAGED",
+		18: "ERROR_CODE_OTHER_BRANCH",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":         0,
@@ -103,6 +107,7 @@ var (
 		"ERROR_CODE_INVALID_EVIDENCE":    15,
 		"ERROR_CODE_INTERNAL":            16,
 		"ERROR_CODE_REFERENCE_DAMAGED":   17,
+		"ERROR_CODE_OTHER_BRANCH":        18,
 	}
 )
 
@@ -576,7 +581,7 @@ const file_zuvaro_v1_common_proto_rawDesc = "" +
 	"\x0ecredit_account\x18\x05 \x01(\x04R\rcreditAccount\x12\x16\n" +
 	"\x06amount\x18\x06 \x01(\x04R\x06amount\x12\x14\n" +
 	"\x05asset\x18\a \x01(\tR\x05asset\x12\x16\n" +
-	"\x06status\x18\b \x01(\tR\x06status*\xbf\x04\n" +
+	"\x06status\x18\b \x01(\tR\x06status*\xdc\x04\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aERROR_CODE_INVALID_REQUEST\x10\x01\x12\x1d\n" +
@@ -596,7 +601,8 @@ const file_zuvaro_v1_common_proto_rawDesc = "" +
 	"\x1eERROR_CODE_HISTORY_UNAVAILABLE\x10\x0e\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_EVIDENCE\x10\x0f\x12\x17\n" +
 	"\x13ERROR_CODE_INTERNAL\x10\x10\x12 \n" +
-	"\x1cERROR_CODE_REFERENCE_DAMAGED\x10\x11BBZ@github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1;zuvarov1b\x06proto3"
+	"\x1cERROR_CODE_REFERENCE_DAMAGED\x10\x11\x12\x1b\n" +
+	"\x17ERROR_CODE_OTHER_BRANCH\x10\x12BBZ@github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1;zuvarov1b\x06proto3"
 
 var (
 	file_zuvaro_v1_common_proto_rawDescOnce sync.Once

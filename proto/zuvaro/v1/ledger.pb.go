@@ -108,8 +108,13 @@ func (x *SubmitBatchesRequest) GetCheckedRule() uint32 {
 type SubmitBatchesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The blocks that the results refer to, except those sent in an earlier message of this stream.
-	Blocks        []*ConfirmedBlock `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	Results       []*BatchResult    `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
+	Blocks  []*ConfirmedBlock `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Results []*BatchResult    `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
+	// The current window of each firm for which the call has a correctly signed batch or a credential.
+	// A batch counts for the firm of its first signer.
+	Windows []*FirmWindow `protobuf:"bytes,3,rep,name=windows,proto3" json:"windows,omitempty"`
+	// The time from admission to commit above which the node shrinks its windows.
+	TargetDelayMs uint32 `protobuf:"varint,4,opt,name=target_delay_ms,json=targetDelayMs,proto3" json:"target_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +163,99 @@ func (x *SubmitBatchesResponse) GetResults() []*BatchResult {
 	return nil
 }
 
+func (x *SubmitBatchesResponse) GetWindows() []*FirmWindow {
+	if x != nil {
+		return x.Windows
+	}
+	return nil
+}
+
+func (x *SubmitBatchesResponse) GetTargetDelayMs() uint32 {
+	if x != nil {
+		return x.TargetDelayMs
+	}
+	return 0
+}
+
+// FirmWindow is the flow control of one firm at one node, in the units of work of docs/formats.md.
+//
+// A batch is admitted, which sends it to the validators, while admitted_work is below limit_work. Its commit,
+// expiry or drop frees that work. Further batches are queued, up to about limit_work for one connection, and are
+// admitted in order, with the connections taking turns. The rest is refused with ERROR_CODE_OVERLOADED before
+// any check, and so is the end of a queue whose window has shrunk. Admin actions have a separate window.
+//
+// A client should keep the work of its unanswered batches at about limit_work; one batch may always be sent.
+// All values are claims without a proof. A busy node proves its progress by the receipts of the connection's
+// oldest batches, in nearly every block. If there is none, send those batches to another node, whatever this one claims.
+type FirmWindow struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FirmId    uint32                 `protobuf:"varint,1,opt,name=firm_id,json=firmId,proto3" json:"firm_id,omitempty"`
+	LimitWork uint64                 `protobuf:"varint,2,opt,name=limit_work,json=limitWork,proto3" json:"limit_work,omitempty"`
+	// The work of all callers.
+	AdmittedWork  uint64 `protobuf:"varint,3,opt,name=admitted_work,json=admittedWork,proto3" json:"admitted_work,omitempty"`
+	QueuedWork    uint64 `protobuf:"varint,4,opt,name=queued_work,json=queuedWork,proto3" json:"queued_work,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FirmWindow) Reset() {
+	*x = FirmWindow{}
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FirmWindow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FirmWindow) ProtoMessage() {}
+
+func (x *FirmWindow) ProtoReflect() protoreflect.Message {
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FirmWindow.ProtoReflect.Descriptor instead.
+func (*FirmWindow) Descriptor() ([]byte, []int) {
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FirmWindow) GetFirmId() uint32 {
+	if x != nil {
+		return x.FirmId
+	}
+	return 0
+}
+
+func (x *FirmWindow) GetLimitWork() uint64 {
+	if x != nil {
+		return x.LimitWork
+	}
+	return 0
+}
+
+func (x *FirmWindow) GetAdmittedWork() uint64 {
+	if x != nil {
+		return x.AdmittedWork
+	}
+	return 0
+}
+
+func (x *FirmWindow) GetQueuedWork() uint64 {
+	if x != nil {
+		return x.QueuedWork
+	}
+	return 0
+}
+
 // BatchResult holds either outcomes or an error.
 type BatchResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -175,7 +273,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[2]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -187,7 +285,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[2]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -200,7 +298,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BatchResult) GetBatchIndex() uint32 {
@@ -242,7 +340,9 @@ type BatchOutcomes struct {
 	Salts []byte `protobuf:"bytes,3,opt,name=salts,proto3" json:"salts,omitempty"`
 	// The concatenated 32-byte hashes of the Merkle range proof.
 	Proof []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
-	// The node's claim, without a proof, that another call submitted the batch first.
+	// The node's claim, without a proof, that another call submitted the same bytes first. Honest nodes
+	// leave it unset for at most one call. The only signer of a version 2 batch does not need it: the nonce makes
+	// the batch its own.
 	IsRepeat      bool `protobuf:"varint,5,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -250,7 +350,7 @@ type BatchOutcomes struct {
 
 func (x *BatchOutcomes) Reset() {
 	*x = BatchOutcomes{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[3]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +362,7 @@ func (x *BatchOutcomes) String() string {
 func (*BatchOutcomes) ProtoMessage() {}
 
 func (x *BatchOutcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[3]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +375,7 @@ func (x *BatchOutcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchOutcomes.ProtoReflect.Descriptor instead.
 func (*BatchOutcomes) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BatchOutcomes) GetFirstPosition() *Position {
@@ -328,7 +428,7 @@ type FirstOutcome struct {
 
 func (x *FirstOutcome) Reset() {
 	*x = FirstOutcome{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[4]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +440,7 @@ func (x *FirstOutcome) String() string {
 func (*FirstOutcome) ProtoMessage() {}
 
 func (x *FirstOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[4]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +453,7 @@ func (x *FirstOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstOutcome.ProtoReflect.Descriptor instead.
 func (*FirstOutcome) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FirstOutcome) GetRowIndex() uint32 {
@@ -395,7 +495,7 @@ type SubmitBatchRequest struct {
 
 func (x *SubmitBatchRequest) Reset() {
 	*x = SubmitBatchRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[5]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +507,7 @@ func (x *SubmitBatchRequest) String() string {
 func (*SubmitBatchRequest) ProtoMessage() {}
 
 func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[5]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +520,7 @@ func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchRequest.ProtoReflect.Descriptor instead.
 func (*SubmitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SubmitBatchRequest) GetBatch() []byte {
@@ -471,7 +571,7 @@ type SubmitBatchResponse struct {
 
 func (x *SubmitBatchResponse) Reset() {
 	*x = SubmitBatchResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[6]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +583,7 @@ func (x *SubmitBatchResponse) String() string {
 func (*SubmitBatchResponse) ProtoMessage() {}
 
 func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[6]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +596,7 @@ func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SubmitBatchResponse) GetRows() []*RowResult {
@@ -530,7 +630,7 @@ type RowResult struct {
 	// Unset if the row has no position.
 	Position *Position `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	// The same transfer was executed earlier; status and position are those of the first outcome.
-	// It is also set if another call submitted the same bytes first.
+	// For a version 1 batch, or one that several firms signed, it is also set if another call submitted the same bytes first.
 	IsRepeat bool `protobuf:"varint,4,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
 	// For a reference that was used with other content: the first field that differs, if the caller
 	// is entitled to the first transfer.
@@ -546,7 +646,7 @@ type RowResult struct {
 
 func (x *RowResult) Reset() {
 	*x = RowResult{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[7]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +658,7 @@ func (x *RowResult) String() string {
 func (*RowResult) ProtoMessage() {}
 
 func (x *RowResult) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[7]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +671,7 @@ func (x *RowResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowResult.ProtoReflect.Descriptor instead.
 func (*RowResult) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RowResult) GetReference() string {
@@ -640,7 +740,7 @@ type CheckReferencesRequest struct {
 
 func (x *CheckReferencesRequest) Reset() {
 	*x = CheckReferencesRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[8]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +752,7 @@ func (x *CheckReferencesRequest) String() string {
 func (*CheckReferencesRequest) ProtoMessage() {}
 
 func (x *CheckReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[8]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +765,7 @@ func (x *CheckReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReferencesRequest.ProtoReflect.Descriptor instead.
 func (*CheckReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CheckReferencesRequest) GetFirm() string {
@@ -715,7 +815,7 @@ type TransferTerms struct {
 
 func (x *TransferTerms) Reset() {
 	*x = TransferTerms{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[9]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +827,7 @@ func (x *TransferTerms) String() string {
 func (*TransferTerms) ProtoMessage() {}
 
 func (x *TransferTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[9]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +840,7 @@ func (x *TransferTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferTerms.ProtoReflect.Descriptor instead.
 func (*TransferTerms) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TransferTerms) GetDebitAccount() uint64 {
@@ -774,14 +874,17 @@ type CheckReferencesResponse struct {
 	// and transfers, it includes only identical references, and does not justify a payment.
 	ReferenceRule uint32 `protobuf:"varint,3,opt,name=reference_rule,json=referenceRule,proto3" json:"reference_rule,omitempty"`
 	// The protocol version of the node's next block.
-	Protocol      uint32 `protobuf:"varint,4,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	Protocol uint32 `protobuf:"varint,4,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// The hash of the block at covered_range.last_height, or the chain id at height 0: the checked hash of
+	// a version 2 batch with that checked height. It is empty if no such batch could execute.
+	CheckedHash   []byte `protobuf:"bytes,5,opt,name=checked_hash,json=checkedHash,proto3" json:"checked_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckReferencesResponse) Reset() {
 	*x = CheckReferencesResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[10]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +896,7 @@ func (x *CheckReferencesResponse) String() string {
 func (*CheckReferencesResponse) ProtoMessage() {}
 
 func (x *CheckReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[10]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +909,7 @@ func (x *CheckReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReferencesResponse.ProtoReflect.Descriptor instead.
 func (*CheckReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CheckReferencesResponse) GetCoveredRange() *HeightRange {
@@ -837,6 +940,13 @@ func (x *CheckReferencesResponse) GetProtocol() uint32 {
 	return 0
 }
 
+func (x *CheckReferencesResponse) GetCheckedHash() []byte {
+	if x != nil {
+		return x.CheckedHash
+	}
+	return nil
+}
+
 type UsedReference struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index of the reference in the request.
@@ -848,7 +958,7 @@ type UsedReference struct {
 
 func (x *UsedReference) Reset() {
 	*x = UsedReference{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[11]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +970,7 @@ func (x *UsedReference) String() string {
 func (*UsedReference) ProtoMessage() {}
 
 func (x *UsedReference) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[11]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +983,7 @@ func (x *UsedReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedReference.ProtoReflect.Descriptor instead.
 func (*UsedReference) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UsedReference) GetReferenceIndex() uint32 {
@@ -899,7 +1009,7 @@ type GetReceiptsRequest struct {
 
 func (x *GetReceiptsRequest) Reset() {
 	*x = GetReceiptsRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[12]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1021,7 @@ func (x *GetReceiptsRequest) String() string {
 func (*GetReceiptsRequest) ProtoMessage() {}
 
 func (x *GetReceiptsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[12]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1034,7 @@ func (x *GetReceiptsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptsRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptsRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetReceiptsRequest) GetPositions() []*Position {
@@ -945,7 +1055,7 @@ type GetReceiptsResponse struct {
 
 func (x *GetReceiptsResponse) Reset() {
 	*x = GetReceiptsResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[13]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1067,7 @@ func (x *GetReceiptsResponse) String() string {
 func (*GetReceiptsResponse) ProtoMessage() {}
 
 func (x *GetReceiptsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[13]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1080,7 @@ func (x *GetReceiptsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptsResponse.ProtoReflect.Descriptor instead.
 func (*GetReceiptsResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetReceiptsResponse) GetBlocks() []*ConfirmedBlock {
@@ -1001,7 +1111,7 @@ type GetTransferRequest struct {
 
 func (x *GetTransferRequest) Reset() {
 	*x = GetTransferRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[14]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1123,7 @@ func (x *GetTransferRequest) String() string {
 func (*GetTransferRequest) ProtoMessage() {}
 
 func (x *GetTransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[14]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1136,7 @@ func (x *GetTransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransferRequest.ProtoReflect.Descriptor instead.
 func (*GetTransferRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetTransferRequest) GetPosition() *Position {
@@ -1070,7 +1180,7 @@ type GetTransferResponse struct {
 
 func (x *GetTransferResponse) Reset() {
 	*x = GetTransferResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[15]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1192,7 @@ func (x *GetTransferResponse) String() string {
 func (*GetTransferResponse) ProtoMessage() {}
 
 func (x *GetTransferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[15]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1205,7 @@ func (x *GetTransferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransferResponse.ProtoReflect.Descriptor instead.
 func (*GetTransferResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetTransferResponse) GetTransfer() *Transfer {
@@ -1138,7 +1248,7 @@ type ReadConsistency struct {
 
 func (x *ReadConsistency) Reset() {
 	*x = ReadConsistency{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[16]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1260,7 @@ func (x *ReadConsistency) String() string {
 func (*ReadConsistency) ProtoMessage() {}
 
 func (x *ReadConsistency) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[16]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1273,7 @@ func (x *ReadConsistency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadConsistency.ProtoReflect.Descriptor instead.
 func (*ReadConsistency) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadConsistency) GetMinHeight() uint64 {
@@ -1191,7 +1301,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[17]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1313,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[17]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1326,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Account) GetId() uint64 {
@@ -1278,7 +1388,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[18]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1400,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[18]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1413,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetAccountRequest) GetId() uint64 {
@@ -1330,7 +1440,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[19]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1452,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[19]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1465,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetAccountResponse) GetHeight() uint64 {
@@ -1384,7 +1494,7 @@ type GetAccountsRequest struct {
 
 func (x *GetAccountsRequest) Reset() {
 	*x = GetAccountsRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[20]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1506,7 @@ func (x *GetAccountsRequest) String() string {
 func (*GetAccountsRequest) ProtoMessage() {}
 
 func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[20]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1519,7 @@ func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetAccountsRequest) GetIds() []uint64 {
@@ -1446,7 +1556,7 @@ type GetAccountsResponse struct {
 
 func (x *GetAccountsResponse) Reset() {
 	*x = GetAccountsResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[21]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1568,7 @@ func (x *GetAccountsResponse) String() string {
 func (*GetAccountsResponse) ProtoMessage() {}
 
 func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[21]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1581,7 @@ func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetAccountsResponse) GetHeight() uint64 {
@@ -1511,7 +1621,7 @@ type AccountsProof struct {
 
 func (x *AccountsProof) Reset() {
 	*x = AccountsProof{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[22]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1633,7 @@ func (x *AccountsProof) String() string {
 func (*AccountsProof) ProtoMessage() {}
 
 func (x *AccountsProof) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[22]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1646,7 @@ func (x *AccountsProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountsProof.ProtoReflect.Descriptor instead.
 func (*AccountsProof) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AccountsProof) GetConfirmation() []byte {
@@ -1583,7 +1693,7 @@ type AccountRange struct {
 
 func (x *AccountRange) Reset() {
 	*x = AccountRange{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[23]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1705,7 @@ func (x *AccountRange) String() string {
 func (*AccountRange) ProtoMessage() {}
 
 func (x *AccountRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[23]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1718,7 @@ func (x *AccountRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRange.ProtoReflect.Descriptor instead.
 func (*AccountRange) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AccountRange) GetFirstIndex() uint32 {
@@ -1647,7 +1757,7 @@ type ListAssetsRequest struct {
 
 func (x *ListAssetsRequest) Reset() {
 	*x = ListAssetsRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[24]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1769,7 @@ func (x *ListAssetsRequest) String() string {
 func (*ListAssetsRequest) ProtoMessage() {}
 
 func (x *ListAssetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[24]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1782,7 @@ func (x *ListAssetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAssetsRequest.ProtoReflect.Descriptor instead.
 func (*ListAssetsRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 type ListAssetsResponse struct {
@@ -1685,7 +1795,7 @@ type ListAssetsResponse struct {
 
 func (x *ListAssetsResponse) Reset() {
 	*x = ListAssetsResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[25]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1807,7 @@ func (x *ListAssetsResponse) String() string {
 func (*ListAssetsResponse) ProtoMessage() {}
 
 func (x *ListAssetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[25]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1820,7 @@ func (x *ListAssetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAssetsResponse.ProtoReflect.Descriptor instead.
 func (*ListAssetsResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListAssetsResponse) GetHeight() uint64 {
@@ -1739,7 +1849,7 @@ type Asset struct {
 
 func (x *Asset) Reset() {
 	*x = Asset{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[26]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1861,7 @@ func (x *Asset) String() string {
 func (*Asset) ProtoMessage() {}
 
 func (x *Asset) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[26]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1874,7 @@ func (x *Asset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asset.ProtoReflect.Descriptor instead.
 func (*Asset) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Asset) GetCode() string {
@@ -1796,7 +1906,7 @@ type ListFirmsRequest struct {
 
 func (x *ListFirmsRequest) Reset() {
 	*x = ListFirmsRequest{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[27]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1918,7 @@ func (x *ListFirmsRequest) String() string {
 func (*ListFirmsRequest) ProtoMessage() {}
 
 func (x *ListFirmsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[27]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1931,7 @@ func (x *ListFirmsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFirmsRequest.ProtoReflect.Descriptor instead.
 func (*ListFirmsRequest) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 type ListFirmsResponse struct {
@@ -1834,7 +1944,7 @@ type ListFirmsResponse struct {
 
 func (x *ListFirmsResponse) Reset() {
 	*x = ListFirmsResponse{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[28]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1956,7 @@ func (x *ListFirmsResponse) String() string {
 func (*ListFirmsResponse) ProtoMessage() {}
 
 func (x *ListFirmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[28]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1969,7 @@ func (x *ListFirmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFirmsResponse.ProtoReflect.Descriptor instead.
 func (*ListFirmsResponse) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListFirmsResponse) GetHeight() uint64 {
@@ -1888,7 +1998,7 @@ type Firm struct {
 
 func (x *Firm) Reset() {
 	*x = Firm{}
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[29]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +2010,7 @@ func (x *Firm) String() string {
 func (*Firm) ProtoMessage() {}
 
 func (x *Firm) ProtoReflect() protoreflect.Message {
-	mi := &file_zuvaro_v1_ledger_proto_msgTypes[29]
+	mi := &file_zuvaro_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +2023,7 @@ func (x *Firm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Firm.ProtoReflect.Descriptor instead.
 func (*Firm) Descriptor() ([]byte, []int) {
-	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_zuvaro_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Firm) GetId() uint32 {
@@ -1948,10 +2058,20 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x129\n" +
 	"\x19omit_first_outcome_proofs\x18\x03 \x01(\bR\x16omitFirstOutcomeProofs\x12-\n" +
 	"\x12references_checked\x18\x04 \x01(\bR\x11referencesChecked\x12!\n" +
-	"\fchecked_rule\x18\x05 \x01(\rR\vcheckedRule\"|\n" +
+	"\fchecked_rule\x18\x05 \x01(\rR\vcheckedRule\"\xd5\x01\n" +
 	"\x15SubmitBatchesResponse\x121\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x19.zuvaro.v1.ConfirmedBlockR\x06blocks\x120\n" +
-	"\aresults\x18\x02 \x03(\v2\x16.zuvaro.v1.BatchResultR\aresults\"\xcc\x01\n" +
+	"\aresults\x18\x02 \x03(\v2\x16.zuvaro.v1.BatchResultR\aresults\x12/\n" +
+	"\awindows\x18\x03 \x03(\v2\x15.zuvaro.v1.FirmWindowR\awindows\x12&\n" +
+	"\x0ftarget_delay_ms\x18\x04 \x01(\rR\rtargetDelayMs\"\x8a\x01\n" +
+	"\n" +
+	"FirmWindow\x12\x17\n" +
+	"\afirm_id\x18\x01 \x01(\rR\x06firmId\x12\x1d\n" +
+	"\n" +
+	"limit_work\x18\x02 \x01(\x04R\tlimitWork\x12#\n" +
+	"\radmitted_work\x18\x03 \x01(\x04R\fadmittedWork\x12\x1f\n" +
+	"\vqueued_work\x18\x04 \x01(\x04R\n" +
+	"queuedWork\"\xcc\x01\n" +
 	"\vBatchResult\x12\x1f\n" +
 	"\vbatch_index\x18\x01 \x01(\rR\n" +
 	"batchIndex\x124\n" +
@@ -1999,12 +2119,13 @@ const file_zuvaro_v1_ledger_proto_rawDesc = "" +
 	"\rTransferTerms\x12#\n" +
 	"\rdebit_account\x18\x01 \x01(\x04R\fdebitAccount\x12%\n" +
 	"\x0ecredit_account\x18\x02 \x01(\x04R\rcreditAccount\x12,\n" +
-	"\x12amount_minor_units\x18\x03 \x01(\x04R\x10amountMinorUnits\"\xdc\x01\n" +
+	"\x12amount_minor_units\x18\x03 \x01(\x04R\x10amountMinorUnits\"\xff\x01\n" +
 	"\x17CheckReferencesResponse\x12;\n" +
 	"\rcovered_range\x18\x01 \x01(\v2\x16.zuvaro.v1.HeightRangeR\fcoveredRange\x12A\n" +
 	"\x0fused_references\x18\x02 \x03(\v2\x18.zuvaro.v1.UsedReferenceR\x0eusedReferences\x12%\n" +
 	"\x0ereference_rule\x18\x03 \x01(\rR\rreferenceRule\x12\x1a\n" +
-	"\bprotocol\x18\x04 \x01(\rR\bprotocol\"i\n" +
+	"\bprotocol\x18\x04 \x01(\rR\bprotocol\x12!\n" +
+	"\fchecked_hash\x18\x05 \x01(\fR\vcheckedHash\"i\n" +
 	"\rUsedReference\x12'\n" +
 	"\x0freference_index\x18\x01 \x01(\rR\x0ereferenceIndex\x12/\n" +
 	"\bposition\x18\x02 \x01(\v2\x13.zuvaro.v1.PositionR\bposition\"G\n" +
@@ -2100,100 +2221,102 @@ func file_zuvaro_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_zuvaro_v1_ledger_proto_rawDescData
 }
 
-var file_zuvaro_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_zuvaro_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_zuvaro_v1_ledger_proto_goTypes = []any{
 	(*SubmitBatchesRequest)(nil),    // 0: zuvaro.v1.SubmitBatchesRequest
 	(*SubmitBatchesResponse)(nil),   // 1: zuvaro.v1.SubmitBatchesResponse
-	(*BatchResult)(nil),             // 2: zuvaro.v1.BatchResult
-	(*BatchOutcomes)(nil),           // 3: zuvaro.v1.BatchOutcomes
-	(*FirstOutcome)(nil),            // 4: zuvaro.v1.FirstOutcome
-	(*SubmitBatchRequest)(nil),      // 5: zuvaro.v1.SubmitBatchRequest
-	(*SubmitBatchResponse)(nil),     // 6: zuvaro.v1.SubmitBatchResponse
-	(*RowResult)(nil),               // 7: zuvaro.v1.RowResult
-	(*CheckReferencesRequest)(nil),  // 8: zuvaro.v1.CheckReferencesRequest
-	(*TransferTerms)(nil),           // 9: zuvaro.v1.TransferTerms
-	(*CheckReferencesResponse)(nil), // 10: zuvaro.v1.CheckReferencesResponse
-	(*UsedReference)(nil),           // 11: zuvaro.v1.UsedReference
-	(*GetReceiptsRequest)(nil),      // 12: zuvaro.v1.GetReceiptsRequest
-	(*GetReceiptsResponse)(nil),     // 13: zuvaro.v1.GetReceiptsResponse
-	(*GetTransferRequest)(nil),      // 14: zuvaro.v1.GetTransferRequest
-	(*GetTransferResponse)(nil),     // 15: zuvaro.v1.GetTransferResponse
-	(*ReadConsistency)(nil),         // 16: zuvaro.v1.ReadConsistency
-	(*Account)(nil),                 // 17: zuvaro.v1.Account
-	(*GetAccountRequest)(nil),       // 18: zuvaro.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),      // 19: zuvaro.v1.GetAccountResponse
-	(*GetAccountsRequest)(nil),      // 20: zuvaro.v1.GetAccountsRequest
-	(*GetAccountsResponse)(nil),     // 21: zuvaro.v1.GetAccountsResponse
-	(*AccountsProof)(nil),           // 22: zuvaro.v1.AccountsProof
-	(*AccountRange)(nil),            // 23: zuvaro.v1.AccountRange
-	(*ListAssetsRequest)(nil),       // 24: zuvaro.v1.ListAssetsRequest
-	(*ListAssetsResponse)(nil),      // 25: zuvaro.v1.ListAssetsResponse
-	(*Asset)(nil),                   // 26: zuvaro.v1.Asset
-	(*ListFirmsRequest)(nil),        // 27: zuvaro.v1.ListFirmsRequest
-	(*ListFirmsResponse)(nil),       // 28: zuvaro.v1.ListFirmsResponse
-	(*Firm)(nil),                    // 29: zuvaro.v1.Firm
-	(*ConfirmedBlock)(nil),          // 30: zuvaro.v1.ConfirmedBlock
-	(*Error)(nil),                   // 31: zuvaro.v1.Error
-	(*Position)(nil),                // 32: zuvaro.v1.Position
-	(*OutcomeProof)(nil),            // 33: zuvaro.v1.OutcomeProof
-	(*HeightRange)(nil),             // 34: zuvaro.v1.HeightRange
-	(*Transfer)(nil),                // 35: zuvaro.v1.Transfer
+	(*FirmWindow)(nil),              // 2: zuvaro.v1.FirmWindow
+	(*BatchResult)(nil),             // 3: zuvaro.v1.BatchResult
+	(*BatchOutcomes)(nil),           // 4: zuvaro.v1.BatchOutcomes
+	(*FirstOutcome)(nil),            // 5: zuvaro.v1.FirstOutcome
+	(*SubmitBatchRequest)(nil),      // 6: zuvaro.v1.SubmitBatchRequest
+	(*SubmitBatchResponse)(nil),     // 7: zuvaro.v1.SubmitBatchResponse
+	(*RowResult)(nil),               // 8: zuvaro.v1.RowResult
+	(*CheckReferencesRequest)(nil),  // 9: zuvaro.v1.CheckReferencesRequest
+	(*TransferTerms)(nil),           // 10: zuvaro.v1.TransferTerms
+	(*CheckReferencesResponse)(nil), // 11: zuvaro.v1.CheckReferencesResponse
+	(*UsedReference)(nil),           // 12: zuvaro.v1.UsedReference
+	(*GetReceiptsRequest)(nil),      // 13: zuvaro.v1.GetReceiptsRequest
+	(*GetReceiptsResponse)(nil),     // 14: zuvaro.v1.GetReceiptsResponse
+	(*GetTransferRequest)(nil),      // 15: zuvaro.v1.GetTransferRequest
+	(*GetTransferResponse)(nil),     // 16: zuvaro.v1.GetTransferResponse
+	(*ReadConsistency)(nil),         // 17: zuvaro.v1.ReadConsistency
+	(*Account)(nil),                 // 18: zuvaro.v1.Account
+	(*GetAccountRequest)(nil),       // 19: zuvaro.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),      // 20: zuvaro.v1.GetAccountResponse
+	(*GetAccountsRequest)(nil),      // 21: zuvaro.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),     // 22: zuvaro.v1.GetAccountsResponse
+	(*AccountsProof)(nil),           // 23: zuvaro.v1.AccountsProof
+	(*AccountRange)(nil),            // 24: zuvaro.v1.AccountRange
+	(*ListAssetsRequest)(nil),       // 25: zuvaro.v1.ListAssetsRequest
+	(*ListAssetsResponse)(nil),      // 26: zuvaro.v1.ListAssetsResponse
+	(*Asset)(nil),                   // 27: zuvaro.v1.Asset
+	(*ListFirmsRequest)(nil),        // 28: zuvaro.v1.ListFirmsRequest
+	(*ListFirmsResponse)(nil),       // 29: zuvaro.v1.ListFirmsResponse
+	(*Firm)(nil),                    // 30: zuvaro.v1.Firm
+	(*ConfirmedBlock)(nil),          // 31: zuvaro.v1.ConfirmedBlock
+	(*Error)(nil),                   // 32: zuvaro.v1.Error
+	(*Position)(nil),                // 33: zuvaro.v1.Position
+	(*OutcomeProof)(nil),            // 34: zuvaro.v1.OutcomeProof
+	(*HeightRange)(nil),             // 35: zuvaro.v1.HeightRange
+	(*Transfer)(nil),                // 36: zuvaro.v1.Transfer
 }
 var file_zuvaro_v1_ledger_proto_depIdxs = []int32{
-	30, // 0: zuvaro.v1.SubmitBatchesResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
-	2,  // 1: zuvaro.v1.SubmitBatchesResponse.results:type_name -> zuvaro.v1.BatchResult
-	3,  // 2: zuvaro.v1.BatchResult.outcomes:type_name -> zuvaro.v1.BatchOutcomes
-	31, // 3: zuvaro.v1.BatchResult.error:type_name -> zuvaro.v1.Error
-	4,  // 4: zuvaro.v1.BatchResult.first_outcomes:type_name -> zuvaro.v1.FirstOutcome
-	32, // 5: zuvaro.v1.BatchOutcomes.first_position:type_name -> zuvaro.v1.Position
-	32, // 6: zuvaro.v1.FirstOutcome.position:type_name -> zuvaro.v1.Position
-	33, // 7: zuvaro.v1.FirstOutcome.proof:type_name -> zuvaro.v1.OutcomeProof
-	7,  // 8: zuvaro.v1.SubmitBatchResponse.rows:type_name -> zuvaro.v1.RowResult
-	30, // 9: zuvaro.v1.SubmitBatchResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
-	2,  // 10: zuvaro.v1.SubmitBatchResponse.result:type_name -> zuvaro.v1.BatchResult
-	32, // 11: zuvaro.v1.RowResult.position:type_name -> zuvaro.v1.Position
-	9,  // 12: zuvaro.v1.CheckReferencesRequest.transfers:type_name -> zuvaro.v1.TransferTerms
-	34, // 13: zuvaro.v1.CheckReferencesResponse.covered_range:type_name -> zuvaro.v1.HeightRange
-	11, // 14: zuvaro.v1.CheckReferencesResponse.used_references:type_name -> zuvaro.v1.UsedReference
-	32, // 15: zuvaro.v1.UsedReference.position:type_name -> zuvaro.v1.Position
-	32, // 16: zuvaro.v1.GetReceiptsRequest.positions:type_name -> zuvaro.v1.Position
-	30, // 17: zuvaro.v1.GetReceiptsResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
-	33, // 18: zuvaro.v1.GetReceiptsResponse.proofs:type_name -> zuvaro.v1.OutcomeProof
-	32, // 19: zuvaro.v1.GetTransferRequest.position:type_name -> zuvaro.v1.Position
-	35, // 20: zuvaro.v1.GetTransferResponse.transfer:type_name -> zuvaro.v1.Transfer
-	30, // 21: zuvaro.v1.GetTransferResponse.block:type_name -> zuvaro.v1.ConfirmedBlock
-	33, // 22: zuvaro.v1.GetTransferResponse.proof:type_name -> zuvaro.v1.OutcomeProof
-	16, // 23: zuvaro.v1.GetAccountRequest.consistency:type_name -> zuvaro.v1.ReadConsistency
-	17, // 24: zuvaro.v1.GetAccountResponse.account:type_name -> zuvaro.v1.Account
-	16, // 25: zuvaro.v1.GetAccountsRequest.consistency:type_name -> zuvaro.v1.ReadConsistency
-	17, // 26: zuvaro.v1.GetAccountsResponse.accounts:type_name -> zuvaro.v1.Account
-	22, // 27: zuvaro.v1.GetAccountsResponse.proof:type_name -> zuvaro.v1.AccountsProof
-	23, // 28: zuvaro.v1.AccountsProof.ranges:type_name -> zuvaro.v1.AccountRange
-	26, // 29: zuvaro.v1.ListAssetsResponse.assets:type_name -> zuvaro.v1.Asset
-	29, // 30: zuvaro.v1.ListFirmsResponse.firms:type_name -> zuvaro.v1.Firm
-	0,  // 31: zuvaro.v1.LedgerService.SubmitBatches:input_type -> zuvaro.v1.SubmitBatchesRequest
-	5,  // 32: zuvaro.v1.LedgerService.SubmitBatch:input_type -> zuvaro.v1.SubmitBatchRequest
-	8,  // 33: zuvaro.v1.LedgerService.CheckReferences:input_type -> zuvaro.v1.CheckReferencesRequest
-	12, // 34: zuvaro.v1.LedgerService.GetReceipts:input_type -> zuvaro.v1.GetReceiptsRequest
-	14, // 35: zuvaro.v1.LedgerService.GetTransfer:input_type -> zuvaro.v1.GetTransferRequest
-	18, // 36: zuvaro.v1.LedgerService.GetAccount:input_type -> zuvaro.v1.GetAccountRequest
-	20, // 37: zuvaro.v1.LedgerService.GetAccounts:input_type -> zuvaro.v1.GetAccountsRequest
-	24, // 38: zuvaro.v1.LedgerService.ListAssets:input_type -> zuvaro.v1.ListAssetsRequest
-	27, // 39: zuvaro.v1.LedgerService.ListFirms:input_type -> zuvaro.v1.ListFirmsRequest
-	1,  // 40: zuvaro.v1.LedgerService.SubmitBatches:output_type -> zuvaro.v1.SubmitBatchesResponse
-	6,  // 41: zuvaro.v1.LedgerService.SubmitBatch:output_type -> zuvaro.v1.SubmitBatchResponse
-	10, // 42: zuvaro.v1.LedgerService.CheckReferences:output_type -> zuvaro.v1.CheckReferencesResponse
-	13, // 43: zuvaro.v1.LedgerService.GetReceipts:output_type -> zuvaro.v1.GetReceiptsResponse
-	15, // 44: zuvaro.v1.LedgerService.GetTransfer:output_type -> zuvaro.v1.GetTransferResponse
-	19, // 45: zuvaro.v1.LedgerService.GetAccount:output_type -> zuvaro.v1.GetAccountResponse
-	21, // 46: zuvaro.v1.LedgerService.GetAccounts:output_type -> zuvaro.v1.GetAccountsResponse
-	25, // 47: zuvaro.v1.LedgerService.ListAssets:output_type -> zuvaro.v1.ListAssetsResponse
-	28, // 48: zuvaro.v1.LedgerService.ListFirms:output_type -> zuvaro.v1.ListFirmsResponse
-	40, // [40:49] is the sub-list for method output_type
-	31, // [31:40] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	31, // 0: zuvaro.v1.SubmitBatchesResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
+	3,  // 1: zuvaro.v1.SubmitBatchesResponse.results:type_name -> zuvaro.v1.BatchResult
+	2,  // 2: zuvaro.v1.SubmitBatchesResponse.windows:type_name -> zuvaro.v1.FirmWindow
+	4,  // 3: zuvaro.v1.BatchResult.outcomes:type_name -> zuvaro.v1.BatchOutcomes
+	32, // 4: zuvaro.v1.BatchResult.error:type_name -> zuvaro.v1.Error
+	5,  // 5: zuvaro.v1.BatchResult.first_outcomes:type_name -> zuvaro.v1.FirstOutcome
+	33, // 6: zuvaro.v1.BatchOutcomes.first_position:type_name -> zuvaro.v1.Position
+	33, // 7: zuvaro.v1.FirstOutcome.position:type_name -> zuvaro.v1.Position
+	34, // 8: zuvaro.v1.FirstOutcome.proof:type_name -> zuvaro.v1.OutcomeProof
+	8,  // 9: zuvaro.v1.SubmitBatchResponse.rows:type_name -> zuvaro.v1.RowResult
+	31, // 10: zuvaro.v1.SubmitBatchResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
+	3,  // 11: zuvaro.v1.SubmitBatchResponse.result:type_name -> zuvaro.v1.BatchResult
+	33, // 12: zuvaro.v1.RowResult.position:type_name -> zuvaro.v1.Position
+	10, // 13: zuvaro.v1.CheckReferencesRequest.transfers:type_name -> zuvaro.v1.TransferTerms
+	35, // 14: zuvaro.v1.CheckReferencesResponse.covered_range:type_name -> zuvaro.v1.HeightRange
+	12, // 15: zuvaro.v1.CheckReferencesResponse.used_references:type_name -> zuvaro.v1.UsedReference
+	33, // 16: zuvaro.v1.UsedReference.position:type_name -> zuvaro.v1.Position
+	33, // 17: zuvaro.v1.GetReceiptsRequest.positions:type_name -> zuvaro.v1.Position
+	31, // 18: zuvaro.v1.GetReceiptsResponse.blocks:type_name -> zuvaro.v1.ConfirmedBlock
+	34, // 19: zuvaro.v1.GetReceiptsResponse.proofs:type_name -> zuvaro.v1.OutcomeProof
+	33, // 20: zuvaro.v1.GetTransferRequest.position:type_name -> zuvaro.v1.Position
+	36, // 21: zuvaro.v1.GetTransferResponse.transfer:type_name -> zuvaro.v1.Transfer
+	31, // 22: zuvaro.v1.GetTransferResponse.block:type_name -> zuvaro.v1.ConfirmedBlock
+	34, // 23: zuvaro.v1.GetTransferResponse.proof:type_name -> zuvaro.v1.OutcomeProof
+	17, // 24: zuvaro.v1.GetAccountRequest.consistency:type_name -> zuvaro.v1.ReadConsistency
+	18, // 25: zuvaro.v1.GetAccountResponse.account:type_name -> zuvaro.v1.Account
+	17, // 26: zuvaro.v1.GetAccountsRequest.consistency:type_name -> zuvaro.v1.ReadConsistency
+	18, // 27: zuvaro.v1.GetAccountsResponse.accounts:type_name -> zuvaro.v1.Account
+	23, // 28: zuvaro.v1.GetAccountsResponse.proof:type_name -> zuvaro.v1.AccountsProof
+	24, // 29: zuvaro.v1.AccountsProof.ranges:type_name -> zuvaro.v1.AccountRange
+	27, // 30: zuvaro.v1.ListAssetsResponse.assets:type_name -> zuvaro.v1.Asset
+	30, // 31: zuvaro.v1.ListFirmsResponse.firms:type_name -> zuvaro.v1.Firm
+	0,  // 32: zuvaro.v1.LedgerService.SubmitBatches:input_type -> zuvaro.v1.SubmitBatchesRequest
+	6,  // 33: zuvaro.v1.LedgerService.SubmitBatch:input_type -> zuvaro.v1.SubmitBatchRequest
+	9,  // 34: zuvaro.v1.LedgerService.CheckReferences:input_type -> zuvaro.v1.CheckReferencesRequest
+	13, // 35: zuvaro.v1.LedgerService.GetReceipts:input_type -> zuvaro.v1.GetReceiptsRequest
+	15, // 36: zuvaro.v1.LedgerService.GetTransfer:input_type -> zuvaro.v1.GetTransferRequest
+	19, // 37: zuvaro.v1.LedgerService.GetAccount:input_type -> zuvaro.v1.GetAccountRequest
+	21, // 38: zuvaro.v1.LedgerService.GetAccounts:input_type -> zuvaro.v1.GetAccountsRequest
+	25, // 39: zuvaro.v1.LedgerService.ListAssets:input_type -> zuvaro.v1.ListAssetsRequest
+	28, // 40: zuvaro.v1.LedgerService.ListFirms:input_type -> zuvaro.v1.ListFirmsRequest
+	1,  // 41: zuvaro.v1.LedgerService.SubmitBatches:output_type -> zuvaro.v1.SubmitBatchesResponse
+	7,  // 42: zuvaro.v1.LedgerService.SubmitBatch:output_type -> zuvaro.v1.SubmitBatchResponse
+	11, // 43: zuvaro.v1.LedgerService.CheckReferences:output_type -> zuvaro.v1.CheckReferencesResponse
+	14, // 44: zuvaro.v1.LedgerService.GetReceipts:output_type -> zuvaro.v1.GetReceiptsResponse
+	16, // 45: zuvaro.v1.LedgerService.GetTransfer:output_type -> zuvaro.v1.GetTransferResponse
+	20, // 46: zuvaro.v1.LedgerService.GetAccount:output_type -> zuvaro.v1.GetAccountResponse
+	22, // 47: zuvaro.v1.LedgerService.GetAccounts:output_type -> zuvaro.v1.GetAccountsResponse
+	26, // 48: zuvaro.v1.LedgerService.ListAssets:output_type -> zuvaro.v1.ListAssetsResponse
+	29, // 49: zuvaro.v1.LedgerService.ListFirms:output_type -> zuvaro.v1.ListFirmsResponse
+	41, // [41:50] is the sub-list for method output_type
+	32, // [32:41] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_zuvaro_v1_ledger_proto_init() }
@@ -2208,7 +2331,7 @@ func file_zuvaro_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zuvaro_v1_ledger_proto_rawDesc), len(file_zuvaro_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

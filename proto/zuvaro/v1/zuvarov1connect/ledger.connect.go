@@ -64,8 +64,9 @@ const (
 // LedgerServiceClient is a client for the zuvaro.v1.LedgerService service.
 type LedgerServiceClient interface {
 	// SubmitBatches submits signed batches of any firms and streams each result as soon as it is
-	// decided. The first message lists the batches that the node did not admit and may be empty;
-	// beyond 1 MiB, that list continues in the next messages.
+	// decided. The first message waits for no block and no other node. It lists the batches that the node
+	// has refused so far and may be empty; beyond 1 MiB, that list continues in the next messages.
+	// The node keeps the other batches, queued or admitted (see FirmWindow), even if the call is closed.
 	// Every batch gets exactly one result, and then the stream ends. No credential is required.
 	SubmitBatches(context.Context, *connect.Request[v1.SubmitBatchesRequest]) (*connect.ServerStreamForClient[v1.SubmitBatchesResponse], error)
 	// SubmitBatch submits one signed batch and waits for its outcomes. No credential is required.
@@ -216,8 +217,9 @@ func (c *ledgerServiceClient) ListFirms(ctx context.Context, req *connect.Reques
 // LedgerServiceHandler is an implementation of the zuvaro.v1.LedgerService service.
 type LedgerServiceHandler interface {
 	// SubmitBatches submits signed batches of any firms and streams each result as soon as it is
-	// decided. The first message lists the batches that the node did not admit and may be empty;
-	// beyond 1 MiB, that list continues in the next messages.
+	// decided. The first message waits for no block and no other node. It lists the batches that the node
+	// has refused so far and may be empty; beyond 1 MiB, that list continues in the next messages.
+	// The node keeps the other batches, queued or admitted (see FirmWindow), even if the call is closed.
 	// Every batch gets exactly one result, and then the stream ends. No credential is required.
 	SubmitBatches(context.Context, *connect.Request[v1.SubmitBatchesRequest], *connect.ServerStream[v1.SubmitBatchesResponse]) error
 	// SubmitBatch submits one signed batch and waits for its outcomes. No credential is required.
