@@ -118,7 +118,7 @@ func getLeaves(batch *types.Batch) (leaves []types.Outcome) {
 	for index, transfer := range batch.Transfers {
 		leaves = append(leaves, types.Outcome{Kind: types.TransferOutcome, Firm: batch.GetRowFirm(index), Transfer: transfer})
 		if batch.Kind == types.GroupBatch {
-			leaves[index].GroupSize, leaves[index].GroupIndex = uint8(len(batch.Transfers)), uint8(index)
+			leaves[index].GroupSize, leaves[index].GroupIndex = uint16(len(batch.Transfers)), uint16(index)
 		}
 	}
 	return leaves

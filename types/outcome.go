@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"math"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
@@ -128,8 +129,14 @@ type ActionSummary struct {
 	Hash      Hash   `json:"hash"`
 }
 
-// maxOutcomeSize bounds an encoded outcome.
-const maxOutcomeSize = 144
+const (
+	// maxOutcomeSize bounds an encoded outcome without RowOptions.
+	maxOutcomeSize = 144
+	// wideGroupBit is set in the encoded kind exactly if the group size or index needs two bytes.
+	wideGroupBit = 0x80
+	// MaxLegs bounds the size of the group of an outcome.
+	MaxLegs = 4096
+)
 
 // Outcome is a leaf of a block's results tree.
 type Outcome struct {
@@ -139,8 +146,8 @@ type Outcome struct {
 	// Firm owns the reference.
 	Firm FirmID `json:"firm"`
 	// GroupSize is 0 outside a group; GroupIndex is the row's index in its group.
-	GroupSize  uint8          `json:"group_size"`
-	GroupIndex uint8          `json:"group_index"`
+	GroupSize  uint16         `json:"group_size"`
+	GroupIndex uint16         `json:"group_index"`
 	Transfer   Transfer       `json:"transfer,omitzero"`
 	Action     *ActionSummary `json:"action,omitempty"`
 }
@@ -174,8 +181,24 @@ func (o *Outcome) AppendTo(buffer []byte) []byte {
 
 // appendHeader appends the fields between the salt and the transfer or action.
 func (o *Outcome) appendHeader(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint16(append(buffer, byte(o.Kind), byte(o.Status)), uint16(o.Firm))
-	return append(buffer, o.GroupSize, o.GroupIndex)
+	if !o.hasWideGroup() {
+		buffer = binary.BigEndian.AppendUint16(append(buffer, byte(o.Kind), byte(o.Status)), uint16(o.Firm))
+		return append(buffer, byte(o.GroupSize), byte(o.GroupIndex))
+	}
+	buffer = binary.BigEndian.AppendUint16(append(buffer, wideGroupBit|byte(o.Kind), byte(o.Status)), uint16(o.Firm))
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(buffer, o.GroupSize), o.GroupIndex)
+}
+
+func (o *Outcome) hasWideGroup() bool { return max(o.GroupSize, o.GroupIndex) > math.MaxUint8 }
+
+func (o *Outcome) readHeader(reader *codec.Reader) {
+	kind := reader.ReadUint8()
+	o.Kind, o.Status, o.Firm = OutcomeKind(kind&^wideGroupBit), Status(reader.ReadUint8()), FirmID(reader.ReadUint16())
+	if kind&wideGroupBit == 0 {
+		o.GroupSize, o.GroupIndex = uint16(reader.ReadUint8()), uint16(reader.ReadUint8())
+	} else if o.GroupSize, o.GroupIndex = reader.ReadUint16(), reader.ReadUint16(); !o.hasWideGroup() {
+		reader.Fail("group size %d and index %d have two bytes each, expected one", o.GroupSize, o.GroupIndex)
+	}
 }
 
 // GetHash returns the leaf hash: the SHA-256 of the encoding. It has no tag, so that most leaves fit
@@ -192,6 +215,8 @@ func (o *Outcome) Validate() error {
 		return fmt.Errorf("outcome kind %d or status %d is unknown", o.Kind, o.Status)
 	case (o.Kind == ActionOutcome) != (o.Action != nil) || (o.Action != nil && o.Transfer != Transfer{}):
 		return fmt.Errorf("outcome of kind %s must have either an action or a transfer, as its kind says", o.Kind)
+	case o.GroupSize > MaxLegs || o.GroupIndex >= MaxLegs:
+		return fmt.Errorf("outcome has group size %d and index %d, the limit is %d legs", o.GroupSize, o.GroupIndex, MaxLegs)
 	case o.Action != nil:
 		return ValidateReference(o.Action.Reference)
 	}
@@ -202,8 +227,7 @@ func (o *Outcome) Validate() error {
 func DecodeOutcome(data []byte) (Outcome, error) {
 	return codec.Decode(data, func(reader *codec.Reader) (outcome Outcome) {
 		reader.ReadInto(outcome.Salt[:])
-		outcome.Kind, outcome.Status, outcome.Firm = OutcomeKind(reader.ReadUint8()), Status(reader.ReadUint8()), FirmID(reader.ReadUint16())
-		outcome.GroupSize, outcome.GroupIndex = reader.ReadUint8(), reader.ReadUint8()
+		outcome.readHeader(reader)
 		if outcome.Kind == ActionOutcome {
 			outcome.Action = &ActionSummary{Hash: ReadHash(reader), Reference: string(reader.ReadFixed(reader.GetRemainingCount()))}
 		} else {

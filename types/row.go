@@ -24,7 +24,7 @@ func (b *BatchBody) GetRowOutcome(index int) Outcome {
 	}
 	outcome := Outcome{Kind: TransferOutcome, Firm: b.GetRowFirm(index), Transfer: b.Transfers[index]}
 	if b.Kind == GroupBatch {
-		outcome.GroupSize, outcome.GroupIndex = uint8(len(b.Transfers)), uint8(index)
+		outcome.GroupSize, outcome.GroupIndex = uint16(len(b.Transfers)), uint16(index)
 	}
 	return outcome
 }
@@ -62,7 +62,7 @@ func (b *Batch) AddOutcomeLeaves(builder *crypto.MerkleBuilder, statuses []Statu
 	for row := range b.Transfers {
 		outcome.Status = statuses[row]
 		if b.Kind == GroupBatch {
-			outcome.Firm, outcome.GroupIndex = b.GetRowFirm(row), uint8(row)
+			outcome.Firm, outcome.GroupIndex = b.GetRowFirm(row), uint16(row)
 		}
 		*(*Salt)(buffer[:]) = Salt(salts[row*len(Salt{}):])
 		size := b.Transfers[row].getEncodedSize()

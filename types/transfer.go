@@ -18,10 +18,15 @@ type Transfer struct {
 	Amount    Amount    `json:"amount,string"`
 	Asset     Asset     `json:"asset"`
 	Reference string    `json:"reference"`
+	// Options needs a batch of version 2.
+	Options RowOptions `json:"options,omitzero"`
 }
 
 // minTransferSize is the size of a row with one-byte integers, code and reference.
 const minTransferSize = 8
+
+// optionsBit is set in the length byte of a reference that RowOptions follow, so a row without them has no byte for them.
+const optionsBit = 0x80
 
 // ValidateReference accepts 1 to 64 bytes of UTF-8 without control characters.
 func ValidateReference(reference string) error {
@@ -54,14 +59,17 @@ func (t *Transfer) Validate() error {
 func (t *Transfer) AppendTo(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(t.Debit)), uint64(t.Credit))
 	buffer = t.Asset.AppendTo(binary.AppendUvarint(buffer, uint64(t.Amount)))
-	return codec.AppendBytes(buffer, t.Reference)
+	if t.Options.IsZero() {
+		return codec.AppendBytes(buffer, t.Reference)
+	}
+	return append(append(append(buffer, optionsBit|byte(len(t.Reference))), t.Reference...), t.Options.encoded...)
 }
 
 // getEncodedSize returns the number of bytes that AppendTo appends.
 func (t *Transfer) getEncodedSize() int {
 	const lengthAndDecimalsSize = 3
 	return codec.GetUvarintSize(uint64(t.Debit)) + codec.GetUvarintSize(uint64(t.Credit)) + codec.GetUvarintSize(uint64(t.Amount)) +
-		int(t.Asset.codeLength) + len(t.Reference) + lengthAndDecimalsSize
+		int(t.Asset.codeLength) + len(t.Reference) + len(t.Options.encoded) + lengthAndDecimalsSize
 }
 
 // ReadTransfer reads a valid transfer.
@@ -76,7 +84,11 @@ func (t *Transfer) readFields(reader *codec.Reader) {
 	t.Debit, t.Credit = AccountID(reader.ReadUvarint()), AccountID(reader.ReadUvarint())
 	t.Amount = Amount(reader.ReadUvarint())
 	t.Asset.read(reader)
-	reference := reader.ReadBytes(MaxReferenceLength)
+	length := reader.ReadUint8()
+	reference := reader.ReadFixed(int(length &^ optionsBit))
+	if length&optionsBit != 0 {
+		t.Options = readRowOptions(reader)
+	}
 	t.Reference = unsafe.String(unsafe.SliceData(reference), len(reference)) //nolint:gosec // A batch's bytes are immutable.
 	if err := t.Validate(); err != nil {
 		reader.Fail("%w", err)

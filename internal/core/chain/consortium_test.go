@@ -29,7 +29,11 @@ func newConsortium(t testing.TB) *consortium {
 
 // newProtocol2Consortium is newConsortium for a chain that starts in types.Protocol2.
 func newProtocol2Consortium(t testing.TB) *consortium {
-	fixture := chaintest.NewFixture(chaintest.Options{Parameters: newShortParameters(), Protocol: types.Protocol2})
+	return newConsortiumOfProtocol(t, types.Protocol2)
+}
+
+func newConsortiumOfProtocol(t testing.TB, protocol types.ProtocolVersion) *consortium {
+	fixture := chaintest.NewFixture(chaintest.Options{Parameters: newShortParameters(), Protocol: protocol})
 	return &consortium{Fixture: fixture, t: t, state: fixture.NewState()}
 }
 

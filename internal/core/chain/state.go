@@ -27,6 +27,8 @@ var (
 	ErrUnauthorized = errors.New("batch is not authorized")
 	// ErrBatchCommitted means that FindBatch finds the batch.
 	ErrBatchCommitted = errors.New("batch is already committed")
+	// ErrUnsupportedRow means that a row has types.RowOptions. The ledger has no rule for them, and must not ignore a condition.
+	ErrUnsupportedRow = errors.New("the ledger does not execute optional row fields")
 	// ErrUndetectedLookalike means that a row is a lookalike of a used reference, and that execution would pay it.
 	ErrUndetectedLookalike = errors.New("a row has a lookalike of a used reference for the same payment")
 )
@@ -207,6 +209,13 @@ func (s *State) ProveAccount(id types.AccountID) (*types.AccountProof, types.Con
 	return proof, current.view.Context, isFound
 }
 
+// GetReferenceDigests returns the digests of the committed blocks, and the last of their heights.
+func (s *State) GetReferenceDigests() (ledger.ReferenceDigests, types.Height) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.ledger.GetReferenceDigests(), s.GetView().GetHeight() - 1
+}
+
 // FindBatch returns the position of the first outcome of the batch with id, if it is in the window.
 func (s *State) FindBatch(id types.Hash) (types.Position, bool) {
 	s.mutex.RLock()
@@ -222,8 +231,8 @@ func (s *State) FindReference(firm types.FirmID, query types.ReferenceQuery) (ty
 }
 
 // CheckBatch reports why the next block should not include batch. It checks no signature. Of several causes it returns the
-// first of ErrBatchCommitted, ErrBatchExpired, ErrOtherBranch, ErrUnauthorized, ErrBatchEarly and ErrUndetectedLookalike.
-// The last is no validity rule: it only keeps an honest proposer from including the batch.
+// first of ErrBatchCommitted, ErrBatchExpired, ErrOtherBranch, ErrUnsupportedRow, ErrUnauthorized, ErrBatchEarly and
+// ErrUndetectedLookalike. The last is no validity rule: it only keeps an honest proposer from including the batch.
 func (s *State) CheckBatch(batch *types.Batch) error {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
@@ -277,5 +286,13 @@ func (s *State) checkValidity(batch *types.Batch) error {
 	if err := s.checkWindowProtocol(batch); err != nil {
 		return fmt.Errorf("%w: %w", ErrBatchExpired, err)
 	}
-	return current.checkCheckedBlock(batch)
+	if err := current.checkCheckedBlock(batch); err != nil {
+		return err
+	}
+	for row := range batch.Transfers {
+		if !batch.Transfers[row].Options.IsZero() {
+			return fmt.Errorf("%w: row %d has some", ErrUnsupportedRow, row)
+		}
+	}
+	return nil
 }

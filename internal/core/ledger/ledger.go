@@ -23,6 +23,7 @@ type Ledger struct {
 	tree      accountTree
 	window    referenceWindow
 	directory *Directory
+	digests   ReferenceDigests
 	// spareBuffers is nil while an execution uses them.
 	spareBuffers atomic.Pointer[executionBuffers]
 	// The counts of the last block with batches size the buffers of the next execution.
@@ -55,7 +56,7 @@ func New(genesis *types.Genesis, accountsFile io.Reader) (*Ledger, error) {
 // assembleLedger builds the account index and the tree over content, and keeps its slices. The balances
 // are those in content.records.
 func assembleLedger(content *Snapshot) (*Ledger, error) {
-	ledger := &Ledger{saltSeed: content.saltSeed, directory: content.directory}
+	ledger := &Ledger{saltSeed: content.saltSeed, directory: content.directory, digests: content.digests}
 	for index := range content.records {
 		if record := &content.records[index]; int(record.firm) >= len(ledger.directory.Firms) {
 			return nil, fmt.Errorf("account %d belongs to unknown firm %d", record.id, record.firm)
@@ -100,14 +101,14 @@ type Roots struct {
 	Remainder types.Hash
 }
 
-func (l *Ledger) hashRemainder(directory *Directory, heights []heightEntries) types.Hash {
+func (l *Ledger) hashRemainder(directory *Directory, heights []heightEntries, digests ReferenceDigests) types.Hash {
 	windowHash := hashHeights(heights)
-	return crypto.HashTagged("zuvaro/ledger/v1", slices.Concat(l.saltSeed[:], directory.hash[:], windowHash[:]))
+	return crypto.HashTagged("zuvaro/ledger/v1", digests.appendTo(slices.Concat(l.saltSeed[:], directory.hash[:], windowHash[:]), directory))
 }
 
 // GetRoots returns the roots of the committed state.
 func (l *Ledger) GetRoots() Roots {
-	return Roots{Accounts: l.tree.getRoot(), Remainder: l.hashRemainder(l.directory, l.window.heights)}
+	return Roots{Accounts: l.tree.getRoot(), Remainder: l.hashRemainder(l.directory, l.window.heights, l.digests)}
 }
 
 // GetDirectory returns the committed directory.
@@ -163,11 +164,12 @@ type Update struct {
 	buffers          *executionBuffers
 	readAccountCount int
 	heights          []heightEntries
+	digests          ReferenceDigests
 }
 
 // GetRoots returns the roots after Apply(u, directory).
 func (u *Update) GetRoots(directory *Directory) Roots {
-	return Roots{Accounts: u.tree.root, Remainder: u.ledger.hashRemainder(directory, u.heights)}
+	return Roots{Accounts: u.tree.root, Remainder: u.ledger.hashRemainder(directory, u.heights, u.digests)}
 }
 
 // Apply commits update, which was computed on the current state, and invalidates all other updates and
@@ -176,7 +178,7 @@ func (l *Ledger) Apply(update *Update, directory *Directory) {
 	l.applyAccounts(update.changes, update.tree.accountCount)
 	l.tree.applyUpdate(update.tree)
 	l.window.installHeights(update.heights, &update.references)
-	l.directory = directory
+	l.directory, l.digests = directory, update.digests
 	if entryCount := update.references.entries.getCount(); entryCount > 0 {
 		l.lastAccountCount, l.lastEntryCount = update.readAccountCount, entryCount
 		l.spareBuffers.Store(update.buffers)

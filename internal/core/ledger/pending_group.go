@@ -217,7 +217,7 @@ func (e *Execution) appendGroupRows(group *PendingGroup, status types.Status) {
 	for row, transfer := range group.getTransfers() {
 		e.results.appendEffect(types.Outcome{
 			Kind: types.TransferOutcome, Status: status, Firm: group.ID.GetPoster(),
-			GroupSize: uint8(len(group.Rows)), GroupIndex: uint8(row), Transfer: transfer,
+			GroupSize: uint16(len(group.Rows)), GroupIndex: uint16(row), Transfer: transfer,
 		})
 	}
 }

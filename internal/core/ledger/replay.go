@@ -34,7 +34,7 @@ func (r *Replay) ApplyResults(execution *Execution, results *Results) (*Director
 	for batchIndex, batch := range results.GetBatches() {
 		first, count := results.GetRangeAt(batchIndex)
 		statuses := results.statuses[first : first+count]
-		if !hasExpiredAt(r.lastHeight, execution.view.GetHeight(), execution.directory) {
+		if execution.view.Protocol >= types.Protocol4 || !hasExpiredAt(r.lastHeight, execution.view.GetHeight(), execution.directory) {
 			r.appendKeys(execution, batch, statuses, first)
 		}
 		if err := r.settleBatch(execution, batch, statuses, first); err != nil {
@@ -46,6 +46,10 @@ func (r *Replay) ApplyResults(execution *Execution, results *Results) (*Director
 	}
 	if execution.directory != r.ledger.directory {
 		execution.directory.seal()
+	}
+	r.ledger.digests = r.ledger.digests.addBlock(execution.view, r.entries, results)
+	if hasExpiredAt(r.lastHeight, execution.view.GetHeight(), execution.directory) {
+		r.entries = r.entries[:0]
 	}
 	block := newHeightEntries(execution.view.GetHeight(), r.entries)
 	r.ledger.window.heights = r.ledger.window.getHeightsAfter(block, execution.directory.Parameters.ReferenceWindow)

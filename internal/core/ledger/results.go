@@ -131,7 +131,7 @@ func (r *Results) fillOutcome(outcome *types.Outcome, batchIndex, index int) {
 		outcome.Salt, outcome.GroupSize, outcome.GroupIndex, outcome.Action = types.Salt{}, 0, 0, nil
 		outcome.Transfer = batch.Transfers[row]
 		if batch.Kind == types.GroupBatch {
-			outcome.GroupSize, outcome.GroupIndex = uint8(len(batch.Transfers)), uint8(row)
+			outcome.GroupSize, outcome.GroupIndex = uint16(len(batch.Transfers)), uint16(row)
 		}
 	case row == 0:
 		summary := &types.ActionSummary{Reference: batch.ActionReference, Hash: crypto.HashBytes(batch.Action)}

@@ -42,7 +42,8 @@ func (r *Results) appendEffectList(buffer []byte, first, count int) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(count))
 	for index := first; index < first+count; index++ {
 		effect := r.effects[index]
-		buffer = binary.BigEndian.AppendUint16(append(buffer, byte(effect.Kind), effect.GroupSize, effect.GroupIndex), uint16(effect.Firm))
+		buffer = binary.AppendUvarint(append(buffer, byte(effect.Kind)), uint64(effect.GroupSize))
+		buffer = binary.BigEndian.AppendUint16(binary.AppendUvarint(buffer, uint64(effect.GroupIndex)), uint16(effect.Firm))
 		buffer = effect.Transfer.AppendTo(buffer)
 	}
 	return buffer
@@ -68,7 +69,7 @@ func DecodeResults(block *types.Block, data []byte) (*Results, error) {
 				if batch.Kind != types.ActionBatch {
 					continue
 				}
-				for _, effect := range codec.ReadList(reader, types.MaxGroupTransfers, readEffect) {
+				for _, effect := range codec.ReadList(reader, types.MaxLegs, readEffect) {
 					results.appendEffect(effect)
 				}
 			}
@@ -93,7 +94,8 @@ func (r *Results) readExpiredRows(reader *codec.Reader) {
 
 func readEffect(reader *codec.Reader) types.Outcome {
 	effect := types.Outcome{
-		Kind: types.OutcomeKind(reader.ReadUint8()), GroupSize: reader.ReadUint8(), GroupIndex: reader.ReadUint8(),
+		Kind:      types.OutcomeKind(reader.ReadUint8()),
+		GroupSize: uint16(reader.ReadCount(types.MaxLegs, 0)), GroupIndex: uint16(reader.ReadCount(types.MaxLegs-1, 0)),
 		Firm: types.FirmID(reader.ReadUint16()), Transfer: types.ReadTransfer(reader), Status: types.StatusSettled,
 	}
 	if effect.Kind != types.TransferOutcome && effect.Kind != types.CreditOutcome && effect.Kind != types.DebitOutcome {

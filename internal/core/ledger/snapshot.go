@@ -21,6 +21,7 @@ type Snapshot struct {
 	records  []accountRecord
 	balances []types.Amount
 	heights  []heightEntries
+	digests  ReferenceDigests
 }
 
 const closedBit = types.MaxAmount + 1
@@ -32,7 +33,7 @@ func (l *Ledger) CaptureSnapshot() *Snapshot {
 	for index := range records {
 		balances[index] = records[index].balance | closedBit*types.Amount(toInteger(records[index].isClosed))
 	}
-	return &Snapshot{saltSeed: l.saltSeed, directory: l.directory, records: records, balances: balances, heights: l.window.heights}
+	return &Snapshot{saltSeed: l.saltSeed, directory: l.directory, records: records, balances: balances, heights: l.window.heights, digests: l.digests}
 }
 
 func (s *Snapshot) getRecord(index int) accountRecord {
@@ -55,7 +56,7 @@ func (s *Snapshot) Write(writer *bufio.Writer) {
 	header := codec.AppendList(s.directory.AppendTo(slices.Clone(s.saltSeed[:])), s.heights, func(block *heightEntries, buffer []byte) []byte {
 		return binary.BigEndian.AppendUint64(buffer, uint64(block.height))
 	})
-	WriteSection(writer, header)
+	WriteSection(writer, s.digests.appendTo(header, s.directory))
 	writeRecords(writer, len(s.records), s.getRecord)
 	for _, block := range s.heights {
 		WriteSection(writer, block.entries)
@@ -97,5 +98,6 @@ func readSnapshotHeader(reader *codec.Reader) *Snapshot {
 	content.heights = codec.ReadList(reader, int(content.directory.Parameters.ReferenceWindow), func(reader *codec.Reader) heightEntries {
 		return heightEntries{height: types.ReadHeight(reader)}
 	})
+	content.digests = readReferenceDigests(reader, content.directory)
 	return content
 }

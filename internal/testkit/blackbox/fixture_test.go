@@ -113,7 +113,7 @@ func (f *fixture) buildOutcomes(t testing.TB, submissionIndexes ...int) (outcome
 				t.Fatal(err)
 			}
 			if len(submission.Rows) > 1 {
-				outcome.GroupSize, outcome.GroupIndex = uint8(len(submission.Rows)), uint8(index)
+				outcome.GroupSize, outcome.GroupIndex = uint16(len(submission.Rows)), uint16(index)
 			}
 			outcomes = append(outcomes, outcome)
 		}

@@ -42,7 +42,7 @@ func expectDoublePayment(height types.Height) Expectation {
 	return Expectation{Verdict: verify.DoublePaid, Class: verify.DoublePaymentClass, Height: height, Culprits: []string{}}
 }
 
-func newLeg(reference string, groupIndex uint8) types.Outcome {
+func newLeg(reference string, groupIndex uint16) types.Outcome {
 	leg := proofchain.NewOutcome(reference, 10)
 	leg.GroupSize, leg.GroupIndex = 2, groupIndex
 	return leg
