@@ -131,7 +131,7 @@ func (h *head) deriveSuccessor(block *types.Block, directory *ledger.Directory, 
 		next.directory = next.directory.WithProtocol(types.Protocol3)
 	}
 	if h.view.IsProtocol4Due && block.Report.IsUpgradeMarker() {
-		next.directory = next.directory.WithProtocol(types.Protocol4)
+		next.directory = next.directory.WithProtocol(types.Protocol4).WithoutOffenders(registry)
 	}
 	if next.directory.Protocol >= types.Protocol4 {
 		view.Context.Version, next.recentHashes = types.ContextVersion4, h.recentHashes.addBlock(blockHash, h.view.Parameters.ReferenceWindow)

@@ -145,9 +145,13 @@ func TestKeyIsNotReadmittedUntilItsOffensesHaveExpired(t *testing.T) {
 	c.expectProposal(types.StatusSettled, readmission)
 }
 
-func TestProtocol2ReadmitsAKeyWithADistantOffense(t *testing.T) {
+func TestUpgradeToProtocol4RemovesAKeyThatProtocol2Readmitted(t *testing.T) {
 	c := newProtocol2Consortium(t)
 	commitEvidence(c.state, c.newEquivocationAt(300))
 	advanceTo(c.state, 60)
 	c.expectAction(types.StatusSettled, 2, &action.RotateValidator{Validator: chaintest.NewValidator("v002", 2, 3, 1)})
+	c.UpgradeToProtocol3(c.state)
+	c.expectPowers("map[firm00:10 firm01:10 firm02:10]")
+	c.UpgradeToProtocol4(c.state)
+	c.expectPowers("map[firm00:10 firm01:10]")
 }

@@ -132,3 +132,40 @@ func TestDetectorForgetsTheStatementsOfAnExpiredSet(t *testing.T) {
 		t.Errorf("%d future statements and %d timelines remain", len(detector.ListFuture()), len(detector.timelines))
 	}
 }
+
+// newReadmittedKeyChain commits an offense of key 0 at offenseHeight in protocol 1, and readmits that key in protocol 2.
+func newReadmittedKeyChain(t *testing.T, offenseHeight types.Height) *testChain {
+	chain := newTestChain(t, 4)
+	chain.parameters.EpochLength, chain.parameters.EvidenceMaxAgeHeights, chain.parameters.EvidenceMaxAgeMs = 10, 10, 1
+	chain.protocol = types.Protocol1
+	offense := chain.newEvidence(types.Equivocation, offenseHeight, 0)
+	chain.commit(offense, chain.newEvidence(types.Equivocation, distantHeight, 0))
+	chain.protocol = types.Protocol2
+	withoutKey := newSet(t, 1, 2, 3)
+	chain.sets = append(chain.sets, withoutKey, withoutKey, withoutKey, withoutKey, withoutKey, chain.sets[0])
+	chain.advanceTo(200)
+	chain.protocol = types.Protocol3
+	return chain
+}
+
+// No rule can refuse the repeat without refusing a first offense too, so the upgrade to protocol 4 removes the key.
+func TestRegistryHasNoTraceOfAForgottenDistantOffense(t *testing.T) {
+	var hashes [2]types.Hash
+	for index, offenseHeight := range []types.Height{200, 201} {
+		chain := newReadmittedKeyChain(t, offenseHeight)
+		hashes[index] = chain.registry.GetHash()
+	}
+	if hashes[0] != hashes[1] {
+		t.Error("the registry shows which offense was committed")
+	}
+}
+
+func TestForgottenOffenseIsInadmissibleOnceTheSetsOfItsKeyHaveExpired(t *testing.T) {
+	chain := newReadmittedKeyChain(t, 300)
+	offense := chain.newEvidence(types.Equivocation, 300, 0)
+	chain.sets = append(chain.sets, newSet(t, 1, 2, 3))
+	chain.advanceTo(300)
+	if err := chain.check(offense); !errors.Is(err, ErrUnknownSet) {
+		t.Errorf("got %v, expected ErrUnknownSet", err)
+	}
+}

@@ -24,6 +24,16 @@ func (d *Directory) WithProtocol(protocol types.ProtocolVersion) *Directory {
 	return next.seal()
 }
 
+// WithoutOffenders returns the directory whose roster has no key with an unexpired offense, unless no other would remain.
+// Only types.Protocol2 could admit such a key again, and the registry may have forgotten some of its offenses.
+func (d *Directory) WithoutOffenders(offenses OffenseRegistry) *Directory {
+	next := d.clone()
+	if roster := filterValidators(d.Roster, func(validator *types.Validator) bool { return offenses.HasUnexpiredOffense(&validator.PublicKey) }); roster != nil {
+		next.Roster = roster
+	}
+	return next.seal()
+}
+
 // ListReachedStops returns the stops at or below height, oldest first.
 func (d *Directory) ListReachedStops(height types.Height) []action.ScheduleStop {
 	return slices.DeleteFunc(append(slices.Clone(d.passedStops), d.Stop), func(stop action.ScheduleStop) bool { return stop.Height == 0 || stop.Height > height })
