@@ -2,10 +2,17 @@ package api
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/bundler"
+	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
+
+// errQueueFull suggests the mean time to the next commit, which frees space.
+var errQueueFull = &apiError{code: codeOverloaded, message: bundler.ErrQueueFull.Error(), retryDelay: 500 * time.Millisecond}
 
 // A call is prepared in chunks of at most maxChunkBatches, which end once they have maxChunkBytes. That keeps most of
 // the gain of batch verification, and lets small calls pass between the chunks of a large one.
@@ -47,12 +54,7 @@ func (c *submission) prepareChunk(ctx context.Context, chunk []*submittedBatch, 
 	}
 	rowCount := 0
 	for index, batch := range chunk {
-		var err error
-		if encoded := encodedBatches[index]; len(encoded) > types.MaxBatchBytes {
-			batch.err = newError(codeLimitExceeded, "batch has %d bytes, the limit is %d", len(encoded), types.MaxBatchBytes)
-		} else if batch.Batch, err = types.DecodeBatch(encoded); err != nil {
-			batch.err = newError(codeMalformedBatch, "%v", err)
-		} else {
+		if batch.Batch, batch.err = c.decodeAndReserveBatch(encodedBatches[index]); batch.err == nil {
 			rowCount += batch.GetRowCount()
 		}
 	}
@@ -64,11 +66,53 @@ func (c *submission) prepareChunk(ctx context.Context, chunk []*submittedBatch, 
 	return nil
 }
 
+// decodeAndReserveBatch refuses the excess of a firm before it costs a signature check, a lookup or an attestation.
+func (c *submission) decodeAndReserveBatch(encoded []byte) (*types.Batch, error) {
+	if len(encoded) > types.MaxBatchBytes {
+		return nil, newError(codeLimitExceeded, "batch has %d bytes, the limit is %d", len(encoded), types.MaxBatchBytes)
+	}
+	batch, err := types.DecodeBatch(encoded)
+	if err == nil && len(batch.Attestations) > 0 { // It was copied from a block of protocol 3.
+		batch, err = batch.WithAttestations()
+	}
+	if err != nil {
+		return nil, newError(codeMalformedBatch, "%v", err)
+	}
+	if _, isCommitted := c.State.FindBatch(batch.ID); !isCommitted && c.session.ReserveBatch(batch) != nil {
+		return nil, errQueueFull
+	}
+	return batch, nil
+}
+
 // verifySignatures also covers committed batches: the signatures are what entitles a caller to the outcomes.
 func (c *submission) verifySignatures(batches []*submittedBatch) {
 	for _, index := range c.VerifyBatches(getDecodedBatches(batches)) {
 		batches[index].err = newError(codeInvalidSignature, "a signature of batch %s does not verify for chain %s", batches[index].ID, c.chainID)
 	}
+	for _, batch := range batches {
+		if signer := batch.Signers[0]; batch.err == nil {
+			c.addWindowFirm(signer)
+		}
+	}
+}
+
+// addWindowFirm lets the caller see the window of a firm whose key has signed a batch or a credential of the call.
+func (c *submission) addWindowFirm(signer types.Signer) {
+	if !slices.Contains(c.windowFirms, signer.Firm) && c.State.GetKeyRoles(signer.Firm, signer.Key) != 0 {
+		c.windowFirms = append(c.windowFirms, signer.Firm)
+	}
+}
+
+// newResponse returns a message with the current windows and no result.
+func (c *submission) newResponse() *zuvarov1.SubmitBatchesResponse {
+	usages, targetDelay := c.Bundler.GetUsages(c.windowFirms)
+	response := &zuvarov1.SubmitBatchesResponse{TargetDelayMs: uint32(targetDelay.Milliseconds())}
+	for index, usage := range usages {
+		response.Windows = append(response.Windows, &zuvarov1.FirmWindow{
+			FirmId: uint32(c.windowFirms[index]), LimitWork: uint64(usage.LimitWork), AdmittedWork: uint64(usage.AdmittedWork), QueuedWork: uint64(usage.QueuedWork),
+		})
+	}
+	return response
 }
 
 func getDecodedBatches(batches []*submittedBatch) []*types.Batch {
@@ -79,7 +123,7 @@ func getDecodedBatches(batches []*submittedBatch) []*types.Batch {
 	return decoded
 }
 
-// admitBatch hands an admissible batch to the mempool once its references are known to be unused, and attested.
+// admitBatch hands an admissible batch to the bundler once its references are known to be unused.
 func (c *submission) admitBatch(ctx context.Context, batch *submittedBatch) error {
 	if err := c.CheckReadiness(); err != nil {
 		return newError(codeNodeBehind, "node is not ready: %v", err)
@@ -93,14 +137,16 @@ func (c *submission) admitBatch(ctx context.Context, batch *submittedBatch) erro
 	if err := c.getReferenceError(ctx, batch); err != nil {
 		return err
 	}
-	if isAttested, err := c.attestBatch(batch); !isAttested {
-		return err
-	}
-	validators := c.State.GetView().Validators
-	err := c.Dependencies.SubmitBatch(batch.Batch)
-	if batch.isAdmitted = err == nil; batch.isAdmitted {
-		batch.admissionValidators = validators
-		batch.admittedAttestations = append(batch.admittedAttestations, batch.Attestations)
-	}
+	var err error
+	batch.ticket, batch.ownsTicket, err = c.session.SubmitBatch(batch.Batch, batch.check.locallyCheckedFirms)
 	return err
+}
+
+func (c *submission) convertAttestationError(batch *submittedBatch, err *bundler.AttestationError) error {
+	if errors.Is(err, bundler.ErrReferenceUsed) {
+		return newError(codeReferenceUsed, "the nodes that index firm %q find a reference of the batch, or a lookalike, used up to "+
+			"the checked height %d or on an earlier chain; this node submitted no row", c.getFirmName(err.Firm), batch.CheckedHeight)
+	}
+	return newError(codeNodeBehind, "this node got no attestation of the references of firm %q, and submitted no row: %v; "+
+		"retry, or use another node", c.getFirmName(err.Firm), err.Cause)
 }

@@ -34,11 +34,7 @@ func (c *submission) proveBatch(ctx context.Context, batch *submittedBatch, bloc
 		c.proveFirstUses(ctx, batch, uses)
 	}
 	c.addReceiptBlock(batch, block)
-	committed := block.Results.GetBatchAt(first)
-	// No signature covers the order or the number of the attestations.
-	batch.isRepeat = !slices.ContainsFunc(batch.admittedAttestations, func(admitted []types.Attestation) bool {
-		return !slices.ContainsFunc(committed.Attestations, func(attestation types.Attestation) bool { return !slices.Contains(admitted, attestation) })
-	})
+	batch.isRepeat = !batch.ownsTicket || !c.session.HasBundled(batch.ticket, block.FindBundle(batch.ID))
 	batch.outcomes = &zuvarov1.BatchOutcomes{
 		FirstPosition: convertPosition(types.Position{Height: block.GetHeight(), Index: uint32(first)}), IsRepeat: batch.isRepeat,
 		Statuses: statuses, Salts: block.Results.GetSalts(first, count), Proof: concatenateHashes(block.Results.ProveRange(first, count)),

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime/debug"
 
 	"connectrpc.com/connect"
 
@@ -34,6 +35,7 @@ type gate struct {
 }
 
 func (g *gate) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	defer g.logPanic(request)
 	c, ctx := beginCall(writer, request, g.identifyTenant(request))
 	defer c.endCall()
 	request = request.WithContext(ctx)
@@ -56,6 +58,18 @@ func (g *gate) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.ProtoMajor == 2 {
 		c.Flush()
 	}
+}
+
+// logPanic reports a handler's panic as an error. net/http would log it at the level of failed handshakes.
+func (g *gate) logPanic(request *http.Request) {
+	value := recover()
+	if value == nil {
+		return
+	}
+	if value != http.ErrAbortHandler { //nolint:errorlint // net/http compares the value in the same way.
+		g.Logger.Error("API handler panicked", "path", request.URL.Path, "panic", value, "stack", string(debug.Stack()))
+	}
+	panic(http.ErrAbortHandler)
 }
 
 // identifyTenant checks only the first token, because this work precedes the first turn.

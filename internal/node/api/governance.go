@@ -16,6 +16,10 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
+// usedGroupRowFormat takes the name of a group's poster.
+const usedGroupRowFormat = "firm %q has also used a lookalike of the group's reference for the accounts and amount of one of its rows, " +
+	"so the approval could pay twice; check the statements, and withdraw the group"
+
 // governanceService implements zuvarov1connect.GovernanceServiceHandler.
 type governanceService struct {
 	*service

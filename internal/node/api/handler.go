@@ -15,6 +15,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/evidencenet"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/bundler"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
@@ -43,14 +44,12 @@ type Dependencies struct {
 	PredecessorFiles references.PredecessorFiles
 	// FetchReferenceUses is references.Service.FetchUses.
 	FetchReferenceUses func(context.Context, types.FirmID, []types.ReferenceQuery, types.Height) ([]references.Use, error)
-	Attester           Attester
 	// Replayer is nil on a node that proves no past balance.
 	Replayer *history.Replayer
 	Evidence *evidencenet.Service
 	// VerifyBatches is signatures.Verifier.VerifyBatches.
 	VerifyBatches func([]*types.Batch) (invalidIndexes []int)
-	// SubmitBatch is mempool.Mempool.Submit.
-	SubmitBatch func(*types.Batch) error
+	Bundler       *bundler.Bundler
 	// WaitUntilCurrent is the read barrier blocksync.Syncer.WaitUntilCurrent.
 	WaitUntilCurrent func(done func(types.Height)) (cancel func())
 	// CheckReadiness returns why the node cannot settle a batch soon, such as that it is catching up.
@@ -73,10 +72,9 @@ type Dependencies struct {
 // service implements the handler interfaces of all services.
 type service struct {
 	Dependencies
-	chainID  types.Hash
-	metrics  *metrics
-	tokens   *tokenCache
-	retained retainedBatches
+	chainID types.Hash
+	metrics *metrics
+	tokens  *tokenCache
 }
 
 // NewHandler returns the handler of all services. Serve it with Serve.
@@ -89,7 +87,7 @@ func NewHandler(dependencies Dependencies) http.Handler {
 	}
 	s := &service{
 		Dependencies: dependencies, chainID: dependencies.LightClient.GetAnchor().GetChainID(),
-		metrics: newMetrics(dependencies.Registerer), tokens: newTokenCache(),
+		metrics: newMetrics(dependencies.Registerer, dependencies.Bundler), tokens: newTokenCache(),
 	}
 	options := connect.WithHandlerOptions(
 		connect.WithCodec(protoCodec{}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),

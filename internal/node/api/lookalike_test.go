@@ -63,16 +63,6 @@ func TestClientThatNamesNoRuleIsRefusedOnlyAnExponent(t *testing.T) {
 	node.takeAdmitted(1)
 }
 
-// The SDK of 0.3.0 sends this request for rows that are declared new, and retries a code that it does not know.
-func TestUncheckedBatchOfAnEarlierSDKGetsARefusalThatItKnows(t *testing.T) {
-	node := startTestNode(t)
-	request := newSubmitRequest(node.SignTransfers(0, 0, newTransfer(0, 1, 10, "INV-1"), newTransfer(0, 1, 10, "15-Mar")))
-	request.OmitFirstOutcomeProofs = true
-	if result := node.openStream(request).receiveResults(1)[0]; result.GetError().GetCode() != codeMalformedBatch || node.getAdmittedCount() != 0 {
-		t.Errorf("result = %v, expected MALFORMED_BATCH and no admission", result)
-	}
-}
-
 func TestPostedGroupIsRefusedAfterATransferWithALookalike(t *testing.T) {
 	node := startProtocolNode(t, types.Protocol2)
 	node.commitBatches(node.SignTransfers(0, 0, trade.Rows[0].GetTransfer("TRADE-9")))

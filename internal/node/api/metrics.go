@@ -3,6 +3,8 @@ package api
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/bundler"
 )
 
 type metrics struct {
@@ -12,8 +14,14 @@ type metrics struct {
 }
 
 // newMetrics registers the metrics unless registerer is nil.
-func newMetrics(registerer prometheus.Registerer) *metrics {
+func newMetrics(registerer prometheus.Registerer, batchBundler *bundler.Bundler) *metrics {
 	factory := promauto.With(registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zuvaro_api_window_work", Help: "Work that one firm may have in the network."},
+		func() float64 { return float64(batchBundler.GetTotalUsage().LimitWork) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zuvaro_api_admitted_work", Help: "Work that this node has admitted and that has not committed."},
+		func() float64 { return float64(batchBundler.GetTotalUsage().AdmittedWork) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zuvaro_api_queued_work", Help: "Work that waits at this node for the window of its firm."},
+		func() float64 { return float64(batchBundler.GetTotalUsage().QueuedWork) })
 	return &metrics{
 		errorCount: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "zuvaro_api_errors_total", Help: "Failed calls and batches without a receipt, by error code.",

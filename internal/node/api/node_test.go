@@ -19,6 +19,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/signatures"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/bundler"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/index"
@@ -62,15 +63,16 @@ func newTestFixture() *chaintest.Fixture {
 // place of consensus: it decides when a block commits and when its confirm certificate arrives.
 type testNode struct {
 	*chaintest.Fixture
-	t            testing.TB
-	dependencies Dependencies
-	serverConfig ServerConfig
-	store        *store.Store
-	url          string
-	httpClient   *http.Client
-	ledger       zuvarov1connect.LedgerServiceClient
-	chain        zuvarov1connect.ChainServiceClient
-	query        zuvarov1connect.QueryServiceClient
+	t             testing.TB
+	dependencies  Dependencies
+	serverConfig  ServerConfig
+	bundlerConfig bundler.Config
+	store         *store.Store
+	url           string
+	httpClient    *http.Client
+	ledger        zuvarov1connect.LedgerServiceClient
+	chain         zuvarov1connect.ChainServiceClient
+	query         zuvarov1connect.QueryServiceClient
 
 	// isCutOff makes the read barrier wait forever.
 	isCutOff        atomic.Bool
@@ -78,13 +80,15 @@ type testNode struct {
 
 	mutex    sync.Mutex
 	admitted []*types.Batch
+	// bundles has each submitted bundle by its first batch.
+	bundles  map[*types.Batch]*types.Bundle
 	confirms map[types.Height]types.Aggregate
 }
 
 // startTestNode starts a node that indexes firms 0 to 2. configure may change its dependencies.
 func startTestNode(t testing.TB, configure ...func(*testNode, *Dependencies)) *testNode {
 	t.Helper()
-	return startProtocolNode(t, types.ProtocolVersion(types.GenesisVersion), configure...)
+	return startProtocolNode(t, types.Protocol4, configure...)
 }
 
 // startProtocolNode is startTestNode for a chain that starts in protocol.
@@ -102,22 +106,28 @@ func startProtocolNode(t testing.TB, protocol types.ProtocolVersion, configure .
 	t.Cleanup(func() { node.check(errors.Join(referenceIndex.Close(), node.store.Close())) })
 	node.dependencies = Dependencies{
 		State: state, Index: referenceIndex, LightClient: chaintest.Must(verify.NewLightClient(node.Genesis, modelscheme.Scheme{})),
-		History:       history.New(history.Config{Store: node.store, RequestConfirm: node.requestConfirm, ConfirmRetryInterval: 50 * time.Millisecond}),
-		VerifyBatches: signatures.NewVerifier(node.Genesis.GetChainID()).VerifyBatches,
-		SubmitBatch:   node.admitBatch, WaitUntilCurrent: node.waitUntilCurrent, CheckReadiness: func() error { return nil },
+		History:          history.New(history.Config{Store: node.store, RequestConfirm: node.requestConfirm, ConfirmRetryInterval: 50 * time.Millisecond}),
+		VerifyBatches:    signatures.NewVerifier(node.Genesis.GetChainID()).VerifyBatches,
+		WaitUntilCurrent: node.waitUntilCurrent, CheckReadiness: func() error { return nil },
 		FetchReferenceUses: func(context.Context, types.FirmID, []types.ReferenceQuery, types.Height) ([]references.Use, error) {
 			return nil, references.ErrNoAgreement
 		},
-		GetValidatorName: func() string { return "v000" }, CatchUpTimeout: testCatchUpTimeout, Attester: testAttester{node: node},
+		GetValidatorName: func() string { return "v000" }, CatchUpTimeout: testCatchUpTimeout,
 	}
 	node.dependencies.Replayer = history.NewReplayer(node.dependencies.History, history.ReplayConfig{
 		Genesis: node.Genesis, Scheme: modelscheme.Scheme{},
 		OpenAccountsFile: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(node.AccountsFile)), nil },
 		Snapshots:        []history.SnapshotSource{history.StoredSnapshots{Store: node.store, Genesis: node.Genesis, Scheme: modelscheme.Scheme{}}},
 	})
+	node.bundles, node.bundlerConfig = map[*types.Batch]*types.Bundle{}, bundler.Config{
+		NodeKey: chaintest.GetNodeKey(0), FetchAttestations: node.attestAsOwnFirm, SubmitBundle: node.admitBundle, GetQuorumDelay: func() time.Duration { return 0 },
+	}
 	for _, change := range configure {
 		change(node, &node.dependencies)
 	}
+	node.bundlerConfig.State, node.bundlerConfig.History = node.dependencies.State, node.dependencies.History
+	node.dependencies.Bundler = bundler.New(node.bundlerConfig)
+	t.Cleanup(node.dependencies.Bundler.Close)
 	node.url = "http://" + startServer(t, NewHandler(node.dependencies), node.serverConfig)
 	transport := &http.Transport{Protocols: new(http.Protocols)}
 	transport.Protocols.SetUnencryptedHTTP2(true)
@@ -158,10 +168,22 @@ func (n *testNode) requestConfirm(height types.Height) {
 	}
 }
 
-func (n *testNode) admitBatch(batch *types.Batch) error {
+// attestAsOwnFirm answers with the validator of firm.
+func (n *testNode) attestAsOwnFirm(_ context.Context, firm types.FirmID, batches []*types.Batch) (references.Verdict, error) {
+	id := types.HashBundle(n.bundlerConfig.NodeKey.GetPublicKey(), batches)
+	if n.dependencies.State.GetView().Protocol < types.Protocol4 {
+		id = batches[0].ID
+	}
+	return references.Verdict{Attestations: []types.Attestation{types.NewAttestation(n.ChainID, id, firm, chaintest.GetNodeKey(modelscheme.Key(firm)))}}, nil
+}
+
+func (n *testNode) admitBundle(bundle *types.Bundle) error {
+	if err := n.dependencies.State.CheckBundle(bundle); err != nil {
+		return err
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.admitted = append(n.admitted, batch)
+	n.admitted, n.bundles[bundle.Batches[0]] = append(n.admitted, bundle.Batches...), bundle
 	return nil
 }
 
@@ -180,7 +202,25 @@ func (n *testNode) waitUntilCurrent(done func(types.Height)) func() {
 
 // commitUnconfirmed commits the next block with batches and withholds its confirm certificate.
 func (n *testNode) commitUnconfirmed(batches ...*types.Batch) *chain.Result {
-	return n.commitBlock(chaintest.NewBlock(n.dependencies.State.GetView(), batches))
+	view := n.dependencies.State.GetView()
+	if view.Protocol < types.Protocol4 || len(batches) == 0 {
+		return n.commitBlock(chaintest.NewBlock(view, batches))
+	}
+	return n.commitBlock(types.NewBlock(view.Context, view.Context.ParentTime+1000, 0, []*types.Slice{types.NewBundleSlice(n.listBundles(batches))}, nil, nil))
+}
+
+// listBundles returns the node's own bundles for results of takeAdmitted, and bundles of another node for other batches.
+func (n *testNode) listBundles(batches []*types.Batch) (bundles []*types.Bundle) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for len(batches) > 0 {
+		bundle := n.bundles[batches[0]]
+		if bundle == nil || !slices.Equal(bundle.Batches, batches[:min(len(batches), len(bundle.Batches))]) {
+			bundle = chaintest.NewBundle(n.dependencies.State.GetView(), batches[0])
+		}
+		bundles, batches = append(bundles, bundle), batches[len(bundle.Batches):]
+	}
+	return bundles
 }
 
 func (n *testNode) commitBlock(block *types.Block) *chain.Result {

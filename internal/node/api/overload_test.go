@@ -65,7 +65,5 @@ func TestSharedLookupRefusesOnlyTheBatchesWithUsedReferences(t *testing.T) {
 			t.Errorf("result = %v, expected row 1 of batch %d", result, expectedIndexes[index])
 		}
 	}
-	if expected := batchCount - len(expectedIndexes); node.getAdmittedCount() != expected {
-		t.Errorf("%d batches were admitted, expected %d", node.getAdmittedCount(), expected)
-	}
+	node.takeAdmitted(batchCount - len(expectedIndexes))
 }

@@ -175,7 +175,7 @@ func (c *submission) checkReferenceDamage(batch *submittedBatch) error {
 	}
 	for row, transfer := range batch.Transfers {
 		if err := lookalike.CheckDamage(transfer.Reference); err != nil && !hasUse[row] && (!c.refusesOnlyExponents || errors.Is(err, lookalike.ErrExponent)) {
-			return newError(c.damageCode, "this node submitted no row: reference %q of row %d %v", transfer.Reference, row, err)
+			return newError(codeReferenceDamaged, "this node submitted no row: reference %q of row %d %v", transfer.Reference, row, err)
 		}
 	}
 	return nil

@@ -49,6 +49,10 @@ func (b *submittedBatch) findDifferingField(row int, first *types.Outcome) strin
 	return ""
 }
 
+// hasOneSubmitter reports whether every copy of the batch stems from one submission. Independent clients can sign the
+// same bytes in version 1, which has no nonce, and each signer of a co-signed batch can submit it.
+func (b *submittedBatch) hasOneSubmitter() bool { return b.HasCheckedHash() && len(b.Signers) == 1 }
+
 // describeRows returns the readable result of each row of a finished batch.
 func (s *service) describeRows(ctx context.Context, batch *submittedBatch, blocks map[types.Height]*receiptBlock, includeFiles bool,
 ) ([]*zuvarov1.RowResult, error) {
@@ -70,7 +74,7 @@ func (s *service) describeRows(ctx context.Context, batch *submittedBatch, block
 		}
 		first := batch.outcomes.FirstPosition
 		position := types.Position{Height: types.Height(first.Height), Index: first.Index + uint32(row)}
-		rows[row].Position, rows[row].IsRepeat = convertPosition(position), batch.isRepeat
+		rows[row].Position, rows[row].IsRepeat = convertPosition(position), batch.isRepeat && !batch.hasOneSubmitter()
 		if includeFiles {
 			block, err := s.readBlock(ctx, position.Height)
 			if err != nil {

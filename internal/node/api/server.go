@@ -47,6 +47,13 @@ type ServerConfig struct {
 	changeShares func(*fairshare.Config)
 }
 
+// serverContextKey is the key of the context that outlives a call and ends with the server.
+type serverContextKey struct{}
+
+func getServerContext(ctx context.Context) context.Context {
+	return ctx.Value(serverContextKey{}).(context.Context) //nolint:forcetypeassert // newServer sets it.
+}
+
 // Serve serves handler on listener over HTTP/1.1 and HTTP/2 until ctx is cancelled, and closes listener.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, config ServerConfig) error {
 	defer func() { _ = listener.Close() }() // The server has closed it already, except after an early return.

@@ -167,14 +167,15 @@ func TestUnreadResponsesAreDroppedAndAllMemoryReturns(t *testing.T) {
 
 func TestCallerThatOccupiesItsLaneIsRefusedAndDelaysNoOtherFirm(t *testing.T) {
 	started, unblock := make(chan struct{}), make(chan struct{})
-	node := startLimitedNode(t, func(node *testNode, d *Dependencies) {
-		d.SubmitBatch = func(batch *types.Batch) error {
-			if batch.Signers[0].Firm != 0 {
-				return node.admitBatch(batch)
+	node := startLimitedNode(t, func(_ *testNode, d *Dependencies) {
+		verifyBatches := d.VerifyBatches
+		d.VerifyBatches = func(batches []*types.Batch) []int {
+			if batches[0].Signers[0].Firm != 0 {
+				return verifyBatches(batches)
 			}
 			close(started)
 			<-unblock
-			return newError(codeOverloaded, "the test has ended")
+			return []int{0}
 		}
 	})
 	var blocked sync.WaitGroup

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/network/mempool"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/bundler"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/history"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -28,14 +29,10 @@ type submittedBatch struct {
 	*types.Batch
 	requestIndex int
 	check        referenceCheck
-	attestation  attestationProgress
-	isAdmitted   bool
-	// admissionValidators is the set at the last admission, or nil. The mempool may hold a copy with other attestations, and drop
-	// it at a change of the set that leaves those of this call valid.
-	admissionValidators *types.ValidatorSet
-	// admittedAttestations has a list for each time that this call has admitted the batch. An honest attester gives no two calls the same signature.
-	admittedAttestations [][]types.Attestation
-	// isRepeat says that this call has not admitted the batch, or that it has committed with an attestation that this call did not obtain.
+	// ticket is set once the bundler holds the batch, and ownsTicket unless an earlier submission brought it there.
+	ticket     *bundler.Ticket
+	ownsTicket bool
+	// isRepeat says that the batch has executed in a bundle that this submission did not cause.
 	isRepeat bool
 	// isEarly is set while the node has not committed the batch's checked height.
 	isEarly bool
@@ -54,7 +51,7 @@ type submittedBatch struct {
 func (b *submittedBatch) isDecided() bool { return b.err != nil || b.outcomes != nil }
 
 func (b *submittedBatch) awaitsAdmission() bool {
-	return !b.isDecided() && b.admissionValidators == nil && b.position.Height == 0
+	return !b.isDecided() && b.ticket == nil && b.position.Height == 0
 }
 
 // submission follows the batches of one call from admission to their results. It runs on the call's
@@ -74,18 +71,16 @@ type submission struct {
 	// refusesOnlyExponents is set for a caller that states a check without a rule. It can neither mark a
 	// reference of another damaged form as genuine, nor send the other rows of its batch again.
 	refusesOnlyExponents bool
-	// damageCode refuses a damaged reference.
-	damageCode     zuvarov1.ErrorCode
-	finishedChecks chan *firmCheck
-	// unattestedBatches wait, by firm, for the request for their attestations.
-	unattestedBatches    map[types.FirmID][]*submittedBatch
-	finishedAttestations chan *firmAttestations
+	finishedChecks       chan *firmCheck
+	session              *bundler.Session
+	// windowFirms are the firms whose windows the responses report.
+	windowFirms []types.FirmID
 }
 
 // runSubmission submits the batches of request and passes each to emit exactly once, when its result is
 // final. The first call of emit may be empty, and does not wait for lookups and attestations.
 func (s *service) runSubmission(ctx context.Context, caller *caller, request *zuvarov1.SubmitBatchesRequest,
-	emit func([]*submittedBatch, map[types.Height]*receiptBlock) error,
+	emit func(*submission, []*submittedBatch) error,
 ) error {
 	timeout := min(cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, zuvarov1.DefaultSubmitTimeout), zuvarov1.MaxSubmitTimeout)
 	callerContext := ctx
@@ -105,18 +100,18 @@ func (s *service) runSubmission(ctx context.Context, caller *caller, request *zu
 	call := &submission{
 		service: s, caller: caller, startTime: time.Now(), blocks: map[types.Height]*receiptBlock{},
 		areReferencesChecked: request.CheckedRule >= types.ReferenceRule, refusesOnlyExponents: request.ReferencesChecked,
-		damageCode: codeReferenceDamaged, finishedChecks: make(chan *firmCheck),
-		unattestedBatches: map[types.FirmID][]*submittedBatch{}, finishedAttestations: make(chan *firmAttestations),
+		finishedChecks: make(chan *firmCheck), session: s.Bundler.OpenSession(getCall(ctx).connection.name),
 	}
-	if request.OmitFirstOutcomeProofs {
-		call.damageCode = codeMalformedBatch // The SDK of 0.3.0 sends this, and would retry the other code without end.
-	} else {
+	defer call.session.Close()
+	for _, key := range caller.firmKeys {
+		call.addWindowFirm(key.Signer)
+	}
+	if !request.OmitFirstOutcomeProofs {
 		call.remainingProofCount = maxFirstOutcomeProofs
 	}
 	if err := call.prepareBatches(ctx, request.Batches); err != nil {
 		return err
 	}
-	defer s.retainBatches(ctx, slices.Clone(call.open))
 	var examinedHeight types.Height
 	var emitErr error
 	for isFirstPass, needsExamination := true, true; len(call.open) > 0; isFirstPass = false {
@@ -130,7 +125,7 @@ func (s *service) runSubmission(ctx context.Context, caller *caller, request *zu
 		isAdmitting.Store(slices.ContainsFunc(call.open, (*submittedBatch).awaitsAdmission))
 		endIfClosed()
 		if emitErr == nil && (isFirstPass || len(finished) > 0) {
-			emitErr = emit(finished, call.blocks)
+			emitErr = emit(call, finished)
 		}
 		if len(call.open) == 0 || (emitErr != nil && !isAdmitting.Load()) {
 			return emitErr
@@ -141,8 +136,7 @@ func (s *service) runSubmission(ctx context.Context, caller *caller, request *zu
 		case check := <-call.finishedChecks:
 			call.recordFinishedChecks(check)
 			needsExamination = true
-		case result := <-call.finishedAttestations:
-			call.recordFinishedAttestations(result)
+		case <-call.session.WatchDrops():
 			needsExamination = true
 		case <-time.After(wakeDelay):
 		case <-ctx.Done():
@@ -162,7 +156,6 @@ func (c *submission) examineBatches(ctx context.Context, height types.Height) {
 			committed = append(committed, batch)
 		}
 	}
-	c.fetchAttestations(ctx)
 	// Each block is read once, and the latest first, while it is still in memory.
 	slices.SortFunc(committed, func(left, right *submittedBatch) int { return right.position.Compare(left.position) })
 	var block *history.Block
@@ -193,15 +186,14 @@ func (c *submission) examineBatch(ctx context.Context, batch *submittedBatch, he
 	err := c.checkBatch(ctx, batch.Batch)
 	if errors.Is(err, chain.ErrUndetectedLookalike) {
 		// admitBatch refuses the batch, with the first uses that a reference check at this height finds.
-		if err = nil; batch.isAdmitted {
-			batch.isAdmitted, batch.check = false, referenceCheck{}
+		if err = nil; batch.ticket != nil {
+			batch.ticket, batch.ownsTicket, batch.check = nil, false, referenceCheck{}
 		}
 	}
-	if err == nil && batch.isAdmitted && (c.State.CheckAttestations(batch.Batch) != nil || batch.admissionValidators != c.State.GetView().Validators) {
-		batch.isAdmitted = false // The mempool may drop the batch, and admitBatch attests it again if necessary.
-	}
-	if err == nil && !batch.isAdmitted {
+	if err == nil && batch.ticket == nil {
 		err = c.admitBatch(ctx, batch)
+	} else if err == nil {
+		err = batch.ticket.GetDropCause()
 	}
 	batch.isEarly = errors.Is(err, chain.ErrBatchEarly)
 	if err == nil || (batch.isEarly && batch.CheckedHeight <= height+maxAwaitedLag) {
@@ -217,9 +209,18 @@ func (c *submission) examineBatch(ctx context.Context, batch *submittedBatch, he
 	if overload, isOverloaded := errors.AsType[*mempool.OverloadedError](err); isOverloaded {
 		return &apiError{code: codeOverloaded, message: err.Error(), retryDelay: overload.RetryAfter}
 	}
+	if unattested, isUnattested := errors.AsType[*bundler.AttestationError](err); isUnattested {
+		return c.convertAttestationError(batch, unattested)
+	}
 	switch {
 	case batch.isEarly:
 		return c.newEarlyError(batch)
+	case errors.Is(err, bundler.ErrQueueFull):
+		return errQueueFull
+	case errors.Is(err, types.ErrMalformed):
+		return newError(codeLimitExceeded, "a bundle cannot hold the batch with the attestations of its firms: %v", err)
+	case errors.Is(err, chain.ErrOtherBranch):
+		return newError(codeOtherBranch, "%v; this node submitted no row. Unless the signer took a wrong hash, the chain has forked", err)
 	case errors.Is(err, chain.ErrUndetectedLookalike):
 		return newError(codeReferenceUsed, "%v; no row of the batch was executed", err)
 	case errors.Is(err, chain.ErrUnattested):
@@ -256,7 +257,7 @@ func (c *submission) takeFinishedBatches(ctx context.Context) (finished []*submi
 		switch {
 		case batch.isDecided() && !slices.ContainsFunc(batch.receiptHeights, c.isUnconfirmed):
 		case isTimedOut:
-			*batch = submittedBatch{Batch: batch.Batch, requestIndex: batch.requestIndex, admissionValidators: batch.admissionValidators, err: errOutcomeUnknown}
+			*batch = submittedBatch{Batch: batch.Batch, requestIndex: batch.requestIndex, err: errOutcomeUnknown}
 		case batch.isEarly && elapsed >= c.getCatchUpTimeout():
 			batch.err = c.newEarlyError(batch)
 		case batch.isEarly:
@@ -268,6 +269,9 @@ func (c *submission) takeFinishedBatches(ctx context.Context) (finished []*submi
 		if batch.err == nil {
 			c.metrics.outcomeCount.Add(float64(len(batch.outcomes.Statuses)))
 			c.metrics.receiptLatency.Observe(elapsed.Seconds())
+		}
+		if batch.ticket == nil && batch.Batch != nil {
+			c.session.CancelReservation(batch.Batch)
 		}
 		finished = append(finished, batch)
 		return true

@@ -29,8 +29,8 @@ func (s *service) SubmitBatches(ctx context.Context, request *connect.Request[zu
 	}
 	isSent := map[types.Height]bool{}
 	return s.runSubmission(ctx, s.identifySubmitter(ctx, request.Header()), request.Msg,
-		func(batches []*submittedBatch, blocks map[types.Height]*receiptBlock) error {
-			response, byteCount := new(zuvarov1.SubmitBatchesResponse), 0
+		func(call *submission, batches []*submittedBatch) error {
+			response, byteCount := call.newResponse(), 0
 			for _, batch := range batches {
 				result := s.convertResult(batch)
 				resultBytes := proto.Size(result)
@@ -38,12 +38,12 @@ func (s *service) SubmitBatches(ctx context.Context, request *connect.Request[zu
 					if err := sendResults(ctx, stream, response); err != nil {
 						return err
 					}
-					response, byteCount = new(zuvarov1.SubmitBatchesResponse), 0
+					response, byteCount = call.newResponse(), 0
 				}
 				response.Results, byteCount = append(response.Results, result), byteCount+resultBytes
 				for _, height := range batch.receiptHeights {
 					if !isSent[height] {
-						block := blocks[height].toMessage()
+						block := call.blocks[height].toMessage()
 						isSent[height], response.Blocks, byteCount = true, append(response.Blocks, block), byteCount+proto.Size(block)
 					}
 				}
@@ -109,16 +109,16 @@ func (s *service) SubmitBatch(ctx context.Context, request *connect.Request[zuva
 		Batches: [][]byte{request.Msg.Batch}, TimeoutMs: request.Msg.TimeoutMs, CheckedRule: request.Msg.CheckedRule,
 	}
 	err := s.runSubmission(ctx, s.identifySubmitter(ctx, request.Header()), message,
-		func(batches []*submittedBatch, blocks map[types.Height]*receiptBlock) (err error) {
+		func(call *submission, batches []*submittedBatch) (err error) {
 			for _, batch := range batches {
 				if batch.err != nil && !batch.hasResultInEveryRow() {
 					return batch.err
 				}
 				response.Result = s.convertResult(batch)
 				for _, height := range batch.receiptHeights {
-					response.Blocks = append(response.Blocks, blocks[height].toMessage())
+					response.Blocks = append(response.Blocks, call.blocks[height].toMessage())
 				}
-				response.Rows, err = s.describeRows(ctx, batch, blocks, includeFiles)
+				response.Rows, err = s.describeRows(ctx, batch, call.blocks, includeFiles)
 			}
 			return err
 		})

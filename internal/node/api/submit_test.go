@@ -205,8 +205,8 @@ func TestSubmitEnforcesRequestLimits(t *testing.T) {
 
 func TestNodeThatCannotAdmitSaysWhy(t *testing.T) {
 	for expected, configure := range map[zuvarov1.ErrorCode]func(*testNode, *Dependencies){
-		codeOverloaded: func(_ *testNode, d *Dependencies) {
-			d.SubmitBatch = func(*types.Batch) error { return &mempool.OverloadedError{RetryAfter: 500 * time.Millisecond} }
+		codeOverloaded: func(node *testNode, _ *Dependencies) {
+			node.bundlerConfig.SubmitBundle = func(*types.Bundle) error { return &mempool.OverloadedError{RetryAfter: 500 * time.Millisecond} }
 		},
 		codeNodeBehind: func(_ *testNode, d *Dependencies) {
 			d.CheckReadiness = func() error { return errors.New("catching up") }

@@ -9,7 +9,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/api"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/node/bundler"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/config"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 func (n *node) serveAPI(ctx context.Context) error {
@@ -18,10 +20,16 @@ func (n *node) serveAPI(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	batchBundler := bundler.New(bundler.Config{
+		State: n.replica.State, History: n.history, NodeKey: n.home.NodeKey, GetQuorumDelay: n.prober.GetQuorumDelay,
+		FetchAttestations: n.referenceService.FetchAttestations,
+		SubmitBundle:      func(bundle *types.Bundle) error { return n.replica.Mempool.Submit(bundle.Batches[0]) },
+	})
+	defer batchBundler.Close()
 	dependencies := api.Dependencies{
 		State: n.replica.State, History: n.history, LightClient: n.replica.LightClient, Index: n.index, Replayer: n.newReplayer(),
-		VerifyBatches: n.replica.Signatures.VerifyBatches, SubmitBatch: n.replica.Mempool.Submit, Evidence: n.replica.Evidence,
-		PredecessorFiles: n.predecessorFiles, FetchReferenceUses: n.referenceService.FetchUses, Attester: n.referenceService,
+		VerifyBatches: n.replica.Signatures.VerifyBatches, Bundler: batchBundler, Evidence: n.replica.Evidence,
+		PredecessorFiles: n.predecessorFiles, FetchReferenceUses: n.referenceService.FetchUses,
 		WaitUntilCurrent: n.replica.Syncer.WaitUntilCurrent, CheckReadiness: n.checkReadiness, GetQuorumDelay: n.prober.GetQuorumDelay,
 		GetValidatorName: n.getValidatorName, Logger: n.logger, Registerer: n.metrics.registry,
 		StatusPage: &api.StatusPage{

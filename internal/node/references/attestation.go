@@ -8,14 +8,29 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/action"
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/base/codec"
+	"github.com/zuvaro-exchange-union/zuvaro/internal/base/transport"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
-// maxAttestationRequestBytes keeps a request within the message limit of transport.References.
-const maxAttestationRequestBytes = types.MaxBatchBytes
+const (
+	// maxAttestationRequestBytes keeps a request within the message limit of transport.References.
+	maxAttestationRequestBytes = types.MaxBatchBytes
+	// MaxOpenRequestBytes bounds the sum of GetRequestBytes over a node's open requests about one firm. The rest of an
+	// attester's queue is left to lookups.
+	MaxOpenRequestBytes = maxQueuedBytes * 3 / 4
+)
 
-// attestationRequest asks for a types.Attestation of the rows of firm in each of batches. The answer has, for each
-// batch, a length-prefixed signature, which is empty if a reference is used.
+// GetRequestBytes returns at least the space that the attestation request for batches takes in an attester's queue.
+func GetRequestBytes(batches []*types.Batch) int64 {
+	byteCount := requestOverheadBytes + headerSize
+	for _, batch := range batches {
+		byteCount += binary.MaxVarintLen32 + len(batch.Bytes)
+	}
+	return int64(byteCount)
+}
+
+// attestationRequest asks for a types.Attestation of the rows of firm in the bundle of batches whose entry node is the sender.
+// The answer lists the ascending indexes of the batches with a used reference. If there is none, the signature follows.
 type attestationRequest struct {
 	firm    types.FirmID
 	batches []*types.Batch
@@ -23,7 +38,7 @@ type attestationRequest struct {
 
 func (r *attestationRequest) appendTo(buffer []byte) []byte {
 	return codec.AppendList(binary.BigEndian.AppendUint16(buffer, uint16(r.firm)), r.batches, func(batch **types.Batch, buffer []byte) []byte {
-		return codec.AppendBytes(buffer, (*batch).GetSignedBytes())
+		return codec.AppendBytes(buffer, (*batch).Bytes)
 	})
 }
 
@@ -36,25 +51,22 @@ func readAttestationRequest(reader *codec.Reader) *attestationRequest {
 		}
 		return batch
 	})
-	if reader.GetError() == nil && countRequestBatches(r.batches) < len(r.batches) {
+	if reader.GetError() == nil && !fitsOneRequest(r.batches) {
 		reader.Fail("the batches have more than %d rows or %d bytes", maxRequestQueries, maxAttestationRequestBytes)
 	}
 	return r
 }
 
-// countRequestBatches returns the length of the longest prefix of batches that fits one request. Any single batch fits.
-func countRequestBatches(batches []*types.Batch) int {
+// fitsOneRequest holds for any single batch.
+func fitsOneRequest(batches []*types.Batch) bool {
 	var rowCount, byteCount int
-	for index, batch := range batches {
-		rowCount, byteCount = rowCount+batch.GetRowCount(), byteCount+len(batch.GetSignedBytes())
+	for _, batch := range batches {
+		rowCount, byteCount = rowCount+batch.GetRowCount(), byteCount+len(batch.Bytes)
 		if batch.Kind == types.ActionBatch {
-			rowCount += types.MaxGroupTransfers // The rows of a group that it posts or approves are looked up too.
-		}
-		if rowCount > maxRequestQueries || byteCount > maxAttestationRequestBytes {
-			return index
+			rowCount += types.MaxGroupTransfers // The rows of a group that it posts are looked up too.
 		}
 	}
-	return len(batches)
+	return rowCount <= maxRequestQueries && byteCount <= maxAttestationRequestBytes
 }
 
 // getLookup returns the lookup that decides r, and the index of the batch of each of its queries.
@@ -75,7 +87,7 @@ func (r *attestationRequest) getLookup() (lookup *request, batchIndexes []int) {
 }
 
 // readAttestationJob decodes an attestationRequest for the server.
-func (s *Service) readAttestationJob(body []byte) (serverJob, error) {
+func (s *Service) readAttestationJob(entryNode transport.PeerID, body []byte) (serverJob, error) {
 	received, err := codec.Decode(body, readAttestationRequest)
 	if err != nil {
 		return serverJob{}, err
@@ -90,113 +102,105 @@ func (s *Service) readAttestationJob(body []byte) (serverJob, error) {
 			}
 		}
 	}
-	return serverJob{lookup: lookup, signatureCount: len(received.batches), addStateQueries: addStateQueries, appendAnswer: func(buffer []byte, uses []Use) []byte {
-		isRefused := make([]bool, len(received.batches))
+	return serverJob{lookup: lookup, signatureCount: 1, addStateQueries: addStateQueries, appendAnswer: func(buffer []byte, uses []Use) []byte {
+		var refusedIndexes []int
 		for query, use := range uses {
 			if index := batchIndexes[query]; use.isUpTo(received.batches[index].CheckedHeight) {
-				isRefused[index] = true
+				refusedIndexes = append(refusedIndexes, index)
 			}
 		}
-		for index, batch := range received.batches {
-			var signature []byte
-			if !isRefused[index] {
-				signature = new(s.signAttestation(received.firm, batch)).Signature[:]
-			}
-			buffer = codec.AppendBytes(buffer, signature)
+		slices.Sort(refusedIndexes)
+		if buffer = appendRefusedIndexes(buffer, slices.Compact(refusedIndexes)); len(refusedIndexes) > 0 {
+			return buffer
 		}
-		return buffer
+		attestation := types.NewAttestation(s.config.Local.State.GetView().ChainID, s.hashBundle(entryNode, received.batches), received.firm, s.config.NodeKey)
+		return append(buffer, attestation.Signature[:]...)
 	}}, nil
 }
 
-func (s *Service) signAttestation(firm types.FirmID, batch *types.Batch) types.Attestation {
-	return types.NewAttestation(s.config.Local.State.GetView().ChainID, batch.ID, firm, s.config.NodeKey)
-}
-
-// AttestOwnRows returns this node's attestation if it is a validator of firm, so that no other is needed. The caller must
-// have a complete answer of Local.FindUses without a use of the rows of firm up to the checked height of batch.
-func (s *Service) AttestOwnRows(firm types.FirmID, batch *types.Batch) (_ types.Attestation, isOwnFirm bool) {
-	directory, view := s.config.Local.State.GetDirectory()
-	if index, isValidator := view.Validators.FindNodeKey(s.self); !isValidator || view.Validators.GetValidator(index).Firm != directory.Firms[firm].Name {
-		return types.Attestation{}, false
+func (s *Service) hashBundle(entryNode transport.PeerID, batches []*types.Batch) types.Hash {
+	if s.config.Local.State.GetView().Protocol < types.Protocol4 && len(batches) == 1 {
+		return batches[0].ID
 	}
-	return s.signAttestation(firm, batch), true
+	return types.HashBundle(entryNode, batches)
 }
 
-// FetchAttestations returns for each of batches the attestations that the rows of firm need in a block. It returns
-// none for a batch in which the validators that could attest find a used reference.
-func (s *Service) FetchAttestations(ctx context.Context, firm types.FirmID, batches []*types.Batch) (attestations [][]types.Attestation, _ error) {
-	for len(batches) > 0 {
-		sent := &attestationRequest{firm: firm, batches: batches[:countRequestBatches(batches)]}
-		count := &attestationTally{
-			responders: s.newResponders(firm), request: sent, chainID: s.config.Local.State.GetView().ChainID,
-			votes: make([]attestationVotes, len(sent.batches)),
-		}
-		count.rule = types.NewWitnessRule(count.validators, nil) // As in chain.State.CheckAttestations.
-		if err := s.collectResponses(ctx, attestationRequestKind, sent.appendTo(nil), &count.responders, count); err != nil {
-			return nil, err
-		}
-		for _, votes := range count.votes {
-			attestations = append(attestations, votes.attestations)
-		}
-		batches = batches[len(sent.batches):]
+func appendRefusedIndexes(buffer []byte, indexes []int) []byte {
+	return codec.AppendList(buffer, indexes, func(index *int, buffer []byte) []byte { return binary.BigEndian.AppendUint16(buffer, uint16(*index)) })
+}
+
+// Verdict is the decision of the attesters about one firm's rows in a bundle. Exactly one field is set.
+type Verdict struct {
+	// Attestations are all that the firm needs in a block.
+	Attestations []types.Attestation
+	// RefusedIndexes are the batches with a reference that is used up to their checked height.
+	RefusedIndexes []int
+}
+
+// FetchAttestations asks about the rows of firm in the bundle that this node makes of batches. Several batches may together
+// have the rows and bytes of one.
+func (s *Service) FetchAttestations(ctx context.Context, firm types.FirmID, batches []*types.Batch) (Verdict, error) {
+	count := &attestationTally{
+		responders: s.newResponders(firm), chainID: s.config.Local.State.GetView().ChainID, bundleID: s.hashBundle(s.self, batches),
+		refusingFirms: make([][]string, len(batches)),
 	}
-	return attestations, nil
+	count.rule = types.NewWitnessRule(count.validators, nil) // As in chain.State.CheckAttesters.
+	err := s.collectResponses(ctx, attestationRequestKind, (&attestationRequest{firm, batches}).appendTo(nil), &count.responders, count)
+	return count.verdict, err
 }
 
-// attestationTally decides each batch of one request by itself.
+// attestationTally decides one request, by one answer of the own firm or by other firms that meet the rule.
 type attestationTally struct {
 	responders
-	request *attestationRequest
-	chainID types.Hash
-	// votes has one element for each batch of request.
-	votes []attestationVotes
-}
-
-type attestationVotes struct {
+	chainID, bundleID types.Hash
 	// attestations[i] is that of attestingFirms[i].
-	attestations                  []types.Attestation
-	attestingFirms, refusingFirms []string
-	isDecided                     bool
+	attestations   []types.Attestation
+	attestingFirms []string
+	// refusingFirms has one element for each batch.
+	refusingFirms [][]string
+	verdict       Verdict
 }
 
 func (t *attestationTally) addAnswer(received response) {
-	attestations, isValid := t.verifyAnswer(received)
-	if !isValid {
-		return
-	}
-	isOwn := received.firm == t.ownFirm
-	for index, attestation := range attestations {
-		switch votes := &t.votes[index]; {
-		case votes.isDecided:
-		case attestation == nil:
-			if votes.refusingFirms = append(votes.refusingFirms, received.firm); isOwn || t.rule.AcceptsAttesters(votes.refusingFirms) {
-				*votes = attestationVotes{isDecided: true}
+	attestation, refusedIndexes, isValid := t.verifyAnswer(received)
+	switch isOwn := received.firm == t.ownFirm; {
+	case !isValid:
+	case len(refusedIndexes) > 0:
+		for _, index := range refusedIndexes {
+			if t.refusingFirms[index] = append(t.refusingFirms[index], received.firm); isOwn || t.rule.AcceptsAttesters(t.refusingFirms[index]) {
+				t.verdict.RefusedIndexes = append(t.verdict.RefusedIndexes, index)
 			}
-		case isOwn:
-			*votes = attestationVotes{attestations: []types.Attestation{*attestation}, isDecided: true}
-		case !slices.Contains(votes.attestingFirms, received.firm):
-			votes.attestations, votes.attestingFirms = append(votes.attestations, *attestation), append(votes.attestingFirms, received.firm)
-			votes.isDecided = t.rule.AcceptsAttesters(votes.attestingFirms)
+		}
+	case isOwn:
+		t.verdict.Attestations = []types.Attestation{attestation}
+	case !slices.Contains(t.attestingFirms, received.firm):
+		t.attestations, t.attestingFirms = append(t.attestations, attestation), append(t.attestingFirms, received.firm)
+		if t.rule.AcceptsAttesters(t.attestingFirms) {
+			t.verdict.Attestations = t.attestations
 		}
 	}
 }
 
-// verifyAnswer returns the attestation of each batch, or nil for a refused one. A root mutes the entry node of an invalid signature.
-func (t *attestationTally) verifyAnswer(received response) (_ []*types.Attestation, isValid bool) {
-	var checks []crypto.Ed25519Check
-	attestations, err := codec.Decode(received.body, func(reader *codec.Reader) []*types.Attestation {
-		attestations := make([]*types.Attestation, len(t.request.batches))
-		for index, batch := range t.request.batches {
-			attestation := &types.Attestation{Firm: t.request.firm, NodeKey: received.peer}
-			if copy(attestation.Signature[:], reader.ReadBytes(len(attestation.Signature))) > 0 {
-				attestations[index], checks = attestation, append(checks, attestation.GetSignatureCheck(t.chainID, batch.ID))
-			}
+// verifyAnswer checks the signature, because a root mutes the entry node of an invalid one.
+func (t *attestationTally) verifyAnswer(received response) (attestation types.Attestation, refusedIndexes []int, isValid bool) {
+	reader, minIndex := codec.NewReader(received.body), 0
+	refusedIndexes = codec.ReadList(reader, len(t.refusingFirms), func(reader *codec.Reader) int {
+		index := int(reader.ReadUint16())
+		if index < minIndex || index >= len(t.refusingFirms) {
+			reader.Fail("refused index is %d, expected %d to %d", index, minIndex, len(t.refusingFirms)-1)
 		}
-		return attestations
+		minIndex = index + 1
+		return index
 	})
-	return attestations, err == nil && len(crypto.VerifyEd25519Batch(checks)) == 0
+	if len(refusedIndexes) > 0 {
+		return attestation, refusedIndexes, reader.Finish() == nil
+	}
+	attestation = types.Attestation{Firm: t.firm, NodeKey: received.peer}
+	reader.ReadInto(attestation.Signature[:])
+	checks := []crypto.Ed25519Check{attestation.GetSignatureCheck(t.chainID, t.bundleID)}
+	return attestation, nil, reader.Finish() == nil && len(crypto.VerifyEd25519Batch(checks)) == 0
 }
 
 func (t *attestationTally) isDecided() bool {
-	return !slices.ContainsFunc(t.votes, func(votes attestationVotes) bool { return !votes.isDecided })
+	return len(t.verdict.Attestations)+len(t.verdict.RefusedIndexes) > 0
 }

@@ -19,7 +19,9 @@ type attesterBehavior int
 const (
 	attests attesterBehavior = iota
 	refuses
-	signsAnotherBatch
+	refusesAll
+	refusesUnknownBatch
+	signsAnotherBundle
 	staysSilent
 )
 
@@ -33,43 +35,49 @@ type attesterNetwork struct {
 func (n *attesterNetwork) Send(peer transport.PeerID, _ transport.Channel, payload []byte) {
 	view := n.service.config.Local.State.GetView()
 	index, _ := view.Validators.FindNodeKey(peer)
-	batchID := chaintest.Must(codec.Decode(payload[headerSize:], readAttestationRequest)).batches[0].ID
-	if n.behaviors[index] == signsAnotherBatch {
-		batchID[0]++
+	bundleID := types.HashBundle(n.service.self, chaintest.Must(codec.Decode(payload[headerSize:], readAttestationRequest)).batches)
+	if n.behaviors[index] == signsAnotherBundle {
+		bundleID[0]++
 	}
-	signature := new(types.NewAttestation(view.ChainID, batchID, 0, chaintest.GetNodeKey(modelscheme.Key(index)))).Signature[:]
-	if n.behaviors[index] == refuses {
-		signature = nil
+	refusedIndexes := map[attesterBehavior][]int{refuses: {1}, refusesAll: {0, 1}, refusesUnknownBatch: {2}}[n.behaviors[index]]
+	answer := appendRefusedIndexes(encodeHeader(answerKind, binary.BigEndian.Uint64(payload[2:])), refusedIndexes)
+	if len(refusedIndexes) == 0 {
+		answer = append(answer, new(types.NewAttestation(view.ChainID, bundleID, 0, chaintest.GetNodeKey(modelscheme.Key(index)))).Signature[:]...)
 	}
 	if n.behaviors[index] != staysSilent {
-		n.service.HandleMessage(peer, codec.AppendBytes(encodeHeader(answerKind, binary.BigEndian.Uint64(payload[2:])), signature))
+		n.service.HandleMessage(peer, answer)
 	}
 }
 
 func TestFaultyFirmsNeitherForgeNorBlockAttestations(t *testing.T) {
-	fixture := chaintest.NewFixture(chaintest.Options{FirmCount: testFirmCount})
-	state, batch := fixture.NewState(), fixture.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, 1, "a"))
+	fixture := chaintest.NewFixture(chaintest.Options{FirmCount: testFirmCount, Protocol: types.Protocol4})
+	state := fixture.NewState()
+	batches := []*types.Batch{fixture.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, 1, "a")), fixture.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, 1, "b"))}
 	for name, testCase := range map[string]struct {
-		behaviors     [testFirmCount]attesterBehavior
-		expectedCount int
-		expectedErr   error
+		behaviors       [testFirmCount]attesterBehavior
+		expectedCount   int
+		expectedErr     error
+		expectedRefused []int
 	}{
 		"own firm":               {expectedCount: 1},
-		"own firm finds a use":   {behaviors: [testFirmCount]attesterBehavior{refuses}},
+		"own firm finds a use":   {behaviors: [testFirmCount]attesterBehavior{refuses}, expectedRefused: []int{1}},
 		"own firm is silent":     {behaviors: [testFirmCount]attesterBehavior{staysSilent}, expectedCount: 3},
 		"two firms invent a use": {behaviors: [testFirmCount]attesterBehavior{staysSilent, refuses, refuses}, expectedCount: 3},
-		"two firms hide a use":   {behaviors: [testFirmCount]attesterBehavior{staysSilent, refuses, refuses, refuses}},
-		"invalid signatures":     {behaviors: [testFirmCount]attesterBehavior{signsAnotherBatch, signsAnotherBatch, signsAnotherBatch}, expectedCount: 3},
+		"two firms hide a use":   {behaviors: [testFirmCount]attesterBehavior{staysSilent, refusesAll, refuses, refuses}, expectedRefused: []int{1}},
+		"invalid refusal":        {behaviors: [testFirmCount]attesterBehavior{refusesUnknownBatch}, expectedCount: 3},
+		"invalid signatures":     {behaviors: [testFirmCount]attesterBehavior{signsAnotherBundle, signsAnotherBundle, signsAnotherBundle}, expectedCount: 3},
 		"too few firms answer":   {behaviors: [testFirmCount]attesterBehavior{staysSilent, staysSilent, staysSilent, staysSilent}, expectedErr: ErrNoAgreement},
 	} {
 		network := &attesterNetwork{behaviors: testCase.behaviors}
 		network.service = NewService(Config{Local: Local{State: state}, Network: network, NodeKey: followerKey})
 		synctest.Test(t, func(t *testing.T) {
-			lists, err := network.service.FetchAttestations(t.Context(), 0, []*types.Batch{batch})
-			attested := chaintest.Must(batch.WithAttestations(slices.Concat(lists...)...))
-			isValid := state.CheckAttestations(attested) == nil && types.VerifyBatches(fixture.ChainID, []*types.Batch{attested}) == nil
-			if !errors.Is(err, testCase.expectedErr) || len(attested.Attestations) != testCase.expectedCount || isValid != (testCase.expectedCount > 0) {
-				t.Errorf("%s: %d attestations with validity %t and error %v, expected %+v", name, len(attested.Attestations), isValid, err, testCase)
+			verdict, err := network.service.FetchAttestations(t.Context(), 0, batches)
+			bundle := chaintest.Must(types.NewBundle(fixture.ChainID, followerKey, batches, verdict.Attestations...))
+			isValid := state.CheckBundle(bundle) == nil && types.VerifySignatures(fixture.ChainID, []*types.Bundle{bundle}) == nil
+			if !errors.Is(err, testCase.expectedErr) || len(verdict.Attestations) != testCase.expectedCount || isValid != (testCase.expectedCount > 0) ||
+				!slices.Equal(verdict.RefusedIndexes, testCase.expectedRefused) {
+				t.Errorf("%s: %d attestations with validity %t, refused indexes %v and error %v, expected %+v",
+					name, len(verdict.Attestations), isValid, verdict.RefusedIndexes, err, testCase)
 			}
 		})
 	}
@@ -83,15 +91,12 @@ func TestServerAttestsOnlyBatchesWithoutAUseUpToTheirCheckedHeight(t *testing.T)
 		return fixture.SignTransfers(0, checkedHeight, chaintest.NewTransfer(0, 1, 1, "unused"), chaintest.NewTransfer(0, 1, 1, reference))
 	}
 	batches := []*types.Batch{signRows(2, "new"), signRows(1, "b"), signRows(2, "b"), signRows(1, "A"), signRows(0, "old")}
-	var counts []int
-	for _, attestations := range chaintest.Must(service.FetchAttestations(t.Context(), 0, batches)) {
-		counts = append(counts, len(attestations))
+	verdict := chaintest.Must(service.FetchAttestations(t.Context(), 0, batches))
+	if expected := []int{2, 3, 4}; !slices.Equal(verdict.RefusedIndexes, expected) || verdict.Attestations != nil {
+		t.Errorf("verdict = %v, expected only the refused indexes %v", verdict, expected)
 	}
-	if expected := []int{1, 1, 0, 0, 0}; !slices.Equal(counts, expected) {
-		t.Errorf("attestation counts = %v, expected %v", counts, expected)
-	}
-	if _, isOwnFirm := service.AttestOwnRows(1, batches[0]); isOwnFirm {
-		t.Error("the validator of firm 0 attests alone for firm 1")
+	if verdict = chaintest.Must(service.FetchAttestations(t.Context(), 0, batches[:2])); len(verdict.Attestations) != 1 || verdict.RefusedIndexes != nil {
+		t.Errorf("verdict without the refused batches = %v, expected one attestation", verdict)
 	}
 }
 

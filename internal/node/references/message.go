@@ -22,6 +22,7 @@ const (
 	answerKind
 	// declineKind has no body. The peer lacks a complete index or is busy.
 	declineKind
+	_ // Release 0.4.0 asks for attestations of single batches with this kind.
 	attestationRequestKind
 )
 

@@ -54,7 +54,10 @@ func TestPostedRowsCountTowardTheQueriesOfARequest(t *testing.T) {
 	}
 	body := types.BatchBody{Kind: types.ActionBatch, Signers: []types.Signer{{}}, ActionReference: "a", Action: chaintest.Must(action.Encode(post))}
 	batches := slices.Repeat([]*types.Batch{chaintest.Must(types.DecodeBatch(append(body.Encode(), make([]byte, 64)...)))}, maxRequestQueries)
-	if lookup, _ := (&attestationRequest{batches: batches[:countRequestBatches(batches)]}).getLookup(); len(lookup.queries) > maxRequestQueries {
+	for !fitsOneRequest(batches) {
+		batches = batches[1:]
+	}
+	if lookup, _ := (&attestationRequest{batches: batches}).getLookup(); len(lookup.queries) > maxRequestQueries {
 		t.Errorf("one request makes %d queries, expected at most %d", len(lookup.queries), maxRequestQueries)
 	}
 }

@@ -145,7 +145,7 @@ type serverJob struct {
 
 func (s *Service) readJob(queued queuedRequest) (serverJob, error) {
 	if queued.kind == attestationRequestKind {
-		return s.readAttestationJob(queued.body)
+		return s.readAttestationJob(queued.peer, queued.body)
 	}
 	received, err := codec.Decode(queued.body, readRequest)
 	return serverJob{lookup: received, appendAnswer: received.appendAnswer}, err

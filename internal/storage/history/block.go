@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -27,6 +28,24 @@ type Block struct {
 	Certificate types.Certificate
 	NextContext types.Context
 	Results     *ledger.Results
+
+	indexOnce      sync.Once
+	bundlesByBatch map[types.Hash]*types.Bundle
+}
+
+// FindBundle returns the first bundle with the batch that has id, or nil.
+func (b *Block) FindBundle(id types.Hash) *types.Bundle {
+	b.indexOnce.Do(func() {
+		b.bundlesByBatch = map[types.Hash]*types.Bundle{}
+		for _, slice := range slices.Backward(b.Slices) {
+			for _, bundle := range slices.Backward(slice.Bundles) {
+				for _, batch := range bundle.Batches {
+					b.bundlesByBatch[batch.ID] = bundle
+				}
+			}
+		}
+	})
+	return b.bundlesByBatch[id]
 }
 
 // estimateSize returns the approximate bytes of memory that the block holds.
