@@ -16,7 +16,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 )
 
-func TestSeveralMachinesReplayOneWorkloadWithOneCheck(t *testing.T) {
+func startBenchCluster(t *testing.T) (directory string, rowCount int, _ *devnet.Devnet) {
 	directory, workload := t.TempDir(), bench.NewGenerateOptions()
 	workload.ValidatorCount, workload.AccountCount, workload.Rate, workload.Duration, workload.GroupShare = 4, 500, 500, time.Second, 0.2
 	rowCount, err := bench.Generate(directory, workload)
@@ -24,7 +24,31 @@ func TestSeveralMachinesReplayOneWorkloadWithOneCheck(t *testing.T) {
 	initOptions := devnettest.NewInitOptions(t, 4)
 	initOptions.Accounts, err = tablefile.ReadFile(filepath.Join(directory, bench.AccountsFileName), tablefile.Options{}, tablefile.ReadAccounts)
 	requireNoError(t, err)
-	cluster := devnettest.Start(t, initOptions)
+	return directory, rowCount, devnettest.Start(t, initOptions)
+}
+
+func TestBenchChecksTheOutcomesOfRowsThatTimedOut(t *testing.T) {
+	directory, rowCount, cluster := startBenchCluster(t)
+	options := bench.RunOptions{
+		WorkloadDirectory: directory, DevnetDirectory: cluster.Directory, OutputDirectory: t.TempDir(), Client: client.Options{Timeout: 5 * time.Second},
+	}
+	applyFault := func(action string) {
+		requireNoError(t, cluster.ApplyFault(t.Context(), devnet.Fault{Action: action, Names: []string{"v000", "v001"}}))
+	}
+	options.TrackProgress = func(int, func() int64) func() {
+		applyFault("pause")
+		return func() { applyFault("resume") }
+	}
+	summary, err := bench.Run(t.Context(), options)
+	if err == nil || summary == nil || summary.UnknownCount != rowCount || summary.ModelCheck != "passed" {
+		t.Fatalf("summary = %+v, error = %v, expected %d unknown rows, a passed check and an error", summary, err, rowCount)
+	}
+	_, _, err = bench.Check(directory, options.OutputDirectory, nil)
+	requireNoError(t, err)
+}
+
+func TestSeveralMachinesReplayOneWorkloadWithOneCheck(t *testing.T) {
+	directory, rowCount, cluster := startBenchCluster(t)
 	port, err := devnet.ReservePorts(1)
 	requireNoError(t, err)
 	coordinator := bench.RunOptions{WorkloadDirectory: directory, DevnetDirectory: cluster.Directory, Client: client.Options{MaxBatch: bench.DefaultMaxBatch}}

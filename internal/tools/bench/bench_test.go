@@ -11,6 +11,7 @@ import (
 	"time"
 	"unique"
 
+	"github.com/zuvaro-exchange-union/zuvaro/client"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
@@ -114,6 +115,19 @@ func TestRowsWithoutAReceiptHaveInfiniteLatency(t *testing.T) {
 	const expected = `"executed_per_second":1000,"p50_ms":100.0,"p99_ms":198.0,"p999_ms":null,"max_ms":null,"refused_count":1,"unknown_count":1`
 	if err != nil || !strings.Contains(string(text), expected) {
 		t.Errorf("summary = %s, error = %v", text, err)
+	}
+}
+
+func TestLateOutcomeCountsAsUnknownOnlyForItsOwnFirm(t *testing.T) {
+	r := newReplay(&workload{rows: make([]row, 2)})
+	r.firms, r.signers = []string{"busy", "quiet", "idle"}, []types.FirmID{0, 1}
+	r.recordLateResults(0, []client.Result{{Status: client.StatusSettled, Height: 9}})
+	r.recordResults(1, []client.Result{{Status: client.StatusSettled, Height: 1}}, time.Second)
+	text, err := json.Marshal(r.summarizeFirms())
+	const expected = `[{"firms":["busy"],"transfer_count":1,"p50_ms":null,"p99_ms":null,"max_ms":null},` +
+		`{"firms":["quiet"],"transfer_count":1,"p50_ms":1000.0,"p99_ms":1000.0,"max_ms":1000.0}]`
+	if summary := summarizeResults(r.workload, r.results); err != nil || string(text) != expected || summary.UnknownCount != 1 || summary.ExecutedPerSecond != 1 {
+		t.Errorf("firms = %s, summary = %+v, error = %v", text, summary, err)
 	}
 }
 

@@ -170,6 +170,9 @@ func (r *runner) runWorker(ctx context.Context) error {
 	}
 	r.logf("replaying the rows of %d firms", len(r.replay.localFirms))
 	report, err := r.replayLocalRows(ctx, time.Now())
+	if err == nil {
+		err = r.submitter.resolveUnknownRows(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -203,7 +206,7 @@ func (r *runner) dialCoordinator(ctx context.Context) (*peerLink, error) {
 }
 
 // summarizeMachines returns the latencies of each machine's rows, or nil for a run from one machine.
-func (r *runner) summarizeMachines() (machines []MachineSummary) {
+func (r *runner) summarizeMachines() []PartSummary {
 	if len(r.workers) == 0 {
 		return nil
 	}
@@ -212,19 +215,5 @@ func (r *runner) summarizeMachines() (machines []MachineSummary) {
 		firmLists = append(firmLists, worker.firms)
 	}
 	slices.SortFunc(firmLists, slices.Compare)
-	for _, firms := range firmLists {
-		machine, rows := MachineSummary{}, r.replay.listRows(firms)
-		for _, firm := range firms {
-			machine.Firms = append(machine.Firms, r.replay.firms[firm])
-		}
-		latencies := make([]float32, len(rows))
-		for index, row := range rows {
-			latencies[index] = r.replay.results[row].getLatencyMs()
-		}
-		if slices.Sort(latencies); len(rows) > 0 {
-			machine.TransferCount, machine.P50Ms, machine.P99Ms = len(rows), getQuantile(latencies, 500), getQuantile(latencies, 990)
-			machines = append(machines, machine)
-		}
-	}
-	return machines
+	return r.replay.summarizeParts(firmLists)
 }

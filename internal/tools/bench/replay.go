@@ -108,42 +108,14 @@ func (r *replay) getDuration() time.Duration {
 	return r.workload.rows[r.starts[len(r.starts)-1]].offset
 }
 
-// submitRows submits every row of localFirms at its time after startTime. groupClient signs the groups that
-// also debit other firms.
-func (r *replay) submitRows(ctx context.Context, firmClient, groupClient *client.Client, startTime time.Time) error {
-	isLocal := r.markFirms(r.localFirms)
-	var elapsed time.Duration
-	rows := make([]client.Transfer, 0, types.MaxGroupTransfers)
-	for _, first := range r.starts {
-		if !isLocal[r.signers[first]] {
-			continue
-		}
-		c, offset := firmClient, r.workload.rows[first].offset
-		if offset > elapsed {
-			if err := sleepUntil(ctx, startTime.Add(offset)); err != nil {
-				return err
-			}
-			elapsed = time.Since(startTime)
-		}
-		rows = rows[:0]
-		for index, end := first, r.workload.getGroupEnd(first); index < end; index++ {
-			rows = append(rows, client.Transfer{Firm: r.firms[r.signers[index]], Transfer: r.workload.getTransfer(index), IsReferenceOriginal: true})
-			if !isLocal[r.signers[index]] {
-				c = groupClient
-			}
-		}
-		if err := c.Submit(ctx, rows, func(answers []client.Result) { r.recordResults(first, answers, time.Since(startTime)) }); err != nil {
-			return fmt.Errorf("submit row %d: %w", first+1, err)
-		}
-	}
-	return nil
-}
-
 func (r *replay) recordResults(first int, answers []client.Result, elapsed time.Duration) {
 	latencyMs := float32((elapsed - r.workload.rows[first].offset).Seconds() * 1000)
 	for offset := range answers {
 		answer := &answers[offset]
 		r.results[first+offset] = result{unique.Make(answer.Status), answer.Height, answer.Index, latencyMs}
+		if answer.Status == client.StatusUnknown {
+			r.results[first+offset].latencyMs = infiniteLatency
+		}
 		if (answer.Err != nil || answer.IsRepeat) && r.firstError.Load() == nil {
 			cause := fmt.Errorf("row %d: %w", first+offset+1, cmp.Or(answer.Err, errRepeat))
 			r.firstError.CompareAndSwap(nil, &cause)

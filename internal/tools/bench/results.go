@@ -24,16 +24,18 @@ const (
 const statusUnknown = "unknown"
 
 var (
-	resultColumns  = []string{"row", "status", "height", "index", "latency_ms"}
-	balanceColumns = []string{"account", "balance"}
+	infiniteLatency = float32(math.Inf(1))
+	resultColumns   = []string{"row", "status", "height", "index", "latency_ms"}
+	balanceColumns  = []string{"account", "balance"}
 )
 
 // result is the answer for one row. The zero value is a row without an answer.
 type result struct {
 	status unique.Handle[string]
 	// height is 0 if the row has no position.
-	height    types.Height
-	index     uint32
+	height types.Height
+	index  uint32
+	// latencyMs is infinite if the row timed out. The other fields then have its later outcome, if that was found.
 	latencyMs float32
 }
 
@@ -48,10 +50,16 @@ func (r *result) getPosition() types.Position {
 	return types.Position{Height: r.height, Index: r.index}
 }
 
-// getLatencyMs is infinite for a row without a receipt.
+func (r *result) hasTimedOut() bool {
+	return r.latencyMs == infiniteLatency || r.getStatus() == statusUnknown
+}
+
+func (r *result) hasTimelyReceipt() bool { return r.height != 0 && !r.hasTimedOut() }
+
+// getLatencyMs is infinite for a row without a timely receipt.
 func (r *result) getLatencyMs() float32 {
 	if r.height == 0 {
-		return float32(math.Inf(1))
+		return infiniteLatency
 	}
 	return r.latencyMs
 }
@@ -121,6 +129,10 @@ func readBalances(path string, accounts []tablefile.Account) ([]types.Amount, er
 	})
 }
 
+// formatMilliseconds returns "" for an infinite value.
 func formatMilliseconds(value float32) string {
+	if value == infiniteLatency {
+		return ""
+	}
 	return strconv.FormatFloat(float64(value), 'f', 1, 32)
 }

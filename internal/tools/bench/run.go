@@ -27,9 +27,6 @@ const (
 	LocalDevnetName = "devnet"
 
 	startTimeout = 5 * time.Minute
-	// minPendingRows and pendingDuration size the SDK's queue, which only a stall fills.
-	minPendingRows  = 1 << 20
-	pendingDuration = 8 * time.Second
 )
 
 // ErrInvalidWorkload marks a workload that Run refused before it started or submitted anything.
@@ -66,9 +63,10 @@ type RunOptions struct {
 // runner is the state of one Run.
 type runner struct {
 	RunOptions
-	cluster *devnet.Devnet
-	faults  []devnet.Fault
-	replay  *replay
+	cluster   *devnet.Devnet
+	faults    []devnet.Fault
+	replay    *replay
+	submitter *submitter
 	// client has every key. firmClient has only those of Firms, so it prefers their nodes as their own client would.
 	client, firmClient *client.Client
 	usage              *usageMonitor
@@ -76,7 +74,7 @@ type runner struct {
 }
 
 // Run replays a workload and writes the output files. It returns a summary whenever the replay finished,
-// and an error unless every row has an answer and the ledger model agrees with all of them. With a JoinAddress it returns
+// and an error unless every row has a timely answer and the ledger model agrees with all of them. With a JoinAddress it returns
 // no summary and writes no file.
 func Run(ctx context.Context, options RunOptions) (summary *Summary, err error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -106,6 +104,7 @@ func Run(ctx context.Context, options RunOptions) (summary *Summary, err error) 
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.client.Close(), r.firmClient.Close()) }()
+	r.submitter.firmClient, r.submitter.groupClient = r.firmClient, r.client
 	if r.JoinAddress != "" {
 		return nil, r.runWorker(ctx)
 	}
@@ -122,6 +121,12 @@ func Run(ctx context.Context, options RunOptions) (summary *Summary, err error) 
 	}
 	if summary, err = r.measureReplay(ctx); err != nil {
 		return nil, err
+	}
+	if summary.UnknownCount > 0 {
+		r.logf("finding the outcomes of %d rows that timed out", summary.UnknownCount)
+	}
+	if err := r.submitter.resolveUnknownRows(ctx); err != nil {
+		return summary, err
 	}
 	return summary, r.writeOutputs(ctx, summary, opening)
 }
@@ -216,8 +221,8 @@ func (r *runner) openClient(ctx context.Context) (err error) {
 	if err := r.replay.selectLocalFirms(r.Firms, r.cluster.Genesis); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidWorkload, err)
 	}
-	share := min(1, pendingDuration.Seconds()/r.replay.getDuration().Seconds())
-	r.Client.MaxPending = max(minPendingRows, int(share*float64(len(r.replay.results))))
+	r.submitter = newSubmitter(r.replay)
+	r.Client.MaxPending = r.submitter.getMaxPendingCount()
 	config, err := client.LoadConfig(filepath.Join(r.cluster.Directory, devnet.ClientConfigFileName))
 	if err != nil {
 		return err
@@ -250,13 +255,13 @@ func (r *runner) connectClient(ctx context.Context, config client.Config) (*clie
 // replayLocalRows submits the rows of this machine, and waits for their results.
 func (r *runner) replayLocalRows(ctx context.Context, startTime time.Time) (report partReport, err error) {
 	startCPUTime := getOwnCPUTime()
-	if err := r.replay.submitRows(ctx, r.firmClient, r.client, startTime); err != nil {
+	if err := r.submitter.submitRows(ctx, startTime); err != nil {
 		return report, err
 	}
-	for _, c := range slices.Compact([]*client.Client{r.firmClient, r.client}) {
-		if err := c.Flush(ctx); err != nil {
-			return report, err
-		}
+	if err := r.submitter.waitForResults(ctx); err != nil {
+		return report, err
+	}
+	for _, c := range r.submitter.listClients() {
 		statistics := c.GetStatistics()
 		report.SignatureCount, report.SignedRowCount = report.SignatureCount+statistics.SignatureCount, report.SignedRowCount+statistics.SignedRowCount
 	}
@@ -317,6 +322,7 @@ func (r *runner) measureReplay(parent context.Context) (*Summary, error) {
 		total.LoadCPUTime += report.LoadCPUTime
 	}
 	summary := summarizeResults(r.replay.workload, r.replay.results)
+	summary.Firms = r.replay.summarizeFirms()
 	summary.TransfersPerSignature, summary.Machines = computeRatio(float64(total.SignedRowCount), float64(total.SignatureCount)), r.summarizeMachines()
 	summary.ValidatorCPUSeconds, summary.MaxValidatorRSSBytes, summary.MeasuredValidatorCount = r.usage.getTotals()
 	summary.ValidatorCPUSeconds = computeRatio(summary.ValidatorCPUSeconds, 1)
@@ -396,6 +402,9 @@ func (r *runner) writeOutputs(ctx context.Context, summary *Summary, opening []t
 	}
 	if summary.ModelCheck = "passed"; checkErr != nil {
 		summary.ModelCheck = "failed: " + checkErr.Error()
+	}
+	if checkErr == nil && summary.UnknownCount > 0 {
+		checkErr = fmt.Errorf("%d of %d rows had no answer within the timeout", summary.UnknownCount, summary.TransferCount)
 	}
 	return errors.Join(checkErr, writeErr, summary.writeFile(r.getOutputPath(SummaryFileName)))
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/tools/tablefile"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
 )
 
 // Milliseconds is a latency. It is infinite, and null in JSON, if it falls on a row without a receipt.
@@ -28,14 +30,15 @@ func (m Milliseconds) MarshalJSON() ([]byte, error) {
 type Summary struct {
 	TransferCount int `json:"transfer_count"`
 	// ExecutedPerSecond divides the rows with a receipt by the time from the start to the last receipt.
-	ExecutedPerSecond     float64      `json:"executed_per_second"`
-	P50Ms                 Milliseconds `json:"p50_ms"`
-	P99Ms                 Milliseconds `json:"p99_ms"`
-	P999Ms                Milliseconds `json:"p999_ms"`
-	MaxMs                 Milliseconds `json:"max_ms"`
-	RefusedCount          int          `json:"refused_count"`
-	UnknownCount          int          `json:"unknown_count"`
-	TransfersPerSignature float64      `json:"transfers_per_signature"`
+	ExecutedPerSecond float64      `json:"executed_per_second"`
+	P50Ms             Milliseconds `json:"p50_ms"`
+	P99Ms             Milliseconds `json:"p99_ms"`
+	P999Ms            Milliseconds `json:"p999_ms"`
+	MaxMs             Milliseconds `json:"max_ms"`
+	RefusedCount      int          `json:"refused_count"`
+	// UnknownCount is the number of rows that timed out, whatever their later outcome.
+	UnknownCount          int     `json:"unknown_count"`
+	TransfersPerSignature float64 `json:"transfers_per_signature"`
 	// BlockIntervalMs is the measured mean.
 	BlockIntervalMs float64 `json:"block_interval_ms"`
 	// ValidatorCPUSeconds is the sum over all validators during the replay.
@@ -51,16 +54,51 @@ type Summary struct {
 	StatusCounts           map[string]int `json:"status_counts"`
 	// ModelCheck is "passed", or the first disagreement with the ledger model.
 	ModelCheck string `json:"model_check"`
+	// Firms has the firms with rows. A group counts for the firm of its first row.
+	Firms []PartSummary `json:"firms"`
 	// Machines is set for a run from several machines.
-	Machines []MachineSummary `json:"machines,omitempty"`
+	Machines []PartSummary `json:"machines,omitempty"`
 }
 
-// MachineSummary describes the rows that one machine submitted.
-type MachineSummary struct {
+// PartSummary describes the rows of some firms.
+type PartSummary struct {
 	Firms         []string     `json:"firms"`
 	TransferCount int          `json:"transfer_count"`
 	P50Ms         Milliseconds `json:"p50_ms"`
 	P99Ms         Milliseconds `json:"p99_ms"`
+	MaxMs         Milliseconds `json:"max_ms"`
+}
+
+// summarizeParts returns a summary for each of firmLists that has rows. No firm is in two lists.
+func (r *replay) summarizeParts(firmLists [][]types.FirmID) (parts []PartSummary) {
+	firmLatencies, firm := make([][]float32, len(r.firms)), types.FirmID(0)
+	for index := range r.results {
+		if !r.workload.rows[index].continuesGroup {
+			firm = r.signers[index]
+		}
+		firmLatencies[firm] = append(firmLatencies[firm], r.results[index].getLatencyMs())
+	}
+	for _, firms := range firmLists {
+		var part PartSummary
+		var latencies []float32
+		for _, firm := range firms {
+			part.Firms, latencies = append(part.Firms, r.firms[firm]), append(latencies, firmLatencies[firm]...)
+		}
+		if slices.Sort(latencies); len(latencies) > 0 {
+			part.TransferCount, part.P50Ms = len(latencies), getQuantile(latencies, 500)
+			part.P99Ms, part.MaxMs = getQuantile(latencies, 990), getQuantile(latencies, 1000)
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
+
+func (r *replay) summarizeFirms() []PartSummary {
+	firmLists := make([][]types.FirmID, len(r.firms))
+	for firm := range firmLists {
+		firmLists[firm] = []types.FirmID{types.FirmID(firm)}
+	}
+	return r.summarizeParts(firmLists)
 }
 
 func summarizeResults(w *workload, results []result) *Summary {
@@ -69,6 +107,10 @@ func summarizeResults(w *workload, results []result) *Summary {
 	executedCount, lastReceipt := 0, time.Duration(0)
 	for index := range results {
 		latencies[index] = results[index].getLatencyMs()
+		if results[index].hasTimedOut() {
+			summary.StatusCounts[statusUnknown]++
+			continue
+		}
 		summary.StatusCounts[results[index].getStatus()]++
 		if results[index].height != 0 {
 			executedCount++
@@ -114,6 +156,11 @@ func (s *Summary) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "Transfers    %d (%d refused, %d unknown), %.0f executed a second, %.1f a signature\n",
 		s.TransferCount, s.RefusedCount, s.UnknownCount, s.ExecutedPerSecond, s.TransfersPerSignature)
 	fmt.Fprintf(output, "Latency      p50 %.0f ms, p99 %.0f ms, p99.9 %.0f ms, max %.0f ms\n", s.P50Ms, s.P99Ms, s.P999Ms, s.MaxMs)
+	if len(s.Firms) > 1 {
+		compareP99 := func(left, right PartSummary) int { return cmp.Compare(left.P99Ms, right.P99Ms) }
+		fastest, slowest := slices.MinFunc(s.Firms, compareP99), slices.MaxFunc(s.Firms, compareP99)
+		fmt.Fprintf(output, "  Firms      p99 from %.0f ms (%s) to %.0f ms (%s)\n", fastest.P99Ms, fastest.Firms[0], slowest.P99Ms, slowest.Firms[0])
+	}
 	for _, machine := range s.Machines {
 		fmt.Fprintf(output, "  Machine    p50 %.0f ms, p99 %.0f ms for %d transfers of %s and %d more firms\n",
 			machine.P50Ms, machine.P99Ms, machine.TransferCount, machine.Firms[0], len(machine.Firms)-1)
@@ -141,7 +188,7 @@ func writeTimeline(path string, w *workload, results []result) error {
 	for index := range results {
 		scheduled := getSecond(w.rows[index].offset)
 		scheduled.latencies = append(scheduled.latencies, results[index].getLatencyMs())
-		if results[index].height != 0 {
+		if results[index].hasTimelyReceipt() {
 			getSecond(getReceiptOffset(w, results, index)).receiptCount++
 		}
 	}
