@@ -16,12 +16,12 @@ import (
 // The identity and the size limit of proof files.
 const (
 	FileFormat = "zuvaro-proof"
-	// FileVersion is the highest version. A file has it exactly if it holds a Successor.
-	FileVersion = 3
-	// secondFileVersion is that of any other file that holds a context of version 2.
-	secondFileVersion = 2
-	firstFileVersion  = 1
-	MaxFileBytes      = 64 << 20
+	// FileVersion is the highest version.
+	FileVersion = 4
+	// successorFileVersion is the lowest version of a file that holds a Successor.
+	successorFileVersion = 3
+	firstFileVersion     = 1
+	MaxFileBytes         = 64 << 20
 )
 
 var errNull = errors.New("a value is null")
@@ -45,7 +45,7 @@ type Envelope struct {
 	ChainID types.Hash `json:"chain_id"`
 }
 
-// NewEnvelope returns the envelope of a file without a context of version 2.
+// NewEnvelope returns the envelope of a file whose contexts have version 1.
 func NewEnvelope(kind Kind, chainID types.Hash) Envelope {
 	return Envelope{Format: FileFormat, Version: firstFileVersion, Kind: kind, ChainID: chainID}
 }

@@ -31,17 +31,16 @@ func (f *EvidenceFile) listContexts() []*types.Context {
 }
 
 // getRequiredVersion returns the lowest file version that can express contexts and confirmation, which may be nil,
-// so that a verifier of version 1 still reads all proofs of its own history.
+// so that an earlier verifier still reads all proofs of its own history.
 func getRequiredVersion(contexts []*types.Context, confirmation *Confirmation) int {
+	version := firstFileVersion
 	if confirmation != nil && confirmation.Successor != nil {
-		return FileVersion
+		version = successorFileVersion
 	}
 	for _, context := range contexts {
-		if context.Version != types.ContextVersion1 {
-			return secondFileVersion
-		}
+		version = max(version, int(context.Version))
 	}
-	return firstFileVersion
+	return version
 }
 
 // GetRequiredVersion returns the Version that the file's content requires.

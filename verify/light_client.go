@@ -289,7 +289,7 @@ func deriveNextValidators(proof *types.EpochProof, current *types.ValidatorSet, 
 	context := &proof.Header.Context
 	if next = cmp.Or(proof.NextValidators, current); proof.ValidatorChanges != nil {
 		if mode&insertShort == 0 || proof.NextValidators != nil || context.Version == types.ContextVersion1 {
-			return nil, newInvalidError("validator_changes needs a version 2 header and no next_validators, and nodes do not exchange it")
+			return nil, newInvalidError("validator_changes needs a header of version 2 or 4 and no next_validators, and nodes do not exchange it")
 		}
 		if next, err = current.ApplyChanges(proof.ValidatorChanges); err != nil {
 			return nil, newInvalidError("%w", err)

@@ -119,8 +119,9 @@ const DEVIATIONS = [
 export class Forger {
   readonly genesis: Genesis;
   private readonly chainId: string;
-  /** The first height with a version 2 context. */
+  /** The first heights with a context of version 2 and 4. */
   private readonly protocol2Height: bigint;
+  private readonly protocol4Height: bigint;
 
   constructor(
     private readonly random: Random,
@@ -147,11 +148,13 @@ export class Forger {
       ],
     }));
     this.protocol2Height = random.drawElement([1n, 1n, 2n, 5n, 9n, 100n]);
+    this.protocol4Height = this.protocol2Height + random.drawElement([0n, 0n, 3n, 10n, 100n]);
     this.genesis = {
-      version: this.protocol2Height === 1n ? 2n : 1n,
+      version: this.getContextVersion(1n) ?? 1n,
       name: "forgedchain",
       time: GENESIS_TIME,
       parameters: {
+        max_block_work: this.protocol4Height === 1n && random.drawBoolean(50) ? 300_000n : undefined,
         block_interval_ms: 1000n,
         max_clock_drift_ms: 2000n,
         epoch_length: BigInt(EPOCH_LENGTH),
@@ -179,9 +182,13 @@ export class Forger {
     this.chainId = hashGenesis(this.genesis);
   }
 
+  private getContextVersion(height: bigint): bigint | undefined {
+    return height >= this.protocol4Height ? 4n : height >= this.protocol2Height ? 2n : undefined;
+  }
+
   private encodeProof(kind: string, members: object): Uint8Array {
     const text = formatJson(members);
-    const version = text.includes('"successor":') ? 3 : text.includes('"version":2') ? 2 : 1;
+    const version = text.includes('"version":4') ? 4 : text.includes('"successor":') ? 3 : text.includes('"version":2') ? 2 : 1;
     return encodeFile({ format: "zuvaro-proof", version, kind, chain_id: this.chainId, ...members });
   }
 
@@ -236,7 +243,7 @@ export class Forger {
     const height = context.height + 1n;
     return {
       ...context,
-      version: height >= this.protocol2Height ? 2n : undefined,
+      version: this.getContextVersion(height),
       height,
       parent_hash: parentHash,
       parent_time: payload.time,
@@ -259,7 +266,7 @@ export class Forger {
       const context: Context = parent
         ? this.createNextContext(parent.header)
         : {
-            version: this.protocol2Height === 1n ? 2n : undefined,
+            version: this.getContextVersion(1n),
             validators_epoch: undefined,
             height: 1n,
             parent_hash: this.chainId,

@@ -3,7 +3,7 @@ import { ProofError } from "../verifier/errors.js";
 import { formatJson, JsonNumber, parseJson, type Json } from "../verifier/json.js";
 import type { Random } from "./random.js";
 
-const NUMBER_TEXTS = ["0", "1", "2", "-0", "-1", "01", "1.0", "1e0", "255", "256", "65535", "65536"].concat(
+const NUMBER_TEXTS = ["0", "1", "2", "4", "-0", "-1", "01", "1.0", "1e0", "255", "256", "65535", "65536"].concat(
   [32n, 50n, 53n, 63n, 64n].flatMap((bitCount) => [String((1n << bitCount) - 1n), String(1n << bitCount)]),
 );
 const STRINGS = [
@@ -60,6 +60,7 @@ const INSERTED_TEXTS = [
 const OPTIONAL_MEMBERS = [
   "version",
   "validators_epoch",
+  "max_block_work",
   "validator_changes",
   "first_context",
   "next_validators",

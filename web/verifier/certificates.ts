@@ -52,7 +52,7 @@ export function isHandover(context: Context): boolean {
 
 /** Reports whether `context` states that its set has been in force since `epoch` or earlier. */
 export function claimsSetSince(context: Context, epoch: bigint): boolean {
-  return context.version === 2n && (context.validators_epoch ?? 0n) <= epoch;
+  return context.version !== undefined && (context.validators_epoch ?? 0n) <= epoch;
 }
 
 /** The validator sets that a list of epoch proofs derives from an anchor. */
@@ -92,8 +92,8 @@ export class EpochChain {
     const { set, epoch } = this.findSet(context.height);
     requireValid(isCutoff(this.anchor, context.height), `height ${context.height} is not the cutoff of epoch ${epoch}`);
     requireValid(
-      !changes || (context.version === 2n && !nextValidators),
-      "validator_changes needs a version 2 header and no next_validators",
+      !changes || (context.version !== undefined && !nextValidators),
+      "validator_changes needs a header of version 2 or 4 and no next_validators",
     );
     const nextSet = changes ? applyChanges(set, changes) : nextValidators ? createValidatorSet(nextValidators) : set;
     requireValid(nextSet.hash === context.next_validators_hash, "the next set does not hash to next_validators_hash");

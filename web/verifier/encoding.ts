@@ -94,12 +94,14 @@ export function encodeRegistration(validator: Pick<Validator, "name" | "firm" | 
 
 /** Returns the chain id. */
 export function hashGenesis(genesis: Genesis): string {
+  const { max_block_work: maxBlockWork, ...parameters } = genesis.parameters;
   return hashTagged(
     "genesis",
     encodeInteger(genesis.version, 1),
     encodeText(genesis.name),
     encodeInteger(genesis.time, 8),
-    ...Object.values(genesis.parameters).map((value) => encodeInteger(value, 8)),
+    maxBlockWork === undefined ? "" : `80${encodeInteger(maxBlockWork, 8)}`,
+    ...Object.values(parameters).map((value) => encodeInteger(value, 8)),
     encodeList(genesis.firms, (firm) => [
       encodeText(firm.name),
       encodeList(firm.keys, (key) => [key.public_key, encodeInteger(key.roles, 1)]),
@@ -140,7 +142,7 @@ export function hashContext(context: Context): string {
     context.next_validators_hash,
     context.parameters_hash,
   ];
-  return hashBytes(encodeTagged("context", fields, context.version));
+  return hashBytes(encodeTagged("context", fields, context.version === undefined ? 1n : 2n));
 }
 
 function hashPayload(payload: Header["payload"]): string {

@@ -130,7 +130,7 @@ function verifySide(anchor: Anchor, side: EvidenceSide, onProgress?: ProgressLis
   // A proof that skips epochs can pass the statement's epoch.
   const ownEpoch = getEpoch(anchor, statement.height);
   const ownSet =
-    side.epoch_proofs.at(-1)?.header.context.version === 2n && statement.height >= 1n ? chain.getSet(ownEpoch) : undefined;
+    side.epoch_proofs.at(-1)?.header.context.version !== undefined && statement.height >= 1n ? chain.getSet(ownEpoch) : undefined;
   if (ownSet?.hash === validatorsHash) return verifyStatement(anchor, ownSet, ownEpoch, statement);
   requireTrusted(
     validatorsHash === chain.lastSet.hash,

@@ -72,8 +72,8 @@ function createVersionDecoder(...versions: bigint[]): Decoder<bigint> {
     return version;
   };
 }
-const version = createVersionDecoder(1n, 2n, 3n);
-const fileVersion = createVersionDecoder(1n, 2n, 3n);
+const version = createVersionDecoder(1n, 2n, 3n, 4n);
+const fileVersion = createVersionDecoder(1n, 2n, 3n, 4n);
 
 const validator = createObjectDecoder({
   name,
@@ -128,12 +128,13 @@ const firm = createObjectDecoder({
 const auditors: Decoder<string[]> = (value, path) =>
   value === null || value === undefined ? [] : createArrayDecoder(hash)(value, path);
 
-export const decodeGenesis = createObjectDecoder({
+const genesis = createObjectDecoder({
   version,
   name,
   time: u64,
   // In the order of their encoding.
   parameters: createObjectDecoder({
+    max_block_work: createOptionalDecoder(u64),
     block_interval_ms: u64,
     max_clock_drift_ms: u64,
     epoch_length: u64,
@@ -151,10 +152,19 @@ export const decodeGenesis = createObjectDecoder({
   validators,
   accounts_hash: hash,
 });
+export const decodeGenesis: Decoder<Genesis> = (value, path) => {
+  const decoded = genesis(value, path);
+  const work = decoded.parameters.max_block_work;
+  requireValid(
+    work === undefined || (work > 0n && decoded.version >= 4n),
+    `${path} has a max_block_work of 0, or has one before version 4`,
+  );
+  return decoded;
+};
 
 const context = createObjectDecoder({
   // Absent in a context of version 1.
-  version: createOptionalDecoder(createVersionDecoder(2n)),
+  version: createOptionalDecoder(createVersionDecoder(2n, 4n)),
   // Absent if it is 0, and in a context of version 1.
   validators_epoch: createOptionalDecoder(u64),
   height: u64,
@@ -306,11 +316,12 @@ export function decodeCheckpoint(value: Json) {
 function checkVersions(file: { kind: string; version: bigint }, contexts: (Context | undefined)[], hasSuccessor: boolean): void {
   requireValid(
     contexts.every(
-      (context) => context?.validators_epoch === undefined || (context.version === 2n && context.validators_epoch > 0n),
+      (context) => context?.validators_epoch === undefined || (context.version !== undefined && context.validators_epoch > 0n),
     ),
     "validators_epoch is 0, or is in a context of version 1",
   );
-  const requiredVersion = hasSuccessor ? 3n : contexts.some((context) => context?.version === 2n) ? 2n : 1n;
+  const hasVersion = (version: bigint) => contexts.some((context) => context?.version === version);
+  const requiredVersion = hasVersion(4n) ? 4n : hasSuccessor ? 3n : hasVersion(2n) ? 2n : 1n;
   requireValid(
     file.version === requiredVersion,
     `${file.kind}.version is ${file.version}, but its content requires ${requiredVersion}`,
@@ -320,7 +331,7 @@ function checkVersions(file: { kind: string; version: bigint }, contexts: (Conte
 export type Validator = ReturnType<typeof validator>;
 export type ValidatorChanges = ReturnType<typeof validatorChanges>;
 export type Firm = ReturnType<typeof firm>;
-export type Genesis = ReturnType<typeof decodeGenesis>;
+export type Genesis = ReturnType<typeof genesis>;
 export type Context = ReturnType<typeof context>;
 export type Header = ReturnType<typeof header>;
 export type Aggregate = ReturnType<typeof aggregate>;

@@ -7,6 +7,7 @@ import (
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/historytree"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/storage/store"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
 
 const (
@@ -133,15 +134,26 @@ func (s *Syncer) fetchHistoryProof(source *peer, earlier, later historytree.Root
 
 // encodeHistoryProof returns the historyProofObject with key, or nil. It is safe for concurrent use.
 func (s *Syncer) encodeHistoryProof(key objectKey) []byte {
-	proof, err := s.history.tree.Prove(types.Height(key.index), key.lastHeight)
-	// The tree may trail the tip by a few heights, or may just have been cut at a torn write.
-	if height := s.history.tree.GetHeight(); height < key.lastHeight && key.lastHeight <= min(height+maxStoredHashes, s.config.Store.GetTip()) {
-		if _, _, err = s.appendOwnHashes(s.config.Store, maxStoredHashes); err == nil {
-			proof, err = s.history.tree.Prove(types.Height(key.index), key.lastHeight)
-		}
-	}
+	proof, err := readHistoryTree(s, key.lastHeight, func() ([]byte, error) { return s.history.tree.Prove(types.Height(key.index), key.lastHeight) })
 	if err != nil {
 		s.config.Logger.Debug("cannot serve history proof", "error", err)
 	}
 	return proof
+}
+
+// ProveHistory returns the proof of each of heights under the history root of contextHeight. It is safe for concurrent use.
+func (s *Syncer) ProveHistory(heights []types.Height, contextHeight types.Height) ([]*verify.HistoryProof, error) {
+	return readHistoryTree(s, contextHeight-1, func() ([]*verify.HistoryProof, error) { return s.history.tree.ProveBlocks(heights, contextHeight-1) })
+}
+
+// readHistoryTree calls prove, which needs the tree up to lastHeight. The tree may trail the tip by a few heights, or
+// prove may cut it at a torn write; it is then extended for a second call.
+func readHistoryTree[Proof any](s *Syncer, lastHeight types.Height, prove func() (Proof, error)) (Proof, error) {
+	proof, err := prove()
+	if height := s.history.tree.GetHeight(); height < lastHeight && lastHeight <= min(height+maxStoredHashes, s.config.Store.GetTip()) {
+		if _, _, err = s.appendOwnHashes(s.config.Store, maxStoredHashes); err == nil {
+			return prove()
+		}
+	}
+	return proof, err
 }

@@ -1,5 +1,5 @@
 // Package historytree keeps every node of the Merkle tree over a chain's block hashes, so that a node can prove that a
-// snapshot extends a peer's tip although it has pruned or never fetched the blocks in between.
+// snapshot extends a peer's tip, or that a block is an ancestor of another, although it has pruned or never fetched the blocks.
 package historytree
 
 import (

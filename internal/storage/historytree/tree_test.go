@@ -78,3 +78,26 @@ func TestTreeIsCutAtDamageAndEmptiedForAnotherChain(t *testing.T) {
 		t.Fatalf("got error %v and height %d, expected an error and height 0", err, tree.GetHeight())
 	}
 }
+
+func TestEveryBlockIsProvenUnderEveryLaterRoot(t *testing.T) {
+	const blockCount = 70
+	hashes, tree := newBlockHashes(blockCount), New(newDisk(t), "data/tree")
+	requireNoError(t, tree.Append(computeRoot(hashes, 0), hashes))
+	var heights []types.Height
+	for last := types.Height(1); last <= blockCount; last++ {
+		heights = append(heights, last)
+		proofs, err := tree.ProveBlocks(heights, last)
+		requireNoError(t, err)
+		for index, height := range heights {
+			requireNoError(t, proofs[index].Verify(&types.Context{Height: last + 1, HistoryRoot: computeRoot(hashes, last).Hash}))
+			if proofs[index].Height != height || proofs[index].BlockHash != hashes[index] {
+				t.Fatalf("got %+v for height %d among %d blocks", proofs[index], height, last)
+			}
+		}
+	}
+	for _, bounds := range [][2]types.Height{{0, 5}, {6, 5}, {1, blockCount + 1}} {
+		if _, err := tree.ProveBlocks(bounds[:1], bounds[1]); err == nil || tree.GetHeight() != blockCount {
+			t.Errorf("height %d among %d blocks: got error %v and a tree of height %d", bounds[0], bounds[1], err, tree.GetHeight())
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
+	corechain "github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
 	"github.com/zuvaro-exchange-union/zuvaro/verify"
 )
@@ -96,9 +97,12 @@ type Chain struct {
 	KeepsSalts bool
 	// UpgradeHeight, unless it is 0, is the last height with a version 1 context.
 	UpgradeHeight types.Height
-	validators    *types.ValidatorSet
-	fixedSet      *types.ValidatorSet
-	context       types.Context
+	// Protocol4Height, unless it is 0, is the first height with a version 4 context.
+	Protocol4Height types.Height
+	history         corechain.History
+	validators      *types.ValidatorSet
+	fixedSet        *types.ValidatorSet
+	context         types.Context
 }
 
 // New returns a chain of protocol 1 without blocks whose genesis has one validator for each of powers.
@@ -186,12 +190,15 @@ func (c *Chain) AppendBlock(outcomes ...types.Outcome) *Block {
 
 func (c *Chain) advanceContext(parent *Block) {
 	context, epochLength := &c.context, c.Genesis.Parameters.EpochLength
-	if context.Height == c.UpgradeHeight || context.Version == types.ContextVersion2 {
-		context.Version, context.ValidatorsEpoch = types.ContextVersion2, context.DeriveValidatorsEpoch(epochLength)
+	if context.Height == c.UpgradeHeight || context.Version != types.ContextVersion1 {
+		context.Version, context.ValidatorsEpoch = max(context.Version, types.ContextVersion2), context.DeriveValidatorsEpoch(epochLength)
 	}
-	context.Height++
+	if context.Height++; context.Height == c.Protocol4Height {
+		context.Version = types.ContextVersion4
+	}
 	context.ParentHash, context.ParentTime = parent.Header.GetHash(), parent.Header.Payload.Time
-	context.StateRoot, context.HistoryRoot = deriveHash("state", uint64(context.Height)), deriveHash("history", uint64(context.Height))
+	c.history = c.history.AddSubtree(0, context.ParentHash, func(types.Hash) {})
+	context.StateRoot, context.HistoryRoot = deriveHash("state", uint64(context.Height)), c.history.GetRoot()
 	context.ResultsRoot = parent.Tree.GetRoot()
 	switch epoch := epochLength.GetEpoch(context.Height); context.Height {
 	case epochLength.GetCutoffHeight(epoch):
@@ -230,4 +237,13 @@ func (c *Chain) NewReceiptFile(height types.Height, index int) *verify.ProofFile
 	}
 	file.Version = file.GetRequiredVersion()
 	return file
+}
+
+// ProveHistory returns the proof of the block of height under the history root of contextHeight, which is at most GetHeight()+1.
+func (c *Chain) ProveHistory(height, contextHeight types.Height) *verify.HistoryProof {
+	hashes := make([]types.Hash, contextHeight-1)
+	for index := range hashes {
+		hashes[index] = c.Blocks[index].NextContext.ParentHash
+	}
+	return &verify.HistoryProof{Height: height, BlockHash: hashes[height-1], Path: crypto.NewMerkleTree(hashes).ProveRange(int(height-1), 1)}
 }

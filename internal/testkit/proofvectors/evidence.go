@@ -75,6 +75,7 @@ func GenerateEvidence() map[string][]byte {
 	g.addSuccessorPairs()
 	g.addPaymentCases()
 	g.addProtocol2Cases()
+	g.addProtocol4Cases()
 	g.addDeniedHandoverCases()
 	g.files[ManifestName] = verify.EncodeFile(g.manifest)
 	return g.files

@@ -6,6 +6,8 @@ package proofvectors
 //go:generate go test . -run TestPublishedVectorsAreCurrent -update
 
 import (
+	"slices"
+
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -72,8 +74,9 @@ func Generate() map[string][]byte {
 	g.addSkippedEpochCases()
 	protocol2Encodings := g.addProtocol2Cases()
 	g.addProtocol3Cases()
+	protocol4Encodings := g.addProtocol4Cases()
 	g.files[ManifestName] = verify.EncodeFile(g.manifest)
-	g.files[EncodingsName] = verify.EncodeFile(append(newEncodings(g.chain), protocol2Encodings...))
+	g.files[EncodingsName] = verify.EncodeFile(slices.Concat(newEncodings(g.chain), protocol2Encodings, protocol4Encodings))
 	return g.files
 }
 

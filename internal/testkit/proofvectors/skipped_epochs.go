@@ -11,15 +11,17 @@ import (
 
 // The epochs of a chain whose proofs skip epochs. It moves to protocol 2 in epoch 0.
 const (
-	handoverEpoch = 3
-	finalEpoch    = 7
-	finalHeight   = finalEpoch*epochLength + 1
+	handoverEpoch  = 3
+	handoverHeight = (handoverEpoch+1)*epochLength - 2
+	finalEpoch     = 7
+	finalHeight    = finalEpoch*epochLength + 1
 )
 
 // newHandoverChains returns a chain whose cutoff of handoverEpoch fixes nextValidators, and a branch that the genesis
-// set signs without that handover.
-func newHandoverChains(powers []types.Power, nextValidators *types.ValidatorSet) (chain, retired *proofchain.Chain) {
+// set signs without that handover. protocol4Height is 0, or their first height with a version 4 context.
+func newHandoverChains(powers []types.Power, nextValidators *types.ValidatorSet, protocol4Height types.Height) (chain, retired *proofchain.Chain) {
 	chain = newUpgradedChain(powers)
+	chain.Protocol4Height = protocol4Height
 	chain.AppendEmptyBlocks(handoverEpoch * epochLength)
 	retired, chain.NextValidators = chain.Clone(), nextValidators
 	for index, branch := range []*proofchain.Chain{chain, retired} {
@@ -43,7 +45,7 @@ func (g *generator) addSkippedEpochCases() {
 	genesisSet := g.chain.Genesis.Validators.GetValidators()
 	inserted := []types.InsertedValidator{{Index: 0, Validator: proofchain.NewValidator(8, 3)}, {Index: 3, Validator: proofchain.NewValidator(3, 5)}}
 	nextSet, _ := types.NewValidatorSet([]types.Validator{inserted[0].Validator, genesisSet[0], genesisSet[2], inserted[1].Validator})
-	chain, retired := newHandoverChains(genesisPowers, nextSet)
+	chain, retired := newHandoverChains(genesisPowers, nextSet, 0)
 	newFile := func() *verify.ProofFile {
 		file := selectEpochProofs(chain.NewReceiptFile(finalHeight, 0), 0, handoverEpoch, finalEpoch-1)
 		handover := file.EpochProofs[1]
@@ -100,8 +102,8 @@ func (g *evidenceGenerator) addSecondHandoverAudit(forgedPath string) {
 }
 
 func (g *evidenceGenerator) addDeniedHandoverCases() {
-	const handoverHeight, deniedHeight = (handoverEpoch+1)*epochLength - 2, finalEpoch*epochLength - 2
-	chain, retired := newHandoverChains(evidencePowers, proofchain.NewValidatorSet(20, 1, 1, 1))
+	const deniedHeight = finalEpoch*epochLength - 2
+	chain, retired := newHandoverChains(evidencePowers, proofchain.NewValidatorSet(20, 1, 1, 1), 0)
 	realFile := selectEpochProofs(chain.NewReceiptFile(finalHeight, 0), 0, handoverEpoch, finalEpoch-1)
 	forgedFile := selectEpochProofs(retired.NewReceiptFile(finalHeight, 0), 0, finalEpoch-1)
 	expected := expectCulprits(types.Lunatic, handoverHeight, 60, allNames...)

@@ -1,0 +1,65 @@
+package proofvectors
+
+import (
+	"encoding/hex"
+
+	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
+	"github.com/zuvaro-exchange-union/zuvaro/types"
+	"github.com/zuvaro-exchange-union/zuvaro/verify"
+)
+
+// protocol4Height is the first height with a version 4 context on a chain that moves to protocol 4.
+const protocol4Height = epochLength + 3
+
+func newProtocol4Chain(powers []types.Power) *proofchain.Chain {
+	chain := proofchain.New(newParameters(), powers...)
+	chain.UpgradeHeight, chain.Protocol4Height = upgradeHeight, protocol4Height
+	return newPaymentChain(chain)
+}
+
+// addProtocol4Cases adds the cases with version 4 contexts, and returns their encodings.
+func (g *generator) addProtocol4Cases() []encoding {
+	const genesisName, defaultWorkName = "genesis-4.json", "genesis-4-default-work.json"
+	parameters := newParameters()
+	g.files[defaultWorkName] = verify.EncodeFile(proofchain.NewWithProtocol(types.Protocol4, parameters, genesisPowers...).Genesis)
+	parameters.MaxBlockWork = 300_000
+	founded := newPaymentChain(proofchain.NewWithProtocol(types.Protocol4, parameters, genesisPowers...))
+	g.files[genesisName] = verify.EncodeFile(founded.Genesis)
+	commit := founded.NewCommitFile(1).Encode()
+	g.addData(verify.Valid, genesisName, "protocol-4-commit", "Height 1 of a chain that starts at protocol 4.", commit)
+	g.addData(verify.Valid, genesisName, "protocol-4-receipt", "A version 4 cutoff skips an epoch.",
+		selectEpochProofs(founded.NewReceiptFile(2*epochLength+1, 0), 1).Encode())
+	g.addData(verify.Valid, genesisName, "protocol-4-successor", "A file with a successor and a version 4 context has version 4.", newSuccessorReceipt(founded, 1).Encode())
+	g.addData(verify.Untrusted, defaultWorkName, "block-work-changes-the-chain-id", "The two genesis files differ only in max_block_work.", commit)
+
+	upgraded := newProtocol4Chain(genesisPowers)
+	g.addFile(verify.Valid, "protocol-4-upgrade-commit", "The commit proof of the upgrade height has version 2.", upgraded.NewCommitFile(protocol4Height-1))
+	g.addFile(verify.Valid, "protocol-4-upgrade-receipt", "Its receipt has version 4, because next_context has.", upgraded.NewReceiptFile(protocol4Height-1, 0))
+	g.addAlterations(verify.Invalid, func() *verify.ProofFile { return upgraded.NewCommitFile(protocol4Height) },
+		alteration{"version-2-file-with-version-4-context", "A version 4 context needs a file of version 4.", func(f *verify.ProofFile) { f.Version = 2 }},
+		alteration{"context-version-lowered", "The context hash covers the version.", func(f *verify.ProofFile) {
+			f.Version, f.Header.Context.Version = 2, types.ContextVersion2
+		}},
+	)
+
+	context := upgraded.Blocks[protocol4Height-1].Header.Context
+	return []encoding{
+		{Name: "chain id of " + genesisName, Hash: founded.ID.String()},
+		{"version 4 context", context, hex.EncodeToString(context.AppendTo(nil)), context.GetHash().String()},
+	}
+}
+
+// addProtocol4Cases adds pairs of a chain that moves to protocol 4.
+func (g *evidenceGenerator) addProtocol4Cases() {
+	upgraded, notUpgraded := newProtocol4Chain(evidencePowers), newUpgradedChain(evidencePowers)
+	g.addData(expectFailure(verify.NoConflict), GenesisName, "across-the-upgrade-to-protocol-4", "A version 4 header extends a version 2 header.",
+		upgraded.NewReceiptFile(protocol4Height-1, 0).Encode(), upgraded.NewCommitFile(protocol4Height).Encode())
+	g.addData(expectCulprits(types.Lunatic, protocol4Height, 60, allNames...), GenesisName, "contexts-of-versions-2-and-4", "The contexts differ only in their version.",
+		upgraded.NewCommitFile(protocol4Height).Encode(), notUpgraded.NewCommitFile(protocol4Height).Encode())
+	for index, name := range []string{"version-4-denies-version-4-handover", "version-4-denies-version-2-handover"} {
+		chain, retired := newHandoverChains(evidencePowers, proofchain.NewValidatorSet(20, 1, 1, 1), handoverHeight+types.Height(index))
+		g.addData(expectCulprits(types.Lunatic, handoverHeight, 60, allNames...), GenesisName, name, "The retired set signed the handover and its denial.",
+			selectEpochProofs(chain.NewCommitFile(finalHeight), 0, handoverEpoch, finalEpoch-1).Encode(),
+			selectEpochProofs(retired.NewCommitFile(finalHeight), 0, finalEpoch-1).Encode())
+	}
+}
