@@ -30,6 +30,7 @@ import {
   type Genesis,
   type Header,
   type Outcome,
+  type RowOptions,
   type Statement,
   type Validator,
 } from "../verifier/schema.js";
@@ -327,6 +328,22 @@ export class Forger {
       });
   }
 
+  private drawOptions(): RowOptions {
+    const { random } = this;
+    const drawField = <T>(common: T, ...rare: T[]) =>
+      random.drawBoolean(50) ? undefined : random.drawBoolean(92) ? common : random.drawElement(rare);
+    return {
+      credit_firm: drawField(0n, 65535n),
+      deadline: drawField((1n << 53n) - 1n, 0n, 1n << 53n),
+      wait: drawField(true, false),
+      reserve: drawField(true, false),
+      end_to_end_id: drawField("é".repeat(70), "", "x".repeat(141), "a\u0085"),
+      message_hash: drawField(deriveHash("message"), ZERO_HASH),
+      net: drawField(true, false),
+      trade_id: drawField("é".repeat(32), "", "x".repeat(65), "a\n"),
+    };
+  }
+
   private drawLeaves(reference?: string): Leaves {
     const { random } = this;
     const drawAmount = () => random.drawElement([1n, 127n, 128n, 125_000n, 125_000n, (1n << 63n) - 1n, 0n, 1n << 63n]);
@@ -342,6 +359,7 @@ export class Forger {
       amount: reference ? 125_000n : drawAmount(),
       asset,
       reference: text,
+      options: !reference && random.drawBoolean(40) ? this.drawOptions() : undefined,
     };
     return {
       outcome: {
@@ -349,8 +367,8 @@ export class Forger {
         kind,
         status: random.drawBoolean(70) ? "settled" : random.drawElement(OUTCOME_STATUSES),
         firm,
-        group_size: random.drawElement([0n, 0n, 2n, 17n]),
-        group_index: random.drawElement([0n, 0n, 1n, 2n]),
+        group_size: random.drawElement([0n, 0n, 2n, 17n, 255n, 256n, 4096n, reference ? 0n : 4097n]),
+        group_index: random.drawElement([0n, 0n, 1n, 2n, 255n, 256n, 4095n, reference ? 0n : 4096n]),
         transfer: kind === "action" ? undefined : transfer,
         action: kind === "action" ? { reference: text, hash: deriveHash("action") } : undefined,
       },

@@ -68,6 +68,8 @@ const OPTIONAL_MEMBERS = [
   "receipt",
   "action",
   "transfer",
+  "options",
+  "wait",
   "account_proof",
   "confirm",
   "",

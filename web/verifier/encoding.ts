@@ -3,6 +3,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import {
   FIRM_STATUSES,
+  OPTION_NAMES,
   OUTCOME_KINDS,
   OUTCOME_STATUSES,
   STATEMENT_TYPES,
@@ -11,6 +12,7 @@ import {
   type Genesis,
   type Header,
   type Outcome,
+  type RowOptions,
   type Statement,
   type Validator,
 } from "./schema.js";
@@ -27,12 +29,8 @@ function encodeUtf8(text: string): string {
   return bytesToHex(utf8ToBytes(text));
 }
 
-export function countUtf8Bytes(text: string): number {
-  return utf8ToBytes(text).length;
-}
-
 function encodeText(text: string): string {
-  return encodeVarint(BigInt(countUtf8Bytes(text))) + encodeUtf8(text);
+  return encodeVarint(BigInt(utf8ToBytes(text).length)) + encodeUtf8(text);
 }
 
 function encodeList<T>(elements: readonly T[], encodeElement: (element: T) => string[]): string {
@@ -193,15 +191,34 @@ export function encodeStatementMessage(chainId: string, statement: Statement): s
   ]);
 }
 
+function encodeOptions(options: RowOptions): string {
+  const flags = OPTION_NAMES.reduce((sum, name, index) => (options[name] === undefined ? sum : sum + (1n << BigInt(index))), 0n);
+  return [
+    encodeVarint(flags),
+    options.credit_firm === undefined ? "" : encodeInteger(options.credit_firm, 2),
+    options.deadline === undefined ? "" : encodeInteger(options.deadline, 8),
+    options.end_to_end_id === undefined ? "" : encodeText(options.end_to_end_id),
+    options.message_hash ?? "",
+    options.trade_id === undefined ? "" : encodeText(options.trade_id),
+  ].join("");
+}
+
+/** Adds 128 to the first of `bytes`. */
+function setTopBit(bytes: string): string {
+  return encodeInteger(parseInt(bytes.slice(0, 2), 16) | 0x80, 1) + bytes.slice(2);
+}
+
 /** Returns the leaf of an outcome that has exactly one of `action` and `transfer`. */
 export function hashOutcome({ action, transfer, ...outcome }: Outcome): string {
+  const isWide = outcome.group_size > 255n || outcome.group_index > 255n;
+  const kind = encodeCode(OUTCOME_KINDS, outcome.kind);
   return hashBytes(
     outcome.salt,
-    encodeCode(OUTCOME_KINDS, outcome.kind),
+    isWide ? setTopBit(kind) : kind,
     encodeCode(OUTCOME_STATUSES, outcome.status),
     encodeInteger(outcome.firm, 2),
-    encodeInteger(outcome.group_size, 1),
-    encodeInteger(outcome.group_index, 1),
+    encodeInteger(outcome.group_size, isWide ? 2 : 1),
+    encodeInteger(outcome.group_index, isWide ? 2 : 1),
     ...(action ? [action.hash, encodeUtf8(action.reference)] : []),
     ...(transfer
       ? [
@@ -209,7 +226,9 @@ export function hashOutcome({ action, transfer, ...outcome }: Outcome): string {
           encodeVarint(transfer.credit_account),
           encodeVarint(transfer.amount),
           encodeAsset(transfer.asset),
-          encodeText(transfer.reference),
+          transfer.options
+            ? setTopBit(encodeText(transfer.reference)) + encodeOptions(transfer.options)
+            : encodeText(transfer.reference),
         ]
       : []),
   );

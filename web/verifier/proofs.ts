@@ -1,25 +1,16 @@
 /** Commit proofs, receipts and account proofs. */
 import type { Anchor } from "./anchor.js";
 import { EpochChain, type VerifiedStatement } from "./certificates.js";
-import {
-  countUtf8Bytes,
-  createConfirm,
-  createPrecommit,
-  hashAccount,
-  hashBlock,
-  hashContext,
-  hashOutcome,
-  hashState,
-} from "./encoding.js";
+import { createConfirm, createPrecommit, hashAccount, hashBlock, hashContext, hashOutcome, hashState } from "./encoding.js";
 import { requireValid } from "./errors.js";
 import { computeMerkleRoot } from "./merkle.js";
 import type { ProvenReceipt } from "./payments.js";
-import { findConfirmation, type Outcome, type ProofFile } from "./schema.js";
+import { findConfirmation, isIdentifier, MAX_REFERENCE_BYTES, type Outcome, type ProofFile } from "./schema.js";
 import { sumPower, type ProgressListener } from "./validators.js";
 import { createVerdict, type ProvenOutcome, type Verdict } from "./verdict.js";
 
 const MAX_AMOUNT = (1n << 63n) - 1n;
-const MAX_REFERENCE_BYTES = 64;
+const MAX_GROUP_SIZE = 4096n;
 
 export interface VerifiedProof {
   readonly verdict: Verdict;
@@ -29,15 +20,18 @@ export interface VerifiedProof {
   readonly receipt: ProvenReceipt | undefined;
 }
 
-function checkOutcome({ kind, action, transfer }: Outcome): void {
+function checkOutcome({ kind, action, transfer, group_size: groupSize, group_index: groupIndex }: Outcome): void {
+  requireValid(groupSize <= MAX_GROUP_SIZE && groupIndex < MAX_GROUP_SIZE, `the group has more than ${MAX_GROUP_SIZE} legs`);
   const [content, otherContent] = kind === "action" ? [action, transfer] : [transfer, action];
   requireValid(
     content !== undefined && otherContent === undefined,
     `an outcome of kind ${kind} needs only the member ${kind === "action" ? kind : "transfer"}`,
   );
   requireValid(!transfer || (transfer.amount >= 1n && transfer.amount <= MAX_AMOUNT), "amount is not 1 to 2^63-1");
-  const isWellFormed = countUtf8Bytes(content.reference) <= MAX_REFERENCE_BYTES && /^\P{Cc}+$/u.test(content.reference);
-  requireValid(isWellFormed, `reference is not 1 to ${MAX_REFERENCE_BYTES} bytes without control characters`);
+  requireValid(
+    isIdentifier(content.reference, MAX_REFERENCE_BYTES),
+    `reference is not 1 to ${MAX_REFERENCE_BYTES} bytes without control characters`,
+  );
 }
 
 function verifyOutcome(anchor: Anchor, receipt: ProofFile<"receipt">["receipt"]): ProvenOutcome {

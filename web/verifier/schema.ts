@@ -17,6 +17,8 @@ import { requireValid } from "./errors.js";
 const MAX_VALIDATOR_COUNT = 4096;
 const MAX_TOTAL_POWER = 1n << 50n;
 const MAX_ADDRESS_BYTES = 255;
+const MAX_END_TO_END_ID_BYTES = 140;
+export const MAX_REFERENCE_BYTES = 64;
 
 // In these lists a name's code is its index + 1.
 export const STATEMENT_TYPES = ["proposal", "prevote", "precommit", "confirm", "timeout"] as const;
@@ -196,15 +198,69 @@ const epochProof = createObjectDecoder({
 });
 const epochProofs = createArrayDecoder(epochProof);
 
+// In the order of their flags.
+export const OPTION_NAMES = [
+  "credit_firm",
+  "deadline",
+  "wait",
+  "reserve",
+  "end_to_end_id",
+  "message_hash",
+  "net",
+  "trade_id",
+] as const;
+
+/** Reports whether `text` has 1 to `maxBytes` bytes and no control character. */
+export function isIdentifier(text: string, maxBytes: number): boolean {
+  return utf8ToBytes(text).length <= maxBytes && /^\P{Cc}+$/u.test(text);
+}
+
+const optionMembers = createObjectDecoder({
+  credit_firm: createOptionalDecoder(u16),
+  deadline: createOptionalDecoder(createIntegerDecoder(53)),
+  wait: createOptionalDecoder(decodeBoolean),
+  reserve: createOptionalDecoder(decodeBoolean),
+  end_to_end_id: createOptionalDecoder(text),
+  message_hash: createOptionalDecoder(hash),
+  net: createOptionalDecoder(decodeBoolean),
+  trade_id: createOptionalDecoder(text),
+});
+const options: Decoder<RowOptions> = (value, path) => {
+  const decoded = optionMembers(value, path);
+  const { deadline, wait, reserve, net, message_hash: messageHash, end_to_end_id: endToEndId, trade_id: tradeId } = decoded;
+  requireValid(
+    OPTION_NAMES.some((name) => decoded[name] !== undefined),
+    `${path} is empty`,
+  );
+  requireValid(
+    deadline !== 0n && ![wait, reserve, net].includes(false) && messageHash !== "00".repeat(32),
+    `${path} has a zero value`,
+  );
+  requireValid(!wait || deadline !== undefined, `${path}.wait needs a deadline`);
+  requireValid(
+    endToEndId === undefined || isIdentifier(endToEndId, MAX_END_TO_END_ID_BYTES),
+    `${path}.end_to_end_id is malformed`,
+  );
+  requireValid(tradeId === undefined || isIdentifier(tradeId, MAX_REFERENCE_BYTES), `${path}.trade_id is malformed`);
+  return decoded;
+};
+
 const outcome = createObjectDecoder({
   salt,
   kind: createEnumDecoder(OUTCOME_KINDS),
   status: createEnumDecoder(OUTCOME_STATUSES),
   firm: u16,
-  group_size: u8,
-  group_index: u8,
+  group_size: u16,
+  group_index: u16,
   transfer: createOptionalDecoder(
-    createObjectDecoder({ debit_account: decimal, credit_account: decimal, amount: decimal, asset, reference: text }),
+    createObjectDecoder({
+      debit_account: decimal,
+      credit_account: decimal,
+      amount: decimal,
+      asset,
+      reference: text,
+      options: createOptionalDecoder(options),
+    }),
   ),
   action: createOptionalDecoder(createObjectDecoder({ reference: text, hash })),
 });
@@ -337,6 +393,7 @@ export type Header = ReturnType<typeof header>;
 export type Aggregate = ReturnType<typeof aggregate>;
 export type Commit = ReturnType<typeof commit>;
 export type EpochProof = ReturnType<typeof epochProof>;
+export type RowOptions = ReturnType<typeof optionMembers>;
 export type Outcome = ReturnType<typeof outcome>;
 export type Account = ReturnType<typeof account>;
 export type EvidenceSide = ReturnType<typeof evidenceSide>;

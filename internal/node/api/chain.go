@@ -73,3 +73,33 @@ func (s *service) GetValidatorSet(_ context.Context, request *connect.Request[zu
 	}
 	return connect.NewResponse(response), nil
 }
+
+// GetHistoryProofs implements zuvarov1connect.ChainServiceHandler.
+func (s *service) GetHistoryProofs(ctx context.Context, request *connect.Request[zuvarov1.GetHistoryProofsRequest],
+) (*connect.Response[zuvarov1.GetHistoryProofsResponse], error) {
+	if err := checkCount("heights", len(request.Msg.Heights), zuvarov1.MaxHistoryProofs); err != nil {
+		return nil, err
+	}
+	contextHeight, heights := types.Height(request.Msg.ContextHeight), make([]types.Height, len(request.Msg.Heights))
+	for index, height := range request.Msg.Heights {
+		if heights[index] = types.Height(height); height < 1 || heights[index] >= contextHeight {
+			return nil, newError(codeInvalidRequest, "heights[%d] is %d, expected at least 1 and less than context_height %d", index, height, contextHeight)
+		}
+	}
+	if len(heights) == 0 {
+		return nil, newError(codeInvalidRequest, "heights is empty")
+	}
+	if err := s.waitForHeight(ctx, contextHeight-1); err != nil {
+		return nil, err
+	}
+	proofs, err := s.ProveHistory(heights, contextHeight)
+	if err != nil {
+		s.Logger.Debug("cannot serve history proofs", "error", err)
+		return nil, newError(codeNodeBehind, "the node is still fetching the block hashes below height %d", contextHeight)
+	}
+	response := new(zuvarov1.GetHistoryProofsResponse)
+	for _, proof := range proofs {
+		response.HistoryProofs = append(response.HistoryProofs, proof.Encode())
+	}
+	return connect.NewResponse(response), nil
+}

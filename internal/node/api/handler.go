@@ -57,6 +57,8 @@ type Dependencies struct {
 	CheckReadiness func() error
 	// GetValidatorName returns an empty name on a follower, and until the state has the validator.
 	GetValidatorName func() string
+	// ProveHistory is blocksync.Syncer.ProveHistory.
+	ProveHistory func(heights []types.Height, contextHeight types.Height) ([]*verify.HistoryProof, error)
 
 	// The remaining fields are optional.
 	Logger     *slog.Logger

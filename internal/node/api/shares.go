@@ -77,7 +77,8 @@ func getLane(procedure string) fairshare.Lane {
 	switch procedure {
 	case zuvarov1connect.LedgerServiceSubmitBatchesProcedure, zuvarov1connect.LedgerServiceSubmitBatchProcedure,
 		zuvarov1connect.LedgerServiceCheckReferencesProcedure, zuvarov1connect.LedgerServiceListAssetsProcedure,
-		zuvarov1connect.LedgerServiceListFirmsProcedure, zuvarov1connect.ChainServiceGetStatusProcedure, zuvarov1connect.ChainServiceGetCommitProcedure:
+		zuvarov1connect.LedgerServiceListFirmsProcedure, zuvarov1connect.ChainServiceGetStatusProcedure, zuvarov1connect.ChainServiceGetCommitProcedure,
+		zuvarov1connect.ChainServiceGetHistoryProofsProcedure:
 		return paymentLane
 	case zuvarov1connect.EvidenceServiceSubmitEvidenceProcedure, zuvarov1connect.EvidenceServiceListEvidenceProcedure,
 		zuvarov1connect.EvidenceServiceExportEvidenceProcedure:

@@ -32,6 +32,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 		PredecessorFiles: n.predecessorFiles, FetchReferenceUses: n.referenceService.FetchUses,
 		WaitUntilCurrent: n.replica.Syncer.WaitUntilCurrent, CheckReadiness: n.checkReadiness, GetQuorumDelay: n.prober.GetQuorumDelay,
 		GetValidatorName: n.getValidatorName, Logger: n.logger, Registerer: n.metrics.registry,
+		ProveHistory: n.replica.Syncer.ProveHistory,
 		StatusPage: &api.StatusPage{
 			ChainName: n.home.Genesis.Name, NodeName: n.home.Config.Name,
 			CheckSettling: n.checkSettling, Diagnose: n.buildHealthReport, GetMeanInterval: n.commits.getMeanInterval,

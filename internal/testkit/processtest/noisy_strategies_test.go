@@ -157,7 +157,10 @@ func (n noisyCaller) getCostlyRequests() map[string][]proto.Message {
 			rpc.QueryServiceGetBalanceProcedure:   &zuvarov1.GetBalanceRequest{Id: 101, Height: position.Height, IncludeProof: index%2 == 0},
 			rpc.QueryServiceGetStatementProcedure: &zuvarov1.GetStatementRequest{Id: 101, LastHeight: position.Height},
 			rpc.QueryServiceReadFeedProcedure:     &zuvarov1.ReadFeedRequest{Firm: "firm00", Cursor: position, IncludeProofs: true},
-			rpc.ChainServiceGetCommitProcedure:    &zuvarov1.GetCommitRequest{Height: position.Height, IncludeProofFile: index%2 == 0},
+			rpc.ChainServiceGetHistoryProofsProcedure: &zuvarov1.GetHistoryProofsRequest{
+				ContextHeight: position.Height + 1, Heights: slices.Repeat([]uint64{1}, zuvarov1.MaxHistoryProofs),
+			},
+			rpc.ChainServiceGetCommitProcedure: &zuvarov1.GetCommitRequest{Height: position.Height, IncludeProofFile: index%2 == 0},
 		} {
 			requests[procedure] = append(requests[procedure], request)
 		}

@@ -1,7 +1,10 @@
 package proofvectors
 
 import (
+	"bytes"
 	"encoding/hex"
+	"slices"
+	"strings"
 
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/proofchain"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -43,10 +46,34 @@ func (g *generator) addProtocol4Cases() []encoding {
 	)
 
 	context := upgraded.Blocks[protocol4Height-1].Header.Context
-	return []encoding{
-		{Name: "chain id of " + genesisName, Hash: founded.ID.String()},
-		{"version 4 context", context, hex.EncodeToString(context.AppendTo(nil)), context.GetHash().String()},
+	return append(g.addExtendedOutcomeCases(founded, genesisName),
+		encoding{Name: "chain id of " + genesisName, Hash: founded.ID.String()},
+		encoding{"version 4 context", context, hex.EncodeToString(context.AppendTo(nil)), context.GetHash().String()},
+	)
+}
+
+// addExtendedOutcomeCases adds receipts with optional fields and with large groups to chain, and returns their outcomes' encodings.
+func (g *generator) addExtendedOutcomeCases(chain *proofchain.Chain, genesisName string) (encodings []encoding) {
+	outcomes := slices.Repeat([]types.Outcome{proofchain.NewOutcome("INV-2", 100)}, 3)
+	outcomes[0].Transfer.Options, _ = types.NewRowOptions(types.OptionalFields{
+		CreditFirm: new(types.FirmID(0)), Deadline: 1_900_000_000_000, CanWait: true, Reserves: true,
+		EndToEndID: strings.Repeat("é", types.MaxEndToEndIDLength/2), MessageHash: chain.ID, IsNet: true, TradeID: "T-1",
+	})
+	outcomes[1].GroupSize, outcomes[1].GroupIndex, outcomes[2].GroupSize = types.MaxLegs, types.MaxLegs-1, types.MaxLegs+1
+	block := chain.AppendBlock(outcomes...)
+	encodeReceipt := func(index int) []byte { return chain.NewReceiptFile(block.GetHeight(), index).Encode() }
+	g.addData(verify.Valid, genesisName, "receipt-with-options", "A transfer with every optional field.", encodeReceipt(0))
+	g.addData(verify.Valid, genesisName, "receipt-of-largest-group", "The last of 4,096 legs.", encodeReceipt(1))
+	g.addData(verify.Invalid, genesisName, "receipt-of-oversized-group", "A quorum signed a group of 4,097 legs.", encodeReceipt(2))
+	g.addData(verify.Invalid, genesisName, "receipt-altered-option", "The leaf covers the optional fields.",
+		bytes.Replace(encodeReceipt(0), []byte("T-1"), []byte("T-2"), 1))
+	g.addData(verify.Invalid, genesisName, "receipt-empty-options", "A transfer without optional fields has no member options.",
+		bytes.Replace(encodeReceipt(1), []byte(`"reference":`), []byte(`"options": {}, "reference":`), 1))
+	for index, name := range []string{"outcome with options", "outcome of a large group"} {
+		outcome := block.Outcomes[index]
+		encodings = append(encodings, encoding{name, outcome, hex.EncodeToString(outcome.AppendTo(nil)), outcome.GetHash().String()})
 	}
+	return encodings
 }
 
 // addProtocol4Cases adds pairs of a chain that moves to protocol 4.

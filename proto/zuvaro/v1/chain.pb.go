@@ -763,6 +763,105 @@ func (x *Validator) GetPower() uint64 {
 	return 0
 }
 
+type GetHistoryProofsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The height of the context, at most the node's height plus 1. Its history root covers the blocks below it.
+	ContextHeight uint64 `protobuf:"varint,1,opt,name=context_height,json=contextHeight,proto3" json:"context_height,omitempty"`
+	// At most 256 heights, each from 1 to context_height - 1.
+	Heights       []uint64 `protobuf:"varint,2,rep,packed,name=heights,proto3" json:"heights,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHistoryProofsRequest) Reset() {
+	*x = GetHistoryProofsRequest{}
+	mi := &file_zuvaro_v1_chain_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHistoryProofsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHistoryProofsRequest) ProtoMessage() {}
+
+func (x *GetHistoryProofsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_zuvaro_v1_chain_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHistoryProofsRequest.ProtoReflect.Descriptor instead.
+func (*GetHistoryProofsRequest) Descriptor() ([]byte, []int) {
+	return file_zuvaro_v1_chain_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *GetHistoryProofsRequest) GetContextHeight() uint64 {
+	if x != nil {
+		return x.ContextHeight
+	}
+	return 0
+}
+
+func (x *GetHistoryProofsRequest) GetHeights() []uint64 {
+	if x != nil {
+		return x.Heights
+	}
+	return nil
+}
+
+type GetHistoryProofsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One canonical history proof for each requested height, in the order of the request.
+	HistoryProofs [][]byte `protobuf:"bytes,1,rep,name=history_proofs,json=historyProofs,proto3" json:"history_proofs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHistoryProofsResponse) Reset() {
+	*x = GetHistoryProofsResponse{}
+	mi := &file_zuvaro_v1_chain_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHistoryProofsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHistoryProofsResponse) ProtoMessage() {}
+
+func (x *GetHistoryProofsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zuvaro_v1_chain_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHistoryProofsResponse.ProtoReflect.Descriptor instead.
+func (*GetHistoryProofsResponse) Descriptor() ([]byte, []int) {
+	return file_zuvaro_v1_chain_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GetHistoryProofsResponse) GetHistoryProofs() [][]byte {
+	if x != nil {
+		return x.HistoryProofs
+	}
+	return nil
+}
+
 var File_zuvaro_v1_chain_proto protoreflect.FileDescriptor
 
 const file_zuvaro_v1_chain_proto_rawDesc = "" +
@@ -828,12 +927,18 @@ const file_zuvaro_v1_chain_proto_rawDesc = "" +
 	"\tValidator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04firm\x18\x02 \x01(\tR\x04firm\x12\x14\n" +
-	"\x05power\x18\x03 \x01(\x04R\x05power2\xd2\x02\n" +
+	"\x05power\x18\x03 \x01(\x04R\x05power\"Z\n" +
+	"\x17GetHistoryProofsRequest\x12%\n" +
+	"\x0econtext_height\x18\x01 \x01(\x04R\rcontextHeight\x12\x18\n" +
+	"\aheights\x18\x02 \x03(\x04R\aheights\"A\n" +
+	"\x18GetHistoryProofsResponse\x12%\n" +
+	"\x0ehistory_proofs\x18\x01 \x03(\fR\rhistoryProofs2\xaf\x03\n" +
 	"\fChainService\x12F\n" +
 	"\tGetStatus\x12\x1b.zuvaro.v1.GetStatusRequest\x1a\x1c.zuvaro.v1.GetStatusResponse\x12F\n" +
 	"\tGetCommit\x12\x1b.zuvaro.v1.GetCommitRequest\x1a\x1c.zuvaro.v1.GetCommitResponse\x12X\n" +
 	"\x0fListEpochProofs\x12!.zuvaro.v1.ListEpochProofsRequest\x1a\".zuvaro.v1.ListEpochProofsResponse\x12X\n" +
-	"\x0fGetValidatorSet\x12!.zuvaro.v1.GetValidatorSetRequest\x1a\".zuvaro.v1.GetValidatorSetResponseBBZ@github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1;zuvarov1b\x06proto3"
+	"\x0fGetValidatorSet\x12!.zuvaro.v1.GetValidatorSetRequest\x1a\".zuvaro.v1.GetValidatorSetResponse\x12[\n" +
+	"\x10GetHistoryProofs\x12\".zuvaro.v1.GetHistoryProofsRequest\x1a#.zuvaro.v1.GetHistoryProofsResponseBBZ@github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1;zuvarov1b\x06proto3"
 
 var (
 	file_zuvaro_v1_chain_proto_rawDescOnce sync.Once
@@ -847,23 +952,25 @@ func file_zuvaro_v1_chain_proto_rawDescGZIP() []byte {
 	return file_zuvaro_v1_chain_proto_rawDescData
 }
 
-var file_zuvaro_v1_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_zuvaro_v1_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_zuvaro_v1_chain_proto_goTypes = []any{
-	(*GetStatusRequest)(nil),        // 0: zuvaro.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),       // 1: zuvaro.v1.GetStatusResponse
-	(*Participation)(nil),           // 2: zuvaro.v1.Participation
-	(*FirmParticipation)(nil),       // 3: zuvaro.v1.FirmParticipation
-	(*GetCommitRequest)(nil),        // 4: zuvaro.v1.GetCommitRequest
-	(*GetCommitResponse)(nil),       // 5: zuvaro.v1.GetCommitResponse
-	(*ListEpochProofsRequest)(nil),  // 6: zuvaro.v1.ListEpochProofsRequest
-	(*ListEpochProofsResponse)(nil), // 7: zuvaro.v1.ListEpochProofsResponse
-	(*GetValidatorSetRequest)(nil),  // 8: zuvaro.v1.GetValidatorSetRequest
-	(*GetValidatorSetResponse)(nil), // 9: zuvaro.v1.GetValidatorSetResponse
-	(*Validator)(nil),               // 10: zuvaro.v1.Validator
-	(*HeightRange)(nil),             // 11: zuvaro.v1.HeightRange
+	(*GetStatusRequest)(nil),         // 0: zuvaro.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 1: zuvaro.v1.GetStatusResponse
+	(*Participation)(nil),            // 2: zuvaro.v1.Participation
+	(*FirmParticipation)(nil),        // 3: zuvaro.v1.FirmParticipation
+	(*GetCommitRequest)(nil),         // 4: zuvaro.v1.GetCommitRequest
+	(*GetCommitResponse)(nil),        // 5: zuvaro.v1.GetCommitResponse
+	(*ListEpochProofsRequest)(nil),   // 6: zuvaro.v1.ListEpochProofsRequest
+	(*ListEpochProofsResponse)(nil),  // 7: zuvaro.v1.ListEpochProofsResponse
+	(*GetValidatorSetRequest)(nil),   // 8: zuvaro.v1.GetValidatorSetRequest
+	(*GetValidatorSetResponse)(nil),  // 9: zuvaro.v1.GetValidatorSetResponse
+	(*Validator)(nil),                // 10: zuvaro.v1.Validator
+	(*GetHistoryProofsRequest)(nil),  // 11: zuvaro.v1.GetHistoryProofsRequest
+	(*GetHistoryProofsResponse)(nil), // 12: zuvaro.v1.GetHistoryProofsResponse
+	(*HeightRange)(nil),              // 13: zuvaro.v1.HeightRange
 }
 var file_zuvaro_v1_chain_proto_depIdxs = []int32{
-	11, // 0: zuvaro.v1.GetStatusResponse.indexed_range:type_name -> zuvaro.v1.HeightRange
+	13, // 0: zuvaro.v1.GetStatusResponse.indexed_range:type_name -> zuvaro.v1.HeightRange
 	2,  // 1: zuvaro.v1.GetStatusResponse.participation:type_name -> zuvaro.v1.Participation
 	3,  // 2: zuvaro.v1.Participation.firms:type_name -> zuvaro.v1.FirmParticipation
 	10, // 3: zuvaro.v1.GetValidatorSetResponse.validators:type_name -> zuvaro.v1.Validator
@@ -871,12 +978,14 @@ var file_zuvaro_v1_chain_proto_depIdxs = []int32{
 	4,  // 5: zuvaro.v1.ChainService.GetCommit:input_type -> zuvaro.v1.GetCommitRequest
 	6,  // 6: zuvaro.v1.ChainService.ListEpochProofs:input_type -> zuvaro.v1.ListEpochProofsRequest
 	8,  // 7: zuvaro.v1.ChainService.GetValidatorSet:input_type -> zuvaro.v1.GetValidatorSetRequest
-	1,  // 8: zuvaro.v1.ChainService.GetStatus:output_type -> zuvaro.v1.GetStatusResponse
-	5,  // 9: zuvaro.v1.ChainService.GetCommit:output_type -> zuvaro.v1.GetCommitResponse
-	7,  // 10: zuvaro.v1.ChainService.ListEpochProofs:output_type -> zuvaro.v1.ListEpochProofsResponse
-	9,  // 11: zuvaro.v1.ChainService.GetValidatorSet:output_type -> zuvaro.v1.GetValidatorSetResponse
-	8,  // [8:12] is the sub-list for method output_type
-	4,  // [4:8] is the sub-list for method input_type
+	11, // 8: zuvaro.v1.ChainService.GetHistoryProofs:input_type -> zuvaro.v1.GetHistoryProofsRequest
+	1,  // 9: zuvaro.v1.ChainService.GetStatus:output_type -> zuvaro.v1.GetStatusResponse
+	5,  // 10: zuvaro.v1.ChainService.GetCommit:output_type -> zuvaro.v1.GetCommitResponse
+	7,  // 11: zuvaro.v1.ChainService.ListEpochProofs:output_type -> zuvaro.v1.ListEpochProofsResponse
+	9,  // 12: zuvaro.v1.ChainService.GetValidatorSet:output_type -> zuvaro.v1.GetValidatorSetResponse
+	12, // 13: zuvaro.v1.ChainService.GetHistoryProofs:output_type -> zuvaro.v1.GetHistoryProofsResponse
+	9,  // [9:14] is the sub-list for method output_type
+	4,  // [4:9] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -894,7 +1003,7 @@ func file_zuvaro_v1_chain_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zuvaro_v1_chain_proto_rawDesc), len(file_zuvaro_v1_chain_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

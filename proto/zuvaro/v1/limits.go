@@ -20,6 +20,8 @@ const (
 	MaxReferences = 10_000
 	// MaxReceiptPositions bounds the positions of GetReceipts.
 	MaxReceiptPositions = 4096
+	// MaxHistoryProofs bounds the heights of GetHistoryProofs.
+	MaxHistoryProofs = 256
 	// MaxAccounts bounds the ids of GetAccounts.
 	MaxAccounts = 20_000
 	// MaxPageSize bounds the outcomes in a page of GetStatement and ReadFeed.

@@ -43,6 +43,9 @@ const (
 	// ChainServiceGetValidatorSetProcedure is the fully-qualified name of the ChainService's
 	// GetValidatorSet RPC.
 	ChainServiceGetValidatorSetProcedure = "/zuvaro.v1.ChainService/GetValidatorSet"
+	// ChainServiceGetHistoryProofsProcedure is the fully-qualified name of the ChainService's
+	// GetHistoryProofs RPC.
+	ChainServiceGetHistoryProofsProcedure = "/zuvaro.v1.ChainService/GetHistoryProofs"
 )
 
 // ChainServiceClient is a client for the zuvaro.v1.ChainService service.
@@ -55,6 +58,9 @@ type ChainServiceClient interface {
 	ListEpochProofs(context.Context, *connect.Request[v1.ListEpochProofsRequest]) (*connect.Response[v1.ListEpochProofsResponse], error)
 	// GetValidatorSet returns the validator set of a height.
 	GetValidatorSet(context.Context, *connect.Request[v1.GetValidatorSetRequest]) (*connect.Response[v1.GetValidatorSetResponse], error)
+	// GetHistoryProofs returns the hashes of earlier blocks, each with its path to the history root of one context.
+	// A node serves them for heights that it has pruned or never stored, too.
+	GetHistoryProofs(context.Context, *connect.Request[v1.GetHistoryProofsRequest]) (*connect.Response[v1.GetHistoryProofsResponse], error)
 }
 
 // NewChainServiceClient constructs a client for the zuvaro.v1.ChainService service. By default, it
@@ -92,15 +98,22 @@ func NewChainServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(chainServiceMethods.ByName("GetValidatorSet")),
 			connect.WithClientOptions(opts...),
 		),
+		getHistoryProofs: connect.NewClient[v1.GetHistoryProofsRequest, v1.GetHistoryProofsResponse](
+			httpClient,
+			baseURL+ChainServiceGetHistoryProofsProcedure,
+			connect.WithSchema(chainServiceMethods.ByName("GetHistoryProofs")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // chainServiceClient implements ChainServiceClient.
 type chainServiceClient struct {
-	getStatus       *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
-	getCommit       *connect.Client[v1.GetCommitRequest, v1.GetCommitResponse]
-	listEpochProofs *connect.Client[v1.ListEpochProofsRequest, v1.ListEpochProofsResponse]
-	getValidatorSet *connect.Client[v1.GetValidatorSetRequest, v1.GetValidatorSetResponse]
+	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	getCommit        *connect.Client[v1.GetCommitRequest, v1.GetCommitResponse]
+	listEpochProofs  *connect.Client[v1.ListEpochProofsRequest, v1.ListEpochProofsResponse]
+	getValidatorSet  *connect.Client[v1.GetValidatorSetRequest, v1.GetValidatorSetResponse]
+	getHistoryProofs *connect.Client[v1.GetHistoryProofsRequest, v1.GetHistoryProofsResponse]
 }
 
 // GetStatus calls zuvaro.v1.ChainService.GetStatus.
@@ -123,6 +136,11 @@ func (c *chainServiceClient) GetValidatorSet(ctx context.Context, req *connect.R
 	return c.getValidatorSet.CallUnary(ctx, req)
 }
 
+// GetHistoryProofs calls zuvaro.v1.ChainService.GetHistoryProofs.
+func (c *chainServiceClient) GetHistoryProofs(ctx context.Context, req *connect.Request[v1.GetHistoryProofsRequest]) (*connect.Response[v1.GetHistoryProofsResponse], error) {
+	return c.getHistoryProofs.CallUnary(ctx, req)
+}
+
 // ChainServiceHandler is an implementation of the zuvaro.v1.ChainService service.
 type ChainServiceHandler interface {
 	// GetStatus describes this node. It reads only memory.
@@ -133,6 +151,9 @@ type ChainServiceHandler interface {
 	ListEpochProofs(context.Context, *connect.Request[v1.ListEpochProofsRequest]) (*connect.Response[v1.ListEpochProofsResponse], error)
 	// GetValidatorSet returns the validator set of a height.
 	GetValidatorSet(context.Context, *connect.Request[v1.GetValidatorSetRequest]) (*connect.Response[v1.GetValidatorSetResponse], error)
+	// GetHistoryProofs returns the hashes of earlier blocks, each with its path to the history root of one context.
+	// A node serves them for heights that it has pruned or never stored, too.
+	GetHistoryProofs(context.Context, *connect.Request[v1.GetHistoryProofsRequest]) (*connect.Response[v1.GetHistoryProofsResponse], error)
 }
 
 // NewChainServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -166,6 +187,12 @@ func NewChainServiceHandler(svc ChainServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(chainServiceMethods.ByName("GetValidatorSet")),
 		connect.WithHandlerOptions(opts...),
 	)
+	chainServiceGetHistoryProofsHandler := connect.NewUnaryHandler(
+		ChainServiceGetHistoryProofsProcedure,
+		svc.GetHistoryProofs,
+		connect.WithSchema(chainServiceMethods.ByName("GetHistoryProofs")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/zuvaro.v1.ChainService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ChainServiceGetStatusProcedure:
@@ -176,6 +203,8 @@ func NewChainServiceHandler(svc ChainServiceHandler, opts ...connect.HandlerOpti
 			chainServiceListEpochProofsHandler.ServeHTTP(w, r)
 		case ChainServiceGetValidatorSetProcedure:
 			chainServiceGetValidatorSetHandler.ServeHTTP(w, r)
+		case ChainServiceGetHistoryProofsProcedure:
+			chainServiceGetHistoryProofsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -199,4 +228,8 @@ func (UnimplementedChainServiceHandler) ListEpochProofs(context.Context, *connec
 
 func (UnimplementedChainServiceHandler) GetValidatorSet(context.Context, *connect.Request[v1.GetValidatorSetRequest]) (*connect.Response[v1.GetValidatorSetResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zuvaro.v1.ChainService.GetValidatorSet is not implemented"))
+}
+
+func (UnimplementedChainServiceHandler) GetHistoryProofs(context.Context, *connect.Request[v1.GetHistoryProofsRequest]) (*connect.Response[v1.GetHistoryProofsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zuvaro.v1.ChainService.GetHistoryProofs is not implemented"))
 }
