@@ -19,3 +19,6 @@ Refusing all its offenses below the farthest one would make it immune. `TestKnow
 No rule on the registry can do better: `TestRegistryHasNoTraceOfAForgottenDistantOffense` has two chains with equal registries, of which only one committed the offense.
 Validators could refuse to prevote a repeat that their old blocks show. That was not built, because it would not end the issue: one that pruned them or loaded a snapshot cannot tell, and an
 entry that also proves another key's offense must be committed, with all of its offenses.
+
+**Protocol 4.** Its upgrade removes every key with an unexpired offense from the roster (`TestUpgradeToProtocol4RemovesAKeyThatProtocol2Readmitted`). Once the key's last set has expired, no offense of it is
+admissible. Until then the argument above holds, so that period is an assumption in docs/guarantees.md. Making the key immune meanwhile was rejected, because it still has power.

@@ -11,7 +11,7 @@ import (
 
 func TestEachFirmOfABatchNeedsItsOwnValidatorOrWitnesses(t *testing.T) {
 	// Validators i and i+6 belong to firm i, so two firms hold exactly a third.
-	fixture := chaintest.NewFixture(chaintest.Options{FirmCount: 6, ValidatorCount: 12})
+	fixture := chaintest.NewFixture(chaintest.Options{Protocol: types.Protocol3, FirmCount: 6, ValidatorCount: 12})
 	state, attestBatch := fixture.NewState(), fixture.AttestBatch
 	transfers := []types.Transfer{chaintest.NewTransfer(0, 1, 1, "a"), chaintest.NewTransfer(1, 0, 1, "b")}
 	batch := fixture.SignTransfers(0, 0, transfers[0])
@@ -33,27 +33,27 @@ func TestEachFirmOfABatchNeedsItsOwnValidatorOrWitnesses(t *testing.T) {
 		"one firm of a group":        {attestBatch(group, 0, 0), false},
 		"both firms of a group":      {attestBatch(attestBatch(group, 0, 0), 1, 0, 2, 3), true},
 	} {
-		if err := state.CheckAttestations(testCase.batch); errors.Is(err, chain.ErrUnattested) == testCase.isValid {
+		if err := state.CheckAttesters(testCase.batch.AsLegacyBundle()); errors.Is(err, chain.ErrUnattested) == testCase.isValid {
 			t.Errorf("%s: error = %v, expected validity %t", name, err, testCase.isValid)
 		}
 	}
 	chaintest.CommitBlock(state, chaintest.NewBlock(state.GetView(), nil, chaintest.NewEquivocation(state.GetView(), 9)))
-	requireError(t, state.CheckAttestations(attestBatch(batch, 0, 1, 2, 3)), nil)
+	requireError(t, state.CheckAttesters(attestBatch(batch, 0, 1, 2, 3).AsLegacyBundle()), nil)
 }
 
 func TestOnlyFirmWithValidatorsAttestsForTheOthers(t *testing.T) {
-	fixture := chaintest.NewFixture(chaintest.Options{ValidatorCount: 1})
+	fixture := chaintest.NewFixture(chaintest.Options{Protocol: types.Protocol3, ValidatorCount: 1})
 	batch := fixture.AttestBatch(fixture.SignTransfers(1, 0, chaintest.NewTransfer(1, 0, 1, "a")), 1, 0)
-	requireError(t, fixture.NewState().CheckAttestations(batch), nil)
+	requireError(t, fixture.NewState().CheckAttesters(batch.AsLegacyBundle()), nil)
 }
 
 func TestAttestationsAreInvalidBeforeProtocol3AndRequiredInIt(t *testing.T) {
 	fixture := chaintest.NewFixture(chaintest.Options{Protocol: types.Protocol2})
 	state, batch := fixture.NewState(), fixture.SignTransfers(0, 0, chaintest.NewTransfer(0, 1, 1, "a"))
 	attested := fixture.AttestBatch(batch, 0, 0)
-	requireError(t, state.CheckAttestations(batch), nil)
-	requireError(t, state.CheckAttestations(attested), chain.ErrUnattested)
+	requireError(t, state.CheckAttesters(batch.AsLegacyBundle()), nil)
+	requireError(t, state.CheckAttesters(attested.AsLegacyBundle()), chain.ErrUnattested)
 	fixture.UpgradeToProtocol3(state)
-	requireError(t, state.CheckAttestations(batch), chain.ErrUnattested)
-	requireError(t, state.CheckAttestations(attested), nil)
+	requireError(t, state.CheckAttesters(batch.AsLegacyBundle()), chain.ErrUnattested)
+	requireError(t, state.CheckAttesters(attested.AsLegacyBundle()), nil)
 }

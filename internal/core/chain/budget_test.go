@@ -18,10 +18,10 @@ func newFailingSlice(fixture *chaintest.Fixture, firm types.FirmID, number int) 
 	return types.NewSlice([]*types.Batch{fixture.SignTransfers(firm, 0, transfers...)})
 }
 
-func TestRowsOfABlockAreBoundedInTotalAndForEachFirm(t *testing.T) {
+func TestRowsOfAProtocol3BlockAreBoundedInTotalAndForEachFirm(t *testing.T) {
 	parameters := types.NewDefaultParameters()
 	parameters.MaxBlockBytes = 2 << 20
-	fixture := chaintest.NewFixture(chaintest.Options{Parameters: parameters})
+	fixture := chaintest.NewFixture(chaintest.Options{Protocol: types.Protocol3, Parameters: parameters})
 	execution := fixture.NewState().BeginBlock()
 	// The limits are 43,690 and 21,845 rows: 10 and 5 full batches.
 	for firm, fittingCount := range []int{5, 5, 0} {

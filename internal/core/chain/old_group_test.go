@@ -17,8 +17,8 @@ func TestApprovalOfAGroupOfProtocol2NeedsAnAttestationForItsPoster(t *testing.T)
 	c.state = restoreSnapshot(t, c.Fixture, c.state)
 	signAttested := func(value action.Action) *types.Batch { return c.AttestBatch(c.signAction(getSigner(1), value), 1, 1) }
 	approval := signAttested(&action.ApproveGroup{Group: oldID})
-	requireError(t, c.state.CheckAttestations(approval), chain.ErrUnattested)
+	requireError(t, c.state.CheckAttesters(approval.AsLegacyBundle()), chain.ErrUnattested)
 	for _, batch := range []*types.Batch{c.AttestBatch(approval, 0, 0), signAttested(&action.WithdrawGroup{Group: oldID}), signAttested(&action.ApproveGroup{Group: newID})} {
-		requireNoError(t, c.state.CheckAttestations(batch))
+		requireNoError(t, c.state.CheckAttesters(batch.AsLegacyBundle()))
 	}
 }

@@ -209,7 +209,7 @@ func TestSaltsDependOnTheSecretSeedAndNeverRepeat(t *testing.T) {
 		fixture := chaintest.NewFixture(chaintest.Options{})
 		var file bytes.Buffer
 		fixture.Genesis.AccountsHash = chaintest.Must(ledger.WriteAccountsFile(&file, fixture.Accounts, crypto.Seed{seed}))
-		fixture.AccountsFile = file.Bytes()
+		fixture.AccountsFile, fixture.ChainID = file.Bytes(), fixture.Genesis.GetChainID()
 		state := fixture.NewState()
 		for height := range types.Height(2) {
 			transfer := chaintest.NewTransfer(0, 1, 1, fmt.Sprint(height))
