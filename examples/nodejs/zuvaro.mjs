@@ -1,6 +1,6 @@
 // A minimal Zuvaro client over JSON, for Node.js 20 or later, without dependencies.
 // docs/integration.md explains the steps, and docs/formats.md the bytes.
-import { createHash, createPrivateKey, createPublicKey, sign } from "node:crypto";
+import { createHash, createPrivateKey, createPublicKey, randomBytes, sign } from "node:crypto";
 import http from "node:http";
 import https from "node:https";
 import { json as readJson } from "node:stream/consumers";
@@ -90,12 +90,17 @@ export class Client {
     return Buffer.concat([claims, sign(null, claims, this.privateKey)]).toString("base64url");
   }
 
-  /** Returns a signed batch of `{debitAccount, creditAccount, amount, asset: {code, decimals}, reference}`. */
-  signBatch(transfers, checkedHeight) {
-    const [version, kind, signerCount] = [1, 1, 1];
+  /**
+   * Returns a signed batch of `{debitAccount, creditAccount, amount, asset: {code, decimals}, reference}`. It is valid only
+   * on a chain whose block at `checkedHeight` has `checkedHash`. Its nonce tells it from another batch of the same transfers.
+   */
+  signBatch(transfers, checkedHeight, checkedHash) {
+    const [version, kind, signerCount, nonceLength] = [2, 1, 1, 16];
     const body = Buffer.concat([
       Buffer.from([version, kind]),
       encodeUint(checkedHeight, 8),
+      checkedHash,
+      randomBytes(nonceLength),
       encodeVarint(signerCount),
       encodeUint(this.firm.id, 2),
       this.publicKey,
@@ -145,6 +150,8 @@ export class Client {
       // Only an index that starts at height 1, and finds lookalikes, shows that a row was never paid.
       if (response.covered_range.first_height !== "1") throw new ApiError("HISTORY_UNAVAILABLE", "the index has a gap");
       if (!(response.reference_rule >= MIN_REFERENCE_RULE)) throw new ApiError("NODE_BEHIND", "the node did not check for lookalikes");
+      const hasNewRow = response.used_references.length < references.length;
+      if (hasNewRow && !response.checked_hash) throw new ApiError("NODE_BEHIND", "no batch with this checked height can execute");
     });
     const usedIndexes = new Set(check.used_references.map((used) => used.reference_index));
     const rows = await Promise.all(
@@ -153,7 +160,7 @@ export class Client {
     const newIndexes = [...transfers.keys()].filter((index) => !usedIndexes.has(index));
     if (newIndexes.length > 0) {
       // Every retry sends these same bytes, which the chain executes at most once.
-      const batch = this.signBatch(newIndexes.map((index) => transfers[index]), check.covered_range.last_height);
+      const batch = this.signBatch(newIndexes.map((index) => transfers[index]), check.covered_range.last_height, Buffer.from(check.checked_hash, "base64"));
       const response = await this.callMethod("LedgerService/SubmitBatch", {
         batch: batch.toString("base64"),
         timeout_ms: SUBMIT_TIMEOUT_MS,

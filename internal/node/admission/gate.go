@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// queueWindowCount windows can be queued for a share, and half of that by one source.
+	// queueWindowCount windows can be queued for a share: the first by any source, and the second in equal parts.
 	queueWindowCount = 2
 	// heldBlockCount full blocks bound the admitted and queued work of all shares, and half of that one share.
 	heldBlockCount = 4
@@ -77,8 +77,9 @@ func (g *Gate) hasSpace(batch *types.Batch, connection string, precedingWork typ
 	}
 	// excessWork is the part of precedingWork that the window cannot take.
 	excessWork := min(precedingWork, max(own.admittedWork+precedingWork, limit)-limit)
-	sourceWork := own.getSourceWork(getSourceName(batch, connection))
-	return ratelimit.FitsFairShare(0, int(sourceWork+excessWork), int(own.queuedWork+excessWork), int(queueWindowCount*limit)) &&
+	queuedWork, sourceWork := own.queuedWork+excessWork, own.getSourceWork(getSourceName(batch, connection))+excessWork
+	isBelowEqualPart := sourceWork*types.Work(max(len(own.sources), own.previousSourceCount, 1)) < limit
+	return (queuedWork < limit || (isBelowEqualPart && queuedWork < queueWindowCount*limit)) &&
 		ratelimit.FitsFairShare(0, int(own.admittedWork+own.queuedWork+precedingWork), int(g.heldWork+precedingWork), int(g.maxHeldWork))
 }
 
@@ -179,6 +180,7 @@ func (g *Gate) HandleCommit(now time.Duration, commit Commit) (committed, refuse
 	g.window.addBlock(newBlockSample(&commit, now-g.commitTime), max(committedAge.getMean(), remainingAge.getMean()))
 	g.commitTime = now
 	for _, own := range g.shares {
+		own.previousSourceCount = len(own.sources)
 		g.fillWindow(now, own)
 		keptWork := queueWindowCount * g.getLimit(own.key)
 		for batch := own.popExcessBatch(keptWork); batch != nil; batch = own.popExcessBatch(keptWork) {
@@ -252,6 +254,9 @@ func (g *Gate) GetTotalUsage() Usage {
 	}
 	return usage
 }
+
+// IsCongested reports whether recent commits were late, so that other work should yield to payments.
+func (g *Gate) IsCongested() bool { return g.window.isCongested() }
 
 // GetTargetDelay returns the time from admission to commit above which the windows shrink.
 func (g *Gate) GetTargetDelay() time.Duration { return g.window.getTargetDelay() }

@@ -34,6 +34,8 @@ type share struct {
 	// sources has the nonempty queues in the order of their turns, and sourcesByName indexes them.
 	sources       []*source
 	sourcesByName map[string]*source
+	// previousSourceCount is the number of sources before the last commit, which may have emptied their queues.
+	previousSourceCount int
 }
 
 type source struct {

@@ -47,6 +47,7 @@ type window struct {
 	// headroomFraction, at most 1, is the part of a cold start's window that is added to busiestWorkRate.
 	headroomFraction float64
 	busiestWorkRate  float64
+	meanHeightTime   time.Duration
 	// localFractions has this node's part of the window of each firm that also enters through other nodes.
 	localFractions map[types.FirmID]float64
 }
@@ -54,6 +55,11 @@ type window struct {
 // getTargetDelay allows one height, and half of another so that the next block fills while this one is decided.
 func (w *window) getTargetDelay() time.Duration {
 	return max(w.interval, w.unloadedHeightTime, minHeightTime)*3/2 + 3*w.quorumDelay
+}
+
+// isCongested also holds on a node without work of its own, if the heights are late. One late commit is not enough.
+func (w *window) isCongested() bool {
+	return w.headroomFraction < 1.0/headroomDivisor || w.meanHeightTime > w.getTargetDelay()
 }
 
 func (w *window) getSize() types.Work {
@@ -115,6 +121,7 @@ func (w *window) updateRates() {
 			workByFirm[key.firm] += work
 		}
 	}
+	w.meanHeightTime = duration / time.Duration(len(w.getLatestSamples(rateBlockCount)))
 	// A node that catches up commits faster than the chain did.
 	duration = max(duration, time.Duration(len(w.getLatestSamples(rateBlockCount)))*w.interval)
 	w.busiestWorkRate, w.localFractions = 0, map[types.FirmID]float64{}

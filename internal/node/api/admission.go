@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zuvaro-exchange-union/zuvaro/internal/core/chain"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/bundler"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
 	"github.com/zuvaro-exchange-union/zuvaro/types"
@@ -45,7 +46,22 @@ func (c *submission) prepareBatches(ctx context.Context, encodedBatches [][]byte
 			return err
 		}
 	}
-	return nil
+	if slices.ContainsFunc(c.open, c.mayBeNew) {
+		return nil
+	}
+	return getCall(ctx).continueAsRead(ctx)
+}
+
+// mayBeNew is false for a batch that is known to have expired, or to repeat only rows of an earlier block.
+func (c *submission) mayBeNew(batch *submittedBatch) bool {
+	if batch.isDecided() || batch.check.isStarted {
+		return batch.isDecided() || len(batch.check.uses) < batch.GetRowCount()
+	}
+	// A client that fails over to this node awaits the receipts of the latest blocks.
+	if position, isCommitted := c.State.FindBatch(batch.ID); isCommitted {
+		return position.Height+maxAwaitedLag > c.History.GetHeight()
+	}
+	return !errors.Is(c.State.CheckBatch(batch.Batch), chain.ErrBatchExpired)
 }
 
 func (c *submission) prepareChunk(ctx context.Context, chunk []*submittedBatch, encodedBatches [][]byte) error {

@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/zuvaro-exchange-union/zuvaro/credential"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/node/references"
 	"github.com/zuvaro-exchange-union/zuvaro/internal/testkit/chaintest"
 	zuvarov1 "github.com/zuvaro-exchange-union/zuvaro/proto/zuvaro/v1"
@@ -121,13 +122,23 @@ func TestBatchOfAnotherBranchIsRefusedWithItsOwnCode(t *testing.T) {
 	expectErrorCode(t, err, codeOtherBranch)
 }
 
-// submitAndClose returns after the node has taken over batches, and the call is closed.
-func (n *testNode) submitAndClose(batches ...*types.Batch) {
+// receiveFirstMessage closes the call after its first message.
+func (n *testNode) receiveFirstMessage(request *zuvarov1.SubmitBatchesRequest) *zuvarov1.SubmitBatchesResponse {
 	ctx, closeCall := context.WithCancel(n.t.Context())
 	defer closeCall()
-	stream, err := n.ledger.SubmitBatches(ctx, connect.NewRequest(newSubmitRequest(batches...)))
-	if n.check(err); !stream.Receive() || len(stream.Msg().Results) > 0 {
-		n.t.Fatalf("first message = %v with the error %v, expected an empty one", stream.Msg(), stream.Err())
+	call := connect.NewRequest(request)
+	call.Header().Set("Authorization", credential.FormatHeader(n.signAuditorToken()))
+	stream, err := n.ledger.SubmitBatches(ctx, call)
+	if n.check(err); !stream.Receive() {
+		n.t.Fatalf("the stream ended without a message: %v", stream.Err())
+	}
+	return stream.Msg()
+}
+
+// submitAndClose returns after the node has taken over batches, and the call is closed.
+func (n *testNode) submitAndClose(batches ...*types.Batch) {
+	if first := n.receiveFirstMessage(newSubmitRequest(batches...)); len(first.Results) > 0 {
+		n.t.Fatalf("first message = %v, expected no result", first)
 	}
 }
 

@@ -47,7 +47,9 @@ type call struct {
 	turn          *fairshare.Turn
 	turnStartTime time.Time
 	// outsideCost is charged when the turn ends.
-	outsideCost   time.Duration
+	outsideCost time.Duration
+	// workTime is the duration of the ended turns.
+	workTime      time.Duration
 	receivedBytes int
 	// isAdmitted is set once the call has had a turn. One that ends earlier, for any cause, is charged as a refusal.
 	isAdmitted bool
@@ -175,6 +177,14 @@ func (c *call) enterLaneWithEstimate(ctx context.Context, lane fairshare.Lane, b
 	return err
 }
 
+// continueAsRead moves a call that has turned out to pay nothing, such as a rerun, to readLane. That lane is also charged
+// the work so far, so its limits pace a flood of such calls.
+func (c *call) continueAsRead(ctx context.Context) error {
+	c.releaseTurn()
+	c.lane, c.outsideCost = readLane, c.workTime
+	return c.waitForTurn(ctx, c.workTime, false)
+}
+
 func (c *call) waitForTurn(ctx context.Context, estimate time.Duration, isContinuation bool) (err error) {
 	c.turn, err = c.account.WaitForTurn(ctx, c.lane, callCost+estimate, isContinuation)
 	c.turnStartTime = time.Now()
@@ -192,7 +202,7 @@ func (c *call) waitForBlockTurn(ctx context.Context) (err error) {
 func (c *call) releaseTurn() {
 	if c.turn != nil {
 		c.turn.End(c.outsideCost)
-		c.turn, c.outsideCost = nil, 0
+		c.turn, c.outsideCost, c.workTime = nil, 0, c.workTime+time.Since(c.turnStartTime)
 	}
 }
 

@@ -49,6 +49,9 @@ func (s *service) CheckReferences(ctx context.Context, request *connect.Request[
 		return nil, err
 	}
 	response := &zuvarov1.CheckReferencesResponse{CoveredRange: convertRange(covered), Protocol: uint32(s.State.GetView().Protocol)}
+	if hash, isFound := s.State.FindCheckedHash(covered.Last); isFound {
+		response.CheckedHash = hash[:]
+	}
 	if !slices.ContainsFunc(queries, func(query types.ReferenceQuery) bool { return query.Terms == 0 }) {
 		if response.ReferenceRule = types.ReferenceRule; covered.Last <= extendedHeight {
 			response.ReferenceRule = types.ExtendedReferenceRule
@@ -58,6 +61,11 @@ func (s *service) CheckReferences(ctx context.Context, request *connect.Request[
 		if position.Height != 0 {
 			response.UsedReferences = append(response.UsedReferences,
 				&zuvarov1.UsedReference{ReferenceIndex: uint32(index), Position: convertPosition(position)})
+		}
+	}
+	if len(positions) > 0 && len(response.UsedReferences) == len(positions) {
+		if err := getCall(ctx).continueAsRead(ctx); err != nil {
+			return nil, err
 		}
 	}
 	return connect.NewResponse(response), nil

@@ -43,6 +43,8 @@ type ServerConfig struct {
 	PublicAddresses []string
 	Logger          *slog.Logger
 	Registerer      prometheus.Registerer
+	// IsCongested, if set, is bundler.Bundler.IsCongested.
+	IsCongested func() bool
 	// changeShares, if set, changes the capacities in tests.
 	changeShares func(*fairshare.Config)
 }

@@ -20,6 +20,8 @@ const (
 	maxConnections          = 4096
 	// descriptorDivisor leaves five sixths of the process's descriptors to the log, the index and the peer links.
 	descriptorDivisor = 6
+	// congestedIdleFactor lets a slot that serves no payment work a fifth of the time while payments are late.
+	congestedIdleFactor = 4
 	// refusalLogInterval is the time between two log lines about one tenant.
 	refusalLogInterval = 10 * time.Second
 )
@@ -32,8 +34,9 @@ var (
 )
 
 const (
-	// paymentLane has every call on the path of a payment.
+	// paymentLane has submissions and reference checks, and statusLane the cheap public calls that payers also need.
 	paymentLane fairshare.Lane = iota
+	statusLane
 	readLane
 	// blockLane decodes stored blocks for the calls of other lanes.
 	blockLane
@@ -62,6 +65,7 @@ type lanePolicy struct {
 
 var lanePolicies = [laneCount]lanePolicy{
 	paymentLane:    {"payment", time.Second, 4 * time.Nanosecond},
+	statusLane:     {"status", time.Second, 4 * time.Nanosecond},
 	readLane:       {"read", 2 * time.Second, 20 * time.Nanosecond},
 	blockLane:      {name: "block"},
 	archiveLane:    {name: "archive"},
@@ -76,10 +80,12 @@ var lanePolicies = [laneCount]lanePolicy{
 func getLane(procedure string) fairshare.Lane {
 	switch procedure {
 	case zuvarov1connect.LedgerServiceSubmitBatchesProcedure, zuvarov1connect.LedgerServiceSubmitBatchProcedure,
-		zuvarov1connect.LedgerServiceCheckReferencesProcedure, zuvarov1connect.LedgerServiceListAssetsProcedure,
+		zuvarov1connect.LedgerServiceCheckReferencesProcedure:
+		return paymentLane
+	case zuvarov1connect.LedgerServiceListAssetsProcedure,
 		zuvarov1connect.LedgerServiceListFirmsProcedure, zuvarov1connect.ChainServiceGetStatusProcedure, zuvarov1connect.ChainServiceGetCommitProcedure,
 		zuvarov1connect.ChainServiceGetHistoryProofsProcedure:
-		return paymentLane
+		return statusLane
 	case zuvarov1connect.EvidenceServiceSubmitEvidenceProcedure, zuvarov1connect.EvidenceServiceListEvidenceProcedure,
 		zuvarov1connect.EvidenceServiceExportEvidenceProcedure:
 		return evidenceLane
@@ -102,8 +108,9 @@ func newShareConfig(coreCount int, descriptorLimit uint64) fairshare.Config {
 		Lanes: []fairshare.LaneConfig{
 			// A firm can also call anonymously, and so take one of the spare slots.
 			paymentLane:  {SlotCount: paymentSlots, AnonymousSlotCount: max(paymentSlots/4, 1), SpareSlotCount: 2},
-			readLane:     {SlotCount: readSlots, AnonymousSlotCount: 1, SpareSlotCount: 1, IdleFactor: readIdleFactor},
-			blockLane:    {SlotCount: readSlots, AnonymousSlotCount: 1, SpareSlotCount: 1, IdleFactor: readIdleFactor},
+			statusLane:   {SlotCount: 1, AnonymousSlotCount: 1, SpareSlotCount: 2, CongestedIdleFactor: congestedIdleFactor},
+			readLane:     {SlotCount: readSlots, AnonymousSlotCount: 1, SpareSlotCount: 1, IdleFactor: readIdleFactor, CongestedIdleFactor: congestedIdleFactor},
+			blockLane:    {SlotCount: readSlots, AnonymousSlotCount: 1, SpareSlotCount: 1, IdleFactor: readIdleFactor, CongestedIdleFactor: congestedIdleFactor},
 			archiveLane:  {SlotCount: 2, AnonymousSlotCount: 1, SpareSlotCount: 2},
 			evidenceLane: {SlotCount: 2, AnonymousSlotCount: 2, AddressSlotCount: 1, SpareSlotCount: 1, IdleFactor: 1},
 			// Once 64 submissions wait, the evidence service admits one only by ending a longer one.
@@ -111,7 +118,7 @@ func newShareConfig(coreCount int, descriptorLimit uint64) fairshare.Config {
 			voteLane:     {SlotCount: 24, AnonymousSlotCount: 16, AddressSlotCount: 4, SpareSlotCount: 8},
 			// A preview holds the state's read lock, so a tenant can delay commits for 2% of the time at most, and all together for half.
 			previewLane:    {SlotCount: 1, AnonymousSlotCount: 1, IdleFactor: 1, TenantIdleFactor: 49},
-			replayLane:     {SlotCount: 1, AnonymousSlotCount: 1},
+			replayLane:     {SlotCount: 1, AnonymousSlotCount: 1, CongestedIdleFactor: 1},
 			connectionLane: {SlotCount: 1, AnonymousSlotCount: 1, SpareSlotCount: 1},
 		},
 	}
@@ -136,6 +143,7 @@ func newShares(config ServerConfig) *shares {
 	limit := syscall.Rlimit{Cur: 1024} // An error leaves this common limit.
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
 	shareConfig := newShareConfig(runtime.GOMAXPROCS(0), limit.Cur)
+	shareConfig.IsCongested = config.IsCongested
 	if config.changeShares != nil {
 		config.changeShares(&shareConfig)
 	}

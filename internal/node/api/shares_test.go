@@ -187,13 +187,14 @@ func TestCallerThatOccupiesItsLaneIsRefusedAndDelaysNoOtherFirm(t *testing.T) {
 	})
 	<-started
 	node.expectPayment(node.signFirmToken(1))
-	_, err := callMethod(node.chain.GetStatus, &zuvarov1.GetStatusRequest{}, node.signFirmToken(0))
+	check := &zuvarov1.CheckReferencesRequest{Firm: "firm00", References: []string{"a"}}
+	_, err := callMethod(node.ledger.CheckReferences, check, node.signFirmToken(0))
 	if detail := expectErrorCode(t, err, codeOverloaded); detail.RetryAfterMs == 0 || !strings.Contains(detail.Message, "firm00 has exceeded its share of this node's payment lane") {
 		t.Errorf("error = %v, expected a retry delay, the tenant and the lane", detail)
 	}
 	node.waitForRefusal("firm00", "payment lane")
 	releaseLane()
-	if _, err := callMethod(node.chain.GetStatus, &zuvarov1.GetStatusRequest{}, node.signFirmToken(0)); err != nil {
+	if _, err := callMethod(node.ledger.CheckReferences, check, node.signFirmToken(0)); err != nil {
 		t.Errorf("error once the lane is free = %v, expected none", err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zuvaro-exchange-union/zuvaro/crypto"
@@ -38,6 +39,7 @@ type Bundler struct {
 	lifetime    context.Context
 	stopWorkers context.CancelFunc
 	workers     sync.WaitGroup
+	isCongested atomic.Bool
 
 	mutex      sync.Mutex
 	gate       *admission.Gate
@@ -83,6 +85,9 @@ func (b *Bundler) GetUsages(firms []types.FirmID) (usages []admission.Usage, tar
 	return usages, b.gate.GetTargetDelay()
 }
 
+// IsCongested is admission.Gate.IsCongested. It takes no lock.
+func (b *Bundler) IsCongested() bool { return b.isCongested.Load() }
+
 // GetTotalUsage is admission.Gate.GetTotalUsage.
 func (b *Bundler) GetTotalUsage() admission.Usage {
 	b.mutex.Lock()
@@ -110,6 +115,7 @@ func (b *Bundler) handleCommit(block *history.Block) {
 	defer b.mutex.Unlock()
 	b.commitTime = b.getNow()
 	committed, refused := b.gate.HandleCommit(b.commitTime, commit)
+	b.isCongested.Store(b.gate.IsCongested())
 	for _, batch := range committed {
 		delete(b.tickets, batch.ID) // The history wakes the callers.
 	}

@@ -21,6 +21,8 @@ type Config struct {
 	// Capacities bounds each Resource for all tenants, and AnonymousCapacities for each anonymous one.
 	Capacities, AnonymousCapacities [ResourceCount]int64
 	Lanes                           []LaneConfig
+	// IsCongested, if set, enables LaneConfig.CongestedIdleFactor. It must not block.
+	IsCongested func() bool
 }
 
 // Arbiter holds the accounts of all callers. It is safe for concurrent use, as are its accounts.

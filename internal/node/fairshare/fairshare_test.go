@@ -169,18 +169,21 @@ func TestQuietCallerWaitsForAtMostOneTurn(t *testing.T) {
 }
 
 func TestRestsBoundTheRateOfALane(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const turnCount, turnTime, outsideCost = 1000, 100 * time.Microsecond, 200 * time.Microsecond
-		account, startTime := New(Config{Lanes: []LaneConfig{{SlotCount: 1, IdleFactor: 3}}}).OpenAccount(busyFirm, "a", "1"), time.Now()
-		for range turnCount + 1 {
-			turn, _ := account.WaitForTurn(t.Context(), 0, 0, false)
-			time.Sleep(turnTime)
-			turn.End(outsideCost)
-		}
-		if elapsed, expected := time.Since(startTime), turnCount*(4*turnTime+outsideCost); elapsed < expected || elapsed > expected+minRestTime {
-			t.Errorf("%d turns took %v, expected %v", turnCount, elapsed, expected)
-		}
-	})
+	const turnCount, turnTime, outsideCost = 1000, 100 * time.Microsecond, 200 * time.Microsecond
+	for isCongested, expectedTime := range map[bool]time.Duration{false: 4*turnTime + outsideCost, true: 6*turnTime + 3*outsideCost} {
+		synctest.Test(t, func(t *testing.T) {
+			config := Config{Lanes: []LaneConfig{{SlotCount: 1, IdleFactor: 3, CongestedIdleFactor: 2}}, IsCongested: func() bool { return isCongested }}
+			account, startTime := New(config).OpenAccount(busyFirm, "a", "1"), time.Now()
+			for range turnCount + 1 {
+				turn, _ := account.WaitForTurn(t.Context(), 0, 0, false)
+				time.Sleep(turnTime)
+				turn.End(outsideCost)
+			}
+			if elapsed, expected := time.Since(startTime), turnCount*expectedTime; elapsed < expected || elapsed > expected+minRestTime {
+				t.Errorf("%d turns took %v with isCongested = %t, expected %v", turnCount, elapsed, isCongested, expected)
+			}
+		})
+	}
 }
 
 func TestTimedOutTurnLeavesNothingBehind(t *testing.T) {

@@ -22,6 +22,8 @@ type LaneConfig struct {
 	SpareSlotCount int
 	// A slot rests for IdleFactor times the duration of each turn.
 	IdleFactor int
+	// While Config.IsCongested holds, a slot rests for a further CongestedIdleFactor times the whole cost of each turn.
+	CongestedIdleFactor int
 	// A tenant starts no turn for TenantIdleFactor times the duration of its last one. Meanwhile others use the slot.
 	TenantIdleFactor int
 }
@@ -163,6 +165,9 @@ func (a *Account) canStartTurn(lane Lane) bool {
 func (t *Turn) End(outsideCost time.Duration) {
 	arbiter, duration := t.account.arbiter, time.Since(t.startTime)
 	restTime := outsideCost + duration*time.Duration(arbiter.config.Lanes[t.lane].IdleFactor)
+	if isCongested := arbiter.config.IsCongested; isCongested != nil && isCongested() {
+		restTime += (duration + outsideCost) * time.Duration(arbiter.config.Lanes[t.lane].CongestedIdleFactor)
+	}
 	arbiter.mutex.Lock()
 	defer arbiter.mutex.Unlock()
 	for account := t.account; account != nil; account = account.parent {

@@ -40,6 +40,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 	}
 	return api.Serve(ctx, listener, api.NewHandler(dependencies), api.ServerConfig{
 		Certificate: n.certificate, PublicAddresses: settings.PublicAddresses, Logger: n.logger, Registerer: n.metrics.registry,
+		IsCongested: batchBundler.IsCongested,
 	})
 }
 
